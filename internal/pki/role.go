@@ -1,0 +1,64 @@
+// Package pki implements the cluster's certificate authority and the
+// identities that processes present over mutual TLS.
+//
+// A certificate names its holder in the common name and its role in the
+// organizational unit. Peers are authenticated by role, not by host name.
+package pki
+
+import (
+	"crypto/x509"
+	"fmt"
+	"strings"
+)
+
+// Role is a set of roles. A certificate has exactly one.
+type Role uint8
+
+// The roles of a cluster's processes.
+const (
+	RoleClient Role = 1 << iota
+	RoleStorage
+	RoleMeta
+	RoleAdmin
+
+	// RoleAny is the set of all roles.
+	RoleAny = RoleClient | RoleStorage | RoleMeta | RoleAdmin
+)
+
+// roleNames[i] is the name of the role 1<<i.
+var roleNames = []string{"client", "storage", "meta", "admin"}
+
+// ParseRole returns the role with the given name.
+func ParseRole(name string) (Role, error) {
+	for index, roleName := range roleNames {
+		if name == roleName {
+			return 1 << index, nil
+		}
+	}
+	return 0, fmt.Errorf("role %q is not one of %s", name, strings.Join(roleNames, ", "))
+}
+
+func (role Role) String() string {
+	var names []string
+	for index, name := range roleNames {
+		if role&(1<<index) != 0 {
+			names = append(names, name)
+		}
+	}
+	return strings.Join(names, "|")
+}
+
+// Principal is the holder of a certificate.
+type Principal struct {
+	Name string
+	Role Role
+}
+
+// GetPrincipal returns the holder that certificate names.
+func GetPrincipal(certificate *x509.Certificate) (Principal, error) {
+	role, err := ParseRole(strings.Join(certificate.Subject.OrganizationalUnit, ","))
+	if err != nil {
+		return Principal{}, fmt.Errorf("certificate of %q: %w", certificate.Subject.CommonName, err)
+	}
+	return Principal{Name: certificate.Subject.CommonName, Role: role}, nil
+}

@@ -1,0 +1,151 @@
+package rpc
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// clientConnection matches responses to the calls in flight on one connection.
+type clientConnection struct {
+	// connection and dialErr are set before dialed is closed.
+	*connection
+	dialErr error
+	dialed  chan struct{}
+
+	// userCount is the number of callers that have acquired the connection.
+	userCount atomic.Int32
+	// wasUsed, guarded by the pool's mutex, is cleared by each idle sweep.
+	wasUsed bool
+
+	mu struct {
+		sync.Mutex
+		lastCallID uint64
+		// calls has a channel of capacity 1 per call. Whoever deletes an
+		// entry may send to it or close it.
+		calls map[uint64]chan frame
+		err   error
+	}
+}
+
+func newClientConnection() *clientConnection {
+	c := &clientConnection{dialed: make(chan struct{})}
+	c.mu.calls = make(map[uint64]chan frame)
+	return c
+}
+
+func (c *clientConnection) waitUntilDialed(ctx context.Context) error {
+	if !c.isDialed() {
+		select {
+		case <-c.dialed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return c.dialErr
+}
+
+func (c *clientConnection) isDialed() bool {
+	select {
+	case <-c.dialed:
+		return true
+	default:
+		return false
+	}
+}
+
+func (c *clientConnection) release() {
+	c.userCount.Add(-1)
+}
+
+// closeIfIdle closes the connection if nobody acquired it since the previous
+// call. The caller holds the pool's mutex.
+func (c *clientConnection) closeIfIdle() bool {
+	isIdle := !c.wasUsed && c.userCount.Load() == 0 && c.isDialed() && c.dialErr == nil
+	c.wasUsed = false
+	if isIdle {
+		c.close()
+	}
+	return isIdle
+}
+
+// call sends a request and returns its response or error frame.
+func (c *clientConnection) call(ctx context.Context, method MethodID, request Message, payload []byte) (frame, error) {
+	replies := make(chan frame, 1)
+	c.mu.Lock()
+	if err := c.mu.err; err != nil {
+		c.mu.Unlock()
+		return frame{}, err
+	}
+	c.mu.lastCallID++
+	h := header{kind: frameRequest, method: method, callID: c.mu.lastCallID}
+	c.mu.calls[h.callID] = replies
+	c.mu.Unlock()
+
+	if deadline, ok := ctx.Deadline(); ok {
+		// Rounded up, so that the caller's deadline expires first.
+		h.timeoutMilliseconds = uint32(min(max(time.Until(deadline).Milliseconds(), 0)+1, math.MaxUint32))
+	}
+	if err := c.writeFrame(ctx, h, request, payload); err != nil {
+		c.takeCall(h.callID)
+		return frame{}, err
+	}
+	select {
+	case reply, ok := <-replies:
+		if !ok {
+			return frame{}, c.mu.err // Written once, before replies was closed.
+		}
+		return reply, nil
+	case <-ctx.Done():
+		if c.takeCall(h.callID) != nil {
+			// Best effort: with ctx done, this does not wait for a full queue.
+			_ = c.writeFrame(ctx, header{kind: frameCancel, callID: h.callID}, nil, nil)
+		}
+		return frame{}, ctx.Err()
+	}
+}
+
+func (c *clientConnection) takeCall(callID uint64) chan frame {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	replies := c.mu.calls[callID]
+	delete(c.mu.calls, callID)
+	return replies
+}
+
+// readResponses delivers responses until the connection fails.
+func (c *clientConnection) readResponses() error {
+	for {
+		h, err := c.readHeader()
+		if err != nil {
+			return err
+		}
+		if h.kind != frameResponse && h.kind != frameError {
+			return fmt.Errorf("server sent a frame of kind %d", h.kind)
+		}
+		reply, err := c.readBody(h)
+		if err != nil {
+			return err
+		}
+		if replies := c.takeCall(h.callID); replies != nil {
+			replies <- reply
+		} else {
+			reply.release()
+		}
+	}
+}
+
+// failCalls fails the calls in flight and all later calls. It drops the kind
+// of cause: whatever broke the connection, the outcome of a call is unknown.
+func (c *clientConnection) failCalls(cause error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.mu.err = fmt.Errorf("connection lost: %s", cause.Error())
+	for _, replies := range c.mu.calls {
+		close(replies)
+	}
+	clear(c.mu.calls)
+}

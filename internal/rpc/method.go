@@ -1,0 +1,185 @@
+package rpc
+
+import (
+	"context"
+
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/pki"
+)
+
+// MethodID identifies a method on the wire.
+type MethodID uint16
+
+// Message is a protobuf message with vtprotobuf's generated methods.
+type Message interface {
+	SizeVT() int
+	MarshalToSizedBufferVT(buffer []byte) (int, error)
+	UnmarshalVT(buffer []byte) error
+}
+
+// messagePointer makes the compiler check that *T is a Message.
+type messagePointer[T any] interface {
+	*T
+	Message
+}
+
+// lane selects the connections that a method uses.
+type lane uint8
+
+const (
+	laneSmall lane = iota
+	laneBulk
+	laneOneWay
+)
+
+// descriptor is the part of a method that does not depend on its types.
+type descriptor struct {
+	id      MethodID
+	name    string
+	lane    lane
+	callers pki.Role
+	servers pki.Role
+}
+
+func newDescriptor(id MethodID, name string, lane lane, callers pki.Role) descriptor {
+	return descriptor{id: id, name: name, lane: lane, callers: callers, servers: pki.RoleMeta | pki.RoleStorage}
+}
+
+// Method is a call with a small request and response. Handlers run
+// concurrently, so calls are not ordered.
+type Method[Request, Response any] struct {
+	descriptor
+}
+
+// NewMethod defines a method that the roles in callers may call.
+func NewMethod[Request, Response any, _ messagePointer[Request], _ messagePointer[Response]](
+	id MethodID, name string, callers pki.Role,
+) *Method[Request, Response] {
+	return &Method[Request, Response]{newDescriptor(id, name, laneSmall, callers)}
+}
+
+// Call calls the method on the server at address. The deadline and the
+// cancellation of ctx reach the handler.
+func (m *Method[Request, Response]) Call(ctx context.Context, pool *Pool, address string, request *Request) (*Response, error) {
+	response, _, err := callMethod[Response](ctx, pool, address, &m.descriptor, any(request).(Message), nil)
+	return response, err
+}
+
+// Handle registers the method's handler.
+func (m *Method[Request, Response]) Handle(server *Server, handler func(context.Context, *Request) (*Response, error)) {
+	registerHandler(server, &m.descriptor, func(ctx context.Context, request *Request, _ []byte) (*Response, []byte, error) {
+		response, err := handler(ctx, request)
+		return response, nil, err
+	})
+}
+
+// BulkMethod is a call whose request and response each carry a payload of raw
+// bytes beside the message.
+type BulkMethod[Request, Response any] struct {
+	descriptor
+}
+
+// NewBulkMethod defines a bulk method that the roles in callers may call.
+func NewBulkMethod[Request, Response any, _ messagePointer[Request], _ messagePointer[Response]](
+	id MethodID, name string, callers pki.Role,
+) *BulkMethod[Request, Response] {
+	return &BulkMethod[Request, Response]{newDescriptor(id, name, laneBulk, callers)}
+}
+
+// ServedBy sets the roles that a caller accepts as the method's server. The
+// default is metadata and storage nodes.
+func (m *BulkMethod[Request, Response]) ServedBy(servers pki.Role) *BulkMethod[Request, Response] {
+	m.servers = servers
+	return m
+}
+
+// Call is like Method.Call. It does not reference payload after it returns,
+// and the caller owns the returned bufpool buffer.
+func (m *BulkMethod[Request, Response]) Call(
+	ctx context.Context, pool *Pool, address string, request *Request, payload []byte,
+) (*Response, []byte, error) {
+	return callMethod[Response](ctx, pool, address, &m.descriptor, any(request).(Message), payload)
+}
+
+// Handle registers the method's handler. The request's payload is valid until
+// the handler returns. The server passes the returned payload to bufpool.Put.
+func (m *BulkMethod[Request, Response]) Handle(
+	server *Server, handler func(ctx context.Context, request *Request, payload []byte) (*Response, []byte, error),
+) {
+	registerHandler(server, &m.descriptor, handler)
+}
+
+// OneWayMethod is a message without a response. Messages to one address arrive
+// in the order sent, but any of them may be lost, and those sent before a
+// reconnection may arrive after later ones.
+type OneWayMethod[Request any] struct {
+	descriptor
+}
+
+// NewOneWayMethod defines a message that the roles in callers may send.
+func NewOneWayMethod[Request any, _ messagePointer[Request]](id MethodID, name string, callers pki.Role) *OneWayMethod[Request] {
+	return &OneWayMethod[Request]{newDescriptor(id, name, laneOneWay, callers)}
+}
+
+// Send queues request for the server at address. It waits only to connect and
+// for room in the send queue.
+func (m *OneWayMethod[Request]) Send(ctx context.Context, pool *Pool, address string, request *Request) error {
+	connection, err := pool.acquireConnection(ctx, address, &m.descriptor)
+	if err == nil {
+		err = connection.writeFrame(ctx, header{kind: frameOneWay, method: m.id}, any(request).(Message), nil)
+		connection.release()
+	}
+	return describeFailure(err, &m.descriptor, address)
+}
+
+// Handle registers the message's handler. It runs on the connection's reader,
+// so later messages from the same sender wait for it.
+func (m *OneWayMethod[Request]) Handle(server *Server, handler func(context.Context, *Request)) {
+	registerHandler(server, &m.descriptor, func(ctx context.Context, request *Request, _ []byte) (*Request, []byte, error) {
+		handler(ctx, request)
+		return nil, nil, nil
+	})
+}
+
+func callMethod[Response any](
+	ctx context.Context, pool *Pool, address string, method *descriptor, request Message, payload []byte,
+) (*Response, []byte, error) {
+	connection, err := pool.acquireConnection(ctx, address, method)
+	if err != nil {
+		return nil, nil, describeFailure(err, method, address)
+	}
+	reply, err := connection.call(ctx, method.id, request, payload)
+	connection.release()
+	if err != nil {
+		return nil, nil, describeFailure(err, method, address)
+	}
+	responsePayload := reply.payload
+	reply.payload = nil
+	defer reply.release()
+
+	if reply.kind == frameError {
+		remoteError := new(fserr.Error)
+		if err := (*errorMessage)(remoteError).UnmarshalVT(reply.message); err != nil {
+			return nil, nil, err
+		}
+		return nil, nil, remoteError
+	}
+	response := new(Response)
+	if err := any(response).(Message).UnmarshalVT(reply.message); err != nil {
+		return nil, nil, fserr.New(fserr.Internal, "decode the response to %s from %s: %v", method.name, address, err)
+	}
+	return response, responsePayload, nil
+}
+
+func registerHandler[Request, Response any](
+	server *Server, method *descriptor, handle func(context.Context, *Request, []byte) (*Response, []byte, error),
+) {
+	server.register(&handler{descriptor: method, serve: func(ctx context.Context, received *frame) (Message, []byte, error) {
+		request := new(Request)
+		if err := any(request).(Message).UnmarshalVT(received.message); err != nil {
+			return nil, nil, fserr.New(fserr.Invalid, "decode the request of %s: %v", method.name, err)
+		}
+		response, payload, err := handle(ctx, request, received.payload)
+		return any(response).(Message), payload, err
+	}})
+}

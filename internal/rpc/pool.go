@@ -1,0 +1,190 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/hlc"
+)
+
+const (
+	dialTimeout = 3 * time.Second
+	// redialDelay is how long calls share the error of a failed dial.
+	redialDelay = 50 * time.Millisecond
+	// idleTimeout is the period of the sweep that closes unused connections.
+	idleTimeout = time.Minute
+	// A further bulk connection opens when each has busyCallCount calls in
+	// flight, because one connection decrypts on one core.
+	maxBulkConnections = 4
+	busyCallCount      = 2
+	tlsSessionCount    = 4096
+)
+
+// Pool holds the outgoing connections of a process. It dials on first use and
+// closes idle connections.
+type Pool struct {
+	tlsConfig *tls.Config
+	sessions  tls.ClientSessionCache
+	clock     *hlc.Clock
+	// ctx ends when the pool closes.
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	mu struct {
+		sync.Mutex
+		connections map[route][]*clientConnection
+	}
+}
+
+type route struct {
+	address string
+	lane    lane
+}
+
+func newPool(tlsConfig *tls.Config, clock *hlc.Clock) *Pool {
+	pool := &Pool{tlsConfig: tlsConfig, sessions: tls.NewLRUClientSessionCache(tlsSessionCount), clock: clock}
+	pool.ctx, pool.cancel = context.WithCancel(context.Background())
+	pool.mu.connections = make(map[route][]*clientConnection)
+	go pool.closeIdleConnections()
+	return pool
+}
+
+// Close fails the calls in flight and all later calls.
+func (p *Pool) Close() {
+	p.cancel()
+}
+
+// acquireConnection returns an established connection, which the caller releases.
+func (p *Pool) acquireConnection(ctx context.Context, address string, method *descriptor) (*clientConnection, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	connection := p.chooseConnection(route{address, method.lane})
+	err := connection.waitUntilDialed(ctx)
+	if err == nil && connection.peer.Role&method.servers == 0 {
+		err = fserr.New(fserr.Denied, "server %s has the role %s, but %s needs %s", address, connection.peer.Role, method.name, method.servers)
+	}
+	if err != nil {
+		connection.release()
+		return nil, err
+	}
+	return connection, nil
+}
+
+// chooseConnection returns the least busy connection of a route, or a new one.
+func (p *Pool) chooseConnection(route route) *clientConnection {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	connections := p.mu.connections[route]
+	var chosen *clientConnection
+	for _, connection := range connections {
+		if chosen == nil || connection.userCount.Load() < chosen.userCount.Load() {
+			chosen = connection
+		}
+	}
+	canAdd := route.lane == laneBulk && len(connections) < maxBulkConnections
+	if chosen == nil || canAdd && chosen.userCount.Load() >= busyCallCount {
+		chosen = newClientConnection()
+		p.mu.connections[route] = append(connections, chosen)
+		go p.runConnection(route, chosen)
+	}
+	chosen.userCount.Add(1)
+	chosen.wasUsed = true
+	return chosen
+}
+
+// runConnection dials, and then reads responses until the connection fails.
+func (p *Pool) runConnection(route route, c *clientConnection) {
+	c.connection, c.dialErr = p.dial(route.address)
+	close(c.dialed)
+	if c.dialErr != nil {
+		time.Sleep(redialDelay)
+		p.removeConnection(route, c)
+		return
+	}
+	stop := context.AfterFunc(p.ctx, c.close)
+	defer stop()
+	err := c.readResponses()
+	p.removeConnection(route, c)
+	c.close()
+	c.failCalls(err)
+}
+
+func (p *Pool) dial(address string) (*connection, error) {
+	dialer := net.Dialer{Timeout: dialTimeout}
+	tcpConnection, err := dialer.DialContext(p.ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	config := p.tlsConfig.Clone()
+	config.ClientSessionCache = addressSessionCache{p.sessions, address}
+	return newConnection(p.ctx, tcpConnection.(*net.TCPConn), tls.Client, config, p.clock)
+}
+
+func (p *Pool) removeConnection(route route, connection *clientConnection) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.deleteConnectionsLocked(route, func(c *clientConnection) bool { return c == connection })
+}
+
+func (p *Pool) deleteConnectionsLocked(route route, shouldDelete func(*clientConnection) bool) {
+	p.mu.connections[route] = slices.DeleteFunc(p.mu.connections[route], shouldDelete)
+	if len(p.mu.connections[route]) == 0 {
+		delete(p.mu.connections, route)
+	}
+}
+
+func (p *Pool) closeIdleConnections() {
+	ticks := time.Tick(idleTimeout)
+	for {
+		select {
+		case <-p.ctx.Done():
+			return
+		case <-ticks:
+		}
+		p.mu.Lock()
+		for route := range p.mu.connections {
+			p.deleteConnectionsLocked(route, (*clientConnection).closeIfIdle)
+		}
+		p.mu.Unlock()
+	}
+}
+
+// addressSessionCache keys TLS sessions by address. crypto/tls keys them by
+// server name, which all nodes share.
+type addressSessionCache struct {
+	sessions tls.ClientSessionCache
+	address  string
+}
+
+func (c addressSessionCache) Get(string) (*tls.ClientSessionState, bool) {
+	return c.sessions.Get(c.address)
+}
+
+func (c addressSessionCache) Put(_ string, session *tls.ClientSessionState) {
+	c.sessions.Put(c.address, session)
+}
+
+// describeFailure classifies a local failure of a call as Unavailable, unless
+// it has a kind already. A context's error stays visible to errors.Is.
+func describeFailure(err error, method *descriptor, address string) error {
+	if _, isClassified := errors.AsType[*fserr.Error](err); err == nil || isClassified {
+		return err
+	}
+	return &transportError{fserr.New(fserr.Unavailable, "%s at %s: %v", method.name, address, err), err}
+}
+
+type transportError struct {
+	classified *fserr.Error
+	cause      error
+}
+
+func (e *transportError) Error() string { return e.classified.Error() }
+
+func (e *transportError) Unwrap() []error { return []error{e.classified, e.cause} }

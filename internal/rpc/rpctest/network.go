@@ -1,0 +1,55 @@
+// Package rpctest connects endpoints over loopback for tests.
+package rpctest
+
+import (
+	"fmt"
+	"net"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/pki"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
+)
+
+// Network creates endpoints that trust each other. They close with the test.
+type Network struct {
+	Authority *pki.Authority
+
+	t             testing.TB
+	endpointCount atomic.Int32
+}
+
+// NewNetwork returns a network with a new certificate authority.
+func NewNetwork(t testing.TB) *Network {
+	authority, err := pki.NewAuthority()
+	require.NoError(t, err)
+	return &Network{Authority: authority, t: t}
+}
+
+// NewEndpoint returns a serving endpoint and its address. Handlers may be
+// registered at any time.
+func (n *Network) NewEndpoint(role pki.Role) (*rpc.Endpoint, string) {
+	endpoint := n.NewIdleEndpoint(pki.Principal{Name: fmt.Sprintf("%s%d", role, n.endpointCount.Add(1)), Role: role})
+	listener := n.Listen("127.0.0.1:0")
+	go endpoint.Server.Serve(listener)
+	return endpoint, listener.Addr().String()
+}
+
+// NewIdleEndpoint returns an endpoint that does not listen yet.
+func (n *Network) NewIdleEndpoint(principal pki.Principal) *rpc.Endpoint {
+	identity, err := n.Authority.IssueIdentity(principal)
+	require.NoError(n.t, err)
+	endpoint := rpc.NewEndpoint(identity)
+	n.t.Cleanup(endpoint.Close)
+	return endpoint
+}
+
+// Listen returns a TCP listener on address.
+func (n *Network) Listen(address string) net.Listener {
+	listener, err := net.Listen("tcp", address)
+	require.NoError(n.t, err)
+	n.t.Cleanup(func() { listener.Close() })
+	return listener
+}

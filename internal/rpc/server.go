@@ -1,0 +1,140 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/vulcan-fs/vulcan/internal/hlc"
+	"github.com/vulcan-fs/vulcan/internal/pki"
+)
+
+const (
+	// serverBulkBudgetBytes limits the bulk requests in flight on all connections.
+	serverBulkBudgetBytes = 1 << 30
+	// maxIdleWorkers limits the goroutines that keep their grown stacks for reuse.
+	maxIdleWorkers   = 128
+	acceptRetryDelay = 100 * time.Millisecond
+)
+
+// Server answers the calls that a process receives.
+type Server struct {
+	tlsConfig  *tls.Config
+	clock      *hlc.Clock
+	handlers   sync.Map // MethodID to *handler
+	bulkBudget *semaphore.Weighted
+	// ctx ends when the server closes.
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	idleWorkers     chan *serverCall
+	idleWorkerCount atomic.Int32
+
+	// closeMutex orders the start of a connection against Close.
+	closeMutex  sync.Mutex
+	connections sync.WaitGroup
+}
+
+type handler struct {
+	*descriptor
+	serve func(ctx context.Context, request *frame) (Message, []byte, error)
+}
+
+func newServer(tlsConfig *tls.Config, clock *hlc.Clock) *Server {
+	server := &Server{
+		tlsConfig:   tlsConfig,
+		clock:       clock,
+		bulkBudget:  semaphore.NewWeighted(serverBulkBudgetBytes),
+		idleWorkers: make(chan *serverCall),
+	}
+	server.ctx, server.cancel = context.WithCancel(context.Background())
+	return server
+}
+
+func (s *Server) register(h *handler) {
+	if previous, exists := s.handlers.LoadOrStore(h.id, h); exists {
+		panic(fmt.Sprintf("method id %d of %s is registered for %s", h.id, h.name, previous.(*handler).name))
+	}
+}
+
+// Serve accepts connections on a TCP listener until the server or the listener
+// is closed. It closes the listener.
+func (s *Server) Serve(listener net.Listener) {
+	s.startUnlessClosed(func() {
+		<-s.ctx.Done()
+		listener.Close()
+	})
+	defer listener.Close()
+	for s.ctx.Err() == nil {
+		accepted, err := listener.Accept()
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			return
+		case err != nil:
+			// Descriptors or memory are exhausted until other connections close.
+			slog.Warn("accept failed", "address", listener.Addr().String(), "error", err)
+			time.Sleep(acceptRetryDelay)
+		case !s.startUnlessClosed(func() { s.serveConnection(accepted.(*net.TCPConn)) }):
+			accepted.Close()
+		}
+	}
+}
+
+// startUnlessClosed runs task in a goroutine that Close waits for.
+func (s *Server) startUnlessClosed(task func()) bool {
+	s.closeMutex.Lock()
+	defer s.closeMutex.Unlock()
+	if s.ctx.Err() != nil {
+		return false
+	}
+	s.connections.Go(task)
+	return true
+}
+
+// Close closes the listeners and connections, cancels the contexts of the
+// running handlers and waits for them to return.
+func (s *Server) Close() {
+	s.closeMutex.Lock()
+	s.cancel()
+	s.closeMutex.Unlock()
+	s.connections.Wait()
+}
+
+// dispatch runs call on an idle worker, or on a new one.
+func (s *Server) dispatch(call *serverCall) {
+	select {
+	case s.idleWorkers <- call:
+	default:
+		go s.runWorker(call)
+	}
+}
+
+func (s *Server) runWorker(call *serverCall) {
+	for call != nil {
+		call.run()
+		call = nil
+		if s.idleWorkerCount.Add(1) <= maxIdleWorkers {
+			select {
+			case call = <-s.idleWorkers:
+			case <-s.ctx.Done():
+			}
+		}
+		s.idleWorkerCount.Add(-1)
+	}
+}
+
+type peerKey struct{}
+
+// GetPeer returns the authenticated caller in the context of a handler.
+func GetPeer(ctx context.Context) pki.Principal {
+	peer, _ := ctx.Value(peerKey{}).(pki.Principal)
+	return peer
+}

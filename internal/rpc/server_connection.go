@@ -1,0 +1,222 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/vulcan-fs/vulcan/internal/bufpool"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+)
+
+// These limits apply per connection, so one caller cannot starve the others.
+const (
+	// Calls beyond maxCallsInFlight are refused as Overloaded.
+	maxCallsInFlight = 4096
+	// Beyond connectionBudgetBytes of requests in flight, the server stops reading.
+	connectionBudgetBytes = 32 << 20
+	// bodyTimeout frees the budget that a stalled sender of a bulk request holds.
+	bodyTimeout = 30 * time.Second
+)
+
+// serverConnection admits and runs the calls of one connection.
+type serverConnection struct {
+	*connection
+	server *Server
+	// ctx carries the peer, and ends with the connection.
+	ctx     context.Context
+	budget  *semaphore.Weighted
+	running sync.WaitGroup
+
+	mu struct {
+		sync.Mutex
+		cancelByCallID map[uint64]context.CancelFunc
+	}
+}
+
+func (s *Server) serveConnection(tcpConnection *net.TCPConn) {
+	logger := slog.With("remote_address", tcpConnection.RemoteAddr().String())
+	connection, err := newConnection(s.ctx, tcpConnection, tls.Server, s.tlsConfig, s.clock)
+	if err != nil {
+		if !errors.Is(err, io.EOF) && s.ctx.Err() == nil {
+			logger.Warn("connection refused", "error", err)
+		}
+		return
+	}
+	ctx, cancel := context.WithCancel(context.WithValue(s.ctx, peerKey{}, connection.peer))
+	context.AfterFunc(ctx, connection.close)
+	c := &serverConnection{connection: connection, server: s, ctx: ctx, budget: semaphore.NewWeighted(connectionBudgetBytes)}
+	c.mu.cancelByCallID = make(map[uint64]context.CancelFunc)
+	for err == nil {
+		err = c.serveFrame()
+	}
+	if _, isProtocolError := errors.AsType[*fserr.Error](err); isProtocolError {
+		logger.Warn("connection closed", "peer", connection.peer.Name, "error", err)
+	}
+	cancel()
+	c.running.Wait()
+}
+
+// serveFrame reads and dispatches one frame. An error closes the connection.
+func (c *serverConnection) serveFrame() error {
+	h, err := c.readHeader()
+	if err != nil {
+		return err
+	}
+	switch h.kind {
+	case frameRequest:
+		return c.admitCall(h)
+	case frameOneWay:
+		return c.deliverMessage(h)
+	case frameCancel:
+		c.mu.Lock()
+		cancel := c.mu.cancelByCallID[h.callID]
+		c.mu.Unlock()
+		if cancel != nil {
+			cancel()
+		}
+		return c.discardBody(h)
+	default:
+		return fserr.New(fserr.Invalid, "client sent a frame of kind %d", h.kind)
+	}
+}
+
+// findHandler returns the handler for h if the peer may call it.
+func (c *serverConnection) findHandler(h header) (*handler, error) {
+	value, exists := c.server.handlers.Load(h.method)
+	if !exists {
+		return nil, fserr.New(fserr.Invalid, "method id %d is not served here", h.method)
+	}
+	found := value.(*handler)
+	if found.callers&c.peer.Role == 0 {
+		return nil, fserr.New(fserr.Denied, "%s needs the role %s, but %q has %s", found.name, found.callers, c.peer.Name, c.peer.Role)
+	}
+	if (found.lane == laneOneWay) != (h.kind == frameOneWay) || found.lane != laneBulk && h.payloadBytes > 0 {
+		return nil, fserr.New(fserr.Invalid, "%s does not take a frame of kind %d with %d payload bytes", found.name, h.kind, h.payloadBytes)
+	}
+	return found, nil
+}
+
+func (c *serverConnection) deliverMessage(h header) error {
+	handler, err := c.findHandler(h)
+	if err != nil {
+		return err
+	}
+	message, err := c.readBody(h)
+	if err != nil {
+		return err
+	}
+	defer message.release()
+	_, _, err = handler.serve(c.ctx, &message)
+	return err
+}
+
+func (c *serverConnection) admitCall(h header) error {
+	handler, refusal := c.findHandler(h)
+	c.mu.Lock()
+	callCount := len(c.mu.cancelByCallID)
+	_, isDuplicate := c.mu.cancelByCallID[h.callID]
+	c.mu.Unlock()
+	if isDuplicate {
+		return fserr.New(fserr.Invalid, "call id %d is already in flight", h.callID)
+	}
+	if refusal == nil && callCount >= maxCallsInFlight {
+		refusal = fserr.New(fserr.Overloaded, "%d calls are in flight on this connection", callCount)
+	}
+	if refusal != nil {
+		return errors.Join(c.discardBody(h), c.writeError(c.ctx, h.callID, refusal))
+	}
+
+	// A caller that does not read its responses gets no further ones produced.
+	if err := c.socket.waitForRoom(c.ctx); err != nil {
+		return err
+	}
+	call := &serverCall{connection: c, handler: handler}
+	if err := call.readRequest(h); err != nil {
+		return err
+	}
+	if h.timeoutMilliseconds == 0 {
+		call.ctx, call.cancel = context.WithCancel(c.ctx)
+	} else {
+		call.ctx, call.cancel = context.WithTimeout(c.ctx, time.Duration(h.timeoutMilliseconds)*time.Millisecond)
+	}
+	c.mu.Lock()
+	c.mu.cancelByCallID[h.callID] = call.cancel
+	c.mu.Unlock()
+	c.running.Add(1)
+	c.server.dispatch(call)
+	return nil
+}
+
+func (c *serverConnection) discardBody(h header) error {
+	_, err := io.CopyN(io.Discard, c.tls, int64(h.messageBytes+h.payloadBytes))
+	return err
+}
+
+func (c *serverConnection) writeError(ctx context.Context, callID uint64, cause error) error {
+	return c.writeFrame(ctx, header{kind: frameError, callID: callID}, (*errorMessage)(fserr.Classify(cause)), nil)
+}
+
+// serverCall is one admitted call.
+type serverCall struct {
+	connection *serverConnection
+	handler    *handler
+	request    frame
+	ctx        context.Context
+	cancel     context.CancelFunc
+}
+
+// readRequest reserves memory for the body of the frame that h begins, and reads it.
+func (call *serverCall) readRequest(h header) (err error) {
+	c := call.connection
+	if err := c.budget.Acquire(c.ctx, int64(h.messageBytes+h.payloadBytes)); err != nil {
+		return err
+	}
+	if h.payloadBytes == 0 {
+		call.request, err = c.readBody(h)
+		return err
+	}
+	if err := c.server.bulkBudget.Acquire(c.ctx, int64(h.payloadBytes)); err != nil {
+		return err
+	}
+	timer := time.AfterFunc(bodyTimeout, c.close)
+	defer timer.Stop()
+	if call.request, err = c.readBody(h); err != nil {
+		c.server.bulkBudget.Release(int64(h.payloadBytes))
+	}
+	return err
+}
+
+func (call *serverCall) run() {
+	c, h := call.connection, call.request.header
+	defer c.running.Done()
+	response, payload, err := call.handler.serve(call.ctx, &call.request)
+	call.request.release()
+	c.budget.Release(int64(h.messageBytes + h.payloadBytes))
+	if h.payloadBytes > 0 {
+		c.server.bulkBudget.Release(int64(h.payloadBytes))
+	}
+
+	if err == nil {
+		if err = c.writeFrame(call.ctx, header{kind: frameResponse, callID: h.callID}, response, payload); err != nil {
+			err = fmt.Errorf("send the response to %s: %w", call.handler.name, err)
+		}
+	}
+	bufpool.Put(payload)
+	if err != nil {
+		// This fails only if the caller has given up or the connection is lost.
+		_ = c.writeError(call.ctx, h.callID, err)
+	}
+	c.mu.Lock()
+	delete(c.mu.cancelByCallID, h.callID)
+	c.mu.Unlock()
+	call.cancel()
+}

@@ -1,0 +1,203 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/bufpool"
+)
+
+const (
+	smallChunkBytes = 8 << 10
+	largeChunkBytes = 256 << 10
+	// sendQueueLimitBytes is the backlog above which no new frame starts.
+	sendQueueLimitBytes = 2 << 20
+	// unacknowledgedTimeout closes a connection whose peer accepts no data.
+	// Without it, retransmission back-off outlasts a partition by minutes.
+	unacknowledgedTimeout = 10 * time.Second
+)
+
+// socket is the TCP connection beneath TLS. crypto/tls makes one system call
+// per 16 KiB record; socket batches them in both directions, with buffers that
+// an idle connection does not hold.
+//
+// Write only queues ciphertext. The goroutine that calls flush writes what the
+// kernel accepts at once, which saves a wake-up per call, and leaves the rest
+// to a background goroutine. A sender therefore never blocks on the network.
+type socket struct {
+	net.Conn
+	raw syscall.RawConn
+
+	// isHandshaking makes every Write flush. It is cleared before the socket is shared.
+	isHandshaking bool
+
+	// The reader's state.
+	isReadingBulk bool
+	readBuffer    []byte
+	unread        []byte // the tail of readBuffer
+
+	mu struct {
+		sync.Mutex
+		chunks [][]byte
+		// queuedBytes counts chunks and the batch that is being written.
+		queuedBytes int
+		isFlushing  bool
+		// roomAvailable, if not nil, is closed when the queue shrinks.
+		roomAvailable chan struct{}
+		err           error
+	}
+}
+
+func newSocket(connection *net.TCPConn) (*socket, error) {
+	raw, err := connection.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	var optionErr error
+	err = raw.Control(func(descriptor uintptr) {
+		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unacknowledgedTimeout.Milliseconds()))
+	})
+	return &socket{Conn: connection, raw: raw, isHandshaking: true}, errors.Join(err, optionErr)
+}
+
+func (s *socket) Read(destination []byte) (int, error) {
+	if len(s.unread) == 0 {
+		if !s.isReadingBulk {
+			return s.Conn.Read(destination)
+		}
+		s.readBuffer = bufpool.Get(largeChunkBytes)
+		byteCount, err := s.Conn.Read(s.readBuffer)
+		if byteCount == 0 {
+			return 0, err
+		}
+		s.unread = s.readBuffer[:byteCount]
+	}
+	byteCount := copy(destination, s.unread)
+	if s.unread = s.unread[byteCount:]; len(s.unread) == 0 {
+		bufpool.Put(s.readBuffer)
+		s.readBuffer, s.unread = nil, nil
+	}
+	return byteCount, nil
+}
+
+func (s *socket) Write(ciphertext []byte) (int, error) {
+	s.mu.Lock()
+	if err := s.mu.err; err != nil {
+		s.mu.Unlock()
+		return 0, err
+	}
+	last := len(s.mu.chunks) - 1
+	if last < 0 || len(ciphertext) > cap(s.mu.chunks[last])-len(s.mu.chunks[last]) {
+		chunkBytes := smallChunkBytes
+		if len(ciphertext) > smallChunkBytes {
+			chunkBytes = largeChunkBytes
+		}
+		s.mu.chunks = append(s.mu.chunks, bufpool.Get(chunkBytes)[:0])
+		last++
+	}
+	s.mu.chunks[last] = append(s.mu.chunks[last], ciphertext...)
+	s.mu.queuedBytes += len(ciphertext)
+	isChunkFull := len(s.mu.chunks[last]) >= largeChunkBytes
+	s.mu.Unlock()
+	if isChunkFull || s.isHandshaking {
+		s.flush()
+	}
+	return len(ciphertext), nil
+}
+
+// flush starts the transmission of everything queued, without blocking.
+func (s *socket) flush() {
+	s.mu.Lock()
+	if s.mu.isFlushing || len(s.mu.chunks) == 0 {
+		s.mu.Unlock()
+		return
+	}
+	s.mu.isFlushing = true
+	batch := s.mu.chunks
+	s.mu.chunks = nil
+	s.mu.Unlock()
+
+	// Any failure of this attempt recurs in drain, which reports it.
+	writtenBytes := 0
+	_ = s.raw.Write(func(descriptor uintptr) bool {
+		if byteCount, err := unix.Write(int(descriptor), batch[0]); err == nil {
+			writtenBytes = byteCount
+		}
+		return true
+	})
+	if len(batch) == 1 && writtenBytes == len(batch[0]) {
+		batch, writtenBytes = s.finishBatch(batch, nil), 0
+	}
+	if batch != nil {
+		go s.drain(batch, writtenBytes)
+	}
+}
+
+// drain writes batch, from the given offset in its first chunk, and then
+// whatever else is queued.
+func (s *socket) drain(batch [][]byte, offset int) {
+	for ; batch != nil; offset = 0 {
+		buffers := append(net.Buffers{batch[0][offset:]}, batch[1:]...)
+		_, err := buffers.WriteTo(s.Conn)
+		batch = s.finishBatch(batch, err)
+	}
+}
+
+// finishBatch releases a written batch and returns the next one. If it returns
+// nil, the caller is no longer the flusher.
+func (s *socket) finishBatch(batch [][]byte, err error) [][]byte {
+	batchBytes := 0
+	for _, chunk := range batch {
+		batchBytes += len(chunk)
+		bufpool.Put(chunk)
+	}
+	if err != nil {
+		s.Close() // Fails the reader, and with it the calls in flight.
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.mu.queuedBytes -= batchBytes
+	next := s.mu.chunks
+	s.mu.chunks = nil
+	if err != nil {
+		s.mu.err, s.mu.queuedBytes, next = err, 0, nil
+	}
+	s.mu.isFlushing = next != nil
+	if s.mu.roomAvailable != nil {
+		close(s.mu.roomAvailable)
+		s.mu.roomAvailable = nil
+	}
+	return next
+}
+
+// getRoomSignal returns nil if the send queue is below its limit, and
+// otherwise a channel that is closed when the queue shrinks.
+func (s *socket) getRoomSignal() <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.mu.queuedBytes < sendQueueLimitBytes {
+		return nil
+	}
+	if s.mu.roomAvailable == nil {
+		s.mu.roomAvailable = make(chan struct{})
+	}
+	return s.mu.roomAvailable
+}
+
+// waitForRoom blocks until the send queue is below its limit.
+func (s *socket) waitForRoom(ctx context.Context) error {
+	for signal := s.getRoomSignal(); signal != nil; signal = s.getRoomSignal() {
+		select {
+		case <-signal:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
