@@ -1,0 +1,119 @@
+package multiraft
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/multiraft/statestore"
+)
+
+// StateMachine is the replicated state of one group.
+type StateMachine = statestore.StateMachine
+
+// CommitObserver is an optional interface of a StateMachine.
+type CommitObserver = statestore.CommitObserver
+
+// Leader is an optional interface of a StateMachine.
+type Leader interface {
+	// Lead runs on its own goroutine once this node leads the group in term and
+	// has applied every command of earlier terms. ctx is cancelled when the
+	// node learns that it no longer leads, and Lead must then return. Calls for
+	// one group never overlap. Another node may already lead while ctx is live:
+	// only Propose and ReadIndex prove leadership.
+	Lead(ctx context.Context, term uint64)
+}
+
+// GetKeyPrefix returns the prefix of every key of the group's state machine.
+// The result has no spare capacity, so append copies it.
+func GetKeyPrefix(group base.GroupID) []byte {
+	return statestore.GetKeyPrefix(group)
+}
+
+// MaxCommandBytes is the size limit of one command.
+const MaxCommandBytes = 4 << 20
+
+// Member is a node that hosts a replica of a group.
+type Member struct {
+	Node    base.NodeID
+	Address string
+}
+
+// GroupPlan lists the founders that host a group at first. Nodes[0] is the
+// preferred leader.
+type GroupPlan struct {
+	Group base.GroupID
+	Nodes []base.NodeID
+}
+
+// PlanGroups spreads groups 0 to groupCount-1 and their leaders evenly over the
+// founders, with min(replicaCount, founderCount) replicas each.
+func PlanGroups(founderCount, groupCount, replicaCount int) []GroupPlan {
+	plans := make([]GroupPlan, groupCount)
+	for group := range plans {
+		plans[group].Group = base.GroupID(group)
+		for replica := range min(replicaCount, founderCount) {
+			plans[group].Nodes = append(plans[group].Nodes, base.NodeID((group+replica)%founderCount+1))
+		}
+	}
+	return plans
+}
+
+// Options configures a Host. The zero value of a tunable selects its default.
+type Options struct {
+	// Directory holds the log and the database. It is created if absent.
+	Directory string
+	// Address is the address at which peers reach this node.
+	Address string
+	// Founders are the addresses of the nodes that found the cluster, in the
+	// same order on each of them; Founders[i] gets the node id i+1. They found
+	// it when all of them run with empty directories. Any other node with an
+	// empty directory waits until a group's leader invites it: see SetMembers.
+	Founders []string
+	// FoundingGroups are the groups that founding creates. The first founder's
+	// value is used.
+	FoundingGroups []GroupPlan
+	// NewStateMachine is called at most once per group, when this node first
+	// has a replica of it, possibly before Open returns. It must not block or
+	// call Propose or ReadIndex.
+	NewStateMachine func(group *Group) StateMachine
+
+	Logger *slog.Logger
+	// Registerer receives the metrics, if it is not nil.
+	Registerer prometheus.Registerer
+
+	// FS is the file system of Directory. The default is the operating system's.
+	FS vfs.FS
+	// TickInterval is the heartbeat interval. An election starts after 12 to 20
+	// ticks without a leader. The default is 50 ms.
+	TickInterval time.Duration
+	// CacheBytes is the size of the database's block cache. The default is 256 MiB.
+	CacheBytes int64
+	// LogRetentionBytes is the size of the log that is kept, on disk and in
+	// memory, for replicas that lag. The default is 64 MiB.
+	LogRetentionBytes int64
+}
+
+// Status is this node's view of a group.
+type Status struct {
+	// HasReplica is true if this node has an initialized replica of the group.
+	HasReplica bool
+	// IsLeader is true if this node believes that it leads the group, and has
+	// applied every command of earlier terms.
+	IsLeader bool
+	Term     uint64
+	// Leader is the zero value if no leader is known.
+	Leader Member
+	// Members and MembersVersion are the last applied arguments of SetMembers,
+	// or the founding plan and 0.
+	Members        []Member
+	MembersVersion uint64
+	// Voters are the nodes that vote now.
+	Voters []base.NodeID
+	// IsSettled is true if exactly the Members vote and no replica is joining.
+	IsSettled bool
+}
