@@ -1,0 +1,200 @@
+package lease
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/proto/leasepb"
+)
+
+// holder is one client's registration on one shard in one term. All of its
+// leases are renewed together. Table.mu guards the mutable fields.
+type holder struct {
+	id      uint64
+	session base.SessionID
+	// wake ends the wait of a pending renewal.
+	wake chan struct{}
+
+	// expiry >= the time until which the client uses the leases.
+	expiry time.Time
+	leases map[Key]*lease
+	// recalled holds the unacknowledged recalls, in sequence order.
+	recalled     []*lease
+	lastSequence uint64
+}
+
+// lease is one key of one holder. The fields after key are set once, by the recall.
+type lease struct {
+	key      Key
+	sequence uint64
+	// deadline is the holder's expiry at the recall. Later renewals do not
+	// extend it, because their responses carry the recall.
+	deadline time.Time
+	removed  chan struct{}
+}
+
+func (l *lease) isRecalled() bool {
+	return l.sequence != 0
+}
+
+func (h *holder) recall(l *lease) {
+	if l.isRecalled() {
+		return
+	}
+	h.lastSequence++
+	l.sequence, l.deadline, l.removed = h.lastSequence, h.expiry, make(chan struct{})
+	h.recalled = append(h.recalled, l)
+}
+
+// recallHalf evicts a random half of the leases at the next renewal.
+func (h *holder) recallHalf() {
+	for _, l := range h.leases {
+		if len(h.recalled) >= len(h.leases)/2 {
+			return
+		}
+		h.recall(l)
+	}
+}
+
+func (h *holder) wakeRenewal() {
+	select {
+	case h.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Renew serves leasepb.Renew. It processes the acknowledgements, calls
+// confirmLeadership (a ReadIndex that returns the leader's term), extends the
+// holder's leases, and then waits for a recall or for 3/8 of the duration. Two
+// such waits fit in one duration, so a connected client's leases never lapse.
+func (t *Table) Renew(ctx context.Context, request *leasepb.RenewRequest, confirmLeadership func(context.Context) (term uint64, err error)) (*leasepb.RenewResponse, error) {
+	if t.duration == 0 {
+		return &leasepb.RenewResponse{}, nil
+	}
+	t.acknowledgeRecalls(request.Holder, request.AcknowledgedSequence)
+	term, err := confirmLeadership(ctx)
+	if err != nil {
+		return nil, err
+	}
+	h, err := t.extendHolder(term, request)
+	if err != nil {
+		return nil, err
+	}
+	if h.id == request.Holder {
+		if err := waitUntil(ctx, time.Now().Add(t.duration*3/8), h.wake); err != nil {
+			return nil, err
+		}
+	}
+	return &leasepb.RenewResponse{Holder: h.id, DurationNanoseconds: int64(t.duration), Recalls: t.listRecalls(h)}, nil
+}
+
+// Release serves leasepb.Release, so that no mutation waits for a client that
+// has stopped renewing.
+func (t *Table) Release(request *leasepb.ReleaseRequest) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if h := t.mu.holders[request.Holder]; h != nil {
+		t.removeHolderLocked(h)
+	}
+}
+
+func (t *Table) acknowledgeRecalls(holderID, sequence uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	h := t.mu.holders[holderID]
+	if h == nil {
+		return
+	}
+	count := 0
+	for ; count < len(h.recalled) && h.recalled[count].sequence <= sequence; count++ {
+		t.removeLeaseLocked(h, h.recalled[count])
+	}
+	h.recalled = slices.Delete(h.recalled, 0, count)
+	if len(h.recalled) > 0 {
+		// The response that carried these may have been lost.
+		h.wakeRenewal()
+	}
+}
+
+// extendHolder renews the request's holder, or registers a new one if it is unknown.
+func (t *Table) extendHolder(term uint64, request *leasepb.RenewRequest) (*holder, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if err := t.checkTermLocked(term); err != nil {
+		return nil, err
+	}
+	now := time.Now()
+	t.sweepHoldersLocked(now)
+	h := t.mu.holders[request.Holder]
+	if h == nil {
+		if len(t.mu.holders) >= maxHoldersPerTable {
+			return nil, fserr.New(fserr.Overloaded, "shard %d has %d lease holders", request.Group, len(t.mu.holders))
+		}
+		h = &holder{
+			id:      rand.Uint64() | 1,
+			session: base.SessionID(request.Session),
+			wake:    make(chan struct{}, 1),
+			leases:  make(map[Key]*lease),
+		}
+		t.mu.holders[h.id] = h
+	}
+	h.expiry = now.Add(t.duration)
+	return h, nil
+}
+
+// sweepHoldersLocked removes the expired holders, at most once per duration.
+func (t *Table) sweepHoldersLocked(now time.Time) {
+	if now.Before(t.mu.nextSweep) {
+		return
+	}
+	t.mu.nextSweep = now.Add(t.duration)
+	for _, h := range t.mu.holders {
+		if now.After(h.expiry) {
+			t.removeHolderLocked(h)
+		}
+	}
+}
+
+func (t *Table) listRecalls(h *holder) []*leasepb.Recall {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	recalls := make([]*leasepb.Recall, len(h.recalled))
+	for index, l := range h.recalled {
+		recalls[index] = &leasepb.Recall{Sequence: l.sequence, Directory: uint64(l.key.Directory), Name: []byte(l.key.Name)}
+	}
+	return recalls
+}
+
+func (t *Table) addLeaseLocked(h *holder, key Key) {
+	l := &lease{key: key}
+	h.leases[key] = l
+	if t.mu.leases[key] == nil {
+		t.mu.leases[key] = make(map[*holder]*lease)
+	}
+	t.mu.leases[key][h] = l
+	t.mu.leaseCount++
+}
+
+func (t *Table) removeLeaseLocked(h *holder, l *lease) {
+	delete(h.leases, l.key)
+	delete(t.mu.leases[l.key], h)
+	if len(t.mu.leases[l.key]) == 0 {
+		delete(t.mu.leases, l.key)
+	}
+	t.mu.leaseCount--
+	if l.isRecalled() {
+		close(l.removed)
+	}
+}
+
+func (t *Table) removeHolderLocked(h *holder) {
+	for _, l := range h.leases {
+		t.removeLeaseLocked(h, l)
+	}
+	delete(t.mu.holders, h.id)
+	h.wakeRenewal()
+}

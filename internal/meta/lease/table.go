@@ -1,0 +1,247 @@
+// Package lease is the shard leader's end of directory leases (N5). A lease
+// lets a client resolve a directory-to-subdirectory entry, or check a
+// directory's mode and owner, without a round trip.
+//
+// Leases live in the leader's memory only. The invariants:
+//
+//   - A client uses a lease only until one lease duration after it sent its
+//     latest answered renewal, and the leader confirms its leadership after it
+//     receives each renewal. A new leader therefore waits one duration, and
+//     then knows every lease.
+//   - A mutation of a leased key is proposed only after every holder has
+//     acknowledged the recall or its lease has run out.
+//   - A key is granted only if no revocation of it overlapped the read.
+//
+// All metadata nodes of a cluster must use the same duration.
+package lease
+
+import (
+	"context"
+	"hash/maphash"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/proto/leasepb"
+)
+
+// DefaultDuration bounds how long a dead client or a leader change delays a
+// rename, rmdir, chmod or chown.
+const DefaultDuration = time.Second
+
+const (
+	maxLeasesPerHolder = 4096
+	maxLeasesPerTable  = 1 << 20
+	maxHoldersPerTable = 1 << 16
+	stripeCount        = 1024
+)
+
+// Key names what one lease covers.
+type Key = leasepb.Key
+
+// EntryKey returns the key of the entry name in parent.
+func EntryKey(parent base.Inode, name []byte) Key {
+	return Key{Directory: parent, Name: string(name)}
+}
+
+// AttributesKey returns the key of the mode and owner of directory.
+func AttributesKey(directory base.Inode) Key {
+	return Key{Directory: directory}
+}
+
+// Table holds the leases of one shard replica. It starts no goroutine and is
+// safe for concurrent use. Each term parameter is a Raft term in which the
+// replica is, or was, the leader.
+type Table struct {
+	duration time.Duration
+	seed     maphash.Seed
+	// releaseCount is written under mu and orders tickets against revocations.
+	releaseCount atomic.Uint64
+
+	mu struct {
+		sync.Mutex
+		term uint64
+		// predecessorDeadline is when the leases of all earlier terms have run out.
+		predecessorDeadline time.Time
+		nextSweep           time.Time
+		holders             map[uint64]*holder
+		// leases[key][h] exists if and only if h.leases[key] exists.
+		leases     map[Key]map[*holder]*lease
+		leaseCount int
+		stripes    [stripeCount]stripe
+	}
+}
+
+// stripe tracks the revocations of all keys with one hash value. A collision
+// only refuses a grant.
+type stripe struct {
+	activeCount int
+	// releasedAt is releaseCount at the end of the latest revocation.
+	releasedAt uint64
+}
+
+// NewTable returns an empty table. A duration of 0 disables leases.
+func NewTable(duration time.Duration) *Table {
+	table := &Table{duration: duration, seed: maphash.MakeSeed()}
+	table.mu.holders = make(map[uint64]*holder)
+	table.mu.leases = make(map[Key]map[*holder]*lease)
+	return table
+}
+
+// ObserveTerm starts the wait for the previous leader's leases. Renew and
+// Revoke also do that; a call on winning an election starts the wait earlier.
+func (t *Table) ObserveTerm(term uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.advanceTermLocked(term)
+}
+
+func (t *Table) advanceTermLocked(term uint64) {
+	if term <= t.mu.term {
+		return
+	}
+	t.mu.term = term
+	t.mu.predecessorDeadline = time.Now().Add(t.duration)
+	for _, h := range t.mu.holders {
+		t.removeHolderLocked(h)
+	}
+}
+
+func (t *Table) checkTermLocked(term uint64) error {
+	t.advanceTermLocked(term)
+	if term < t.mu.term {
+		return fserr.New(fserr.NotLeader, "lease term %d was superseded by term %d", term, t.mu.term)
+	}
+	return nil
+}
+
+func (t *Table) getStripeLocked(key Key) *stripe {
+	return &t.mu.stripes[maphash.Comparable(t.seed, key)%stripeCount]
+}
+
+// Ticket records the start of a read whose result may be leased.
+type Ticket struct {
+	term         uint64
+	releaseCount uint64
+}
+
+// BeginRead returns the ticket for Grant. Call it before reading the state
+// machine, for a read that is linearizable in term.
+func (t *Table) BeginRead(term uint64) Ticket {
+	return Ticket{term: term, releaseCount: t.releaseCount.Load()}
+}
+
+// Grant leases key to the holder and reports whether it did. The caller has
+// read key since BeginRead, and found a directory and no intent.
+func (t *Table) Grant(ticket Ticket, holderID uint64, key Key) bool {
+	if holderID == 0 {
+		return false
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	h := t.mu.holders[holderID]
+	if h == nil || ticket.term != t.mu.term {
+		return false
+	}
+	if s := t.getStripeLocked(key); s.activeCount > 0 || s.releasedAt > ticket.releaseCount {
+		return false
+	}
+	if existing := h.leases[key]; existing != nil {
+		return !existing.isRecalled()
+	}
+	if len(h.leases) >= maxLeasesPerHolder || t.mu.leaseCount >= maxLeasesPerTable {
+		h.recallHalf()
+		return false
+	}
+	t.addLeaseLocked(h, key)
+	return true
+}
+
+// Revoke stops grants of keys, and returns when no client can still use a
+// lease on them. It does not wait for the leases of the requester's session,
+// whose client drops those keys before it sends a mutation.
+//
+// The caller proposes its mutation in term, and calls release exactly once,
+// when the mutation has been applied or can no longer commit in that term.
+func (t *Table) Revoke(ctx context.Context, term uint64, requester base.SessionID, keys ...Key) (release func(), err error) {
+	if t.duration == 0 {
+		return func() {}, nil
+	}
+	awaited, predecessorDeadline, err := t.beginRevocation(term, requester, keys)
+	if err != nil {
+		return nil, err
+	}
+	release = func() { t.endRevocation(keys) }
+	if err := t.awaitRevocation(ctx, term, awaited, predecessorDeadline); err != nil {
+		release()
+		return nil, err
+	}
+	return release, nil
+}
+
+func (t *Table) beginRevocation(term uint64, requester base.SessionID, keys []Key) (awaited []*lease, predecessorDeadline time.Time, err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if err := t.checkTermLocked(term); err != nil {
+		return nil, time.Time{}, err
+	}
+	for _, key := range keys {
+		t.getStripeLocked(key).activeCount++
+		for h, l := range t.mu.leases[key] {
+			h.recall(l)
+			if h.session != requester {
+				h.wakeRenewal()
+				awaited = append(awaited, l)
+			}
+		}
+	}
+	return awaited, t.mu.predecessorDeadline, nil
+}
+
+func (t *Table) awaitRevocation(ctx context.Context, term uint64, awaited []*lease, predecessorDeadline time.Time) error {
+	if len(awaited) == 0 && time.Now().After(predecessorDeadline) {
+		return nil
+	}
+	if err := waitUntil(ctx, predecessorDeadline, nil); err != nil {
+		return err
+	}
+	for _, l := range awaited {
+		if err := waitUntil(ctx, l.deadline, l.removed); err != nil {
+			return err
+		}
+	}
+	// A term change also closes the removed channels.
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.checkTermLocked(term)
+}
+
+func (t *Table) endRevocation(keys []Key) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	releaseCount := t.releaseCount.Add(1)
+	for _, key := range keys {
+		s := t.getStripeLocked(key)
+		s.activeCount--
+		s.releasedAt = releaseCount
+	}
+}
+
+// waitUntil returns nil at deadline or when signal is ready, whichever is first.
+func waitUntil(ctx context.Context, deadline time.Time, signal <-chan struct{}) error {
+	remaining := time.Until(deadline)
+	if remaining <= 0 {
+		return nil
+	}
+	timer := time.NewTimer(remaining)
+	defer timer.Stop()
+	select {
+	case <-signal:
+	case <-timer.C:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	return nil
+}
