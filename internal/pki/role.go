@@ -20,13 +20,15 @@ const (
 	RoleStorage
 	RoleMeta
 	RoleAdmin
+	// RoleToken is a join token, which may only request a certificate.
+	RoleToken
 
-	// RoleAny is the set of all roles.
+	// RoleAny is the set of all roles of a cluster's members.
 	RoleAny = RoleClient | RoleStorage | RoleMeta | RoleAdmin
 )
 
 // roleNames[i] is the name of the role 1<<i.
-var roleNames = []string{"client", "storage", "meta", "admin"}
+var roleNames = []string{"client", "storage", "meta", "admin", "token"}
 
 // ParseRole returns the role with the given name.
 func ParseRole(name string) (Role, error) {

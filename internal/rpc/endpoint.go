@@ -12,7 +12,9 @@ package rpc
 
 import (
 	"crypto/tls"
+	"sync/atomic"
 
+	"github.com/vulcan-fs/vulcan/internal/fserr"
 	"github.com/vulcan-fs/vulcan/internal/hlc"
 	"github.com/vulcan-fs/vulcan/internal/pki"
 )
@@ -27,25 +29,40 @@ type Endpoint struct {
 	Clock  *hlc.Clock
 	Pool   *Pool
 	Server *Server
+
+	tlsConfig    *tls.Config
+	revokedNames atomic.Pointer[map[string]bool]
 }
 
 // NewEndpoint returns an endpoint that has no connection or listener yet.
 func NewEndpoint(identity *pki.Identity) *Endpoint {
-	tlsConfig := identity.NewTLSConfig()
-	tlsConfig.NextProtos = []string{protocolName}
-	tlsConfig.DynamicRecordSizingDisabled = true
-	// The hybrid post-quantum default doubles the CPU cost of a reconnect storm.
-	tlsConfig.CurvePreferences = []tls.CurveID{tls.X25519}
-	clock := new(hlc.Clock)
-	return &Endpoint{
-		Identity: identity,
-		Clock:    clock,
-		Pool:     newPool(tlsConfig, clock),
-		Server:   newServer(tlsConfig, clock),
-	}
+	e := &Endpoint{Identity: identity, Clock: new(hlc.Clock), tlsConfig: identity.NewTLSConfig()}
+	e.tlsConfig.NextProtos = []string{protocolName}
+	e.tlsConfig.DynamicRecordSizingDisabled = true
+	e.SetRevokedNames(nil)
+	e.Pool, e.Server = newPool(e), newServer(e)
+	return e
 }
 
-// Close fails the calls in flight and closes the server and the pool.
+// SetRevokedNames replaces the names whose certificates the endpoint refuses,
+// as caller and as server. It applies to established connections too.
+func (e *Endpoint) SetRevokedNames(names []string) {
+	revokedNames := make(map[string]bool, len(names))
+	for _, name := range names {
+		revokedNames[name] = true
+	}
+	e.revokedNames.Store(&revokedNames)
+}
+
+func (e *Endpoint) checkNotRevoked(peer pki.Principal) error {
+	if (*e.revokedNames.Load())[peer.Name] {
+		return fserr.New(fserr.Denied, "the certificate of %q is revoked", peer.Name)
+	}
+	return nil
+}
+
+// Close fails the calls in flight, closes all connections and waits for the
+// running handlers.
 func (e *Endpoint) Close() {
 	e.Pool.Close()
 	e.Server.Close()

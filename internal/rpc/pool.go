@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/fserr"
-	"github.com/vulcan-fs/vulcan/internal/hlc"
 )
 
 const (
@@ -29,9 +28,8 @@ const (
 // Pool holds the outgoing connections of a process. It dials on first use and
 // closes idle connections.
 type Pool struct {
-	tlsConfig *tls.Config
-	sessions  tls.ClientSessionCache
-	clock     *hlc.Clock
+	endpoint *Endpoint
+	sessions tls.ClientSessionCache
 	// ctx ends when the pool closes.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -47,8 +45,8 @@ type route struct {
 	lane    lane
 }
 
-func newPool(tlsConfig *tls.Config, clock *hlc.Clock) *Pool {
-	pool := &Pool{tlsConfig: tlsConfig, sessions: tls.NewLRUClientSessionCache(tlsSessionCount), clock: clock}
+func newPool(endpoint *Endpoint) *Pool {
+	pool := &Pool{endpoint: endpoint, sessions: tls.NewLRUClientSessionCache(tlsSessionCount)}
 	pool.ctx, pool.cancel = context.WithCancel(context.Background())
 	pool.mu.connections = make(map[route][]*clientConnection)
 	go pool.closeIdleConnections()
@@ -67,6 +65,10 @@ func (p *Pool) acquireConnection(ctx context.Context, address string, method *de
 	}
 	connection := p.chooseConnection(route{address, method.lane})
 	err := connection.waitUntilDialed(ctx)
+	if err == nil && p.endpoint.checkNotRevoked(connection.peer) != nil {
+		// Unavailable, not Denied: the caller should go on to another node.
+		err = fserr.New(fserr.Unavailable, "the certificate of server %q at %s is revoked", connection.peer.Name, address)
+	}
 	if err == nil && connection.peer.Role&method.servers == 0 {
 		err = fserr.New(fserr.Denied, "server %s has the role %s, but %s needs %s", address, connection.peer.Role, method.name, method.servers)
 	}
@@ -122,9 +124,9 @@ func (p *Pool) dial(address string) (*connection, error) {
 	if err != nil {
 		return nil, err
 	}
-	config := p.tlsConfig.Clone()
+	config := p.endpoint.tlsConfig.Clone()
 	config.ClientSessionCache = addressSessionCache{p.sessions, address}
-	return newConnection(p.ctx, tcpConnection.(*net.TCPConn), tls.Client, config, p.clock)
+	return newConnection(p.ctx, tcpConnection.(*net.TCPConn), tls.Client, config, p.endpoint.Clock)
 }
 
 func (p *Pool) removeConnection(route route, connection *clientConnection) {

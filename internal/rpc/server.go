@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -13,7 +12,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/vulcan-fs/vulcan/internal/hlc"
 	"github.com/vulcan-fs/vulcan/internal/pki"
 )
 
@@ -27,8 +25,7 @@ const (
 
 // Server answers the calls that a process receives.
 type Server struct {
-	tlsConfig  *tls.Config
-	clock      *hlc.Clock
+	endpoint   *Endpoint
 	handlers   sync.Map // MethodID to *handler
 	bulkBudget *semaphore.Weighted
 	// ctx ends when the server closes.
@@ -48,10 +45,9 @@ type handler struct {
 	serve func(ctx context.Context, request *frame) (Message, []byte, error)
 }
 
-func newServer(tlsConfig *tls.Config, clock *hlc.Clock) *Server {
+func newServer(endpoint *Endpoint) *Server {
 	server := &Server{
-		tlsConfig:   tlsConfig,
-		clock:       clock,
+		endpoint:    endpoint,
 		bulkBudget:  semaphore.NewWeighted(serverBulkBudgetBytes),
 		idleWorkers: make(chan *serverCall),
 	}

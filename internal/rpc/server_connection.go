@@ -44,7 +44,7 @@ type serverConnection struct {
 
 func (s *Server) serveConnection(tcpConnection *net.TCPConn) {
 	logger := slog.With("remote_address", tcpConnection.RemoteAddr().String())
-	connection, err := newConnection(s.ctx, tcpConnection, tls.Server, s.tlsConfig, s.clock)
+	connection, err := newConnection(s.ctx, tcpConnection, tls.Server, s.endpoint.tlsConfig, s.endpoint.Clock)
 	if err != nil {
 		if !errors.Is(err, io.EOF) && s.ctx.Err() == nil {
 			logger.Warn("connection refused", "error", err)
@@ -91,6 +91,9 @@ func (c *serverConnection) serveFrame() error {
 
 // findHandler returns the handler for h if the peer may call it.
 func (c *serverConnection) findHandler(h header) (*handler, error) {
+	if err := c.server.endpoint.checkNotRevoked(c.peer); err != nil {
+		return nil, err
+	}
 	value, exists := c.server.handlers.Load(h.method)
 	if !exists {
 		return nil, fserr.New(fserr.Invalid, "method id %d is not served here", h.method)

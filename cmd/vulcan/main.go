@@ -1,0 +1,61 @@
+// Vulcan is the one binary of the file system: its nodes, its mount and its
+// administration commands.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+)
+
+// The exit codes, which the root command's help lists.
+const (
+	exitFailure   = 1
+	exitUsage     = 2
+	exitUnhealthy = 10
+	exitCancelled = 130
+)
+
+// exitError gives an error another exit code than exitFailure.
+type exitError struct {
+	error
+	code int
+}
+
+func (e exitError) Unwrap() error { return e.error }
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
+	os.Exit(runCommandLine(ctx, os.Args[1:]))
+}
+
+func runCommandLine(ctx context.Context, arguments []string) int {
+	options := new(globalOptions)
+	root := newRootCommand(options)
+	root.SetArgs(arguments)
+	command, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return 0
+	}
+	code := exitFailure
+	if specific, ok := errors.AsType[exitError](err); ok {
+		code = specific.code
+	}
+	switch {
+	case !options.isCommandStarted:
+		code, err = exitUsage, fmt.Errorf("%w (see '%s --help')", err, command.CommandPath())
+	case ctx.Err() != nil:
+		code = exitCancelled
+	}
+	if options.json {
+		_ = json.NewEncoder(os.Stderr).Encode(map[string]any{"error": err.Error(), "code": code})
+	} else {
+		fmt.Fprintln(os.Stderr, "vulcan:", err)
+	}
+	return code
+}
