@@ -1,0 +1,161 @@
+package leaderclient
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
+)
+
+const (
+	// hedgeDelay is below the election timeout, so that the other replicas are
+	// already being asked when one of them wins.
+	hedgeDelay        = 500 * time.Millisecond
+	suspectHedgeDelay = 20 * time.Millisecond
+	// The first immediateRetryCount retries follow redirects without a pause.
+	immediateRetryCount = 2
+	minBackoff          = 2 * time.Millisecond
+	maxBackoff          = 100 * time.Millisecond
+	refreshInterval     = time.Second
+)
+
+// Call calls method on the leader of group, and retries until it has a definite
+// result. After the router's timeout or the end of ctx it returns an error of
+// the kind Unavailable, and the outcome is unknown.
+func Call[Request, Response any](
+	ctx context.Context, router *Router, group base.GroupID, method *rpc.Method[Request, Response], request *Request,
+) (*Response, error) {
+	return CallLongPoll(ctx, router, group, method, request, 0)
+}
+
+// CallLongPoll is Call for a request that a healthy leader holds for up to wait.
+func CallLongPoll[Request, Response any](
+	ctx context.Context, router *Router, group base.GroupID, method *rpc.Method[Request, Response], request *Request, wait time.Duration,
+) (*Response, error) {
+	c := &call[Request, Response]{
+		router: router, group: group, method: method, request: request,
+		wait: wait, deadline: time.Now().Add(router.options.Timeout + wait),
+	}
+	result := c.retry(ctx, nil)
+	return result.response, result.err
+}
+
+// call is the immutable description of one logical call.
+type call[Request, Response any] struct {
+	router   *Router
+	group    base.GroupID
+	method   *rpc.Method[Request, Response]
+	request  *Request
+	wait     time.Duration
+	deadline time.Time
+}
+
+type result[Response any] struct {
+	response *Response
+	err      error
+}
+
+// isDefinite reports whether a leader has executed or rejected the request.
+func (r result[Response]) isDefinite() bool {
+	if r.err == nil {
+		return true
+	}
+	kind := fserr.Classify(r.err).Kind
+	return kind != fserr.Unavailable && kind != fserr.NotLeader && kind != fserr.Overloaded
+}
+
+// retry asks replicas until the result is definite or the call has timed out.
+// It skips the nodes in pending, which have not answered an earlier attempt.
+func (c *call[Request, Response]) retry(ctx context.Context, pending []string) result[Response] {
+	address := c.router.chooseLeader(c.group, pending)
+	var lastErr error
+	for attemptIndex := 0; ; attemptIndex++ {
+		if address != "" {
+			attempted := c.attempt(ctx, address, pending)
+			if attempted.isDefinite() {
+				return attempted
+			}
+			lastErr = attempted.err
+		}
+		if err := c.waitBeforeRetry(ctx, attemptIndex); err != nil {
+			return result[Response]{err: errors.Join(c.describeFailure(lastErr), err)}
+		}
+		if time.Now().After(c.deadline) {
+			return result[Response]{err: c.describeFailure(lastErr)}
+		}
+		address = c.chooseNextAddress(address, lastErr, pending)
+	}
+}
+
+// attempt calls address on the caller's goroutine. If the node stays silent, a
+// timer's goroutine asks the other replicas, and cancels the call once it has
+// a definite result or has timed out.
+func (c *call[Request, Response]) attempt(ctx context.Context, address string, pending []string) result[Response] {
+	delay := hedgeDelay
+	if c.router.isSuspect(address) {
+		delay = suspectHedgeDelay
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	hedged := make(chan result[Response], 1)
+	timer := time.AfterFunc(min(c.wait+delay, time.Until(c.deadline)), func() {
+		hedged <- c.retry(ctx, append(slices.Clip(pending), address))
+		cancel()
+	})
+	var direct result[Response]
+	direct.response, direct.err = c.method.Call(ctx, c.router.options.Pool, address, c.request)
+	cancel()
+	var other result[Response]
+	wasHedged := !timer.Stop()
+	if wasHedged {
+		other = <-hedged
+	}
+	if direct.isDefinite() {
+		c.router.recordLeader(c.group, address)
+	} else if wasHedged && other.isDefinite() {
+		c.router.recordSuspect(address)
+		return other
+	}
+	return direct
+}
+
+func (c *call[Request, Response]) chooseNextAddress(previous string, lastErr error, pending []string) string {
+	if classified, ok := errors.AsType[*fserr.Error](lastErr); ok && previous != "" {
+		if classified.Kind == fserr.Overloaded {
+			return previous
+		}
+		if redirect := classified.Redirect; redirect != "" && redirect != previous && !slices.Contains(pending, redirect) {
+			return redirect
+		}
+	}
+	return c.router.chooseReplicaAfter(c.group, previous, pending)
+}
+
+// waitBeforeRetry sleeps for an exponential backoff with jitter.
+func (c *call[Request, Response]) waitBeforeRetry(ctx context.Context, attemptIndex int) error {
+	if attemptIndex < immediateRetryCount || ctx.Err() != nil {
+		return ctx.Err()
+	}
+	backoff := minBackoff << min(attemptIndex-immediateRetryCount, 16)
+	if backoff >= maxBackoff {
+		backoff = maxBackoff
+		c.router.refreshReplicas()
+	}
+	select {
+	case <-time.After(backoff/2 + rand.N(backoff/2)):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (c *call[Request, Response]) describeFailure(lastErr error) error {
+	if lastErr == nil {
+		return fserr.New(fserr.Unavailable, "no replica of group %d is known", c.group)
+	}
+	return fserr.New(fserr.Unavailable, "no leader of group %d answered (timeout %s): %v", c.group, c.router.options.Timeout, lastErr)
+}
