@@ -1,0 +1,29 @@
+// Package controlpb defines the cluster map and the RPC methods of the control
+// group and the garbage collector. Package controlclient calls them.
+package controlpb
+
+import (
+	"github.com/vulcan-fs/vulcan/internal/pki"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
+)
+
+const (
+	clientRoles = pki.RoleClient | pki.RoleAdmin
+	allRoles    = pki.RoleClient | pki.RoleAdmin | pki.RoleStorage | pki.RoleMeta
+)
+
+// Methods of the control leader. Other metadata nodes answer NotLeader, except
+// to a GetMap that is not linearizable. All are idempotent.
+var (
+	GetMap          = rpc.NewMethod[GetMapRequest, GetMapResponse](400, "control.GetMap", allRoles)
+	OpenSession     = rpc.NewMethod[OpenSessionRequest, OpenSessionResponse](401, "control.OpenSession", clientRoles)
+	RenewSession    = rpc.NewMethod[RenewSessionRequest, RenewSessionResponse](402, "control.RenewSession", clientRoles)
+	CloseSession    = rpc.NewMethod[CloseSessionRequest, CloseSessionResponse](403, "control.CloseSession", clientRoles)
+	RegisterStorage = rpc.NewMethod[RegisterStorageRequest, RegisterStorageResponse](404, "control.RegisterStorage", pki.RoleStorage)
+	Heartbeat       = rpc.NewMethod[HeartbeatRequest, HeartbeatResponse](405, "control.Heartbeat", pki.RoleStorage)
+	GetUsage        = rpc.NewMethod[GetUsageRequest, Usage](406, "control.GetUsage", clientRoles)
+)
+
+// GetMarks is served by the metadata node that ShardMarks names. It answers
+// NotFound once the node has discarded the cycle's marks.
+var GetMarks = rpc.NewBulkMethod[GetMarksRequest, GetMarksResponse](600, "gc.GetMarks", pki.RoleStorage|pki.RoleAdmin)
