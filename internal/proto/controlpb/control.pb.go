@@ -26,9 +26,11 @@ type GetMapRequest struct {
 	// The caller's map version, or 0.
 	KnownVersion uint64 `protobuf:"varint,1,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
 	// Only the control leader may answer, after a linearizable read.
-	Linearizable  bool `protobuf:"varint,2,opt,name=linearizable,proto3" json:"linearizable,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Linearizable bool `protobuf:"varint,2,opt,name=linearizable,proto3" json:"linearizable,omitempty"`
+	// How long the server may wait for a version above known_version.
+	WaitNanoseconds int64 `protobuf:"varint,3,opt,name=wait_nanoseconds,json=waitNanoseconds,proto3" json:"wait_nanoseconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetMapRequest) Reset() {
@@ -73,6 +75,13 @@ func (x *GetMapRequest) GetLinearizable() bool {
 		return x.Linearizable
 	}
 	return false
+}
+
+func (x *GetMapRequest) GetWaitNanoseconds() int64 {
+	if x != nil {
+		return x.WaitNanoseconds
+	}
+	return 0
 }
 
 type GetMapResponse struct {
@@ -945,10 +954,11 @@ var File_controlpb_control_proto protoreflect.FileDescriptor
 
 const file_controlpb_control_proto_rawDesc = "" +
 	"\n" +
-	"\x17controlpb/control.proto\x12\x0evulcan.control\x1a\x12controlpb/gc.proto\x1a\x13controlpb/map.proto\"X\n" +
+	"\x17controlpb/control.proto\x12\x0evulcan.control\x1a\x12controlpb/gc.proto\x1a\x13controlpb/map.proto\"\x83\x01\n" +
 	"\rGetMapRequest\x12#\n" +
 	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\x12\"\n" +
-	"\flinearizable\x18\x02 \x01(\bR\flinearizable\">\n" +
+	"\flinearizable\x18\x02 \x01(\bR\flinearizable\x12)\n" +
+	"\x10wait_nanoseconds\x18\x03 \x01(\x03R\x0fwaitNanoseconds\">\n" +
 	"\x0eGetMapResponse\x12,\n" +
 	"\x03map\x18\x01 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\">\n" +
 	"\x12OpenSessionRequest\x12\x12\n" +

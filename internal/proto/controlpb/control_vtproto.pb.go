@@ -27,6 +27,7 @@ func (m *GetMapRequest) CloneVT() *GetMapRequest {
 	r := new(GetMapRequest)
 	r.KnownVersion = m.KnownVersion
 	r.Linearizable = m.Linearizable
+	r.WaitNanoseconds = m.WaitNanoseconds
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -314,6 +315,9 @@ func (this *GetMapRequest) EqualVT(that *GetMapRequest) bool {
 		return false
 	}
 	if this.Linearizable != that.Linearizable {
+		return false
+	}
+	if this.WaitNanoseconds != that.WaitNanoseconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -705,6 +709,11 @@ func (m *GetMapRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WaitNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitNanoseconds))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Linearizable {
 		i--
@@ -1451,6 +1460,9 @@ func (m *GetMapRequest) SizeVT() (n int) {
 	if m.Linearizable {
 		n += 2
 	}
+	if m.WaitNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WaitNanoseconds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1801,6 +1813,25 @@ func (m *GetMapRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Linearizable = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitNanoseconds", wireType)
+			}
+			m.WaitNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaitNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

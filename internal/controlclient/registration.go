@@ -1,0 +1,106 @@
+package controlclient
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/watch"
+)
+
+// Registration is a storage node's membership of the cluster. It sends
+// heartbeats, keeps the client's map current and learns of GC cycles. It is
+// safe for concurrent use.
+type Registration struct {
+	client            *Client
+	nodeID            base.NodeID
+	registeredVersion uint64
+	getReport         func() *controlpb.StorageReport
+	cycle             watch.Value[*controlpb.GCCycle]
+	// cancelPoll abandons the heartbeat in flight.
+	cancelPoll atomic.Pointer[context.CancelFunc]
+
+	cancel context.CancelFunc
+	done   chan struct{}
+}
+
+// RegisterStorage announces a storage process and starts its heartbeats, each
+// of which calls getReport. It waits for a control leader until ctx ends. It
+// fails with fserr.Invalid if the node was removed or its disk belongs to
+// another cluster.
+func (c *Client) RegisterStorage(
+	ctx context.Context, request *controlpb.RegisterStorageRequest, getReport func() *controlpb.StorageReport,
+) (*Registration, error) {
+	response, err := Call(ctx, c, controlpb.RegisterStorage, request)
+	if err == nil {
+		err = c.ApplyMap(response.Map)
+	}
+	if err != nil {
+		return nil, err
+	}
+	registration := &Registration{
+		client:            c,
+		nodeID:            base.NodeID(response.NodeId),
+		registeredVersion: response.Map.StorageNodes[response.NodeId-1].RegisteredVersion,
+		getReport:         getReport,
+		done:              make(chan struct{}),
+	}
+	ctx, registration.cancel = context.WithCancel(context.WithoutCancel(ctx))
+	go registration.runHeartbeats(ctx)
+	return registration, nil
+}
+
+// NodeID returns the id of the storage node.
+func (r *Registration) NodeID() base.NodeID { return r.nodeID }
+
+// WatchCycle returns the latest GC cycle with complete marks, or nil, and a
+// channel that closes when a later one arrives.
+func (r *Registration) WatchCycle() (*controlpb.GCCycle, <-chan struct{}) { return r.cycle.Watch() }
+
+// SendReport makes the next heartbeat leave at once, for example after a sweep
+// or a repair pass. It does not block.
+func (r *Registration) SendReport() {
+	if cancel := r.cancelPoll.Load(); cancel != nil {
+		(*cancel)()
+	}
+}
+
+// Close stops the heartbeats.
+func (r *Registration) Close() {
+	r.cancel()
+	<-r.done
+}
+
+func (r *Registration) runHeartbeats(ctx context.Context) {
+	defer close(r.done)
+	for ctx.Err() == nil {
+		pollCtx, cancel := context.WithCancel(ctx)
+		r.cancelPoll.Store(&cancel)
+		r.client.pauseAfterFailure(pollCtx, "send a heartbeat", r.sendHeartbeat(pollCtx))
+		cancel()
+	}
+}
+
+func (r *Registration) sendHeartbeat(ctx context.Context) error {
+	response, err := callWithWait(ctx, r.client, controlpb.Heartbeat, pollWait, func() *controlpb.HeartbeatRequest {
+		return &controlpb.HeartbeatRequest{
+			NodeId:            uint32(r.nodeID),
+			RegisteredVersion: r.registeredVersion,
+			Report:            r.getReport(),
+			KnownMapVersion:   r.client.getMapVersion(),
+			KnownCycleEpoch:   r.cycle.Load().GetEpoch(),
+			WaitNanoseconds:   int64(pollWait),
+		}
+	})
+	if err != nil {
+		return err
+	}
+	if err := r.client.ApplyMap(response.Map); err != nil {
+		return err
+	}
+	if response.Cycle != nil {
+		r.cycle.Store(response.Cycle)
+	}
+	return nil
+}
