@@ -12,52 +12,45 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/leaderclient"
 	"github.com/vulcan-fs/vulcan/internal/placement"
 	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/watch"
 )
 
-const (
-	// The timeout of an attempt doubles after each failure, so that a silent
-	// node is abandoned soon and an overloaded one can still answer.
-	minAttemptTimeout = 700 * time.Millisecond
-	maxAttemptTimeout = 6 * time.Second
-	minRetryDelay     = 10 * time.Millisecond
-	maxRetryDelay     = 400 * time.Millisecond
-	// pollWait is how long the leader may hold a long poll.
-	pollWait = time.Second
-)
+// pollWait is how long the leader may hold a long poll.
+const pollWait = time.Second
 
 // Options configures a Client.
 type Options struct {
 	// MetaAddresses are metadata nodes to ask until the map names others.
 	MetaAddresses []string
-	Pool          *rpc.Pool
-	Logger        *slog.Logger
+	// Endpoint makes the calls, and is told the revoked names of each map.
+	Endpoint *rpc.Endpoint
+	// Timeout bounds each call to a leader. 0 means leaderclient.DefaultTimeout.
+	Timeout time.Duration
+	Logger  *slog.Logger
 	// InitialMap is a map that the process stored earlier, or nil.
 	InitialMap *placement.Map
 }
 
 // Client calls the control group and caches the cluster map. It is safe for
-// concurrent use. It has no goroutine: a Session, a Registration or FollowMap
-// keeps the map current.
+// concurrent use. It has no goroutine: a Session or a Registration keeps
+// the map current.
 type Client struct {
 	seedAddresses []string
-	pool          *rpc.Pool
+	endpoint      *rpc.Endpoint
+	router        *leaderclient.Router
 	logger        *slog.Logger
 
-	// leaderAddress is the node that answered last.
-	leaderAddress atomic.Pointer[string]
-	clusterMap    watch.Value[*placement.Map]
+	clusterMap watch.Value[*placement.Map]
 	// applyMu serializes the updates of clusterMap.
 	applyMu sync.Mutex
 
@@ -72,16 +65,27 @@ type Client struct {
 func New(options Options) *Client {
 	client := &Client{
 		seedAddresses: options.MetaAddresses,
-		pool:          options.Pool,
+		endpoint:      options.Endpoint,
 		logger:        cmp.Or(options.Logger, slog.Default()),
 		refreshSlot:   make(chan struct{}, 1),
 	}
-	client.clusterMap.Store(options.InitialMap)
+	client.router = leaderclient.New(leaderclient.Options{
+		Pool:            options.Endpoint.Pool,
+		GetReplicas:     client.listReplicas,
+		RefreshReplicas: client.refreshReplicas,
+		Timeout:         options.Timeout,
+	})
+	if options.InitialMap != nil {
+		client.installMap(options.InitialMap)
+	}
 	return client
 }
 
 // Pool returns the connection pool of the client.
-func (c *Client) Pool() *rpc.Pool { return c.pool }
+func (c *Client) Pool() *rpc.Pool { return c.endpoint.Pool }
+
+// Router returns a router to the leaders of all groups of the cached map.
+func (c *Client) Router() *leaderclient.Router { return c.router }
 
 // Map returns the cached map without blocking. It is nil until OpenSession,
 // RegisterStorage, WaitForMap or RefreshMap has succeeded.
@@ -108,9 +112,14 @@ func (c *Client) ApplyMap(update *controlpb.ClusterMap) error {
 	current := c.Map()
 	next, err := cmp.Or(current, new(placement.Map)).Apply(update)
 	if err == nil && next != current {
-		c.clusterMap.Store(next)
+		c.installMap(next)
 	}
 	return err
+}
+
+func (c *Client) installMap(next *placement.Map) {
+	c.endpoint.SetRevokedNames(next.Record().RevokedNames)
+	c.clusterMap.Store(next)
 }
 
 // WaitForMap returns a map with at least the given version, which any metadata
@@ -125,7 +134,7 @@ func (c *Client) WaitForMap(ctx context.Context, version base.MapVersion) (*plac
 }
 
 // RefreshMap returns a map that contains every change made before the call.
-// It waits for a control leader until ctx ends. Concurrent calls share a fetch.
+// It needs a control leader. Concurrent calls share a fetch.
 func (c *Client) RefreshMap(ctx context.Context) (*placement.Map, error) {
 	startedBefore := c.startedRefresh.Load()
 	select {
@@ -144,17 +153,9 @@ func (c *Client) RefreshMap(ctx context.Context) (*placement.Map, error) {
 	return c.Map(), nil
 }
 
-// FollowMap keeps the map current until ctx ends. It is for a process that has
-// neither a Session nor a Registration.
-func (c *Client) FollowMap(ctx context.Context) {
-	for ctx.Err() == nil {
-		c.pauseAfterFailure(ctx, "fetch the cluster map", c.fetchMap(ctx, true, pollWait))
-	}
-}
-
 func (c *Client) fetchMap(ctx context.Context, linearizable bool, wait time.Duration) error {
-	response, err := callWithWait(ctx, c, controlpb.GetMap, wait, func() *controlpb.GetMapRequest {
-		return &controlpb.GetMapRequest{KnownVersion: c.getMapVersion(), Linearizable: linearizable, WaitNanoseconds: int64(wait)}
+	response, err := Poll(ctx, c, controlpb.GetMap, &controlpb.GetMapRequest{
+		KnownVersion: c.getMapVersion(), Linearizable: linearizable, WaitNanoseconds: int64(wait),
 	})
 	if err != nil {
 		return err
@@ -167,70 +168,41 @@ func (c *Client) GetUsage(ctx context.Context) (*controlpb.Usage, error) {
 	return Call(ctx, c, controlpb.GetUsage, &controlpb.GetUsageRequest{})
 }
 
-// Call calls an idempotent method of the control leader. It follows redirects
-// and retries transient failures until ctx ends.
+// Call calls a method of the control leader. It follows redirects and retries
+// transient failures until the client's timeout.
 func Call[Request, Response any](ctx context.Context, c *Client, method *rpc.Method[Request, Response], request *Request) (*Response, error) {
-	return callWithWait(ctx, c, method, 0, func() *Request { return request })
+	return leaderclient.Call(ctx, c.router, base.ControlGroup, method, request)
 }
 
-// callWithWait is Call for a long poll that the server may hold for wait.
-// buildRequest runs before each attempt.
-func callWithWait[Request, Response any](
-	ctx context.Context, c *Client, method *rpc.Method[Request, Response], wait time.Duration, buildRequest func() *Request,
-) (*Response, error) {
-	addresses := c.listAddresses()
-	if len(addresses) == 0 {
-		return nil, fserr.New(fserr.Invalid, "no metadata address is configured")
-	}
-	address := addresses[0]
-	if leader := c.leaderAddress.Load(); leader != nil {
-		address = *leader
-	}
-	nextIndex := slices.Index(addresses, address) + 1
-	timeout, delay := minAttemptTimeout, minRetryDelay
-	for attempt := 0; ; attempt++ {
-		attemptCtx, cancel := context.WithTimeout(ctx, wait+timeout)
-		response, err := method.Call(attemptCtx, c.pool, address, buildRequest())
-		if attemptCtx.Err() != nil {
-			timeout = min(2*timeout, maxAttemptTimeout)
-		}
-		cancel()
-		if err == nil {
-			c.leaderAddress.Store(&address)
-			return response, nil
-		}
-		failure := fserr.Classify(err)
-		if failure.Kind != fserr.NotLeader && failure.Kind != fserr.Unavailable && failure.Kind != fserr.Overloaded {
-			return nil, err
-		}
-		c.leaderAddress.Store(nil)
-		address = cmp.Or(failure.Redirect, addresses[nextIndex%len(addresses)])
-		if failure.Redirect == "" {
-			nextIndex++
-		}
-		if attempt == 0 && ctx.Err() == nil {
-			continue
-		}
-		if !sleep(ctx, delay/2+rand.N(delay)) {
-			return nil, fserr.New(fserr.Unavailable, "no control leader answered (%v); last error: %v", context.Cause(ctx), err)
-		}
-		delay = min(2*delay, maxRetryDelay)
-	}
+// Poll is Call for a long poll.
+func Poll[Request, Response any, RequestPointer interface {
+	*Request
+	GetWaitNanoseconds() int64
+}](ctx context.Context, c *Client, method *rpc.Method[Request, Response], request RequestPointer) (*Response, error) {
+	return leaderclient.CallLongPoll(ctx, c.router, base.ControlGroup, method, request, time.Duration(request.GetWaitNanoseconds()))
 }
 
-// listAddresses returns the control group's replicas, then the other seeds.
-func (c *Client) listAddresses() []string {
-	current := c.Map()
-	if current == nil {
-		return c.seedAddresses
+// listReplicas returns the addresses of the replicas of group. For the control
+// group the seeds follow, as they redirect when the cached map is obsolete.
+func (c *Client) listReplicas(group base.GroupID) []string {
+	var addresses []string
+	if current := c.Map(); current != nil {
+		addresses = current.GetReplicaAddresses(group)
 	}
-	addresses := current.GetReplicaAddresses(base.ControlGroup)
-	for _, address := range c.seedAddresses {
-		if !slices.Contains(addresses, address) {
-			addresses = append(addresses, address)
+	if group == base.ControlGroup {
+		for _, address := range c.seedAddresses {
+			if !slices.Contains(addresses, address) {
+				addresses = append(addresses, address)
+			}
 		}
 	}
 	return addresses
+}
+
+func (c *Client) refreshReplicas(ctx context.Context) {
+	if err := c.fetchMap(ctx, false, 0); err != nil {
+		c.logger.Debug("cluster map refresh failed", "error", err)
+	}
 }
 
 // pauseAfterFailure logs the failure of a background call, if it failed, and
@@ -238,16 +210,9 @@ func (c *Client) listAddresses() []string {
 func (c *Client) pauseAfterFailure(ctx context.Context, operation string, err error) {
 	if err != nil && ctx.Err() == nil {
 		c.logger.Warn("control call failed", "operation", operation, "error", err)
-		sleep(ctx, pollWait)
-	}
-}
-
-// sleep reports whether duration elapsed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
+		select {
+		case <-time.After(pollWait):
+		case <-ctx.Done():
+		}
 	}
 }

@@ -40,7 +40,7 @@ func (c *Client) FetchMarks(ctx context.Context, cycle *controlpb.GCCycle, group
 	fetches.SetLimit(marksConcurrency)
 	for index, shard := range cycle.Shards {
 		fetches.Go(func() (err error) {
-			request := &controlpb.GetMarksRequest{CycleEpoch: cycle.Epoch, ShardId: shard.ShardId, Groups: groupNumbers}
+			request := &controlpb.GetMarksRequest{SetId: shard.SetId, Groups: groupNumbers}
 			if shardMarks[index], err = c.fetchShardMarks(ctx, shard, request); err != nil {
 				return fmt.Errorf("fetch the marks of shard %d in cycle %d: %w", shard.ShardId, cycle.Epoch, err)
 			}
@@ -61,7 +61,9 @@ func (c *Client) checkCoverage(ctx context.Context, cycle *controlpb.GCCycle) er
 	if err != nil {
 		return err
 	}
-	isShard := func(marks *controlpb.ShardMarks, shard base.GroupID) bool { return base.GroupID(marks.ShardId) == shard }
+	isShard := func(marks *controlpb.ShardMarks, shard base.GroupID) bool {
+		return base.GroupID(marks.ShardId) == shard
+	}
 	if shards := clusterMap.GetShards(); !slices.EqualFunc(cycle.Shards, shards, isShard) {
 		return fserr.New(fserr.Invalid, "GC cycle %d lists %d shards, expected shards 1 to %d", cycle.Epoch, len(cycle.Shards), len(shards))
 	}
@@ -73,7 +75,7 @@ func (c *Client) fetchShardMarks(ctx context.Context, shard *controlpb.ShardMark
 	for shard.MarkCount > 0 {
 		request.Offset = uint64(len(marks))
 		pageCtx, cancel := context.WithTimeout(ctx, marksPageTimeout)
-		response, page, err := controlpb.GetMarks.Call(pageCtx, c.pool, shard.Address, request, nil)
+		response, page, err := controlpb.GetMarks.Call(pageCtx, c.Pool(), shard.Address, request, nil)
 		cancel()
 		if err != nil {
 			return nil, err

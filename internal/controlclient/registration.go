@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
 	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/watch"
 )
@@ -13,11 +14,11 @@ import (
 // heartbeats, keeps the client's map current and learns of GC cycles. It is
 // safe for concurrent use.
 type Registration struct {
-	client            *Client
-	nodeID            base.NodeID
-	registeredVersion uint64
-	getReport         func() *controlpb.StorageReport
-	cycle             watch.Value[*controlpb.GCCycle]
+	client    *Client
+	nodeID    base.NodeID
+	address   string
+	getReport func() *controlpb.StorageReport
+	cycle     watch.Value[*controlpb.GCCycle]
 	// cancelPoll abandons the heartbeat in flight.
 	cancelPoll atomic.Pointer[context.CancelFunc]
 
@@ -33,6 +34,10 @@ func (c *Client) RegisterStorage(
 	ctx context.Context, request *controlpb.RegisterStorageRequest, getReport func() *controlpb.StorageReport,
 ) (*Registration, error) {
 	response, err := Call(ctx, c, controlpb.RegisterStorage, request)
+	for fserr.Is(err, fserr.Unavailable) && ctx.Err() == nil {
+		c.pauseAfterFailure(ctx, "register the storage node", err)
+		response, err = Call(ctx, c, controlpb.RegisterStorage, request)
+	}
 	if err == nil {
 		err = c.ApplyMap(response.Map)
 	}
@@ -40,11 +45,11 @@ func (c *Client) RegisterStorage(
 		return nil, err
 	}
 	registration := &Registration{
-		client:            c,
-		nodeID:            base.NodeID(response.NodeId),
-		registeredVersion: response.Map.StorageNodes[response.NodeId-1].RegisteredVersion,
-		getReport:         getReport,
-		done:              make(chan struct{}),
+		client:    c,
+		nodeID:    base.NodeID(response.NodeId),
+		address:   request.Address,
+		getReport: getReport,
+		done:      make(chan struct{}),
 	}
 	ctx, registration.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	go registration.runHeartbeats(ctx)
@@ -83,15 +88,13 @@ func (r *Registration) runHeartbeats(ctx context.Context) {
 }
 
 func (r *Registration) sendHeartbeat(ctx context.Context) error {
-	response, err := callWithWait(ctx, r.client, controlpb.Heartbeat, pollWait, func() *controlpb.HeartbeatRequest {
-		return &controlpb.HeartbeatRequest{
-			NodeId:            uint32(r.nodeID),
-			RegisteredVersion: r.registeredVersion,
-			Report:            r.getReport(),
-			KnownMapVersion:   r.client.getMapVersion(),
-			KnownCycleEpoch:   r.cycle.Load().GetEpoch(),
-			WaitNanoseconds:   int64(pollWait),
-		}
+	response, err := Poll(ctx, r.client, controlpb.Heartbeat, &controlpb.HeartbeatRequest{
+		NodeId:          uint32(r.nodeID),
+		Address:         r.address,
+		Report:          r.getReport(),
+		KnownMapVersion: r.client.getMapVersion(),
+		KnownCycleEpoch: r.cycle.Load().GetEpoch(),
+		WaitNanoseconds: int64(pollWait),
 	})
 	if err != nil {
 		return err

@@ -117,18 +117,16 @@ func (s *Session) runRenewals(ctx context.Context) {
 
 func (s *Session) renew(ctx context.Context) error {
 	state := s.state.Load()
-	response, err := callWithWait(ctx, s.client, controlpb.RenewSession, pollWait, func() *controlpb.RenewSessionRequest {
-		oldestEpoch, wait := s.pins.raiseFloor(), pollWait
-		if oldestEpoch < state.Epoch {
-			wait = laggingPollWait
-		}
-		return &controlpb.RenewSessionRequest{
-			SessionId:       uint64(state.ID),
-			OldestEpoch:     uint64(oldestEpoch),
-			KnownEpoch:      uint64(state.Epoch),
-			KnownMapVersion: s.client.getMapVersion(),
-			WaitNanoseconds: int64(wait),
-		}
+	oldestEpoch, wait := s.pins.raiseFloor(), pollWait
+	if oldestEpoch < state.Epoch {
+		wait = laggingPollWait
+	}
+	response, err := Poll(ctx, s.client, controlpb.RenewSession, &controlpb.RenewSessionRequest{
+		SessionId:       uint64(state.ID),
+		OldestEpoch:     uint64(oldestEpoch),
+		KnownEpoch:      uint64(state.Epoch),
+		KnownMapVersion: s.client.getMapVersion(),
+		WaitNanoseconds: int64(wait),
 	})
 	if err != nil {
 		return err

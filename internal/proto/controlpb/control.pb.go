@@ -712,10 +712,10 @@ type HeartbeatRequest struct {
 	KnownMapVersion uint64                 `protobuf:"varint,3,opt,name=known_map_version,json=knownMapVersion,proto3" json:"known_map_version,omitempty"`
 	KnownCycleEpoch uint64                 `protobuf:"varint,4,opt,name=known_cycle_epoch,json=knownCycleEpoch,proto3" json:"known_cycle_epoch,omitempty"`
 	WaitNanoseconds int64                  `protobuf:"varint,5,opt,name=wait_nanoseconds,json=waitNanoseconds,proto3" json:"wait_nanoseconds,omitempty"`
-	// The registered_version of this process. A superseded process is refused.
-	RegisteredVersion uint64 `protobuf:"varint,6,opt,name=registered_version,json=registeredVersion,proto3" json:"registered_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A process is refused once another one has registered its name elsewhere.
+	Address       string `protobuf:"bytes,6,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -783,11 +783,11 @@ func (x *HeartbeatRequest) GetWaitNanoseconds() int64 {
 	return 0
 }
 
-func (x *HeartbeatRequest) GetRegisteredVersion() uint64 {
+func (x *HeartbeatRequest) GetAddress() string {
 	if x != nil {
-		return x.RegisteredVersion
+		return x.Address
 	}
-	return 0
+	return ""
 }
 
 type HeartbeatResponse struct {
@@ -844,6 +844,188 @@ func (x *HeartbeatResponse) GetCycle() *GCCycle {
 	return nil
 }
 
+// MetadataHeartbeatRequest registers a metadata node and reports the groups
+// that it leads. It is a long poll for a newer map.
+type MetadataHeartbeatRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 until the node has founded or joined the cluster.
+	NodeId          uint32         `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Name            string         `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Address         string         `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	FailureDomain   string         `protobuf:"bytes,4,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
+	Groups          []*GroupReport `protobuf:"bytes,5,rep,name=groups,proto3" json:"groups,omitempty"`
+	KnownMapVersion uint64         `protobuf:"varint,6,opt,name=known_map_version,json=knownMapVersion,proto3" json:"known_map_version,omitempty"`
+	WaitNanoseconds int64          `protobuf:"varint,7,opt,name=wait_nanoseconds,json=waitNanoseconds,proto3" json:"wait_nanoseconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *MetadataHeartbeatRequest) Reset() {
+	*x = MetadataHeartbeatRequest{}
+	mi := &file_controlpb_control_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MetadataHeartbeatRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MetadataHeartbeatRequest) ProtoMessage() {}
+
+func (x *MetadataHeartbeatRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_control_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MetadataHeartbeatRequest.ProtoReflect.Descriptor instead.
+func (*MetadataHeartbeatRequest) Descriptor() ([]byte, []int) {
+	return file_controlpb_control_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *MetadataHeartbeatRequest) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *MetadataHeartbeatRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *MetadataHeartbeatRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *MetadataHeartbeatRequest) GetFailureDomain() string {
+	if x != nil {
+		return x.FailureDomain
+	}
+	return ""
+}
+
+func (x *MetadataHeartbeatRequest) GetGroups() []*GroupReport {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *MetadataHeartbeatRequest) GetKnownMapVersion() uint64 {
+	if x != nil {
+		return x.KnownMapVersion
+	}
+	return 0
+}
+
+func (x *MetadataHeartbeatRequest) GetWaitNanoseconds() int64 {
+	if x != nil {
+		return x.WaitNanoseconds
+	}
+	return 0
+}
+
+// GroupReport is a leader's view of its Raft group.
+type GroupReport struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	GroupId  uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Term     uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	LeaderId uint32                 `protobuf:"varint,3,opt,name=leader_id,json=leaderId,proto3" json:"leader_id,omitempty"`
+	// The nodes that the group is moving to, or is on.
+	MemberIds []uint32 `protobuf:"varint,4,rep,packed,name=member_ids,json=memberIds,proto3" json:"member_ids,omitempty"`
+	VoterIds  []uint32 `protobuf:"varint,5,rep,packed,name=voter_ids,json=voterIds,proto3" json:"voter_ids,omitempty"`
+	// Exactly the members vote, and no replica is catching up.
+	IsSettled     bool `protobuf:"varint,6,opt,name=is_settled,json=isSettled,proto3" json:"is_settled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupReport) Reset() {
+	*x = GroupReport{}
+	mi := &file_controlpb_control_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupReport) ProtoMessage() {}
+
+func (x *GroupReport) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_control_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupReport.ProtoReflect.Descriptor instead.
+func (*GroupReport) Descriptor() ([]byte, []int) {
+	return file_controlpb_control_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *GroupReport) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *GroupReport) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *GroupReport) GetLeaderId() uint32 {
+	if x != nil {
+		return x.LeaderId
+	}
+	return 0
+}
+
+func (x *GroupReport) GetMemberIds() []uint32 {
+	if x != nil {
+		return x.MemberIds
+	}
+	return nil
+}
+
+func (x *GroupReport) GetVoterIds() []uint32 {
+	if x != nil {
+		return x.VoterIds
+	}
+	return nil
+}
+
+func (x *GroupReport) GetIsSettled() bool {
+	if x != nil {
+		return x.IsSettled
+	}
+	return false
+}
+
 type GetUsageRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -852,7 +1034,7 @@ type GetUsageRequest struct {
 
 func (x *GetUsageRequest) Reset() {
 	*x = GetUsageRequest{}
-	mi := &file_controlpb_control_proto_msgTypes[13]
+	mi := &file_controlpb_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +1046,7 @@ func (x *GetUsageRequest) String() string {
 func (*GetUsageRequest) ProtoMessage() {}
 
 func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[13]
+	mi := &file_controlpb_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +1059,7 @@ func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetUsageRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{13}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{15}
 }
 
 // Usage holds the statfs figures. Bytes are logical: raw bytes divided by the
@@ -894,7 +1076,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_controlpb_control_proto_msgTypes[14]
+	mi := &file_controlpb_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +1088,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[14]
+	mi := &file_controlpb_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +1101,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{14}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Usage) GetCapacityBytes() uint64 {
@@ -1008,17 +1190,34 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\vswept_bytes\x18\t \x01(\x04R\n" +
 	"sweptBytes\x12\x18\n" +
 	"\aproblem\x18\n" +
-	" \x01(\tR\aproblem\"\x94\x02\n" +
+	" \x01(\tR\aproblem\"\xff\x01\n" +
 	"\x10HeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x125\n" +
 	"\x06report\x18\x02 \x01(\v2\x1d.vulcan.control.StorageReportR\x06report\x12*\n" +
 	"\x11known_map_version\x18\x03 \x01(\x04R\x0fknownMapVersion\x12*\n" +
 	"\x11known_cycle_epoch\x18\x04 \x01(\x04R\x0fknownCycleEpoch\x12)\n" +
-	"\x10wait_nanoseconds\x18\x05 \x01(\x03R\x0fwaitNanoseconds\x12-\n" +
-	"\x12registered_version\x18\x06 \x01(\x04R\x11registeredVersion\"p\n" +
+	"\x10wait_nanoseconds\x18\x05 \x01(\x03R\x0fwaitNanoseconds\x12\x18\n" +
+	"\aaddress\x18\x06 \x01(\tR\aaddress\"p\n" +
 	"\x11HeartbeatResponse\x12,\n" +
 	"\x03map\x18\x01 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\x12-\n" +
-	"\x05cycle\x18\x02 \x01(\v2\x17.vulcan.control.GCCycleR\x05cycle\"\x11\n" +
+	"\x05cycle\x18\x02 \x01(\v2\x17.vulcan.control.GCCycleR\x05cycle\"\x94\x02\n" +
+	"\x18MetadataHeartbeatRequest\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\x12%\n" +
+	"\x0efailure_domain\x18\x04 \x01(\tR\rfailureDomain\x123\n" +
+	"\x06groups\x18\x05 \x03(\v2\x1b.vulcan.control.GroupReportR\x06groups\x12*\n" +
+	"\x11known_map_version\x18\x06 \x01(\x04R\x0fknownMapVersion\x12)\n" +
+	"\x10wait_nanoseconds\x18\a \x01(\x03R\x0fwaitNanoseconds\"\xb4\x01\n" +
+	"\vGroupReport\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
+	"\tleader_id\x18\x03 \x01(\rR\bleaderId\x12\x1d\n" +
+	"\n" +
+	"member_ids\x18\x04 \x03(\rR\tmemberIds\x12\x1b\n" +
+	"\tvoter_ids\x18\x05 \x03(\rR\bvoterIds\x12\x1d\n" +
+	"\n" +
+	"is_settled\x18\x06 \x01(\bR\tisSettled\"\x11\n" +
 	"\x0fGetUsageRequest\"\x97\x01\n" +
 	"\x05Usage\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
@@ -1040,38 +1239,41 @@ func file_controlpb_control_proto_rawDescGZIP() []byte {
 	return file_controlpb_control_proto_rawDescData
 }
 
-var file_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_controlpb_control_proto_goTypes = []any{
-	(*GetMapRequest)(nil),           // 0: vulcan.control.GetMapRequest
-	(*GetMapResponse)(nil),          // 1: vulcan.control.GetMapResponse
-	(*OpenSessionRequest)(nil),      // 2: vulcan.control.OpenSessionRequest
-	(*OpenSessionResponse)(nil),     // 3: vulcan.control.OpenSessionResponse
-	(*RenewSessionRequest)(nil),     // 4: vulcan.control.RenewSessionRequest
-	(*RenewSessionResponse)(nil),    // 5: vulcan.control.RenewSessionResponse
-	(*CloseSessionRequest)(nil),     // 6: vulcan.control.CloseSessionRequest
-	(*CloseSessionResponse)(nil),    // 7: vulcan.control.CloseSessionResponse
-	(*RegisterStorageRequest)(nil),  // 8: vulcan.control.RegisterStorageRequest
-	(*RegisterStorageResponse)(nil), // 9: vulcan.control.RegisterStorageResponse
-	(*StorageReport)(nil),           // 10: vulcan.control.StorageReport
-	(*HeartbeatRequest)(nil),        // 11: vulcan.control.HeartbeatRequest
-	(*HeartbeatResponse)(nil),       // 12: vulcan.control.HeartbeatResponse
-	(*GetUsageRequest)(nil),         // 13: vulcan.control.GetUsageRequest
-	(*Usage)(nil),                   // 14: vulcan.control.Usage
-	(*ClusterMap)(nil),              // 15: vulcan.control.ClusterMap
-	(*GCCycle)(nil),                 // 16: vulcan.control.GCCycle
+	(*GetMapRequest)(nil),            // 0: vulcan.control.GetMapRequest
+	(*GetMapResponse)(nil),           // 1: vulcan.control.GetMapResponse
+	(*OpenSessionRequest)(nil),       // 2: vulcan.control.OpenSessionRequest
+	(*OpenSessionResponse)(nil),      // 3: vulcan.control.OpenSessionResponse
+	(*RenewSessionRequest)(nil),      // 4: vulcan.control.RenewSessionRequest
+	(*RenewSessionResponse)(nil),     // 5: vulcan.control.RenewSessionResponse
+	(*CloseSessionRequest)(nil),      // 6: vulcan.control.CloseSessionRequest
+	(*CloseSessionResponse)(nil),     // 7: vulcan.control.CloseSessionResponse
+	(*RegisterStorageRequest)(nil),   // 8: vulcan.control.RegisterStorageRequest
+	(*RegisterStorageResponse)(nil),  // 9: vulcan.control.RegisterStorageResponse
+	(*StorageReport)(nil),            // 10: vulcan.control.StorageReport
+	(*HeartbeatRequest)(nil),         // 11: vulcan.control.HeartbeatRequest
+	(*HeartbeatResponse)(nil),        // 12: vulcan.control.HeartbeatResponse
+	(*MetadataHeartbeatRequest)(nil), // 13: vulcan.control.MetadataHeartbeatRequest
+	(*GroupReport)(nil),              // 14: vulcan.control.GroupReport
+	(*GetUsageRequest)(nil),          // 15: vulcan.control.GetUsageRequest
+	(*Usage)(nil),                    // 16: vulcan.control.Usage
+	(*ClusterMap)(nil),               // 17: vulcan.control.ClusterMap
+	(*GCCycle)(nil),                  // 18: vulcan.control.GCCycle
 }
 var file_controlpb_control_proto_depIdxs = []int32{
-	15, // 0: vulcan.control.GetMapResponse.map:type_name -> vulcan.control.ClusterMap
-	15, // 1: vulcan.control.RenewSessionResponse.map:type_name -> vulcan.control.ClusterMap
-	15, // 2: vulcan.control.RegisterStorageResponse.map:type_name -> vulcan.control.ClusterMap
+	17, // 0: vulcan.control.GetMapResponse.map:type_name -> vulcan.control.ClusterMap
+	17, // 1: vulcan.control.RenewSessionResponse.map:type_name -> vulcan.control.ClusterMap
+	17, // 2: vulcan.control.RegisterStorageResponse.map:type_name -> vulcan.control.ClusterMap
 	10, // 3: vulcan.control.HeartbeatRequest.report:type_name -> vulcan.control.StorageReport
-	15, // 4: vulcan.control.HeartbeatResponse.map:type_name -> vulcan.control.ClusterMap
-	16, // 5: vulcan.control.HeartbeatResponse.cycle:type_name -> vulcan.control.GCCycle
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	17, // 4: vulcan.control.HeartbeatResponse.map:type_name -> vulcan.control.ClusterMap
+	18, // 5: vulcan.control.HeartbeatResponse.cycle:type_name -> vulcan.control.GCCycle
+	14, // 6: vulcan.control.MetadataHeartbeatRequest.groups:type_name -> vulcan.control.GroupReport
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_control_proto_init() }
@@ -1087,7 +1289,7 @@ func file_controlpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controlpb_control_proto_rawDesc), len(file_controlpb_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -27,11 +27,15 @@ const (
 type GCCycle struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The epoch to which the cycle advanced. It identifies the cycle.
-	Epoch         uint64        `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Horizon       uint64        `protobuf:"varint,2,opt,name=horizon,proto3" json:"horizon,omitempty"`
-	Shards        []*ShardMarks `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Epoch   uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Horizon uint64 `protobuf:"varint,2,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	// One per shard, in order of id.
+	Shards []*ShardMarks `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
+	// The age up to which the cycle kept replaced and deleted versions.
+	RetentionNanoseconds int64 `protobuf:"varint,4,opt,name=retention_nanoseconds,json=retentionNanoseconds,proto3" json:"retention_nanoseconds,omitempty"`
+	DurationNanoseconds  int64 `protobuf:"varint,5,opt,name=duration_nanoseconds,json=durationNanoseconds,proto3" json:"duration_nanoseconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *GCCycle) Reset() {
@@ -85,13 +89,29 @@ func (x *GCCycle) GetShards() []*ShardMarks {
 	return nil
 }
 
+func (x *GCCycle) GetRetentionNanoseconds() int64 {
+	if x != nil {
+		return x.RetentionNanoseconds
+	}
+	return 0
+}
+
+func (x *GCCycle) GetDurationNanoseconds() int64 {
+	if x != nil {
+		return x.DurationNanoseconds
+	}
+	return 0
+}
+
 // ShardMarks locates the marks of one shard in one cycle.
 type ShardMarks struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	ShardId uint32                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
 	// The metadata node that serves the marks.
-	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	MarkCount     uint64 `protobuf:"varint,3,opt,name=mark_count,json=markCount,proto3" json:"mark_count,omitempty"`
+	Address   string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	MarkCount uint64 `protobuf:"varint,3,opt,name=mark_count,json=markCount,proto3" json:"mark_count,omitempty"`
+	// Random, so that pages of two scans are never combined.
+	SetId         uint64 `protobuf:"fixed64,4,opt,name=set_id,json=setId,proto3" json:"set_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -147,23 +167,145 @@ func (x *ShardMarks) GetMarkCount() uint64 {
 	return 0
 }
 
-// GetMarksRequest asks for one page of a shard's marks. A mark is the first 8
-// bytes of a block hash. The response payload holds marks in ascending order.
-type GetMarksRequest struct {
+func (x *ShardMarks) GetSetId() uint64 {
+	if x != nil {
+		return x.SetId
+	}
+	return 0
+}
+
+// BuildMarksRequest starts a scan of a shard, unless the node has started one
+// for this cycle, and waits for it for up to wait_nanoseconds.
+type BuildMarksRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	CycleEpoch uint64                 `protobuf:"varint,1,opt,name=cycle_epoch,json=cycleEpoch,proto3" json:"cycle_epoch,omitempty"`
 	ShardId    uint32                 `protobuf:"varint,2,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	// The scan reads a snapshot whose fence is at least the horizon.
+	Horizon         uint64 `protobuf:"varint,3,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	WaitNanoseconds int64  `protobuf:"varint,4,opt,name=wait_nanoseconds,json=waitNanoseconds,proto3" json:"wait_nanoseconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *BuildMarksRequest) Reset() {
+	*x = BuildMarksRequest{}
+	mi := &file_controlpb_gc_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BuildMarksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BuildMarksRequest) ProtoMessage() {}
+
+func (x *BuildMarksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_gc_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BuildMarksRequest.ProtoReflect.Descriptor instead.
+func (*BuildMarksRequest) Descriptor() ([]byte, []int) {
+	return file_controlpb_gc_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *BuildMarksRequest) GetCycleEpoch() uint64 {
+	if x != nil {
+		return x.CycleEpoch
+	}
+	return 0
+}
+
+func (x *BuildMarksRequest) GetShardId() uint32 {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
+func (x *BuildMarksRequest) GetHorizon() uint64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
+}
+
+func (x *BuildMarksRequest) GetWaitNanoseconds() int64 {
+	if x != nil {
+		return x.WaitNanoseconds
+	}
+	return 0
+}
+
+type BuildMarksResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent while the scan runs.
+	Marks         *ShardMarks `protobuf:"bytes,1,opt,name=marks,proto3" json:"marks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BuildMarksResponse) Reset() {
+	*x = BuildMarksResponse{}
+	mi := &file_controlpb_gc_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BuildMarksResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BuildMarksResponse) ProtoMessage() {}
+
+func (x *BuildMarksResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_gc_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BuildMarksResponse.ProtoReflect.Descriptor instead.
+func (*BuildMarksResponse) Descriptor() ([]byte, []int) {
+	return file_controlpb_gc_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *BuildMarksResponse) GetMarks() *ShardMarks {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
+// GetMarksRequest asks for one page of a shard's marks. A mark is the first 8
+// bytes of a block hash. The response payload holds marks in ascending order.
+type GetMarksRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	SetId uint64                 `protobuf:"fixed64,1,opt,name=set_id,json=setId,proto3" json:"set_id,omitempty"`
 	// Placement groups in ascending order.
-	Groups []uint32 `protobuf:"varint,3,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	Groups []uint32 `protobuf:"varint,2,rep,packed,name=groups,proto3" json:"groups,omitempty"`
 	// The number of marks of these groups that earlier pages returned.
-	Offset        uint64 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
+	Offset        uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetMarksRequest) Reset() {
 	*x = GetMarksRequest{}
-	mi := &file_controlpb_gc_proto_msgTypes[2]
+	mi := &file_controlpb_gc_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -175,7 +317,7 @@ func (x *GetMarksRequest) String() string {
 func (*GetMarksRequest) ProtoMessage() {}
 
 func (x *GetMarksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_gc_proto_msgTypes[2]
+	mi := &file_controlpb_gc_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -188,19 +330,12 @@ func (x *GetMarksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMarksRequest.ProtoReflect.Descriptor instead.
 func (*GetMarksRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_gc_proto_rawDescGZIP(), []int{2}
+	return file_controlpb_gc_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *GetMarksRequest) GetCycleEpoch() uint64 {
+func (x *GetMarksRequest) GetSetId() uint64 {
 	if x != nil {
-		return x.CycleEpoch
-	}
-	return 0
-}
-
-func (x *GetMarksRequest) GetShardId() uint32 {
-	if x != nil {
-		return x.ShardId
+		return x.SetId
 	}
 	return 0
 }
@@ -229,7 +364,7 @@ type GetMarksResponse struct {
 
 func (x *GetMarksResponse) Reset() {
 	*x = GetMarksResponse{}
-	mi := &file_controlpb_gc_proto_msgTypes[3]
+	mi := &file_controlpb_gc_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -241,7 +376,7 @@ func (x *GetMarksResponse) String() string {
 func (*GetMarksResponse) ProtoMessage() {}
 
 func (x *GetMarksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_gc_proto_msgTypes[3]
+	mi := &file_controlpb_gc_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -254,7 +389,7 @@ func (x *GetMarksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMarksResponse.ProtoReflect.Descriptor instead.
 func (*GetMarksResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_gc_proto_rawDescGZIP(), []int{3}
+	return file_controlpb_gc_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetMarksResponse) GetTotalCount() uint64 {
@@ -268,23 +403,32 @@ var File_controlpb_gc_proto protoreflect.FileDescriptor
 
 const file_controlpb_gc_proto_rawDesc = "" +
 	"\n" +
-	"\x12controlpb/gc.proto\x12\x0evulcan.control\"m\n" +
+	"\x12controlpb/gc.proto\x12\x0evulcan.control\"\xd5\x01\n" +
 	"\aGCCycle\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\x122\n" +
-	"\x06shards\x18\x03 \x03(\v2\x1a.vulcan.control.ShardMarksR\x06shards\"`\n" +
+	"\x06shards\x18\x03 \x03(\v2\x1a.vulcan.control.ShardMarksR\x06shards\x123\n" +
+	"\x15retention_nanoseconds\x18\x04 \x01(\x03R\x14retentionNanoseconds\x121\n" +
+	"\x14duration_nanoseconds\x18\x05 \x01(\x03R\x13durationNanoseconds\"w\n" +
 	"\n" +
 	"ShardMarks\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
-	"mark_count\x18\x03 \x01(\x04R\tmarkCount\"}\n" +
-	"\x0fGetMarksRequest\x12\x1f\n" +
+	"mark_count\x18\x03 \x01(\x04R\tmarkCount\x12\x15\n" +
+	"\x06set_id\x18\x04 \x01(\x06R\x05setId\"\x94\x01\n" +
+	"\x11BuildMarksRequest\x12\x1f\n" +
 	"\vcycle_epoch\x18\x01 \x01(\x04R\n" +
 	"cycleEpoch\x12\x19\n" +
-	"\bshard_id\x18\x02 \x01(\rR\ashardId\x12\x16\n" +
-	"\x06groups\x18\x03 \x03(\rR\x06groups\x12\x16\n" +
-	"\x06offset\x18\x04 \x01(\x04R\x06offset\"3\n" +
+	"\bshard_id\x18\x02 \x01(\rR\ashardId\x12\x18\n" +
+	"\ahorizon\x18\x03 \x01(\x04R\ahorizon\x12)\n" +
+	"\x10wait_nanoseconds\x18\x04 \x01(\x03R\x0fwaitNanoseconds\"F\n" +
+	"\x12BuildMarksResponse\x120\n" +
+	"\x05marks\x18\x01 \x01(\v2\x1a.vulcan.control.ShardMarksR\x05marks\"X\n" +
+	"\x0fGetMarksRequest\x12\x15\n" +
+	"\x06set_id\x18\x01 \x01(\x06R\x05setId\x12\x16\n" +
+	"\x06groups\x18\x02 \x03(\rR\x06groups\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\"3\n" +
 	"\x10GetMarksResponse\x12\x1f\n" +
 	"\vtotal_count\x18\x01 \x01(\x04R\n" +
 	"totalCountB6Z4github.com/vulcan-fs/vulcan/internal/proto/controlpbb\x06proto3"
@@ -301,20 +445,23 @@ func file_controlpb_gc_proto_rawDescGZIP() []byte {
 	return file_controlpb_gc_proto_rawDescData
 }
 
-var file_controlpb_gc_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_controlpb_gc_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_controlpb_gc_proto_goTypes = []any{
-	(*GCCycle)(nil),          // 0: vulcan.control.GCCycle
-	(*ShardMarks)(nil),       // 1: vulcan.control.ShardMarks
-	(*GetMarksRequest)(nil),  // 2: vulcan.control.GetMarksRequest
-	(*GetMarksResponse)(nil), // 3: vulcan.control.GetMarksResponse
+	(*GCCycle)(nil),            // 0: vulcan.control.GCCycle
+	(*ShardMarks)(nil),         // 1: vulcan.control.ShardMarks
+	(*BuildMarksRequest)(nil),  // 2: vulcan.control.BuildMarksRequest
+	(*BuildMarksResponse)(nil), // 3: vulcan.control.BuildMarksResponse
+	(*GetMarksRequest)(nil),    // 4: vulcan.control.GetMarksRequest
+	(*GetMarksResponse)(nil),   // 5: vulcan.control.GetMarksResponse
 }
 var file_controlpb_gc_proto_depIdxs = []int32{
 	1, // 0: vulcan.control.GCCycle.shards:type_name -> vulcan.control.ShardMarks
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	1, // 1: vulcan.control.BuildMarksResponse.marks:type_name -> vulcan.control.ShardMarks
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_gc_proto_init() }
@@ -328,7 +475,7 @@ func file_controlpb_gc_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controlpb_gc_proto_rawDesc), len(file_controlpb_gc_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -69,7 +69,7 @@ func (x *ClusterMap) GetDelta(knownVersion uint64) *ClusterMap {
 	return delta
 }
 
-// CopyHeader returns a complete map with the scalar fields of x and no nodes.
+// CopyHeader returns a complete map that equals x but has no nodes.
 func (x *ClusterMap) CopyHeader() *ClusterMap {
 	return &ClusterMap{
 		FormatVersion: x.FormatVersion,
@@ -77,6 +77,7 @@ func (x *ClusterMap) CopyHeader() *ClusterMap {
 		Version:       x.Version,
 		CleanVersion:  x.CleanVersion,
 		RepairVersion: x.RepairVersion,
+		RevokedNames:  x.RevokedNames,
 	}
 }
 

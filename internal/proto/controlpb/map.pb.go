@@ -90,6 +90,8 @@ type ClusterMap struct {
 	CleanVersion uint64 `protobuf:"varint,7,opt,name=clean_version,json=cleanVersion,proto3" json:"clean_version,omitempty"`
 	// The version of the last change that requires a repair pass.
 	RepairVersion uint64 `protobuf:"varint,8,opt,name=repair_version,json=repairVersion,proto3" json:"repair_version,omitempty"`
+	// The names whose certificates every process refuses, in ascending order.
+	RevokedNames  []string `protobuf:"bytes,9,rep,name=revoked_names,json=revokedNames,proto3" json:"revoked_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -178,6 +180,13 @@ func (x *ClusterMap) GetRepairVersion() uint64 {
 		return x.RepairVersion
 	}
 	return 0
+}
+
+func (x *ClusterMap) GetRevokedNames() []string {
+	if x != nil {
+		return x.RevokedNames
+	}
+	return nil
 }
 
 // MetadataLayout assigns slots to shards and Raft groups to metadata nodes.
@@ -576,7 +585,7 @@ var File_controlpb_map_proto protoreflect.FileDescriptor
 
 const file_controlpb_map_proto_rawDesc = "" +
 	"\n" +
-	"\x13controlpb/map.proto\x12\x0evulcan.control\"\xd9\x02\n" +
+	"\x13controlpb/map.proto\x12\x0evulcan.control\"\xfe\x02\n" +
 	"\n" +
 	"ClusterMap\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
@@ -587,7 +596,8 @@ const file_controlpb_map_proto_rawDesc = "" +
 	"\bmetadata\x18\x05 \x01(\v2\x1e.vulcan.control.MetadataLayoutR\bmetadata\x12@\n" +
 	"\rstorage_nodes\x18\x06 \x03(\v2\x1b.vulcan.control.StorageNodeR\fstorageNodes\x12#\n" +
 	"\rclean_version\x18\a \x01(\x04R\fcleanVersion\x12%\n" +
-	"\x0erepair_version\x18\b \x01(\x04R\rrepairVersion\"\xe6\x01\n" +
+	"\x0erepair_version\x18\b \x01(\x04R\rrepairVersion\x12#\n" +
+	"\rrevoked_names\x18\t \x03(\tR\frevokedNames\"\xe6\x01\n" +
 	"\x0eMetadataLayout\x12'\n" +
 	"\x0fchanged_version\x18\x01 \x01(\x04R\x0echangedVersion\x122\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1c.vulcan.control.MetadataNodeR\x05nodes\x121\n" +

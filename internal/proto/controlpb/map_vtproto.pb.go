@@ -38,6 +38,11 @@ func (m *ClusterMap) CloneVT() *ClusterMap {
 		}
 		r.StorageNodes = tmpContainer
 	}
+	if rhs := m.RevokedNames; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RevokedNames = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -223,6 +228,15 @@ func (this *ClusterMap) EqualVT(that *ClusterMap) bool {
 	}
 	if this.RepairVersion != that.RepairVersion {
 		return false
+	}
+	if len(this.RevokedNames) != len(that.RevokedNames) {
+		return false
+	}
+	for i, vx := range this.RevokedNames {
+		vy := that.RevokedNames[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -472,6 +486,15 @@ func (m *ClusterMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RevokedNames) > 0 {
+		for iNdEx := len(m.RevokedNames) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RevokedNames[iNdEx])
+			copy(dAtA[i:], m.RevokedNames[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RevokedNames[iNdEx])))
+			i--
+			dAtA[i] = 0x4a
+		}
 	}
 	if m.RepairVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RepairVersion))
@@ -930,6 +953,12 @@ func (m *ClusterMap) SizeVT() (n int) {
 	if m.RepairVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RepairVersion))
 	}
+	if len(m.RevokedNames) > 0 {
+		for _, s := range m.RevokedNames {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1309,6 +1338,38 @@ func (m *ClusterMap) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevokedNames", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RevokedNames = append(m.RevokedNames, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

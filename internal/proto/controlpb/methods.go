@@ -22,7 +22,17 @@ var (
 	RegisterStorage = rpc.NewMethod[RegisterStorageRequest, RegisterStorageResponse](404, "control.RegisterStorage", pki.RoleStorage)
 	Heartbeat       = rpc.NewMethod[HeartbeatRequest, HeartbeatResponse](405, "control.Heartbeat", pki.RoleStorage)
 	GetUsage        = rpc.NewMethod[GetUsageRequest, Usage](406, "control.GetUsage", clientRoles)
+
+	MetadataHeartbeat = rpc.NewMethod[MetadataHeartbeatRequest, GetMapResponse](407, "control.MetadataHeartbeat", pki.RoleMeta)
+
+	GetStatus    = rpc.NewMethod[GetStatusRequest, Status](420, "control.GetStatus", clientRoles)
+	SetNodeState = rpc.NewMethod[SetNodeStateRequest, SetNodeStateResponse](421, "control.SetNodeState", pki.RoleAdmin)
+	RevokeName   = rpc.NewMethod[RevokeNameRequest, RevokeNameResponse](422, "control.RevokeName", pki.RoleAdmin)
+	RunGC        = rpc.NewMethod[RunGCRequest, RunGCResponse](423, "control.RunGC", pki.RoleAdmin)
 )
+
+// BuildMarks is served by the leader of a shard.
+var BuildMarks = rpc.NewMethod[BuildMarksRequest, BuildMarksResponse](601, "gc.BuildMarks", pki.RoleMeta)
 
 // GetMarks is served by the metadata node that ShardMarks names. It answers
 // NotFound once the node has discarded the cycle's marks.
