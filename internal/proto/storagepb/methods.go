@@ -1,0 +1,40 @@
+// Package storagepb defines the calls that a storage node serves.
+package storagepb
+
+import (
+	"github.com/vulcan-fs/vulcan/internal/pki"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
+)
+
+// MaxBatchCount is the largest number of blocks that one request may name.
+const MaxBatchCount = 1024
+
+const (
+	clientRoles = pki.RoleClient | pki.RoleAdmin
+	readerRoles = clientRoles | pki.RoleStorage | pki.RoleMeta
+)
+
+// Every call is idempotent.
+var (
+	// Put stores a block. It succeeds only when the node has verified the hash
+	// and made the bytes and the stamp durable (B1). Errors: StaleMap (refresh
+	// the map and choose again), Corrupt (the payload does not match the hash),
+	// and NoSpace, Overloaded or Unavailable (go on to the next candidate).
+	Put = rpc.NewBulkMethod[PutRequest, PutResponse](500, "storage.Put", clientRoles)
+
+	// Stamp is a put without the bytes, for blocks that the node already has.
+	// Its errors are those of Put.
+	Stamp = rpc.NewMethod[StampRequest, StampResponse](501, "storage.Stamp", clientRoles)
+
+	// Get returns a block or a range of it, unverified: the caller must pass
+	// the payload to block.VerifyPayload (B2). Errors: NotFound, or Corrupt for
+	// a copy that is known to be bad.
+	Get = rpc.NewBulkMethod[GetRequest, GetResponse](502, "storage.Get", readerRoles)
+
+	// Check returns the state of the node's copy of each block.
+	Check = rpc.NewMethod[CheckRequest, CheckResponse](503, "storage.Check", readerRoles)
+
+	// ReportCorrupt tells a node that its copy failed verification. The node
+	// verifies the copy itself and, if it is bad, replaces it from a peer.
+	ReportCorrupt = rpc.NewMethod[ReportCorruptRequest, ReportCorruptResponse](504, "storage.ReportCorrupt", readerRoles)
+)

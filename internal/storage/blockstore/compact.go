@@ -1,0 +1,211 @@
+package blockstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strconv"
+
+	"github.com/vulcan-fs/vulcan/internal/block"
+	"github.com/vulcan-fs/vulcan/internal/bufpool"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+)
+
+const (
+	// maxRoundBlockCount bounds the memory of one round of compaction, which
+	// lists the live blocks of its victims with one scan of the index.
+	maxRoundBlockCount = 200_000
+	// One append of relocated records is limited to these sizes.
+	maxRelocationBytes = 2 << 20
+	maxRelocationCount = 256
+)
+
+// liveBlock is an index entry with its key.
+type liveBlock struct {
+	hash block.Hash
+	entry
+}
+
+// Compact rewrites and removes every segment of which garbage is more than
+// minGarbageFraction, emptiest first. A segment with a fraction g costs
+// (1-g)/g bytes of copying per byte freed. It works on a full store. It calls
+// pace, if not nil, with the size of each copy; pace may delay or stop it.
+func (store *Store) Compact(ctx context.Context, minGarbageFraction float64, pace func(byteCount int) error) error {
+	store.compacting.Lock()
+	defer store.compacting.Unlock()
+	if err := store.acquire(); err != nil {
+		return err
+	}
+	defer store.release()
+	segments := store.index.copySegments()
+	for victims := selectVictims(segments, minGarbageFraction); len(victims) > 0; {
+		roundSize, blockCount := 1, segments[victims[0]].liveCount
+		for ; roundSize < len(victims); roundSize++ {
+			if blockCount += segments[victims[roundSize]].liveCount; blockCount > maxRoundBlockCount {
+				break
+			}
+		}
+		if err := store.compactRound(ctx, victims[:roundSize], pace); err != nil {
+			return err
+		}
+		victims = victims[roundSize:]
+	}
+	return nil
+}
+
+func (state segmentState) getGarbageFraction() float64 {
+	if state.liveCount == 0 {
+		return 1
+	}
+	return 1 - float64(state.liveBytes+segmentHeaderSize)/float64(max(state.size, 1))
+}
+
+func selectVictims(segments map[segmentID]segmentState, minGarbageFraction float64) []segmentID {
+	victims := slices.DeleteFunc(slices.Sorted(maps.Keys(segments)), func(id segmentID) bool {
+		return segments[id].getGarbageFraction() <= minGarbageFraction
+	})
+	slices.SortStableFunc(victims, func(left, right segmentID) int {
+		return cmp.Compare(segments[right].getGarbageFraction(), segments[left].getGarbageFraction())
+	})
+	return victims
+}
+
+func (store *Store) compactRound(ctx context.Context, victims []segmentID, pace func(int) error) error {
+	liveBlocks, err := store.sealVictims(victims)
+	if err != nil {
+		return err
+	}
+	// Each victim is removed before the next is copied, so that the reserve
+	// suffices. Consecutive empty victims share one checkpoint.
+	var emptied []segmentID
+	for _, victim := range victims {
+		if blocks := liveBlocks[victim]; len(blocks) > 0 {
+			if err := store.removeSegments(ctx, emptied); err != nil {
+				return err
+			}
+			emptied = nil
+			if err := store.relocateBlocks(ctx, blocks, pace); err != nil {
+				return err
+			}
+		}
+		emptied = append(emptied, victim)
+	}
+	return store.removeSegments(ctx, emptied)
+}
+
+// sealVictims stops appends to the victims and returns their live blocks in
+// file order. It asks the index, so a damaged record header loses nothing.
+func (store *Store) sealVictims(victims []segmentID) (map[segmentID][]liveBlock, error) {
+	liveBlocks := make(map[segmentID][]liveBlock, len(victims))
+	for _, victim := range victims {
+		liveBlocks[victim] = nil
+	}
+	isVictim := func(id segmentID) bool {
+		_, ok := liveBlocks[id]
+		return ok
+	}
+	store.sealSegments(isVictim)
+
+	var remainingCount int64
+	for id, state := range store.index.copySegments() {
+		if isVictim(id) {
+			remainingCount += state.liveCount
+		}
+	}
+	err := store.index.scan(block.Hash{}, func(hash block.Hash, existing entry) bool {
+		if isVictim(existing.segment) {
+			liveBlocks[existing.segment] = append(liveBlocks[existing.segment], liveBlock{hash, existing})
+			remainingCount--
+		}
+		return remainingCount > 0
+	})
+	for _, blocks := range liveBlocks {
+		slices.SortFunc(blocks, func(left, right liveBlock) int { return cmp.Compare(left.offset, right.offset) })
+	}
+	return liveBlocks, err
+}
+
+func (store *Store) sealSegments(isSelected func(segmentID) bool) {
+	for _, appender := range []*appender{store.small, store.large, store.relocated} {
+		appender.seal(isSelected)
+	}
+}
+
+func (store *Store) relocateBlocks(ctx context.Context, blocks []liveBlock, pace func(int) error) error {
+	for len(blocks) > 0 {
+		var count, byteCount int
+		for ; count < min(len(blocks), maxRelocationCount) && byteCount < maxRelocationBytes; count++ {
+			byteCount += blocks[count].length
+		}
+		err := ctx.Err()
+		if err == nil && pace != nil {
+			err = pace(byteCount)
+		}
+		if err == nil {
+			err = store.copyBlocks(blocks[:count])
+		}
+		if err != nil {
+			return err
+		}
+		blocks = blocks[count:]
+	}
+	return nil
+}
+
+// copyBlocks appends copies of blocks, unverified: a corrupt copy stays as
+// recoverable as it was. An unreadable block keeps its segment until repair
+// replaces it.
+func (store *Store) copyBlocks(blocks []liveBlock) error {
+	records := make([]*record, 0, len(blocks))
+	for _, live := range blocks {
+		body, err := store.readBody(live.entry)
+		defer bufpool.Put(body)
+		if fserr.Is(err, fserr.Corrupt) {
+			err = store.setCorrupt(live.hash, live.location, true)
+		} else if err == nil {
+			copied := &record{recordHeader: recordHeader{live.hash, live.length, live.stamp}, source: &live.location}
+			copied.tree, copied.data = splitBody(body, live.length)
+			records = append(records, copied)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return store.appendRecords(store.relocated, records...)
+}
+
+// removeSegments removes those of the sealed segments that have no live block.
+func (store *Store) removeSegments(ctx context.Context, sealed []segmentID) error {
+	empty := slices.DeleteFunc(sealed, func(id segmentID) bool { return store.index.getSegment(id).liveCount > 0 })
+	if len(empty) == 0 {
+		return nil
+	}
+	if err := errors.Join(store.index.checkpoint(ctx), store.raiseStampFloor()); err != nil {
+		return err
+	}
+	if err := store.files.remove(empty); err != nil {
+		return err
+	}
+	return store.index.update(func(update *indexUpdate) error {
+		for _, id := range empty {
+			update.segments[id] = segmentState{}
+		}
+		return nil
+	})
+}
+
+// raiseStampFloor precedes the removal of segments, which may hold the only
+// record of a stamp. A rebuild raises every stamp to the floor.
+func (store *Store) raiseStampFloor() error {
+	highest := store.index.getHighestStamp()
+	if highest <= store.stampFloor {
+		return nil
+	}
+	if err := store.stampFloorMarker.Move(strconv.FormatUint(uint64(highest), 10)); err != nil {
+		return err
+	}
+	store.stampFloor = highest
+	return nil
+}

@@ -1,0 +1,295 @@
+package blockstore
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/block"
+)
+
+// The keys of the index. Values are sequences of unsigned varints.
+const (
+	blockKeyPrefix   = 'b' // + hash: segment, offset, length, stamp, corrupt
+	segmentKeyPrefix = 's' // + big-endian id: size, live bytes, live count
+	highestStampKey  = "h" // the highest stamp ever applied
+	versionKey       = "v" // format version; absent until a rebuild completes
+
+	indexDirectoryName = "index"
+	indexCacheBytes    = 24 << 20
+	indexMemtableBytes = 4 << 20
+	// maxCheckpointTime ends the wait for a flush, which Pebble retries forever.
+	maxCheckpointTime = time.Minute
+)
+
+var errMalformedValue = errors.New("malformed index value")
+
+// entry is the index's value for one block.
+type entry struct {
+	location
+	length  int
+	stamp   base.Epoch
+	corrupt bool
+}
+
+func (entry entry) toInfo(hash block.Hash) Info {
+	return Info{Hash: hash, Length: entry.length, Stamp: entry.stamp, Corrupt: entry.corrupt}
+}
+
+// segmentState is the index's value for one segment.
+type segmentState struct {
+	// size is the length of the prefix of the file that the index covers.
+	size int64
+	// liveBytes and liveCount sum the records that block entries refer to.
+	liveBytes, liveCount int64
+}
+
+// index maps hashes to records. Only its block cache, its memtables and a few
+// words per segment are in memory.
+type index struct {
+	db *pebble.DB
+
+	// mu serializes updates and guards the fields below. Reads do not take it.
+	mu       sync.Mutex
+	segments map[segmentID]segmentState
+	// total is the sum of segments.
+	total segmentState
+	// highestStamp is at least the stamp of every record that the index covers.
+	highestStamp base.Epoch
+	// isDirty is set if an update followed the start of the last checkpoint.
+	isDirty bool
+}
+
+// openIndex opens the index at path. onDamage is called if it turns out to be corrupt.
+func openIndex(fileSystem vfs.FS, path string, logger *slog.Logger, onDamage func()) (*index, error) {
+	options := &pebble.Options{
+		FS:                 fileSystem,
+		FormatMajorVersion: pebble.FormatColumnarBlocks,
+		DisableWAL:         true,
+		CacheSize:          indexCacheBytes,
+		MemTableSize:       indexMemtableBytes,
+		// Hashes are uniform, so each compaction of level 0 rewrites the level
+		// below it. Merging more flushes at a time reduces that cost.
+		L0CompactionThreshold:       8,
+		L0StopWritesThreshold:       64,
+		MemTableStopWritesThreshold: 4,
+		Logger:                      pebbleLogger{logger},
+		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
+			logger.Error("block index is corrupt", "path", info.Path, "error", info.Details)
+			onDamage()
+		}},
+	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	db, err := pebble.Open(path, options)
+	if err != nil {
+		return nil, err
+	}
+	index := &index{db: db, segments: make(map[segmentID]segmentState)}
+	var highestStamp [1]uint64
+	_, err = readVarints(db, []byte(highestStampKey), highestStamp[:])
+	if err := errors.Join(err, index.loadSegments()); err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	index.highestStamp = base.Epoch(highestStamp[0])
+	return index, nil
+}
+
+func (index *index) loadSegments() error {
+	return index.iterate([]byte{segmentKeyPrefix}, []byte{segmentKeyPrefix + 1}, func(key, value []byte) (bool, error) {
+		var fields [3]uint64
+		err := decodeVarints(value, fields[:])
+		index.setSegmentLocked(segmentID(binary.BigEndian.Uint64(key[1:])),
+			segmentState{size: int64(fields[0]), liveBytes: int64(fields[1]), liveCount: int64(fields[2])})
+		return true, err
+	})
+}
+
+// setSegmentLocked replaces a segment's state in memory. The zero state removes it.
+func (index *index) setSegmentLocked(id segmentID, state segmentState) {
+	previous := index.segments[id]
+	index.total.size += state.size - previous.size
+	index.total.liveBytes += state.liveBytes - previous.liveBytes
+	index.total.liveCount += state.liveCount - previous.liveCount
+	if state == (segmentState{}) {
+		delete(index.segments, id)
+	} else {
+		index.segments[id] = state
+	}
+}
+
+// isComplete reports whether the index has its version key, and refuses an
+// unknown version.
+func (index *index) isComplete() (bool, error) {
+	var version [1]uint64
+	found, err := readVarints(index.db, []byte(versionKey), version[:])
+	if found && err == nil && version[0] != formatVersion {
+		err = fmt.Errorf("%w: index has version %d, expected %d", errUnknownVersion, version[0], formatVersion)
+	}
+	return found, err
+}
+
+func (index *index) getTotal() segmentState {
+	index.mu.Lock()
+	defer index.mu.Unlock()
+	return index.total
+}
+
+func (index *index) getSegment(id segmentID) segmentState {
+	index.mu.Lock()
+	defer index.mu.Unlock()
+	return index.segments[id]
+}
+
+func (index *index) getHighestStamp() base.Epoch {
+	index.mu.Lock()
+	defer index.mu.Unlock()
+	return index.highestStamp
+}
+
+func (index *index) copySegments() map[segmentID]segmentState {
+	index.mu.Lock()
+	defer index.mu.Unlock()
+	return maps.Clone(index.segments)
+}
+
+func (index *index) get(hash block.Hash) (entry, bool, error) {
+	return readEntry(index.db, hash)
+}
+
+// scan visits the entries from the hash first on, in order, while visit returns true.
+func (index *index) scan(first block.Hash, visit func(block.Hash, entry) bool) error {
+	return index.iterate(makeBlockKey(first), []byte{blockKeyPrefix + 1}, func(key, value []byte) (bool, error) {
+		var fields entryFields
+		if err := decodeVarints(value, fields[:]); err != nil {
+			return false, err
+		}
+		return visit(block.Hash(key[1:]), fields.toEntry()), nil
+	})
+}
+
+func (index *index) iterate(lower, upper []byte, visit func(key, value []byte) (bool, error)) error {
+	iterator, err := index.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return err
+	}
+	for valid := iterator.First(); valid; valid = iterator.Next() {
+		if proceed, err := visit(iterator.Key(), iterator.Value()); err != nil || !proceed {
+			return errors.Join(err, iterator.Close())
+		}
+	}
+	return iterator.Close() // Close returns the error that ended the iteration.
+}
+
+// checkpoint makes every earlier update durable.
+func (index *index) checkpoint(ctx context.Context) error {
+	flushed, err := index.db.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxCheckpointTime)
+	defer cancel()
+	select {
+	case <-flushed:
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("flush block index: %w", ctx.Err())
+	}
+}
+
+// resetDirty reports whether the index was updated since the previous call.
+func (index *index) resetDirty() bool {
+	index.mu.Lock()
+	defer index.mu.Unlock()
+	wasDirty := index.isDirty
+	index.isDirty = false
+	return wasDirty
+}
+
+func makeBlockKey(hash block.Hash) []byte {
+	return append(append(make([]byte, 0, 1+block.HashSize), blockKeyPrefix), hash[:]...)
+}
+
+func makeSegmentKey(id segmentID) []byte {
+	return binary.BigEndian.AppendUint64([]byte{segmentKeyPrefix}, uint64(id))
+}
+
+type entryFields [5]uint64
+
+func (fields *entryFields) toEntry() entry {
+	return entry{
+		location: location{segmentID(fields[0]), int64(fields[1])},
+		length:   int(fields[2]),
+		stamp:    base.Epoch(fields[3]),
+		corrupt:  fields[4] != 0,
+	}
+}
+
+func encodeEntry(entry entry) []byte {
+	var corrupt uint64
+	if entry.corrupt {
+		corrupt = 1
+	}
+	return encodeVarints(uint64(entry.segment), uint64(entry.offset), uint64(entry.length), uint64(entry.stamp), corrupt)
+}
+
+func readEntry(reader pebble.Reader, hash block.Hash) (entry, bool, error) {
+	var fields entryFields
+	found, err := readVarints(reader, makeBlockKey(hash), fields[:])
+	return fields.toEntry(), found, err
+}
+
+func readVarints(reader pebble.Reader, key []byte, fields []uint64) (found bool, err error) {
+	value, closer, err := reader.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return false, nil
+	} else if err != nil {
+		return false, fmt.Errorf("read block index: %w", err)
+	}
+	defer closer.Close()
+	return true, decodeVarints(value, fields)
+}
+
+func encodeVarints(fields ...uint64) []byte {
+	encoded := make([]byte, 0, 24)
+	for _, field := range fields {
+		encoded = binary.AppendUvarint(encoded, field)
+	}
+	return encoded
+}
+
+func decodeVarints(encoded []byte, fields []uint64) error {
+	for position := range fields {
+		field, size := binary.Uvarint(encoded)
+		if size <= 0 {
+			return errMalformedValue
+		}
+		fields[position], encoded = field, encoded[size:]
+	}
+	return nil
+}
+
+// pebbleLogger sends Pebble's messages to slog.
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (adapter pebbleLogger) Infof(format string, arguments ...any) {
+	adapter.logger.Debug(fmt.Sprintf(format, arguments...))
+}
+
+func (adapter pebbleLogger) Errorf(format string, arguments ...any) {
+	adapter.logger.Error(fmt.Sprintf(format, arguments...))
+}
+
+func (adapter pebbleLogger) Fatalf(format string, arguments ...any) {
+	panic(fmt.Sprintf(format, arguments...))
+}

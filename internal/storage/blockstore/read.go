@@ -1,0 +1,158 @@
+package blockstore
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"io/fs"
+	"syscall"
+
+	"github.com/vulcan-fs/vulcan/internal/block"
+	"github.com/vulcan-fs/vulcan/internal/bufpool"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+)
+
+// Lookup returns what the index says about a block.
+func (store *Store) Lookup(hash block.Hash) (info Info, found bool, err error) {
+	if err := store.acquire(); err != nil {
+		return Info{}, false, err
+	}
+	defer store.release()
+	existing, found, err := store.index.get(hash)
+	return existing.toInfo(hash), found, err
+}
+
+// Read returns a range of a block as a bufpool buffer, in the form that
+// block.VerifyPayload takes. A length of 0 selects the whole block. The bytes
+// are not verified, and a corrupt copy is served too: the range may be intact.
+func (store *Store) Read(hash block.Hash, offset, length int) ([]byte, error) {
+	if err := store.acquire(); err != nil {
+		return nil, err
+	}
+	defer store.release()
+	_, payload, err := store.readBlock(hash, func(existing entry) ([]byte, error) {
+		if length == 0 {
+			length = existing.length
+		}
+		if err := block.CheckRange(offset, length, existing.length); err != nil {
+			return nil, err
+		}
+		payload := bufpool.Get(block.PayloadSize(existing.length, length))
+		err := store.readBodyAt(existing, payload[:length], block.TreeSize(existing.length)+offset)
+		if err == nil && len(payload) > length {
+			err = store.readBodyAt(existing, payload[length:], 0)
+		}
+		return payload, err
+	})
+	return payload, err
+}
+
+// Verify rereads a block, compares it and its hash tree with its hash, and
+// records the result. It returns an error of the kind NotFound or Corrupt
+// unless the store has a good copy.
+func (store *Store) Verify(hash block.Hash) (Info, error) {
+	if err := store.acquire(); err != nil {
+		return Info{}, err
+	}
+	defer store.release()
+	existing, body, err := store.readBlock(hash, func(existing entry) ([]byte, error) {
+		body, err := store.readBody(existing)
+		if err == nil {
+			err = verifyBody(hash, body, existing.length)
+		}
+		return body, err
+	})
+	bufpool.Put(body)
+	if err == nil && existing.corrupt {
+		err = store.setCorrupt(hash, existing.location, false)
+	}
+	existing.corrupt = fserr.Is(err, fserr.Corrupt)
+	return existing.toInfo(hash), err
+}
+
+// readBlock looks up hash and calls read, which returns a bufpool buffer. It
+// follows a block that compaction moves meanwhile, and marks the copy if read
+// fails with the kind Corrupt.
+func (store *Store) readBlock(hash block.Hash, read func(entry) ([]byte, error)) (entry, []byte, error) {
+	var failed location
+	var readErr error
+	for {
+		existing, found, err := store.index.get(hash)
+		switch {
+		case err != nil:
+			return entry{}, nil, err
+		case !found:
+			return entry{}, nil, fserr.New(fserr.NotFound, "block %s", hash)
+		case existing.location == failed:
+			return existing, nil, errors.Join(readErr, store.setCorrupt(hash, failed, true))
+		}
+		var buffer []byte
+		if buffer, readErr = read(existing); readErr == nil {
+			return existing, buffer, nil
+		}
+		bufpool.Put(buffer)
+		if !fserr.Is(readErr, fserr.Corrupt) {
+			return existing, nil, readErr
+		}
+		failed = existing.location
+	}
+}
+
+// readBody returns the hash tree and the bytes of a block in one bufpool buffer.
+func (store *Store) readBody(existing entry) ([]byte, error) {
+	body := bufpool.Get(block.TreeSize(existing.length) + existing.length)
+	return body, store.readBodyAt(existing, body, 0)
+}
+
+// readBodyAt fills buffer from an offset in a record's body. A missing or
+// short file and a media error have the kind Corrupt.
+func (store *Store) readBodyAt(existing entry, buffer []byte, offset int) error {
+	reader, err := store.files.openReader(existing.segment)
+	if err == nil {
+		defer reader.release()
+		var count int
+		if count, err = reader.ReadAt(buffer, existing.offset+recordHeaderSize+int64(offset)); count == len(buffer) {
+			return nil
+		}
+	}
+	kind := fserr.Unavailable
+	if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
+		kind = fserr.Corrupt
+	}
+	return fserr.New(kind, "read segment %d at offset %d: %v", existing.segment, existing.offset, err)
+}
+
+func splitBody(body []byte, blockLength int) (tree, data []byte) {
+	treeSize := len(body) - blockLength
+	return body[:treeSize], body[treeSize:]
+}
+
+func verifyBody(hash block.Hash, body []byte, blockLength int) error {
+	tree, data := splitBody(body, blockLength)
+	expectedTree := bufpool.Get(len(tree))
+	defer bufpool.Put(expectedTree)
+	if block.BuildTree(expectedTree, data) != hash || !bytes.Equal(tree, expectedTree) {
+		return fserr.New(fserr.Corrupt, "block %s: the stored copy does not match its hash", hash)
+	}
+	return nil
+}
+
+// setCorrupt records a verification's result, unless the copy was replaced since.
+func (store *Store) setCorrupt(hash block.Hash, verified location, corrupt bool) error {
+	var isChanged bool
+	err := store.index.update(func(update *indexUpdate) error {
+		existing, found, err := update.get(hash)
+		if err != nil || !found || existing.location != verified || existing.corrupt == corrupt {
+			return err
+		}
+		existing.corrupt, isChanged = corrupt, true
+		return update.set(hash, existing)
+	})
+	if err == nil && isChanged && corrupt {
+		store.options.Logger.Warn("block is corrupt", "hash", hash, "segment", verified.segment, "offset", verified.offset)
+		if store.options.OnCorrupt != nil {
+			store.options.OnCorrupt(hash)
+		}
+	}
+	return err
+}

@@ -1,0 +1,106 @@
+package blockstore
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vulcan-fs/vulcan/internal/block"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+)
+
+const (
+	minSegmentBytes = 1 << 20
+	maxSegmentBytes = 128 << 20
+	// minSegmentCount keeps the reserve a small part of a small disk.
+	minSegmentCount = 64
+)
+
+// spaceLimits divides the disk between puts and the reserve.
+type spaceLimits struct {
+	capacityBytes int64
+	segmentBytes  int64
+	// reserveBytes is withheld from puts, of the capacity and of the disk's
+	// free space, for stamps, the index and the compaction of one segment.
+	reserveBytes int64
+	// diskReserveBytes replaces it for the disk, which other processes may share.
+	diskReserveBytes int64
+}
+
+func computeSpaceLimits(options Options) (spaceLimits, error) {
+	diskBytes, _, err := measureDisk(options)
+	if err != nil {
+		return spaceLimits{}, err
+	}
+	limits := spaceLimits{capacityBytes: diskBytes, segmentBytes: options.SegmentBytes}
+	if options.CapacityBytes > 0 {
+		limits.capacityBytes = options.CapacityBytes
+	}
+	if limits.segmentBytes == 0 {
+		limits.segmentBytes = min(max(min(limits.capacityBytes, diskBytes)/minSegmentCount, minSegmentBytes), maxSegmentBytes)
+	}
+	// A segment exceeds segmentBytes by at most its last append.
+	limits.reserveBytes = min(limits.segmentBytes+2*block.MaxSize, limits.capacityBytes/4)
+	limits.diskReserveBytes = min(4*limits.reserveBytes, diskBytes/4)
+	return limits, nil
+}
+
+// measureDisk returns the size and the free space of the store's disk. A file
+// system that cannot tell is unlimited.
+func measureDisk(options Options) (totalBytes, freeBytes int64, err error) {
+	usage, err := options.FS.GetDiskUsage(options.Directory)
+	if errors.Is(err, vfs.ErrUnsupported) {
+		return math.MaxInt64, math.MaxInt64, nil
+	} else if err != nil {
+		return 0, 0, fmt.Errorf("get disk usage of %q: %w", options.Directory, err)
+	}
+	return int64(usage.TotalBytes), int64(usage.AvailBytes), nil
+}
+
+// Usage describes the store's use of its disk.
+type Usage struct {
+	BlockCount int64
+	// LiveBytes is the size of the records of the stored blocks.
+	LiveBytes int64
+	// GarbageBytes is the rest of the segments, which Compact can free.
+	GarbageBytes int64
+	// AvailableBytes is what puts can still add.
+	AvailableBytes int64
+	// CapacityBytes is the configured capacity, or else the size of the disk.
+	CapacityBytes int64
+}
+
+// GetUsage returns the current usage.
+func (store *Store) GetUsage() (Usage, error) {
+	if err := store.acquire(); err != nil {
+		return Usage{}, err
+	}
+	defer store.release()
+	total := store.index.getTotal()
+	availableBytes, err := store.getAvailableBytes(total.size)
+	return Usage{
+		BlockCount:     total.liveCount,
+		LiveBytes:      total.liveBytes,
+		GarbageBytes:   max(total.size-total.liveBytes, 0),
+		AvailableBytes: availableBytes,
+		CapacityBytes:  store.space.capacityBytes,
+	}, err
+}
+
+func (store *Store) getAvailableBytes(usedBytes int64) (int64, error) {
+	_, freeBytes, err := measureDisk(store.options)
+	limits := store.space
+	return max(min(limits.capacityBytes-limits.reserveBytes-usedBytes, freeBytes-limits.diskReserveBytes), 0), err
+}
+
+// checkSpace refuses a put if the pending records would enter the reserve.
+func (store *Store) checkSpace(pendingBytes int64) error {
+	availableBytes, err := store.getAvailableBytes(store.index.getTotal().size)
+	if err == nil && pendingBytes > availableBytes {
+		return fserr.New(fserr.NoSpace, "block store %q has %d bytes available and %d bytes of puts in progress",
+			store.options.Directory, availableBytes, pendingBytes)
+	}
+	return err
+}
