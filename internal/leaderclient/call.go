@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
@@ -37,15 +38,26 @@ func Call[Request, Response any](
 func CallLongPoll[Request, Response any](
 	ctx context.Context, router *Router, group base.GroupID, method *rpc.Method[Request, Response], request *Request, wait time.Duration,
 ) (*Response, error) {
-	c := &call[Request, Response]{
-		router: router, group: group, method: method, request: request,
-		wait: wait, deadline: time.Now().Add(router.options.Timeout + wait),
-	}
-	result := c.retry(ctx, nil)
+	result := newCall(router, group, method, request, wait).retry(ctx, nil)
 	return result.response, result.err
 }
 
-// call is the immutable description of one logical call.
+// CallMutation is Call for a request whose result the leader stores in a
+// session. An expired session has lost its results, so SessionExpired is
+// returned only if there was no other attempt, and means that the request had
+// no effect. Otherwise it becomes Unavailable.
+func CallMutation[Request, Response any](
+	ctx context.Context, router *Router, group base.GroupID, method *rpc.Method[Request, Response], request *Request,
+) (*Response, error) {
+	c := newCall(router, group, method, request, 0)
+	result := c.retry(ctx, nil)
+	if fserr.Is(result.err, fserr.SessionExpired) && c.attemptCount.Load() > 1 {
+		return nil, fserr.New(fserr.Unavailable, "the outcome of an earlier attempt is unknown: %v", result.err)
+	}
+	return result.response, result.err
+}
+
+// call is one logical call, shared by its concurrent attempts.
 type call[Request, Response any] struct {
 	router   *Router
 	group    base.GroupID
@@ -53,6 +65,17 @@ type call[Request, Response any] struct {
 	request  *Request
 	wait     time.Duration
 	deadline time.Time
+
+	attemptCount atomic.Int32
+}
+
+func newCall[Request, Response any](
+	router *Router, group base.GroupID, method *rpc.Method[Request, Response], request *Request, wait time.Duration,
+) *call[Request, Response] {
+	return &call[Request, Response]{
+		router: router, group: group, method: method, request: request,
+		wait: wait, deadline: time.Now().Add(router.options.Timeout + wait),
+	}
 }
 
 type result[Response any] struct {
@@ -96,6 +119,7 @@ func (c *call[Request, Response]) retry(ctx context.Context, pending []string) r
 // timer's goroutine asks the other replicas, and cancels the call once it has
 // a definite result or has timed out.
 func (c *call[Request, Response]) attempt(ctx context.Context, address string, pending []string) result[Response] {
+	c.attemptCount.Add(1)
 	delay := hedgeDelay
 	if c.router.isSuspect(address) {
 		delay = suspectHedgeDelay

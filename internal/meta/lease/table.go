@@ -161,7 +161,7 @@ func (t *Table) Grant(ticket Ticket, holderID uint64, key Key) bool {
 
 // Revoke stops grants of keys, and returns when no client can still use a
 // lease on them. It does not wait for the leases of the requester's session,
-// whose client drops those keys before it sends a mutation.
+// whose client drops those keys before it sends a mutation; 0 exempts nobody.
 //
 // The caller proposes its mutation in term, and calls release exactly once,
 // when the mutation has been applied or can no longer commit in that term.
@@ -191,7 +191,7 @@ func (t *Table) beginRevocation(term uint64, requester base.SessionID, keys []Ke
 		t.getStripeLocked(key).activeCount++
 		for h, l := range t.mu.leases[key] {
 			h.recall(l)
-			if h.session != requester {
+			if requester == 0 || h.session != requester {
 				h.wakeRenewal()
 				awaited = append(awaited, l)
 			}

@@ -24,9 +24,10 @@ const (
 // RenewRequest extends all leases of one holder on one shard, acknowledges
 // recalls, and waits for the next ones.
 type RenewRequest struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Group   uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Session uint64                 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	// The session whose mutations need not wait for this holder, or 0.
+	Session uint64 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
 	// 0 registers a new holder.
 	Holder uint64 `protobuf:"varint,3,opt,name=holder,proto3" json:"holder,omitempty"`
 	// The client has dropped the keys of all recalls up to this sequence number.

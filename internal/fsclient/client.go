@@ -1,0 +1,82 @@
+// Package fsclient assembles one client of a cluster: its session, its metadata
+// client and its data path. A mount and the public Go API are both built on it.
+package fsclient
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/controlclient"
+	"github.com/vulcan-fs/vulcan/internal/filedata"
+	"github.com/vulcan-fs/vulcan/internal/hlc"
+	"github.com/vulcan-fs/vulcan/internal/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/metaclient"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
+)
+
+// Options configures a Client. The zero value of a tunable selects its default.
+type Options struct {
+	// Name identifies the session to operators. The default is the name in the
+	// endpoint's certificate.
+	Name          string
+	MetaAddresses []string
+	// Endpoint belongs to the caller, who closes it after the Client.
+	Endpoint   *rpc.Endpoint
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+
+	// Timeout is how long a call waits for unavailable nodes before it fails.
+	Timeout time.Duration
+	// CacheBytes bounds the block cache in memory.
+	CacheBytes int64
+	// WriteBufferBytes bounds the bytes that are written but not yet uploaded.
+	WriteBufferBytes int64
+}
+
+// Client is one session with a cluster. Its parts are safe for concurrent use.
+type Client struct {
+	// Control has the cluster map and the statfs figures.
+	Control *controlclient.Client
+	Session *controlclient.Session
+	Meta    *metaclient.Client
+	Files   *filedata.Store
+	Clock   *hlc.Clock
+	Logger  *slog.Logger
+}
+
+// New opens a session. ctx limits only the opening.
+func New(ctx context.Context, options Options) (*Client, error) {
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.Timeout = cmp.Or(options.Timeout, leaderclient.DefaultTimeout)
+	control := controlclient.New(controlclient.Options{
+		MetaAddresses: options.MetaAddresses,
+		Endpoint:      options.Endpoint,
+		Logger:        options.Logger,
+		Timeout:       options.Timeout,
+	})
+	session, err := control.OpenSession(ctx, cmp.Or(options.Name, options.Endpoint.Identity.Name))
+	if err != nil {
+		return nil, fmt.Errorf("open a session at %v: %w", options.MetaAddresses, err)
+	}
+	client := &Client{Control: control, Session: session, Clock: options.Endpoint.Clock, Logger: options.Logger}
+	client.Meta = metaclient.New(metaclient.Options{
+		Router:     control.Router(),
+		GetShard:   func(slot base.Slot) base.GroupID { return control.Map().GetShard(slot) },
+		Session:    session,
+		Registerer: options.Registerer,
+	})
+	client.Files = new(filedata.Store)
+	return client, nil
+}
+
+// Close ends the session, which frees its locks and holds. Unsaved writes are lost.
+func (c *Client) Close() error {
+	c.Meta.Close()
+	return c.Session.Close()
+}

@@ -1,0 +1,123 @@
+// Package metaclient calls the namespace shards by inode. It routes each call
+// to its shard's leader, makes mutations take effect once (N1), completes reads
+// that span two shards (N2), and caches directories under leases (N5).
+//
+// An error of the kind fserr.Unavailable means that no leader answered within
+// the router's timeout or the caller's context; a mutation may then still take
+// effect. Every other error is definite.
+//
+// Results may share memory with the cache, and must not be modified.
+package metaclient
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/metaclient/leasecache"
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
+)
+
+// Session is the part of controlclient.Session that a Client uses.
+type Session interface {
+	ID() base.SessionID
+	Epoch() base.Epoch
+	WaitForReplacement(ctx context.Context, expired base.SessionID) (base.SessionID, error)
+}
+
+// Options configures a Client.
+type Options struct {
+	Router *leaderclient.Router
+	// GetShard returns the shard that stores a slot. It must not block.
+	GetShard func(base.Slot) base.GroupID
+	Session  Session
+	// Registerer may be nil.
+	Registerer prometheus.Registerer
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	router       *leaderclient.Router
+	getSlotShard func(base.Slot) base.GroupID
+	session      Session
+	leases       *leasecache.Cache
+	channels     *channelPool
+
+	readSeconds     prometheus.Observer
+	mutationSeconds prometheus.Observer
+	leaseHitCount   prometheus.Counter
+}
+
+// New returns a client. It makes no call.
+func New(options Options) *Client {
+	metrics := promauto.With(options.Registerer)
+	callSeconds := metrics.NewHistogramVec(prometheus.HistogramOpts{
+		Name:    "vulcan_client_metadata_call_seconds",
+		Help:    "Duration of calls to namespace shards, retries included.",
+		Buckets: prometheus.ExponentialBuckets(100e-6, 3, 12),
+	}, []string{"kind"})
+	return &Client{
+		router:          options.Router,
+		getSlotShard:    options.GetShard,
+		session:         options.Session,
+		leases:          leasecache.New(options.Router, options.Session.ID),
+		channels:        newChannelPool(namespacepb.MaxChannels),
+		readSeconds:     callSeconds.WithLabelValues("read"),
+		mutationSeconds: callSeconds.WithLabelValues("mutation"),
+		leaseHitCount: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "vulcan_client_directory_lease_hits_total",
+			Help: "Directory reads that a lease answered without a call.",
+		}),
+	}
+}
+
+// Close returns the client's leases, so that no other client waits for them.
+func (c *Client) Close() {
+	c.leases.Close()
+}
+
+// State is an inode as of one read or mutation.
+type State struct {
+	*namespacepb.InodeState
+	// Epoch is the session's epoch from before the call. A pin at it keeps the
+	// version from garbage collection.
+	Epoch base.Epoch
+	// LeaseRemaining is positive if the state is a directory from the lease
+	// cache. Then only its inode number, mode, uid and gid are current; the
+	// times, link count and parent may be old.
+	LeaseRemaining time.Duration
+}
+
+// GetInode returns the inode number.
+func (s State) GetInode() base.Inode {
+	return base.Inode(s.GetAttributes().GetInode())
+}
+
+// IsDirectory reports whether the inode is a directory.
+func (s State) IsDirectory() bool {
+	return s.GetAttributes().IsDirectory()
+}
+
+// IsCached reports whether the state came from the lease cache.
+func (s State) IsCached() bool {
+	return s.LeaseRemaining > 0
+}
+
+func (c *Client) getShard(inode base.Inode) base.GroupID {
+	return c.getSlotShard(inode.Slot())
+}
+
+// callShard sends a read to the leader of the inode's shard.
+func callShard[Request, Response any](
+	ctx context.Context, c *Client, inode base.Inode, method *rpc.Method[Request, Response], request *Request,
+) (*Response, error) {
+	start := time.Now()
+	response, err := leaderclient.Call(ctx, c.router, c.getShard(inode), method, request)
+	c.readSeconds.Observe(time.Since(start).Seconds())
+	return response, err
+}

@@ -1,0 +1,182 @@
+// Package leasecache is the client's end of directory leases (N5). Package
+// lease, the leader's end, states the protocol's invariants.
+//
+// The cache never returns a stale value, because:
+//
+//   - a shard's values expire one lease duration after the latest answered
+//     renewal was sent, on a clock that keeps running during a suspend;
+//   - a recalled key is dropped before the recall is acknowledged, and before
+//     the response that carried it extends the other leases;
+//   - a read's result is not stored if its key was invalidated meanwhile;
+//   - the leader does not wait for this client's own mutations, so their keys
+//     stay out of the cache until the outcome is known.
+//
+// Its size is bounded by the leaders, which limit the leases of each holder.
+package leasecache
+
+import (
+	"context"
+	"hash/maphash"
+	"sync"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/proto/leasepb"
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+)
+
+const stripeCount = 1024
+
+// Value is what a lease covers. It is immutable.
+type Value struct {
+	// Subdirectory is the target of an entry's key.
+	Subdirectory base.Inode
+	// State is the value of a directory's own key.
+	State *namespacepb.InodeState
+}
+
+// Cache holds the leases of one client. It is safe for concurrent use.
+type Cache struct {
+	router     *leaderclient.Router
+	getSession func() base.SessionID
+	readClock  func() time.Duration
+	seed       maphash.Seed
+	// ctx ends when the cache closes.
+	ctx      context.Context
+	cancel   context.CancelFunc
+	renewers sync.WaitGroup
+
+	mu struct {
+		sync.RWMutex
+		shards map[base.GroupID]*shardLeases
+		// invalidationCount orders tickets against invalidations.
+		invalidationCount uint64
+		stripes           [stripeCount]stripe
+		// abandonedSession has a mutation whose outcome is unknown, and which may
+		// still take effect. Holders no longer exempt it from waiting for them.
+		abandonedSession base.SessionID
+	}
+}
+
+// stripe tracks the invalidations of all keys with one hash value. A collision
+// only keeps a value out of the cache.
+type stripe struct {
+	mutationCount int
+	invalidatedAt uint64
+}
+
+// New returns an empty cache. getSession returns the client's current session.
+func New(router *leaderclient.Router, getSession func() base.SessionID) *Cache {
+	cache := &Cache{router: router, getSession: getSession, readClock: readBootClock, seed: maphash.MakeSeed()}
+	cache.ctx, cache.cancel = context.WithCancel(context.Background())
+	cache.mu.shards = make(map[base.GroupID]*shardLeases)
+	return cache
+}
+
+// Close drops all leases and tells the leaders.
+func (c *Cache) Close() {
+	c.mu.Lock()
+	c.cancel()
+	c.mu.Unlock()
+	c.renewers.Wait()
+}
+
+// Get returns the value of key and the remaining time of its lease, which is 0
+// if there is no valid lease.
+func (c *Cache) Get(group base.GroupID, key leasepb.Key) (Value, time.Duration) {
+	c.mu.RLock()
+	shard := c.mu.shards[group]
+	if shard == nil {
+		c.mu.RUnlock()
+		return Value{}, 0
+	}
+	value, isFound := shard.values[key]
+	expiry := shard.expiry
+	c.mu.RUnlock()
+	if !isFound {
+		return Value{}, 0
+	}
+	shard.markUsed()
+	return value, max(expiry-c.readClock(), 0)
+}
+
+// Ticket records the start of a read whose result may be leased.
+type Ticket struct {
+	// Holder is the request's lease_holder. It is 0 before the first renewal.
+	Holder uint64
+
+	group             base.GroupID
+	invalidationCount uint64
+}
+
+// BeginRead returns the ticket for Put. Call it before sending the read.
+func (c *Cache) BeginRead(group base.GroupID) Ticket {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	ticket := Ticket{group: group, invalidationCount: c.mu.invalidationCount}
+	if shard := c.mu.shards[group]; shard != nil {
+		ticket.Holder = shard.holder
+	}
+	return ticket
+}
+
+// Put records the result of a read that found a directory. isGranted tells
+// whether the leader leased key to the ticket's holder. The first call for a
+// shard starts its renewals, so that later reads are granted.
+func (c *Cache) Put(ticket Ticket, key leasepb.Key, value Value, isGranted bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	shard := c.mu.shards[ticket.group]
+	if shard == nil {
+		c.startRenewalsLocked(ticket.group)
+		return
+	}
+	shard.markUsed()
+	s := c.getStripeLocked(key)
+	if isGranted && shard.holder == ticket.Holder && s.mutationCount == 0 && s.invalidatedAt <= ticket.invalidationCount {
+		shard.values[key] = value
+	}
+}
+
+// BeginMutation drops key, and keeps it out of the cache until EndMutation.
+func (c *Cache) BeginMutation(group base.GroupID, key leasepb.Key) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.getStripeLocked(key).mutationCount++
+	if shard := c.mu.shards[group]; shard != nil {
+		delete(shard.values, key)
+	}
+}
+
+// EndMutation ends a BeginMutation. If the outcome of the mutation is unknown,
+// call AbandonMutation first.
+func (c *Cache) EndMutation(key leasepb.Key) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.getStripeLocked(key).mutationCount--
+	c.invalidateLocked(key)
+}
+
+// AbandonMutation records that a mutation of session may take effect at any
+// later time. It drops every holder that such a mutation would not wait for.
+func (c *Cache) AbandonMutation(session base.SessionID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.mu.abandonedSession = max(c.mu.abandonedSession, session)
+	for group, shard := range c.mu.shards {
+		if shard.session == session {
+			shard.stop()
+			delete(c.mu.shards, group)
+		}
+	}
+}
+
+func (c *Cache) getStripeLocked(key leasepb.Key) *stripe {
+	return &c.mu.stripes[maphash.Comparable(c.seed, key)%stripeCount]
+}
+
+func (c *Cache) invalidateLocked(key leasepb.Key) {
+	c.mu.invalidationCount++
+	c.getStripeLocked(key).invalidatedAt = c.mu.invalidationCount
+}

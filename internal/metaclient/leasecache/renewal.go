@@ -1,0 +1,135 @@
+package leasecache
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/proto/leasepb"
+)
+
+const (
+	// idleTimeout ends the renewals of a shard whose leases are not used, so
+	// that an idle client costs the cluster nothing.
+	idleTimeout    = 5 * time.Second
+	releaseTimeout = 500 * time.Millisecond
+	// clockRateMarginDivisor shortens each lease by 1/32, which covers a leader
+	// whose clock runs 3% faster than the client's.
+	clockRateMarginDivisor = 32
+)
+
+// shardLeases holds the leases from one shard. One goroutine renews them.
+type shardLeases struct {
+	// session is the session whose mutations do not wait for this holder, or 0.
+	session base.SessionID
+	stop    context.CancelFunc
+	wasUsed atomic.Bool
+
+	// Cache.mu guards the remaining fields.
+	holder uint64
+	// expiry is a reading of Cache.readClock.
+	expiry time.Duration
+	values map[leasepb.Key]Value
+}
+
+func (s *shardLeases) markUsed() {
+	if !s.wasUsed.Load() {
+		s.wasUsed.Store(true)
+	}
+}
+
+func (c *Cache) startRenewalsLocked(group base.GroupID) {
+	if c.ctx.Err() != nil {
+		return
+	}
+	ctx, stop := context.WithCancel(c.ctx)
+	shard := &shardLeases{session: c.getSession(), stop: stop, values: make(map[leasepb.Key]Value)}
+	if shard.session <= c.mu.abandonedSession {
+		shard.session = 0
+	}
+	c.mu.shards[group] = shard
+	c.renewers.Go(func() {
+		defer stop()
+		c.renewWhileUsed(ctx, group, shard)
+		c.releaseShard(group, shard)
+	})
+}
+
+// renewWhileUsed returns when the shard is idle, has no leader, or ctx ends.
+func (c *Cache) renewWhileUsed(ctx context.Context, group base.GroupID, shard *shardLeases) {
+	request := &leasepb.RenewRequest{Group: uint32(group), Session: uint64(shard.session)}
+	session := c.getSession()
+	var duration time.Duration
+	for usedAt := c.readClock(); c.getSession() == session; {
+		sentAt := c.readClock()
+		if shard.wasUsed.Swap(false) {
+			usedAt = sentAt
+		} else if sentAt-usedAt > idleTimeout {
+			return
+		}
+		response, err := leaderclient.CallLongPoll(ctx, c.router, group, leasepb.Renew, request, duration/2)
+		if duration = time.Duration(response.GetDurationNanoseconds()); err != nil || duration == 0 {
+			// Leases are only an optimization, so reads report a failure that
+			// persists. The pause keeps each of them from restarting the renewals.
+			select {
+			case <-ctx.Done():
+			case <-time.After(idleTimeout):
+			}
+			return
+		}
+		c.applyRenewal(shard, response, sentAt+duration-duration/clockRateMarginDivisor)
+		if response.Holder != request.Holder {
+			request.Holder, request.AcknowledgedSequence = response.Holder, 0
+		}
+		for _, recall := range response.Recalls {
+			request.AcknowledgedSequence = recall.Sequence
+		}
+	}
+}
+
+func (c *Cache) applyRenewal(shard *shardLeases, response *leasepb.RenewResponse, expiry time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if shard.holder != response.Holder {
+		shard.holder = response.Holder
+		clear(shard.values)
+	}
+	for _, recall := range response.Recalls {
+		key := leasepb.Key{Directory: base.Inode(recall.Directory), Name: string(recall.Name)}
+		delete(shard.values, key)
+		c.invalidateLocked(key)
+	}
+	shard.expiry = expiry
+}
+
+// releaseShard drops the shard's leases, and then tells the leader.
+func (c *Cache) releaseShard(group base.GroupID, shard *shardLeases) {
+	c.mu.Lock()
+	if c.mu.shards[group] == shard {
+		delete(c.mu.shards, group)
+	}
+	holder := shard.holder
+	c.mu.Unlock()
+	if holder == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), releaseTimeout)
+	defer cancel()
+	// After a failure the leader outwaits the leases.
+	_, _ = leaderclient.Call(ctx, c.router, group, leasepb.Release, &leasepb.ReleaseRequest{Group: uint32(group), Holder: holder})
+}
+
+// readBootClock reads CLOCK_BOOTTIME. Go's monotonic clock stops during a
+// suspend, which would stretch a lease.
+func readBootClock() time.Duration {
+	var now unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &now); err != nil {
+		panic(fmt.Sprintf("clock_gettime(CLOCK_BOOTTIME): %v", err))
+	}
+	return time.Duration(now.Nano())
+}

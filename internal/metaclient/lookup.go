@@ -1,0 +1,128 @@
+package metaclient
+
+import (
+	"context"
+	"errors"
+	"syscall"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/metaclient/leasecache"
+	"github.com/vulcan-fs/vulcan/internal/proto/leasepb"
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+)
+
+// maxDanglingReads is how often in a row an entry may name the same deleted
+// inode. A race explains two: a link count is never too low (N3).
+const maxDanglingReads = 4
+
+// Lookup returns the inode that name refers to in directory. It is
+// linearizable, for absent names too (N2). A subdirectory may come from the
+// lease cache; see State.LeaseRemaining.
+func (c *Client) Lookup(ctx context.Context, caller *namespacepb.Caller, directory base.Inode, name string) (State, error) {
+	key := leasepb.Key{Directory: directory, Name: name}
+	if state, isCached := c.lookupCached(caller, key); isCached {
+		return state, nil
+	}
+	return c.resolveEntry(ctx, key, func() (*namespacepb.Entry, State, error) { return c.readEntry(ctx, caller, key) })
+}
+
+// resolveEntry completes readEntry with the inode's state if that is on another
+// shard. If a concurrent rename or unlink has deleted the inode, the name may
+// refer to another one by now, so it repeats readEntry (N2).
+func (c *Client) resolveEntry(ctx context.Context, key leasepb.Key, readEntry func() (*namespacepb.Entry, State, error)) (State, error) {
+	var deletedInode base.Inode
+	for danglingCount := 0; danglingCount < maxDanglingReads; danglingCount++ {
+		entry, state, err := readEntry()
+		if err != nil || state.InodeState != nil {
+			return state, err
+		}
+		inode := base.Inode(entry.GetInode())
+		if entry.IsDirectory() {
+			state, err = c.GetDirectoryPermissions(ctx, inode)
+		} else {
+			state, err = c.GetState(ctx, inode)
+		}
+		if isDeleted := errors.Is(err, syscall.ESTALE) || err == nil && state.Attributes.GetLinkCount() == 0; !isDeleted {
+			return state, err
+		}
+		if inode != deletedInode {
+			deletedInode, danglingCount = inode, 0
+		}
+	}
+	return State{}, fserr.New(fserr.Corrupt, "entry %q in directory %d names the deleted inode %d", key.Name, key.Directory, deletedInode)
+}
+
+// lookupCached answers a lookup from leases alone. It leaves a denial of
+// permission to the shard.
+func (c *Client) lookupCached(caller *namespacepb.Caller, key leasepb.Key) (State, bool) {
+	if key.Name == "" {
+		return State{}, false
+	}
+	entry, entryRemaining := c.leases.Get(c.getShard(key.Directory), key)
+	if entryRemaining == 0 {
+		return State{}, false
+	}
+	if caller.GetCheckPermissions() && caller.GetUid() != 0 {
+		parent := c.getCachedDirectory(key.Directory)
+		if !parent.IsCached() || !caller.HasAccess(parent.Attributes, namespacepb.AccessExecute) {
+			return State{}, false
+		}
+	}
+	state := c.getCachedDirectory(entry.Subdirectory)
+	if !state.IsCached() {
+		return State{}, false
+	}
+	state.LeaseRemaining = min(state.LeaseRemaining, entryRemaining)
+	c.leaseHitCount.Inc()
+	return state, true
+}
+
+func (c *Client) getCachedDirectory(directory base.Inode) State {
+	value, remaining := c.leases.Get(c.getShard(directory), leasepb.Key{Directory: directory})
+	return State{InodeState: value.State, LeaseRemaining: remaining}
+}
+
+func (c *Client) readEntry(ctx context.Context, caller *namespacepb.Caller, key leasepb.Key) (*namespacepb.Entry, State, error) {
+	epoch, ticket := c.session.Epoch(), c.leases.BeginRead(c.getShard(key.Directory))
+	request := &namespacepb.LookupRequest{Directory: uint64(key.Directory), Name: []byte(key.Name), Caller: caller, LeaseHolder: ticket.Holder}
+	response, err := callShard(ctx, c, key.Directory, namespacepb.Lookup, request)
+	if err != nil {
+		return nil, State{}, err
+	}
+	if response.Entry.IsDirectory() {
+		subdirectory := base.Inode(response.Entry.Inode)
+		c.leases.Put(ticket, key, leasecache.Value{Subdirectory: subdirectory}, response.EntryLeased)
+		if response.AttributesLeased && response.State != nil {
+			c.leases.Put(ticket, leasepb.Key{Directory: subdirectory}, leasecache.Value{State: response.State}, true)
+		}
+	}
+	return response.Entry, State{InodeState: response.State, Epoch: epoch}, nil
+}
+
+// GetDirectoryPermissions returns a state of directory whose mode, uid and gid
+// are current. It takes a lease, so that later calls need no round trip.
+func (c *Client) GetDirectoryPermissions(ctx context.Context, directory base.Inode) (State, error) {
+	if state := c.getCachedDirectory(directory); state.IsCached() {
+		c.leaseHitCount.Inc()
+		return state, nil
+	}
+	epoch, ticket := c.session.Epoch(), c.leases.BeginRead(c.getShard(directory))
+	response, err := c.GetInode(ctx, &namespacepb.GetInodeRequest{Inode: uint64(directory), LeaseHolder: ticket.Holder})
+	if err != nil {
+		return State{}, err
+	}
+	state := State{InodeState: response.State, Epoch: epoch}
+	if state.IsDirectory() && state.Attributes.LinkCount > 0 {
+		c.leases.Put(ticket, leasepb.Key{Directory: directory}, leasecache.Value{State: response.State}, response.AttributesLeased)
+	}
+	return state, nil
+}
+
+// GetState returns the current state of inode, never from the cache. An unlinked
+// inode has a link count of 0, and a reclaimed one gives ESTALE.
+func (c *Client) GetState(ctx context.Context, inode base.Inode) (State, error) {
+	epoch := c.session.Epoch()
+	response, err := c.GetInode(ctx, &namespacepb.GetInodeRequest{Inode: uint64(inode)})
+	return State{InodeState: response.GetState(), Epoch: epoch}, err
+}
