@@ -5,7 +5,6 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
-	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"fmt"
@@ -13,8 +12,10 @@ import (
 )
 
 const (
-	authorityLifetime   = 30 * 365 * 24 * time.Hour
-	certificateLifetime = 365 * 24 * time.Hour
+	// CertificateLifetime is the validity of a member's certificate.
+	CertificateLifetime = 365 * 24 * time.Hour
+
+	authorityLifetime = 30 * CertificateLifetime
 	// clockSkewAllowance backdates certificates for machines whose clocks lag.
 	clockSkewAllowance = 30 * 24 * time.Hour
 
@@ -25,35 +26,62 @@ const (
 
 // Authority is a cluster's certificate authority.
 type Authority struct {
-	keyPair tls.Certificate
+	key         crypto.PrivateKey
+	certificate *x509.Certificate
+}
+
+// GenerateKey returns a new private key.
+func GenerateKey() (crypto.Signer, error) {
+	return ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 }
 
 // NewAuthority creates the authority of a new cluster.
 func NewAuthority() (*Authority, error) {
-	template := newTemplate(pkix.Name{CommonName: "Vulcan cluster " + rand.Text()}, authorityLifetime)
+	key, err := GenerateKey()
+	if err != nil {
+		return nil, err
+	}
+	template := newTemplate(pkix.Name{CommonName: "Vulcan cluster " + rand.Text()[:10]}, authorityLifetime)
 	template.IsCA = true
 	template.BasicConstraintsValid = true
 	template.MaxPathLenZero = true
 	template.KeyUsage = x509.KeyUsageCertSign
-	keyPair, err := createKeyPair(template, nil)
+	authority := &Authority{key: key, certificate: template}
+	if authority.certificate, err = authority.signCertificate(template, key.Public()); err != nil {
+		return nil, err
+	}
+	return authority, nil
+}
+
+// CertifyKey returns a certificate that binds publicKey to principal.
+func (a *Authority) CertifyKey(principal Principal, publicKey crypto.PublicKey, lifetime time.Duration) (*x509.Certificate, error) {
+	subject, err := principal.getSubject()
 	if err != nil {
 		return nil, err
 	}
-	return &Authority{keyPair: keyPair}, nil
-}
-
-// IssueIdentity creates a key and a certificate for principal.
-func (a *Authority) IssueIdentity(principal Principal) (*Identity, error) {
-	subject := pkix.Name{CommonName: principal.Name, OrganizationalUnit: []string{principal.Role.String()}}
-	template := newTemplate(subject, certificateLifetime)
+	template := newTemplate(subject, lifetime)
 	template.DNSNames = []string{serverName}
 	template.KeyUsage = x509.KeyUsageDigitalSignature
 	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth}
-	keyPair, err := createKeyPair(template, &a.keyPair)
+	return a.signCertificate(template, publicKey)
+}
+
+// IssueIdentity creates a key and a certificate of CertificateLifetime.
+func (a *Authority) IssueIdentity(principal Principal) (*Identity, error) {
+	return a.IssueIdentityFor(principal, CertificateLifetime)
+}
+
+// IssueIdentityFor creates a key and a certificate of the given lifetime.
+func (a *Authority) IssueIdentityFor(principal Principal, lifetime time.Duration) (*Identity, error) {
+	key, err := GenerateKey()
 	if err != nil {
 		return nil, err
 	}
-	return newIdentity(keyPair, a.keyPair.Leaf)
+	certificate, err := a.CertifyKey(principal, key.Public(), lifetime)
+	if err != nil {
+		return nil, err
+	}
+	return newIdentity(key, certificate, a.certificate)
 }
 
 func newTemplate(subject pkix.Name, lifetime time.Duration) *x509.Certificate {
@@ -61,20 +89,15 @@ func newTemplate(subject pkix.Name, lifetime time.Duration) *x509.Certificate {
 	return &x509.Certificate{Subject: subject, NotBefore: now.Add(-clockSkewAllowance), NotAfter: now.Add(lifetime)}
 }
 
-// createKeyPair generates a key and certifies it. A nil issuer means self-signed.
-func createKeyPair(template *x509.Certificate, issuer *tls.Certificate) (tls.Certificate, error) {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+func (a *Authority) signCertificate(template *x509.Certificate, publicKey crypto.PublicKey) (*x509.Certificate, error) {
+	encoded, err := x509.CreateCertificate(rand.Reader, template, a.certificate, publicKey, a.key)
 	if err != nil {
-		return tls.Certificate{}, fmt.Errorf("generate key: %w", err)
+		return nil, fmt.Errorf("sign the certificate of %q: %w", template.Subject.CommonName, err)
 	}
-	parent, signingKey := template, crypto.PrivateKey(key)
-	if issuer != nil {
-		parent, signingKey = issuer.Leaf, issuer.PrivateKey
-	}
-	encoded, err := x509.CreateCertificate(rand.Reader, template, parent, key.Public(), signingKey)
-	if err != nil {
-		return tls.Certificate{}, fmt.Errorf("sign certificate of %q: %w", template.Subject.CommonName, err)
-	}
-	leaf, err := x509.ParseCertificate(encoded)
-	return tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key, Leaf: leaf}, err
+	return x509.ParseCertificate(encoded)
+}
+
+// Equal reports whether other is the authority of the same cluster.
+func (a *Authority) Equal(other *Authority) bool {
+	return a.certificate.Equal(other.certificate)
 }

@@ -1,28 +1,49 @@
 package pki
 
 import (
+	"crypto"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"sync/atomic"
+	"time"
 )
 
 // Identity is the key and certificate of one process, with the authority that
-// it trusts.
+// it trusts. It is safe for concurrent use.
 type Identity struct {
 	Principal
-	keyPair   tls.Certificate
 	authority *x509.Certificate
+	keyPair   atomic.Pointer[tls.Certificate]
 }
 
-func newIdentity(keyPair tls.Certificate, authority *x509.Certificate) (*Identity, error) {
-	principal, err := GetPrincipal(keyPair.Leaf)
+func newIdentity(key crypto.PrivateKey, certificate, authority *x509.Certificate) (*Identity, error) {
+	principal, err := GetPrincipal(certificate)
 	if err != nil {
 		return nil, err
 	}
-	if err := keyPair.Leaf.CheckSignatureFrom(authority); err != nil {
+	if err := certificate.CheckSignatureFrom(authority); err != nil {
 		return nil, fmt.Errorf("certificate of %q is not signed by %q: %w", principal.Name, authority.Subject.CommonName, err)
 	}
-	return &Identity{Principal: principal, keyPair: keyPair, authority: authority}, nil
+	identity := &Identity{Principal: principal, authority: authority}
+	identity.keyPair.Store(&tls.Certificate{Certificate: [][]byte{certificate.Raw}, PrivateKey: key, Leaf: certificate})
+	return identity, nil
+}
+
+// DeriveIdentity returns the identity of another key in the same cluster.
+func (i *Identity) DeriveIdentity(key crypto.PrivateKey, certificate *x509.Certificate) (*Identity, error) {
+	return newIdentity(key, certificate, i.authority)
+}
+
+// ReplaceCertificate makes later handshakes present the certificate of renewed,
+// which names the same principal.
+func (i *Identity) ReplaceCertificate(renewed *Identity) {
+	i.keyPair.Store(renewed.keyPair.Load())
+}
+
+// GetExpiry returns the end of the certificate's validity.
+func (i *Identity) GetExpiry() time.Time {
+	return i.keyPair.Load().Leaf.NotAfter
 }
 
 // NewTLSConfig returns a configuration for either end of a connection. It
@@ -31,11 +52,12 @@ func (i *Identity) NewTLSConfig() *tls.Config {
 	authorities := x509.NewCertPool()
 	authorities.AddCert(i.authority)
 	return &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{i.keyPair},
-		ServerName:   serverName,
-		RootCAs:      authorities,
-		ClientCAs:    authorities,
-		ClientAuth:   tls.RequireAndVerifyClientCert,
+		MinVersion:           tls.VersionTLS13,
+		GetCertificate:       func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return i.keyPair.Load(), nil },
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return i.keyPair.Load(), nil },
+		ServerName:           serverName,
+		RootCAs:              authorities,
+		ClientCAs:            authorities,
+		ClientAuth:           tls.RequireAndVerifyClientCert,
 	}
 }

@@ -7,7 +7,9 @@ package pki
 
 import (
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"fmt"
+	"regexp"
 	"strings"
 )
 
@@ -54,13 +56,34 @@ func (role Role) String() string {
 type Principal struct {
 	Name string
 	Role Role
+	// GrantedRole is the role that the holder of a join token may request.
+	GrantedRole Role
+}
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
+
+func (p Principal) getSubject() (pkix.Name, error) {
+	if !namePattern.MatchString(p.Name) {
+		return pkix.Name{}, fmt.Errorf("name %q does not match %s", p.Name, namePattern)
+	}
+	subject := pkix.Name{CommonName: p.Name, OrganizationalUnit: []string{p.Role.String()}}
+	if p.Role == RoleToken {
+		subject.Organization = []string{p.GrantedRole.String()}
+	}
+	return subject, nil
 }
 
 // GetPrincipal returns the holder that certificate names.
 func GetPrincipal(certificate *x509.Certificate) (Principal, error) {
-	role, err := ParseRole(strings.Join(certificate.Subject.OrganizationalUnit, ","))
-	if err != nil {
-		return Principal{}, fmt.Errorf("certificate of %q: %w", certificate.Subject.CommonName, err)
+	subject := certificate.Subject
+	principal := Principal{Name: subject.CommonName}
+	var err error
+	principal.Role, err = ParseRole(strings.Join(subject.OrganizationalUnit, ","))
+	if principal.Role == RoleToken {
+		principal.GrantedRole, err = ParseRole(strings.Join(subject.Organization, ","))
 	}
-	return Principal{Name: certificate.Subject.CommonName, Role: role}, nil
+	if err != nil {
+		return Principal{}, fmt.Errorf("certificate of %q: %w", principal.Name, err)
+	}
+	return principal, nil
 }

@@ -14,7 +14,6 @@ import (
 	"crypto/tls"
 	"sync/atomic"
 
-	"github.com/vulcan-fs/vulcan/internal/fserr"
 	"github.com/vulcan-fs/vulcan/internal/hlc"
 	"github.com/vulcan-fs/vulcan/internal/pki"
 )
@@ -54,11 +53,9 @@ func (e *Endpoint) SetRevokedNames(names []string) {
 	e.revokedNames.Store(&revokedNames)
 }
 
-func (e *Endpoint) checkNotRevoked(peer pki.Principal) error {
-	if (*e.revokedNames.Load())[peer.Name] {
-		return fserr.New(fserr.Denied, "the certificate of %q is revoked", peer.Name)
-	}
-	return nil
+// IsRevoked reports whether the certificates of name are revoked.
+func (e *Endpoint) IsRevoked(name string) bool {
+	return (*e.revokedNames.Load())[name]
 }
 
 // Close fails the calls in flight, closes all connections and waits for the

@@ -65,7 +65,7 @@ func (p *Pool) acquireConnection(ctx context.Context, address string, method *de
 	}
 	connection := p.chooseConnection(route{address, method.lane})
 	err := connection.waitUntilDialed(ctx)
-	if err == nil && p.endpoint.checkNotRevoked(connection.peer) != nil {
+	if err == nil && p.endpoint.IsRevoked(connection.peer.Name) {
 		// Unavailable, not Denied: the caller should go on to another node.
 		err = fserr.New(fserr.Unavailable, "the certificate of server %q at %s is revoked", connection.peer.Name, address)
 	}

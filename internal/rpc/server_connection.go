@@ -53,6 +53,8 @@ func (s *Server) serveConnection(tcpConnection *net.TCPConn) {
 	}
 	ctx, cancel := context.WithCancel(context.WithValue(s.ctx, peerKey{}, connection.peer))
 	context.AfterFunc(ctx, connection.close)
+	expiry := time.AfterFunc(time.Until(connection.tls.ConnectionState().PeerCertificates[0].NotAfter), cancel)
+	defer expiry.Stop()
 	c := &serverConnection{connection: connection, server: s, ctx: ctx, budget: semaphore.NewWeighted(connectionBudgetBytes)}
 	c.mu.cancelByCallID = make(map[uint64]context.CancelFunc)
 	for err == nil {
@@ -91,8 +93,8 @@ func (c *serverConnection) serveFrame() error {
 
 // findHandler returns the handler for h if the peer may call it.
 func (c *serverConnection) findHandler(h header) (*handler, error) {
-	if err := c.server.endpoint.checkNotRevoked(c.peer); err != nil {
-		return nil, err
+	if c.server.endpoint.IsRevoked(c.peer.Name) {
+		return nil, fserr.New(fserr.Denied, "the certificate of %q is revoked", c.peer.Name)
 	}
 	value, exists := c.server.handlers.Load(h.method)
 	if !exists {
