@@ -1,0 +1,74 @@
+package main
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vulcan-fs/vulcan/internal/bench"
+)
+
+func init() {
+	registerCommand(groupLocal, newBenchCommand)
+}
+
+func newBenchCommand(global *globalOptions) *cobra.Command {
+	var options bench.Options
+	var showCalls bool
+	command := &cobra.Command{
+		Use:   "bench WORKLOAD --mounts M1,M2,...",
+		Short: "Measure a file system with a verified workload",
+		Long: `Measure any POSIX file system. Every byte and listing is verified; a failed job
+or a wrong answer gives exit code 1. Each mount is a separate client of one namespace.
+
+Workloads:
+  wave        thousands of pipeline jobs that publish into one run directory
+  wave-check  read again what "wave --keep" saved with the same --seed
+  ops         each call alone (parts: namespace, large-io, small-io)
+  hotdir      3,000 jobs publish into one directory (parts: create, rename, directory-rename)
+  hotfile     every mount reads one cold reference at the same time
+  churn       uploads, rewrites and deletions that race garbage collection
+  peak        open loop at production ratios (parts: metadata, write, read)
+
+Several machines share a run if each gets the same options, --seed and
+--worker-count, and its own --worker-index.`,
+		Example: `  vulcan bench wave --mounts "$(vulcan cluster up --dir /var/tmp/vulcan | tail -n 1)"
+  vulcan bench ops --mounts /mnt/a,/mnt/b --parts namespace --json
+  vulcan bench wave --mounts /mnt/a,/mnt/b --seed 7 --worker-count 6 --worker-index 0`,
+		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
+		ValidArgs: bench.ListWorkloads(),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			report, err := bench.Run(command.Context(), arguments[0], options)
+			if err != nil {
+				return err
+			}
+			err = global.printResult(report, func(output io.Writer) {
+				report.WriteText(output)
+				if showCalls {
+					fmt.Fprintln(output)
+					report.WriteCalls(output)
+				}
+			})
+			if err != nil {
+				return err
+			}
+			return report.Err()
+		},
+	}
+	flags := command.Flags()
+	flags.StringSliceVar(&options.Mounts, "mounts", nil, "comma-separated `paths` of this machine's mounts")
+	flags.Float64Var(&options.Scale, "scale", 1, "factor on job counts, file counts, large file sizes and offered rates")
+	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the data (default random)")
+	flags.IntVar(&options.JobCount, "jobs", 0, "wave, hotdir: job count, independent of --scale")
+	flags.IntVar(&options.JobsPerMount, "jobs-per-mount", 0, "wave, ops: concurrent jobs on each mount (default 16, 8)")
+	flags.IntVar(&options.StorageNodeCount, "storage-nodes", 6, "churn, peak: storage node count that sizes the load")
+	flags.DurationVar(&options.Duration, "duration", 0, "churn, peak: time under load (default 30s, 10s)")
+	flags.StringSliceVar(&options.Parts, "parts", nil, "ops, hotdir, peak: run only these `parts`")
+	flags.BoolVar(&options.KeepFiles, "keep", false, "keep the run's files")
+	flags.BoolVar(&showCalls, "calls", false, "also print the latency of each kind of system call")
+	flags.IntVar(&options.WorkerIndex, "worker-index", 0, "this machine's index, from 0")
+	flags.IntVar(&options.WorkerCount, "worker-count", 1, "number of machines that share the run")
+	_ = command.MarkFlagRequired("mounts") // The flag exists.
+	return command
+}
