@@ -3,19 +3,15 @@
 package config
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"github.com/google/renameio/v2"
 	"github.com/pelletier/go-toml/v2"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"github.com/vulcan-fs/vulcan/internal/pki"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
@@ -80,25 +76,8 @@ func (f *File) listPathFields() []*string {
 	return []*string{&f.CredentialsFile, &f.AuthorityFile, &f.DataDirectory, &f.Mount.Path}
 }
 
-func parseFile(contents []byte) (*File, error) {
-	file := new(File)
-	text := transform.NewReader(bytes.NewReader(contents), unicode.BOMOverride(transform.Nop))
-	err := toml.NewDecoder(text).DisallowUnknownFields().Decode(file)
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		line, _ := unknown.Errors[0].Position()
-		return nil, fmt.Errorf("line %d: unknown key %q", line, strings.Join(unknown.Errors[0].Key(), "."))
-	}
-	if invalid, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := invalid.Position()
-		return nil, fmt.Errorf("line %d: %w\n%s", line, invalid, invalid.String())
-	}
-	if err != nil {
-		return nil, err
-	}
-	return file, file.validate()
-}
-
-func (f *File) validate() error {
+// Validate checks the keys that every role shares.
+func (f *File) Validate() error {
 	if len(f.MetaAddresses) == 0 {
 		return errors.New("meta_addresses is missing or empty")
 	}

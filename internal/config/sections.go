@@ -1,7 +1,20 @@
 package config
 
 // Meta is the [meta] section, which metadata nodes read.
-type Meta struct{}
+type Meta struct {
+	// ShardCount and ReplicaCount apply when the cluster is founded.
+	ShardCount   uint16 `toml:"shard_count,omitempty"`
+	ReplicaCount uint8  `toml:"replica_count,omitempty"`
+	// LeaseDuration is nil for the default; 0 turns directory leases off.
+	LeaseDuration      *Duration `toml:"lease_duration,omitempty"`
+	SessionTimeout     Duration  `toml:"session_timeout,omitempty"`
+	StorageDownTimeout Duration  `toml:"storage_down_timeout,omitempty"`
+	StorageOutTimeout  Duration  `toml:"storage_out_timeout,omitempty"`
+	GCInterval         Duration  `toml:"gc_interval,omitempty"`
+	// Retention is nil for the default; 0 keeps no history.
+	Retention *Duration `toml:"retention,omitempty"`
+	CacheSize ByteSize  `toml:"cache_size,omitempty"`
+}
 
 // Storage is the [storage] section, which storage nodes read.
 type Storage struct {
@@ -9,9 +22,19 @@ type Storage struct {
 }
 
 // Client is the [client] section, which mounts, commands and the Go API read.
-type Client struct{}
+type Client struct {
+	Timeout         Duration `toml:"timeout,omitempty"`
+	CacheSize       ByteSize `toml:"cache_size,omitempty"`
+	WriteBufferSize ByteSize `toml:"write_buffer_size,omitempty"`
+}
 
 // Mount is the [mount] section.
 type Mount struct {
-	Path string `toml:"path,omitempty"`
+	Path         string `toml:"path,omitempty"`
+	Subdirectory string `toml:"subdirectory,omitempty"`
+	ReadOnly     bool   `toml:"read_only,omitempty"`
+	RootSquash   bool   `toml:"root_squash,omitempty"`
+	AllowOther   bool   `toml:"allow_other,omitempty"`
+	AllowSetID   bool   `toml:"allow_suid,omitempty"`
+	AllowDevices bool   `toml:"allow_devices,omitempty"`
 }

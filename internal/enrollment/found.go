@@ -11,9 +11,6 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/pki"
 )
 
-// DefaultDataRoot holds a node's data directory, which is named after its role.
-const DefaultDataRoot = "/var/lib/vulcan"
-
 // Founding lists the configuration files of a new cluster.
 type Founding struct {
 	AdminConfig string `json:"admin_config"`
@@ -59,12 +56,8 @@ func FoundCluster(directory string, metaAddresses []string) (Founding, error) {
 	for index, address := range metaAddresses {
 		name := fmt.Sprintf("meta%d", index)
 		host, _, _ := net.SplitHostPort(address)
-		member, err := NewMember(authority, pki.Principal{Name: name, Role: pki.RoleMeta}, config.File{
-			MetaAddresses: metaAddresses,
-			Address:       address,
-			DataDirectory: filepath.Join(DefaultDataRoot, "meta"),
-			FailureDomain: host,
-		})
+		file := applyDefaults(config.File{MetaAddresses: metaAddresses, Address: address}, pki.RoleMeta, host)
+		member, err := NewMember(authority, pki.Principal{Name: name, Role: pki.RoleMeta}, file)
 		if err != nil {
 			return Founding{}, err
 		}

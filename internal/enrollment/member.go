@@ -48,13 +48,16 @@ func (m *Member) Save(directory, stem string) (string, error) {
 		return "", err
 	}
 	file := m.Config
+	file.CredentialsFile = stem + ".pem"
+	if err := file.Validate(); err != nil {
+		return "", err
+	}
 	if m.Authority != nil {
 		file.AuthorityFile = AuthorityFileName
 		if err := saveAuthority(filepath.Join(directory, AuthorityFileName), m.Authority); err != nil {
 			return "", err
 		}
 	}
-	file.CredentialsFile = stem + ".pem"
 	if err := pki.Save(filepath.Join(directory, file.CredentialsFile), m.Identity); err != nil {
 		return "", err
 	}

@@ -20,23 +20,6 @@ const (
 	renewalCheckInterval = 10 * time.Minute
 )
 
-// Join exchanges token for the credentials of a member called name. The
-// member's private key never leaves this machine.
-func Join(ctx context.Context, token *Token, name string, file config.File) (*Member, error) {
-	endpoint := rpc.NewEndpoint(token.Identity)
-	defer endpoint.Close()
-	identity, response, err := requestIdentity(ctx, endpoint, token.MetaAddresses, name)
-	if err != nil {
-		return nil, err
-	}
-	file.MetaAddresses = token.MetaAddresses
-	member := &Member{Config: file, Identity: identity}
-	if identity.Role == pki.RoleMeta {
-		member.Authority, err = pki.DecodeAuthority(response.Authority)
-	}
-	return member, err
-}
-
 // Renew replaces the endpoint's key and certificate, in memory and in the
 // credentials file. Established connections continue.
 func Renew(ctx context.Context, endpoint *rpc.Endpoint, file *config.File) error {

@@ -1,0 +1,42 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vulcan-fs/vulcan/internal/enrollment"
+)
+
+func init() { registerCommand(groupAdmin, newInitCommand) }
+
+func newInitCommand(options *globalOptions) *cobra.Command {
+	var directory string
+	command := &cobra.Command{
+		Use:   "init --dir DIRECTORY HOST:PORT...",
+		Short: "Create the certificate authority and configuration of a new cluster",
+		Long: `Create the certificate authority, the administrator's configuration, and the
+files of the founding metadata nodes at the given addresses (usually 3 or 5).
+Every other machine joins with a token.`,
+		Example: "  vulcan init --dir ~/vulcan meta-a:7400 meta-b:7400 meta-c:7400",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(_ *cobra.Command, addresses []string) error {
+			founding, err := enrollment.FoundCluster(directory, addresses)
+			if err != nil {
+				return err
+			}
+			return options.printResult(founding, func(w io.Writer) {
+				for index, path := range founding.MetaConfigs {
+					fmt.Fprintf(w, "Copy %s/* to %s on %s, and run 'systemctl enable --now vulcan-meta' there.\n",
+						filepath.Dir(path), defaultConfigDirectory, addresses[index])
+				}
+				fmt.Fprintf(w, "Administer the cluster with --config %s.\n", founding.AdminConfig)
+			})
+		},
+	}
+	command.Flags().StringVar(&directory, "dir", "", "`directory` that receives the keys and configuration")
+	cobra.CheckErr(command.MarkFlagRequired("dir"))
+	return command
+}

@@ -1,0 +1,57 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+func parseFile(contents []byte) (*File, error) {
+	decoded, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), contents)
+	if err != nil {
+		return nil, err
+	}
+	text, file := string(decoded), new(File)
+	err = toml.NewDecoder(strings.NewReader(text)).DisallowUnknownFields().Decode(file)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		line, _ := unknown.Errors[0].Position()
+		return nil, fmt.Errorf("line %d: unknown key %q", line, strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if invalid, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := invalid.Position()
+		return nil, fmt.Errorf("line %d: %w: %q", line, invalid, strings.TrimSpace(strings.Split(text, "\n")[line-1]))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", findInvalidKey(decoded), err)
+	}
+	return file, file.Validate()
+}
+
+// findInvalidKey returns the first key whose value fails to decode on its own.
+// The decoder gives no position when a value type refuses a number or a boolean.
+func findInvalidKey(text []byte) string {
+	var document map[string]any
+	_ = toml.Unmarshal(text, &document) // The values before any syntax error are enough.
+	isInvalid := func(name string, value any) bool {
+		fragment, _ := toml.Marshal(map[string]any{name: value})
+		return toml.Unmarshal(fragment, new(File)) != nil
+	}
+	for _, name := range slices.Sorted(maps.Keys(document)) {
+		section, _ := document[name].(map[string]any)
+		for _, key := range slices.Sorted(maps.Keys(section)) {
+			if isInvalid(name, map[string]any{key: section[key]}) {
+				return name + "." + key
+			}
+		}
+		if isInvalid(name, document[name]) {
+			return name
+		}
+	}
+	return "invalid file"
+}
