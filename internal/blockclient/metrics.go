@@ -1,0 +1,35 @@
+package blockclient
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	putBytes       prometheus.Counter
+	fetchedBytes   prometheus.Counter
+	corruptCopies  prometheus.Counter
+	hedges         *prometheus.CounterVec
+	failedAttempts *prometheus.CounterVec
+	callSeconds    *prometheus.HistogramVec
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	factory := promauto.With(registerer)
+	describe := func(name, help string) prometheus.CounterOpts {
+		return prometheus.CounterOpts{Name: "vulcan_client_block_" + name, Help: help}
+	}
+	labels := []string{"operation"}
+	return &metrics{
+		putBytes:       factory.NewCounter(describe("put_bytes_total", "Bytes of the blocks that were made durable, counted once per block.")),
+		fetchedBytes:   factory.NewCounter(describe("fetched_bytes_total", "Payload bytes received in answer to gets.")),
+		corruptCopies:  factory.NewCounter(describe("corrupt_copies_total", "Fetched copies that failed verification.")),
+		hedges:         factory.NewCounterVec(describe("hedges_total", "Attempts that were slow enough to justify trying a further node."), labels),
+		failedAttempts: factory.NewCounterVec(describe("failed_attempts_total", "Attempts on one node that failed."), labels),
+		callSeconds: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name:    "vulcan_client_block_call_seconds",
+			Help:    "Duration of block calls, with retries.",
+			Buckets: prometheus.ExponentialBuckets(100e-6, 4, 10),
+		}, labels),
+	}
+}

@@ -1,0 +1,330 @@
+package blockclient
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/block"
+	"github.com/vulcan-fs/vulcan/internal/bufpool"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/placement"
+)
+
+const (
+	// An attempt is late after lateFactor times the typical latency plus
+	// lateMargin. It is then hedged if the budget allows.
+	lateFactor = 3
+	lateMargin = 15 * time.Millisecond
+	// It is stalled, and hedged regardless of the budget, after stalledFactor
+	// times the typical latency, and no sooner than minStalledDelay.
+	stalledFactor   = 8
+	minStalledDelay = 400 * time.Millisecond
+
+	// An early hedge costs one token, and one more per bytesPerHedgeToken.
+	hedgeTokensPerSecond = 20
+	hedgeTokenBurst      = 64
+	bytesPerHedgeToken   = 256 << 10
+
+	minBackoff     = 10 * time.Millisecond
+	maxBackoff     = 500 * time.Millisecond
+	refreshTimeout = time.Second
+	// refusedPassLimit is the number of consecutive passes that must be
+	// refused before a call fails. One is not enough: repair can move a block
+	// from a node that the pass has yet to try to one that it has tried.
+	refusedPassLimit = 3
+)
+
+// operation describes a call that must succeed on requiredCount nodes.
+type operation struct {
+	name          string
+	hash          block.Hash
+	byteCount     int
+	requiredCount int
+	// isSinglePass makes the call fail as soon as it runs out of nodes.
+	isSinglePass bool
+	tracker      *nodeTracker
+	// listNodes returns the candidates in order of preference.
+	listNodes func(*placement.Map) []*placement.Node
+	// call makes one attempt, and may return a bufpool buffer.
+	call func(context.Context, base.MapVersion, *placement.Node) ([]byte, error)
+}
+
+type attempt struct {
+	node      *placement.Node
+	startTime time.Time
+	isLate    bool
+	// isHedged is set once another node may be tried in this one's stead.
+	isHedged bool
+	// data and err are set before the attempt is sent to quorum.results.
+	data []byte
+	err  error
+}
+
+// quorum is the state of one operation, owned by the calling goroutine.
+//
+// It makes passes over the candidate list, with a backoff and a map refresh
+// between them. A slow attempt is never abandoned before the operation ends: it
+// stays in flight, across passes too, while further nodes are tried.
+type quorum struct {
+	operation
+	client     *Client
+	clusterMap *placement.Map
+	results    chan *attempt
+
+	// A node is in at most one of untried, inFlight and succeeded.
+	untried   []*placement.Node
+	inFlight  []*attempt
+	succeeded []*placement.Node
+	data      []byte
+	// typicalLatency is that of the first success, and until then the median.
+	typicalLatency time.Duration
+
+	// candidateCount and refusalCount describe the current pass.
+	candidateCount   int
+	refusalCount     int
+	refusedPassCount int
+	backoff          time.Duration
+	// nextPassTime is zero while the current pass has not run out of nodes.
+	nextPassTime time.Time
+	lastRefusal  error
+	lastFailure  error
+}
+
+// runQuorum runs op and returns the data of its last success. No attempt is in
+// flight when it returns.
+func (c *Client) runQuorum(ctx context.Context, op operation) ([]byte, error) {
+	startTime := time.Now()
+	q := &quorum{
+		operation:      op,
+		client:         c,
+		results:        make(chan *attempt, op.requiredCount),
+		typicalLatency: op.tracker.getMedianLatency(op.byteCount),
+	}
+	q.beginPass(c.options.Maps.Map())
+	ctx, cancel := context.WithCancel(ctx)
+	err := q.waitForSuccess(ctx, startTime.Add(c.options.Timeout))
+	cancel()
+	for range q.inFlight {
+		bufpool.Put((<-q.results).data)
+	}
+	c.metrics.callSeconds.WithLabelValues(op.name).Observe(time.Since(startTime).Seconds())
+	return q.data, err
+}
+
+func (q *quorum) waitForSuccess(ctx context.Context, deadline time.Time) error {
+	timer := time.NewTimer(q.client.options.Timeout)
+	defer timer.Stop()
+	for len(q.succeeded) < q.requiredCount {
+		now := time.Now()
+		if !now.Before(deadline) {
+			return q.describeFailure(fserr.Unavailable, q.lastFailure)
+		}
+		q.hedgeLateAttempts(now)
+		if !q.startAttempts(ctx, now) {
+			if err := q.continueAfterPass(ctx, now); err != nil {
+				return err
+			}
+		}
+		timer.Reset(time.Until(q.getNextEventTime(deadline)))
+		select {
+		case finished := <-q.results:
+			q.recordResult(finished)
+		case <-timer.C:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// beginPass lists the candidates of clusterMap that are neither in flight nor done.
+func (q *quorum) beginPass(clusterMap *placement.Map) {
+	q.clusterMap = clusterMap
+	candidates := q.listNodes(clusterMap)
+	q.candidateCount, q.refusalCount, q.nextPassTime = len(candidates), 0, time.Time{}
+	// An acknowledgement is void if its node has since left the list, or has
+	// restarted, possibly with an empty disk.
+	q.succeeded = slices.DeleteFunc(q.succeeded, func(done *placement.Node) bool {
+		return !slices.ContainsFunc(candidates, func(node *placement.Node) bool {
+			return node.ID == done.ID && node.RegisteredVersion == done.RegisteredVersion
+		})
+	})
+	q.untried = slices.DeleteFunc(candidates, func(node *placement.Node) bool {
+		return q.conflictsWithSuccess(node) ||
+			slices.ContainsFunc(q.inFlight, func(a *attempt) bool { return a.node.ID == node.ID })
+	})
+}
+
+// areRedundant reports whether successes on both nodes would count as one (B1).
+func (q *quorum) areRedundant(a, b *placement.Node) bool {
+	return a.ID == b.ID || q.requiredCount > 1 && a.SharesDomain(b) && q.clusterMap.DomainCount() >= q.requiredCount
+}
+
+func (q *quorum) conflictsWithSuccess(node *placement.Node) bool {
+	return slices.ContainsFunc(q.succeeded, func(done *placement.Node) bool { return q.areRedundant(node, done) })
+}
+
+// startAttempts starts attempts until enough are expected to succeed. It
+// returns false if the pass has no suitable node left.
+func (q *quorum) startAttempts(ctx context.Context, now time.Time) bool {
+	expected := append(make([]*placement.Node, 0, placement.CopyCount), q.succeeded...)
+	addsCopy := func(node *placement.Node) bool {
+		return !slices.ContainsFunc(expected, func(other *placement.Node) bool { return q.areRedundant(node, other) })
+	}
+	for _, running := range q.inFlight {
+		if !running.isHedged && addsCopy(running.node) {
+			expected = append(expected, running.node)
+		}
+	}
+	for len(expected) < q.requiredCount {
+		index := slices.IndexFunc(q.untried, addsCopy)
+		if index < 0 {
+			return false
+		}
+		expected = append(expected, q.untried[index])
+		q.startAttempt(ctx, q.untried[index], now)
+		q.untried = slices.Delete(q.untried, index, index+1)
+	}
+	q.nextPassTime = time.Time{}
+	return true
+}
+
+func (q *quorum) startAttempt(ctx context.Context, node *placement.Node, now time.Time) {
+	started := &attempt{node: node, startTime: now}
+	q.inFlight = append(q.inFlight, started)
+	q.tracker.beginAttempt(node.ID, now)
+	version := q.clusterMap.Version()
+	go func() {
+		started.data, started.err = q.call(ctx, version, node)
+		q.tracker.endAttempt(node.ID)
+		q.results <- started
+	}()
+}
+
+// continueAfterPass fails the operation, schedules the next pass or begins it.
+func (q *quorum) continueAfterPass(ctx context.Context, now time.Time) error {
+	switch {
+	case q.isSinglePass:
+		return q.describeFailure(fserr.Unavailable, q.lastFailure)
+	case q.nextPassTime.IsZero():
+		q.backoff = min(max(2*q.backoff, minBackoff), maxBackoff)
+		q.nextPassTime = now.Add(q.backoff)
+		return nil
+	case now.Before(q.nextPassTime):
+		return nil
+	}
+	refreshContext, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	// Without a fresh map the next pass uses the old one, and no refusal is final.
+	_, refreshErr := q.client.options.Maps.RefreshMap(refreshContext)
+	clusterMap := q.client.options.Maps.Map()
+	isRefused := q.refusalCount > 0 && q.candidateCount-q.refusalCount < q.requiredCount
+	if isRefused && refreshErr == nil && clusterMap.Version() == q.clusterMap.Version() {
+		if q.refusedPassCount++; q.refusedPassCount == refusedPassLimit {
+			return q.describeFailure(fserr.Classify(q.lastRefusal).Kind, q.lastRefusal)
+		}
+	} else {
+		q.refusedPassCount = 0
+	}
+	q.beginPass(clusterMap)
+	if now = time.Now(); !q.startAttempts(ctx, now) {
+		return q.continueAfterPass(ctx, now)
+	}
+	return nil
+}
+
+// getHedgeTime returns when the attempt next needs attention.
+func (q *quorum) getHedgeTime(running *attempt) time.Time {
+	if running.isLate {
+		return running.startTime.Add(max(stalledFactor*q.typicalLatency, minStalledDelay))
+	}
+	return running.startTime.Add(lateFactor*q.typicalLatency + lateMargin)
+}
+
+func (q *quorum) hedgeLateAttempts(now time.Time) {
+	for _, running := range q.inFlight {
+		if running.isHedged || now.Before(q.getHedgeTime(running)) {
+			continue
+		}
+		// A write that no node has acknowledged yet points at the client or
+		// at general overload, which an early hedge would make worse.
+		isOutlier := q.requiredCount == 1 || len(q.succeeded) > 0
+		if isOutlier || running.isLate {
+			q.tracker.recordFailure(running.node.ID, running.startTime, now)
+		}
+		running.isHedged = running.isLate || isOutlier && q.client.hedgeBudget.AllowN(now, 1+q.byteCount/bytesPerHedgeToken)
+		running.isLate = true
+		if running.isHedged {
+			q.client.metrics.hedges.WithLabelValues(q.name).Inc()
+		}
+	}
+}
+
+func (q *quorum) getNextEventTime(deadline time.Time) time.Time {
+	next := deadline
+	if !q.nextPassTime.IsZero() && q.nextPassTime.Before(next) {
+		next = q.nextPassTime
+	}
+	for _, running := range q.inFlight {
+		if hedgeTime := q.getHedgeTime(running); !running.isHedged && hedgeTime.Before(next) {
+			next = hedgeTime
+		}
+	}
+	return next
+}
+
+func (q *quorum) recordResult(finished *attempt) {
+	q.inFlight = slices.DeleteFunc(q.inFlight, func(a *attempt) bool { return a == finished })
+	now := time.Now()
+	if finished.err != nil {
+		q.recordError(finished, now)
+		return
+	}
+	latency := now.Sub(finished.startTime)
+	if !finished.isLate {
+		q.tracker.recordRecovery(finished.node.ID)
+	}
+	if len(q.succeeded) == 0 {
+		q.tracker.recordLatency(q.byteCount, latency)
+		q.typicalLatency = latency
+		for _, running := range q.inFlight {
+			running.isLate = running.isHedged // Judge the others against this latency.
+		}
+	}
+	if !q.conflictsWithSuccess(finished.node) {
+		q.succeeded = append(q.succeeded, finished.node)
+	}
+	q.data = finished.data
+}
+
+// recordError classifies a failed attempt. A refusal is a definite answer that
+// a retry on the same node is not expected to change.
+func (q *quorum) recordError(finished *attempt, now time.Time) {
+	q.client.metrics.failedAttempts.WithLabelValues(q.name).Inc()
+	kind := fserr.Classify(finished.err).Kind
+	switch kind {
+	case fserr.NotFound, fserr.Corrupt, fserr.NoSpace, fserr.Invalid, fserr.Denied:
+		q.refusalCount++
+		if kind != fserr.NotFound || q.lastRefusal == nil {
+			q.lastRefusal = finished.err
+		}
+	case fserr.StaleMap:
+		q.untried = nil // The rest of the list is stale too.
+		q.lastFailure = finished.err
+	default:
+		q.lastFailure = finished.err
+	}
+	if kind != fserr.NotFound && kind != fserr.Corrupt && kind != fserr.StaleMap {
+		q.tracker.recordFailure(finished.node.ID, finished.startTime, now)
+	}
+}
+
+func (q *quorum) describeFailure(kind fserr.Kind, cause error) error {
+	if fserr.Is(q.lastRefusal, fserr.NoSpace) {
+		kind, cause = fserr.NoSpace, q.lastRefusal
+	}
+	return fserr.New(kind, "%s of block %s succeeded on %d of %d candidate nodes, expected %d; last error: %v",
+		q.name, q.hash, len(q.succeeded), q.candidateCount, q.requiredCount, cause)
+}

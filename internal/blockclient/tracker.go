@@ -1,0 +1,175 @@
+package blockclient
+
+import (
+	"cmp"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/block"
+	"github.com/vulcan-fs/vulcan/internal/placement"
+)
+
+const (
+	// A node is avoided from its failureThreshold-th consecutive failure, for
+	// a period that doubles with each further one.
+	failureThreshold = 2
+	minAvoidance     = 100 * time.Millisecond
+	maxAvoidance     = 5 * time.Second
+
+	// loadLifetime is how long a node's report of its load stays relevant.
+	loadLifetime = 200 * time.Millisecond
+
+	initialLatency = 10 * time.Millisecond
+	// Each sample moves a median estimate by 1/medianStepDivisor of itself.
+	medianStepDivisor = 16
+	// Size classes double from block.GroupSize to block.MaxSize.
+	sizeClassCount = 7
+)
+
+// nodeTracker records how the nodes respond to one kind of call. It is a
+// circuit breaker that reorders candidates and never excludes one.
+type nodeTracker struct {
+	mu    sync.Mutex
+	nodes map[base.NodeID]*nodeState
+	// medianLatencies estimates the median over all nodes per size class. A
+	// mean would rise with a slow node's samples until that node looked normal.
+	medianLatencies [sizeClassCount]time.Duration
+}
+
+type nodeState struct {
+	inFlightCount int
+	reportedLoad  int
+	reportTime    time.Time
+	// failureCount counts consecutive failed or late attempts.
+	failureCount    int
+	lastFailureTime time.Time
+	avoidUntil      time.Time
+}
+
+func newNodeTracker() *nodeTracker {
+	tracker := &nodeTracker{nodes: make(map[base.NodeID]*nodeState)}
+	for class := range tracker.medianLatencies {
+		tracker.medianLatencies[class] = initialLatency
+	}
+	return tracker
+}
+
+func getSizeClass(byteCount int) int {
+	return min(bits.Len(uint(max(byteCount-1, 0)/block.GroupSize)), sizeClassCount-1)
+}
+
+func (t *nodeTracker) getStateLocked(id base.NodeID) *nodeState {
+	state := t.nodes[id]
+	if state == nil {
+		state = new(nodeState)
+		t.nodes[id] = state
+	}
+	return state
+}
+
+func (s *nodeState) extendAvoidance(now time.Time) {
+	if excess := s.failureCount - failureThreshold; excess >= 0 {
+		s.avoidUntil = now.Add(min(minAvoidance<<min(excess, 16), maxAvoidance))
+	}
+}
+
+// beginAttempt counts a call in flight. A call to a node whose avoidance has
+// expired is a probe, and other calls avoid the node until it succeeds.
+func (t *nodeTracker) beginAttempt(id base.NodeID, now time.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	state := t.getStateLocked(id)
+	state.inFlightCount++
+	state.extendAvoidance(now)
+}
+
+func (t *nodeTracker) endAttempt(id base.NodeID) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.getStateLocked(id).inFlightCount--
+}
+
+// recordFailure notes a failed or late attempt. Attempts that overlap in time
+// count once, because a single stall delays them all.
+func (t *nodeTracker) recordFailure(id base.NodeID, startTime, now time.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if state := t.getStateLocked(id); startTime.After(state.lastFailureTime) {
+		state.failureCount++
+		state.lastFailureTime = now
+		state.extendAvoidance(now)
+	}
+}
+
+// recordRecovery notes an answer that was not late.
+func (t *nodeTracker) recordRecovery(id base.NodeID) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	state := t.getStateLocked(id)
+	state.failureCount, state.avoidUntil = 0, time.Time{}
+}
+
+func (t *nodeTracker) recordLoad(id base.NodeID, load int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	state := t.getStateLocked(id)
+	state.reportedLoad, state.reportTime = load, time.Now()
+}
+
+func (t *nodeTracker) recordLatency(byteCount int, latency time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	median := &t.medianLatencies[getSizeClass(byteCount)]
+	*median += time.Duration(cmp.Compare(latency, *median)) * (*median/medianStepDivisor + 1)
+}
+
+func (t *nodeTracker) getMedianLatency(byteCount int) time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.medianLatencies[getSizeClass(byteCount)]
+}
+
+// getHealthRankLocked returns 0 for a healthy node and more for a worse one.
+func (t *nodeTracker) getHealthRankLocked(node *placement.Node, now time.Time) int {
+	switch {
+	case node.Down:
+		return 2
+	case now.Before(t.getStateLocked(node.ID).avoidUntil):
+		return 1
+	default:
+		return 0
+	}
+}
+
+// sortByHealth moves unhealthy nodes to the end of nodes, and returns it.
+func (t *nodeTracker) sortByHealth(nodes []*placement.Node) []*placement.Node {
+	now := time.Now()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	slices.SortStableFunc(nodes, func(a, b *placement.Node) int {
+		return t.getHealthRankLocked(a, now) - t.getHealthRankLocked(b, now)
+	})
+	return nodes
+}
+
+// sortByLoad orders nodes by health, then by load, and then at random.
+func (t *nodeTracker) sortByLoad(nodes []*placement.Node) {
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	now := time.Now()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	getLoad := func(node *placement.Node) int {
+		state := t.getStateLocked(node.ID)
+		if now.Sub(state.reportTime) > loadLifetime {
+			return state.inFlightCount
+		}
+		return state.inFlightCount + state.reportedLoad
+	}
+	slices.SortStableFunc(nodes, func(a, b *placement.Node) int {
+		return cmp.Or(t.getHealthRankLocked(a, now)-t.getHealthRankLocked(b, now), getLoad(a)-getLoad(b))
+	})
+}
