@@ -38,3 +38,13 @@ var (
 	// verifies the copy itself and, if it is bad, replaces it from a peer.
 	ReportCorrupt = rpc.NewMethod[ReportCorruptRequest, ReportCorruptResponse](504, "storage.ReportCorrupt", readerRoles)
 )
+
+// The calls of repair.
+var (
+	// Offer compares blocks with an owner, which raises its stamps to the
+	// caller's. It fails with StaleMap unless both have the same map version (B4).
+	Offer = rpc.NewMethod[OfferRequest, OfferResponse](510, "storage.Offer", pki.RoleStorage)
+
+	// RequestRepair asks a node to offer its blocks of some groups to their owners.
+	RequestRepair = rpc.NewMethod[RequestRepairRequest, RequestRepairResponse](511, "storage.RequestRepair", pki.RoleStorage)
+)

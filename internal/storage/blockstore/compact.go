@@ -14,6 +14,8 @@ import (
 )
 
 const (
+	// Above cheapGarbageFraction, compaction frees more than it copies.
+	cheapGarbageFraction = 0.5
 	// maxRoundBlockCount bounds the memory of one round of compaction, which
 	// lists the live blocks of its victims with one scan of the index.
 	maxRoundBlockCount = 200_000
@@ -28,11 +30,11 @@ type liveBlock struct {
 	entry
 }
 
-// Compact rewrites and removes every segment of which garbage is more than
-// minGarbageFraction, emptiest first. A segment with a fraction g costs
-// (1-g)/g bytes of copying per byte freed. It works on a full store. It calls
-// pace, if not nil, with the size of each copy; pace may delay or stop it.
-func (store *Store) Compact(ctx context.Context, minGarbageFraction float64, pace func(byteCount int) error) error {
+// Compact returns the space of deleted blocks to the disk. It rewrites every
+// segment that is mostly garbage, and then the next emptiest ones until at most
+// maxGarbageBytes remain. It works on a full store. It calls pace with the size
+// of each copy; pace may delay or stop it.
+func (store *Store) Compact(ctx context.Context, maxGarbageBytes int64, pace func(ctx context.Context, byteCount int) error) error {
 	store.compacting.Lock()
 	defer store.compacting.Unlock()
 	if err := store.acquire(); err != nil {
@@ -40,7 +42,7 @@ func (store *Store) Compact(ctx context.Context, minGarbageFraction float64, pac
 	}
 	defer store.release()
 	segments := store.index.copySegments()
-	for victims := selectVictims(segments, minGarbageFraction); len(victims) > 0; {
+	for victims := selectVictims(segments, maxGarbageBytes); len(victims) > 0; {
 		roundSize, blockCount := 1, segments[victims[0]].liveCount
 		for ; roundSize < len(victims); roundSize++ {
 			if blockCount += segments[victims[roundSize]].liveCount; blockCount > maxRoundBlockCount {
@@ -55,24 +57,37 @@ func (store *Store) Compact(ctx context.Context, minGarbageFraction float64, pac
 	return nil
 }
 
+func (state segmentState) getGarbageBytes() int64 {
+	return max(state.size-segmentHeaderSize-state.liveBytes, 0)
+}
+
 func (state segmentState) getGarbageFraction() float64 {
 	if state.liveCount == 0 {
 		return 1
 	}
-	return 1 - float64(state.liveBytes+segmentHeaderSize)/float64(max(state.size, 1))
+	return float64(state.getGarbageBytes()) / float64(max(state.size, 1))
 }
 
-func selectVictims(segments map[segmentID]segmentState, minGarbageFraction float64) []segmentID {
-	victims := slices.DeleteFunc(slices.Sorted(maps.Keys(segments)), func(id segmentID) bool {
-		return segments[id].getGarbageFraction() <= minGarbageFraction
+// selectVictims returns the segments to compact, emptiest first. One with a
+// garbage fraction g costs (1-g)/g bytes of copying per byte freed.
+func selectVictims(segments map[segmentID]segmentState, maxGarbageBytes int64) []segmentID {
+	var garbageBytes int64
+	for _, state := range segments {
+		garbageBytes += state.getGarbageBytes()
+	}
+	victims := slices.SortedFunc(maps.Keys(segments), func(left, right segmentID) int {
+		return cmp.Or(cmp.Compare(segments[right].getGarbageFraction(), segments[left].getGarbageFraction()), cmp.Compare(left, right))
 	})
-	slices.SortStableFunc(victims, func(left, right segmentID) int {
-		return cmp.Compare(segments[right].getGarbageFraction(), segments[left].getGarbageFraction())
-	})
+	for count, id := range victims {
+		if garbageBytes <= maxGarbageBytes && segments[id].getGarbageFraction() <= cheapGarbageFraction {
+			return victims[:count]
+		}
+		garbageBytes -= segments[id].getGarbageBytes()
+	}
 	return victims
 }
 
-func (store *Store) compactRound(ctx context.Context, victims []segmentID, pace func(int) error) error {
+func (store *Store) compactRound(ctx context.Context, victims []segmentID, pace func(context.Context, int) error) error {
 	liveBlocks, err := store.sealVictims(victims)
 	if err != nil {
 		return err
@@ -133,15 +148,15 @@ func (store *Store) sealSegments(isSelected func(segmentID) bool) {
 	}
 }
 
-func (store *Store) relocateBlocks(ctx context.Context, blocks []liveBlock, pace func(int) error) error {
+func (store *Store) relocateBlocks(ctx context.Context, blocks []liveBlock, pace func(context.Context, int) error) error {
 	for len(blocks) > 0 {
 		var count, byteCount int
 		for ; count < min(len(blocks), maxRelocationCount) && byteCount < maxRelocationBytes; count++ {
 			byteCount += blocks[count].length
 		}
 		err := ctx.Err()
-		if err == nil && pace != nil {
-			err = pace(byteCount)
+		if err == nil {
+			err = pace(ctx, byteCount)
 		}
 		if err == nil {
 			err = store.copyBlocks(blocks[:count])

@@ -70,13 +70,15 @@ func (store *Store) reuseCopy(offered *record) (stamp base.Epoch, isReused bool,
 
 // RaiseStamps raises the stamp of each block to the Stamp of its Info, with at
 // most one fsync. It reports for each whether the store has a copy that is not
-// known to be corrupt and whose durable stamp is at least that high. It works
-// on a full store. It does not reread the copies; see Verify.
+// known to be corrupt and whose durable stamp is at least that high. It
+// observes every deletion whose condition was evaluated before the call (B4).
+// It works on a full store. It does not reread the copies; see Verify.
 func (store *Store) RaiseStamps(blocks []Info) ([]bool, error) {
 	if err := store.acquire(); err != nil {
 		return nil, err
 	}
 	defer store.release()
+	store.index.waitForUpdates()
 	stamped := make([]bool, len(blocks))
 	var records []*record
 	var positions []int

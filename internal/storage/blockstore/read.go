@@ -12,14 +12,22 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/fserr"
 )
 
-// Lookup returns what the index says about a block.
-func (store *Store) Lookup(hash block.Hash) (info Info, found bool, err error) {
+// Lookup returns what the index says about a block, or an error of the kind NotFound.
+func (store *Store) Lookup(hash block.Hash) (Info, error) {
 	if err := store.acquire(); err != nil {
-		return Info{}, false, err
+		return Info{}, err
 	}
 	defer store.release()
+	existing, err := store.findEntry(hash)
+	return existing.toInfo(hash), err
+}
+
+func (store *Store) findEntry(hash block.Hash) (entry, error) {
 	existing, found, err := store.index.get(hash)
-	return existing.toInfo(hash), found, err
+	if err == nil && !found {
+		err = fserr.New(fserr.NotFound, "block %s", hash)
+	}
+	return existing, err
 }
 
 // Read returns a range of a block as a bufpool buffer, in the form that
@@ -77,13 +85,11 @@ func (store *Store) readBlock(hash block.Hash, read func(entry) ([]byte, error))
 	var failed location
 	var readErr error
 	for {
-		existing, found, err := store.index.get(hash)
-		switch {
-		case err != nil:
+		existing, err := store.findEntry(hash)
+		if err != nil {
 			return entry{}, nil, err
-		case !found:
-			return entry{}, nil, fserr.New(fserr.NotFound, "block %s", hash)
-		case existing.location == failed:
+		}
+		if existing.location == failed {
 			return existing, nil, errors.Join(readErr, store.setCorrupt(hash, failed, true))
 		}
 		var buffer []byte

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
 	"github.com/vulcan-fs/vulcan/internal/block"
@@ -64,7 +65,7 @@ func encodeSegmentHeader() []byte {
 func checkSegmentVersion(file io.ReaderAt) error {
 	var encoded [segmentHeaderSize]byte
 	if _, err := file.ReadAt(encoded[:], 0); err != nil {
-		if errors.Is(err, io.EOF) {
+		if errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) {
 			return nil
 		}
 		return err
@@ -109,15 +110,19 @@ func decodeRecordHeader(encoded []byte, at location) (header recordHeader, ok bo
 // end whose record fits in that range. It skips damage by searching for the
 // next header, so a bad sector loses only the records in it.
 func scanRecords(file io.ReaderAt, start location, end int64, visit func(recordHeader, location) error) error {
-	const windowSize = 32 << 10
+	const windowSize, sectorSize = 32 << 10, 4 << 10
 	buffer := make([]byte, windowSize)
 	var window []byte // The bytes of the file from at.offset on.
 	for at := start; end-at.offset >= recordHeaderSize; {
 		if len(window) < recordHeaderSize {
-			window = buffer[:min(windowSize, end-at.offset)]
-			if count, err := file.ReadAt(window, at.offset); count < len(window) {
+			count, err := file.ReadAt(buffer[:min(windowSize, end-at.offset)], at.offset)
+			if count < recordHeaderSize && errors.Is(err, syscall.EIO) {
+				at.offset, window = (at.offset+int64(count))/sectorSize*sectorSize+sectorSize, nil
+				continue
+			} else if count < recordHeaderSize {
 				return fmt.Errorf("read segment %d at offset %d: %w", at.segment, at.offset, err)
 			}
+			window = buffer[:count]
 		}
 		var step int64
 		if header, ok := decodeRecordHeader(window, at); ok && getRecordSize(header.length) <= end-at.offset {

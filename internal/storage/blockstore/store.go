@@ -169,9 +169,7 @@ func (store *Store) release() {
 	store.lifecycle.RUnlock()
 }
 
-// GetRebuildCount returns how often this Store has rebuilt its index. A
-// rebuild trusts record headers, and omits records whose header is damaged, so
-// the blocks should be scrubbed and compared with their replicas after one.
+// GetRebuildCount returns how often this Store has rebuilt its index.
 func (store *Store) GetRebuildCount() int64 {
 	return store.rebuildCount.Load()
 }

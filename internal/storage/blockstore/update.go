@@ -49,6 +49,12 @@ func (index *index) update(change func(*indexUpdate) error) error {
 	return nil
 }
 
+// waitForUpdates returns when every update that has begun is visible to reads.
+func (index *index) waitForUpdates() {
+	index.mu.Lock()
+	defer index.mu.Unlock()
+}
+
 func (update *indexUpdate) writeSegment(id segmentID, state segmentState) error {
 	if state == (segmentState{}) {
 		return update.batch.Delete(makeSegmentKey(id), nil)

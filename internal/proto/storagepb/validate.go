@@ -1,0 +1,24 @@
+package storagepb
+
+import (
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/block"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+)
+
+// DecodeBatch splits the concatenated hashes of a request, and refuses more
+// than MaxBatchCount.
+func DecodeBatch(encoded []byte) ([]block.Hash, error) {
+	if count := len(encoded) / block.HashSize; count > MaxBatchCount {
+		return nil, fserr.New(fserr.Invalid, "request has %d hashes, expected at most %d", count, MaxBatchCount)
+	}
+	return block.HashesFromBytes(encoded)
+}
+
+// CheckNodeID refuses a request that reached another node than the one it names.
+func CheckNodeID(requested uint32, actual base.NodeID) error {
+	if base.NodeID(requested) != actual {
+		return fserr.New(fserr.Unavailable, "request for storage node %d reached storage node %d", requested, actual)
+	}
+	return nil
+}

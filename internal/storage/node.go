@@ -1,0 +1,241 @@
+// Package storage assembles a storage node: the block store, the calls that
+// clients make on it, and the background work of repair, sweeping, compaction
+// and scrubbing.
+//
+// A node serves gets as soon as its store is open. It takes puts and confirms
+// copies only after it has registered, which returns the control group's
+// current map. Its map version therefore never decreases across a restart,
+// whatever its disk holds, and no map is stored.
+package storage
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/vulcan-fs/vulcan/internal/block"
+	"github.com/vulcan-fs/vulcan/internal/controlclient"
+	"github.com/vulcan-fs/vulcan/internal/placement"
+	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
+	"github.com/vulcan-fs/vulcan/internal/storage/repair"
+	"github.com/vulcan-fs/vulcan/internal/storage/scrub"
+	"github.com/vulcan-fs/vulcan/internal/storage/sweep"
+	"github.com/vulcan-fs/vulcan/internal/storage/throttle"
+	"github.com/vulcan-fs/vulcan/internal/watch"
+)
+
+const (
+	defaultBackgroundBytesPerSecond = 64 << 20
+	defaultScrubPeriod              = 7 * 24 * time.Hour
+
+	// clusterMarkerName is the marker file that names the cluster of the blocks.
+	// Another cluster's marks would condemn all of them.
+	clusterMarkerName = "cluster"
+)
+
+// Options configures a storage node. The zero value of a tunable is its default.
+type Options struct {
+	// Name identifies the node in the cluster, also after its disk is replaced.
+	Name string
+	// Address is where other processes reach Endpoint.
+	Address       string
+	DataDirectory string
+	FailureDomain string
+	MetaAddresses []string
+	Endpoint      *rpc.Endpoint
+	Logger        *slog.Logger
+	Registerer    prometheus.Registerer
+
+	// CapacityBytes limits the node's disk use. The default is the whole disk.
+	CapacityBytes int64
+	// BackgroundBytesPerSecond limits repair and compaction while clients use
+	// the node. The default is 64 MiB/s.
+	BackgroundBytesPerSecond int64
+	// ScrubPeriod is the time within which every block is reread. The default is 7 days.
+	ScrubPeriod time.Duration
+	// FS replaces the operating system's file system, to inject faults.
+	FS vfs.FS
+}
+
+// Node is a running storage node.
+type Node struct {
+	options  Options
+	store    *blockstore.Store
+	control  *controlclient.Client
+	throttle *throttle.Throttle
+	metrics  *metrics
+
+	activeGetCount atomic.Int32
+	// member is nil until the node has registered.
+	member watch.Value[*membership]
+	// lastSweep holds the sweep's fields of the next report.
+	lastSweep atomic.Pointer[sweepReport]
+	// lastProblem is the latest failure of the disk.
+	lastProblem atomic.Pointer[problem]
+	// compactionDue has a value if blocks were deleted since the last compaction.
+	compactionDue chan struct{}
+
+	cancel context.CancelFunc
+	done   chan struct{}
+	// err is set before done is closed.
+	err error
+}
+
+// membership holds the parts of a node that need its id.
+type membership struct {
+	registration *controlclient.Registration
+	repairer     *repair.Repairer
+	sweeper      sweep.Sweeper
+}
+
+// Start opens the node's store, registers its handlers on options.Endpoint and
+// returns without waiting for the metadata service.
+func Start(options Options) (*Node, error) {
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.FS = cmp.Or(options.FS, vfs.Default)
+	node := &Node{
+		options: options,
+		control: controlclient.New(controlclient.Options{
+			MetaAddresses: options.MetaAddresses, Endpoint: options.Endpoint, Logger: options.Logger,
+		}),
+		throttle:      throttle.New(cmp.Or(options.BackgroundBytesPerSecond, defaultBackgroundBytesPerSecond)),
+		compactionDue: make(chan struct{}, 1),
+		done:          make(chan struct{}),
+	}
+	node.lastSweep.Store(&sweepReport{})
+	node.metrics = newMetrics(options.Registerer)
+	var err error
+	node.store, err = blockstore.Open(blockstore.Options{
+		Directory:     options.DataDirectory,
+		FS:            options.FS,
+		CapacityBytes: options.CapacityBytes,
+		Logger:        options.Logger,
+		OnCorrupt:     node.handleCorruptCopy,
+	})
+	if err != nil {
+		return nil, err
+	}
+	node.registerGauges()
+	node.registerHandlers()
+
+	ctx, cancel := context.WithCancel(context.Background())
+	node.cancel = cancel
+	go func() {
+		defer close(node.done)
+		if err := node.run(ctx); ctx.Err() == nil {
+			node.err = err
+		}
+	}()
+	return node, nil
+}
+
+// Done returns a channel that closes when the node is closed, or fails for good.
+func (node *Node) Done() <-chan struct{} { return node.done }
+
+// Err returns the failure that stopped the node. It is valid once Done is closed.
+func (node *Node) Err() error { return node.err }
+
+// Close stops the background work and closes the store.
+func (node *Node) Close() error {
+	node.cancel()
+	<-node.done
+	return node.store.Close()
+}
+
+func (node *Node) run(ctx context.Context) error {
+	registration, err := node.register(ctx)
+	if err != nil {
+		return fmt.Errorf("register storage node %q: %w", node.options.Name, err)
+	}
+	defer registration.Close()
+	member := node.newMembership(registration)
+	node.member.Store(member)
+	node.options.Logger.Info("storage node registered", "id", registration.NodeID())
+
+	var workers sync.WaitGroup
+	workers.Go(func() { member.repairer.Run(ctx) })
+	workers.Go(func() { node.runSweeps(ctx, member) })
+	workers.Go(func() { node.runCompactions(ctx) })
+	workers.Go(func() {
+		scrub.Run(ctx, scrub.Options{
+			Store:      node.store,
+			Period:     cmp.Or(node.options.ScrubPeriod, defaultScrubPeriod),
+			Logger:     node.options.Logger,
+			Registerer: node.options.Registerer,
+		})
+	})
+	workers.Wait()
+	return nil
+}
+
+// register joins the cluster, and binds an unused disk to it.
+func (node *Node) register(ctx context.Context) (*controlclient.Registration, error) {
+	marker, clusterID, err := atomicfs.LocateMarker(node.options.FS, node.options.DataDirectory, clusterMarkerName)
+	if err != nil {
+		return nil, err
+	}
+	defer marker.Close()
+	usage, err := node.store.GetUsage()
+	if err != nil {
+		return nil, err
+	}
+	registration, err := node.control.RegisterStorage(ctx, &controlpb.RegisterStorageRequest{
+		Name:          node.options.Name,
+		Address:       node.options.Address,
+		FailureDomain: node.options.FailureDomain,
+		CapacityBytes: uint64(usage.CapacityBytes),
+		ClusterId:     clusterID,
+	}, node.buildReport)
+	if err == nil && clusterID == "" {
+		if err = marker.Move(node.control.Map().ClusterID()); err != nil {
+			registration.Close()
+		}
+	}
+	return registration, err
+}
+
+func (node *Node) newMembership(registration *controlclient.Registration) *membership {
+	sweeper := sweep.Sweeper{Store: node.store, Marks: node.control}
+	var reported repair.Status
+	member := &membership{registration: registration, sweeper: sweeper}
+	member.repairer = repair.New(repair.Options{
+		NodeID:   registration.NodeID(),
+		Store:    node.store,
+		Maps:     node.control,
+		Endpoint: node.options.Endpoint,
+		Throttle: node.throttle,
+		FindCondemned: func(ctx context.Context, blocks []blockstore.Info) (map[block.Hash]bool, error) {
+			cycle, _ := registration.WatchCycle()
+			return sweeper.FindCondemned(ctx, cycle, blocks)
+		},
+		OnPass: func() {
+			node.scheduleCompaction()
+			if status := member.repairer.GetStatus(); status != reported {
+				reported = status
+				registration.SendReport()
+			}
+		},
+		Logger:     node.options.Logger,
+		Registerer: node.options.Registerer,
+	})
+	return member
+}
+
+// handleCorruptCopy schedules a repair. The first pass after registration
+// finds the copies that were marked before it.
+func (node *Node) handleCorruptCopy(hash block.Hash) {
+	node.metrics.corruptBlocks.Inc()
+	if member := node.member.Load(); member != nil {
+		member.repairer.MarkDirty(placement.GetGroup(hash))
+	}
+}

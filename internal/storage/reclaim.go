@@ -1,0 +1,121 @@
+package storage
+
+import (
+	"context"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/placement"
+	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/storage/throttle"
+)
+
+const (
+	sweepRetryDelay = 2 * time.Second
+	// idleCheckInterval is how often a postponed compaction looks for idle time.
+	idleCheckInterval = time.Second
+	// A thorough compaction leaves at most 1 byte of garbage per this many live bytes.
+	liveBytesPerGarbageByte = 25
+	// Any compaction leaves at most 1 byte of garbage per this many available bytes.
+	availableBytesPerGarbageByte = 4
+)
+
+// sweepReport describes the last complete sweep.
+type sweepReport struct {
+	epoch, blockCount, byteCount uint64
+}
+
+// runSweeps sweeps each GC cycle that the node learns of, until ctx ends.
+func (node *Node) runSweeps(ctx context.Context, member *membership) {
+	// Listing the owned groups takes a tenth of a second on a large cluster.
+	var ownedGroups []placement.Group
+	var ownedVersion base.MapVersion
+	for {
+		cycle, nextCycle := member.registration.WatchCycle()
+		var retry <-chan time.Time
+		if cycle != nil {
+			if clusterMap := node.control.Map(); clusterMap.RepairVersion() != ownedVersion {
+				ownedGroups, ownedVersion = member.repairer.ListOwnedGroups(clusterMap), clusterMap.RepairVersion()
+			}
+			if err := node.sweepCycle(ctx, member, cycle, ownedGroups); err != nil && ctx.Err() == nil {
+				node.options.Logger.Warn("sweep failed", "cycle", cycle.Epoch, "error", err)
+				retry = time.After(sweepRetryDelay)
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-nextCycle:
+		case <-retry:
+		}
+	}
+}
+
+// sweepCycle reports a cycle as swept only when its space is back on the disk,
+// as far as the node's load justifies the copying.
+func (node *Node) sweepCycle(ctx context.Context, member *membership, cycle *controlpb.GCCycle, ownedGroups []placement.Group) error {
+	result, err := member.sweeper.Sweep(ctx, cycle, ownedGroups)
+	node.metrics.sweptBlocks.Add(float64(result.DeletedCount))
+	node.metrics.sweptBytes.Add(float64(result.DeletedBytes))
+	defer node.scheduleCompaction()
+	if err != nil {
+		return err
+	}
+	member.repairer.SetMissing(result.Missing)
+	if err := node.compactStore(ctx, !node.throttle.IsBusy()); err != nil {
+		return err
+	}
+	node.lastSweep.Store(&sweepReport{epoch: cycle.Epoch, blockCount: result.DeletedCount, byteCount: result.DeletedBytes})
+	member.registration.SendReport()
+	return nil
+}
+
+func (node *Node) scheduleCompaction() {
+	select {
+	case node.compactionDue <- struct{}{}:
+	default:
+	}
+}
+
+// runCompactions frees the space of deleted blocks: the cheap part at once, and
+// the rest when clients leave the node idle.
+func (node *Node) runCompactions(ctx context.Context) {
+	var isPostponed bool
+	for {
+		var idleCheck <-chan time.Time
+		if isPostponed {
+			idleCheck = time.After(idleCheckInterval)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-idleCheck:
+			if node.throttle.IsBusy() {
+				continue
+			}
+		case <-node.compactionDue:
+		}
+		isPostponed = node.throttle.IsBusy()
+		if err := node.compactStore(ctx, !isPostponed); err != nil && ctx.Err() == nil {
+			node.options.Logger.Warn("compaction failed", "error", err)
+			isPostponed = throttle.Sleep(ctx, sweepRetryDelay) == nil
+		}
+	}
+}
+
+// compactStore tolerates less garbage as the disk fills, and none on a full one.
+func (node *Node) compactStore(ctx context.Context, isThorough bool) error {
+	usage, err := node.store.GetUsage()
+	if err != nil {
+		return err
+	}
+	maxGarbageBytes, pace := usage.AvailableBytes/availableBytesPerGarbageByte, node.throttle.Wait
+	if usage.GarbageBytes > maxGarbageBytes {
+		// Throttling would turn a shortage of space into failed puts.
+		pace = func(context.Context, int) error { return nil }
+	}
+	if isThorough {
+		maxGarbageBytes = min(maxGarbageBytes, usage.LiveBytes/liveBytesPerGarbageByte)
+	}
+	return node.store.Compact(ctx, maxGarbageBytes, pace)
+}

@@ -1,0 +1,98 @@
+package repair
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/placement"
+	"github.com/vulcan-fs/vulcan/internal/proto/storagepb"
+)
+
+const (
+	// auditCheckInterval is the period at which missing blocks are looked up again.
+	auditCheckInterval = time.Second
+	// auditRequestInterval separates the requests for the same missing blocks.
+	auditRequestInterval    = 10 * time.Second
+	auditRequestConcurrency = 16
+)
+
+// SetMissing replaces the marks of the referenced blocks that this node owns
+// and lacks. They count as degraded until they arrive.
+func (repairer *Repairer) SetMissing(marks []placement.Mark) {
+	repairer.missing.Store(marks)
+}
+
+// runAudits asks the other holders for the blocks that stay missing. A mark is
+// only a prefix of a hash, so the node cannot fetch such a block itself.
+func (repairer *Repairer) runAudits(ctx context.Context) {
+	// A ticker, unlike a timer, fires even if new audits keep arriving.
+	ticker := time.NewTicker(auditCheckInterval)
+	defer ticker.Stop()
+	missing, replaced := repairer.missing.Watch()
+	var lastRequest time.Time
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-replaced:
+			missing, replaced = repairer.missing.Watch()
+		case <-ticker.C:
+			missing = repairer.filterMissing(missing)
+			if len(missing) > 0 && time.Since(lastRequest) >= auditRequestInterval {
+				lastRequest = time.Now()
+				repairer.requestRepair(ctx, missing)
+			}
+		}
+		repairer.missingCount.Store(int64(len(missing)))
+	}
+}
+
+func (repairer *Repairer) filterMissing(marks []placement.Mark) []placement.Mark {
+	clusterMap := repairer.getMap()
+	return slices.DeleteFunc(slices.Clone(marks), func(mark placement.Mark) bool {
+		isStored, err := repairer.options.Store.HasMark(mark)
+		return err == nil && isStored || !repairer.isOwner(clusterMap, mark.Group())
+	})
+}
+
+func (repairer *Repairer) requestRepair(ctx context.Context, missing []placement.Mark) {
+	groups := make(map[placement.Group]struct{})
+	for _, mark := range missing {
+		groups[mark.Group()] = struct{}{}
+	}
+	clusterMap := repairer.getMap()
+	holderGroups := make(map[*placement.Node][]uint32)
+	for group := range groups {
+		for _, holder := range clusterMap.GetHolders(group) {
+			if !holder.Down && !repairer.isSelf(holder) {
+				holderGroups[holder] = append(holderGroups[holder], uint32(group))
+			}
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, compareTimeout)
+	defer cancel()
+	var calls errgroup.Group
+	calls.SetLimit(auditRequestConcurrency)
+	for holder, requested := range holderGroups {
+		calls.Go(func() error {
+			request := &storagepb.RequestRepairRequest{Groups: requested}
+			_, err := storagepb.RequestRepair.Call(ctx, repairer.options.Endpoint.Pool, holder.Address, request)
+			return err
+		})
+	}
+	repairer.options.Logger.Info("requested referenced blocks that this node lacks", "count", len(missing), "error", calls.Wait())
+}
+
+func (repairer *Repairer) handleRequestRepair(_ context.Context, request *storagepb.RequestRepairRequest) (*storagepb.RequestRepairResponse, error) {
+	for _, group := range request.Groups {
+		if group >= placement.GroupCount {
+			return nil, fserr.New(fserr.Invalid, "placement group %d is not below %d", group, placement.GroupCount)
+		}
+		repairer.MarkDirty(placement.Group(group))
+	}
+	return &storagepb.RequestRepairResponse{}, nil
+}

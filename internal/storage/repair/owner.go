@@ -1,0 +1,167 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/bufpool"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/placement"
+	"github.com/vulcan-fs/vulcan/internal/proto/storagepb"
+	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
+)
+
+const (
+	// fetchConcurrency bounds the blocks that the node fetches or rereads for
+	// offers at a time. Small blocks need that many to share an fsync.
+	fetchConcurrency = 32
+	fetchTimeout     = 10 * time.Second
+)
+
+// handleOffer is the owner's side of a pass.
+func (repairer *Repairer) handleOffer(ctx context.Context, request *storagepb.OfferRequest) (*storagepb.OfferResponse, error) {
+	offered, clusterMap, err := repairer.checkOffer(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	isUnverified := make([]bool, len(offered))
+	if request.Confirm {
+		source := clusterMap.GetStorageNode(base.NodeID(request.SourceId))
+		var workers errgroup.Group
+		workers.SetLimit(fetchConcurrency)
+		for position, info := range offered {
+			workers.Go(func() error {
+				err := repairer.ensureCopy(ctx, clusterMap, source, info)
+				if isUnverified[position] = err != nil; fserr.Is(err, fserr.NoSpace) {
+					return err
+				}
+				return nil
+			})
+		}
+		if err := workers.Wait(); err != nil {
+			return nil, err
+		}
+	}
+	stored, err := repairer.options.Store.RaiseStamps(offered)
+	if err != nil {
+		return nil, err
+	}
+	for position := range stored {
+		stored[position] = stored[position] && !isUnverified[position]
+	}
+	// Under a newer map this node may have finished its pass before these
+	// blocks arrived, and may have dropped them again.
+	if current := repairer.getMap(); current != clusterMap {
+		for _, info := range offered {
+			repairer.ObserveWrite(placement.GetGroup(info.Hash))
+		}
+		return nil, newVersionMismatch(request, current)
+	}
+	return &storagepb.OfferResponse{Stored: stored}, nil
+}
+
+// checkOffer decodes an offer, and refuses it unless this node has the
+// caller's map version and owns the blocks under it (B4).
+func (repairer *Repairer) checkOffer(ctx context.Context, request *storagepb.OfferRequest) ([]blockstore.Info, *placement.Map, error) {
+	hashes, err := storagepb.DecodeBatch(request.Hashes)
+	if err != nil {
+		return nil, nil, err
+	}
+	if len(request.Stamps) != len(hashes) {
+		return nil, nil, fserr.New(fserr.Invalid, "offer has %d hashes and %d stamps", len(hashes), len(request.Stamps))
+	}
+	if err := storagepb.CheckNodeID(request.NodeId, repairer.options.NodeID); err != nil {
+		return nil, nil, err
+	}
+	clusterMap, err := repairer.options.Maps.WaitForMap(ctx, base.MapVersion(request.MapVersion))
+	if err != nil {
+		return nil, nil, err
+	}
+	if clusterMap.Version() != base.MapVersion(request.MapVersion) {
+		return nil, nil, newVersionMismatch(request, clusterMap)
+	}
+	offered := make([]blockstore.Info, len(hashes))
+	for position, hash := range hashes {
+		group := placement.GetGroup(hash)
+		isChecked := position > 0 && group == placement.GetGroup(hashes[position-1])
+		if !isChecked && !repairer.isOwner(clusterMap, group) {
+			return nil, nil, fserr.New(fserr.Invalid, "node %d does not own group %d in map %d", request.NodeId, group, request.MapVersion)
+		}
+		offered[position] = blockstore.Info{Hash: hash, Stamp: base.Epoch(request.Stamps[position])}
+	}
+	return offered, clusterMap, nil
+}
+
+func newVersionMismatch(request *storagepb.OfferRequest, current *placement.Map) error {
+	return fserr.New(fserr.StaleMap, "offer has map version %d, the owner has %d", request.MapVersion, current.Version())
+}
+
+// ensureCopy succeeds if the store has a copy that was just verified.
+func (repairer *Repairer) ensureCopy(ctx context.Context, clusterMap *placement.Map, source *placement.Node, offered blockstore.Info) error {
+	_, err, _ := repairer.fetches.Do(string(offered.Hash[:]), func() (any, error) {
+		select {
+		case repairer.fetchSlots <- struct{}{}:
+			defer func() { <-repairer.fetchSlots }()
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		local, err := repairer.options.Store.Verify(offered.Hash)
+		if fserr.Is(err, fserr.NotFound) || fserr.Is(err, fserr.Corrupt) {
+			local.Length, err = repairer.fetchBlock(ctx, clusterMap, source, offered)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return nil, repairer.options.Throttle.Wait(ctx, local.Length)
+	})
+	return err
+}
+
+// fetchBlock stores a good copy from source or another holder and returns its length.
+func (repairer *Repairer) fetchBlock(ctx context.Context, clusterMap *placement.Map, source *placement.Node, offered blockstore.Info) (int, error) {
+	holders := slices.DeleteFunc(clusterMap.GetHolders(placement.GetGroup(offered.Hash)), func(holder *placement.Node) bool {
+		return holder == source || holder.Down
+	})
+	var failures []error
+	for _, holder := range slices.Insert(holders, 0, source) {
+		if holder == nil || repairer.isSelf(holder) {
+			continue
+		}
+		length, err := repairer.fetchFrom(ctx, holder, offered)
+		if err == nil || fserr.Is(err, fserr.NoSpace) || ctx.Err() != nil {
+			return length, err
+		}
+		if !fserr.Is(err, fserr.NotFound) {
+			failures = append(failures, err)
+		}
+	}
+	if len(failures) > 0 {
+		repairer.options.Logger.Warn("no holder supplied a good copy", "hash", offered.Hash, "error", errors.Join(failures...))
+	}
+	return 0, fserr.New(fserr.NotFound, "no holder supplied a good copy of block %s", offered.Hash)
+}
+
+func (repairer *Repairer) fetchFrom(ctx context.Context, holder *placement.Node, offered blockstore.Info) (int, error) {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	pool := repairer.options.Endpoint.Pool
+	_, data, err := storagepb.Get.Call(ctx, pool, holder.Address, &storagepb.GetRequest{Hash: offered.Hash[:]}, nil)
+	if err != nil {
+		return 0, err
+	}
+	defer bufpool.Put(data)
+	if _, err = repairer.options.Store.Put(offered.Hash, data, offered.Stamp); fserr.Is(err, fserr.Corrupt) {
+		_, reportErr := storagepb.ReportCorrupt.Call(ctx, pool, holder.Address, &storagepb.ReportCorruptRequest{Hash: offered.Hash[:]})
+		return 0, errors.Join(err, reportErr)
+	} else if err != nil {
+		return 0, err
+	}
+	repairer.fetchedBlocks.Inc()
+	repairer.fetchedBytes.Add(float64(len(data)))
+	return len(data), nil
+}

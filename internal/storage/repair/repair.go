@@ -1,0 +1,267 @@
+// Package repair keeps each block on the three owners of its placement group.
+// One mechanism serves lost and corrupt copies, writes that went past an owner,
+// rebalancing and draining: a node offers its blocks of a dirty group to the
+// group's owners, which fetch what they lack, and then drops its surplus copies.
+//
+// A group becomes dirty when its candidates change or one of them restarts,
+// when the node takes a put as a non-owner, when a copy is corrupt, when an
+// owner's audit asks for it, and periodically.
+//
+// Invariants:
+//   - A surplus copy is dropped only after three owners with the node's own map
+//     version confirmed a durable, reread copy with a stamp at least as high,
+//     and only if neither that version nor the stamp has changed since (B4).
+//   - Repair carries stamps and never invents one.
+//   - The node reports a map version as clean only when every block that it had
+//     under that map is on its owners or condemned, so readers may then stop
+//     trying the candidates of older maps (B3).
+package repair
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/block"
+	"github.com/vulcan-fs/vulcan/internal/placement"
+	"github.com/vulcan-fs/vulcan/internal/proto/storagepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
+	"github.com/vulcan-fs/vulcan/internal/storage/throttle"
+	"github.com/vulcan-fs/vulcan/internal/watch"
+)
+
+const (
+	// batchDelay collects dirty groups into one pass, and lets a put that is
+	// merely slow reach its owner first.
+	batchDelay = 500 * time.Millisecond
+	// A pass that leaves work is retried after a delay between these.
+	minRetryDelay = 250 * time.Millisecond
+	maxRetryDelay = 10 * time.Second
+	// fullPassInterval is the period of the comparison of all groups.
+	fullPassInterval = 24 * time.Hour
+)
+
+// MapSource supplies the cluster map. The version never decreases, also not
+// across a restart of the node.
+type MapSource interface {
+	// WatchMap returns the map and a channel that closes when it changes.
+	WatchMap() (*placement.Map, <-chan struct{})
+	// WaitForMap returns a map with at least the given version.
+	WaitForMap(ctx context.Context, version base.MapVersion) (*placement.Map, error)
+}
+
+// Options configures a Repairer. Only Registerer may be nil.
+type Options struct {
+	NodeID   base.NodeID
+	Store    *blockstore.Store
+	Maps     MapSource
+	Endpoint *rpc.Endpoint
+	Throttle *throttle.Throttle
+	// FindCondemned returns those of blocks, which are in hash order, that the
+	// latest complete marks condemn.
+	FindCondemned func(ctx context.Context, blocks []blockstore.Info) (map[block.Hash]bool, error)
+	// OnPass is called after each pass, which may have changed the Status and
+	// deleted blocks.
+	OnPass     func()
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Status is the outcome of the passes so far.
+type Status struct {
+	// CleanVersion is the latest map under which a pass left no work, or 0.
+	CleanVersion base.MapVersion
+	// DegradedCount is the number of blocks known to lack a good copy on an owner.
+	DegradedCount int64
+}
+
+// Repairer runs one node's part of repair.
+type Repairer struct {
+	options Options
+
+	dirtyMu sync.Mutex
+	// dirty holds the groups that the next pass compares.
+	dirty       map[placement.Group]struct{}
+	dirtySignal chan struct{}
+	// plannedMap is the last map whose changes are in dirty; nil makes every
+	// group dirty. Only the pass loop accesses it.
+	plannedMap *placement.Map
+
+	// missing holds the marks that the last audit found absent.
+	missing                     watch.Value[[]placement.Mark]
+	cleanVersion                atomic.Uint64
+	degradedCount, missingCount atomic.Int64
+
+	// fetches merges the fetches of a block that several holders offer at once.
+	fetches    singleflight.Group
+	fetchSlots chan struct{}
+
+	fetchedBlocks, fetchedBytes, droppedBlocks prometheus.Counter
+}
+
+// New returns a Repairer and registers its RPC handlers.
+func New(options Options) *Repairer {
+	newCounter := func(name, help string) prometheus.Counter {
+		return promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{Name: "vulcan_storage_repair_" + name, Help: help})
+	}
+	repairer := &Repairer{
+		options:       options,
+		dirty:         make(map[placement.Group]struct{}),
+		dirtySignal:   make(chan struct{}, 1),
+		fetchSlots:    make(chan struct{}, fetchConcurrency),
+		fetchedBlocks: newCounter("fetched_blocks_total", "Blocks that repair copied to this node."),
+		fetchedBytes:  newCounter("fetched_bytes_total", "Bytes that repair copied to this node."),
+		droppedBlocks: newCounter("dropped_blocks_total", "Surplus copies dropped after their owners confirmed them."),
+	}
+	storagepb.Offer.Handle(options.Endpoint.Server, repairer.handleOffer)
+	storagepb.RequestRepair.Handle(options.Endpoint.Server, repairer.handleRequestRepair)
+	return repairer
+}
+
+// GetStatus returns the current status.
+func (repairer *Repairer) GetStatus() Status {
+	return Status{
+		CleanVersion:  base.MapVersion(repairer.cleanVersion.Load()),
+		DegradedCount: repairer.degradedCount.Load() + repairer.missingCount.Load(),
+	}
+}
+
+// MarkDirty schedules a comparison of groups with their owners. It does not block.
+func (repairer *Repairer) MarkDirty(groups ...placement.Group) {
+	repairer.addDirty(groups)
+	select {
+	case repairer.dirtySignal <- struct{}{}:
+	default:
+	}
+}
+
+func (repairer *Repairer) addDirty(groups []placement.Group) {
+	repairer.dirtyMu.Lock()
+	defer repairer.dirtyMu.Unlock()
+	for _, group := range groups {
+		repairer.dirty[group] = struct{}{}
+	}
+}
+
+func (repairer *Repairer) takeDirty() []placement.Group {
+	repairer.dirtyMu.Lock()
+	defer repairer.dirtyMu.Unlock()
+	groups := slices.Sorted(maps.Keys(repairer.dirty))
+	clear(repairer.dirty)
+	return groups
+}
+
+// Run repairs until ctx ends.
+func (repairer *Repairer) Run(ctx context.Context) {
+	var auditor sync.WaitGroup
+	defer auditor.Wait()
+	auditor.Go(func() { repairer.runAudits(ctx) })
+
+	fullPass := time.NewTicker(fullPassInterval)
+	defer fullPass.Stop()
+	retryDelay := minRetryDelay
+	for ctx.Err() == nil {
+		clusterMap, mapChanged := repairer.options.Maps.WatchMap()
+		// While work is left, new dirty groups wait for the retry, so that a
+		// stream of them does not repeat the failing part.
+		dirtySignal, retry := repairer.dirtySignal, (<-chan time.Time)(nil)
+		if repairer.runPass(ctx, clusterMap) {
+			retryDelay = minRetryDelay
+		} else {
+			dirtySignal, retry = nil, time.After(retryDelay)
+			retryDelay = min(2*retryDelay, maxRetryDelay)
+		}
+		repairer.options.OnPass()
+		select {
+		case <-ctx.Done():
+		case <-retry:
+		case <-mapChanged:
+			retryDelay = minRetryDelay
+		case <-dirtySignal:
+			_ = throttle.Sleep(ctx, batchDelay) // The loop condition handles the end of ctx.
+		case <-fullPass.C:
+			repairer.plannedMap = nil
+		}
+	}
+}
+
+// runPass processes the dirty groups under clusterMap and reports whether it
+// left no work.
+func (repairer *Repairer) runPass(ctx context.Context, clusterMap *placement.Map) (isClean bool) {
+	if err := repairer.planGroups(clusterMap); err != nil {
+		repairer.options.Logger.Warn("listing the placement groups failed", "error", err)
+		return false
+	}
+	current := newPass(repairer, clusterMap)
+	unfinished := current.run(ctx, repairer.takeDirty())
+	repairer.addDirty(unfinished)
+	if len(unfinished) == 0 {
+		repairer.cleanVersion.Store(uint64(clusterMap.Version()))
+	}
+	return len(unfinished) == 0
+}
+
+// planGroups makes dirty the stored groups that differ between plannedMap and
+// clusterMap. Any candidate counts, not only an owner: it may have held the
+// third copy of a block whose put went past an owner.
+func (repairer *Repairer) planGroups(clusterMap *placement.Map) error {
+	previous := repairer.plannedMap
+	if previous != nil && previous.RepairVersion() == clusterMap.RepairVersion() {
+		return nil
+	}
+	groups, err := repairer.options.Store.ListGroups()
+	if err != nil {
+		return err
+	}
+	isSameProcess := func(left, right *placement.Node) bool {
+		return left.ID == right.ID && left.RegisteredVersion == right.RegisteredVersion
+	}
+	repairer.addDirty(slices.DeleteFunc(groups, func(group placement.Group) bool {
+		return previous != nil && repairer.isOwner(clusterMap, group) &&
+			slices.EqualFunc(previous.GetCandidates(group), clusterMap.GetCandidates(group), isSameProcess)
+	}))
+	repairer.plannedMap = clusterMap
+	return nil
+}
+
+func (repairer *Repairer) getMap() *placement.Map {
+	clusterMap, _ := repairer.options.Maps.WatchMap()
+	return clusterMap
+}
+
+func (repairer *Repairer) isOwner(clusterMap *placement.Map, group placement.Group) bool {
+	return slices.ContainsFunc(clusterMap.GetOwners(group), repairer.isSelf)
+}
+
+func (repairer *Repairer) isSelf(node *placement.Node) bool {
+	return node.ID == repairer.options.NodeID
+}
+
+// ObserveWrite must follow each put and stamp. It schedules the hand-over of a
+// block that this node took in place of an owner.
+func (repairer *Repairer) ObserveWrite(group placement.Group) {
+	if !repairer.isOwner(repairer.getMap(), group) {
+		repairer.MarkDirty(group)
+	}
+}
+
+// ListOwnedGroups returns the groups that this node owns, in ascending order.
+func (repairer *Repairer) ListOwnedGroups(clusterMap *placement.Map) []placement.Group {
+	var groups []placement.Group
+	for group := range placement.Group(placement.GroupCount) {
+		if repairer.isOwner(clusterMap, group) {
+			groups = append(groups, group)
+		}
+	}
+	return groups
+}

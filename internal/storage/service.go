@@ -1,0 +1,195 @@
+package storage
+
+import (
+	"context"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/block"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/pki"
+	"github.com/vulcan-fs/vulcan/internal/placement"
+	"github.com/vulcan-fs/vulcan/internal/proto/storagepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
+)
+
+// registrationWait is how long a write waits for the node to register: clients
+// can learn of the registration before the node does.
+const registrationWait = 500 * time.Millisecond
+
+func (node *Node) registerHandlers() {
+	server := node.options.Endpoint.Server
+	storagepb.Put.Handle(server, node.handlePut)
+	storagepb.Stamp.Handle(server, node.handleStamp)
+	storagepb.Get.Handle(server, node.handleGet)
+	storagepb.Check.Handle(server, node.handleCheck)
+	storagepb.ReportCorrupt.Handle(server, node.handleReportCorrupt)
+}
+
+func (node *Node) handlePut(ctx context.Context, request *storagepb.PutRequest, data []byte) (*storagepb.PutResponse, []byte, error) {
+	startTime := time.Now()
+	hash, err := block.HashFromBytes(request.Hash)
+	if err != nil {
+		return nil, nil, err
+	}
+	var stamp base.Epoch
+	err = node.runWrite(ctx, request, []block.Hash{hash}, func() (err error) {
+		stamp, err = node.store.Put(hash, data, base.Epoch(request.Epoch))
+		return err
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	node.metrics.putBytes.Add(float64(len(data)))
+	node.metrics.putSeconds.Observe(time.Since(startTime).Seconds())
+	return &storagepb.PutResponse{Stamp: uint64(stamp), MapVersion: node.getMapVersion()}, nil, nil
+}
+
+func (node *Node) handleStamp(ctx context.Context, request *storagepb.StampRequest) (*storagepb.StampResponse, error) {
+	hashes, err := storagepb.DecodeBatch(request.Hashes)
+	if err != nil {
+		return nil, err
+	}
+	var stamped []bool
+	err = node.runWrite(ctx, request, hashes, func() error {
+		// RaiseStamps refuses the copies that this finds corrupt.
+		if _, err := node.checkReplicas(ctx, hashes, true); err != nil {
+			return err
+		}
+		blocks := make([]blockstore.Info, len(hashes))
+		for position, hash := range hashes {
+			blocks[position] = blockstore.Info{Hash: hash, Stamp: base.Epoch(request.Epoch)}
+		}
+		stamped, err = node.store.RaiseStamps(blocks)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &storagepb.StampResponse{Stamped: stamped, MapVersion: node.getMapVersion()}, nil
+}
+
+// writeRequest is the part that puts with and without bytes share.
+type writeRequest interface {
+	GetNodeId() uint32
+	GetMapVersion() uint64
+}
+
+// runWrite calls write and lets it be acknowledged only if the caller's map is
+// current for hashes (B3). It checks again afterwards: a map that arrives
+// during the write starts a repair pass that may not see the block.
+func (node *Node) runWrite(ctx context.Context, request writeRequest, hashes []block.Hash, write func() error) error {
+	node.throttle.RecordClientCall()
+	member, err := node.waitForMembership(ctx)
+	if err != nil {
+		return err
+	}
+	if err := storagepb.CheckNodeID(request.GetNodeId(), member.registration.NodeID()); err != nil {
+		return err
+	}
+	callerVersion := base.MapVersion(request.GetMapVersion())
+	if err := node.checkMapVersion(callerVersion, hashes); err != nil {
+		return err
+	}
+	if err := write(); err != nil {
+		node.recordWriteFailure(ctx, err)
+		return err
+	}
+	for _, hash := range hashes {
+		member.repairer.ObserveWrite(placement.GetGroup(hash))
+	}
+	return node.checkMapVersion(callerVersion, hashes)
+}
+
+func (node *Node) waitForMembership(ctx context.Context) (*membership, error) {
+	if member := node.member.Load(); member != nil {
+		return member, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, registrationWait)
+	defer cancel()
+	member, err := node.member.WaitUntil(ctx, func(member *membership) bool { return member != nil })
+	if err != nil {
+		return nil, fserr.New(fserr.Unavailable, "storage node %q has not registered yet", node.options.Name)
+	}
+	return member, nil
+}
+
+func (node *Node) checkMapVersion(callerVersion base.MapVersion, hashes []block.Hash) error {
+	clusterMap := node.control.Map()
+	for _, hash := range hashes {
+		if group := placement.GetGroup(hash); clusterMap.IsStale(group, callerVersion) {
+			return fserr.New(fserr.StaleMap, "placement group %d changed between map versions %d and %d", group, callerVersion, clusterMap.Version())
+		}
+	}
+	return nil
+}
+
+func (node *Node) getMapVersion() uint64 {
+	if clusterMap := node.control.Map(); clusterMap != nil {
+		return uint64(clusterMap.Version())
+	}
+	return 0
+}
+
+func (node *Node) handleGet(ctx context.Context, request *storagepb.GetRequest, _ []byte) (*storagepb.GetResponse, []byte, error) {
+	startTime := time.Now()
+	hash, err := block.HashFromBytes(request.Hash)
+	if err != nil {
+		return nil, nil, err
+	}
+	if rpc.GetPeer(ctx).Role != pki.RoleStorage {
+		node.throttle.RecordClientCall()
+	}
+	load := node.activeGetCount.Add(1) - 1
+	defer node.activeGetCount.Add(-1)
+	payload, err := node.store.Read(hash, int(request.Offset), int(request.Length))
+	if err != nil {
+		return nil, nil, err
+	}
+	node.metrics.getBytes.Add(float64(len(payload)))
+	node.metrics.getSeconds.Observe(time.Since(startTime).Seconds())
+	return &storagepb.GetResponse{Load: uint32(load), MapVersion: node.getMapVersion()}, payload, nil
+}
+
+func (node *Node) handleCheck(ctx context.Context, request *storagepb.CheckRequest) (*storagepb.CheckResponse, error) {
+	hashes, err := storagepb.DecodeBatch(request.Hashes)
+	if err != nil {
+		return nil, err
+	}
+	replicas, err := node.checkReplicas(ctx, hashes, request.Verify)
+	return &storagepb.CheckResponse{Replicas: replicas}, err
+}
+
+func (node *Node) handleReportCorrupt(ctx context.Context, request *storagepb.ReportCorruptRequest) (*storagepb.ReportCorruptResponse, error) {
+	hash, err := block.HashFromBytes(request.Hash)
+	if err == nil {
+		_, err = node.checkReplicas(ctx, []block.Hash{hash}, true)
+	}
+	return &storagepb.ReportCorruptResponse{}, err
+}
+
+// checkReplicas returns the state of each copy, after rereading it if verify is set.
+func (node *Node) checkReplicas(ctx context.Context, hashes []block.Hash, verify bool) ([]*storagepb.Replica, error) {
+	getInfo := node.store.Lookup
+	if verify {
+		getInfo = node.store.Verify
+	}
+	replicas := make([]*storagepb.Replica, len(hashes))
+	for position, hash := range hashes {
+		info, err := getInfo(hash)
+		replica := &storagepb.Replica{Length: uint32(info.Length), Stamp: uint64(info.Stamp)}
+		switch {
+		case ctx.Err() != nil:
+			return nil, ctx.Err()
+		case info.Corrupt:
+			replica.State = storagepb.ReplicaState_REPLICA_STATE_CORRUPT
+		case err == nil:
+			replica.State = storagepb.ReplicaState_REPLICA_STATE_PRESENT
+		case !fserr.Is(err, fserr.NotFound):
+			return nil, err
+		}
+		replicas[position] = replica
+	}
+	return replicas, nil
+}

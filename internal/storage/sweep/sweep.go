@@ -1,0 +1,162 @@
+// Package sweep is a storage node's part of garbage collection. It deletes the
+// blocks that a cycle condemns, and finds the referenced blocks that it lacks.
+//
+// A block is deleted only if its stamp is below the cycle's horizon, checked
+// atomically against puts, and the complete marks of that same cycle for the
+// block's placement group omit it (G2).
+package sweep
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/block"
+	"github.com/vulcan-fs/vulcan/internal/placement"
+	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
+)
+
+const (
+	// batchMarkCount is the expected number of marks in memory at a time.
+	batchMarkCount = 1 << 20
+	// pageSize bounds how long one deletion holds the lock that stops puts.
+	pageSize = 256
+	// maxMissingCount bounds Result.Missing.
+	maxMissingCount = 1 << 16
+)
+
+// MarkSource supplies the marks of GC cycles.
+type MarkSource interface {
+	// FetchMarks returns the ascending marks of the ascending groups over all
+	// slots, or an error. It never returns a part of them.
+	FetchMarks(ctx context.Context, cycle *controlpb.GCCycle, groups []placement.Group) ([]placement.Mark, error)
+}
+
+// Sweeper applies the cycles of the garbage collector to one store.
+type Sweeper struct {
+	Store *blockstore.Store
+	Marks MarkSource
+}
+
+// Result is what a sweep did.
+type Result struct {
+	DeletedCount, DeletedBytes uint64
+	// Missing holds marks of the owned groups for which the store has no block.
+	Missing []placement.Mark
+}
+
+// Sweep deletes the garbage of cycle and audits ownedGroups, which must be
+// ascending. After an error, the result covers the groups that were swept.
+func (sweeper Sweeper) Sweep(ctx context.Context, cycle *controlpb.GCCycle, ownedGroups []placement.Group) (Result, error) {
+	groups, err := sweeper.Store.ListGroups()
+	if err != nil {
+		return Result{}, err
+	}
+	groups = slices.Compact(slices.Sorted(slices.Values(slices.Concat(groups, ownedGroups))))
+	var markCount uint64
+	for _, shard := range cycle.Shards {
+		markCount += shard.MarkCount
+	}
+	batches := slices.Collect(slices.Chunk(groups, int(max(batchMarkCount/(markCount/placement.GroupCount+1), 1))))
+	// If each cycle's marks expire before the sweep ends, a fixed order would
+	// never reach the last groups.
+	rand.Shuffle(len(batches), func(left, right int) { batches[left], batches[right] = batches[right], batches[left] })
+
+	current := sweep{store: sweeper.Store, horizon: base.Epoch(cycle.Horizon), ownedGroups: ownedGroups}
+	for _, batch := range batches {
+		marks, err := sweeper.Marks.FetchMarks(ctx, cycle, batch)
+		if err == nil {
+			err = current.sweepGroups(ctx, batch, marks)
+		}
+		if err != nil {
+			return current.result, err
+		}
+	}
+	return current.result, nil
+}
+
+// FindCondemned returns those of blocks that cycle condemns. blocks must be in
+// hash order.
+func (sweeper Sweeper) FindCondemned(ctx context.Context, cycle *controlpb.GCCycle, blocks []blockstore.Info) (map[block.Hash]bool, error) {
+	horizon := base.Epoch(cycle.GetHorizon())
+	var groups []placement.Group
+	for _, info := range blocks {
+		if info.Stamp < horizon {
+			groups = append(groups, placement.GetGroup(info.Hash))
+		}
+	}
+	if len(groups) == 0 {
+		return nil, nil
+	}
+	marks, err := sweeper.Marks.FetchMarks(ctx, cycle, slices.Compact(groups))
+	if err != nil {
+		return nil, err
+	}
+	condemned := make(map[block.Hash]bool)
+	for _, info := range blocks {
+		if _, isMarked := slices.BinarySearch(marks, placement.GetMark(info.Hash)); !isMarked && info.Stamp < horizon {
+			condemned[info.Hash] = true
+		}
+	}
+	return condemned, nil
+}
+
+// sweep is the state of one call of Sweep.
+type sweep struct {
+	store       *blockstore.Store
+	horizon     base.Epoch
+	ownedGroups []placement.Group
+	result      Result
+}
+
+// sweepGroups compares the blocks of groups with marks, which are the groups' marks.
+func (sweep *sweep) sweepGroups(ctx context.Context, groups []placement.Group, marks []placement.Mark) error {
+	isStored := make([]bool, len(marks))
+	for page, err := range sweep.store.ListPages(groups[0], groups[len(groups)-1], pageSize) {
+		if err != nil {
+			return err
+		}
+		var unmarked []block.Hash
+		for _, info := range page {
+			mark := placement.GetMark(info.Hash)
+			if position, isMarked := slices.BinarySearch(marks, mark); isMarked {
+				isStored[position] = true
+			} else if sweep.isBelowHorizon(info) && containsGroup(groups, mark.Group()) {
+				// Repair may have brought in a group whose marks were not fetched.
+				unmarked = append(unmarked, info.Hash)
+			}
+		}
+		if err := sweep.deleteBlocks(ctx, unmarked); err != nil {
+			return err
+		}
+	}
+	for position, mark := range marks {
+		if !isStored[position] && containsGroup(sweep.ownedGroups, mark.Group()) && len(sweep.result.Missing) < maxMissingCount {
+			sweep.result.Missing = append(sweep.result.Missing, mark)
+		}
+	}
+	return nil
+}
+
+func (sweep *sweep) isBelowHorizon(info blockstore.Info) bool {
+	return info.Stamp < sweep.horizon
+}
+
+func (sweep *sweep) deleteBlocks(ctx context.Context, unmarked []block.Hash) error {
+	if len(unmarked) == 0 || ctx.Err() != nil {
+		return ctx.Err()
+	}
+	deleted, err := sweep.store.Delete(unmarked, sweep.isBelowHorizon)
+	for _, info := range deleted {
+		sweep.result.DeletedCount++
+		sweep.result.DeletedBytes += uint64(info.Length)
+	}
+	return err
+}
+
+func containsGroup(ascending []placement.Group, group placement.Group) bool {
+	_, found := slices.BinarySearch(ascending, group)
+	return found
+}

@@ -1,0 +1,61 @@
+// Package throttle makes a storage node's background I/O yield to its clients.
+package throttle
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/vulcan-fs/vulcan/internal/block"
+)
+
+const (
+	// idleDelay is how long after a client's last call the node counts as busy.
+	idleDelay = time.Second
+	// minCostBytes is charged for a smaller transfer, which still costs a seek.
+	minCostBytes = 16 << 10
+	burstBytes   = 2 * block.MaxSize
+)
+
+// Throttle limits the rate of background I/O while clients use the node, and
+// not otherwise. It is safe for concurrent use.
+type Throttle struct {
+	limiter   *rate.Limiter
+	startTime time.Time
+	// busyUntil is a time.Duration since startTime.
+	busyUntil atomic.Int64
+}
+
+// New returns a throttle that admits bytesPerSecond while the node is busy.
+func New(bytesPerSecond int64) *Throttle {
+	return &Throttle{limiter: rate.NewLimiter(rate.Limit(bytesPerSecond), burstBytes), startTime: time.Now()}
+}
+
+// RecordClientCall marks the node as busy.
+func (throttle *Throttle) RecordClientCall() {
+	throttle.busyUntil.Store(int64(time.Since(throttle.startTime) + idleDelay))
+}
+
+// IsBusy reports whether a client has used the node within the last second.
+func (throttle *Throttle) IsBusy() bool {
+	return int64(time.Since(throttle.startTime)) < throttle.busyUntil.Load()
+}
+
+// Wait blocks until a background transfer of byteCount bytes may proceed.
+func (throttle *Throttle) Wait(ctx context.Context, byteCount int) error {
+	if !throttle.IsBusy() {
+		return ctx.Err()
+	}
+	return throttle.limiter.WaitN(ctx, min(max(byteCount, minCostBytes), burstBytes))
+}
+
+// Sleep blocks for duration, or until ctx ends, and returns the error of ctx.
+func Sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
