@@ -1,0 +1,137 @@
+package mount
+
+import (
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+)
+
+// Mkdir creates a directory.
+func (fs *fileSystem) Mkdir(_ <-chan struct{}, input *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
+	return fs.createInode(&input.InHeader, name, &namespacepb.Create{Mode: syscall.S_IFDIR | input.Mode}, out)
+}
+
+// Mknod creates a FIFO, a socket, a device or an empty regular file.
+func (fs *fileSystem) Mknod(_ <-chan struct{}, input *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
+	if fileType := input.Mode & syscall.S_IFMT; (fileType == syscall.S_IFCHR || fileType == syscall.S_IFBLK) && !fs.isRoot(&input.InHeader) {
+		return fuse.EPERM
+	}
+	return fs.createInode(&input.InHeader, name, &namespacepb.Create{Mode: input.Mode, Device: input.Rdev}, out)
+}
+
+// Symlink creates a symbolic link.
+func (fs *fileSystem) Symlink(_ <-chan struct{}, header *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
+	return fs.createInode(header, name, &namespacepb.Create{Mode: syscall.S_IFLNK | 0o777, SymlinkTarget: []byte(target)}, out)
+}
+
+func (fs *fileSystem) createInode(header *fuse.InHeader, name string, create *namespacepb.Create, out *fuse.EntryOut) fuse.Status {
+	ctx, parent := fs.beginRequest(header)
+	create.Directory, create.Name = uint64(parent.inode.number), []byte(name)
+	result, err := fs.client.Meta.Create(ctx, fs.getCaller(header), create)
+	if err != nil {
+		return fs.toStatus(err)
+	}
+	fs.replyWithEntry(header, name, result.ToState(), out)
+	return fuse.OK
+}
+
+// Readlink returns the target of a symbolic link, which never changes.
+func (fs *fileSystem) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte, fuse.Status) {
+	_, n := fs.beginRequest(header)
+	n.inode.mu.Lock()
+	defer n.inode.mu.Unlock()
+	return n.inode.newest.SymlinkTarget, fuse.OK
+}
+
+// Link adds a name for an inode.
+func (fs *fileSystem) Link(_ <-chan struct{}, input *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
+	ctx, parent := fs.beginRequest(&input.InHeader)
+	n := fs.nodes.get(nodeID(input.Oldnodeid))
+	// The kernel's protected_hardlinks check passes without default_permissions.
+	if caller, attributes := fs.getCaller(&input.InHeader), n.loadAttributes(); !mayLink(caller, attributes) {
+		return fuse.EPERM
+	}
+	result, err := fs.client.Meta.Link(ctx, fs.getCaller(&input.InHeader), &namespacepb.Link{
+		Directory: uint64(parent.inode.number),
+		Name:      []byte(name),
+		Entry:     &namespacepb.Entry{Inode: uint64(n.inode.number), Type: n.inode.fileType},
+	})
+	if err != nil {
+		return fs.toStatus(err)
+	}
+	n.inode.mu.Lock()
+	defer n.inode.mu.Unlock()
+	n.inode.observe(result.ToState())
+	fs.fillEntry(n, threadID(input.Pid), time.Now(), out)
+	return fuse.OK
+}
+
+// mayLink refuses a hard link to another user's file that the caller cannot
+// read. Pipelines link read-only inputs, so it does not demand write access.
+func mayLink(caller *namespacepb.Caller, attributes *namespacepb.Attributes) bool {
+	return caller.Uid == attributes.Uid || caller.HasAccess(attributes, namespacepb.AccessRead)
+}
+
+// Unlink removes a name of a file.
+func (fs *fileSystem) Unlink(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	return fs.removeEntry(header, name, false)
+}
+
+// Rmdir removes an empty directory.
+func (fs *fileSystem) Rmdir(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	return fs.removeEntry(header, name, true)
+}
+
+func (fs *fileSystem) removeEntry(header *fuse.InHeader, name string, isDirectory bool) fuse.Status {
+	ctx, parent := fs.beginRequest(header)
+	remove := &namespacepb.Remove{Directory: uint64(parent.inode.number), Name: []byte(name), IsDirectory: isDirectory}
+	result, err := fs.client.Meta.Remove(ctx, fs.getCaller(header), remove)
+	if err == nil {
+		fs.noteEntryChange(result.Entry)
+	}
+	return fs.toStatus(err)
+}
+
+// Rename serves rename and renameat2.
+func (fs *fileSystem) Rename(_ <-chan struct{}, input *fuse.RenameIn, sourceName, destinationName string) fuse.Status {
+	ctx, source := fs.beginRequest(&input.InHeader)
+	if input.Flags&^(unix.RENAME_NOREPLACE|unix.RENAME_EXCHANGE) != 0 {
+		return fuse.EINVAL
+	}
+	result, err := fs.client.Meta.Rename(ctx, fs.getCaller(&input.InHeader), &namespacepb.Rename{
+		SourceDirectory:      uint64(source.inode.number),
+		SourceName:           []byte(sourceName),
+		DestinationDirectory: uint64(fs.nodes.get(nodeID(input.Newdir)).inode.number),
+		DestinationName:      []byte(destinationName),
+		NoReplace:            input.Flags&unix.RENAME_NOREPLACE != 0,
+		Exchange:             input.Flags&unix.RENAME_EXCHANGE != 0,
+	})
+	if err == nil {
+		fs.noteEntryChange(result.Replaced)
+	}
+	return fs.toStatus(err)
+}
+
+// noteEntryChange makes the next fstat of an open file read its link count. The
+// kernel does so only for the node that the path walk found.
+func (fs *fileSystem) noteEntryChange(entry *namespacepb.Entry) {
+	i := fs.inodes.get(base.Inode(entry.GetInode()))
+	if i == nil {
+		return
+	}
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	for _, w := range i.copies {
+		w.refreshTime = time.Time{}
+	}
+	for _, n := range i.nodes {
+		if len(n.handles) > 0 && n.workingCopy == nil {
+			fs.invalidateAttributes(n)
+		}
+	}
+}

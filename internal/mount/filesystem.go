@@ -1,0 +1,147 @@
+package mount
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/fsclient"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+)
+
+const maintenanceInterval = 2 * time.Second
+
+// fileSystem implements fuse.RawFileSystem.
+type fileSystem struct {
+	// RawFileSystem answers the requests that have no method here with ENOSYS.
+	fuse.RawFileSystem
+
+	client  *fsclient.Client
+	options Options
+	metrics *metrics
+
+	// kernel and canMapDirectIO are set by Init, before the first request.
+	kernel         *fuse.Server
+	canMapDirectIO bool
+
+	// lastID supplies node ids and handle ids, which are never reused.
+	lastID           atomic.Uint64
+	inodes           table[base.Inode, *inode]
+	nodes            table[nodeID, *node]
+	fileHandles      table[uint64, *fileHandle]
+	directoryHandles table[uint64, *directoryHandle]
+	threads          threadTable
+}
+
+func newFileSystem(ctx context.Context, client *fsclient.Client, options Options) (*fileSystem, error) {
+	fs := &fileSystem{RawFileSystem: fuse.NewDefaultRawFileSystem(), client: client, options: options}
+	state, err := client.Meta.GetDirectoryPermissions(ctx, base.RootInode)
+	if err != nil {
+		return nil, fmt.Errorf("read the root directory: %w", err)
+	}
+	for name := range strings.FieldsFuncSeq(options.Subdirectory, func(r rune) bool { return r == '/' }) {
+		state, err = client.Meta.Lookup(ctx, nil, state.GetInode(), name)
+		if err == nil && !state.IsDirectory() {
+			err = syscall.ENOTDIR
+		}
+		if err != nil {
+			return nil, fmt.Errorf("subdirectory %q: %w", options.Subdirectory, err)
+		}
+	}
+	// The first node gets the id FUSE_ROOT_ID, and the kernel never forgets it.
+	root := fs.lockInode(state)
+	fs.addNode(root).lookupCount++
+	root.mu.Unlock()
+	fs.metrics = newMetrics(options.Registerer, fs)
+	return fs, nil
+}
+
+func (fs *fileSystem) String() string {
+	return "vulcan"
+}
+
+// Init records what the kernel supports.
+func (fs *fileSystem) Init(server *fuse.Server) {
+	fs.kernel = server
+	fs.canMapDirectIO = server.KernelSettings().Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
+}
+
+// OnUnmount releases the handles whose RELEASE the kernel dropped at unmount.
+func (fs *fileSystem) OnUnmount() {
+	for id := range fs.fileHandles.All {
+		fs.releaseHandle(context.Background(), id)
+	}
+}
+
+// beginRequest counts a request and returns its context and node. The context
+// is never cancelled: a signal must not abort a mutation, and the client bounds
+// the duration of every call.
+func (fs *fileSystem) beginRequest(header *fuse.InHeader) (context.Context, *node) {
+	fs.metrics.countRequest(header.Opcode)
+	return context.Background(), fs.nodes.get(nodeID(header.NodeId))
+}
+
+// toStatus converts err for the kernel, and logs it if the errno loses its cause.
+func (fs *fileSystem) toStatus(err error) fuse.Status {
+	errno := fserr.ToErrno(err)
+	if errno == syscall.EIO {
+		fs.metrics.ioErrorCount.Inc()
+		fs.options.Logger.Error("request failed with EIO", "error", err)
+	}
+	return fuse.Status(errno)
+}
+
+// runMaintenance bounds the memory of the tables until stopped is closed.
+func (fs *fileSystem) runMaintenance(stopped <-chan struct{}) {
+	ticker := time.NewTicker(maintenanceInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-stopped:
+			return
+		case <-ticker.C:
+			fs.threads.removeIdle(time.Now())
+			fs.pruneNodes()
+		}
+	}
+}
+
+// table is a typed concurrent map that knows its size.
+type table[Key comparable, Value any] struct {
+	entries sync.Map
+	size    atomic.Int64
+}
+
+// get returns the value of key, or the zero value.
+func (t *table[Key, Value]) get(key Key) Value {
+	entry, _ := t.entries.Load(key)
+	value, _ := entry.(Value)
+	return value
+}
+
+// add stores value unless key has one, and returns the value of key.
+func (t *table[Key, Value]) add(key Key, value Value) Value {
+	entry, existed := t.entries.LoadOrStore(key, value)
+	if !existed {
+		t.size.Add(1)
+	}
+	return entry.(Value)
+}
+
+func (t *table[Key, Value]) remove(key Key) {
+	if _, existed := t.entries.LoadAndDelete(key); existed {
+		t.size.Add(-1)
+	}
+}
+
+// All iterates over the entries, which may change meanwhile.
+func (t *table[Key, Value]) All(yield func(Key, Value) bool) {
+	t.entries.Range(func(key, value any) bool { return yield(key.(Key), value.(Value)) })
+}

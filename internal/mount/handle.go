@@ -1,0 +1,138 @@
+package mount
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/vulcan-fs/vulcan/internal/filedata"
+)
+
+// maxRecordedWriters bounds fileHandle.writers.
+const maxRecordedWriters = 16
+
+// fileHandle is an open file description of a regular file.
+type fileHandle struct {
+	node           *node
+	isWritable     bool
+	isOnWriterNode bool
+	opener         threadID
+
+	// reader is set if the node is a version node that shows a saved version.
+	// Each handle has its own, so that read-ahead sees one access pattern.
+	// node.readerMu guards it.
+	reader *filedata.Reader
+
+	mu sync.Mutex
+	// writers changed the file through this handle since the handle last saved.
+	writers []writerIdentity
+}
+
+// writerIdentity identifies a process. The zero value is an unknown process.
+type writerIdentity struct {
+	thread threadID
+	// lockOwner is the kernel's id of the process's descriptor table, or 0.
+	lockOwner uint64
+}
+
+func (h *fileHandle) recordWriter(thread threadID, lockOwner uint64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	isRecorded := slices.ContainsFunc(h.writers, func(writer writerIdentity) bool {
+		return writer.lockOwner == lockOwner && (lockOwner != 0 || writer.thread == thread)
+	})
+	switch {
+	case isRecorded:
+	case len(h.writers) < maxRecordedWriters:
+		h.writers = append(h.writers, writerIdentity{thread, lockOwner})
+	default:
+		h.writers[0] = writerIdentity{}
+	}
+}
+
+// isBystander reports whether the closing process certainly neither opened nor
+// wrote the handle. Its close must not publish half a file (F3).
+func (h *fileHandle) isBystander(thread threadID, lockOwner uint64) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, writer := range h.writers {
+		if writer.lockOwner == lockOwner || writer.lockOwner == 0 && !areSeparateProcesses(thread, writer.thread) {
+			return false
+		}
+	}
+	return areSeparateProcesses(thread, h.opener)
+}
+
+// Flush arrives for every close of a descriptor, including duplicates.
+func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status {
+	ctx, n := fs.beginRequest(&input.InHeader)
+	h := fs.fileHandles.get(input.Fh)
+	owner := lockOwner{id: input.LockOwner}
+	var err error
+	if h.needsSave() && (n.inode.getHeldLock(owner) != nil || !h.isBystander(threadID(input.Pid), input.LockOwner)) {
+		err = fs.saveHandle(ctx, h)
+	}
+	fs.releaseLocks(ctx, n.inode, func(candidate lockOwner, _ *heldLock) bool { return candidate == owner })
+	return fs.toStatus(err)
+}
+
+// Fsync saves the handle's working copy.
+func (fs *fileSystem) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status {
+	ctx, _ := fs.beginRequest(&input.InHeader)
+	return fs.toStatus(fs.saveHandle(ctx, fs.fileHandles.get(input.Fh)))
+}
+
+// Release arrives some time after the last descriptor and mapping are gone.
+func (fs *fileSystem) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
+	ctx, _ := fs.beginRequest(&input.InHeader)
+	fs.releaseHandle(ctx, input.Fh)
+}
+
+// needsSave reports whether saveHandle would commit something or fail.
+func (h *fileHandle) needsSave() bool {
+	if !h.isWritable {
+		return false
+	}
+	h.node.inode.mu.Lock()
+	defer h.node.inode.mu.Unlock()
+	return h.node.workingCopy.status.Dirty || h.node.workingCopy.failure != nil
+}
+
+func (fs *fileSystem) saveHandle(ctx context.Context, h *fileHandle) error {
+	if !h.isOnWriterNode {
+		return nil
+	}
+	h.mu.Lock()
+	h.writers = nil
+	h.mu.Unlock()
+	w := h.node.acquireWorkingCopy()
+	defer fs.releaseWorkingCopy(ctx, w)
+	return fs.saveWorkingCopy(ctx, w)
+}
+
+func (fs *fileSystem) releaseHandle(ctx context.Context, id uint64) {
+	h := fs.fileHandles.get(id)
+	fs.fileHandles.remove(id)
+	n, i := h.node, h.node.inode
+	if h.needsSave() {
+		_ = fs.saveHandle(ctx, h) // Logged and counted. No caller is left to tell.
+	}
+	fs.releaseLocks(ctx, i, func(_ lockOwner, held *heldLock) bool { return held.handle == h })
+
+	i.mu.Lock()
+	n.handles = removeElement(n.handles, h)
+	closeReaders(h.reader)
+	var detached *workingCopy
+	if len(n.handles) == 0 {
+		closeReaders(n.previewReader)
+		n.previewReader = nil
+		detached = n.detachWorkingCopy()
+		fs.removeIfUnused(n)
+	}
+	i.mu.Unlock()
+	if detached != nil {
+		fs.releaseWorkingCopy(ctx, detached)
+	}
+}

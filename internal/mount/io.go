@@ -1,0 +1,193 @@
+package mount
+
+import (
+	"context"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/filedata"
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+)
+
+// maxCopyBytes bounds one COPY_FILE_RANGE, whose reply has a 32-bit count.
+const maxCopyBytes = 1 << 30
+
+// dataSource is a *filedata.Reader or a *filedata.Writer.
+type dataSource interface {
+	filedata.Source
+	SeekData(ctx context.Context, offset int64) (int64, error)
+	SeekHole(ctx context.Context, offset int64) (int64, error)
+}
+
+// readFile calls read with the bytes that h sees.
+func (fs *fileSystem) readFile(ctx context.Context, h *fileHandle, read func(dataSource) error) error {
+	n := h.node
+	if !h.isOnWriterNode {
+		n.readerMu.RLock()
+		defer n.readerMu.RUnlock()
+		if h.reader != nil {
+			return read(h.reader)
+		}
+		return read(n.previewReader)
+	}
+	w := n.acquireWorkingCopy()
+	defer fs.releaseWorkingCopy(ctx, w)
+	if !w.writer.GetStatus().Used {
+		w.mu.Lock()
+		err := fs.followNewestVersion(ctx, w, true)
+		w.mu.Unlock()
+		if err != nil {
+			return err
+		}
+	}
+	return read(w.writer)
+}
+
+// editFile runs edit, which changes no byte below offset, on h's working copy.
+func (fs *fileSystem) editFile(ctx context.Context, header *fuse.InHeader, h *fileHandle, offset int64, edit func(*workingCopy) error) error {
+	w := h.node.acquireWorkingCopy()
+	defer fs.releaseWorkingCopy(ctx, w)
+	return fs.editWorkingCopy(ctx, header, h.node, w, offset, func() error { return edit(w) })
+}
+
+// Read serves read, read-ahead and page faults.
+func (fs *fileSystem) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
+	ctx, _ := fs.beginRequest(&input.InHeader)
+	var count int
+	err := fs.readFile(ctx, fs.fileHandles.get(input.Fh), func(source dataSource) (err error) {
+		count, err = source.ReadAt(ctx, buffer[:input.Size], int64(input.Offset))
+		return err
+	})
+	if err != nil {
+		return nil, fs.toStatus(err)
+	}
+	return fuse.ReadResultData(buffer[:count]), fuse.OK
+}
+
+// Write serves write, and the writeback of a shared mapping.
+func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+	ctx, _ := fs.beginRequest(&input.InHeader)
+	h := fs.fileHandles.get(input.Fh)
+	offset := int64(input.Offset)
+	if input.Offset+uint64(len(data)) > namespacepb.MaxFileSize {
+		return 0, fuse.Status(syscall.EFBIG)
+	}
+	if input.WriteFlags&fuse.WRITE_CACHE != 0 {
+		// Writeback runs in a kernel thread, or in whichever process closes.
+		input.Pid = 0
+	} else if input.Flags&syscall.O_APPEND != 0 {
+		offset = appendOffset
+	}
+	h.recordWriter(threadID(input.Pid), input.LockOwner)
+	err := fs.editFile(ctx, &input.InHeader, h, offset, func(w *workingCopy) error {
+		if offset == appendOffset {
+			return w.writer.Append(ctx, data)
+		}
+		return w.writer.WriteAt(ctx, data, offset)
+	})
+	if err != nil {
+		return 0, fs.toStatus(err)
+	}
+	return uint32(len(data)), fuse.OK
+}
+
+// Lseek serves SEEK_DATA and SEEK_HOLE.
+func (fs *fileSystem) Lseek(_ <-chan struct{}, input *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
+	ctx, _ := fs.beginRequest(&input.InHeader)
+	if int64(input.Offset) < 0 {
+		return fuse.Status(syscall.ENXIO)
+	}
+	return fs.toStatus(fs.readFile(ctx, fs.fileHandles.get(input.Fh), func(source dataSource) error {
+		seek := source.SeekData
+		if input.Whence == unix.SEEK_HOLE {
+			seek = source.SeekHole
+		}
+		offset, err := seek(ctx, int64(input.Offset))
+		out.Offset = uint64(offset)
+		return err
+	}))
+}
+
+// Fallocate extends a file or zeroes a range. It reserves no space, because
+// the blocks that a later write makes do not exist yet.
+func (fs *fileSystem) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fuse.Status {
+	const zeroingModes = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_ZERO_RANGE
+	ctx, _ := fs.beginRequest(&input.InHeader)
+	switch {
+	case input.Mode&^(zeroingModes|unix.FALLOC_FL_KEEP_SIZE) != 0:
+		return fuse.ENOTSUP
+	case input.Offset+input.Length > namespacepb.MaxFileSize:
+		return fuse.Status(syscall.EFBIG)
+	case input.Mode == unix.FALLOC_FL_KEEP_SIZE:
+		return fuse.OK
+	}
+	h := fs.fileHandles.get(input.Fh)
+	h.recordWriter(threadID(input.Pid), 0)
+	start, end := int64(input.Offset), int64(input.Offset+input.Length)
+	editOffset := start
+	if input.Mode&zeroingModes == 0 {
+		editOffset = appendOffset
+	}
+	return fs.toStatus(fs.editFile(ctx, &input.InHeader, h, editOffset, func(w *workingCopy) error {
+		if input.Mode&unix.FALLOC_FL_KEEP_SIZE == 0 && end > w.writer.GetStatus().Size {
+			if err := w.writer.Truncate(end); err != nil {
+				return err
+			}
+		}
+		if input.Mode&zeroingModes == 0 {
+			return nil
+		}
+		return w.writer.PunchHole(start, end-start)
+	}))
+}
+
+// CopyFileRange copies by sharing blocks.
+func (fs *fileSystem) CopyFileRange(_ <-chan struct{}, input *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
+	ctx, _ := fs.beginRequest(&input.InHeader)
+	if input.OffOut >= namespacepb.MaxFileSize {
+		return 0, fuse.Status(syscall.EFBIG)
+	}
+	offset := int64(input.OffOut)
+	length := int64(min(input.Len, maxCopyBytes, namespacepb.MaxFileSize-input.OffOut))
+	destination := fs.fileHandles.get(input.FhOut)
+	destination.recordWriter(threadID(input.Pid), 0)
+	source, release, err := fs.openCopySource(ctx, fs.fileHandles.get(input.FhIn))
+	if err != nil {
+		return 0, fs.toStatus(err)
+	}
+	defer release()
+	var count int64
+	err = fs.editFile(ctx, &input.InHeader, destination, offset, func(w *workingCopy) (err error) {
+		count, err = w.writer.CopyRange(ctx, source, int64(input.OffIn), offset, length)
+		return err
+	})
+	return uint32(count), fs.toStatus(err)
+}
+
+// openCopySource returns the bytes that h sees. Unlike readFile it holds no
+// lock, so that the caller can edit another handle of the same inode.
+func (fs *fileSystem) openCopySource(ctx context.Context, h *fileHandle) (source filedata.Source, release func(), err error) {
+	n := h.node
+	if w := n.acquireWorkingCopy(); w != nil {
+		release = func() { fs.releaseWorkingCopy(ctx, w) }
+		if err := fs.refreshWorkingCopy(ctx, w); err != nil {
+			release()
+			return nil, nil, err
+		}
+		return w.writer, release, nil
+	}
+	n.inode.mu.Lock()
+	content := n.content
+	n.inode.mu.Unlock()
+	if content.preview != nil {
+		// The kernel then copies through the page cache.
+		return nil, nil, syscall.EOPNOTSUPP
+	}
+	reader, err := fs.client.Files.OpenReader(ctx, toVersion(content.state))
+	if err != nil {
+		return nil, nil, err
+	}
+	return reader, reader.Close, nil
+}

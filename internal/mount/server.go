@@ -1,0 +1,204 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/fsclient"
+)
+
+const (
+	fuseDevice        = "/dev/fuse"
+	fusermountProgram = "fusermount3"
+
+	maxRequestBytes = 1 << 20
+	// maxBackgroundRequests bounds the read-ahead, writeback and RELEASE
+	// requests in flight.
+	maxBackgroundRequests = 256
+)
+
+// Options configures a mount.
+type Options struct {
+	// Path is the mount point, an existing directory.
+	Path string
+	// Subdirectory is the directory of the namespace that appears at Path.
+	// The default is the root.
+	Subdirectory string
+	ReadOnly     bool
+	// RootSquash gives root the permissions of user and group 65534.
+	RootSquash bool
+	// AllowOther lets all users access a mount that a user other than root
+	// made. It needs user_allow_other in /etc/fuse.conf. Root's mounts always do.
+	AllowOther bool
+	// AllowSetID and AllowDevices remove the nosuid and nodev mount flags.
+	AllowSetID   bool
+	AllowDevices bool
+	// TraceRequests logs every FUSE request and reply.
+	TraceRequests bool
+
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Server serves one mount.
+type Server struct {
+	path    string
+	fuse    *fuse.Server
+	stopped chan struct{}
+}
+
+// Start mounts the client's namespace and returns once the mount serves requests.
+// It first removes a mount that a killed process left at options.Path.
+func Start(client *fsclient.Client, options Options) (*Server, error) {
+	if options.Logger == nil {
+		options.Logger = slog.Default()
+	}
+	path, err := filepath.Abs(options.Path)
+	if err != nil {
+		return nil, fmt.Errorf("resolve mount point %q: %w", options.Path, err)
+	}
+	if err := CheckSupport(); err != nil {
+		return nil, err
+	}
+	if err := prepareMountPoint(path); err != nil {
+		return nil, err
+	}
+	fs, err := newFileSystem(context.Background(), client, options)
+	if err != nil {
+		return nil, err
+	}
+	fuseServer, err := fuse.NewServer(fs, path, buildMountOptions(options))
+	if err != nil {
+		return nil, fmt.Errorf("mount at %q: %w", path, err)
+	}
+	server := &Server{path: path, fuse: fuseServer, stopped: make(chan struct{})}
+	go fs.runMaintenance(server.stopped)
+	go func() {
+		defer close(server.stopped)
+		fuseServer.Serve()
+	}()
+	if err := fuseServer.WaitMount(); err != nil {
+		return nil, errors.Join(fmt.Errorf("wait for the mount at %q: %w", path, err), server.Unmount())
+	}
+	return server, nil
+}
+
+// Wait returns when the file system has been unmounted and its last file is closed.
+func (s *Server) Wait() {
+	<-s.stopped
+}
+
+// Unmount removes the mount. If files are open, it detaches the mount point and
+// returns; the server then runs until they are closed, which Wait reports.
+func (s *Server) Unmount() error {
+	select {
+	case <-s.stopped:
+		return nil
+	default:
+	}
+	if err := s.fuse.Unmount(); err != nil {
+		return Detach(s.path)
+	}
+	s.Wait()
+	return nil
+}
+
+// Detach removes the mount at path from the directory tree, even if it is busy
+// or its process has died.
+func Detach(path string) error {
+	if os.Geteuid() == 0 {
+		if err := unix.Unmount(path, unix.MNT_DETACH); err != nil {
+			return fmt.Errorf("unmount %q: %w", path, err)
+		}
+		return nil
+	}
+	if output, err := exec.Command(fusermountProgram, "-u", "-z", path).CombinedOutput(); err != nil {
+		return fmt.Errorf("unmount %q: %w: %s", path, err, strings.TrimSpace(string(output)))
+	}
+	return nil
+}
+
+// CheckSupport returns an error that says what to install if this process
+// cannot mount a FUSE file system.
+func CheckSupport() error {
+	return checkSupport(fuseDevice, os.Geteuid() == 0)
+}
+
+func checkSupport(device string, isRoot bool) error {
+	if _, err := os.Stat(device); err != nil {
+		return fmt.Errorf("FUSE is not available: install the fuse3 package and run 'modprobe fuse', "+
+			"or start the container with '--device /dev/fuse --cap-add SYS_ADMIN': %w", err)
+	}
+	if isRoot {
+		return nil
+	}
+	if _, err := exec.LookPath(fusermountProgram); err != nil {
+		return fmt.Errorf("a user other than root needs %s to mount: install the fuse3 package: %w", fusermountProgram, err)
+	}
+	return nil
+}
+
+func prepareMountPoint(path string) error {
+	info, err := os.Stat(path)
+	if errors.Is(err, syscall.ENOTCONN) {
+		if err := Detach(path); err != nil {
+			return err
+		}
+		info, err = os.Stat(path)
+	}
+	if err != nil {
+		return fmt.Errorf("mount point: %w", err)
+	}
+	if !info.IsDir() {
+		return fmt.Errorf("mount point %q is not a directory", path)
+	}
+	return nil
+}
+
+func buildMountOptions(options Options) *fuse.MountOptions {
+	isRoot := os.Geteuid() == 0
+	var flags []string
+	if options.ReadOnly {
+		flags = append(flags, "ro")
+	}
+	if options.AllowSetID {
+		flags = append(flags, "suid")
+	}
+	if options.AllowDevices {
+		flags = append(flags, "dev")
+	}
+	return &fuse.MountOptions{
+		Name:              "vulcan",
+		FsName:            "vulcan",
+		Options:           flags,
+		DirectMountStrict: isRoot,
+		AllowOther:        isRoot || options.AllowOther,
+		MaxWrite:          maxRequestBytes,
+		MaxBackground:     maxBackgroundRequests,
+		// Locks that the kernel keeps would not exclude across node ids.
+		EnableLocks:          true,
+		EnableSymlinkCaching: true,
+		// A node's bytes never change, so the kernel need not compare mtimes.
+		ExplicitDataCacheControl: true,
+		// Every stat sends its own LOOKUP (N2), so attributes in a listing
+		// would save no request. See journal/fuse-requests.md.
+		DisableReadDirPlus: true,
+		// A 1 MiB reply exceeds the pipe size limit.
+		DisableSplice: true,
+		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2 |
+			fuse.CAP_DIRECT_IO_ALLOW_MMAP,
+		Debug:  options.TraceRequests,
+		Logger: slog.NewLogLogger(options.Logger.Handler(), slog.LevelInfo),
+	}
+}

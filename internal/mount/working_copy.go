@@ -1,0 +1,299 @@
+package mount
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/filedata"
+	"github.com/vulcan-fs/vulcan/internal/metaclient"
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+)
+
+// workingCopy is the unsaved state of a file that is open for writing (F2). It
+// has one node, unless the handles of several nodes take fcntl locks.
+type workingCopy struct {
+	inode  *inode
+	writer *filedata.Writer
+	// skipsRemoteCheck is set if the first write does not depend on what
+	// another mount has saved since the open.
+	skipsRemoteCheck bool
+
+	// mu serializes edits, saves and changes of the base version.
+	mu sync.Mutex
+
+	// inode.mu guards the remaining fields.
+
+	// referenceCount counts nodes and requests in progress.
+	referenceCount int
+	nodes          []*node
+	// status is the writer's status after the last completed operation. It
+	// changes together with inode.newest, so that sizes never go backward.
+	status filedata.Status
+	// base is the state whose version is status.Base.
+	base        metaclient.State
+	pending     pendingAttributes
+	preview     *preview
+	refreshTime time.Time
+	// lockSession is the session in which the copy's handles hold locks, or 0.
+	lockSession base.SessionID
+	// failure is the first error of an edit or a save.
+	failure error
+}
+
+// pendingAttributes travel with the next commit.
+type pendingAttributes struct {
+	mode         *uint32
+	atime, mtime *int64
+	// ctime is the time of the last change to these.
+	ctime int64
+}
+
+// attachNewWorkingCopy converts n to a writer node. The caller holds inode.mu.
+func (fs *fileSystem) attachNewWorkingCopy(ctx context.Context, n *node, request *openRequest) error {
+	i := n.inode
+	writer, err := fs.client.Files.OpenWriter(ctx, toVersion(i.newest))
+	if err != nil {
+		return err
+	}
+	w := &workingCopy{
+		inode:  i,
+		writer: writer,
+		skipsRemoteCheck: request.flags&(syscall.O_TRUNC|syscall.O_APPEND) != 0 ||
+			request.isCreator && request.flags&syscall.O_ACCMODE == syscall.O_WRONLY,
+		status:      writer.GetStatus(),
+		base:        i.newest,
+		refreshTime: time.Now(),
+	}
+	i.copies = append(i.copies, w)
+	n.attachWorkingCopy(w)
+	n.content, n.isPrivate, n.hasCachedPages = content{}, true, false
+	if !request.isCreator && !request.isTruncating() {
+		fs.invalidateAttributes(n)
+	}
+	return nil
+}
+
+func (n *node) attachWorkingCopy(w *workingCopy) {
+	n.workingCopy = w
+	w.nodes = append(w.nodes, n)
+	w.referenceCount++
+}
+
+// detachWorkingCopy converts a writer node to a version node of the working
+// copy's base, which spares the next LOOKUP a change of node id. It passes the
+// node's reference, if any, to the caller, who holds inode.mu.
+func (n *node) detachWorkingCopy() *workingCopy {
+	w := n.workingCopy
+	if w != nil {
+		w.nodes = removeElement(w.nodes, n)
+		n.workingCopy, n.content = nil, newSavedContent(w.base)
+		n.isPrivate = n == n.inode.sharedWriterNode
+	}
+	return w
+}
+
+// acquireWorkingCopy returns a reference to the node's working copy, or nil.
+func (n *node) acquireWorkingCopy() *workingCopy {
+	n.inode.mu.Lock()
+	defer n.inode.mu.Unlock()
+	if n.workingCopy != nil {
+		n.workingCopy.referenceCount++
+	}
+	return n.workingCopy
+}
+
+// releaseWorkingCopy drops a reference. The last one saves what remains (F3).
+func (fs *fileSystem) releaseWorkingCopy(ctx context.Context, w *workingCopy) {
+	i := w.inode
+	i.mu.Lock()
+	w.referenceCount--
+	if w.referenceCount > 0 {
+		i.mu.Unlock()
+		return
+	}
+	if i.lockingCopy == w {
+		i.lockingCopy = nil
+	}
+	i.mu.Unlock()
+	_ = fs.saveWorkingCopy(ctx, w) // Logged and counted. No caller is left to tell.
+	i.mu.Lock()
+	i.copies = removeElement(i.copies, w)
+	i.mu.Unlock()
+	w.writer.Close()
+}
+
+// getAttributes returns what fstat shows. The caller holds inode.mu.
+func (w *workingCopy) getAttributes() *namespacepb.Attributes {
+	newest := w.inode.newest
+	if w.base.Version.GetNumber() == newest.Version.GetNumber() {
+		w.base = newest
+	}
+	attributes := mergeAttributes(newest.Attributes, w.base.Attributes)
+	if !w.status.Dirty {
+		return attributes
+	}
+	// Tools take a low block count to mean holes, so count unsaved bytes in full.
+	attributes.Size, attributes.AllocatedBytes = uint64(w.status.Size), uint64(w.status.Size)
+	attributes.MtimeNs = w.status.ModifyTime
+	attributes.CtimeNs = max(attributes.CtimeNs, w.status.ModifyTime, w.pending.ctime)
+	if w.pending.mode != nil {
+		attributes.Mode = attributes.GetType() | *w.pending.mode
+	}
+	if w.pending.atime != nil {
+		attributes.AtimeNs = *w.pending.atime
+	}
+	if w.pending.mtime != nil {
+		attributes.MtimeNs = *w.pending.mtime
+	}
+	return attributes
+}
+
+// refreshWorkingCopy prepares for fstat. A working copy that was neither read
+// nor written follows the newest version (F2).
+func (fs *fileSystem) refreshWorkingCopy(ctx context.Context, w *workingCopy) error {
+	isUsed := w.writer.GetStatus().Used
+	w.inode.mu.Lock()
+	isRecent := time.Since(w.refreshTime) < attributeTimeout
+	if !isRecent {
+		w.refreshTime = time.Now()
+	}
+	w.inode.mu.Unlock()
+	switch {
+	case !isUsed:
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		return fs.followNewestVersion(ctx, w, true)
+	case isRecent:
+		return nil
+	default:
+		return fs.refreshInode(ctx, w.inode)
+	}
+}
+
+// followNewestVersion rebases a working copy that was neither read nor written
+// (F2). Without checksRemote it sees only the saves that the mount knows of.
+// The caller holds w.mu.
+func (fs *fileSystem) followNewestVersion(ctx context.Context, w *workingCopy, checksRemote bool) error {
+	if w.writer.GetStatus().Used {
+		return nil
+	}
+	if checksRemote {
+		if err := fs.refreshInode(ctx, w.inode); err != nil {
+			return err
+		}
+	}
+	_, err := w.rebase(ctx)
+	return err
+}
+
+// rebase moves a clean working copy to the newest version that the mount knows
+// of, and reports whether its bytes changed. The caller holds w.mu.
+func (w *workingCopy) rebase(ctx context.Context) (bool, error) {
+	w.inode.mu.Lock()
+	newest, status := w.inode.newest, w.status
+	w.inode.mu.Unlock()
+	if status.Dirty || status.Base.ID >= newest.Version.GetNumber() {
+		return false, nil
+	}
+	if isMoved, err := w.writer.Rebase(ctx, toVersion(newest)); !isMoved {
+		return false, err
+	}
+	w.inode.mu.Lock()
+	defer w.inode.mu.Unlock()
+	w.base, w.status = newest, w.writer.GetStatus()
+	return true, nil
+}
+
+// appendOffset is the offset of an edit that only adds bytes at the end.
+const appendOffset = namespacepb.MaxFileSize
+
+// editWorkingCopy runs edit, which changes no byte below offset, on behalf of a
+// request to n.
+func (fs *fileSystem) editWorkingCopy(ctx context.Context, header *fuse.InHeader, n *node, w *workingCopy, offset int64, edit func() error) error {
+	i := w.inode
+	w.mu.Lock()
+	if err := fs.followNewestVersion(ctx, w, !w.skipsRemoteCheck); err != nil {
+		w.mu.Unlock()
+		return err
+	}
+	// A preview that begins during an overwrite may or may not contain it, so
+	// the overwrite ends the preview both before and after.
+	isOverwrite := offset < w.writer.GetStatus().Size
+	if isOverwrite {
+		i.mu.Lock()
+		w.preview = nil
+		i.mu.Unlock()
+	}
+	err := edit()
+
+	i.mu.Lock()
+	if isOverwrite {
+		w.preview = nil
+	}
+	editedFrom := min(offset, w.status.Size)
+	w.status, w.pending.mtime = w.writer.GetStatus(), nil
+	mode := i.newest.Attributes.Mode
+	if w.pending.mode == nil && mode != removeSetIDBits(mode) && !fs.isRoot(header) && header.Pid != 0 {
+		w.pending.mode = new(removeSetIDBits(mode) &^ syscall.S_IFMT)
+	}
+	var otherNodes []*node
+	// The kernel's own writeback has no thread. It may be what an invalidation
+	// waits for, so it must not start another.
+	if len(w.nodes) > 1 && header.Pid != 0 {
+		otherNodes = removeElement(slices.Clone(w.nodes), n)
+	}
+	i.mu.Unlock()
+	w.mu.Unlock()
+
+	for _, other := range otherNodes {
+		fs.invalidatePages(other, editedFrom, 0)
+	}
+	return err
+}
+
+// saveWorkingCopy commits the unsaved changes, if any.
+func (fs *fileSystem) saveWorkingCopy(ctx context.Context, w *workingCopy) error {
+	i := w.inode
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	i.mu.Lock()
+	if !w.status.Dirty || w.failure != nil {
+		defer i.mu.Unlock()
+		return w.failure
+	}
+	options := filedata.SaveOptions{
+		Changes: &namespacepb.AttributeChanges{Mode: w.pending.mode, AtimeNs: w.pending.atime, MtimeNs: w.pending.mtime},
+		Session: w.lockSession,
+	}
+	i.mu.Unlock()
+
+	saved, err := w.writer.Save(ctx, options)
+
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	previous, preview := w.status, w.preview
+	w.status, w.preview, w.pending = w.writer.GetStatus(), nil, pendingAttributes{}
+	if err != nil {
+		// Shells ignore the result of close, so the failure is also logged.
+		w.failure, w.status.ExtendsBase = err, false
+		fs.metrics.saveFailureCount.Inc()
+		fs.options.Logger.Error("save failed; the file keeps its previous version", "inode", i.number, "error", err)
+		return err
+	}
+	if saved == nil || saved.State == nil {
+		return nil
+	}
+	w.base = metaclient.State{InodeState: saved.State, Epoch: saved.Version.Epoch}
+	i.observe(w.base)
+	// An append lands after the saves of other writers, if there were any.
+	if preview != nil && saved.Version.Size == previous.Size && saved.Version.ID == previous.Base.ID+1 {
+		preview.savedVersion = saved.Version.ID
+	}
+	return nil
+}
