@@ -61,7 +61,7 @@ func (c content) extends(older content) bool {
 // by the unsaved bytes of a local writer that only extends it. The caller holds mu.
 func (i *inode) getContent() content {
 	for _, w := range slices.Backward(i.copies) {
-		if w.status.Dirty && w.status.ExtendsBase && w.status.Base.ID == i.newest.Version.GetNumber() {
+		if w.status.Dirty && w.failure == nil && w.status.ExtendsBase && w.status.Base.ID == i.newest.Version.GetNumber() {
 			if w.preview == nil {
 				w.preview = &preview{workingCopy: w}
 			}

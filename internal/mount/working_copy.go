@@ -42,7 +42,7 @@ type workingCopy struct {
 	refreshTime time.Time
 	// lockSession is the session in which the copy's handles hold locks, or 0.
 	lockSession base.SessionID
-	// failure is the first error of an edit or a save.
+	// failure is the error of a failed save, which every later save repeats (F3).
 	failure error
 }
 
@@ -281,7 +281,7 @@ func (fs *fileSystem) saveWorkingCopy(ctx context.Context, w *workingCopy) error
 	w.status, w.preview, w.pending = w.writer.GetStatus(), nil, pendingAttributes{}
 	if err != nil {
 		// Shells ignore the result of close, so the failure is also logged.
-		w.failure, w.status.ExtendsBase = err, false
+		w.failure = err
 		fs.metrics.saveFailureCount.Inc()
 		fs.options.Logger.Error("save failed; the file keeps its previous version", "inode", i.number, "error", err)
 		return err
