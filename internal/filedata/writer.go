@@ -253,15 +253,6 @@ func (w *Writer) OpenReader() *Reader {
 	return &Reader{store: w.store, view: w.followers}
 }
 
-// Snapshot returns a reader of the current bytes, unsaved ones included.
-func (w *Writer) Snapshot(context.Context) (*Reader, error) {
-	reader := w.OpenReader()
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.detachFollowersLocked()
-	return reader, nil
-}
-
 // detachFollowersLocked leaves the followers with a clone of the content.
 func (w *Writer) detachFollowersLocked() {
 	if followers := w.followers; followers != nil && followers.readerCount > 0 && w.content.base != nil {
