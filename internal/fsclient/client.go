@@ -5,6 +5,7 @@ package fsclient
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -12,6 +13,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/blockcache"
+	"github.com/vulcan-fs/vulcan/internal/blockclient"
 	"github.com/vulcan-fs/vulcan/internal/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/filedata"
 	"github.com/vulcan-fs/vulcan/internal/hlc"
@@ -37,6 +40,12 @@ type Options struct {
 	CacheBytes int64
 	// WriteBufferBytes bounds the bytes that are written but not yet uploaded.
 	WriteBufferBytes int64
+	// DiskCacheDirectory, if set, keeps up to DiskCacheBytes of fetched blocks
+	// across restarts. It spares the cluster repeated reads of references larger
+	// than memory, and is off by default because it needs a fast local disk and
+	// slows cold reads (journal/block-cache.md).
+	DiskCacheDirectory string
+	DiskCacheBytes     int64
 }
 
 // Client is one session with a cluster. Its parts are safe for concurrent use.
@@ -45,9 +54,14 @@ type Client struct {
 	Control *controlclient.Client
 	Session *controlclient.Session
 	Meta    *metaclient.Client
+	Blocks  *blockclient.Client
 	Files   *filedata.Store
 	Clock   *hlc.Clock
 	Logger  *slog.Logger
+
+	cache *blockcache.Cache
+	// diskCache is nil unless one is configured.
+	diskCache *blockcache.Disk
 }
 
 // New opens a session. ctx limits only the opening.
@@ -71,12 +85,16 @@ func New(ctx context.Context, options Options) (*Client, error) {
 		Session:    session,
 		Registerer: options.Registerer,
 	})
-	client.Files = new(filedata.Store)
+	if err := client.openDataPath(options); err != nil {
+		client.Meta.Close()
+		return nil, errors.Join(err, session.Close())
+	}
 	return client, nil
 }
 
 // Close ends the session, which frees its locks and holds. Unsaved writes are lost.
 func (c *Client) Close() error {
+	err := c.closeDataPath()
 	c.Meta.Close()
-	return c.Session.Close()
+	return errors.Join(err, c.Session.Close())
 }

@@ -1,0 +1,53 @@
+package fsclient
+
+import (
+	"github.com/vulcan-fs/vulcan/internal/blockcache"
+	"github.com/vulcan-fs/vulcan/internal/blockclient"
+	"github.com/vulcan-fs/vulcan/internal/filedata"
+)
+
+// openDataPath stacks the file store on the memory cache, the optional disk
+// cache and the block client.
+func (c *Client) openDataPath(options Options) (err error) {
+	c.Blocks = blockclient.New(blockclient.Options{
+		Pool:       options.Endpoint.Pool,
+		Maps:       c.Control,
+		Timeout:    options.Timeout,
+		Logger:     options.Logger,
+		Registerer: options.Registerer,
+	})
+	var source blockcache.Source = c.Blocks
+	if options.DiskCacheDirectory != "" {
+		c.diskCache, err = blockcache.OpenDisk(source, blockcache.DiskOptions{
+			Directory:     options.DiskCacheDirectory,
+			CapacityBytes: options.DiskCacheBytes,
+			Logger:        options.Logger,
+			Registerer:    options.Registerer,
+		})
+		if err != nil {
+			return err
+		}
+		source = c.diskCache
+	}
+	c.cache = blockcache.New(source, blockcache.Options{CapacityBytes: options.CacheBytes, Registerer: options.Registerer})
+	c.Files = filedata.NewStore(filedata.Options{
+		Metadata:         c.Meta,
+		Session:          c.Session,
+		Blocks:           c.Blocks,
+		Cache:            c.cache,
+		Clock:            c.Clock,
+		WriteBufferBytes: options.WriteBufferBytes,
+		Logger:           options.Logger,
+		Registerer:       options.Registerer,
+	})
+	return nil
+}
+
+func (c *Client) closeDataPath() error {
+	c.Files.Close()
+	c.cache.Close()
+	if c.diskCache == nil {
+		return nil
+	}
+	return c.diskCache.Close()
+}
