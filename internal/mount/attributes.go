@@ -27,7 +27,7 @@ const (
 func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	ctx, n := fs.beginRequest(&input.InHeader)
 	if w := n.acquireWorkingCopy(); w != nil {
-		defer fs.releaseWorkingCopy(ctx, w)
+		defer w.release(ctx)
 		if err := fs.refreshWorkingCopy(ctx, w); err != nil {
 			return fs.toStatus(err)
 		}

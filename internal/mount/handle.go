@@ -72,7 +72,7 @@ func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status 
 	owner := lockOwner{id: input.LockOwner}
 	var err error
 	if h.needsSave() && (n.inode.getHeldLock(owner) != nil || !h.isBystander(threadID(input.Pid), input.LockOwner)) {
-		err = fs.saveHandle(ctx, h)
+		err = h.save(ctx)
 	}
 	fs.releaseLocks(ctx, n.inode, func(candidate lockOwner, _ *heldLock) bool { return candidate == owner })
 	return fs.toStatus(err)
@@ -81,7 +81,7 @@ func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status 
 // Fsync saves the handle's working copy.
 func (fs *fileSystem) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status {
 	ctx, _ := fs.beginRequest(&input.InHeader)
-	return fs.toStatus(fs.saveHandle(ctx, fs.fileHandles.get(input.Fh)))
+	return fs.toStatus(fs.fileHandles.get(input.Fh).save(ctx))
 }
 
 // Release arrives some time after the last descriptor and mapping are gone.
@@ -90,7 +90,7 @@ func (fs *fileSystem) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
 	fs.releaseHandle(ctx, input.Fh)
 }
 
-// needsSave reports whether saveHandle would commit something or fail.
+// needsSave reports whether save would commit something or fail.
 func (h *fileHandle) needsSave() bool {
 	if !h.isWritable {
 		return false
@@ -100,7 +100,7 @@ func (h *fileHandle) needsSave() bool {
 	return h.node.workingCopy.status.Dirty || h.node.workingCopy.failure != nil
 }
 
-func (fs *fileSystem) saveHandle(ctx context.Context, h *fileHandle) error {
+func (h *fileHandle) save(ctx context.Context) error {
 	if !h.isOnWriterNode {
 		return nil
 	}
@@ -108,8 +108,8 @@ func (fs *fileSystem) saveHandle(ctx context.Context, h *fileHandle) error {
 	h.writers = nil
 	h.mu.Unlock()
 	w := h.node.acquireWorkingCopy()
-	defer fs.releaseWorkingCopy(ctx, w)
-	return fs.saveWorkingCopy(ctx, w)
+	defer w.release(ctx)
+	return w.save(ctx)
 }
 
 func (fs *fileSystem) releaseHandle(ctx context.Context, id uint64) {
@@ -117,7 +117,7 @@ func (fs *fileSystem) releaseHandle(ctx context.Context, id uint64) {
 	fs.fileHandles.remove(id)
 	n, i := h.node, h.node.inode
 	if h.needsSave() {
-		_ = fs.saveHandle(ctx, h) // Logged and counted. No caller is left to tell.
+		_ = h.save(ctx) // The writer logs a failure. No caller is left to tell.
 	}
 	fs.releaseLocks(ctx, i, func(_ lockOwner, held *heldLock) bool { return held.handle == h })
 
@@ -133,6 +133,6 @@ func (fs *fileSystem) releaseHandle(ctx context.Context, id uint64) {
 	}
 	i.mu.Unlock()
 	if detached != nil {
-		fs.releaseWorkingCopy(ctx, detached)
+		detached.release(ctx)
 	}
 }

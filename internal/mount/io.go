@@ -33,7 +33,7 @@ func (fs *fileSystem) readFile(ctx context.Context, h *fileHandle, read func(dat
 		return read(n.previewReader)
 	}
 	w := n.acquireWorkingCopy()
-	defer fs.releaseWorkingCopy(ctx, w)
+	defer w.release(ctx)
 	if !w.writer.GetStatus().Used {
 		w.mu.Lock()
 		err := fs.followNewestVersion(ctx, w, true)
@@ -48,7 +48,7 @@ func (fs *fileSystem) readFile(ctx context.Context, h *fileHandle, read func(dat
 // editFile runs edit, which changes no byte below offset, on h's working copy.
 func (fs *fileSystem) editFile(ctx context.Context, header *fuse.InHeader, h *fileHandle, offset int64, edit func(*workingCopy) error) error {
 	w := h.node.acquireWorkingCopy()
-	defer fs.releaseWorkingCopy(ctx, w)
+	defer w.release(ctx)
 	return fs.editWorkingCopy(ctx, header, h.node, w, offset, func() error { return edit(w) })
 }
 
@@ -171,7 +171,7 @@ func (fs *fileSystem) CopyFileRange(_ <-chan struct{}, input *fuse.CopyFileRange
 func (fs *fileSystem) openCopySource(ctx context.Context, h *fileHandle) (source filedata.Source, release func(), err error) {
 	n := h.node
 	if w := n.acquireWorkingCopy(); w != nil {
-		release = func() { fs.releaseWorkingCopy(ctx, w) }
+		release = func() { w.release(ctx) }
 		if err := fs.refreshWorkingCopy(ctx, w); err != nil {
 			release()
 			return nil, nil, err

@@ -104,7 +104,7 @@ func (fs *fileSystem) setLock(ctx context.Context, input *fuse.LkIn, beginWait f
 	// Giving up an exclusive lock publishes what was written under it.
 	var saveErr error
 	if lock.Type != namespacepb.LockType_LOCK_TYPE_EXCLUSIVE && i.getHeldLock(owner) != nil && !i.isSQLiteIndex() && h.needsSave() {
-		saveErr = fs.saveHandle(ctx, h)
+		saveErr = h.save(ctx)
 	}
 	if lock.Type == namespacepb.LockType_LOCK_TYPE_UNLOCK {
 		i.lockMu.Lock()
@@ -215,7 +215,7 @@ func (fs *fileSystem) refreshLockedFile(ctx context.Context, h *fileHandle, owne
 		}
 	}
 	w := n.acquireWorkingCopy()
-	defer fs.releaseWorkingCopy(ctx, w)
+	defer w.release(ctx)
 	w.mu.Lock()
 	isChanged, err := w.rebase(ctx)
 	w.mu.Unlock()
@@ -237,7 +237,7 @@ func (fs *fileSystem) refreshLockedFile(ctx context.Context, h *fileHandle, owne
 func (fs *fileSystem) joinLockingCopy(ctx context.Context, n *node) error {
 	i := n.inode
 	own := n.acquireWorkingCopy()
-	defer fs.releaseWorkingCopy(ctx, own)
+	defer own.release(ctx)
 	i.mu.Lock()
 	if i.lockingCopy == nil {
 		i.lockingCopy = own
@@ -247,7 +247,7 @@ func (fs *fileSystem) joinLockingCopy(ctx context.Context, n *node) error {
 	if isJoined {
 		return nil
 	}
-	if err := fs.saveWorkingCopy(ctx, own); err != nil {
+	if err := own.save(ctx); err != nil {
 		return err
 	}
 	i.mu.Lock()
@@ -258,7 +258,7 @@ func (fs *fileSystem) joinLockingCopy(ctx context.Context, n *node) error {
 	previous.nodes = removeElement(previous.nodes, n)
 	n.attachWorkingCopy(i.lockingCopy)
 	i.mu.Unlock()
-	fs.releaseWorkingCopy(ctx, previous)
+	previous.release(ctx)
 	fs.invalidatePages(n, 0, 0)
 	return nil
 }

@@ -18,10 +18,9 @@ var requestNames = [...]string{
 }
 
 type metrics struct {
-	requestCounts    [len(requestNames)]prometheus.Counter
-	ioErrorCount     prometheus.Counter
-	saveFailureCount prometheus.Counter
-	openRetryCount   prometheus.Counter
+	requestCounts  [len(requestNames)]prometheus.Counter
+	ioErrorCount   prometheus.Counter
+	openRetryCount prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer, fs *fileSystem) *metrics {
@@ -35,9 +34,8 @@ func newMetrics(registerer prometheus.Registerer, fs *fileSystem) *metrics {
 	newGauge("vulcan_mount_nodes", "FUSE nodes that the kernel has not forgotten.", &fs.nodes.size)
 	newGauge("vulcan_mount_open_files", "Open file handles.", &fs.fileHandles.size)
 	m := &metrics{
-		ioErrorCount:     newCounter("vulcan_mount_io_errors_total", "Requests that failed with EIO."),
-		saveFailureCount: newCounter("vulcan_mount_save_failures_total", "Working copies whose changes could not be saved."),
-		openRetryCount:   newCounter("vulcan_mount_open_retries_total", "Opens that the kernel repeated to get another node."),
+		ioErrorCount:   newCounter("vulcan_mount_io_errors_total", "Requests that failed with EIO."),
+		openRetryCount: newCounter("vulcan_mount_open_retries_total", "Opens that the kernel repeated to get another node."),
 	}
 	requests := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "vulcan_mount_requests_total", Help: "FUSE requests by operation.",

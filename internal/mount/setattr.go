@@ -16,7 +16,7 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fus
 	ctx, n := fs.beginRequest(&input.InHeader)
 	w := n.acquireWorkingCopy()
 	if w != nil {
-		defer fs.releaseWorkingCopy(ctx, w)
+		defer w.release(ctx)
 	}
 	var err error
 	if size, isTruncate := input.GetSize(); isTruncate {

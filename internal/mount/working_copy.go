@@ -108,8 +108,8 @@ func (n *node) acquireWorkingCopy() *workingCopy {
 	return n.workingCopy
 }
 
-// releaseWorkingCopy drops a reference. The last one saves what remains (F3).
-func (fs *fileSystem) releaseWorkingCopy(ctx context.Context, w *workingCopy) {
+// release drops a reference. The last one saves what remains (F3).
+func (w *workingCopy) release(ctx context.Context) {
 	i := w.inode
 	i.mu.Lock()
 	w.referenceCount--
@@ -121,7 +121,7 @@ func (fs *fileSystem) releaseWorkingCopy(ctx context.Context, w *workingCopy) {
 		i.lockingCopy = nil
 	}
 	i.mu.Unlock()
-	_ = fs.saveWorkingCopy(ctx, w) // Logged and counted. No caller is left to tell.
+	_ = w.save(ctx) // The writer logs a failure. No caller is left to tell.
 	i.mu.Lock()
 	i.copies = removeElement(i.copies, w)
 	i.mu.Unlock()
@@ -257,8 +257,8 @@ func (fs *fileSystem) editWorkingCopy(ctx context.Context, header *fuse.InHeader
 	return err
 }
 
-// saveWorkingCopy commits the unsaved changes, if any.
-func (fs *fileSystem) saveWorkingCopy(ctx context.Context, w *workingCopy) error {
+// save commits the unsaved changes, if any.
+func (w *workingCopy) save(ctx context.Context) error {
 	i := w.inode
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -280,14 +280,8 @@ func (fs *fileSystem) saveWorkingCopy(ctx context.Context, w *workingCopy) error
 	previous, preview := w.status, w.preview
 	w.status, w.preview, w.pending = w.writer.GetStatus(), nil, pendingAttributes{}
 	if err != nil {
-		// Shells ignore the result of close, so the failure is also logged.
 		w.failure = err
-		fs.metrics.saveFailureCount.Inc()
-		fs.options.Logger.Error("save failed; the file keeps its previous version", "inode", i.number, "error", err)
 		return err
-	}
-	if saved == nil || saved.State == nil {
-		return nil
 	}
 	w.base = metaclient.State{InodeState: saved.State, Epoch: saved.Version.Epoch}
 	i.observe(w.base)
