@@ -2,7 +2,6 @@ package controlclient
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
@@ -80,10 +79,7 @@ func (c *Client) fetchShardMarks(ctx context.Context, shard *controlpb.ShardMark
 		if err != nil {
 			return nil, err
 		}
-		pageBytes := len(page)
-		for offset := 0; offset+placement.MarkSize <= pageBytes; offset += placement.MarkSize {
-			marks = append(marks, placement.Mark(binary.BigEndian.Uint64(page[offset:])))
-		}
+		marks = placement.DecodeMarks(marks, page)
 		bufpool.Put(page)
 		switch count := uint64(len(marks)); {
 		case count == response.TotalCount:

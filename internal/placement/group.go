@@ -53,3 +53,11 @@ func (mark Mark) Group() Group {
 func (group Group) FirstMark() Mark {
 	return Mark(group) << (64 - groupBits)
 }
+
+// DecodeMarks appends to marks the big-endian marks in encoded.
+func DecodeMarks(marks []Mark, encoded []byte) []Mark {
+	for ; len(encoded) >= MarkSize; encoded = encoded[MarkSize:] {
+		marks = append(marks, Mark(binary.BigEndian.Uint64(encoded)))
+	}
+	return marks
+}

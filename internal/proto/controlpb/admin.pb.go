@@ -64,7 +64,7 @@ type Status struct {
 	MapVersion uint64                 `protobuf:"varint,2,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	// Every metadata node is up and every shard has a leader.
 	IsMetadataReady bool `protobuf:"varint,3,opt,name=is_metadata_ready,json=isMetadataReady,proto3" json:"is_metadata_ready,omitempty"`
-	// Empty if the cluster is healthy and fully replicated.
+	// The cluster is healthy and fully replicated if all are warnings.
 	Problems []*Problem `protobuf:"bytes,4,rep,name=problems,proto3" json:"problems,omitempty"`
 	// The nodes that are not removed.
 	MetadataNodes []*NodeStatus `protobuf:"bytes,5,rep,name=metadata_nodes,json=metadataNodes,proto3" json:"metadata_nodes,omitempty"`
@@ -198,7 +198,9 @@ type Problem struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Description string                 `protobuf:"bytes,1,opt,name=description,proto3" json:"description,omitempty"`
 	// What an operator should do.
-	Action        string `protobuf:"bytes,2,opt,name=action,proto3" json:"action,omitempty"`
+	Action string `protobuf:"bytes,2,opt,name=action,proto3" json:"action,omitempty"`
+	// The cluster is healthy and fully replicated despite the condition.
+	IsWarning     bool `protobuf:"varint,3,opt,name=is_warning,json=isWarning,proto3" json:"is_warning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -245,6 +247,13 @@ func (x *Problem) GetAction() string {
 		return x.Action
 	}
 	return ""
+}
+
+func (x *Problem) GetIsWarning() bool {
+	if x != nil {
+		return x.IsWarning
+	}
+	return false
 }
 
 type NodeStatus struct {
@@ -720,10 +729,12 @@ const file_controlpb_admin_proto_rawDesc = "" +
 	"\x05epoch\x18\n" +
 	" \x01(\x04R\x05epoch\x12\x18\n" +
 	"\ahorizon\x18\v \x01(\x04R\ahorizon\x12-\n" +
-	"\x05cycle\x18\f \x01(\v2\x17.vulcan.control.GCCycleR\x05cycle\"C\n" +
+	"\x05cycle\x18\f \x01(\v2\x17.vulcan.control.GCCycleR\x05cycle\"b\n" +
 	"\aProblem\x12 \n" +
 	"\vdescription\x18\x01 \x01(\tR\vdescription\x12\x16\n" +
-	"\x06action\x18\x02 \x01(\tR\x06action\"\xd5\x02\n" +
+	"\x06action\x18\x02 \x01(\tR\x06action\x12\x1d\n" +
+	"\n" +
+	"is_warning\x18\x03 \x01(\bR\tisWarning\"\xd5\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +

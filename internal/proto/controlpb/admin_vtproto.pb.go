@@ -88,6 +88,7 @@ func (m *Problem) CloneVT() *Problem {
 	r := new(Problem)
 	r.Description = m.Description
 	r.Action = m.Action
+	r.IsWarning = m.IsWarning
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -357,6 +358,9 @@ func (this *Problem) EqualVT(that *Problem) bool {
 		return false
 	}
 	if this.Action != that.Action {
+		return false
+	}
+	if this.IsWarning != that.IsWarning {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -743,6 +747,16 @@ func (m *Problem) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsWarning {
+		i--
+		if m.IsWarning {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.Action) > 0 {
 		i -= len(m.Action)
@@ -1225,6 +1239,9 @@ func (m *Problem) SizeVT() (n int) {
 	l = len(m.Action)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsWarning {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1892,6 +1909,26 @@ func (m *Problem) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Action = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsWarning", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsWarning = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

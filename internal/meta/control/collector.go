@@ -1,0 +1,155 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/meta/gc"
+	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
+)
+
+const (
+	// horizonWait is how long a cycle waits for the sessions to reach its epoch.
+	// After that it proceeds with a lower horizon.
+	horizonWait = 2 * time.Second
+	// lowSpaceInterval replaces the GC interval while space is low.
+	lowSpaceInterval = 2 * time.Second
+	// maxSweepWait is how long a slow sweep delays the next automatic cycle,
+	// which may discard the marks that it reads.
+	maxSweepWait = 10 * time.Minute
+)
+
+// GetEpoch implements gc.Control.
+func (l *leader) GetEpoch() base.Epoch { return l.state.view.Load().epoch }
+
+// RaiseEpoch implements gc.Control.
+func (l *leader) RaiseEpoch(ctx context.Context, epoch base.Epoch) error {
+	_, err := l.propose(ctx, &controlpb.Command{Operation: &controlpb.Command_RaiseEpoch{RaiseEpoch: uint64(epoch)}})
+	return err
+}
+
+// RaiseHorizon implements gc.Control.
+func (l *leader) RaiseHorizon(ctx context.Context) (base.Epoch, error) {
+	var horizon base.Epoch
+	waitUntil(ctx, horizonWait, func() bool {
+		var holder base.SessionID
+		horizon, holder = l.computeHorizon()
+		return holder == 0
+	})
+	_, err := l.propose(ctx, &controlpb.Command{Operation: &controlpb.Command_RaiseHorizon{RaiseHorizon: uint64(horizon)}})
+	return horizon, err
+}
+
+func (l *leader) computeHorizon() (horizon base.Epoch, holder base.SessionID) {
+	// The epoch is read before the sessions, so that a session which the list
+	// lacks was opened at this epoch or a later one.
+	current := l.state.view.Load()
+	return l.sessions.computeHorizon(l.state.listLiveSessions(), current.epoch, current.horizon)
+}
+
+// runCollector runs GC cycles: on request, and otherwise periodically.
+func (l *leader) runCollector() {
+	var duration time.Duration
+	for {
+		retention, ok := l.waitForNextCycle(duration)
+		if !ok {
+			return
+		}
+		start := time.Now()
+		cycle, err := gc.RunCycle(l.ctx, l, l.shards, retention)
+		if duration = time.Since(start); err == nil {
+			cycle.DurationNanoseconds = int64(duration)
+			_, err = l.propose(l.ctx, &controlpb.Command{Operation: &controlpb.Command_CompleteCycle{CompleteCycle: cycle}})
+		}
+		l.metrics.recordCycle(duration, err)
+		if err == nil {
+			l.gcFailure.Store(nil)
+			continue
+		}
+		l.gcFailure.Store(new(err.Error()))
+		l.logFailure("run a GC cycle", err)
+		duration = 0
+		sleep(l.ctx, time.Second)
+	}
+}
+
+// waitForNextCycle returns the retention of the next cycle once that is due, or
+// false at the end of the term. The pause is at least lastDuration, so that
+// automatic marking runs at most half of the time.
+func (l *leader) waitForNextCycle(lastDuration time.Duration) (time.Duration, bool) {
+	start := time.Now()
+	for {
+		select {
+		case retention := <-l.gcRequests:
+			return retention, true
+		case <-l.ctx.Done():
+			return 0, false
+		case <-time.After(min(tickInterval, l.policy.GCInterval)):
+		}
+		current := l.getHealth()
+		retention, pause := l.policy.Retention, max(l.policy.GCInterval, lastDuration)
+		if current.isSpaceLow() {
+			retention, pause = 0, min(pause, lowSpaceInterval)
+		}
+		// A sweep that takes far longer than the mark has probably failed.
+		sweepWait := min(10*pause, maxSweepWait)
+		isSwept := current.findUnswept(l.state.view.Load().cycle.GetEpoch()) == nil
+		if paused := time.Since(start); paused >= pause && (isSwept || paused >= sweepWait) {
+			return retention, true
+		}
+	}
+}
+
+// findUnswept returns a node that is not down and has not swept the cycle with
+// the given epoch or a later one, or nil.
+func (h health) findUnswept(epoch uint64) *controlpb.StorageNode {
+	for _, current := range h.storage {
+		if current.node.State != stateRemoved && !current.node.Down && current.report.GetSweptEpoch() < epoch {
+			return current.node
+		}
+	}
+	return nil
+}
+
+// pollCollection serves one long poll of a manual collection.
+func (l *leader) pollCollection(ctx context.Context, request *controlpb.RunGCRequest) (*controlpb.RunGCResponse, error) {
+	retention := l.policy.Retention
+	if request.RetentionNanoseconds != nil {
+		retention = time.Duration(*request.RetentionNanoseconds)
+	}
+	if retention < 0 {
+		return nil, fserr.New(fserr.Invalid, "retention is %s, expected at least 0s", retention)
+	}
+	response := &controlpb.RunGCResponse{}
+	response.IsDone = waitUntil(ctx, min(time.Duration(request.WaitNanoseconds), maxPollWait), func() bool {
+		cycle := l.state.view.Load().cycle
+		response.CycleEpoch = cycle.GetEpoch()
+		if request.SweptEpoch != 0 {
+			node := l.getHealth().findUnswept(request.SweptEpoch)
+			response.WaitingFor = fmt.Sprintf("the sweep of storage node %s", node.GetName())
+			return node == nil
+		}
+		if cycle.GetHorizon() >= request.Horizon && cycle.GetRetentionNanoseconds() <= int64(retention) {
+			return true
+		}
+		response.WaitingFor = l.describeCycleDelay()
+		offerValue(l.gcRequests, retention)
+		return false
+	})
+	response.SweptBlockCount, response.SweptBytes = l.nodes.getSweptTotals()
+	return response, ctx.Err()
+}
+
+func (l *leader) describeCycleDelay() string {
+	if failure := l.gcFailure.Load(); failure != nil {
+		return "a cycle to succeed; the last one failed: " + *failure
+	}
+	if horizon, holder := l.computeHorizon(); holder != 0 {
+		name, _ := l.state.getLiveSessionName(holder)
+		return fmt.Sprintf("session %d (%s) to leave epoch %d", holder, name, horizon)
+	}
+	return "the mark phase"
+}

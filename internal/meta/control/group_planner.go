@@ -1,0 +1,169 @@
+package control
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
+)
+
+// minConcurrentMoves is the number of groups that may move at once in a small
+// cluster. A larger one allows one per metadata node.
+const minConcurrentMoves = 4
+
+// groupPlanner decides which metadata nodes host each Raft group. It changes
+// one replica of a group at a time, so the map always names a node that can
+// redirect a client to the leader. Each voluntary move raises the number of
+// failure domains of its group or evens the load, so planning terminates.
+type groupPlanner struct {
+	layout *controlpb.MetadataLayout
+	isUp   []bool
+	// replicaCounts and leaderCounts are keyed by node id.
+	replicaCounts, leaderCounts map[uint32]int
+	// targetSize is the number of replicas that each group should have.
+	targetSize int
+}
+
+// rebalanceGroups plans the next step of every group that needs one.
+func (e *mapEditor) rebalanceGroups(current health) {
+	planner := newGroupPlanner(e.next.Metadata, current.isMetadataUp)
+	moveBudget := max(minConcurrentMoves, len(planner.layout.Nodes))
+	for id := range current.groups {
+		if !current.isGroupSettled(id) {
+			moveBudget--
+		}
+	}
+	for id, group := range planner.layout.Groups {
+		// A removed node may be the reason why its group does not settle.
+		planned := planner.replaceMember(group.NodeIds, stateRemoved)
+		if planned == nil && moveBudget > 0 && current.isGroupSettled(id) {
+			planned = planner.planStep(group.NodeIds)
+		}
+		if planned != nil {
+			planner.countGroup(group.NodeIds, -1)
+			planner.countGroup(planned, 1)
+			e.editMetadata().Groups[id].NodeIds = planned
+			moveBudget--
+		}
+	}
+}
+
+func newGroupPlanner(layout *controlpb.MetadataLayout, isUp []bool) *groupPlanner {
+	planner := &groupPlanner{layout: layout, isUp: isUp, replicaCounts: make(map[uint32]int), leaderCounts: make(map[uint32]int)}
+	for _, group := range layout.Groups {
+		planner.countGroup(group.NodeIds, 1)
+	}
+	planner.targetSize = getTargetGroupSize(layout)
+	return planner
+}
+
+func getTargetGroupSize(layout *controlpb.MetadataLayout) int {
+	activeCount := 0
+	for _, node := range layout.GetNodes() {
+		if node.State == stateActive {
+			activeCount++
+		}
+	}
+	return min(int(layout.GetReplicaCount()), activeCount)
+}
+
+func (p *groupPlanner) countGroup(members []uint32, increment int) {
+	p.leaderCounts[members[0]] += increment
+	for _, id := range members {
+		p.replicaCounts[id] += increment
+	}
+}
+
+// planStep returns the next members of a settled group, or nil.
+func (p *groupPlanner) planStep(members []uint32) []uint32 {
+	if planned := p.replaceMember(members, stateDraining); planned != nil {
+		return planned
+	}
+	if len(members) < p.targetSize {
+		return p.addMember(members, members)
+	}
+	if slices.ContainsFunc(members, func(id uint32) bool { return !p.isEligible(id) }) {
+		return nil
+	}
+	if planned := p.balanceReplicas(members); planned != nil {
+		return planned
+	}
+	return p.balanceLeaders(members)
+}
+
+func (p *groupPlanner) isEligible(id uint32) bool {
+	return p.layout.FindNode(id).State == stateActive && p.isUp[id-1]
+}
+
+// replaceMember returns members with one node of the given state replaced, or
+// dropped if the group has a surplus. It returns nil if neither is possible.
+func (p *groupPlanner) replaceMember(members []uint32, state controlpb.NodeState) []uint32 {
+	index := slices.IndexFunc(members, func(id uint32) bool { return p.layout.FindNode(id).State == state })
+	if index < 0 {
+		return nil
+	}
+	remaining := slices.Delete(slices.Clone(members), index, index+1)
+	if len(remaining) >= max(p.targetSize, 1) {
+		return remaining
+	}
+	return p.addMember(remaining, members)
+}
+
+// addMember returns members plus the eligible node outside excluded that adds a
+// failure domain and has the fewest replicas, or nil if there is none.
+func (p *groupPlanner) addMember(members, excluded []uint32) []uint32 {
+	var best []uint32
+	for _, node := range p.layout.Nodes {
+		if !p.isEligible(node.Id) || slices.Contains(excluded, node.Id) {
+			continue
+		}
+		candidate := append(slices.Clip(members), node.Id)
+		if best == nil || cmp.Or(
+			cmp.Compare(p.countDomains(best), p.countDomains(candidate)),
+			cmp.Compare(p.replicaCounts[node.Id], p.replicaCounts[best[len(members)]]),
+		) < 0 {
+			best = candidate
+		}
+	}
+	return best
+}
+
+func (p *groupPlanner) countDomains(members []uint32) int {
+	count := 0
+	for index, id := range members {
+		domain := p.layout.FindNode(id).FailureDomain
+		if domain == "" || !slices.ContainsFunc(members[:index], func(other uint32) bool { return p.layout.FindNode(other).FailureDomain == domain }) {
+			count++
+		}
+	}
+	return count
+}
+
+// balanceReplicas returns members after the move that adds a failure domain, or
+// else evens the load most. It returns nil if no move does either.
+func (p *groupPlanner) balanceReplicas(members []uint32) []uint32 {
+	var best []uint32
+	bestDomainCount, bestLoadGap := p.countDomains(members), 1
+	for index, source := range slices.Backward(members) {
+		candidate := p.addMember(slices.Delete(slices.Clone(members), index, index+1), members)
+		if candidate == nil {
+			return nil
+		}
+		domainCount, loadGap := p.countDomains(candidate), p.replicaCounts[source]-p.replicaCounts[candidate[len(candidate)-1]]
+		if cmp.Or(cmp.Compare(domainCount, bestDomainCount), cmp.Compare(loadGap, bestLoadGap)) > 0 {
+			best, bestDomainCount, bestLoadGap = candidate, domainCount, loadGap
+		}
+	}
+	return best
+}
+
+// balanceLeaders returns members with a less loaded preferred leader, or nil.
+func (p *groupPlanner) balanceLeaders(members []uint32) []uint32 {
+	leastLoaded := slices.MinFunc(members, func(a, b uint32) int { return cmp.Compare(p.leaderCounts[a], p.leaderCounts[b]) })
+	if p.leaderCounts[members[0]]-p.leaderCounts[leastLoaded] <= 1 {
+		return nil
+	}
+	planned := slices.Clone(members)
+	planned[slices.Index(members, leastLoaded)], planned[0] = members[0], leastLoaded
+	return planned
+}

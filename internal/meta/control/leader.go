@@ -1,0 +1,169 @@
+package control
+
+import (
+	"context"
+	"crypto/rand"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/multiraft"
+	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
+)
+
+const (
+	tickInterval = 250 * time.Millisecond
+	// conditionInterval is the period at which waitUntil evaluates its condition.
+	conditionInterval = 20 * time.Millisecond
+)
+
+// leader is the volatile state and the background work of one term.
+type leader struct {
+	// ctx ends with the term.
+	ctx     context.Context
+	term    uint64
+	group   *multiraft.Group
+	state   *state
+	policy  Policy
+	logger  *slog.Logger
+	metrics *metrics
+	shards  *shardClient
+
+	// elapsed is the leader's clock: tickInterval times the ticks of this term.
+	elapsed    atomic.Int64
+	sessions   *sessionTracker
+	nodes      *nodeTracker
+	inodeCount atomic.Int64
+
+	edits chan pendingEdit
+	// Senders on sessionEnded and gcRequests do not block. gcRequests carries a
+	// retention, and has no buffer, so that a request ends with its caller.
+	sessionEnded chan struct{}
+	gcRequests   chan time.Duration
+	// gcFailure describes why the last GC cycle failed, or is nil.
+	gcFailure atomic.Pointer[string]
+}
+
+// Lead implements multiraft.Leader.
+func (s *Service) Lead(ctx context.Context, term uint64) {
+	l := &leader{
+		ctx: ctx, term: term, group: s.group.Load(), state: s.state,
+		policy: s.options.Policy, logger: s.options.Logger, metrics: s.metrics,
+		shards:       &shardClient{s.options.Client},
+		sessions:     newSessionTracker(),
+		nodes:        newNodeTracker(s.options.Policy.DownTimeout),
+		edits:        make(chan pendingEdit),
+		sessionEnded: make(chan struct{}, 1),
+		gcRequests:   make(chan time.Duration),
+	}
+	for l.getMap() == nil {
+		l.logFailure("log the first cluster map", l.foundCluster(s.options.FoundingLayout))
+		if l.getMap() == nil && !sleep(ctx, tickInterval) {
+			return
+		}
+	}
+	l.logger.Info("leading the control group", "term", term, "map_version", l.getMap().Version)
+	s.leader.Store(l)
+	defer s.leader.Store(nil)
+	var loops sync.WaitGroup
+	for _, loop := range []func(){l.runTicks, l.runMapEdits, l.runSessionEnds, l.runCollector, l.runUsageAggregation} {
+		loops.Go(loop)
+	}
+	loops.Wait()
+}
+
+func (l *leader) foundCluster(layout *controlpb.MetadataLayout) error {
+	_, err := l.propose(l.ctx, &controlpb.Command{Operation: &controlpb.Command_UpdateMap{UpdateMap: &controlpb.ClusterMap{
+		FormatVersion: controlpb.MapFormatVersion, ClusterId: rand.Text(), Version: 1, Metadata: layout,
+	}}})
+	return err
+}
+
+func (l *leader) getMap() *controlpb.ClusterMap { return l.state.view.Load().clusterMap }
+
+func (l *leader) getElapsed() time.Duration { return time.Duration(l.elapsed.Load()) }
+
+// propose logs command in this term. A refusal is returned as the error.
+func (l *leader) propose(ctx context.Context, command *controlpb.Command) (any, error) {
+	encoded, err := command.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	result, err := l.group.ProposeInTerm(ctx, l.term, encoded)
+	if refusal, isRefused := result.(error); isRefused {
+		return nil, refusal
+	}
+	return result, err
+}
+
+// confirmLeadership makes the reads of the state that follow it linearizable.
+func (l *leader) confirmLeadership(ctx context.Context) error {
+	term, err := l.group.ReadIndex(ctx)
+	if err == nil && term != l.term {
+		return fserr.New(fserr.NotLeader, "control term %d has ended", l.term)
+	}
+	return err
+}
+
+// runTicks advances the leader's clock and acts on its timers.
+func (l *leader) runTicks() {
+	for sleep(l.ctx, tickInterval) {
+		// The edit waits for a majority, which stops the clock without one.
+		if err := l.editMap(l.ctx, l.reconcileMap); err != nil {
+			l.logFailure("update the cluster map", err)
+			continue
+		}
+		l.elapsed.Add(int64(tickInterval))
+		l.logFailure("expire sessions", l.expireSessions())
+	}
+}
+
+// waitForView holds a long poll until condition holds or the wait has passed,
+// and returns the latest view.
+func (l *leader) waitForView(ctx context.Context, waitNanoseconds int64, condition func(view) bool) (view, error) {
+	pollCtx, cancel := limitPoll(ctx, waitNanoseconds)
+	defer cancel()
+	current, _ := l.state.view.WaitUntil(pollCtx, condition)
+	if current.clusterMap == nil {
+		return current, fserr.New(fserr.NotLeader, "the control replica of this node was deleted")
+	}
+	return current, ctx.Err()
+}
+
+func (l *leader) logFailure(operation string, err error) {
+	if err != nil && l.ctx.Err() == nil {
+		l.logger.Warn("control operation failed", "operation", operation, "error", err)
+	}
+}
+
+// waitUntil reports whether condition held within timeout and before ctx ended.
+func waitUntil(ctx context.Context, timeout time.Duration, condition func() bool) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for !condition() {
+		if !sleep(ctx, conditionInterval) {
+			return false
+		}
+	}
+	return true
+}
+
+// sleep reports whether duration elapsed before ctx ended.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// offerValue sends value unless the channel is full.
+func offerValue[T any](channel chan<- T, value T) {
+	select {
+	case channel <- value:
+	default:
+	}
+}

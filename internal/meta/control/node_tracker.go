@@ -1,0 +1,105 @@
+package control
+
+import (
+	"sync"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
+)
+
+// nodeTracker holds the heartbeats that one leader has received. Times are
+// readings of the leader's clock.
+type nodeTracker struct {
+	downTimeout time.Duration
+
+	// mu guards the remaining fields. The reports are immutable.
+	mu       sync.Mutex
+	storage  map[uint32]received[*controlpb.StorageReport]
+	metadata map[uint32]time.Duration
+	groups   map[uint32]received[*controlpb.GroupReport]
+	// The sums over all sweeps reported to this leader.
+	sweptBlockCount, sweptBytes uint64
+}
+
+type received[Report any] struct {
+	report Report
+	at     time.Duration
+}
+
+func newNodeTracker(downTimeout time.Duration) *nodeTracker {
+	return &nodeTracker{
+		downTimeout: downTimeout,
+		storage:     make(map[uint32]received[*controlpb.StorageReport]),
+		metadata:    make(map[uint32]time.Duration),
+		groups:      make(map[uint32]received[*controlpb.GroupReport]),
+	}
+}
+
+func (t *nodeTracker) recordStorage(id uint32, report *controlpb.StorageReport, now time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if previous, isKnown := t.storage[id]; isKnown && report.GetSweptEpoch() > previous.report.GetSweptEpoch() {
+		t.sweptBlockCount += report.SweptBlockCount
+		t.sweptBytes += report.SweptBytes
+	}
+	t.storage[id] = received[*controlpb.StorageReport]{report, now}
+}
+
+func (t *nodeTracker) recordMetadata(id uint32, groups []*controlpb.GroupReport, now time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.metadata[id] = now
+	for _, report := range groups {
+		if report.Term >= t.groups[report.GroupId].report.GetTerm() {
+			t.groups[report.GroupId] = received[*controlpb.GroupReport]{report, now}
+		}
+	}
+}
+
+func (t *nodeTracker) getSweptTotals() (blockCount, bytes uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.sweptBlockCount, t.sweptBytes
+}
+
+// health is what the heartbeats say about the nodes and groups of one map.
+type health struct {
+	clusterMap *controlpb.ClusterMap
+	// The slices parallel StorageNodes, Metadata.Nodes and Metadata.Groups.
+	storage      []storageHealth
+	isMetadataUp []bool
+	// An element is nil if no leader of the group has reported recently.
+	groups []*controlpb.GroupReport
+}
+
+type storageHealth struct {
+	node *controlpb.StorageNode
+	// report is nil if the node's process has not reported to this leader.
+	report *controlpb.StorageReport
+	// silence is the time since the last heartbeat, or since the election.
+	silence time.Duration
+	isUp    bool
+}
+
+func (t *nodeTracker) getHealth(clusterMap *controlpb.ClusterMap, now time.Duration) health {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	result := health{clusterMap: clusterMap, storage: make([]storageHealth, len(clusterMap.GetStorageNodes()))}
+	for index, node := range clusterMap.GetStorageNodes() {
+		last, isKnown := t.storage[node.Id]
+		result.storage[index] = storageHealth{node, last.report, now - last.at, isKnown && now-last.at <= t.downTimeout}
+	}
+	for _, node := range clusterMap.GetMetadata().GetNodes() {
+		last, isKnown := t.metadata[node.Id]
+		result.isMetadataUp = append(result.isMetadataUp, isKnown && now-last <= t.downTimeout)
+	}
+	result.groups = make([]*controlpb.GroupReport, len(clusterMap.GetMetadata().GetGroups()))
+	for id := range result.groups {
+		if last := t.groups[uint32(id)]; now-last.at <= t.downTimeout {
+			result.groups[id] = last.report
+		}
+	}
+	return result
+}
+
+func (l *leader) getHealth() health { return l.nodes.getHealth(l.getMap(), l.getElapsed()) }

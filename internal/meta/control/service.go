@@ -1,0 +1,168 @@
+// Package control implements the control group: the cluster map, the sessions
+// and the GC epoch. It is off the data path.
+//
+// The replicated state is small and makes no decisions. The leader keeps
+// heartbeats and renewals in memory, decides, and logs only changes. A new
+// leader starts with no reports and restarts every timer (G4). Timers count
+// ticks in which the leader ran and had a majority, so a paused or cut-off
+// leader expires nothing.
+package control
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/vulcan-fs/vulcan/internal/controlclient"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/multiraft"
+	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
+)
+
+// maxPollWait bounds how long a long poll is held.
+const maxPollWait = 10 * time.Second
+
+// Policy holds the tunables of the control leader. A zero field selects its
+// default.
+type Policy struct {
+	// SessionTimeout ends a session that is not renewed. The default is 30 s.
+	SessionTimeout time.Duration
+	// DownTimeout marks a silent node as down. The default is 5 s.
+	DownTimeout time.Duration
+	// OutTimeout moves the blocks of a silent storage node to other nodes. The
+	// default is 1 min.
+	OutTimeout time.Duration
+	// GCInterval is the minimum pause between GC cycles. The default is 30 s.
+	GCInterval time.Duration
+	// Retention is how long replaced and deleted versions are kept while space
+	// lasts. The default is 24 h, and a negative value keeps none.
+	Retention time.Duration
+}
+
+func (p Policy) applyDefaults() Policy {
+	return Policy{
+		SessionTimeout: cmp.Or(p.SessionTimeout, 30*time.Second),
+		DownTimeout:    cmp.Or(p.DownTimeout, 5*time.Second),
+		OutTimeout:     cmp.Or(p.OutTimeout, time.Minute),
+		GCInterval:     cmp.Or(p.GCInterval, 30*time.Second),
+		Retention:      max(cmp.Or(p.Retention, 24*time.Hour), 0),
+	}
+}
+
+// Options configures a Service.
+type Options struct {
+	Policy Policy
+	// FoundingLayout goes into the first map, if this node is the first leader.
+	FoundingLayout *controlpb.MetadataLayout
+	// Client is the node's map cache, which the service reads and updates.
+	Client     *controlclient.Client
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Service serves the control methods on one metadata node, whether or not the
+// node has a replica of the control group.
+type Service struct {
+	*state
+	options Options
+	metrics *metrics
+	// group is nil until the node has a replica, and leader unless it leads.
+	group  atomic.Pointer[multiraft.Group]
+	leader atomic.Pointer[leader]
+}
+
+// NewService registers the control methods on server.
+func NewService(server *rpc.Server, options Options) *Service {
+	options.Policy = options.Policy.applyDefaults()
+	s := &Service{options: options}
+	s.state = &state{observeMap: s.installMap}
+	s.metrics = newMetrics(options.Registerer, s)
+
+	controlpb.GetMap.Handle(server, s.getMap)
+	controlpb.OpenSession.Handle(server, serveOnLeader(s, (*leader).openSession))
+	controlpb.RenewSession.Handle(server, serveOnLeader(s, (*leader).renewSession))
+	controlpb.CloseSession.Handle(server, serveOnLeader(s, (*leader).closeSession))
+	controlpb.RegisterStorage.Handle(server, serveOnLeader(s, (*leader).registerStorage))
+	controlpb.Heartbeat.Handle(server, serveOnLeader(s, (*leader).receiveStorageHeartbeat))
+	controlpb.MetadataHeartbeat.Handle(server, serveOnLeader(s, (*leader).receiveMetadataHeartbeat))
+	controlpb.GetUsage.Handle(server, serveOnLeader(s, (*leader).getUsage))
+	controlpb.GetStatus.Handle(server, serveOnLeader(s, (*leader).getStatus))
+	controlpb.SetNodeState.Handle(server, serveOnLeader(s, (*leader).setNodeState))
+	controlpb.RevokeName.Handle(server, serveOnLeader(s, (*leader).revokeName))
+	controlpb.RunGC.Handle(server, serveOnLeader(s, (*leader).pollCollection))
+	return s
+}
+
+// NewStateMachine returns the state machine of the node's control replica.
+func (s *Service) NewStateMachine(group *multiraft.Group) multiraft.StateMachine {
+	s.group.Store(group)
+	return s
+}
+
+func (s *Service) installMap(clusterMap *controlpb.ClusterMap) {
+	if err := s.options.Client.ApplyMap(clusterMap); err != nil {
+		s.options.Logger.Error("cannot install the logged cluster map", "error", err)
+	}
+}
+
+// serveOnLeader returns a handler that calls method on the leader, with a
+// context that also ends with the leader's term.
+func serveOnLeader[Request, Response any](
+	s *Service, method func(*leader, context.Context, *Request) (*Response, error),
+) func(context.Context, *Request) (*Response, error) {
+	return func(ctx context.Context, request *Request) (*Response, error) {
+		current := s.leader.Load()
+		if current == nil {
+			return nil, s.newRedirect()
+		}
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(current.ctx, cancel)()
+		return method(current, ctx, request)
+	}
+}
+
+func (s *Service) newRedirect() error {
+	redirect := fserr.New(fserr.NotLeader, "this node does not lead the control group")
+	if group := s.group.Load(); group != nil {
+		redirect.Redirect = group.GetStatus().Leader.Address
+	}
+	return redirect
+}
+
+func (s *Service) getMap(ctx context.Context, request *controlpb.GetMapRequest) (*controlpb.GetMapResponse, error) {
+	if request.Linearizable {
+		current := s.leader.Load()
+		if current == nil {
+			return nil, s.newRedirect()
+		}
+		if err := current.confirmLeadership(ctx); err != nil {
+			return nil, err
+		}
+	}
+	cached, changed := s.options.Client.WatchMap()
+	if cached == nil {
+		return nil, s.newRedirect()
+	}
+	if uint64(cached.Version()) <= request.KnownVersion && request.WaitNanoseconds > 0 {
+		ctx, cancel := limitPoll(ctx, request.WaitNanoseconds)
+		defer cancel()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			// This node may be cut off, so the caller should ask another.
+			return nil, fserr.New(fserr.Unavailable, "this node has no map after version %d", request.KnownVersion)
+		}
+	}
+	return &controlpb.GetMapResponse{Map: s.options.Client.Map().Record().GetDelta(request.KnownVersion)}, nil
+}
+
+// limitPoll returns a context that ends when a long poll is to be answered.
+func limitPoll(ctx context.Context, waitNanoseconds int64) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, min(time.Duration(waitNanoseconds), maxPollWait))
+}

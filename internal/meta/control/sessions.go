@@ -1,0 +1,109 @@
+package control
+
+import (
+	"context"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
+)
+
+const (
+	maxNameBytes = 255
+	// sessionEndTimeout bounds a round, so that an unavailable shard delays the
+	// release of locks on the other shards by no more than this.
+	sessionEndTimeout = 3 * time.Second
+	// sessionEndInterval batches the ends of short-lived sessions, each round of
+	// which costs a log entry on every shard.
+	sessionEndInterval = 100 * time.Millisecond
+)
+
+func checkLength(parameter, value string) error {
+	if len(value) > maxNameBytes {
+		return fserr.New(fserr.Invalid, "%s has %d bytes, expected at most %d", parameter, len(value), maxNameBytes)
+	}
+	return nil
+}
+
+func (l *leader) openSession(ctx context.Context, request *controlpb.OpenSessionRequest) (*controlpb.OpenSessionResponse, error) {
+	if err := checkLength("session name", request.Name); err != nil {
+		return nil, err
+	}
+	result, err := l.propose(ctx, &controlpb.Command{Operation: &controlpb.Command_OpenSession{OpenSession: request}})
+	if err != nil {
+		return nil, err
+	}
+	return result.(*controlpb.OpenSessionResponse), nil
+}
+
+func (l *leader) renewSession(ctx context.Context, request *controlpb.RenewSessionRequest) (*controlpb.RenewSessionResponse, error) {
+	id := base.SessionID(request.SessionId)
+	if _, isLive := l.state.getLiveSessionName(id); !isLive {
+		// A deposed leader does not know the sessions of its successor.
+		if err := l.confirmLeadership(ctx); err != nil {
+			return nil, err
+		}
+		return nil, fserr.New(fserr.SessionExpired, "session %d has ended", id)
+	}
+	l.sessions.recordRenewal(id, base.Epoch(request.OldestEpoch), l.getElapsed())
+	current, err := l.waitForView(ctx, request.WaitNanoseconds, func(current view) bool {
+		return uint64(current.epoch) > request.KnownEpoch || current.clusterMap.GetVersion() > request.KnownMapVersion
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &controlpb.RenewSessionResponse{Epoch: uint64(current.epoch), Map: current.clusterMap.GetDelta(request.KnownMapVersion)}, nil
+}
+
+func (l *leader) closeSession(ctx context.Context, request *controlpb.CloseSessionRequest) (*controlpb.CloseSessionResponse, error) {
+	return &controlpb.CloseSessionResponse{}, l.endSessions(ctx, []uint64{request.SessionId})
+}
+
+func (l *leader) endSessions(ctx context.Context, ids []uint64) error {
+	defer offerValue(l.sessionEnded, struct{}{})
+	_, err := l.propose(ctx, &controlpb.Command{Operation: &controlpb.Command_EndSessions{EndSessions: &controlpb.SessionList{Ids: ids}}})
+	return err
+}
+
+func (l *leader) expireSessions() error {
+	expired := l.sessions.findExpired(l.state.listLiveSessions(), l.GetEpoch(), l.getElapsed(), l.policy.SessionTimeout)
+	if len(expired) == 0 {
+		return nil
+	}
+	for _, id := range expired {
+		name, _ := l.state.getLiveSessionName(base.SessionID(id))
+		l.logger.Warn("expiring a session", "session", id, "name", name)
+	}
+	l.metrics.expiredSessions.Add(float64(len(expired)))
+	return l.endSessions(l.ctx, expired)
+}
+
+// runSessionEnds makes every shard log the end of each ended session (N1).
+func (l *leader) runSessionEnds() {
+	for sleep(l.ctx, sessionEndInterval) {
+		if ended, endedBelow := l.state.listEndedSessions(); len(ended) > 0 {
+			l.logFailure("end sessions on the shards", l.propagateSessionEnds(ended, endedBelow))
+			continue
+		}
+		select {
+		case <-l.sessionEnded:
+		case <-time.After(time.Second):
+		case <-l.ctx.Done():
+		}
+	}
+}
+
+func (l *leader) propagateSessionEnds(ended []uint64, endedBelow base.SessionID) error {
+	ctx, cancel := context.WithTimeout(l.ctx, sessionEndTimeout)
+	defer cancel()
+	err := l.shards.ForEach(ctx, func(ctx context.Context, shard base.GroupID) error {
+		return l.shards.endSessions(ctx, shard, ended, endedBelow)
+	})
+	if err != nil {
+		return err
+	}
+	l.sessions.forgetSessions(ended)
+	_, err = l.propose(l.ctx, &controlpb.Command{Operation: &controlpb.Command_ForgetSessions{ForgetSessions: &controlpb.SessionList{Ids: ended}}})
+	return err
+}

@@ -1,0 +1,78 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/controlclient"
+	"github.com/vulcan-fs/vulcan/internal/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+)
+
+const buildMarksWait = 2 * time.Second
+
+// shardClient calls the leaders of the shards. It implements gc.Shards.
+type shardClient struct {
+	client *controlclient.Client
+}
+
+func (c *shardClient) Count() int { return len(c.client.Map().GetShards()) }
+
+// ForEach runs all steps concurrently and to their ends, so that an unavailable
+// shard does not keep a step from the others.
+func (c *shardClient) ForEach(ctx context.Context, step func(context.Context, base.GroupID) error) error {
+	var steps errgroup.Group
+	for _, shard := range c.client.Map().GetShards() {
+		steps.Go(func() error {
+			if err := step(ctx, shard); err != nil {
+				return fmt.Errorf("shard %d: %w", shard, err)
+			}
+			return nil
+		})
+	}
+	return steps.Wait()
+}
+
+func (c *shardClient) AdvanceEpoch(ctx context.Context, shard base.GroupID, epoch, fence base.Epoch) error {
+	request := &namespacepb.AdvanceEpochRequest{Group: uint32(shard), Epoch: uint64(epoch), Fence: uint64(fence)}
+	_, err := leaderclient.Call(ctx, c.client.Router(), shard, namespacepb.AdvanceEpoch, request)
+	return err
+}
+
+func (c *shardClient) Reclaim(ctx context.Context, shard base.GroupID, retention time.Duration) (bool, error) {
+	request := &namespacepb.ReclaimRequest{Group: uint32(shard), RetentionNs: int64(retention)}
+	response, err := leaderclient.Call(ctx, c.client.Router(), shard, namespacepb.Reclaim, request)
+	return response.GetMore(), err
+}
+
+func (c *shardClient) BuildMarks(ctx context.Context, shard base.GroupID, epoch, horizon base.Epoch) (*controlpb.ShardMarks, error) {
+	request := &controlpb.BuildMarksRequest{
+		CycleEpoch: uint64(epoch), ShardId: uint32(shard), Horizon: uint64(horizon), WaitNanoseconds: int64(buildMarksWait),
+	}
+	for {
+		response, err := leaderclient.CallLongPoll(ctx, c.client.Router(), shard, controlpb.BuildMarks, request, buildMarksWait)
+		if err != nil || response.Marks != nil {
+			return response.GetMarks(), err
+		}
+	}
+}
+
+func (c *shardClient) endSessions(ctx context.Context, shard base.GroupID, ids []uint64, endedBelow base.SessionID) error {
+	request := &namespacepb.EndSessionsRequest{Group: uint32(shard), Sessions: ids, EndedBelow: uint64(endedBelow)}
+	_, err := leaderclient.Call(ctx, c.client.Router(), shard, namespacepb.EndSessions, request)
+	return err
+}
+
+func (c *shardClient) getUsage(ctx context.Context, shard base.GroupID) (*namespacepb.GetUsageResponse, error) {
+	return leaderclient.Call(ctx, c.client.Router(), shard, namespacepb.GetUsage, &namespacepb.GetUsageRequest{Group: uint32(shard)})
+}
+
+func (c *shardClient) setQuota(ctx context.Context, request *namespacepb.SetQuotaRequest) error {
+	_, err := leaderclient.Call(ctx, c.client.Router(), base.GroupID(request.Group), namespacepb.SetQuota, request)
+	return err
+}

@@ -1,0 +1,190 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/vulcan-fs/vulcan/internal/placement"
+	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
+)
+
+// maxListedNames bounds the nodes or groups that one problem names.
+const maxListedNames = 8
+
+func (l *leader) getStatus(ctx context.Context, _ *controlpb.GetStatusRequest) (*controlpb.Status, error) {
+	l.waitForReports(ctx)
+	if err := l.confirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	return l.buildStatus(), nil
+}
+
+func (l *leader) buildStatus() *controlpb.Status {
+	counters, current := l.state.view.Load(), l.getHealth()
+	status := &controlpb.Status{
+		ClusterId:       current.clusterMap.GetClusterId(),
+		MapVersion:      current.clusterMap.GetVersion(),
+		IsMetadataReady: current.isMetadataReady(),
+		MetadataNodes:   current.listMetadataNodes(),
+		StorageNodes:    current.listStorageNodes(),
+		ShardCount:      uint32(max(len(current.groups)-1, 0)),
+		SessionCount:    uint32(len(l.state.listLiveSessions())),
+		Usage:           l.sumUsage(current),
+		Epoch:           uint64(counters.epoch),
+		Horizon:         uint64(counters.horizon),
+		Cycle:           counters.cycle,
+	}
+	var problems problemList
+	problems.checkMetadata(current)
+	problems.checkStorage(current)
+	problems.checkDrains(slices.Concat(status.MetadataNodes, status.StorageNodes))
+	if current.isSpaceLow() {
+		problems.addWarning("space is low, so replaced and deleted versions are not retained", "delete files or add storage nodes")
+	}
+	if failure := l.gcFailure.Load(); failure != nil {
+		problems.addWarning("the last GC cycle failed: "+*failure, "cycles are retried; check the metadata nodes if this persists")
+	}
+	status.Problems = problems
+	return status
+}
+
+func (h health) isMetadataReady() bool {
+	for index, node := range h.clusterMap.GetMetadata().GetNodes() {
+		if node.State != stateRemoved && !h.isMetadataUp[index] {
+			return false
+		}
+	}
+	return !slices.Contains(h.groups, nil)
+}
+
+func (h health) listMetadataNodes() []*controlpb.NodeStatus {
+	var nodes []*controlpb.NodeStatus
+	for index, node := range h.clusterMap.GetMetadata().GetNodes() {
+		if node.State == stateRemoved {
+			continue
+		}
+		status := &controlpb.NodeStatus{
+			Id: node.Id, Name: node.Name, Address: node.Address, FailureDomain: node.FailureDomain, State: node.State,
+			IsUp: h.isMetadataUp[index], IsDrained: h.isMetadataDrained(node.Id),
+		}
+		for _, group := range h.groups {
+			if slices.Contains(group.GetVoterIds(), node.Id) {
+				status.ReplicaCount++
+			}
+			if group.GetLeaderId() == node.Id {
+				status.LeaderCount++
+			}
+		}
+		nodes = append(nodes, status)
+	}
+	return nodes
+}
+
+func (h health) listStorageNodes() []*controlpb.NodeStatus {
+	var nodes []*controlpb.NodeStatus
+	for _, storage := range h.storage {
+		if node := storage.node; node.State != stateRemoved {
+			nodes = append(nodes, &controlpb.NodeStatus{
+				Id: node.Id, Name: node.Name, Address: node.Address, FailureDomain: node.FailureDomain, State: node.State,
+				IsUp: storage.isUp, IsDrained: isStorageDrained(node, h.clusterMap.CleanVersion), Report: storage.report,
+			})
+		}
+	}
+	return nodes
+}
+
+type problemList []*controlpb.Problem
+
+func (p *problemList) addError(description, action string) {
+	*p = append(*p, &controlpb.Problem{Description: description, Action: action})
+}
+
+func (p *problemList) addWarning(description, action string) {
+	*p = append(*p, &controlpb.Problem{Description: description, Action: action, IsWarning: true})
+}
+
+// reportNames calls add with a description that lists names, unless it is empty.
+func reportNames(add func(description, action string), subject string, names []string, action string) {
+	if len(names) == 0 {
+		return
+	}
+	description := subject + ": " + strings.Join(names[:min(len(names), maxListedNames)], ", ")
+	if len(names) > maxListedNames {
+		description += fmt.Sprintf(" and %d more", len(names)-maxListedNames)
+	}
+	add(description, action)
+}
+
+func (p *problemList) checkMetadata(current health) {
+	layout := current.clusterMap.GetMetadata()
+	var down, leaderless, unsettled []string
+	for index, node := range layout.GetNodes() {
+		if node.State != stateRemoved && !current.isMetadataUp[index] {
+			down = append(down, strings.TrimSpace(node.Name+" ("+node.Address+")"))
+		}
+	}
+	for id, report := range current.groups {
+		if report == nil {
+			leaderless = append(leaderless, fmt.Sprint(id))
+		} else if !current.isGroupSettled(id) || len(report.VoterIds) < getTargetGroupSize(layout) {
+			unsettled = append(unsettled, fmt.Sprint(id))
+		}
+	}
+	reportNames(p.addError, "metadata nodes are down", down, "restart them, or add new nodes and run 'vulcan node remove --force'")
+	reportNames(p.addError, "metadata groups have no leader", leaderless, "restart a majority of their replicas")
+	reportNames(p.addError, "metadata groups are moving or rebuilding a replica", unsettled, "wait")
+	if size := getTargetGroupSize(layout); size < int(layout.GetReplicaCount()) {
+		p.addWarning(fmt.Sprintf("metadata groups have %d of %d replicas", size, layout.ReplicaCount), "add metadata nodes")
+	}
+}
+
+func (p *problemList) checkStorage(current health) {
+	var down, out, repairing, faults []string
+	var writableCount int
+	var degradedCount uint64
+	for _, storage := range current.storage {
+		switch node := storage.node; {
+		case node.State == stateRemoved:
+		case node.Out:
+			out = append(out, node.Name)
+		case !storage.isUp:
+			down = append(down, node.Name)
+		default:
+			if hasWeight(node) {
+				writableCount++
+			}
+			if storage.report.GetCleanVersion() < current.clusterMap.RepairVersion {
+				repairing = append(repairing, node.Name)
+			}
+			if fault := storage.report.GetProblem(); fault != "" {
+				faults = append(faults, node.Name+" ("+fault+")")
+			}
+			degradedCount += storage.report.GetDegradedBlockCount()
+		}
+	}
+	if writableCount < placement.CopyCount {
+		p.addError(fmt.Sprintf("%d storage nodes accept writes, but a save needs %d", writableCount, placement.CopyCount), "start or add storage nodes")
+	}
+	reportNames(p.addError, "storage nodes are down", down, "restart them; otherwise their blocks are copied to other nodes after the out timeout")
+	reportNames(p.addError, "storage nodes report a fault", faults, "read their logs, and check their disks")
+	reportNames(p.addError, "repair is in progress on storage nodes", repairing, "wait")
+	if degradedCount > 0 {
+		p.addError(fmt.Sprintf("storage nodes report %d missing or corrupt block copies", degradedCount), "wait for repair; if the count stays, run 'vulcan fsck'")
+	}
+	reportNames(p.addWarning, "storage nodes are down, and other nodes own their blocks", out, "restart them, or run 'vulcan node remove'")
+}
+
+func (p *problemList) checkDrains(nodes []*controlpb.NodeStatus) {
+	var draining, drained []string
+	for _, node := range nodes {
+		if node.State == stateDraining && node.IsDrained {
+			drained = append(drained, node.Name)
+		} else if node.State == stateDraining {
+			draining = append(draining, node.Name)
+		}
+	}
+	reportNames(p.addWarning, "nodes are draining", draining, "wait")
+	reportNames(p.addWarning, "nodes are drained", drained, "run 'vulcan node remove' and stop them")
+}

@@ -1,0 +1,159 @@
+package control
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/placement"
+	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+)
+
+const (
+	// usageInterval bounds how long a project can write past its quota.
+	usageInterval = time.Second
+	usageTimeout  = 5 * time.Second
+	// firstReportWait covers the heartbeats that follow an election.
+	firstReportWait = 2 * time.Second
+	// Space is low if less than this percentage is available in the cluster, or
+	// less than a third of it on one node.
+	lowSpacePercent = 15
+)
+
+func (l *leader) getUsage(ctx context.Context, _ *controlpb.GetUsageRequest) (*controlpb.Usage, error) {
+	return l.sumUsage(l.waitForReports(ctx)), ctx.Err()
+}
+
+// waitForReports returns the health, once a new leader has had time to hear
+// from every node that runs.
+func (l *leader) waitForReports(ctx context.Context) health {
+	var current health
+	waitUntil(ctx, firstReportWait, func() bool {
+		current = l.getHealth()
+		isMissing := func(storage storageHealth) bool {
+			return isExpected(storage.node) && !storage.node.Down && storage.report == nil
+		}
+		return l.getElapsed() >= firstReportWait || !slices.ContainsFunc(current.storage, isMissing) && current.isMetadataReady()
+	})
+	return current
+}
+
+func (l *leader) sumUsage(current health) *controlpb.Usage {
+	usage := &controlpb.Usage{InodeCount: uint64(max(l.inodeCount.Load(), 0))}
+	for _, storage := range current.storage {
+		if isExpected(storage.node) {
+			usage.UsedBytes += storage.report.GetUsedBytes() / placement.CopyCount
+		}
+		if hasWeight(storage.node) {
+			usage.CapacityBytes += storage.node.CapacityBytes / placement.CopyCount
+			usage.AvailableBytes += storage.report.GetAvailableBytes() / placement.CopyCount
+		}
+	}
+	usage.CapacityBytes = max(usage.CapacityBytes, usage.UsedBytes+usage.AvailableBytes)
+	return usage
+}
+
+// isSpaceLow reports whether history must yield to new data. It ignores space
+// that other programs use on the same disks.
+func (h health) isSpaceLow() bool {
+	var totalUsed, totalAvailable uint64
+	for _, storage := range h.storage {
+		if storage.isUp && hasWeight(storage.node) {
+			used, available := storage.report.GetUsedBytes(), storage.report.GetAvailableBytes()
+			if available*100 < (used+available)*lowSpacePercent/3 {
+				return true
+			}
+			totalUsed, totalAvailable = totalUsed+used, totalAvailable+available
+		}
+	}
+	return float64(totalAvailable)*100 < float64(totalUsed+totalAvailable)*lowSpacePercent
+}
+
+// runUsageAggregation tells each shard the limit of every project and its usage
+// on the other shards, so that no commit touches a shared counter.
+func (l *leader) runUsageAggregation() {
+	for sleep(l.ctx, usageInterval) {
+		l.logFailure("aggregate usage", l.aggregateUsage())
+	}
+}
+
+func (l *leader) aggregateUsage() error {
+	ctx, cancel := context.WithTimeout(l.ctx, usageTimeout)
+	defer cancel()
+	reports := make([]*namespacepb.GetUsageResponse, l.shards.Count())
+	err := l.shards.ForEach(ctx, func(ctx context.Context, shard base.GroupID) (err error) {
+		reports[shard-1], err = l.shards.getUsage(ctx, shard)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	var inodeCount int64
+	for _, report := range reports {
+		inodeCount += report.Total.GetInodes()
+	}
+	l.inodeCount.Store(inodeCount)
+
+	updates := planQuotaUpdates(reports, l.shards.client.Map().GetShard(base.RootInode.Slot()))
+	return l.shards.ForEach(ctx, func(ctx context.Context, shard base.GroupID) error {
+		for _, update := range updates[shard-1] {
+			if err := l.shards.setQuota(ctx, update); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// planQuotaUpdates returns the requests that bring each shard's quotas up to
+// date. Both slices are indexed by shard id minus 1. rootShard has the limits
+// that administrators set.
+func planQuotaUpdates(reports []*namespacepb.GetUsageResponse, rootShard base.GroupID) [][]*namespacepb.SetQuotaRequest {
+	// stored[project][shard-1] is the quota as that shard has it, or nil.
+	stored := make(map[uint64][]*namespacepb.Quota)
+	for index, report := range reports {
+		for _, quota := range report.Quotas {
+			if stored[quota.Project] == nil {
+				stored[quota.Project] = make([]*namespacepb.Quota, len(reports))
+			}
+			stored[quota.Project][index] = quota
+		}
+	}
+	updates := make([][]*namespacepb.SetQuotaRequest, len(reports))
+	for project, quotas := range stored {
+		limit, total := quotas[rootShard-1].GetLimit(), &namespacepb.Usage{}
+		for _, quota := range quotas {
+			total.Bytes += quota.GetLocalUsage().GetBytes()
+			total.Inodes += quota.GetLocalUsage().GetInodes()
+		}
+		for index, quota := range quotas {
+			shard := base.GroupID(index + 1)
+			remote := &namespacepb.Usage{
+				Bytes: total.Bytes - quota.GetLocalUsage().GetBytes(), Inodes: total.Inodes - quota.GetLocalUsage().GetInodes(),
+			}
+			if !isSameUsage(quota.GetLimit(), limit) || isRemoteUsageStale(quota.GetRemoteUsage(), remote, total, limit) {
+				updates[index] = append(updates[index], &namespacepb.SetQuotaRequest{
+					Group: uint32(shard), Quota: &namespacepb.Quota{Project: project, Limit: limit, RemoteUsage: remote}, KeepLimit: shard == rootShard,
+				})
+			}
+		}
+	}
+	return updates
+}
+
+func isSameUsage(a, b *namespacepb.Usage) bool {
+	return a.GetBytes() == b.GetBytes() && a.GetInodes() == b.GetInodes()
+}
+
+// isRemoteUsageStale reports whether a shard's stored figure is off by more than
+// an eighth of the project's headroom. A project far below its limit therefore
+// costs few log entries, and one at its limit is exact.
+func isRemoteUsageStale(stored, actual, total, limit *namespacepb.Usage) bool {
+	isStale := func(get func(*namespacepb.Usage) int64) bool {
+		difference := get(actual) - get(stored)
+		return get(limit) > 0 && max(difference, -difference) > max(get(limit)-get(total), 0)/8
+	}
+	return isStale((*namespacepb.Usage).GetBytes) || isStale((*namespacepb.Usage).GetInodes)
+}

@@ -1,0 +1,91 @@
+// Package gc implements the metadata side of garbage collection: the cycle that
+// the control leader drives, and the marks that shard leaders build and serve.
+// Storage nodes sweep.
+//
+// Safety rests on the order of a cycle's steps, never on a clock. Each step is
+// idempotent and only raises a counter, so a cycle may be abandoned anywhere
+// and may overlap that of a deposed leader. Only a cycle whose marks cover
+// every shard is published (G2).
+package gc
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
+)
+
+// Control is the control group as a cycle uses it.
+type Control interface {
+	// GetEpoch returns the epoch that sessions learn.
+	GetEpoch() base.Epoch
+	// RaiseEpoch logs epoch, after which sessions learn it.
+	RaiseEpoch(ctx context.Context, epoch base.Epoch) error
+	// RaiseHorizon logs and returns the lowest epoch of any live session (G4).
+	// It may wait a bounded time for the sessions to reach the current epoch.
+	RaiseHorizon(ctx context.Context) (base.Epoch, error)
+}
+
+// Shards is the set of all shards as a cycle uses it.
+type Shards interface {
+	// Count returns the number of shards, whose ids are 1 to Count.
+	Count() int
+	// ForEach calls step for every shard, possibly concurrently. It returns nil
+	// only if every call did.
+	ForEach(ctx context.Context, step func(context.Context, base.GroupID) error) error
+	// AdvanceEpoch logs that the shard's epoch and fence are at least these.
+	AdvanceEpoch(ctx context.Context, shard base.GroupID, epoch, fence base.Epoch) error
+	// Reclaim logs the deletion of some of the versions that retired below the
+	// fence, and reports whether more remain (G3).
+	Reclaim(ctx context.Context, shard base.GroupID, retention time.Duration) (more bool, err error)
+	// BuildMarks lists the hashes in a snapshot whose fence is at least horizon.
+	BuildMarks(ctx context.Context, shard base.GroupID, epoch, horizon base.Epoch) (*controlpb.ShardMarks, error)
+}
+
+// RunCycle advances the epoch, fences every shard and builds the marks. It
+// returns the description with which storage nodes may sweep.
+func RunCycle(ctx context.Context, control Control, shards Shards, retention time.Duration) (*controlpb.GCCycle, error) {
+	// Shards learn the epoch first. A version that a session opens under this
+	// epoch therefore retires at this epoch or a later one.
+	epoch := control.GetEpoch() + 1
+	err := shards.ForEach(ctx, func(ctx context.Context, shard base.GroupID) error {
+		return shards.AdvanceEpoch(ctx, shard, epoch, 0)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("advance the shards to epoch %d: %w", epoch, err)
+	}
+	if err := control.RaiseEpoch(ctx, epoch); err != nil {
+		return nil, fmt.Errorf("advance the sessions to epoch %d: %w", epoch, err)
+	}
+	horizon, err := control.RaiseHorizon(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("log the horizon of epoch %d: %w", epoch, err)
+	}
+
+	marks := make([]*controlpb.ShardMarks, shards.Count())
+	err = shards.ForEach(ctx, func(ctx context.Context, shard base.GroupID) (err error) {
+		marks[shard-1], err = markShard(ctx, shards, shard, epoch, horizon, retention)
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("mark at horizon %d: %w", horizon, err)
+	}
+	return &controlpb.GCCycle{Epoch: uint64(epoch), Horizon: uint64(horizon), Shards: marks, RetentionNanoseconds: int64(retention)}, nil
+}
+
+// markShard fences, reclaims and marks one shard. Shards need no barrier between
+// these steps, because a commit reuses only hashes of its own shard (G1).
+func markShard(
+	ctx context.Context, shards Shards, shard base.GroupID, epoch, horizon base.Epoch, retention time.Duration,
+) (*controlpb.ShardMarks, error) {
+	err := shards.AdvanceEpoch(ctx, shard, epoch, horizon)
+	for more := true; more && err == nil; {
+		more, err = shards.Reclaim(ctx, shard, retention)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return shards.BuildMarks(ctx, shard, epoch, horizon)
+}
