@@ -1,0 +1,104 @@
+package workload
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/faulttest/history"
+)
+
+const (
+	// maxSavedFileCount bounds the files of one recorder that may still be read and deleted.
+	maxSavedFileCount = 2000
+	// maxHoldTime is the longest that a slow reader or writer keeps a file open. It spans many
+	// garbage collection cycles of a test cluster.
+	maxHoldTime = 6 * time.Second
+)
+
+type savedFile struct {
+	object history.Object
+	value  uint64
+}
+
+// savedFiles passes saved files from their writers to workers on any mount.
+type savedFiles struct {
+	mutex sync.Mutex // guards files
+	files []savedFile
+}
+
+func (s *savedFiles) add(file savedFile) (isFull bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.files = append(s.files, file)
+	return len(s.files) > maxSavedFileCount
+}
+
+// take removes a random file, so that only the caller uses it.
+func (s *savedFiles) take() (file savedFile, found bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.files) == 0 {
+		return savedFile{}, false
+	}
+	index, last := rand.IntN(len(s.files)), len(s.files)-1
+	file, s.files[index] = s.files[index], s.files[last]
+	s.files = s.files[:last]
+	return file, true
+}
+
+// stepSavedFiles saves, reads and deletes files in the ways that race garbage collection.
+func (w *worker) stepSavedFiles() {
+	choice := rand.IntN(200)
+	if choice < 70 {
+		if choice == 0 { // a stalled upload of a whole block
+			w.saveNewFile(newValue(blockSize+5000), rand.N(maxHoldTime))
+		} else {
+			w.saveNewFile(newValue(valueSize+rand.IntN(1<<(4+rand.IntN(15)))), 0)
+		}
+		return
+	}
+	file, found := w.saved.take()
+	if !found {
+		return
+	}
+	w.object = file.object
+	switch {
+	case choice == 70: // a reader that outlasts the file's name
+		w.readVersion(func() {
+			w.deleteFile()
+			w.pause(rand.N(maxHoldTime))
+		})
+	case choice < 110: // an upload of blocks that a sweep is about to delete
+		w.deleteFile()
+		w.pause(rand.N(maxHoldTime / 10))
+		w.saveNewFile(file.value, 0)
+	default:
+		w.readVersion(func() {})
+		w.saved.add(file)
+	}
+}
+
+func (w *worker) saveNewFile(value uint64, pause time.Duration) {
+	w.object.ID = rand.Uint64()
+	var descriptor int
+	isCreated := w.record(history.Operation{Kind: history.Initialize, Value: history.ValueEmpty}, func(*history.Operation) (err error) {
+		descriptor, err = w.open(w.getPath(0), unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL)
+		return err
+	})
+	if !isCreated || !w.saveVersion(descriptor, value, pause) || !w.saved.add(savedFile{w.object, value}) {
+		return
+	}
+	if surplus, found := w.saved.take(); found {
+		w.object = surplus.object
+		w.deleteFile()
+	}
+}
+
+func (w *worker) deleteFile() {
+	w.record(history.Operation{Kind: history.Write, Value: history.ValueAbsent}, func(*history.Operation) error {
+		return w.unlink(w.getPath(0), 0)
+	})
+}
