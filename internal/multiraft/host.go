@@ -1,90 +1,216 @@
-// Package multiraft runs many Raft groups over one log, database and transport.
+// Package multiraft runs many Raft groups over one log, one database and one
+// connection per peer. It knows nothing about files.
+//
+// The protocol is in package core, which does no I/O. This package drives it
+// with goroutines: one that writes the log (package raftlog), one per group that
+// applies commands (package statestore), one per peer that sends, and a ticker.
 package multiraft
 
 import (
 	"context"
 	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/multiraft/core"
+	"github.com/vulcan-fs/vulcan/internal/multiraft/raftlog"
+	"github.com/vulcan-fs/vulcan/internal/multiraft/statestore"
+	"github.com/vulcan-fs/vulcan/internal/proto/multiraftpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
 )
 
+// ErrClosed is the result of Host.Err after Close.
+var ErrClosed = fserr.New(fserr.Unavailable, "the Raft host is closed")
+
 // Host runs the replicas of one node. Its methods are safe for concurrent use.
-type Host struct{}
+type Host struct {
+	options Options
+	pool    *rpc.Pool
+	metrics *metrics
+	log     *raftlog.Log
+	store   *statestore.Store
+
+	// ctx ends when the host stops. workers counts the goroutines that Close
+	// waits for; only Open and code that runs in the executor start one.
+	ctx       context.Context
+	stop      context.CancelCauseFunc
+	workers   sync.WaitGroup
+	closeOnce func() error
+
+	executor executor
+	// node and senders are accessed in the executor only.
+	node    *core.Node
+	senders map[string]chan *multiraftpb.Envelope
+
+	nodeID atomic.Uint32
+	// groups is replaced, never modified.
+	groups     atomic.Pointer[map[base.GroupID]*Group]
+	logAppends chan logAppend
+	snapshots  snapshotService
+}
 
 // Open recovers the node's replicas, registers its handlers on endpoint.Server
 // and returns without waiting for peers.
-func Open(endpoint any, options Options) (*Host, error) { return nil, errors.ErrUnsupported }
+func Open(endpoint *rpc.Endpoint, options Options) (*Host, error) {
+	options.setDefaults()
+	host := &Host{
+		options:    options,
+		pool:       endpoint.Pool,
+		senders:    map[string]chan *multiraftpb.Envelope{},
+		logAppends: make(chan logAppend, 1),
+	}
+	host.groups.Store(&map[base.GroupID]*Group{})
+	if err := host.recoverNode(); err != nil {
+		return nil, errors.Join(err, host.closeFiles())
+	}
+	host.metrics = newMetrics(host)
+	host.ctx, host.stop = context.WithCancelCause(context.Background())
+	host.closeOnce = sync.OnceValue(host.close)
+	host.executor.initialize(host.finishRound)
+	host.snapshots.initialize(host)
+	host.workers.Go(host.runLogWriter)
+	host.workers.Go(host.runTicker)
+	host.executor.submit(host.node.Tick)
+	multiraftpb.Deliver.Handle(endpoint.Server, func(_ context.Context, envelope *multiraftpb.Envelope) {
+		host.executor.submitOrDrop(func() { host.node.Receive(envelope) })
+	})
+	multiraftpb.SendSnapshotPage.Handle(endpoint.Server, host.snapshots.receivePage)
+	return host, nil
+}
+
+func (host *Host) recoverNode() (err error) {
+	options := &host.options
+	segmentBytes := options.LogRetentionBytes / 2
+	host.store, err = statestore.Open(statestore.Options{
+		FS: options.FS, Directory: options.Directory, Logger: options.Logger,
+		CacheBytes: options.CacheBytes, MemTableBytes: min(max(options.LogRetentionBytes, 1<<20), 64<<20),
+	})
+	if err != nil {
+		return err
+	}
+	fingerprint, err := readFingerprint(options.FS, options.Directory)
+	if err != nil {
+		return err
+	}
+	var logState *raftlog.State
+	if host.log, logState, err = raftlog.Open(options.FS, options.Directory, segmentBytes); err != nil {
+		return err
+	}
+	host.node, err = core.NewNode(core.Options{
+		Address: options.Address, Founders: options.Founders, FoundingGroups: options.FoundingGroups,
+		Fingerprint: fingerprint, SegmentBytes: segmentBytes, Logger: options.Logger,
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+	}, (*environment)(host), logState, host.store.ReadAppliedState)
+	return err
+}
+
+// readFingerprint returns the inode number and ctime of a marker file that is
+// never modified. No copy of the directory can preserve both.
+func readFingerprint(fileSystem vfs.FS, directory string) (string, error) {
+	file, err := fileSystem.OpenReadWrite(fileSystem.PathJoin(directory, "marker"), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return "", err
+	}
+	info, err := file.Stat()
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return "", err
+	}
+	if stat, ok := info.Sys().(*syscall.Stat_t); ok {
+		return fmt.Sprintf("%d:%d", stat.Ino, stat.Ctim.Nano()), nil
+	}
+	return "", nil
+}
+
+func (host *Host) finishRound() {
+	if host.ctx.Err() == nil {
+		host.nodeID.Store(uint32(host.node.GetID()))
+		host.node.ProcessOutputs()
+	}
+}
+
+func (host *Host) runTicker() {
+	ticker := time.NewTicker(host.options.TickInterval)
+	defer ticker.Stop()
+	// At most one tick waits in the executor, so a stall causes no burst.
+	var isQueued atomic.Bool
+	tick := func() {
+		isQueued.Store(false)
+		host.node.Tick()
+	}
+	for {
+		select {
+		case <-ticker.C:
+			if !isQueued.Swap(true) {
+				host.executor.submit(tick)
+			}
+		case <-host.ctx.Done():
+			return
+		}
+	}
+}
+
+// fail stops the host after a disk error. Nothing that depends on the failed
+// write has been acknowledged, and nothing will be.
+func (host *Host) fail(err error) {
+	host.options.Logger.Error("the Raft host stops after a disk error", "error", err)
+	host.stop(err)
+}
 
 // Close stops the host, waits for every Lead call and closes the database. The
 // caller must first close its iterators and snapshots and stop reading.
-func (host *Host) Close() error { return errors.ErrUnsupported }
+func (host *Host) Close() error { return host.closeOnce() }
+
+func (host *Host) close() error {
+	host.stop(ErrClosed)
+	host.executor.close()
+	host.workers.Wait()
+	host.snapshots.close()
+	var err error
+	if errors.Is(host.Err(), ErrClosed) {
+		// The next start then has nothing to apply again.
+		err = host.store.Flush()
+	}
+	return errors.Join(err, host.closeFiles())
+}
+
+func (host *Host) closeFiles() (err error) {
+	if host.log != nil {
+		err = host.log.Close()
+	}
+	if host.store != nil {
+		err = errors.Join(err, host.store.Close())
+	}
+	return err
+}
 
 // Done is closed when the host stops: after Close, or when its disk fails.
-func (host *Host) Done() <-chan struct{} { return nil }
+func (host *Host) Done() <-chan struct{} { return host.ctx.Done() }
 
 // Err returns the reason why Done is closed, or nil.
-func (host *Host) Err() error { return nil }
+func (host *Host) Err() error { return context.Cause(host.ctx) }
 
 // GetNodeID returns this node's id, or 0 until it has founded or joined a cluster.
-func (host *Host) GetNodeID() base.NodeID { return 0 }
+func (host *Host) GetNodeID() base.NodeID { return base.NodeID(host.nodeID.Load()) }
 
 // GetDB returns the database of all groups, for reading only.
-func (host *Host) GetDB() *pebble.DB { return nil }
+func (host *Host) GetDB() *pebble.DB { return host.store.GetDB() }
 
 // GetGroup returns the handle of a group, or nil if this node has had no
 // replica of it since Open. A handle stays valid until Close.
-func (host *Host) GetGroup(id base.GroupID) *Group { return nil }
+func (host *Host) GetGroup(id base.GroupID) *Group { return (*host.groups.Load())[id] }
 
 // ListGroups returns every handle, in order of id.
-func (host *Host) ListGroups() []*Group { return nil }
-
-// Group is the handle of one Raft group on one node. Its methods are safe for
-// concurrent use. On a node that does not lead the group, Propose, ReadIndex
-// and SetMembers have no effect and fail with fserr.NotLeader, whose Redirect
-// is the leader's address if that is known.
-type Group struct{}
-
-// GetID returns the id of the group.
-func (group *Group) GetID() base.GroupID { return 0 }
-
-// GetDB returns the database of all groups, for reading only.
-func (group *Group) GetDB() *pebble.DB { return nil }
-
-// GetStatus returns this node's view of the group. It does not block or
-// allocate. The caller must not modify the slices.
-func (group *Group) GetStatus() Status { return Status{} }
-
-// Propose replicates a non-empty command and returns the result of its Apply on
-// this node. The caller must not modify command afterwards. After
-// fserr.Unavailable or a context error, the command may still be applied.
-func (group *Group) Propose(ctx context.Context, command []byte) (any, error) {
-	return nil, errors.ErrUnsupported
-}
-
-// ProposeInTerm is Propose, but fails with fserr.NotLeader unless the command
-// enters the log in the given term. It suits a command that depends on a
-// leader's in-memory state.
-func (group *Group) ProposeInTerm(ctx context.Context, term uint64, command []byte) (any, error) {
-	return nil, errors.ErrUnsupported
-}
-
-// ReadIndex returns when the database and the state machine reflect every
-// command that was committed before the call, so that a read which follows is
-// linearizable. It returns the term in which a majority confirmed this node's
-// leadership. Concurrent calls share a round trip, and none depends on a clock.
-// Commands are applied concurrently with the read: use one iterator or a
-// pebble.Snapshot to read several keys atomically.
-func (group *Group) ReadIndex(ctx context.Context) (term uint64, err error) {
-	return 0, errors.ErrUnsupported
-}
-
-// SetMembers logs the nodes that should host the group; members[0] is the
-// preferred leader. It has no effect unless version exceeds MembersVersion.
-// Leaders then add, catch up, promote and remove replicas in the background,
-// until Status.IsSettled. A node with an empty directory learns its id from
-// that. A member that returns with an empty or old disk needs no call.
-func (group *Group) SetMembers(ctx context.Context, version uint64, members []Member) error {
-	return errors.ErrUnsupported
+func (host *Host) ListGroups() []*Group {
+	return slices.SortedFunc(maps.Values(*host.groups.Load()), func(a, b *Group) int { return int(a.id) - int(b.id) })
 }

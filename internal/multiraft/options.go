@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/multiraft/core"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/statestore"
 )
 
@@ -35,20 +37,16 @@ func GetKeyPrefix(group base.GroupID) []byte {
 }
 
 // MaxCommandBytes is the size limit of one command.
-const MaxCommandBytes = 4 << 20
+const MaxCommandBytes = core.MaxCommandBytes
 
 // Member is a node that hosts a replica of a group.
-type Member struct {
-	Node    base.NodeID
-	Address string
-}
+type Member = core.Member
 
-// GroupPlan lists the founders that host a group at first. Nodes[0] is the
-// preferred leader.
-type GroupPlan struct {
-	Group base.GroupID
-	Nodes []base.NodeID
-}
+// GroupPlan lists the founders that host a group at first.
+type GroupPlan = core.GroupPlan
+
+// Status is this node's view of a group.
+type Status = core.Status
 
 // PlanGroups spreads groups 0 to groupCount-1 and their leaders evenly over the
 // founders, with min(replicaCount, founderCount) replicas each.
@@ -98,22 +96,10 @@ type Options struct {
 	LogRetentionBytes int64
 }
 
-// Status is this node's view of a group.
-type Status struct {
-	// HasReplica is true if this node has an initialized replica of the group.
-	HasReplica bool
-	// IsLeader is true if this node believes that it leads the group, and has
-	// applied every command of earlier terms.
-	IsLeader bool
-	Term     uint64
-	// Leader is the zero value if no leader is known.
-	Leader Member
-	// Members and MembersVersion are the last applied arguments of SetMembers,
-	// or the founding plan and 0.
-	Members        []Member
-	MembersVersion uint64
-	// Voters are the nodes that vote now.
-	Voters []base.NodeID
-	// IsSettled is true if exactly the Members vote and no replica is joining.
-	IsSettled bool
+func (options *Options) setDefaults() {
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.FS = cmp.Or(options.FS, vfs.Default)
+	options.TickInterval = cmp.Or(options.TickInterval, 50*time.Millisecond)
+	options.CacheBytes = cmp.Or(options.CacheBytes, 256<<20)
+	options.LogRetentionBytes = cmp.Or(options.LogRetentionBytes, 64<<20)
 }

@@ -1,0 +1,254 @@
+package core
+
+import (
+	"math"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+)
+
+const (
+	// silenceTicks is the time without a response after which a follower is inactive.
+	silenceTicks = 6
+	// stableTicks is how long the preferred leader must keep up before it gets
+	// the leadership, so that a node that keeps failing does not.
+	stableTicks = 40
+)
+
+// leadership is the state of a leader during one term.
+type leadership struct {
+	term uint64
+
+	// A proposal moves from queued or queuedChanges to uncommitted, and then to
+	// the applier. uncommittedBytes counts the data of these three.
+	queued, queuedChanges, uncommitted []*proposal
+	uncommittedBytes                   int
+	// changeIndex is the index of the last proposed configuration change.
+	changeIndex uint64
+
+	// A read moves from queuedReads to readRounds. readCount counts both.
+	queuedReads           []Waiter
+	readRounds            []readRound
+	readCount             int
+	unconfirmedRoundCount int
+	lastRoundID           uint64
+
+	// followers has the other replicas of the configuration.
+	followers []*follower
+	// responseCount is the number of voters that have responded in this tick.
+	responseCount int
+	// isTicking is true while the messages of a tick are routed.
+	isTicking bool
+	// previousCommit is the commit index at the previous tick.
+	previousCommit uint64
+	// announcements has the last announced replica id of each member.
+	announcements map[base.NodeID]uint64
+	transfer      leaderTransfer
+}
+
+type follower struct {
+	id        uint64
+	isLearner bool
+	// responseTick is the tick of the last response, or 0. responseRank is the
+	// number of voters that responded earlier in that tick.
+	responseTick uint64
+	responseRank int
+	// caughtUpTicks counts the consecutive ticks at which the follower was
+	// active and had everything that was committed a tick earlier.
+	caughtUpTicks int
+	// deferredAppend is an empty append that waits for the next tick.
+	deferredAppend *raftpb.Message
+}
+
+type leaderTransfer struct {
+	// targetID is 0 if no transfer runs.
+	targetID     uint64
+	isStarted    bool
+	elapsedTicks int
+}
+
+// isServing reports whether the replica leads and has applied an entry of its
+// own term, and therefore every committed entry of earlier terms.
+func (r *replica) isServing() bool {
+	return r.leadership != nil && r.applied.term == r.leadership.term
+}
+
+func (r *replica) beginLeadership() {
+	r.logger.Info("became the leader", "term", r.hardState.term)
+	// Round ids differ between terms, so that no confirmation is misattributed.
+	r.leadership = &leadership{term: r.hardState.term, lastRoundID: r.hardState.term << 40, announcements: map[base.NodeID]uint64{}}
+	r.updateFollowers()
+}
+
+func (r *replica) endLeadership() {
+	l := r.leadership
+	r.logger.Info("is no longer the leader", "term", l.term)
+	r.leadership = nil
+	r.group.deletionTick = r.node.tickCount + readerGraceTicks
+	r.resetElectionTimer()
+	failProposals(l.uncommitted, r.newUnknownOutcomeError())
+	notLeader := r.newNotLeaderError()
+	failProposals(slices.Concat(l.queued, l.queuedChanges), notLeader)
+	for _, round := range append(l.readRounds, readRound{waiters: l.queuedReads}) {
+		for _, waiter := range round.waiters {
+			waiter.Complete(nil, 0, notLeader)
+		}
+	}
+}
+
+// updateFollowers makes followers match the configuration.
+func (r *replica) updateFollowers() {
+	l := r.leadership
+	var followers []*follower
+	for _, peer := range r.configuration.Replicas {
+		if peer.Id == r.id {
+			continue
+		}
+		f := l.findFollower(peer.Id)
+		if f == nil {
+			f = &follower{id: peer.Id}
+		}
+		f.isLearner = peer.IsLearner
+		followers = append(followers, f)
+	}
+	l.followers = followers
+}
+
+func (l *leadership) findFollower(id uint64) *follower {
+	for _, f := range l.followers {
+		if f.id == id {
+			return f
+		}
+	}
+	return nil
+}
+
+func (l *leadership) recordResponse(id, tickCount uint64) {
+	if f := l.findFollower(id); f != nil && f.responseTick != tickCount {
+		f.responseTick, f.responseRank = tickCount, l.responseCount
+		if !f.isLearner {
+			l.responseCount++
+		}
+	}
+}
+
+func (f *follower) isActive(tickCount uint64) bool {
+	return f.responseTick != 0 && tickCount-f.responseTick <= silenceTicks
+}
+
+// suppressMessage reports whether a leader's message need not be sent now. The
+// next tick makes up for any message that is suppressed wrongly.
+func (r *replica) suppressMessage(message *raftpb.Message) bool {
+	l := r.leadership
+	f := l.findFollower(message.GetTo())
+	if f == nil {
+		return false
+	}
+	switch message.GetType() {
+	case raftpb.MsgApp:
+		// An empty append carries the commit index, as the next append will.
+		f.deferredAppend = nil
+		if len(message.Entries) == 0 {
+			f.deferredAppend = message
+		}
+		return f.deferredAppend != nil
+	case raftpb.MsgHeartbeat:
+		// A read needs a majority: ask the voters that were first in this tick.
+		neededCount := countVoters(r.configuration) / 2
+		isNeeded := l.responseCount < neededCount || f.responseTick == r.node.tickCount && f.responseRank < neededCount
+		return !l.isTicking && (f.isLearner || !isNeeded)
+	default:
+		return false
+	}
+}
+
+func (r *replica) tickLeader() {
+	l := r.leadership
+	for _, f := range l.followers {
+		if f.deferredAppend != nil {
+			r.releaseMessage(f.deferredAppend)
+			f.deferredAppend = nil
+		}
+	}
+	l.responseCount, l.isTicking = 0, true
+	r.raft.Tick()
+	r.processReady()
+	l.isTicking = false
+	if !r.isServing() {
+		return
+	}
+	r.updateCaughtUpTicks()
+	if l.transfer.targetID != 0 {
+		r.tickTransfer()
+		return
+	}
+	r.inviteMembers()
+	if r.canChangeConfiguration() && len(l.queuedChanges) == 0 && !r.reconcileConfiguration() {
+		l.transfer.targetID = r.chooseSuccessor()
+	}
+}
+
+func (r *replica) updateCaughtUpTicks() {
+	l := r.leadership
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if f := l.findFollower(id); f != nil {
+			f.caughtUpTicks++
+			if !f.isActive(r.node.tickCount) || progress.Match == 0 || progress.Match < l.previousCommit {
+				f.caughtUpTicks = 0
+			}
+		}
+	})
+	l.previousCommit = r.hardState.commit
+}
+
+// getCatchUpIndex returns the highest index that no active follower needs.
+func (r *replica) getCatchUpIndex() uint64 {
+	index := uint64(math.MaxUint64)
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if f := r.leadership.findFollower(id); f != nil && f.isActive(r.node.tickCount) {
+			index = min(index, max(progress.Match, progress.PendingSnapshot))
+		}
+	})
+	return index
+}
+
+// chooseSuccessor returns the replica that should lead instead of this one, or
+// 0: the preferred leader, or any member if this node is not one.
+func (r *replica) chooseSuccessor() uint64 {
+	members := r.configuration.Membership.Members
+	if findMember(r.configuration, getNodeOf(r.id)) != nil {
+		members = members[:1]
+	}
+	for _, member := range members {
+		for _, f := range r.leadership.followers {
+			if getNodeOf(f.id) == base.NodeID(member.Node) && !f.isLearner && f.caughtUpTicks >= stableTicks {
+				return f.id
+			}
+		}
+	}
+	return 0
+}
+
+// continueTransfer starts the transfer once no proposal would be left with an
+// unknown outcome. New proposals wait until the transfer ends.
+func (r *replica) continueTransfer() {
+	if l := r.leadership; !l.transfer.isStarted && len(l.uncommitted) == 0 {
+		l.transfer.isStarted, l.transfer.elapsedTicks = true, 0
+		r.raft.TransferLeader(l.transfer.targetID)
+	}
+}
+
+// tickTransfer gives up a transfer at the time when the raft library does.
+func (r *replica) tickTransfer() {
+	l := r.leadership
+	if l.transfer.elapsedTicks++; l.transfer.elapsedTicks >= electionTicks {
+		if f := l.findFollower(l.transfer.targetID); f != nil {
+			f.caughtUpTicks = 0
+		}
+		l.transfer = leaderTransfer{}
+	}
+}

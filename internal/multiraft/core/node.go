@@ -1,0 +1,169 @@
+// Package core is the protocol logic of a node that hosts many Raft groups. It
+// does no I/O, starts no goroutine and reads no clock: a driver passes it inputs,
+// calls ProcessOutputs, and performs what it asks of the Environment. The same
+// inputs and seed give the same outputs.
+//
+// Invariants:
+//   - A vote, a vote request or an append acknowledgement, including a leader's
+//     to itself, is released only when every earlier log update is durable.
+//     Everything else is sent at once, so a leader writes in parallel with its
+//     followers and commits without its own disk if they are faster.
+//   - Only committed entries are applied. The database may be ahead of the log
+//     after a crash, or behind it; recovery handles both.
+//   - A replica id names one continuous history of votes and acknowledgements.
+//     A node that may have lost part of that history takes a new id (N6).
+package core
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/multiraft/statestore"
+	"github.com/vulcan-fs/vulcan/internal/proto/multiraftpb"
+)
+
+// Environment performs the node's I/O. Its methods must not block or call the
+// Node, and own their arguments. A disk error ends the node: the driver then
+// reports no completion.
+type Environment interface {
+	// Send sends envelope to the node at address. It may lose, delay, duplicate
+	// and reorder envelopes.
+	Send(address string, envelope *multiraftpb.Envelope)
+	// AppendLog starts a raftlog.Log.Append, which CompleteLogAppend ends. At
+	// most one runs at a time.
+	AppendLog(record *multiraftpb.LogRecord, switchesSegment bool)
+	// RunJob starts a statestore.Store.RunJob, which CompleteJob ends. At most
+	// one per group runs at a time.
+	RunJob(job *statestore.Job)
+	// FlushState starts a statestore.Store.Flush, which CompleteFlush ends.
+	FlushState()
+	// SendSnapshot starts a transfer, which CompleteSnapshotTransfer ends.
+	SendSnapshot(transfer *SnapshotTransfer)
+	// PublishStatus reports the first or a changed status of a group. It
+	// precedes the group's first job.
+	PublishStatus(group base.GroupID, status Status)
+}
+
+// Options configures a Node.
+type Options struct {
+	Address        string
+	Founders       []string
+	FoundingGroups []GroupPlan
+	// Fingerprint changes when the data directory is copied.
+	Fingerprint string
+	// SegmentBytes is the size at which the log switches segments.
+	SegmentBytes int64
+	Random       *rand.Rand
+	Logger       *slog.Logger
+}
+
+// Node is the state of all replicas of one node. It is not safe for concurrent use.
+type Node struct {
+	options     Options
+	environment Environment
+	// identity is replaced, never modified: log records share it.
+	identity  *multiraftpb.Identity
+	tickCount uint64
+
+	groups map[base.GroupID]*group
+	// sortedGroups has the values of groups in order of id.
+	sortedGroups []*group
+	// dirtyGroups may have output.
+	dirtyGroups []*group
+
+	writer logWriter
+	outbox outbox
+	boot   bootState
+	peers  peerTable
+}
+
+// Tick advances the node's clock by one heartbeat interval. A driver that falls
+// behind must skip ticks, so that a pause of this node starts no election.
+func (node *Node) Tick() {
+	node.tickCount++
+	node.tickBoot()
+	for _, group := range node.sortedGroups {
+		group.markDirty()
+		if group.replica != nil {
+			group.replica.tick()
+		}
+	}
+}
+
+// Receive processes an envelope from a peer.
+func (node *Node) Receive(envelope *multiraftpb.Envelope) {
+	if !node.admitEnvelope(envelope) {
+		return
+	}
+	if envelope.IsProbe {
+		node.answerProbe(envelope)
+	}
+	if reply := envelope.ProbeReply; reply != nil && reply.BootId == node.boot.id {
+		node.receiveProbeReply(envelope)
+	}
+	for _, notice := range envelope.Notices {
+		node.receiveNotice(envelope, notice)
+	}
+	for _, message := range envelope.Messages {
+		if replica := node.getAddressee(message); replica != nil {
+			replica.receiveMessage(envelope.Address, message)
+		}
+	}
+}
+
+// ProcessOutputs passes the effects of all inputs so far to the Environment.
+// Inputs between two calls share log records, envelopes and read rounds.
+func (node *Node) ProcessOutputs() {
+	for i := 0; i < len(node.dirtyGroups); i++ {
+		group := node.dirtyGroups[i]
+		group.isDirty = false
+		group.processOutputs()
+	}
+	node.dirtyGroups = node.dirtyGroups[:0]
+	node.sendEnvelopes()
+	node.startLogAppend()
+}
+
+// GetID returns the node's id, or 0 until it has founded or joined a cluster.
+func (node *Node) GetID() base.NodeID { return base.NodeID(node.identity.Node) }
+
+// getReplica returns this node's replica of a group, or nil.
+func (node *Node) getReplica(id base.GroupID) *replica {
+	if group := node.groups[id]; group != nil {
+		return group.replica
+	}
+	return nil
+}
+
+// getAddressee returns the replica that message is for, if it can process one.
+func (node *Node) getAddressee(message *multiraftpb.Message) *replica {
+	replica := node.getReplica(base.GroupID(message.Group))
+	if replica == nil || replica.id != message.To || !replica.isParticipating() {
+		return nil
+	}
+	return replica
+}
+
+func (node *Node) getOrCreateGroup(id base.GroupID) *group {
+	if node.groups[id] == nil {
+		created := &group{node: node, id: id}
+		node.groups[id] = created
+		index, _ := slices.BinarySearchFunc(node.sortedGroups, id, func(g *group, id base.GroupID) int { return int(g.id) - int(id) })
+		node.sortedGroups = slices.Insert(node.sortedGroups, index, created)
+	}
+	return node.groups[id]
+}
+
+// iterateReplicas yields the replicas in order of group.
+func (node *Node) iterateReplicas(yield func(*replica) bool) {
+	for _, group := range node.sortedGroups {
+		if group.replica != nil && !yield(group.replica) {
+			return
+		}
+	}
+}
+
+// generateID returns a random number other than 0.
+func (node *Node) generateID() uint64 { return node.options.Random.Uint64() | 1 }

@@ -1,0 +1,62 @@
+package core
+
+import "github.com/vulcan-fs/vulcan/internal/proto/multiraftpb"
+
+// envelopeTargetBytes is the size from which an envelope takes no more
+// messages. With one more message it stays within the RPC limit.
+const envelopeTargetBytes = 2 << 20
+
+// outbox collects the output of all groups into one envelope per peer.
+type outbox struct {
+	items []outboxItem
+}
+
+type outboxItem struct {
+	address   string
+	envelope  *multiraftpb.Envelope
+	sizeBytes int
+}
+
+func (o *outbox) getItem(address string) *outboxItem {
+	for i := len(o.items) - 1; i >= 0; i-- {
+		if item := &o.items[i]; item.address == address && item.sizeBytes < envelopeTargetBytes {
+			return item
+		}
+	}
+	o.items = append(o.items, outboxItem{address: address, envelope: new(multiraftpb.Envelope)})
+	return &o.items[len(o.items)-1]
+}
+
+func (o *outbox) addMessage(address string, message *multiraftpb.Message) {
+	item := o.getItem(address)
+	item.envelope.Messages = append(item.envelope.Messages, message)
+	item.sizeBytes += entryOverheadBytes
+	for _, entry := range message.Entries {
+		item.sizeBytes += len(entry.Data) + entryOverheadBytes
+	}
+}
+
+func (o *outbox) addNotice(address string, notice *multiraftpb.Notice) {
+	envelope := o.getItem(address).envelope
+	envelope.Notices = append(envelope.Notices, notice)
+}
+
+// sendEnvelopes empties the outbox. While a change of identity is not durable
+// it drops the envelopes, so that no peer learns of one that a crash undoes.
+func (node *Node) sendEnvelopes() {
+	if node.writer.durableSequence >= node.boot.identitySequence {
+		for _, item := range node.outbox.items {
+			if item.address != "" {
+				node.environment.Send(item.address, node.addSenderFields(item.envelope))
+			}
+		}
+	}
+	clear(node.outbox.items)
+	node.outbox.items = node.outbox.items[:0]
+}
+
+func (node *Node) addSenderFields(envelope *multiraftpb.Envelope) *multiraftpb.Envelope {
+	envelope.ClusterId, envelope.DiskId, envelope.Address = node.identity.ClusterId, node.identity.DiskId, node.options.Address
+	envelope.BootId, envelope.BootSequence, envelope.Sequence = node.boot.id, node.boot.sequence, node.writer.durableSequence
+	return envelope
+}

@@ -1,0 +1,272 @@
+package core
+
+import (
+	"fmt"
+	"log/slog"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/vulcan-fs/vulcan/internal/multiraft/statestore"
+	"github.com/vulcan-fs/vulcan/internal/proto/multiraftpb"
+)
+
+const (
+	maxMessageBytes     = 1 << 20
+	maxInflightMessages = 1024
+	maxInflightBytes    = 16 << 20
+	// maxApplyingBytes bounds the committed entries that wait for or are in a job.
+	maxApplyingBytes = 4 << 20
+	// maxUnappliedEntryCount is the backlog at which a follower takes no more
+	// entries.
+	maxUnappliedEntryCount = 1 << 18
+)
+
+type hardState struct {
+	term, vote, commit uint64
+}
+
+// replica is this node's participant in one group.
+//
+// The raft library runs with asynchronous storage writes, and is told at once
+// that appended entries are stable, which for it only means readable from
+// raftStorage. Durability is enforced by holding back the other responses.
+type replica struct {
+	node   *Node
+	group  *group
+	id     uint64
+	raft   *raft.RawNode
+	logger *slog.Logger
+
+	// log.base.index <= applied.index <= hardState.commit <= log.getLast().index
+	log       *memoryLog
+	hardState hardState
+	applied   position
+	// checkpointIndex is applied.index as of the last segment switch.
+	checkpointIndex uint64
+	// configuration includes every change that raft has reported as committed.
+	// It is replaced, never modified.
+	configuration *multiraftpb.Configuration
+
+	role     raft.StateType
+	leaderID uint64
+	// contact is the last leader that this replica heard from. It provides an
+	// address to a replica whose configuration is older than that leader.
+	contact multiraftpb.Replica
+	// leadership is nil unless role is raft.StateLeader.
+	leadership *leadership
+	election   electionTimer
+	applier    applier
+	// installation is the snapshot that is replacing the state, or nil.
+	installation *installation
+
+	// isVerified is false until peers have had their chance to report that this
+	// disk is out of date. floor is not nil while the replica may lack entries
+	// that it once acknowledged.
+	isVerified bool
+	floor      *voteFloor
+	// firstProbeTick and probeTick are the first and last tick with probes.
+	firstProbeTick, probeTick uint64
+}
+
+func newReplica(g *group, id uint64, state hardState, log *memoryLog, applied statestore.AppliedState) *replica {
+	r := &replica{
+		node: g.node, group: g, id: id, log: log, hardState: state,
+		logger:        g.node.options.Logger.With("group", g.id, "replica", fmt.Sprintf("%x", id)),
+		applied:       position{applied.Term, applied.Index},
+		configuration: applied.Configuration,
+	}
+	if r.configuration == nil {
+		r.configuration = new(multiraftpb.Configuration)
+	}
+	var err error
+	r.raft, err = raft.NewRawNode(&raft.Config{
+		ID:                        id,
+		ElectionTick:              electionTicks,
+		HeartbeatTick:             1,
+		Storage:                   (*raftStorage)(r),
+		Applied:                   applied.Index,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             maxMessageBytes,
+		MaxCommittedSizePerReady:  maxApplyingBytes,
+		MaxInflightMsgs:           maxInflightMessages,
+		MaxInflightBytes:          maxInflightBytes,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    raftLogger{r.logger},
+	})
+	assertSuccess(err)
+	r.resetElectionTimer()
+	g.markDirty()
+	return r
+}
+
+// close ends a replica that is being deleted.
+func (r *replica) close() {
+	if r.leadership != nil {
+		r.endLeadership()
+	}
+	failProposals(r.applier.proposals, r.newUnknownOutcomeError())
+	if job := r.group.job; r.installation != nil && (job == nil || job.Snapshot != r.installation.snapshot) {
+		r.installation.snapshot.Discard()
+	}
+}
+
+// isParticipating reports whether the replica processes messages and time.
+func (r *replica) isParticipating() bool { return r.isVerified && r.installation == nil }
+
+func (r *replica) tick() {
+	r.applier.isDue = true
+	if !r.isVerified {
+		r.verify()
+	}
+	// Inputs since the last output may have changed the role.
+	r.processReady()
+	if !r.isParticipating() {
+		return
+	}
+	if r.leadership != nil {
+		r.tickLeader()
+	} else {
+		r.tickElectionTimer()
+	}
+}
+
+// step passes a message to raft, which refuses only responses from replicas
+// that are no longer in the group.
+func (r *replica) step(message *raftpb.Message) {
+	_ = r.raft.Step(message)
+	r.group.markDirty()
+}
+
+func (r *replica) receiveMessage(address string, message *multiraftpb.Message) {
+	if !isWellFormed(message) || !r.floor.admitsMessage(message) {
+		return
+	}
+	switch messageType := raftpb.MessageType(message.Type); messageType {
+	case raftpb.MsgHeartbeat, raftpb.MsgApp:
+		if message.Term >= r.hardState.term {
+			r.recordLeaderContact(message.From, address)
+		}
+		if messageType == raftpb.MsgHeartbeat && !r.checkAcknowledgedIndex(message) {
+			return
+		}
+		if len(message.Entries) > 0 && (r.node.writer.isBacklogged() || r.hardState.commit-r.applied.index > maxUnappliedEntryCount) {
+			return
+		}
+	case raftpb.MsgHeartbeatResp, raftpb.MsgAppResp:
+		if r.leadership != nil {
+			r.leadership.recordResponse(message.From, r.node.tickCount)
+		}
+	}
+	r.step(decodeMessage(message))
+}
+
+func (r *replica) processOutputs() {
+	r.processReady()
+	if r.isServing() {
+		r.submitRequests()
+		r.processReady()
+	}
+}
+
+func (r *replica) processReady() {
+	for r.installation == nil && r.raft.HasReady() {
+		ready := r.raft.Ready()
+		if ready.Snapshot != nil {
+			r.installation = &installation{ready: ready}
+			return
+		}
+		r.handleReady(&ready, false)
+	}
+}
+
+func (r *replica) handleReady(ready *raft.Ready, discardsLog bool) {
+	previous := r.hardState
+	if ready.HardState != nil {
+		r.hardState = hardState{ready.GetTerm(), ready.GetVote(), ready.GetCommit()}
+	}
+	if ready.SoftState != nil || r.hardState.term != previous.term {
+		r.updateRole(ready.SoftState)
+	}
+	if r.hardState.vote != previous.vote && r.hardState.vote != 0 {
+		r.resetElectionTimer()
+	}
+	// A change of only the commit index is written with the next entries.
+	if ready.MustSync || discardsLog {
+		entries := encodeEntries(ready.Entries)
+		r.log.appendEntries(entries)
+		r.logUpdate(entries, discardsLog)
+	}
+	for _, state := range ready.ReadStates {
+		r.confirmReads(state)
+	}
+	for _, message := range ready.Messages {
+		r.routeMessage(message)
+	}
+}
+
+func (r *replica) updateRole(state *raft.SoftState) {
+	if state != nil {
+		r.role, r.leaderID = state.RaftState, state.Lead
+	}
+	if r.leadership != nil && (r.role != raft.StateLeader || r.leadership.term != r.hardState.term) {
+		r.endLeadership()
+	}
+	if r.leadership == nil && r.role == raft.StateLeader {
+		r.beginLeadership()
+	}
+	if r.leaderID != 0 {
+		r.election.hasKnownLeader, r.election.failureCount = true, 0
+	}
+}
+
+// logUpdate adds the hard state and entries to the next log record.
+func (r *replica) logUpdate(entries []*multiraftpb.Entry, discardsLog bool) {
+	r.node.writer.addUpdate(&multiraftpb.ReplicaUpdate{
+		Group: uint32(r.group.id), ReplicaId: r.id, Entries: entries, DiscardsLog: discardsLog,
+		Term: r.hardState.term, Vote: r.hardState.vote, Commit: r.hardState.commit,
+	})
+}
+
+func (r *replica) routeMessage(message *raftpb.Message) {
+	switch message.GetType() {
+	case raftpb.MsgStorageAppend:
+		for _, response := range message.Responses {
+			if response.GetType() == raftpb.MsgStorageAppendResp {
+				_ = r.raft.Step(response)
+			} else {
+				r.node.writer.addContinuation(continuation{replica: r, message: response})
+			}
+		}
+	case raftpb.MsgStorageApply:
+		r.enqueueCommitted(message.Entries)
+	case raftpb.MsgVote:
+		// A candidate could otherwise win, crash, and lead the same term again.
+		r.node.writer.addContinuation(continuation{replica: r, message: message})
+	case raftpb.MsgSnap:
+		r.startSnapshotTransfer(message)
+	default:
+		if r.leadership == nil || !r.suppressMessage(message) {
+			r.releaseMessage(message)
+		}
+	}
+}
+
+func (r *replica) releaseMessage(message *raftpb.Message) {
+	if message.GetTo() == r.id {
+		r.step(message)
+	} else {
+		r.node.outbox.addMessage(r.getAddress(message.GetTo()), encodeMessage(r.group.id, message))
+	}
+}
+
+// getAddress returns the address of a replica, or "" if it is unknown.
+func (r *replica) getAddress(id uint64) string {
+	if id == r.contact.Id {
+		return r.contact.Address
+	}
+	return findReplica(r.configuration, id).GetAddress()
+}

@@ -1,0 +1,201 @@
+package core
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+)
+
+const (
+	// MaxCommandBytes is the size limit of one command.
+	MaxCommandBytes = 4 << 20
+
+	// A leader refuses requests beyond these limits as Overloaded.
+	maxUncommittedBytes = 32 << 20
+	maxProposalCount    = 1 << 16
+	maxReadCount        = 1 << 16
+
+	// maxReadRoundCount is the number of unconfirmed read rounds per group.
+	// Further reads share the next round.
+	maxReadRoundCount = 2
+)
+
+type proposal struct {
+	// data is a command, or an encoded raftpb.ConfChange.
+	data   []byte
+	waiter Waiter
+	// index is set when the proposal enters the log.
+	term, index uint64
+}
+
+// readRound is one ReadIndex of the raft library, shared by waiters.
+type readRound struct {
+	id      uint64
+	waiters []Waiter
+	// index is the commit index to wait for, or 0 until a majority confirms.
+	index uint64
+}
+
+// Propose replicates and applies command. If term is not 0, the command enters
+// the log only in that term.
+func (node *Node) Propose(group base.GroupID, term uint64, command []byte, waiter Waiter) {
+	if len(command) == 0 || len(command) > MaxCommandBytes {
+		waiter.Complete(nil, 0, fserr.New(fserr.Invalid, "the command has %d bytes, expected 1 to %d", len(command), MaxCommandBytes))
+		return
+	}
+	r := node.getLeader(group, waiter)
+	if r == nil {
+		return
+	}
+	switch l := r.leadership; {
+	case term != 0 && term != l.term:
+		waiter.Complete(nil, 0, r.newNotLeaderError())
+	case l.uncommittedBytes > maxUncommittedBytes || node.writer.isBacklogged() ||
+		len(l.queued)+len(l.uncommitted)+len(r.applier.proposals) >= maxProposalCount:
+		waiter.Complete(nil, 0, fserr.New(fserr.Overloaded, "group %d has too many unapplied proposals", group))
+	default:
+		l.queued = append(l.queued, &proposal{data: command, waiter: waiter, term: l.term})
+		l.uncommittedBytes += len(command)
+	}
+}
+
+// ReadIndex completes waiter when this node has applied every command that is
+// committed now.
+func (node *Node) ReadIndex(group base.GroupID, waiter Waiter) {
+	r := node.getLeader(group, waiter)
+	if r == nil {
+		return
+	}
+	l := r.leadership
+	if l.readCount >= maxReadCount {
+		waiter.Complete(nil, 0, fserr.New(fserr.Overloaded, "group %d has %d waiting reads", group, l.readCount))
+		return
+	}
+	l.queuedReads = append(l.queuedReads, waiter)
+	l.readCount++
+}
+
+// getLeader returns the replica if it leads. Otherwise it fails waiter.
+func (node *Node) getLeader(group base.GroupID, waiter Waiter) *replica {
+	r := node.getReplica(group)
+	switch {
+	case r == nil:
+		waiter.Complete(nil, 0, fserr.New(fserr.NotLeader, "node %d has no replica of group %d", node.GetID(), group))
+	case r.leadership == nil:
+		waiter.Complete(nil, 0, r.newNotLeaderError())
+	default:
+		r.group.markDirty()
+		return r
+	}
+	return nil
+}
+
+func (r *replica) newNotLeaderError() error {
+	err := fserr.New(fserr.NotLeader, "node %d does not lead group %d in the required term", getNodeOf(r.id), r.group.id)
+	if r.leaderID != 0 && r.leaderID != r.id {
+		err.Redirect = r.getAddress(r.leaderID)
+	}
+	return err
+}
+
+func (r *replica) newUnknownOutcomeError() error {
+	return fserr.New(fserr.Unavailable, "node %d lost the leadership of group %d with the proposal in its log", getNodeOf(r.id), r.group.id)
+}
+
+func failProposals(proposals []*proposal, err error) {
+	for _, p := range proposals {
+		p.waiter.Complete(nil, 0, err)
+	}
+}
+
+// submitRequests passes queued requests to raft, which has no other output.
+func (r *replica) submitRequests() {
+	l := r.leadership
+	if len(l.queuedReads) > 0 && l.unconfirmedRoundCount < maxReadRoundCount {
+		l.lastRoundID++
+		l.unconfirmedRoundCount++
+		l.readRounds = append(l.readRounds, readRound{id: l.lastRoundID, waiters: l.queuedReads})
+		l.queuedReads = nil
+		r.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, l.lastRoundID))
+	}
+	switch {
+	case l.transfer.targetID != 0:
+		r.continueTransfer()
+	case len(l.queuedChanges) > 0 && r.canChangeConfiguration():
+		r.appendProposals(raftpb.EntryConfChange, l.queuedChanges[:1])
+		l.queuedChanges = l.queuedChanges[1:]
+		l.changeIndex = r.log.getLast().index + 1
+		r.group.markDirty()
+	case len(l.queued) > 0:
+		r.appendProposals(raftpb.EntryNormal, l.queued)
+		l.queued = dropFirst(l.queued, len(l.queued))
+	}
+}
+
+// appendProposals requires that r.log has all of raft's entries.
+func (r *replica) appendProposals(entryType raftpb.EntryType, proposals []*proposal) {
+	l := r.leadership
+	entries := make([]*raftpb.Entry, len(proposals))
+	for i, p := range proposals {
+		p.index = r.log.getLast().index + 1 + uint64(i)
+		entries[i] = &raftpb.Entry{Data: p.data}
+		if entryType != raftpb.EntryNormal {
+			entries[i].Type = entryType.Enum()
+		}
+	}
+	if err := r.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &r.id, Entries: entries}); err != nil {
+		for _, p := range proposals {
+			l.uncommittedBytes -= len(p.data)
+		}
+		failProposals(proposals, r.newNotLeaderError())
+		return
+	}
+	l.uncommitted = append(l.uncommitted, proposals...)
+}
+
+// takeCommitted removes the proposals up to commitIndex. A leader never replaces
+// its own entries, so the index identifies a proposal.
+func (l *leadership) takeCommitted(commitIndex uint64) []*proposal {
+	count := 0
+	for ; count < len(l.uncommitted) && l.uncommitted[count].index <= commitIndex; count++ {
+		l.uncommittedBytes -= len(l.uncommitted[count].data)
+	}
+	committed := l.uncommitted[:count]
+	l.uncommitted = l.uncommitted[count:]
+	return committed
+}
+
+func (r *replica) confirmReads(state raft.ReadState) {
+	l := r.leadership
+	if l == nil {
+		return
+	}
+	id := binary.LittleEndian.Uint64(state.RequestCtx)
+	if i := slices.IndexFunc(l.readRounds, func(round readRound) bool { return round.id == id }); i >= 0 {
+		l.readRounds[i].index = state.Index
+		l.unconfirmedRoundCount--
+		r.completeReads()
+	}
+	if len(l.queuedReads) > 0 {
+		r.group.markDirty()
+	}
+}
+
+func (r *replica) completeReads() {
+	l := r.leadership
+	l.readRounds = slices.DeleteFunc(l.readRounds, func(round readRound) bool {
+		if round.index == 0 || round.index > r.applied.index {
+			return false
+		}
+		for _, waiter := range round.waiters {
+			waiter.Complete(nil, l.term, nil)
+		}
+		l.readCount -= len(round.waiters)
+		return true
+	})
+}

@@ -1,0 +1,239 @@
+package core
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/multiraft/raftlog"
+	"github.com/vulcan-fs/vulcan/internal/proto/multiraftpb"
+)
+
+// N6: a replica whose disk went back in time must not vote under its old id.
+//
+//  1. Every envelope carries the length of the sender's log, now and at its
+//     start. A peer that has seen a longer log refuses the sender, which then
+//     deletes its replicas and is invited back under new ids.
+//  2. After a start, a replica is silent until its peers have answered a probe,
+//     or for verificationTicks.
+//  3. In a copied directory there is no timeout: the replica waits for enough
+//     voters to intersect every majority. Their memory of this disk may lag
+//     their own logs, so it also obeys a voteFloor made from those logs.
+
+const verificationTicks = electionTicks
+
+// bootState is what a node knows about its own disk since it started.
+type bootState struct {
+	id uint64
+	// sequence is the last log record that the start found.
+	sequence uint64
+	// identitySequence is the log record with the current identity.
+	identitySequence uint64
+	isCopied         bool
+	// replies has the last probe reply from each address.
+	replies map[string]*multiraftpb.Envelope
+}
+
+// voteFloor bounds what a replica may have promised before its disk was copied.
+// Its methods admit everything if it is nil.
+type voteFloor struct {
+	term uint64
+	last position
+}
+
+func (floor *voteFloor) admitsCandidate(last position) bool {
+	return floor == nil || !last.isBefore(floor.last)
+}
+
+func (floor *voteFloor) admitsMessage(message *multiraftpb.Message) bool {
+	messageType := raftpb.MessageType(message.Type)
+	if floor == nil || messageType != raftpb.MsgVote && messageType != raftpb.MsgPreVote {
+		return true
+	}
+	return message.Term > floor.term && floor.admitsCandidate(position{message.LogTerm, message.Index})
+}
+
+func (node *Node) startBoot(logState *raftlog.State) {
+	node.boot = bootState{id: node.generateID(), sequence: logState.Sequence, replies: map[string]*multiraftpb.Envelope{}}
+	node.identity = logState.Identity
+	node.boot.isCopied = node.identity.GetFingerprint() != node.options.Fingerprint
+	if node.identity == nil || node.identity.ClusterId == 0 && node.boot.isCopied {
+		node.identity = &multiraftpb.Identity{DiskId: node.generateID(), Fingerprint: node.options.Fingerprint}
+		node.boot.isCopied = false
+	}
+	if node.boot.isCopied {
+		node.options.Logger.Warn("the data directory is a copy; its replicas wait until their peers verify it")
+	}
+	node.updateIdentity(func(*multiraftpb.Identity) {})
+}
+
+func (node *Node) updateIdentity(update func(*multiraftpb.Identity)) {
+	node.identity = node.identity.CloneVT()
+	update(node.identity)
+	node.writer.getPendingRecord().Identity = node.identity
+	node.boot.identitySequence = node.writer.getPendingSequence()
+}
+
+func (node *Node) tickBoot() {
+	if node.isAwaitingFounding() {
+		for _, address := range node.options.Founders {
+			node.sendProbe(address)
+		}
+		node.continueFounding()
+	}
+	if node.boot.isCopied && node.releaseFloors() {
+		node.boot.isCopied = false
+		node.identity = node.identity.CloneVT()
+		node.identity.Fingerprint = node.options.Fingerprint
+		node.writer.getPendingRecord().Identity = node.identity
+	}
+}
+
+// releaseFloors reports whether every replica is as safe as an intact one. A
+// replica is when its log has reached its floor in a term that has a leader.
+func (node *Node) releaseFloors() bool {
+	for r := range node.iterateReplicas {
+		if !r.isVerified || r.floor != nil && (r.leaderID == 0 || !r.floor.admitsCandidate(r.log.getLast())) {
+			return false
+		}
+	}
+	return true
+}
+
+func (node *Node) sendProbe(address string) {
+	if address != node.options.Address {
+		node.outbox.getItem(address).envelope.IsProbe = true
+	}
+}
+
+// admitEnvelope reports whether the sender is in this cluster, or in none, and
+// has not lost part of its log.
+func (node *Node) admitEnvelope(envelope *multiraftpb.Envelope) bool {
+	if envelope.ClusterId != node.identity.ClusterId && envelope.ClusterId != 0 && node.identity.ClusterId != 0 {
+		return false
+	}
+	if node.peers.recordEnvelope(envelope, node.tickCount) {
+		return true
+	}
+	if !envelope.ProbeReply.GetIsRolledBack() {
+		node.outbox.getItem(envelope.Address).envelope.ProbeReply = &multiraftpb.ProbeReply{BootId: envelope.BootId, IsRolledBack: true}
+	}
+	return false
+}
+
+func (node *Node) answerProbe(envelope *multiraftpb.Envelope) {
+	reply := &multiraftpb.ProbeReply{BootId: envelope.BootId}
+	if envelope.ClusterId == 0 {
+		reply.Founding = node.identity.Founding
+	}
+	for r := range node.iterateReplicas {
+		r.processReady()
+		last := r.log.getLast()
+		if r.installation != nil {
+			last = position{r.installation.snapshot.State.Term, r.installation.snapshot.State.Index}
+		}
+		reply.Positions = append(reply.Positions, &multiraftpb.ReplicaPosition{
+			Group: uint32(r.group.id), ReplicaId: r.id, Term: max(r.hardState.term, last.term), LogTerm: last.term, Index: last.index,
+		})
+	}
+	// A floor that names an entry which no disk holds might never be reached.
+	node.runWhenDurable(func() { node.outbox.getItem(envelope.Address).envelope.ProbeReply = reply })
+}
+
+func (node *Node) receiveProbeReply(envelope *multiraftpb.Envelope) {
+	if envelope.ProbeReply.IsRolledBack {
+		node.options.Logger.Warn("the data directory is out of date; rejoining with new replicas", "peer", envelope.Address)
+		node.retireDisk()
+		return
+	}
+	node.boot.replies[envelope.Address] = envelope
+	if node.isAwaitingFounding() {
+		node.continueFounding()
+	}
+	for r := range node.iterateReplicas {
+		if !r.isVerified {
+			r.verify()
+		}
+	}
+}
+
+// retireDisk makes this node equivalent to one with an empty disk.
+func (node *Node) retireDisk() {
+	for r := range node.iterateReplicas {
+		r.group.deleteReplica(false)
+	}
+	node.boot.id, node.boot.isCopied = node.generateID(), false
+	node.updateIdentity(func(identity *multiraftpb.Identity) {
+		identity.DiskId, identity.Fingerprint = node.generateID(), node.options.Fingerprint
+	})
+}
+
+// checkAcknowledgedIndex deletes the replica, and reports false, if a heartbeat
+// shows that it once acknowledged an entry that it lacks.
+func (r *replica) checkAcknowledgedIndex(heartbeat *multiraftpb.Message) bool {
+	if heartbeat.Commit <= r.log.getLast().index {
+		return true
+	}
+	if r.processReady(); heartbeat.Commit <= r.log.getLast().index || heartbeat.Term < r.hardState.term {
+		return true
+	}
+	r.logger.Warn("the log lacks acknowledged entries; rejoining with a new replica", "acknowledged_index", heartbeat.Commit)
+	r.group.deleteReplica(false)
+	return false
+}
+
+// verify probes the voters that have not answered, and ends the replica's
+// silence when enough have.
+func (r *replica) verify() {
+	node := r.node
+	if r.applied.index < r.hardState.commit {
+		return // The configuration is not current yet.
+	}
+	floor := &voteFloor{term: r.hardState.term, last: r.log.getLast()}
+	var peerCount, replyCount, witnessCount int
+	var witnessID uint64
+	for _, peer := range r.configuration.Replicas {
+		if peer.IsLearner || getNodeOf(peer.Id) == getNodeOf(r.id) {
+			continue
+		}
+		peerCount++
+		reply := node.boot.replies[peer.Address]
+		if reply != nil {
+			replyCount++
+		}
+		if floor.raise(reply.GetProbeReply(), r.group.id, peer.Id) {
+			witnessCount, witnessID = witnessCount+1, peer.Id
+		} else if r.probeTick != node.tickCount {
+			node.sendProbe(peer.Address)
+		}
+	}
+	r.probeTick = node.tickCount
+	if r.firstProbeTick == 0 {
+		r.firstProbeTick = node.tickCount
+	}
+	switch {
+	case !node.boot.isCopied:
+		r.isVerified = replyCount == peerCount || node.tickCount-r.firstProbeTick >= verificationTicks
+	case r.configuration.Membership == nil:
+		r.group.deleteReplica(false)
+	case witnessCount >= min(peerCount, peerCount/2+1):
+		// A majority with this replica has at least (peerCount+1)/2 of the peers.
+		r.isVerified, r.floor = true, floor
+		if floor.term > r.hardState.term {
+			r.step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &witnessID, To: &r.id, Term: &floor.term})
+		}
+	}
+}
+
+// raise includes a peer's position in the floor, if reply has that replica.
+func (floor *voteFloor) raise(reply *multiraftpb.ProbeReply, group base.GroupID, replicaID uint64) bool {
+	for _, reported := range reply.GetPositions() {
+		if base.GroupID(reported.Group) == group && reported.ReplicaId == replicaID {
+			floor.term = max(floor.term, reported.Term)
+			if last := (position{reported.LogTerm, reported.Index}); floor.last.isBefore(last) {
+				floor.last = last
+			}
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,102 @@
+package core
+
+import (
+	"slices"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/proto/multiraftpb"
+)
+
+// Member is a node that hosts a replica of a group.
+type Member struct {
+	Node    base.NodeID
+	Address string
+}
+
+// GroupPlan lists the founders that host a group at first. Nodes[0] is the
+// preferred leader.
+type GroupPlan struct {
+	Group base.GroupID
+	Nodes []base.NodeID
+}
+
+// Status is a node's view of a group.
+type Status struct {
+	// HasReplica is true if the node has an initialized replica of the group.
+	HasReplica bool
+	// IsLeader is true if the node believes that it leads the group, and has
+	// applied every command of earlier terms.
+	IsLeader bool
+	Term     uint64
+	// Leader is the zero value if no leader is known.
+	Leader Member
+	// Members and MembersVersion are the last committed arguments of SetMembers,
+	// or the founding plan and 0.
+	Members        []Member
+	MembersVersion uint64
+	// Voters are the nodes that vote now.
+	Voters []base.NodeID
+	// IsSettled is true if exactly the Members vote and no replica is joining.
+	IsSettled bool
+}
+
+// Waiter receives the outcome of a request, once. Complete must not block or
+// call the Node.
+type Waiter interface {
+	// Complete passes the result of a command's Apply, if any, and the term in
+	// which the request succeeded.
+	Complete(result any, term uint64, err error)
+}
+
+// position identifies a log entry.
+type position struct {
+	term, index uint64
+}
+
+// isBefore reports whether a log that ends at p is less up to date than one
+// that ends at other.
+func (p position) isBefore(other position) bool {
+	return p.term < other.term || p.term == other.term && p.index < other.index
+}
+
+func makeReplicaID(node base.NodeID, incarnation uint32) uint64 {
+	return uint64(node)<<32 | uint64(incarnation)
+}
+
+func getNodeOf(replicaID uint64) base.NodeID { return base.NodeID(replicaID >> 32) }
+
+// statusKey has the inputs of a Status, in comparable form.
+type statusKey struct {
+	isLeader       bool
+	term, leaderID uint64
+	configuration  *multiraftpb.Configuration
+}
+
+func (r *replica) getStatusKey() statusKey {
+	if r == nil || !r.group.isLoaded {
+		return statusKey{}
+	}
+	return statusKey{r.isServing(), r.hardState.term, r.leaderID, r.configuration}
+}
+
+func (r *replica) getStatus() Status {
+	if r == nil || !r.group.isLoaded {
+		return Status{}
+	}
+	membership := r.configuration.GetMembership()
+	status := Status{HasReplica: membership != nil, IsLeader: r.isServing(), Term: r.hardState.term, MembersVersion: membership.GetVersion()}
+	if r.leaderID != 0 {
+		status.Leader = Member{getNodeOf(r.leaderID), r.getAddress(r.leaderID)}
+	}
+	for _, peer := range r.configuration.Replicas {
+		if !peer.IsLearner {
+			status.Voters = append(status.Voters, getNodeOf(peer.Id))
+		}
+	}
+	status.IsSettled = status.HasReplica && len(r.configuration.Replicas) == len(membership.Members)
+	for _, member := range membership.GetMembers() {
+		status.Members = append(status.Members, Member{base.NodeID(member.Node), member.Address})
+		status.IsSettled = status.IsSettled && slices.Contains(status.Voters, base.NodeID(member.Node))
+	}
+	return status
+}

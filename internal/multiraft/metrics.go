@@ -1,0 +1,45 @@
+package multiraft
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	logAppendSeconds prometheus.Histogram
+	appliedCommands  prometheus.Counter
+	electionsWon     prometheus.Counter
+	droppedEnvelopes prometheus.Counter
+	snapshotBytes    prometheus.Counter
+}
+
+func newMetrics(host *Host) *metrics {
+	const prefix = "vulcan_meta_raft_"
+	factory := promauto.With(host.options.Registerer)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help})
+	}
+	addGroupGauge := func(name, help string, isCounted func(Status) bool) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, func() (count float64) {
+			for _, group := range host.ListGroups() {
+				if status := group.GetStatus(); status.HasReplica && isCounted(status) {
+					count++
+				}
+			}
+			return count
+		})
+	}
+	addGroupGauge("replicas", "Groups with a replica on this node.", func(Status) bool { return true })
+	addGroupGauge("leaders", "Groups that this node leads.", func(status Status) bool { return status.IsLeader })
+	addGroupGauge("leaderless_groups", "Replicas that know no leader.", func(status Status) bool { return status.Leader.Node == 0 })
+	return &metrics{
+		logAppendSeconds: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: prefix + "log_append_seconds", Help: "Time to write and sync one record of the shared log.",
+			Buckets: prometheus.ExponentialBuckets(100e-6, 2, 15),
+		}),
+		appliedCommands:  newCounter("applied_commands_total", "Commands applied, as leader or follower."),
+		electionsWon:     newCounter("elections_won_total", "Terms in which this node began to serve a group."),
+		droppedEnvelopes: newCounter("dropped_envelopes_total", "Envelopes dropped because a peer was unreachable or slow."),
+		snapshotBytes:    newCounter("snapshot_sent_bytes_total", "Bytes of snapshots sent."),
+	}
+}

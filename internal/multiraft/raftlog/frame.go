@@ -1,0 +1,126 @@
+package raftlog
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/proto/multiraftpb"
+)
+
+// A segment is a header that is written once, followed by frames. Integers are
+// little-endian.
+//
+//	header: | "VULCANRL" | version (4) | salt (8) | CRC-32C (4) | zeros to 4096 |
+//	frame:  | salt (8) | CRC-32C (4) | length (4) | sequence (8) | LogRecord |
+//
+// A frame's checksum covers everything after it. The salt is random and never
+// leaves the node, so no command can contain something that parses as a frame.
+const (
+	magic              = "VULCANRL"
+	formatVersion      = 1
+	segmentHeaderBytes = 4096
+	frameHeaderBytes   = 24
+)
+
+type salt [8]byte
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func encodeSegmentHeader(salt salt) []byte {
+	header := binary.LittleEndian.AppendUint32([]byte(magic), formatVersion)
+	header = append(header, salt[:]...)
+	return binary.LittleEndian.AppendUint32(header, crc32.Checksum(header, castagnoli))
+}
+
+func decodeSegmentHeader(data []byte) (salt, error) {
+	if len(data) < segmentHeaderBytes || !bytes.HasPrefix(data, []byte(magic)) {
+		return salt{}, fserr.New(fserr.Corrupt, "the file is not a Raft log segment")
+	}
+	if version := binary.LittleEndian.Uint32(data[8:]); version != formatVersion {
+		return salt{}, fmt.Errorf("unknown Raft log format version %d, expected %d", version, formatVersion)
+	}
+	found := salt(data[12:])
+	if !bytes.HasPrefix(data, encodeSegmentHeader(found)) {
+		return salt{}, fserr.New(fserr.Corrupt, "the segment header has a wrong checksum")
+	}
+	return found, nil
+}
+
+// encodeFrame returns the frame of record, in buffer if that is large enough.
+func encodeFrame(buffer []byte, salt salt, sequence uint64, record *multiraftpb.LogRecord) ([]byte, error) {
+	length := record.SizeVT()
+	buffer = slices.Grow(buffer[:0], frameHeaderBytes+length)[:frameHeaderBytes+length]
+	if _, err := record.MarshalToSizedBufferVT(buffer[frameHeaderBytes:]); err != nil {
+		return nil, err
+	}
+	copy(buffer, salt[:])
+	binary.LittleEndian.PutUint32(buffer[12:], uint32(length))
+	binary.LittleEndian.PutUint64(buffer[16:], sequence)
+	binary.LittleEndian.PutUint32(buffer[8:], crc32.Checksum(buffer[12:], castagnoli))
+	return buffer, nil
+}
+
+// frame is a whole frame with a valid checksum.
+type frame []byte
+
+func (f frame) getSequence() uint64 { return binary.LittleEndian.Uint64(f[16:]) }
+
+// decodeFrame returns the frame at the start of data, or nil.
+func decodeFrame(data []byte, salt salt) frame {
+	if len(data) < frameHeaderBytes || !bytes.HasPrefix(data, salt[:]) {
+		return nil
+	}
+	end := frameHeaderBytes + uint64(binary.LittleEndian.Uint32(data[12:]))
+	if end > uint64(len(data)) || binary.LittleEndian.Uint32(data[8:]) != crc32.Checksum(data[12:end], castagnoli) {
+		return nil
+	}
+	return data[:end]
+}
+
+// parsedSegment is the content of one segment.
+type parsedSegment struct {
+	salt salt
+	// frames start after the header and have consecutive sequence numbers.
+	frames    []frame
+	endOffset int64
+	// strandedSequence is the highest sequence number of a frame after
+	// endOffset. Such frames normally remain from the segment's previous use.
+	strandedSequence uint64
+}
+
+func (s *parsedSegment) getLastSequence() uint64 {
+	if len(s.frames) == 0 {
+		return 0
+	}
+	return s.frames[len(s.frames)-1].getSequence()
+}
+
+func parseSegment(data []byte) (*parsedSegment, error) {
+	salt, err := decodeSegmentHeader(data)
+	if err != nil {
+		return nil, err
+	}
+	segment := &parsedSegment{salt: salt}
+	rest := data[segmentHeaderBytes:]
+	for {
+		next := decodeFrame(rest, salt)
+		if next == nil || len(segment.frames) > 0 && next.getSequence() != segment.getLastSequence()+1 {
+			break
+		}
+		segment.frames = append(segment.frames, next)
+		rest = rest[len(next):]
+	}
+	segment.endOffset = int64(len(data) - len(rest))
+	for offset := bytes.Index(rest, salt[:]); offset >= 0; offset = bytes.Index(rest, salt[:]) {
+		stranded := decodeFrame(rest[offset:], salt)
+		if stranded != nil {
+			segment.strandedSequence = max(segment.strandedSequence, stranded.getSequence())
+		}
+		rest = rest[offset+max(len(stranded), 1):]
+	}
+	return segment, nil
+}

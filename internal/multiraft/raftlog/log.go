@@ -1,0 +1,196 @@
+// Package raftlog stores the Raft logs of all groups of a node as one sequence
+// of records, with one write and one fdatasync per record.
+//
+// The log alternates between two segment files that are filled with zeros when
+// they are created. An append therefore overwrites allocated blocks, and its
+// fdatasync does not wait for the file system's journal.
+//
+// Invariants:
+//   - A record is written only when its predecessor is durable, so only the last
+//     record can be torn. Any other damage is reported as corruption.
+//   - The caller switches segments with a record that restates all live state,
+//     and only when it no longer needs the segment that is then overwritten.
+package raftlog
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/proto/multiraftpb"
+)
+
+const (
+	zeroFillChunkBytes     = 64 << 10
+	maxRetainedBufferBytes = 1 << 20
+)
+
+// Log is the writer of the shared log. It is not safe for concurrent use.
+type Log struct {
+	segments     [2]segment
+	currentIndex int
+	offset       int64
+	sequence     uint64
+	buffer       []byte
+}
+
+type segment struct {
+	file vfs.File
+	salt salt
+}
+
+// Open opens the log in an existing directory and returns its content. If there
+// is no log, it creates one with two segments of segmentBytes each.
+func Open(fileSystem vfs.FS, directory string, segmentBytes int64) (*Log, *State, error) {
+	log := new(Log)
+	state, err := log.open(fileSystem, directory, segmentBytes)
+	if err != nil {
+		return nil, nil, errors.Join(fmt.Errorf("open the Raft log in %s: %w", directory, err), log.Close())
+	}
+	return log, state, nil
+}
+
+func getSegmentPath(fileSystem vfs.FS, directory string, index int) string {
+	return fileSystem.PathJoin(directory, fmt.Sprintf("segment-%d.log", index))
+}
+
+func (log *Log) open(fileSystem vfs.FS, directory string, segmentBytes int64) (*State, error) {
+	var parsed [2]*parsedSegment
+	for index := range parsed {
+		path := getSegmentPath(fileSystem, directory, index)
+		_, err := fileSystem.Stat(path)
+		if errors.Is(err, fs.ErrNotExist) && (index == 0 || len(parsed[0].frames) == 0) {
+			err = createSegment(fileSystem, path, segmentBytes)
+		}
+		if err == nil {
+			parsed[index], err = log.segments[index].open(fileSystem, path)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("segment %d: %w", index, err)
+		}
+	}
+	if err := SyncDirectory(fileSystem, directory); err != nil {
+		return nil, err
+	}
+	if parsed[1].getLastSequence() > parsed[0].getLastSequence() {
+		log.currentIndex = 1
+	}
+	current := parsed[log.currentIndex]
+	state, err := replaySegments(parsed[1-log.currentIndex], current)
+	if err != nil {
+		return nil, err
+	}
+	log.offset, log.sequence = current.endOffset, state.Sequence
+	if len(current.frames) == 0 {
+		return state, nil
+	}
+	// The previous process may have ended before the last frame's fdatasync, or
+	// after a failed one, which leaves its pages clean but not durable.
+	last := current.frames[len(current.frames)-1]
+	return state, log.writeDurably(last, log.offset-int64(len(last)))
+}
+
+func (s *segment) open(fileSystem vfs.FS, path string) (_ *parsedSegment, err error) {
+	if s.file, err = fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err != nil {
+		return nil, err
+	}
+	info, err := s.file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, info.Size())
+	if _, err := io.ReadFull(s.file, data); err != nil {
+		return nil, err
+	}
+	parsed, err := parseSegment(data)
+	if err != nil {
+		return nil, err
+	}
+	s.salt = parsed.salt
+	return parsed, nil
+}
+
+func createSegment(fileSystem vfs.FS, path string, segmentBytes int64) error {
+	temporaryPath := path + ".tmp"
+	file, err := fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(fillSegment(file, max(segmentBytes, segmentHeaderBytes)), file.Close()); err != nil {
+		return err
+	}
+	return fileSystem.Rename(temporaryPath, path)
+}
+
+func fillSegment(file vfs.File, segmentBytes int64) error {
+	zeros := make([]byte, min(zeroFillChunkBytes, segmentBytes))
+	for remaining := segmentBytes; remaining > 0; remaining -= zeroFillChunkBytes {
+		if _, err := file.Write(zeros[:min(remaining, zeroFillChunkBytes)]); err != nil {
+			return err
+		}
+	}
+	var salt salt
+	rand.Read(salt[:])
+	if _, err := file.WriteAt(encodeSegmentHeader(salt), 0); err != nil {
+		return err
+	}
+	return file.Sync()
+}
+
+// SyncDirectory makes the entries of directory durable.
+func SyncDirectory(fileSystem vfs.FS, directory string) error {
+	file, err := fileSystem.OpenDir(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// Append makes record durable. If switchesSegment is true, record becomes the
+// first of the other segment. Append returns the number of bytes in use in the
+// record's segment. After an error, the log may only be closed.
+func (log *Log) Append(record *multiraftpb.LogRecord, switchesSegment bool) (usedBytes int64, err error) {
+	if switchesSegment {
+		log.currentIndex, log.offset = 1-log.currentIndex, segmentHeaderBytes
+	}
+	log.sequence++
+	frame, err := encodeFrame(log.buffer, log.segments[log.currentIndex].salt, log.sequence, record)
+	if err == nil {
+		err = log.writeDurably(frame, log.offset)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("append record %d to the Raft log: %w", log.sequence, err)
+	}
+	if cap(frame) <= maxRetainedBufferBytes {
+		log.buffer = frame
+	}
+	log.offset += int64(len(frame))
+	return log.offset, nil
+}
+
+func (log *Log) writeDurably(data []byte, offset int64) error {
+	file := log.segments[log.currentIndex].file
+	if _, err := file.WriteAt(data, offset); err != nil {
+		return err
+	}
+	return file.SyncData()
+}
+
+// Close closes the segments.
+func (log *Log) Close() (err error) {
+	for _, segment := range log.segments {
+		if segment.file != nil {
+			err = errors.Join(err, segment.file.Close())
+		}
+	}
+	return err
+}
+
+func newCorruptionError(format string, arguments ...any) error {
+	return fserr.New(fserr.Corrupt, format+"; empty the data directory to rebuild this node from its peers", arguments...)
+}

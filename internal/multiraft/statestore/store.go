@@ -1,0 +1,167 @@
+// Package statestore keeps the applied state of all groups of a node in one
+// Pebble database.
+//
+// The database has no write-ahead log, because the Raft log has that role. Each
+// batch records its group's applied index, so whatever prefix of the batches a
+// crash leaves tells from where to apply again.
+//
+//	group (4) | 0x00       -> replica id, applied index and term (8 each)
+//	group (4) | 0x00 | 'c' -> Configuration
+//	group (4) | 0x01 | ... -> the state machine's keys
+package statestore
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/proto/multiraftpb"
+)
+
+const positionBytes = 24
+
+// Options configures a Store.
+type Options struct {
+	FS            vfs.FS
+	Directory     string
+	CacheBytes    int64
+	MemTableBytes int64
+	Logger        *slog.Logger
+}
+
+// Store is the database. Its methods are safe for concurrent use, but the jobs
+// of one group must run one at a time.
+type Store struct {
+	db               *pebble.DB
+	options          *pebble.Options
+	stagingDirectory string
+	stagedFileCount  atomic.Uint64
+}
+
+// AppliedState describes the keys of a group. It is all zero if there are none.
+type AppliedState struct {
+	// ReplicaID is the replica that wrote the keys.
+	ReplicaID uint64
+	// Index and Term are those of the last applied entry.
+	Index, Term   uint64
+	Configuration *multiraftpb.Configuration
+}
+
+// Open opens or creates the database.
+func Open(options Options) (*Store, error) {
+	store := &Store{options: newPebbleOptions(options), stagingDirectory: options.FS.PathJoin(options.Directory, "staging")}
+	var err error
+	// Pebble locks its directory, so it must be open before anything is removed.
+	if store.db, err = pebble.Open(options.FS.PathJoin(options.Directory, "state"), store.options); err != nil {
+		return nil, fmt.Errorf("open the database in %s: %w", options.Directory, err)
+	}
+	if err := errors.Join(options.FS.RemoveAll(store.stagingDirectory), options.FS.MkdirAll(store.stagingDirectory, 0o700)); err != nil {
+		return nil, errors.Join(err, store.db.Close())
+	}
+	return store, nil
+}
+
+func newPebbleOptions(options Options) *pebble.Options {
+	result := &pebble.Options{
+		FS:                          options.FS,
+		Logger:                      pebbleLogger{options.Logger},
+		FormatMajorVersion:          pebble.FormatColumnarBlocks,
+		DisableWAL:                  true,
+		CacheSize:                   options.CacheBytes,
+		MemTableSize:                uint64(options.MemTableBytes),
+		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       4,
+		L0StopWritesThreshold:       100,
+		LBaseMaxBytes:               256 << 20,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, min(4, max(1, runtime.GOMAXPROCS(0)/2)) },
+	}
+	// An ingestion that is queued behind memtables relies on the write-ahead log.
+	result.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	result.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	result.EnsureDefaults()
+	return result
+}
+
+// GetDB returns the database, for reading.
+func (store *Store) GetDB() *pebble.DB { return store.db }
+
+// Flush makes every completed job durable.
+func (store *Store) Flush() error { return store.db.Flush() }
+
+// Close closes the database without a flush.
+func (store *Store) Close() error { return store.db.Close() }
+
+// ReadAppliedState returns the applied state of a group that has no running job.
+func (store *Store) ReadAppliedState(group base.GroupID) (AppliedState, error) {
+	iterator, err := store.newGroupIterator(group)
+	if err != nil {
+		return AppliedState{}, err
+	}
+	state, err := readAppliedState(iterator, group)
+	return state, errors.Join(err, iterator.Close())
+}
+
+func (store *Store) newGroupIterator(group base.GroupID) (*pebble.Iterator, error) {
+	return store.db.NewIter(&pebble.IterOptions{LowerBound: makeKey(group, appliedStateTag), UpperBound: makeKey(group, endTag)})
+}
+
+// readAppliedState reads the first two keys of a group.
+func readAppliedState(iterator *pebble.Iterator, group base.GroupID) (AppliedState, error) {
+	if !iterator.First() {
+		return AppliedState{}, iterator.Error()
+	}
+	position := iterator.Value()
+	if len(position) != positionBytes {
+		return AppliedState{}, fserr.New(fserr.Corrupt, "the applied position of group %d has %d bytes", group, len(position))
+	}
+	state := AppliedState{
+		ReplicaID:     binary.BigEndian.Uint64(position),
+		Index:         binary.BigEndian.Uint64(position[8:]),
+		Term:          binary.BigEndian.Uint64(position[16:]),
+		Configuration: new(multiraftpb.Configuration),
+	}
+	if !iterator.Next() {
+		return state, errors.Join(iterator.Error(), fserr.New(fserr.Corrupt, "group %d has no configuration", group))
+	}
+	return state, state.Configuration.UnmarshalVT(iterator.Value())
+}
+
+// writeAppliedState writes state in key order. It omits a nil Configuration.
+func writeAppliedState(set func(key, value []byte) error, group base.GroupID, state AppliedState) error {
+	key := makeKey(group, appliedStateTag)
+	position := make([]byte, positionBytes)
+	binary.BigEndian.PutUint64(position, state.ReplicaID)
+	binary.BigEndian.PutUint64(position[8:], state.Index)
+	binary.BigEndian.PutUint64(position[16:], state.Term)
+	if err := set(key, position); err != nil || state.Configuration == nil {
+		return err
+	}
+	configuration, err := state.Configuration.MarshalVT()
+	if err != nil {
+		return err
+	}
+	return set(append(key, 'c'), configuration)
+}
+
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.logger.Debug("pebble: " + fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.logger.Error("pebble: " + fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	panic("pebble: " + fmt.Sprintf(format, arguments...))
+}
