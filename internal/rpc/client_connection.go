@@ -74,6 +74,8 @@ func (c *clientConnection) closeIfIdle() bool {
 
 // call sends a request and returns its response or error frame.
 func (c *clientConnection) call(ctx context.Context, method MethodID, request Message, payload []byte) (frame, error) {
+	c.callCount.Add(1)
+	defer c.callCount.Add(-1)
 	replies := make(chan frame, 1)
 	c.mu.Lock()
 	if err := c.mu.err; err != nil {

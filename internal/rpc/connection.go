@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/bufpool"
@@ -18,6 +19,9 @@ const (
 	handshakeTimeout = 10 * time.Second
 	// bulkReadBytes is the size from which a frame is read through a large buffer.
 	bulkReadBytes = 48 << 10
+	// From batchingCallCount calls in flight, saving system calls matters more
+	// than the latency of one frame.
+	batchingCallCount = 8
 )
 
 // connection exchanges frames with one authenticated peer. Any goroutine may
@@ -27,6 +31,9 @@ type connection struct {
 	tls    *tls.Conn
 	peer   pki.Principal
 	clock  *hlc.Clock
+
+	// callCount is the number of calls in flight.
+	callCount atomic.Int32
 
 	// writeMutex keeps the records of one frame together. It is held while
 	// encrypting, never while waiting for the network.
@@ -98,11 +105,17 @@ func (c *connection) writeFrame(ctx context.Context, h header, message Message, 
 		_, err = c.tls.Write(payload)
 	}
 	c.writeMutex.Unlock()
-	c.socket.flush()
+	c.socket.flush(c.isBusy())
 	return err
 }
 
+// isBusy reports whether further frames are likely to follow at once.
+func (c *connection) isBusy() bool {
+	return c.callCount.Load() >= batchingCallCount
+}
+
 func (c *connection) readHeader() (header, error) {
+	c.socket.expectsBulk = c.isBusy()
 	if _, err := io.ReadFull(c.tls, c.headerBuffer[:]); err != nil {
 		return header{}, err
 	}
@@ -141,9 +154,8 @@ func (c *connection) readBytes(byteCount uint32) ([]byte, error) {
 		return nil, nil
 	}
 	buffer := bufpool.Get(int(byteCount))
-	c.socket.isReadingBulk = byteCount >= bulkReadBytes
+	c.socket.expectsBulk = byteCount >= bulkReadBytes
 	_, err := io.ReadFull(c.tls, buffer)
-	c.socket.isReadingBulk = false
 	return buffer, err
 }
 

@@ -127,13 +127,12 @@ func (c *serverConnection) deliverMessage(h header) error {
 func (c *serverConnection) admitCall(h header) error {
 	handler, refusal := c.findHandler(h)
 	c.mu.Lock()
-	callCount := len(c.mu.cancelByCallID)
 	_, isDuplicate := c.mu.cancelByCallID[h.callID]
 	c.mu.Unlock()
 	if isDuplicate {
 		return fserr.New(fserr.Invalid, "call id %d is already in flight", h.callID)
 	}
-	if refusal == nil && callCount >= maxCallsInFlight {
+	if callCount := c.callCount.Load(); refusal == nil && callCount >= maxCallsInFlight {
 		refusal = fserr.New(fserr.Overloaded, "%d calls are in flight on this connection", callCount)
 	}
 	if refusal != nil {
@@ -157,6 +156,7 @@ func (c *serverConnection) admitCall(h header) error {
 	c.mu.cancelByCallID[h.callID] = call.cancel
 	c.mu.Unlock()
 	c.running.Add(1)
+	c.callCount.Add(1)
 	c.server.dispatch(call)
 	return nil
 }
@@ -203,6 +203,7 @@ func (call *serverCall) readRequest(h header) (err error) {
 func (call *serverCall) run() {
 	c, h := call.connection, call.request.header
 	defer c.running.Done()
+	defer c.callCount.Add(-1)
 	response, payload, err := call.handler.serve(call.ctx, &call.request)
 	call.request.release()
 	c.budget.Release(int64(h.messageBytes + h.payloadBytes))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"runtime"
 	"sync"
 	"syscall"
 	"time"
@@ -38,9 +39,9 @@ type socket struct {
 	isHandshaking bool
 
 	// The reader's state.
-	isReadingBulk bool
-	readBuffer    []byte
-	unread        []byte // the tail of readBuffer
+	expectsBulk bool
+	readBuffer  []byte
+	unread      []byte // the tail of readBuffer
 
 	mu struct {
 		sync.Mutex
@@ -68,7 +69,7 @@ func newSocket(connection *net.TCPConn) (*socket, error) {
 
 func (s *socket) Read(destination []byte) (int, error) {
 	if len(s.unread) == 0 {
-		if !s.isReadingBulk {
+		if !s.expectsBulk {
 			return s.Conn.Read(destination)
 		}
 		s.readBuffer = bufpool.Get(largeChunkBytes)
@@ -106,19 +107,25 @@ func (s *socket) Write(ciphertext []byte) (int, error) {
 	isChunkFull := len(s.mu.chunks[last]) >= largeChunkBytes
 	s.mu.Unlock()
 	if isChunkFull || s.isHandshaking {
-		s.flush()
+		s.flush(false)
 	}
 	return len(ciphertext), nil
 }
 
-// flush starts the transmission of everything queued, without blocking.
-func (s *socket) flush() {
+// flush starts the transmission of everything queued, without blocking. With
+// expectsMore, it first lets the other runnable senders join the system call.
+func (s *socket) flush(expectsMore bool) {
 	s.mu.Lock()
 	if s.mu.isFlushing || len(s.mu.chunks) == 0 {
 		s.mu.Unlock()
 		return
 	}
 	s.mu.isFlushing = true
+	if expectsMore {
+		s.mu.Unlock()
+		runtime.Gosched()
+		s.mu.Lock()
+	}
 	batch := s.mu.chunks
 	s.mu.chunks = nil
 	s.mu.Unlock()
