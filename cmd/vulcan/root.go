@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"io"
 	"os"
@@ -89,6 +90,17 @@ func newParentCommand(name, summary string, subcommands ...*cobra.Command) *cobr
 
 func (o *globalOptions) loadConfig() (*config.File, error) {
 	return config.Load(o.configPath)
+}
+
+// withConfig adapts a function of the configuration to cobra's RunE.
+func (o *globalOptions) withConfig(run func(context.Context, *config.File) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, _ []string) error {
+		file, err := o.loadConfig()
+		if err != nil {
+			return err
+		}
+		return run(command.Context(), file)
+	}
 }
 
 // printResult writes result to stdout: as JSON with --json, and otherwise

@@ -73,7 +73,7 @@ func Load(path string) (*File, error) {
 }
 
 func (f *File) listPathFields() []*string {
-	return []*string{&f.CredentialsFile, &f.AuthorityFile, &f.DataDirectory, &f.Mount.Path}
+	return []*string{&f.CredentialsFile, &f.AuthorityFile, &f.DataDirectory, &f.Mount.Path, &f.Client.DiskCacheDirectory}
 }
 
 // Validate checks the keys that every role shares.

@@ -19,22 +19,28 @@ type Meta struct {
 // Storage is the [storage] section, which storage nodes read.
 type Storage struct {
 	Capacity ByteSize `toml:"capacity,omitempty"`
+	// BackgroundRate is per second.
+	BackgroundRate ByteSize `toml:"background_rate,omitempty"`
+	ScrubPeriod    Duration `toml:"scrub_period,omitempty"`
 }
 
 // Client is the [client] section, which mounts, commands and the Go API read.
 type Client struct {
-	Timeout         Duration `toml:"timeout,omitempty"`
-	CacheSize       ByteSize `toml:"cache_size,omitempty"`
-	WriteBufferSize ByteSize `toml:"write_buffer_size,omitempty"`
+	Timeout            Duration `toml:"timeout,omitempty"`
+	CacheSize          ByteSize `toml:"cache_size,omitempty"`
+	WriteBufferSize    ByteSize `toml:"write_buffer_size,omitempty"`
+	DiskCacheDirectory string   `toml:"disk_cache_directory,omitempty"`
+	DiskCacheSize      ByteSize `toml:"disk_cache_size,omitempty"`
 }
 
 // Mount is the [mount] section.
 type Mount struct {
-	Path         string `toml:"path,omitempty"`
-	Subdirectory string `toml:"subdirectory,omitempty"`
-	ReadOnly     bool   `toml:"read_only,omitempty"`
-	RootSquash   bool   `toml:"root_squash,omitempty"`
-	AllowOther   bool   `toml:"allow_other,omitempty"`
-	AllowSetID   bool   `toml:"allow_suid,omitempty"`
-	AllowDevices bool   `toml:"allow_devices,omitempty"`
+	Path          string `toml:"path,omitempty"`
+	Subdirectory  string `toml:"subdirectory,omitempty"`
+	ReadOnly      bool   `toml:"read_only,omitempty"`
+	RootSquash    bool   `toml:"root_squash,omitempty"`
+	AllowOther    bool   `toml:"allow_other,omitempty"`
+	AllowSetID    bool   `toml:"allow_suid,omitempty"`
+	AllowDevices  bool   `toml:"allow_devices,omitempty"`
+	TraceRequests bool   `toml:"trace_requests,omitempty"`
 }

@@ -45,6 +45,8 @@ type Node struct {
 	Host string `json:"host"`
 	// Address is where other processes reach the node.
 	Address string `json:"address"`
+	// MetricsAddress is on the loopback interface of the node's host.
+	MetricsAddress string `json:"metrics_address"`
 }
 
 type manifest struct {

@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -8,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/vulcan-fs/vulcan/internal/config"
 	"github.com/vulcan-fs/vulcan/internal/enrollment"
@@ -84,6 +86,7 @@ func (c *Cluster) assignNodes(spec Spec) ([]Node, error) {
 	takenAddresses := make(map[string]bool)
 	for _, node := range nodes {
 		takenAddresses[node.Address] = true
+		takenAddresses[strings.Replace(node.MetricsAddress, LoopbackHost, node.Host, 1)] = true
 	}
 	for _, tier := range []struct {
 		Tier
@@ -99,11 +102,12 @@ func (c *Cluster) assignNodes(spec Spec) ([]Node, error) {
 			if len(tier.Hosts) > 0 {
 				node.Host = tier.Hosts[index%len(tier.Hosts)]
 			}
-			var err error
-			if node.Address, err = chooseAddress(node.Host, takenAddresses); err != nil {
+			port, portErr := reservePort(node.Host, takenAddresses)
+			metricsPort, metricsPortErr := reservePort(node.Host, takenAddresses)
+			if err := cmp.Or(portErr, metricsPortErr); err != nil {
 				return nil, err
 			}
-			takenAddresses[node.Address] = true
+			node.Address, node.MetricsAddress = net.JoinHostPort(node.Host, port), net.JoinHostPort(LoopbackHost, metricsPort)
 			nodes = append(nodes, node)
 		}
 	}
@@ -112,9 +116,9 @@ func (c *Cluster) assignNodes(spec Spec) ([]Node, error) {
 	return added, nil
 }
 
-// chooseAddress returns a free port of the loopback host, and for another host
+// reservePort returns a free port of the loopback host, and for another host
 // the first port that no node has.
-func chooseAddress(host string, takenAddresses map[string]bool) (string, error) {
+func reservePort(host string, takenAddresses map[string]bool) (string, error) {
 	for attempt := range maxNodeCount {
 		port := FirstRemotePort + attempt
 		if host == LoopbackHost {
@@ -122,7 +126,8 @@ func chooseAddress(host string, takenAddresses map[string]bool) (string, error) 
 		}
 		address := net.JoinHostPort(host, strconv.Itoa(port))
 		if !takenAddresses[address] && (host != LoopbackHost || canListen(address)) {
-			return address, nil
+			takenAddresses[address] = true
+			return strconv.Itoa(port), nil
 		}
 	}
 	return "", fmt.Errorf("no free port on host %s", host)
@@ -148,10 +153,11 @@ func (c *Cluster) saveNodes(nodes []Node, spec Spec) error {
 	for _, node := range nodes {
 		// Relative paths let the directory be copied to other machines.
 		file := config.File{
-			MetaAddresses: adminFile.MetaAddresses,
-			Address:       node.Address,
-			FailureDomain: node.Host,
-			DataDirectory: filepath.Join("..", "data", node.Name),
+			MetaAddresses:  adminFile.MetaAddresses,
+			Address:        node.Address,
+			FailureDomain:  node.Host,
+			MetricsAddress: node.MetricsAddress,
+			DataDirectory:  filepath.Join("..", "data", node.Name),
 		}
 		if node.Role == RoleMount {
 			file.Mount.Path = filepath.Join("..", "mnt", node.Name)

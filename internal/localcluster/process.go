@@ -19,10 +19,11 @@ type Process struct {
 	Name string `json:"name"`
 	Role Role   `json:"role"`
 	// PID is 0 if the node is not running.
-	PID           int    `json:"pid"`
-	Address       string `json:"address"`
-	DataDirectory string `json:"data_dir"`
-	MountPath     string `json:"mount_path"`
+	PID            int    `json:"pid"`
+	Address        string `json:"address"`
+	DataDirectory  string `json:"data_dir"`
+	MountPath      string `json:"mount_path"`
+	MetricsAddress string `json:"metrics_address"`
 }
 
 // ListProcesses describes nodes.
@@ -33,7 +34,10 @@ func (c *Cluster) ListProcesses(nodes []Node) ([]Process, error) {
 		if err != nil {
 			return nil, err
 		}
-		processes[index] = Process{node.Name, node.Role, pid, node.Address, c.GetDataDirectory(node), c.GetMountPath(node)}
+		processes[index] = Process{
+			Name: node.Name, Role: node.Role, PID: pid, Address: node.Address,
+			DataDirectory: c.GetDataDirectory(node), MountPath: c.GetMountPath(node), MetricsAddress: node.MetricsAddress,
+		}
 	}
 	return processes, nil
 }
@@ -65,6 +69,11 @@ func (c *Cluster) GetPID(node Node) (int, error) {
 func (c *Cluster) StartNode(node Node) error {
 	for _, directory := range []string{filepath.Dir(c.getPIDPath(node)), filepath.Dir(c.GetLogPath(node))} {
 		if err := os.MkdirAll(directory, 0o755); err != nil {
+			return err
+		}
+	}
+	if node.Role == RoleMount {
+		if err := c.createMountPoint(node); err != nil {
 			return err
 		}
 	}

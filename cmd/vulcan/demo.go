@@ -1,0 +1,64 @@
+package main
+
+import (
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vulcan-fs/vulcan/internal/bench"
+	"github.com/vulcan-fs/vulcan/internal/localcluster"
+	"github.com/vulcan-fs/vulcan/internal/mount"
+)
+
+const (
+	demoScale    = 0.125
+	demoJobCount = 400
+)
+
+var demoSpec = localcluster.Spec{
+	Meta:    localcluster.Tier{Count: 3},
+	Storage: localcluster.Tier{Count: 6},
+	Mount:   localcluster.Tier{Count: 4},
+}
+
+func init() { registerCommand(groupLocal, newDemoCommand) }
+
+func newDemoCommand(options *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:   "demo",
+		Short: "Run a small pipeline wave on a temporary cluster",
+		Long:  "Start a cluster under $TMPDIR, run verified pipeline jobs through its mounts,\nprint the result and delete the cluster. It needs FUSE and 4 GB of disk.",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := mount.CheckSupport(); err != nil {
+				return err
+			}
+			fmt.Fprintf(os.Stderr, "Starting %d metadata nodes, %d storage nodes and %d mounts for a wave of %d jobs.\n",
+				demoSpec.Meta.Count, demoSpec.Storage.Count, demoSpec.Mount.Count, demoJobCount)
+			return localcluster.RunTemporary(command.Context(), os.TempDir(), demoSpec, func(cluster *localcluster.Cluster) error {
+				bar := newProgressBar("", -1)
+				report, err := bench.Run(command.Context(), "wave", bench.Options{
+					Mounts:   cluster.ListMountPaths(cluster.Nodes),
+					Scale:    demoScale,
+					JobCount: demoJobCount,
+					Progress: func(progress bench.Progress) {
+						if progress.Done == 0 {
+							_ = bar.Clear()
+							bar = newProgressBar(progress.Stage, int64(progress.Total))
+						}
+						_ = bar.Set(progress.Done)
+					},
+				})
+				_ = bar.Clear()
+				if err != nil {
+					return err
+				}
+				if err := options.printResult(report, report.WriteText); err != nil {
+					return err
+				}
+				return report.Err()
+			})
+		},
+	}
+}

@@ -1,0 +1,50 @@
+package main
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vulcan-fs/vulcan/internal/config"
+	"github.com/vulcan-fs/vulcan/internal/daemon"
+)
+
+func init() { registerCommand(groupNodes, newMountCommand) }
+
+func newMountCommand(options *globalOptions) *cobra.Command {
+	var (
+		flagValues   config.Mount
+		isBackground bool
+	)
+	command := &cobra.Command{
+		Use:   "mount [PATH]",
+		Short: "Mount the file system, in the foreground",
+		Long: `Mount the file system at PATH, or at the configuration's mount.path, and serve
+it until it is unmounted. SIGTERM unmounts; files that are open keep working
+until they are closed. The flags add to the configuration's [mount] section.`,
+		Example: "  vulcan mount --config /etc/vulcan/mount.toml\n  vulcan mount --background --read-only --subdirectory /references /mnt/references",
+		Args:    cobra.MaximumNArgs(1),
+	}
+	command.RunE = options.withConfig(func(ctx context.Context, file *config.File) error {
+		if isBackground && !daemon.IsBackgroundChild() {
+			return daemon.StartInBackground(ctx)
+		}
+		section := &file.Mount
+		section.Path = cmp.Or(command.Flags().Arg(0), section.Path)
+		section.Subdirectory = cmp.Or(flagValues.Subdirectory, section.Subdirectory)
+		section.ReadOnly = section.ReadOnly || flagValues.ReadOnly
+		section.RootSquash = section.RootSquash || flagValues.RootSquash
+		section.AllowSetID = section.AllowSetID || flagValues.AllowSetID
+		section.AllowDevices = section.AllowDevices || flagValues.AllowDevices
+		return daemon.RunMount(ctx, file, daemon.ReportReady)
+	})
+	flags := command.Flags()
+	flags.BoolVar(&isBackground, "background", false, "return once the file system is mounted")
+	flags.StringVar(&flagValues.Subdirectory, "subdirectory", "", "mount only this `directory` of the namespace")
+	flags.BoolVar(&flagValues.ReadOnly, "read-only", false, "refuse writes")
+	flags.BoolVar(&flagValues.RootSquash, "root-squash", false, "give root the permissions of user 65534")
+	flags.BoolVar(&flagValues.AllowSetID, "allow-suid", false, "honour setuid and setgid programs")
+	flags.BoolVar(&flagValues.AllowDevices, "allow-devices", false, "honour device files")
+	return command
+}

@@ -1,0 +1,60 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"github.com/vulcan-fs/vulcan/internal/config"
+	"github.com/vulcan-fs/vulcan/internal/fsclient"
+	"github.com/vulcan-fs/vulcan/internal/mount"
+	"github.com/vulcan-fs/vulcan/internal/pki"
+)
+
+// RunMount serves a mount until it is unmounted. It calls onMounted once the
+// mount serves. When ctx ends it unmounts, and goes on serving the files that
+// are still open, so that their writes are saved.
+func RunMount(ctx context.Context, file *config.File, onMounted func()) error {
+	if file.Mount.Path == "" {
+		return errors.New("no mount point: pass a path or set the key mount.path")
+	}
+	if err := os.Mkdir(file.Mount.Path, 0o755); err != nil && !errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("create the mount point: %w", err)
+	}
+	return runProcess(ctx, file, pki.RoleClient|pki.RoleAdmin, func(p *process) error {
+		clientOptions := fsclient.NewOptions(file, p.endpoint)
+		clientOptions.Logger, clientOptions.Registerer = p.logger, p.registry
+		client, err := fsclient.New(ctx, clientOptions)
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		server, err := mount.Start(client, mount.Options{
+			Path:          file.Mount.Path,
+			Subdirectory:  file.Mount.Subdirectory,
+			ReadOnly:      file.Mount.ReadOnly,
+			RootSquash:    file.Mount.RootSquash,
+			AllowOther:    file.Mount.AllowOther,
+			AllowSetID:    file.Mount.AllowSetID,
+			AllowDevices:  file.Mount.AllowDevices,
+			TraceRequests: file.Mount.TraceRequests,
+			Logger:        p.logger,
+			Registerer:    p.registry,
+		})
+		if err != nil {
+			return err
+		}
+		p.logger.Info("mounted", "path", file.Mount.Path)
+		onMounted()
+		stop := context.AfterFunc(ctx, func() {
+			if err := server.Unmount(); err != nil {
+				p.logger.Error("unmount failed", "error", err)
+			}
+		})
+		defer stop()
+		server.Wait()
+		return nil
+	})
+}

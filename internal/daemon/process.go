@@ -1,0 +1,113 @@
+// Package daemon runs one node in the foreground. It turns a configuration
+// file into the options of a role, and supplies what all roles share: logging,
+// credentials and their renewal, metrics and listeners.
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/vulcan-fs/vulcan/internal/config"
+	"github.com/vulcan-fs/vulcan/internal/enrollment"
+	"github.com/vulcan-fs/vulcan/internal/pki"
+	"github.com/vulcan-fs/vulcan/internal/proto/nodepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/version"
+)
+
+// process holds the resources that every role needs.
+type process struct {
+	file     *config.File
+	endpoint *rpc.Endpoint
+	logger   *slog.Logger
+	registry *prometheus.Registry
+}
+
+// runProcess calls run with a process whose certificate has one of roles.
+func runProcess(ctx context.Context, file *config.File, roles pki.Role, run func(*process) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	signal.Ignore(syscall.SIGPIPE) // A closed log pipe must not end the node.
+	endpoint, err := file.NewEndpoint()
+	if err != nil {
+		return err
+	}
+	defer endpoint.Close()
+	if identity := endpoint.Identity; identity.Role&roles == 0 {
+		return fmt.Errorf("credentials_file %s has the role %s, expected %s", file.CredentialsFile, identity.Role, roles)
+	}
+	logger := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: file.LogLevel})).With("node", endpoint.Identity.Name)
+	slog.SetDefault(logger)
+	p := &process{file: file, endpoint: endpoint, logger: logger, registry: newRegistry(endpoint.Identity)}
+
+	metricsListener, err := net.Listen("tcp", cmp.Or(file.MetricsAddress, defaultMetricsAddress))
+	if err != nil {
+		return fmt.Errorf("metrics_address: %w", err)
+	}
+	defer metricsListener.Close()
+	go serveMetrics(metricsListener, p.registry)
+	go enrollment.KeepRenewed(ctx, endpoint, file, logger)
+
+	logger.Info("starting", "version", version.Release, "metrics_address", metricsListener.Addr().String())
+	defer logger.Info("stopped")
+	return run(p)
+}
+
+// listen binds the node's address. Connections wait until serve is called.
+func (p *process) listen() (net.Listener, error) {
+	listener, err := net.Listen("tcp", cmp.Or(p.file.ListenAddress, p.file.Address))
+	if err != nil {
+		return nil, fmt.Errorf("address: %w", err)
+	}
+	return listener, nil
+}
+
+func (p *process) serve(listener net.Listener) {
+	nodepb.Ping.Handle(p.endpoint.Server, func(context.Context, *nodepb.PingRequest) (*nodepb.PingResponse, error) {
+		return &nodepb.PingResponse{Name: p.endpoint.Identity.Name, Version: version.Release}, nil
+	})
+	go p.endpoint.Server.Serve(listener)
+}
+
+// serverNode is a running metadata or storage node.
+type serverNode interface {
+	// Done is closed when the node has failed, and Err says why.
+	Done() <-chan struct{}
+	Err() error
+	Close() error
+}
+
+// runServer runs the node that start returns until ctx ends or the node fails.
+func runServer(ctx context.Context, file *config.File, role pki.Role, start func(*process) (serverNode, error)) error {
+	if file.Address == "" || file.DataDirectory == "" {
+		return fmt.Errorf("a %s node needs the keys address and data_directory", role)
+	}
+	return runProcess(ctx, file, role, func(p *process) error {
+		listener, err := p.listen()
+		if err != nil {
+			return err
+		}
+		defer listener.Close()
+		node, err := start(p)
+		if err != nil {
+			return err
+		}
+		p.serve(listener)
+		var failure error
+		select {
+		case <-ctx.Done():
+		case <-node.Done():
+			failure = node.Err()
+		}
+		p.endpoint.Close()
+		return cmp.Or(failure, node.Close())
+	})
+}

@@ -1,0 +1,28 @@
+package daemon
+
+import (
+	"context"
+
+	"github.com/vulcan-fs/vulcan/internal/config"
+	"github.com/vulcan-fs/vulcan/internal/pki"
+	"github.com/vulcan-fs/vulcan/internal/storage"
+)
+
+// RunStorage runs a storage node until ctx ends or the node fails.
+func RunStorage(ctx context.Context, file *config.File) error {
+	return runServer(ctx, file, pki.RoleStorage, func(p *process) (serverNode, error) {
+		return storage.Start(storage.Options{
+			Name:                     p.endpoint.Identity.Name,
+			Address:                  file.Address,
+			DataDirectory:            file.DataDirectory,
+			FailureDomain:            file.FailureDomain,
+			MetaAddresses:            file.MetaAddresses,
+			Endpoint:                 p.endpoint,
+			Logger:                   p.logger,
+			Registerer:               p.registry,
+			CapacityBytes:            file.Storage.Capacity.Bytes,
+			BackgroundBytesPerSecond: file.Storage.BackgroundRate.Bytes,
+			ScrubPeriod:              file.Storage.ScrubPeriod.Duration,
+		})
+	})
+}
