@@ -2,9 +2,11 @@ package workload
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"strconv"
 
 	"golang.org/x/sys/unix"
@@ -117,7 +119,7 @@ func (w *worker) listInodes(path string, nameCount int) ([]uint64, error) {
 	records := make([]byte, 4096)
 	err := w.withOpenFile(path, unix.O_RDONLY|unix.O_DIRECTORY, func(descriptor int) error {
 		return w.timeCall(func() error {
-			length, err := unix.Getdents(descriptor, records)
+			length, err := readPage(descriptor, records)
 			records = records[:max(length, 0)]
 			return err
 		})
@@ -138,4 +140,20 @@ func (w *worker) listInodes(path string, nameCount int) ([]uint64, error) {
 		inodes[index] = binary.NativeEndian.Uint64(records)
 	}
 	return inodes, nil
+}
+
+// readPage calls getdents with signals blocked. Linux ends the call early when a signal is
+// pending, and the Go runtime signals its threads.
+func readPage(descriptor int, records []byte) (int, error) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var all, previous unix.Sigset_t
+	for index := range all.Val {
+		all.Val[index] = ^all.Val[index]
+	}
+	if err := unix.PthreadSigmask(unix.SIG_BLOCK, &all, &previous); err != nil {
+		return 0, err
+	}
+	length, err := unix.Getdents(descriptor, records)
+	return length, cmp.Or(err, unix.PthreadSigmask(unix.SIG_SETMASK, &previous, nil))
 }
