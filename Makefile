@@ -3,18 +3,37 @@ MODULE := github.com/vulcan-fs/vulcan
 GOLANGCI_LINT_VERSION := v2.15.0
 TOOLS := $(shell go env GOPATH)/bin/vulcan-tools
 GOLANGCI_LINT := $(TOOLS)/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
+SHELL_SCRIPTS := .ci/run packaging/build-deb packaging/mount.vulcan $(wildcard scripts/*)
 
-.PHONY: build lint proto
+.PHONY: build test test-dependencies test-unit test-cluster lint deb proto
 
 build:
 	CGO_ENABLED=0 go build -o bin/vulcan ./cmd/vulcan
 
+# Needs root, which the tests use to mount, switch users and create network namespaces.
+test: test-dependencies
+	$(MAKE) test-unit test-cluster
+
+test-dependencies:
+	scripts/install-test-dependencies
+
+test-unit:
+	go test -race -count 1 -timeout 30m $$(go list ./... | grep -v '^$(MODULE)/test/')
+
+# These packages run clusters of real processes, so they run one at a time.
+test-cluster:
+	go test -count 1 -timeout 30m -p 1 ./test/...
+
 lint: $(GOLANGCI_LINT)
 	go vet $(PACKAGES)
 	$(GOLANGCI_LINT) run --allow-parallel-runners $(PACKAGES)
+	shellcheck $(SHELL_SCRIPTS)
 
 $(GOLANGCI_LINT):
 	GOBIN=$(@D) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
+
+deb: build
+	packaging/build-deb bin/vulcan dist
 
 # Needs protoc (Debian: protobuf-compiler). Imports are relative to internal/proto.
 proto:
