@@ -1,0 +1,131 @@
+package client
+
+import (
+	"context"
+	"io/fs"
+	"syscall"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+)
+
+// Stat describes the file at path.
+func (c *Client) Stat(ctx context.Context, path string) (fs.FileInfo, error) {
+	return c.statPath(ctx, "stat", path, followLink)
+}
+
+// Lstat is Stat that describes a symbolic link itself.
+func (c *Client) Lstat(ctx context.Context, path string) (fs.FileInfo, error) {
+	return c.statPath(ctx, "lstat", path, noFollowLink)
+}
+
+func (c *Client) statPath(ctx context.Context, operation, path string, policy linkPolicy) (fs.FileInfo, error) {
+	state, err := c.resolveCurrentState(ctx, path, policy)
+	if err != nil {
+		return nil, wrapPathError(operation, path, err)
+	}
+	return newFileInfo(path, state.Attributes), nil
+}
+
+// Chmod sets the permission, setuid, setgid and sticky bits.
+func (c *Client) Chmod(ctx context.Context, path string, mode fs.FileMode) error {
+	return c.setAttributes(ctx, "chmod", path, &namespacepb.AttributeChanges{Mode: new(encodePermissions(mode))})
+}
+
+// Chown sets the owner and the group. A negative id is left unchanged.
+func (c *Client) Chown(ctx context.Context, path string, uid, gid int) error {
+	changes := new(namespacepb.AttributeChanges)
+	if uid >= 0 {
+		changes.Uid = new(uint32(uid))
+	}
+	if gid >= 0 {
+		changes.Gid = new(uint32(gid))
+	}
+	return c.setAttributes(ctx, "chown", path, changes)
+}
+
+// Chtimes sets the access and modification times. A zero time is left unchanged.
+func (c *Client) Chtimes(ctx context.Context, path string, accessTime, modificationTime time.Time) error {
+	changes := new(namespacepb.AttributeChanges)
+	if !accessTime.IsZero() {
+		changes.AtimeNs = new(accessTime.UnixNano())
+	}
+	if !modificationTime.IsZero() {
+		changes.MtimeNs = new(modificationTime.UnixNano())
+	}
+	return c.setAttributes(ctx, "chtimes", path, changes)
+}
+
+func (c *Client) setAttributes(ctx context.Context, operation, path string, changes *namespacepb.AttributeChanges) error {
+	state, err := c.resolvePath(ctx, path, followLink)
+	if err == nil {
+		_, err = c.meta.SetAttributes(ctx, c.caller, state.GetInode(), changes)
+	}
+	return wrapPathError(operation, path, err)
+}
+
+// Truncate saves a version of the file that is cut or zero-extended to size.
+func (c *Client) Truncate(ctx context.Context, path string, size int64) error {
+	return wrapPathError("truncate", path, c.truncatePath(ctx, path, size))
+}
+
+func (c *Client) truncatePath(ctx context.Context, path string, size int64) error {
+	if size < 0 {
+		return syscall.EINVAL
+	}
+	state, err := c.resolvePath(ctx, path, followLink)
+	if err != nil {
+		return err
+	}
+	if err := checkRegularFile(state); err != nil {
+		return err
+	}
+	if err := c.checkAccess(state, namespacepb.AccessWrite); err != nil {
+		return err
+	}
+	_, err = c.meta.Truncate(ctx, c.caller, state.GetInode(), uint64(size))
+	return err
+}
+
+// GetXattr returns the value of an extended attribute, or ENODATA.
+func (c *Client) GetXattr(ctx context.Context, path, name string) ([]byte, error) {
+	var value []byte
+	state, err := c.resolvePath(ctx, path, followLink)
+	if err == nil {
+		value, err = c.meta.GetXattr(ctx, c.caller, state.GetInode(), name)
+	}
+	return value, wrapPathError("getxattr", path, err)
+}
+
+// ListXattrs returns the names of the extended attributes, sorted.
+func (c *Client) ListXattrs(ctx context.Context, path string) ([]string, error) {
+	var rawNames [][]byte
+	state, err := c.resolvePath(ctx, path, followLink)
+	if err == nil {
+		rawNames, err = c.meta.ListXattrs(ctx, state.GetInode())
+	}
+	var names []string
+	for _, name := range rawNames {
+		names = append(names, string(name))
+	}
+	return names, wrapPathError("listxattr", path, err)
+}
+
+// SetXattr creates or replaces an extended attribute.
+func (c *Client) SetXattr(ctx context.Context, path, name string, value []byte) error {
+	return c.changeXattr(ctx, "setxattr", path, &namespacepb.SetXattr{Name: []byte(name), Value: value})
+}
+
+// RemoveXattr removes an extended attribute, or fails with ENODATA.
+func (c *Client) RemoveXattr(ctx context.Context, path, name string) error {
+	return c.changeXattr(ctx, "removexattr", path, &namespacepb.SetXattr{Name: []byte(name), Remove: true})
+}
+
+func (c *Client) changeXattr(ctx context.Context, operation, path string, change *namespacepb.SetXattr) error {
+	state, err := c.resolvePath(ctx, path, followLink)
+	if err == nil {
+		change.Inode = state.Attributes.Inode
+		_, err = c.meta.SetXattr(ctx, c.caller, change)
+	}
+	return wrapPathError(operation, path, err)
+}

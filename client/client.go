@@ -1,0 +1,160 @@
+// Package client reads and writes a Vulcan file system without a mount. Its
+// functions follow package os, with a context as the first parameter.
+//
+// Paths are slash-separated and start at the root of the file system, with or
+// without a leading slash. So do the absolute targets of symbolic links. No
+// umask is applied to modes.
+//
+// Namespace operations are linearizable. A file opened for reading keeps the
+// version that it opened. A file opened for writing is a private working copy,
+// which Sync and Close save as a whole new version: check their errors.
+//
+// Errors are *fs.PathError or *os.LinkError values around a syscall.Errno,
+// ErrUnavailable, or the description of a failure in the cluster.
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/vulcan-fs/vulcan/internal/config"
+	"github.com/vulcan-fs/vulcan/internal/fsclient"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/metaclient"
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
+)
+
+// ErrUnavailable means that too few nodes answered before the timeout or the
+// end of the context. A change that fails with it may still take effect.
+var ErrUnavailable = errors.New("cluster unavailable")
+
+const defaultParallelism = 32
+
+// Options configures a Client. The zero value is valid.
+type Options struct {
+	// ConfigFile names the cluster and the credentials. The default is $VULCAN_CONFIG.
+	ConfigFile string
+	// Timeout is how long a call waits for unavailable nodes. The default is
+	// the configuration's, or 60 s.
+	Timeout time.Duration
+	// Parallelism bounds the concurrent calls of one operation on a tree, such
+	// as RemoveAll or Clone. The default is 32.
+	Parallelism int
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+	// Registerer, if set, receives the client's metrics.
+	Registerer prometheus.Registerer
+}
+
+// User is the identity that owns new files and is checked against permissions.
+type User struct {
+	UID, GID uint32
+	Groups   []uint32
+}
+
+// Client is a session with a cluster. It is safe for concurrent use.
+type Client struct {
+	endpoint    *rpc.Endpoint
+	core        *fsclient.Client
+	meta        *metaclient.Client
+	caller      *namespacepb.Caller
+	parallelism int
+}
+
+// Connect opens a session as the user of the process. ctx limits only the opening.
+func Connect(ctx context.Context, options Options) (*Client, error) {
+	file, err := config.Load(options.ConfigFile)
+	if err != nil {
+		return nil, err
+	}
+	user, err := getProcessUser()
+	if err != nil {
+		return nil, err
+	}
+	endpoint, err := file.NewEndpoint()
+	if err != nil {
+		return nil, err
+	}
+	core, err := fsclient.New(ctx, fsclient.Options{
+		MetaAddresses:    file.MetaAddresses,
+		Endpoint:         endpoint,
+		Logger:           options.Logger,
+		Registerer:       options.Registerer,
+		Timeout:          cmp.Or(options.Timeout, file.Client.Timeout.Duration),
+		CacheBytes:       file.Client.CacheSize.Bytes,
+		WriteBufferBytes: file.Client.WriteBufferSize.Bytes,
+	})
+	if err != nil {
+		endpoint.Close()
+		return nil, convertError(err)
+	}
+	client := &Client{endpoint: endpoint, core: core, meta: core.Meta, parallelism: cmp.Or(options.Parallelism, defaultParallelism)}
+	return client.WithUser(user), nil
+}
+
+func getProcessUser() (User, error) {
+	groups, err := os.Getgroups()
+	if err != nil {
+		return User{}, err
+	}
+	user := User{UID: uint32(os.Geteuid()), GID: uint32(os.Getegid())}
+	for _, group := range groups {
+		user.Groups = append(user.Groups, uint32(group))
+	}
+	return user, nil
+}
+
+// WithUser returns a client that shares c's session and acts as user. As with
+// NFS, the holder of a machine's credentials is trusted to name its users.
+func (c *Client) WithUser(user User) *Client {
+	derived := *c
+	derived.caller = &namespacepb.Caller{Uid: user.UID, Gid: user.GID, Groups: user.Groups, CheckPermissions: true}
+	return &derived
+}
+
+// Close ends the session, for the clients from WithUser too. It frees the
+// session's locks and discards the unsaved changes of open files.
+func (c *Client) Close() error {
+	defer c.endpoint.Close()
+	return convertError(c.core.Close())
+}
+
+// convertError replaces the internal error kinds with the public ones. An errno
+// is returned bare, because os.IsNotExist and its peers do not unwrap.
+func convertError(err error) error {
+	classified, isClassified := errors.AsType[*fserr.Error](err)
+	switch {
+	case !isClassified || errors.Is(err, ErrUnavailable):
+		return err
+	case classified.Kind == fserr.POSIX:
+		return classified.Errno
+	case classified.Kind == fserr.Unavailable:
+		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+	default:
+		return fmt.Errorf("%w (%w)", err, fserr.ToErrno(err))
+	}
+}
+
+// wrapPathError keeps the path of an error from deeper in a tree.
+func wrapPathError(operation, path string, err error) error {
+	if _, hasPath := errors.AsType[*fs.PathError](err); err == nil || hasPath {
+		return err
+	}
+	return &fs.PathError{Op: operation, Path: path, Err: convertError(err)}
+}
+
+func wrapLinkError(operation, oldPath, newPath string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return &os.LinkError{Op: operation, Old: oldPath, New: newPath, Err: convertError(err)}
+}

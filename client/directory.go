@@ -1,0 +1,116 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"path"
+	"syscall"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/forkjoin"
+	"github.com/vulcan-fs/vulcan/internal/metaclient"
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+)
+
+// ReadDir returns all entries of a directory, sorted by name. Their Info makes
+// no further call. For a very large directory, use Open and File.ReadDir.
+func (c *Client) ReadDir(ctx context.Context, path string) ([]fs.DirEntry, error) {
+	directory, err := c.Open(ctx, path)
+	if err != nil {
+		return nil, err
+	}
+	defer directory.Close()
+	return directory.ReadDir(-1)
+}
+
+// treeNode is an inode and the entry through which it was reached.
+type treeNode struct {
+	// path serves error messages and reports only.
+	path  string
+	entry entryName
+	state metaclient.State
+	// isDeleted is set if the entry exists in the history only.
+	isDeleted bool
+}
+
+// getChild returns the entry name in the directory n, without a state.
+func (n treeNode) getChild(name string) treeNode {
+	return treeNode{path: path.Join(n.path, name), entry: entryName{n.state.GetInode(), name}}
+}
+
+// directoryReader pages through a directory in name order.
+type directoryReader struct {
+	client    *Client
+	path      string
+	directory base.Inode
+	afterName []byte
+	isAtEnd   bool
+}
+
+// readPage returns the next entries, at most limit of them if limit is positive.
+func (r *directoryReader) readPage(ctx context.Context, limit int) ([]treeNode, error) {
+	page, err := r.client.meta.ReadDirectory(ctx, &namespacepb.ReadDirectoryRequest{
+		Directory:  uint64(r.directory),
+		AfterName:  r.afterName,
+		Limit:      uint32(min(max(limit, 0), namespacepb.MaxPageEntries)),
+		WithStates: true,
+		Caller:     r.client.caller,
+	})
+	if err != nil {
+		return nil, err
+	}
+	nodes := make([]treeNode, 0, len(page.Entries))
+	for _, listed := range page.Entries {
+		entry := entryName{r.directory, string(listed.Name)}
+		state := metaclient.State{InodeState: listed.State, Epoch: page.Epoch}
+		if listed.State == nil {
+			// The inode was deleted after the page was read, perhaps by a replacing rename.
+			if state, err = r.client.lookupEntry(ctx, entry); errors.Is(err, syscall.ENOENT) {
+				continue
+			} else if err != nil {
+				return nil, err
+			}
+		}
+		nodes = append(nodes, treeNode{path: path.Join(r.path, entry.name), entry: entry, state: state})
+	}
+	if r.isAtEnd = page.End; len(page.Entries) > 0 {
+		r.afterName = page.Entries[len(page.Entries)-1].Name
+	}
+	return nodes, nil
+}
+
+// treeWalk is one parallel operation on a tree. It works by inode, so a rename
+// or a symbolic link in the tree cannot redirect it.
+type treeWalk struct {
+	client *Client
+	pool   *forkjoin.Pool
+}
+
+func (c *Client) newTreeWalk() *treeWalk {
+	return &treeWalk{client: c, pool: forkjoin.NewPool(c.parallelism)}
+}
+
+// visitChildren calls visit in parallel for the entries of node, if it is a
+// directory, and waits for all calls.
+func (w *treeWalk) visitChildren(ctx context.Context, node treeNode, visit func(context.Context, treeNode) error) error {
+	if !node.state.IsDirectory() {
+		return nil
+	}
+	if err := w.client.checkAccess(node.state, namespacepb.AccessExecute); err != nil {
+		return err
+	}
+	reader := &directoryReader{client: w.client, path: node.path, directory: node.state.GetInode()}
+	return w.pool.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
+		for !reader.isAtEnd {
+			children, err := reader.readPage(ctx, 0)
+			if err != nil {
+				return err
+			}
+			for _, child := range children {
+				group.Go(func() error { return visit(ctx, child) })
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,145 @@
+package client
+
+import (
+	"context"
+	"encoding/hex"
+	"io/fs"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/block"
+	"github.com/vulcan-fs/vulcan/internal/forkjoin"
+	"github.com/vulcan-fs/vulcan/internal/placement"
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/proto/storagepb"
+)
+
+// replicaCheckTimeout is how long Inspect waits for one storage node.
+const replicaCheckTimeout = 3 * time.Second
+
+// Layout tells where the metadata and the data of a file are stored.
+type Layout struct {
+	Attributes
+	Mode             fs.FileMode `json:"mode"`
+	Size             int64       `json:"size"`
+	ModificationTime time.Time   `json:"modification_time"`
+	// Shard stores the inode, on the metadata nodes at ShardReplicas.
+	Shard         uint32   `json:"shard"`
+	ShardReplicas []string `json:"shard_replicas"`
+	// Version is the number of the current version of a regular file.
+	Version uint64   `json:"version"`
+	Extents []Extent `json:"extents"`
+	// UnreachableNodes did not answer. They may hold further replicas.
+	UnreachableNodes []string `json:"unreachable_nodes"`
+}
+
+// Extent maps a range of a file to a range of a block. Other ranges are holes.
+type Extent struct {
+	Offset int64 `json:"offset"`
+	Length int64 `json:"length"`
+	// Block is the block's BLAKE3-256 hash in hexadecimal.
+	Block       string `json:"block"`
+	BlockOffset int64  `json:"block_offset"`
+	BlockLength int64  `json:"block_length"`
+	// Replicas names the storage nodes that report a copy of the block, sorted.
+	Replicas []string `json:"replicas"`
+}
+
+// Inspect returns the layout of the current version of path. For a regular file
+// it needs read permission, and asks the storage nodes which copies they have.
+func (c *Client) Inspect(ctx context.Context, path string) (*Layout, error) {
+	state, err := c.resolveCurrentState(ctx, path, noFollowLink)
+	if err == nil && isRegularFile(state) {
+		err = c.checkAccess(state, namespacepb.AccessRead)
+	}
+	if err != nil {
+		return nil, wrapPathError("inspect", path, err)
+	}
+	info, clusterMap := newFileInfo(path, state.Attributes), c.core.Control.Map()
+	shard := clusterMap.GetShard(base.Inode(state.Attributes.Inode).Slot())
+	layout := &Layout{
+		Attributes:       *info.Sys().(*Attributes),
+		Mode:             info.Mode(),
+		Size:             info.Size(),
+		ModificationTime: info.ModTime(),
+		Shard:            uint32(shard),
+		ShardReplicas:    clusterMap.GetReplicaAddresses(shard),
+		Version:          state.Version.GetNumber(),
+	}
+	locator := &replicaLocator{treeWalk: c.newTreeWalk(), unreachableNodes: make(map[string]bool)}
+	err = c.forEachExtentPage(ctx, state, func(page []*namespacepb.Extent) error {
+		extents, err := locator.locateExtents(ctx, page)
+		layout.Extents = append(layout.Extents, extents...)
+		return err
+	})
+	if err != nil {
+		return nil, wrapPathError("inspect", path, err)
+	}
+	layout.UnreachableNodes = slices.Sorted(maps.Keys(locator.unreachableNodes))
+	return layout, nil
+}
+
+type replicaLocator struct {
+	*treeWalk
+	// mu guards unreachableNodes and the Replicas of the extents being located.
+	mu               sync.Mutex
+	unreachableNodes map[string]bool
+}
+
+// locateExtents asks each node that may hold a block of page once.
+func (l *replicaLocator) locateExtents(ctx context.Context, page []*namespacepb.Extent) ([]Extent, error) {
+	extents := make([]Extent, len(page))
+	indexesByNode := make(map[*placement.Node][]int)
+	clusterMap := l.client.core.Control.Map()
+	for index, extent := range page {
+		extents[index] = Extent{
+			Offset:      int64(extent.Offset),
+			Length:      int64(extent.Length),
+			Block:       hex.EncodeToString(extent.Hash),
+			BlockOffset: int64(extent.BlockOffset),
+			BlockLength: int64(extent.BlockLength),
+		}
+		for _, node := range clusterMap.GetHolders(placement.GetGroup(block.Hash(extent.Hash))) {
+			if !l.unreachableNodes[node.Name] {
+				indexesByNode[node] = append(indexesByNode[node], index)
+			}
+		}
+	}
+	err := l.pool.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
+		for node, indexes := range indexesByNode {
+			group.Go(func() error {
+				l.checkNode(ctx, node, indexes, page, extents)
+				return nil
+			})
+		}
+		return nil
+	})
+	for _, extent := range extents {
+		slices.Sort(extent.Replicas)
+	}
+	return extents, err
+}
+
+func (l *replicaLocator) checkNode(ctx context.Context, node *placement.Node, indexes []int, page []*namespacepb.Extent, extents []Extent) {
+	request := new(storagepb.CheckRequest)
+	for _, index := range indexes {
+		request.Hashes = append(request.Hashes, page[index].Hash...)
+	}
+	ctx, cancel := context.WithTimeout(ctx, replicaCheckTimeout)
+	defer cancel()
+	response, err := storagepb.Check.Call(ctx, l.client.endpoint.Pool, node.Address, request)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if err != nil || len(response.Replicas) != len(indexes) {
+		l.unreachableNodes[node.Name] = true
+		return
+	}
+	for position, index := range indexes {
+		if response.Replicas[position].State == storagepb.ReplicaState_REPLICA_STATE_PRESENT {
+			extents[index].Replicas = append(extents[index].Replicas, node.Name)
+		}
+	}
+}

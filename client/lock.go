@@ -1,0 +1,78 @@
+package client
+
+import (
+	"context"
+	"io/fs"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/metaclient"
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+)
+
+// LockMode is the kind of an advisory lock on a whole file.
+type LockMode int32
+
+// The lock modes, as in flock(2).
+const (
+	LockShared    = LockMode(namespacepb.LockType_LOCK_TYPE_SHARED)
+	LockExclusive = LockMode(namespacepb.LockType_LOCK_TYPE_EXCLUSIVE)
+)
+
+// Lock waits for a lock that excludes other Files, and flock(2) in mounts, on
+// all machines. It fails with EINTR if the File's context ends first.
+//
+// A working copy without unsaved changes moves to the newest version. If the
+// client's session expires, the lock is lost and the working copy cannot be saved.
+func (f *File) Lock(mode LockMode) error {
+	return f.wrapError("lock", f.acquireLock(mode, f.client.meta.WaitLock))
+}
+
+// TryLock is Lock that fails with EAGAIN instead of waiting.
+func (f *File) TryLock(mode LockMode) error {
+	return f.wrapError("lock", f.acquireLock(mode, f.client.meta.SetLock))
+}
+
+// Unlock saves like Sync, and then releases the lock.
+func (f *File) Unlock() error {
+	if err := f.Sync(); err != nil {
+		return err
+	}
+	return f.wrapError("unlock", f.releaseLock())
+}
+
+func (f *File) newLock(lockType namespacepb.LockType) *namespacepb.Lock {
+	return &namespacepb.Lock{Owner: f.lockOwner, Type: lockType, Class: namespacepb.LockClass_LOCK_CLASS_FLOCK}
+}
+
+func (f *File) acquireLock(mode LockMode, setLock func(context.Context, base.Inode, *namespacepb.Lock) (metaclient.Result, error)) error {
+	if f.isClosed.Load() {
+		return fs.ErrClosed
+	}
+	result, err := setLock(f.ctx, f.inode, f.newLock(namespacepb.LockType(mode)))
+	if err != nil {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	// Changes made under a lock that was lost must not be saved under a new one.
+	if f.mu.lockSession == 0 || f.writer == nil || !f.writer.GetStatus().Dirty {
+		f.mu.lockSession = result.Session
+	}
+	if f.writer == nil {
+		return nil
+	}
+	return f.rebaseLocked(result.State, result.Epoch)
+}
+
+func (f *File) releaseLock() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.mu.lockSession == 0 {
+		return nil
+	}
+	_, err := f.client.meta.SetLock(f.ctx, f.inode, f.newLock(namespacepb.LockType_LOCK_TYPE_UNLOCK))
+	if err == nil {
+		f.mu.lockSession = 0
+	}
+	return err
+}

@@ -1,0 +1,143 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"syscall"
+
+	"github.com/vulcan-fs/vulcan/internal/filedata"
+	"github.com/vulcan-fs/vulcan/internal/metaclient"
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+)
+
+// maxOpenAttempts bounds the retries of an open whose version was replaced and
+// reclaimed before the client could protect it.
+const maxOpenAttempts = 4
+
+// Open opens a file or a directory for reading.
+func (c *Client) Open(ctx context.Context, path string) (*File, error) {
+	return c.OpenFile(ctx, path, os.O_RDONLY, 0)
+}
+
+// Create opens an empty working copy of path, which is created with mode 0644
+// if it does not exist. Readers see the previous contents until Sync or Close.
+func (c *Client) Create(ctx context.Context, path string) (*File, error) {
+	return c.OpenFile(ctx, path, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o644)
+}
+
+// OpenFile opens path. flags is O_RDONLY, O_WRONLY or O_RDWR, with any of
+// O_CREATE, O_EXCL, O_TRUNC and O_APPEND. ctx applies to all calls on the File.
+func (c *Client) OpenFile(ctx context.Context, path string, flags int, permissions fs.FileMode) (*File, error) {
+	for attemptCount := 1; ; attemptCount++ {
+		file, err := c.openPath(ctx, path, flags, permissions)
+		if !errors.Is(err, syscall.ESTALE) || attemptCount == maxOpenAttempts {
+			return file, wrapPathError("open", path, err)
+		}
+	}
+}
+
+func (c *Client) openPath(ctx context.Context, path string, flags int, permissions fs.FileMode) (*File, error) {
+	if flags&os.O_CREATE == 0 || path == "" {
+		state, err := c.resolvePath(ctx, path, followLink)
+		if err != nil {
+			return nil, err
+		}
+		return c.openState(ctx, path, state, flags, false)
+	}
+	isCreated := false
+	state, err := c.newPathWalk(path).walkToEnd(ctx, followLink, func(ctx context.Context, entry entryName) (metaclient.State, error) {
+		create := &namespacepb.Create{Mode: syscall.S_IFREG | encodePermissions(permissions), OpenExisting: flags&os.O_EXCL == 0}
+		result, err := c.createEntry(ctx, entry, create)
+		isCreated = !result.GetExisted()
+		return result.ToState(), err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if state.IsDirectory() {
+		return nil, syscall.EISDIR
+	}
+	return c.openState(ctx, path, state, flags, isCreated)
+}
+
+func getRequiredAccess(flags int) namespacepb.Access {
+	switch flags & syscall.O_ACCMODE {
+	case os.O_RDONLY:
+		return namespacepb.AccessRead
+	case os.O_WRONLY:
+		return namespacepb.AccessWrite
+	default:
+		return namespacepb.AccessRead | namespacepb.AccessWrite
+	}
+}
+
+// openState opens an inode. The creator of a file may open it whatever its mode.
+func (c *Client) openState(ctx context.Context, path string, state metaclient.State, flags int, isCreated bool) (*File, error) {
+	access := getRequiredAccess(flags)
+	isWritable := access&namespacepb.AccessWrite != 0
+	if err := checkRegularFile(state); err != nil && (isWritable || !state.IsDirectory()) {
+		return nil, err
+	}
+	if err := c.checkAccess(state, access); err != nil && !isCreated {
+		return nil, err
+	}
+	file := &File{ctx: ctx, client: c, path: path, inode: state.GetInode(), access: access, isAppending: flags&os.O_APPEND != 0, lockOwner: rand.Uint64()}
+	file.mu.attributes = state.Attributes
+	var err error
+	switch {
+	case state.IsDirectory():
+		file.directory = &directoryReader{client: c, path: path, directory: file.inode}
+	case isWritable:
+		err = file.openWriter(state, flags&os.O_TRUNC != 0, isCreated)
+	default:
+		file.reader, err = c.core.Files.OpenReader(ctx, filedata.NewVersion(state.InodeState, state.Epoch))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return file, nil
+}
+
+func (f *File) openWriter(state metaclient.State, shouldTruncate, isCreated bool) (err error) {
+	if f.writer, err = f.client.core.Files.OpenWriter(f.ctx, filedata.NewVersion(state.InodeState, state.Epoch)); err != nil {
+		return err
+	}
+	f.mu.isFollowing = !shouldTruncate && (!f.isAppending || f.access&namespacepb.AccessRead != 0)
+	if shouldTruncate && !isCreated {
+		if err = f.writer.Truncate(0); err != nil {
+			f.writer.Close()
+		}
+	}
+	return err
+}
+
+// ReadFile returns one whole version of a file.
+func (c *Client) ReadFile(ctx context.Context, path string) ([]byte, error) {
+	file, err := c.Open(ctx, path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	contents := make([]byte, file.getSize())
+	if _, err := file.ReadAt(contents, 0); err != nil {
+		return nil, err
+	}
+	return contents, nil
+}
+
+// WriteFile saves contents as the new version of path. If path does not exist,
+// it is first created, empty and with the given permissions.
+func (c *Client) WriteFile(ctx context.Context, path string, contents []byte, permissions fs.FileMode) error {
+	file, err := c.OpenFile(ctx, path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, permissions)
+	if err != nil {
+		return err
+	}
+	defer file.Discard()
+	if _, err := file.Write(contents); err != nil {
+		return err
+	}
+	return file.Close()
+}

@@ -1,0 +1,67 @@
+package main
+
+import (
+	"context"
+	"os"
+
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+
+	"github.com/vulcan-fs/vulcan/client"
+	"github.com/vulcan-fs/vulcan/internal/transfer"
+)
+
+func init() {
+	registerCommand(groupFiles, newPutCommand)
+	registerCommand(groupFiles, newGetCommand)
+}
+
+const transferHelp = `
+Like cp, it copies into the destination if that is a directory. It keeps permission
+bits, modification times and the symbolic links in a tree. An existing file is
+replaced as a whole, or not at all.`
+
+func newPutCommand(global *globalOptions) *cobra.Command {
+	return addTransferRun(global, putPathsOrStdin, &cobra.Command{
+		Use:     "put LOCAL_PATH... DESTINATION",
+		Short:   "Copy local files into the file system, without a mount",
+		Long:    "Copy local files into the file system, without a mount. The source - is stdin.\n" + transferHelp,
+		Example: "  vulcan put --recursive ./run42 /runs\n  samtools view -b in.sam | vulcan put - /runs/out.bam",
+	})
+}
+
+func newGetCommand(global *globalOptions) *cobra.Command {
+	return addTransferRun(global, transfer.Get, &cobra.Command{
+		Use:     "get PATH... LOCAL_DESTINATION",
+		Short:   "Copy files out of the file system, without a mount",
+		Long:    "Copy files out of the file system, without a mount.\n" + transferHelp,
+		Example: "  vulcan get --recursive /runs/run42 .",
+	})
+}
+
+func putPathsOrStdin(ctx context.Context, cluster *client.Client, sources []string, destination string, options transfer.Options) (client.CopyResult, error) {
+	if len(sources) == 1 && sources[0] == "-" {
+		return transfer.PutStream(ctx, cluster, os.Stdin, destination)
+	}
+	return transfer.Put(ctx, cluster, sources, destination, options)
+}
+
+type transferFunc func(ctx context.Context, cluster *client.Client, sources []string, destination string, options transfer.Options) (client.CopyResult, error)
+
+func addTransferRun(global *globalOptions, copyPaths transferFunc, command *cobra.Command) *cobra.Command {
+	var options transfer.Options
+	command.Args = cobra.MinimumNArgs(2)
+	command.RunE = global.withClient(func(ctx context.Context, cluster *client.Client, paths []string) error {
+		bar := newProgressBar("copying", -1, progressbar.OptionShowBytes(true))
+		options.Progress = bar
+		result, err := copyPaths(ctx, cluster, paths[:len(paths)-1], paths[len(paths)-1], options)
+		_ = bar.Finish() // A terminal error must not hide the result.
+		if err != nil {
+			return err
+		}
+		return global.printCopyResult("copied", result)
+	})
+	command.Flags().BoolVarP(&options.Recursive, "recursive", "r", false, "copy directories")
+	command.Flags().IntVar(&options.Parallelism, "parallel", 16, "`count` of files to copy at once")
+	return command
+}

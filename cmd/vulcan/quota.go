@@ -1,0 +1,91 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"text/tabwriter"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/vulcan-fs/vulcan/client"
+	"github.com/vulcan-fs/vulcan/internal/config"
+)
+
+func init() {
+	registerCommand(groupAdmin, func(global *globalOptions) *cobra.Command {
+		return newParentCommand("quota", "Limit the bytes and files of project directories",
+			newQuotaSetCommand(global), newQuotaListCommand(global), newQuotaRemoveCommand(global))
+	})
+}
+
+func newQuotaSetCommand(global *globalOptions) *cobra.Command {
+	var byteLimit config.ByteSize
+	var fileLimit int64
+	command := &cobra.Command{
+		Use:   "set DIRECTORY",
+		Short: "Make a directory a project and set both of its limits",
+		Long: `Make a directory a project and set both of its limits. Creates and saves beyond
+a limit fail with EDQUOT. Shards exchange their usage periodically, so a project
+can briefly overshoot. A rename into or out of a project fails with EXDEV, upon
+which mv copies.`,
+		Example: "  vulcan quota set /projects/wheat --bytes 20TiB --files 5000000",
+		Args:    cobra.ExactArgs(1),
+		RunE: global.withClient(func(ctx context.Context, cluster *client.Client, arguments []string) error {
+			return cluster.SetQuota(ctx, arguments[0], client.QuotaAmount{Bytes: byteLimit.Bytes, Files: fileLimit})
+		}),
+	}
+	command.Flags().Var(&byteLimit, "bytes", "limit on the size of the current versions, without holes; 0 is unlimited")
+	command.Flags().Int64Var(&fileLimit, "files", 0, "limit on the `count` of files and directories; 0 is unlimited")
+	command.MarkFlagsOneRequired("bytes", "files")
+	return command
+}
+
+func newQuotaRemoveCommand(global *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:     "remove DIRECTORY",
+		Short:   "Return a project directory to its parent's project",
+		Example: "  vulcan quota remove /projects/wheat",
+		Args:    cobra.ExactArgs(1),
+		RunE: global.withClient(func(ctx context.Context, cluster *client.Client, arguments []string) error {
+			return cluster.RemoveQuota(ctx, arguments[0])
+		}),
+	}
+}
+
+func newQuotaListCommand(global *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:     "list",
+		Short:   "Show the usage and limits of all projects",
+		Example: "  vulcan quota list --json",
+		Args:    cobra.NoArgs,
+		RunE: global.withClient(func(ctx context.Context, cluster *client.Client, _ []string) error {
+			quotas, err := cluster.ListQuotas(ctx)
+			if err != nil {
+				return err
+			}
+			return global.printResult(quotas, func(output io.Writer) { writeQuotas(output, quotas) })
+		}),
+	}
+}
+
+func writeQuotas(output io.Writer, quotas []client.Quota) {
+	formatBytes := func(byteCount int64) string { return humanize.IBytes(uint64(byteCount)) }
+	formatLimit := func(limit int64, format func(int64) string) string {
+		if limit == 0 {
+			return "none"
+		}
+		return format(limit)
+	}
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	defer table.Flush()
+	fmt.Fprintln(table, "BYTES\tLIMIT\tFILES\tLIMIT\tDIRECTORY")
+	for _, quota := range quotas {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n",
+			formatBytes(quota.Usage.Bytes), formatLimit(quota.Limit.Bytes, formatBytes),
+			humanize.Comma(quota.Usage.Files), formatLimit(quota.Limit.Files, humanize.Comma),
+			cmp.Or(formatPath(quota.Path), fmt.Sprintf("(inode %d)", quota.Inode)))
+	}
+}
