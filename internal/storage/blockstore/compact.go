@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"strconv"
 
@@ -71,18 +70,28 @@ func (state segmentState) getGarbageFraction() float64 {
 // selectVictims returns the segments to compact, emptiest first. One with a
 // garbage fraction g costs (1-g)/g bytes of copying per byte freed.
 func selectVictims(segments map[segmentID]segmentState, maxGarbageBytes int64) []segmentID {
-	var garbageBytes int64
-	for _, state := range segments {
-		garbageBytes += state.getGarbageBytes()
+	type candidate struct {
+		id              segmentID
+		garbageFraction float64
 	}
-	victims := slices.SortedFunc(maps.Keys(segments), func(left, right segmentID) int {
-		return cmp.Or(cmp.Compare(segments[right].getGarbageFraction(), segments[left].getGarbageFraction()), cmp.Compare(left, right))
-	})
-	for count, id := range victims {
-		if garbageBytes <= maxGarbageBytes && segments[id].getGarbageFraction() <= cheapGarbageFraction {
-			return victims[:count]
+	var candidates []candidate
+	var garbageBytes int64
+	for id, state := range segments {
+		if fraction := state.getGarbageFraction(); fraction > 0 {
+			candidates = append(candidates, candidate{id, fraction})
+			garbageBytes += state.getGarbageBytes()
 		}
-		garbageBytes -= segments[id].getGarbageBytes()
+	}
+	slices.SortFunc(candidates, func(left, right candidate) int {
+		return cmp.Or(cmp.Compare(right.garbageFraction, left.garbageFraction), cmp.Compare(left.id, right.id))
+	})
+	var victims []segmentID
+	for _, next := range candidates {
+		if garbageBytes <= maxGarbageBytes && next.garbageFraction <= cheapGarbageFraction {
+			break
+		}
+		victims = append(victims, next.id)
+		garbageBytes -= segments[next.id].getGarbageBytes()
 	}
 	return victims
 }

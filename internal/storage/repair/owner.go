@@ -29,30 +29,11 @@ func (repairer *Repairer) handleOffer(ctx context.Context, request *storagepb.Of
 	if err != nil {
 		return nil, err
 	}
-	isUnverified := make([]bool, len(offered))
+	var stored []bool
 	if request.Confirm {
-		source := clusterMap.GetStorageNode(base.NodeID(request.SourceId))
-		var workers errgroup.Group
-		workers.SetLimit(fetchConcurrency)
-		for position, info := range offered {
-			workers.Go(func() error {
-				err := repairer.ensureCopy(ctx, clusterMap, source, info)
-				if isUnverified[position] = err != nil; fserr.Is(err, fserr.NoSpace) {
-					return err
-				}
-				return nil
-			})
-		}
-		if err := workers.Wait(); err != nil {
-			return nil, err
-		}
-	}
-	stored, err := repairer.options.Store.RaiseStamps(offered)
-	if err != nil {
-		return nil, err
-	}
-	for position := range stored {
-		stored[position] = stored[position] && !isUnverified[position]
+		stored, err = repairer.confirmCopies(ctx, clusterMap, clusterMap.GetStorageNode(base.NodeID(request.SourceId)), offered)
+	} else {
+		stored, err = repairer.options.Store.RaiseStamps(offered)
 	}
 	// Under a newer map this node may have finished its pass before these
 	// blocks arrived, and may have dropped them again.
@@ -62,7 +43,32 @@ func (repairer *Repairer) handleOffer(ctx context.Context, request *storagepb.Of
 		}
 		return nil, newVersionMismatch(request, current)
 	}
-	return &storagepb.OfferResponse{Stored: stored}, nil
+	return &storagepb.OfferResponse{Stored: stored}, err
+}
+
+// confirmCopies reports for each block whether the store has a copy that was
+// just verified, with a durable stamp at least as high as the offered one.
+func (repairer *Repairer) confirmCopies(ctx context.Context, clusterMap *placement.Map, source *placement.Node, offered []blockstore.Info) ([]bool, error) {
+	isVerified := make([]bool, len(offered))
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(fetchConcurrency)
+	for position, info := range offered {
+		workers.Go(func() error {
+			err := repairer.ensureCopy(ctx, clusterMap, source, info)
+			if isVerified[position] = err == nil; fserr.Is(err, fserr.NoSpace) {
+				return err
+			}
+			return nil
+		})
+	}
+	if err := workers.Wait(); err != nil {
+		return nil, err
+	}
+	stored, err := repairer.options.Store.RaiseStamps(offered)
+	for position := range stored {
+		stored[position] = stored[position] && isVerified[position]
+	}
+	return stored, err
 }
 
 // checkOffer decodes an offer, and refuses it unless this node has the

@@ -43,9 +43,10 @@ type pass struct {
 	mu sync.Mutex
 	// failedOwners are not asked again in this pass.
 	failedOwners map[base.NodeID]bool
-	// unfinished and lackingCount describe the current round.
-	unfinished   map[placement.Group]struct{}
-	lackingCount int64
+	// unfinished, lackingCount and deferredCount describe the current round.
+	unfinished map[placement.Group]struct{}
+	// deferredCount is the number of blocks with too many copies for the round.
+	lackingCount, deferredCount int
 }
 
 // task is the state of one block in one round.
@@ -82,9 +83,8 @@ func (task *task) isLacking() bool {
 	return task.countOwnerCopies() < len(task.owners)
 }
 
-// isFinished keeps a surplus copy if the cluster has too few nodes to take it.
 func (task *task) isFinished() bool {
-	return !task.isLacking() && (!task.isSurplus || task.isDropped || len(task.owners) < placement.CopyCount)
+	return !task.isLacking() && (!task.isSurplus || task.isDropped)
 }
 
 func newPass(repairer *Repairer, clusterMap *placement.Map) *pass {
@@ -107,15 +107,17 @@ func (pass *pass) run(ctx context.Context, groups []placement.Group) []placement
 		}()
 	}
 	for _, maxCopyCount := range []int{1, 2, placement.CopyCount + 1} {
-		pass.unfinished, pass.lackingCount = make(map[placement.Group]struct{}), 0
+		pass.unfinished, pass.lackingCount, pass.deferredCount = make(map[placement.Group]struct{}), 0, 0
 		if err := pass.runRound(ctx, groups, maxCopyCount); err != nil {
 			if ctx.Err() == nil {
 				pass.options.Logger.Warn("repair pass failed", "error", err)
 			}
 			return groups
 		}
-		pass.degradedCount.Store(pass.lackingCount)
-		groups = slices.Sorted(maps.Keys(pass.unfinished))
+		pass.degradedCount.Store(int64(pass.lackingCount))
+		if groups = slices.Sorted(maps.Keys(pass.unfinished)); pass.deferredCount == 0 {
+			break
+		}
 	}
 	return groups
 }
@@ -158,6 +160,7 @@ func (pass *pass) repairPage(ctx context.Context, tasks []*task, maxCopyCount in
 	}
 	pass.mu.Lock()
 	defer pass.mu.Unlock()
+	pass.deferredCount += len(tasks) - len(selected)
 	for _, task := range tasks {
 		if !task.isFinished() {
 			pass.unfinished[placement.GetGroup(task.Hash)] = struct{}{}
