@@ -1,0 +1,221 @@
+package namespace
+
+import (
+	"bytes"
+	"slices"
+	"syscall"
+
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/meta/blocklist"
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+)
+
+// versionEdit is a commit in absolute offsets, whatever its mode.
+type versionEdit struct {
+	// base is nil for version 0.
+	base *shardpb.VersionRecord
+	// keepSize <= min(base.Size, size).
+	keepSize uint64
+	size     uint64
+	extents  []*namespacepb.Extent
+	// extendsNewest is true if the newest version is a prefix of the result.
+	extendsNewest bool
+}
+
+func (e *execution) commit(inode *shardpb.InodeRecord, commit *namespacepb.Commit) (*namespacepb.MutateResponse, error) {
+	if err := checkRegularFile(inode); err != nil {
+		return nil, err
+	}
+	edit, err := e.resolveEdit(inode, commit)
+	if err != nil {
+		return nil, err
+	}
+	if edit.size > namespacepb.MaxFileSize {
+		return nil, fserr.FromErrno(syscall.EFBIG)
+	}
+	pages := &pageStore{pageReader: e.newPageReader(getNumber(inode)), batch: e.batch, lastPage: inode.LastPage}
+	if err := e.checkFence(pages, edit, commit.HoldId); err != nil {
+		return nil, err
+	}
+	root, err := blocklist.Edit(pages, edit.base.GetRoot(), edit.listEdits())
+	if err != nil {
+		return nil, err
+	}
+	// Only the new list tells how much the file grows, so this check comes late,
+	// and releasing the list is its rollback.
+	if err := e.checkQuota(inode.Attributes.Project, getGrowth(inode, root), 0); err != nil {
+		if releaseErr := blocklist.Release(pages, root); releaseErr != nil {
+			return nil, releaseErr
+		}
+		return nil, err
+	}
+	inode.LastPage = pages.lastPage
+	inode.LastVersion++
+	e.markDirty(inode)
+	version := &shardpb.VersionRecord{Number: inode.LastVersion, Size: edit.size, ExtendsFrom: inode.LastVersion, Root: root}
+	if commit.Draft {
+		return e.storeDraft(inode, version, edit.extendsNewest)
+	}
+	if err := e.publishVersion(inode, version, edit.extendsNewest); err != nil {
+		return nil, err
+	}
+	err = e.applyChanges(inode, commit.Changes)
+	return &namespacepb.MutateResponse{State: e.copyState(inode)}, err
+}
+
+func checkRegularFile(inode *shardpb.InodeRecord) error {
+	switch inode.Attributes.GetType() {
+	case syscall.S_IFREG:
+		return nil
+	case syscall.S_IFDIR:
+		return fserr.FromErrno(syscall.EISDIR)
+	default:
+		return fserr.FromErrno(syscall.EINVAL)
+	}
+}
+
+func (e *execution) resolveEdit(inode *shardpb.InodeRecord, commit *namespacepb.Commit) (versionEdit, error) {
+	newest := inode.Newest
+	if commit.Mode == namespacepb.CommitMode_COMMIT_MODE_APPEND {
+		return resolveAppend(newest, commit), nil
+	}
+	edit := versionEdit{base: newest, size: commit.Size, extents: commit.Extents}
+	if commit.Mode == namespacepb.CommitMode_COMMIT_MODE_REPLACE {
+		var err error
+		if edit.base, err = e.readVersion(inode, commit.BaseVersion); err != nil {
+			return versionEdit{}, err
+		}
+	}
+	edit.keepSize = min(edit.base.GetSize(), edit.size)
+	if commit.KeepSize != nil {
+		edit.keepSize = min(edit.keepSize, *commit.KeepSize)
+	}
+	baseExtendsNewest := edit.base.GetNumber() == newest.GetNumber() ||
+		(edit.base != nil && edit.base.DraftExtends != nil && *edit.base.DraftExtends == newest.GetNumber())
+	keepsPrefix := edit.keepSize >= newest.GetSize() && (len(edit.extents) == 0 || edit.extents[0].Offset >= newest.GetSize())
+	claimsPrefix := commit.PreservesBase && edit.size >= newest.GetSize()
+	edit.extendsNewest = newest.GetSize() == 0 || (baseExtendsNewest && (keepsPrefix || claimsPrefix))
+	return edit, nil
+}
+
+func resolveAppend(newest *shardpb.VersionRecord, commit *namespacepb.Commit) versionEdit {
+	end := newest.GetSize()
+	edit := versionEdit{base: newest, keepSize: end, size: end + commit.Size, extendsNewest: true}
+	if merged := commit.MergedExtents; len(merged) > 0 && merged[len(merged)-1].GetEndOffset() <= end &&
+		newest.GetExtendsFrom() <= commit.BaseVersion && commit.BaseVersion <= newest.GetNumber() {
+		edit.extents = slices.Clip(merged)
+	}
+	for _, extent := range commit.Extents {
+		shifted := extent.CloneVT()
+		shifted.Offset += end
+		edit.extents = append(edit.extents, shifted)
+	}
+	return edit
+}
+
+// listEdits returns the extents, with holes over the rest of the base from keepSize on.
+func (edit versionEdit) listEdits() []*namespacepb.Extent {
+	baseSize := edit.base.GetSize()
+	if edit.keepSize == baseSize {
+		return edit.extents
+	}
+	var edits []*namespacepb.Extent
+	offset := edit.keepSize
+	punchUpTo := func(end uint64) {
+		if end = min(end, baseSize); offset < end {
+			edits = append(edits, &namespacepb.Extent{Offset: offset, Length: end - offset})
+		}
+	}
+	for _, extent := range edit.extents {
+		punchUpTo(extent.Offset)
+		edits = append(edits, extent)
+		offset = max(offset, extent.GetEndOffset())
+	}
+	punchUpTo(baseSize)
+	return edits
+}
+
+// checkFence enforces G1: no sweep can be deleting a block that the edit adds.
+func (e *execution) checkFence(pages *pageStore, edit versionEdit, holdID uint64) error {
+	for _, extent := range edit.extents {
+		if len(extent.Hash) == 0 || extent.Stamp >= e.shard.Fence {
+			continue
+		}
+		isKnown, err := e.isBlockHeld(e.makeHoldKey(pages.inode, holdID), extent.Hash)
+		if err == nil && !isKnown {
+			isKnown, err = hasBlockAt(pages, edit.base, extent)
+		}
+		if err != nil {
+			return err
+		}
+		if !isKnown {
+			return e.makeFencedError(extent.Hash, extent.Stamp)
+		}
+	}
+	return nil
+}
+
+func (e *execution) makeFencedError(hash []byte, stamp uint64) error {
+	return fserr.New(fserr.Fenced, "block %x has stamp %d, below the fence %d of shard %d", hash, stamp, e.shard.Fence, e.machine.group)
+}
+
+// hasBlockAt reports whether version has the block of extent at an overlapping offset.
+func hasBlockAt(pages blocklist.PageReader, version *shardpb.VersionRecord, extent *namespacepb.Extent) (bool, error) {
+	for offset := extent.Offset; offset < extent.GetEndOffset(); {
+		found, _, err := blocklist.Read(pages, version.GetRoot(), offset, 1)
+		if err != nil || len(found) == 0 || found[0].Offset >= extent.GetEndOffset() {
+			return false, err
+		}
+		if bytes.Equal(found[0].Hash, extent.Hash) {
+			return true, nil
+		}
+		offset = found[0].GetEndOffset()
+	}
+	return false, nil
+}
+
+// getGrowth returns the change in usage if root became the inode's newest list.
+func getGrowth(inode *shardpb.InodeRecord, root *shardpb.Page) int64 {
+	if inode.Attributes.LinkCount == 0 {
+		return 0
+	}
+	return int64(blocklist.CountAllocatedBytes(root)) - int64(inode.Attributes.AllocatedBytes)
+}
+
+func (e *execution) storeDraft(inode *shardpb.InodeRecord, draft *shardpb.VersionRecord, extendsNewest bool) (*namespacepb.MutateResponse, error) {
+	if extendsNewest {
+		draft.DraftExtends = new(inode.Newest.GetNumber())
+	}
+	state := e.copyState(inode)
+	state.Version = makeVersion(draft, shortPageExtents)
+	return &namespacepb.MutateResponse{State: state}, e.retireVersion(inode, draft, queueTransient)
+}
+
+func (e *execution) publishVersion(inode *shardpb.InodeRecord, version *shardpb.VersionRecord, extendsNewest bool) error {
+	attributes, replaced := inode.Attributes, inode.Newest
+	if extendsNewest {
+		version.ExtendsFrom = replaced.GetExtendsFrom()
+	}
+	if replaced != nil {
+		queue := queueTransient
+		if !extendsNewest && attributes.LinkCount > 0 {
+			queue = queueHistory
+			replaced.MtimeNs, replaced.ReplacedNs = attributes.MtimeNs, e.now
+		}
+		if err := e.retireVersion(inode, replaced, queue); err != nil {
+			return err
+		}
+	}
+	if err := e.addUsage(inode, getGrowth(inode, version.Root), 0); err != nil {
+		return err
+	}
+	inode.Newest = version
+	e.touch(inode)
+	attributes.Size, attributes.AllocatedBytes = version.Size, blocklist.CountAllocatedBytes(version.Root)
+	attributes.MtimeNs = attributes.CtimeNs
+	if !isPrivileged(e.caller) {
+		clearSetID(attributes)
+	}
+	return nil
+}

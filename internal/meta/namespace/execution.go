@@ -1,0 +1,239 @@
+package namespace
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+)
+
+// The ways in which a command stops without a result. All leave the state unchanged.
+var (
+	errIncomplete  = errors.New("steps on other shards are not prepared")
+	errMustRestart = errors.New("the transaction cannot commit")
+	errPreviewEnd  = errors.New("a preview reached its first change")
+)
+
+// execution is the state of one command while it is applied or previewed.
+type execution struct {
+	Reader
+	machine *Machine
+	// batch is nil in a preview, which must not use the machine's caches either.
+	batch *pebble.Batch
+	index uint64
+	now   int64
+
+	caller      *namespacepb.Caller
+	session     base.SessionID
+	transaction *shardpb.Transaction
+	plan        plan
+	// keepsTimestamps is set while steps that will be aborted are prepared.
+	keepsTimestamps bool
+
+	// entries are the entry records that the command's checks have read.
+	entries []loadedEntry
+	// flush writes these.
+	dirtyInodes []*shardpb.InodeRecord
+	dirtySlots  []base.Slot
+	retired     [queueCount][]*shardpb.RetiredItem
+
+	result Result
+}
+
+type loadedEntry struct {
+	directory base.Inode
+	name      []byte
+	record    *shardpb.EntryRecord
+}
+
+func (e *execution) isPreview() bool {
+	return e.batch == nil
+}
+
+func (e *execution) execute(command *shardpb.Command) error {
+	if initialize := command.GetInitialize(); initialize != nil {
+		return e.initialize(initialize)
+	}
+	if e.shard == nil {
+		return fserr.New(fserr.Unavailable, "shard %d is not initialized", e.machine.group)
+	}
+	switch action := command.Action.(type) {
+	case *shardpb.Command_Mutation:
+		return e.mutate(action.Mutation)
+	case *shardpb.Command_Prepare:
+		return e.prepare(action.Prepare)
+	case *shardpb.Command_Resolve:
+		return e.resolveAll(action.Resolve.Decisions)
+	case *shardpb.Command_Abort:
+		return e.abort(action.Abort)
+	case *shardpb.Command_Forget:
+		return e.forgetDecisions(action.Forget.Transactions)
+	case *shardpb.Command_AdvanceEpoch:
+		return e.advanceEpoch(action.AdvanceEpoch)
+	case *shardpb.Command_EndSessions:
+		return e.endSessions(action.EndSessions)
+	case *shardpb.Command_Reclaim:
+		return e.reclaim(action.Reclaim)
+	case *shardpb.Command_SetQuota:
+		return e.setQuota(action.SetQuota)
+	default:
+		return fmt.Errorf("unknown action %T", action)
+	}
+}
+
+// recordOutcome turns the error of execute into the result. What it returns is
+// a failure of the database.
+func (e *execution) recordOutcome(err error) error {
+	if err == nil {
+		return nil
+	}
+	if refusal := asRefusal(err); refusal != nil {
+		e.result.Err = refusal
+	} else if blocked, ok := errors.AsType[*BlockedError](err); ok {
+		e.result.Blocker = blocked.Blocker
+	} else if errors.Is(err, errIncomplete) {
+		e.result.MissingSteps = e.plan.missing
+	} else if errors.Is(err, errMustRestart) {
+		e.result.MustRestart = true
+	} else {
+		return err
+	}
+	return nil
+}
+
+func (e *execution) flush() error {
+	for _, inode := range e.dirtyInodes {
+		if err := writeRecord(e.batch, e.makeInodeKey(tableInode, getNumber(inode)), inode); err != nil {
+			return err
+		}
+	}
+	for _, slot := range e.dirtySlots {
+		if err := writeRecord(e.batch, e.makeKey(tableSlot).addNumber(uint64(slot)), e.machine.slots[slot]); err != nil {
+			return err
+		}
+	}
+	return e.flushRetirements()
+}
+
+func (e *execution) initialize(initialize *shardpb.Initialize) error {
+	if e.shard != nil {
+		return nil
+	}
+	e.shard = &shardpb.ShardRecord{FormatVersion: formatVersion, SlotBitmap: initialize.SlotBitmap}
+	if e.IsLocal(base.RootInode) {
+		root := &shardpb.CreateInode{Mode: syscall.S_IFDIR | 0o755, Parent: uint64(base.RootInode)}
+		if err := e.insertInode(base.RootInode, root); err != nil {
+			return err
+		}
+	}
+	return e.updateShard(func(*shardpb.ShardRecord) {})
+}
+
+func (e *execution) updateShard(update func(shard *shardpb.ShardRecord)) error {
+	e.shard = e.shard.CloneVT()
+	update(e.shard)
+	e.machine.shard.Store(e.shard)
+	return writeRecord(e.batch, e.makeKey(tableShard), e.shard)
+}
+
+// getInode returns the one copy of an inode that commands modify. After a
+// change, pass it to markDirty or touch.
+func (e *execution) getInode(number base.Inode) (*shardpb.InodeRecord, error) {
+	if e.isPreview() {
+		return e.ReadInode(number)
+	}
+	if inode, found := e.machine.inodes.get(number); found {
+		return inode, nil
+	}
+	// A large command can evict its own unwritten changes from the cache.
+	for _, inode := range e.dirtyInodes {
+		if getNumber(inode) == number {
+			return inode, nil
+		}
+	}
+	inode, err := e.ReadInode(number)
+	if err == nil {
+		e.machine.inodes.set(number, inode)
+	}
+	return inode, err
+}
+
+func (e *execution) markDirty(inode *shardpb.InodeRecord) {
+	if !slices.Contains(e.dirtyInodes, inode) {
+		e.dirtyInodes = append(e.dirtyInodes, inode)
+	}
+}
+
+// touch advances the inode's ctime, also if proposers' commands were reordered.
+func (e *execution) touch(inode *shardpb.InodeRecord) {
+	if !e.keepsTimestamps {
+		inode.Attributes.CtimeNs = max(e.now, inode.Attributes.CtimeNs+1)
+	}
+	e.markDirty(inode)
+}
+
+func (e *execution) deleteInode(inode *shardpb.InodeRecord) error {
+	e.dirtyInodes = slices.DeleteFunc(e.dirtyInodes, func(dirty *shardpb.InodeRecord) bool { return dirty == inode })
+	e.machine.inodes.remove(getNumber(inode))
+	return e.batch.Delete(e.makeInodeKey(tableInode, getNumber(inode)), nil)
+}
+
+func (e *execution) getSlot(slot base.Slot) (*shardpb.SlotRecord, error) {
+	if !e.isPreview() && e.machine.slots[slot] != nil {
+		return e.machine.slots[slot], nil
+	}
+	stored, err := readRecord[shardpb.SlotRecord](e.database, e.makeKey(tableSlot).addNumber(uint64(slot)))
+	if err != nil {
+		return nil, err
+	}
+	if stored == nil {
+		stored = new(shardpb.SlotRecord)
+	}
+	if !e.isPreview() {
+		e.machine.slots[slot] = stored
+	}
+	return stored, nil
+}
+
+// getSlotForUpdate is getSlot for a caller that modifies the record.
+func (e *execution) getSlotForUpdate(slot base.Slot) (*shardpb.SlotRecord, error) {
+	if !slices.Contains(e.dirtySlots, slot) {
+		e.dirtySlots = append(e.dirtySlots, slot)
+	}
+	return e.getSlot(slot)
+}
+
+// getEntry returns the target of a name before the command's changes, or nil.
+func (e *execution) getEntry(directory base.Inode, name []byte) (*namespacepb.Entry, error) {
+	index := slices.IndexFunc(e.entries, func(loaded loadedEntry) bool {
+		return loaded.directory == directory && slices.Equal(loaded.name, name)
+	})
+	if index < 0 {
+		stored, err := readRecord[shardpb.EntryRecord](e.database, e.makeEntryKey(directory, name))
+		if err != nil {
+			return nil, err
+		}
+		index = len(e.entries)
+		e.entries = append(e.entries, loadedEntry{directory: directory, name: name, record: stored})
+	}
+	stored := e.entries[index].record
+	return stored.GetEntry(), checkIntent(stored.GetIntent())
+}
+
+// copyState returns a state that later commands do not modify.
+func (e *execution) copyState(inode *shardpb.InodeRecord) *namespacepb.InodeState {
+	state := makeState(inode, shortPageExtents)
+	state.Attributes = state.Attributes.CloneVT()
+	return state
+}
+
+func getNumber(inode *shardpb.InodeRecord) base.Inode {
+	return base.Inode(inode.Attributes.Inode)
+}

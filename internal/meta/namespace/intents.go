@@ -1,0 +1,150 @@
+package namespace
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+)
+
+// prepare checks a participant's steps and places their intents (N3).
+func (e *execution) prepare(request *shardpb.PrepareRequest) error {
+	e.caller, e.transaction, e.keepsTimestamps = request.Caller, request.Transaction, request.ExpectsRefusal
+	if !e.isPreview() {
+		for _, intent := range e.machine.mu.intents[request.Transaction.GetID()] {
+			if intent.Round == request.Round {
+				e.result.Prepare = &shardpb.PrepareResponse{Index: intent.Index, Steps: intent.Steps}
+				return nil
+			}
+		}
+	}
+	response := &shardpb.PrepareResponse{}
+	e.result.Prepare = response
+	for _, step := range request.Steps {
+		prepared := &shardpb.PreparedStep{Step: step}
+		response.Steps = append(response.Steps, prepared)
+		_, err := e.checkStep(step)
+		if mismatch, ok := errors.AsType[*entryMismatchError](err); ok {
+			response.Steps, response.ActualEntry = nil, mismatch.actual
+			return nil
+		}
+		if refusal := asRefusal(err); refusal != nil {
+			prepared.Failure = shardpb.NewFailure(refusal)
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if e.isPreview() {
+		return errPreviewEnd
+	}
+	response.Index = e.index
+	return e.placeIntents(&shardpb.IntentRecord{Transaction: request.Transaction, Round: request.Round, Index: e.index, Steps: response.Steps})
+}
+
+func (e *execution) placeIntents(intent *shardpb.IntentRecord) error {
+	for _, prepared := range intent.Steps {
+		inode, err := e.beginStep(prepared.Step, intent.Transaction)
+		if err != nil {
+			return err
+		}
+		prepared.State = e.predictState(prepared.Step, inode)
+	}
+	id := intent.Transaction.GetID()
+	e.machine.mu.Lock()
+	// Keep the order of Load, so that every replica resolves them alike.
+	intents := append(slices.Clip(e.machine.mu.intents[id]), intent)
+	slices.SortFunc(intents, func(a, b *shardpb.IntentRecord) int { return int(a.Round) - int(b.Round) })
+	e.machine.mu.intents[id] = intents
+	e.machine.mu.Unlock()
+	return writeRecord(e.batch, e.makeIntentKey(intent), intent)
+}
+
+func (e *execution) makeIntentKey(intent *shardpb.IntentRecord) key {
+	return e.makeTransactionKey(tableIntent, intent.Transaction).addNumber(uint64(intent.Round))
+}
+
+func (e *execution) resolveAll(decisions []*shardpb.Decision) error {
+	for _, decision := range decisions {
+		if err := e.resolve(decision); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// resolve applies a decision to the intents that its transaction has on this shard, if any.
+func (e *execution) resolve(decision *shardpb.Decision) error {
+	id := decision.Transaction.GetID()
+	for _, intent := range e.machine.mu.intents[id] {
+		isCommitted := slices.ContainsFunc(decision.Committed, func(committed *shardpb.IntentID) bool {
+			return base.GroupID(committed.Group) == e.machine.group && committed.Index == intent.Index
+		})
+		if err := e.finishIntent(intent, isCommitted); err != nil {
+			return err
+		}
+	}
+	e.machine.mu.Lock()
+	defer e.machine.mu.Unlock()
+	delete(e.machine.mu.intents, id)
+	return nil
+}
+
+func (e *execution) finishIntent(intent *shardpb.IntentRecord, isCommitted bool) error {
+	for _, prepared := range intent.Steps {
+		if prepared.Step.GetCheckOwner() != 0 {
+			// It left no intent on its inode, which may have been reclaimed since.
+			continue
+		}
+		inode, err := e.getInode(base.Inode(prepared.State.Attributes.Inode))
+		if err != nil {
+			return err
+		}
+		if err := e.finishStep(prepared.Step, inode, intent.Transaction, isCommitted); err != nil {
+			return err
+		}
+	}
+	return e.batch.Delete(e.makeIntentKey(intent), nil)
+}
+
+// commitTransaction is the commit point of a transaction that this shard decides.
+func (e *execution) commitTransaction(decision *shardpb.Decision) error {
+	e.result.Decision = decision
+	if err := e.resolve(decision); err != nil {
+		return err
+	}
+	e.machine.mu.Lock()
+	e.machine.mu.decisions[decision.Transaction.GetID()] = decision
+	e.machine.mu.Unlock()
+	return writeRecord(e.batch, e.makeTransactionKey(tableDecision, decision.Transaction), decision)
+}
+
+// abort makes sure that a transaction which has not committed never will. It
+// ends the generation instead of storing a record that could never be deleted
+// safely. That restarts the shard's other undecided transactions, which is
+// acceptable because only recovery aborts this way.
+func (e *execution) abort(transaction *shardpb.Transaction) error {
+	if e.result.Decision = e.machine.mu.decisions[transaction.GetID()]; e.result.Decision != nil {
+		return nil
+	}
+	e.result.Decision = &shardpb.Decision{Transaction: transaction}
+	if transaction.Generation < e.shard.Generation {
+		return nil
+	}
+	return e.updateShard(func(shard *shardpb.ShardRecord) { shard.Generation = transaction.Generation + 1 })
+}
+
+// forgetDecisions deletes commits that every participant has applied.
+func (e *execution) forgetDecisions(transactions []*shardpb.Transaction) error {
+	e.machine.mu.Lock()
+	defer e.machine.mu.Unlock()
+	for _, transaction := range transactions {
+		delete(e.machine.mu.decisions, transaction.GetID())
+		if err := e.batch.Delete(e.makeTransactionKey(tableDecision, transaction), nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}

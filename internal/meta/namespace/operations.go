@@ -1,0 +1,225 @@
+package namespace
+
+import (
+	"syscall"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+)
+
+// findEntry returns a live directory that the caller may search, and the target
+// of a name in it or nil.
+func (e *execution) findEntry(number uint64, name []byte) (*shardpb.InodeRecord, *namespacepb.Entry, error) {
+	directory, err := e.getInode(base.Inode(number))
+	if err := checkDirectory(directory, err, e.caller, namespacepb.AccessExecute); err != nil {
+		return nil, nil, err
+	}
+	entry, err := e.getEntry(base.Inode(number), name)
+	return directory, entry, err
+}
+
+func (e *execution) addEntryStep(replace *shardpb.ReplaceEntry) (*namespacepb.Attributes, error) {
+	directory, err := e.addStep(&shardpb.Step{Action: &shardpb.Step_ReplaceEntry{ReplaceEntry: replace}})
+	if err == nil && replace.OldEntry != nil && directory.GetMode()&syscall.S_ISVTX != 0 && !isOwner(e.caller, directory) {
+		_, err = e.addStep(&shardpb.Step{Action: &shardpb.Step_CheckOwner{CheckOwner: replace.OldEntry.Inode}})
+	}
+	return directory, err
+}
+
+// addUnlinkStep plans the effect on an inode of deleting its entry.
+func (e *execution) addUnlinkStep(entry *namespacepb.Entry, expectsDirectory bool) error {
+	step := &shardpb.Step{Action: &shardpb.Step_RemoveLink{RemoveLink: entry.Inode}}
+	switch {
+	case entry.IsDirectory() && expectsDirectory:
+		step.Action = &shardpb.Step_RemoveDirectory{RemoveDirectory: entry.Inode}
+	case entry.IsDirectory():
+		return fserr.FromErrno(syscall.EISDIR)
+	case expectsDirectory:
+		return fserr.FromErrno(syscall.ENOTDIR)
+	}
+	_, err := e.addStep(step)
+	return err
+}
+
+func (e *execution) create(create *namespacepb.Create) (*namespacepb.MutateResponse, error) {
+	directory, existing, err := e.findEntry(create.Directory, create.Name)
+	switch {
+	case err != nil:
+		return nil, err
+	case existing != nil && create.OpenExisting:
+		state, err := e.getPlannedState(existing.Inode)
+		return &namespacepb.MutateResponse{State: state, Entry: existing, Directory: directory.Attributes.CloneVT(), Existed: true}, err
+	case existing != nil:
+		return nil, fserr.FromErrno(syscall.EEXIST)
+	}
+	if err := checkAccess(e.caller, directory.Attributes, namespacepb.AccessWrite); err != nil {
+		return nil, err
+	}
+	created, err := e.addStep(&shardpb.Step{Action: &shardpb.Step_CreateInode{CreateInode: e.describeNewInode(directory, create)}})
+	if err != nil {
+		return nil, err
+	}
+	entry := &namespacepb.Entry{Inode: created.GetInode(), Type: create.Mode & syscall.S_IFMT}
+	if _, err := e.addEntryStep(&shardpb.ReplaceEntry{Directory: create.Directory, Name: create.Name, NewEntry: entry}); err != nil {
+		return nil, err
+	}
+	return e.finishOperation(directory, entry)
+}
+
+func (e *execution) describeNewInode(directory *shardpb.InodeRecord, create *namespacepb.Create) *shardpb.CreateInode {
+	parent := directory.Attributes
+	inode := &shardpb.CreateInode{
+		Slot: uint32(getNumber(directory).Slot()), Mode: create.Mode, Uid: e.caller.GetUid(), Gid: e.caller.GetGid(),
+		Device: create.Device, Project: parent.Project, SymlinkTarget: create.SymlinkTarget,
+	}
+	if parent.Mode&syscall.S_ISGID != 0 {
+		inode.Gid = parent.Gid
+	}
+	if create.Mode&syscall.S_IFMT != syscall.S_IFDIR {
+		if inode.Mode&syscall.S_IXGRP != 0 && !mayUseGroup(e.caller, inode.Gid) {
+			inode.Mode &^= syscall.S_ISGID
+		}
+		return inode
+	}
+	inode.Mode |= parent.Mode & syscall.S_ISGID
+	inode.Parent, inode.Depth = parent.Inode, directory.Depth+1
+	if slot := e.plan.mutation.DirectorySlot; slot != nil {
+		inode.Slot = *slot
+	}
+	return inode
+}
+
+func (e *execution) link(link *namespacepb.Link) (*namespacepb.MutateResponse, error) {
+	directory, existing, err := e.findEntry(link.Directory, link.Name)
+	if err != nil {
+		return nil, err
+	}
+	if existing != nil {
+		return nil, fserr.FromErrno(syscall.EEXIST)
+	}
+	if _, err := e.addEntryStep(&shardpb.ReplaceEntry{Directory: link.Directory, Name: link.Name, NewEntry: link.Entry}); err != nil {
+		return nil, err
+	}
+	addLink := &shardpb.AddLink{Entry: link.Entry, AllowUnlinked: link.AllowUnlinked}
+	if _, err := e.addStep(&shardpb.Step{Action: &shardpb.Step_AddLink{AddLink: addLink}}); err != nil {
+		return nil, err
+	}
+	return e.finishOperation(directory, link.Entry)
+}
+
+func (e *execution) remove(remove *namespacepb.Remove) (*namespacepb.MutateResponse, error) {
+	directory, entry, err := e.findEntry(remove.Directory, remove.Name)
+	if err != nil {
+		return nil, err
+	}
+	if entry == nil {
+		return nil, fserr.FromErrno(syscall.ENOENT)
+	}
+	deletion := &shardpb.ReplaceEntry{Directory: remove.Directory, Name: remove.Name, OldEntry: entry, IsDeletion: true}
+	if _, err := e.addEntryStep(deletion); err != nil {
+		return nil, err
+	}
+	if err := e.addUnlinkStep(entry, remove.IsDirectory); err != nil {
+		return nil, err
+	}
+	return e.finishOperation(directory, entry)
+}
+
+func (e *execution) rename(rename *namespacepb.Rename) (*namespacepb.MutateResponse, error) {
+	directory, target, err := e.findEntry(rename.DestinationDirectory, rename.DestinationName)
+	if err != nil {
+		return nil, err
+	}
+	source, sourceDirectory, err := e.planRenameSource(rename, target)
+	switch {
+	case err != nil:
+		return nil, err
+	case target != nil && rename.NoReplace:
+		return nil, fserr.FromErrno(syscall.EEXIST)
+	case target == nil && rename.Exchange:
+		return nil, fserr.FromErrno(syscall.ENOENT)
+	case source.Inode == target.GetInode():
+		// POSIX: renaming one link of a file to another does nothing.
+		if len(e.plan.missing) > 0 {
+			return nil, errIncomplete
+		}
+		return &namespacepb.MutateResponse{
+			Entry: source, Directory: directory.Attributes.CloneVT(), SourceDirectory: sourceDirectory.CloneVT(),
+		}, nil
+	case sourceDirectory != nil && sourceDirectory.Project != directory.Attributes.Project:
+		return nil, fserr.FromErrno(syscall.EXDEV)
+	}
+	if err := e.planRenameDestination(rename, source, target); err != nil {
+		return nil, err
+	}
+	response, err := e.finishOperation(directory, source)
+	if err != nil {
+		return nil, err
+	}
+	sourceState, err := e.getPlannedState(rename.SourceDirectory)
+	if err != nil {
+		return nil, err
+	}
+	response.SourceDirectory, response.Replaced = sourceState.GetAttributes(), target
+	targetState, err := e.getPlannedState(target.GetInode())
+	response.ReplacedAttributes = targetState.GetAttributes()
+	return response, err
+}
+
+// planRenameSource plans the change of the source entry. An entry on another
+// shard is assumed to equal the hint, which its step then verifies; until that
+// step is prepared, the returned directory is nil.
+func (e *execution) planRenameSource(
+	rename *namespacepb.Rename, target *namespacepb.Entry,
+) (source *namespacepb.Entry, directory *namespacepb.Attributes, err error) {
+	source = rename.SourceHint
+	if e.IsLocal(base.Inode(rename.SourceDirectory)) {
+		if _, source, err = e.findEntry(rename.SourceDirectory, rename.SourceName); err != nil {
+			return nil, nil, err
+		}
+		if source == nil {
+			return nil, nil, fserr.FromErrno(syscall.ENOENT)
+		}
+	}
+	replace := &shardpb.ReplaceEntry{Directory: rename.SourceDirectory, Name: rename.SourceName, OldEntry: source}
+	if rename.Exchange {
+		replace.NewEntry = target
+	}
+	if directory, err = e.addEntryStep(replace); err == nil && source == nil {
+		err = errIncomplete
+	}
+	return source, directory, err
+}
+
+func (e *execution) planRenameDestination(rename *namespacepb.Rename, source, target *namespacepb.Entry) error {
+	if rename.SourceDirectory != rename.DestinationDirectory {
+		if err := e.addMoveStep(source, rename.DestinationDirectory); err != nil {
+			return err
+		}
+		if rename.Exchange {
+			if err := e.addMoveStep(target, rename.SourceDirectory); err != nil {
+				return err
+			}
+		}
+	}
+	isDeletion := target != nil && !rename.Exchange
+	_, err := e.addEntryStep(&shardpb.ReplaceEntry{
+		Directory: rename.DestinationDirectory, Name: rename.DestinationName, OldEntry: target, NewEntry: source, IsDeletion: isDeletion,
+	})
+	if err != nil || !isDeletion {
+		return err
+	}
+	return e.addUnlinkStep(target, source.IsDirectory())
+}
+
+// addMoveStep plans the change of a parent pointer, if entry is a directory.
+func (e *execution) addMoveStep(entry *namespacepb.Entry, newParent uint64) error {
+	if !entry.IsDirectory() {
+		return nil
+	}
+	move := &shardpb.MoveDirectory{Directory: entry.Inode, NewParent: newParent}
+	_, err := e.addStep(&shardpb.Step{Action: &shardpb.Step_MoveDirectory{MoveDirectory: move}})
+	return err
+}

@@ -1,0 +1,364 @@
+package namespace
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/meta/blocklist"
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+)
+
+const (
+	// MaxDirectoryDepth bounds the ancestors of a moved directory's destination (ELOOP).
+	MaxDirectoryDepth = 1 << 16
+	// firstPageExtents bounds the extents that a lookup returns.
+	firstPageExtents = 64
+	// shortPageExtents bounds the extents in stored results and listings.
+	shortPageExtents = 4
+)
+
+// Reader answers reads from a database that commands may be changing. Each key
+// is read at its own instant, and the methods are written so that this is
+// linearizable, provided that the database was current when the read began. A
+// read that meets an intent fails with a BlockedError.
+type Reader struct {
+	keyspace
+	database pebble.Reader
+	shard    *shardpb.ShardRecord
+	// settledInode is set by IgnoreIntentsOf.
+	settledInode base.Inode
+}
+
+// NewReader returns a reader of the shard's state in database.
+func (m *Machine) NewReader(database pebble.Reader) Reader {
+	return Reader{keyspace: m.keyspace, database: database, shard: m.shard.Load()}
+}
+
+// PendingInodeError reports transactions that may have changed an inode's link
+// count or parent. The read may ignore such intents once these are resolved:
+// any others were placed after it began. A stream of them thus cannot starve it.
+type PendingInodeError struct {
+	Inode        base.Inode
+	Transactions []*shardpb.Transaction
+}
+
+func (e *PendingInodeError) Error() string {
+	return fmt.Sprintf("inode %d has %d unresolved intents", e.Inode, len(e.Transactions))
+}
+
+// IgnoreIntentsOf returns a reader that gives no PendingInodeError for inode.
+func (r Reader) IgnoreIntentsOf(inode base.Inode) Reader {
+	r.settledInode = inode
+	return r
+}
+
+func (r Reader) checkInodeIntents(inode *shardpb.InodeRecord) error {
+	pending := slices.Clip(inode.UnlinkIntents)
+	for _, intent := range [...]*shardpb.Transaction{inode.MoveIntent, inode.RemoveIntent} {
+		if intent != nil {
+			pending = append(pending, intent)
+		}
+	}
+	if len(pending) == 0 || getNumber(inode) == r.settledInode {
+		return nil
+	}
+	return &PendingInodeError{Inode: getNumber(inode), Transactions: pending}
+}
+
+// IsLocal reports whether this shard stores the inode's slot.
+func (r Reader) IsLocal(inode base.Inode) bool {
+	return r.shard.OwnsSlot(inode.Slot())
+}
+
+// ReadInode returns an inode's record, or ESTALE.
+func (r Reader) ReadInode(number base.Inode) (*shardpb.InodeRecord, error) {
+	inode, err := readRecord[shardpb.InodeRecord](r.database, r.makeInodeKey(tableInode, number))
+	if err == nil && inode == nil {
+		return nil, fserr.FromErrno(syscall.ESTALE)
+	}
+	return inode, err
+}
+
+func isReclaimed(err error) bool {
+	refusal := asRefusal(err)
+	return refusal != nil && refusal.Errno == syscall.ESTALE
+}
+
+// readVersion returns a version of a file: nil for version 0.
+func (r Reader) readVersion(inode *shardpb.InodeRecord, number uint64) (*shardpb.VersionRecord, error) {
+	switch number {
+	case 0:
+		return nil, nil
+	case inode.Newest.GetNumber():
+		return inode.Newest, nil
+	}
+	version, err := readRecord[shardpb.VersionRecord](r.database, r.makeVersionKey(getNumber(inode), number))
+	if err == nil && version == nil {
+		return nil, fserr.New(fserr.NotFound, "version %d of inode %d does not exist", number, getNumber(inode))
+	}
+	return version, err
+}
+
+// makeState returns an inode's state with at most extentLimit extents, and none
+// that would need another read. It shares the record's attributes.
+func makeState(inode *shardpb.InodeRecord, extentLimit int) *namespacepb.InodeState {
+	state := &namespacepb.InodeState{Attributes: inode.Attributes, SymlinkTarget: inode.SymlinkTarget, Parent: inode.Parent}
+	if inode.Attributes.GetType() == syscall.S_IFREG {
+		state.Version = makeVersion(inode.Newest, extentLimit)
+	}
+	return state
+}
+
+func makeVersion(stored *shardpb.VersionRecord, extentLimit int) *namespacepb.Version {
+	version := &namespacepb.Version{Number: stored.GetNumber(), Size: stored.GetSize(), ExtendsFrom: stored.GetExtendsFrom()}
+	extents := stored.GetRoot().GetExtents()
+	version.Extents = slices.Clip(extents[:min(len(extents), extentLimit)])
+	hasMore := len(version.Extents) < len(extents) || len(stored.GetRoot().GetChildren()) > 0
+	version.EndOffset = getEndOffset(version.Extents, hasMore, version.Size)
+	return version
+}
+
+// getEndOffset returns the offset up to which a page of a block list is complete.
+func getEndOffset(extents []*namespacepb.Extent, hasMore bool, size uint64) uint64 {
+	switch {
+	case !hasMore:
+		return size
+	case len(extents) == 0:
+		return 0
+	default:
+		return extents[len(extents)-1].GetEndOffset()
+	}
+}
+
+// GetInode returns the state of an inode with the first page of its block list.
+func (r Reader) GetInode(number base.Inode) (*namespacepb.InodeState, error) {
+	inode, err := r.ReadInode(number)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.checkInodeIntents(inode); err != nil {
+		return nil, err
+	}
+	state := makeState(inode, firstPageExtents)
+	if root := inode.Newest.GetRoot(); len(root.GetChildren()) > 0 {
+		extents, hasMore, err := blocklist.Read(r.newPageReader(number), root, 0, firstPageExtents)
+		if fserr.Is(err, fserr.NotFound) {
+			// The version was replaced and reclaimed during this read; an empty page is still true.
+			return state, nil
+		}
+		if err != nil {
+			return nil, err
+		}
+		state.Version.Extents, state.Version.EndOffset = extents, getEndOffset(extents, hasMore, state.Version.Size)
+	}
+	return state, nil
+}
+
+// GetInodes implements the call of that name. A link count may be too high
+// while a transaction lowers it.
+func (r Reader) GetInodes(request *namespacepb.GetInodesRequest) (*namespacepb.GetInodesResponse, error) {
+	if err := validateCount("inodes", len(request.Inodes), namespacepb.MaxPageEntries); err != nil {
+		return nil, err
+	}
+	response := &namespacepb.GetInodesResponse{}
+	for _, number := range request.Inodes {
+		inode, err := r.ReadInode(base.Inode(number))
+		if isReclaimed(err) {
+			continue
+		}
+		if err != nil {
+			return nil, err
+		}
+		response.States = append(response.States, makeState(inode, 0))
+	}
+	return response, nil
+}
+
+// Lookup implements the call of that name, without leases.
+func (r Reader) Lookup(request *namespacepb.LookupRequest) (*namespacepb.LookupResponse, error) {
+	if err := validateName(request.Name); err != nil {
+		return nil, err
+	}
+	if !isPrivileged(request.Caller) {
+		if _, err := r.readDirectory(base.Inode(request.Directory), request.Caller, namespacepb.AccessExecute); err != nil {
+			return nil, err
+		}
+	}
+	var unlinked *namespacepb.Entry
+	for {
+		entry, err := r.readEntry(base.Inode(request.Directory), request.Name)
+		if err != nil {
+			return nil, err
+		}
+		if !r.IsLocal(base.Inode(entry.Inode)) {
+			return &namespacepb.LookupResponse{Entry: entry}, nil
+		}
+		state, err := r.GetInode(base.Inode(entry.Inode))
+		if err != nil && !isReclaimed(err) {
+			return nil, err
+		}
+		if state.GetAttributes().GetLinkCount() > 0 {
+			return &namespacepb.LookupResponse{Entry: entry, State: state}, nil
+		}
+		// The entry was replaced or removed between the two reads (N2).
+		if entry.EqualVT(unlinked) {
+			return nil, fserr.New(fserr.Corrupt, "entry %q of directory %d names the unlinked inode %d", request.Name, request.Directory, entry.Inode)
+		}
+		unlinked = entry
+	}
+}
+
+// readEntry returns the target of a name, ENOENT or ENOTDIR.
+func (r Reader) readEntry(directory base.Inode, name []byte) (*namespacepb.Entry, error) {
+	stored, err := readRecord[shardpb.EntryRecord](r.database, r.makeEntryKey(directory, name))
+	if err != nil {
+		return nil, err
+	}
+	if stored != nil {
+		return stored.Entry, checkIntent(stored.Intent)
+	}
+	if _, err := r.readDirectory(directory, nil, 0); err != nil {
+		return nil, err
+	}
+	return nil, fserr.FromErrno(syscall.ENOENT)
+}
+
+func (r Reader) readDirectory(number base.Inode, caller *namespacepb.Caller, access namespacepb.Access) (*shardpb.InodeRecord, error) {
+	directory, err := r.ReadInode(number)
+	return directory, checkDirectory(directory, err, caller, access)
+}
+
+// ReadDirectory implements the call of that name. The entries are those of one
+// instant. If the page meets an intent after its first entry, it returns both
+// the entries before the intent and a BlockedError.
+func (r Reader) ReadDirectory(request *namespacepb.ReadDirectoryRequest) (*namespacepb.ReadDirectoryResponse, error) {
+	number := base.Inode(request.Directory)
+	response := &namespacepb.ReadDirectoryResponse{End: true}
+	limit := clampLimit(request.Limit, namespacepb.MaxPageEntries)
+	var blocker *shardpb.Transaction
+	err := scanRecords(r.database, r.makeInodeKey(tableEntry, number).getRangeAfter(request.AfterName), func(k key, stored *shardpb.EntryRecord) error {
+		if len(response.Entries) < limit {
+			if blocker = stored.Intent; blocker == nil {
+				response.Entries = append(response.Entries, &namespacepb.DirectoryEntry{Name: slices.Clone(k[inodeKeyLength:]), Entry: stored.Entry})
+				return nil
+			}
+		}
+		response.End = false
+		return errStopScan
+	})
+	if err != nil {
+		return nil, err
+	}
+	// A directory that is live after the scan was live during it.
+	directory, err := r.readDirectory(number, request.Caller, namespacepb.AccessRead)
+	if err == nil {
+		err = checkIntent(directory.RemoveIntent)
+	}
+	if err == nil && request.WithStates && checkAccess(request.Caller, directory.Attributes, namespacepb.AccessExecute) == nil {
+		err = r.addStates(response.Entries)
+	}
+	if err != nil {
+		return nil, err
+	}
+	response.Directory = makeState(directory, 0)
+	return response, checkIntent(blocker)
+}
+
+func (r Reader) addStates(entries []*namespacepb.DirectoryEntry) error {
+	for _, entry := range entries {
+		if number := base.Inode(entry.Entry.Inode); r.IsLocal(number) {
+			inode, err := r.ReadInode(number)
+			if err == nil {
+				entry.State = makeState(inode, shortPageExtents)
+			} else if !isReclaimed(err) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func clampLimit(limit uint32, maxLimit int) int {
+	if limit == 0 {
+		return maxLimit
+	}
+	return min(int(limit), maxLimit)
+}
+
+// ReadExtents implements the call of that name.
+func (r Reader) ReadExtents(request *namespacepb.ReadExtentsRequest) (*namespacepb.ReadExtentsResponse, error) {
+	inode, err := r.ReadInode(base.Inode(request.Inode))
+	if err != nil {
+		return nil, err
+	}
+	version, err := r.readVersion(inode, request.Version)
+	if err != nil {
+		return nil, err
+	}
+	limit := clampLimit(request.Limit, namespacepb.MaxPageExtents)
+	extents, hasMore, err := blocklist.Read(r.newPageReader(getNumber(inode)), version.GetRoot(), request.Offset, limit)
+	size := version.GetSize()
+	return &namespacepb.ReadExtentsResponse{Extents: extents, EndOffset: getEndOffset(extents, hasMore, size), Size: size}, err
+}
+
+// GetXattr implements the call of that name.
+func (r Reader) GetXattr(request *namespacepb.GetXattrRequest) (*namespacepb.GetXattrResponse, error) {
+	inode, err := r.ReadInode(base.Inode(request.Inode))
+	if err != nil {
+		return nil, err
+	}
+	if err := checkAccess(request.Caller, inode.Attributes, namespacepb.AccessRead); err != nil {
+		return nil, err
+	}
+	value, exists, err := readValue(r.database, r.makeInodeKey(tableXattr, getNumber(inode)).addBytes(request.Name...))
+	if err == nil && !exists {
+		err = fserr.FromErrno(syscall.ENODATA)
+	}
+	return &namespacepb.GetXattrResponse{Value: value}, err
+}
+
+// ListXattrs implements the call of that name.
+func (r Reader) ListXattrs(request *namespacepb.ListXattrsRequest) (*namespacepb.ListXattrsResponse, error) {
+	number := base.Inode(request.Inode)
+	if _, err := r.ReadInode(number); err != nil {
+		return nil, err
+	}
+	response := &namespacepb.ListXattrsResponse{}
+	return response, scanValues(r.database, r.makeInodeKey(tableXattr, number).getPrefixRange(), func(k key, _ []byte) error {
+		response.Names = append(response.Names, slices.Clone(k[inodeKeyLength:]))
+		return nil
+	})
+}
+
+// ReadAncestors implements the call of that name. It is blocked by the move
+// intents of other transactions.
+func (r Reader) ReadAncestors(request *shardpb.ReadAncestorsRequest) (*shardpb.ReadAncestorsResponse, error) {
+	response := &shardpb.ReadAncestorsResponse{}
+	number := base.Inode(request.Directory)
+	for number != base.RootInode && r.IsLocal(number) && len(response.Ancestors) < namespacepb.MaxPageEntries {
+		directory, err := r.readDirectory(number, nil, 0)
+		if errors.Is(err, syscall.ENOENT) {
+			return &shardpb.ReadAncestorsResponse{MustYield: true}, nil
+		}
+		if err != nil {
+			return nil, err
+		}
+		response.Ancestors = append(response.Ancestors,
+			&shardpb.Ancestor{Directory: uint64(number), Parent: directory.Parent, MoveCount: directory.MoveCount})
+		if intent := directory.MoveIntent; intent != nil {
+			if intent.GetID() == request.Transaction.GetID() {
+				break
+			}
+			return nil, checkIntent(intent)
+		}
+		number = base.Inode(directory.Parent)
+	}
+	return response, nil
+}

@@ -1,0 +1,170 @@
+package namespace
+
+import (
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/meta/blocklist"
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+)
+
+// queue names a FIFO of retired items. Its records are keyed by log index, so
+// their epochs never decrease.
+type queue byte
+
+const (
+	// queueTransient has what only open handles can need: drafts, versions that
+	// their successor extends, and items that were held when they fell due.
+	queueTransient queue = iota
+	// queueHistory has what is also retained for history and restore.
+	queueHistory
+	queueCount
+)
+
+// maxReclaimItems bounds how long one Reclaim command delays the shard's log.
+const maxReclaimItems = 256
+
+func (e *execution) retireVersion(inode *shardpb.InodeRecord, version *shardpb.VersionRecord, q queue) error {
+	inode.RetiredVersionCount++
+	e.retired[q] = append(e.retired[q], &shardpb.RetiredItem{Inode: inode.Attributes.Inode, Version: version.Number})
+	return writeRecord(e.batch, e.makeVersionKey(getNumber(inode), version.Number), version)
+}
+
+func (e *execution) retireInode(inode *shardpb.InodeRecord) {
+	inode.UnlinkedIndex = e.index
+	e.retired[queueHistory] = append(e.retired[queueHistory], &shardpb.RetiredItem{Inode: inode.Attributes.Inode, Index: e.index})
+}
+
+func (e *execution) retireEntry(directory base.Inode, name []byte, entry *namespacepb.Entry) error {
+	e.retired[queueHistory] = append(e.retired[queueHistory], &shardpb.RetiredItem{Inode: uint64(directory), Name: name, Index: e.index})
+	return writeRecord(e.batch, e.makeDeletedEntryKey(directory, name, e.index), &namespacepb.DeletedEntry{Entry: entry, DeletedNs: e.now})
+}
+
+func (e *execution) makeQueueKey(q queue) key {
+	return e.makeKey(tableRetirement).addBytes(byte(q))
+}
+
+func (e *execution) flushRetirements() error {
+	for q, items := range e.retired {
+		if len(items) == 0 {
+			continue
+		}
+		retirement := &shardpb.RetirementRecord{Epoch: e.shard.Epoch, TimeNs: e.now, Items: items}
+		if err := writeRecord(e.batch, e.makeQueueKey(queue(q)).addNumber(e.index), retirement); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *execution) advanceEpoch(request *namespacepb.AdvanceEpochRequest) error {
+	return e.updateShard(func(shard *shardpb.ShardRecord) {
+		shard.Fence = max(shard.Fence, request.Fence)
+		shard.Epoch = max(shard.Epoch, request.Epoch, shard.Fence)
+	})
+}
+
+// reclaim deletes items that retired at an epoch below the fence (G3). Any
+// session that could have opened one has since closed it or recorded a hold.
+func (e *execution) reclaim(request *namespacepb.ReclaimRequest) error {
+	e.result.Reclaim = &namespacepb.ReclaimResponse{}
+	transientHead, err := e.reclaimQueue(queueTransient, e.shard.TransientQueueHead, 0)
+	if err != nil {
+		return err
+	}
+	historyHead := e.shard.HistoryQueueHead
+	// An inode outlives its versions, so the queue that has no inodes drains first.
+	if !e.result.Reclaim.More {
+		if historyHead, err = e.reclaimQueue(queueHistory, historyHead, request.RetentionNs); err != nil {
+			return err
+		}
+	}
+	return e.updateShard(func(shard *shardpb.ShardRecord) {
+		shard.TransientQueueHead, shard.HistoryQueueHead = transientHead, historyHead
+	})
+}
+
+// reclaimQueue returns the queue's new head.
+func (e *execution) reclaimQueue(q queue, head uint64, retentionNs int64) (uint64, error) {
+	records := e.makeQueueKey(q).getPrefixRange()
+	records.start = records.start.addNumber(head)
+	visitedCount := 0
+	err := scanRecords(e.batch, records, func(k key, retirement *shardpb.RetirementRecord) error {
+		if retirement.Epoch >= e.shard.Fence || (retentionNs > 0 && e.now-retirement.TimeNs < retentionNs) {
+			return errStopScan
+		}
+		if visitedCount >= maxReclaimItems {
+			e.result.Reclaim.More = true
+			return errStopScan
+		}
+		for _, item := range retirement.Items {
+			isInUse, err := e.reclaimItem(item)
+			if err != nil {
+				return err
+			}
+			if isInUse {
+				e.retired[queueTransient] = append(e.retired[queueTransient], item)
+			} else {
+				e.result.Reclaim.ReclaimedCount++
+			}
+		}
+		visitedCount += len(retirement.Items)
+		head = k.getNumber(len(k)-numberLength) + 1
+		return e.batch.Delete(k, nil)
+	})
+	return head, err
+}
+
+func (e *execution) reclaimItem(item *shardpb.RetiredItem) (isInUse bool, err error) {
+	if len(item.Name) > 0 {
+		return false, e.batch.Delete(e.makeDeletedEntryKey(base.Inode(item.Inode), item.Name, item.Index), nil)
+	}
+	inode, err := e.getInode(base.Inode(item.Inode))
+	switch {
+	case isReclaimed(err):
+		// The inode was restored and unlinked again, and that item came first.
+		return false, nil
+	case err != nil:
+		return false, err
+	case item.Version != 0:
+		return e.reclaimVersion(inode, item.Version)
+	case inode.UnlinkedIndex != item.Index:
+		// The inode was restored.
+		return false, nil
+	case inode.HoldCount > 0 || inode.RetiredVersionCount > 0:
+		return true, nil
+	default:
+		return false, e.reclaimInode(inode)
+	}
+}
+
+func (e *execution) reclaimVersion(inode *shardpb.InodeRecord, number uint64) (isHeld bool, err error) {
+	if isHeld, err = e.isVersionHeld(inode, number); err != nil || isHeld {
+		return isHeld, err
+	}
+	version, err := e.readVersion(inode, number)
+	if err != nil {
+		return false, err
+	}
+	if err := e.releaseBlockList(inode, version); err != nil {
+		return false, err
+	}
+	inode.RetiredVersionCount--
+	e.markDirty(inode)
+	return false, e.batch.Delete(e.makeVersionKey(getNumber(inode), number), nil)
+}
+
+func (e *execution) reclaimInode(inode *shardpb.InodeRecord) error {
+	if err := e.releaseBlockList(inode, inode.Newest); err != nil {
+		return err
+	}
+	if inode.Attributes.XattrCount > 0 {
+		if err := deleteRange(e.batch, e.makeInodeKey(tableXattr, getNumber(inode)).getPrefixRange()); err != nil {
+			return err
+		}
+	}
+	return e.deleteInode(inode)
+}
+
+func (e *execution) releaseBlockList(inode *shardpb.InodeRecord, version *shardpb.VersionRecord) error {
+	return blocklist.Release(&pageStore{pageReader: e.newPageReader(getNumber(inode)), batch: e.batch}, version.GetRoot())
+}

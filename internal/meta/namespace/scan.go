@@ -1,0 +1,133 @@
+package namespace
+
+import (
+	"slices"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/block"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+)
+
+// scanPage visits up to MaxPageEntries records whose keys are prefix and a
+// suffix above cursor. It returns the next cursor, or nil after the last record.
+func scanPage[T any, P recordPointer[T]](reader pebble.Reader, prefix key, cursor []byte, visit func(k key, value P)) (next []byte, err error) {
+	visitedCount := 0
+	err = scanRecords(reader, prefix.getRangeAfter(cursor), func(k key, value P) error {
+		visit(k, value)
+		if visitedCount++; visitedCount < namespacepb.MaxPageEntries {
+			return nil
+		}
+		next = slices.Clone(k[len(prefix):])
+		return errStopScan
+	})
+	return next, err
+}
+
+// ScanInodes implements the call of that name.
+func (r Reader) ScanInodes(request *namespacepb.ScanInodesRequest) (response *namespacepb.ScanInodesResponse, err error) {
+	response = &namespacepb.ScanInodesResponse{}
+	response.Cursor, err = scanPage(r.database, r.makeKey(tableInode), request.Cursor, func(_ key, inode *shardpb.InodeRecord) {
+		response.Inodes = append(response.Inodes, &namespacepb.ScannedInode{
+			State: makeState(inode, shortPageExtents), EntryCount: inode.EntryCount, HasIntent: r.checkInodeIntents(inode) != nil,
+		})
+	})
+	return response, err
+}
+
+// ScanEntries implements the call of that name.
+func (r Reader) ScanEntries(request *namespacepb.ScanEntriesRequest) (response *namespacepb.ScanEntriesResponse, err error) {
+	response = &namespacepb.ScanEntriesResponse{}
+	response.Cursor, err = scanPage(r.database, r.makeKey(tableEntry), request.Cursor, func(k key, stored *shardpb.EntryRecord) {
+		response.Entries = append(response.Entries, &namespacepb.ScannedEntry{
+			Directory: uint64(k.getInode()), Name: slices.Clone(k[inodeKeyLength:]), Entry: stored.Entry, HasIntent: stored.Intent != nil,
+		})
+	})
+	return response, err
+}
+
+// ListVersions implements the call of that name.
+func (r Reader) ListVersions(request *namespacepb.ListVersionsRequest) (*namespacepb.ListVersionsResponse, error) {
+	number := base.Inode(request.Inode)
+	if _, err := r.ReadInode(number); err != nil {
+		return nil, err
+	}
+	response := &namespacepb.ListVersionsResponse{End: true}
+	versions := r.makeInodeKey(tableVersion, number).getRangeAfter(key{}.addNumber(request.AfterVersion))
+	return response, scanRecords(r.database, versions, func(_ key, version *shardpb.VersionRecord) error {
+		if version.ReplacedNs == 0 {
+			return nil
+		}
+		if len(response.Versions) == namespacepb.MaxPageEntries {
+			response.End = false
+			return errStopScan
+		}
+		response.Versions = append(response.Versions, &namespacepb.RetainedVersion{
+			Number: version.Number, Size: version.Size, MtimeNs: version.MtimeNs, ReplacedNs: version.ReplacedNs,
+		})
+		return nil
+	})
+}
+
+// ListDeleted implements the call of that name.
+func (r Reader) ListDeleted(request *namespacepb.ListDeletedRequest) (*namespacepb.ListDeletedResponse, error) {
+	directory, err := r.ReadInode(base.Inode(request.Directory))
+	if err != nil {
+		return nil, err
+	}
+	if !directory.Attributes.IsDirectory() {
+		return nil, fserr.FromErrno(syscall.ENOTDIR)
+	}
+	prefix, access := r.makeInodeKey(tableDeletedEntry, getNumber(directory)), namespacepb.AccessRead|namespacepb.AccessExecute
+	if len(request.Name) > 0 {
+		prefix, access = prefix.addBytes(request.Name...).addBytes(0), namespacepb.AccessExecute
+	}
+	if err := checkAccess(request.Caller, directory.Attributes, access); err != nil {
+		return nil, err
+	}
+	response := &namespacepb.ListDeletedResponse{}
+	response.Cursor, err = scanPage(r.database, prefix, request.Cursor, func(k key, deleted *namespacepb.DeletedEntry) {
+		deleted.Name = slices.Clone(k[inodeKeyLength : len(k)-numberLength-1])
+		response.Entries = append(response.Entries, deleted)
+	})
+	return response, err
+}
+
+// ScanMarks visits every hash in the shard's versions, pages and holds, with no
+// filter (G3) and with duplicates. It fails with the kind Unavailable unless the
+// snapshot was taken after the fence reached minimumFence.
+func (m *Machine) ScanMarks(snapshot *pebble.Snapshot, minimumFence base.Epoch, visit func(hash block.Hash) error) error {
+	shard, err := readRecord[shardpb.ShardRecord](snapshot, m.makeKey(tableShard))
+	if err != nil {
+		return err
+	}
+	if shard == nil || base.Epoch(shard.Fence) < minimumFence {
+		return fserr.New(fserr.Unavailable, "this replica of shard %d has fence %d, below %d", m.group, shard.GetFence(), minimumFence)
+	}
+	visitPage := func(_ key, page *shardpb.Page) error {
+		for _, extent := range page.GetExtents() {
+			if err := visit(block.Hash(extent.Hash)); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	visitVersion := func(k key, version *shardpb.VersionRecord) error { return visitPage(k, version.GetRoot()) }
+	visitInode := func(k key, inode *shardpb.InodeRecord) error { return visitVersion(k, inode.Newest) }
+	if err := scanRecords(snapshot, m.makeKey(tableInode).getPrefixRange(), visitInode); err != nil {
+		return err
+	}
+	if err := scanRecords(snapshot, m.makeKey(tableVersion).getPrefixRange(), visitVersion); err != nil {
+		return err
+	}
+	if err := scanRecords(snapshot, m.makeKey(tablePage).getPrefixRange(), visitPage); err != nil {
+		return err
+	}
+	return scanValues(snapshot, m.makeKey(tableHeldBlock).getPrefixRange(), func(k key, _ []byte) error {
+		return visit(block.Hash(k[len(k)-block.HashSize:]))
+	})
+}

@@ -1,0 +1,169 @@
+package namespace
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+)
+
+type channelID struct {
+	session base.SessionID
+	channel uint32
+}
+
+// mutate executes a mutation once, and stores its result for retries (N1).
+func (e *execution) mutate(mutation *shardpb.Mutation) error {
+	request := mutation.Request
+	e.caller, e.session = request.Caller, base.SessionID(request.Id.GetSession())
+	e.transaction = mutation.Transaction
+	e.plan.mutation = mutation
+
+	channel := channelID{session: e.session, channel: request.Id.GetChannel()}
+	channelKey := e.makeSessionKey(e.session).addBytes(sessionRowChannel).addNumber(uint64(channel.channel))
+	sequence := request.Id.GetSequence()
+	stored, err := e.findStoredResult(channel, channelKey, sequence)
+	if err != nil {
+		return err
+	}
+	if stored == nil {
+		if stored, err = e.executeOperation(request); err != nil || e.isPreview() {
+			return err
+		}
+		stored.Sequence = sequence
+		e.machine.sequences.set(channel, sequence)
+		if err := writeRecord(e.batch, channelKey, stored); err != nil {
+			return err
+		}
+	}
+	e.result.Mutate = stored.Response
+	return stored.Failure.ToError()
+}
+
+// findStoredResult returns nil if the mutation is new and its session is live.
+func (e *execution) findStoredResult(channel channelID, channelKey key, sequence uint64) (*shardpb.ChannelRecord, error) {
+	if !e.isPreview() {
+		if last, found := e.machine.sequences.get(channel); found && last < sequence {
+			return nil, nil
+		}
+	}
+	stored, err := readRecord[shardpb.ChannelRecord](e.database, channelKey)
+	switch {
+	case err != nil:
+		return nil, err
+	case stored == nil:
+		// The end of a session deletes its channels, so only this case needs the check.
+		return nil, e.checkSessionIsLive()
+	case stored.Sequence < sequence:
+		return nil, nil
+	case stored.Sequence > sequence:
+		return nil, fserr.New(fserr.Conflict, "sequence %d on channel %d of session %d was superseded by sequence %d",
+			sequence, channel.channel, channel.session, stored.Sequence)
+	default:
+		return stored, nil
+	}
+}
+
+func (e *execution) checkSessionIsLive() error {
+	_, hasEnded, err := readValue(e.database, e.makeSessionKey(e.session).addBytes(sessionRowEnded))
+	if hasEnded || uint64(e.session) < e.shard.EndedBelow {
+		return fserr.New(fserr.SessionExpired, "session %d has ended", e.session)
+	}
+	return err
+}
+
+// executeOperation returns the operation's definite result, or an error if it has none yet.
+func (e *execution) executeOperation(request *namespacepb.MutateRequest) (*shardpb.ChannelRecord, error) {
+	response, err := e.dispatchOperation(request)
+	refusal := asRefusal(err)
+	switch {
+	case refusal == nil:
+		return &shardpb.ChannelRecord{Response: response}, err
+	case len(e.plan.missing) > 0:
+		// The refusal may rest on a hint that only the missing steps can confirm.
+		e.result.ExpectsRefusal = true
+		return nil, errIncomplete
+	default:
+		return &shardpb.ChannelRecord{Failure: shardpb.NewFailure(refusal)}, nil
+	}
+}
+
+func (e *execution) dispatchOperation(request *namespacepb.MutateRequest) (*namespacepb.MutateResponse, error) {
+	switch operation := request.Operation.(type) {
+	case *namespacepb.MutateRequest_Create:
+		return e.create(operation.Create)
+	case *namespacepb.MutateRequest_Link:
+		return e.link(operation.Link)
+	case *namespacepb.MutateRequest_Remove:
+		return e.remove(operation.Remove)
+	case *namespacepb.MutateRequest_Rename:
+		return e.rename(operation.Rename)
+	}
+	if e.isPreview() {
+		return nil, errPreviewEnd
+	}
+	if update := request.GetUpdateHold(); update != nil {
+		return &namespacepb.MutateResponse{}, e.updateHold(update)
+	}
+	inode, err := e.getInode(request.GetRoutingInode())
+	if err != nil {
+		return nil, err
+	}
+	switch operation := request.Operation.(type) {
+	case *namespacepb.MutateRequest_Commit:
+		return e.commit(inode, operation.Commit)
+	case *namespacepb.MutateRequest_SetAttributes:
+		err = e.setAttributes(inode, operation.SetAttributes.Changes)
+	case *namespacepb.MutateRequest_SetXattr:
+		err = e.setXattr(inode, operation.SetXattr)
+	case *namespacepb.MutateRequest_SetLock:
+		err = e.setLock(getNumber(inode), operation.SetLock.Lock)
+	default:
+		err = fmt.Errorf("unknown operation %T", operation)
+	}
+	return &namespacepb.MutateResponse{State: e.copyState(inode)}, err
+}
+
+func (e *execution) endSessions(request *namespacepb.EndSessionsRequest) error {
+	e.machine.sequences.removeAll()
+	if previous := e.shard.EndedBelow; request.EndedBelow > previous {
+		ended := keyRange{start: e.makeSessionKey(base.SessionID(previous)), end: e.makeSessionKey(base.SessionID(request.EndedBelow))}
+		if err := e.deleteSessionRows(ended); err != nil {
+			return err
+		}
+		if err := e.updateShard(func(shard *shardpb.ShardRecord) { shard.EndedBelow = request.EndedBelow }); err != nil {
+			return err
+		}
+	}
+	for _, session := range request.Sessions {
+		if session < e.shard.EndedBelow {
+			continue
+		}
+		sessionKey := e.makeSessionKey(base.SessionID(session))
+		if err := e.deleteSessionRows(sessionKey.getPrefixRange()); err != nil {
+			return err
+		}
+		if err := e.batch.Set(sessionKey.addBytes(sessionRowEnded), nil, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// deleteSessionRows deletes a range of tableSession, and the holds and locks that it lists.
+func (e *execution) deleteSessionRows(rows keyRange) error {
+	const rowOffset = tableKeyLength + numberLength
+	return scanValues(e.batch, rows, func(row key, _ []byte) error {
+		if err := e.batch.Delete(row, nil); err != nil || row[rowOffset] != sessionRowOwned {
+			return err
+		}
+		owned := key(slices.Concat(e.prefix, row[rowOffset+1:]))
+		if table(row[rowOffset+1]) == tableHold {
+			return e.deleteHold(owned)
+		}
+		return e.batch.Delete(owned, nil)
+	})
+}

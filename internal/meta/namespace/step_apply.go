@@ -1,0 +1,192 @@
+package namespace
+
+import (
+	"slices"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+)
+
+// beginStep makes the changes of a checked step that precede its transaction's
+// decision: intents, higher link counts, and timestamps. Timestamps change now
+// because the resolution may come after the operation has returned. intent is
+// nil if finishStep follows in the same command. It returns the step's inode.
+func (e *execution) beginStep(step *shardpb.Step, intent *shardpb.Transaction) (*shardpb.InodeRecord, error) {
+	if create := step.GetCreateInode(); create != nil {
+		return e.allocateInode(create)
+	}
+	inode, err := e.getInode(step.GetInode())
+	if err != nil || step.GetCheckOwner() != 0 {
+		return inode, err
+	}
+	e.touch(inode)
+	switch action := step.Action.(type) {
+	case *shardpb.Step_ReplaceEntry:
+		err = e.beginReplaceEntry(inode, action.ReplaceEntry, intent)
+	case *shardpb.Step_AddLink:
+		err = e.beginLinkChange(inode, 1, intent)
+	case *shardpb.Step_RemoveLink:
+		err = e.beginLinkChange(inode, -1, intent)
+	case *shardpb.Step_MoveDirectory:
+		inode.MoveIntent = intent
+	case *shardpb.Step_RemoveDirectory:
+		inode.RemoveIntent = intent
+	}
+	return inode, err
+}
+
+// finishStep completes or reverts what beginStep began on inode.
+func (e *execution) finishStep(step *shardpb.Step, inode *shardpb.InodeRecord, intent *shardpb.Transaction, isCommitted bool) error {
+	e.markDirty(inode)
+	switch action := step.Action.(type) {
+	case *shardpb.Step_ReplaceEntry:
+		return e.finishReplaceEntry(inode, action.ReplaceEntry, intent, isCommitted)
+	case *shardpb.Step_CreateInode:
+		if !isCommitted {
+			return e.setLinkCount(inode, 0)
+		}
+	case *shardpb.Step_AddLink:
+		return e.finishLinkChange(inode, 1, intent, isCommitted)
+	case *shardpb.Step_RemoveLink:
+		return e.finishLinkChange(inode, -1, intent, isCommitted)
+	case *shardpb.Step_MoveDirectory:
+		if inode.MoveIntent = nil; isCommitted {
+			inode.Parent = action.MoveDirectory.NewParent
+			inode.MoveCount++
+		}
+	case *shardpb.Step_RemoveDirectory:
+		if inode.RemoveIntent = nil; isCommitted {
+			return e.setLinkCount(inode, 0)
+		}
+	}
+	return nil
+}
+
+// predictState returns the state of a begun step's inode, as if its transaction had committed.
+func (e *execution) predictState(step *shardpb.Step, inode *shardpb.InodeRecord) *namespacepb.InodeState {
+	state := e.copyState(inode)
+	state.Attributes.LinkCount -= uint32(len(inode.UnlinkIntents))
+	switch action := step.Action.(type) {
+	case *shardpb.Step_MoveDirectory:
+		state.Parent = action.MoveDirectory.NewParent
+	case *shardpb.Step_RemoveDirectory:
+		state.Attributes.LinkCount = 0
+	}
+	return state
+}
+
+func (e *execution) allocateInode(create *shardpb.CreateInode) (*shardpb.InodeRecord, error) {
+	slot, err := e.getSlotForUpdate(base.Slot(create.Slot))
+	if err != nil {
+		return nil, err
+	}
+	slot.LastCounter++
+	number := base.MakeInode(base.Slot(create.Slot), slot.LastCounter)
+	if err := e.insertInode(number, create); err != nil {
+		return nil, err
+	}
+	return e.getInode(number)
+}
+
+func (e *execution) insertInode(number base.Inode, create *shardpb.CreateInode) error {
+	inode := &shardpb.InodeRecord{
+		Attributes: &namespacepb.Attributes{
+			Inode: uint64(number), Mode: create.Mode, Uid: create.Uid, Gid: create.Gid, Device: create.Device,
+			Project: create.Project, Size: uint64(len(create.SymlinkTarget)), AtimeNs: e.now, MtimeNs: e.now, CtimeNs: e.now,
+		},
+		SymlinkTarget: create.SymlinkTarget, Parent: create.Parent, Depth: create.Depth,
+	}
+	e.machine.inodes.set(number, inode)
+	e.markDirty(inode)
+	if inode.Attributes.IsDirectory() {
+		return e.setLinkCount(inode, 2)
+	}
+	return e.setLinkCount(inode, 1)
+}
+
+func (e *execution) beginReplaceEntry(directory *shardpb.InodeRecord, replace *shardpb.ReplaceEntry, intent *shardpb.Transaction) error {
+	if !e.keepsTimestamps {
+		directory.Attributes.MtimeNs = directory.Attributes.CtimeNs
+	}
+	if moved := base.Inode(replace.OldEntry.GetInode()); moved != 0 && !replace.IsDeletion && e.IsLocal(moved) {
+		inode, err := e.getInode(moved)
+		if err != nil {
+			return err
+		}
+		e.touch(inode)
+	}
+	if intent != nil {
+		locked := &shardpb.EntryRecord{Entry: replace.OldEntry, Intent: intent}
+		if err := writeRecord(e.batch, e.makeEntryKey(getNumber(directory), replace.Name), locked); err != nil {
+			return err
+		}
+	}
+	return e.beginLinkChange(directory, getLinkDelta(replace), intent)
+}
+
+func (e *execution) finishReplaceEntry(
+	directory *shardpb.InodeRecord, replace *shardpb.ReplaceEntry, intent *shardpb.Transaction, isCommitted bool,
+) error {
+	if err := e.finishLinkChange(directory, getLinkDelta(replace), intent, isCommitted); err != nil {
+		return err
+	}
+	entryKey := e.makeEntryKey(getNumber(directory), replace.Name)
+	if !isCommitted {
+		return writeRecord(e.batch, entryKey, &shardpb.EntryRecord{Entry: replace.OldEntry})
+	}
+	if replace.IsDeletion {
+		if err := e.retireEntry(getNumber(directory), replace.Name, replace.OldEntry); err != nil {
+			return err
+		}
+	}
+	if replace.NewEntry == nil {
+		directory.EntryCount--
+		return e.batch.Delete(entryKey, nil)
+	}
+	if replace.OldEntry == nil {
+		directory.EntryCount++
+	}
+	return writeRecord(e.batch, entryKey, &shardpb.EntryRecord{Entry: replace.NewEntry})
+}
+
+// beginLinkChange applies an increment, or announces a decrement.
+func (e *execution) beginLinkChange(inode *shardpb.InodeRecord, delta int, intent *shardpb.Transaction) error {
+	if delta > 0 {
+		return e.setLinkCount(inode, inode.Attributes.LinkCount+1)
+	}
+	if delta < 0 && intent != nil {
+		inode.UnlinkIntents = append(inode.UnlinkIntents, intent)
+	}
+	return nil
+}
+
+// finishLinkChange reverts an aborted increment, or applies a committed decrement.
+func (e *execution) finishLinkChange(inode *shardpb.InodeRecord, delta int, intent *shardpb.Transaction, isCommitted bool) error {
+	if delta < 0 && intent != nil {
+		if index := slices.IndexFunc(inode.UnlinkIntents, intent.EqualVT); index >= 0 {
+			inode.UnlinkIntents = slices.Delete(inode.UnlinkIntents, index, index+1)
+		}
+	}
+	if (delta < 0 && isCommitted) || (delta > 0 && !isCommitted) {
+		return e.setLinkCount(inode, inode.Attributes.LinkCount-1)
+	}
+	return nil
+}
+
+// setLinkCount also keeps usage and retirement in step with whether the inode is linked.
+func (e *execution) setLinkCount(inode *shardpb.InodeRecord, linkCount uint32) error {
+	previous := inode.Attributes.LinkCount
+	inode.Attributes.LinkCount = linkCount
+	allocatedBytes := int64(inode.Attributes.AllocatedBytes)
+	switch {
+	case previous == 0 && linkCount > 0:
+		inode.UnlinkedIndex = 0
+		return e.addUsage(inode, allocatedBytes, 1)
+	case previous > 0 && linkCount == 0:
+		e.retireInode(inode)
+		return e.addUsage(inode, -allocatedBytes, -1)
+	default:
+		return nil
+	}
+}

@@ -1,0 +1,159 @@
+package namespace
+
+import (
+	"fmt"
+	"syscall"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+)
+
+// entryMismatchError reports that a coordinator's hint of an entry was wrong.
+type entryMismatchError struct {
+	actual *namespacepb.Entry
+}
+
+func (e *entryMismatchError) Error() string {
+	return fmt.Sprintf("the entry has changed to inode %d", e.actual.Inode)
+}
+
+// checkStep checks a step on this shard without changing anything. If it
+// succeeds, so do beginStep and finishStep. It returns what addStep does.
+func (e *execution) checkStep(step *shardpb.Step) (*namespacepb.Attributes, error) {
+	if create := step.GetCreateInode(); create != nil {
+		return e.checkCreateInode(create)
+	}
+	inode, err := e.getInode(step.GetInode())
+	if isReclaimed(err) {
+		return nil, fserr.FromErrno(syscall.ENOENT)
+	}
+	if err != nil {
+		return nil, err
+	}
+	switch action := step.Action.(type) {
+	case *shardpb.Step_ReplaceEntry:
+		err = e.checkReplaceEntry(inode, action.ReplaceEntry)
+	case *shardpb.Step_AddLink:
+		err = checkAddLink(inode, action.AddLink)
+	case *shardpb.Step_RemoveLink:
+		// A coordinator with a stale view must not take the count below zero.
+		err = checkHasLink(inode)
+	case *shardpb.Step_MoveDirectory:
+		err = e.checkDirectoryIsIdle(inode, namespacepb.AccessWrite)
+	case *shardpb.Step_RemoveDirectory:
+		if err = e.checkDirectoryIsIdle(inode, 0); err == nil {
+			err = e.checkDirectoryIsEmpty(inode)
+		}
+	case *shardpb.Step_CheckOwner:
+		if !isOwner(e.caller, inode.Attributes) {
+			err = fserr.FromErrno(syscall.EPERM)
+		}
+	default:
+		err = fmt.Errorf("unknown step %T", action)
+	}
+	return inode.Attributes, err
+}
+
+func (e *execution) checkCreateInode(create *shardpb.CreateInode) (*namespacepb.Attributes, error) {
+	if err := e.checkQuota(create.Project, 0, 1); err != nil {
+		return nil, err
+	}
+	slot, err := e.getSlot(base.Slot(create.Slot))
+	if err != nil {
+		return nil, err
+	}
+	return &namespacepb.Attributes{Inode: uint64(base.MakeInode(base.Slot(create.Slot), slot.LastCounter+1))}, nil
+}
+
+func (e *execution) checkReplaceEntry(directory *shardpb.InodeRecord, replace *shardpb.ReplaceEntry) error {
+	if err := checkDirectory(directory, nil, e.caller, namespacepb.AccessExecute); err != nil {
+		return err
+	}
+	if err := checkIntent(directory.RemoveIntent); err != nil {
+		return err
+	}
+	actual, err := e.getEntry(getNumber(directory), replace.Name)
+	// Only the deciding shard creates names, so a prepared step needs an entry.
+	mustExist := replace.OldEntry != nil || e.plan.mutation == nil
+	switch {
+	case err != nil:
+		return err
+	case actual == nil && mustExist:
+		return fserr.FromErrno(syscall.ENOENT)
+	case !actual.EqualVT(replace.OldEntry):
+		return &entryMismatchError{actual: actual}
+	case getLinkDelta(replace) > 0 && directory.Attributes.LinkCount >= namespacepb.MaxLinkCount:
+		return fserr.FromErrno(syscall.EMLINK)
+	}
+	return checkAccess(e.caller, directory.Attributes, namespacepb.AccessWrite)
+}
+
+func checkAddLink(inode *shardpb.InodeRecord, link *shardpb.AddLink) error {
+	switch attributes := inode.Attributes; {
+	case attributes.IsDirectory():
+		return fserr.FromErrno(syscall.EPERM)
+	case attributes.GetType() != link.Entry.Type:
+		return fserr.New(fserr.Invalid, "inode %d has type %#o, not %#o", attributes.Inode, attributes.GetType(), link.Entry.Type)
+	case attributes.LinkCount >= namespacepb.MaxLinkCount:
+		return fserr.FromErrno(syscall.EMLINK)
+	case link.AllowUnlinked:
+		return nil
+	}
+	return checkHasLink(inode)
+}
+
+// checkHasLink checks that the inode has a link that no transaction is removing.
+func checkHasLink(inode *shardpb.InodeRecord) error {
+	switch {
+	case int(inode.Attributes.LinkCount) > len(inode.UnlinkIntents):
+		return nil
+	case len(inode.UnlinkIntents) > 0:
+		return checkIntent(inode.UnlinkIntents[0])
+	default:
+		return fserr.FromErrno(syscall.ENOENT)
+	}
+}
+
+// checkDirectoryIsIdle checks that no transaction is moving or removing a directory.
+func (e *execution) checkDirectoryIsIdle(directory *shardpb.InodeRecord, access namespacepb.Access) error {
+	if err := checkDirectory(directory, nil, e.caller, access); err != nil {
+		return err
+	}
+	if err := checkIntent(directory.MoveIntent); err != nil {
+		return err
+	}
+	return checkIntent(directory.RemoveIntent)
+}
+
+// checkDirectoryIsEmpty is blocked if other transactions may be removing all entries.
+func (e *execution) checkDirectoryIsEmpty(directory *shardpb.InodeRecord) error {
+	if directory.EntryCount == 0 {
+		return nil
+	}
+	var blocker *shardpb.Transaction
+	entries := e.makeInodeKey(tableEntry, getNumber(directory)).getPrefixRange()
+	err := scanRecords(e.database, entries, func(_ key, entry *shardpb.EntryRecord) error {
+		if blocker = entry.Intent; blocker == nil || e.isOwnIntent(blocker) {
+			return fserr.FromErrno(syscall.ENOTEMPTY)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return checkIntent(blocker)
+}
+
+// getLinkDelta returns the change of the directory's link count, which counts its subdirectories.
+func getLinkDelta(replace *shardpb.ReplaceEntry) int {
+	switch wasDirectory, isDirectory := replace.OldEntry.IsDirectory(), replace.NewEntry.IsDirectory(); {
+	case isDirectory && !wasDirectory:
+		return 1
+	case wasDirectory && !isDirectory:
+		return -1
+	default:
+		return 0
+	}
+}

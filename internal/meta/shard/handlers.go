@@ -1,0 +1,104 @@
+package shard
+
+import (
+	"context"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
+	"github.com/vulcan-fs/vulcan/internal/meta/txn"
+	"github.com/vulcan-fs/vulcan/internal/proto/leasepb"
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
+)
+
+// handler serves a call on the leader of its shard.
+type handler[Request, Response any] func(l *leader, ctx context.Context, request *Request) (*Response, error)
+
+// route returns the shard that serves a request.
+type route[Request any] func(s *Service, request *Request) base.GroupID
+
+func routeByInode[Request any](getInode func(*Request) uint64) route[Request] {
+	return func(s *Service, request *Request) base.GroupID { return s.getInodeGroup(base.Inode(getInode(request))) }
+}
+
+func routeByGroup[Request any](getGroup func(*Request) uint32) route[Request] {
+	return func(_ *Service, request *Request) base.GroupID { return base.GroupID(getGroup(request)) }
+}
+
+// register serves method, and records its latency under the label name.
+func register[Request, Response any](
+	s *Service, name string, method *rpc.Method[Request, Response], getGroup route[Request], handle handler[Request, Response],
+) {
+	latency := s.metrics.callSeconds.WithLabelValues(name)
+	method.Handle(s.options.Endpoint.Server, func(ctx context.Context, request *Request) (*Response, error) {
+		l, err := s.getLeader(getGroup(s, request))
+		if err != nil {
+			return nil, err
+		}
+		start := time.Now()
+		response, err := handle(l, ctx, request)
+		latency.Observe(time.Since(start).Seconds())
+		return response, err
+	})
+}
+
+// serveRead makes a method of namespace.Reader a linearizable call.
+func serveRead[Request, Response any](read func(namespace.Reader, *Request) (*Response, error)) handler[Request, Response] {
+	return func(l *leader, ctx context.Context, request *Request) (*Response, error) {
+		return txn.Read(ctx, l.driver, func(reader namespace.Reader) (*Response, error) { return read(reader, request) })
+	}
+}
+
+func (s *Service) registerClientMethods() {
+	register(s, "mutate", namespacepb.Mutate,
+		routeByInode(func(request *namespacepb.MutateRequest) uint64 { return uint64(request.GetRoutingInode()) }), (*leader).mutate)
+	register(s, "lookup", namespacepb.Lookup, routeByInode((*namespacepb.LookupRequest).GetDirectory), (*leader).lookup)
+	register(s, "get_inode", namespacepb.GetInode, routeByInode((*namespacepb.GetInodeRequest).GetInode), (*leader).getInode)
+	register(s, "get_inodes", namespacepb.GetInodes, routeByInode(getFirstInode), serveRead(namespace.Reader.GetInodes))
+	register(s, "read_directory", namespacepb.ReadDirectory,
+		routeByInode((*namespacepb.ReadDirectoryRequest).GetDirectory), (*leader).readDirectory)
+	register(s, "read_extents", namespacepb.ReadExtents,
+		routeByInode((*namespacepb.ReadExtentsRequest).GetInode), serveRead(namespace.Reader.ReadExtents))
+	register(s, "get_xattr", namespacepb.GetXattr,
+		routeByInode((*namespacepb.GetXattrRequest).GetInode), serveRead(namespace.Reader.GetXattr))
+	register(s, "list_xattrs", namespacepb.ListXattrs,
+		routeByInode((*namespacepb.ListXattrsRequest).GetInode), serveRead(namespace.Reader.ListXattrs))
+	register(s, "test_lock", namespacepb.TestLock, routeByInode((*namespacepb.TestLockRequest).GetInode), (*leader).testLock)
+	register(s, "list_versions", namespacepb.ListVersions,
+		routeByInode((*namespacepb.ListVersionsRequest).GetInode), serveRead(namespace.Reader.ListVersions))
+	register(s, "list_deleted", namespacepb.ListDeleted,
+		routeByInode((*namespacepb.ListDeletedRequest).GetDirectory), serveRead(namespace.Reader.ListDeleted))
+	register(s, "get_usage", namespacepb.GetUsage,
+		routeByGroup((*namespacepb.GetUsageRequest).GetGroup), serveRead(namespace.Reader.GetUsage))
+	register(s, "renew_leases", leasepb.Renew, routeByGroup((*leasepb.RenewRequest).GetGroup), (*leader).renewLeases)
+	register(s, "release_leases", leasepb.Release, routeByGroup((*leasepb.ReleaseRequest).GetGroup), (*leader).releaseLeases)
+}
+
+func getFirstInode(request *namespacepb.GetInodesRequest) uint64 {
+	if len(request.Inodes) == 0 {
+		return uint64(base.RootInode)
+	}
+	return request.Inodes[0]
+}
+
+func (s *Service) registerAdminMethods() {
+	register(s, "advance_epoch", namespacepb.AdvanceEpoch, routeByGroup((*namespacepb.AdvanceEpochRequest).GetGroup), (*leader).advanceEpoch)
+	register(s, "end_sessions", namespacepb.EndSessions, routeByGroup((*namespacepb.EndSessionsRequest).GetGroup), (*leader).endSessions)
+	register(s, "reclaim", namespacepb.Reclaim, routeByGroup((*namespacepb.ReclaimRequest).GetGroup), (*leader).reclaim)
+	register(s, "set_quota", namespacepb.SetQuota, routeByGroup((*namespacepb.SetQuotaRequest).GetGroup), (*leader).setQuota)
+	register(s, "scan_inodes", namespacepb.ScanInodes,
+		routeByGroup((*namespacepb.ScanInodesRequest).GetGroup), serveRead(namespace.Reader.ScanInodes))
+	register(s, "scan_entries", namespacepb.ScanEntries,
+		routeByGroup((*namespacepb.ScanEntriesRequest).GetGroup), serveRead(namespace.Reader.ScanEntries))
+}
+
+func (s *Service) registerPeerMethods() {
+	register(s, "prepare", shardpb.Prepare, routeByGroup((*shardpb.PrepareRequest).GetGroup), (*leader).prepare)
+	register(s, "resolve", shardpb.Resolve, routeByGroup((*shardpb.ResolveRequest).GetGroup), (*leader).resolve)
+	register(s, "get_decision", shardpb.GetDecision,
+		routeByGroup(func(request *shardpb.GetDecisionRequest) uint32 { return request.Transaction.GetDecider() }), (*leader).getDecision)
+	register(s, "read_ancestors", shardpb.ReadAncestors,
+		routeByInode((*shardpb.ReadAncestorsRequest).GetDirectory), (*leader).readAncestors)
+}

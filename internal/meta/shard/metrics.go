@@ -1,0 +1,49 @@
+package shard
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+)
+
+type metrics struct {
+	callSeconds     *prometheus.HistogramVec
+	sentCommits     prometheus.Counter
+	sentAborts      prometheus.Counter
+	intentInquiries prometheus.Counter
+	reclaimedItems  prometheus.Counter
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	factory := promauto.With(registerer)
+	decisions := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "vulcan_meta_transaction_decisions_total",
+		Help: "Decisions of cross-shard transactions, counted once per participant.",
+	}, []string{"outcome"})
+	return &metrics{
+		callSeconds: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name:    "vulcan_meta_shard_call_seconds",
+			Help:    "Duration of the calls that shard leaders on this node served.",
+			Buckets: prometheus.ExponentialBuckets(100e-6, 3, 11),
+		}, []string{"method"}),
+		sentCommits: decisions.WithLabelValues("commit"),
+		sentAborts:  decisions.WithLabelValues("abort"),
+		intentInquiries: factory.NewCounter(prometheus.CounterOpts{
+			Name: "vulcan_meta_intent_inquiries_total",
+			Help: "Times that a call or recovery met an intent and asked its decider.",
+		}),
+		reclaimedItems: factory.NewCounter(prometheus.CounterOpts{
+			Name: "vulcan_meta_reclaimed_items_total",
+			Help: "Versions, inodes and deleted entries that garbage collection removed from shards.",
+		}),
+	}
+}
+
+func (m *metrics) countDecision(decision *shardpb.Decision) {
+	if len(decision.Committed) > 0 {
+		m.sentCommits.Inc()
+	} else {
+		m.sentAborts.Inc()
+	}
+}

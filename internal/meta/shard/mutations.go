@@ -1,0 +1,108 @@
+package shard
+
+import (
+	"context"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/meta/lease"
+	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+)
+
+func (l *leader) mutate(ctx context.Context, request *namespacepb.MutateRequest) (*namespacepb.MutateResponse, error) {
+	if err := namespace.ValidateMutation(request); err != nil {
+		return nil, err
+	}
+	if keys := l.listRevokedKeys(request); len(keys) > 0 {
+		release, err := l.leases.Revoke(ctx, l.term, base.SessionID(request.Id.Session), keys...)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+	}
+	response, err := l.driver.Mutate(ctx, request, l.chooseDirectorySlot(request.GetCreate()))
+	if err == nil && request.GetSetLock() != nil {
+		l.lockSignals.notify(request.GetRoutingInode())
+	}
+	return response, err
+}
+
+// listRevokedKeys returns the leases of this shard that a mutation may make stale.
+func (l *leader) listRevokedKeys(request *namespacepb.MutateRequest) []lease.Key {
+	switch operation := request.Operation.(type) {
+	case *namespacepb.MutateRequest_Rename:
+		rename := operation.Rename
+		keys := []lease.Key{lease.EntryKey(base.Inode(rename.DestinationDirectory), rename.DestinationName)}
+		if source := base.Inode(rename.SourceDirectory); l.GetShardRecord().OwnsSlot(source.Slot()) {
+			keys = append(keys, lease.EntryKey(source, rename.SourceName))
+		}
+		return keys
+	case *namespacepb.MutateRequest_Remove:
+		if remove := operation.Remove; remove.IsDirectory {
+			return []lease.Key{lease.EntryKey(base.Inode(remove.Directory), remove.Name)}
+		}
+	case *namespacepb.MutateRequest_SetAttributes:
+		if changes := operation.SetAttributes.Changes; changes.Mode != nil || changes.Uid != nil || changes.Gid != nil {
+			return []lease.Key{lease.AttributesKey(base.Inode(operation.SetAttributes.Inode))}
+		}
+	}
+	return nil
+}
+
+func (l *leader) prepare(ctx context.Context, request *shardpb.PrepareRequest) (*shardpb.PrepareResponse, error) {
+	if request.Transaction == nil || len(request.Steps) == 0 {
+		return nil, fserr.New(fserr.Invalid, "prepare needs a transaction and steps")
+	}
+	for _, step := range request.Steps {
+		// The step fails unless the entry is its old_entry, and only a directory's is leased.
+		if replace := step.GetReplaceEntry(); replace.GetOldEntry().IsDirectory() {
+			release, err := l.leases.Revoke(ctx, l.term, base.SessionID(request.Session), lease.EntryKey(step.GetInode(), replace.Name))
+			if err != nil {
+				return nil, err
+			}
+			defer release()
+		}
+	}
+	return l.driver.Prepare(ctx, request)
+}
+
+func (l *leader) resolve(ctx context.Context, request *shardpb.ResolveRequest) (*shardpb.ResolveResponse, error) {
+	return l.driver.Resolve(ctx, request)
+}
+
+func (l *leader) getDecision(ctx context.Context, request *shardpb.GetDecisionRequest) (*shardpb.GetDecisionResponse, error) {
+	return l.driver.GetDecision(ctx, request)
+}
+
+func (l *leader) advanceEpoch(ctx context.Context, request *namespacepb.AdvanceEpochRequest) (*namespacepb.AdvanceEpochResponse, error) {
+	if _, err := l.execute(ctx, &shardpb.Command{Action: &shardpb.Command_AdvanceEpoch{AdvanceEpoch: request}}); err != nil {
+		return nil, err
+	}
+	shard := l.GetShardRecord()
+	return &namespacepb.AdvanceEpochResponse{Epoch: shard.GetEpoch(), Fence: shard.GetFence()}, nil
+}
+
+func (l *leader) endSessions(ctx context.Context, request *namespacepb.EndSessionsRequest) (*namespacepb.EndSessionsResponse, error) {
+	_, err := l.execute(ctx, &shardpb.Command{Action: &shardpb.Command_EndSessions{EndSessions: request}})
+	l.lockSignals.notifyAll()
+	return &namespacepb.EndSessionsResponse{}, err
+}
+
+func (l *leader) reclaim(ctx context.Context, request *namespacepb.ReclaimRequest) (*namespacepb.ReclaimResponse, error) {
+	result, err := l.execute(ctx, &shardpb.Command{Action: &shardpb.Command_Reclaim{Reclaim: request}})
+	if err != nil {
+		return nil, err
+	}
+	l.service.metrics.reclaimedItems.Add(float64(result.Reclaim.ReclaimedCount))
+	return result.Reclaim, nil
+}
+
+func (l *leader) setQuota(ctx context.Context, request *namespacepb.SetQuotaRequest) (*namespacepb.SetQuotaResponse, error) {
+	if request.Quota.GetProject() == 0 {
+		return nil, fserr.New(fserr.Invalid, "the quota has no project")
+	}
+	_, err := l.execute(ctx, &shardpb.Command{Action: &shardpb.Command_SetQuota{SetQuota: request}})
+	return &namespacepb.SetQuotaResponse{}, err
+}

@@ -1,0 +1,119 @@
+package shard
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/meta/txn"
+	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
+)
+
+// peerTimeout outlasts an election and the wait for the old leader's leases. It
+// bounds how long a transaction holds intents while one of its shards is down.
+const peerTimeout = 4 * time.Second
+
+// peers implements txn.Peers for all shards of a node.
+type peers struct {
+	service *Service
+	router  *leaderclient.Router
+
+	// ctx bounds the senders.
+	ctx     context.Context
+	cancel  context.CancelFunc
+	senders sync.WaitGroup
+
+	mu struct {
+		sync.Mutex
+		// unsent has an entry, possibly empty, for each shard with a running sender.
+		unsent map[base.GroupID][]*shardpb.Decision
+	}
+}
+
+func newPeers(service *Service) *peers {
+	p := &peers{service: service, router: leaderclient.New(leaderclient.Options{
+		Pool: service.options.Endpoint.Pool, GetReplicas: service.options.Router.GetReplicaAddresses, Timeout: peerTimeout,
+	})}
+	p.ctx, p.cancel = context.WithCancel(context.Background())
+	p.mu.unsent = make(map[base.GroupID][]*shardpb.Decision)
+	return p
+}
+
+func (p *peers) close() {
+	p.mu.Lock()
+	p.cancel()
+	p.mu.Unlock()
+	p.senders.Wait()
+}
+
+// callLeader calls the leader of group, without RPC if it is on this node.
+func callLeader[Request, Response any](
+	ctx context.Context, p *peers, group base.GroupID, method *rpc.Method[Request, Response], handle handler[Request, Response], request *Request,
+) (*Response, error) {
+	if l, err := p.service.getLeader(group); err == nil {
+		if response, err := handle(l, ctx, request); !fserr.Is(err, fserr.NotLeader) {
+			return response, err
+		}
+	}
+	return leaderclient.Call(ctx, p.router, group, method, request)
+}
+
+func (p *peers) GetSlotGroup(slot base.Slot) base.GroupID {
+	return p.service.getInodeGroup(base.MakeInode(slot, 1))
+}
+
+func (p *peers) Prepare(ctx context.Context, request *shardpb.PrepareRequest) (*shardpb.PrepareResponse, error) {
+	return callLeader(ctx, p, base.GroupID(request.Group), shardpb.Prepare, (*leader).prepare, request)
+}
+
+func (p *peers) Resolve(ctx context.Context, request *shardpb.ResolveRequest) (*shardpb.ResolveResponse, error) {
+	return callLeader(ctx, p, base.GroupID(request.Group), shardpb.Resolve, (*leader).resolve, request)
+}
+
+func (p *peers) GetDecision(ctx context.Context, request *shardpb.GetDecisionRequest) (*shardpb.GetDecisionResponse, error) {
+	p.service.metrics.intentInquiries.Inc()
+	return callLeader(ctx, p, base.GroupID(request.Transaction.Decider), shardpb.GetDecision, (*leader).getDecision, request)
+}
+
+func (p *peers) ReadAncestors(ctx context.Context, request *shardpb.ReadAncestorsRequest) (*shardpb.ReadAncestorsResponse, error) {
+	group := p.service.getInodeGroup(base.Inode(request.Directory))
+	return callLeader(ctx, p, group, shardpb.ReadAncestors, (*leader).readAncestors, request)
+}
+
+// ResolveLater keeps one call in flight per shard, so decisions batch under load.
+func (p *peers) ResolveLater(group base.GroupID, decision *shardpb.Decision) {
+	p.service.metrics.countDecision(decision)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	unsent, hasSender := p.mu.unsent[group]
+	if p.ctx.Err() != nil || len(unsent) >= txn.MaxBatchDecisions {
+		return
+	}
+	p.mu.unsent[group] = append(unsent, decision)
+	if !hasSender {
+		p.senders.Go(func() { p.sendDecisions(group) })
+	}
+}
+
+func (p *peers) sendDecisions(group base.GroupID) {
+	for decisions := p.takeUnsent(group); len(decisions) > 0; decisions = p.takeUnsent(group) {
+		if _, err := p.Resolve(p.ctx, &shardpb.ResolveRequest{Group: uint32(group), Decisions: decisions}); err != nil {
+			p.service.options.Logger.Debug("left decisions to recovery", "shard", group, "count", len(decisions), "error", err)
+		}
+	}
+}
+
+// takeUnsent ends the group's sender if it returns nothing.
+func (p *peers) takeUnsent(group base.GroupID) []*shardpb.Decision {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	decisions := p.mu.unsent[group]
+	if p.mu.unsent[group] = nil; len(decisions) == 0 {
+		delete(p.mu.unsent, group)
+	}
+	return decisions
+}

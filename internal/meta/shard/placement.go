@@ -1,0 +1,51 @@
+package shard
+
+import (
+	"math/rand/v2"
+	"syscall"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+)
+
+// Placement is a policy for the slot of a new directory. A directory in its
+// parent's slot is created, removed and renamed within the parent's subtree by
+// one log entry; one in a random slot takes a transaction, and spreads load.
+type Placement uint8
+
+// The policies. journal/directory-placement.md compares them.
+const (
+	// PlacementAdaptive spreads the directories near the root and those of a
+	// parent with many subdirectories, and keeps the rest with their parents.
+	PlacementAdaptive Placement = iota
+	// PlacementLocal keeps the whole tree on the root's shard. It avoids all
+	// transactions, but one shard then bounds the cluster's size and rate.
+	PlacementLocal
+	// PlacementSpread spreads every directory. It balances any tree, but makes
+	// nearly every mkdir and rmdir a transaction. Tests use it for that.
+	PlacementSpread
+)
+
+const (
+	// maxSpreadDepth is the depth of the deepest directories that always spread.
+	maxSpreadDepth = 2
+	// maxLocalSubdirectories is how many subdirectories stay with their parent.
+	maxLocalSubdirectories = 16
+)
+
+// chooseDirectorySlot returns nil unless create makes a directory that should spread.
+func (l *leader) chooseDirectorySlot(create *namespacepb.Create) *uint32 {
+	if create.GetMode()&syscall.S_IFMT != syscall.S_IFDIR || !l.shouldSpread(base.Inode(create.Directory)) {
+		return nil
+	}
+	return new(rand.Uint32N(base.SlotCount))
+}
+
+func (l *leader) shouldSpread(parent base.Inode) bool {
+	if policy := l.service.options.Placement; policy != PlacementAdaptive {
+		return policy == PlacementSpread
+	}
+	// If the read fails, so does the mutation, with the right error.
+	directory, err := l.NewReader(l.group.GetDB()).ReadInode(parent)
+	return err == nil && (directory.Depth < maxSpreadDepth || directory.Attributes.LinkCount >= 2+maxLocalSubdirectories)
+}

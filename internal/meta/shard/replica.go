@@ -1,0 +1,162 @@
+package shard
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/block"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/hlc"
+	"github.com/vulcan-fs/vulcan/internal/meta/lease"
+	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
+	"github.com/vulcan-fs/vulcan/internal/meta/txn"
+	"github.com/vulcan-fs/vulcan/internal/multiraft"
+	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+)
+
+const (
+	recoveryInterval = time.Second
+	// pollInterval paces the waits for the first cluster map and for a fence.
+	pollInterval = 10 * time.Millisecond
+	maxFenceWait = 5 * time.Second
+)
+
+// replica is this node's copy of one shard. It implements multiraft.Leader.
+type replica struct {
+	*namespace.Machine
+	service *Service
+	group   *multiraft.Group
+	leases  *lease.Table
+	// leader is not nil while this node leads the initialized shard.
+	leader atomic.Pointer[leader]
+}
+
+// leader is a replica during one term of leadership. It implements txn.Log.
+type leader struct {
+	*replica
+	term        uint64
+	driver      *txn.Driver
+	lockSignals lockSignals
+}
+
+// Lead implements multiraft.Leader.
+func (r *replica) Lead(ctx context.Context, term uint64) {
+	r.leases.ObserveTerm(term)
+	l := &leader{replica: r, term: term}
+	runtime := systemRuntime{clock: r.service.options.Endpoint.Clock}
+	l.driver = txn.NewDriver(txn.Options{
+		Group: r.group.GetID(), Machine: r.Machine, Database: r.group.GetDB(), Log: l, Peers: r.service.peers, Runtime: runtime,
+	})
+	logger := r.service.options.Logger.With("shard", r.group.GetID(), "term", term)
+	for r.GetShardRecord() == nil {
+		if err := l.initialize(ctx); err != nil {
+			logger.Debug("cannot initialize the shard yet", "error", err)
+			if sleep(ctx, pollInterval) != nil {
+				return
+			}
+		}
+	}
+	r.leader.Store(l)
+	defer r.leader.Store(nil)
+	for sleep(ctx, recoveryInterval) == nil {
+		if err := l.driver.Recover(ctx); err != nil && ctx.Err() == nil {
+			logger.Warn("transaction recovery is incomplete and will be repeated", "error", err)
+		}
+	}
+}
+
+// initialize logs the shard's slots, so that applying commands needs no cluster map.
+func (l *leader) initialize(ctx context.Context) error {
+	router := l.service.options.Router
+	if router.GetSlotGroup(base.RootInode.Slot()) == base.ControlGroup {
+		return fserr.New(fserr.Unavailable, "the cluster map is not known")
+	}
+	bitmap := shardpb.MakeSlotBitmap(func(slot base.Slot) bool { return router.GetSlotGroup(slot) == l.group.GetID() })
+	_, err := l.Propose(ctx, &shardpb.Command{Action: &shardpb.Command_Initialize{Initialize: &shardpb.Initialize{SlotBitmap: bitmap}}})
+	return err
+}
+
+// Propose implements txn.Log. It ignores the end of ctx, and returns when the
+// command is applied or the term is over: a revocation must last until then,
+// and a caller that gives up must not leave its transaction in doubt.
+func (l *leader) Propose(ctx context.Context, command *shardpb.Command) (*namespace.Result, error) {
+	encoded, err := namespace.EncodeCommand(command, l.service.options.Endpoint.Clock.Now())
+	if err != nil {
+		return nil, err
+	}
+	result, err := l.group.ProposeInTerm(context.WithoutCancel(ctx), l.term, encoded)
+	if err != nil {
+		return nil, err
+	}
+	return result.(*namespace.Result), nil
+}
+
+// execute proposes a command that no intent can block.
+func (l *leader) execute(ctx context.Context, command *shardpb.Command) (*namespace.Result, error) {
+	result, err := l.Propose(ctx, command)
+	if err != nil {
+		return nil, err
+	}
+	return result, result.Err
+}
+
+// ReadIndex implements txn.Log.
+func (l *leader) ReadIndex(ctx context.Context) error {
+	term, err := l.group.ReadIndex(ctx)
+	if err == nil && term != l.term {
+		return fserr.New(fserr.NotLeader, "term %d of shard %d was superseded by term %d", l.term, l.group.GetID(), term)
+	}
+	return err
+}
+
+func (r *replica) scanMarks(ctx context.Context, minimumFence base.Epoch, visit func(hash block.Hash) error) error {
+	for deadline := time.Now().Add(maxFenceWait); ; {
+		isStarted := false
+		snapshot := r.group.GetDB().NewSnapshot()
+		err := r.ScanMarks(snapshot, minimumFence, func(hash block.Hash) error {
+			isStarted = true
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return visit(hash)
+		})
+		if closeErr := snapshot.Close(); closeErr != nil {
+			return closeErr
+		}
+		if isStarted || !fserr.Is(err, fserr.Unavailable) || time.Now().After(deadline) {
+			return err
+		}
+		if err := sleep(ctx, pollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// systemRuntime implements txn.Runtime.
+type systemRuntime struct {
+	clock *hlc.Clock
+}
+
+func (r systemRuntime) Now() int64 {
+	return r.clock.Now()
+}
+
+func (systemRuntime) Sleep(ctx context.Context, duration time.Duration) error {
+	return sleep(ctx, duration)
+}
+
+func (systemRuntime) GetRandom() uint64 {
+	return rand.Uint64()
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,135 @@
+// Package shard serves the namespace shards that a metadata node hosts. It
+// connects each replica's state machine, transaction driver and lease table to
+// Raft and to RPC.
+//
+// Everything that a leader keeps in memory belongs to one Raft term, and its
+// commands enter the log only in that term. A mutation of a directory's entry,
+// mode or owner is therefore always preceded by a revocation that the same
+// lease table made (N5).
+package shard
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/block"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/meta/lease"
+	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
+	"github.com/vulcan-fs/vulcan/internal/multiraft"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
+)
+
+// Router locates shards. Its methods must not block.
+type Router interface {
+	// GetSlotGroup returns the shard of a slot, or 0 while the cluster map is
+	// unknown. A result other than 0 never changes.
+	GetSlotGroup(slot base.Slot) base.GroupID
+	// GetReplicaAddresses returns the addresses of a group's replicas.
+	GetReplicaAddresses(group base.GroupID) []string
+}
+
+// Options configures a Service.
+type Options struct {
+	Endpoint *rpc.Endpoint
+	Router   Router
+	// LeaseDuration is the length of directory leases. 0 selects
+	// lease.DefaultDuration, and a negative value disables leases.
+	LeaseDuration time.Duration
+	// Placement decides where new directories go.
+	Placement Placement
+	Logger    *slog.Logger
+	// Registerer receives the metrics, if it is not nil.
+	Registerer prometheus.Registerer
+}
+
+// Service serves every shard replica of one node.
+type Service struct {
+	options Options
+	metrics *metrics
+	peers   *peers
+	// replicas maps a base.GroupID to its *replica. Entries are never removed.
+	replicas sync.Map
+}
+
+// NewService registers the namespace, shard and lease methods on the endpoint's server.
+func NewService(options Options) *Service {
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.LeaseDuration = max(cmp.Or(options.LeaseDuration, lease.DefaultDuration), 0)
+	service := &Service{options: options, metrics: newMetrics(options.Registerer)}
+	service.peers = newPeers(service)
+	service.registerClientMethods()
+	service.registerAdminMethods()
+	service.registerPeerMethods()
+	return service
+}
+
+// NewStateMachine returns the state machine of a shard's replica on this node.
+func (s *Service) NewStateMachine(group *multiraft.Group) multiraft.StateMachine {
+	r := &replica{
+		Machine: namespace.NewMachine(group.GetID()),
+		service: s,
+		group:   group,
+		leases:  lease.NewTable(s.options.LeaseDuration),
+	}
+	s.replicas.Store(group.GetID(), r)
+	return r
+}
+
+// Close stops the calls that the service makes in the background. Call it after
+// the endpoint is closed and before the Raft host is.
+func (s *Service) Close() {
+	s.peers.close()
+}
+
+func (s *Service) getReplica(group base.GroupID) (*replica, error) {
+	if r, found := s.replicas.Load(group); found {
+		return r.(*replica), nil
+	}
+	return nil, fserr.New(fserr.NotLeader, "this node has no replica of shard %d", group)
+}
+
+// getLeader fails with the kind NotLeader unless this node leads the shard.
+func (s *Service) getLeader(group base.GroupID) (*leader, error) {
+	r, err := s.getReplica(group)
+	if err != nil {
+		return nil, err
+	}
+	if l := r.leader.Load(); l != nil {
+		return l, nil
+	}
+	return nil, &fserr.Error{Kind: fserr.NotLeader, Redirect: r.group.GetStatus().Leader.Address}
+}
+
+// getInodeGroup returns the shard of an inode. A restarted node finds its own
+// shards without the cluster map, so they serve while the control group is down.
+func (s *Service) getInodeGroup(inode base.Inode) base.GroupID {
+	group := s.options.Router.GetSlotGroup(inode.Slot())
+	if group == base.ControlGroup {
+		s.replicas.Range(func(id, r any) bool {
+			if r.(*replica).GetShardRecord().OwnsSlot(inode.Slot()) {
+				group = id.(base.GroupID)
+			}
+			return group == base.ControlGroup
+		})
+	}
+	return group
+}
+
+// ScanMarks visits every block hash in a snapshot of this node's replica of a
+// shard, taken after its fence reached minimumFence. A hash may be visited more
+// than once. The replica need not lead; if it lags, ScanMarks waits briefly and
+// then fails with the kind Unavailable. After any error the marks are incomplete.
+func (s *Service) ScanMarks(ctx context.Context, group base.GroupID, minimumFence base.Epoch, visit func(hash block.Hash) error) error {
+	r, err := s.getReplica(group)
+	if err != nil {
+		return err
+	}
+	return r.scanMarks(ctx, minimumFence, visit)
+}

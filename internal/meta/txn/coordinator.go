@@ -1,0 +1,222 @@
+package txn
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"syscall"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+)
+
+// The ways in which an attempt ends without a result.
+var (
+	errYielded = errors.New("the transaction yielded to another")
+	errNewHint = errors.New("the source entry differs from the hint")
+)
+
+// coordinator is the state of one mutation across its attempts.
+type coordinator struct {
+	*Driver
+	request       *namespacepb.MutateRequest
+	directorySlot *uint32
+	startNs       int64
+	backoff       backoff
+
+	// The current attempt.
+	mutation *shardpb.Mutation
+	// participants has the shard of each Prepare call, in order.
+	participants []base.GroupID
+	// isInDoubt is set if a proposal that could commit has an unknown outcome.
+	isInDoubt bool
+}
+
+// Mutate executes a mutation that has passed namespace.ValidateMutation.
+// directorySlot, if not nil, is the slot of the directory that it creates.
+func (d *Driver) Mutate(ctx context.Context, request *namespacepb.MutateRequest, directorySlot *uint32) (*namespacepb.MutateResponse, error) {
+	c := &coordinator{Driver: d, request: request, directorySlot: directorySlot, backoff: d.newBackoff()}
+	for {
+		c.mutation = &shardpb.Mutation{Request: c.request, DirectorySlot: directorySlot}
+		c.participants = c.participants[:0]
+		result, err := c.runAttempt(ctx)
+		c.finishAttempt(result)
+		switch {
+		case err == nil:
+			return result.Mutate, result.Err
+		case errors.Is(err, errYielded):
+			err = c.backoff.wait(ctx)
+		case errors.Is(err, errNewHint):
+			err = ctx.Err()
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+// canSpanShards reports whether a preview is worth its cost. Without one, a
+// mutation that does span shards would spend a log entry to find out.
+func (c *coordinator) canSpanShards() bool {
+	return c.directorySlot != nil || c.request.GetLink() != nil || c.request.GetRemove() != nil || c.request.GetRename() != nil
+}
+
+// runAttempt returns the result of the log entry that settled the mutation.
+func (c *coordinator) runAttempt(ctx context.Context) (*namespace.Result, error) {
+	command := &shardpb.Command{Action: &shardpb.Command_Mutation{Mutation: c.mutation}}
+	for {
+		var result *namespace.Result
+		if c.canSpanShards() {
+			result = c.options.Machine.Preview(c.options.Database, command)
+		}
+		var err error
+		if result == nil || (result.Blocker == nil && len(result.MissingSteps) == 0) {
+			if result, err = c.options.Log.Propose(ctx, command); err != nil {
+				c.isInDoubt = true
+				return nil, err
+			}
+		}
+		switch {
+		case result.Blocker != nil:
+			err = c.waitOrYield(ctx, c.mutation.Transaction, result.Blocker, &c.backoff)
+		case len(result.MissingSteps) > 0:
+			err = c.prepareSteps(ctx, result.MissingSteps, result.ExpectsRefusal)
+		case result.MustRestart:
+			err = errYielded
+		default:
+			return result, nil
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+// finishAttempt tells the participants the outcome, if it is known. If not,
+// they learn it from the decider's log when they next meet the intents.
+func (c *coordinator) finishAttempt(result *namespace.Result) {
+	transaction := c.mutation.Transaction
+	if transaction == nil {
+		return
+	}
+	if c.isInDoubt {
+		c.setAttemptState(transaction, attemptUnknown)
+		return
+	}
+	decision, state := &shardpb.Decision{Transaction: transaction}, attemptAborted
+	if result != nil && result.Decision != nil {
+		decision, state = result.Decision, attemptUnknown
+	}
+	c.setAttemptState(transaction, state)
+	slices.Sort(c.participants)
+	for _, group := range slices.Compact(c.participants) {
+		// A commit has resolved the decider's own intents.
+		if group != c.options.Group || state == attemptAborted {
+			c.options.Peers.ResolveLater(group, decision)
+		}
+	}
+}
+
+func (c *coordinator) beginTransaction() {
+	if c.startNs == 0 {
+		c.startNs = c.options.Runtime.Now()
+	}
+	c.mutation.Transaction = &shardpb.Transaction{
+		Decider:    uint32(c.options.Group),
+		Generation: c.options.Machine.GetShardRecord().GetGeneration(),
+		Nonce:      c.options.Runtime.GetRandom(),
+		StartNs:    c.startNs,
+	}
+	c.setAttemptState(c.mutation.Transaction, attemptActive)
+}
+
+// prepareSteps prepares those of steps that share a shard with the first.
+func (c *coordinator) prepareSteps(ctx context.Context, steps []*shardpb.Step, expectsRefusal bool) error {
+	group := c.options.Peers.GetSlotGroup(steps[0].GetSlot())
+	if group == base.ControlGroup {
+		return fserr.New(fserr.Unavailable, "the shard of slot %d is not known yet", steps[0].GetSlot())
+	}
+	steps = slices.DeleteFunc(steps, func(step *shardpb.Step) bool { return c.options.Peers.GetSlotGroup(step.GetSlot()) != group })
+	if c.mutation.Transaction == nil {
+		c.beginTransaction()
+	}
+	request := &shardpb.PrepareRequest{
+		Group: uint32(group), Transaction: c.mutation.Transaction, Round: uint32(len(c.participants)), Steps: steps,
+		Caller: c.request.Caller, Session: c.request.Id.Session, ExpectsRefusal: expectsRefusal,
+	}
+	c.participants = append(c.participants, group)
+	response, err := c.options.Peers.Prepare(ctx, request)
+	switch {
+	case err != nil:
+		return asUnavailable(err)
+	case response.MustYield:
+		return errYielded
+	case response.ActualEntry != nil:
+		c.request = c.request.CloneVT()
+		c.request.GetRename().SourceHint = response.ActualEntry
+		return errNewHint
+	}
+	c.mutation.ExpectsRefusal = c.mutation.ExpectsRefusal || expectsRefusal || response.Index == 0
+	c.mutation.Intents = append(c.mutation.Intents, &shardpb.IntentID{Group: uint32(group), Index: response.Index})
+	for _, prepared := range response.Steps {
+		if move := prepared.Step.GetMoveDirectory(); move != nil && response.Index != 0 {
+			if prepared, err = c.checkMove(ctx, prepared, move); err != nil {
+				return err
+			}
+		}
+		c.mutation.Prepared = append(c.mutation.Prepared, prepared)
+	}
+	return nil
+}
+
+// asUnavailable keeps another shard's failure from passing for this call's
+// definite result, or for a redirect to this shard's leader.
+func asUnavailable(err error) error {
+	return fserr.New(fserr.Unavailable, "call to another shard: %v", err)
+}
+
+// checkMove returns the prepared step, or a failed copy if the move would put
+// the directory under itself (N4).
+func (c *coordinator) checkMove(ctx context.Context, prepared *shardpb.PreparedStep, move *shardpb.MoveDirectory) (*shardpb.PreparedStep, error) {
+	path, errno, err := c.walkAncestors(ctx, move)
+	if err != nil || errno == 0 {
+		return prepared, err
+	}
+	// The pointers were read at different times. If none has changed since,
+	// they all held at once, when the first walk ended.
+	repeated, _, err := c.walkAncestors(ctx, move)
+	if err != nil {
+		return nil, err
+	}
+	if !slices.EqualFunc(path, repeated, (*shardpb.Ancestor).EqualVT) {
+		return nil, errYielded
+	}
+	return &shardpb.PreparedStep{Step: prepared.Step, Failure: shardpb.NewFailure(fserr.FromErrno(errno))}, nil
+}
+
+// walkAncestors follows parent pointers from the move's destination. errno is 0
+// if it reached the root.
+func (c *coordinator) walkAncestors(ctx context.Context, move *shardpb.MoveDirectory) (path []*shardpb.Ancestor, errno syscall.Errno, err error) {
+	for next := move.NewParent; base.Inode(next) != base.RootInode; {
+		if len(path) >= namespace.MaxDirectoryDepth {
+			return path, syscall.ELOOP, nil
+		}
+		response, err := c.options.Peers.ReadAncestors(ctx, &shardpb.ReadAncestorsRequest{Directory: next, Transaction: c.mutation.Transaction})
+		if err != nil {
+			return nil, 0, asUnavailable(err)
+		}
+		if response.MustYield || len(response.Ancestors) == 0 {
+			return nil, 0, errYielded
+		}
+		for _, ancestor := range response.Ancestors {
+			if path = append(path, ancestor); ancestor.Directory == move.Directory {
+				return path, syscall.EINVAL, nil
+			}
+			next = ancestor.Parent
+		}
+	}
+	return path, 0, nil
+}

@@ -1,0 +1,158 @@
+package txn
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
+	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+)
+
+// Prepare serves the call of that name. The caller has revoked the leases on
+// the entries of its steps.
+func (d *Driver) Prepare(ctx context.Context, request *shardpb.PrepareRequest) (*shardpb.PrepareResponse, error) {
+	command := &shardpb.Command{Action: &shardpb.Command_Prepare{Prepare: request}}
+	if replace := request.Steps[0].GetReplaceEntry(); replace != nil && replace.OldEntry == nil {
+		// The coordinator has no hint. Any entry will do as one, so this needs no log entry.
+		if preview := d.options.Machine.Preview(d.options.Database, command); preview.Prepare.GetActualEntry() != nil {
+			return preview.Prepare, nil
+		}
+	}
+	var holder *shardpb.Transaction
+	if request.Round > 0 {
+		holder = request.Transaction
+	}
+	retry := d.newBackoff()
+	for {
+		result, err := d.options.Log.Propose(ctx, command)
+		if err != nil {
+			return nil, err
+		}
+		if result.Blocker == nil {
+			return result.Prepare, result.Err
+		}
+		if err := d.waitOrYield(ctx, holder, result.Blocker, &retry); errors.Is(err, errYielded) {
+			return &shardpb.PrepareResponse{MustYield: true}, nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
+}
+
+// Resolve serves the call of that name. When it succeeds, the transactions have
+// no intent on this shard that they prepared before the call.
+func (d *Driver) Resolve(ctx context.Context, request *shardpb.ResolveRequest) (*shardpb.ResolveResponse, error) {
+	hasIntent := func(decision *shardpb.Decision) bool { return d.options.Machine.HasIntent(decision.Transaction) }
+	if !slices.ContainsFunc(request.Decisions, hasIntent) {
+		if err := d.options.Log.ReadIndex(ctx); err != nil || !slices.ContainsFunc(request.Decisions, hasIntent) {
+			return &shardpb.ResolveResponse{}, err
+		}
+	}
+	return &shardpb.ResolveResponse{}, d.proposeResolve(ctx, request.Decisions)
+}
+
+func (d *Driver) proposeResolve(ctx context.Context, decisions []*shardpb.Decision) error {
+	result, err := d.options.Log.Propose(ctx, &shardpb.Command{Action: &shardpb.Command_Resolve{Resolve: &shardpb.ResolveRequest{Decisions: decisions}}})
+	if err != nil {
+		return err
+	}
+	return result.Err
+}
+
+// GetDecision serves the call of that name.
+func (d *Driver) GetDecision(ctx context.Context, request *shardpb.GetDecisionRequest) (*shardpb.GetDecisionResponse, error) {
+	// A coordinator finishes after its commit is applied, so read in this order.
+	state := d.getAttemptState(request.Transaction)
+	if decision := d.options.Machine.GetDecision(request.Transaction); decision != nil || state == attemptActive {
+		return &shardpb.GetDecisionResponse{Decision: decision}, nil
+	}
+	if state != attemptUnknown {
+		return &shardpb.GetDecisionResponse{Decision: &shardpb.Decision{Transaction: request.Transaction}}, nil
+	}
+	result, err := d.options.Log.Propose(ctx, &shardpb.Command{Action: &shardpb.Command_Abort{Abort: request.Transaction}})
+	if err != nil {
+		return nil, err
+	}
+	return &shardpb.GetDecisionResponse{Decision: result.Decision}, result.Err
+}
+
+// ReadAncestors serves the call of that name.
+func (d *Driver) ReadAncestors(ctx context.Context, request *shardpb.ReadAncestorsRequest) (*shardpb.ReadAncestorsResponse, error) {
+	if err := d.options.Log.ReadIndex(ctx); err != nil {
+		return nil, err
+	}
+	response, err := retryRead(ctx, d, request.Transaction, func(reader namespace.Reader) (*shardpb.ReadAncestorsResponse, error) {
+		return reader.ReadAncestors(request)
+	})
+	if errors.Is(err, errYielded) {
+		return &shardpb.ReadAncestorsResponse{MustYield: true}, nil
+	}
+	return response, err
+}
+
+// Read performs a linearizable read (N2). It repeats read after each intent
+// that it meets has been resolved.
+func Read[Response any](ctx context.Context, d *Driver, read func(namespace.Reader) (*Response, error)) (*Response, error) {
+	if err := d.options.Log.ReadIndex(ctx); err != nil {
+		return nil, err
+	}
+	return retryRead(ctx, d, nil, read)
+}
+
+func retryRead[Response any](
+	ctx context.Context, d *Driver, holder *shardpb.Transaction, read func(namespace.Reader) (*Response, error),
+) (*Response, error) {
+	reader := d.options.Machine.NewReader(d.options.Database)
+	retry := d.newBackoff()
+	for {
+		response, err := read(reader)
+		if blocked, ok := errors.AsType[*namespace.BlockedError](err); ok {
+			err = d.waitOrYield(ctx, holder, blocked.Blocker, &retry)
+		} else if pending, ok := errors.AsType[*namespace.PendingInodeError](err); ok {
+			err = d.waitForAll(ctx, pending.Transactions, &retry)
+			reader = reader.IgnoreIntentsOf(pending.Inode)
+		} else {
+			return response, err
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+// waitForAll returns when the database shows the resolution of all transactions.
+func (d *Driver) waitForAll(ctx context.Context, transactions []*shardpb.Transaction, retry *backoff) error {
+	for _, transaction := range transactions {
+		if err := d.waitOrYield(ctx, nil, transaction, retry); err != nil {
+			return err
+		}
+	}
+	// The machine drops an intent before the batch with its resolution is committed.
+	return d.options.Log.ReadIndex(ctx)
+}
+
+// waitOrYield returns nil once blocker's intents on this shard are resolved. If
+// holder, the waiting transaction, has intents and must not wait for blocker, it
+// returns errYielded instead.
+func (d *Driver) waitOrYield(ctx context.Context, holder, blocker *shardpb.Transaction, retry *backoff) error {
+	if !d.options.Machine.HasIntent(blocker) {
+		// The resolution is in a batch that is about to be committed.
+		return retry.wait(ctx)
+	}
+	for d.options.Machine.HasIntent(blocker) {
+		response, err := d.options.Peers.GetDecision(ctx, &shardpb.GetDecisionRequest{Transaction: blocker})
+		switch {
+		case err != nil:
+			return asUnavailable(err)
+		case response.Decision != nil:
+			return d.proposeResolve(ctx, []*shardpb.Decision{response.Decision})
+		case holder != nil && shardpb.ComparePriority(holder, blocker) >= 0:
+			return errYielded
+		}
+		if err := retry.wait(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
