@@ -36,7 +36,7 @@ type Status struct {
 	MembersVersion uint64
 	// Voters are the nodes that vote now.
 	Voters []base.NodeID
-	// IsSettled is true if exactly the Members vote and no replica is joining.
+	// IsSettled is true if exactly the Members vote, this replica among them.
 	IsSettled bool
 }
 
@@ -93,7 +93,7 @@ func (r *replica) getStatus() Status {
 			status.Voters = append(status.Voters, getNodeOf(peer.Id))
 		}
 	}
-	status.IsSettled = status.HasReplica && len(r.configuration.Replicas) == len(membership.Members)
+	status.IsSettled = findReplica(r.configuration, r.id) != nil && len(r.configuration.Replicas) == len(membership.GetMembers())
 	for _, member := range membership.GetMembers() {
 		status.Members = append(status.Members, Member{base.NodeID(member.Node), member.Address})
 		status.IsSettled = status.IsSettled && slices.Contains(status.Voters, base.NodeID(member.Node))

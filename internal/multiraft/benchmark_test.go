@@ -1,0 +1,86 @@
+package multiraft_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/multiraft"
+	"github.com/vulcan-fs/vulcan/internal/multiraft/multirafttest"
+)
+
+// nopMachine leaves only the cost of replication.
+type nopMachine struct{}
+
+func (nopMachine) Load(pebble.Reader) error                         { return nil }
+func (nopMachine) Apply(*pebble.Batch, uint64, []byte) (any, error) { return nil, nil }
+
+func BenchmarkPropose(b *testing.B) {
+	command := make([]byte, 150)
+	runBenchmarks(b, func(ctx context.Context, group *multiraft.Group) error {
+		_, err := group.Propose(ctx, command)
+		return err
+	})
+}
+
+func BenchmarkReadIndex(b *testing.B) {
+	runBenchmarks(b, func(ctx context.Context, group *multiraft.Group) error {
+		_, err := group.ReadIndex(ctx)
+		return err
+	})
+}
+
+// runBenchmarks reports latency percentiles and the CPU time of all three nodes.
+func runBenchmarks(b *testing.B, call func(context.Context, *multiraft.Group) error) {
+	const groupCount = 12
+	cluster := multirafttest.Start(b, multirafttest.Options{
+		NodeCount: 3, GroupCount: groupCount,
+		NewStateMachine: func(int, *multiraft.Group) multiraft.StateMachine { return nopMachine{} },
+		Configure: func(_ int, _ *multirafttest.Node, options *multiraft.Options) {
+			options.TickInterval, options.LogRetentionBytes = 0, 0
+		},
+	})
+	var leaders []*multiraft.Group
+	for group := range base.GroupID(groupCount) {
+		leaders = append(leaders, cluster.WaitForLeader(group))
+	}
+	for _, callerCount := range []int{1, 16, 128, 1024} {
+		b.Run(fmt.Sprintf("callers=%d", callerCount), func(b *testing.B) {
+			latencies := make([]time.Duration, b.N)
+			var nextIndex atomic.Int64
+			var callers sync.WaitGroup
+			initialCPUTime := getCPUTime(b)
+			for range callerCount {
+				callers.Go(func() {
+					for i := nextIndex.Add(1) - 1; i < int64(b.N); i = nextIndex.Add(1) - 1 {
+						start := time.Now()
+						assert.NoError(b, call(b.Context(), leaders[i%groupCount]))
+						latencies[i] = time.Since(start)
+					}
+				})
+			}
+			callers.Wait()
+			b.StopTimer()
+			b.ReportMetric(float64((getCPUTime(b)-initialCPUTime).Microseconds())/float64(b.N), "cpu-µs/op")
+			slices.Sort(latencies)
+			b.ReportMetric(float64(latencies[b.N/2].Microseconds()), "p50-µs")
+			b.ReportMetric(float64(latencies[b.N*99/100].Microseconds()), "p99-µs")
+		})
+	}
+}
+
+func getCPUTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
