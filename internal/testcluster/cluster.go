@@ -2,7 +2,6 @@
 package testcluster
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"os"
@@ -84,10 +83,8 @@ func (c *Cluster) checkLogs() {
 	logs := make([][]byte, len(c.Nodes))
 	for index, node := range c.Nodes {
 		logs[index], _ = os.ReadFile(c.GetLogPath(node)) // A node that never ran has no log.
-		for _, marker := range []string{"WARNING: DATA RACE", "panic: ", "fatal error: "} {
-			if _, report, found := bytes.Cut(logs[index], []byte(marker)); found {
-				c.t.Errorf("%s logged %s%s", node.Name, marker, report[:min(len(report), 2*logTailBytes)])
-			}
+		if report := localcluster.FindCrashReport(logs[index]); report != "" {
+			c.t.Errorf("%s logged %s", node.Name, report)
 		}
 	}
 	for index, log := range logs {

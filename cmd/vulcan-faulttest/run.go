@@ -1,0 +1,60 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vulcan-fs/vulcan/internal/faulttest"
+	"github.com/vulcan-fs/vulcan/internal/faulttest/testbed"
+)
+
+func newRunCommand() *cobra.Command {
+	options := faulttest.Options{Output: os.Stdout}
+	command := &cobra.Command{
+		Use:   "run SCENARIO --dir DIRECTORY",
+		Short: "Start a private cluster on this machine, break it and check the result",
+		Long: "Start a private cluster on this machine, break it and check the result.\n" +
+			"The logs, data and histories stay in the directory.\n\nScenarios: " + strings.Join(faulttest.ListScenarios(), ", "),
+		Example:   "  vulcan-faulttest run random --vulcan bin/vulcan --dir /var/tmp/faults --duration 10m",
+		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
+		ValidArgs: faulttest.ListScenarios(),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if !testbed.IsInSandbox() {
+				exitCode, err := testbed.RunInSandbox()
+				if exitCode != 0 {
+					return fmt.Errorf("scenario %s failed; see %s", arguments[0], filepath.Join(options.Directory, "logs"))
+				}
+				return err
+			}
+			executable, lookErr := exec.LookPath(options.Executable)
+			executable, err := filepath.Abs(executable)
+			if err = errors.Join(lookErr, err); err != nil {
+				return err
+			}
+			options.Executable = executable
+			return faulttest.Run(command.Context(), arguments[0], options)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.Directory, "dir", "", "new `directory` for the cluster and the histories")
+	flags.StringVar(&options.Executable, "vulcan", "vulcan", "`path` of the binary under test")
+	flags.IntVar(&options.MetaCount, "meta", 3, "number of metadata nodes")
+	flags.IntVar(&options.StorageCount, "storage", 6, "number of storage nodes")
+	flags.IntVar(&options.MountCount, "mounts", 4, "number of mounts")
+	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the faults (default random)")
+	flags.DurationVar(&options.Duration, "duration", time.Minute, "random, churn: time under load")
+	flags.Float64Var(&options.Scale, "scale", 1, "wave, churn: scale of the benchmark")
+	flags.StringSliceVar(&options.Faults, "faults", nil,
+		"random: any of "+strings.Join(faulttest.ListFaults(), ", ")+" (default all but power-loss, which needs root)")
+	flags.StringSliceVar(&options.Classes, "classes", nil, "random: classes of objects in the load (default all)")
+	flags.DurationVar(&options.MaxStall, "max-stall", 0, "wave, random with tolerated faults: fail if a call takes longer")
+	_ = command.MarkFlagRequired("dir") // The flag exists.
+	return command
+}

@@ -1,0 +1,155 @@
+package faulttest
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/faulttest/testbed"
+)
+
+const (
+	powerLoss = "power-loss"
+	// toleratedFaults selects every fault that is tolerated.
+	toleratedFaults = "tolerated"
+)
+
+// fault is one way to break the cluster. After inject, the caller waits, and then heals the
+// network, resumes paused nodes and starts stopped ones.
+type fault struct {
+	inject func(*session) error
+	// isTolerated means that no call may fail. Under any fault, no answer may be wrong.
+	isTolerated bool
+	// losesCopies means that repair must finish before the next fault.
+	losesCopies bool
+}
+
+var faults = map[string]fault{
+	"kill":       {isTolerated: true, inject: func(s *session) error { return s.Kill(s.chooseVictims()) }},
+	"pause":      {isTolerated: true, inject: func(s *session) error { return s.Pause(s.chooseVictims()) }},
+	"partition":  {isTolerated: true, inject: func(s *session) error { return s.Partition(s.chooseVictims()) }},
+	"one-way":    {isTolerated: true, inject: (*session).partitionOneWay},
+	"depose":     {isTolerated: true, inject: (*session).cutMetadataLinks},
+	"empty-disk": {isTolerated: true, losesCopies: true, inject: (*session).eraseDisks},
+	"old-disk":   {isTolerated: true, losesCopies: true, inject: (*session).rollBackDisks},
+	"bit-flip":   {isTolerated: true, losesCopies: true, inject: (*session).flipBits},
+	"truncation": {isTolerated: true, losesCopies: true, inject: (*session).truncateFiles},
+
+	"kill-all":        {inject: func(s *session) error { return s.Kill(s.Nodes) }},
+	"kill-mount":      {inject: func(s *session) error { return s.Kill(s.chooseNodes(s.Mounts, 1)) }},
+	"pause-mount":     {inject: (*session).pauseMountPastSession},
+	"partition-mount": {inject: (*session).partitionMountWithMinority},
+	"lose-majority":   {inject: (*session).pauseMajority},
+	powerLoss:         {inject: (*session).cutAllPower},
+}
+
+// ListFaults returns the names for Options.Faults.
+func ListFaults() []string {
+	return append(slices.Sorted(maps.Keys(faults)), toleratedFaults)
+}
+
+func checkFaultNames(names []string) error {
+	for _, name := range names {
+		if !slices.Contains(ListFaults(), name) {
+			return fmt.Errorf("unknown fault %q: expected one of %v", name, ListFaults())
+		}
+	}
+	return nil
+}
+
+// selectFaults expands Options.Faults.
+func selectFaults(names []string) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(faults)), func(name string) bool {
+		isSelected := slices.Contains(names, name) ||
+			(faults[name].isTolerated && slices.Contains(names, toleratedFaults)) ||
+			(len(names) == 0 && name != powerLoss)
+		return !isSelected
+	})
+}
+
+func (s *session) sleepUpTo(limit time.Duration) error {
+	return testbed.Sleep(s.ctx, time.Duration(s.random.Int64N(int64(limit))))
+}
+
+func (s *session) partitionOneWay() error {
+	victims := s.chooseVictims()
+	if s.random.IntN(2) == 0 {
+		return s.DropPackets(victims, s.ListOthers(victims))
+	}
+	return s.DropPackets(s.ListOthers(victims), victims)
+}
+
+// cutMetadataLinks leaves a deposed leader within reach of every client, so that it would
+// serve stale reads if it could.
+func (s *session) cutMetadataLinks() error {
+	minority := s.chooseMinority()
+	majority := slices.DeleteFunc(slices.Clone(s.Meta), func(node testbed.Node) bool { return node == minority[0] })
+	return runSteps(
+		func() error { return s.DropPackets(minority, majority) },
+		func() error { return s.DropPackets(majority, minority) },
+	)
+}
+
+func (s *session) eraseDisks() error {
+	victims := s.chooseVictims()
+	return runSteps(
+		func() error { return s.Kill(victims) },
+		func() error { return s.EraseDisks(victims) },
+	)
+}
+
+// rollBackDisks lets nodes acknowledge writes for a while, and then makes them forget.
+func (s *session) rollBackDisks() error {
+	victims := s.chooseVictims()
+	return runSteps(
+		func() error { return s.Kill(victims) },
+		func() error { return s.CopyDisks(victims) },
+		func() error { return s.StartStoppedNodes(s.ctx) },
+		func() error { return s.WaitUntilSucceeds(s.ctx, "status") },
+		func() error { return s.sleepUpTo(3 * time.Second) },
+		func() error { return s.Kill(victims) },
+		func() error { return s.RestoreDisks(victims) },
+	)
+}
+
+func (s *session) flipBits() error {
+	return s.FlipBits(append(s.chooseNodes(s.Storage, 2), s.Mounts...), s.random)
+}
+
+// truncateFiles damages one running and one stopped storage node, and all disk caches.
+func (s *session) truncateFiles() error {
+	victims := s.chooseNodes(s.Storage, 2)
+	return runSteps(
+		func() error { return s.Kill(victims[:1]) },
+		func() error { return s.TruncateFiles(append(victims, s.Mounts...), s.random) },
+	)
+}
+
+func (s *session) pauseMountPastSession() error {
+	return runSteps(
+		func() error { return s.Pause(s.chooseNodes(s.Mounts, 1)) },
+		func() error { return testbed.Sleep(s.ctx, sessionTimeout) },
+	)
+}
+
+func (s *session) partitionMountWithMinority() error {
+	return runSteps(
+		func() error { return s.Partition(append(s.chooseMinority(), s.chooseNodes(s.Mounts, 1)...)) },
+		func() error { return s.sleepUpTo(callTimeout) },
+	)
+}
+
+func (s *session) pauseMajority() error {
+	return runSteps(
+		func() error { return s.Pause(s.chooseNodes(s.Meta, len(s.Meta)/2+1)) },
+		func() error { return s.sleepUpTo(callTimeout) },
+	)
+}
+
+func (s *session) cutAllPower() error {
+	return runSteps(
+		func() error { return s.CutPower(s.ListServers()) },
+		func() error { return s.Kill(s.Mounts) },
+	)
+}

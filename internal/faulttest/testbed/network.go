@@ -1,0 +1,98 @@
+package testbed
+
+import (
+	"fmt"
+	"os/exec"
+	"slices"
+	"strings"
+	"time"
+)
+
+const maxHostCount = 250
+
+// createHosts makes one network namespace per host, named by its address. The sandbox's
+// own namespace routes between them, so it can drop any direction of any pair.
+func createHosts(count int) ([]string, error) {
+	if count > maxHostCount {
+		return nil, fmt.Errorf("node count %d exceeds %d", count, maxHostCount)
+	}
+	hosts := make([]string, count)
+	for index := range hosts {
+		host, router := fmt.Sprintf("10.77.%d.2", index), fmt.Sprintf("10.77.%d.1", index)
+		link := formatLinkName(host)
+		err := runIPCommands(nil,
+			"netns add "+host,
+			fmt.Sprintf("link add %s mtu 65000 up type veth peer name eth0 mtu 65000 netns %s", link, host),
+			fmt.Sprintf("address add %s/24 dev %s", router, link))
+		if err != nil {
+			return nil, err
+		}
+		err = runIPCommands([]string{"-netns", host},
+			"link set lo up", "link set eth0 up", "address add "+host+"/24 dev eth0", "route add default via "+router)
+		if err != nil {
+			return nil, err
+		}
+		hosts[index] = host
+	}
+	return hosts, nil
+}
+
+func formatLinkName(host string) string {
+	return "to" + host
+}
+
+func runIPCommands(flags []string, lines ...string) error {
+	command := exec.Command("ip", append(flags, "-batch", "-")...)
+	command.Stdin = strings.NewReader(strings.Join(lines, "\n") + "\n")
+	return runCommand(command)
+}
+
+// ListOthers returns all nodes but the given ones.
+func (t *Testbed) ListOthers(nodes []Node) []Node {
+	return slices.DeleteFunc(slices.Clone(t.Nodes), func(node Node) bool { return slices.Contains(nodes, node) })
+}
+
+// DropPackets silently drops what senders send to receivers, until Heal.
+func (t *Testbed) DropPackets(senders, receivers []Node) error {
+	t.logger.Info("drop packets", "from", listNames(senders), "to", listNames(receivers))
+	var rules []string
+	for _, sender := range senders {
+		for _, receiver := range receivers {
+			rules = append(rules, fmt.Sprintf("rule add priority 100 from %s to %s blackhole", sender.Host, receiver.Host))
+		}
+	}
+	t.undoNetworkFaults = append(t.undoNetworkFaults, []string{"ip", "rule", "flush", "priority", "100"})
+	return runIPCommands(nil, rules...)
+}
+
+// Partition cuts nodes off from all other nodes, until Heal. They still reach each other,
+// and administration commands reach every node.
+func (t *Testbed) Partition(nodes []Node) error {
+	if err := t.DropPackets(nodes, t.ListOthers(nodes)); err != nil {
+		return err
+	}
+	return t.DropPackets(t.ListOthers(nodes), nodes)
+}
+
+// Delay holds every packet to nodes back for delay, until Heal.
+func (t *Testbed) Delay(nodes []Node, delay time.Duration) error {
+	t.logger.Info("delay packets", "to", listNames(nodes), "by", delay)
+	return forEach(nodes, func(node Node) error {
+		link := formatLinkName(node.Host)
+		t.undoNetworkFaults = append(t.undoNetworkFaults, []string{"tc", "qdisc", "delete", "dev", link, "root"})
+		return runTool("tc", "qdisc", "add", "dev", link, "root", "netem", "limit", "100000", "delay", fmt.Sprint(delay.Microseconds(), "us"))
+	})
+}
+
+// Heal ends all network faults.
+func (t *Testbed) Heal() error {
+	if len(t.undoNetworkFaults) > 0 {
+		t.logger.Info("heal")
+	}
+	for ; len(t.undoNetworkFaults) > 0; t.undoNetworkFaults = t.undoNetworkFaults[1:] {
+		if err := runTool(t.undoNetworkFaults[0]...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
