@@ -1,0 +1,310 @@
+package namespace_test
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/block"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/meta/namespacetest"
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+)
+
+const appendMode = namespacepb.CommitMode_COMMIT_MODE_APPEND
+
+// file is the one file of a single shard. Each of its blocks is named by its
+// content, padded with zeros, so that tests can read it as a string.
+type file struct {
+	*namespacetest.Client
+	inode uint64
+	shard *namespacetest.Shard
+	epoch uint64
+}
+
+func newFile(t *testing.T) *file {
+	c := newClient(t, 1)
+	return &file{Client: c, inode: c.CreateFile(root, "file"), shard: c.Shards[0]}
+}
+
+func makeHash(content string) []byte {
+	return append([]byte(content), make([]byte, block.HashSize-len(content))...)
+}
+
+func (f *file) makeExtents(offset uint64, content string) []*namespacepb.Extent {
+	return []*namespacepb.Extent{{Offset: offset, Length: uint64(len(content)), Hash: makeHash(content), BlockLength: uint32(len(content)), Stamp: f.epoch}}
+}
+
+func (f *file) commit(commit *namespacepb.Commit) *namespacepb.Version {
+	commit.Inode = f.inode
+	return f.Mutate(commit).State.Version
+}
+
+func (f *file) overwrite(content string) *namespacepb.Version {
+	return f.commit(&namespacepb.Commit{Size: uint64(len(content)), Extents: f.makeExtents(0, content)})
+}
+
+// tryRead shows holes as dots.
+func (f *file) tryRead(version uint64) (string, error) {
+	var content []byte
+	for request := (&namespacepb.ReadExtentsRequest{Inode: f.inode, Version: version, Limit: 50}); ; {
+		page, err := f.shard.NewReader().ReadExtents(request)
+		if err != nil {
+			return "", err
+		}
+		content = append(content, strings.Repeat(".", int(page.Size)-len(content))...)
+		for _, extent := range page.Extents {
+			copy(content[extent.Offset:extent.GetEndOffset()], extent.Hash[extent.BlockOffset:])
+		}
+		if request.Offset = page.EndOffset; page.EndOffset == page.Size {
+			return string(content), nil
+		}
+	}
+}
+
+func (f *file) requireContent(expected string, version *namespacepb.Version) {
+	f.T.Helper()
+	actual, err := f.tryRead(version.Number)
+	require.NoError(f.T, err)
+	require.Equal(f.T, expected, actual)
+}
+
+// runCycle advances the epoch, fences at horizon and reclaims.
+func (f *file) runCycle(horizon uint64, retention time.Duration) {
+	f.epoch++
+	f.shard.Apply(&shardpb.Command{Action: &shardpb.Command_AdvanceEpoch{AdvanceEpoch: &namespacepb.AdvanceEpochRequest{Epoch: f.epoch, Fence: horizon}}})
+	reclaim := &shardpb.Command{Action: &shardpb.Command_Reclaim{Reclaim: &namespacepb.ReclaimRequest{RetentionNs: int64(retention)}}}
+	for hasMore := true; hasMore; {
+		hasMore = f.shard.Apply(reclaim).Reclaim.More
+	}
+}
+
+// collectGarbage runs a cycle in which no session lags and nothing is retained.
+func (f *file) collectGarbage() {
+	f.runCycle(f.epoch+1, 0)
+}
+
+func (f *file) tryListMarks(minimumFence uint64) ([]string, error) {
+	snapshot := f.Database.NewSnapshot()
+	defer snapshot.Close()
+	marks := make(map[string]bool)
+	err := f.shard.Machine.ScanMarks(snapshot, base.Epoch(minimumFence), func(hash block.Hash) error {
+		marks[strings.TrimRight(string(hash[:]), "\x00")] = true
+		return nil
+	})
+	return slices.Collect(maps.Keys(marks)), err
+}
+
+func (f *file) requireMarks(expected ...string) {
+	f.T.Helper()
+	actual, err := f.tryListMarks(0)
+	require.NoError(f.T, err)
+	require.ElementsMatch(f.T, expected, actual)
+}
+
+func TestLastCommitWinsAsWholeVersion(t *testing.T) {
+	f := newFile(t)
+	first := f.overwrite("abcdef")
+	second := f.commit(&namespacepb.Commit{BaseVersion: first.Number, Size: 6, Extents: f.makeExtents(1, "XX")})
+	third := f.commit(&namespacepb.Commit{BaseVersion: first.Number, Size: 8, KeepSize: new(uint64(2)), Extents: f.makeExtents(3, "Y")})
+	f.requireContent("abcdef", first)
+	f.requireContent("aXXdef", second)
+	f.requireContent("ab.Y....", third)
+	require.False(t, third.Extends(second.Number))
+	require.EqualValues(t, 3, f.GetAttributes(f.inode).AllocatedBytes)
+
+	f.requireContent("a", f.commit(&namespacepb.Commit{Mode: namespacepb.CommitMode_COMMIT_MODE_EDIT_NEWEST, Size: 1}))
+	f.requireContent("a...", f.commit(&namespacepb.Commit{Mode: namespacepb.CommitMode_COMMIT_MODE_EDIT_NEWEST, Size: 4}))
+	f.CheckStructure()
+}
+
+func TestOnlyExtensionKeepsLineage(t *testing.T) {
+	f := newFile(t)
+	first := f.overwrite("ab")
+	grown := f.commit(&namespacepb.Commit{BaseVersion: first.Number, Size: 3, Extents: f.makeExtents(2, "c")})
+	draft := f.commit(&namespacepb.Commit{BaseVersion: grown.Number, Size: 4, Extents: f.makeExtents(3, "d"), Draft: true})
+	require.EqualValues(t, 3, f.GetAttributes(f.inode).Size)
+	published := f.commit(&namespacepb.Commit{BaseVersion: draft.Number, Size: 5, Extents: f.makeExtents(0, "abcde"), PreservesBase: true})
+	require.True(t, published.Extends(first.Number))
+	fromOldBase := f.commit(&namespacepb.Commit{BaseVersion: first.Number, Size: 9, Extents: f.makeExtents(8, "z"), PreservesBase: true})
+	require.False(t, fromOldBase.Extends(published.Number))
+}
+
+func TestAppendsLoseNothingAndMergeTails(t *testing.T) {
+	f := newFile(t)
+	appendWithMerge := func(base *namespacepb.Version, tail, added string) *namespacepb.Version {
+		merged, appended := f.makeExtents(0, tail+added), f.makeExtents(0, tail+added)
+		merged[0].Length = uint64(len(tail))
+		appended[0].BlockOffset, appended[0].Length = uint32(len(tail)), uint64(len(added))
+		return f.commit(&namespacepb.Commit{Mode: appendMode, BaseVersion: base.Number, Size: uint64(len(added)), Extents: appended, MergedExtents: merged})
+	}
+	first := f.overwrite("a")
+	second := appendWithMerge(first, "a", "b")
+	require.Len(t, second.Extents, 1)
+	third := appendWithMerge(first, "a", "c")
+	f.requireContent("abc", third)
+	require.True(t, third.Extends(first.Number))
+	f.overwrite("XYZ")
+	f.requireContent("XYZd", appendWithMerge(third, "abc", "d"))
+}
+
+func TestFenceRefusesOldStamps(t *testing.T) {
+	f := newFile(t)
+	first := f.overwrite("saved")
+	stale := func(offset uint64, content string, holdID uint64) *namespacepb.Commit {
+		extents := f.makeExtents(offset, content)
+		extents[0].Stamp = 0
+		return &namespacepb.Commit{Inode: f.inode, BaseVersion: first.Number, Size: 20, Extents: extents, HoldId: holdID}
+	}
+	hold := &namespacepb.UpdateHold{Inode: f.inode, HoldId: 1, Versions: []uint64{first.Number}, AddBlocks: []*namespacepb.StampedBlock{{Hash: makeHash("held")}}}
+	f.Mutate(hold)
+	f.collectGarbage()
+
+	requireKind(t, fserr.Fenced, f.TryMutate(stale(0, "swept", 1)))
+	requireKind(t, fserr.Fenced, f.TryMutate(stale(0, "held", 2)))
+	requireKind(t, fserr.Fenced, f.NewClient().TryMutate(stale(0, "held", 1)))
+	require.NoError(t, f.TryMutate(stale(0, "held", 1)))
+	require.NoError(t, f.TryMutate(stale(2, "saved", 0)))
+
+	hold.ClearBlocks = true
+	f.Mutate(hold)
+	hold.AddBlocks[0].Hash = makeHash("swept")
+	requireKind(t, fserr.Fenced, f.TryMutate(hold))
+	require.NoError(t, f.TryMutate(stale(0, "held", 1)))
+}
+
+func TestMarkListsRetiredVersionsUntilTheyAreDeleted(t *testing.T) {
+	f := newFile(t)
+	old := f.overwrite("old")
+	f.overwrite("new")
+	f.runCycle(0, 0)
+	f.requireMarks("old", "new")
+	f.requireContent("old", old)
+
+	f.collectGarbage()
+	f.requireMarks("new")
+	requireKind(t, fserr.NotFound, f.TryMutate(&namespacepb.Commit{Inode: f.inode, BaseVersion: old.Number, Size: 3}))
+	requireKind(t, fserr.NotFound, f.TryMutate(&namespacepb.UpdateHold{Inode: f.inode, HoldId: 1, Versions: []uint64{old.Number}}))
+}
+
+func TestMarkBeforeFenceFails(t *testing.T) {
+	_, err := newFile(t).tryListMarks(1)
+	requireKind(t, fserr.Unavailable, err)
+}
+
+func TestHoldKeepsUnlinkedFileUntilReleaseOrSessionEnd(t *testing.T) {
+	for _, isReleased := range []bool{true, false} {
+		f := newFile(t)
+		read := f.overwrite("read")
+		f.overwrite("newest")
+		f.Mutate(&namespacepb.SetXattr{Inode: f.inode, Name: []byte("user.a")})
+		f.Mutate(&namespacepb.UpdateHold{Inode: f.inode, HoldId: 1, Versions: []uint64{read.Number}, AddBlocks: []*namespacepb.StampedBlock{{Hash: makeHash("uploaded")}}})
+		f.Mutate(newUnlink(root, "file"))
+		f.collectGarbage()
+		f.collectGarbage()
+		f.requireMarks("read", "newest", "uploaded")
+		f.requireContent("later", f.overwrite("later"))
+
+		if isReleased {
+			f.Mutate(&namespacepb.UpdateHold{Inode: f.inode, HoldId: 1, Release: true})
+		} else {
+			endSessions(f.Client, &namespacepb.EndSessionsRequest{Sessions: []uint64{uint64(f.Session)}})
+		}
+		f.collectGarbage()
+		f.collectGarbage()
+		f.requireMarks()
+		_, err := f.GetInode(f.inode)
+		require.ErrorIs(t, err, syscall.ESTALE)
+		f.CheckStructure()
+	}
+}
+
+func TestCollectionLeavesNoKeys(t *testing.T) {
+	f := newFile(t)
+	countKeys := func() (count int) {
+		iterator, err := f.Database.NewIter(nil)
+		require.NoError(t, err)
+		defer iterator.Close()
+		for valid := iterator.First(); valid; valid = iterator.Next() {
+			count++
+		}
+		return count
+	}
+	initialCount := countKeys()
+	var expected string
+	var version *namespacepb.Version
+	for index := range 3000 {
+		line := fmt.Sprint(index, ",")
+		expected += line
+		version = f.commit(&namespacepb.Commit{Mode: appendMode, Size: uint64(len(line)), Extents: f.makeExtents(0, line)})
+	}
+	f.collectGarbage()
+	f.requireContent(expected, version)
+	marks, err := f.tryListMarks(f.epoch)
+	require.NoError(t, err)
+	require.Len(t, marks, 3000)
+	state, err := f.GetInode(f.inode)
+	require.NoError(t, err)
+	require.Equal(t, state.Version.Extents[63].GetEndOffset(), state.Version.EndOffset)
+
+	f.Mutate(newUnlink(root, "file"))
+	f.CreateFile(root, "file")
+	f.collectGarbage()
+	require.Equal(t, initialCount, countKeys())
+}
+
+func TestHistoryIsRetainedAndRestorable(t *testing.T) {
+	f := newFile(t)
+	f.overwrite("a")
+	old := f.commit(&namespacepb.Commit{Mode: appendMode, Size: 1, Extents: f.makeExtents(0, "b")})
+	f.overwrite("new")
+	f.Mutate(newUnlink(root, "file"))
+	f.runCycle(1, time.Hour)
+
+	versions, err := f.shard.NewReader().ListVersions(&namespacepb.ListVersionsRequest{Inode: f.inode})
+	require.NoError(t, err)
+	require.Len(t, versions.Versions, 1)
+	require.Equal(t, old.Number, versions.Versions[0].Number)
+	deleted, err := f.shard.NewReader().ListDeleted(&namespacepb.ListDeletedRequest{Directory: root})
+	require.NoError(t, err)
+	require.Equal(t, "file", string(deleted.Entries[0].Name))
+
+	link := &namespacepb.Link{Directory: root, Name: []byte("file"), Entry: deleted.Entries[0].Entry}
+	require.ErrorIs(t, f.TryMutate(link), syscall.ENOENT)
+	link.AllowUnlinked = true
+	f.Mutate(link)
+	restored := f.commit(&namespacepb.Commit{BaseVersion: old.Number, Size: old.Size})
+	f.AdvanceClock(2 * time.Hour)
+	f.runCycle(2, time.Hour)
+	f.requireContent("ab", restored)
+	f.requireMarks("a", "b")
+	f.CheckStructure()
+}
+
+func TestQuotaCountsAllShardsAndRefusesOnlyGrowth(t *testing.T) {
+	f := newFile(t)
+	project := f.MakeDirectory(root, "project", 0)
+	f.Mutate(newChange(project, &namespacepb.AttributeChanges{Project: &project}))
+	quota := &namespacepb.Quota{Project: project, Limit: &namespacepb.Usage{Bytes: 10, Inodes: 3}, RemoteUsage: &namespacepb.Usage{Bytes: 4, Inodes: 1}}
+	f.shard.Apply(&shardpb.Command{Action: &shardpb.Command_SetQuota{SetQuota: &namespacepb.SetQuotaRequest{Quota: quota}}})
+	f.inode = f.CreateFile(project, "file")
+	require.ErrorIs(t, f.TryMutate(newCreate(project, "other", syscall.S_IFREG)), syscall.EDQUOT)
+	require.ErrorIs(t, f.TryMutate(namespacetest.NewRename(root, "file", project, "other")), syscall.EXDEV)
+
+	f.overwrite("123456")
+	require.ErrorIs(t, f.TryMutate(&namespacepb.Commit{Inode: f.inode, Mode: appendMode, Size: 1, Extents: f.makeExtents(0, "7")}), syscall.EDQUOT)
+	f.requireMarks("123456")
+	f.requireContent("abcdef", f.overwrite("abcdef"))
+	f.Mutate(newUnlink(project, "file"))
+	usage, err := f.shard.NewReader().GetUsage(nil)
+	require.NoError(t, err)
+	require.True(t, usage.Quotas[0].LocalUsage.EqualVT(&namespacepb.Usage{Inodes: 1}))
+}

@@ -1,0 +1,260 @@
+// Package namespacetest runs the production state machines and transaction
+// drivers of several shards in memory, without Raft or RPC. One seed determines
+// every interleaving and fault.
+package namespacetest
+
+import (
+	"context"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
+	"github.com/vulcan-fs/vulcan/internal/meta/txn"
+	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+)
+
+// maxTurns turns a deadlock or livelock into a failure.
+const maxTurns = 2_000_000
+
+// Cluster is a set of shards. Slot s belongs to the shard Shards[s % len(Shards)].
+// It must be used from one goroutine and the tasks that Go starts.
+type Cluster struct {
+	T        testing.TB
+	Random   *rand.Rand
+	Database *pebble.DB
+	Shards   []*Shard
+
+	// FaultProbability is the chance that a proposal or a call between shards is
+	// lost, delayed past its failure, or loses its response.
+	FaultProbability float64
+	// BeforePropose, if set, can fail a proposal before it has any effect.
+	BeforePropose func(shard *Shard, command *shardpb.Command) error
+	// DropsDecisions makes ResolveLater do nothing, which leaves intents in place.
+	DropsDecisions bool
+
+	scheduler   scheduler
+	now         int64
+	lastSession base.SessionID
+}
+
+// Shard is one shard with its current leader.
+type Shard struct {
+	Group   base.GroupID
+	Machine *namespace.Machine
+	Driver  *txn.Driver
+	// Index is the number of log entries applied.
+	Index uint64
+
+	cluster *Cluster
+	term    int
+}
+
+type silentLogger struct{ pebble.Logger }
+
+func (silentLogger) Infof(string, ...any) {}
+
+// NewCluster returns initialized shards.
+func NewCluster(t testing.TB, shardCount int, seed uint64) *Cluster {
+	database, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), DisableWAL: true, Logger: silentLogger{pebble.DefaultLogger}})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, database.Close()) })
+	c := &Cluster{T: t, Random: rand.New(rand.NewPCG(seed, 0)), Database: database}
+	c.scheduler.random = c.Random
+	for index := range shardCount {
+		shard := &Shard{Group: base.GroupID(index + 1), cluster: c}
+		shard.Machine = namespace.NewMachine(shard.Group)
+		shard.ChangeLeader()
+		bitmap := shardpb.MakeSlotBitmap(func(slot base.Slot) bool { return int(slot)%shardCount == index })
+		shard.Apply(&shardpb.Command{Action: &shardpb.Command_Initialize{Initialize: &shardpb.Initialize{SlotBitmap: bitmap}}})
+		c.Shards = append(c.Shards, shard)
+	}
+	return c
+}
+
+// GetShard returns the shard of an inode.
+func (c *Cluster) GetShard(inode base.Inode) *Shard {
+	return c.Shards[int(inode.Slot())%len(c.Shards)]
+}
+
+// Go adds a task, which runs during Run.
+func (c *Cluster) Go(task func()) {
+	c.scheduler.spawn(task)
+}
+
+// Yield lets other tasks run.
+func (c *Cluster) Yield() {
+	c.scheduler.yield()
+}
+
+// Run returns when all tasks have finished.
+func (c *Cluster) Run() {
+	require.True(c.T, c.scheduler.run(maxTurns), "tasks made no progress within %d turns", maxTurns)
+}
+
+// Now implements txn.Runtime. Every call advances the clock.
+func (c *Cluster) Now() int64 {
+	c.now++
+	return c.now
+}
+
+// AdvanceClock moves the clock forward.
+func (c *Cluster) AdvanceClock(duration time.Duration) {
+	c.now += int64(duration)
+}
+
+// Sleep implements txn.Runtime.
+func (c *Cluster) Sleep(ctx context.Context, _ time.Duration) error {
+	c.Yield()
+	return ctx.Err()
+}
+
+// GetRandom implements txn.Runtime.
+func (c *Cluster) GetRandom() uint64 {
+	return c.Random.Uint64()
+}
+
+// Recover runs recovery without faults, and checks that no intent or decision remains.
+func (c *Cluster) Recover() {
+	c.FaultProbability = 0
+	c.Run()
+	for range 2 {
+		for _, shard := range c.Shards {
+			require.NoError(c.T, shard.Driver.Recover(context.Background()))
+		}
+	}
+	for _, shard := range c.Shards {
+		require.Empty(c.T, shard.Machine.ListIntents())
+		require.Empty(c.T, shard.Machine.ListDecisions())
+	}
+}
+
+// ChangeLeader discards everything that the shard has in memory. Calls that are
+// running on the old leader can no longer propose or confirm reads.
+func (s *Shard) ChangeLeader() {
+	c := s.cluster
+	s.term++
+	require.NoError(c.T, s.Machine.Load(c.Database))
+	s.Driver = txn.NewDriver(txn.Options{
+		Group: s.Group, Machine: s.Machine, Database: c.Database, Log: termLog{shard: s, term: s.term}, Peers: peers{c}, Runtime: c,
+	})
+}
+
+// Apply appends a command to the shard's log and applies it.
+func (s *Shard) Apply(command *shardpb.Command) *namespace.Result {
+	c := s.cluster
+	encoded, err := namespace.EncodeCommand(command, c.Now())
+	require.NoError(c.T, err)
+	batch := c.Database.NewIndexedBatch()
+	defer batch.Close()
+	s.Index++
+	result, err := s.Machine.Apply(batch, s.Index, encoded)
+	require.NoError(c.T, err)
+	require.NoError(c.T, batch.Commit(pebble.NoSync))
+	return result.(*namespace.Result)
+}
+
+// NewReader returns a reader that resolves no intents.
+func (s *Shard) NewReader() namespace.Reader {
+	return s.Machine.NewReader(s.cluster.Database)
+}
+
+// callUnreliably runs call between two yields, subject to FaultProbability.
+func callUnreliably[Response any](c *Cluster, call func() (*Response, error)) (*Response, error) {
+	c.Yield()
+	defer c.Yield()
+	if c.Random.Float64() >= c.FaultProbability {
+		return call()
+	}
+	switch c.Random.IntN(3) {
+	case 0:
+		_, _ = call()
+	case 1:
+		c.Go(func() { c.Yield(); _, _ = call() })
+	}
+	return nil, fserr.New(fserr.Unavailable, "injected fault")
+}
+
+// termLog implements txn.Log.
+type termLog struct {
+	shard *Shard
+	term  int
+}
+
+func (l termLog) checkTerm() error {
+	if l.term != l.shard.term {
+		return fserr.New(fserr.NotLeader, "term %d has ended", l.term)
+	}
+	return nil
+}
+
+func (l termLog) Propose(_ context.Context, command *shardpb.Command) (*namespace.Result, error) {
+	c := l.shard.cluster
+	if c.BeforePropose != nil {
+		if err := c.BeforePropose(l.shard, command); err != nil {
+			return nil, err
+		}
+	}
+	command = command.CloneVT()
+	return callUnreliably(c, func() (*namespace.Result, error) {
+		if err := l.checkTerm(); err != nil {
+			return nil, err
+		}
+		return l.shard.Apply(command), nil
+	})
+}
+
+func (l termLog) ReadIndex(context.Context) error {
+	l.shard.cluster.Yield()
+	return l.checkTerm()
+}
+
+// peers implements txn.Peers.
+type peers struct {
+	*Cluster
+}
+
+// callPeer also duplicates calls, as a hedged retry does.
+func callPeer[Request, Response any](
+	c *Cluster, shard *Shard, serve func(*txn.Driver, context.Context, *Request) (*Response, error), request *Request,
+) (*Response, error) {
+	call := func() (*Response, error) { return serve(shard.Driver, context.Background(), request) }
+	if c.Random.Float64() < c.FaultProbability {
+		c.Go(func() { c.Yield(); _, _ = call() })
+	}
+	return callUnreliably(c, call)
+}
+
+func (p peers) GetSlotGroup(slot base.Slot) base.GroupID {
+	return p.GetShard(base.MakeInode(slot, 1)).Group
+}
+
+func (p peers) Prepare(_ context.Context, request *shardpb.PrepareRequest) (*shardpb.PrepareResponse, error) {
+	return callPeer(p.Cluster, p.Shards[request.Group-1], (*txn.Driver).Prepare, request)
+}
+
+func (p peers) Resolve(_ context.Context, request *shardpb.ResolveRequest) (*shardpb.ResolveResponse, error) {
+	return callPeer(p.Cluster, p.Shards[request.Group-1], (*txn.Driver).Resolve, request)
+}
+
+func (p peers) ResolveLater(group base.GroupID, decision *shardpb.Decision) {
+	if !p.DropsDecisions {
+		p.Go(func() {
+			_, _ = p.Resolve(context.Background(), &shardpb.ResolveRequest{Group: uint32(group), Decisions: []*shardpb.Decision{decision}})
+		})
+	}
+}
+
+func (p peers) GetDecision(_ context.Context, request *shardpb.GetDecisionRequest) (*shardpb.GetDecisionResponse, error) {
+	return callPeer(p.Cluster, p.Shards[request.Transaction.Decider-1], (*txn.Driver).GetDecision, request)
+}
+
+func (p peers) ReadAncestors(_ context.Context, request *shardpb.ReadAncestorsRequest) (*shardpb.ReadAncestorsResponse, error) {
+	return callPeer(p.Cluster, p.GetShard(base.Inode(request.Directory)), (*txn.Driver).ReadAncestors, request)
+}
