@@ -22,8 +22,6 @@ type content struct {
 	keepSize int64
 	size     int64
 	overlay  overlay
-	// isDirty is set if the content may differ from base.
-	isDirty bool
 }
 
 // reset makes the content equal to version, whose reference it takes over.

@@ -33,6 +33,7 @@ type modelReader struct {
 	visible []byte
 	// followed is the writer that the reader was opened on, or nil.
 	followed *modelWriter
+	version  Version
 }
 
 // chooseRange prefers small lengths and offsets near chunk boundaries.
@@ -108,7 +109,7 @@ func (m *fileModel) replaceReader(w *modelWriter) {
 	index := m.random.IntN(len(m.readers))
 	m.readers[index].Close()
 	if m.random.IntN(2) == 0 {
-		m.readers[index] = &modelReader{Reader: m.openReader(testInode), visible: m.saved}
+		m.readers[index] = &modelReader{Reader: m.openReader(testInode), visible: m.saved, version: m.cluster.lookUp(testInode)}
 	} else {
 		m.readers[index] = &modelReader{Reader: w.OpenReader(), visible: slices.Clone(w.data), followed: w}
 	}
@@ -133,10 +134,8 @@ func (m *fileModel) runStep() {
 	case 7:
 		m.replaceReader(w)
 	case 8:
-		if r.Advance(m.t.Context(), m.cluster.lookUp(testInode)) {
-			require.True(m.t, slices.Equal(r.visible, m.saved[:len(r.visible)]), "Advance changed visible bytes")
-			require.EqualValues(m.t, len(m.saved), r.Size())
-			r.visible = m.saved
+		if r.followed == nil && m.cluster.lookUp(testInode).Extends(r.version) {
+			require.True(m.t, slices.Equal(r.visible, m.saved[:len(r.visible)]), "an extending version has other bytes")
 		}
 	case 9:
 		m.recordHolds()

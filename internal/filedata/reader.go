@@ -3,6 +3,7 @@ package filedata
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 )
 
 // view is a content that readers share. A view of a working copy points to the
@@ -18,12 +19,6 @@ type view struct {
 	readerCount int
 }
 
-func newVersionView(version *openVersion) *view {
-	created := &view{mu: new(sync.RWMutex), content: new(content), readerCount: 1}
-	created.content.reset(version)
-	return created
-}
-
 func (v *view) release() {
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -37,11 +32,8 @@ func (v *view) release() {
 type Reader struct {
 	store     *Store
 	readAhead readAhead
-
-	// mu guards the fields below. It is acquired before view.mu.
-	mu       sync.RWMutex
-	view     *view
-	isClosed bool
+	view      *view
+	isClosed  atomic.Bool
 }
 
 // OpenReader returns a reader of version. It makes no RPC unless version.Epoch
@@ -51,21 +43,15 @@ func (s *Store) OpenReader(ctx context.Context, version Version) (*Reader, error
 	if err != nil {
 		return nil, err
 	}
-	return &Reader{store: s, view: newVersionView(opened)}, nil
+	private := &view{mu: new(sync.RWMutex), content: new(content), readerCount: 1}
+	private.content.reset(opened)
+	return &Reader{store: s, view: private}, nil
 }
 
-// inspectContent calls inspect with the content locked.
-func (r *Reader) inspectContent(inspect func(*content)) {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
+func (r *Reader) takeLayout(request layoutRequest) (layout, error) {
 	r.view.mu.RLock()
 	defer r.view.mu.RUnlock()
-	inspect(r.view.content)
-}
-
-func (r *Reader) takeLayout(request layoutRequest) (taken layout, err error) {
-	r.inspectContent(func(c *content) { taken, err = c.takeLayout(request) })
-	return taken, err
+	return r.view.content.takeLayout(request)
 }
 
 // ReadAt fills buffer from offset. The count is short only at the end of the
@@ -76,42 +62,10 @@ func (r *Reader) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, 
 }
 
 // Size returns the number of readable bytes. It never decreases.
-func (r *Reader) Size() (size int64) {
-	r.inspectContent(func(c *content) { size = c.size })
-	return size
-}
-
-// Advance moves the reader to newer if newer merely extends the reader's bytes
-// (F1), and reports whether the reader now has all the bytes of newer.
-func (r *Reader) Advance(ctx context.Context, newer Version) bool {
-	var isCurrent, canAdvance bool
-	compare := func(c *content) {
-		if c.base != nil && !c.isDirty {
-			isCurrent, canAdvance = c.base.Extends(newer), newer.Extends(c.base.Version)
-		} else {
-			isCurrent, canAdvance = false, false
-		}
-	}
-	if r.inspectContent(compare); isCurrent || !canAdvance {
-		return isCurrent
-	}
-	opened, err := r.store.openVersionAtEpoch(ctx, newer)
-	if err != nil {
-		return false
-	}
-	// The content may have changed while newer was opened.
-	r.mu.Lock()
-	defer r.mu.Unlock()
+func (r *Reader) Size() int64 {
 	r.view.mu.RLock()
-	compare(r.view.content)
-	r.view.mu.RUnlock()
-	if isCurrent || !canAdvance || r.isClosed {
-		opened.release()
-		return isCurrent
-	}
-	r.view.release()
-	r.view = newVersionView(opened)
-	return true
+	defer r.view.mu.RUnlock()
+	return r.view.content.size
 }
 
 // SeekData returns the first offset >= offset that has data, or ENXIO.
@@ -127,11 +81,8 @@ func (r *Reader) SeekHole(ctx context.Context, offset int64) (int64, error) {
 
 // Close releases the reader without blocking. Further calls do nothing.
 func (r *Reader) Close() {
-	r.readAhead.stop(r.store)
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if !r.isClosed {
-		r.isClosed = true
+	if !r.isClosed.Swap(true) {
+		r.readAhead.stop(r.store)
 		r.view.release()
 	}
 }

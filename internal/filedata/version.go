@@ -156,14 +156,23 @@ func (v *openVersion) findPage(offset int64) (page, bool) {
 	return page{}, false
 }
 
+// chooseFetchStart returns the start of the uncached part of the chunk before
+// offset. Starting at offset would cost a backward scan one fetch per read.
+func (v *openVersion) chooseFetchStart(offset int64) int64 {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	if index := v.searchPagesLocked(offset); index > 0 {
+		return max(getChunkStart(offset), v.mu.pages[index-1].end)
+	}
+	return getChunkStart(offset)
+}
+
 func (v *openVersion) fetchPage(ctx context.Context, offset int64) (page, error) {
 	if firstPageEnd := int64(v.record.GetEndOffset()); offset < firstPageEnd {
 		extents, err := decodeExtents(v.record.Extents)
 		return page{end: firstPageEnd, extents: extents}, err
 	}
-	// Starting at the chunk keeps a file that is read backwards from fetching a
-	// page per read. A fragmented chunk can have more than one page.
-	for start := getChunkStart(offset); ; {
+	for start := v.chooseFetchStart(offset); ; {
 		request := &namespacepb.ReadExtentsRequest{Inode: uint64(v.Inode), Version: v.ID, Offset: uint64(start)}
 		response, err := v.store.options.Metadata.ReadExtents(ctx, request)
 		if err != nil {

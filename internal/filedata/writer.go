@@ -44,6 +44,7 @@ type Writer struct {
 
 // changeSummary describes the changes since the base. The zero value is none.
 type changeSummary struct {
+	isDirty    bool
 	modifyTime int64
 	// overwritesBase is set if a byte of the base was overwritten or truncated.
 	overwritesBase bool
@@ -85,7 +86,7 @@ func (w *Writer) GetStatus() Status {
 		Base:        w.version,
 		Size:        w.content.size,
 		ModifyTime:  w.changes.modifyTime,
-		Dirty:       w.content.isDirty,
+		Dirty:       w.changes.isDirty,
 		Used:        w.isUsed.Load(),
 		ExtendsBase: !w.changes.overwritesBase,
 	}
@@ -197,7 +198,7 @@ func (w *Writer) recordChangeLocked(offset int64, kind changeKind) {
 		w.detachFollowersLocked()
 	}
 	w.isUsed.Store(true)
-	w.content.isDirty = true
+	w.changes.isDirty = true
 	w.changes.modifyTime = w.store.options.Clock.Now()
 	w.changes.overwritesBase = w.changes.overwritesBase || offset < w.version.Size
 	w.changes.hasPositionalChange = w.changes.hasPositionalChange || kind == changePositional
