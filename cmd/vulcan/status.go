@@ -1,0 +1,65 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/vulcan-fs/vulcan/internal/controlclient"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
+)
+
+func init() { registerCommand(groupAdmin, newStatusCommand) }
+
+func newStatusCommand(options *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:     "status",
+		Short:   "Show the cluster's health, and what to do about any problem",
+		Long:    "Show the cluster's health. The exit code is 0 if the cluster is healthy and\nfully replicated, and 10 if it is not.",
+		Example: "  vulcan status\n  until vulcan status >/dev/null; do sleep 1; done",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return options.useControlClient(func(client *controlclient.Client) error {
+				status, err := client.GetStatus(command.Context())
+				if fserr.Is(err, fserr.Unavailable) {
+					return exitError{fmt.Errorf("the control group has no leader; start a majority of the metadata nodes: %w", err), exitUnhealthy}
+				} else if err != nil {
+					return err
+				}
+				if err := options.printMessage(status, func(w io.Writer) { writeStatus(w, status) }); err != nil || status.CountErrors() == 0 {
+					return err
+				}
+				return exitError{fmt.Errorf("the cluster is unhealthy (problems: %d)", status.CountErrors()), exitUnhealthy}
+			})
+		},
+	}
+}
+
+func writeStatus(w io.Writer, status *controlpb.Status) {
+	health, usage := "healthy", status.Usage
+	if status.CountErrors() > 0 {
+		health = "unhealthy"
+	}
+	fmt.Fprintf(w, "Cluster:   %s (id %s, map version %d)\n", health, status.ClusterId, status.MapVersion)
+	fmt.Fprintf(w, "Metadata:  %d of %d nodes up, %d shards, %s inodes\n",
+		controlpb.CountUp(status.MetadataNodes), len(status.MetadataNodes), status.ShardCount, humanize.Comma(int64(usage.GetInodeCount())))
+	fmt.Fprintf(w, "Storage:   %d of %d nodes up, %s used, %s available\n",
+		controlpb.CountUp(status.StorageNodes), len(status.StorageNodes), humanize.IBytes(usage.GetUsedBytes()), humanize.IBytes(usage.GetAvailableBytes()))
+	fmt.Fprintf(w, "Sessions:  %d\n", status.SessionCount)
+	fmt.Fprintf(w, "GC:        epoch %d, horizon %d", status.Epoch, status.Horizon)
+	if cycle := status.Cycle; cycle != nil {
+		fmt.Fprintf(w, ", last cycle took %s", time.Duration(cycle.DurationNanoseconds).Round(time.Millisecond))
+	}
+	fmt.Fprintln(w)
+	for _, problem := range status.Problems {
+		severity := "Problem:"
+		if problem.IsWarning {
+			severity = "Warning:"
+		}
+		fmt.Fprintf(w, "\n%-10s %s\nAction:    %s\n", severity, problem.Description, problem.Action)
+	}
+}

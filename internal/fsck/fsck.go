@@ -1,0 +1,163 @@
+// Package fsck checks a running cluster: the structure of the namespace, and
+// that each block of each file's newest version has three good copies.
+//
+// It changes nothing and stops nobody. Its scans are not snapshots, so a change
+// in progress can look like damage; a finding is reported only if it persists
+// unchanged over several checks.
+package fsck
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/controlclient"
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+)
+
+const (
+	// confirmationCount is the number of further checks that a finding must fail.
+	confirmationCount = 2
+	confirmationDelay = 200 * time.Millisecond
+	// maxProblemCount bounds Report.Problems.
+	maxProblemCount = 10_000
+)
+
+// Kind classifies a Problem.
+type Kind string
+
+// The kinds of problem.
+const (
+	// KindStructure is an inconsistency between entries and inodes.
+	KindStructure Kind = "structure"
+	// KindLost means that a block of the file has no good copy on a reachable node.
+	KindLost Kind = "lost"
+	// KindDegraded means that the file is readable, but a block lacks a copy.
+	KindDegraded Kind = "degraded"
+)
+
+// Problem is the damage of one inode.
+type Problem struct {
+	Kind  Kind       `json:"kind"`
+	Inode base.Inode `json:"inode"`
+	// Path is one name of the inode. It starts with "<inode N>" where the chain
+	// of names to the root is broken.
+	Path        string `json:"path"`
+	Description string `json:"description"`
+}
+
+// Report is the result of a check.
+type Report struct {
+	DirectoryCount uint64 `json:"directories"`
+	// FileCount includes symbolic links and special files.
+	FileCount uint64 `json:"files"`
+	// BlockCount may count a block that several files share more than once.
+	BlockCount uint64 `json:"blocks"`
+	// ProblemCount exceeds the length of Problems if that list was truncated.
+	ProblemCount     int       `json:"problem_count"`
+	Problems         []Problem `json:"problems"`
+	UnreachableNodes []string  `json:"unreachable_nodes"`
+}
+
+// Options configures Check.
+type Options struct {
+	// TrustIndex makes storage nodes answer from their index instead of
+	// rereading and hashing each block.
+	TrustIndex bool
+	// ReportProgress, if set, receives the number of inodes checked so far.
+	ReportProgress func(inodeCount uint64)
+}
+
+// Check checks the cluster of client. An error means that the check is
+// incomplete; damage is in the report.
+func Check(ctx context.Context, client *controlclient.Client, options Options) (*Report, error) {
+	if _, err := client.RefreshMap(ctx); err != nil {
+		return nil, err
+	}
+	source := &clusterSource{client}
+	blocks := newBlockChecker(source, client, !options.TrustIndex)
+	report := &Report{}
+	structure, err := scanStructure(ctx, source, func(state *namespacepb.InodeState) error {
+		if state.Attributes.IsDirectory() {
+			report.DirectoryCount++
+		} else {
+			report.FileCount++
+		}
+		if options.ReportProgress != nil {
+			options.ReportProgress(report.DirectoryCount + report.FileCount)
+		}
+		return blocks.addFile(ctx, state)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := blocks.checkBatch(ctx); err != nil {
+		return nil, err
+	}
+	report.BlockCount = blocks.checkedCount
+	problems, err := confirmFindings(ctx, source, structure.listFindings())
+	if err != nil {
+		return nil, err
+	}
+	blockProblems, err := blocks.confirmDamage(ctx)
+	if err != nil {
+		return nil, err
+	}
+	problems = append(problems, blockProblems...)
+	// Reverse order of kind puts structure and lost before degraded.
+	slices.SortFunc(problems, func(a, b Problem) int {
+		return cmp.Or(cmp.Compare(b.Kind, a.Kind), cmp.Compare(a.Inode, b.Inode), cmp.Compare(a.Description, b.Description))
+	})
+	report.ProblemCount = len(problems)
+	report.Problems = append([]Problem{}, problems[:min(len(problems), maxProblemCount)]...)
+	report.UnreachableNodes = append([]string{}, slices.Sorted(maps.Values(blocks.unreachable))...)
+	return report, assignPaths(ctx, source, structure, report.Problems)
+}
+
+// confirmFindings returns the findings that further scans repeat.
+func confirmFindings(ctx context.Context, source namespaceSource, findings map[finding]bool) ([]Problem, error) {
+	for round := 0; round < confirmationCount && len(findings) > 0; round++ {
+		time.Sleep(confirmationDelay)
+		structure, err := scanStructure(ctx, source, func(*namespacepb.InodeState) error { return nil })
+		if err != nil {
+			return nil, err
+		}
+		repeated := structure.listFindings()
+		maps.DeleteFunc(findings, func(candidate finding, _ bool) bool { return !repeated[candidate] })
+	}
+	var problems []Problem
+	for confirmed := range findings {
+		problems = append(problems, Problem{Kind: KindStructure, Inode: confirmed.inode, Description: confirmed.description})
+	}
+	return problems, nil
+}
+
+// assignPaths sets the Path of each problem, with one more scan of the entries.
+func assignPaths(ctx context.Context, source namespaceSource, structure *structure, problems []Problem) error {
+	if len(problems) == 0 {
+		return nil
+	}
+	paths := make(map[base.Inode]string)
+	for _, problem := range problems {
+		paths[problem.Inode] = fmt.Sprintf("<inode %d>", problem.Inode)
+	}
+	for _, shard := range source.listShards() {
+		err := source.scanEntries(ctx, shard, func(entry *namespacepb.ScannedEntry) {
+			if inode := base.Inode(entry.Entry.GetInode()); paths[inode] != "" {
+				paths[inode] = structure.getPathPrefix(base.Inode(entry.Directory)) + string(entry.Name)
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	paths[base.RootInode] = "/"
+	for index := range problems {
+		problems[index].Path = paths[problems[index].Inode]
+	}
+	return nil
+}

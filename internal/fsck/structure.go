@@ -1,0 +1,188 @@
+package fsck
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+)
+
+// structure is what one scan learned about entries and inodes. A file is
+// forgotten once its entries match its link count, and most files are on the
+// shard of their entry. The memory therefore holds the directories, one shard's
+// files, and the files that were renamed or linked across shards.
+type structure struct {
+	directories map[base.Inode]*directory
+	unbalanced  map[typedInode]linkBalance
+}
+
+type typedInode struct {
+	inode    base.Inode
+	fileType uint32
+}
+
+// linkBalance compares a non-directory's link count with its entries.
+type linkBalance struct {
+	linkCount, entryCount uint32
+	changeTime            int64
+}
+
+type directory struct {
+	// From the inode. isLinked is false if it is absent or removed.
+	isLinked         bool
+	parent           base.Inode
+	linkCount        uint32
+	storedEntryCount uint64
+	changeTime       int64
+	// From the entries in the directory.
+	entryCount, subdirectoryCount uint64
+	// From the entries that name the directory.
+	nameCount int
+	namedIn   base.Inode
+	name      string
+}
+
+// finding is an inconsistency that one scan saw. changeTime keeps two scans
+// from agreeing on an inode that changed between them.
+type finding struct {
+	inode       base.Inode
+	changeTime  int64
+	description string
+}
+
+// scanStructure scans every shard, and calls visit for each linked inode.
+func scanStructure(ctx context.Context, source namespaceSource, visit func(*namespacepb.InodeState) error) (*structure, error) {
+	result := &structure{directories: make(map[base.Inode]*directory), unbalanced: make(map[typedInode]linkBalance)}
+	for _, shard := range source.listShards() {
+		err := source.scanInodes(ctx, shard, func(inode *namespacepb.ScannedInode) error {
+			if inode.State.GetAttributes().GetLinkCount() == 0 {
+				return nil
+			}
+			result.addInode(inode)
+			return visit(inode.State)
+		})
+		if err == nil {
+			err = source.scanEntries(ctx, shard, result.addEntry)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return result, nil
+}
+
+func (s *structure) getDirectory(inode base.Inode) *directory {
+	if s.directories[inode] == nil {
+		s.directories[inode] = &directory{}
+	}
+	return s.directories[inode]
+}
+
+func (s *structure) addLinks(key typedInode, added linkBalance) {
+	balance := s.unbalanced[key]
+	balance = linkBalance{balance.linkCount + added.linkCount, balance.entryCount + added.entryCount, max(balance.changeTime, added.changeTime)}
+	if balance.linkCount == balance.entryCount {
+		delete(s.unbalanced, key)
+	} else {
+		s.unbalanced[key] = balance
+	}
+}
+
+func (s *structure) addInode(scanned *namespacepb.ScannedInode) {
+	attributes := scanned.State.Attributes
+	inode := base.Inode(attributes.Inode)
+	if !attributes.IsDirectory() {
+		s.addLinks(typedInode{inode, attributes.GetType()}, linkBalance{linkCount: attributes.LinkCount, changeTime: attributes.CtimeNs})
+		return
+	}
+	record := s.getDirectory(inode)
+	record.isLinked, record.parent, record.linkCount = true, base.Inode(scanned.State.Parent), attributes.LinkCount
+	record.storedEntryCount, record.changeTime = scanned.EntryCount, attributes.CtimeNs
+}
+
+func (s *structure) addEntry(scanned *namespacepb.ScannedEntry) {
+	parent, inode := s.getDirectory(base.Inode(scanned.Directory)), base.Inode(scanned.Entry.GetInode())
+	parent.entryCount++
+	if !scanned.Entry.IsDirectory() {
+		s.addLinks(typedInode{inode, scanned.Entry.GetType()}, linkBalance{entryCount: 1})
+		return
+	}
+	parent.subdirectoryCount++
+	child := s.getDirectory(inode)
+	child.nameCount++
+	child.namedIn, child.name = base.Inode(scanned.Directory), string(scanned.Name)
+}
+
+func (s *structure) listFindings() map[finding]bool {
+	findings := make(map[finding]bool)
+	for key, balance := range s.unbalanced {
+		description := fmt.Sprintf("the link count is %d, but %d entries name the inode", balance.linkCount, balance.entryCount)
+		if balance.linkCount == 0 {
+			description = fmt.Sprintf("%d entries of type %#o have no matching inode or link", balance.entryCount, key.fileType)
+		}
+		findings[finding{key.inode, balance.changeTime, description}] = true
+	}
+	for inode, record := range s.directories {
+		if description := s.checkDirectory(inode, record); description != "" {
+			findings[finding{inode, record.changeTime, description}] = true
+		}
+	}
+	return findings
+}
+
+// checkDirectory describes the first inconsistency of a directory, if it has one.
+func (s *structure) checkDirectory(inode base.Inode, record *directory) string {
+	expectedNameCount := 1
+	if inode == base.RootInode {
+		expectedNameCount = 0
+	}
+	switch {
+	case !record.isLinked:
+		return fmt.Sprintf("the directory has no inode, but it has %d names and %d entries", record.nameCount, record.entryCount)
+	case record.nameCount != expectedNameCount:
+		return fmt.Sprintf("the directory has %d names, expected %d", record.nameCount, expectedNameCount)
+	case inode != base.RootInode && record.parent != record.namedIn:
+		return fmt.Sprintf("the parent is inode %d, but the name is in inode %d", record.parent, record.namedIn)
+	case record.storedEntryCount != record.entryCount:
+		return fmt.Sprintf("the entry count is %d, but the directory has %d entries", record.storedEntryCount, record.entryCount)
+	case uint64(record.linkCount) != 2+record.subdirectoryCount:
+		return fmt.Sprintf("the link count is %d, but the directory has %d subdirectories", record.linkCount, record.subdirectoryCount)
+	case s.isOwnAncestor(inode):
+		return "the directory is its own ancestor"
+	}
+	return ""
+}
+
+// getContainer returns the directory that names inode, or 0.
+func (s *structure) getContainer(inode base.Inode) base.Inode {
+	if record := s.directories[inode]; record != nil && inode != base.RootInode {
+		return record.namedIn
+	}
+	return 0
+}
+
+func (s *structure) isOwnAncestor(inode base.Inode) bool {
+	ancestor := s.getContainer(inode)
+	// A longer chain has entered a cycle that inode is not on.
+	for range len(s.directories) {
+		if ancestor == 0 || ancestor == inode {
+			break
+		}
+		ancestor = s.getContainer(ancestor)
+	}
+	return ancestor == inode
+}
+
+// getPathPrefix returns the path of a directory with a trailing slash.
+func (s *structure) getPathPrefix(inode base.Inode) string {
+	prefix := "/"
+	for visited := make(map[base.Inode]bool); inode != base.RootInode; inode = s.getContainer(inode) {
+		if visited[inode] || s.getContainer(inode) == 0 {
+			return fmt.Sprintf("<inode %d>%s", inode, prefix)
+		}
+		visited[inode] = true
+		prefix = "/" + s.directories[inode].name + prefix
+	}
+	return prefix
+}
