@@ -28,7 +28,7 @@ func (o *globalOptions) useControlClient(run func(*controlclient.Client) error) 
 	}
 	defer endpoint.Close()
 	return run(controlclient.New(controlclient.Options{
-		MetaAddresses: file.MetaAddresses, Endpoint: endpoint, Timeout: cmp.Or(time.Duration(file.Client.Timeout), adminTimeout),
+		MetaAddresses: file.MetaAddresses, Endpoint: endpoint, Timeout: cmp.Or(file.Client.Timeout.Duration, adminTimeout),
 	}))
 }
 

@@ -1,0 +1,86 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
+)
+
+func newLayout(founderCount, addedCount int) *controlpb.MetadataLayout {
+	layout := controlpb.NewMetadataLayout(make([]string, founderCount), 4*founderCount, 3)
+	for range addedCount {
+		layout.Nodes = append(layout.Nodes, &controlpb.MetadataNode{Id: uint32(len(layout.Nodes) + 1)})
+	}
+	return layout
+}
+
+// rebalanceFully plans until nothing changes, with every group settling at once.
+func rebalanceFully(t *testing.T, layout *controlpb.MetadataLayout, down ...uint32) *groupPlanner {
+	current := health{clusterMap: &controlpb.ClusterMap{Version: 1, Metadata: layout}}
+	for _, node := range layout.Nodes {
+		current.isMetadataUp = append(current.isMetadataUp, !slices.Contains(down, node.Id))
+	}
+	for range 1000 {
+		current.groups = nil
+		for _, group := range current.clusterMap.Metadata.Groups {
+			current.groups = append(current.groups, &controlpb.GroupReport{IsSettled: true, MemberIds: group.NodeIds})
+		}
+		editor := newMapEditor(current.clusterMap)
+		if editor.rebalanceGroups(current); !editor.isChanged {
+			return newGroupPlanner(current.clusterMap.Metadata, current.isMetadataUp)
+		}
+		for id, group := range editor.next.Metadata.Groups {
+			added := slices.DeleteFunc(slices.Clone(group.NodeIds), func(node uint32) bool { return slices.Contains(current.groups[id].MemberIds, node) })
+			require.LessOrEqual(t, len(added), 1, "group %d gains several replicas in one step", id)
+		}
+		current.clusterMap = editor.next
+	}
+	require.FailNow(t, "planning does not terminate")
+	return nil
+}
+
+func TestFoundingLayoutNeedsNoMove(t *testing.T) {
+	for _, founderCount := range []int{1, 3, 4} {
+		layout := newLayout(founderCount, 0)
+		require.Same(t, layout, rebalanceFully(t, layout).layout, "%d founders", founderCount)
+	}
+}
+
+func TestAddedNodesTakeTheirShare(t *testing.T) {
+	planner := rebalanceFully(t, newLayout(3, 3))
+	for id := uint32(1); id <= 6; id++ {
+		require.InDelta(t, 13*3/6.0, planner.replicaCounts[id], 1, "node %d", id)
+		require.InDelta(t, 13/6.0, planner.leaderCounts[id], 1.2, "node %d", id)
+	}
+}
+
+func TestDrainingNodeLosesItsReplicasOnlyToNodesThatAreUp(t *testing.T) {
+	layout := newLayout(3, 2)
+	layout.Nodes[0].State = stateDraining
+	planner := rebalanceFully(t, layout, 5)
+	require.Equal(t, map[uint32]int{2: 13, 3: 13, 4: 13}, planner.replicaCounts)
+}
+
+func TestGroupsShrinkAfterRemovalAndGrowAgain(t *testing.T) {
+	layout := newLayout(3, 0)
+	layout.Nodes[2].State = stateRemoved
+	planner := rebalanceFully(t, layout, 3)
+	require.Equal(t, map[uint32]int{1: 13, 2: 13}, planner.replicaCounts)
+	planner.layout.Nodes = append(planner.layout.Nodes, &controlpb.MetadataNode{Id: 4})
+	require.Equal(t, map[uint32]int{1: 13, 2: 13, 4: 13}, rebalanceFully(t, planner.layout, 3).replicaCounts)
+}
+
+func TestReplicasSpreadOverFailureDomains(t *testing.T) {
+	layout := newLayout(6, 0)
+	for index, node := range layout.Nodes {
+		node.FailureDomain = fmt.Sprint("rack", index/2)
+	}
+	planner := rebalanceFully(t, layout)
+	for id, group := range planner.layout.Groups {
+		require.Equal(t, 3, planner.countDomains(group.NodeIds), "group %d", id)
+	}
+}

@@ -1,0 +1,144 @@
+package control
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/placement/placementtest"
+	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
+)
+
+// mapFixture drives the leader's map decisions on a simulated clock.
+type mapFixture struct {
+	t       *testing.T
+	current *controlpb.ClusterMap
+	leader  *leader
+}
+
+func newMapFixture(t *testing.T, storageCount int) *mapFixture {
+	policy := Policy{}.applyDefaults()
+	fixture := &mapFixture{t, placementtest.NewRecord(), &leader{
+		policy: policy, nodes: newNodeTracker(policy.DownTimeout), logger: slog.New(slog.DiscardHandler),
+	}}
+	for index := range storageCount {
+		require.NoError(t, fixture.register(&controlpb.RegisterStorageRequest{Name: fmt.Sprint("storage", index+1), CapacityBytes: 1 << 40}))
+	}
+	fixture.advanceTime(time.Second)
+	return fixture
+}
+
+// editMap passes the edit through a delta, as the log does.
+func (f *mapFixture) editMap(apply func(*mapEditor) error) error {
+	original := f.current.CloneVT()
+	editor := newMapEditor(f.current)
+	result := apply(editor)
+	require.True(f.t, original.EqualVT(f.current), "the edit modified a published map")
+	if editor.isChanged {
+		var err error
+		f.current, err = f.current.ApplyDelta(editor.next.GetDelta(f.current.Version))
+		require.NoError(f.t, err)
+	}
+	return result
+}
+
+func (f *mapFixture) register(request *controlpb.RegisterStorageRequest) error {
+	return f.editMap(func(editor *mapEditor) error {
+		_, err := editor.registerStorage(request)
+		return err
+	})
+}
+
+func (f *mapFixture) setState(id int, state controlpb.NodeState, force bool) error {
+	return f.editMap(func(editor *mapEditor) error {
+		return editor.setStorageState(editor.next.StorageNodes[id-1], &controlpb.SetNodeStateRequest{State: state, Force: force})
+	})
+}
+
+// advanceTime runs one tick, after a clean report of each node not in silent.
+func (f *mapFixture) advanceTime(duration time.Duration, silent ...uint32) {
+	f.leader.elapsed.Add(int64(duration))
+	for _, node := range f.current.StorageNodes {
+		if !slices.Contains(silent, node.Id) {
+			f.leader.nodes.recordStorage(node.Id, &controlpb.StorageReport{CleanVersion: f.current.Version}, f.leader.getElapsed())
+		}
+	}
+	require.NoError(f.t, f.editMap(f.leader.reconcileMap))
+}
+
+func TestSilentNodeGoesDownThenOutAndReturns(t *testing.T) {
+	fixture := newMapFixture(t, 6)
+	repairVersion := fixture.current.RepairVersion
+	fixture.advanceTime(10*time.Second, 1)
+	require.True(t, fixture.current.StorageNodes[0].Down)
+	require.Equal(t, repairVersion, fixture.current.RepairVersion, "a down node must not move blocks")
+
+	fixture.advanceTime(time.Minute, 1)
+	require.False(t, hasWeight(fixture.current.StorageNodes[0]))
+	fixture.advanceTime(time.Second, 1)
+	require.True(t, isStorageDrained(fixture.current.StorageNodes[0], fixture.current.CleanVersion))
+
+	fixture.advanceTime(time.Second)
+	require.True(t, hasWeight(fixture.current.StorageNodes[0]))
+	require.Len(t, fixture.current.StorageNodes[0].Weights, 2, "history before the clean version is dropped")
+}
+
+func TestIdleClusterLogsNothing(t *testing.T) {
+	fixture := newMapFixture(t, 6)
+	version := fixture.current.Version
+	for range 5 {
+		fixture.advanceTime(time.Minute)
+	}
+	require.Equal(t, version, fixture.current.Version)
+}
+
+func TestNoNodeGoesOutWhileMostAreSilent(t *testing.T) {
+	fixture := newMapFixture(t, 8)
+	for range 3 {
+		fixture.advanceTime(time.Hour, 1, 2, 3, 4, 5)
+	}
+	require.False(t, slices.ContainsFunc(fixture.current.StorageNodes, (*controlpb.StorageNode).GetOut))
+}
+
+func TestB3HistoryWaitsForDownNode(t *testing.T) {
+	fixture := newMapFixture(t, 6)
+	cleanVersion := fixture.current.CleanVersion
+	require.NoError(t, fixture.register(&controlpb.RegisterStorageRequest{Name: "added"}))
+	fixture.advanceTime(10*time.Second, 2)
+	fixture.advanceTime(10*time.Second, 2)
+	require.Equal(t, cleanVersion, fixture.current.CleanVersion)
+	fixture.advanceTime(time.Second)
+	require.Greater(t, fixture.current.CleanVersion, cleanVersion)
+}
+
+func TestRestartKeepsIDAndWeight(t *testing.T) {
+	fixture := newMapFixture(t, 3)
+	require.NoError(t, fixture.register(&controlpb.RegisterStorageRequest{Name: "storage2", Address: "moved", CapacityBytes: 1<<40 + 1<<30}))
+	require.Len(t, fixture.current.StorageNodes, 3)
+	require.Len(t, fixture.current.StorageNodes[1].Weights, 1)
+	require.Equal(t, fixture.current.Version, fixture.current.RepairVersion)
+	require.ErrorContains(t, checkRegistration(fixture.current, &controlpb.HeartbeatRequest{NodeId: 2, Address: "old"}), "registered at moved")
+}
+
+func TestDiskOfAnotherClusterIsRefused(t *testing.T) {
+	err := newMapFixture(t, 3).register(&controlpb.RegisterStorageRequest{Name: "storage1", ClusterId: "other"})
+	require.ErrorContains(t, err, "belongs to cluster other")
+}
+
+func TestNodeIsRemovedOnlyOnceDrained(t *testing.T) {
+	fixture := newMapFixture(t, 4)
+	require.ErrorContains(t, fixture.setState(1, stateRemoved, false), "still holds data")
+	require.NoError(t, fixture.setState(1, stateDraining, false))
+	require.ErrorContains(t, fixture.setState(2, stateDraining, false), "would leave 2")
+	require.ErrorContains(t, fixture.setState(1, stateRemoved, false), "still holds data")
+	fixture.advanceTime(time.Second)
+	require.NoError(t, fixture.setState(1, stateRemoved, false))
+
+	require.ErrorContains(t, fixture.register(&controlpb.RegisterStorageRequest{Name: "storage1", ClusterId: "test"}), "was removed")
+	require.NoError(t, fixture.register(&controlpb.RegisterStorageRequest{Name: "storage1"}))
+	require.Len(t, fixture.current.StorageNodes, 5)
+}

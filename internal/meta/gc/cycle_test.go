@@ -1,0 +1,87 @@
+package gc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
+)
+
+var errInjected = errors.New("injected failure")
+
+// recordingCluster has two shards. It records the steps of a cycle, and fails
+// step number failingStep, counted from 1.
+type recordingCluster struct {
+	steps       []string
+	failingStep int
+}
+
+func (c *recordingCluster) recordStep(format string, arguments ...any) error {
+	if c.steps = append(c.steps, fmt.Sprintf(format, arguments...)); len(c.steps) == c.failingStep {
+		return errInjected
+	}
+	return nil
+}
+
+func (c *recordingCluster) GetEpoch() base.Epoch { return 7 }
+
+func (c *recordingCluster) RaiseEpoch(_ context.Context, epoch base.Epoch) error {
+	return c.recordStep("sessions: epoch %d", epoch)
+}
+
+func (c *recordingCluster) RaiseHorizon(context.Context) (base.Epoch, error) {
+	return 5, c.recordStep("horizon")
+}
+
+func (c *recordingCluster) Count() int { return 2 }
+
+func (c *recordingCluster) ForEach(ctx context.Context, step func(context.Context, base.GroupID) error) error {
+	return errors.Join(step(ctx, 1), step(ctx, 2))
+}
+
+func (c *recordingCluster) AdvanceEpoch(_ context.Context, shard base.GroupID, epoch, fence base.Epoch) error {
+	return c.recordStep("%d: epoch %d, fence %d", shard, epoch, fence)
+}
+
+func (c *recordingCluster) Reclaim(_ context.Context, shard base.GroupID, _ time.Duration) (bool, error) {
+	isFirstCall := c.steps[len(c.steps)-1] != fmt.Sprintf("%d: reclaim", shard)
+	return shard == 1 && isFirstCall, c.recordStep("%d: reclaim", shard)
+}
+
+func (c *recordingCluster) BuildMarks(_ context.Context, shard base.GroupID, _, horizon base.Epoch) (*controlpb.ShardMarks, error) {
+	return &controlpb.ShardMarks{ShardId: uint32(shard)}, c.recordStep("%d: mark at %d", shard, horizon)
+}
+
+var expectedSteps = []string{
+	"1: epoch 8, fence 0", "2: epoch 8, fence 0", "sessions: epoch 8", "horizon",
+	"1: epoch 8, fence 5", "1: reclaim", "1: reclaim", "1: mark at 5",
+	"2: epoch 8, fence 5", "2: reclaim", "2: mark at 5",
+}
+
+func TestCycleAdvancesShardsFirstAndFencesBeforeMarking(t *testing.T) {
+	cluster := &recordingCluster{}
+	cycle, err := RunCycle(t.Context(), cluster, cluster, time.Hour)
+	require.NoError(t, err)
+	require.Equal(t, expectedSteps, cluster.steps)
+	require.EqualValues(t, 8, cycle.Epoch)
+	require.EqualValues(t, 5, cycle.Horizon)
+	require.EqualValues(t, 2, cycle.Shards[1].ShardId)
+}
+
+func TestG2FailedStepPublishesNoCycle(t *testing.T) {
+	for index, step := range expectedSteps {
+		cluster := &recordingCluster{failingStep: index + 1}
+		cycle, err := RunCycle(t.Context(), cluster, cluster, 0)
+		require.ErrorIs(t, err, errInjected, step)
+		require.Nil(t, cycle, step)
+		if index < 2 {
+			require.NotContains(t, cluster.steps, "sessions: epoch 8")
+		}
+	}
+}
