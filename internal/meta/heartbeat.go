@@ -1,0 +1,101 @@
+package meta
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/controlclient"
+	"github.com/vulcan-fs/vulcan/internal/multiraft"
+	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
+)
+
+const (
+	heartbeatWait = 200 * time.Millisecond
+	// heartbeatTimeout limits the age of the report that a retry carries.
+	heartbeatTimeout = 3 * time.Second
+)
+
+// runHeartbeats registers the node, reports the groups that it leads, and moves
+// them to the nodes that the cluster map names.
+func (n *Node) runHeartbeats(ctx context.Context) {
+	for ctx.Err() == nil {
+		if err := errors.Join(n.sendHeartbeat(ctx), n.updateMembers(ctx)); err != nil && ctx.Err() == nil {
+			n.options.Logger.Warn("metadata heartbeat failed", "error", err)
+			select {
+			case <-time.After(heartbeatWait):
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+func (n *Node) sendHeartbeat(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
+	defer cancel()
+	// Any node can supply the first map, so shards serve without a control leader.
+	current, err := n.client.WaitForMap(ctx, 0)
+	if err != nil {
+		return err
+	}
+	response, err := controlclient.Poll(ctx, n.client, controlpb.MetadataHeartbeat, &controlpb.MetadataHeartbeatRequest{
+		NodeId:          uint32(n.host.GetNodeID()),
+		Name:            n.options.Name,
+		Address:         n.options.Address,
+		FailureDomain:   n.options.FailureDomain,
+		Groups:          n.buildGroupReports(),
+		KnownMapVersion: uint64(current.Version()),
+		WaitNanoseconds: int64(heartbeatWait),
+	})
+	if err != nil {
+		return err
+	}
+	return n.client.ApplyMap(response.Map)
+}
+
+func (n *Node) buildGroupReports() []*controlpb.GroupReport {
+	var reports []*controlpb.GroupReport
+	for _, group := range n.host.ListGroups() {
+		status := group.GetStatus()
+		if !status.IsLeader {
+			continue
+		}
+		report := &controlpb.GroupReport{GroupId: uint32(group.GetID()), Term: status.Term, LeaderId: uint32(status.Leader.Node), IsSettled: status.IsSettled}
+		for _, member := range status.Members {
+			report.MemberIds = append(report.MemberIds, uint32(member.Node))
+		}
+		for _, voter := range status.Voters {
+			report.VoterIds = append(report.VoterIds, uint32(voter))
+		}
+		reports = append(reports, report)
+	}
+	return reports
+}
+
+// updateMembers logs the map's members in each led group that has others.
+func (n *Node) updateMembers(ctx context.Context) error {
+	current := n.client.Map()
+	if current == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
+	defer cancel()
+	layout := current.Record().Metadata
+	var err error
+	for id, plan := range layout.Groups {
+		group := n.host.GetGroup(base.GroupID(id))
+		if group == nil || !group.GetStatus().IsLeader {
+			continue
+		}
+		members := make([]multiraft.Member, len(plan.NodeIds))
+		for index, node := range plan.NodeIds {
+			members[index] = multiraft.Member{Node: base.NodeID(node), Address: layout.FindNode(node).GetAddress()}
+		}
+		if status := group.GetStatus(); status.MembersVersion < layout.ChangedVersion && !slices.Equal(status.Members, members) {
+			err = errors.Join(err, group.SetMembers(ctx, layout.ChangedVersion, members))
+		}
+	}
+	return err
+}

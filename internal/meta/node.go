@@ -1,0 +1,207 @@
+// Package meta assembles a metadata node: a multiraft host whose groups are the
+// namespace shards and the control group, the services that answer for them, and
+// the heartbeat that keeps the node's groups where the cluster map puts them.
+package meta
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/block"
+	"github.com/vulcan-fs/vulcan/internal/controlclient"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/meta/control"
+	"github.com/vulcan-fs/vulcan/internal/meta/gc"
+	"github.com/vulcan-fs/vulcan/internal/meta/shard"
+	"github.com/vulcan-fs/vulcan/internal/multiraft"
+	"github.com/vulcan-fs/vulcan/internal/placement"
+	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
+)
+
+const shardsPerFounder = 4
+
+// Options configures a Node. The zero value of a tunable selects its default.
+type Options struct {
+	Name string
+	// Address is the address at which other processes reach this node.
+	Address       string
+	DataDirectory string
+	// FailureDomain is empty for a node that is a failure domain of its own.
+	FailureDomain string
+	// MetaAddresses are the founding metadata nodes, in the same order on each
+	// of them. A node at any other address joins their cluster.
+	MetaAddresses []string
+	Endpoint      *rpc.Endpoint
+	Logger        *slog.Logger
+	Registerer    prometheus.Registerer
+
+	// ShardCount and ReplicaCount apply when the cluster is founded, and must
+	// be equal on all founders. The defaults are 4 shards per founder, and 3
+	// replicas, or 5 with five founders or more.
+	ShardCount   int
+	ReplicaCount int
+	// LeaseDuration and DirectoryPlacement are those of shard.Options.
+	LeaseDuration      time.Duration
+	DirectoryPlacement shard.Placement
+	// TickInterval and CacheBytes are those of multiraft.Options.
+	TickInterval time.Duration
+	CacheBytes   int64
+
+	// The remaining fields are those of control.Policy.
+	SessionTimeout     time.Duration
+	StorageDownTimeout time.Duration
+	StorageOutTimeout  time.Duration
+	GCInterval         time.Duration
+	Retention          time.Duration
+}
+
+// Node is a running metadata node.
+type Node struct {
+	options Options
+	client  *controlclient.Client
+	control *control.Service
+	shards  *shard.Service
+	host    *multiraft.Host
+	marks   *gc.MarkService
+
+	cancel context.CancelFunc
+	loops  sync.WaitGroup
+}
+
+// Start recovers the node's state and registers its handlers on the endpoint's
+// server. It does not wait for peers; the caller serves the endpoint afterwards.
+func Start(options Options) (*Node, error) {
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	layout, err := planFoundingLayout(options)
+	if err != nil {
+		return nil, err
+	}
+	server := options.Endpoint.Server
+	n := &Node{options: options}
+	n.client = controlclient.New(controlclient.Options{MetaAddresses: options.MetaAddresses, Endpoint: options.Endpoint, Logger: options.Logger})
+	n.marks, err = gc.NewMarkService(server, gc.MarkServiceOptions{
+		Address: options.Address, Directory: filepath.Join(options.DataDirectory, "marks"), CheckLeader: n.checkLeader, Scan: n.scanMarks,
+	})
+	if err != nil {
+		return nil, err
+	}
+	n.control = control.NewService(server, control.Options{
+		Policy: control.Policy{
+			SessionTimeout: options.SessionTimeout, DownTimeout: options.StorageDownTimeout, OutTimeout: options.StorageOutTimeout,
+			GCInterval: options.GCInterval, Retention: options.Retention,
+		},
+		FoundingLayout: layout, Client: n.client, Logger: options.Logger, Registerer: options.Registerer,
+	})
+	n.shards = shard.NewService(shard.Options{
+		Endpoint: options.Endpoint, Logger: options.Logger, Registerer: options.Registerer,
+		LeaseDuration: options.LeaseDuration, Placement: options.DirectoryPlacement, Router: shardRouter{n.client},
+	})
+	n.host, err = multiraft.Open(options.Endpoint, multiraft.Options{
+		Directory: filepath.Join(options.DataDirectory, "raft"), Address: options.Address,
+		Founders: options.MetaAddresses, FoundingGroups: listGroupPlans(layout), NewStateMachine: n.newStateMachine,
+		Logger: options.Logger, Registerer: options.Registerer, TickInterval: options.TickInterval, CacheBytes: options.CacheBytes,
+	})
+	if err != nil {
+		n.shards.Close()
+		return nil, err
+	}
+	var ctx context.Context
+	ctx, n.cancel = context.WithCancel(context.Background())
+	n.loops.Go(func() { n.runHeartbeats(ctx) })
+	return n, nil
+}
+
+// Close stops the node. The caller closes the endpoint first.
+func (n *Node) Close() error {
+	n.cancel()
+	n.loops.Wait()
+	n.marks.Close()
+	n.shards.Close()
+	return n.host.Close()
+}
+
+// Done is closed when the node stops: after Close, or when its disk fails.
+func (n *Node) Done() <-chan struct{} { return n.host.Done() }
+
+// Err returns the reason why Done is closed, or nil.
+func (n *Node) Err() error { return n.host.Err() }
+
+func planFoundingLayout(options Options) (*controlpb.MetadataLayout, error) {
+	founderCount := len(options.MetaAddresses)
+	shardCount := cmp.Or(options.ShardCount, shardsPerFounder*founderCount)
+	replicaCount := 3
+	if founderCount >= 5 {
+		replicaCount = 5
+	}
+	replicaCount = cmp.Or(options.ReplicaCount, replicaCount)
+	switch {
+	case founderCount == 0:
+		return nil, fmt.Errorf("metadata node %q has no metadata addresses", options.Name)
+	case shardCount < 1 || shardCount > base.SlotCount:
+		return nil, fmt.Errorf("shard count is %d, expected 1 to %d", shardCount, base.SlotCount)
+	case replicaCount != 3 && replicaCount != 5:
+		return nil, fmt.Errorf("replica count is %d, expected 3 or 5", replicaCount)
+	}
+	return controlpb.NewMetadataLayout(options.MetaAddresses, shardCount, replicaCount), nil
+}
+
+func listGroupPlans(layout *controlpb.MetadataLayout) []multiraft.GroupPlan {
+	plans := make([]multiraft.GroupPlan, len(layout.Groups))
+	for id, group := range layout.Groups {
+		plans[id].Group = base.GroupID(id)
+		for _, node := range group.NodeIds {
+			plans[id].Nodes = append(plans[id].Nodes, base.NodeID(node))
+		}
+	}
+	return plans
+}
+
+func (n *Node) newStateMachine(group *multiraft.Group) multiraft.StateMachine {
+	if group.GetID() == base.ControlGroup {
+		return n.control.NewStateMachine(group)
+	}
+	return n.shards.NewStateMachine(group)
+}
+
+func (n *Node) checkLeader(id base.GroupID) error {
+	var status multiraft.Status
+	if group := n.host.GetGroup(id); group != nil {
+		status = group.GetStatus()
+	}
+	if !status.IsLeader {
+		return &fserr.Error{Kind: fserr.NotLeader, Message: fmt.Sprintf("this node does not lead group %d", id), Redirect: status.Leader.Address}
+	}
+	return nil
+}
+
+func (n *Node) scanMarks(ctx context.Context, id base.GroupID, horizon base.Epoch, add func(placement.Mark) error) error {
+	return n.shards.ScanMarks(ctx, id, horizon, func(hash block.Hash) error { return add(placement.GetMark(hash)) })
+}
+
+// shardRouter implements shard.Router with the cached cluster map.
+type shardRouter struct {
+	client *controlclient.Client
+}
+
+func (r shardRouter) GetSlotGroup(slot base.Slot) base.GroupID {
+	if current := r.client.Map(); current != nil {
+		return current.GetShard(slot)
+	}
+	return 0
+}
+
+func (r shardRouter) GetReplicaAddresses(group base.GroupID) []string {
+	if current := r.client.Map(); current != nil {
+		return current.GetReplicaAddresses(group)
+	}
+	return nil
+}
