@@ -44,7 +44,7 @@ func runProcess(ctx context.Context, file *config.File, roles pki.Role, run func
 	if identity := endpoint.Identity; identity.Role&roles == 0 {
 		return fmt.Errorf("credentials_file %s has the role %s, expected %s", file.CredentialsFile, identity.Role, roles)
 	}
-	logger := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: file.LogLevel})).With("node", endpoint.Identity.Name)
+	logger := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: file.LogLevel})).With("process", endpoint.Identity.Name)
 	slog.SetDefault(logger)
 	p := &process{file: file, endpoint: endpoint, logger: logger, registry: newRegistry(endpoint.Identity)}
 

@@ -1,0 +1,56 @@
+package daemon
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/config"
+	"github.com/vulcan-fs/vulcan/internal/enrollment"
+	"github.com/vulcan-fs/vulcan/internal/meta"
+	"github.com/vulcan-fs/vulcan/internal/pki"
+)
+
+// RunMeta runs a metadata node until ctx ends or the node fails.
+func RunMeta(ctx context.Context, file *config.File) error {
+	return runServer(ctx, file, pki.RoleMeta, func(p *process) (serverNode, error) {
+		authority, err := pki.LoadAuthority(file.AuthorityFile)
+		if err != nil {
+			return nil, fmt.Errorf("authority_file: %w", err)
+		}
+		enrollment.ServeCertificates(p.endpoint, authority, p.logger)
+		return meta.Start(meta.Options{
+			Name:               p.endpoint.Identity.Name,
+			Address:            file.Address,
+			DataDirectory:      file.DataDirectory,
+			FailureDomain:      file.FailureDomain,
+			MetaAddresses:      file.MetaAddresses,
+			Endpoint:           p.endpoint,
+			Logger:             p.logger,
+			Registerer:         p.registry,
+			ShardCount:         int(file.Meta.ShardCount),
+			ReplicaCount:       int(file.Meta.ReplicaCount),
+			LeaseDuration:      convertOptionalDuration(file.Meta.LeaseDuration),
+			CacheBytes:         file.Meta.CacheSize.Bytes,
+			SessionTimeout:     file.Meta.SessionTimeout.Duration,
+			StorageDownTimeout: file.Meta.StorageDownTimeout.Duration,
+			StorageOutTimeout:  file.Meta.StorageOutTimeout.Duration,
+			GCInterval:         file.Meta.GCInterval.Duration,
+			Retention:          convertOptionalDuration(file.Meta.Retention),
+		})
+	})
+}
+
+// convertOptionalDuration converts a key in which 0 means off to an option in
+// which 0 means the default and a negative value means off.
+func convertOptionalDuration(value *config.Duration) time.Duration {
+	switch {
+	case value == nil:
+		return 0
+	case value.Duration == 0:
+		return -1
+	default:
+		return value.Duration
+	}
+}
+
