@@ -1,0 +1,115 @@
+package posix
+
+import (
+	"io"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/config"
+	"github.com/vulcan-fs/vulcan/internal/localcluster"
+	"github.com/vulcan-fs/vulcan/internal/testcluster"
+)
+
+// TestFailures checks what programs see when nodes fail. Each case restores the cluster.
+func TestFailures(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{
+		StorageCount: 5,
+		MountCount:   2,
+		Configure: func(_ localcluster.Node, file *config.File) {
+			file.Meta.SessionTimeout = config.Duration{Duration: 4 * time.Second}
+			file.Client.Timeout = config.Duration{Duration: 5 * time.Second}
+		},
+	})
+	runCases(t, cluster,
+		testReadContinuesWithoutTwoStorageNodes,
+		testFailedSaveFailsCloseAndKeepsPreviousVersion,
+		testLocksEndWithKilledMount,
+		testHandleThatLostItsLockCannotCommit,
+	)
+}
+
+func testReadContinuesWithoutTwoStorageNodes(t *testing.T, f fixture) {
+	a, b := f.getPaths("index")
+	content := makeRandomContent(64 * mebibyte)
+	saveFile(t, a, content)
+	reader := openFile(t, b, os.O_RDONLY)
+	loaded := make([]byte, len(content))
+	_, err := io.ReadFull(reader, loaded[:100])
+	require.NoError(t, err)
+	require.NoError(t, f.KillNodes(f.ListNodes(localcluster.RoleStorage)[:2]))
+	defer f.StartStoppedNodes()
+	count, err := reader.Read(loaded[100:])
+	require.NoError(t, err)
+	requireSameBytes(t, content, string(loaded[:100+count]))
+}
+
+func testFailedSaveFailsCloseAndKeepsPreviousVersion(t *testing.T, f fixture) {
+	a, b := f.getPaths("file")
+	saveFile(t, a, "previous")
+	writer := openFile(t, a, os.O_WRONLY|os.O_TRUNC)
+	require.NoError(t, f.KillNodes(f.ListNodes(localcluster.RoleStorage)))
+	writeString(t, writer, "never stored")
+	require.ErrorIs(t, writer.Sync(), unix.EIO)
+	f.StartStoppedNodes()
+	require.ErrorIs(t, writer.Sync(), unix.EIO)
+	require.ErrorIs(t, writer.Close(), unix.EIO)
+	require.Equal(t, "previous", loadFile(t, a))
+	require.Equal(t, "previous", loadFile(t, b))
+	require.Equal(t, 1, f.readMetric(t, 0, "vulcan_client_failed_writers_total"))
+}
+
+func testLocksEndWithKilledMount(t *testing.T, f fixture) {
+	a, b := f.getPaths("lock")
+	holder, waiter := openFile(t, a, os.O_RDWR|os.O_CREATE), openFile(t, b, os.O_RDWR)
+	require.NoError(t, setRangeLock(holder, unix.F_SETLK, unix.F_WRLCK, 0, 0))
+	require.ErrorIs(t, setRangeLock(waiter, unix.F_SETLK, unix.F_WRLCK, 0, 0), unix.EAGAIN)
+	require.NoError(t, f.KillNodes([]localcluster.Node{f.getMountNode(0)}))
+	defer f.StartStoppedNodes()
+	require.NoError(t, setRangeLock(waiter, unix.F_SETLKW, unix.F_WRLCK, 0, 0))
+}
+
+func testHandleThatLostItsLockCannotCommit(t *testing.T, f fixture) {
+	a, b := f.getPaths("database")
+	first, second := openFile(t, a, os.O_RDWR|os.O_CREATE), openFile(t, b, os.O_RDWR)
+	require.NoError(t, setRangeLock(first, unix.F_SETLK, unix.F_WRLCK, 0, 0))
+	writeString(t, first, "from the paused mount")
+	whilePaused(t, f, 0, func() {
+		require.NoError(t, setRangeLock(second, unix.F_SETLKW, unix.F_WRLCK, 0, 0))
+		writeString(t, second, "from the new holder")
+		require.NoError(t, second.Close())
+	})
+	require.Error(t, first.Close())
+	require.Equal(t, "from the new holder", loadFile(t, b))
+}
+
+// whilePaused runs action while a mount's process is stopped.
+func whilePaused(t *testing.T, f fixture, mountIndex int, action func()) {
+	require.NoError(t, f.SignalNode(f.getMountNode(mountIndex), syscall.SIGSTOP))
+	defer func() { require.NoError(t, f.SignalNode(f.getMountNode(mountIndex), syscall.SIGCONT)) }()
+	action()
+}
+
+func TestFullStoresGiveENOSPC(t *testing.T) {
+	f := newFixture(t, testcluster.Start(t, testcluster.Options{
+		StorageCount: 3,
+		MountCount:   2,
+		Configure:    func(_ localcluster.Node, file *config.File) { file.Storage.Capacity.Bytes = 128 * mebibyte },
+	}))
+	a, b := f.getPaths("file")
+	saveFile(t, a, "previous")
+	writer := openFile(t, a, os.O_WRONLY|os.O_TRUNC)
+	for range 20 {
+		if _, err := writer.WriteString(makeRandomContent(8 * mebibyte)); err != nil {
+			require.ErrorIs(t, err, unix.ENOSPC)
+			break
+		}
+	}
+	require.ErrorIs(t, writer.Sync(), unix.ENOSPC)
+	require.ErrorIs(t, writer.Close(), unix.ENOSPC)
+	require.Equal(t, "previous", loadFile(t, b))
+}

@@ -1,0 +1,209 @@
+package posix
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+)
+
+// TestLocks covers F6.
+func TestLocks(t *testing.T) {
+	runCases(t, startCluster(t),
+		testRangeLocksExcludeAcrossMounts,
+		testCloseOfAnyDescriptorEndsRangeLocks,
+		testSharedFlockOnReadOnlyDescriptors,
+		testFlockExcludesAcrossVersionsOnOneMount,
+		testLockRefreshesAndUnlockSaves,
+		testDisjointRangesOnOneMountKeepAllWrites,
+		testSignalInterruptsLockWait,
+		testSQLiteCounterFromTwoMounts,
+		testSQLiteWALOnOneMountOnly,
+	)
+}
+
+func setRangeLock(file *os.File, command int, lockType int16, start, length int64) error {
+	for {
+		err := unix.FcntlFlock(file.Fd(), command, &unix.Flock_t{Type: lockType, Start: start, Len: length})
+		if err != unix.EINTR { //nolint:errorlint // A bare errno.
+			return err
+		}
+	}
+}
+
+func tryFlock(file *os.File, operation int) error {
+	return unix.Flock(int(file.Fd()), operation|unix.LOCK_NB)
+}
+
+func testRangeLocksExcludeAcrossMounts(t *testing.T, f fixture) {
+	a, b := f.getPaths("lock")
+	first, second := openFile(t, a, os.O_RDWR|os.O_CREATE), openFile(t, b, os.O_RDWR)
+	require.NoError(t, setRangeLock(first, unix.F_SETLK, unix.F_RDLCK, 0, 0))
+	require.NoError(t, setRangeLock(second, unix.F_SETLK, unix.F_RDLCK, 0, 0))
+	require.ErrorIs(t, setRangeLock(first, unix.F_SETLK, unix.F_WRLCK, 10, 10), unix.EAGAIN)
+	require.NoError(t, setRangeLock(second, unix.F_SETLK, unix.F_UNLCK, 0, 0))
+	require.NoError(t, setRangeLock(first, unix.F_SETLK, unix.F_WRLCK, 10, 10))
+
+	conflict := unix.Flock_t{Type: unix.F_RDLCK}
+	require.NoError(t, unix.FcntlFlock(second.Fd(), unix.F_GETLK, &conflict))
+	require.Equal(t, unix.Flock_t{Type: unix.F_WRLCK, Start: 10, Len: 10, Pid: int32(os.Getpid())}, conflict)
+	require.NoError(t, setRangeLock(second, unix.F_SETLK, unix.F_RDLCK, 20, 0))
+}
+
+func testCloseOfAnyDescriptorEndsRangeLocks(t *testing.T, f fixture) {
+	a, b := f.getPaths("lock")
+	holder, other := openFile(t, a, os.O_RDWR|os.O_CREATE), openFile(t, b, os.O_RDWR)
+	require.NoError(t, setRangeLock(holder, unix.F_SETLK, unix.F_WRLCK, 0, 0))
+	require.NoError(t, exec.Command("true").Run())
+	require.ErrorIs(t, setRangeLock(other, unix.F_SETLK, unix.F_WRLCK, 0, 0), unix.EAGAIN)
+	require.NoError(t, openFile(t, a, os.O_RDONLY).Close())
+	require.NoError(t, setRangeLock(other, unix.F_SETLK, unix.F_WRLCK, 0, 0))
+}
+
+func testSharedFlockOnReadOnlyDescriptors(t *testing.T, f fixture) {
+	a, b := f.getPaths("data.h5")
+	saveFile(t, a, "content")
+	var readers []*os.File
+	for _, path := range []string{a, a, b, b} {
+		reader := openFile(t, path, os.O_RDONLY)
+		require.NoError(t, tryFlock(reader, unix.LOCK_SH))
+		readers = append(readers, reader)
+	}
+	writer := openFile(t, b, os.O_RDWR)
+	for _, reader := range readers {
+		require.ErrorIs(t, tryFlock(writer, unix.LOCK_EX), unix.EAGAIN)
+		require.NoError(t, reader.Close())
+	}
+	waitUntil(t, "the writer has the lock", func() bool { return tryFlock(writer, unix.LOCK_EX) == nil })
+}
+
+func testFlockExcludesAcrossVersionsOnOneMount(t *testing.T, f fixture) {
+	a, _ := f.getPaths("lock")
+	saveFile(t, a, "first")
+	require.NoError(t, tryFlock(openFile(t, a, os.O_RDONLY), unix.LOCK_EX))
+	saveFile(t, a, "second")
+	require.ErrorIs(t, tryFlock(openFile(t, a, os.O_RDONLY), unix.LOCK_SH), unix.EAGAIN)
+}
+
+// incrementCounter adds 1 to the decimal number in the 8 bytes at offset, under
+// a lock on those bytes.
+func incrementCounter(file *os.File, offset int64) error {
+	if err := setRangeLock(file, unix.F_OFD_SETLKW, unix.F_WRLCK, offset, 8); err != nil {
+		return err
+	}
+	digits := make([]byte, 8)
+	if _, err := file.ReadAt(digits, offset); err != nil {
+		return err
+	}
+	value, err := strconv.Atoi(string(digits))
+	if err != nil {
+		return err
+	}
+	if _, err := file.WriteAt(fmt.Appendf(nil, "%08d", value+1), offset); err != nil {
+		return err
+	}
+	return setRangeLock(file, unix.F_OFD_SETLK, unix.F_UNLCK, offset, 8)
+}
+
+// runCounters increments the counter at each offset 25 times through the path
+// with the same index, all at once.
+func runCounters(t *testing.T, paths []string, offsets []int64) {
+	var group errgroup.Group
+	for index, path := range paths {
+		file := openFile(t, path, os.O_RDWR)
+		group.Go(func() (err error) {
+			for count := 0; count < 25 && err == nil; count++ {
+				err = incrementCounter(file, offsets[index])
+			}
+			return err
+		})
+	}
+	require.NoError(t, group.Wait())
+}
+
+func testLockRefreshesAndUnlockSaves(t *testing.T, f fixture) {
+	a, b := f.getPaths("counter")
+	saveFile(t, a, "00000000")
+	runCounters(t, []string{a, a, b, b}, []int64{0, 0, 0, 0})
+	require.Equal(t, "00000100", loadFile(t, a))
+
+	script := `for i in $(seq 10); do (flock 9; n=$(cat count); echo $((n + 1)) > count) 9>> lock; done`
+	saveFile(t, f.a+"/count", "0")
+	runShell(t, f.a, `(`+script+`) & cd "$1"; `+script+`; wait $!`, f.b)
+	require.Equal(t, "20\n", loadFile(t, f.b+"/count"))
+}
+
+func testDisjointRangesOnOneMountKeepAllWrites(t *testing.T, f fixture) {
+	a, b := f.getPaths("counters")
+	saveFile(t, a, strings.Repeat("00000000", 3))
+	runCounters(t, []string{a, a, a}, []int64{0, 8, 16})
+	require.Equal(t, strings.Repeat("00000025", 3), loadFile(t, b))
+}
+
+func testSignalInterruptsLockWait(t *testing.T, f fixture) {
+	a, _ := f.getPaths("lock")
+	require.NoError(t, tryFlock(openFile(t, a, os.O_RDWR|os.O_CREATE), unix.LOCK_EX))
+	require.Equal(t, "42\n", runShell(t, f.b, `flock --timeout 0.2 --conflict-exit-code 42 lock true || echo $?`))
+}
+
+// runSQLiteWriters increments a counter 20 times from each directory at once,
+// each through one connection.
+func runSQLiteWriters(t *testing.T, directories ...string) {
+	runShell(t, "/", `
+		for directory in "$@"; do
+			for i in $(seq 20); do
+				echo 'BEGIN IMMEDIATE; UPDATE counter SET n = n + 1; INSERT INTO filler VALUES (randomblob(3000)); COMMIT;'
+				echo 'PRAGMA wal_checkpoint;'
+			done | sqlite3 -bail -cmd '.timeout 60000' "$directory/db" > /dev/null &
+			pids+=($!)
+		done
+		for pid in "${pids[@]}"; do wait $pid; done`, directories...)
+}
+
+const (
+	sqliteSchema = "CREATE TABLE counter (n); INSERT INTO counter VALUES (0); CREATE TABLE filler (data);"
+	sqliteCheck  = `sqlite3 db 'SELECT n FROM counter; PRAGMA integrity_check'`
+)
+
+func testSQLiteCounterFromTwoMounts(t *testing.T, f fixture) {
+	requirePrograms(t, "sqlite3")
+	runShell(t, f.a, `sqlite3 db "$1"`, sqliteSchema)
+	runSQLiteWriters(t, f.a, f.a, f.b, f.b)
+	require.Equal(t, "80\nok\n", runShell(t, f.b, sqliteCheck))
+}
+
+func testSQLiteWALOnOneMountOnly(t *testing.T, f fixture) {
+	requirePrograms(t, "sqlite3")
+	runShell(t, f.a, `sqlite3 db "PRAGMA journal_mode = WAL; $1"`, sqliteSchema)
+	connection := exec.Command("sqlite3", f.a+"/db")
+	input, err := connection.StdinPipe()
+	require.NoError(t, err)
+	output, err := connection.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, connection.Start())
+	defer input.Close()
+	readCounter := func() (count int) {
+		_, err := io.WriteString(input, "SELECT n FROM counter;\n")
+		require.NoError(t, err)
+		_, err = fmt.Fscanln(output, &count)
+		require.NoError(t, err)
+		return count
+	}
+	require.Equal(t, 0, readCounter())
+	runSQLiteWriters(t, f.a, f.a, f.a)
+	require.Equal(t, 60, readCounter())
+
+	refusal, err := exec.Command("sqlite3", f.b+"/db", "UPDATE counter SET n = -1").CombinedOutput()
+	require.Error(t, err, "a second mount must be refused: %s", refusal)
+
+	require.NoError(t, input.Close())
+	require.NoError(t, connection.Wait())
+	require.Equal(t, "60\nok\n", runShell(t, f.b, sqliteCheck))
+}
