@@ -47,10 +47,10 @@ func (c content) equals(other content) bool {
 
 // extends reports whether older is c or a prefix of it.
 func (c content) extends(older content) bool {
-	switch {
-	case older.preview == nil:
+	switch older.preview {
+	case nil:
 		return c.state.Version.Extends(older.state.Version.GetNumber())
-	case older.preview == c.preview:
+	case c.preview:
 		return true
 	default:
 		return older.preview.savedVersion != 0 && c.state.Version.Extends(older.preview.savedVersion)

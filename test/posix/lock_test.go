@@ -32,7 +32,7 @@ func TestLocks(t *testing.T) {
 func setRangeLock(file *os.File, command int, lockType int16, start, length int64) error {
 	for {
 		err := unix.FcntlFlock(file.Fd(), command, &unix.Flock_t{Type: lockType, Start: start, Len: length})
-		if err != unix.EINTR { //nolint:errorlint // A bare errno.
+		if err != unix.EINTR {
 			return err
 		}
 	}
