@@ -36,6 +36,8 @@ func (r *replica) enqueueCommitted(entries []*raftpb.Entry) {
 			r.applyConfigurationChange(entry)
 			a.configurations = append(a.configurations, indexedConfiguration{entry.GetIndex(), r.configuration})
 			a.isDue = true
+			// A replica that forgot this commit could need the vote of a lost disk.
+			r.logUpdate(nil, false)
 		}
 	}
 }

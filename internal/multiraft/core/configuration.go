@@ -40,6 +40,7 @@ func (r *replica) applyConfigurationChange(entry *raftpb.Entry) {
 		membership := new(multiraftpb.Membership)
 		assertSuccess(membership.UnmarshalVT(change.Context))
 		setMembership(r.configuration, membership)
+		r.contacts = slices.DeleteFunc(r.contacts, func(known contact) bool { return findReplica(r.configuration, known.id) != nil })
 		return
 	}
 	id := change.GetNodeId()

@@ -34,11 +34,6 @@ func (r *replica) resetElectionTimer() {
 	r.election.timeoutTicks = timeoutTicks << min(max(r.election.failureCount-1, 0), maxBackoffShift)
 }
 
-func (r *replica) recordLeaderContact(id uint64, address string) {
-	r.contact.Id, r.contact.Address = id, address
-	r.election.elapsedTicks = 0
-}
-
 func (r *replica) tickElectionTimer() {
 	r.election.elapsedTicks++
 	if r.election.elapsedTicks >= forgetLeaderTicks && r.leaderID != 0 {

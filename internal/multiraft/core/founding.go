@@ -45,6 +45,13 @@ func (node *Node) isAwaitingFounding() bool {
 	return node.identity.ClusterId == 0 && slices.Contains(node.options.Founders, node.options.Address)
 }
 
+func (node *Node) tickFounding() {
+	for _, address := range node.options.Founders {
+		node.sendProbe(address)
+	}
+	node.continueFounding()
+}
+
 // continueFounding acts on the probe replies so far.
 func (node *Node) continueFounding() {
 	options := &node.options

@@ -3,6 +3,7 @@ package core
 import (
 	"slices"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
@@ -163,8 +164,10 @@ func (r *replica) announceTo(address string) {
 
 // announceToPeers lets a replica without a leader learn that it was removed.
 func (r *replica) announceToPeers() {
-	if findReplica(r.configuration, r.contact.Id) == nil {
-		r.announceTo(r.contact.Address)
+	for _, known := range r.contacts {
+		if findReplica(r.configuration, known.id) == nil {
+			r.announceTo(known.address)
+		}
 	}
 	for _, peer := range r.configuration.Replicas {
 		if getNodeOf(peer.Id) != getNodeOf(r.id) {
@@ -179,7 +182,7 @@ func (node *Node) receiveNotice(envelope *multiraftpb.Envelope, notice *multiraf
 	case notice.Kind == multiraftpb.Notice_KIND_INVITATION:
 		node.acceptInvitation(envelope, notice)
 	case r == nil:
-	case notice.Kind == multiraftpb.Notice_KIND_ANNOUNCEMENT && r.isServing():
+	case notice.Kind == multiraftpb.Notice_KIND_ANNOUNCEMENT && r.configuration.Membership != nil:
 		r.receiveAnnouncement(envelope.Address, notice.ReplicaId)
 	case notice.Kind == multiraftpb.Notice_KIND_REMOVAL && notice.ReplicaId == r.id:
 		// A replica with a later entry may have been added after that position.
@@ -193,8 +196,10 @@ func (node *Node) receiveNotice(envelope *multiraftpb.Envelope, notice *multiraf
 func (r *replica) receiveAnnouncement(address string, id uint64) {
 	switch {
 	case findMember(r.configuration, getNodeOf(id)) != nil:
-		r.leadership.announcements[getNodeOf(id)] = id
-	case findReplica(r.configuration, id) == nil && r.canChangeConfiguration():
+		if r.leadership != nil {
+			r.leadership.announcements[getNodeOf(id)] = id
+		}
+	case findReplica(r.configuration, id) == nil && len(r.applier.entries) == 0:
 		r.node.outbox.addNotice(address, &multiraftpb.Notice{
 			Kind: multiraftpb.Notice_KIND_REMOVAL, Group: uint32(r.group.id), ReplicaId: id, LogTerm: r.applied.term, Index: r.applied.index,
 		})
@@ -212,7 +217,7 @@ func (node *Node) acceptInvitation(envelope *multiraftpb.Envelope, notice *multi
 	}
 	if g.replica == nil {
 		g.createReplica(makeReplicaID(node.GetID(), uint32(node.generateID())), nil)
-		g.replica.contact.Address = envelope.Address
+		g.replica.recordContact(raft.None, envelope.Address)
 		g.replica.logger.Info("created a replica on invitation")
 	}
 	if r := g.replica; r.isVerified {

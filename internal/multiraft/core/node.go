@@ -83,7 +83,9 @@ type Node struct {
 // behind must skip ticks, so that a pause of this node starts no election.
 func (node *Node) Tick() {
 	node.tickCount++
-	node.tickBoot()
+	if node.isAwaitingFounding() {
+		node.tickFounding()
+	}
 	for _, group := range node.sortedGroups {
 		group.markDirty()
 		if group.replica != nil {

@@ -62,7 +62,7 @@ func (node *Node) recoverGroup(logged *multiraftpb.ReplicaUpdate, applied states
 		state.term, state.vote = applied.Term, 0
 	}
 	g.replica = newReplica(g, logged.ReplicaId, state, log, applied)
-	g.replica.applier.isDue = true
+	g.replica.applier.isDue, g.replica.isCopied = true, logged.IsCopied || node.boot.isCopied
 	if isDiscarded {
 		g.replica.logUpdate(nil, true)
 	}

@@ -3,6 +3,7 @@ package core
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -20,7 +21,13 @@ const (
 	// maxUnappliedEntryCount is the backlog at which a follower takes no more
 	// entries.
 	maxUnappliedEntryCount = 1 << 18
+	maxContactCount        = 8
 )
+
+type contact struct {
+	id      uint64
+	address string
+}
 
 type hardState struct {
 	term, vote, commit uint64
@@ -50,9 +57,9 @@ type replica struct {
 
 	role     raft.StateType
 	leaderID uint64
-	// contact is the last leader that this replica heard from. It provides an
-	// address to a replica whose configuration is older than that leader.
-	contact multiraftpb.Replica
+	// contacts are the last leaders and candidates that this replica heard from,
+	// the latest last. They may be newer than its configuration.
+	contacts []contact
 	// leadership is nil unless role is raft.StateLeader.
 	leadership *leadership
 	election   electionTimer
@@ -61,8 +68,9 @@ type replica struct {
 	installation *installation
 
 	// isVerified is false until peers have had their chance to report that this
-	// disk is out of date. floor is not nil while the replica may lack entries
-	// that it once acknowledged.
+	// disk is out of date. isCopied is true while the replica may lack entries
+	// that it once acknowledged; it has a floor from its verification.
+	isCopied   bool
 	isVerified bool
 	floor      *voteFloor
 	// firstProbeTick and probeTick are the first and last tick with probes.
@@ -119,11 +127,9 @@ func (r *replica) isParticipating() bool { return r.isVerified && r.installation
 
 func (r *replica) tick() {
 	r.applier.isDue = true
-	if !r.isVerified {
-		r.verify()
-	}
 	// Inputs since the last output may have changed the role.
 	r.processReady()
+	r.tickVerification()
 	if !r.isParticipating() {
 		return
 	}
@@ -147,8 +153,9 @@ func (r *replica) receiveMessage(address string, message *multiraftpb.Message) {
 	}
 	switch messageType := raftpb.MessageType(message.Type); messageType {
 	case raftpb.MsgHeartbeat, raftpb.MsgApp:
+		r.recordContact(message.From, address)
 		if message.Term >= r.hardState.term {
-			r.recordLeaderContact(message.From, address)
+			r.election.elapsedTicks = 0
 		}
 		if messageType == raftpb.MsgHeartbeat && !r.checkAcknowledgedIndex(message) {
 			return
@@ -156,6 +163,8 @@ func (r *replica) receiveMessage(address string, message *multiraftpb.Message) {
 		if len(message.Entries) > 0 && (r.node.writer.isBacklogged() || r.hardState.commit-r.applied.index > maxUnappliedEntryCount) {
 			return
 		}
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		r.recordContact(message.From, address)
 	case raftpb.MsgHeartbeatResp, raftpb.MsgAppResp:
 		if r.leadership != nil {
 			r.leadership.recordResponse(message.From, r.node.tickCount)
@@ -226,7 +235,7 @@ func (r *replica) updateRole(state *raft.SoftState) {
 // logUpdate adds the hard state and entries to the next log record.
 func (r *replica) logUpdate(entries []*multiraftpb.Entry, discardsLog bool) {
 	r.node.writer.addUpdate(&multiraftpb.ReplicaUpdate{
-		Group: uint32(r.group.id), ReplicaId: r.id, Entries: entries, DiscardsLog: discardsLog,
+		Group: uint32(r.group.id), ReplicaId: r.id, Entries: entries, DiscardsLog: discardsLog, IsCopied: r.isCopied,
 		Term: r.hardState.term, Vote: r.hardState.vote, Commit: r.hardState.commit,
 	})
 }
@@ -265,8 +274,18 @@ func (r *replica) releaseMessage(message *raftpb.Message) {
 
 // getAddress returns the address of a replica, or "" if it is unknown.
 func (r *replica) getAddress(id uint64) string {
-	if id == r.contact.Id {
-		return r.contact.Address
+	for _, known := range r.contacts {
+		if known.id == id {
+			return known.address
+		}
 	}
 	return findReplica(r.configuration, id).GetAddress()
+}
+
+func (r *replica) recordContact(id uint64, address string) {
+	r.contacts = slices.DeleteFunc(r.contacts, func(known contact) bool { return known.id == id })
+	if len(r.contacts) == maxContactCount {
+		r.contacts = slices.Delete(r.contacts, 0, 1)
+	}
+	r.contacts = append(r.contacts, contact{id, address})
 }

@@ -28,7 +28,8 @@ type bootState struct {
 	sequence uint64
 	// identitySequence is the log record with the current identity.
 	identitySequence uint64
-	isCopied         bool
+	// isCopied is true if the fingerprint differs from that of the last start.
+	isCopied bool
 	// replies has the last probe reply from each address.
 	replies map[string]*multiraftpb.Envelope
 }
@@ -57,13 +58,13 @@ func (node *Node) startBoot(logState *raftlog.State) {
 	node.identity = logState.Identity
 	node.boot.isCopied = node.identity.GetFingerprint() != node.options.Fingerprint
 	if node.identity == nil || node.identity.ClusterId == 0 && node.boot.isCopied {
-		node.identity = &multiraftpb.Identity{DiskId: node.generateID(), Fingerprint: node.options.Fingerprint}
+		node.identity = &multiraftpb.Identity{DiskId: node.generateID()}
 		node.boot.isCopied = false
 	}
 	if node.boot.isCopied {
 		node.options.Logger.Warn("the data directory is a copy; its replicas wait until their peers verify it")
 	}
-	node.updateIdentity(func(*multiraftpb.Identity) {})
+	node.updateIdentity(func(identity *multiraftpb.Identity) { identity.Fingerprint = node.options.Fingerprint })
 }
 
 func (node *Node) updateIdentity(update func(*multiraftpb.Identity)) {
@@ -73,30 +74,18 @@ func (node *Node) updateIdentity(update func(*multiraftpb.Identity)) {
 	node.boot.identitySequence = node.writer.getPendingSequence()
 }
 
-func (node *Node) tickBoot() {
-	if node.isAwaitingFounding() {
-		for _, address := range node.options.Founders {
-			node.sendProbe(address)
+func (r *replica) tickVerification() {
+	switch {
+	case !r.isVerified:
+		if r.node.tickCount%verificationTicks == 0 {
+			r.announceToPeers()
 		}
-		node.continueFounding()
+		r.verify()
+	case r.isCopied && r.leaderID != 0 && r.floor.admitsCandidate(r.log.getLast()):
+		// The log has reached the floor, in a term whose election is over.
+		r.isCopied = false
+		r.logUpdate(nil, false)
 	}
-	if node.boot.isCopied && node.releaseFloors() {
-		node.boot.isCopied = false
-		node.identity = node.identity.CloneVT()
-		node.identity.Fingerprint = node.options.Fingerprint
-		node.writer.getPendingRecord().Identity = node.identity
-	}
-}
-
-// releaseFloors reports whether every replica is as safe as an intact one. A
-// replica is when its log has reached its floor in a term that has a leader.
-func (node *Node) releaseFloors() bool {
-	for r := range node.iterateReplicas {
-		if !r.isVerified || r.floor != nil && (r.leaderID == 0 || !r.floor.admitsCandidate(r.log.getLast())) {
-			return false
-		}
-	}
-	return true
 }
 
 func (node *Node) sendProbe(address string) {
@@ -161,10 +150,8 @@ func (node *Node) retireDisk() {
 	for r := range node.iterateReplicas {
 		r.group.deleteReplica(false)
 	}
-	node.boot.id, node.boot.isCopied = node.generateID(), false
-	node.updateIdentity(func(identity *multiraftpb.Identity) {
-		identity.DiskId, identity.Fingerprint = node.generateID(), node.options.Fingerprint
-	})
+	node.boot.id = node.generateID()
+	node.updateIdentity(func(identity *multiraftpb.Identity) { identity.DiskId = node.generateID() })
 }
 
 // checkAcknowledgedIndex deletes the replica, and reports false, if a heartbeat
@@ -211,7 +198,7 @@ func (r *replica) verify() {
 		r.firstProbeTick = node.tickCount
 	}
 	switch {
-	case !node.boot.isCopied:
+	case !r.isCopied:
 		r.isVerified = replyCount == peerCount || node.tickCount-r.firstProbeTick >= verificationTicks
 	case r.configuration.Membership == nil:
 		r.group.deleteReplica(false)

@@ -83,7 +83,7 @@ func (node *Node) ReceiveSnapshot(envelope *multiraftpb.Envelope, snapshot *stat
 		return
 	}
 	r.processReady()
-	r.recordLeaderContact(message.From, envelope.Address)
+	r.recordContact(message.From, envelope.Address)
 	decoded := decodeMessage(message)
 	decoded.Snapshot = newRaftSnapshot(position{snapshot.State.Term, snapshot.State.Index}, snapshot.State.Configuration)
 	r.step(decoded)

@@ -27,9 +27,9 @@ const (
 	Notice_KIND_UNSPECIFIED Notice_Kind = 0
 	// From a leader: the receiver is the member `node` and must have a replica.
 	Notice_KIND_INVITATION Notice_Kind = 1
-	// To a leader: the sender's replica is `replica_id`.
+	// The sender's replica is `replica_id`.
 	Notice_KIND_ANNOUNCEMENT Notice_Kind = 2
-	// From a leader: as of `log_term` and `index`, `replica_id` is not needed.
+	// From any replica: as of `log_term` and `index`, `replica_id` is not needed.
 	Notice_KIND_REMOVAL Notice_Kind = 3
 )
 
@@ -430,8 +430,7 @@ type Identity struct {
 	Node      uint32 `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
 	// Random. It changes when the directory is found to be out of date.
 	DiskId uint64 `protobuf:"fixed64,3,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
-	// The marker file's inode number and ctime when the directory was last known
-	// to be up to date.
+	// The marker file's inode number and ctime at the last start.
 	Fingerprint   string    `protobuf:"bytes,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	Founding      *Founding `protobuf:"bytes,5,opt,name=founding,proto3" json:"founding,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -578,7 +577,10 @@ type ReplicaUpdate struct {
 	// Consecutive. They replace every entry from the index of the first.
 	Entries []*Entry `protobuf:"bytes,7,rep,name=entries,proto3" json:"entries,omitempty"`
 	// With replica_id 0: the group's keys are to be deleted too.
-	IsRemoved     bool `protobuf:"varint,8,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
+	IsRemoved bool `protobuf:"varint,8,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
+	// The replica was found in a copied directory, and may still lack entries or
+	// votes of its past.
+	IsCopied      bool `protobuf:"varint,9,opt,name=is_copied,json=isCopied,proto3" json:"is_copied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -665,6 +667,13 @@ func (x *ReplicaUpdate) GetEntries() []*Entry {
 func (x *ReplicaUpdate) GetIsRemoved() bool {
 	if x != nil {
 		return x.IsRemoved
+	}
+	return false
+}
+
+func (x *ReplicaUpdate) GetIsCopied() bool {
+	if x != nil {
+		return x.IsCopied
 	}
 	return false
 }
@@ -1429,7 +1438,7 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"\fPeerProgress\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xf4\x01\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\x91\x02\n" +
 	"\rReplicaUpdate\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -1440,7 +1449,8 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"\fdiscards_log\x18\x06 \x01(\bR\vdiscardsLog\x12,\n" +
 	"\aentries\x18\a \x03(\v2\x12.multiraftpb.EntryR\aentries\x12\x1d\n" +
 	"\n" +
-	"is_removed\x18\b \x01(\bR\tisRemoved\"\xa5\x01\n" +
+	"is_removed\x18\b \x01(\bR\tisRemoved\x12\x1b\n" +
+	"\tis_copied\x18\t \x01(\bR\bisCopied\"\xa5\x01\n" +
 	"\tLogRecord\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.multiraftpb.IdentityR\bidentity\x124\n" +
 	"\aupdates\x18\x02 \x03(\v2\x1a.multiraftpb.ReplicaUpdateR\aupdates\x12/\n" +

@@ -227,6 +227,7 @@ func (m *ReplicaUpdate) CloneVT() *ReplicaUpdate {
 	r.Commit = m.Commit
 	r.DiscardsLog = m.DiscardsLog
 	r.IsRemoved = m.IsRemoved
+	r.IsCopied = m.IsCopied
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*Entry, len(rhs))
 		for k, v := range rhs {
@@ -767,6 +768,9 @@ func (this *ReplicaUpdate) EqualVT(that *ReplicaUpdate) bool {
 		}
 	}
 	if this.IsRemoved != that.IsRemoved {
+		return false
+	}
+	if this.IsCopied != that.IsCopied {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1635,6 +1639,16 @@ func (m *ReplicaUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsCopied {
+		i--
+		if m.IsCopied {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.IsRemoved {
 		i--
 		if m.IsRemoved {
@@ -2492,6 +2506,9 @@ func (m *ReplicaUpdate) SizeVT() (n int) {
 		}
 	}
 	if m.IsRemoved {
+		n += 2
+	}
+	if m.IsCopied {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4018,6 +4035,26 @@ func (m *ReplicaUpdate) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRemoved = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCopied", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCopied = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -162,8 +162,11 @@ func (c *Cluster) findSettledReplicas(group base.GroupID) (replicas []*Replica) 
 	return replicas
 }
 
-func (c *Cluster) isSettled() bool {
-	return !slices.ContainsFunc(c.plans, func(plan core.GroupPlan) bool { return c.findSettledReplicas(plan.Group) == nil })
+// isDurablySettled reports whether every group is settled, and would be after a
+// power loss.
+func (c *Cluster) isDurablySettled() bool {
+	isWriting := slices.ContainsFunc(c.nodes, func(n *Node) bool { return n.host != nil && (n.host.appendRecord != nil || n.host.isOutputAdded) })
+	return !isWriting && !slices.ContainsFunc(c.plans, func(plan core.GroupPlan) bool { return c.findSettledReplicas(plan.Group) == nil })
 }
 
 // CheckConvergence requires that every group regains all of its replicas, and
