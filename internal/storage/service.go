@@ -35,7 +35,7 @@ func (node *Node) handlePut(ctx context.Context, request *storagepb.PutRequest, 
 	}
 	var stamp base.Epoch
 	err = node.runWrite(ctx, request, []block.Hash{hash}, func() (err error) {
-		stamp, err = node.store.Put(hash, data, base.Epoch(request.Epoch))
+		stamp, err = node.store.Put(hash, data, base.Epoch(request.Epoch), node.getCacheHint(hash))
 		return err
 	})
 	if err != nil {
@@ -44,6 +44,16 @@ func (node *Node) handlePut(ctx context.Context, request *storagepb.PutRequest, 
 	node.metrics.putBytes.Add(float64(len(data)))
 	node.metrics.putSeconds.Observe(time.Since(startTime).Seconds())
 	return &storagepb.PutResponse{Stamp: uint64(stamp), MapVersion: node.getMapVersion()}, nil, nil
+}
+
+// getCacheHint keeps one copy of each new block in the cluster's memory: that
+// of the first owner, which readers prefer.
+func (node *Node) getCacheHint(hash block.Hash) blockstore.CacheHint {
+	owners := node.control.Map().GetOwners(placement.GetGroup(hash))
+	if len(owners) > 0 && owners[0].ID == node.member.Load().registration.NodeID() {
+		return blockstore.KeepCached
+	}
+	return blockstore.BypassCache
 }
 
 func (node *Node) handleStamp(ctx context.Context, request *storagepb.StampRequest) (*storagepb.StampResponse, error) {

@@ -152,7 +152,7 @@ func (store *Store) sealVictims(victims []segmentID) (map[segmentID][]liveBlock,
 }
 
 func (store *Store) sealSegments(isSelected func(segmentID) bool) {
-	for _, appender := range []*appender{store.small, store.large, store.relocated} {
+	for _, appender := range store.appenders {
 		appender.seal(isSelected)
 	}
 }
@@ -197,7 +197,7 @@ func (store *Store) copyBlocks(blocks []liveBlock) error {
 			return err
 		}
 	}
-	return store.appendRecords(store.relocated, records...)
+	return store.appendRecords(relocationAppender, records...)
 }
 
 // removeSegments removes those of the sealed segments that have no live block.

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -78,17 +79,14 @@ func (files *segmentFiles) listSizes() (map[segmentID]int64, error) {
 	return sizes, nil
 }
 
-// create returns a new segment that has a header and a durable directory entry.
+// create returns a new segment that is empty and has a durable directory entry.
 func (files *segmentFiles) create() (segmentID, vfs.File, error) {
 	id := segmentID(files.lastID.Add(1))
 	file, err := files.fs.OpenReadWrite(files.getPath(id), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return 0, nil, err
 	}
-	if _, err = file.WriteAt(encodeSegmentHeader(), 0); err == nil {
-		err = syncDirectory(files.fs, files.directory)
-	}
-	if err != nil {
+	if err := syncDirectory(files.fs, files.directory); err != nil {
 		return 0, nil, errors.Join(err, file.Close(), files.fs.Remove(files.getPath(id)))
 	}
 	return id, file, nil
@@ -104,6 +102,8 @@ func (files *segmentFiles) openReader(id segmentID) (*segmentReader, error) {
 		if err != nil {
 			return nil, err
 		}
+		// The next record in a segment is an unrelated block.
+		adviseKernel(file, func(descriptor int) error { return unix.Fadvise(descriptor, 0, 0, unix.FADV_RANDOM) })
 		for victim := range files.readers { // Map order makes the eviction random.
 			if len(files.readers) < maxOpenSegments {
 				break

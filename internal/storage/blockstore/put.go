@@ -11,13 +11,65 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/fserr"
 )
 
-// maxSmallBlockBytes is the largest block that goes to the small appender.
-const maxSmallBlockBytes = 256 << 10
+// The largest blocks of the small and the medium appenders.
+const (
+	maxSmallBlockBytes  = 32 << 10
+	maxMediumBlockBytes = 512 << 10
+)
+
+// appenderID names one of a store's appenders. Records are separated by size so
+// that a short sync does not wait for bulk data. Relocated blocks are separate
+// because they tend to outlive new ones.
+type appenderID int
+
+const (
+	smallAppender appenderID = iota
+	mediumCachedAppender
+	mediumDirectAppender
+	largeCachedAppender
+	largeDirectAppender
+	relocationAppender
+)
+
+var appenderModes = [...]writeMode{
+	smallAppender:        writeZeroFilled,
+	mediumCachedAppender: writeCached,
+	mediumDirectAppender: writeDirect,
+	largeCachedAppender:  writeCached,
+	largeDirectAppender:  writeDirect,
+	relocationAppender:   writeDirect,
+}
+
+// CacheHint says whether a new copy is worth space in the page cache.
+type CacheHint bool
+
+// The values of CacheHint.
+const (
+	// KeepCached is for the copy that readers try first.
+	KeepCached CacheHint = true
+	// BypassCache saves the memory, and most of the CPU time of a write.
+	BypassCache CacheHint = false
+)
+
+func selectAppender(blockLength int, hint CacheHint) appenderID {
+	switch {
+	case blockLength <= maxSmallBlockBytes:
+		return smallAppender
+	case blockLength <= maxMediumBlockBytes && hint == KeepCached:
+		return mediumCachedAppender
+	case blockLength <= maxMediumBlockBytes:
+		return mediumDirectAppender
+	case hint == KeepCached:
+		return largeCachedAppender
+	default:
+		return largeDirectAppender
+	}
+}
 
 // Put verifies data against hash, stores it and raises the block's stamp. On
 // success the store has a verified copy, and the copy and the returned stamp
 // are durable (B1). Errors have the kind Invalid, Corrupt, NoSpace or Unavailable.
-func (store *Store) Put(hash block.Hash, data []byte, stamp base.Epoch) (base.Epoch, error) {
+func (store *Store) Put(hash block.Hash, data []byte, stamp base.Epoch, hint CacheHint) (base.Epoch, error) {
 	if len(data) == 0 || len(data) > block.MaxSize {
 		return 0, fserr.New(fserr.Invalid, "block %s has %d bytes, expected 1 to %d", hash, len(data), block.MaxSize)
 	}
@@ -40,11 +92,7 @@ func (store *Store) Put(hash block.Hash, data []byte, stamp base.Epoch) (base.Ep
 	if err := store.checkSpace(store.pendingBytes.Add(size)); err != nil {
 		return 0, err
 	}
-	target := store.large
-	if len(data) <= maxSmallBlockBytes {
-		target = store.small
-	}
-	err := store.appendRecords(target, written)
+	err := store.appendRecords(selectAppender(len(data), hint), written)
 	return written.stamp, err
 }
 
@@ -64,7 +112,7 @@ func (store *Store) reuseCopy(offered *record) (stamp base.Epoch, isReused bool,
 		return existing.stamp, true, nil
 	}
 	raised := &record{recordHeader: recordHeader{hash: offered.hash, stamp: offered.stamp}}
-	err = store.appendRecords(store.small, raised)
+	err = store.appendRecords(smallAppender, raised)
 	return raised.stamp, raised.applied, err
 }
 
@@ -93,7 +141,7 @@ func (store *Store) RaiseStamps(blocks []Info) ([]bool, error) {
 			positions = append(positions, position)
 		}
 	}
-	if err := store.appendRecords(store.small, records...); err != nil {
+	if err := store.appendRecords(smallAppender, records...); err != nil {
 		return nil, err
 	}
 	for recordIndex, position := range positions {
@@ -103,22 +151,18 @@ func (store *Store) RaiseStamps(blocks []Info) ([]bool, error) {
 }
 
 // appendRecords appends to target, schedules checkpoints and classifies errors.
-func (store *Store) appendRecords(target *appender, records ...*record) error {
+func (store *Store) appendRecords(target appenderID, records ...*record) error {
 	if len(records) == 0 {
 		return nil
 	}
-	var size int64
-	for _, record := range records {
-		size += getRecordSize(record.length)
-	}
-	switch err := target.append(records...); {
+	switch err := store.appenders[target].append(records...); {
 	case errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT):
 		return fserr.New(fserr.NoSpace, "%v", err)
 	case err != nil:
 		store.options.Logger.Error("block write failed", "error", err)
 		return fserr.New(fserr.Unavailable, "%v", err)
 	}
-	if store.uncheckpointedBytes.Add(size) >= checkpointBytes {
+	if store.uncheckpointedBytes.Add(sumRecordSizes(records)) >= checkpointBytes {
 		notify(store.checkpointDue)
 	}
 	return nil

@@ -110,14 +110,14 @@ func decodeRecordHeader(encoded []byte, at location) (header recordHeader, ok bo
 // end whose record fits in that range. It skips damage by searching for the
 // next header, so a bad sector loses only the records in it.
 func scanRecords(file io.ReaderAt, start location, end int64, visit func(recordHeader, location) error) error {
-	const windowSize, sectorSize = 32 << 10, 4 << 10
+	const windowSize = 32 << 10
 	buffer := make([]byte, windowSize)
 	var window []byte // The bytes of the file from at.offset on.
 	for at := start; end-at.offset >= recordHeaderSize; {
 		if len(window) < recordHeaderSize {
 			count, err := file.ReadAt(buffer[:min(windowSize, end-at.offset)], at.offset)
 			if count < recordHeaderSize && errors.Is(err, syscall.EIO) {
-				at.offset, window = (at.offset+int64(count))/sectorSize*sectorSize+sectorSize, nil
+				at.offset, window = alignUp(at.offset+int64(count)+1), nil
 				continue
 			} else if count < recordHeaderSize {
 				return fmt.Errorf("read segment %d at offset %d: %w", at.segment, at.offset, err)

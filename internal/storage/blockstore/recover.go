@@ -39,17 +39,15 @@ func (store *Store) load() error {
 	if err != nil {
 		return errors.Join(err, store.unload())
 	}
-	store.small = newAppender(store.files, store.index, store.space.segmentBytes)
-	store.large = newAppender(store.files, store.index, store.space.segmentBytes)
-	store.relocated = newAppender(store.files, store.index, store.space.segmentBytes)
+	for _, mode := range appenderModes {
+		store.appenders = append(store.appenders, store.newAppender(mode))
+	}
 	return nil
 }
 
 // unload closes what load opened. The caller has exclusive access.
 func (store *Store) unload() (err error) {
-	if store.small != nil {
-		store.sealSegments(func(segmentID) bool { return true })
-	}
+	store.sealSegments(func(segmentID) bool { return true })
 	if store.files != nil {
 		store.files.close()
 	}
@@ -59,8 +57,7 @@ func (store *Store) unload() (err error) {
 	if store.index != nil {
 		err = errors.Join(err, store.index.db.Close())
 	}
-	store.small, store.large, store.relocated = nil, nil, nil
-	store.index, store.files, store.stampFloorMarker = nil, nil, nil
+	store.appenders, store.index, store.files, store.stampFloorMarker = nil, nil, nil, nil
 	return err
 }
 

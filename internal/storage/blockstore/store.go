@@ -77,9 +77,7 @@ type Store struct {
 	index            *index
 	files            *segmentFiles
 	stampFloorMarker *atomicfs.Marker
-	// Small records have their own appender so that their fsync does not wait
-	// for bulk data. Relocated blocks have one because they tend to live long.
-	small, large, relocated *appender
+	appenders        []*appender // Indexed by appenderID.
 
 	// compacting serializes compactions and guards stampFloor.
 	compacting sync.Mutex

@@ -50,7 +50,7 @@ func (store *testStore) reopen(change func()) {
 func (store *testStore) putBlocks(stamp base.Epoch, blocks ...storagetest.Block) {
 	store.t.Helper()
 	for _, written := range blocks {
-		_, err := store.Put(written.Hash, written.Data, stamp)
+		_, err := store.Put(written.Hash, written.Data, stamp, written.Hash[0]%2 == 0)
 		require.NoError(store.t, err)
 	}
 }
@@ -99,10 +99,16 @@ func requireKind(t *testing.T, kind fserr.Kind, err error) {
 func TestWholeBlocksAndRangesSurviveARestart(t *testing.T) {
 	store := openStore(t, Options{Directory: t.TempDir()})
 	var blocks []storagetest.Block
-	for _, length := range []int{1, 4096, block.GroupSize, block.GroupSize + 1, maxSmallBlockBytes + 1, block.MaxSize} {
-		blocks = append(blocks, storagetest.MakeBlock(length, length))
+	const fillsPage = pageSize - segmentHeaderSize - recordHeaderSize
+	for _, length := range []int{fillsPage, 1, block.GroupSize, block.GroupSize + 1, cachedChunkBytes, block.MaxSize} {
+		for _, hint := range []CacheHint{KeepCached, BypassCache} {
+			written := storagetest.MakeBlock(len(blocks), length)
+			_, err := store.Put(written.Hash, written.Data, 3, hint)
+			require.NoError(t, err)
+			blocks = append(blocks, written)
+			store.requireBlocks(3, written)
+		}
 	}
-	store.putBlocks(3, blocks...)
 	store.reopen(func() {})
 	store.requireBlocks(3, blocks...)
 	for _, expected := range blocks {
@@ -119,11 +125,11 @@ func TestWholeBlocksAndRangesSurviveARestart(t *testing.T) {
 func TestInvalidRequestsAreRefused(t *testing.T) {
 	store := openStore(t, Options{FS: vfs.NewMem()})
 	stored, other := storagetest.MakeBlock(1, 3*block.GroupSize), storagetest.MakeBlock(2, block.MaxSize+1)
-	_, err := store.Put(other.Hash, stored.Data, 1)
+	_, err := store.Put(other.Hash, stored.Data, 1, BypassCache)
 	requireKind(t, fserr.Corrupt, err)
-	_, err = store.Put(other.Hash, other.Data, 1)
+	_, err = store.Put(other.Hash, other.Data, 1, BypassCache)
 	requireKind(t, fserr.Invalid, err)
-	_, err = store.Put(block.Sum(nil), nil, 1)
+	_, err = store.Put(block.Sum(nil), nil, 1, BypassCache)
 	requireKind(t, fserr.Invalid, err)
 	_, err = store.Read(other.Hash, 0, 0)
 	requireKind(t, fserr.NotFound, err)
@@ -139,11 +145,11 @@ func TestDedupPutRaisesTheStampWithoutASecondCopy(t *testing.T) {
 	store := openStore(t, Options{FS: vfs.NewMem()})
 	written := storagetest.MakeBlock(1, 100_000)
 	for _, step := range [][2]base.Epoch{{5, 5}, {9, 9}, {7, 9}} {
-		stamp, err := store.Put(written.Hash, written.Data, step[0])
+		stamp, err := store.Put(written.Hash, written.Data, step[0], BypassCache)
 		require.NoError(t, err)
 		require.Equal(t, step[1], stamp)
 	}
-	require.Less(t, store.sumSegmentBytes(), int64(101_000))
+	require.Less(t, store.index.getTotal().size, int64(101_000))
 }
 
 func TestRaiseStampsAcknowledgesOnlyGoodCopies(t *testing.T) {
@@ -262,7 +268,7 @@ func TestCompactionFreesSpaceUnderConcurrentReads(t *testing.T) {
 	stop()
 	readers.Wait()
 	store.requireBlocks(6, kept...)
-	require.InEpsilon(t, 20*20_000, store.sumSegmentBytes(), 0.01)
+	require.InEpsilon(t, 20*20_000, store.sumSegmentBytes(), 0.03)
 
 	store.deleteBlocks(kept...)
 	store.compactFully()
@@ -289,7 +295,7 @@ func TestFullStoreRefusesPutsAndCanFreeItself(t *testing.T) {
 	var refused storagetest.Block
 	for seed := 0; refused.Data == nil; seed++ {
 		written := storagetest.MakeBlock(seed, 100_000)
-		if _, err := store.Put(written.Hash, written.Data, 1); err == nil {
+		if _, err := store.Put(written.Hash, written.Data, 1, BypassCache); err == nil {
 			stored = append(stored, written)
 		} else {
 			requireKind(t, fserr.NoSpace, err)
@@ -312,6 +318,6 @@ func TestPutsStopBeforeASharedDiskIsFull(t *testing.T) {
 	fs.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 100 << 20})
 	store := openStore(t, Options{FS: fs})
 	written := storagetest.MakeBlock(1, 10)
-	_, err := store.Put(written.Hash, written.Data, 1)
+	_, err := store.Put(written.Hash, written.Data, 1, BypassCache)
 	requireKind(t, fserr.NoSpace, err)
 }

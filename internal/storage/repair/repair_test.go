@@ -112,7 +112,7 @@ func (cluster *testCluster) getCandidates(target storagetest.Block) (nodes []*te
 
 func putCopies(target storagetest.Block, stamp base.Epoch, nodes ...*testNode) {
 	for _, node := range nodes {
-		_, err := node.store.Put(target.Hash, target.Data, stamp)
+		_, err := node.store.Put(target.Hash, target.Data, stamp, blockstore.BypassCache)
 		assert.NoError(node.t, err)
 	}
 }

@@ -55,7 +55,7 @@ func (fixture *fixture) FetchMarks(_ context.Context, _ *controlpb.GCCycle, grou
 
 func (fixture *fixture) putBlocks(stamp base.Epoch, blocks ...storagetest.Block) {
 	for _, written := range blocks {
-		_, err := fixture.Store.Put(written.Hash, written.Data, stamp)
+		_, err := fixture.Store.Put(written.Hash, written.Data, stamp, blockstore.BypassCache)
 		require.NoError(fixture.t, err)
 	}
 }
