@@ -84,15 +84,12 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	core, err := fsclient.New(ctx, fsclient.Options{
-		MetaAddresses:    file.MetaAddresses,
-		Endpoint:         endpoint,
-		Logger:           options.Logger,
-		Registerer:       options.Registerer,
-		Timeout:          cmp.Or(options.Timeout, file.Client.Timeout.Duration),
-		CacheBytes:       file.Client.CacheSize.Bytes,
-		WriteBufferBytes: file.Client.WriteBufferSize.Bytes,
-	})
+	coreOptions := fsclient.NewOptions(file, endpoint)
+	coreOptions.Logger, coreOptions.Registerer = options.Logger, options.Registerer
+	coreOptions.Timeout = cmp.Or(options.Timeout, coreOptions.Timeout)
+	// The disk cache belongs to the machine's mount, which may share this configuration.
+	coreOptions.DiskCacheDirectory = ""
+	core, err := fsclient.New(ctx, coreOptions)
 	if err != nil {
 		endpoint.Close()
 		return nil, convertError(err)

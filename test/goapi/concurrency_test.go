@@ -1,0 +1,178 @@
+package goapi
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vulcan-fs/vulcan/client"
+)
+
+const racerCount = 4
+
+func (f *fixture) connectRacers() []*client.Client {
+	racers := make([]*client.Client, racerCount)
+	for index := range racers {
+		racers[index] = f.connectClient()
+	}
+	return racers
+}
+
+// runRace runs race once for each client, concurrently.
+func (f *fixture) runRace(racers []*client.Client, race func(index int, racer *client.Client) error) {
+	f.Helper()
+	var races errgroup.Group
+	for index, racer := range racers {
+		races.Go(func() error { return race(index, racer) })
+	}
+	require.NoError(f, races.Wait())
+}
+
+// makeSpreadDirectories returns count directories, each on a different shard.
+func (f *fixture) makeSpreadDirectories(count int) []string {
+	var directories []string
+	usedShards := make(map[uint32]bool)
+	for index := 0; len(directories) < count; index++ {
+		require.Less(f, index, 1000, "directories near the root must spread over shards")
+		directory := f.getPath(fmt.Sprint("spread", index))
+		require.NoError(f, f.Mkdir(f.Context(), directory, 0o755))
+		layout, err := f.Inspect(f.Context(), directory)
+		require.NoError(f, err)
+		if !usedShards[layout.Shard] {
+			usedShards[layout.Shard], directories = true, append(directories, directory)
+		}
+	}
+	return directories
+}
+
+func TestN2NameThatIsReplacedAcrossShardsNeverVanishes(t *testing.T) {
+	f := newFixture(t)
+	ctx, directories := t.Context(), f.makeSpreadDirectories(2)
+	temporary, target := directories[0]+"/temporary", directories[1]+"/target"
+	require.NoError(t, f.WriteFile(ctx, target, []byte("whole"), 0o644))
+	var isDone atomic.Bool
+	f.runRace(f.connectRacers(), func(index int, racer *client.Client) (err error) {
+		if index == 0 {
+			defer isDone.Store(true)
+			for round := 0; round < 150 && err == nil; round++ {
+				err = errors.Join(racer.WriteFile(ctx, temporary, []byte("whole"), 0o644), racer.Rename(ctx, temporary, target))
+			}
+		}
+		for index != 0 && !isDone.Load() && err == nil {
+			contents, readErr := racer.ReadFile(ctx, target)
+			entries, listErr := racer.ReadDir(ctx, directories[1])
+			if err = errors.Join(readErr, listErr); err == nil && (string(contents) != "whole" || len(entries) != 1) {
+				err = fmt.Errorf("read %q and listed %d entries", contents, len(entries))
+			}
+		}
+		return err
+	})
+}
+
+func TestN2CreateRaceOpensOneFile(t *testing.T) {
+	f := newFixture(t)
+	racers := f.connectRacers()
+	for round := range 20 {
+		name := fmt.Sprint("log", round)
+		f.runRace(racers, func(_ int, racer *client.Client) error {
+			file, err := racer.OpenFile(t.Context(), f.getPath(name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+			if err != nil {
+				return err
+			}
+			return errors.Join(getError(io.WriteString(file, "line\n")), file.Close())
+		})
+		f.requireText(name, strings.Repeat("line\n", racerCount))
+	}
+}
+
+// Each racer moves one directory below the next one's, which together would close a cycle.
+func TestN4ConcurrentMovesFormNoCycle(t *testing.T) {
+	f := newFixture(t)
+	ctx, racers, parents := t.Context(), f.connectRacers(), f.makeSpreadDirectories(racerCount)
+	for round := range 15 {
+		getMoved := func(index int) string { return fmt.Sprint(parents[index%racerCount], "/moved", round) }
+		for index := range racers {
+			require.NoError(t, f.MkdirAll(ctx, getMoved(index)+"/inner", 0o755))
+		}
+		f.runRace(racers, func(index int, racer *client.Client) error {
+			err := racer.Rename(ctx, getMoved(index), getMoved(index+1)+"/inner/child")
+			if errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.ENOENT) {
+				return nil
+			}
+			return err
+		})
+		var reachableCount int64
+		for _, parent := range parents {
+			usage, err := f.DiskUsage(ctx, parent)
+			require.NoError(t, err)
+			reachableCount += usage.DirectoryCount - 1
+		}
+		require.EqualValues(t, 2*racerCount*(round+1), reachableCount)
+	}
+}
+
+func TestN5LeasedPathsAreNeverStale(t *testing.T) {
+	f := newFixture(t)
+	ctx, observer := t.Context(), f.connectClient().WithUser(alice)
+	for round, parent := range f.makeSpreadDirectories(4) {
+		directory, moved := parent+"/leased", f.getPath(fmt.Sprint("moved", round))
+		statFile := func() error { return getError(observer.Stat(ctx, directory+"/inner/file")) }
+		for _, change := range []struct {
+			apply, undo func() error
+			expected    error
+		}{
+			{func() error { return f.Rename(ctx, directory, moved) }, func() error { return f.Rename(ctx, moved, directory) }, fs.ErrNotExist},
+			{func() error { return f.Chmod(ctx, directory, 0o700) }, func() error { return f.Chmod(ctx, directory, 0o750) }, fs.ErrPermission},
+			{func() error { return f.Chown(ctx, directory, -1, 0) }, func() error { return nil }, fs.ErrPermission},
+			{func() error { return f.RemoveAll(ctx, directory) }, func() error { return nil }, fs.ErrNotExist},
+		} {
+			require.NoError(t, errors.Join(f.MkdirAll(ctx, directory+"/inner", 0o755), f.WriteFile(ctx, directory+"/inner/file", nil, 0o644)))
+			require.NoError(t, errors.Join(f.Chmod(ctx, directory, 0o750), f.Chown(ctx, directory, 0, int(alice.GID))))
+			for range 20 {
+				require.NoError(t, statFile())
+			}
+			require.NoError(t, change.apply())
+			require.ErrorIs(t, statFile(), change.expected)
+			require.NoError(t, change.undo())
+		}
+	}
+}
+
+func TestF6LockedIncrementsAreNotLost(t *testing.T) {
+	const incrementCount = 10
+	f := newFixture(t)
+	f.writeText("counter", "\x00")
+	f.runRace(f.connectRacers(), func(_ int, racer *client.Client) error {
+		file, err := racer.OpenFile(t.Context(), f.getPath("counter"), os.O_RDWR, 0)
+		if err != nil {
+			return err
+		}
+		for count, value := 0, make([]byte, 1); count < incrementCount && err == nil; count++ {
+			err = errors.Join(file.Lock(client.LockExclusive), getError(file.ReadAt(value, 0)))
+			value[0]++
+			err = errors.Join(err, getError(file.WriteAt(value, 0)), file.Unlock())
+		}
+		return errors.Join(err, file.Close())
+	})
+	f.requireText("counter", string(rune(racerCount*incrementCount)))
+}
+
+func TestF6LockEndsWithItsSession(t *testing.T) {
+	f := newFixture(t)
+	f.writeText("file", "")
+	holder := f.connectClient()
+	require.NoError(t, f.openFile(holder, "file", os.O_RDONLY).Lock(client.LockShared))
+	waiter := f.openFile(f.Client, "file", os.O_RDONLY)
+	require.ErrorIs(t, waiter.TryLock(client.LockExclusive), syscall.EAGAIN)
+	require.NoError(t, holder.Close())
+	require.NoError(t, waiter.Lock(client.LockExclusive))
+}

@@ -1,0 +1,158 @@
+package goapi
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/client"
+)
+
+func TestCloneSharesBlocks(t *testing.T) {
+	f := newFixture(t)
+	ctx, contents := t.Context(), generateText(5<<20)
+	f.writeText("source/a/large", contents)
+	require.NoError(t, errors.Join(
+		f.Truncate(ctx, f.getPath("source/a/large"), 6<<20),
+		f.SetXattr(ctx, f.getPath("source/a/large"), "user.sample", []byte("NA12878")),
+		f.Symlink(ctx, "a/large", f.getPath("source/link")),
+		f.Chmod(ctx, f.getPath("source/a"), 0o550),
+	))
+	result, err := f.Clone(ctx, f.getPath("source"), f.getPath("source/copy"))
+	require.NoError(t, err)
+	require.Equal(t, client.CopyResult{FileCount: 2, DirectoryCount: 2, Bytes: 6 << 20}, result)
+
+	f.requireText("source/copy/link", contents+string(make([]byte, 1<<20)))
+	for _, name := range []string{"a", "a/large", "link"} {
+		require.Equal(t, f.statPath("source/"+name).Mode(), f.statPath("source/copy/"+name).Mode())
+		require.Equal(t, f.statPath("source/"+name).ModTime(), f.statPath("source/copy/"+name).ModTime())
+	}
+	value, err := f.GetXattr(ctx, f.getPath("source/copy/a/large"), "user.sample")
+	require.NoError(t, err)
+	require.Equal(t, "NA12878", string(value))
+
+	require.NoError(t, f.Link(ctx, f.getPath("source/a/large"), f.getPath("source/hard-link")))
+	usage, err := f.DiskUsage(ctx, f.getPath("source"))
+	require.NoError(t, err)
+	require.Equal(t, client.Usage{FileCount: 4, DirectoryCount: 4, LogicalBytes: 12 << 20, AllocatedBytes: 10 << 20, DeduplicatedBytes: 5 << 20}, usage)
+	require.ErrorIs(t, getError(f.Clone(ctx, f.getPath("source/a"), f.getPath("source/copy"))), fs.ErrExist)
+}
+
+func TestInspectFindsThreeReplicasOfEachBlock(t *testing.T) {
+	f := newFixture(t)
+	f.writeText("file", generateText(5<<20))
+	layout, err := f.Inspect(t.Context(), f.getPath("file"))
+	require.NoError(t, err)
+	require.Len(t, layout.ShardReplicas, 3)
+	var offset int64
+	for _, extent := range layout.Extents {
+		require.Equal(t, offset, extent.Offset)
+		require.GreaterOrEqual(t, len(extent.Replicas), 3)
+		offset += extent.Length
+	}
+	require.EqualValues(t, 5<<20, offset)
+}
+
+func TestHistoryAndRestoreOfFile(t *testing.T) {
+	f := newFixture(t)
+	ctx, file := t.Context(), f.getPath("file")
+	f.writeText("file", "1")
+	require.NoError(t, f.Remove(ctx, file))
+	f.writeText("file", "22")
+	f.writeText("file", "333")
+	revisions, err := f.History(ctx, file)
+	require.NoError(t, err)
+	var summaries []string
+	for _, revision := range revisions {
+		summaries = append(summaries, fmt.Sprint(revision.Status, " ", revision.Size))
+	}
+	require.Equal(t, []string{"deleted 1", "overwritten 2", "current 3"}, summaries)
+
+	require.NoError(t, getError(f.Restore(ctx, file, client.RestoreOptions{Revision: revisions[0].ID, Destination: f.getPath("old/file")})))
+	f.requireText("old/file", "1")
+	for _, expected := range []string{"22", "333"} {
+		require.NoError(t, getError(f.Restore(ctx, file, client.RestoreOptions{})))
+		f.requireText("file", expected)
+	}
+	require.ErrorIs(t, getError(f.Restore(ctx, file, client.RestoreOptions{Revision: "1.1"})), client.ErrNoRevision)
+	require.ErrorIs(t, getError(f.History(ctx, f.getPath("absent"))), fs.ErrNotExist)
+}
+
+func TestRestoreOfTree(t *testing.T) {
+	f := newFixture(t)
+	ctx := t.Context()
+	for _, name := range []string{"run/a/b/output", "run/a/log", "run/scratch"} {
+		f.writeText(name, name)
+	}
+	require.NoError(t, f.Remove(ctx, f.getPath("run/scratch")))
+	since := f.statPath("run").ModTime().Add(time.Nanosecond)
+	require.NoError(t, f.RemoveAll(ctx, f.getPath("run")))
+
+	require.NoError(t, getError(f.Restore(ctx, f.getPath("run/a/b/output"), client.RestoreOptions{Destination: f.getPath("output")})))
+	f.requireText("output", "run/a/b/output")
+	result, err := f.Restore(ctx, f.getPath("run"), client.RestoreOptions{Since: since})
+	require.NoError(t, err)
+	require.EqualValues(t, 2, result.FileCount)
+	f.requireText("run/a/b/output", "run/a/b/output")
+
+	// A directory that exists gets its deleted entries back, and keeps the others.
+	f.writeText("run/a/log", "newer")
+	require.NoError(t, f.RemoveAll(ctx, f.getPath("run/a/b")))
+	result, err = f.Restore(ctx, f.getPath("run"), client.RestoreOptions{})
+	require.NoError(t, err)
+	require.EqualValues(t, 1, result.FileCount)
+	f.requireText("run/a/b/output", "run/a/b/output")
+	f.requireText("run/a/log", "newer")
+}
+
+func TestPrivateTreeIsUnreadableThroughHistoryRestoreAndClone(t *testing.T) {
+	f := newFixture(t)
+	ctx, owner, other := t.Context(), f.WithUser(alice), f.WithUser(bob)
+	directory, secret, stolen := f.getPath("private"), f.getPath("private/secret"), f.getPath("stolen")
+	require.NoError(t, owner.Mkdir(ctx, directory, 0o700))
+	for _, contents := range []string{"first", "second"} {
+		require.NoError(t, owner.WriteFile(ctx, secret, []byte(contents), 0o644))
+	}
+	require.ErrorIs(t, getError(other.Clone(ctx, directory, f.getPath("cloned"))), fs.ErrPermission)
+	for range 2 {
+		require.ErrorIs(t, getError(other.History(ctx, secret)), fs.ErrPermission)
+		require.ErrorIs(t, getError(other.Restore(ctx, secret, client.RestoreOptions{Destination: stolen + "/secret"})), fs.ErrPermission)
+		require.ErrorIs(t, getError(other.Restore(ctx, directory, client.RestoreOptions{Destination: stolen})), fs.ErrPermission)
+		require.ErrorIs(t, getError(f.Stat(ctx, stolen+"/secret")), fs.ErrNotExist)
+		require.NoError(t, owner.RemoveAll(ctx, directory))
+	}
+	require.NoError(t, getError(owner.Restore(ctx, directory, client.RestoreOptions{})))
+	f.requireText("private/secret", "second")
+}
+
+func TestQuotaLimitsProject(t *testing.T) {
+	f := newFixture(t)
+	ctx, project := t.Context(), f.getPath("project")
+	f.writeText("project/a/existing", generateText(1000))
+	limit := client.QuotaAmount{Bytes: 4000, Files: 100}
+	require.NoError(t, f.SetQuota(ctx, project, limit))
+	quotas, err := f.ListQuotas(ctx)
+	require.NoError(t, err)
+	index := slices.IndexFunc(quotas, func(quota client.Quota) bool { return quota.Path == project })
+	require.GreaterOrEqual(t, index, 0)
+	require.Equal(t, limit, quotas[index].Limit)
+	require.Equal(t, client.QuotaAmount{Bytes: 1000, Files: 3}, quotas[index].Usage)
+
+	// The limit reaches the other shards in the background.
+	require.Eventually(t, func() bool {
+		err := f.WriteFile(ctx, project+"/a/large", []byte(generateText(5000)), 0o644)
+		return errors.Is(errors.Join(err, f.Remove(ctx, project+"/a/large")), syscall.EDQUOT)
+	}, 30*time.Second, 50*time.Millisecond)
+	require.ErrorIs(t, f.Rename(ctx, project+"/a", f.getPath("outside")), syscall.EXDEV)
+
+	require.NoError(t, f.RemoveQuota(ctx, project))
+	f.writeText("project/a/large", generateText(5000))
+	require.NoError(t, f.Rename(ctx, project+"/a", f.getPath("outside")))
+	require.ErrorIs(t, f.RemoveQuota(ctx, project), client.ErrNoQuota)
+}

@@ -1,0 +1,181 @@
+package model
+
+import (
+	"errors"
+	"io"
+	"os"
+	"slices"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/client"
+)
+
+const maxHandleCount = 8
+
+var openFlags = []int{
+	os.O_RDONLY,
+	os.O_RDWR,
+	os.O_RDWR | os.O_CREATE,
+	os.O_RDWR | os.O_CREATE | os.O_EXCL,
+	os.O_RDWR | os.O_CREATE | os.O_TRUNC,
+	os.O_WRONLY | os.O_CREATE | os.O_APPEND,
+}
+
+// handle is an open file and its model. It outlives renames, removals and saves
+// by other handles.
+type handle struct {
+	file  *client.File
+	owner *client.Client
+	node  *node
+	flags int
+	// contents is the version being read, the working copy, or the unsaved appends.
+	contents []byte
+	// isFollowing is set while an unused working copy stands for the newest version (F2).
+	isFollowing bool
+	isDirty     bool
+}
+
+func (h *handle) isAppending() bool { return h.flags&os.O_APPEND != 0 }
+
+func (h *handle) beginAccess() {
+	if h.isFollowing {
+		h.contents, h.isFollowing = h.node.contents, false
+	}
+}
+
+func (h *handle) saveContents() {
+	switch {
+	case h.isAppending():
+		h.node.contents, h.contents = slices.Concat(h.node.contents, h.contents), nil
+	case h.isDirty:
+		h.node.contents = h.contents
+	}
+	h.isDirty = false
+}
+
+func (r *run) openHandle() {
+	if len(r.handles) == maxHandleCount {
+		r.closeHandle()
+	}
+	path, permissions := r.choosePath(75), r.choosePermissions()
+	h := &handle{owner: r.client, flags: chooseElement(r, openFlags)}
+	if len(r.handles) > 0 && r.isChosen(30) {
+		path = chooseElement(r, r.handles).file.Name()
+	}
+	var expected errnos
+	var isCreated bool
+	if h.flags&os.O_CREATE != 0 {
+		h.node, isCreated, expected = r.tree.createFile(path, permissions, h.flags&os.O_EXCL != 0)
+	} else if h.node, expected = r.tree.resolveFile(path); h.node != nil && h.node.isDirectory() {
+		h.flags = os.O_RDWR // A directory can be opened for reading.
+	}
+	r.recordStep("open %q, flags %#o", path, h.flags)
+	var err error
+	if h.file, err = r.client.OpenFile(r.ctx, path, h.flags, permissions); !r.checkResult(err, expected) {
+		return
+	}
+	switch {
+	case h.flags == os.O_RDONLY:
+		h.contents = h.node.contents
+	case h.flags&os.O_TRUNC != 0:
+		h.isDirty = !isCreated
+	case !h.isAppending():
+		h.isFollowing = true
+	}
+	r.handles = append(r.handles, h)
+}
+
+// chooseHandle returns an open handle that satisfies isSuitable, or nil.
+func (r *run) chooseHandle(isSuitable func(*handle) bool) *handle {
+	suitable := slices.DeleteFunc(slices.Clone(r.handles), func(h *handle) bool { return !isSuitable(h) })
+	if len(suitable) == 0 {
+		return nil
+	}
+	h := chooseElement(r, suitable)
+	r.recordStep("handle %d of %q, flags %#o", slices.Index(r.handles, h), h.file.Name(), h.flags)
+	return h
+}
+
+func (r *run) changeHandle() {
+	h := r.chooseHandle(func(h *handle) bool { return h.flags != os.O_RDONLY })
+	if h == nil {
+		return
+	}
+	h.beginAccess()
+	offset := chooseElement(r, []int{len(h.contents), r.random.IntN(len(h.contents) + 1), r.chooseSize()})
+	var err error
+	switch {
+	case h.isAppending():
+		data := r.generateBytes()
+		r.recordStep("append %d bytes", len(data))
+		h.contents = slices.Concat(h.contents, data)
+		_, err = h.file.Write(data)
+	case r.isChosen(20):
+		r.recordStep("truncate to %d", offset)
+		h.contents, h.isDirty = resizeBytes(h.contents, offset), true
+		err = h.file.Truncate(int64(offset))
+	case r.isChosen(20):
+		r.copyRange(h, offset)
+	default:
+		data := r.generateBytes()
+		r.recordStep("write %d bytes at %d", len(data), offset)
+		h.contents, h.isDirty = overwriteBytes(h.contents, data, offset), true
+		_, err = h.file.WriteAt(data, int64(offset))
+	}
+	require.NoError(r, err)
+}
+
+func (r *run) copyRange(destination *handle, offset int) {
+	source := r.chooseHandle(func(h *handle) bool { return h != destination && h.owner == destination.owner && !h.isAppending() })
+	if source == nil {
+		r.checkHandleRange(destination, offset, 1)
+		return
+	}
+	source.beginAccess()
+	sourceOffset, length := r.random.IntN(len(source.contents)+1), r.chooseSize()
+	r.recordStep("copy %d bytes from %d to %d", length, sourceOffset, offset)
+	expected := sliceBytes(source.contents, sourceOffset, length)
+	count, err := destination.file.CopyRange(source.file, int64(sourceOffset), int64(offset), int64(length))
+	require.NoError(r, err)
+	require.EqualValues(r, len(expected), count)
+	destination.contents = overwriteBytes(destination.contents, expected, offset)
+	destination.isDirty = destination.isDirty || count > 0
+}
+
+func (r *run) readHandle() {
+	if h := r.chooseHandle(func(h *handle) bool { return !h.isAppending() }); h != nil {
+		h.beginAccess()
+		r.checkHandleRange(h, r.random.IntN(len(h.contents)+2), r.chooseSize())
+	}
+}
+
+func (r *run) checkHandleRange(h *handle, offset, length int) {
+	r.recordStep("read %d bytes at %d", length, offset)
+	buffer := make([]byte, length)
+	count, err := h.file.ReadAt(buffer, int64(offset))
+	if count == length || !errors.Is(err, io.EOF) {
+		require.NoError(r, err)
+	}
+	r.checkBytes(h.file.Name(), sliceBytes(h.contents, offset, length), buffer[:count])
+	info, err := h.file.Stat()
+	require.NoError(r, err)
+	require.EqualValues(r, len(h.contents), info.Size())
+}
+
+func (r *run) syncHandle() {
+	if h := r.chooseHandle(func(h *handle) bool { return h.flags != os.O_RDONLY }); h != nil {
+		r.recordStep("sync")
+		require.NoError(r, h.file.Sync())
+		h.saveContents()
+	}
+}
+
+func (r *run) closeHandle() {
+	if h := r.chooseHandle(func(*handle) bool { return true }); h != nil {
+		r.recordStep("close")
+		require.NoError(r, h.file.Close())
+		h.saveContents()
+		r.handles = slices.DeleteFunc(r.handles, func(other *handle) bool { return other == h })
+	}
+}
