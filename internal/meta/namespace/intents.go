@@ -30,8 +30,9 @@ func (e *execution) prepare(request *shardpb.PrepareRequest) error {
 			return nil
 		}
 		if refusal := asRefusal(err); refusal != nil {
-			prepared.Failure = shardpb.NewFailure(refusal)
-			return nil
+			// The decider relies on the earlier steps to choose the error, so they need their intents.
+			prepared.Failure, e.keepsTimestamps = shardpb.NewFailure(refusal), true
+			break
 		}
 		if err != nil {
 			return err
@@ -46,6 +47,9 @@ func (e *execution) prepare(request *shardpb.PrepareRequest) error {
 
 func (e *execution) placeIntents(intent *shardpb.IntentRecord) error {
 	for _, prepared := range intent.Steps {
+		if prepared.Failure != nil {
+			continue
+		}
 		inode, err := e.beginStep(prepared.Step, intent.Transaction)
 		if err != nil {
 			return err
@@ -94,7 +98,7 @@ func (e *execution) resolve(decision *shardpb.Decision) error {
 
 func (e *execution) finishIntent(intent *shardpb.IntentRecord, isCommitted bool) error {
 	for _, prepared := range intent.Steps {
-		if prepared.Step.GetCheckOwner() != 0 {
+		if prepared.Failure != nil || prepared.Step.GetCheckOwner() != 0 {
 			// It left no intent on its inode, which may have been reclaimed since.
 			continue
 		}

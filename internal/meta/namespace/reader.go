@@ -59,13 +59,18 @@ func (r Reader) IgnoreIntentsOf(inode base.Inode) Reader {
 	return r
 }
 
-func (r Reader) checkInodeIntents(inode *shardpb.InodeRecord) error {
-	pending := slices.Clip(inode.UnlinkIntents)
+func listInodeIntents(inode *shardpb.InodeRecord) []*shardpb.Transaction {
+	pending := slices.Concat(inode.UnlinkIntents, inode.LinkIntents)
 	for _, intent := range [...]*shardpb.Transaction{inode.MoveIntent, inode.RemoveIntent} {
 		if intent != nil {
 			pending = append(pending, intent)
 		}
 	}
+	return pending
+}
+
+func (r Reader) checkInodeIntents(inode *shardpb.InodeRecord) error {
+	pending := listInodeIntents(inode)
 	if len(pending) == 0 || getNumber(inode) == r.settledInode {
 		return nil
 	}

@@ -150,22 +150,30 @@ func (e *execution) finishReplaceEntry(
 	return writeRecord(e.batch, entryKey, &shardpb.EntryRecord{Entry: replace.NewEntry})
 }
 
-// beginLinkChange applies an increment, or announces a decrement.
+// getLinkIntents returns the inode's list of pending changes in the direction of delta.
+func getLinkIntents(inode *shardpb.InodeRecord, delta int) *[]*shardpb.Transaction {
+	if delta > 0 {
+		return &inode.LinkIntents
+	}
+	return &inode.UnlinkIntents
+}
+
+// beginLinkChange applies an increment, and only announces a decrement.
 func (e *execution) beginLinkChange(inode *shardpb.InodeRecord, delta int, intent *shardpb.Transaction) error {
+	if intents := getLinkIntents(inode, delta); delta != 0 && intent != nil {
+		*intents = append(*intents, intent)
+	}
 	if delta > 0 {
 		return e.setLinkCount(inode, inode.Attributes.LinkCount+1)
-	}
-	if delta < 0 && intent != nil {
-		inode.UnlinkIntents = append(inode.UnlinkIntents, intent)
 	}
 	return nil
 }
 
 // finishLinkChange reverts an aborted increment, or applies a committed decrement.
 func (e *execution) finishLinkChange(inode *shardpb.InodeRecord, delta int, intent *shardpb.Transaction, isCommitted bool) error {
-	if delta < 0 && intent != nil {
-		if index := slices.IndexFunc(inode.UnlinkIntents, intent.EqualVT); index >= 0 {
-			inode.UnlinkIntents = slices.Delete(inode.UnlinkIntents, index, index+1)
+	if intents := getLinkIntents(inode, delta); delta != 0 && intent != nil {
+		if index := slices.IndexFunc(*intents, intent.EqualVT); index >= 0 {
+			*intents = slices.Delete(*intents, index, index+1)
 		}
 	}
 	if (delta < 0 && isCommitted) || (delta > 0 && !isCommitted) {

@@ -38,8 +38,7 @@ func (e *execution) checkStep(step *shardpb.Step) (*namespacepb.Attributes, erro
 	case *shardpb.Step_AddLink:
 		err = checkAddLink(inode, action.AddLink)
 	case *shardpb.Step_RemoveLink:
-		// A coordinator with a stale view must not take the count below zero.
-		err = checkHasLink(inode)
+		err = checkRemoveLink(inode)
 	case *shardpb.Step_MoveDirectory:
 		err = e.checkDirectoryIsIdle(inode, namespacepb.AccessWrite)
 	case *shardpb.Step_RemoveDirectory:
@@ -104,16 +103,28 @@ func checkAddLink(inode *shardpb.InodeRecord, link *shardpb.AddLink) error {
 	return checkHasLink(inode)
 }
 
-// checkHasLink checks that the inode has a link that no transaction is removing.
-func checkHasLink(inode *shardpb.InodeRecord) error {
-	switch {
-	case int(inode.Attributes.LinkCount) > len(inode.UnlinkIntents):
-		return nil
-	case len(inode.UnlinkIntents) > 0:
-		return checkIntent(inode.UnlinkIntents[0])
-	default:
-		return fserr.FromErrno(syscall.ENOENT)
+// checkRemoveLink keeps the last link until pending links are decided. They
+// would otherwise revive the inode after its unlink had returned.
+func checkRemoveLink(inode *shardpb.InodeRecord) error {
+	if countStableLinks(inode) == 1 && len(inode.LinkIntents) > 0 {
+		return checkIntent(inode.LinkIntents[0])
 	}
+	return checkHasLink(inode)
+}
+
+// checkHasLink checks that the inode has a link however its intents are resolved.
+func checkHasLink(inode *shardpb.InodeRecord) error {
+	if countStableLinks(inode) > 0 {
+		return nil
+	}
+	if pending := listInodeIntents(inode); len(pending) > 0 {
+		return checkIntent(pending[0])
+	}
+	return fserr.FromErrno(syscall.ENOENT)
+}
+
+func countStableLinks(inode *shardpb.InodeRecord) int {
+	return int(inode.Attributes.LinkCount) - len(inode.LinkIntents) - len(inode.UnlinkIntents)
 }
 
 // checkDirectoryIsIdle checks that no transaction is moving or removing a directory.

@@ -159,10 +159,10 @@ func (c *coordinator) prepareSteps(ctx context.Context, steps []*shardpb.Step, e
 		c.request.GetRename().SourceHint = response.ActualEntry
 		return errNewHint
 	}
-	c.mutation.ExpectsRefusal = c.mutation.ExpectsRefusal || expectsRefusal || response.Index == 0
+	c.mutation.ExpectsRefusal = c.mutation.ExpectsRefusal || expectsRefusal
 	c.mutation.Intents = append(c.mutation.Intents, &shardpb.IntentID{Group: uint32(group), Index: response.Index})
 	for _, prepared := range response.Steps {
-		if move := prepared.Step.GetMoveDirectory(); move != nil && response.Index != 0 {
+		if move := prepared.Step.GetMoveDirectory(); move != nil && prepared.Failure == nil {
 			if prepared, err = c.checkMove(ctx, prepared, move); err != nil {
 				return err
 			}

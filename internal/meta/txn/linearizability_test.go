@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/anishathalye/porcupine"
-	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespacetest"
@@ -47,9 +46,25 @@ func TestNamespaceIsLinearizable(t *testing.T) {
 			}
 			w.Run()
 			w.CheckStructure()
-			require.True(t, porcupine.CheckOperations(namespaceModel, w.history), "the history is not linearizable")
+			w.checkHistory()
 		})
 	}
+}
+
+// checkHistory fails with the operations around the point where no linearization continues.
+func (w *workload) checkHistory() {
+	const contextCount = 6
+	result, info := porcupine.CheckOperationsVerbose(namespaceModel, w.history, 0)
+	if result == porcupine.Ok {
+		return
+	}
+	longest := slices.MaxFunc(info.PartialLinearizations()[0], func(a, b []int) int { return len(a) - len(b) })
+	for index := max(len(longest)-contextCount, 0); index < min(len(longest)+contextCount, len(w.history)); index++ {
+		operation := w.history[index]
+		w.T.Logf("linearized=%t [%d, %d] %s", slices.Contains(longest, index), operation.Call, operation.Return,
+			namespaceModel.DescribeOperation(operation.Input, operation.Output))
+	}
+	w.T.Fatal("the history is not linearizable")
 }
 
 func (w *workload) changeLeaders() {

@@ -33,6 +33,10 @@ type outcome struct {
 	listing []*namespacepb.DirectoryEntry
 }
 
+func (o outcome) String() string {
+	return fmt.Sprintf("error %v, entry {%v}, listing %v", o.err, o.entry, o.listing)
+}
+
 var namespaceModel = porcupine.Model{
 	Init: func() any { return tree{} },
 	Step: func(state, input, output any) (bool, any) {

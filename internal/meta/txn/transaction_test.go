@@ -131,6 +131,14 @@ func TestStatAfterRemoteUnlinkSeesLowerLinkCount(t *testing.T) {
 	require.Zero(t, f.GetAttributes(f.file).LinkCount)
 }
 
+func TestLastUnlinkWaitsForPendingLink(t *testing.T) {
+	f := newFixture(t)
+	commit := f.interruptCommit(&namespacepb.Link{Directory: f.destination, Name: []byte("file"), Entry: &namespacepb.Entry{Inode: f.file, Type: syscall.S_IFREG}})
+	require.Zero(t, f.Mutate(&namespacepb.Remove{Directory: f.source, Name: []byte("file")}).State.Attributes.LinkCount)
+	require.True(t, f.Shards[2].Apply(commit).MustRestart)
+	f.CheckStructure()
+}
+
 func TestRemoveIntentBlocksCreate(t *testing.T) {
 	f := newFixture(t)
 	commit := f.interruptCommit(&namespacepb.Remove{Directory: root, Name: []byte("destination"), IsDirectory: true})

@@ -430,8 +430,8 @@ func (x *ForgetDecisions) GetTransactions() []*Transaction {
 	return nil
 }
 
-// Prepare checks steps and, if all pass, places intents for them. It is
-// idempotent per (transaction, round).
+// Prepare places intents for the steps before the first that fails its check.
+// It is idempotent per (transaction, round).
 type PrepareRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Group       uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -530,7 +530,7 @@ func (x *PrepareRequest) GetExpectsRefusal() bool {
 
 type PrepareResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Of the intents. 0 if none was placed.
+	// Of the intents.
 	Index uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	// All steps, or those up to the first that failed.
 	Steps []*PreparedStep `protobuf:"bytes,2,rep,name=steps,proto3" json:"steps,omitempty"`

@@ -200,6 +200,8 @@ type InodeRecord struct {
 	UnlinkedIndex uint64 `protobuf:"varint,3,opt,name=unlinked_index,json=unlinkedIndex,proto3" json:"unlinked_index,omitempty"`
 	// Each of these transactions lowers the link count by one if it commits.
 	UnlinkIntents []*Transaction `protobuf:"bytes,4,rep,name=unlink_intents,json=unlinkIntents,proto3" json:"unlink_intents,omitempty"`
+	// Each of these has raised the link count, and lowers it again if it aborts.
+	LinkIntents []*Transaction `protobuf:"bytes,16,rep,name=link_intents,json=linkIntents,proto3" json:"link_intents,omitempty"`
 	// Regular files. newest is absent for version 0.
 	Newest      *VersionRecord `protobuf:"bytes,5,opt,name=newest,proto3" json:"newest,omitempty"`
 	LastVersion uint64         `protobuf:"varint,6,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
@@ -276,6 +278,13 @@ func (x *InodeRecord) GetUnlinkedIndex() uint64 {
 func (x *InodeRecord) GetUnlinkIntents() []*Transaction {
 	if x != nil {
 		return x.UnlinkIntents
+	}
+	return nil
+}
+
+func (x *InodeRecord) GetLinkIntents() []*Transaction {
+	if x != nil {
+		return x.LinkIntents
 	}
 	return nil
 }
@@ -1826,7 +1835,7 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\n" +
 	"used_bytes\x18\x02 \x01(\x03R\tusedBytes\x12\x1f\n" +
 	"\vused_inodes\x18\x03 \x01(\x03R\n" +
-	"usedInodes\"\x8d\x05\n" +
+	"usedInodes\"\xcb\x05\n" +
 	"\vInodeRecord\x12<\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x1c.vulcan.namespace.AttributesR\n" +
@@ -1834,7 +1843,8 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\n" +
 	"hold_count\x18\x02 \x01(\rR\tholdCount\x12%\n" +
 	"\x0eunlinked_index\x18\x03 \x01(\x04R\runlinkedIndex\x12@\n" +
-	"\x0eunlink_intents\x18\x04 \x03(\v2\x19.vulcan.shard.TransactionR\runlinkIntents\x123\n" +
+	"\x0eunlink_intents\x18\x04 \x03(\v2\x19.vulcan.shard.TransactionR\runlinkIntents\x12<\n" +
+	"\flink_intents\x18\x10 \x03(\v2\x19.vulcan.shard.TransactionR\vlinkIntents\x123\n" +
 	"\x06newest\x18\x05 \x01(\v2\x1b.vulcan.shard.VersionRecordR\x06newest\x12!\n" +
 	"\flast_version\x18\x06 \x01(\x04R\vlastVersion\x12\x1b\n" +
 	"\tlast_page\x18\a \x01(\x04R\blastPage\x122\n" +
@@ -2004,37 +2014,38 @@ var file_shardpb_records_proto_goTypes = []any{
 var file_shardpb_records_proto_depIdxs = []int32{
 	24, // 0: vulcan.shard.InodeRecord.attributes:type_name -> vulcan.namespace.Attributes
 	14, // 1: vulcan.shard.InodeRecord.unlink_intents:type_name -> vulcan.shard.Transaction
-	3,  // 2: vulcan.shard.InodeRecord.newest:type_name -> vulcan.shard.VersionRecord
-	14, // 3: vulcan.shard.InodeRecord.move_intent:type_name -> vulcan.shard.Transaction
-	14, // 4: vulcan.shard.InodeRecord.remove_intent:type_name -> vulcan.shard.Transaction
-	4,  // 5: vulcan.shard.VersionRecord.root:type_name -> vulcan.shard.Page
-	25, // 6: vulcan.shard.Page.extents:type_name -> vulcan.namespace.Extent
-	5,  // 7: vulcan.shard.Page.children:type_name -> vulcan.shard.PageReference
-	26, // 8: vulcan.shard.EntryRecord.entry:type_name -> vulcan.namespace.Entry
-	14, // 9: vulcan.shard.EntryRecord.intent:type_name -> vulcan.shard.Transaction
-	27, // 10: vulcan.shard.ChannelRecord.response:type_name -> vulcan.namespace.MutateResponse
-	8,  // 11: vulcan.shard.ChannelRecord.failure:type_name -> vulcan.shard.Failure
-	11, // 12: vulcan.shard.LockRecord.ranges:type_name -> vulcan.shard.LockRange
-	13, // 13: vulcan.shard.RetirementRecord.items:type_name -> vulcan.shard.RetiredItem
-	16, // 14: vulcan.shard.Step.replace_entry:type_name -> vulcan.shard.ReplaceEntry
-	17, // 15: vulcan.shard.Step.create_inode:type_name -> vulcan.shard.CreateInode
-	18, // 16: vulcan.shard.Step.add_link:type_name -> vulcan.shard.AddLink
-	19, // 17: vulcan.shard.Step.move_directory:type_name -> vulcan.shard.MoveDirectory
-	26, // 18: vulcan.shard.ReplaceEntry.old_entry:type_name -> vulcan.namespace.Entry
-	26, // 19: vulcan.shard.ReplaceEntry.new_entry:type_name -> vulcan.namespace.Entry
-	26, // 20: vulcan.shard.AddLink.entry:type_name -> vulcan.namespace.Entry
-	15, // 21: vulcan.shard.PreparedStep.step:type_name -> vulcan.shard.Step
-	28, // 22: vulcan.shard.PreparedStep.state:type_name -> vulcan.namespace.InodeState
-	8,  // 23: vulcan.shard.PreparedStep.failure:type_name -> vulcan.shard.Failure
-	14, // 24: vulcan.shard.IntentRecord.transaction:type_name -> vulcan.shard.Transaction
-	20, // 25: vulcan.shard.IntentRecord.steps:type_name -> vulcan.shard.PreparedStep
-	14, // 26: vulcan.shard.Decision.transaction:type_name -> vulcan.shard.Transaction
-	22, // 27: vulcan.shard.Decision.committed:type_name -> vulcan.shard.IntentID
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	14, // 2: vulcan.shard.InodeRecord.link_intents:type_name -> vulcan.shard.Transaction
+	3,  // 3: vulcan.shard.InodeRecord.newest:type_name -> vulcan.shard.VersionRecord
+	14, // 4: vulcan.shard.InodeRecord.move_intent:type_name -> vulcan.shard.Transaction
+	14, // 5: vulcan.shard.InodeRecord.remove_intent:type_name -> vulcan.shard.Transaction
+	4,  // 6: vulcan.shard.VersionRecord.root:type_name -> vulcan.shard.Page
+	25, // 7: vulcan.shard.Page.extents:type_name -> vulcan.namespace.Extent
+	5,  // 8: vulcan.shard.Page.children:type_name -> vulcan.shard.PageReference
+	26, // 9: vulcan.shard.EntryRecord.entry:type_name -> vulcan.namespace.Entry
+	14, // 10: vulcan.shard.EntryRecord.intent:type_name -> vulcan.shard.Transaction
+	27, // 11: vulcan.shard.ChannelRecord.response:type_name -> vulcan.namespace.MutateResponse
+	8,  // 12: vulcan.shard.ChannelRecord.failure:type_name -> vulcan.shard.Failure
+	11, // 13: vulcan.shard.LockRecord.ranges:type_name -> vulcan.shard.LockRange
+	13, // 14: vulcan.shard.RetirementRecord.items:type_name -> vulcan.shard.RetiredItem
+	16, // 15: vulcan.shard.Step.replace_entry:type_name -> vulcan.shard.ReplaceEntry
+	17, // 16: vulcan.shard.Step.create_inode:type_name -> vulcan.shard.CreateInode
+	18, // 17: vulcan.shard.Step.add_link:type_name -> vulcan.shard.AddLink
+	19, // 18: vulcan.shard.Step.move_directory:type_name -> vulcan.shard.MoveDirectory
+	26, // 19: vulcan.shard.ReplaceEntry.old_entry:type_name -> vulcan.namespace.Entry
+	26, // 20: vulcan.shard.ReplaceEntry.new_entry:type_name -> vulcan.namespace.Entry
+	26, // 21: vulcan.shard.AddLink.entry:type_name -> vulcan.namespace.Entry
+	15, // 22: vulcan.shard.PreparedStep.step:type_name -> vulcan.shard.Step
+	28, // 23: vulcan.shard.PreparedStep.state:type_name -> vulcan.namespace.InodeState
+	8,  // 24: vulcan.shard.PreparedStep.failure:type_name -> vulcan.shard.Failure
+	14, // 25: vulcan.shard.IntentRecord.transaction:type_name -> vulcan.shard.Transaction
+	20, // 26: vulcan.shard.IntentRecord.steps:type_name -> vulcan.shard.PreparedStep
+	14, // 27: vulcan.shard.Decision.transaction:type_name -> vulcan.shard.Transaction
+	22, // 28: vulcan.shard.Decision.committed:type_name -> vulcan.shard.IntentID
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_shardpb_records_proto_init() }

@@ -93,6 +93,13 @@ func (m *InodeRecord) CloneVT() *InodeRecord {
 		}
 		r.UnlinkIntents = tmpContainer
 	}
+	if rhs := m.LinkIntents; rhs != nil {
+		tmpContainer := make([]*Transaction, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.LinkIntents = tmpContainer
+	}
 	if rhs := m.SymlinkTarget; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -761,6 +768,23 @@ func (this *InodeRecord) EqualVT(that *InodeRecord) bool {
 	}
 	if !this.RemoveIntent.EqualVT(that.RemoveIntent) {
 		return false
+	}
+	if len(this.LinkIntents) != len(that.LinkIntents) {
+		return false
+	}
+	for i, vx := range this.LinkIntents {
+		vy := that.LinkIntents[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Transaction{}
+			}
+			if q == nil {
+				q = &Transaction{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1709,6 +1733,20 @@ func (m *InodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.LinkIntents) > 0 {
+		for iNdEx := len(m.LinkIntents) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.LinkIntents[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0x82
+		}
 	}
 	if m.RemoveIntent != nil {
 		size, err := m.RemoveIntent.MarshalToSizedBufferVT(dAtA[:i])
@@ -3219,6 +3257,12 @@ func (m *InodeRecord) SizeVT() (n int) {
 		l = m.RemoveIntent.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.LinkIntents) > 0 {
+		for _, e := range m.LinkIntents {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4483,6 +4527,40 @@ func (m *InodeRecord) UnmarshalVT(dAtA []byte) error {
 				m.RemoveIntent = &Transaction{}
 			}
 			if err := m.RemoveIntent.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkIntents", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LinkIntents = append(m.LinkIntents, &Transaction{})
+			if err := m.LinkIntents[len(m.LinkIntents)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
