@@ -1,12 +1,16 @@
 package main
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/vulcan-fs/vulcan/internal/bench"
+	"github.com/vulcan-fs/vulcan/internal/controlclient"
 )
 
 func init() {
@@ -16,6 +20,7 @@ func init() {
 func newBenchCommand(global *globalOptions) *cobra.Command {
 	var options bench.Options
 	var showCalls bool
+	var retention time.Duration
 	command := &cobra.Command{
 		Use:   "bench WORKLOAD --mounts M1,M2,...",
 		Short: "Measure a file system with a verified workload",
@@ -31,6 +36,7 @@ Workloads:
   churn       uploads, rewrites and deletions that race garbage collection
   peak        open loop at production ratios (parts: metadata, write, read)
 
+With --config, hotfile and churn also report on Vulcan's storage nodes.
 Several machines share a run if each gets the same options, --seed and
 --worker-count, and its own --worker-index.`,
 		Example: `  vulcan bench wave --mounts "$(vulcan cluster up --dir /var/tmp/vulcan | tail -n 1)"
@@ -39,21 +45,16 @@ Several machines share a run if each gets the same options, --seed and
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
 		ValidArgs: bench.ListWorkloads(),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			report, err := bench.Run(command.Context(), arguments[0], options)
-			if err != nil {
-				return err
+			if global.configPath == "" {
+				return runBench(command.Context(), global, arguments[0], options, showCalls)
 			}
-			err = global.printResult(report, func(output io.Writer) {
-				report.WriteText(output)
-				if showCalls {
-					fmt.Fprintln(output)
-					report.WriteCalls(output)
+			return global.useControlClient(func(client *controlclient.Client) error {
+				options.Storage = &bench.StorageObserver{Control: client}
+				if command.Flags().Changed("retention") {
+					options.Storage.Retention = &retention
 				}
+				return runBench(command.Context(), global, arguments[0], options, showCalls)
 			})
-			if err != nil {
-				return err
-			}
-			return report.Err()
 		},
 	}
 	flags := command.Flags()
@@ -64,6 +65,7 @@ Several machines share a run if each gets the same options, --seed and
 	flags.IntVar(&options.JobsPerMount, "jobs-per-mount", 0, "wave, ops: concurrent jobs on each mount (default 16, 8)")
 	flags.IntVar(&options.StorageNodeCount, "storage-nodes", 6, "churn, peak: storage node count that sizes the load")
 	flags.DurationVar(&options.Duration, "duration", 0, "churn, peak: time under load (default 30s, 10s)")
+	flags.DurationVar(&retention, "retention", 0, "churn with --config: as in 'gc run', for the whole cluster (default: its meta.retention)")
 	flags.StringSliceVar(&options.Parts, "parts", nil, "ops, hotdir, peak: run only these `parts`")
 	flags.BoolVar(&options.KeepFiles, "keep", false, "keep the run's files")
 	flags.BoolVar(&showCalls, "calls", false, "also print the latency of each kind of system call")
@@ -71,4 +73,28 @@ Several machines share a run if each gets the same options, --seed and
 	flags.IntVar(&options.WorkerCount, "worker-count", 1, "number of machines that share the run")
 	_ = command.MarkFlagRequired("mounts") // The flag exists.
 	return command
+}
+
+// runBench runs a workload with a progress bar, and prints its report.
+func runBench(ctx context.Context, global *globalOptions, workload string, options bench.Options, showCalls bool) error {
+	bar := newProgressBar("", -1)
+	options.Progress = func(progress bench.Progress) {
+		if progress.Done == 0 {
+			_ = bar.Clear()
+			bar = newProgressBar(progress.Stage, int64(cmp.Or(progress.Total, -1)))
+		}
+		_ = bar.Set(progress.Done)
+	}
+	report, err := bench.Run(ctx, workload, options)
+	if _ = bar.Clear(); err != nil {
+		return err
+	}
+	err = global.printResult(report, func(output io.Writer) {
+		report.WriteText(output)
+		if showCalls {
+			fmt.Fprintln(output)
+			report.WriteCalls(output)
+		}
+	})
+	return cmp.Or(err, report.Err())
 }

@@ -37,27 +37,8 @@ func newDemoCommand(options *globalOptions) *cobra.Command {
 			fmt.Fprintf(os.Stderr, "Starting %d metadata nodes, %d storage nodes and %d mounts for a wave of %d jobs.\n",
 				demoSpec.Meta.Count, demoSpec.Storage.Count, demoSpec.Mount.Count, demoJobCount)
 			return localcluster.RunTemporary(command.Context(), os.TempDir(), demoSpec, func(cluster *localcluster.Cluster) error {
-				bar := newProgressBar("", -1)
-				report, err := bench.Run(command.Context(), "wave", bench.Options{
-					Mounts:   cluster.ListMountPaths(cluster.Nodes),
-					Scale:    demoScale,
-					JobCount: demoJobCount,
-					Progress: func(progress bench.Progress) {
-						if progress.Done == 0 {
-							_ = bar.Clear()
-							bar = newProgressBar(progress.Stage, int64(progress.Total))
-						}
-						_ = bar.Set(progress.Done)
-					},
-				})
-				_ = bar.Clear()
-				if err != nil {
-					return err
-				}
-				if err := options.printResult(report, report.WriteText); err != nil {
-					return err
-				}
-				return report.Err()
+				wave := bench.Options{Mounts: cluster.ListMountPaths(cluster.Nodes), Scale: demoScale, JobCount: demoJobCount}
+				return runBench(command.Context(), options, "wave", wave, false)
 			})
 		},
 	}

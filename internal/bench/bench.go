@@ -51,8 +51,8 @@ type Options struct {
 	WorkerIndex, WorkerCount int
 	// Progress receives this worker's progress. Calls are never concurrent.
 	Progress func(Progress)
-	// Storage adds the figures that POSIX calls cannot observe. Only worker 0 uses it.
-	Storage StorageObserver
+	// Storage is optional. Only worker 0 uses it.
+	Storage *StorageObserver
 }
 
 // Progress is the state of one stage: "set-up", "verify", "clean-up" or the name of a
@@ -60,22 +60,6 @@ type Options struct {
 type Progress struct {
 	Stage       string
 	Done, Total int
-}
-
-// StorageObserver reports on the storage nodes of a Vulcan cluster.
-type StorageObserver interface {
-	// GetUsage returns the counters of each storage node, by node name.
-	GetUsage(ctx context.Context) (map[string]StorageUsage, error)
-	// CollectGarbage returns when what was garbage at the call is reclaimed.
-	CollectGarbage(ctx context.Context) error
-}
-
-// StorageUsage holds the counters of one storage node.
-type StorageUsage struct {
-	// ServedBytes is the total that the node has sent to readers.
-	ServedBytes uint64
-	// UsedBytes is the disk space that its blocks occupy.
-	UsedBytes uint64
 }
 
 type workload struct {

@@ -84,21 +84,6 @@ func runChurn(r *runner) error {
 	)
 }
 
-// collectGarbage returns the disk use of the storage nodes after a full collection.
-func (c *churn) collectGarbage() (usedBytes float64, err error) {
-	if !c.observesStorage() {
-		return 0, nil
-	}
-	if err := c.options.Storage.CollectGarbage(c.ctx); err != nil {
-		return 0, fmt.Errorf("collect garbage: %w", err)
-	}
-	nodes, err := c.getStorageUsage()
-	for _, usage := range nodes {
-		usedBytes += float64(usage.UsedBytes)
-	}
-	return usedBytes, err
-}
-
 func (c *churn) runUploader(p *phase, client *client, index int) error {
 	u := &uploader{churn: c, index: index, client: client, random: c.newRandom(fmt.Sprint("uploader", index)), saved: map[string]file{}}
 	c.uploaders[index] = u

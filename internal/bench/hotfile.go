@@ -1,7 +1,5 @@
 package bench
 
-import "fmt"
-
 const hotFileSize = 256 * mebibyte
 
 // runHotFile times one cold reader alone, and then all mounts on a second reference.
@@ -9,16 +7,16 @@ const hotFileSize = 256 * mebibyte
 func runHotFile(r *runner) error {
 	size := scaleSize(hotFileSize, r.options.Scale)
 	alone, hot := r.newFile("alone.idx", size), r.newFile("hot.idx", size)
-	var before, after map[string]StorageUsage
+	var before, after storageUsage
 	r.summarize = func(report *Report) {
 		report.setRatio("time_over_one_reader", report.GetPhase("all_readers").Seconds, report.GetPhase("one_reader").Seconds)
 		var total, busiest float64
-		for name, usage := range after {
-			served := float64(usage.ServedBytes - before[name].ServedBytes)
+		for name, servedBytes := range after.servedBytes {
+			served := float64(servedBytes - before.servedBytes[name])
 			total, busiest = total+served, max(busiest, served)
 		}
-		report.setRatio("busiest_storage_node_over_mean", busiest*float64(len(after)), total)
-		if len(after) > 0 {
+		report.setRatio("busiest_storage_node_over_mean", busiest*float64(len(after.servedBytes)), total)
+		if r.observesStorage() {
 			report.setRatio("storage_bytes_over_read_bytes", total, float64(size)*float64(r.mountCount))
 		}
 	}
@@ -35,20 +33,4 @@ func runHotFile(r *runner) error {
 		func() error { return measureReaders("all_readers", hot, r.mountCount) },
 		func() (err error) { after, err = r.getStorageUsage(); return err },
 	)
-}
-
-func (r *runner) observesStorage() bool {
-	return r.options.Storage != nil && r.isCoordinator()
-}
-
-// getStorageUsage returns nothing on a worker that does not observe the storage nodes.
-func (r *runner) getStorageUsage() (map[string]StorageUsage, error) {
-	if !r.observesStorage() {
-		return nil, nil
-	}
-	usage, err := r.options.Storage.GetUsage(r.ctx)
-	if err != nil {
-		return nil, fmt.Errorf("read the counters of the storage nodes: %w", err)
-	}
-	return usage, nil
 }

@@ -89,9 +89,9 @@ func (s *session) runChurn() error {
 			func() error { return testbed.Sleep(s.ctx, s.options.Duration/4) },
 			func() error { return s.Pause(paused) },
 			func() error { return testbed.Sleep(s.ctx, 2*sessionTimeout) },
-			func() error { return s.Resume(paused) },
+			s.Resume,
 		)
-	}, s.MountPaths, "churn", "--duration", s.options.Duration.String(), "--storage-nodes", fmt.Sprint(len(s.Storage)))
+	}, s.MountPaths, "churn", "--config", s.GetAdminConfigPath(), "--duration", s.options.Duration.String(), "--storage-nodes", fmt.Sprint(len(s.Storage)))
 	if err != nil {
 		return err
 	}

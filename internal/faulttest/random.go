@@ -30,7 +30,7 @@ func (s *session) runRandomFaults() error {
 	names := selectFaults(s.options.Faults)
 	faultErr := s.injectFaults(names)
 	// The history up to a failure to recover may explain it, so it is checked either way.
-	faultErr = errors.Join(faultErr, s.Heal(), s.Resume(s.Nodes), stopRecorder())
+	faultErr = errors.Join(faultErr, s.Heal(), s.Resume(), stopRecorder())
 	paths := []string{recordPath}
 	if faultErr == nil {
 		faultErr = runSteps(s.restartMounts, func() error {
@@ -116,7 +116,7 @@ func (s *session) injectFault(name string) error {
 		pause,
 		s.CheckLogs,
 		s.Heal,
-		func() error { return s.Resume(s.Nodes) },
+		s.Resume,
 		func() error { return s.StartStoppedNodes(s.ctx) },
 		func() error {
 			if faults[name].losesCopies {

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -33,6 +34,7 @@ func (node *Node) buildReport() *controlpb.StorageReport {
 		SweptEpoch:      lastSweep.epoch,
 		SweptBlockCount: lastSweep.blockCount,
 		SweptBytes:      lastSweep.byteCount,
+		ServedBytes:     node.metrics.getBytes.Load(),
 	}
 	if err != nil {
 		report.Problem = err.Error()
@@ -60,9 +62,11 @@ func (node *Node) recordWriteFailure(ctx context.Context, err error) {
 const metricPrefix = "vulcan_storage_"
 
 type metrics struct {
-	putBytes, getBytes, corruptBlocks, sweptBlocks, sweptBytes prometheus.Counter
-	putSeconds, getSeconds                                     prometheus.Histogram
-	failedWrites                                               *prometheus.CounterVec
+	getBytes atomic.Uint64 // Heartbeats report it too.
+
+	putBytes, corruptBlocks, sweptBlocks, sweptBytes prometheus.Counter
+	putSeconds, getSeconds                           prometheus.Histogram
+	failedWrites                                     *prometheus.CounterVec
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -77,7 +81,6 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	}
 	return &metrics{
 		putBytes:      newCounter("put_bytes_total", "Bytes of acknowledged puts."),
-		getBytes:      newCounter("get_bytes_total", "Bytes served to clients and peers."),
 		corruptBlocks: newCounter("corrupt_blocks_total", "Copies that failed verification."),
 		sweptBlocks:   newCounter("swept_blocks_total", "Blocks deleted as garbage."),
 		sweptBytes:    newCounter("swept_bytes_total", "Bytes of the blocks deleted as garbage."),
@@ -105,6 +108,9 @@ func (node *Node) registerGauges() {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: metricPrefix + "degraded_blocks", Help: "Blocks known to lack a good copy on an owner.",
 	}, func() float64 { return float64(node.buildReport().DegradedBlockCount) })
+	factory.NewCounterFunc(prometheus.CounterOpts{
+		Name: metricPrefix + "get_bytes_total", Help: "Bytes served to clients and peers.",
+	}, func() float64 { return float64(node.metrics.getBytes.Load()) })
 	factory.NewCounterFunc(prometheus.CounterOpts{
 		Name: metricPrefix + "index_rebuilds_total", Help: "Rebuilds of the block index from the segments.",
 	}, func() float64 { return float64(node.store.GetRebuildCount()) })

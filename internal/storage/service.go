@@ -157,7 +157,7 @@ func (node *Node) handleGet(ctx context.Context, request *storagepb.GetRequest, 
 	if err != nil {
 		return nil, nil, err
 	}
-	node.metrics.getBytes.Add(float64(len(payload)))
+	node.metrics.getBytes.Add(uint64(len(payload)))
 	node.metrics.getSeconds.Observe(time.Since(startTime).Seconds())
 	return &storagepb.GetResponse{Load: uint32(load), MapVersion: node.getMapVersion()}, payload, nil
 }

@@ -54,6 +54,7 @@ type Testbed struct {
 	MountPaths            []string
 
 	logger *slog.Logger
+	paused []Node
 	// undoNetworkFaults holds the commands that Heal runs.
 	undoNetworkFaults [][]string
 }
@@ -140,12 +141,16 @@ func (t *Testbed) Kill(nodes []Node) error {
 // Pause stops nodes with SIGSTOP until Resume.
 func (t *Testbed) Pause(nodes []Node) error {
 	t.logger.Info("pause", "nodes", listNames(nodes))
+	t.paused = append(t.paused, nodes...)
 	return forEach(nodes, func(node Node) error { return t.SignalNode(node, syscall.SIGSTOP) })
 }
 
-// Resume continues paused nodes.
-func (t *Testbed) Resume(nodes []Node) error {
-	t.logger.Info("resume", "nodes", listNames(nodes))
+// Resume continues the paused nodes.
+func (t *Testbed) Resume() error {
+	nodes := t.paused
+	if t.paused = nil; len(nodes) > 0 {
+		t.logger.Info("resume", "nodes", listNames(nodes))
+	}
 	return forEach(nodes, func(node Node) error { return t.SignalNode(node, syscall.SIGCONT) })
 }
 

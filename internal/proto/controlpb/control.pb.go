@@ -598,7 +598,9 @@ type StorageReport struct {
 	SweptBlockCount uint64 `protobuf:"varint,8,opt,name=swept_block_count,json=sweptBlockCount,proto3" json:"swept_block_count,omitempty"`
 	SweptBytes      uint64 `protobuf:"varint,9,opt,name=swept_bytes,json=sweptBytes,proto3" json:"swept_bytes,omitempty"`
 	// A condition that needs an operator, such as a failed fsync. Usually empty.
-	Problem       string `protobuf:"bytes,10,opt,name=problem,proto3" json:"problem,omitempty"`
+	Problem string `protobuf:"bytes,10,opt,name=problem,proto3" json:"problem,omitempty"`
+	// Bytes sent to readers since the process started.
+	ServedBytes   uint64 `protobuf:"varint,11,opt,name=served_bytes,json=servedBytes,proto3" json:"served_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -701,6 +703,13 @@ func (x *StorageReport) GetProblem() string {
 		return x.Problem
 	}
 	return ""
+}
+
+func (x *StorageReport) GetServedBytes() uint64 {
+	if x != nil {
+		return x.ServedBytes
+	}
+	return 0
 }
 
 // HeartbeatRequest is a long poll: the leader answers when it has a newer map
@@ -1174,7 +1183,7 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"cluster_id\x18\x05 \x01(\tR\tclusterId\"`\n" +
 	"\x17RegisterStorageResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12,\n" +
-	"\x03map\x18\x02 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\"\xfe\x02\n" +
+	"\x03map\x18\x02 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\"\xa1\x03\n" +
 	"\rStorageReport\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
 	"\n" +
@@ -1190,7 +1199,8 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\vswept_bytes\x18\t \x01(\x04R\n" +
 	"sweptBytes\x12\x18\n" +
 	"\aproblem\x18\n" +
-	" \x01(\tR\aproblem\"\xff\x01\n" +
+	" \x01(\tR\aproblem\x12!\n" +
+	"\fserved_bytes\x18\v \x01(\x04R\vservedBytes\"\xff\x01\n" +
 	"\x10HeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x125\n" +
 	"\x06report\x18\x02 \x01(\v2\x1d.vulcan.control.StorageReportR\x06report\x12*\n" +

@@ -218,6 +218,7 @@ func (m *StorageReport) CloneVT() *StorageReport {
 	r.SweptBlockCount = m.SweptBlockCount
 	r.SweptBytes = m.SweptBytes
 	r.Problem = m.Problem
+	r.ServedBytes = m.ServedBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -627,6 +628,9 @@ func (this *StorageReport) EqualVT(that *StorageReport) bool {
 		return false
 	}
 	if this.Problem != that.Problem {
+		return false
+	}
+	if this.ServedBytes != that.ServedBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1342,6 +1346,11 @@ func (m *StorageReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ServedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ServedBytes))
+		i--
+		dAtA[i] = 0x58
+	}
 	if len(m.Problem) > 0 {
 		i -= len(m.Problem)
 		copy(dAtA[i:], m.Problem)
@@ -1998,6 +2007,9 @@ func (m *StorageReport) SizeVT() (n int) {
 	l = len(m.Problem)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ServedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ServedBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3443,6 +3455,25 @@ func (m *StorageReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Problem = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServedBytes", wireType)
+			}
+			m.ServedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ServedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
