@@ -26,6 +26,7 @@ type Scenario struct {
 // Scenarios lists every scenario.
 var Scenarios = []Scenario{
 	{"raft", runRaftScenario},
+	{"gc", runGCScenario},
 }
 
 // Report describes a run.

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/core"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/statestore"
@@ -47,6 +48,20 @@ func (r *Replica) ProposeInTerm(_ context.Context, term uint64, command []byte) 
 func (r *Replica) ReadIndex(context.Context) (uint64, error) {
 	result := r.runRequest(func(w waiter) { r.host.core.ReadIndex(r.Group, w) })
 	return result.term, result.err
+}
+
+// ConfirmTerm is ReadIndex, but fails unless this node leads in the given term.
+func (r *Replica) ConfirmTerm(ctx context.Context, term uint64) error {
+	confirmedTerm, err := r.ReadIndex(ctx)
+	if err == nil && confirmedTerm != term {
+		return r.NewNotLeaderError()
+	}
+	return err
+}
+
+// NewNotLeaderError returns an error that redirects to the leader, if it is known.
+func (r *Replica) NewNotLeaderError() error {
+	return &fserr.Error{Kind: fserr.NotLeader, Redirect: r.status.Leader.Address}
 }
 
 type outcome struct {

@@ -1,0 +1,59 @@
+package control
+
+import (
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
+)
+
+// SteppedState is the control group's state machine without its service, for a
+// simulator that supplies the time and the concurrency.
+type SteppedState struct{ *state }
+
+// NewSteppedState returns a multiraft.StateMachine.
+func NewSteppedState() SteppedState {
+	return SteppedState{&state{observeMap: func(*controlpb.ClusterMap) {}}}
+}
+
+// GetEpoch returns the epoch that sessions learn.
+func (s SteppedState) GetEpoch() base.Epoch { return s.view.Load().epoch }
+
+// GetCycle returns the last completed GC cycle, or nil.
+func (s SteppedState) GetCycle() *controlpb.GCCycle { return s.view.Load().cycle }
+
+// IsSessionLive reports whether a session is open and has not ended.
+func (s SteppedState) IsSessionLive(id base.SessionID) bool {
+	_, isLive := s.getLiveSessionName(id)
+	return isLive
+}
+
+// ListEndedSessions returns the sessions whose end some shard may not have
+// logged, and an id below which all shards have logged every end.
+func (s SteppedState) ListEndedSessions() (ended []uint64, forgottenBelow base.SessionID) {
+	return s.listEndedSessions()
+}
+
+// SteppedLeader makes a leader's decisions about sessions during one term.
+type SteppedLeader struct{ leader *leader }
+
+// BeginTerm returns a leader to which no session has reported.
+func (s SteppedState) BeginTerm() SteppedLeader {
+	return SteppedLeader{&leader{state: s.state, sessions: newSessionTracker()}}
+}
+
+// RecordRenewal records a session's report at the leader's time now.
+func (l SteppedLeader) RecordRenewal(id base.SessionID, oldestEpoch base.Epoch, now time.Duration) {
+	l.leader.sessions.recordRenewal(id, oldestEpoch, now)
+}
+
+// FindExpiredSessions returns the sessions to end at the leader's time now.
+func (l SteppedLeader) FindExpiredSessions(now, timeout time.Duration) []uint64 {
+	return l.leader.sessions.findExpired(l.leader.state.listLiveSessions(), l.leader.GetEpoch(), now, timeout)
+}
+
+// ComputeHorizon returns the lowest epoch of any live session (G4).
+func (l SteppedLeader) ComputeHorizon() base.Epoch {
+	horizon, _ := l.leader.computeHorizon()
+	return horizon
+}
