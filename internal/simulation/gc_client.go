@@ -16,6 +16,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/simulation/world"
+	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
 )
 
 const channelCount = 2
@@ -217,7 +218,7 @@ func (o *gcOperation) putBlock(hash block.Hash, data []byte) base.Epoch {
 	for len(candidates) > storageNodeCount-copyCount {
 		node := candidates[0]
 		candidates = candidates[1:]
-		stamp, err := world.Call(s.world, node, 200*time.Millisecond, func() (base.Epoch, error) { return node.store.Put(hash, data, o.epoch) })
+		stamp, err := world.Call(s.world, node, 200*time.Millisecond, func() (base.Epoch, error) { return node.store.Put(hash, data, o.epoch, blockstore.KeepCached) })
 		if err != nil {
 			candidates = append(candidates, node)
 			s.world.Sleep(20 * time.Millisecond)

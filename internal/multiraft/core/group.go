@@ -114,7 +114,7 @@ func (g *group) createReplica(id uint64, entries []*multiraftpb.Entry) {
 	log.appendEntries(entries)
 	last := log.getLast()
 	g.replica = newReplica(g, id, hardState{term: last.term, commit: last.index}, log, statestore.AppliedState{})
-	g.replica.isVerified, g.isRemoved = true, false
+	g.replica.isVerified, g.replica.isTrusted, g.isRemoved = true, true, false
 	g.replica.logUpdate(entries, true)
 	g.scheduleKeyDeletion()
 }

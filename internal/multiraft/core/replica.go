@@ -73,6 +73,9 @@ type replica struct {
 	isCopied   bool
 	isVerified bool
 	floor      *voteFloor
+	// isTrusted is true if a later report that the disk was out of date cannot
+	// concern this replica: it is new, or its floor covers all of its peers.
+	isTrusted bool
 	// firstProbeTick and probeTick are the first and last tick with probes.
 	firstProbeTick, probeTick uint64
 }

@@ -1,6 +1,8 @@
 package core
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
@@ -122,6 +124,7 @@ func (node *Node) answerProbe(envelope *multiraftpb.Envelope) {
 		}
 		reply.Positions = append(reply.Positions, &multiraftpb.ReplicaPosition{
 			Group: uint32(r.group.id), ReplicaId: r.id, Term: max(r.hardState.term, last.term), LogTerm: last.term, Index: last.index,
+			VoterIds: makeConfState(r.configuration).Voters,
 		})
 	}
 	// A floor that names an entry which no disk holds might never be reached.
@@ -145,10 +148,13 @@ func (node *Node) receiveProbeReply(envelope *multiraftpb.Envelope) {
 	}
 }
 
-// retireDisk makes this node equivalent to one with an empty disk.
+// retireDisk deletes every replica that may have lost part of its past, and takes
+// a disk id that peers accept.
 func (node *Node) retireDisk() {
 	for r := range node.iterateReplicas {
-		r.group.deleteReplica(false)
+		if !r.isTrusted {
+			r.group.deleteReplica(false)
+		}
 	}
 	node.boot.id = node.generateID()
 	node.updateIdentity(func(identity *multiraftpb.Identity) { identity.DiskId = node.generateID() })
@@ -187,7 +193,8 @@ func (r *replica) verify() {
 		if reply != nil {
 			replyCount++
 		}
-		if floor.raise(reply.GetProbeReply(), r.group.id, peer.Id) {
+		if reported := r.findWitnessPosition(reply.GetProbeReply(), peer.Id); reported != nil {
+			floor.raise(reported)
 			witnessCount, witnessID = witnessCount+1, peer.Id
 		} else if r.probeTick != node.tickCount {
 			node.sendProbe(peer.Address)
@@ -204,23 +211,29 @@ func (r *replica) verify() {
 		r.group.deleteReplica(false)
 	case witnessCount >= min(peerCount, peerCount/2+1):
 		// A majority with this replica has at least (peerCount+1)/2 of the peers.
-		r.isVerified, r.floor = true, floor
+		r.isVerified, r.isTrusted, r.floor = true, witnessCount == peerCount, floor
 		if floor.term > r.hardState.term {
 			r.step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &witnessID, To: &r.id, Term: &floor.term})
 		}
 	}
 }
 
-// raise includes a peer's position in the floor, if reply has that replica.
-func (floor *voteFloor) raise(reply *multiraftpb.ProbeReply, group base.GroupID, replicaID uint64) bool {
+// findWitnessPosition returns the position of a peer in reply, or nil. It ignores
+// a peer that knows a voter which this replica does not: there may then be a
+// majority that the peers of this replica do not intersect.
+func (r *replica) findWitnessPosition(reply *multiraftpb.ProbeReply, peerID uint64) *multiraftpb.ReplicaPosition {
+	isUnknown := func(id uint64) bool { return findReplica(r.configuration, id) == nil }
 	for _, reported := range reply.GetPositions() {
-		if base.GroupID(reported.Group) == group && reported.ReplicaId == replicaID {
-			floor.term = max(floor.term, reported.Term)
-			if last := (position{reported.LogTerm, reported.Index}); floor.last.isBefore(last) {
-				floor.last = last
-			}
-			return true
+		if base.GroupID(reported.Group) == r.group.id && reported.ReplicaId == peerID && !slices.ContainsFunc(reported.VoterIds, isUnknown) {
+			return reported
 		}
 	}
-	return false
+	return nil
+}
+
+func (floor *voteFloor) raise(reported *multiraftpb.ReplicaPosition) {
+	floor.term = max(floor.term, reported.Term)
+	if last := (position{reported.LogTerm, reported.Index}); floor.last.isBefore(last) {
+		floor.last = last
+	}
 }

@@ -966,6 +966,7 @@ type ReplicaPosition struct {
 	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	LogTerm       uint64                 `protobuf:"varint,4,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
 	Index         uint64                 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
+	VoterIds      []uint64               `protobuf:"varint,6,rep,packed,name=voter_ids,json=voterIds,proto3" json:"voter_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1033,6 +1034,13 @@ func (x *ReplicaPosition) GetIndex() uint64 {
 		return x.Index
 	}
 	return 0
+}
+
+func (x *ReplicaPosition) GetVoterIds() []uint64 {
+	if x != nil {
+		return x.VoterIds
+	}
+	return nil
 }
 
 // ProbeReply answers a probe, or refuses a sender whose disk is out of date.
@@ -1482,14 +1490,15 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fKIND_INVITATION\x10\x01\x12\x15\n" +
 	"\x11KIND_ANNOUNCEMENT\x10\x02\x12\x10\n" +
-	"\fKIND_REMOVAL\x10\x03\"\x8b\x01\n" +
+	"\fKIND_REMOVAL\x10\x03\"\xa8\x01\n" +
 	"\x0fReplicaPosition\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x19\n" +
 	"\blog_term\x18\x04 \x01(\x04R\alogTerm\x12\x14\n" +
-	"\x05index\x18\x05 \x01(\x04R\x05index\"\xba\x01\n" +
+	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x1b\n" +
+	"\tvoter_ids\x18\x06 \x03(\x04R\bvoterIds\"\xba\x01\n" +
 	"\n" +
 	"ProbeReply\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12$\n" +
