@@ -16,7 +16,15 @@ const bowtie2Examples = "/usr/share/doc/bowtie2/examples"
 
 func TestGoFusePosixtest(t *testing.T) {
 	cluster := startCluster(t)
+	excludedReasons := map[string]string{
+		"FcntlFlockLocksFile": "expects two fcntl locks of one process to conflict, which POSIX forbids",
+		"Tmpfile":             "O_TMPFILE is not supported",
+	}
 	for _, name := range slices.Sorted(maps.Keys(posixtest.All)) {
+		if reason, isExcluded := excludedReasons[name]; isExcluded {
+			t.Logf("%s is excluded: %s", name, reason)
+			continue
+		}
 		t.Run(name, func(t *testing.T) { posixtest.All[name](t, newFixture(t, cluster).a) })
 	}
 }
