@@ -108,7 +108,7 @@ func (c *call[Request, Response]) retry(ctx context.Context, pending []string) r
 		if err := c.waitBeforeRetry(ctx, attemptIndex); err != nil {
 			return result[Response]{err: errors.Join(c.describeFailure(lastErr), err)}
 		}
-		if time.Now().After(c.deadline) {
+		if time.Now().After(c.deadline) || c.router.options.Pool.IsClosed() {
 			return result[Response]{err: c.describeFailure(lastErr)}
 		}
 		address = c.chooseNextAddress(address, lastErr, pending)

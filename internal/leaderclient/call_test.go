@@ -138,3 +138,10 @@ func TestReplicasAreRefreshedWithoutLeader(t *testing.T) {
 	}, redirectTo(0), answerAsLeader)
 	group.requireLeader(t, 1)
 }
+
+func TestClosedPoolEndsRetries(t *testing.T) {
+	group := startFakeGroup(t, Options{Timeout: time.Hour}, answerAsLeader)
+	group.router.options.Pool.Close()
+	_, err := group.callLeader(t.Context())
+	require.True(t, fserr.Is(err, fserr.Unavailable), "error: %v", err)
+}

@@ -58,6 +58,11 @@ func (p *Pool) Close() {
 	p.cancel()
 }
 
+// IsClosed reports whether Close was called, after which a retry cannot succeed.
+func (p *Pool) IsClosed() bool {
+	return p.ctx.Err() != nil
+}
+
 // acquireConnection returns an established connection, which the caller releases.
 func (p *Pool) acquireConnection(ctx context.Context, address string, method *descriptor) (*clientConnection, error) {
 	if err := ctx.Err(); err != nil {
