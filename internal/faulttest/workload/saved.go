@@ -13,6 +13,9 @@ import (
 const (
 	// maxSavedFileCount bounds the files of one recorder that may still be read and deleted.
 	maxSavedFileCount = 2000
+	// maxDeletedFileCount is a few seconds' worth, so that the blocks of these files are in
+	// every stage of garbage collection.
+	maxDeletedFileCount = 100
 	// maxHoldTime is the longest that a slow reader or writer keeps a file open. It spans many
 	// garbage collection cycles of a test cluster.
 	maxHoldTime = 6 * time.Second
@@ -23,17 +26,17 @@ type savedFile struct {
 	value  uint64
 }
 
-// savedFiles passes saved files from their writers to workers on any mount.
+// savedFiles passes files from one worker to another, on any mount.
 type savedFiles struct {
 	mutex sync.Mutex // guards files
 	files []savedFile
 }
 
-func (s *savedFiles) add(file savedFile) (isFull bool) {
+func (s *savedFiles) add(file savedFile) (count int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.files = append(s.files, file)
-	return len(s.files) > maxSavedFileCount
+	return len(s.files)
 }
 
 // take removes a random file, so that only the caller uses it.
@@ -71,10 +74,13 @@ func (w *worker) stepSavedFiles() {
 			w.deleteFile()
 			w.pause(rand.N(maxHoldTime))
 		})
-	case choice < 110: // an upload of blocks that a sweep is about to delete
+	case choice < 120: // a deletion, and an upload of blocks that a sweep may be about to delete
 		w.deleteFile()
-		w.pause(rand.N(maxHoldTime / 10))
-		w.saveNewFile(file.value, 0)
+		if w.deleted.add(file) > maxDeletedFileCount {
+			if earlier, found := w.deleted.take(); found {
+				w.saveNewFile(earlier.value, 0)
+			}
+		}
 	default:
 		w.readVersion(func() {})
 		w.saved.add(file)
@@ -88,7 +94,7 @@ func (w *worker) saveNewFile(value uint64, pause time.Duration) {
 		descriptor, err = w.open(w.getPath(0), unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL)
 		return err
 	})
-	if !isCreated || !w.saveVersion(descriptor, value, pause) || !w.saved.add(savedFile{w.object, value}) {
+	if !isCreated || !w.saveVersion(descriptor, value, pause) || w.saved.add(savedFile{w.object, value}) <= maxSavedFileCount {
 		return
 	}
 	if surplus, found := w.saved.take(); found {

@@ -70,7 +70,8 @@ type recorder struct {
 	options Options
 	history *history.Writer
 	host    string
-	saved   savedFiles
+
+	saved, deleted savedFiles
 }
 
 func newRecorder(ctx context.Context, options Options, writer *history.Writer) (*recorder, error) {
