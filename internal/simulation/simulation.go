@@ -26,6 +26,7 @@ type Scenario struct {
 // Scenarios lists every scenario.
 var Scenarios = []Scenario{
 	{"raft", runRaftScenario},
+	{"namespace", runNamespaceScenario},
 	{"gc", runGCScenario},
 }
 

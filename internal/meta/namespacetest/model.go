@@ -1,4 +1,4 @@
-package txn_test
+package namespacetest
 
 import (
 	"errors"
@@ -9,7 +9,6 @@ import (
 
 	"github.com/anishathalye/porcupine"
 
-	"github.com/vulcan-fs/vulcan/internal/meta/namespacetest"
 	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
 )
 
@@ -131,7 +130,7 @@ func (t tree) findParent(inode uint64) uint64 {
 }
 
 func (t tree) isLinked(inode uint64) bool {
-	return inode == namespacetest.Root || t.findParent(inode) != 0
+	return inode == Root || t.findParent(inode) != 0
 }
 
 func (t tree) isAncestor(ancestor, directory uint64) bool {
