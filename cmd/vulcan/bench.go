@@ -72,6 +72,7 @@ Several machines share a run if each gets the same options, --seed and
 	flags.IntVar(&options.WorkerIndex, "worker-index", 0, "this machine's index, from 0")
 	flags.IntVar(&options.WorkerCount, "worker-count", 1, "number of machines that share the run")
 	_ = command.MarkFlagRequired("mounts") // The flag exists.
+	command.AddCommand(newBenchMetadataCommand(global))
 	return command
 }
 

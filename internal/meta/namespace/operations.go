@@ -102,8 +102,7 @@ func (e *execution) link(link *namespacepb.Link) (*namespacepb.MutateResponse, e
 	if _, err := e.addEntryStep(&shardpb.ReplaceEntry{Directory: link.Directory, Name: link.Name, NewEntry: link.Entry}); err != nil {
 		return nil, err
 	}
-	addLink := &shardpb.AddLink{Entry: link.Entry, AllowUnlinked: link.AllowUnlinked}
-	if _, err := e.addStep(&shardpb.Step{Action: &shardpb.Step_AddLink{AddLink: addLink}}); err != nil {
+	if _, err := e.addStep(&shardpb.Step{Action: &shardpb.Step_AddLink{AddLink: link.Entry}}); err != nil {
 		return nil, err
 	}
 	return e.finishOperation(directory, link.Entry)

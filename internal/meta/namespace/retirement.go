@@ -30,8 +30,7 @@ func (e *execution) retireVersion(inode *shardpb.InodeRecord, version *shardpb.V
 }
 
 func (e *execution) retireInode(inode *shardpb.InodeRecord) {
-	inode.UnlinkedIndex = e.index
-	e.retired[queueHistory] = append(e.retired[queueHistory], &shardpb.RetiredItem{Inode: inode.Attributes.Inode, Index: e.index})
+	e.retired[queueHistory] = append(e.retired[queueHistory], &shardpb.RetiredItem{Inode: inode.Attributes.Inode})
 }
 
 func (e *execution) retireEntry(directory base.Inode, name []byte, entry *namespacepb.Entry) error {
@@ -120,16 +119,10 @@ func (e *execution) reclaimItem(item *shardpb.RetiredItem) (isInUse bool, err er
 	}
 	inode, err := e.getInode(base.Inode(item.Inode))
 	switch {
-	case isReclaimed(err):
-		// The inode was restored and unlinked again, and that item came first.
-		return false, nil
 	case err != nil:
 		return false, err
 	case item.Version != 0:
 		return e.reclaimVersion(inode, item.Version)
-	case inode.UnlinkedIndex != item.Index:
-		// The inode was restored.
-		return false, nil
 	case inode.HoldCount > 0 || inode.RetiredVersionCount > 0:
 		return true, nil
 	default:

@@ -92,7 +92,7 @@ func (e *execution) allocateInode(create *shardpb.CreateInode) (*shardpb.InodeRe
 func (e *execution) insertInode(number base.Inode, create *shardpb.CreateInode) error {
 	inode := &shardpb.InodeRecord{
 		Attributes: &namespacepb.Attributes{
-			Inode: uint64(number), Mode: create.Mode, Uid: create.Uid, Gid: create.Gid, Device: create.Device,
+			Inode: uint64(number), Mode: create.Mode, Uid: create.Uid, Gid: create.Gid, Device: create.Device, LinkCount: 1,
 			Project: create.Project, Size: uint64(len(create.SymlinkTarget)), AtimeNs: e.now, MtimeNs: e.now, CtimeNs: e.now,
 		},
 		SymlinkTarget: create.SymlinkTarget, Parent: create.Parent, Depth: create.Depth,
@@ -100,9 +100,9 @@ func (e *execution) insertInode(number base.Inode, create *shardpb.CreateInode) 
 	e.machine.inodes.set(number, inode)
 	e.markDirty(inode)
 	if inode.Attributes.IsDirectory() {
-		return e.setLinkCount(inode, 2)
+		inode.Attributes.LinkCount++
 	}
-	return e.setLinkCount(inode, 1)
+	return e.addUsage(inode, 0, 1)
 }
 
 func (e *execution) beginReplaceEntry(directory *shardpb.InodeRecord, replace *shardpb.ReplaceEntry, intent *shardpb.Transaction) error {
@@ -182,19 +182,11 @@ func (e *execution) finishLinkChange(inode *shardpb.InodeRecord, delta int, inte
 	return nil
 }
 
-// setLinkCount also keeps usage and retirement in step with whether the inode is linked.
+// setLinkCount retires the inode if linkCount is 0. It is never linked again.
 func (e *execution) setLinkCount(inode *shardpb.InodeRecord, linkCount uint32) error {
-	previous := inode.Attributes.LinkCount
-	inode.Attributes.LinkCount = linkCount
-	allocatedBytes := int64(inode.Attributes.AllocatedBytes)
-	switch {
-	case previous == 0 && linkCount > 0:
-		inode.UnlinkedIndex = 0
-		return e.addUsage(inode, allocatedBytes, 1)
-	case previous > 0 && linkCount == 0:
-		e.retireInode(inode)
-		return e.addUsage(inode, -allocatedBytes, -1)
-	default:
+	if inode.Attributes.LinkCount = linkCount; linkCount > 0 {
 		return nil
 	}
+	e.retireInode(inode)
+	return e.addUsage(inode, -int64(inode.Attributes.AllocatedBytes), -1)
 }

@@ -89,16 +89,14 @@ func (e *execution) checkReplaceEntry(directory *shardpb.InodeRecord, replace *s
 	return checkAccess(e.caller, directory.Attributes, namespacepb.AccessWrite)
 }
 
-func checkAddLink(inode *shardpb.InodeRecord, link *shardpb.AddLink) error {
+func checkAddLink(inode *shardpb.InodeRecord, entry *namespacepb.Entry) error {
 	switch attributes := inode.Attributes; {
 	case attributes.IsDirectory():
 		return fserr.FromErrno(syscall.EPERM)
-	case attributes.GetType() != link.Entry.Type:
-		return fserr.New(fserr.Invalid, "inode %d has type %#o, not %#o", attributes.Inode, attributes.GetType(), link.Entry.Type)
+	case attributes.GetType() != entry.Type:
+		return fserr.New(fserr.Invalid, "inode %d has type %#o, not %#o", attributes.Inode, attributes.GetType(), entry.Type)
 	case attributes.LinkCount >= namespacepb.MaxLinkCount:
 		return fserr.FromErrno(syscall.EMLINK)
-	case link.AllowUnlinked:
-		return nil
 	}
 	return checkHasLink(inode)
 }

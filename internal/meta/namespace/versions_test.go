@@ -261,7 +261,7 @@ func TestCollectionLeavesNoKeys(t *testing.T) {
 	require.Equal(t, initialCount, countKeys())
 }
 
-func TestHistoryIsRetainedAndRestorable(t *testing.T) {
+func TestHistoryLastsForTheRetentionPeriod(t *testing.T) {
 	f := newFile(t)
 	f.overwrite("a")
 	old := f.commit(&namespacepb.Commit{Mode: appendMode, Size: 1, Extents: f.makeExtents(0, "b")})
@@ -276,16 +276,15 @@ func TestHistoryIsRetainedAndRestorable(t *testing.T) {
 	deleted, err := f.shard.NewReader().ListDeleted(&namespacepb.ListDeletedRequest{Directory: root})
 	require.NoError(t, err)
 	require.Equal(t, "file", string(deleted.Entries[0].Name))
+	require.Equal(t, f.inode, deleted.Entries[0].Entry.Inode)
+	f.requireContent("ab", old)
 
-	link := &namespacepb.Link{Directory: root, Name: []byte("file"), Entry: deleted.Entries[0].Entry}
-	require.ErrorIs(t, f.TryMutate(link), syscall.ENOENT)
-	link.AllowUnlinked = true
-	f.Mutate(link)
-	restored := f.commit(&namespacepb.Commit{BaseVersion: old.Number, Size: old.Size})
 	f.AdvanceClock(2 * time.Hour)
 	f.runCycle(2, time.Hour)
-	f.requireContent("ab", restored)
-	f.requireMarks("a", "b")
+	f.requireMarks()
+	deleted, err = f.shard.NewReader().ListDeleted(&namespacepb.ListDeletedRequest{Directory: root})
+	require.NoError(t, err)
+	require.Empty(t, deleted.Entries)
 	f.CheckStructure()
 }
 

@@ -484,15 +484,13 @@ func (x *Create) GetOpenExisting() bool {
 	return false
 }
 
-// Link adds a name for an inode that is not a directory.
+// Link adds a name for an inode that is not a directory. An unlinked inode gives ENOENT.
 type Link struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Directory uint64                 `protobuf:"varint,1,opt,name=directory,proto3" json:"directory,omitempty"`
 	Name      []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// The type must be the inode's.
-	Entry *Entry `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
-	// Accept an unlinked inode that has not been reclaimed: restores a deleted file.
-	AllowUnlinked bool `protobuf:"varint,4,opt,name=allow_unlinked,json=allowUnlinked,proto3" json:"allow_unlinked,omitempty"`
+	Entry         *Entry `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -546,13 +544,6 @@ func (x *Link) GetEntry() *Entry {
 		return x.Entry
 	}
 	return nil
-}
-
-func (x *Link) GetAllowUnlinked() bool {
-	if x != nil {
-		return x.AllowUnlinked
-	}
-	return false
 }
 
 // Remove is unlink or rmdir. An unlinked inode accepts every call by inode
@@ -1233,12 +1224,11 @@ const file_namespacepb_mutations_proto_rawDesc = "" +
 	"\x04mode\x18\x03 \x01(\rR\x04mode\x12\x16\n" +
 	"\x06device\x18\x04 \x01(\rR\x06device\x12%\n" +
 	"\x0esymlink_target\x18\x05 \x01(\fR\rsymlinkTarget\x12#\n" +
-	"\ropen_existing\x18\x06 \x01(\bR\fopenExisting\"\x8e\x01\n" +
+	"\ropen_existing\x18\x06 \x01(\bR\fopenExisting\"g\n" +
 	"\x04Link\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12-\n" +
-	"\x05entry\x18\x03 \x01(\v2\x17.vulcan.namespace.EntryR\x05entry\x12%\n" +
-	"\x0eallow_unlinked\x18\x04 \x01(\bR\rallowUnlinked\"]\n" +
+	"\x05entry\x18\x03 \x01(\v2\x17.vulcan.namespace.EntryR\x05entry\"]\n" +
 	"\x06Remove\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12!\n" +

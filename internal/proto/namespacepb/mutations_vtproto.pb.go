@@ -183,7 +183,6 @@ func (m *Link) CloneVT() *Link {
 	r := new(Link)
 	r.Directory = m.Directory
 	r.Entry = m.Entry.CloneVT()
-	r.AllowUnlinked = m.AllowUnlinked
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -759,9 +758,6 @@ func (this *Link) EqualVT(that *Link) bool {
 		return false
 	}
 	if !this.Entry.EqualVT(that.Entry) {
-		return false
-	}
-	if this.AllowUnlinked != that.AllowUnlinked {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1504,16 +1500,6 @@ func (m *Link) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.AllowUnlinked {
-		i--
-		if m.AllowUnlinked {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x20
 	}
 	if m.Entry != nil {
 		size, err := m.Entry.MarshalToSizedBufferVT(dAtA[:i])
@@ -2329,9 +2315,6 @@ func (m *Link) SizeVT() (n int) {
 	if m.Entry != nil {
 		l = m.Entry.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.AllowUnlinked {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3650,26 +3633,6 @@ func (m *Link) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AllowUnlinked", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.AllowUnlinked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -44,7 +44,7 @@ func (step *Step) GetInode() base.Inode {
 	case *Step_ReplaceEntry:
 		inode = action.ReplaceEntry.GetDirectory()
 	case *Step_AddLink:
-		inode = action.AddLink.GetEntry().GetInode()
+		inode = action.AddLink.GetInode()
 	case *Step_RemoveLink:
 		inode = action.RemoveLink
 	case *Step_MoveDirectory:

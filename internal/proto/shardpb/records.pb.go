@@ -196,12 +196,10 @@ type InodeRecord struct {
 	Attributes *namespacepb.Attributes `protobuf:"bytes,1,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	// The number of holds that name the inode.
 	HoldCount uint32 `protobuf:"varint,2,opt,name=hold_count,json=holdCount,proto3" json:"hold_count,omitempty"`
-	// While the link count is 0: the log index of the entry that made it so.
-	UnlinkedIndex uint64 `protobuf:"varint,3,opt,name=unlinked_index,json=unlinkedIndex,proto3" json:"unlinked_index,omitempty"`
 	// Each of these transactions lowers the link count by one if it commits.
 	UnlinkIntents []*Transaction `protobuf:"bytes,4,rep,name=unlink_intents,json=unlinkIntents,proto3" json:"unlink_intents,omitempty"`
 	// Each of these has raised the link count, and lowers it again if it aborts.
-	LinkIntents []*Transaction `protobuf:"bytes,16,rep,name=link_intents,json=linkIntents,proto3" json:"link_intents,omitempty"`
+	LinkIntents []*Transaction `protobuf:"bytes,3,rep,name=link_intents,json=linkIntents,proto3" json:"link_intents,omitempty"`
 	// Regular files. newest is absent for version 0.
 	Newest      *VersionRecord `protobuf:"bytes,5,opt,name=newest,proto3" json:"newest,omitempty"`
 	LastVersion uint64         `protobuf:"varint,6,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
@@ -264,13 +262,6 @@ func (x *InodeRecord) GetAttributes() *namespacepb.Attributes {
 func (x *InodeRecord) GetHoldCount() uint32 {
 	if x != nil {
 		return x.HoldCount
-	}
-	return 0
-}
-
-func (x *InodeRecord) GetUnlinkedIndex() uint64 {
-	if x != nil {
-		return x.UnlinkedIndex
 	}
 	return 0
 }
@@ -979,7 +970,7 @@ type RetiredItem struct {
 	Inode   uint64 `protobuf:"varint,1,opt,name=inode,proto3" json:"inode,omitempty"`
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Name    []byte `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	// The log index at which the entry was deleted or the inode unlinked.
+	// The log index at which the entry was deleted.
 	Index         uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1186,7 +1177,7 @@ func (x *Step) GetCreateInode() *CreateInode {
 	return nil
 }
 
-func (x *Step) GetAddLink() *AddLink {
+func (x *Step) GetAddLink() *namespacepb.Entry {
 	if x != nil {
 		if x, ok := x.Action.(*Step_AddLink); ok {
 			return x.AddLink
@@ -1244,7 +1235,8 @@ type Step_CreateInode struct {
 }
 
 type Step_AddLink struct {
-	AddLink *AddLink `protobuf:"bytes,3,opt,name=add_link,json=addLink,proto3,oneof"`
+	// The inode whose link count rises, with its expected type.
+	AddLink *namespacepb.Entry `protobuf:"bytes,3,opt,name=add_link,json=addLink,proto3,oneof"`
 }
 
 type Step_RemoveLink struct {
@@ -1466,58 +1458,6 @@ func (x *CreateInode) GetDepth() uint32 {
 	return 0
 }
 
-type AddLink struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Entry         *namespacepb.Entry     `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
-	AllowUnlinked bool                   `protobuf:"varint,2,opt,name=allow_unlinked,json=allowUnlinked,proto3" json:"allow_unlinked,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AddLink) Reset() {
-	*x = AddLink{}
-	mi := &file_shardpb_records_proto_msgTypes[18]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AddLink) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AddLink) ProtoMessage() {}
-
-func (x *AddLink) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[18]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AddLink.ProtoReflect.Descriptor instead.
-func (*AddLink) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{18}
-}
-
-func (x *AddLink) GetEntry() *namespacepb.Entry {
-	if x != nil {
-		return x.Entry
-	}
-	return nil
-}
-
-func (x *AddLink) GetAllowUnlinked() bool {
-	if x != nil {
-		return x.AllowUnlinked
-	}
-	return false
-}
-
 type MoveDirectory struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Directory     uint64                 `protobuf:"varint,1,opt,name=directory,proto3" json:"directory,omitempty"`
@@ -1528,7 +1468,7 @@ type MoveDirectory struct {
 
 func (x *MoveDirectory) Reset() {
 	*x = MoveDirectory{}
-	mi := &file_shardpb_records_proto_msgTypes[19]
+	mi := &file_shardpb_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1540,7 +1480,7 @@ func (x *MoveDirectory) String() string {
 func (*MoveDirectory) ProtoMessage() {}
 
 func (x *MoveDirectory) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[19]
+	mi := &file_shardpb_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1553,7 +1493,7 @@ func (x *MoveDirectory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveDirectory.ProtoReflect.Descriptor instead.
 func (*MoveDirectory) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{19}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MoveDirectory) GetDirectory() uint64 {
@@ -1584,7 +1524,7 @@ type PreparedStep struct {
 
 func (x *PreparedStep) Reset() {
 	*x = PreparedStep{}
-	mi := &file_shardpb_records_proto_msgTypes[20]
+	mi := &file_shardpb_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1596,7 +1536,7 @@ func (x *PreparedStep) String() string {
 func (*PreparedStep) ProtoMessage() {}
 
 func (x *PreparedStep) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[20]
+	mi := &file_shardpb_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1609,7 +1549,7 @@ func (x *PreparedStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedStep.ProtoReflect.Descriptor instead.
 func (*PreparedStep) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{20}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PreparedStep) GetStep() *Step {
@@ -1647,7 +1587,7 @@ type IntentRecord struct {
 
 func (x *IntentRecord) Reset() {
 	*x = IntentRecord{}
-	mi := &file_shardpb_records_proto_msgTypes[21]
+	mi := &file_shardpb_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1659,7 +1599,7 @@ func (x *IntentRecord) String() string {
 func (*IntentRecord) ProtoMessage() {}
 
 func (x *IntentRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[21]
+	mi := &file_shardpb_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1672,7 +1612,7 @@ func (x *IntentRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentRecord.ProtoReflect.Descriptor instead.
 func (*IntentRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{21}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *IntentRecord) GetTransaction() *Transaction {
@@ -1715,7 +1655,7 @@ type IntentID struct {
 
 func (x *IntentID) Reset() {
 	*x = IntentID{}
-	mi := &file_shardpb_records_proto_msgTypes[22]
+	mi := &file_shardpb_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +1667,7 @@ func (x *IntentID) String() string {
 func (*IntentID) ProtoMessage() {}
 
 func (x *IntentID) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[22]
+	mi := &file_shardpb_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +1680,7 @@ func (x *IntentID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentID.ProtoReflect.Descriptor instead.
 func (*IntentID) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{22}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *IntentID) GetGroup() uint32 {
@@ -1769,7 +1709,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_shardpb_records_proto_msgTypes[23]
+	mi := &file_shardpb_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1721,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[23]
+	mi := &file_shardpb_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1734,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{23}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Decision) GetTransaction() *Transaction {
@@ -1835,16 +1775,15 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\n" +
 	"used_bytes\x18\x02 \x01(\x03R\tusedBytes\x12\x1f\n" +
 	"\vused_inodes\x18\x03 \x01(\x03R\n" +
-	"usedInodes\"\xcb\x05\n" +
+	"usedInodes\"\xa4\x05\n" +
 	"\vInodeRecord\x12<\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x1c.vulcan.namespace.AttributesR\n" +
 	"attributes\x12\x1d\n" +
 	"\n" +
-	"hold_count\x18\x02 \x01(\rR\tholdCount\x12%\n" +
-	"\x0eunlinked_index\x18\x03 \x01(\x04R\runlinkedIndex\x12@\n" +
+	"hold_count\x18\x02 \x01(\rR\tholdCount\x12@\n" +
 	"\x0eunlink_intents\x18\x04 \x03(\v2\x19.vulcan.shard.TransactionR\runlinkIntents\x12<\n" +
-	"\flink_intents\x18\x10 \x03(\v2\x19.vulcan.shard.TransactionR\vlinkIntents\x123\n" +
+	"\flink_intents\x18\x03 \x03(\v2\x19.vulcan.shard.TransactionR\vlinkIntents\x123\n" +
 	"\x06newest\x18\x05 \x01(\v2\x1b.vulcan.shard.VersionRecordR\x06newest\x12!\n" +
 	"\flast_version\x18\x06 \x01(\x04R\vlastVersion\x12\x1b\n" +
 	"\tlast_page\x18\a \x01(\x04R\blastPage\x122\n" +
@@ -1915,11 +1854,11 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12\x19\n" +
-	"\bstart_ns\x18\x04 \x01(\x10R\astartNs\"\x80\x03\n" +
+	"\bstart_ns\x18\x04 \x01(\x10R\astartNs\"\x82\x03\n" +
 	"\x04Step\x12A\n" +
 	"\rreplace_entry\x18\x01 \x01(\v2\x1a.vulcan.shard.ReplaceEntryH\x00R\freplaceEntry\x12>\n" +
-	"\fcreate_inode\x18\x02 \x01(\v2\x19.vulcan.shard.CreateInodeH\x00R\vcreateInode\x122\n" +
-	"\badd_link\x18\x03 \x01(\v2\x15.vulcan.shard.AddLinkH\x00R\aaddLink\x12!\n" +
+	"\fcreate_inode\x18\x02 \x01(\v2\x19.vulcan.shard.CreateInodeH\x00R\vcreateInode\x124\n" +
+	"\badd_link\x18\x03 \x01(\v2\x17.vulcan.namespace.EntryH\x00R\aaddLink\x12!\n" +
 	"\vremove_link\x18\x04 \x01(\x04H\x00R\n" +
 	"removeLink\x12D\n" +
 	"\x0emove_directory\x18\x05 \x01(\v2\x1b.vulcan.shard.MoveDirectoryH\x00R\rmoveDirectory\x12+\n" +
@@ -1943,10 +1882,7 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\aproject\x18\x06 \x01(\x04R\aproject\x12%\n" +
 	"\x0esymlink_target\x18\a \x01(\fR\rsymlinkTarget\x12\x16\n" +
 	"\x06parent\x18\b \x01(\x04R\x06parent\x12\x14\n" +
-	"\x05depth\x18\t \x01(\rR\x05depth\"_\n" +
-	"\aAddLink\x12-\n" +
-	"\x05entry\x18\x01 \x01(\v2\x17.vulcan.namespace.EntryR\x05entry\x12%\n" +
-	"\x0eallow_unlinked\x18\x02 \x01(\bR\rallowUnlinked\"L\n" +
+	"\x05depth\x18\t \x01(\rR\x05depth\"L\n" +
 	"\rMoveDirectory\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x1d\n" +
 	"\n" +
@@ -1979,7 +1915,7 @@ func file_shardpb_records_proto_rawDescGZIP() []byte {
 	return file_shardpb_records_proto_rawDescData
 }
 
-var file_shardpb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_shardpb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_shardpb_records_proto_goTypes = []any{
 	(*ShardRecord)(nil),                // 0: vulcan.shard.ShardRecord
 	(*SlotRecord)(nil),                 // 1: vulcan.shard.SlotRecord
@@ -1999,53 +1935,51 @@ var file_shardpb_records_proto_goTypes = []any{
 	(*Step)(nil),                       // 15: vulcan.shard.Step
 	(*ReplaceEntry)(nil),               // 16: vulcan.shard.ReplaceEntry
 	(*CreateInode)(nil),                // 17: vulcan.shard.CreateInode
-	(*AddLink)(nil),                    // 18: vulcan.shard.AddLink
-	(*MoveDirectory)(nil),              // 19: vulcan.shard.MoveDirectory
-	(*PreparedStep)(nil),               // 20: vulcan.shard.PreparedStep
-	(*IntentRecord)(nil),               // 21: vulcan.shard.IntentRecord
-	(*IntentID)(nil),                   // 22: vulcan.shard.IntentID
-	(*Decision)(nil),                   // 23: vulcan.shard.Decision
-	(*namespacepb.Attributes)(nil),     // 24: vulcan.namespace.Attributes
-	(*namespacepb.Extent)(nil),         // 25: vulcan.namespace.Extent
-	(*namespacepb.Entry)(nil),          // 26: vulcan.namespace.Entry
-	(*namespacepb.MutateResponse)(nil), // 27: vulcan.namespace.MutateResponse
-	(*namespacepb.InodeState)(nil),     // 28: vulcan.namespace.InodeState
+	(*MoveDirectory)(nil),              // 18: vulcan.shard.MoveDirectory
+	(*PreparedStep)(nil),               // 19: vulcan.shard.PreparedStep
+	(*IntentRecord)(nil),               // 20: vulcan.shard.IntentRecord
+	(*IntentID)(nil),                   // 21: vulcan.shard.IntentID
+	(*Decision)(nil),                   // 22: vulcan.shard.Decision
+	(*namespacepb.Attributes)(nil),     // 23: vulcan.namespace.Attributes
+	(*namespacepb.Extent)(nil),         // 24: vulcan.namespace.Extent
+	(*namespacepb.Entry)(nil),          // 25: vulcan.namespace.Entry
+	(*namespacepb.MutateResponse)(nil), // 26: vulcan.namespace.MutateResponse
+	(*namespacepb.InodeState)(nil),     // 27: vulcan.namespace.InodeState
 }
 var file_shardpb_records_proto_depIdxs = []int32{
-	24, // 0: vulcan.shard.InodeRecord.attributes:type_name -> vulcan.namespace.Attributes
+	23, // 0: vulcan.shard.InodeRecord.attributes:type_name -> vulcan.namespace.Attributes
 	14, // 1: vulcan.shard.InodeRecord.unlink_intents:type_name -> vulcan.shard.Transaction
 	14, // 2: vulcan.shard.InodeRecord.link_intents:type_name -> vulcan.shard.Transaction
 	3,  // 3: vulcan.shard.InodeRecord.newest:type_name -> vulcan.shard.VersionRecord
 	14, // 4: vulcan.shard.InodeRecord.move_intent:type_name -> vulcan.shard.Transaction
 	14, // 5: vulcan.shard.InodeRecord.remove_intent:type_name -> vulcan.shard.Transaction
 	4,  // 6: vulcan.shard.VersionRecord.root:type_name -> vulcan.shard.Page
-	25, // 7: vulcan.shard.Page.extents:type_name -> vulcan.namespace.Extent
+	24, // 7: vulcan.shard.Page.extents:type_name -> vulcan.namespace.Extent
 	5,  // 8: vulcan.shard.Page.children:type_name -> vulcan.shard.PageReference
-	26, // 9: vulcan.shard.EntryRecord.entry:type_name -> vulcan.namespace.Entry
+	25, // 9: vulcan.shard.EntryRecord.entry:type_name -> vulcan.namespace.Entry
 	14, // 10: vulcan.shard.EntryRecord.intent:type_name -> vulcan.shard.Transaction
-	27, // 11: vulcan.shard.ChannelRecord.response:type_name -> vulcan.namespace.MutateResponse
+	26, // 11: vulcan.shard.ChannelRecord.response:type_name -> vulcan.namespace.MutateResponse
 	8,  // 12: vulcan.shard.ChannelRecord.failure:type_name -> vulcan.shard.Failure
 	11, // 13: vulcan.shard.LockRecord.ranges:type_name -> vulcan.shard.LockRange
 	13, // 14: vulcan.shard.RetirementRecord.items:type_name -> vulcan.shard.RetiredItem
 	16, // 15: vulcan.shard.Step.replace_entry:type_name -> vulcan.shard.ReplaceEntry
 	17, // 16: vulcan.shard.Step.create_inode:type_name -> vulcan.shard.CreateInode
-	18, // 17: vulcan.shard.Step.add_link:type_name -> vulcan.shard.AddLink
-	19, // 18: vulcan.shard.Step.move_directory:type_name -> vulcan.shard.MoveDirectory
-	26, // 19: vulcan.shard.ReplaceEntry.old_entry:type_name -> vulcan.namespace.Entry
-	26, // 20: vulcan.shard.ReplaceEntry.new_entry:type_name -> vulcan.namespace.Entry
-	26, // 21: vulcan.shard.AddLink.entry:type_name -> vulcan.namespace.Entry
-	15, // 22: vulcan.shard.PreparedStep.step:type_name -> vulcan.shard.Step
-	28, // 23: vulcan.shard.PreparedStep.state:type_name -> vulcan.namespace.InodeState
-	8,  // 24: vulcan.shard.PreparedStep.failure:type_name -> vulcan.shard.Failure
-	14, // 25: vulcan.shard.IntentRecord.transaction:type_name -> vulcan.shard.Transaction
-	20, // 26: vulcan.shard.IntentRecord.steps:type_name -> vulcan.shard.PreparedStep
-	14, // 27: vulcan.shard.Decision.transaction:type_name -> vulcan.shard.Transaction
-	22, // 28: vulcan.shard.Decision.committed:type_name -> vulcan.shard.IntentID
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	25, // 17: vulcan.shard.Step.add_link:type_name -> vulcan.namespace.Entry
+	18, // 18: vulcan.shard.Step.move_directory:type_name -> vulcan.shard.MoveDirectory
+	25, // 19: vulcan.shard.ReplaceEntry.old_entry:type_name -> vulcan.namespace.Entry
+	25, // 20: vulcan.shard.ReplaceEntry.new_entry:type_name -> vulcan.namespace.Entry
+	15, // 21: vulcan.shard.PreparedStep.step:type_name -> vulcan.shard.Step
+	27, // 22: vulcan.shard.PreparedStep.state:type_name -> vulcan.namespace.InodeState
+	8,  // 23: vulcan.shard.PreparedStep.failure:type_name -> vulcan.shard.Failure
+	14, // 24: vulcan.shard.IntentRecord.transaction:type_name -> vulcan.shard.Transaction
+	19, // 25: vulcan.shard.IntentRecord.steps:type_name -> vulcan.shard.PreparedStep
+	14, // 26: vulcan.shard.Decision.transaction:type_name -> vulcan.shard.Transaction
+	21, // 27: vulcan.shard.Decision.committed:type_name -> vulcan.shard.IntentID
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_shardpb_records_proto_init() }
@@ -2069,7 +2003,7 @@ func file_shardpb_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shardpb_records_proto_rawDesc), len(file_shardpb_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -75,7 +75,6 @@ func (m *InodeRecord) CloneVT() *InodeRecord {
 	r := new(InodeRecord)
 	r.Attributes = m.Attributes.CloneVT()
 	r.HoldCount = m.HoldCount
-	r.UnlinkedIndex = m.UnlinkedIndex
 	r.Newest = m.Newest.CloneVT()
 	r.LastVersion = m.LastVersion
 	r.LastPage = m.LastPage
@@ -516,24 +515,6 @@ func (m *CreateInode) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *AddLink) CloneVT() *AddLink {
-	if m == nil {
-		return (*AddLink)(nil)
-	}
-	r := new(AddLink)
-	r.Entry = m.Entry.CloneVT()
-	r.AllowUnlinked = m.AllowUnlinked
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *AddLink) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
 func (m *MoveDirectory) CloneVT() *MoveDirectory {
 	if m == nil {
 		return (*MoveDirectory)(nil)
@@ -716,8 +697,22 @@ func (this *InodeRecord) EqualVT(that *InodeRecord) bool {
 	if this.HoldCount != that.HoldCount {
 		return false
 	}
-	if this.UnlinkedIndex != that.UnlinkedIndex {
+	if len(this.LinkIntents) != len(that.LinkIntents) {
 		return false
+	}
+	for i, vx := range this.LinkIntents {
+		vy := that.LinkIntents[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Transaction{}
+			}
+			if q == nil {
+				q = &Transaction{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	if len(this.UnlinkIntents) != len(that.UnlinkIntents) {
 		return false
@@ -768,23 +763,6 @@ func (this *InodeRecord) EqualVT(that *InodeRecord) bool {
 	}
 	if !this.RemoveIntent.EqualVT(that.RemoveIntent) {
 		return false
-	}
-	if len(this.LinkIntents) != len(that.LinkIntents) {
-		return false
-	}
-	for i, vx := range this.LinkIntents {
-		vy := that.LinkIntents[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Transaction{}
-			}
-			if q == nil {
-				q = &Transaction{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1250,10 +1228,10 @@ func (this *Step_AddLink) EqualVT(thatIface isStep_Action) bool {
 	}
 	if p, q := this.AddLink, that.AddLink; p != q {
 		if p == nil {
-			p = &AddLink{}
+			p = &namespacepb.Entry{}
 		}
 		if q == nil {
-			q = &AddLink{}
+			q = &namespacepb.Entry{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -1407,28 +1385,6 @@ func (this *CreateInode) EqualVT(that *CreateInode) bool {
 
 func (this *CreateInode) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*CreateInode)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
-func (this *AddLink) EqualVT(that *AddLink) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if !this.Entry.EqualVT(that.Entry) {
-		return false
-	}
-	if this.AllowUnlinked != that.AllowUnlinked {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *AddLink) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*AddLink)
 	if !ok {
 		return false
 	}
@@ -1734,20 +1690,6 @@ func (m *InodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.LinkIntents) > 0 {
-		for iNdEx := len(m.LinkIntents) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.LinkIntents[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x1
-			i--
-			dAtA[i] = 0x82
-		}
-	}
 	if m.RemoveIntent != nil {
 		size, err := m.RemoveIntent.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1832,10 +1774,17 @@ func (m *InodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x22
 		}
 	}
-	if m.UnlinkedIndex != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnlinkedIndex))
-		i--
-		dAtA[i] = 0x18
+	if len(m.LinkIntents) > 0 {
+		for iNdEx := len(m.LinkIntents) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.LinkIntents[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1a
+		}
 	}
 	if m.HoldCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldCount))
@@ -2822,59 +2771,6 @@ func (m *CreateInode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *AddLink) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *AddLink) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *AddLink) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.AllowUnlinked {
-		i--
-		if m.AllowUnlinked {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x10
-	}
-	if m.Entry != nil {
-		size, err := m.Entry.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0xa
-	}
-	return len(dAtA) - i, nil
-}
-
 func (m *MoveDirectory) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -3211,8 +3107,11 @@ func (m *InodeRecord) SizeVT() (n int) {
 	if m.HoldCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HoldCount))
 	}
-	if m.UnlinkedIndex != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnlinkedIndex))
+	if len(m.LinkIntents) > 0 {
+		for _, e := range m.LinkIntents {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if len(m.UnlinkIntents) > 0 {
 		for _, e := range m.UnlinkIntents {
@@ -3256,12 +3155,6 @@ func (m *InodeRecord) SizeVT() (n int) {
 	if m.RemoveIntent != nil {
 		l = m.RemoveIntent.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if len(m.LinkIntents) > 0 {
-		for _, e := range m.LinkIntents {
-			l = e.SizeVT()
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3670,23 +3563,6 @@ func (m *CreateInode) SizeVT() (n int) {
 	}
 	if m.Depth != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Depth))
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *AddLink) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.Entry != nil {
-		l = m.Entry.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.AllowUnlinked {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4203,10 +4079,10 @@ func (m *InodeRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnlinkedIndex", wireType)
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkIntents", wireType)
 			}
-			m.UnlinkedIndex = 0
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4216,11 +4092,26 @@ func (m *InodeRecord) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.UnlinkedIndex |= uint64(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LinkIntents = append(m.LinkIntents, &Transaction{})
+			if err := m.LinkIntents[len(m.LinkIntents)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 4:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnlinkIntents", wireType)
@@ -4527,40 +4418,6 @@ func (m *InodeRecord) UnmarshalVT(dAtA []byte) error {
 				m.RemoveIntent = &Transaction{}
 			}
 			if err := m.RemoveIntent.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 16:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LinkIntents", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.LinkIntents = append(m.LinkIntents, &Transaction{})
-			if err := m.LinkIntents[len(m.LinkIntents)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -6232,7 +6089,7 @@ func (m *Step) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 			} else {
-				v := &AddLink{}
+				v := &namespacepb.Entry{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
@@ -6773,113 +6630,6 @@ func (m *CreateInode) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *AddLink) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: AddLink: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: AddLink: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Entry", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Entry == nil {
-				m.Entry = &namespacepb.Entry{}
-			}
-			if err := m.Entry.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AllowUnlinked", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.AllowUnlinked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,233 @@
+package shard_test
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/block"
+	"github.com/vulcan-fs/vulcan/internal/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/meta/namespacetest"
+	"github.com/vulcan-fs/vulcan/internal/meta/shard"
+	"github.com/vulcan-fs/vulcan/internal/multiraft"
+	"github.com/vulcan-fs/vulcan/internal/multiraft/multirafttest"
+	"github.com/vulcan-fs/vulcan/internal/pki"
+	"github.com/vulcan-fs/vulcan/internal/proto/leasepb"
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
+)
+
+const (
+	root       = namespacetest.Root
+	nodeCount  = 3
+	shardCount = 3
+)
+
+// staticRouter implements shard.Router.
+type staticRouter struct {
+	addresses []string
+}
+
+func (staticRouter) GetSlotGroup(slot base.Slot) base.GroupID {
+	return base.GroupID(slot%shardCount + 1)
+}
+
+func (r staticRouter) GetReplicaAddresses(base.GroupID) []string {
+	return r.addresses
+}
+
+func getGroup(inode uint64) base.GroupID {
+	return staticRouter{}.GetSlotGroup(base.Inode(inode).Slot())
+}
+
+type cluster struct {
+	*multirafttest.Cluster
+	t           *testing.T
+	services    [nodeCount]*shard.Service
+	router      *leaderclient.Router
+	lastSession atomic.Uint64
+}
+
+func startCluster(t *testing.T, placement shard.Placement, leaseDuration time.Duration) *cluster {
+	c := &cluster{t: t}
+	var router staticRouter
+	c.Cluster = multirafttest.Start(t, multirafttest.Options{
+		NodeCount: nodeCount, GroupCount: 1 + shardCount,
+		Configure: func(index int, node *multirafttest.Node, options *multiraft.Options) {
+			router = staticRouter{addresses: options.Founders}
+			c.services[index] = shard.NewService(shard.Options{
+				Endpoint: node.Endpoint, Router: router, Placement: placement, LeaseDuration: leaseDuration, Logger: options.Logger,
+			})
+			options.NewStateMachine = c.services[index].NewStateMachine
+		},
+	})
+	t.Cleanup(func() {
+		for _, service := range c.services {
+			service.Close()
+		}
+	})
+	pool := c.Network.NewIdleEndpoint(pki.Principal{Name: "client", Role: pki.RoleClient}).Pool
+	c.router = leaderclient.New(leaderclient.Options{Pool: pool, GetReplicas: router.GetReplicaAddresses})
+	return c
+}
+
+func call[Request, Response any](c *cluster, inode uint64, method *rpc.Method[Request, Response], request *Request) (*Response, error) {
+	return leaderclient.Call(c.t.Context(), c.router, getGroup(inode), method, request)
+}
+
+// tryMutate uses a new session for each mutation.
+func (c *cluster) tryMutate(operation any) (*namespacepb.MutateResponse, error) {
+	request := namespacetest.WrapOperation(operation)
+	request.Id = &namespacepb.MutationID{Session: c.lastSession.Add(1), Sequence: 1}
+	return call(c, uint64(request.GetRoutingInode()), namespacepb.Mutate, request)
+}
+
+func (c *cluster) create(directory uint64, name string, fileType uint32) uint64 {
+	response, err := c.tryMutate(&namespacepb.Create{Directory: directory, Name: []byte(name), Mode: fileType | 0o755})
+	require.NoError(c.t, err)
+	return response.Entry.Inode
+}
+
+// makeRemoteDirectory needs PlacementSpread. It returns a directory on another shard than the root's.
+func (c *cluster) makeRemoteDirectory() uint64 {
+	for index := 0; ; index++ {
+		if directory := c.create(root, fmt.Sprint("remote", index), syscall.S_IFDIR); getGroup(directory) != getGroup(root) {
+			return directory
+		}
+	}
+}
+
+func TestCrossShardRenamesSurviveLeaderFailure(t *testing.T) {
+	const workerCount, renameCount = 8, 30
+	c := startCluster(t, shard.PlacementSpread, -1)
+	directories := [2]uint64{root, c.makeRemoteDirectory()}
+	var workers errgroup.Group
+	isRunning := make(chan struct{}, workerCount)
+	for worker := range workerCount {
+		name := fmt.Sprint("file", worker)
+		c.create(root, name, syscall.S_IFREG)
+		workers.Go(func() error {
+			for index := range renameCount {
+				if index == renameCount/3 {
+					isRunning <- struct{}{}
+				}
+				if _, err := c.tryMutate(namespacetest.NewRename(directories[index%2], name, directories[1-index%2], name)); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	<-isRunning
+	c.StopNode(c.WaitForLeaderIndex(getGroup(root)))
+	require.NoError(t, workers.Wait())
+	listing, err := call(c, directories[1], namespacepb.ReadDirectory, &namespacepb.ReadDirectoryRequest{Directory: directories[1]})
+	require.NoError(t, err)
+	require.Empty(t, listing.Entries)
+}
+
+func TestLeaderInMinorityRefusesLookup(t *testing.T) {
+	c := startCluster(t, shard.PlacementLocal, -1)
+	c.create(root, "file", syscall.S_IFREG)
+	leaderIndex := c.WaitForLeaderIndex(getGroup(root))
+	c.StopNode((leaderIndex + 1) % nodeCount)
+	c.StopNode((leaderIndex + 2) % nodeCount)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err := leaderclient.Call(ctx, c.router, getGroup(root), namespacepb.Lookup, &namespacepb.LookupRequest{Directory: root, Name: []byte("file")})
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+}
+
+func TestRenameOfDirectoryRecallsLeaseOnSourceShard(t *testing.T) {
+	c := startCluster(t, shard.PlacementSpread, time.Second)
+	destination := c.makeRemoteDirectory()
+	c.create(root, "leased", syscall.S_IFDIR)
+	renew := &leasepb.RenewRequest{Group: uint32(getGroup(root)), Session: 1 << 32}
+	renewed, err := call(c, root, leasepb.Renew, renew)
+	require.NoError(t, err)
+	renew.Holder = renewed.Holder
+	lookup := &namespacepb.LookupRequest{Directory: root, Name: []byte("leased"), LeaseHolder: renew.Holder}
+	found, err := call(c, root, namespacepb.Lookup, lookup)
+	require.NoError(t, err)
+	require.True(t, found.EntryLeased)
+
+	var rename errgroup.Group
+	rename.Go(func() error {
+		_, err := c.tryMutate(namespacetest.NewRename(root, "leased", destination, "moved"))
+		return err
+	})
+	for len(renewed.Recalls) == 0 {
+		renewed, err = call(c, root, leasepb.Renew, renew)
+		require.NoError(t, err)
+		require.Equal(t, renew.Holder, renewed.Holder)
+	}
+	require.Equal(t, "leased", string(renewed.Recalls[0].Name))
+	found, err = call(c, root, namespacepb.Lookup, lookup)
+	require.False(t, found.GetEntryLeased(), "lookup error: %v", err)
+	require.NoError(t, rename.Wait())
+}
+
+func TestLockWaitEndsWithUnlock(t *testing.T) {
+	c := startCluster(t, shard.PlacementLocal, -1)
+	file := c.create(root, "file", syscall.S_IFREG)
+	setLock := func(sequence uint64, lockType namespacepb.LockType) {
+		request := namespacetest.WrapOperation(&namespacepb.SetLock{Inode: file, Lock: &namespacepb.Lock{Type: lockType}})
+		request.Id = &namespacepb.MutationID{Session: 1 << 32, Sequence: sequence}
+		_, err := call(c, file, namespacepb.Mutate, request)
+		require.NoError(t, err)
+	}
+	setLock(1, namespacepb.LockType_LOCK_TYPE_EXCLUSIVE)
+	test := &namespacepb.TestLockRequest{Inode: file, Lock: &namespacepb.Lock{Type: namespacepb.LockType_LOCK_TYPE_SHARED}, WaitMs: 10}
+	response, err := call(c, file, namespacepb.TestLock, test)
+	require.NoError(t, err)
+	require.EqualValues(t, 1<<32, response.Conflict.GetSession())
+
+	var waiter errgroup.Group
+	waiter.Go(func() (err error) {
+		test.WaitMs = 10_000
+		response, err = call(c, file, namespacepb.TestLock, test)
+		return err
+	})
+	setLock(2, namespacepb.LockType_LOCK_TYPE_UNLOCK)
+	require.NoError(t, waiter.Wait())
+	require.Nil(t, response.Conflict)
+}
+
+func TestEveryReplicaListsMarksAfterItsFence(t *testing.T) {
+	c := startCluster(t, shard.PlacementLocal, -1)
+	hash := block.Hash{1}
+	extents := []*namespacepb.Extent{{Length: 1, Hash: hash[:], BlockLength: 1}}
+	_, err := c.tryMutate(&namespacepb.Commit{Inode: c.create(root, "file", syscall.S_IFREG), Size: 1, Extents: extents})
+	require.NoError(t, err)
+	leader := c.Nodes[c.WaitForLeaderIndex(getGroup(root))]
+	_, err = namespacepb.AdvanceEpoch.Call(t.Context(), c.Nodes[0].Endpoint.Pool, leader.Address,
+		&namespacepb.AdvanceEpochRequest{Group: uint32(getGroup(root)), Fence: 1})
+	require.NoError(t, err)
+	for _, service := range c.services {
+		var marks []block.Hash
+		require.NoError(t, service.ScanMarks(t.Context(), getGroup(root), 1, func(hash block.Hash) error {
+			marks = append(marks, hash)
+			return nil
+		}))
+		require.Equal(t, []block.Hash{hash}, marks)
+	}
+}
+
+func TestAdaptivePlacementSpreadsOnlyShallowAndWideDirectories(t *testing.T) {
+	c := startCluster(t, shard.PlacementAdaptive, -1)
+	parent := c.create(c.create(root, "a", syscall.S_IFDIR), "b", syscall.S_IFDIR)
+	groups := make(map[base.GroupID]bool)
+	for index := range 64 {
+		if groups[getGroup(c.create(parent, fmt.Sprint(index), syscall.S_IFDIR))] = true; index < 16 {
+			require.Equal(t, map[base.GroupID]bool{getGroup(parent): true}, groups)
+		}
+	}
+	require.Len(t, groups, shardCount)
+}
