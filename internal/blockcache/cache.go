@@ -60,6 +60,7 @@ type Cache struct {
 	fetches   sync.WaitGroup
 	readBytes prometheus.Counter
 	missBytes prometheus.Counter
+	peerBytes prometheus.Counter
 
 	mu struct {
 		sync.Mutex
@@ -111,6 +112,9 @@ func New(source Source, options Options) *Cache {
 		fetchLimiter:  semaphore.NewWeighted(maxFetchingBytes),
 		readBytes: factory.NewCounter(prometheus.CounterOpts{
 			Name: "vulcan_client_cache_read_bytes_total", Help: "Bytes read through the memory block cache.",
+		}),
+		peerBytes: factory.NewCounter(prometheus.CounterOpts{
+			Name: "vulcan_client_cache_peer_bytes_total", Help: "Bytes of hot blocks served to other mounts.",
 		}),
 		missBytes: factory.NewCounter(prometheus.CounterOpts{
 			Name: "vulcan_client_cache_miss_bytes_total", Help: "Bytes that the memory block cache fetched, read-ahead included.",

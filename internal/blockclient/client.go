@@ -16,6 +16,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -48,9 +49,13 @@ type Options struct {
 	Pool *rpc.Pool
 	Maps MapSource
 	// Timeout bounds each call with all its retries. The default is 60 s.
-	Timeout    time.Duration
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	Timeout time.Duration
+	// PeerAddress is where this process serves the whole blocks that it gets, or "".
+	PeerAddress string
+	// RefusesRedirects is for a cache node, which is itself the target of redirects.
+	RefusesRedirects bool
+	Logger           *slog.Logger
+	Registerer       prometheus.Registerer
 }
 
 // Client is safe for concurrent use.
@@ -63,6 +68,7 @@ type Client struct {
 	// A node can be fit for one kind of call and not for another: a full disk
 	// still serves gets.
 	puts, stamps, gets *nodeTracker
+	redirects          redirectBreaker
 }
 
 // New returns a client. It has no background work and needs no Close.
@@ -145,6 +151,7 @@ func (c *Client) Get(ctx context.Context, part block.Range) ([]byte, error) {
 	if err := block.CheckRange(part.Offset, part.Length, part.BlockLength); err != nil {
 		return nil, err
 	}
+	var attemptCount atomic.Int32
 	return c.runQuorum(ctx, operation{
 		name:          "get",
 		hash:          part.Hash,
@@ -154,24 +161,34 @@ func (c *Client) Get(ctx context.Context, part block.Range) ([]byte, error) {
 		listNodes: func(clusterMap *placement.Map) []*placement.Node {
 			holders := clusterMap.GetHolders(placement.GetGroup(part.Hash))
 			ownerCount := min(len(holders), placement.CopyCount)
-			c.gets.sortByLoad(holders[:ownerCount])
+			c.gets.sortByLoad(holders[:ownerCount], part.BlockLength)
 			c.gets.sortByHealth(holders[ownerCount:])
 			return holders
 		},
 		call: func(ctx context.Context, _ base.MapVersion, node *placement.Node) ([]byte, error) {
-			return c.fetchFromNode(ctx, node, part)
+			return c.fetchFromNode(ctx, node, part, c.acceptsRedirect(part, attemptCount.Add(1)))
 		},
 	})
 }
 
-// fetchFromNode gets part from one node and verifies it.
-func (c *Client) fetchFromNode(ctx context.Context, node *placement.Node, part block.Range) ([]byte, error) {
+// fetchFromNode gets part from one node, or from the source that it names, and
+// verifies it.
+func (c *Client) fetchFromNode(ctx context.Context, node *placement.Node, part block.Range, acceptsRedirect bool) ([]byte, error) {
 	request := &storagepb.GetRequest{Hash: part.Hash[:], Offset: uint32(part.Offset), Length: uint32(part.Length)}
+	if acceptsRedirect {
+		request.AcceptsRedirect, request.PeerAddress = true, c.options.PeerAddress
+	}
 	response, payload, err := storagepb.Get.Call(ctx, c.options.Pool, node.Address, request, nil)
 	if err != nil {
 		return nil, err
 	}
 	c.gets.recordLoad(node.ID, int(response.Load))
+	if acceptsRedirect && response.Redirect != "" {
+		if data, err := c.fetchFromCache(ctx, response.Redirect, part); err == nil {
+			return data, nil
+		}
+		return c.fetchFromNode(ctx, node, part, false)
+	}
 	c.metrics.fetchedBytes.Add(float64(len(payload)))
 	data, err := block.VerifyPayload(part.Hash, part.BlockLength, part.Offset, part.Length, payload)
 	if err != nil {

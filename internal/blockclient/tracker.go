@@ -23,6 +23,10 @@ const (
 	// loadLifetime is how long a node's report of its load stays relevant.
 	loadLifetime = 200 * time.Millisecond
 
+	// firstOwnerBias is the excess load at which a reader prefers another owner
+	// to the first, which alone keeps a large new block in memory.
+	firstOwnerBias = 8
+
 	initialLatency = 10 * time.Millisecond
 	// Each sample moves a median estimate by 1/medianStepDivisor of itself.
 	medianStepDivisor = 16
@@ -156,20 +160,28 @@ func (t *nodeTracker) sortByHealth(nodes []*placement.Node) []*placement.Node {
 	return nodes
 }
 
-// sortByLoad orders nodes by health, then by load, and then at random.
-func (t *nodeTracker) sortByLoad(nodes []*placement.Node) {
-	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+// sortByLoad orders a block's owners by health, then by load, and then at random.
+func (t *nodeTracker) sortByLoad(owners []*placement.Node, blockLength int) {
+	if len(owners) == 0 {
+		return
+	}
+	first := owners[0]
+	rand.Shuffle(len(owners), func(i, j int) { owners[i], owners[j] = owners[j], owners[i] })
 	now := time.Now()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	getLoad := func(node *placement.Node) int {
 		state := t.getStateLocked(node.ID)
-		if now.Sub(state.reportTime) > loadLifetime {
-			return state.inFlightCount
+		load := state.inFlightCount
+		if now.Sub(state.reportTime) <= loadLifetime {
+			load += state.reportedLoad
 		}
-		return state.inFlightCount + state.reportedLoad
+		if node == first && blockLength > block.GroupSize {
+			load -= firstOwnerBias
+		}
+		return load
 	}
-	slices.SortStableFunc(nodes, func(a, b *placement.Node) int {
+	slices.SortStableFunc(owners, func(a, b *placement.Node) int {
 		return cmp.Or(t.getHealthRankLocked(a, now)-t.getHealthRankLocked(b, now), getLoad(a)-getLoad(b))
 	})
 }

@@ -43,4 +43,11 @@ type Mount struct {
 	AllowSetID    bool   `toml:"allow_suid,omitempty"`
 	AllowDevices  bool   `toml:"allow_devices,omitempty"`
 	TraceRequests bool   `toml:"trace_requests,omitempty"`
+	// PeerAddress is where the mount serves hot blocks to other mounts.
+	PeerAddress string `toml:"peer_address,omitempty"`
+	// DisablePeerServing saves the listener and the mount's outgoing bandwidth.
+	// Hot blocks then come from cache nodes, whose capacity does not grow with
+	// the number of readers (journal/hot-blocks.md). Set it if a firewall
+	// separates the mounts.
+	DisablePeerServing bool `toml:"disable_peer_serving,omitempty"`
 }

@@ -26,6 +26,14 @@ func RunMount(ctx context.Context, file *config.File, onMounted func()) error {
 	return runProcess(ctx, file, pki.RoleClient|pki.RoleAdmin, func(p *process) error {
 		clientOptions := fsclient.NewOptions(file, p.endpoint)
 		clientOptions.Logger, clientOptions.Registerer = p.logger, p.registry
+		if !file.Mount.DisablePeerServing {
+			listener, err := listenForPeers(file)
+			if err != nil {
+				return fmt.Errorf("mount.peer_address: %w", err)
+			}
+			clientOptions.PeerAddress = listener.Addr().String()
+			p.serve(listener)
+		}
 		client, err := fsclient.New(ctx, clientOptions)
 		if err != nil {
 			return err

@@ -46,6 +46,9 @@ type Options struct {
 	// slows cold reads (journal/block-cache.md).
 	DiskCacheDirectory string
 	DiskCacheBytes     int64
+	// PeerAddress, if set, is where the caller serves Endpoint.Server. Storage
+	// nodes then redirect other readers of hot blocks to this client's cache.
+	PeerAddress string
 }
 
 // Client is one session with a cluster. Its parts are safe for concurrent use.

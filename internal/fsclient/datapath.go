@@ -10,11 +10,12 @@ import (
 // cache and the block client.
 func (c *Client) openDataPath(options Options) (err error) {
 	c.Blocks = blockclient.New(blockclient.Options{
-		Pool:       options.Endpoint.Pool,
-		Maps:       c.Control,
-		Timeout:    options.Timeout,
-		Logger:     options.Logger,
-		Registerer: options.Registerer,
+		Pool:        options.Endpoint.Pool,
+		Maps:        c.Control,
+		Timeout:     options.Timeout,
+		PeerAddress: options.PeerAddress,
+		Logger:      options.Logger,
+		Registerer:  options.Registerer,
 	})
 	var source blockcache.Source = c.Blocks
 	if options.DiskCacheDirectory != "" {
@@ -30,6 +31,9 @@ func (c *Client) openDataPath(options Options) (err error) {
 		source = c.diskCache
 	}
 	c.cache = blockcache.New(source, blockcache.Options{CapacityBytes: options.CacheBytes, Registerer: options.Registerer})
+	if options.PeerAddress != "" {
+		c.cache.ServePeers(options.Endpoint.Server)
+	}
 	c.Files = filedata.NewStore(filedata.Options{
 		Metadata:         c.Meta,
 		Session:          c.Session,

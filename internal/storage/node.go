@@ -22,11 +22,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/vulcan-fs/vulcan/internal/block"
+	"github.com/vulcan-fs/vulcan/internal/blockcache"
 	"github.com/vulcan-fs/vulcan/internal/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/placement"
 	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
+	"github.com/vulcan-fs/vulcan/internal/storage/redirect"
 	"github.com/vulcan-fs/vulcan/internal/storage/repair"
 	"github.com/vulcan-fs/vulcan/internal/storage/scrub"
 	"github.com/vulcan-fs/vulcan/internal/storage/sweep"
@@ -74,6 +76,9 @@ type Node struct {
 	control  *controlclient.Client
 	throttle *throttle.Throttle
 	metrics  *metrics
+
+	hotBlocks   redirect.Tracker
+	readThrough *blockcache.Cache
 
 	activeGetCount atomic.Int32
 	// member is nil until the node has registered.
@@ -125,6 +130,7 @@ func Start(options Options) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	node.readThrough = node.newReadThroughCache()
 	node.registerGauges()
 	node.registerHandlers()
 
@@ -149,6 +155,7 @@ func (node *Node) Err() error { return node.err }
 func (node *Node) Close() error {
 	node.cancel()
 	<-node.done
+	node.readThrough.Close()
 	return node.store.Close()
 }
 

@@ -62,7 +62,7 @@ func (node *Node) sweepCycle(ctx context.Context, member *membership, cycle *con
 		return err
 	}
 	member.repairer.SetMissing(result.Missing)
-	if err := node.compactStore(ctx, !node.throttle.IsBusy()); err != nil {
+	if err := node.compactStore(ctx, cycle.IsRequested || !node.throttle.IsBusy()); err != nil {
 		return err
 	}
 	node.lastSweep.Store(&sweepReport{epoch: cycle.Epoch, blockCount: result.DeletedCount, byteCount: result.DeletedBytes})

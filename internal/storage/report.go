@@ -64,9 +64,9 @@ const metricPrefix = "vulcan_storage_"
 type metrics struct {
 	getBytes atomic.Uint64 // Heartbeats report it too.
 
-	putBytes, corruptBlocks, sweptBlocks, sweptBytes prometheus.Counter
-	putSeconds, getSeconds                           prometheus.Histogram
-	failedWrites                                     *prometheus.CounterVec
+	putBytes, redirects, corruptBlocks, sweptBlocks, sweptBytes prometheus.Counter
+	putSeconds, getSeconds                                      prometheus.Histogram
+	failedWrites                                                *prometheus.CounterVec
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -81,6 +81,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	}
 	return &metrics{
 		putBytes:      newCounter("put_bytes_total", "Bytes of acknowledged puts."),
+		redirects:     newCounter("redirects_total", "Gets of hot blocks that were sent to a mount or a cache node."),
 		corruptBlocks: newCounter("corrupt_blocks_total", "Copies that failed verification."),
 		sweptBlocks:   newCounter("swept_blocks_total", "Blocks deleted as garbage."),
 		sweptBytes:    newCounter("swept_bytes_total", "Bytes of the blocks deleted as garbage."),

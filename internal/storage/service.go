@@ -7,10 +7,8 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base"
 	"github.com/vulcan-fs/vulcan/internal/block"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
-	"github.com/vulcan-fs/vulcan/internal/pki"
 	"github.com/vulcan-fs/vulcan/internal/placement"
 	"github.com/vulcan-fs/vulcan/internal/proto/storagepb"
-	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
 )
 
@@ -23,6 +21,7 @@ func (node *Node) registerHandlers() {
 	storagepb.Put.Handle(server, node.handlePut)
 	storagepb.Stamp.Handle(server, node.handleStamp)
 	storagepb.Get.Handle(server, node.handleGet)
+	storagepb.GetCached.Handle(server, node.handleGetCached)
 	storagepb.Check.Handle(server, node.handleCheck)
 	storagepb.ReportCorrupt.Handle(server, node.handleReportCorrupt)
 }
@@ -140,26 +139,6 @@ func (node *Node) getMapVersion() uint64 {
 		return uint64(clusterMap.Version())
 	}
 	return 0
-}
-
-func (node *Node) handleGet(ctx context.Context, request *storagepb.GetRequest, _ []byte) (*storagepb.GetResponse, []byte, error) {
-	startTime := time.Now()
-	hash, err := block.HashFromBytes(request.Hash)
-	if err != nil {
-		return nil, nil, err
-	}
-	if rpc.GetPeer(ctx).Role != pki.RoleStorage {
-		node.throttle.RecordClientCall()
-	}
-	load := node.activeGetCount.Add(1) - 1
-	defer node.activeGetCount.Add(-1)
-	payload, err := node.store.Read(hash, int(request.Offset), int(request.Length))
-	if err != nil {
-		return nil, nil, err
-	}
-	node.metrics.getBytes.Add(uint64(len(payload)))
-	node.metrics.getSeconds.Observe(time.Since(startTime).Seconds())
-	return &storagepb.GetResponse{Load: uint32(load), MapVersion: node.getMapVersion()}, payload, nil
 }
 
 func (node *Node) handleCheck(ctx context.Context, request *storagepb.CheckRequest) (*storagepb.CheckResponse, error) {

@@ -54,14 +54,14 @@ func (l *leader) computeHorizon() (horizon base.Epoch, holder base.SessionID) {
 func (l *leader) runCollector() {
 	var duration time.Duration
 	for {
-		retention, ok := l.waitForNextCycle(duration)
-		if !ok {
+		retention, isRequested := l.waitForNextCycle(duration)
+		if l.ctx.Err() != nil {
 			return
 		}
 		start := time.Now()
 		cycle, err := gc.RunCycle(l.ctx, l, l.shards, retention)
 		if duration = time.Since(start); err == nil {
-			cycle.DurationNanoseconds = int64(duration)
+			cycle.DurationNanoseconds, cycle.IsRequested = int64(duration), isRequested
 			_, err = l.propose(l.ctx, &controlpb.Command{Operation: &controlpb.Command_CompleteCycle{CompleteCycle: cycle}})
 		}
 		l.metrics.recordCycle(duration, err)
@@ -76,10 +76,10 @@ func (l *leader) runCollector() {
 	}
 }
 
-// waitForNextCycle returns the retention of the next cycle once that is due, or
-// false at the end of the term. The pause is at least lastDuration, so that
-// automatic marking runs at most half of the time.
-func (l *leader) waitForNextCycle(lastDuration time.Duration) (time.Duration, bool) {
+// waitForNextCycle returns the retention of the next cycle once that is due or
+// the term ends. The pause is at least lastDuration, so that automatic marking
+// runs at most half of the time.
+func (l *leader) waitForNextCycle(lastDuration time.Duration) (retention time.Duration, isRequested bool) {
 	start := time.Now()
 	for {
 		select {
@@ -98,7 +98,7 @@ func (l *leader) waitForNextCycle(lastDuration time.Duration) (time.Duration, bo
 		sweepWait := min(10*pause, maxSweepWait)
 		isSwept := current.findUnswept(l.state.view.Load().cycle.GetEpoch()) == nil
 		if paused := time.Since(start); paused >= pause && (isSwept || paused >= sweepWait) {
-			return retention, true
+			return retention, false
 		}
 	}
 }

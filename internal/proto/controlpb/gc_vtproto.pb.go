@@ -29,6 +29,7 @@ func (m *GCCycle) CloneVT() *GCCycle {
 	r.Horizon = m.Horizon
 	r.RetentionNanoseconds = m.RetentionNanoseconds
 	r.DurationNanoseconds = m.DurationNanoseconds
+	r.IsRequested = m.IsRequested
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]*ShardMarks, len(rhs))
 		for k, v := range rhs {
@@ -177,6 +178,9 @@ func (this *GCCycle) EqualVT(that *GCCycle) bool {
 		return false
 	}
 	if this.DurationNanoseconds != that.DurationNanoseconds {
+		return false
+	}
+	if this.IsRequested != that.IsRequested {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -343,6 +347,16 @@ func (m *GCCycle) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRequested {
+		i--
+		if m.IsRequested {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.DurationNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DurationNanoseconds))
@@ -657,6 +671,9 @@ func (m *GCCycle) SizeVT() (n int) {
 	if m.DurationNanoseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DurationNanoseconds))
 	}
+	if m.IsRequested {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -895,6 +912,26 @@ func (m *GCCycle) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRequested", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRequested = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

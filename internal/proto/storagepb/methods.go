@@ -28,8 +28,13 @@ var (
 
 	// Get returns a block or a range of it, unverified: the caller must pass
 	// the payload to block.VerifyPayload (B2). Errors: NotFound, or Corrupt for
-	// a copy that is known to be bad.
+	// a copy that cannot be read.
 	Get = rpc.NewBulkMethod[GetRequest, GetResponse](502, "storage.Get", readerRoles)
+
+	// GetCached returns a whole hot block, unverified. A storage node reads it
+	// through from an owner. A mount answers NotFound unless it has the block.
+	GetCached = rpc.NewBulkMethod[GetCachedRequest, GetCachedResponse](620, "storage.GetCached", clientRoles).
+			ServedBy(clientRoles | pki.RoleStorage)
 
 	// Check returns the state of the node's copy of each block.
 	Check = rpc.NewMethod[CheckRequest, CheckResponse](503, "storage.Check", readerRoles)

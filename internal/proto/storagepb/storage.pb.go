@@ -328,8 +328,12 @@ type GetRequest struct {
 	Hash  []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
 	// The range must satisfy block.CheckRange. An offset and a length of 0
 	// select the whole block.
-	Offset        uint32 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
-	Length        uint32 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
+	Offset uint32 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length uint32 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
+	// The caller wants the whole block and follows GetResponse.redirect.
+	AcceptsRedirect bool `protobuf:"varint,4,opt,name=accepts_redirect,json=acceptsRedirect,proto3" json:"accepts_redirect,omitempty"`
+	// Where the caller will serve this block with GetCached, if it does.
+	PeerAddress   string `protobuf:"bytes,5,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -385,12 +389,29 @@ func (x *GetRequest) GetLength() uint32 {
 	return 0
 }
 
+func (x *GetRequest) GetAcceptsRedirect() bool {
+	if x != nil {
+		return x.AcceptsRedirect
+	}
+	return false
+}
+
+func (x *GetRequest) GetPeerAddress() string {
+	if x != nil {
+		return x.PeerAddress
+	}
+	return ""
+}
+
 // The payload is what block.VerifyPayload takes.
 type GetResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The number of other gets in progress on the node, for replica choice.
-	Load          uint32 `protobuf:"varint,1,opt,name=load,proto3" json:"load,omitempty"`
-	MapVersion    uint64 `protobuf:"varint,2,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	Load       uint32 `protobuf:"varint,1,opt,name=load,proto3" json:"load,omitempty"`
+	MapVersion uint64 `protobuf:"varint,2,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	// If set, there is no payload: the block is hot, and the caller should use
+	// GetCached at this address, or ask again without accepts_redirect.
+	Redirect      string `protobuf:"bytes,3,opt,name=redirect,proto3" json:"redirect,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -439,6 +460,103 @@ func (x *GetResponse) GetMapVersion() uint64 {
 	return 0
 }
 
+func (x *GetResponse) GetRedirect() string {
+	if x != nil {
+		return x.Redirect
+	}
+	return ""
+}
+
+type GetCachedRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Hash  []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	// The length of the block.
+	Length        uint32 `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetCachedRequest) Reset() {
+	*x = GetCachedRequest{}
+	mi := &file_storagepb_storage_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetCachedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetCachedRequest) ProtoMessage() {}
+
+func (x *GetCachedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_storagepb_storage_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetCachedRequest.ProtoReflect.Descriptor instead.
+func (*GetCachedRequest) Descriptor() ([]byte, []int) {
+	return file_storagepb_storage_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *GetCachedRequest) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *GetCachedRequest) GetLength() uint32 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+// The payload is the whole block.
+type GetCachedResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetCachedResponse) Reset() {
+	*x = GetCachedResponse{}
+	mi := &file_storagepb_storage_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetCachedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetCachedResponse) ProtoMessage() {}
+
+func (x *GetCachedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_storagepb_storage_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetCachedResponse.ProtoReflect.Descriptor instead.
+func (*GetCachedResponse) Descriptor() ([]byte, []int) {
+	return file_storagepb_storage_proto_rawDescGZIP(), []int{7}
+}
+
 type CheckRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Concatenated hashes, at most MaxBatchCount.
@@ -451,7 +569,7 @@ type CheckRequest struct {
 
 func (x *CheckRequest) Reset() {
 	*x = CheckRequest{}
-	mi := &file_storagepb_storage_proto_msgTypes[6]
+	mi := &file_storagepb_storage_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -463,7 +581,7 @@ func (x *CheckRequest) String() string {
 func (*CheckRequest) ProtoMessage() {}
 
 func (x *CheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storagepb_storage_proto_msgTypes[6]
+	mi := &file_storagepb_storage_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -476,7 +594,7 @@ func (x *CheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
 func (*CheckRequest) Descriptor() ([]byte, []int) {
-	return file_storagepb_storage_proto_rawDescGZIP(), []int{6}
+	return file_storagepb_storage_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CheckRequest) GetHashes() []byte {
@@ -503,7 +621,7 @@ type CheckResponse struct {
 
 func (x *CheckResponse) Reset() {
 	*x = CheckResponse{}
-	mi := &file_storagepb_storage_proto_msgTypes[7]
+	mi := &file_storagepb_storage_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +633,7 @@ func (x *CheckResponse) String() string {
 func (*CheckResponse) ProtoMessage() {}
 
 func (x *CheckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storagepb_storage_proto_msgTypes[7]
+	mi := &file_storagepb_storage_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +646,7 @@ func (x *CheckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResponse.ProtoReflect.Descriptor instead.
 func (*CheckResponse) Descriptor() ([]byte, []int) {
-	return file_storagepb_storage_proto_rawDescGZIP(), []int{7}
+	return file_storagepb_storage_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CheckResponse) GetReplicas() []*Replica {
@@ -549,7 +667,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_storagepb_storage_proto_msgTypes[8]
+	mi := &file_storagepb_storage_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +679,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_storagepb_storage_proto_msgTypes[8]
+	mi := &file_storagepb_storage_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +692,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_storagepb_storage_proto_rawDescGZIP(), []int{8}
+	return file_storagepb_storage_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Replica) GetState() ReplicaState {
@@ -607,7 +725,7 @@ type ReportCorruptRequest struct {
 
 func (x *ReportCorruptRequest) Reset() {
 	*x = ReportCorruptRequest{}
-	mi := &file_storagepb_storage_proto_msgTypes[9]
+	mi := &file_storagepb_storage_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +737,7 @@ func (x *ReportCorruptRequest) String() string {
 func (*ReportCorruptRequest) ProtoMessage() {}
 
 func (x *ReportCorruptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storagepb_storage_proto_msgTypes[9]
+	mi := &file_storagepb_storage_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +750,7 @@ func (x *ReportCorruptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportCorruptRequest.ProtoReflect.Descriptor instead.
 func (*ReportCorruptRequest) Descriptor() ([]byte, []int) {
-	return file_storagepb_storage_proto_rawDescGZIP(), []int{9}
+	return file_storagepb_storage_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReportCorruptRequest) GetHash() []byte {
@@ -650,7 +768,7 @@ type ReportCorruptResponse struct {
 
 func (x *ReportCorruptResponse) Reset() {
 	*x = ReportCorruptResponse{}
-	mi := &file_storagepb_storage_proto_msgTypes[10]
+	mi := &file_storagepb_storage_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +780,7 @@ func (x *ReportCorruptResponse) String() string {
 func (*ReportCorruptResponse) ProtoMessage() {}
 
 func (x *ReportCorruptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storagepb_storage_proto_msgTypes[10]
+	mi := &file_storagepb_storage_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +793,7 @@ func (x *ReportCorruptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportCorruptResponse.ProtoReflect.Descriptor instead.
 func (*ReportCorruptResponse) Descriptor() ([]byte, []int) {
-	return file_storagepb_storage_proto_rawDescGZIP(), []int{10}
+	return file_storagepb_storage_proto_rawDescGZIP(), []int{12}
 }
 
 var File_storagepb_storage_proto protoreflect.FileDescriptor
@@ -703,16 +821,23 @@ const file_storagepb_storage_proto_rawDesc = "" +
 	"\rStampResponse\x12\x18\n" +
 	"\astamped\x18\x01 \x03(\bR\astamped\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
-	"mapVersion\"P\n" +
+	"mapVersion\"\x9e\x01\n" +
 	"\n" +
 	"GetRequest\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x16\n" +
-	"\x06length\x18\x03 \x01(\rR\x06length\"B\n" +
+	"\x06length\x18\x03 \x01(\rR\x06length\x12)\n" +
+	"\x10accepts_redirect\x18\x04 \x01(\bR\x0facceptsRedirect\x12!\n" +
+	"\fpeer_address\x18\x05 \x01(\tR\vpeerAddress\"^\n" +
 	"\vGetResponse\x12\x12\n" +
 	"\x04load\x18\x01 \x01(\rR\x04load\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
-	"mapVersion\">\n" +
+	"mapVersion\x12\x1a\n" +
+	"\bredirect\x18\x03 \x01(\tR\bredirect\">\n" +
+	"\x10GetCachedRequest\x12\x12\n" +
+	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x16\n" +
+	"\x06length\x18\x02 \x01(\rR\x06length\"\x13\n" +
+	"\x11GetCachedResponse\">\n" +
 	"\fCheckRequest\x12\x16\n" +
 	"\x06hashes\x18\x01 \x01(\fR\x06hashes\x12\x16\n" +
 	"\x06verify\x18\x02 \x01(\bR\x06verify\"D\n" +
@@ -743,7 +868,7 @@ func file_storagepb_storage_proto_rawDescGZIP() []byte {
 }
 
 var file_storagepb_storage_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_storagepb_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_storagepb_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_storagepb_storage_proto_goTypes = []any{
 	(ReplicaState)(0),             // 0: vulcan.storage.ReplicaState
 	(*PutRequest)(nil),            // 1: vulcan.storage.PutRequest
@@ -752,20 +877,22 @@ var file_storagepb_storage_proto_goTypes = []any{
 	(*StampResponse)(nil),         // 4: vulcan.storage.StampResponse
 	(*GetRequest)(nil),            // 5: vulcan.storage.GetRequest
 	(*GetResponse)(nil),           // 6: vulcan.storage.GetResponse
-	(*CheckRequest)(nil),          // 7: vulcan.storage.CheckRequest
-	(*CheckResponse)(nil),         // 8: vulcan.storage.CheckResponse
-	(*Replica)(nil),               // 9: vulcan.storage.Replica
-	(*ReportCorruptRequest)(nil),  // 10: vulcan.storage.ReportCorruptRequest
-	(*ReportCorruptResponse)(nil), // 11: vulcan.storage.ReportCorruptResponse
+	(*GetCachedRequest)(nil),      // 7: vulcan.storage.GetCachedRequest
+	(*GetCachedResponse)(nil),     // 8: vulcan.storage.GetCachedResponse
+	(*CheckRequest)(nil),          // 9: vulcan.storage.CheckRequest
+	(*CheckResponse)(nil),         // 10: vulcan.storage.CheckResponse
+	(*Replica)(nil),               // 11: vulcan.storage.Replica
+	(*ReportCorruptRequest)(nil),  // 12: vulcan.storage.ReportCorruptRequest
+	(*ReportCorruptResponse)(nil), // 13: vulcan.storage.ReportCorruptResponse
 }
 var file_storagepb_storage_proto_depIdxs = []int32{
-	9, // 0: vulcan.storage.CheckResponse.replicas:type_name -> vulcan.storage.Replica
-	0, // 1: vulcan.storage.Replica.state:type_name -> vulcan.storage.ReplicaState
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	11, // 0: vulcan.storage.CheckResponse.replicas:type_name -> vulcan.storage.Replica
+	0,  // 1: vulcan.storage.Replica.state:type_name -> vulcan.storage.ReplicaState
+	2,  // [2:2] is the sub-list for method output_type
+	2,  // [2:2] is the sub-list for method input_type
+	2,  // [2:2] is the sub-list for extension type_name
+	2,  // [2:2] is the sub-list for extension extendee
+	0,  // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_storagepb_storage_proto_init() }
@@ -779,7 +906,7 @@ func file_storagepb_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_storagepb_storage_proto_rawDesc), len(file_storagepb_storage_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -22,3 +22,12 @@ func CheckNodeID(requested uint32, actual base.NodeID) error {
 	}
 	return nil
 }
+
+// GetRange returns the block that the request names.
+func (request *GetCachedRequest) GetRange() (block.Range, error) {
+	hash, err := block.HashFromBytes(request.Hash)
+	if err == nil && (request.Length == 0 || request.Length > block.MaxSize) {
+		err = fserr.New(fserr.Invalid, "block length is %d, expected 1 to %d", request.Length, block.MaxSize)
+	}
+	return block.Range{Hash: hash, BlockLength: int(request.Length), Length: int(request.Length)}, err
+}

@@ -1,0 +1,117 @@
+// Package redirect decides where a storage node sends the readers of a hot
+// block, so that the capacity to serve it grows with the demand for it.
+//
+// A reader that serves its cache becomes a source for the next two, which makes
+// a binary tree whose roots read from the node. Other readers go to storage
+// nodes that act as read-through caches, about the square root of their number
+// to each. A redirect is only a hint: readers verify every byte and come back
+// if the source fails. journal/hot-blocks.md compares the two kinds of source.
+package redirect
+
+import (
+	"math"
+	"sync"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/block"
+	"github.com/vulcan-fs/vulcan/internal/placement"
+)
+
+const (
+	// MinBlockBytes is the size below which serving a block costs about as much
+	// as a redirect and a connection to a new peer.
+	MinBlockBytes = 2 * block.GroupSize
+
+	// window is the period over which readers are counted.
+	window = 5 * time.Second
+	// rootCount readers of a block per window are served directly, and
+	// cacheNodeThreshold before any is sent to a cache node.
+	rootCount          = 2
+	cacheNodeThreshold = 8
+	fanOut             = 2
+	// A source older than sourceLifetime may have evicted the block.
+	sourceLifetime = time.Second
+
+	maxBlockCount = 1 << 14
+	// maxSourceCount bounds the sources of one block, and maxTotalSourceCount
+	// those that are added in one window.
+	maxSourceCount      = 1 << 12
+	maxTotalSourceCount = 1 << 18
+)
+
+// Tracker counts the recent readers of each block. The zero value is ready, and
+// it is safe for concurrent use.
+type Tracker struct {
+	mu               sync.Mutex
+	windowEnd        time.Time
+	blocks           map[block.Hash]*demand
+	totalSourceCount int
+}
+
+// demand is the state of one block in the current window.
+type demand struct {
+	readerCount int
+	// cacheNodeReaderCount counts the readers that found no peer.
+	cacheNodeReaderCount int
+	// sources is oldest first. A source precedes its readers, so there is no cycle.
+	sources []source
+}
+
+type source struct {
+	address     string
+	addTime     time.Time
+	readerCount int
+}
+
+// Route records a reader of a whole block and returns the address that it should
+// read from, or "" for this node. peerAddress is where the reader serves its
+// cache, or "".
+func (tracker *Tracker) Route(hash block.Hash, peerAddress string, clusterMap *placement.Map, now time.Time) string {
+	tracker.mu.Lock()
+	defer tracker.mu.Unlock()
+	if !now.Before(tracker.windowEnd) || len(tracker.blocks) >= maxBlockCount || tracker.totalSourceCount >= maxTotalSourceCount {
+		tracker.windowEnd, tracker.blocks, tracker.totalSourceCount = now.Add(window), make(map[block.Hash]*demand), 0
+	}
+	current := tracker.blocks[hash]
+	if current == nil {
+		current = new(demand)
+		tracker.blocks[hash] = current
+	}
+	var address string
+	if current.readerCount++; current.readerCount > rootCount {
+		address = current.takeSource(peerAddress, now)
+	}
+	switch {
+	case peerAddress != "" && len(current.sources) < maxSourceCount:
+		current.sources = append(current.sources, source{address: peerAddress, addTime: now})
+		tracker.totalSourceCount++
+	case peerAddress == "" && address == "":
+		if current.cacheNodeReaderCount++; current.cacheNodeReaderCount > cacheNodeThreshold {
+			address = selectCacheNode(hash, current.cacheNodeReaderCount, clusterMap)
+		}
+	}
+	return address
+}
+
+// takeSource returns the oldest usable source, which keeps the tree shallow.
+func (current *demand) takeSource(readerAddress string, now time.Time) string {
+	for ; len(current.sources) > 0; current.sources = current.sources[1:] {
+		oldest := &current.sources[0]
+		if oldest.readerCount < fanOut && oldest.address != readerAddress && now.Sub(oldest.addTime) < sourceLifetime {
+			oldest.readerCount++
+			return oldest.address
+		}
+	}
+	return ""
+}
+
+// selectCacheNode returns the cache node of a block's readerNumber-th reader.
+// The choice is the same on all owners, so they share the cache nodes.
+func selectCacheNode(hash block.Hash, readerNumber int, clusterMap *placement.Map) string {
+	nodes := clusterMap.GetStorageNodes()
+	cacheNumber := uint64(math.Sqrt(float64(readerNumber)))
+	if node := nodes[(hash.Prefix()+cacheNumber)%uint64(len(nodes))]; !node.Down {
+		return node.Address
+	}
+	return ""
+}
