@@ -68,6 +68,9 @@ func startCluster(t *testing.T, options multirafttest.Options) *testCluster {
 	if options.NewStateMachine == nil {
 		options.NewStateMachine = newListMachine
 	}
+	if options.Configure == nil {
+		options.Configure = func(_ int, _ *multirafttest.Node, options *multiraft.Options) { options.LogRetentionBytes = 64 << 10 }
+	}
 	return &testCluster{Cluster: multirafttest.Start(t, options), t: t}
 }
 
@@ -140,6 +143,12 @@ func TestRequestsAreValidated(t *testing.T) {
 	require.True(t, fserr.Is(err, fserr.Invalid), err)
 }
 
+func TestLargestCommandReplicates(t *testing.T) {
+	c := startCluster(t, multirafttest.Options{NodeCount: 2})
+	c.appendCommands(1, multiraft.MaxCommandBytes)
+	c.waitForVoter(1)
+}
+
 func TestFollowerRedirectsToLeader(t *testing.T) {
 	c := startCluster(t, multirafttest.Options{NodeCount: 3})
 	c.waitUntil("no redirect", func() bool {
@@ -168,7 +177,7 @@ func TestLeaderInMinorityRefusesReadsAndWrites(t *testing.T) {
 func TestCommandsSurviveRestartOfAllNodes(t *testing.T) {
 	c := startCluster(t, multirafttest.Options{NodeCount: 3, GroupCount: 2})
 	for range 2 {
-		c.appendCommands(30, 100<<10)
+		c.appendCommands(30, 4<<10)
 		for index := range 3 {
 			c.StopNode(index)
 		}
@@ -184,8 +193,8 @@ func TestLaggingFollowerReceivesSnapshot(t *testing.T) {
 	c := startCluster(t, multirafttest.Options{NodeCount: 3})
 	c.waitForVoter(2)
 	c.StopNode(2)
-	c.appendCommands(2, multiraft.MaxCommandBytes)
-	c.appendCommands(120, 100<<10)
+	c.appendCommands(3, 1<<20)
+	c.appendCommands(120, 4<<10)
 	c.StartNode(2)
 	c.waitForVoter(2)
 	c.StopNode(0)
@@ -204,7 +213,7 @@ func TestLeadershipReturnsToPreferredNode(t *testing.T) {
 func TestN6EveryDiskCanBeEmptiedInTurn(t *testing.T) {
 	c := startCluster(t, multirafttest.Options{NodeCount: 3})
 	for index := range 3 {
-		c.appendCommands(20, 100<<10)
+		c.appendCommands(20, 4<<10)
 		c.StopNode(index)
 		require.NoError(t, os.RemoveAll(c.Nodes[index].Directory))
 		c.StartNode(index)
@@ -256,7 +265,7 @@ func TestN6CopiesOfAllDirectoriesStart(t *testing.T) {
 
 func TestGroupMovesToNewNodes(t *testing.T) {
 	c := startCluster(t, multirafttest.Options{NodeCount: 3})
-	c.appendCommands(40, 100<<10)
+	c.appendCommands(40, 4<<10)
 	members := []multiraft.Member{{Node: 3, Address: c.Nodes[2].Address}}
 	for _, id := range []base.NodeID{70, 71} {
 		index := c.AddNode()

@@ -57,11 +57,16 @@ func encodeFrame(buffer []byte, salt salt, sequence uint64, record *multiraftpb.
 	if _, err := record.MarshalToSizedBufferVT(buffer[frameHeaderBytes:]); err != nil {
 		return nil, err
 	}
+	sealFrame(buffer, salt, sequence)
+	return buffer, nil
+}
+
+// sealFrame fills in the header that precedes the record in buffer.
+func sealFrame(buffer []byte, salt salt, sequence uint64) {
 	copy(buffer, salt[:])
-	binary.LittleEndian.PutUint32(buffer[12:], uint32(length))
+	binary.LittleEndian.PutUint32(buffer[12:], uint32(len(buffer)-frameHeaderBytes))
 	binary.LittleEndian.PutUint64(buffer[16:], sequence)
 	binary.LittleEndian.PutUint32(buffer[8:], crc32.Checksum(buffer[12:], castagnoli))
-	return buffer, nil
 }
 
 // frame is a whole frame with a valid checksum.

@@ -13,6 +13,7 @@
 package raftlog
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -60,21 +61,30 @@ func getSegmentPath(fileSystem vfs.FS, directory string, index int) string {
 }
 
 func (log *Log) open(fileSystem vfs.FS, directory string, segmentBytes int64) (*State, error) {
-	var parsed [2]*parsedSegment
+	parsed := [2]*parsedSegment{{}, {}}
+	var missingIndexes []int
 	for index := range parsed {
-		path := getSegmentPath(fileSystem, directory, index)
-		_, err := fileSystem.Stat(path)
-		if errors.Is(err, fs.ErrNotExist) && (index == 0 || len(parsed[0].frames) == 0) {
-			err = createSegment(fileSystem, path, segmentBytes)
-		}
-		if err == nil {
-			parsed[index], err = log.segments[index].open(fileSystem, path)
-		}
-		if err != nil {
+		segment, err := log.segments[index].open(fileSystem, getSegmentPath(fileSystem, directory, index), 0)
+		if errors.Is(err, fs.ErrNotExist) {
+			missingIndexes = append(missingIndexes, index)
+		} else if parsed[index] = segment; err != nil {
 			return nil, fmt.Errorf("segment %d: %w", index, err)
 		}
 	}
-	if err := SyncDirectory(fileSystem, directory); err != nil {
+	for _, index := range missingIndexes {
+		if len(parsed[1-index].frames) > 0 {
+			return nil, newCorruptionError("segment %d is missing", index)
+		}
+		path := getSegmentPath(fileSystem, directory, index)
+		err := createSegment(fileSystem, path, segmentBytes)
+		if err == nil {
+			parsed[index], err = log.segments[index].open(fileSystem, path, segmentHeaderBytes)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("create segment %d: %w", index, err)
+		}
+	}
+	if err := syncDirectory(fileSystem, directory); err != nil {
 		return nil, err
 	}
 	if parsed[1].getLastSequence() > parsed[0].getLastSequence() {
@@ -95,15 +105,16 @@ func (log *Log) open(fileSystem vfs.FS, directory string, segmentBytes int64) (*
 	return state, log.writeDurably(last, log.offset-int64(len(last)))
 }
 
-func (s *segment) open(fileSystem vfs.FS, path string) (_ *parsedSegment, err error) {
-	if s.file, err = fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err != nil {
-		return nil, err
-	}
-	info, err := s.file.Stat()
+// open parses the first sizeBytes of an existing segment, or all of it if that is 0.
+func (s *segment) open(fileSystem vfs.FS, path string, sizeBytes int64) (*parsedSegment, error) {
+	info, err := fileSystem.Stat(path)
 	if err != nil {
 		return nil, err
 	}
-	data := make([]byte, info.Size())
+	if s.file, err = fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err != nil {
+		return nil, err
+	}
+	data := make([]byte, cmp.Or(sizeBytes, info.Size()))
 	if _, err := io.ReadFull(s.file, data); err != nil {
 		return nil, err
 	}
@@ -142,8 +153,7 @@ func fillSegment(file vfs.File, segmentBytes int64) error {
 	return file.Sync()
 }
 
-// SyncDirectory makes the entries of directory durable.
-func SyncDirectory(fileSystem vfs.FS, directory string) error {
+func syncDirectory(fileSystem vfs.FS, directory string) error {
 	file, err := fileSystem.OpenDir(directory)
 	if err != nil {
 		return err

@@ -15,10 +15,6 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/fserr"
 )
 
-// stagedFileBytes is the amount of data after which a staged snapshot continues
-// in a new table, so that later compactions stay small.
-const stagedFileBytes = 64 << 20
-
 // SnapshotReader reads the keys of one group as of one applied index.
 type SnapshotReader struct {
 	State    AppliedState
@@ -106,7 +102,7 @@ func (staged *StagedSnapshot) AddPage(page []byte) error {
 		if !hasKey || !hasValue || !bytes.HasPrefix(key, prefix) {
 			return fserr.New(fserr.Invalid, "a snapshot page of group %d has a truncated or foreign key %q", staged.group, key)
 		}
-		if staged.writtenBytes >= stagedFileBytes {
+		if staged.writtenBytes >= staged.store.stagedFileBytes {
 			boundary := bytes.Clone(key)
 			if err := staged.closeTable(boundary); err != nil {
 				return err

@@ -45,6 +45,9 @@ type Store struct {
 	options          *pebble.Options
 	stagingDirectory string
 	stagedFileCount  atomic.Uint64
+	// stagedFileBytes is the amount of data after which a staged snapshot
+	// continues in a new table, so that later compactions stay small.
+	stagedFileBytes int
 }
 
 // AppliedState describes the keys of a group. It is all zero if there are none.
@@ -58,7 +61,7 @@ type AppliedState struct {
 
 // Open opens or creates the database.
 func Open(options Options) (*Store, error) {
-	store := &Store{options: newPebbleOptions(options), stagingDirectory: options.FS.PathJoin(options.Directory, "staging")}
+	store := &Store{options: newPebbleOptions(options), stagingDirectory: options.FS.PathJoin(options.Directory, "staging"), stagedFileBytes: 64 << 20}
 	var err error
 	// Pebble locks its directory, so it must be open before anything is removed.
 	if store.db, err = pebble.Open(options.FS.PathJoin(options.Directory, "state"), store.options); err != nil {

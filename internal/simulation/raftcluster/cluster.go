@@ -131,7 +131,7 @@ func CallLeaderUntilDone[T any](c *Cluster, group base.GroupID, handler func(*Re
 
 // IsTransient reports whether a call that failed with err should be repeated.
 func IsTransient(err error) bool {
-	return fserr.Is(err, fserr.NotLeader) || fserr.Is(err, fserr.Unavailable) || fserr.Is(err, fserr.Overloaded)
+	return err != nil && slices.Contains([]fserr.Kind{fserr.NotLeader, fserr.Unavailable, fserr.Overloaded}, fserr.Classify(err).Kind)
 }
 
 // FindLeader returns the replica that leads in the highest term, or nil.
