@@ -112,28 +112,24 @@ func (r *metadataRun) runWorkers(ctx context.Context, workerCount int, iterate f
 	return err
 }
 
-// createEmptyFile returns the file's inode number.
-func (w *metadataWorker) createEmptyFile(ctx context.Context, path string) (uint64, error) {
-	file, err := w.OpenFile(ctx, path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+// createEmptyFile takes one call. The mode lets a later stat tell the file from its neighbours.
+func (w *metadataWorker) createEmptyFile(ctx context.Context, path string, serial int) error {
+	file, err := w.OpenFile(ctx, path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, getSerialMode(serial))
 	if err != nil {
-		return 0, err
+		return err
 	}
-	defer file.Discard()
-	info, err := file.Stat()
-	if err != nil {
-		return 0, err
-	}
-	return getInodeNumber(info), file.Close()
+	return file.Close()
 }
 
-func getInodeNumber(info os.FileInfo) uint64 {
-	return info.Sys().(*vulcan.Attributes).Inode
+// getSerialMode uses an odd modulus, so that it varies within each directory.
+func getSerialMode(serial int) os.FileMode {
+	return os.FileMode(serial % 0o777)
 }
 
-func (w *metadataWorker) verifyInode(ctx context.Context, path string, expected uint64) error {
+func (w *metadataWorker) verifyFile(ctx context.Context, path string, serial int) error {
 	info, err := w.Stat(ctx, path)
-	if err == nil && getInodeNumber(info) != expected {
-		return fmt.Errorf("%w: %s has inode %d, expected %d", errWrongAnswer, path, getInodeNumber(info), expected)
+	if err == nil && info.Mode() != getSerialMode(serial) {
+		return fmt.Errorf("%w: %s has mode %s, expected %s", errWrongAnswer, path, info.Mode(), getSerialMode(serial))
 	}
 	return err
 }
@@ -157,15 +153,14 @@ func (r *metadataRun) measureLatency(ctx context.Context) error {
 		return err
 	}
 	var work, published string
-	var inode uint64
 	calls := []struct {
 		*phase
 		run func(w *metadataWorker) error
 	}{
 		{r.addPhase("mkdir"), func(w *metadataWorker) error { return w.Mkdir(ctx, work, 0o755) }},
-		{r.addPhase("create"), func(w *metadataWorker) (err error) { inode, err = w.createEmptyFile(ctx, work+"/new"); return err }},
+		{r.addPhase("create"), func(w *metadataWorker) error { return w.createEmptyFile(ctx, work+"/new", w.step) }},
 		{r.addPhase("rename"), func(w *metadataWorker) error { return w.Rename(ctx, work+"/new", work+"/file") }},
-		{r.addPhase("stat"), func(w *metadataWorker) error { return w.verifyInode(ctx, work+"/file", inode) }},
+		{r.addPhase("stat"), func(w *metadataWorker) error { return w.verifyFile(ctx, work+"/file", w.step) }},
 		{r.addPhase("rename across directories"), func(w *metadataWorker) error { return w.Rename(ctx, work+"/file", published) }},
 		{r.addPhase("unlink after rename"), func(w *metadataWorker) error { return w.Unlink(ctx, published) }},
 		{r.addPhase("directory rename"), func(w *metadataWorker) error { return w.Rename(ctx, work, published) }},
@@ -191,13 +186,10 @@ func (r *metadataRun) measureMixed(ctx context.Context) error {
 		return err
 	}
 	getPath := func(index int) string { return fmt.Sprintf("%s/file%d", directories[index%len(directories)], index) }
-	inodes, load := make([]uint64, r.FileCount), r.addPhase("create in 256 directories")
+	load := r.addPhase("create in 256 directories")
 	err = r.runWorkers(ctx, min(r.Concurrency, r.FileCount), func(ctx context.Context, w *metadataWorker) (bool, error) {
 		index := w.step*r.Concurrency + w.index
-		return index+r.Concurrency < r.FileCount, load.timeOperation(0, func() (err error) {
-			inodes[index], err = w.createEmptyFile(ctx, getPath(index))
-			return err
-		})
+		return index+r.Concurrency < r.FileCount, load.timeOperation(0, func() error { return w.createEmptyFile(ctx, getPath(index), index) })
 	}, load)
 	if err != nil {
 		return err
@@ -211,7 +203,7 @@ func (r *metadataRun) measureMixed(ctx context.Context) error {
 		err := mixed.timeOperation(0, func() error {
 			if w.random.Float64() < metadataReadShare {
 				index := int(popularity[w.index].Uint64())
-				return w.verifyInode(ctx, getPath(index), inodes[index])
+				return w.verifyFile(ctx, getPath(index), index)
 			}
 			writeCounts[w.index]++
 			return w.changeEntry(ctx, directories, writeCounts[w.index]-1)
@@ -225,7 +217,7 @@ func (w *metadataWorker) changeEntry(ctx context.Context, directories []string, 
 	path := fmt.Sprintf("%s/scratch%d-%d", directories[(w.index+fileIndex)%len(directories)], w.index, fileIndex)
 	switch writeIndex % 3 {
 	case 0:
-		_, err = w.createEmptyFile(ctx, path+".new")
+		err = w.createEmptyFile(ctx, path+".new", fileIndex)
 	case 1:
 		err = w.Rename(ctx, path+".new", path)
 	default:
@@ -242,8 +234,7 @@ func (r *metadataRun) measureHotCreate(ctx context.Context) error {
 	creates, deadline := r.addPhase("create in one directory"), time.Now().Add(r.Duration)
 	err := r.runWorkers(ctx, r.Concurrency, func(ctx context.Context, w *metadataWorker) (bool, error) {
 		err := creates.timeOperation(0, func() error {
-			_, err := w.createEmptyFile(ctx, fmt.Sprintf("%s/%016x", directory, w.random.Uint64()))
-			return err
+			return w.createEmptyFile(ctx, fmt.Sprintf("%s/%016x", directory, w.random.Uint64()), w.step)
 		})
 		return time.Now().Before(deadline), err
 	}, creates)
