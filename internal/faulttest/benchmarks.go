@@ -76,7 +76,8 @@ func newWaveScenario(inject func(s *session, victims []testbed.Node) error) func
 }
 
 func (s *session) slowOneStorageNode(victims []testbed.Node) error {
-	return s.Delay(victims[:1], slowNodeDelay)
+	s.SlowDown(s.ctx, victims[0], slowNodeDelay)
+	return nil
 }
 
 // runChurn pauses one mount past its session while uploads are in flight. That mount's

@@ -5,7 +5,6 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
-	"time"
 )
 
 const maxHostCount = 250
@@ -19,7 +18,7 @@ func createHosts(count int) ([]string, error) {
 	hosts := make([]string, count)
 	for index := range hosts {
 		host, router := fmt.Sprintf("10.77.%d.2", index), fmt.Sprintf("10.77.%d.1", index)
-		link := formatLinkName(host)
+		link := "to" + host
 		err := runIPCommands(nil,
 			"netns add "+host,
 			fmt.Sprintf("link add %s mtu 65000 up type veth peer name eth0 mtu 65000 netns %s", link, host),
@@ -35,10 +34,6 @@ func createHosts(count int) ([]string, error) {
 		hosts[index] = host
 	}
 	return hosts, nil
-}
-
-func formatLinkName(host string) string {
-	return "to" + host
 }
 
 func runIPCommands(flags []string, lines ...string) error {
@@ -61,7 +56,7 @@ func (t *Testbed) DropPackets(senders, receivers []Node) error {
 			rules = append(rules, fmt.Sprintf("rule add priority 100 from %s to %s blackhole", sender.Host, receiver.Host))
 		}
 	}
-	t.undoNetworkFaults = append(t.undoNetworkFaults, []string{"ip", "rule", "flush", "priority", "100"})
+	t.isPartitioned = true
 	return runIPCommands(nil, rules...)
 }
 
@@ -74,25 +69,12 @@ func (t *Testbed) Partition(nodes []Node) error {
 	return t.DropPackets(t.ListOthers(nodes), nodes)
 }
 
-// Delay holds every packet to nodes back for delay, until Heal.
-func (t *Testbed) Delay(nodes []Node, delay time.Duration) error {
-	t.logger.Info("delay packets", "to", listNames(nodes), "by", delay)
-	return forEach(nodes, func(node Node) error {
-		link := formatLinkName(node.Host)
-		t.undoNetworkFaults = append(t.undoNetworkFaults, []string{"tc", "qdisc", "delete", "dev", link, "root"})
-		return runTool("tc", "qdisc", "add", "dev", link, "root", "netem", "limit", "100000", "delay", fmt.Sprint(delay.Microseconds(), "us"))
-	})
-}
-
-// Heal ends all network faults.
+// Heal ends all partitions.
 func (t *Testbed) Heal() error {
-	if len(t.undoNetworkFaults) > 0 {
-		t.logger.Info("heal")
+	if !t.isPartitioned {
+		return nil
 	}
-	for ; len(t.undoNetworkFaults) > 0; t.undoNetworkFaults = t.undoNetworkFaults[1:] {
-		if err := runTool(t.undoNetworkFaults[0]...); err != nil {
-			return err
-		}
-	}
-	return nil
+	t.logger.Info("heal")
+	t.isPartitioned = false
+	return runTool("ip", "rule", "flush", "priority", "100")
 }

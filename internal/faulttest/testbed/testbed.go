@@ -53,10 +53,9 @@ type Testbed struct {
 	Meta, Storage, Mounts []Node
 	MountPaths            []string
 
-	logger *slog.Logger
-	paused []Node
-	// undoNetworkFaults holds the commands that Heal runs.
-	undoNetworkFaults [][]string
+	logger        *slog.Logger
+	paused        []Node
+	isPartitioned bool
 }
 
 // Start creates a cluster and returns when it serves.
@@ -152,6 +151,17 @@ func (t *Testbed) Resume() error {
 		t.logger.Info("resume", "nodes", listNames(nodes))
 	}
 	return forEach(nodes, func(node Node) error { return t.SignalNode(node, syscall.SIGCONT) })
+}
+
+// SlowDown lets a node run for a tenth of delay after each pause of delay, until ctx ends.
+func (t *Testbed) SlowDown(ctx context.Context, node Node, delay time.Duration) {
+	t.logger.Info("slow down", "node", node.Name, "by", delay)
+	go func() {
+		for err := error(nil); err == nil; {
+			err = errors.Join(t.SignalNode(node, syscall.SIGSTOP), Sleep(ctx, delay),
+				t.SignalNode(node, syscall.SIGCONT), Sleep(ctx, delay/10))
+		}
+	}()
 }
 
 // NewCommand returns a vulcan command with the administrator's configuration.
