@@ -51,6 +51,7 @@ func (fs *fileSystem) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte
 // Link adds a name for an inode.
 func (fs *fileSystem) Link(_ <-chan struct{}, input *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
 	ctx, parent := fs.beginRequest(&input.InHeader)
+	fs.finishPathWalk(threadID(input.Pid), requestVersionNode)
 	n := fs.nodes.get(nodeID(input.Oldnodeid))
 	// The kernel's protected_hardlinks check passes without default_permissions.
 	if caller, attributes := fs.getCaller(&input.InHeader), n.loadAttributes(); !mayLink(caller, attributes) {
@@ -100,18 +101,21 @@ func (fs *fileSystem) removeEntry(header *fuse.InHeader, name string, isDirector
 // Rename serves rename and renameat2.
 func (fs *fileSystem) Rename(_ <-chan struct{}, input *fuse.RenameIn, sourceName, destinationName string) fuse.Status {
 	ctx, source := fs.beginRequest(&input.InHeader)
+	fs.finishPathWalk(threadID(input.Pid), requestVersionNode)
 	if input.Flags&^(unix.RENAME_NOREPLACE|unix.RENAME_EXCHANGE) != 0 {
 		return fuse.EINVAL
 	}
+	isExchange := input.Flags&unix.RENAME_EXCHANGE != 0
 	result, err := fs.client.Meta.Rename(ctx, fs.getCaller(&input.InHeader), &namespacepb.Rename{
 		SourceDirectory:      uint64(source.inode.number),
 		SourceName:           []byte(sourceName),
 		DestinationDirectory: uint64(fs.nodes.get(nodeID(input.Newdir)).inode.number),
 		DestinationName:      []byte(destinationName),
 		NoReplace:            input.Flags&unix.RENAME_NOREPLACE != 0,
-		Exchange:             input.Flags&unix.RENAME_EXCHANGE != 0,
+		Exchange:             isExchange,
 	})
 	if err == nil {
+		fs.mirrorRename(position{source.id, sourceName}, position{nodeID(input.Newdir), destinationName}, isExchange)
 		fs.noteEntryChange(result.Replaced)
 	}
 	return fs.toStatus(err)

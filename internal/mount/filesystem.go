@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -35,6 +34,7 @@ type fileSystem struct {
 	lastID           atomic.Uint64
 	inodes           table[base.Inode, *inode]
 	nodes            table[nodeID, *node]
+	positions        table[position, *node]
 	fileHandles      table[uint64, *fileHandle]
 	directoryHandles table[uint64, *directoryHandle]
 	threads          threadTable
@@ -111,37 +111,4 @@ func (fs *fileSystem) runMaintenance(stopped <-chan struct{}) {
 			fs.pruneNodes()
 		}
 	}
-}
-
-// table is a typed concurrent map that knows its size.
-type table[Key comparable, Value any] struct {
-	entries sync.Map
-	size    atomic.Int64
-}
-
-// get returns the value of key, or the zero value.
-func (t *table[Key, Value]) get(key Key) Value {
-	entry, _ := t.entries.Load(key)
-	value, _ := entry.(Value)
-	return value
-}
-
-// add stores value unless key has one, and returns the value of key.
-func (t *table[Key, Value]) add(key Key, value Value) Value {
-	entry, existed := t.entries.LoadOrStore(key, value)
-	if !existed {
-		t.size.Add(1)
-	}
-	return entry.(Value)
-}
-
-func (t *table[Key, Value]) remove(key Key) {
-	if _, existed := t.entries.LoadAndDelete(key); existed {
-		t.size.Add(-1)
-	}
-}
-
-// All iterates over the entries, which may change meanwhile.
-func (t *table[Key, Value]) All(yield func(Key, Value) bool) {
-	t.entries.Range(func(key, value any) bool { return yield(key.(Key), value.(Value)) })
 }

@@ -23,7 +23,6 @@ type inode struct {
 	isRemoved bool
 	// newest is the state with the highest ctime that the mount has seen.
 	newest metaclient.State
-	// nodes has one element unless the inode is a regular file.
 	nodes  []*node
 	copies []*workingCopy
 	// lockingCopy is the working copy that all handles with fcntl locks use.

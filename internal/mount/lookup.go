@@ -2,6 +2,7 @@ package mount
 
 import (
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -23,49 +24,68 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 // replyWithEntry gives the kernel a reference to a node of state.
 func (fs *fileSystem) replyWithEntry(header *fuse.InHeader, name string, state metaclient.State, out *fuse.EntryOut) {
 	thread, now := threadID(header.Pid), time.Now()
+	at := position{parent: nodeID(header.NodeId), name: name}
 	i := fs.lockInode(state)
 	defer i.mu.Unlock()
-	var n *node
-	switch {
-	case i.isRegular():
-		i.sqliteRole = getSQLiteRole(name)
-		threadState := fs.threads.get(thread)
-		if thread == 0 {
-			// Such threads are indistinguishable, so none can ask for a retry.
-			threadState.request = max(threadState.request, requestPrivateNode)
-		}
-		n = fs.selectFileNode(i, threadState.request)
-		threadState.lookupNode, threadState.lookupTime = n.id, now
-		fs.threads.set(thread, threadState)
-	case len(i.nodes) == 0:
-		n = fs.addNode(i)
-	default:
-		n = i.nodes[0]
+	if i.isDirectory() {
+		fs.fillEntry(fs.selectDirectoryNode(i, at), thread, now, out)
+		return
 	}
+	walk := fs.threads.get(thread)
+	if thread == 0 {
+		// Such threads are indistinguishable, so none can ask for a retry.
+		walk.request = max(walk.request, requestPrivateNode)
+	}
+	if walk.lookupPosition != at {
+		walk.earlierNode = walk.lookupNode
+	}
+	i.sqliteRole = getSQLiteRole(name)
+	n := fs.selectNode(i, walk.request)
+	// If both lookups of a rename give one node, the kernel reports success and
+	// sends no RENAME. But another mount may have moved the file between them.
+	if n.id == walk.earlierNode && n != i.sharedWriterNode && !i.isHardLinkedChannel() {
+		n = fs.addPrivateNode(i)
+	}
+	walk.lookupNode, walk.lookupPosition, walk.lookupTime = n.id, at, now
+	fs.threads.set(thread, walk)
 	fs.fillEntry(n, thread, now, out)
 }
 
-// selectFileNode returns the node that a LOOKUP of a regular file answers with.
-// The caller holds i.mu.
-func (fs *fileSystem) selectFileNode(i *inode, request nodeRequest) *node {
-	if request == requestSharedWriterNode && i.sharedWriterNode != nil {
-		return i.sharedWriterNode
-	}
-	current := i.getContent()
-	if request == requestVersionNode {
+// selectNode returns a node for an inode that is not a directory. The caller
+// holds i.mu.
+func (fs *fileSystem) selectNode(i *inode, request nodeRequest) *node {
+	switch {
+	case !i.isRegular() || request == requestVersionNode:
+		current := i.getContent()
 		for _, n := range slices.Backward(i.nodes) {
 			if !n.isPrivate && n.content.equals(current) {
 				n.content = current
 				return n
 			}
 		}
+		n := fs.addNode(i)
+		n.content = current
+		return n
+	case request == requestSharedWriterNode:
+		if i.sharedWriterNode == nil {
+			i.sharedWriterNode = fs.addPrivateNode(i)
+		}
+		return i.sharedWriterNode
+	default:
+		return fs.addPrivateNode(i)
 	}
+}
+
+func (fs *fileSystem) addPrivateNode(i *inode) *node {
 	n := fs.addNode(i)
-	n.content, n.isPrivate = current, request != requestVersionNode
-	if request == requestSharedWriterNode {
-		i.sharedWriterNode = n
-	}
+	n.content, n.isPrivate = i.getContent(), true
 	return n
+}
+
+// isHardLinkedChannel reports whether the inode is a FIFO or a socket with
+// several names. Its users meet only if they get one node. The caller holds mu.
+func (i *inode) isHardLinkedChannel() bool {
+	return (i.fileType == syscall.S_IFIFO || i.fileType == syscall.S_IFSOCK) && i.newest.Attributes.LinkCount > 1
 }
 
 // fillEntry adds a kernel reference to n. The caller holds inode.mu.

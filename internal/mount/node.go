@@ -33,6 +33,8 @@ type node struct {
 	// lookupCount is the kernel's reference count.
 	lookupCount uint64
 	handles     []*fileHandle
+	// position is set for a directory other than the root.
+	position position
 
 	// workingCopy is set for a writer node, and then len(handles) > 0.
 	workingCopy *workingCopy
@@ -84,6 +86,9 @@ func (fs *fileSystem) removeIfUnused(n *node) {
 	}
 	i := n.inode
 	fs.nodes.remove(n.id)
+	if i.isDirectory() {
+		fs.positions.removeValue(n.position, n)
+	}
 	i.nodes = removeElement(i.nodes, n)
 	if i.sharedWriterNode == n {
 		i.sharedWriterNode = nil

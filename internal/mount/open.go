@@ -95,7 +95,7 @@ func (fs *fileSystem) Create(_ <-chan struct{}, input *fuse.CreateIn, name strin
 
 	i := fs.lockInode(result.ToState())
 	i.sqliteRole = getSQLiteRole(name)
-	n := fs.selectFileNode(i, i.getNodeRequest(input.Flags))
+	n := fs.selectNode(i, i.getNodeRequest(input.Flags))
 	n.lookupCount++ // Keeps n until fillEntry adds the kernel's reference.
 	i.mu.Unlock()
 	defer fs.Forget(uint64(n.id), 1)
@@ -115,7 +115,7 @@ func (fs *fileSystem) Create(_ <-chan struct{}, input *fuse.CreateIn, name strin
 func (fs *fileSystem) finishPathWalk(thread threadID, next nodeRequest) threadState {
 	previous := fs.threads.get(thread)
 	state := previous
-	state.lookupNode, state.lookupTime, state.request = 0, time.Now(), next
+	state.lookupNode, state.earlierNode, state.lookupTime, state.request = 0, 0, time.Now(), next
 	fs.threads.set(thread, state)
 	return previous
 }

@@ -39,10 +39,13 @@ const (
 // threadState connects the requests of one system call. FUSE does not say why
 // a LOOKUP was sent, nor whether an OPEN followed one.
 type threadState struct {
-	// lookupNode is the regular file that the thread looked up at lookupTime,
-	// or 0 if the thread has sent an OPEN since.
-	lookupNode nodeID
-	lookupTime time.Time
+	// lookupNode is the last node other than a directory that the thread looked
+	// up, or 0 if the thread has since sent the request that ends a path walk.
+	lookupNode     nodeID
+	lookupPosition position
+	lookupTime     time.Time
+	// earlierNode is the last lookupNode with another position.
+	earlierNode nodeID
 	// request is set when an OPEN is answered with ESTALE, which makes the
 	// kernel repeat the path walk and the OPEN once.
 	request nodeRequest

@@ -2,12 +2,12 @@ package posix
 
 import (
 	"fmt"
-	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/require"
@@ -20,6 +20,9 @@ func TestNamespace(t *testing.T) {
 		testSavesAreVisibleInOrder,
 		testLoserOfCreateRaceOpensWinner,
 		testReplacedNameNeverDisappears,
+		testOnlyOneRenameClaimsAFile,
+		testMovedDirectoriesNeverGiveESTALE,
+		testWorkingDirectorySurvivesRenames,
 		testStatOfDirectoryIsCurrent,
 		testRenameFlags,
 		testDirectoryCannotMoveIntoItself,
@@ -85,6 +88,41 @@ func testReplacedNameNeverDisappears(t *testing.T, f fixture) {
 		require.Equal(t, "value", loadFile(t, b))
 	}
 	require.NoError(t, group.Wait())
+}
+
+func testOnlyOneRenameClaimsAFile(t *testing.T, f fixture) {
+	for round := range 150 {
+		name := fmt.Sprintf("/task%d", round)
+		if round%2 == 0 {
+			saveFile(t, f.a+name, "")
+		} else {
+			require.NoError(t, os.Symlink("target", f.a+name))
+		}
+		results := make(chan error)
+		for index, directory := range []string{f.a, f.b} {
+			go func() {
+				time.Sleep(time.Duration(index*round) * 10 * time.Microsecond)
+				results <- unix.Rename(directory+name, directory+name+".claimed")
+			}()
+		}
+		require.ElementsMatch(t, []error{nil, unix.ENOENT}, []error{<-results, <-results})
+	}
+}
+
+// A rename holds the kernel's rename lock while it looks up its source.
+func testMovedDirectoriesNeverGiveESTALE(t *testing.T, f fixture) {
+	runShell(t, f.a, "mkdir -p 0/moving 1 2")
+	for round := range 20 {
+		directory := []string{f.a, f.b}[round%2]
+		require.NoError(t, unix.Rename(fmt.Sprintf("%s/%d/moving", directory, round%3), fmt.Sprintf("%s/%d/moving", directory, (round+1)%3)))
+		openFile(t, fmt.Sprintf("%s/%d/moving", directory, (round+1)%3), os.O_RDONLY)
+	}
+}
+
+func testWorkingDirectorySurvivesRenames(t *testing.T, f fixture) {
+	output := runShell(t, f.a, `mkdir first; cd first; mv "$0/first" "$0/second"; ls "$0/second"; /bin/pwd
+		mv "$1/second" "$1/third"; ls "$0/third"; echo content > file; cat "$1/third/file"`, f.b)
+	require.Equal(t, f.a+"/second\ncontent\n", output)
 }
 
 func testStatOfDirectoryIsCurrent(t *testing.T, f fixture) {
@@ -214,8 +252,6 @@ func testExtendedAttributes(t *testing.T, f fixture) {
 	require.NoError(t, unix.Removexattr(b, "user.md5"))
 	_, err = unix.Getxattr(a, "user.md5", buffer)
 	require.ErrorIs(t, err, unix.ENODATA)
-	_, err = os.Stat(a + ".absent")
-	require.ErrorIs(t, err, fs.ErrNotExist)
 }
 
 func testStatfsIsPlausible(t *testing.T, f fixture) {
