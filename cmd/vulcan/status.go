@@ -16,15 +16,16 @@ import (
 func init() { registerCommand(groupAdmin, newStatusCommand) }
 
 func newStatusCommand(options *globalOptions) *cobra.Command {
-	return &cobra.Command{
+	var wait time.Duration
+	command := &cobra.Command{
 		Use:     "status",
 		Short:   "Show the cluster's health, and what to do about any problem",
 		Long:    "Show the cluster's health. The exit code is 0 if the cluster is healthy and\nfully replicated, and 10 if it is not.",
-		Example: "  vulcan status\n  until vulcan status >/dev/null; do sleep 1; done",
+		Example: "  vulcan status\n  vulcan status --wait 10m   # between the restarts of a rolling upgrade",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return options.useControlClient(func(client *controlclient.Client) error {
-				status, err := client.GetStatus(command.Context())
+				status, err := client.WaitUntilHealthy(command.Context(), wait)
 				if fserr.Is(err, fserr.Unavailable) {
 					return exitError{fmt.Errorf("the control group has no leader; start a majority of the metadata nodes: %w", err), exitUnhealthy}
 				} else if err != nil {
@@ -37,6 +38,8 @@ func newStatusCommand(options *globalOptions) *cobra.Command {
 			})
 		},
 	}
+	command.Flags().DurationVar(&wait, "wait", 2*time.Second, "how long to wait for an unhealthy cluster to become healthy")
+	return command
 }
 
 func writeStatus(w io.Writer, status *controlpb.Status) {

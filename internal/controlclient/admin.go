@@ -2,23 +2,53 @@ package controlclient
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
 	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
 )
 
-const drainPollInterval = 500 * time.Millisecond
+const statusPollInterval = 200 * time.Millisecond
 
 // GetStatus returns the control leader's view of the cluster.
 func (c *Client) GetStatus(ctx context.Context) (*controlpb.Status, error) {
 	return Call(ctx, c, controlpb.GetStatus, &controlpb.GetStatusRequest{})
 }
 
+// WaitUntilHealthy returns the first status without an error, or the last one
+// within timeout.
+func (c *Client) WaitUntilHealthy(ctx context.Context, timeout time.Duration) (*controlpb.Status, error) {
+	for deadline := time.Now().Add(timeout); ; sleep(ctx, statusPollInterval) {
+		if status, err := c.GetStatus(ctx); err != nil || status.CountErrors() == 0 || time.Now().After(deadline) {
+			return status, err
+		}
+	}
+}
+
+// ForEachShard calls step for every shard of the cached map, and returns the
+// first error. The calls run concurrently and to their ends, so that an
+// unavailable shard does not keep the step from the others.
+func (c *Client) ForEachShard(ctx context.Context, step func(context.Context, base.GroupID) error) error {
+	var steps errgroup.Group
+	for _, shard := range c.Map().GetShards() {
+		steps.Go(func() error {
+			if err := step(ctx, shard); err != nil {
+				return fmt.Errorf("shard %d: %w", shard, err)
+			}
+			return nil
+		})
+	}
+	return steps.Wait()
+}
+
 // WaitUntilDrained waits for the drain of the node with a name or an address.
 func (c *Client) WaitUntilDrained(ctx context.Context, name string) error {
-	for {
+	for ; ; sleep(ctx, statusPollInterval) {
 		status, err := c.GetStatus(ctx)
 		if err != nil {
 			return err
@@ -30,11 +60,6 @@ func (c *Client) WaitUntilDrained(ctx context.Context, name string) error {
 		}
 		if nodes[index].IsDrained {
 			return nil
-		}
-		select {
-		case <-time.After(drainPollInterval):
-		case <-ctx.Done():
-			return ctx.Err()
 		}
 	}
 }

@@ -81,8 +81,8 @@ func New(options Options) *Client {
 	return client
 }
 
-// Pool returns the connection pool of the client.
-func (c *Client) Pool() *rpc.Pool { return c.endpoint.Pool }
+// Endpoint returns the endpoint through which the client calls.
+func (c *Client) Endpoint() *rpc.Endpoint { return c.endpoint }
 
 // Router returns a router to the leaders of all groups of the cached map.
 func (c *Client) Router() *leaderclient.Router { return c.router }
@@ -210,9 +210,14 @@ func (c *Client) refreshReplicas(ctx context.Context) {
 func (c *Client) pauseAfterFailure(ctx context.Context, operation string, err error) {
 	if err != nil && ctx.Err() == nil {
 		c.logger.Warn("control call failed", "operation", operation, "error", err)
-		select {
-		case <-time.After(pollWait):
-		case <-ctx.Done():
-		}
+		sleep(ctx, pollWait)
+	}
+}
+
+// sleep returns after duration, or when ctx ends.
+func sleep(ctx context.Context, duration time.Duration) {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
 	}
 }

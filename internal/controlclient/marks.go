@@ -74,7 +74,7 @@ func (c *Client) fetchShardMarks(ctx context.Context, shard *controlpb.ShardMark
 	for shard.MarkCount > 0 {
 		request.Offset = uint64(len(marks))
 		pageCtx, cancel := context.WithTimeout(ctx, marksPageTimeout)
-		response, page, err := controlpb.GetMarks.Call(pageCtx, c.Pool(), shard.Address, request, nil)
+		response, page, err := controlpb.GetMarks.Call(pageCtx, c.endpoint.Pool, shard.Address, request, nil)
 		cancel()
 		if err != nil {
 			return nil, err

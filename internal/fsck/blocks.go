@@ -181,7 +181,7 @@ func (c *blockChecker) askNode(ctx context.Context, node *placement.Node, blocks
 			request.Hashes = append(request.Hashes, checked.hash[:]...)
 		}
 		callCtx, cancel := context.WithTimeout(ctx, callTimeout)
-		response, err := storagepb.Check.Call(callCtx, c.client.Pool(), node.Address, request)
+		response, err := storagepb.Check.Call(callCtx, c.client.Endpoint().Pool, node.Address, request)
 		cancel()
 		if err != nil {
 			return err

@@ -134,7 +134,7 @@ func (l *launch) probeNode(ctx context.Context, node Node) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	if node.Role != RoleMount {
-		_, err := nodepb.Ping.Call(ctx, l.control.Pool(), node.Address, &nodepb.PingRequest{})
+		_, err := nodepb.Ping.Call(ctx, l.control.Endpoint().Pool, node.Address, &nodepb.PingRequest{})
 		return err
 	}
 	// statfs cannot be cancelled, and blocks for as long as a mount is paused.

@@ -18,6 +18,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/block"
 	"github.com/vulcan-fs/vulcan/internal/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/meta/backup"
 	"github.com/vulcan-fs/vulcan/internal/meta/control"
 	"github.com/vulcan-fs/vulcan/internal/meta/gc"
 	"github.com/vulcan-fs/vulcan/internal/meta/shard"
@@ -70,6 +71,7 @@ type Node struct {
 	client  *controlclient.Client
 	control *control.Service
 	shards  *shard.Service
+	backups *backup.Service
 	host    *multiraft.Host
 	marks   *gc.MarkService
 
@@ -105,6 +107,7 @@ func Start(options Options) (*Node, error) {
 		Endpoint: options.Endpoint, Logger: options.Logger, Registerer: options.Registerer,
 		LeaseDuration: options.LeaseDuration, Placement: options.DirectoryPlacement, Router: shardRouter{n.client},
 	})
+	n.backups = backup.NewService(backup.Options{Address: options.Address, Endpoint: options.Endpoint, GetMap: n.client.Map})
 	n.host, err = multiraft.Open(options.Endpoint, multiraft.Options{
 		Directory: filepath.Join(options.DataDirectory, "raft"), Address: options.Address,
 		Founders: options.MetaAddresses, FoundingGroups: listGroupPlans(layout), NewStateMachine: n.newStateMachine,
@@ -125,6 +128,7 @@ func (n *Node) Close() error {
 	n.cancel()
 	n.loops.Wait()
 	n.marks.Close()
+	n.backups.Close()
 	n.shards.Close()
 	return n.host.Close()
 }
@@ -169,7 +173,7 @@ func (n *Node) newStateMachine(group *multiraft.Group) multiraft.StateMachine {
 	if group.GetID() == base.ControlGroup {
 		return n.control.NewStateMachine(group)
 	}
-	return n.shards.NewStateMachine(group)
+	return n.backups.WrapShard(group, n.shards.NewStateMachine(group))
 }
 
 func (n *Node) checkLeader(id base.GroupID) error {
@@ -184,7 +188,10 @@ func (n *Node) checkLeader(id base.GroupID) error {
 }
 
 func (n *Node) scanMarks(ctx context.Context, id base.GroupID, horizon base.Epoch, add func(placement.Mark) error) error {
-	return n.shards.ScanMarks(ctx, id, horizon, func(hash block.Hash) error { return add(placement.GetMark(hash)) })
+	if err := n.shards.ScanMarks(ctx, id, horizon, func(hash block.Hash) error { return add(placement.GetMark(hash)) }); err != nil {
+		return err
+	}
+	return n.backups.ScanHeldMarks(ctx, id, add)
 }
 
 // shardRouter implements shard.Router with the cached cluster map.

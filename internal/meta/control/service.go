@@ -95,6 +95,7 @@ func NewService(server *rpc.Server, options Options) *Service {
 	controlpb.SetNodeState.Handle(server, serveOnLeader(s, (*leader).setNodeState))
 	controlpb.RevokeName.Handle(server, serveOnLeader(s, (*leader).revokeName))
 	controlpb.RunGC.Handle(server, serveOnLeader(s, (*leader).pollCollection))
+	controlpb.AdoptCluster.Handle(server, serveOnLeader(s, (*leader).adoptCluster))
 	return s
 }
 

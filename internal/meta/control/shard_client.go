@@ -2,10 +2,7 @@ package control
 
 import (
 	"context"
-	"fmt"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
 	"github.com/vulcan-fs/vulcan/internal/controlclient"
@@ -23,19 +20,8 @@ type shardClient struct {
 
 func (c *shardClient) Count() int { return len(c.client.Map().GetShards()) }
 
-// ForEach runs all steps concurrently and to their ends, so that an unavailable
-// shard does not keep a step from the others.
 func (c *shardClient) ForEach(ctx context.Context, step func(context.Context, base.GroupID) error) error {
-	var steps errgroup.Group
-	for _, shard := range c.client.Map().GetShards() {
-		steps.Go(func() error {
-			if err := step(ctx, shard); err != nil {
-				return fmt.Errorf("shard %d: %w", shard, err)
-			}
-			return nil
-		})
-	}
-	return steps.Wait()
+	return c.client.ForEachShard(ctx, step)
 }
 
 func (c *shardClient) AdvanceEpoch(ctx context.Context, shard base.GroupID, epoch, fence base.Epoch) error {

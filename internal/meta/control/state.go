@@ -50,6 +50,7 @@ type state struct {
 	// mu guards the remaining fields.
 	mu            sync.RWMutex
 	lastSessionID base.SessionID
+	adoptionEpoch uint64
 	sessions      map[base.SessionID]*controlpb.SessionRecord
 	nonces        map[uint64]base.SessionID
 }
@@ -107,7 +108,7 @@ func (s *state) Load(reader pebble.Reader) error {
 	if counters.FormatVersion != stateFormatVersion {
 		return fmt.Errorf("control state has format version %d, expected %d", counters.FormatVersion, stateFormatVersion)
 	}
-	s.lastSessionID = base.SessionID(counters.LastSessionId)
+	s.lastSessionID, s.adoptionEpoch = base.SessionID(counters.LastSessionId), counters.AdoptionEpoch
 	s.observeMap(clusterMap)
 	s.view.Store(view{clusterMap, base.Epoch(counters.Epoch), base.Epoch(counters.Horizon), counters.Cycle})
 	return nil
@@ -128,6 +129,8 @@ func (s *state) Apply(batch *pebble.Batch, index uint64, encoded []byte) (any, e
 		return s.updateMap(batch, operation.UpdateMap)
 	case *controlpb.Command_OpenSession:
 		return s.openSession(batch, operation.OpenSession)
+	case *controlpb.Command_AdoptCluster:
+		return s.adoptCluster(batch, operation.AdoptCluster)
 	case *controlpb.Command_EndSessions:
 		return nil, s.endSessions(batch, operation.EndSessions.Ids)
 	case *controlpb.Command_ForgetSessions:
@@ -137,7 +140,7 @@ func (s *state) Apply(batch *pebble.Batch, index uint64, encoded []byte) (any, e
 	case *controlpb.Command_RaiseHorizon:
 		next.horizon = max(next.horizon, min(base.Epoch(operation.RaiseHorizon), next.epoch))
 	case *controlpb.Command_CompleteCycle:
-		if operation.CompleteCycle.Epoch > next.cycle.GetEpoch() {
+		if operation.CompleteCycle.Epoch > max(next.cycle.GetEpoch(), s.adoptionEpoch) {
 			next.cycle = operation.CompleteCycle
 		}
 	default:
@@ -155,6 +158,7 @@ func (s *state) writeCounters(batch *pebble.Batch) error {
 		Epoch:         uint64(current.epoch),
 		Horizon:       uint64(current.horizon),
 		Cycle:         current.cycle,
+		AdoptionEpoch: s.adoptionEpoch,
 	})
 }
 
@@ -170,6 +174,23 @@ func (s *state) updateMap(batch *pebble.Batch, delta *controlpb.ClusterMap) (any
 	s.observeMap(next.clusterMap)
 	s.view.Store(next)
 	return nil, writeRecord(batch, makeKey(mapTag), next.clusterMap)
+}
+
+func (s *state) adoptCluster(batch *pebble.Batch, adoption *controlpb.Adoption) (any, error) {
+	current := s.view.Load()
+	if refusal := current.clusterMap.CheckUnused(); refusal != nil {
+		return refusal, nil
+	}
+	// The marks of the new cluster's earlier cycles would condemn every block.
+	next := view{clusterMap: buildAdoptedMap(current.clusterMap, adoption), epoch: base.Epoch(adoption.Floor), horizon: current.horizon}
+	s.lastSessionID, s.adoptionEpoch = base.SessionID(adoption.Floor-1), adoption.Floor
+	clear(s.sessions)
+	clear(s.nonces)
+	s.observeMap(next.clusterMap)
+	s.view.Store(next)
+	return nil, errors.Join(
+		batch.DeleteRange(makeKey(sessionTag), makeKey(sessionTag+1), nil), writeRecord(batch, makeKey(mapTag), next.clusterMap), s.writeCounters(batch),
+	)
 }
 
 func (s *state) addSession(record *controlpb.SessionRecord) {

@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
@@ -70,8 +71,17 @@ func NewService(options Options) *Service {
 	return service
 }
 
+// StateMachine is a shard's replica. Package backup wraps it, and multiraft sees
+// only the optional interfaces that are listed here.
+type StateMachine interface {
+	multiraft.StateMachine
+	multiraft.Leader
+	// ScanMarks visits every block hash in snapshot.
+	ScanMarks(snapshot *pebble.Snapshot, minimumFence base.Epoch, visit func(block.Hash) error) error
+}
+
 // NewStateMachine returns the state machine of a shard's replica on this node.
-func (s *Service) NewStateMachine(group *multiraft.Group) multiraft.StateMachine {
+func (s *Service) NewStateMachine(group *multiraft.Group) StateMachine {
 	r := &replica{
 		Machine: namespace.NewMachine(group.GetID()),
 		service: s,

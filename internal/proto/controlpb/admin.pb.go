@@ -707,6 +707,95 @@ func (x *RunGCResponse) GetSweptBytes() uint64 {
 	return 0
 }
 
+// AdoptClusterRequest is the last step of a restore. The fields are the backup's.
+type AdoptClusterRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Map           *ClusterMap            `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdoptClusterRequest) Reset() {
+	*x = AdoptClusterRequest{}
+	mi := &file_controlpb_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdoptClusterRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdoptClusterRequest) ProtoMessage() {}
+
+func (x *AdoptClusterRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdoptClusterRequest.ProtoReflect.Descriptor instead.
+func (*AdoptClusterRequest) Descriptor() ([]byte, []int) {
+	return file_controlpb_admin_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *AdoptClusterRequest) GetMap() *ClusterMap {
+	if x != nil {
+		return x.Map
+	}
+	return nil
+}
+
+func (x *AdoptClusterRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+type AdoptClusterResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdoptClusterResponse) Reset() {
+	*x = AdoptClusterResponse{}
+	mi := &file_controlpb_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdoptClusterResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdoptClusterResponse) ProtoMessage() {}
+
+func (x *AdoptClusterResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdoptClusterResponse.ProtoReflect.Descriptor instead.
+func (*AdoptClusterResponse) Descriptor() ([]byte, []int) {
+	return file_controlpb_admin_proto_rawDescGZIP(), []int{11}
+}
+
 var File_controlpb_admin_proto protoreflect.FileDescriptor
 
 const file_controlpb_admin_proto_rawDesc = "" +
@@ -772,7 +861,11 @@ const file_controlpb_admin_proto_rawDesc = "" +
 	"waitingFor\x12*\n" +
 	"\x11swept_block_count\x18\x04 \x01(\x04R\x0fsweptBlockCount\x12\x1f\n" +
 	"\vswept_bytes\x18\x05 \x01(\x04R\n" +
-	"sweptBytesB6Z4github.com/vulcan-fs/vulcan/internal/proto/controlpbb\x06proto3"
+	"sweptBytes\"Y\n" +
+	"\x13AdoptClusterRequest\x12,\n" +
+	"\x03map\x18\x01 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x16\n" +
+	"\x14AdoptClusterResponseB6Z4github.com/vulcan-fs/vulcan/internal/proto/controlpbb\x06proto3"
 
 var (
 	file_controlpb_admin_proto_rawDescOnce sync.Once
@@ -786,7 +879,7 @@ func file_controlpb_admin_proto_rawDescGZIP() []byte {
 	return file_controlpb_admin_proto_rawDescData
 }
 
-var file_controlpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_controlpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_controlpb_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),     // 0: vulcan.control.GetStatusRequest
 	(*Status)(nil),               // 1: vulcan.control.Status
@@ -798,25 +891,29 @@ var file_controlpb_admin_proto_goTypes = []any{
 	(*RevokeNameResponse)(nil),   // 7: vulcan.control.RevokeNameResponse
 	(*RunGCRequest)(nil),         // 8: vulcan.control.RunGCRequest
 	(*RunGCResponse)(nil),        // 9: vulcan.control.RunGCResponse
-	(*Usage)(nil),                // 10: vulcan.control.Usage
-	(*GCCycle)(nil),              // 11: vulcan.control.GCCycle
-	(NodeState)(0),               // 12: vulcan.control.NodeState
-	(*StorageReport)(nil),        // 13: vulcan.control.StorageReport
+	(*AdoptClusterRequest)(nil),  // 10: vulcan.control.AdoptClusterRequest
+	(*AdoptClusterResponse)(nil), // 11: vulcan.control.AdoptClusterResponse
+	(*Usage)(nil),                // 12: vulcan.control.Usage
+	(*GCCycle)(nil),              // 13: vulcan.control.GCCycle
+	(NodeState)(0),               // 14: vulcan.control.NodeState
+	(*StorageReport)(nil),        // 15: vulcan.control.StorageReport
+	(*ClusterMap)(nil),           // 16: vulcan.control.ClusterMap
 }
 var file_controlpb_admin_proto_depIdxs = []int32{
 	2,  // 0: vulcan.control.Status.problems:type_name -> vulcan.control.Problem
 	3,  // 1: vulcan.control.Status.metadata_nodes:type_name -> vulcan.control.NodeStatus
 	3,  // 2: vulcan.control.Status.storage_nodes:type_name -> vulcan.control.NodeStatus
-	10, // 3: vulcan.control.Status.usage:type_name -> vulcan.control.Usage
-	11, // 4: vulcan.control.Status.cycle:type_name -> vulcan.control.GCCycle
-	12, // 5: vulcan.control.NodeStatus.state:type_name -> vulcan.control.NodeState
-	13, // 6: vulcan.control.NodeStatus.report:type_name -> vulcan.control.StorageReport
-	12, // 7: vulcan.control.SetNodeStateRequest.state:type_name -> vulcan.control.NodeState
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	12, // 3: vulcan.control.Status.usage:type_name -> vulcan.control.Usage
+	13, // 4: vulcan.control.Status.cycle:type_name -> vulcan.control.GCCycle
+	14, // 5: vulcan.control.NodeStatus.state:type_name -> vulcan.control.NodeState
+	15, // 6: vulcan.control.NodeStatus.report:type_name -> vulcan.control.StorageReport
+	14, // 7: vulcan.control.SetNodeStateRequest.state:type_name -> vulcan.control.NodeState
+	16, // 8: vulcan.control.AdoptClusterRequest.map:type_name -> vulcan.control.ClusterMap
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_admin_proto_init() }
@@ -834,7 +931,7 @@ func file_controlpb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controlpb_admin_proto_rawDesc), len(file_controlpb_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

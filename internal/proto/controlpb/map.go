@@ -72,12 +72,13 @@ func (x *ClusterMap) GetDelta(knownVersion uint64) *ClusterMap {
 // CopyHeader returns a complete map that equals x but has no nodes.
 func (x *ClusterMap) CopyHeader() *ClusterMap {
 	return &ClusterMap{
-		FormatVersion: x.FormatVersion,
-		ClusterId:     x.ClusterId,
-		Version:       x.Version,
-		CleanVersion:  x.CleanVersion,
-		RepairVersion: x.RepairVersion,
-		RevokedNames:  x.RevokedNames,
+		FormatVersion:     x.FormatVersion,
+		ClusterId:         x.ClusterId,
+		Version:           x.Version,
+		CleanVersion:      x.CleanVersion,
+		RepairVersion:     x.RepairVersion,
+		ReplacedClusterId: x.ReplacedClusterId,
+		RevokedNames:      x.RevokedNames,
 	}
 }
 
@@ -87,7 +88,7 @@ func (x *ClusterMap) ApplyDelta(delta *ClusterMap) (*ClusterMap, error) {
 	switch {
 	case delta.GetFormatVersion() != MapFormatVersion:
 		return nil, fserr.New(fserr.Invalid, "cluster map has format version %d, expected %d", delta.GetFormatVersion(), MapFormatVersion)
-	case x != nil && delta.ClusterId != x.ClusterId:
+	case x != nil && delta.ClusterId != x.ClusterId && delta.ReplacedClusterId != x.ClusterId:
 		return nil, fserr.New(fserr.Invalid, "cluster map has cluster id %q, expected %q", delta.ClusterId, x.ClusterId)
 	case delta.BaseVersion > x.GetVersion():
 		return nil, fserr.New(fserr.Invalid, "cluster map delta has base version %d, expected at most %d", delta.BaseVersion, x.GetVersion())
@@ -108,4 +109,13 @@ func (x *ClusterMap) ApplyDelta(delta *ClusterMap) (*ClusterMap, error) {
 		}
 	}
 	return result, nil
+}
+
+// CheckUnused returns an error unless the cluster has never had a storage node,
+// and so has no saved data that a restore could destroy.
+func (x *ClusterMap) CheckUnused() error {
+	if count := len(x.GetStorageNodes()); count > 0 {
+		return fserr.New(fserr.Conflict, "the cluster has %d storage nodes; a restore needs metadata nodes that were started with empty data directories", count)
+	}
+	return nil
 }

@@ -91,9 +91,11 @@ type ClusterMap struct {
 	// The version of the last change that requires a repair pass.
 	RepairVersion uint64 `protobuf:"varint,8,opt,name=repair_version,json=repairVersion,proto3" json:"repair_version,omitempty"`
 	// The names whose certificates every process refuses, in ascending order.
-	RevokedNames  []string `protobuf:"bytes,9,rep,name=revoked_names,json=revokedNames,proto3" json:"revoked_names,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RevokedNames []string `protobuf:"bytes,9,rep,name=revoked_names,json=revokedNames,proto3" json:"revoked_names,omitempty"`
+	// In a restored cluster: the id that it had before it adopted cluster_id.
+	ReplacedClusterId string `protobuf:"bytes,10,opt,name=replaced_cluster_id,json=replacedClusterId,proto3" json:"replaced_cluster_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ClusterMap) Reset() {
@@ -187,6 +189,13 @@ func (x *ClusterMap) GetRevokedNames() []string {
 		return x.RevokedNames
 	}
 	return nil
+}
+
+func (x *ClusterMap) GetReplacedClusterId() string {
+	if x != nil {
+		return x.ReplacedClusterId
+	}
+	return ""
 }
 
 // MetadataLayout assigns slots to shards and Raft groups to metadata nodes.
@@ -585,7 +594,7 @@ var File_controlpb_map_proto protoreflect.FileDescriptor
 
 const file_controlpb_map_proto_rawDesc = "" +
 	"\n" +
-	"\x13controlpb/map.proto\x12\x0evulcan.control\"\xfe\x02\n" +
+	"\x13controlpb/map.proto\x12\x0evulcan.control\"\xae\x03\n" +
 	"\n" +
 	"ClusterMap\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
@@ -597,7 +606,9 @@ const file_controlpb_map_proto_rawDesc = "" +
 	"\rstorage_nodes\x18\x06 \x03(\v2\x1b.vulcan.control.StorageNodeR\fstorageNodes\x12#\n" +
 	"\rclean_version\x18\a \x01(\x04R\fcleanVersion\x12%\n" +
 	"\x0erepair_version\x18\b \x01(\x04R\rrepairVersion\x12#\n" +
-	"\rrevoked_names\x18\t \x03(\tR\frevokedNames\"\xe6\x01\n" +
+	"\rrevoked_names\x18\t \x03(\tR\frevokedNames\x12.\n" +
+	"\x13replaced_cluster_id\x18\n" +
+	" \x01(\tR\x11replacedClusterId\"\xe6\x01\n" +
 	"\x0eMetadataLayout\x12'\n" +
 	"\x0fchanged_version\x18\x01 \x01(\x04R\x0echangedVersion\x122\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1c.vulcan.control.MetadataNodeR\x05nodes\x121\n" +

@@ -31,6 +31,7 @@ func (m *ClusterMap) CloneVT() *ClusterMap {
 	r.Metadata = m.Metadata.CloneVT()
 	r.CleanVersion = m.CleanVersion
 	r.RepairVersion = m.RepairVersion
+	r.ReplacedClusterId = m.ReplacedClusterId
 	if rhs := m.StorageNodes; rhs != nil {
 		tmpContainer := make([]*StorageNode, len(rhs))
 		for k, v := range rhs {
@@ -237,6 +238,9 @@ func (this *ClusterMap) EqualVT(that *ClusterMap) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.ReplacedClusterId != that.ReplacedClusterId {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -486,6 +490,13 @@ func (m *ClusterMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ReplacedClusterId) > 0 {
+		i -= len(m.ReplacedClusterId)
+		copy(dAtA[i:], m.ReplacedClusterId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReplacedClusterId)))
+		i--
+		dAtA[i] = 0x52
 	}
 	if len(m.RevokedNames) > 0 {
 		for iNdEx := len(m.RevokedNames) - 1; iNdEx >= 0; iNdEx-- {
@@ -959,6 +970,10 @@ func (m *ClusterMap) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	l = len(m.ReplacedClusterId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1369,6 +1384,38 @@ func (m *ClusterMap) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.RevokedNames = append(m.RevokedNames, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedClusterId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReplacedClusterId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -29,6 +29,7 @@ var (
 	SetNodeState = rpc.NewMethod[SetNodeStateRequest, SetNodeStateResponse](421, "control.SetNodeState", pki.RoleAdmin)
 	RevokeName   = rpc.NewMethod[RevokeNameRequest, RevokeNameResponse](422, "control.RevokeName", pki.RoleAdmin)
 	RunGC        = rpc.NewMethod[RunGCRequest, RunGCResponse](423, "control.RunGC", pki.RoleAdmin)
+	AdoptCluster = rpc.NewMethod[AdoptClusterRequest, AdoptClusterResponse](424, "control.AdoptCluster", pki.RoleAdmin)
 )
 
 // BuildMarks is served by the leader of a shard.

@@ -34,6 +34,7 @@ type Command struct {
 	//	*Command_RaiseEpoch
 	//	*Command_RaiseHorizon
 	//	*Command_CompleteCycle
+	//	*Command_AdoptCluster
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -139,6 +140,15 @@ func (x *Command) GetCompleteCycle() *GCCycle {
 	return nil
 }
 
+func (x *Command) GetAdoptCluster() *Adoption {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_AdoptCluster); ok {
+			return x.AdoptCluster
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -174,6 +184,10 @@ type Command_CompleteCycle struct {
 	CompleteCycle *GCCycle `protobuf:"bytes,7,opt,name=complete_cycle,json=completeCycle,proto3,oneof"`
 }
 
+type Command_AdoptCluster struct {
+	AdoptCluster *Adoption `protobuf:"bytes,8,opt,name=adopt_cluster,json=adoptCluster,proto3,oneof"`
+}
+
 func (*Command_UpdateMap) isCommand_Operation() {}
 
 func (*Command_OpenSession) isCommand_Operation() {}
@@ -188,6 +202,62 @@ func (*Command_RaiseHorizon) isCommand_Operation() {}
 
 func (*Command_CompleteCycle) isCommand_Operation() {}
 
+func (*Command_AdoptCluster) isCommand_Operation() {}
+
+// Adoption gives a new cluster the identity and the storage nodes of a backup.
+type Adoption struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Map   *ClusterMap            `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
+	// The next epoch, map version and session id.
+	Floor         uint64 `protobuf:"varint,2,opt,name=floor,proto3" json:"floor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Adoption) Reset() {
+	*x = Adoption{}
+	mi := &file_controlpb_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Adoption) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Adoption) ProtoMessage() {}
+
+func (x *Adoption) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Adoption.ProtoReflect.Descriptor instead.
+func (*Adoption) Descriptor() ([]byte, []int) {
+	return file_controlpb_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Adoption) GetMap() *ClusterMap {
+	if x != nil {
+		return x.Map
+	}
+	return nil
+}
+
+func (x *Adoption) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
 type SessionList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ids           []uint64               `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
@@ -197,7 +267,7 @@ type SessionList struct {
 
 func (x *SessionList) Reset() {
 	*x = SessionList{}
-	mi := &file_controlpb_state_proto_msgTypes[1]
+	mi := &file_controlpb_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -209,7 +279,7 @@ func (x *SessionList) String() string {
 func (*SessionList) ProtoMessage() {}
 
 func (x *SessionList) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_state_proto_msgTypes[1]
+	mi := &file_controlpb_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -222,7 +292,7 @@ func (x *SessionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionList.ProtoReflect.Descriptor instead.
 func (*SessionList) Descriptor() ([]byte, []int) {
-	return file_controlpb_state_proto_rawDescGZIP(), []int{1}
+	return file_controlpb_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SessionList) GetIds() []uint64 {
@@ -238,16 +308,18 @@ type Counters struct {
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	LastSessionId uint64                 `protobuf:"varint,2,opt,name=last_session_id,json=lastSessionId,proto3" json:"last_session_id,omitempty"`
 	// horizon <= epoch <= the epoch of every shard.
-	Epoch         uint64   `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Horizon       uint64   `protobuf:"varint,4,opt,name=horizon,proto3" json:"horizon,omitempty"`
-	Cycle         *GCCycle `protobuf:"bytes,5,opt,name=cycle,proto3" json:"cycle,omitempty"`
+	Epoch   uint64   `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Horizon uint64   `protobuf:"varint,4,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	Cycle   *GCCycle `protobuf:"bytes,5,opt,name=cycle,proto3" json:"cycle,omitempty"`
+	// A cycle with this epoch or a lower one marked the shards before a restore.
+	AdoptionEpoch uint64 `protobuf:"varint,6,opt,name=adoption_epoch,json=adoptionEpoch,proto3" json:"adoption_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_controlpb_state_proto_msgTypes[2]
+	mi := &file_controlpb_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -259,7 +331,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_state_proto_msgTypes[2]
+	mi := &file_controlpb_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -272,7 +344,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_controlpb_state_proto_rawDescGZIP(), []int{2}
+	return file_controlpb_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Counters) GetFormatVersion() uint32 {
@@ -310,6 +382,13 @@ func (x *Counters) GetCycle() *GCCycle {
 	return nil
 }
 
+func (x *Counters) GetAdoptionEpoch() uint64 {
+	if x != nil {
+		return x.AdoptionEpoch
+	}
+	return 0
+}
+
 type SessionRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -322,7 +401,7 @@ type SessionRecord struct {
 
 func (x *SessionRecord) Reset() {
 	*x = SessionRecord{}
-	mi := &file_controlpb_state_proto_msgTypes[3]
+	mi := &file_controlpb_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -334,7 +413,7 @@ func (x *SessionRecord) String() string {
 func (*SessionRecord) ProtoMessage() {}
 
 func (x *SessionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_state_proto_msgTypes[3]
+	mi := &file_controlpb_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -347,7 +426,7 @@ func (x *SessionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRecord.ProtoReflect.Descriptor instead.
 func (*SessionRecord) Descriptor() ([]byte, []int) {
-	return file_controlpb_state_proto_rawDescGZIP(), []int{3}
+	return file_controlpb_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SessionRecord) GetId() uint64 {
@@ -382,7 +461,7 @@ var File_controlpb_state_proto protoreflect.FileDescriptor
 
 const file_controlpb_state_proto_rawDesc = "" +
 	"\n" +
-	"\x15controlpb/state.proto\x12\x0evulcan.control\x1a\x17controlpb/control.proto\x1a\x12controlpb/gc.proto\x1a\x13controlpb/map.proto\"\xb2\x03\n" +
+	"\x15controlpb/state.proto\x12\x0evulcan.control\x1a\x17controlpb/control.proto\x1a\x12controlpb/gc.proto\x1a\x13controlpb/map.proto\"\xf3\x03\n" +
 	"\aCommand\x12;\n" +
 	"\n" +
 	"update_map\x18\x01 \x01(\v2\x1a.vulcan.control.ClusterMapH\x00R\tupdateMap\x12G\n" +
@@ -392,16 +471,21 @@ const file_controlpb_state_proto_rawDesc = "" +
 	"\vraise_epoch\x18\x05 \x01(\x04H\x00R\n" +
 	"raiseEpoch\x12%\n" +
 	"\rraise_horizon\x18\x06 \x01(\x04H\x00R\fraiseHorizon\x12@\n" +
-	"\x0ecomplete_cycle\x18\a \x01(\v2\x17.vulcan.control.GCCycleH\x00R\rcompleteCycleB\v\n" +
-	"\toperation\"\x1f\n" +
+	"\x0ecomplete_cycle\x18\a \x01(\v2\x17.vulcan.control.GCCycleH\x00R\rcompleteCycle\x12?\n" +
+	"\radopt_cluster\x18\b \x01(\v2\x18.vulcan.control.AdoptionH\x00R\fadoptClusterB\v\n" +
+	"\toperation\"N\n" +
+	"\bAdoption\x12,\n" +
+	"\x03map\x18\x01 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\x12\x14\n" +
+	"\x05floor\x18\x02 \x01(\x04R\x05floor\"\x1f\n" +
 	"\vSessionList\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\x04R\x03ids\"\xb8\x01\n" +
+	"\x03ids\x18\x01 \x03(\x04R\x03ids\"\xdf\x01\n" +
 	"\bCounters\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12&\n" +
 	"\x0flast_session_id\x18\x02 \x01(\x04R\rlastSessionId\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\ahorizon\x18\x04 \x01(\x04R\ahorizon\x12-\n" +
-	"\x05cycle\x18\x05 \x01(\v2\x17.vulcan.control.GCCycleR\x05cycle\"d\n" +
+	"\x05cycle\x18\x05 \x01(\v2\x17.vulcan.control.GCCycleR\x05cycle\x12%\n" +
+	"\x0eadoption_epoch\x18\x06 \x01(\x04R\radoptionEpoch\"d\n" +
 	"\rSessionRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -420,28 +504,31 @@ func file_controlpb_state_proto_rawDescGZIP() []byte {
 	return file_controlpb_state_proto_rawDescData
 }
 
-var file_controlpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_controlpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_controlpb_state_proto_goTypes = []any{
 	(*Command)(nil),            // 0: vulcan.control.Command
-	(*SessionList)(nil),        // 1: vulcan.control.SessionList
-	(*Counters)(nil),           // 2: vulcan.control.Counters
-	(*SessionRecord)(nil),      // 3: vulcan.control.SessionRecord
-	(*ClusterMap)(nil),         // 4: vulcan.control.ClusterMap
-	(*OpenSessionRequest)(nil), // 5: vulcan.control.OpenSessionRequest
-	(*GCCycle)(nil),            // 6: vulcan.control.GCCycle
+	(*Adoption)(nil),           // 1: vulcan.control.Adoption
+	(*SessionList)(nil),        // 2: vulcan.control.SessionList
+	(*Counters)(nil),           // 3: vulcan.control.Counters
+	(*SessionRecord)(nil),      // 4: vulcan.control.SessionRecord
+	(*ClusterMap)(nil),         // 5: vulcan.control.ClusterMap
+	(*OpenSessionRequest)(nil), // 6: vulcan.control.OpenSessionRequest
+	(*GCCycle)(nil),            // 7: vulcan.control.GCCycle
 }
 var file_controlpb_state_proto_depIdxs = []int32{
-	4, // 0: vulcan.control.Command.update_map:type_name -> vulcan.control.ClusterMap
-	5, // 1: vulcan.control.Command.open_session:type_name -> vulcan.control.OpenSessionRequest
-	1, // 2: vulcan.control.Command.end_sessions:type_name -> vulcan.control.SessionList
-	1, // 3: vulcan.control.Command.forget_sessions:type_name -> vulcan.control.SessionList
-	6, // 4: vulcan.control.Command.complete_cycle:type_name -> vulcan.control.GCCycle
-	6, // 5: vulcan.control.Counters.cycle:type_name -> vulcan.control.GCCycle
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5, // 0: vulcan.control.Command.update_map:type_name -> vulcan.control.ClusterMap
+	6, // 1: vulcan.control.Command.open_session:type_name -> vulcan.control.OpenSessionRequest
+	2, // 2: vulcan.control.Command.end_sessions:type_name -> vulcan.control.SessionList
+	2, // 3: vulcan.control.Command.forget_sessions:type_name -> vulcan.control.SessionList
+	7, // 4: vulcan.control.Command.complete_cycle:type_name -> vulcan.control.GCCycle
+	1, // 5: vulcan.control.Command.adopt_cluster:type_name -> vulcan.control.Adoption
+	5, // 6: vulcan.control.Adoption.map:type_name -> vulcan.control.ClusterMap
+	7, // 7: vulcan.control.Counters.cycle:type_name -> vulcan.control.GCCycle
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_state_proto_init() }
@@ -460,6 +547,7 @@ func file_controlpb_state_proto_init() {
 		(*Command_RaiseEpoch)(nil),
 		(*Command_RaiseHorizon)(nil),
 		(*Command_CompleteCycle)(nil),
+		(*Command_AdoptCluster)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -467,7 +555,7 @@ func file_controlpb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controlpb_state_proto_rawDesc), len(file_controlpb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

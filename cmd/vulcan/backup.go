@@ -1,0 +1,153 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/google/renameio/v2"
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+
+	"github.com/vulcan-fs/vulcan/internal/backupfile"
+	"github.com/vulcan-fs/vulcan/internal/controlclient"
+)
+
+func init() { registerCommand(groupAdmin, newBackupCommand) }
+
+func newBackupCommand(options *globalOptions) *cobra.Command {
+	return newParentCommand("backup", "Copy the metadata to a file, and restore it after losing the metadata nodes",
+		newBackupCreateCommand(options), newBackupListCommand(options), newBackupReleaseCommand(options),
+		newBackupVerifyCommand(options), newBackupRestoreCommand(options))
+}
+
+// printBackup prints summary with a format that takes its id and its time.
+func (o *globalOptions) printBackup(format string, summary backupfile.Summary) error {
+	return o.printResult(summary, func(w io.Writer) { fmt.Fprintf(w, format, summary.ID, summary.Time.Format(time.RFC3339)) })
+}
+
+func newBackupCreateCommand(options *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:   "create FILE",
+		Short: "Write a consistent copy of the metadata while the cluster runs",
+		Long: `Write the whole namespace as of one instant to FILE. The file has no file data:
+the cluster keeps the backup's blocks until 'vulcan backup release'.`,
+		Example: "  vulcan backup create /srv/backups/vulcan-$(date +%F).backup",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return options.useControlClient(func(client *controlclient.Client) error {
+				file, err := renameio.NewPendingFile(arguments[0], renameio.WithStaticPermissions(0o600))
+				if err != nil {
+					return err
+				}
+				defer file.Cleanup() //nolint:errcheck // It only removes an incomplete file.
+				bar := newProgressBar("Writing", -1, progressbar.OptionShowBytes(true))
+				summary, err := backupfile.Create(command.Context(), client, io.MultiWriter(file, bar))
+				if _ = bar.Finish(); err != nil {
+					return err
+				}
+				if err := file.CloseAtomicallyReplace(); err != nil {
+					return fmt.Errorf("save backup %s, whose blocks stay held until it is released: %w", summary.ID, err)
+				}
+				return options.printBackup("Created backup %s of %s.\n", summary)
+			})
+		},
+	}
+}
+
+func newBackupListCommand(options *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:     "list",
+		Short:   "List the backups whose blocks the cluster holds",
+		Example: "  vulcan backup list",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return options.useControlClient(func(client *controlclient.Client) error {
+				summaries, err := backupfile.List(command.Context(), client)
+				if err != nil {
+					return err
+				}
+				return options.printResult(summaries, func(w io.Writer) {
+					for _, summary := range summaries {
+						fmt.Fprintf(w, "%s  %s", summary.ID, summary.Time.Format(time.RFC3339))
+						if summary.IsPartial {
+							fmt.Fprint(w, "  partial")
+						}
+						fmt.Fprintln(w)
+					}
+				})
+			})
+		},
+	}
+}
+
+func newBackupReleaseCommand(options *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:     "release ID",
+		Short:   "Let garbage collection delete the blocks that only a backup needs",
+		Example: "  vulcan backup list --json | jq -r '.[:-7][].id' | xargs -rn1 vulcan backup release   # keep the last 7",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return options.useControlClient(func(client *controlclient.Client) error {
+				if err := backupfile.Release(command.Context(), client, arguments[0]); err != nil {
+					return err
+				}
+				return options.printResult(map[string]string{"id": arguments[0]}, func(w io.Writer) { fmt.Fprintf(w, "Released backup %s.\n", arguments[0]) })
+			})
+		},
+	}
+}
+
+// readBackupFile calls read on the file at path, behind a progress bar.
+func readBackupFile(path string, read func(io.Reader) (backupfile.Summary, error)) (backupfile.Summary, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return backupfile.Summary{}, err
+	}
+	defer file.Close()
+	bar := newProgressBar("Reading", -1, progressbar.OptionShowBytes(true))
+	summary, err := read(io.TeeReader(file, bar))
+	_ = bar.Finish()
+	return summary, err
+}
+
+func newBackupVerifyCommand(options *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:     "verify FILE",
+		Short:   "Check that a backup file is complete and intact",
+		Example: "  vulcan backup verify /srv/backups/vulcan-2027-01-07.backup",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			summary, err := readBackupFile(arguments[0], backupfile.Verify)
+			if err != nil {
+				return err
+			}
+			return options.printBackup("Backup %s of %s is intact.\n", summary)
+		},
+	}
+}
+
+func newBackupRestoreCommand(options *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:   "restore FILE",
+		Short: "Load a backup into new metadata nodes",
+		Long: `Load a backup into metadata nodes that were started with empty data directories.
+Stop all mounts and storage nodes first, and start them again afterwards. A cluster
+that has storage nodes refuses the restore. Everything that was saved after the
+backup is lost, and its blocks are collected as garbage.`,
+		Example: "  vulcan backup restore /srv/backups/vulcan-2027-01-07.backup",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return options.useControlClient(func(client *controlclient.Client) error {
+				summary, err := readBackupFile(arguments[0], func(input io.Reader) (backupfile.Summary, error) {
+					return backupfile.Restore(command.Context(), client, input)
+				})
+				if err != nil {
+					return err
+				}
+				return options.printBackup("Restored backup %s of %s. Start the storage nodes, then run 'vulcan fsck'.\n", summary)
+			})
+		},
+	}
+}

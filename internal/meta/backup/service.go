@@ -1,0 +1,234 @@
+package backup
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/meta/shard"
+	"github.com/vulcan-fs/vulcan/internal/multiraft"
+	"github.com/vulcan-fs/vulcan/internal/placement"
+	"github.com/vulcan-fs/vulcan/internal/proto/backuppb"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
+)
+
+const holdWait = 2 * time.Second
+
+// Options configures a Service.
+type Options struct {
+	// Address is the advertised address of the node.
+	Address  string
+	Endpoint *rpc.Endpoint
+	// GetMap returns the node's cluster map, or nil.
+	GetMap func() *placement.Map
+}
+
+// Service serves the backup methods of one metadata node.
+type Service struct {
+	options Options
+	// machines maps a base.GroupID to its *machine.
+	machines sync.Map
+
+	// ctx ends every capture.
+	ctx      context.Context
+	cancel   context.CancelFunc
+	captures sync.WaitGroup
+}
+
+// NewService registers the backup methods on the endpoint's server.
+func NewService(options Options) *Service {
+	s, server := &Service{options: options}, options.Endpoint.Server
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	backuppb.Prepare.Handle(server, s.prepareCapture)
+	backuppb.Hold.Handle(server, s.holdBlocks)
+	backuppb.Read.Handle(server, s.readPage)
+	backuppb.List.Handle(server, s.listBackups)
+	backuppb.Release.Handle(server, s.releaseBackup)
+	backuppb.Restore.Handle(server, s.restoreShard)
+	return s
+}
+
+// WrapShard returns the state machine to run in place of inner.
+func (s *Service) WrapShard(group *multiraft.Group, inner shard.StateMachine) multiraft.StateMachine {
+	wrapped := &machine{StateMachine: inner, group: group, clock: s.options.Endpoint.Clock}
+	s.machines.Store(group.GetID(), wrapped)
+	return wrapped
+}
+
+// Close frees all snapshots. No handler may be running.
+func (s *Service) Close() {
+	s.cancel()
+	s.captures.Wait()
+}
+
+func (s *Service) getMachine(shardID uint32) (*machine, error) {
+	if found, ok := s.machines.Load(base.GroupID(shardID)); ok {
+		return found.(*machine), nil
+	}
+	return nil, fserr.New(fserr.NotLeader, "this node has no replica of shard %d", shardID)
+}
+
+// confirmLeadership returns the machine of a shard and the term in which this node
+// leads it. The reads that follow are linearizable.
+func (s *Service) confirmLeadership(ctx context.Context, shardID uint32) (*machine, uint64, error) {
+	m, err := s.getMachine(shardID)
+	if err != nil {
+		return nil, 0, err
+	}
+	term, err := m.group.ReadIndex(ctx)
+	return m, term, err
+}
+
+// ScanHeldMarks visits the marks of a shard's backups. A GC cycle calls it after
+// it has taken its own snapshot. A backup with an earlier cut is then logged,
+// has failed with its term, or is running on this node and is waited for.
+func (s *Service) ScanHeldMarks(ctx context.Context, shardID base.GroupID, visit func(placement.Mark) error) error {
+	m, _, err := s.confirmLeadership(ctx, uint32(shardID))
+	if err != nil {
+		return err
+	}
+	if current := m.capture.Load(); current != nil {
+		select {
+		case <-current.held:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	var marks []placement.Mark
+	return scanRange(m.group.GetDB(), m.makeKey(marksTag), m.makeKey(marksTag+1), func(_, value []byte) (bool, error) {
+		marks = placement.DecodeMarks(marks[:0], value)
+		for _, mark := range marks {
+			if err := visit(mark); err != nil {
+				return false, err
+			}
+		}
+		return true, nil
+	})
+}
+
+func (s *Service) prepareCapture(ctx context.Context, request *backuppb.PrepareRequest) (*backuppb.PrepareResponse, error) {
+	if request.Backup == nil {
+		return nil, fserr.New(fserr.Invalid, "the request has no backup")
+	}
+	m, term, err := s.confirmLeadership(ctx, request.ShardId)
+	if err != nil {
+		return nil, err
+	}
+	m.captureMu.Lock()
+	defer m.captureMu.Unlock()
+	response, previous := &backuppb.PrepareResponse{Address: s.options.Address}, m.capture.Load()
+	if previous != nil && previous.backup.Id == request.Backup.Id {
+		return response, nil
+	}
+	if previous != nil {
+		// The later backup wins, so an abandoned one blocks nothing.
+		previous.cancel()
+		<-previous.held
+	}
+	captureCtx, cancel := context.WithCancel(s.ctx)
+	current := newCapture(m, request.Backup, term, cancel)
+	m.capture.Store(current)
+	s.captures.Go(func() { current.run(captureCtx) })
+	if m.clock.Latest() > request.Backup.TimeNanoseconds {
+		cancel()
+		<-current.held
+		return nil, fserr.New(fserr.Conflict, "the clock of shard %d has passed the time of the backup", request.ShardId)
+	}
+	return response, nil
+}
+
+// findCapture returns the running capture of a backup, and renews its timeout.
+func (s *Service) findCapture(shardID uint32, backupID uint64) (*capture, error) {
+	if m, err := s.getMachine(shardID); err == nil {
+		if current := m.capture.Load(); current != nil && current.backup.Id == backupID {
+			current.idleTimer.Reset(captureIdleTimeout)
+			return current, nil
+		}
+	}
+	return nil, fserr.New(fserr.Conflict, "this node is not taking backup %016x of shard %d; it restarted, or another backup began", backupID, shardID)
+}
+
+func (s *Service) holdBlocks(_ context.Context, request *backuppb.HoldRequest) (*backuppb.HoldResponse, error) {
+	current, err := s.findCapture(request.ShardId, request.BackupId)
+	if err != nil {
+		return nil, err
+	}
+	if current.clock.Latest() <= current.backup.TimeNanoseconds {
+		return nil, fserr.New(fserr.Invalid, "the caller's clock has not passed the time of backup %016x", request.BackupId)
+	}
+	current.startHold()
+	select {
+	case <-current.held:
+	case <-time.After(holdWait):
+		return &backuppb.HoldResponse{}, nil
+	}
+	if current.holdErr != nil {
+		return nil, current.holdErr
+	}
+	indexOffset, err := current.getIndexOffset()
+	return &backuppb.HoldResponse{IsDone: true, IndexOffset: indexOffset}, err
+}
+
+func (s *Service) readPage(_ context.Context, request *backuppb.ReadRequest, _ []byte) (*backuppb.Page, []byte, error) {
+	current, err := s.findCapture(request.ShardId, request.BackupId)
+	if err != nil {
+		return nil, nil, err
+	}
+	select {
+	case <-current.held:
+	default:
+		return nil, nil, fserr.New(fserr.Invalid, "backup %016x of shard %d is not held yet", request.BackupId, request.ShardId)
+	}
+	page, err := current.readPage(request.AfterKey)
+	if err == nil && len(page.Keys) == 0 {
+		current.cancel()
+	}
+	return page, nil, err
+}
+
+func (s *Service) listBackups(ctx context.Context, request *backuppb.ListRequest) (*backuppb.ListResponse, error) {
+	m, _, err := s.confirmLeadership(ctx, request.ShardId)
+	if err != nil {
+		return nil, err
+	}
+	response := &backuppb.ListResponse{}
+	return response, scanRange(m.group.GetDB(), m.makeKey(backupTag), m.makeKey(backupTag+1), func(_, value []byte) (bool, error) {
+		backup := new(backuppb.Backup)
+		response.Backups = append(response.Backups, backup)
+		return true, backup.UnmarshalVT(value)
+	})
+}
+
+func (s *Service) releaseBackup(ctx context.Context, request *backuppb.ReleaseRequest) (*backuppb.ReleaseResponse, error) {
+	m, term, err := s.confirmLeadership(ctx, request.ShardId)
+	if err != nil {
+		return nil, err
+	}
+	if current, err := s.findCapture(request.ShardId, request.BackupId); err == nil {
+		current.cancel()
+		<-current.held
+	}
+	return &backuppb.ReleaseResponse{}, proposeCommand(ctx, m.group, term, &backuppb.Command{Action: &backuppb.Command_Release{Release: request.BackupId}})
+}
+
+func (s *Service) restoreShard(ctx context.Context, step *backuppb.RestoreStep) (*backuppb.RestoreResponse, error) {
+	m, term, err := s.confirmLeadership(ctx, step.ShardId)
+	if err != nil {
+		return nil, err
+	}
+	isReserved := func(key []byte) bool { return len(key) == 0 || key[0] < firstExportedTag || key[0] == endTag }
+	if page := step.GetWrite(); len(page.GetKeys()) != len(page.GetValues()) || slices.ContainsFunc(page.GetKeys(), isReserved) {
+		return nil, fserr.New(fserr.Invalid, "step %d of the restore has a malformed page", step.Sequence)
+	}
+	clusterMap := s.options.GetMap()
+	if clusterMap == nil {
+		return nil, fserr.New(fserr.Unavailable, "the cluster map is not known")
+	}
+	if err := clusterMap.Record().CheckUnused(); err != nil {
+		return nil, err
+	}
+	return &backuppb.RestoreResponse{}, proposeCommand(ctx, m.group, term, &backuppb.Command{Action: &backuppb.Command_Restore{Restore: step}})
+}

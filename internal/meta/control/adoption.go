@@ -1,0 +1,56 @@
+package control
+
+import (
+	"context"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
+)
+
+// adoptionMargin covers the epochs, sessions and map versions that the lost
+// cluster used after its backup, should the wall clock be wrong.
+const adoptionMargin = 1 << 32
+
+// adoptCluster completes a restore: the cluster takes the identity and the
+// storage nodes of the lost one. Its counters jump past all that the lost one
+// can have used, which also ends every session in the restored shards.
+func (l *leader) adoptCluster(ctx context.Context, request *controlpb.AdoptClusterRequest) (*controlpb.AdoptClusterResponse, error) {
+	if request.Map.GetClusterId() == "" {
+		return nil, fserr.New(fserr.Invalid, "the map of the backup has no cluster id")
+	}
+	if err := l.confirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	if current := l.getMap(); current.GetClusterId() == request.Map.ClusterId && current.ReplacedClusterId != "" {
+		return &controlpb.AdoptClusterResponse{}, nil
+	} else if err := current.CheckUnused(); err != nil {
+		return nil, err
+	}
+	floor := max(uint64(time.Now().UnixMilli()), max(request.Epoch, request.Map.Version)+adoptionMargin)
+	err := l.shards.ForEach(ctx, func(ctx context.Context, shard base.GroupID) error {
+		if err := l.shards.endSessions(ctx, shard, nil, base.SessionID(floor)); err != nil {
+			return err
+		}
+		return l.shards.AdvanceEpoch(ctx, shard, base.Epoch(floor), 0)
+	})
+	if err == nil {
+		_, err = l.propose(ctx, &controlpb.Command{Operation: &controlpb.Command_AdoptCluster{AdoptCluster: &controlpb.Adoption{Map: request.Map, Floor: floor}}})
+	}
+	return &controlpb.AdoptClusterResponse{}, err
+}
+
+// buildAdoptedMap returns the map of the lost cluster with the metadata nodes of
+// the current one.
+func buildAdoptedMap(current *controlpb.ClusterMap, adoption *controlpb.Adoption) *controlpb.ClusterMap {
+	adopted := adoption.Map.CloneVT()
+	adopted.ReplacedClusterId = current.ClusterId
+	adopted.Version, adopted.RepairVersion, adopted.BaseVersion = adoption.Floor, adoption.Floor, 0
+	adopted.Metadata = current.Metadata.CloneVT()
+	adopted.Metadata.ChangedVersion = adoption.Floor
+	for _, node := range adopted.StorageNodes {
+		node.ChangedVersion = adoption.Floor
+	}
+	return adopted
+}
