@@ -65,7 +65,7 @@ func startCluster(t *testing.T, placement shard.Placement, leaseDuration time.Du
 			c.services[index] = shard.NewService(shard.Options{
 				Endpoint: node.Endpoint, Router: router, Placement: placement, LeaseDuration: leaseDuration, Logger: options.Logger,
 			})
-			options.NewStateMachine = c.services[index].NewStateMachine
+			options.NewStateMachine = func(group *multiraft.Group) multiraft.StateMachine { return c.services[index].NewStateMachine(group) }
 		},
 	})
 	t.Cleanup(func() {
