@@ -22,7 +22,10 @@ import (
 const (
 	// confirmationCount is the number of further checks that a finding must fail.
 	confirmationCount = 2
-	confirmationDelay = 200 * time.Millisecond
+	confirmationDelay = 100 * time.Millisecond
+	// busyConfirmationTime extends the checks while the namespace changes. A scan
+	// can see a renamed inode twice or not at all, and its ctime does not tell.
+	busyConfirmationTime = 10 * time.Second
 	// maxProblemCount bounds Report.Problems.
 	maxProblemCount = 10_000
 )
@@ -120,12 +123,16 @@ func Check(ctx context.Context, client *controlclient.Client, options Options) (
 
 // confirmFindings returns the findings that further scans repeat.
 func confirmFindings(ctx context.Context, source namespaceSource, findings map[finding]bool) ([]Problem, error) {
-	for round := 0; round < confirmationCount && len(findings) > 0; round++ {
+	deadline, isBusy := time.Now().Add(busyConfirmationTime), false
+	var lastChangeTime int64
+	for round := 0; len(findings) > 0 && (round < confirmationCount || isBusy && time.Now().Before(deadline)); round++ {
 		time.Sleep(confirmationDelay)
 		structure, err := scanStructure(ctx, source, func(*namespacepb.InodeState) error { return nil })
 		if err != nil {
 			return nil, err
 		}
+		isBusy = structure.hasIntent || round > 0 && (isBusy || structure.lastChangeTime != lastChangeTime)
+		lastChangeTime = structure.lastChangeTime
 		repeated := structure.listFindings()
 		maps.DeleteFunc(findings, func(candidate finding, _ bool) bool { return !repeated[candidate] })
 	}

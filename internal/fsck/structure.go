@@ -15,6 +15,10 @@ import (
 type structure struct {
 	directories map[base.Inode]*directory
 	unbalanced  map[typedInode]linkBalance
+	// lastChangeTime is the latest ctime of any inode.
+	lastChangeTime int64
+	// hasIntent means that a transaction was in progress.
+	hasIntent bool
 }
 
 type typedInode struct {
@@ -92,6 +96,7 @@ func (s *structure) addLinks(key typedInode, added linkBalance) {
 func (s *structure) addInode(scanned *namespacepb.ScannedInode) {
 	attributes := scanned.State.Attributes
 	inode := base.Inode(attributes.Inode)
+	s.lastChangeTime, s.hasIntent = max(s.lastChangeTime, attributes.CtimeNs), s.hasIntent || scanned.HasIntent
 	if !attributes.IsDirectory() {
 		s.addLinks(typedInode{inode, attributes.GetType()}, linkBalance{linkCount: attributes.LinkCount, changeTime: attributes.CtimeNs})
 		return
@@ -104,6 +109,7 @@ func (s *structure) addInode(scanned *namespacepb.ScannedInode) {
 func (s *structure) addEntry(scanned *namespacepb.ScannedEntry) {
 	parent, inode := s.getDirectory(base.Inode(scanned.Directory)), base.Inode(scanned.Entry.GetInode())
 	parent.entryCount++
+	s.hasIntent = s.hasIntent || scanned.HasIntent
 	if !scanned.Entry.IsDirectory() {
 		s.addLinks(typedInode{inode, scanned.Entry.GetType()}, linkBalance{entryCount: 1})
 		return

@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -98,17 +99,12 @@ func TestQuotaCoversAllShards(t *testing.T) {
 	for index := range 12 {
 		writeFiles(t, files, fmt.Sprint("/project/", index), 1)
 	}
-	// 120,000 bytes are in use, so no single shard sees the limit exceeded.
+	// 120,000 bytes are in use, so 100,000 more exceed the limit.
 	writeLargeFile := func() error {
-		err := files.WriteFile(t.Context(), "/project/0/large", make([]byte, 1), 0o644)
-		if err == nil {
-			contents := generateContents("large")
-			for len(contents) < 100_000 {
-				contents = append(contents, generateContents("large")...)
-			}
-			err = files.WriteFile(t.Context(), "/project/0/large", contents, 0o644)
+		if err := files.RemoveAll(t.Context(), "/project/0/large"); err != nil {
+			return err
 		}
-		return err
+		return files.WriteFile(t.Context(), "/project/0/large", bytes.Repeat([]byte{1}, 100_000), 0o644)
 	}
 	f.waitUntil("the quota is enforced", func() bool { return errors.Is(writeLargeFile(), syscall.EDQUOT) })
 	for index := 1; index < 12; index++ {
