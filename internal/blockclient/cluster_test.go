@@ -44,6 +44,7 @@ type fakeNode struct {
 	stamps        map[block.Hash]uint64
 	minMapVersion uint64
 	flipsBit      bool
+	redirect      string
 }
 
 func (n *fakeNode) setFault(injected fault) { n.fault.Store(&injected) }
@@ -96,6 +97,9 @@ func (n *fakeNode) get(ctx context.Context, request *storagepb.GetRequest, _ []b
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	if request.AcceptsRedirect && n.redirect != "" {
+		return &storagepb.GetResponse{Redirect: n.redirect}, nil, nil
+	}
 	data := n.blocks[block.Hash(request.Hash)]
 	if data == nil {
 		return nil, nil, fserr.New(fserr.NotFound, "no copy")
