@@ -1,6 +1,7 @@
 package faulttest
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -40,6 +41,8 @@ var faults = map[string]fault{
 	"kill-mount":      {inject: func(s *session) error { return s.Kill(s.chooseNodes(s.Mounts, 1)) }},
 	"pause-mount":     {inject: (*session).pauseMountPastSession},
 	"partition-mount": {inject: (*session).partitionMountWithMinority},
+	"stale-majority":  {losesCopies: true, inject: (*session).formStaleMajority},
+	"restart-storm":   {inject: (*session).restartRepeatedly},
 	"lose-majority":   {inject: (*session).pauseMajority},
 	powerLoss:         {inject: (*session).cutAllPower},
 }
@@ -75,20 +78,16 @@ func (s *session) sleepUpTo(limit time.Duration) error {
 func (s *session) partitionOneWay() error {
 	victims := s.chooseVictims()
 	if s.random.IntN(2) == 0 {
-		return s.DropPackets(victims, s.ListOthers(victims))
+		return s.DropPackets(victims, testbed.Exclude(s.Nodes, victims))
 	}
-	return s.DropPackets(s.ListOthers(victims), victims)
+	return s.DropPackets(testbed.Exclude(s.Nodes, victims), victims)
 }
 
 // cutMetadataLinks leaves a deposed leader within reach of every client, so that it would
 // serve stale reads if it could.
 func (s *session) cutMetadataLinks() error {
 	minority := s.chooseMinority()
-	majority := slices.DeleteFunc(slices.Clone(s.Meta), func(node testbed.Node) bool { return node == minority[0] })
-	return runSteps(
-		func() error { return s.DropPackets(minority, majority) },
-		func() error { return s.DropPackets(majority, minority) },
-	)
+	return s.CutLinks(minority, testbed.Exclude(s.Meta, minority))
 }
 
 func (s *session) eraseDisks() error {
@@ -152,4 +151,48 @@ func (s *session) cutAllPower() error {
 		func() error { return s.CutPower(s.ListServers()) },
 		func() error { return s.Kill(s.Mounts) },
 	)
+}
+
+// formStaleMajority lets two metadata nodes commit without the third. Then one of the two
+// stays down and the other returns with an old or empty disk. It and the third are a
+// majority that lacks those commits, and must not elect a leader (N6).
+func (s *session) formStaleMajority() error {
+	nodes := s.chooseNodes(s.Meta, 3)
+	lagging, forgetful, committers := nodes[:1], nodes[1:2], nodes[1:]
+	keepsOldDisk := s.random.IntN(2) == 0
+	return runSteps(
+		func() error { return s.Kill(forgetful) },
+		func() error { return s.CopyDisks(forgetful) },
+		func() error { return s.StartStoppedNodes(s.ctx) },
+		func() error { return s.WaitUntilSucceeds(s.ctx, "status") },
+		func() error { return s.Partition(lagging) },
+		func() error { return testbed.Sleep(s.ctx, 4*time.Second) },
+		func() error { return s.Kill(committers) },
+		func() error { return s.RestoreDisks(forgetful) },
+		func() error {
+			if keepsOldDisk {
+				return nil
+			}
+			return s.EraseDisks(forgetful)
+		},
+		s.Heal,
+		func() error { return s.StartNode(forgetful[0]) },
+		func() error { return testbed.Sleep(s.ctx, 4*time.Second) },
+	)
+}
+
+// restartRepeatedly kills servers during their recovery and during elections.
+func (s *session) restartRepeatedly() error {
+	for range 12 {
+		victims := append(s.chooseMinority(), s.chooseNodes(s.Storage, 1)...)
+		err := runSteps(
+			func() error { return s.Kill(victims) },
+			func() error { return errors.Join(s.StartNode(victims[0]), s.StartNode(victims[1])) },
+			func() error { return s.sleepUpTo(time.Second) },
+		)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -21,12 +21,6 @@ const minorityDirectoryCount = 24
 // through the cut-off mount must fail.
 func (s *session) runMinority() error {
 	minority := append(s.chooseMinority(), s.Mounts[0])
-	var majority []testbed.Node
-	for _, node := range s.Meta {
-		if node != minority[0] {
-			majority = append(majority, node)
-		}
-	}
 	forEachDirectory := func(mountIndex int, action func(directory string) error) func() error {
 		return func() error {
 			var group errgroup.Group
@@ -43,8 +37,7 @@ func (s *session) runMinority() error {
 			}
 			return errors.Join(os.WriteFile(directory+"/file", []byte("old"), 0o644), checkContent(directory+"/file", []byte("old")))
 		}),
-		func() error { return s.DropPackets(minority, majority) },
-		func() error { return s.DropPackets(majority, minority) },
+		func() error { return s.CutLinks(minority, testbed.Exclude(s.Meta, minority)) },
 		func() error {
 			// Right after the cut, the former leader still believes that it leads.
 			var group errgroup.Group

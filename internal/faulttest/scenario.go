@@ -21,11 +21,14 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/localcluster"
 )
 
-// Short timers make sessions expire and garbage collection cycle many times in a short run.
+// Short timers make sessions expire, blocks move off failed nodes and back, and garbage
+// collection cycle many times in a short run.
 const (
-	sessionTimeout = 4 * time.Second
-	gcInterval     = 200 * time.Millisecond
-	callTimeout    = 10 * time.Second
+	storageDownTimeout = 2 * time.Second
+	storageOutTimeout  = 3 * time.Second
+	sessionTimeout     = 4 * time.Second
+	gcInterval         = 200 * time.Millisecond
+	callTimeout        = 10 * time.Second
 )
 
 // Options configures a scenario.
@@ -83,6 +86,8 @@ func ListScenarios() []string {
 
 func shortenTimers(node testbed.Node, file *config.File) {
 	file.Meta.SessionTimeout.Duration = sessionTimeout
+	file.Meta.StorageDownTimeout.Duration = storageDownTimeout
+	file.Meta.StorageOutTimeout.Duration = storageOutTimeout
 	file.Meta.GCInterval.Duration = gcInterval
 	file.Meta.Retention = new(config.Duration)
 	file.Client.Timeout.Duration = callTimeout

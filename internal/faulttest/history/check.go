@@ -35,7 +35,7 @@ type Violation struct {
 
 // Result is the outcome of a check.
 type Result struct {
-	// AnswerCounts and FailureCounts count operations by class, and by class, kind and errno.
+	// AnswerCounts and FailureCounts count operations by class and by errno.
 	AnswerCounts  map[Class]int
 	FailureCounts map[string]int
 	ObjectCount   int
@@ -90,7 +90,7 @@ func (r *Result) addOperation(operation *Operation) {
 		r.Slowest = operation
 	}
 	if operation.isUnknown() {
-		r.FailureCounts[fmt.Sprint(operation.Object.Class, " ", operation.Kind, " ", cmp.Or(operation.Failure, "unfinished"))]++
+		r.FailureCounts[cmp.Or(operation.Failure, "unfinished")]++
 	} else {
 		r.AnswerCounts[operation.Object.Class]++
 	}
@@ -213,7 +213,7 @@ func (r *Result) Err() error {
 		return fmt.Errorf("the history has %d violations", len(r.Violations))
 	}
 	if len(r.AnswerCounts) == 0 {
-		return fmt.Errorf("the history has no answered operation and %d kinds of failures", len(r.FailureCounts))
+		return fmt.Errorf("the history has no answered operation; failures: %v", r.FailureCounts)
 	}
 	return nil
 }

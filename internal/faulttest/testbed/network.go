@@ -1,6 +1,7 @@
 package testbed
 
 import (
+	"errors"
 	"fmt"
 	"os/exec"
 	"slices"
@@ -42,9 +43,9 @@ func runIPCommands(flags []string, lines ...string) error {
 	return runCommand(command)
 }
 
-// ListOthers returns all nodes but the given ones.
-func (t *Testbed) ListOthers(nodes []Node) []Node {
-	return slices.DeleteFunc(slices.Clone(t.Nodes), func(node Node) bool { return slices.Contains(nodes, node) })
+// Exclude returns the nodes that are not among excluded.
+func Exclude(nodes, excluded []Node) []Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node Node) bool { return slices.Contains(excluded, node) })
 }
 
 // DropPackets silently drops what senders send to receivers, until Heal.
@@ -63,10 +64,12 @@ func (t *Testbed) DropPackets(senders, receivers []Node) error {
 // Partition cuts nodes off from all other nodes, until Heal. They still reach each other,
 // and administration commands reach every node.
 func (t *Testbed) Partition(nodes []Node) error {
-	if err := t.DropPackets(nodes, t.ListOthers(nodes)); err != nil {
-		return err
-	}
-	return t.DropPackets(t.ListOthers(nodes), nodes)
+	return t.CutLinks(nodes, Exclude(t.Nodes, nodes))
+}
+
+// CutLinks drops the packets between two sets of nodes in both directions, until Heal.
+func (t *Testbed) CutLinks(left, right []Node) error {
+	return errors.Join(t.DropPackets(left, right), t.DropPackets(right, left))
 }
 
 // Heal ends all partitions.
