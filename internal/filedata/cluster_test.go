@@ -51,6 +51,8 @@ type fakeFile struct {
 	newest     *fakeVersion
 	lastNumber uint64
 	mtime      int64
+	// unlinkEpoch is 0 while the file is linked.
+	unlinkEpoch base.Epoch
 }
 
 type fakeVersion struct {
@@ -145,9 +147,10 @@ func (c *fakeCluster) collectGarbage() {
 	c.advanceFence()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	marks, isHeld := map[block.Hash]bool{}, map[[2]uint64]bool{}
+	marks, isHeld, isInodeHeld := map[block.Hash]bool{}, map[[2]uint64]bool{}, map[uint64]bool{}
 	for _, hold := range c.holds {
 		maps.Copy(marks, hold.blocks)
+		isInodeHeld[hold.inode] = true
 		for _, number := range hold.versions {
 			isHeld[[2]uint64{hold.inode, number}] = true
 		}
@@ -156,6 +159,9 @@ func (c *fakeCluster) collectGarbage() {
 		maps.DeleteFunc(file.versions, func(number uint64, version *fakeVersion) bool {
 			return number != 0 && version != file.newest && version.retiredEpoch < c.fence && !isHeld[[2]uint64{inode, number}]
 		})
+		if file.unlinkEpoch != 0 && file.unlinkEpoch < c.fence && !isInodeHeld[inode] {
+			clear(file.versions)
+		}
 		for _, version := range file.versions {
 			for _, next := range version.extents {
 				marks[block.Hash(next.Hash)] = true
@@ -216,13 +222,26 @@ func (c *fakeCluster) getFileLocked(inode uint64) *fakeFile {
 
 // lookUp returns the newest version of inode, which it creates if necessary.
 func (c *fakeCluster) lookUp(inode uint64) Version {
-	return inspect(c, func() Version { return NewVersion(c.getFileLocked(inode).newest.describe(inode), c.epoch) })
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	file := c.getFileLocked(inode)
+	return NewVersion(file.describeVersion(inode, file.newest), c.epoch)
 }
 
-func (v *fakeVersion) describe(inode uint64) *namespacepb.InodeState {
+func (c *fakeCluster) unlink(inode uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.files[inode].unlinkEpoch = c.epoch
+}
+
+func (f *fakeFile) describeVersion(inode uint64, v *fakeVersion) *namespacepb.InodeState {
+	linkCount := uint32(1)
+	if f.unlinkEpoch != 0 {
+		linkCount = 0
+	}
 	extents, end := v.getPage(0, fakeFirstPageExtents)
 	return &namespacepb.InodeState{
-		Attributes: &namespacepb.Attributes{Inode: inode, Size: v.size},
+		Attributes: &namespacepb.Attributes{Inode: inode, Size: v.size, LinkCount: linkCount},
 		Version:    &namespacepb.Version{Number: v.number, Size: v.size, ExtendsFrom: v.extendsFrom, Extents: extents, EndOffset: end},
 	}
 }
@@ -338,7 +357,7 @@ func (c *fakeCluster) commitLocked(commit *namespacepb.Commit) (*namespacepb.Ino
 	} else {
 		newest.retiredEpoch, file.newest, file.mtime = c.epoch, created, commit.Changes.GetMtimeNs()
 	}
-	return created.describe(commit.Inode), nil
+	return file.describeVersion(commit.Inode, created), nil
 }
 
 // sliceExtents returns copies of the parts of sorted extents in [start, end).

@@ -161,3 +161,29 @@ func TestG1CopiedBlocksOutliveTheirSourceFile(t *testing.T) {
 	store.requireSaved(testInode, data[7:])
 	require.Equal(t, len(data), store.cluster.getCounters().putBytes, "the copy uploaded bytes")
 }
+
+// A pin at the current epoch does not keep an inode that retired earlier.
+func TestUnlinkedFileOutlivesSavesAndReopens(t *testing.T) {
+	store := newTestStore(t, newFakeCluster(), 1)
+	writer := store.openWriter(testInode)
+	store.cluster.unlink(testInode)
+	store.passHorizon()
+	// updateHolds with a time in the past only releases holds.
+	collectWithoutNewHolds := func() {
+		store.updateHolds(time.Time{})
+		store.cluster.collectGarbage()
+	}
+	for offset := range 3 {
+		store.write(writer, []byte("x"), offset)
+		store.save(writer)
+		collectWithoutNewHolds()
+	}
+	store.requireContent(writer, []byte("xxx"))
+
+	reader := store.openReader(testInode)
+	writer.Close()
+	collectWithoutNewHolds()
+	store.requireContent(reader, []byte("xxx"))
+	reader.Close()
+	store.requireNothingRetained()
+}

@@ -37,7 +37,8 @@ type Reader struct {
 }
 
 // OpenReader returns a reader of version. It makes no RPC unless version.Epoch
-// is too old to pin, and fails with ESTALE if the version no longer exists.
+// is too old to pin or the file is unlinked, and fails with ESTALE if the version
+// no longer exists.
 func (s *Store) OpenReader(ctx context.Context, version Version) (*Reader, error) {
 	opened, err := s.openVersionAtEpoch(ctx, version)
 	if err != nil {

@@ -59,7 +59,7 @@ func (w *Writer) Save(ctx context.Context, options SaveOptions) (*Saved, error) 
 	saved := NewVersion(state, pin.Epoch())
 	// Another client's append moves this writer's bytes to higher offsets.
 	keepsBytes := !plan.isAppend || saved.Extends(w.version) && saved.Size == w.content.size
-	w.resetLocked(w.store.openPinnedVersion(saved, pin), keepsBytes)
+	w.resetLocked(plan.base.openSuccessor(saved, pin), keepsBytes)
 	return &Saved{Version: saved, State: state}, nil
 }
 

@@ -1,6 +1,7 @@
 package filedata
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sort"
@@ -27,17 +28,21 @@ type Version struct {
 	Epoch base.Epoch
 
 	record *namespacepb.Version
+	// isUnlinked means that the inode may have retired before Epoch, so that a
+	// pin at Epoch does not keep it.
+	isUnlinked bool
 }
 
 // NewVersion returns the version in state, which it retains.
 func NewVersion(state *namespacepb.InodeState, epoch base.Epoch) Version {
 	record := state.GetVersion()
 	return Version{
-		Inode:  base.Inode(state.GetAttributes().GetInode()),
-		ID:     record.GetNumber(),
-		Size:   int64(record.GetSize()),
-		Epoch:  epoch,
-		record: record,
+		Inode:      base.Inode(state.GetAttributes().GetInode()),
+		ID:         record.GetNumber(),
+		Size:       int64(record.GetSize()),
+		Epoch:      epoch,
+		record:     record,
+		isUnlinked: state.GetAttributes().GetLinkCount() == 0,
 	}
 }
 
@@ -53,6 +58,9 @@ type openVersion struct {
 	Version
 	store      *Store
 	protection *protection
+	// inodeKeeper, if not nil, is a retained earlier version whose protection
+	// keeps the unlinked inode.
+	inodeKeeper *openVersion
 	// referenceCount counts contents and layouts. At 0 the protection ends.
 	referenceCount atomic.Int32
 
@@ -76,7 +84,7 @@ type page struct {
 func (s *Store) openVersionAtEpoch(ctx context.Context, version Version) (*openVersion, error) {
 	pin := s.session.pinEpoch(version.Epoch)
 	opened := s.openPinnedVersion(version, pin)
-	if pin == nil {
+	if pin == nil || version.isUnlinked {
 		if err := opened.protection.recordHold(ctx); err != nil {
 			opened.release()
 			return nil, describeLostVersion(err, version)
@@ -92,14 +100,28 @@ func (s *Store) openPinnedVersion(version Version, pin epochPin) *openVersion {
 	return opened
 }
 
+// openSuccessor opens a version that was committed on top of v under pin, of
+// which it takes ownership.
+func (v *openVersion) openSuccessor(saved Version, pin epochPin) *openVersion {
+	successor := v.store.openPinnedVersion(saved, pin)
+	if saved.isUnlinked {
+		successor.inodeKeeper = cmp.Or(v.inodeKeeper, v).retain()
+	}
+	return successor
+}
+
 func (v *openVersion) retain() *openVersion {
 	v.referenceCount.Add(1)
 	return v
 }
 
 func (v *openVersion) release() {
-	if v.referenceCount.Add(-1) == 0 {
-		v.protection.release()
+	if v.referenceCount.Add(-1) > 0 {
+		return
+	}
+	v.protection.release()
+	if v.inodeKeeper != nil {
+		v.inodeKeeper.release()
 	}
 }
 
