@@ -14,6 +14,8 @@ type Meta struct {
 	// Retention is nil for the default; 0 keeps no history.
 	Retention *Duration `toml:"retention,omitempty"`
 	CacheSize ByteSize  `toml:"cache_size,omitempty"`
+	// DirectoryPlacement is "adaptive", "local" or "spread".
+	DirectoryPlacement string `toml:"directory_placement,omitempty"`
 }
 
 // Storage is the [storage] section, which storage nodes read.

@@ -8,6 +8,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/config"
 	"github.com/vulcan-fs/vulcan/internal/enrollment"
 	"github.com/vulcan-fs/vulcan/internal/meta"
+	"github.com/vulcan-fs/vulcan/internal/meta/shard"
 	"github.com/vulcan-fs/vulcan/internal/pki"
 )
 
@@ -17,6 +18,10 @@ func RunMeta(ctx context.Context, file *config.File) error {
 		authority, err := pki.LoadAuthority(file.AuthorityFile)
 		if err != nil {
 			return nil, fmt.Errorf("authority_file: %w", err)
+		}
+		placement, err := shard.ParsePlacement(file.Meta.DirectoryPlacement)
+		if err != nil {
+			return nil, fmt.Errorf("meta.directory_placement: %w", err)
 		}
 		enrollment.ServeCertificates(p.endpoint, authority, p.logger)
 		return meta.Start(meta.Options{
@@ -31,6 +36,7 @@ func RunMeta(ctx context.Context, file *config.File) error {
 			ShardCount:         int(file.Meta.ShardCount),
 			ReplicaCount:       int(file.Meta.ReplicaCount),
 			LeaseDuration:      convertOptionalDuration(file.Meta.LeaseDuration),
+			DirectoryPlacement: placement,
 			CacheBytes:         file.Meta.CacheSize.Bytes,
 			SessionTimeout:     file.Meta.SessionTimeout.Duration,
 			StorageDownTimeout: file.Meta.StorageDownTimeout.Duration,
@@ -53,4 +59,3 @@ func convertOptionalDuration(value *config.Duration) time.Duration {
 		return value.Duration
 	}
 }
-

@@ -1,6 +1,8 @@
 package namespace
 
 import (
+	"cmp"
+	"math"
 	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
@@ -8,6 +10,10 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
 )
+
+// unknownFile stands for a rename's source until its shard has named it. A plan
+// that uses it has a missing step, so it is never executed.
+var unknownFile = &namespacepb.Entry{Inode: math.MaxUint64, Type: syscall.S_IFREG}
 
 // findEntry returns a live directory that the caller may search, and the target
 // of a name in it or nil.
@@ -169,7 +175,8 @@ func (e *execution) rename(rename *namespacepb.Rename) (*namespacepb.MutateRespo
 
 // planRenameSource plans the change of the source entry. An entry on another
 // shard is assumed to equal the hint, which its step then verifies; until that
-// step is prepared, the returned directory is nil.
+// step is prepared, the returned directory is nil. Without a hint, the step has
+// no old entry, and planning continues with unknownFile.
 func (e *execution) planRenameSource(
 	rename *namespacepb.Rename, target *namespacepb.Entry,
 ) (source *namespacepb.Entry, directory *namespacepb.Attributes, err error) {
@@ -186,10 +193,8 @@ func (e *execution) planRenameSource(
 	if rename.Exchange {
 		replace.NewEntry = target
 	}
-	if directory, err = e.addEntryStep(replace); err == nil && source == nil {
-		err = errIncomplete
-	}
-	return source, directory, err
+	directory, err = e.addEntryStep(replace)
+	return cmp.Or(source, unknownFile), directory, err
 }
 
 func (e *execution) planRenameDestination(rename *namespacepb.Rename, source, target *namespacepb.Entry) error {

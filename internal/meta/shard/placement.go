@@ -1,7 +1,10 @@
 package shard
 
 import (
+	"cmp"
+	"fmt"
 	"math/rand/v2"
+	"slices"
 	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
@@ -25,6 +28,17 @@ const (
 	// nearly every mkdir and rmdir a transaction. Tests use it for that.
 	PlacementSpread
 )
+
+var placementNames = []string{PlacementAdaptive: "adaptive", PlacementLocal: "local", PlacementSpread: "spread"}
+
+// ParsePlacement returns the policy with the given name. The default is "adaptive".
+func ParsePlacement(name string) (Placement, error) {
+	index := slices.Index(placementNames, cmp.Or(name, placementNames[PlacementAdaptive]))
+	if index < 0 {
+		return 0, fmt.Errorf("unknown policy %q, expected one of %q", name, placementNames)
+	}
+	return Placement(index), nil
+}
 
 const (
 	// maxSpreadDepth is the depth of the deepest directories that always spread.

@@ -155,9 +155,12 @@ func (c *coordinator) prepareSteps(ctx context.Context, steps []*shardpb.Step, e
 	case response.MustYield:
 		return errYielded
 	case response.ActualEntry != nil:
-		c.request = c.request.CloneVT()
-		c.request.GetRename().SourceHint = response.ActualEntry
+		c.participants = c.participants[:len(c.participants)-1]
+		c.setSourceHint(response.ActualEntry)
 		return errNewHint
+	}
+	if source := response.Steps[0].Step.GetReplaceEntry().GetOldEntry(); source != nil && c.request.GetRename().GetSourceHint() == nil {
+		c.setSourceHint(source)
 	}
 	c.mutation.ExpectsRefusal = c.mutation.ExpectsRefusal || expectsRefusal
 	c.mutation.Intents = append(c.mutation.Intents, &shardpb.IntentID{Group: uint32(group), Index: response.Index})
@@ -170,6 +173,12 @@ func (c *coordinator) prepareSteps(ctx context.Context, steps []*shardpb.Step, e
 		c.mutation.Prepared = append(c.mutation.Prepared, prepared)
 	}
 	return nil
+}
+
+func (c *coordinator) setSourceHint(source *namespacepb.Entry) {
+	c.request = c.request.CloneVT()
+	c.request.GetRename().SourceHint = source
+	c.mutation.Request = c.request
 }
 
 // asUnavailable keeps another shard's failure from passing for this call's

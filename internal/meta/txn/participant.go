@@ -6,19 +6,22 @@ import (
 	"slices"
 
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
 )
 
 // Prepare serves the call of that name. The caller has revoked the leases on
 // the entries of its steps.
 func (d *Driver) Prepare(ctx context.Context, request *shardpb.PrepareRequest) (*shardpb.PrepareResponse, error) {
-	command := &shardpb.Command{Action: &shardpb.Command_Prepare{Prepare: request}}
-	if replace := request.Steps[0].GetReplaceEntry(); replace != nil && replace.OldEntry == nil {
-		// The coordinator has no hint. Any entry will do as one, so this needs no log entry.
-		if preview := d.options.Machine.Preview(d.options.Database, command); preview.Prepare.GetActualEntry() != nil {
-			return preview.Prepare, nil
+	if source := d.previewUnknownSource(request); source != nil {
+		if source.IsDirectory() || request.ExpectsRefusal {
+			// The coordinator planned for a file, and must plan again.
+			return &shardpb.PrepareResponse{ActualEntry: source}, nil
 		}
+		request = request.CloneVT()
+		request.Steps[0].GetReplaceEntry().OldEntry = source
 	}
+	command := &shardpb.Command{Action: &shardpb.Command_Prepare{Prepare: request}}
 	var holder *shardpb.Transaction
 	if request.Round > 0 {
 		holder = request.Transaction
@@ -38,6 +41,15 @@ func (d *Driver) Prepare(ctx context.Context, request *shardpb.PrepareRequest) (
 			return nil, err
 		}
 	}
+}
+
+// previewUnknownSource returns the source entry of a rename that has no hint. It
+// may be stale, because the step verifies it.
+func (d *Driver) previewUnknownSource(request *shardpb.PrepareRequest) *namespacepb.Entry {
+	if replace := request.Steps[0].GetReplaceEntry(); replace == nil || replace.OldEntry != nil {
+		return nil
+	}
+	return d.options.Machine.Preview(d.options.Database, &shardpb.Command{Action: &shardpb.Command_Prepare{Prepare: request}}).Prepare.GetActualEntry()
 }
 
 // Resolve serves the call of that name. When it succeeds, the transactions have

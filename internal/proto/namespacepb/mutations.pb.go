@@ -618,8 +618,8 @@ type Rename struct {
 	DestinationName      []byte                 `protobuf:"bytes,4,opt,name=destination_name,json=destinationName,proto3" json:"destination_name,omitempty"`
 	NoReplace            bool                   `protobuf:"varint,5,opt,name=no_replace,json=noReplace,proto3" json:"no_replace,omitempty"`
 	Exchange             bool                   `protobuf:"varint,6,opt,name=exchange,proto3" json:"exchange,omitempty"`
-	// Optional: the source entry as last seen. A correct hint saves a round trip
-	// between shards; a wrong one is harmless.
+	// Optional: the source entry as last seen. For a directory, a correct hint
+	// saves a round trip between shards. A wrong one is harmless.
 	SourceHint    *Entry `protobuf:"bytes,7,opt,name=source_hint,json=sourceHint,proto3" json:"source_hint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

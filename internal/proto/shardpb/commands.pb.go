@@ -431,7 +431,8 @@ func (x *ForgetDecisions) GetTransactions() []*Transaction {
 }
 
 // Prepare places intents for the steps before the first that fails its check.
-// It is idempotent per (transaction, round).
+// It is idempotent per (transaction, round). If the first step is a ReplaceEntry
+// without an old entry and the name is a file's, the participant fills it in.
 type PrepareRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Group       uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
