@@ -68,6 +68,11 @@ func (p *Pool) acquireConnection(ctx context.Context, address string, method *de
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
+	return p.waitForConnection(ctx, address, method)
+}
+
+// waitForConnection is acquireConnection, but ctx matters only if it must wait.
+func (p *Pool) waitForConnection(ctx context.Context, address string, method *descriptor) (*clientConnection, error) {
 	connection := p.chooseConnection(route{address, method.lane})
 	err := connection.waitUntilDialed(ctx)
 	if err == nil && p.endpoint.IsRevoked(connection.peer.Name) {
