@@ -14,11 +14,12 @@ import (
 // heartbeats, keeps the client's map current and learns of GC cycles. It is
 // safe for concurrent use.
 type Registration struct {
-	client    *Client
-	nodeID    base.NodeID
-	address   string
-	getReport func() *controlpb.StorageReport
-	cycle     watch.Value[*controlpb.GCCycle]
+	client      *Client
+	nodeID      base.NodeID
+	address     string
+	incarnation string
+	getReport   func() *controlpb.StorageReport
+	cycle       watch.Value[*controlpb.GCCycle]
 	// cancelPoll abandons the heartbeat in flight.
 	cancelPoll atomic.Pointer[context.CancelFunc]
 
@@ -45,11 +46,12 @@ func (c *Client) RegisterStorage(
 		return nil, err
 	}
 	registration := &Registration{
-		client:    c,
-		nodeID:    base.NodeID(response.NodeId),
-		address:   request.Address,
-		getReport: getReport,
-		done:      make(chan struct{}),
+		client:      c,
+		nodeID:      base.NodeID(response.NodeId),
+		address:     request.Address,
+		incarnation: response.Map.GetIncarnation(),
+		getReport:   getReport,
+		done:        make(chan struct{}),
 	}
 	ctx, registration.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	go registration.runHeartbeats(ctx)
@@ -91,6 +93,7 @@ func (r *Registration) sendHeartbeat(ctx context.Context) error {
 	response, err := Poll(ctx, r.client, controlpb.Heartbeat, &controlpb.HeartbeatRequest{
 		NodeId:          uint32(r.nodeID),
 		Address:         r.address,
+		Incarnation:     r.incarnation,
 		Report:          r.getReport(),
 		KnownMapVersion: r.client.getMapVersion(),
 		KnownCycleEpoch: r.cycle.Load().GetEpoch(),

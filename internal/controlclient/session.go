@@ -33,7 +33,9 @@ type SessionState struct {
 type Session struct {
 	client *Client
 	name   string
-	pins   pinTable
+	// incarnation is that of the map at OpenSession.
+	incarnation string
+	pins        pinTable
 	// Only the renewal goroutine stores to state after OpenSession.
 	state watch.Value[SessionState]
 
@@ -46,9 +48,11 @@ type Session struct {
 func (c *Client) OpenSession(ctx context.Context, name string) (*Session, error) {
 	session := &Session{client: c, name: name, done: make(chan struct{})}
 	session.pins.counts = make(map[base.Epoch]int)
-	if _, err := c.RefreshMap(ctx); err != nil {
+	clusterMap, err := c.RefreshMap(ctx)
+	if err != nil {
 		return nil, err
 	}
+	session.incarnation = clusterMap.Record().GetIncarnation()
 	if err := session.open(ctx); err != nil {
 		return nil, err
 	}
@@ -89,12 +93,12 @@ func (s *Session) Close() error {
 	<-s.done
 	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
 	defer cancel()
-	_, err := Call(ctx, s.client, controlpb.CloseSession, &controlpb.CloseSessionRequest{SessionId: uint64(s.ID())})
+	_, err := Call(ctx, s.client, controlpb.CloseSession, &controlpb.CloseSessionRequest{SessionId: uint64(s.ID()), Incarnation: s.incarnation})
 	return err
 }
 
 func (s *Session) open(ctx context.Context) error {
-	response, err := Call(ctx, s.client, controlpb.OpenSession, &controlpb.OpenSessionRequest{Name: s.name, Nonce: rand.Uint64()})
+	response, err := Call(ctx, s.client, controlpb.OpenSession, &controlpb.OpenSessionRequest{Name: s.name, Nonce: rand.Uint64(), Incarnation: s.incarnation})
 	if err != nil {
 		return err
 	}
@@ -110,6 +114,12 @@ func (s *Session) runRenewals(ctx context.Context) {
 		if fserr.Is(err, fserr.SessionExpired) {
 			s.client.logger.Warn("session expired, opening a replacement", "session", s.ID())
 			err = s.open(ctx)
+		}
+		if fserr.Is(err, fserr.Conflict) {
+			// The process's caches and open files no longer mean what they did.
+			s.client.logger.Error("the session cannot continue, and all further calls fail", "error", err)
+			s.client.endpoint.Pool.Close()
+			return
 		}
 		s.client.pauseAfterFailure(ctx, "renew the session", err)
 	}
@@ -127,6 +137,7 @@ func (s *Session) renew(ctx context.Context) error {
 		KnownEpoch:      uint64(state.Epoch),
 		KnownMapVersion: s.client.getMapVersion(),
 		WaitNanoseconds: int64(wait),
+		Incarnation:     s.incarnation,
 	})
 	if err != nil {
 		return err

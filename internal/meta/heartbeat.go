@@ -8,6 +8,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base"
 	"github.com/vulcan-fs/vulcan/internal/controlclient"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
 	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
 )
@@ -49,7 +50,11 @@ func (n *Node) sendHeartbeat(ctx context.Context) error {
 		KnownMapVersion: uint64(current.Version()),
 		WaitNanoseconds: int64(heartbeatWait),
 	})
-	if err != nil {
+	if fserr.Is(err, fserr.Invalid) {
+		// A removed node still needs the map, to hand over the groups that it leads.
+		_, refreshErr := n.client.RefreshMap(ctx)
+		return errors.Join(err, refreshErr)
+	} else if err != nil {
 		return err
 	}
 	return n.client.ApplyMap(response.Map)

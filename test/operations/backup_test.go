@@ -62,6 +62,7 @@ func TestBackupUnderLoadSurvivesLossOfAllMetadataNodes(t *testing.T) {
 	require.NoError(t, files.Close())
 	f.collectGarbage("--retention", "0s")
 
+	staleClient := f.Connect(t)
 	f.replaceMetadataNodes()
 	f.RequireCommand("backup", "restore", path)
 	f.StartStoppedNodes()
@@ -69,6 +70,8 @@ func TestBackupUnderLoadSurvivesLossOfAllMetadataNodes(t *testing.T) {
 	f.collectGarbage("--retention", "0s")
 	f.waitUntil("the blocks saved after the backup are collected", func() bool { return f.countBlockCopies() == 3*(50+8) })
 	f.requireFiles("/data", 50)
+	_, err := staleClient.Stat(ctx, "/data/0")
+	require.Error(t, err, "a client of the lost metadata must not use the restored one")
 
 	files = f.Connect(t)
 	restoredCount := 0

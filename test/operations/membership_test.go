@@ -60,6 +60,12 @@ func TestMetadataNodesAreAddedDrainedAndReplacedUnderLoad(t *testing.T) {
 	f.RequireCommand("node", "remove", "meta1", "--force")
 	f.requireHealthy()
 	require.Equal(t, 13, f.listNodes()["meta4"].Replicas)
+
+	// A node that is removed while it runs hands over the groups that it leads.
+	f.growCluster(6, 3)
+	f.RequireCommand("node", "remove", "meta3", "--force")
+	f.requireHealthy()
+	require.Equal(t, 13, f.listNodes()["meta5"].Replicas)
 	f.requireFiles("/data", stopWriter())
 	f.collectGarbage()
 }

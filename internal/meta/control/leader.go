@@ -107,6 +107,18 @@ func (l *leader) confirmLeadership(ctx context.Context) error {
 	return err
 }
 
+// checkIncarnation refuses a process that knew metadata which has been lost.
+// Its sessions, inode numbers and version numbers may since have been reused.
+func (l *leader) checkIncarnation(ctx context.Context, incarnation string) error {
+	if incarnation == l.getMap().GetIncarnation() {
+		return nil
+	}
+	if err := l.confirmLeadership(ctx); err != nil {
+		return err
+	}
+	return fserr.New(fserr.Conflict, "the metadata was replaced or restored from a backup; restart this process")
+}
+
 // runTicks advances the leader's clock and acts on its timers.
 func (l *leader) runTicks() {
 	for sleep(l.ctx, tickInterval) {

@@ -27,6 +27,9 @@ func checkLength(parameter, value string) error {
 }
 
 func (l *leader) openSession(ctx context.Context, request *controlpb.OpenSessionRequest) (*controlpb.OpenSessionResponse, error) {
+	if err := l.checkIncarnation(ctx, request.Incarnation); err != nil {
+		return nil, err
+	}
 	if err := checkLength("session name", request.Name); err != nil {
 		return nil, err
 	}
@@ -38,6 +41,9 @@ func (l *leader) openSession(ctx context.Context, request *controlpb.OpenSession
 }
 
 func (l *leader) renewSession(ctx context.Context, request *controlpb.RenewSessionRequest) (*controlpb.RenewSessionResponse, error) {
+	if err := l.checkIncarnation(ctx, request.Incarnation); err != nil {
+		return nil, err
+	}
 	id := base.SessionID(request.SessionId)
 	if _, isLive := l.state.getLiveSessionName(id); !isLive {
 		// A deposed leader does not know the sessions of its successor.
@@ -57,6 +63,9 @@ func (l *leader) renewSession(ctx context.Context, request *controlpb.RenewSessi
 }
 
 func (l *leader) closeSession(ctx context.Context, request *controlpb.CloseSessionRequest) (*controlpb.CloseSessionResponse, error) {
+	if err := l.checkIncarnation(ctx, request.Incarnation); err != nil {
+		return nil, err
+	}
 	return &controlpb.CloseSessionResponse{}, l.endSessions(ctx, []uint64{request.SessionId})
 }
 

@@ -125,10 +125,11 @@ func (p *problemList) checkMetadata(current health) {
 			down = append(down, strings.TrimSpace(node.Name+" ("+node.Address+")"))
 		}
 	}
+	isRemoved := func(id uint32) bool { return layout.FindNode(id).GetState() == stateRemoved }
 	for id, report := range current.groups {
 		if report == nil {
 			leaderless = append(leaderless, fmt.Sprint(id))
-		} else if !current.isGroupSettled(id) || len(report.VoterIds) < getTargetGroupSize(layout) {
+		} else if !current.isGroupSettled(id) || len(report.VoterIds) < getTargetGroupSize(layout) || slices.ContainsFunc(report.VoterIds, isRemoved) {
 			unsettled = append(unsettled, fmt.Sprint(id))
 		}
 	}

@@ -47,6 +47,9 @@ func checkIdentity(name, address, failureDomain string) error {
 }
 
 func (l *leader) receiveStorageHeartbeat(ctx context.Context, request *controlpb.HeartbeatRequest) (*controlpb.HeartbeatResponse, error) {
+	if err := l.checkIncarnation(ctx, request.Incarnation); err != nil {
+		return nil, err
+	}
 	if err := checkRegistration(l.getMap(), request); err != nil {
 		if leadershipErr := l.confirmLeadership(ctx); leadershipErr != nil {
 			return nil, leadershipErr

@@ -133,7 +133,9 @@ type OpenSessionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Random. A retry with the same nonce returns the same session.
-	Nonce         uint64 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Nonce uint64 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// ClusterMap.GetIncarnation of the caller's map. Another one gives Conflict.
+	Incarnation   string `protobuf:"bytes,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -180,6 +182,13 @@ func (x *OpenSessionRequest) GetNonce() uint64 {
 		return x.Nonce
 	}
 	return 0
+}
+
+func (x *OpenSessionRequest) GetIncarnation() string {
+	if x != nil {
+		return x.Incarnation
+	}
+	return ""
 }
 
 type OpenSessionResponse struct {
@@ -244,6 +253,7 @@ type RenewSessionRequest struct {
 	KnownEpoch      uint64 `protobuf:"varint,3,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
 	KnownMapVersion uint64 `protobuf:"varint,4,opt,name=known_map_version,json=knownMapVersion,proto3" json:"known_map_version,omitempty"`
 	WaitNanoseconds int64  `protobuf:"varint,5,opt,name=wait_nanoseconds,json=waitNanoseconds,proto3" json:"wait_nanoseconds,omitempty"`
+	Incarnation     string `protobuf:"bytes,6,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -313,6 +323,13 @@ func (x *RenewSessionRequest) GetWaitNanoseconds() int64 {
 	return 0
 }
 
+func (x *RenewSessionRequest) GetIncarnation() string {
+	if x != nil {
+		return x.Incarnation
+	}
+	return ""
+}
+
 type RenewSessionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -369,6 +386,7 @@ func (x *RenewSessionResponse) GetMap() *ClusterMap {
 type CloseSessionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SessionId     uint64                 `protobuf:"varint,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	Incarnation   string                 `protobuf:"bytes,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -408,6 +426,13 @@ func (x *CloseSessionRequest) GetSessionId() uint64 {
 		return x.SessionId
 	}
 	return 0
+}
+
+func (x *CloseSessionRequest) GetIncarnation() string {
+	if x != nil {
+		return x.Incarnation
+	}
+	return ""
 }
 
 type CloseSessionResponse struct {
@@ -723,6 +748,7 @@ type HeartbeatRequest struct {
 	WaitNanoseconds int64                  `protobuf:"varint,5,opt,name=wait_nanoseconds,json=waitNanoseconds,proto3" json:"wait_nanoseconds,omitempty"`
 	// A process is refused once another one has registered its name elsewhere.
 	Address       string `protobuf:"bytes,6,opt,name=address,proto3" json:"address,omitempty"`
+	Incarnation   string `protobuf:"bytes,7,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -795,6 +821,13 @@ func (x *HeartbeatRequest) GetWaitNanoseconds() int64 {
 func (x *HeartbeatRequest) GetAddress() string {
 	if x != nil {
 		return x.Address
+	}
+	return ""
+}
+
+func (x *HeartbeatRequest) GetIncarnation() string {
+	if x != nil {
+		return x.Incarnation
 	}
 	return ""
 }
@@ -1151,14 +1184,15 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\flinearizable\x18\x02 \x01(\bR\flinearizable\x12)\n" +
 	"\x10wait_nanoseconds\x18\x03 \x01(\x03R\x0fwaitNanoseconds\">\n" +
 	"\x0eGetMapResponse\x12,\n" +
-	"\x03map\x18\x01 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\">\n" +
+	"\x03map\x18\x01 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\"`\n" +
 	"\x12OpenSessionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"J\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12 \n" +
+	"\vincarnation\x18\x03 \x01(\tR\vincarnation\"J\n" +
 	"\x13OpenSessionResponse\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xcf\x01\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xf1\x01\n" +
 	"\x13RenewSessionRequest\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12!\n" +
@@ -1166,13 +1200,15 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\vknown_epoch\x18\x03 \x01(\x04R\n" +
 	"knownEpoch\x12*\n" +
 	"\x11known_map_version\x18\x04 \x01(\x04R\x0fknownMapVersion\x12)\n" +
-	"\x10wait_nanoseconds\x18\x05 \x01(\x03R\x0fwaitNanoseconds\"Z\n" +
+	"\x10wait_nanoseconds\x18\x05 \x01(\x03R\x0fwaitNanoseconds\x12 \n" +
+	"\vincarnation\x18\x06 \x01(\tR\vincarnation\"Z\n" +
 	"\x14RenewSessionResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12,\n" +
-	"\x03map\x18\x02 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\"4\n" +
+	"\x03map\x18\x02 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\"V\n" +
 	"\x13CloseSessionRequest\x12\x1d\n" +
 	"\n" +
-	"session_id\x18\x01 \x01(\x04R\tsessionId\"\x16\n" +
+	"session_id\x18\x01 \x01(\x04R\tsessionId\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\tR\vincarnation\"\x16\n" +
 	"\x14CloseSessionResponse\"\xb3\x01\n" +
 	"\x16RegisterStorageRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -1200,14 +1236,15 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"sweptBytes\x12\x18\n" +
 	"\aproblem\x18\n" +
 	" \x01(\tR\aproblem\x12!\n" +
-	"\fserved_bytes\x18\v \x01(\x04R\vservedBytes\"\xff\x01\n" +
+	"\fserved_bytes\x18\v \x01(\x04R\vservedBytes\"\xa1\x02\n" +
 	"\x10HeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x125\n" +
 	"\x06report\x18\x02 \x01(\v2\x1d.vulcan.control.StorageReportR\x06report\x12*\n" +
 	"\x11known_map_version\x18\x03 \x01(\x04R\x0fknownMapVersion\x12*\n" +
 	"\x11known_cycle_epoch\x18\x04 \x01(\x04R\x0fknownCycleEpoch\x12)\n" +
 	"\x10wait_nanoseconds\x18\x05 \x01(\x03R\x0fwaitNanoseconds\x12\x18\n" +
-	"\aaddress\x18\x06 \x01(\tR\aaddress\"p\n" +
+	"\aaddress\x18\x06 \x01(\tR\aaddress\x12 \n" +
+	"\vincarnation\x18\a \x01(\tR\vincarnation\"p\n" +
 	"\x11HeartbeatResponse\x12,\n" +
 	"\x03map\x18\x01 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\x12-\n" +
 	"\x05cycle\x18\x02 \x01(\v2\x17.vulcan.control.GCCycleR\x05cycle\"\x94\x02\n" +

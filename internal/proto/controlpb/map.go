@@ -119,3 +119,9 @@ func (x *ClusterMap) CheckUnused() error {
 	}
 	return nil
 }
+
+// GetIncarnation identifies one life of the metadata. It changes when the
+// metadata nodes found a cluster anew, and when they restore a backup.
+func (x *ClusterMap) GetIncarnation() string {
+	return x.GetClusterId() + x.GetReplacedClusterId()
+}
