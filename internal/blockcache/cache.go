@@ -145,44 +145,6 @@ func (c *Cache) GetCachedBytes() int64 {
 	return c.mu.cachedBytes
 }
 
-// Request asks for any non-empty range of a block. Destination has Length bytes.
-type Request struct {
-	block.Range
-	Destination []byte
-}
-
-// Read fills the destinations of requests. It fetches all misses in parallel.
-func (c *Cache) Read(ctx context.Context, requests ...Request) error {
-	type transfer struct {
-		from *fragment
-		to   *Request
-	}
-	transfers := make([]transfer, 0, 4)
-	c.mu.Lock()
-	for index := range requests {
-		c.coverLocked(requests[index].Range, func(covering *fragment) {
-			covering.referenceCount.Add(1)
-			transfers = append(transfers, transfer{covering, &requests[index]})
-		})
-	}
-	c.mu.Unlock()
-
-	var err error
-	byteCount := 0
-	for _, t := range transfers {
-		if err == nil {
-			err = t.from.waitUntilLoaded(ctx)
-		}
-		if err == nil {
-			start := max(t.from.Offset, t.to.Offset)
-			byteCount += copy(t.to.Destination[start-t.to.Offset:], t.from.data[start-t.from.Offset:])
-		}
-		t.from.release()
-	}
-	c.readBytes.Add(float64(byteCount))
-	return err
-}
-
 func (f *fragment) waitUntilLoaded(ctx context.Context) error {
 	select {
 	case <-f.loaded:

@@ -233,3 +233,16 @@ func TestDiskCacheEvictsTheLeastRecentlyUsedBlock(t *testing.T) {
 	require.FileExists(t, disk.getPath(source.ranges[0].Hash))
 	require.NoFileExists(t, disk.getPath(source.ranges[1].Hash))
 }
+
+func TestLoanOutlivesEviction(t *testing.T) {
+	source := newFakeSource(4)
+	cache := newTestCache(t, source, 1)
+	part := source.getRange(0, 100, 500_000)
+	loan, err := cache.Borrow(t.Context(), Request{Range: part})
+	require.NoError(t, err)
+	defer loan.Release()
+	for index := range source.ranges {
+		assertRead(t, cache, source, source.getRange(index, 100, 500_000))
+	}
+	require.True(t, bytes.Equal(source.getBytes(part), loan.Data))
+}

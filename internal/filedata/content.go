@@ -61,10 +61,14 @@ type layout struct {
 	overlay        []extent
 }
 
+// Loan is the result of BorrowAt.
+type Loan = blockcache.Loan
+
 // Source is a *Reader or a *Writer.
 type Source interface {
-	// ReadAt is described at Reader.ReadAt.
+	// ReadAt and BorrowAt are described at Reader.
 	ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error)
+	BorrowAt(ctx context.Context, buffer []byte, offset int64) (Loan, error)
 	takeLayout(request layoutRequest) (layout, error)
 }
 
@@ -138,30 +142,54 @@ func (l *layout) listExtents(ctx context.Context) ([]extent, error) {
 
 // readRange fills buffer from offset, and returns the count.
 func (s *Store) readRange(ctx context.Context, source Source, buffer []byte, offset int64) (int, error) {
+	loan, err := s.borrowRange(ctx, source, buffer, offset)
+	return copyLoan(buffer, loan), err
+}
+
+// copyLoan copies the data of loan to buffer, releases it and returns the count.
+func copyLoan(buffer []byte, loan Loan) int {
+	defer loan.Release()
+	return copy(buffer, loan.Data)
+}
+
+// borrowRange returns up to len(buffer) bytes from offset: in the cache if one
+// block has them all, and otherwise in buffer.
+func (s *Store) borrowRange(ctx context.Context, source Source, buffer []byte, offset int64) (Loan, error) {
 	taken, err := source.takeLayout(layoutRequest{offset: offset, length: int64(len(buffer)), destination: buffer})
 	if err != nil {
-		return 0, err
+		return Loan{}, err
 	}
 	defer taken.release()
-	buffer = buffer[:taken.end-offset]
-	var requests []blockcache.Request
-	var filled int64
-	err = taken.visitExtents(ctx, func(next extent) bool {
-		clear(buffer[filled : next.offset-offset])
-		filled = next.end() - offset
-		if !next.isInMemory {
-			requests = append(requests, blockcache.Request{Range: next.getBlockRange(), Destination: buffer[next.offset-offset : filled]})
-		}
-		return true
-	})
-	if err == nil && len(requests) > 0 {
+	loan := Loan{Data: buffer[:taken.end-offset]}
+	requests, err := taken.planRead(ctx, loan.Data)
+	switch {
+	case err != nil || len(requests) == 0:
+	case requests[0].Length == len(loan.Data):
+		loan, err = s.options.Cache.Borrow(ctx, requests[0])
+	default:
 		err = s.options.Cache.Read(ctx, requests...)
 	}
 	if err != nil {
-		return 0, err
+		return Loan{}, err
 	}
+	return loan, nil
+}
+
+// planRead zeroes the holes in buffer, which corresponds to the layout's range,
+// and returns the requests for its stored bytes.
+func (l *layout) planRead(ctx context.Context, buffer []byte) ([]blockcache.Request, error) {
+	var requests []blockcache.Request
+	var filled int64
+	err := l.visitExtents(ctx, func(next extent) bool {
+		clear(buffer[filled : next.offset-l.start])
+		filled = next.end() - l.start
+		if !next.isInMemory {
+			requests = append(requests, blockcache.Request{Range: next.getBlockRange(), Destination: buffer[next.offset-l.start : filled]})
+		}
+		return true
+	})
 	clear(buffer[filled:])
-	return len(buffer), nil
+	return requests, err
 }
 
 // scanExtents calls visit, until it returns false, for each extent with data

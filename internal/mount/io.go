@@ -55,16 +55,34 @@ func (fs *fileSystem) editFile(ctx context.Context, header *fuse.InHeader, h *fi
 // Read serves read, read-ahead and page faults.
 func (fs *fileSystem) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	ctx, _ := fs.beginRequest(&input.InHeader)
-	var count int
+	reply := new(readReply)
 	err := fs.readFile(ctx, fs.fileHandles.get(input.Fh), func(source dataSource) (err error) {
-		count, err = source.ReadAt(ctx, buffer[:input.Size], int64(input.Offset))
+		reply.loan, err = source.BorrowAt(ctx, buffer[:input.Size], int64(input.Offset))
 		return err
 	})
 	if err != nil {
 		return nil, fs.toStatus(err)
 	}
-	return fuse.ReadResultData(buffer[:count]), fuse.OK
+	return reply, fuse.OK
 }
+
+// readReply sends bytes to the kernel straight from the block cache.
+type readReply struct {
+	loan filedata.Loan
+}
+
+// Slices selects go-fuse's vectored path, the only one that calls Done after
+// the write.
+func (r *readReply) Slices() ([][]byte, fuse.Status) { return [][]byte{r.loan.Data}, fuse.OK }
+
+// Bytes copies, because go-fuse may call Done before it uses the result.
+func (r *readReply) Bytes(buffer []byte) ([]byte, fuse.Status) {
+	return buffer[:copy(buffer, r.loan.Data)], fuse.OK
+}
+
+func (r *readReply) Size() int { return len(r.loan.Data) }
+
+func (r *readReply) Done() { r.loan.Release() }
 
 // Write serves write, and the writeback of a shared mapping.
 func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
