@@ -9,6 +9,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/config"
 	"github.com/vulcan-fs/vulcan/internal/fsclient"
+	"github.com/vulcan-fs/vulcan/internal/heapgoal"
 	"github.com/vulcan-fs/vulcan/internal/mount"
 	"github.com/vulcan-fs/vulcan/internal/pki"
 )
@@ -23,6 +24,7 @@ func RunMount(ctx context.Context, file *config.File, onMounted func()) error {
 	if err := os.Mkdir(file.Mount.Path, 0o755); err != nil && !errors.Is(err, fs.ErrExist) {
 		return fmt.Errorf("create the mount point: %w", err)
 	}
+	heapgoal.Start()
 	return runProcess(ctx, file, pki.RoleClient|pki.RoleAdmin, func(p *process) error {
 		clientOptions := fsclient.NewOptions(file, p.endpoint)
 		clientOptions.Logger, clientOptions.Registerer = p.logger, p.registry
