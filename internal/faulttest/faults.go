@@ -32,6 +32,7 @@ var faults = map[string]fault{
 	"partition":  {isTolerated: true, inject: func(s *session) error { return s.Partition(s.chooseVictims()) }},
 	"one-way":    {isTolerated: true, inject: (*session).partitionOneWay},
 	"depose":     {isTolerated: true, inject: (*session).cutMetadataLinks},
+	"drain":      {isTolerated: true, inject: (*session).drainAndResume},
 	"empty-disk": {isTolerated: true, losesCopies: true, inject: (*session).eraseDisks},
 	"old-disk":   {isTolerated: true, losesCopies: true, inject: (*session).rollBackDisks},
 	"bit-flip":   {isTolerated: true, losesCopies: true, inject: (*session).flipBits},
@@ -88,6 +89,18 @@ func (s *session) partitionOneWay() error {
 func (s *session) cutMetadataLinks() error {
 	minority := s.chooseMinority()
 	return s.CutLinks(minority, testbed.Exclude(s.Meta, minority))
+}
+
+// drainAndResume kills nodes while blocks move off a storage node, and then cancels the drain.
+func (s *session) drainAndResume() error {
+	drained := s.chooseNodes(s.Storage, 1)[0]
+	return runSteps(
+		func() error { return s.RunCommand(s.ctx, "node", "drain", drained.Name) },
+		func() error { return s.sleepUpTo(2 * time.Second) },
+		func() error { return s.Kill(s.chooseVictims()) },
+		func() error { return s.sleepUpTo(2 * time.Second) },
+		func() error { return s.RunCommand(s.ctx, "node", "resume", drained.Name) },
+	)
 }
 
 func (s *session) eraseDisks() error {
