@@ -5,10 +5,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
-	"slices"
 
 	"github.com/vulcan-fs/vulcan/internal/fserr"
-	"github.com/vulcan-fs/vulcan/internal/proto/multiraftpb"
 )
 
 // A segment is a header that is written once, followed by frames. Integers are
@@ -50,17 +48,6 @@ func decodeSegmentHeader(data []byte) (salt, error) {
 	return found, nil
 }
 
-// encodeFrame returns the frame of record, in buffer if that is large enough.
-func encodeFrame(buffer []byte, salt salt, sequence uint64, record *multiraftpb.LogRecord) ([]byte, error) {
-	length := record.SizeVT()
-	buffer = slices.Grow(buffer[:0], frameHeaderBytes+length)[:frameHeaderBytes+length]
-	if _, err := record.MarshalToSizedBufferVT(buffer[frameHeaderBytes:]); err != nil {
-		return nil, err
-	}
-	sealFrame(buffer, salt, sequence)
-	return buffer, nil
-}
-
 // sealFrame fills in the header that precedes the record in buffer.
 func sealFrame(buffer []byte, salt salt, sequence uint64) {
 	copy(buffer, salt[:])
@@ -90,10 +77,11 @@ func decodeFrame(data []byte, salt salt) frame {
 type parsedSegment struct {
 	salt salt
 	// frames start after the header and have consecutive sequence numbers.
-	frames    []frame
-	endOffset int64
+	frames []frame
+	// data is the header and the frames.
+	data []byte
 	// strandedSequence is the highest sequence number of a frame after
-	// endOffset. Such frames normally remain from the segment's previous use.
+	// data. Such frames normally remain from the segment's previous use.
 	strandedSequence uint64
 }
 
@@ -119,7 +107,7 @@ func parseSegment(data []byte) (*parsedSegment, error) {
 		segment.frames = append(segment.frames, next)
 		rest = rest[len(next):]
 	}
-	segment.endOffset = int64(len(data) - len(rest))
+	segment.data = data[:len(data)-len(rest)]
 	for offset := bytes.Index(rest, salt[:]); offset >= 0; offset = bytes.Index(rest, salt[:]) {
 		stranded := decodeFrame(rest[offset:], salt)
 		if stranded != nil {

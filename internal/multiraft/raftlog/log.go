@@ -19,14 +19,19 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/vulcan-fs/vulcan/internal/fserr"
 	"github.com/vulcan-fs/vulcan/internal/proto/multiraftpb"
 )
 
 const (
+	// blockBytes is the alignment of direct I/O.
+	blockBytes             = 4096
+	minBufferBytes         = 64 << 10
 	zeroFillChunkBytes     = 64 << 10
 	maxRetainedBufferBytes = 1 << 20
 )
@@ -35,9 +40,11 @@ const (
 type Log struct {
 	segments     [2]segment
 	currentIndex int
-	offset       int64
 	sequence     uint64
-	buffer       []byte
+	// buffer has the bytes in use from blockOffset on, which is a multiple of
+	// blockBytes. Each append writes them again, unchanged, before its frame.
+	buffer      []byte
+	blockOffset int64
 }
 
 type segment struct {
@@ -95,14 +102,17 @@ func (log *Log) open(fileSystem vfs.FS, directory string, segmentBytes int64) (*
 	if err != nil {
 		return nil, err
 	}
-	log.offset, log.sequence = current.endOffset, state.Sequence
-	if len(current.frames) == 0 {
-		return state, nil
-	}
+	log.sequence = state.Sequence
 	// The previous process may have ended before the last frame's fdatasync, or
 	// after a failed one, which leaves its pages clean but not durable.
-	last := current.frames[len(current.frames)-1]
-	return state, log.writeDurably(last, log.offset-int64(len(last)))
+	start := len(current.data)
+	if len(current.frames) > 0 {
+		start -= len(current.frames[len(current.frames)-1])
+	}
+	start -= start % blockBytes
+	log.blockOffset = int64(start)
+	copy(log.extendBuffer(len(current.data)-start), current.data[start:])
+	return state, log.writeBuffer()
 }
 
 // open parses the first sizeBytes of an existing segment, or all of it if that is 0.
@@ -123,6 +133,10 @@ func (s *segment) open(fileSystem vfs.FS, path string, sizeBytes int64) (*parsed
 		return nil, err
 	}
 	s.salt = parsed.salt
+	if descriptor := s.file.Fd(); descriptor != vfs.InvalidFd {
+		// A file system that refuses direct I/O works too, with more CPU time.
+		_, _ = unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT)
+	}
 	return parsed, nil
 }
 
@@ -166,29 +180,56 @@ func syncDirectory(fileSystem vfs.FS, directory string) error {
 // record's segment. After an error, the log may only be closed.
 func (log *Log) Append(record *multiraftpb.LogRecord, switchesSegment bool) (usedBytes int64, err error) {
 	if switchesSegment {
-		log.currentIndex, log.offset = 1-log.currentIndex, segmentHeaderBytes
+		log.currentIndex, log.blockOffset, log.buffer = 1-log.currentIndex, segmentHeaderBytes, log.buffer[:0]
 	}
 	log.sequence++
-	frame, err := encodeFrame(log.buffer, log.segments[log.currentIndex].salt, log.sequence, record)
-	if err == nil {
-		err = log.writeDurably(frame, log.offset)
+	frame := log.extendBuffer(frameHeaderBytes + record.SizeVT())
+	if _, err = record.MarshalToSizedBufferVT(frame[frameHeaderBytes:]); err == nil {
+		sealFrame(frame, log.segments[log.currentIndex].salt, log.sequence)
+		err = log.writeBuffer()
 	}
 	if err != nil {
 		return 0, fmt.Errorf("append record %d to the Raft log: %w", log.sequence, err)
 	}
-	if cap(frame) <= maxRetainedBufferBytes {
-		log.buffer = frame
-	}
-	log.offset += int64(len(frame))
-	return log.offset, nil
+	return log.blockOffset + int64(len(log.buffer)), nil
 }
 
-func (log *Log) writeDurably(data []byte, offset int64) error {
+// extendBuffer returns byteCount more bytes at the end of the buffer.
+func (log *Log) extendBuffer(byteCount int) []byte {
+	start := len(log.buffer)
+	if start+byteCount > cap(log.buffer) {
+		log.buffer = append(allocateBlocks(start+byteCount), log.buffer...)
+	}
+	log.buffer = log.buffer[:start+byteCount]
+	return log.buffer[start:]
+}
+
+// writeBuffer makes the buffer durable, and keeps only its last, partial block.
+func (log *Log) writeBuffer() error {
+	blocks := log.buffer[:roundUpToBlock(len(log.buffer))]
+	clear(blocks[len(log.buffer):])
 	file := log.segments[log.currentIndex].file
-	if _, err := file.WriteAt(data, offset); err != nil {
+	if _, err := file.WriteAt(blocks, log.blockOffset); err != nil {
 		return err
 	}
+	fullBytes := len(log.buffer) - len(log.buffer)%blockBytes
+	partialBlock := log.buffer[fullBytes:]
+	if cap(log.buffer) > maxRetainedBufferBytes {
+		log.buffer = allocateBlocks(0)
+	}
+	log.blockOffset, log.buffer = log.blockOffset+int64(fullBytes), append(log.buffer[:0], partialBlock...)
 	return file.SyncData()
+}
+
+func roundUpToBlock(byteCount int) int { return (byteCount + blockBytes - 1) / blockBytes * blockBytes }
+
+// allocateBlocks returns an empty buffer that is aligned for direct I/O, with a
+// capacity of whole blocks and at least byteCount.
+func allocateBlocks(byteCount int) []byte {
+	capacity := roundUpToBlock(max(2*byteCount, minBufferBytes))
+	memory := make([]byte, capacity+blockBytes)
+	start := int(-uintptr(unsafe.Pointer(&memory[0])) % blockBytes)
+	return memory[start : start : start+capacity]
 }
 
 // Close closes the segments.

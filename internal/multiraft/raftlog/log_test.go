@@ -139,10 +139,10 @@ func TestMissingSegmentIsRefused(t *testing.T) {
 // gives arbitrary bytes a valid checksum.
 func FuzzReplay(f *testing.F) {
 	testSalt := salt{1, 2, 3, 4, 5, 6, 7, 8}
-	valid, err := encodeFrame(nil, testSalt, 2, makeRecord(2, 2, 5))
-	require.NoError(f, err)
 	payload, err := makeRecord(1, 1, 3).MarshalVT()
 	require.NoError(f, err)
+	valid := append(make([]byte, frameHeaderBytes), payload...)
+	sealFrame(valid, testSalt, 2)
 	f.Add(payload, valid)
 	f.Add([]byte{}, valid[:len(valid)-1])
 	f.Add(payload[1:], binary.LittleEndian.AppendUint64(testSalt[:], 1<<64-1))
