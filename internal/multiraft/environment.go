@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"context"
 	"maps"
 	"time"
 
@@ -10,10 +9,6 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/multiraft/statestore"
 	"github.com/vulcan-fs/vulcan/internal/proto/multiraftpb"
 )
-
-// sendQueueLength bounds the envelopes that wait for one peer. Raft's flow
-// control bounds the entries in them.
-const sendQueueLength = 1024
 
 // environment is the core.Environment of a Host. Its methods run in the executor.
 type environment Host
@@ -24,41 +19,13 @@ type logAppend struct {
 }
 
 func (e *environment) Send(address string, envelope *multiraftpb.Envelope) {
-	queue := e.senders[address]
-	if queue == nil {
-		queue = make(chan *multiraftpb.Envelope, sendQueueLength)
-		e.senders[address] = queue
-		e.workers.Go(func() { (*Host)(e).runSender(address, queue) })
+	s := e.senders[address]
+	if s == nil {
+		s = newSender((*Host)(e), address)
+		e.senders[address] = s
 	}
-	select {
-	case queue <- envelope:
-	default:
-		e.metrics.droppedEnvelopes.Inc()
-	}
-}
-
-func (host *Host) runSender(address string, queue chan *multiraftpb.Envelope) {
-	for {
-		select {
-		case envelope := <-queue:
-			if multiraftpb.Deliver.Send(host.ctx, host.pool, address, envelope) != nil {
-				host.dropEnvelopes(queue)
-			}
-		case <-host.ctx.Done():
-			return
-		}
-	}
-}
-
-// dropEnvelopes waits for a tick, which limits the rate of connection attempts,
-// and then drops what has become stale.
-func (host *Host) dropEnvelopes(queue chan *multiraftpb.Envelope) {
-	ctx, cancel := context.WithTimeout(host.ctx, host.options.TickInterval)
-	defer cancel()
-	<-ctx.Done()
-	host.metrics.droppedEnvelopes.Add(float64(1 + len(queue)))
-	for range len(queue) {
-		<-queue
+	if s.enqueue(envelope) {
+		e.claimedSenders = append(e.claimedSenders, s)
 	}
 }
 

@@ -17,7 +17,8 @@ const (
 // would put a goroutine wake-up before each of the five inputs on the path of a
 // commit. A plain mutex would lose the batching of a round.
 type executor struct {
-	finishRound func()
+	// finishRound returns the senders to start.
+	finishRound func() []*sender
 	// spare is the queue of the previous round. The running goroutine owns it.
 	spare []func()
 
@@ -30,7 +31,7 @@ type executor struct {
 	}
 }
 
-func (e *executor) initialize(finishRound func()) {
+func (e *executor) initialize(finishRound func() []*sender) {
 	e.finishRound = finishRound
 	e.mu.becameIdle.L = &e.mu.Mutex
 }
@@ -77,16 +78,26 @@ func (e *executor) runRound() bool {
 	for _, input := range inputs {
 		input()
 	}
-	e.finishRound()
+	senders := e.finishRound()
 	clear(inputs)
 	e.spare = inputs[:0]
 
 	e.mu.Lock()
-	defer e.mu.Unlock()
-	if e.mu.isRunning = len(e.mu.queue) > 0; !e.mu.isRunning {
+	hasMore := len(e.mu.queue) > 0
+	if e.mu.isRunning = hasMore; !hasMore {
 		e.mu.becameIdle.Broadcast()
 	}
-	return e.mu.isRunning
+	e.mu.Unlock()
+
+	// A write costs more than a round, so it never delays one.
+	for _, s := range senders {
+		if hasMore {
+			s.startInBackground()
+		} else {
+			s.sendInline()
+		}
+	}
+	return hasMore
 }
 
 // close refuses further inputs and waits for the accepted ones.

@@ -49,9 +49,11 @@ type Host struct {
 	closeOnce func() error
 
 	executor executor
-	// node and senders are accessed in the executor only.
-	node    *core.Node
-	senders map[string]chan *multiraftpb.Envelope
+	// These three are accessed in the executor only. claimedSenders are those
+	// that the current round must start.
+	node           *core.Node
+	senders        map[string]*sender
+	claimedSenders []*sender
 
 	nodeID atomic.Uint32
 	// groups is replaced, never modified.
@@ -67,7 +69,7 @@ func Open(endpoint *rpc.Endpoint, options Options) (*Host, error) {
 	host := &Host{
 		options:    options,
 		pool:       endpoint.Pool,
-		senders:    map[string]chan *multiraftpb.Envelope{},
+		senders:    map[string]*sender{},
 		logAppends: make(chan logAppend, 1),
 	}
 	host.groups.Store(&map[base.GroupID]*Group{})
@@ -132,11 +134,13 @@ func readFingerprint(fileSystem vfs.FS, directory string) (string, error) {
 	return "", nil
 }
 
-func (host *Host) finishRound() {
+func (host *Host) finishRound() (claimed []*sender) {
 	if host.ctx.Err() == nil {
 		host.nodeID.Store(uint32(host.node.GetID()))
 		host.node.ProcessOutputs()
 	}
+	claimed, host.claimedSenders = host.claimedSenders, nil
+	return claimed
 }
 
 func (host *Host) runTicker() {

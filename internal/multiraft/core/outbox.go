@@ -6,6 +6,9 @@ import "github.com/vulcan-fs/vulcan/internal/proto/multiraftpb"
 // messages. With one more message it stays within the RPC limit.
 const envelopeTargetBytes = 2 << 20
 
+// maxMergedMessageCount bounds the quadratic cost of merging.
+const maxMergedMessageCount = 64
+
 // outbox collects the output of all groups into one envelope per peer.
 type outbox struct {
 	items []outboxItem
@@ -53,6 +56,18 @@ func (node *Node) sendEnvelopes() {
 	}
 	clear(node.outbox.items)
 	node.outbox.items = node.outbox.items[:0]
+}
+
+// MergeEnvelopes moves the content of later, the next envelope to the same peer,
+// into earlier. It changes nothing and reports false if they must stay apart.
+func MergeEnvelopes(earlier, later *multiraftpb.Envelope) bool {
+	if later.IsProbe || later.ProbeReply != nil || later.BootId != earlier.BootId || later.ClusterId != earlier.ClusterId ||
+		len(earlier.Messages) >= maxMergedMessageCount || earlier.SizeVT()+later.SizeVT() > envelopeTargetBytes {
+		return false
+	}
+	earlier.Sequence = later.Sequence
+	earlier.Messages, earlier.Notices = append(earlier.Messages, later.Messages...), append(earlier.Notices, later.Notices...)
+	return true
 }
 
 func (node *Node) addSenderFields(envelope *multiraftpb.Envelope) *multiraftpb.Envelope {
