@@ -4,8 +4,8 @@
 //
 // The control group is off the data path: Map, Pin and Epoch never wait for
 // it. Renewals and heartbeats are long polls whose replies carry map deltas, so
-// a change reaches every process in one round trip and an idle process makes
-// about one call per second.
+// a change reaches every process in one round trip, however rarely an idle
+// process calls.
 package controlclient
 
 import (

@@ -15,7 +15,7 @@ const (
 	// epochGracePeriod is how long PinAt still accepts an epoch after the next
 	// one arrived. It is an optimization; safety does not depend on it.
 	epochGracePeriod = time.Second
-	// laggingPollWait replaces pollWait while a pin holds the horizon back, so
+	// laggingPollWait limits a renewal while a pin holds the horizon back, so
 	// that its release is reported sooner.
 	laggingPollWait = 400 * time.Millisecond
 	closeTimeout    = 2 * time.Second
@@ -36,8 +36,9 @@ type Session struct {
 	// incarnation is that of the map at OpenSession.
 	incarnation string
 	pins        pinTable
-	// Only the renewal goroutine stores to state after OpenSession.
-	state watch.Value[SessionState]
+	// After OpenSession, only the renewal goroutine changes state and renewalWait.
+	state       watch.Value[SessionState]
+	renewalWait time.Duration
 
 	cancel context.CancelFunc
 	done   chan struct{}
@@ -102,6 +103,7 @@ func (s *Session) open(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	s.renewalWait = time.Duration(response.RenewalWaitNanoseconds)
 	s.pins.reset(base.Epoch(response.Epoch))
 	s.state.Store(SessionState{ID: base.SessionID(response.SessionId), Epoch: base.Epoch(response.Epoch)})
 	return nil
@@ -127,9 +129,9 @@ func (s *Session) runRenewals(ctx context.Context) {
 
 func (s *Session) renew(ctx context.Context) error {
 	state := s.state.Load()
-	oldestEpoch, wait := s.pins.raiseFloor(), pollWait
+	oldestEpoch, wait := s.pins.raiseFloor(), s.renewalWait
 	if oldestEpoch < state.Epoch {
-		wait = laggingPollWait
+		wait = min(wait, laggingPollWait)
 	}
 	response, err := Poll(ctx, s.client, controlpb.RenewSession, &controlpb.RenewSessionRequest{
 		SessionId:       uint64(state.ID),

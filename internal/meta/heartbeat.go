@@ -15,6 +15,7 @@ import (
 
 const (
 	heartbeatWait = 200 * time.Millisecond
+	failureDelay  = time.Second
 	// heartbeatTimeout limits the age of the report that a retry carries.
 	heartbeatTimeout = 3 * time.Second
 )
@@ -26,7 +27,7 @@ func (n *Node) runHeartbeats(ctx context.Context) {
 		if err := errors.Join(n.sendHeartbeat(ctx), n.updateMembers(ctx)); err != nil && ctx.Err() == nil {
 			n.options.Logger.Warn("metadata heartbeat failed", "error", err)
 			select {
-			case <-time.After(heartbeatWait):
+			case <-time.After(failureDelay):
 			case <-ctx.Done():
 			}
 		}

@@ -119,6 +119,8 @@ func (l *leader) pollCollection(ctx context.Context, request *controlpb.RunGCReq
 	retention := l.policy.Retention
 	if request.RetentionNanoseconds != nil {
 		retention = time.Duration(*request.RetentionNanoseconds)
+	} else if l.getHealth().isSpaceLow() {
+		retention = 0
 	}
 	if retention < 0 {
 		return nil, fserr.New(fserr.Invalid, "retention is %s, expected at least 0s", retention)

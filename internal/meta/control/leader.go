@@ -58,9 +58,10 @@ func (s *Service) Lead(ctx context.Context, term uint64) {
 		sessionEnded: make(chan struct{}, 1),
 		gcRequests:   make(chan time.Duration),
 	}
-	for l.getMap() == nil {
-		l.logFailure("log the first cluster map", l.foundCluster(s.options.FoundingLayout))
-		if l.getMap() == nil && !sleep(ctx, tickInterval) {
+	for s.view.Load().clusterMap == nil {
+		err := l.foundCluster(s.options.FoundingLayout)
+		l.logFailure("log the first cluster map", err)
+		if err != nil && !sleep(ctx, tickInterval) {
 			return
 		}
 	}
@@ -81,7 +82,14 @@ func (l *leader) foundCluster(layout *controlpb.MetadataLayout) error {
 	return err
 }
 
-func (l *leader) getMap() *controlpb.ClusterMap { return l.state.view.Load().clusterMap }
+// getMap returns the logged map. A call can outlast the term, and even the
+// deletion of the replica; it then gets the node's cached map.
+func (l *leader) getMap() *controlpb.ClusterMap {
+	if logged := l.state.view.Load().clusterMap; logged != nil {
+		return logged
+	}
+	return l.shards.client.Map().Record()
+}
 
 func (l *leader) getElapsed() time.Duration { return time.Duration(l.elapsed.Load()) }
 

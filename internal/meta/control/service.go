@@ -24,8 +24,13 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 )
 
-// maxPollWait bounds how long a long poll is held.
-const maxPollWait = 10 * time.Second
+const (
+	// maxPollWait bounds how long a long poll is held.
+	maxPollWait = 10 * time.Second
+	// A renewal or heartbeat is held for at most 1/pollsPerTimeout of the time
+	// after which its sender would count as dead.
+	pollsPerTimeout = 5
+)
 
 // Policy holds the tunables of the control leader. A zero field selects its
 // default.

@@ -37,7 +37,9 @@ func (l *leader) openSession(ctx context.Context, request *controlpb.OpenSession
 	if err != nil {
 		return nil, err
 	}
-	return result.(*controlpb.OpenSessionResponse), nil
+	response := result.(*controlpb.OpenSessionResponse)
+	response.RenewalWaitNanoseconds = int64(min(l.policy.SessionTimeout/pollsPerTimeout, maxPollWait))
+	return response, nil
 }
 
 func (l *leader) renewSession(ctx context.Context, request *controlpb.RenewSessionRequest) (*controlpb.RenewSessionResponse, error) {

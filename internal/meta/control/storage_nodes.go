@@ -57,7 +57,8 @@ func (l *leader) receiveStorageHeartbeat(ctx context.Context, request *controlpb
 		return nil, err
 	}
 	l.nodes.recordStorage(request.NodeId, request.Report, l.getElapsed())
-	current, err := l.waitForView(ctx, request.WaitNanoseconds, func(current view) bool {
+	wait := min(request.WaitNanoseconds, int64(l.policy.DownTimeout/pollsPerTimeout))
+	current, err := l.waitForView(ctx, wait, func(current view) bool {
 		return current.clusterMap.GetVersion() > request.KnownMapVersion || current.cycle.GetEpoch() > request.KnownCycleEpoch
 	})
 	if err != nil {

@@ -192,11 +192,13 @@ func (x *OpenSessionRequest) GetIncarnation() string {
 }
 
 type OpenSessionResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SessionId     uint64                 `protobuf:"varint,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	SessionId uint64                 `protobuf:"varint,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	Epoch     uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The wait that renewals should ask for: a fraction of the session timeout.
+	RenewalWaitNanoseconds int64 `protobuf:"varint,3,opt,name=renewal_wait_nanoseconds,json=renewalWaitNanoseconds,proto3" json:"renewal_wait_nanoseconds,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *OpenSessionResponse) Reset() {
@@ -239,6 +241,13 @@ func (x *OpenSessionResponse) GetSessionId() uint64 {
 func (x *OpenSessionResponse) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *OpenSessionResponse) GetRenewalWaitNanoseconds() int64 {
+	if x != nil {
+		return x.RenewalWaitNanoseconds
 	}
 	return 0
 }
@@ -1188,11 +1197,12 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\x12OpenSessionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\tR\vincarnation\"J\n" +
+	"\vincarnation\x18\x03 \x01(\tR\vincarnation\"\x84\x01\n" +
 	"\x13OpenSessionResponse\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xf1\x01\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x128\n" +
+	"\x18renewal_wait_nanoseconds\x18\x03 \x01(\x03R\x16renewalWaitNanoseconds\"\xf1\x01\n" +
 	"\x13RenewSessionRequest\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12!\n" +

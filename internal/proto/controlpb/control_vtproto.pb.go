@@ -82,6 +82,7 @@ func (m *OpenSessionResponse) CloneVT() *OpenSessionResponse {
 	r := new(OpenSessionResponse)
 	r.SessionId = m.SessionId
 	r.Epoch = m.Epoch
+	r.RenewalWaitNanoseconds = m.RenewalWaitNanoseconds
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -448,6 +449,9 @@ func (this *OpenSessionResponse) EqualVT(that *OpenSessionResponse) bool {
 		return false
 	}
 	if this.Epoch != that.Epoch {
+		return false
+	}
+	if this.RenewalWaitNanoseconds != that.RenewalWaitNanoseconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1034,6 +1038,11 @@ func (m *OpenSessionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RenewalWaitNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RenewalWaitNanoseconds))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Epoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
@@ -1904,6 +1913,9 @@ func (m *OpenSessionResponse) SizeVT() (n int) {
 	if m.Epoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
 	}
+	if m.RenewalWaitNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RenewalWaitNanoseconds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2612,6 +2624,25 @@ func (m *OpenSessionResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Epoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RenewalWaitNanoseconds", wireType)
+			}
+			m.RenewalWaitNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RenewalWaitNanoseconds |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
