@@ -59,17 +59,18 @@ func (c *Client) lookupCached(caller *namespacepb.Caller, key leasepb.Key) (Stat
 	if key.Name == "" {
 		return State{}, false
 	}
-	entry, entryRemaining := c.leases.Get(c.getShard(key.Directory), key)
+	view := c.leases.NewView()
+	entry, entryRemaining := view.Get(c.getShard(key.Directory), key)
 	if entryRemaining == 0 {
 		return State{}, false
 	}
 	if caller.GetCheckPermissions() && caller.GetUid() != 0 {
-		parent := c.getCachedDirectory(key.Directory)
+		parent := c.getCachedDirectory(&view, key.Directory)
 		if !parent.IsCached() || !caller.HasAccess(parent.Attributes, namespacepb.AccessExecute) {
 			return State{}, false
 		}
 	}
-	state := c.getCachedDirectory(entry.Subdirectory)
+	state := c.getCachedDirectory(&view, entry.Subdirectory)
 	if !state.IsCached() {
 		return State{}, false
 	}
@@ -78,8 +79,8 @@ func (c *Client) lookupCached(caller *namespacepb.Caller, key leasepb.Key) (Stat
 	return state, true
 }
 
-func (c *Client) getCachedDirectory(directory base.Inode) State {
-	value, remaining := c.leases.Get(c.getShard(directory), leasepb.Key{Directory: directory})
+func (c *Client) getCachedDirectory(view *leasecache.View, directory base.Inode) State {
+	value, remaining := view.Get(c.getShard(directory), leasepb.Key{Directory: directory})
 	return State{InodeState: value.State, LeaseRemaining: remaining}
 }
 
@@ -103,7 +104,8 @@ func (c *Client) readEntry(ctx context.Context, caller *namespacepb.Caller, key 
 // GetDirectoryPermissions returns a state of directory whose mode, uid and gid
 // are current. It takes a lease, so that later calls need no round trip.
 func (c *Client) GetDirectoryPermissions(ctx context.Context, directory base.Inode) (State, error) {
-	if state := c.getCachedDirectory(directory); state.IsCached() {
+	view := c.leases.NewView()
+	if state := c.getCachedDirectory(&view, directory); state.IsCached() {
 		c.leaseHitCount.Inc()
 		return state, nil
 	}

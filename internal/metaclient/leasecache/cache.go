@@ -82,9 +82,23 @@ func (c *Cache) Close() {
 	c.renewers.Wait()
 }
 
+// View reads leases as of one instant, which must lie within the operation that
+// uses their values. Reading the clock is a system call, so a view does it once,
+// at its first hit.
+type View struct {
+	cache *Cache
+	now   time.Duration
+}
+
+// NewView returns a view for one operation.
+func (c *Cache) NewView() View {
+	return View{cache: c}
+}
+
 // Get returns the value of key and the remaining time of its lease, which is 0
 // if there is no valid lease.
-func (c *Cache) Get(group base.GroupID, key leasepb.Key) (Value, time.Duration) {
+func (v *View) Get(group base.GroupID, key leasepb.Key) (Value, time.Duration) {
+	c := v.cache
 	c.mu.RLock()
 	shard := c.mu.shards[group]
 	if shard == nil {
@@ -98,7 +112,10 @@ func (c *Cache) Get(group base.GroupID, key leasepb.Key) (Value, time.Duration) 
 		return Value{}, 0
 	}
 	shard.markUsed()
-	return value, max(expiry-c.readClock(), 0)
+	if v.now == 0 {
+		v.now = c.readClock()
+	}
+	return value, max(expiry-v.now, 0)
 }
 
 // Ticket records the start of a read whose result may be leased.

@@ -75,7 +75,8 @@ func (f *fixture) sendRead() (deliverReply func()) {
 }
 
 func (f *fixture) isCached() bool {
-	value, remaining := f.cache.Get(testGroup, testKey)
+	view := f.cache.NewView()
+	value, remaining := view.Get(testGroup, testKey)
 	return remaining > 0 && value == testValue
 }
 
