@@ -50,6 +50,8 @@ type Cache struct {
 	mu struct {
 		sync.RWMutex
 		shards map[base.GroupID]*shardLeases
+		// demands counts the recent directory reads of shards that are not in shards.
+		demands map[base.GroupID]demand
 		// invalidationCount orders tickets against invalidations.
 		invalidationCount uint64
 		stripes           [stripeCount]stripe
@@ -71,6 +73,7 @@ func New(router *leaderclient.Router, getSession func() base.SessionID) *Cache {
 	cache := &Cache{router: router, getSession: getSession, readClock: readBootClock, seed: maphash.MakeSeed()}
 	cache.ctx, cache.cancel = context.WithCancel(context.Background())
 	cache.mu.shards = make(map[base.GroupID]*shardLeases)
+	cache.mu.demands = make(map[base.GroupID]demand)
 	return cache
 }
 
@@ -88,6 +91,9 @@ func (c *Cache) Close() {
 type View struct {
 	cache *Cache
 	now   time.Duration
+	// creditedShard is the shard of the previous hit. Hits on one shard together
+	// save one call.
+	creditedShard *shardLeases
 }
 
 // NewView returns a view for one operation.
@@ -111,7 +117,10 @@ func (v *View) Get(group base.GroupID, key leasepb.Key) (Value, time.Duration) {
 	if !isFound {
 		return Value{}, 0
 	}
-	shard.markUsed()
+	if shard != v.creditedShard {
+		shard.addCredit()
+		v.creditedShard = shard
+	}
 	if v.now == 0 {
 		v.now = c.readClock()
 	}
@@ -139,17 +148,16 @@ func (c *Cache) BeginRead(group base.GroupID) Ticket {
 }
 
 // Put records the result of a read that found a directory. isGranted tells
-// whether the leader leased key to the ticket's holder. The first call for a
-// shard starts its renewals, so that later reads are granted.
+// whether the leader leased key to the ticket's holder. Frequent calls for a
+// shard start its renewals, so that later reads are granted.
 func (c *Cache) Put(ticket Ticket, key leasepb.Key, value Value, isGranted bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	shard := c.mu.shards[ticket.group]
 	if shard == nil {
-		c.startRenewalsLocked(ticket.group)
+		c.recordDemandLocked(ticket.group)
 		return
 	}
-	shard.markUsed()
 	s := c.getStripeLocked(key)
 	if isGranted && shard.holder == ticket.Holder && s.mutationCount == 0 && s.invalidatedAt <= ticket.invalidationCount {
 		shard.values[key] = value

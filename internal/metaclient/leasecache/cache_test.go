@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -164,8 +165,18 @@ func TestIdleClientReleasesItsHolder(t *testing.T) {
 	f := newFixture(t)
 	holder := f.cache.BeginRead(testGroup).Holder
 	require.Eventually(t, func() bool {
-		f.suspendedTime.Add(int64(idleTimeout))
 		return !f.table.Grant(f.table.BeginRead(1), holder, testKey)
 	}, waitTimeout, 10*time.Millisecond)
 	require.Zero(t, f.cache.BeginRead(testGroup).Holder)
+}
+
+func TestInfrequentReadsStartNoRenewals(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cache := New(nil, func() base.SessionID { return clientSession })
+		for range 4 * startReadCount {
+			cache.Put(cache.BeginRead(testGroup), testKey, testValue, false)
+			time.Sleep(demandWindow / 2)
+		}
+		require.Empty(t, cache.mu.shards)
+	})
 }

@@ -13,10 +13,21 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/proto/leasepb"
 )
 
+// A renewal costs a leader about as much as a read, so a shard's leases are kept
+// only while they pay for themselves: each hit earns a credit, and each renewal
+// spends one. Otherwise the renewals of thousands of lightly loaded clients
+// would exceed the cluster's other calls (journal/directory-leases.md).
 const (
-	// idleTimeout ends the renewals of a shard whose leases are not used, so
-	// that an idle client costs the cluster nothing.
-	idleTimeout    = 5 * time.Second
+	// Renewals start after startReadCount directory reads within demandWindow.
+	startReadCount = 6
+	demandWindow   = time.Second
+	initialCredits = 4
+	maxCredits     = 16
+)
+
+const (
+	// restartDelay follows a failed renewal, or one that found leases disabled.
+	restartDelay   = 5 * time.Second
 	releaseTimeout = 500 * time.Millisecond
 	// clockRateMarginDivisor shortens each lease by 1/32, which covers a leader
 	// whose clock runs 3% faster than the client's.
@@ -28,7 +39,7 @@ type shardLeases struct {
 	// session is the session whose mutations do not wait for this holder, or 0.
 	session base.SessionID
 	stop    context.CancelFunc
-	wasUsed atomic.Bool
+	credits atomic.Int32
 
 	// Cache.mu guards the remaining fields.
 	holder uint64
@@ -37,10 +48,29 @@ type shardLeases struct {
 	values map[leasepb.Key]Value
 }
 
-func (s *shardLeases) markUsed() {
-	if !s.wasUsed.Load() {
-		s.wasUsed.Store(true)
+func (s *shardLeases) addCredit() {
+	if s.credits.Load() < maxCredits {
+		s.credits.Add(1)
 	}
+}
+
+// demand is the number of directory reads in a window that ends at windowEnd.
+type demand struct {
+	readCount int
+	windowEnd time.Time
+}
+
+func (c *Cache) recordDemandLocked(group base.GroupID) {
+	recent := c.mu.demands[group]
+	if now := time.Now(); now.After(recent.windowEnd) {
+		recent = demand{windowEnd: now.Add(demandWindow)}
+	}
+	if recent.readCount++; recent.readCount < startReadCount {
+		c.mu.demands[group] = recent
+		return
+	}
+	delete(c.mu.demands, group)
+	c.startRenewalsLocked(group)
 }
 
 func (c *Cache) startRenewalsLocked(group base.GroupID) {
@@ -52,6 +82,7 @@ func (c *Cache) startRenewalsLocked(group base.GroupID) {
 	if shard.session <= c.mu.abandonedSession {
 		shard.session = 0
 	}
+	shard.credits.Store(initialCredits)
 	c.mu.shards[group] = shard
 	c.renewers.Go(func() {
 		defer stop()
@@ -60,25 +91,20 @@ func (c *Cache) startRenewalsLocked(group base.GroupID) {
 	})
 }
 
-// renewWhileUsed returns when the shard is idle, has no leader, or ctx ends.
+// renewWhileUsed returns when the shard has no credit or no leader, or when ctx ends.
 func (c *Cache) renewWhileUsed(ctx context.Context, group base.GroupID, shard *shardLeases) {
 	request := &leasepb.RenewRequest{Group: uint32(group), Session: uint64(shard.session)}
 	session := c.getSession()
 	var duration time.Duration
-	for usedAt := c.readClock(); c.getSession() == session; {
+	for c.getSession() == session && shard.credits.Add(-1) >= 0 {
 		sentAt := c.readClock()
-		if shard.wasUsed.Swap(false) {
-			usedAt = sentAt
-		} else if sentAt-usedAt > idleTimeout {
-			return
-		}
 		response, err := leaderclient.CallLongPoll(ctx, c.router, group, leasepb.Renew, request, duration/2)
 		if duration = time.Duration(response.GetDurationNanoseconds()); err != nil || duration == 0 {
 			// Leases are only an optimization, so reads report a failure that
 			// persists. The pause keeps each of them from restarting the renewals.
 			select {
 			case <-ctx.Done():
-			case <-time.After(idleTimeout):
+			case <-time.After(restartDelay):
 			}
 			return
 		}
