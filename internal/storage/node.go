@@ -219,7 +219,7 @@ func (node *Node) newMembership(registration *controlclient.Registration) *membe
 		NodeID:   registration.NodeID(),
 		Store:    node.store,
 		Maps:     node.control,
-		Endpoint: node.options.Endpoint,
+		Pool:     node.options.Endpoint.Pool,
 		Throttle: node.throttle,
 		FindCondemned: func(ctx context.Context, blocks []blockstore.Info) (map[block.Hash]bool, error) {
 			cycle, _ := registration.WatchCycle()

@@ -8,6 +8,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/placement"
 	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/storage/throttle"
+	"github.com/vulcan-fs/vulcan/internal/watch"
 )
 
 const (
@@ -71,10 +72,7 @@ func (node *Node) sweepCycle(ctx context.Context, member *membership, cycle *con
 }
 
 func (node *Node) scheduleCompaction() {
-	select {
-	case node.compactionDue <- struct{}{}:
-	default:
-	}
+	watch.Notify(node.compactionDue)
 }
 
 // runCompactions frees the space of deleted blocks: the cheap part at once, and

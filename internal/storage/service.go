@@ -10,9 +10,10 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/placement"
 	"github.com/vulcan-fs/vulcan/internal/proto/storagepb"
 	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
+	"github.com/vulcan-fs/vulcan/internal/storage/repair"
 )
 
-// registrationWait is how long a write waits for the node to register: clients
+// registrationWait is how long a call waits for the node to register: callers
 // can learn of the registration before the node does.
 const registrationWait = 500 * time.Millisecond
 
@@ -24,6 +25,21 @@ func (node *Node) registerHandlers() {
 	storagepb.GetCached.Handle(server, node.handleGetCached)
 	storagepb.Check.Handle(server, node.handleCheck)
 	storagepb.ReportCorrupt.Handle(server, node.handleReportCorrupt)
+	storagepb.Offer.Handle(server, bindRepairer(node, (*repair.Repairer).HandleOffer))
+	storagepb.RequestRepair.Handle(server, bindRepairer(node, (*repair.Repairer).HandleRequestRepair))
+}
+
+// bindRepairer adapts a method of the repairer, which exists only after registration.
+func bindRepairer[Request, Response any](
+	node *Node, method func(*repair.Repairer, context.Context, *Request) (*Response, error),
+) func(context.Context, *Request) (*Response, error) {
+	return func(ctx context.Context, request *Request) (*Response, error) {
+		member, err := node.waitForMembership(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return method(member.repairer, ctx, request)
+	}
 }
 
 func (node *Node) handlePut(ctx context.Context, request *storagepb.PutRequest, data []byte) (*storagepb.PutResponse, []byte, error) {

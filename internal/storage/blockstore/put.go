@@ -9,6 +9,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/block"
 	"github.com/vulcan-fs/vulcan/internal/bufpool"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/watch"
 )
 
 // The largest blocks of the small and the medium appenders.
@@ -163,7 +164,7 @@ func (store *Store) appendRecords(target appenderID, records ...*record) error {
 		return fserr.New(fserr.Unavailable, "%v", err)
 	}
 	if store.uncheckpointedBytes.Add(sumRecordSizes(records)) >= checkpointBytes {
-		notify(store.checkpointDue)
+		watch.Notify(store.checkpointDue)
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -18,6 +19,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/block"
 	"github.com/vulcan-fs/vulcan/internal/bufpool"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/watch"
 )
 
 const (
@@ -30,7 +32,7 @@ const (
 // segments. The caller has exclusive access.
 func (store *Store) load() error {
 	err := store.recoverIndex()
-	if err != nil && !errors.Is(err, errUnknownVersion) {
+	if err != nil && isDamage(err) {
 		store.options.Logger.Warn("discarding the block index", "error", err)
 		if err = store.discardIndex(); err == nil {
 			err = store.recoverIndex()
@@ -43,6 +45,15 @@ func (store *Store) load() error {
 		store.appenders = append(store.appenders, store.newAppender(mode))
 	}
 	return nil
+}
+
+// isDamage reports whether a rebuild could cure a failure of recoverIndex. A
+// full disk or a lack of descriptors is no reason to discard an index.
+func isDamage(err error) bool {
+	if errno, ok := errors.AsType[syscall.Errno](err); ok {
+		return errno == syscall.ENOENT || errno == syscall.EIO
+	}
+	return !errors.Is(err, errUnknownVersion)
 }
 
 // unload closes what load opened. The caller has exclusive access.
@@ -101,7 +112,7 @@ func (store *Store) recoverIndex() (err error) {
 	if err := store.loadStampFloor(); err != nil {
 		return err
 	}
-	if store.index, err = openIndex(fs, store.getIndexPath(), store.options.Logger, func() { notify(store.indexDamaged) }); err != nil {
+	if store.index, err = openIndex(fs, store.getIndexPath(), store.options.Logger, func() { watch.Notify(store.indexDamaged) }); err != nil {
 		return err
 	}
 	isComplete, err := store.index.isComplete()

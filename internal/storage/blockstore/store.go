@@ -209,11 +209,3 @@ func (store *Store) takeCheckpoint(ctx context.Context) error {
 	}
 	return store.index.checkpoint(ctx)
 }
-
-// notify wakes the receiver of a channel with a capacity of 1.
-func notify(signal chan struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
-}

@@ -80,14 +80,15 @@ func (repairer *Repairer) requestRepair(ctx context.Context, missing []placement
 	for holder, requested := range holderGroups {
 		calls.Go(func() error {
 			request := &storagepb.RequestRepairRequest{Groups: requested}
-			_, err := storagepb.RequestRepair.Call(ctx, repairer.options.Endpoint.Pool, holder.Address, request)
+			_, err := storagepb.RequestRepair.Call(ctx, repairer.options.Pool, holder.Address, request)
 			return err
 		})
 	}
 	repairer.options.Logger.Info("requested referenced blocks that this node lacks", "count", len(missing), "error", calls.Wait())
 }
 
-func (repairer *Repairer) handleRequestRepair(_ context.Context, request *storagepb.RequestRepairRequest) (*storagepb.RequestRepairResponse, error) {
+// HandleRequestRepair serves storagepb.RequestRepair.
+func (repairer *Repairer) HandleRequestRepair(_ context.Context, request *storagepb.RequestRepairRequest) (*storagepb.RequestRepairResponse, error) {
 	for _, group := range request.Groups {
 		if group >= placement.GroupCount {
 			return nil, fserr.New(fserr.Invalid, "placement group %d is not below %d", group, placement.GroupCount)

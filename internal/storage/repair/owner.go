@@ -23,8 +23,8 @@ const (
 	fetchTimeout     = 10 * time.Second
 )
 
-// handleOffer is the owner's side of a pass.
-func (repairer *Repairer) handleOffer(ctx context.Context, request *storagepb.OfferRequest) (*storagepb.OfferResponse, error) {
+// HandleOffer serves storagepb.Offer, the owner's side of a pass.
+func (repairer *Repairer) HandleOffer(ctx context.Context, request *storagepb.OfferRequest) (*storagepb.OfferResponse, error) {
 	offered, clusterMap, err := repairer.checkOffer(ctx, request)
 	if err != nil {
 		return nil, err
@@ -147,7 +147,7 @@ func (repairer *Repairer) fetchBlock(ctx context.Context, clusterMap *placement.
 		}
 	}
 	if len(failures) > 0 {
-		repairer.options.Logger.Warn("no holder supplied a good copy", "hash", offered.Hash, "error", errors.Join(failures...))
+		repairer.logWarning("no holder supplied a good copy", "hash", offered.Hash, "error", errors.Join(failures...))
 	}
 	return 0, fserr.New(fserr.NotFound, "no holder supplied a good copy of block %s", offered.Hash)
 }
@@ -155,7 +155,7 @@ func (repairer *Repairer) fetchBlock(ctx context.Context, clusterMap *placement.
 func (repairer *Repairer) fetchFrom(ctx context.Context, holder *placement.Node, offered blockstore.Info) (int, error) {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	pool := repairer.options.Endpoint.Pool
+	pool := repairer.options.Pool
 	_, data, err := storagepb.Get.Call(ctx, pool, holder.Address, &storagepb.GetRequest{Hash: offered.Hash[:]}, nil)
 	if err != nil {
 		return 0, err

@@ -232,7 +232,7 @@ func (pass *pass) offerAll(ctx context.Context, owner *placement.Node, assigned 
 		}
 		if err := pass.offer(ctx, owner, assigned[:count], confirm); err != nil {
 			if ctx.Err() == nil && !fserr.Is(err, fserr.StaleMap) {
-				pass.options.Logger.Warn("offering blocks failed", "owner", owner.Name, "error", err)
+				pass.logWarning("offering blocks failed", "owner", owner.Name, "error", err)
 			}
 			pass.mu.Lock()
 			pass.failedOwners[owner.ID] = true
@@ -262,9 +262,9 @@ func (pass *pass) offer(ctx context.Context, owner *placement.Node, assigned []a
 	var response *storagepb.OfferResponse
 	var err error
 	if pass.isSelf(owner) { // The node's own copy is corrupt.
-		response, err = pass.handleOffer(ctx, request)
+		response, err = pass.HandleOffer(ctx, request)
 	} else {
-		response, err = storagepb.Offer.Call(ctx, pass.options.Endpoint.Pool, owner.Address, request)
+		response, err = storagepb.Offer.Call(ctx, pass.options.Pool, owner.Address, request)
 	}
 	if err != nil {
 		return err

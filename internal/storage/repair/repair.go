@@ -29,11 +29,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
 	"github.com/vulcan-fs/vulcan/internal/block"
 	"github.com/vulcan-fs/vulcan/internal/placement"
-	"github.com/vulcan-fs/vulcan/internal/proto/storagepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
 	"github.com/vulcan-fs/vulcan/internal/storage/throttle"
@@ -41,14 +41,18 @@ import (
 )
 
 const (
-	// batchDelay collects dirty groups into one pass, and lets a put that is
-	// merely slow reach its owner first.
+	// batchDelay collects dirty groups into one pass.
 	batchDelay = 500 * time.Millisecond
+	// maxHandOverDelay is how long a busy node keeps the blocks that it took in
+	// place of an owner. They have three copies already, and puts go past
+	// owners mostly when the cluster is overloaded.
+	maxHandOverDelay = time.Minute
 	// A pass that leaves work is retried after a delay between these.
 	minRetryDelay = 250 * time.Millisecond
 	maxRetryDelay = 10 * time.Second
 	// fullPassInterval is the period of the comparison of all groups.
 	fullPassInterval = 24 * time.Hour
+	warningInterval  = 10 * time.Second
 )
 
 // MapSource supplies the cluster map. The version never decreases, also not
@@ -65,7 +69,7 @@ type Options struct {
 	NodeID   base.NodeID
 	Store    *blockstore.Store
 	Maps     MapSource
-	Endpoint *rpc.Endpoint
+	Pool     *rpc.Pool
 	Throttle *throttle.Throttle
 	// FindCondemned returns those of blocks, which are in hash order, that the
 	// latest complete marks condemn.
@@ -91,8 +95,9 @@ type Repairer struct {
 
 	dirtyMu sync.Mutex
 	// dirty holds the groups that the next pass compares.
-	dirty       map[placement.Group]struct{}
-	dirtySignal chan struct{}
+	dirty map[placement.Group]struct{}
+	// Each signal holds a value after an addition to dirty.
+	dirtySignal, handOverSignal chan struct{}
 	// plannedMap is the last map whose changes are in dirty; nil makes every
 	// group dirty. Only the pass loop accesses it.
 	plannedMap *placement.Map
@@ -106,26 +111,26 @@ type Repairer struct {
 	fetches    singleflight.Group
 	fetchSlots chan struct{}
 
+	warnings                                   rate.Sometimes
 	fetchedBlocks, fetchedBytes, droppedBlocks prometheus.Counter
 }
 
-// New returns a Repairer and registers its RPC handlers.
+// New returns a Repairer.
 func New(options Options) *Repairer {
 	newCounter := func(name, help string) prometheus.Counter {
 		return promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{Name: "vulcan_storage_repair_" + name, Help: help})
 	}
-	repairer := &Repairer{
-		options:       options,
-		dirty:         make(map[placement.Group]struct{}),
-		dirtySignal:   make(chan struct{}, 1),
-		fetchSlots:    make(chan struct{}, fetchConcurrency),
-		fetchedBlocks: newCounter("fetched_blocks_total", "Blocks that repair copied to this node."),
-		fetchedBytes:  newCounter("fetched_bytes_total", "Bytes that repair copied to this node."),
-		droppedBlocks: newCounter("dropped_blocks_total", "Surplus copies dropped after their owners confirmed them."),
+	return &Repairer{
+		warnings:       rate.Sometimes{Interval: warningInterval},
+		options:        options,
+		dirty:          make(map[placement.Group]struct{}),
+		dirtySignal:    make(chan struct{}, 1),
+		handOverSignal: make(chan struct{}, 1),
+		fetchSlots:     make(chan struct{}, fetchConcurrency),
+		fetchedBlocks:  newCounter("fetched_blocks_total", "Blocks that repair copied to this node."),
+		fetchedBytes:   newCounter("fetched_bytes_total", "Bytes that repair copied to this node."),
+		droppedBlocks:  newCounter("dropped_blocks_total", "Surplus copies dropped after their owners confirmed them."),
 	}
-	storagepb.Offer.Handle(options.Endpoint.Server, repairer.handleOffer)
-	storagepb.RequestRepair.Handle(options.Endpoint.Server, repairer.handleRequestRepair)
-	return repairer
 }
 
 // GetStatus returns the current status.
@@ -139,10 +144,7 @@ func (repairer *Repairer) GetStatus() Status {
 // MarkDirty schedules a comparison of groups with their owners. It does not block.
 func (repairer *Repairer) MarkDirty(groups ...placement.Group) {
 	repairer.addDirty(groups)
-	select {
-	case repairer.dirtySignal <- struct{}{}:
-	default:
-	}
+	watch.Notify(repairer.dirtySignal)
 }
 
 func (repairer *Repairer) addDirty(groups []placement.Group) {
@@ -163,9 +165,10 @@ func (repairer *Repairer) takeDirty() []placement.Group {
 
 // Run repairs until ctx ends.
 func (repairer *Repairer) Run(ctx context.Context) {
-	var auditor sync.WaitGroup
-	defer auditor.Wait()
-	auditor.Go(func() { repairer.runAudits(ctx) })
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	workers.Go(func() { repairer.runAudits(ctx) })
+	workers.Go(func() { repairer.scheduleHandOvers(ctx) })
 
 	fullPass := time.NewTicker(fullPassInterval)
 	defer fullPass.Stop()
@@ -191,6 +194,19 @@ func (repairer *Repairer) Run(ctx context.Context) {
 			_ = throttle.Sleep(ctx, batchDelay) // The loop condition handles the end of ctx.
 		case <-fullPass.C:
 			repairer.plannedMap = nil
+		}
+	}
+}
+
+// scheduleHandOvers requests a pass for the writes that ObserveWrite noted.
+func (repairer *Repairer) scheduleHandOvers(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-repairer.handOverSignal:
+			repairer.options.Throttle.WaitUntilIdle(ctx, maxHandOverDelay)
+			watch.Notify(repairer.dirtySignal)
 		}
 	}
 }
@@ -234,6 +250,11 @@ func (repairer *Repairer) planGroups(clusterMap *placement.Map) error {
 	return nil
 }
 
+// logWarning drops repeated warnings, since one fault affects many blocks.
+func (repairer *Repairer) logWarning(message string, attributes ...any) {
+	repairer.warnings.Do(func() { repairer.options.Logger.Warn(message, attributes...) })
+}
+
 func (repairer *Repairer) getMap() *placement.Map {
 	clusterMap, _ := repairer.options.Maps.WatchMap()
 	return clusterMap
@@ -251,7 +272,8 @@ func (repairer *Repairer) isSelf(node *placement.Node) bool {
 // block that this node took in place of an owner.
 func (repairer *Repairer) ObserveWrite(group placement.Group) {
 	if !repairer.isOwner(repairer.getMap(), group) {
-		repairer.MarkDirty(group)
+		repairer.addDirty([]placement.Group{group})
+		watch.Notify(repairer.handOverSignal)
 	}
 }
 

@@ -36,6 +36,7 @@ const dataDirectory = "/data"
 type testNode struct {
 	*Repairer
 	t          *testing.T
+	endpoint   *rpc.Endpoint
 	disk       *vfs.MemFS
 	store      *blockstore.Store
 	clusterMap watch.Value[*placement.Map]
@@ -71,7 +72,7 @@ func newTestCluster(t *testing.T, nodeCount int) *testCluster {
 }
 
 func newTestNode(t *testing.T, id base.NodeID, endpoint *rpc.Endpoint) *testNode {
-	node := &testNode{t: t, disk: vfs.NewMem()}
+	node := &testNode{t: t, endpoint: endpoint, disk: vfs.NewMem()}
 	var err error
 	node.store, err = blockstore.Open(blockstore.Options{Directory: dataDirectory, FS: errorfs.Wrap(node.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if onRead := node.onRead.Load(); onRead != nil && operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".segment") {
@@ -82,9 +83,10 @@ func newTestNode(t *testing.T, id base.NodeID, endpoint *rpc.Endpoint) *testNode
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, node.store.Close()) })
 	node.Repairer = New(Options{
-		NodeID: id, Store: node.store, Maps: node, Endpoint: endpoint, Throttle: throttle.New(1), Logger: slog.New(slog.DiscardHandler),
+		NodeID: id, Store: node.store, Maps: node, Pool: endpoint.Pool, Throttle: throttle.New(1), Logger: slog.New(slog.DiscardHandler),
 		FindCondemned: func(context.Context, []blockstore.Info) (map[block.Hash]bool, error) { return node.condemned, nil },
 	})
+	storagepb.Offer.Handle(endpoint.Server, node.HandleOffer)
 	storagepb.Get.Handle(endpoint.Server, func(_ context.Context, request *storagepb.GetRequest, _ []byte) (*storagepb.GetResponse, []byte, error) {
 		if onGet := node.onGet.Load(); onGet != nil {
 			(*onGet)(block.Hash(request.Hash))
@@ -150,7 +152,7 @@ func TestSurplusCopyStaysWhileAnOwnerIsDown(t *testing.T) {
 	cluster := newTestCluster(t, 4)
 	candidates := cluster.getCandidates(target)
 	putCopies(target, 1, candidates[0], candidates[1], candidates[3])
-	candidates[2].options.Endpoint.Close()
+	candidates[2].endpoint.Close()
 	require.False(t, candidates[3].runOnePass())
 	cluster.requireCopies(target, 1, candidates[0], candidates[1], candidates[3])
 	require.Equal(t, Status{DegradedCount: 1}, candidates[3].GetStatus())
@@ -237,9 +239,9 @@ func TestOnlyTheAddressedOwnerConfirms(t *testing.T) {
 	candidates := cluster.getCandidates(target)
 	putCopies(target, 1, candidates...)
 	request := &storagepb.OfferRequest{NodeId: uint32(candidates[3].options.NodeID), MapVersion: 1, Hashes: target.Hash[:], Stamps: []uint64{1}}
-	_, err := candidates[3].handleOffer(t.Context(), request)
+	_, err := candidates[3].HandleOffer(t.Context(), request)
 	require.ErrorContains(t, err, "does not own")
-	_, err = candidates[0].handleOffer(t.Context(), request)
+	_, err = candidates[0].HandleOffer(t.Context(), request)
 	require.ErrorContains(t, err, "reached storage node")
 }
 

@@ -51,6 +51,17 @@ func (throttle *Throttle) Wait(ctx context.Context, byteCount int) error {
 	return throttle.limiter.WaitN(ctx, min(max(byteCount, minCostBytes), burstBytes))
 }
 
+// WaitUntilIdle blocks while the node is busy, until maxDelay has passed or ctx ends.
+func (throttle *Throttle) WaitUntilIdle(ctx context.Context, maxDelay time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, maxDelay)
+	defer cancel()
+	for throttle.IsBusy() {
+		if Sleep(ctx, time.Duration(throttle.busyUntil.Load())-time.Since(throttle.startTime)) != nil {
+			return
+		}
+	}
+}
+
 // Sleep blocks for duration, or until ctx ends, and returns the error of ctx.
 func Sleep(ctx context.Context, duration time.Duration) error {
 	select {
