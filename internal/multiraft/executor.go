@@ -2,23 +2,20 @@ package multiraft
 
 import "sync"
 
-const (
-	// maxBorrowedRoundCount is how long a submitter works for others before a new
-	// goroutine takes over.
-	maxBorrowedRoundCount = 2
-	// maxQueuedInputCount is the backlog at which envelopes are dropped.
-	maxQueuedInputCount = 1 << 16
-)
+// maxQueuedInputCount is the backlog at which envelopes are dropped.
+const maxQueuedInputCount = 1 << 16
 
 // executor runs inputs one at a time, in rounds that each end with finishRound.
 //
-// It has no goroutine of its own: a submitter that finds it idle runs the round,
-// and one that finds it busy leaves its input to the running one. An event loop
-// would put a goroutine wake-up before each of the five inputs on the path of a
-// commit. A plain mutex would lose the batching of a round.
+// A submitter that finds it idle runs one round itself, and one that finds it
+// busy leaves its input to the executor's goroutine. An event loop alone would
+// put a wake-up before each of the five inputs on the path of a commit. A plain
+// mutex would lose the batching of a round.
 type executor struct {
 	// finishRound returns the senders to start.
 	finishRound func() []*sender
+	// handoffs passes the right to run rounds to runHandoffs.
+	handoffs chan struct{}
 	// spare is the queue of the previous round. The running goroutine owns it.
 	spare []func()
 
@@ -32,39 +29,39 @@ type executor struct {
 }
 
 func (e *executor) initialize(finishRound func() []*sender) {
-	e.finishRound = finishRound
+	e.finishRound, e.handoffs = finishRound, make(chan struct{}, 1)
 	e.mu.becameIdle.L = &e.mu.Mutex
 }
 
-// submit runs input, now or soon, unless the executor is closed. Each caller has
-// a bounded number of inputs outstanding.
-func (e *executor) submit(input func()) { e.enqueue(input, false) }
+// submit runs input, now or soon, and reports false instead if the executor is
+// closed. Each caller has a bounded number of inputs outstanding.
+func (e *executor) submit(input func()) bool { return e.enqueue(input, false) }
 
 // submitOrDrop is submit for an input whose rate is not bounded.
 func (e *executor) submitOrDrop(input func()) { e.enqueue(input, true) }
 
-func (e *executor) enqueue(input func(), isDroppable bool) {
+func (e *executor) enqueue(input func(), isDroppable bool) bool {
 	e.mu.Lock()
 	if e.mu.isClosed || isDroppable && len(e.mu.queue) >= maxQueuedInputCount {
 		e.mu.Unlock()
-		return
+		return false
 	}
 	e.mu.queue = append(e.mu.queue, input)
 	wasRunning := e.mu.isRunning
 	e.mu.isRunning = true
 	e.mu.Unlock()
-	if wasRunning {
-		return
+	if !wasRunning && e.runRound() {
+		e.handoffs <- struct{}{}
 	}
-	for range maxBorrowedRoundCount {
-		if !e.runRound() {
-			return
-		}
-	}
-	go func() {
+	return true
+}
+
+// runHandoffs continues the rounds that submitters leave, until close.
+func (e *executor) runHandoffs() {
+	for range e.handoffs {
 		for e.runRound() {
 		}
-	}()
+	}
 }
 
 // runRound runs the queued inputs and reports whether more have arrived. If none
@@ -108,4 +105,5 @@ func (e *executor) close() {
 	for e.mu.isRunning {
 		e.mu.becameIdle.Wait()
 	}
+	close(e.handoffs)
 }

@@ -144,14 +144,14 @@ func (host *Host) runRequest(ctx context.Context, w waiter, input func()) outcom
 	if err := ctx.Err(); err != nil {
 		return outcome{err: err}
 	}
-	host.executor.submit(input)
+	if !host.executor.submit(input) {
+		return outcome{err: fserr.New(fserr.Unavailable, "the Raft host has stopped: %v", host.Err())}
+	}
 	select {
 	case result := <-w:
 		waiterPool.Put(w)
 		return result
 	case <-ctx.Done():
 		return outcome{err: ctx.Err()}
-	case <-host.ctx.Done():
-		return outcome{err: fserr.New(fserr.Unavailable, "the Raft host has stopped: %v", host.Err())}
 	}
 }

@@ -83,6 +83,8 @@ func Open(endpoint *rpc.Endpoint, options Options) (*Host, error) {
 	host.snapshots.initialize(host)
 	host.workers.Go(host.runLogWriter)
 	host.workers.Go(host.runTicker)
+	host.workers.Go(host.executor.runHandoffs)
+	host.workers.Go(host.failRequestsAtStop)
 	host.executor.submit(host.node.Tick)
 	multiraftpb.Deliver.Handle(endpoint.Server, func(_ context.Context, envelope *multiraftpb.Envelope) {
 		host.executor.submitOrDrop(func() { host.node.Receive(envelope) })
@@ -164,6 +166,13 @@ func (host *Host) runTicker() {
 	}
 }
 
+// failRequestsAtStop spares each request a wait on a channel that all share.
+func (host *Host) failRequestsAtStop() {
+	<-host.ctx.Done()
+	host.executor.close()
+	host.node.Close()
+}
+
 // fail stops the host after a disk error. Nothing that depends on the failed
 // write has been acknowledged, and nothing will be.
 func (host *Host) fail(err error) {
@@ -177,7 +186,6 @@ func (host *Host) Close() error { return host.closeOnce() }
 
 func (host *Host) close() error {
 	host.stop(ErrClosed)
-	host.executor.close()
 	host.workers.Wait()
 	host.snapshots.close()
 	var err error

@@ -128,6 +128,13 @@ func (node *Node) ProcessOutputs() {
 	node.startLogAppend()
 }
 
+// Close fails every outstanding request. The node takes no further input.
+func (node *Node) Close() {
+	for r := range node.iterateReplicas {
+		r.close()
+	}
+}
+
 // GetID returns the node's id, or 0 until it has founded or joined a cluster.
 func (node *Node) GetID() base.NodeID { return base.NodeID(node.identity.Node) }
 

@@ -114,7 +114,7 @@ func newReplica(g *group, id uint64, state hardState, log *memoryLog, applied st
 	return r
 }
 
-// close ends a replica that is being deleted.
+// close fails the requests of a replica that takes no further input.
 func (r *replica) close() {
 	if r.leadership != nil {
 		r.endLeadership()
