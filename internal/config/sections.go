@@ -37,14 +37,16 @@ type Client struct {
 
 // Mount is the [mount] section.
 type Mount struct {
-	Path          string `toml:"path,omitempty"`
-	Subdirectory  string `toml:"subdirectory,omitempty"`
-	ReadOnly      bool   `toml:"read_only,omitempty"`
-	RootSquash    bool   `toml:"root_squash,omitempty"`
-	AllowOther    bool   `toml:"allow_other,omitempty"`
-	AllowSetID    bool   `toml:"allow_suid,omitempty"`
-	AllowDevices  bool   `toml:"allow_devices,omitempty"`
-	TraceRequests bool   `toml:"trace_requests,omitempty"`
+	Path              string `toml:"path,omitempty"`
+	Subdirectory      string `toml:"subdirectory,omitempty"`
+	ReadOnly          bool   `toml:"read_only,omitempty"`
+	RootSquash        bool   `toml:"root_squash,omitempty"`
+	AllowOther        bool   `toml:"allow_other,omitempty"`
+	AllowSetID        bool   `toml:"allow_suid,omitempty"`
+	DisableEntryCache bool   `toml:"disable_entry_cache,omitempty"`
+	KernelPermissions bool   `toml:"kernel_permissions,omitempty"`
+	AllowDevices      bool   `toml:"allow_devices,omitempty"`
+	TraceRequests     bool   `toml:"trace_requests,omitempty"`
 	// PeerAddress is where the mount serves hot blocks to other mounts.
 	PeerAddress string `toml:"peer_address,omitempty"`
 	// DisablePeerServing saves the listener and the mount's outgoing bandwidth.

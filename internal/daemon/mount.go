@@ -42,16 +42,18 @@ func RunMount(ctx context.Context, file *config.File, onMounted func()) error {
 		}
 		defer client.Close()
 		server, err := mount.Start(client, mount.Options{
-			Path:          file.Mount.Path,
-			Subdirectory:  file.Mount.Subdirectory,
-			ReadOnly:      file.Mount.ReadOnly,
-			RootSquash:    file.Mount.RootSquash,
-			AllowOther:    file.Mount.AllowOther,
-			AllowSetID:    file.Mount.AllowSetID,
-			AllowDevices:  file.Mount.AllowDevices,
-			TraceRequests: file.Mount.TraceRequests,
-			Logger:        p.logger,
-			Registerer:    p.registry,
+			Path:              file.Mount.Path,
+			Subdirectory:      file.Mount.Subdirectory,
+			ReadOnly:          file.Mount.ReadOnly,
+			RootSquash:        file.Mount.RootSquash,
+			AllowOther:        file.Mount.AllowOther,
+			AllowSetID:        file.Mount.AllowSetID,
+			AllowDevices:      file.Mount.AllowDevices,
+			DisableEntryCache: file.Mount.DisableEntryCache,
+			KernelPermissions: file.Mount.KernelPermissions,
+			TraceRequests:     file.Mount.TraceRequests,
+			Logger:            p.logger,
+			Registerer:        p.registry,
 		})
 		if err != nil {
 			return err

@@ -19,6 +19,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base"
 	"github.com/vulcan-fs/vulcan/internal/leaderclient"
 	"github.com/vulcan-fs/vulcan/internal/metaclient/leasecache"
+	"github.com/vulcan-fs/vulcan/internal/proto/leasepb"
 	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 )
@@ -74,6 +75,11 @@ func New(options Options) *Client {
 			Help: "Directory reads that a lease answered without a call.",
 		}),
 	}
+}
+
+// SetLeaseReleaseHook is leasecache.Cache.SetReleaseHook.
+func (c *Client) SetLeaseReleaseHook(hook func(leasepb.Key)) {
+	c.leases.SetReleaseHook(hook)
 }
 
 // Close returns the client's leases, so that no other client waits for them.

@@ -25,7 +25,10 @@ const (
 
 // GetAttr serves fstat, stat of a directory, and a read at the end of a file.
 func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
-	ctx, n := fs.beginRequest(&input.InHeader)
+	ctx, n, err := fs.beginPathRequest(&input.InHeader)
+	if err != nil {
+		return fs.toStatus(err)
+	}
 	if w := n.acquireWorkingCopy(); w != nil {
 		defer w.release(ctx)
 		if err := fs.refreshWorkingCopy(ctx, w); err != nil {

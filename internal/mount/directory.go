@@ -24,7 +24,10 @@ type directoryHandle struct {
 
 // OpenDir opens a directory.
 func (fs *fileSystem) OpenDir(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	ctx, n := fs.beginRequest(&input.InHeader)
+	ctx, n, err := fs.beginPathRequest(&input.InHeader)
+	if err != nil {
+		return fs.toStatus(err)
+	}
 	if err := fs.checkDirectoryAccess(ctx, &input.InHeader, n.inode, namespacepb.AccessRead); err != nil {
 		return fs.toStatus(err)
 	}

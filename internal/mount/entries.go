@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"syscall"
 	"time"
 
@@ -32,11 +33,12 @@ func (fs *fileSystem) Symlink(_ <-chan struct{}, header *fuse.InHeader, target, 
 func (fs *fileSystem) createInode(header *fuse.InHeader, name string, create *namespacepb.Create, out *fuse.EntryOut) fuse.Status {
 	ctx, parent := fs.beginRequest(header)
 	create.Directory, create.Name = uint64(parent.inode.number), []byte(name)
-	result, err := fs.client.Meta.Create(ctx, fs.getCaller(header), create)
+	caller := fs.getCaller(header)
+	result, err := fs.client.Meta.Create(ctx, caller, create)
 	if err != nil {
 		return fs.toStatus(err)
 	}
-	fs.replyWithEntry(header, name, result.ToState(), out)
+	fs.replyWithEntry(threadID(header.Pid), caller, position{parent, name}, result.ToState(), out)
 	return fuse.OK
 }
 
@@ -89,7 +91,10 @@ func (fs *fileSystem) Rmdir(_ <-chan struct{}, header *fuse.InHeader, name strin
 }
 
 func (fs *fileSystem) removeEntry(header *fuse.InHeader, name string, isDirectory bool) fuse.Status {
-	ctx, parent := fs.beginRequest(header)
+	ctx, parent, err := fs.beginPathRequest(header)
+	if err := cmp.Or(err, fs.expireEntry(header, position{parent, name})); err != nil {
+		return fs.toStatus(err)
+	}
 	remove := &namespacepb.Remove{Directory: uint64(parent.inode.number), Name: []byte(name), IsDirectory: isDirectory}
 	result, err := fs.client.Meta.Remove(ctx, fs.getCaller(header), remove)
 	if err == nil {
@@ -100,25 +105,44 @@ func (fs *fileSystem) removeEntry(header *fuse.InHeader, name string, isDirector
 
 // Rename serves rename and renameat2.
 func (fs *fileSystem) Rename(_ <-chan struct{}, input *fuse.RenameIn, sourceName, destinationName string) fuse.Status {
-	ctx, source := fs.beginRequest(&input.InHeader)
-	fs.finishPathWalk(threadID(input.Pid), requestVersionNode)
+	header := &input.InHeader
+	ctx, sourceParent, err := fs.beginPathRequest(header)
+	source, destination := position{sourceParent, sourceName}, position{fs.nodes.get(nodeID(input.Newdir)), destinationName}
+	walk := fs.finishPathWalk(threadID(input.Pid), requestVersionNode)
 	if input.Flags&^(unix.RENAME_NOREPLACE|unix.RENAME_EXCHANGE) != 0 {
 		return fuse.EINVAL
 	}
+	if err := cmp.Or(err, fs.expireEntry(header, source)); err != nil {
+		return fs.toStatus(err)
+	}
 	isExchange := input.Flags&unix.RENAME_EXCHANGE != 0
-	result, err := fs.client.Meta.Rename(ctx, fs.getCaller(&input.InHeader), &namespacepb.Rename{
-		SourceDirectory:      uint64(source.inode.number),
+	result, err := fs.client.Meta.Rename(ctx, fs.getCaller(header), &namespacepb.Rename{
+		SourceDirectory:      uint64(source.parent.inode.number),
 		SourceName:           []byte(sourceName),
-		DestinationDirectory: uint64(fs.nodes.get(nodeID(input.Newdir)).inode.number),
+		DestinationDirectory: uint64(destination.parent.inode.number),
 		DestinationName:      []byte(destinationName),
 		NoReplace:            input.Flags&unix.RENAME_NOREPLACE != 0,
 		Exchange:             isExchange,
+		SourceHint:           fs.guessSourceEntry(source, walk),
 	})
 	if err == nil {
-		fs.mirrorRename(position{source.id, sourceName}, position{nodeID(input.Newdir), destinationName}, isExchange)
+		fs.mirrorRename(source, destination, isExchange)
 		fs.noteEntryChange(result.Replaced)
 	}
 	return fs.toStatus(err)
+}
+
+// guessSourceEntry returns what the rename's own lookup found at source, or nil.
+// It saves a round trip between shards under the kernel's rename lock.
+func (fs *fileSystem) guessSourceEntry(source position, walk threadState) *namespacepb.Entry {
+	n := fs.nodes.get(walk.lookupNode)
+	if walk.lookupPosition != source {
+		n = cmp.Or(fs.positions.get(source), fs.nodes.get(walk.earlierNode))
+	}
+	if n == nil {
+		return nil
+	}
+	return &namespacepb.Entry{Inode: uint64(n.inode.number), Type: n.inode.fileType}
 }
 
 // noteEntryChange makes the next fstat of an open file read its link count. The

@@ -13,6 +13,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base"
 	"github.com/vulcan-fs/vulcan/internal/fsclient"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/mount/entrycache"
 )
 
 const maintenanceInterval = 2 * time.Second
@@ -25,6 +26,7 @@ type fileSystem struct {
 	client  *fsclient.Client
 	options Options
 	metrics *metrics
+	entries *entrycache.Cache
 
 	// kernel and canMapDirectIO are set by Init, before the first request.
 	kernel         *fuse.Server
@@ -41,7 +43,12 @@ type fileSystem struct {
 }
 
 func newFileSystem(ctx context.Context, client *fsclient.Client, options Options) (*fileSystem, error) {
-	fs := &fileSystem{RawFileSystem: fuse.NewDefaultRawFileSystem(), client: client, options: options}
+	entries, err := newEntryCache()
+	if err != nil {
+		return nil, err
+	}
+	client.Meta.SetLeaseReleaseHook(entries.Release)
+	fs := &fileSystem{RawFileSystem: fuse.NewDefaultRawFileSystem(), client: client, options: options, entries: entries}
 	state, err := client.Meta.GetDirectoryPermissions(ctx, base.RootInode)
 	if err != nil {
 		return nil, fmt.Errorf("read the root directory: %w", err)
@@ -108,6 +115,7 @@ func (fs *fileSystem) runMaintenance(stopped <-chan struct{}) {
 			return
 		case <-ticker.C:
 			fs.threads.removeIdle(time.Now())
+			fs.entries.Sweep()
 			fs.pruneNodes()
 		}
 	}

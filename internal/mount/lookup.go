@@ -8,23 +8,38 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/vulcan-fs/vulcan/internal/metaclient"
+	"github.com/vulcan-fs/vulcan/internal/mount/entrycache"
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
 )
 
 // Lookup resolves one path component.
 func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	ctx, parent := fs.beginRequest(header)
-	state, err := fs.client.Meta.Lookup(ctx, fs.getCaller(header), parent.inode.number, name)
+	ctx, parent, err := fs.beginPathRequest(header)
 	if err != nil {
 		return fs.toStatus(err)
 	}
-	fs.replyWithEntry(header, name, state, out)
+	at := position{parent, name}
+	var ticket entrycache.Ticket
+	var isCacheable bool
+	known := fs.positions.get(at)
+	if known != nil && header.Pid != 0 && !fs.options.DisableEntryCache {
+		ticket, isCacheable = fs.entries.BeginLookup(&known.entry, entrycache.Thread(header.Pid))
+	}
+	caller := fs.getCaller(header)
+	state, err := fs.client.Meta.Lookup(ctx, caller, parent.inode.number, name)
+	if err != nil {
+		return fs.toStatus(err)
+	}
+	fs.replyWithEntry(threadID(header.Pid), caller, at, state, out)
+	if isCacheable && state.IsCached() && nodeID(out.NodeId) == known.id {
+		out.SetEntryTimeout(fs.grantEntryTimeout(ctx, ticket, at, state.LeaseRemaining))
+	}
 	return fuse.OK
 }
 
 // replyWithEntry gives the kernel a reference to a node of state.
-func (fs *fileSystem) replyWithEntry(header *fuse.InHeader, name string, state metaclient.State, out *fuse.EntryOut) {
-	thread, now := threadID(header.Pid), time.Now()
-	at := position{parent: nodeID(header.NodeId), name: name}
+func (fs *fileSystem) replyWithEntry(thread threadID, caller *namespacepb.Caller, at position, state metaclient.State, out *fuse.EntryOut) {
+	now := time.Now()
 	i := fs.lockInode(state)
 	defer i.mu.Unlock()
 	if i.isDirectory() {
@@ -39,11 +54,16 @@ func (fs *fileSystem) replyWithEntry(header *fuse.InHeader, name string, state m
 	if walk.lookupPosition != at {
 		walk.earlierNode = walk.lookupNode
 	}
-	i.sqliteRole = getSQLiteRole(name)
+	i.sqliteRole = getSQLiteRole(at.name)
 	n := fs.selectNode(i, walk.request)
 	// If both lookups of a rename give one node, the kernel reports success and
 	// sends no RENAME. But another mount may have moved the file between them.
-	if n.id == walk.earlierNode && n != i.sharedWriterNode && !i.isHardLinkedChannel() {
+	isRenameHazard := n.id == walk.earlierNode && n != i.sharedWriterNode && (!i.isChannel() || i.newest.Attributes.LinkCount == 1)
+	// The kernel opens a channel without asking. A caller without any permission
+	// gets a node that has no peer.
+	isForbidden := i.isChannel() && !caller.HasAccess(i.newest.Attributes, namespacepb.AccessRead) &&
+		!caller.HasAccess(i.newest.Attributes, namespacepb.AccessWrite)
+	if isRenameHazard || isForbidden {
 		n = fs.addPrivateNode(i)
 	}
 	walk.lookupNode, walk.lookupPosition, walk.lookupTime = n.id, at, now
@@ -82,10 +102,10 @@ func (fs *fileSystem) addPrivateNode(i *inode) *node {
 	return n
 }
 
-// isHardLinkedChannel reports whether the inode is a FIFO or a socket with
-// several names. Its users meet only if they get one node. The caller holds mu.
-func (i *inode) isHardLinkedChannel() bool {
-	return (i.fileType == syscall.S_IFIFO || i.fileType == syscall.S_IFSOCK) && i.newest.Attributes.LinkCount > 1
+// isChannel reports whether the inode is a FIFO or a socket. Its users are
+// connected only if they get the same node.
+func (i *inode) isChannel() bool {
+	return i.fileType == syscall.S_IFIFO || i.fileType == syscall.S_IFSOCK
 }
 
 // fillEntry adds a kernel reference to n. The caller holds inode.mu.

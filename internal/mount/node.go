@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/filedata"
+	"github.com/vulcan-fs/vulcan/internal/mount/entrycache"
 	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
 )
 
@@ -33,8 +35,11 @@ type node struct {
 	// lookupCount is the kernel's reference count.
 	lookupCount uint64
 	handles     []*fileHandle
-	// position is set for a directory other than the root.
-	position position
+
+	// position and entry belong to a directory other than the root. Reading
+	// position needs no lock.
+	position atomic.Pointer[position]
+	entry    entrycache.Entry
 
 	// workingCopy is set for a writer node, and then len(handles) > 0.
 	workingCopy *workingCopy
@@ -86,8 +91,8 @@ func (fs *fileSystem) removeIfUnused(n *node) {
 	}
 	i := n.inode
 	fs.nodes.remove(n.id)
-	if i.isDirectory() {
-		fs.positions.removeValue(n.position, n)
+	if at := n.position.Load(); at != nil {
+		fs.positions.removeValue(*at, n)
 	}
 	i.nodes = removeElement(i.nodes, n)
 	if i.sharedWriterNode == n {

@@ -74,7 +74,10 @@ func (fs *fileSystem) checkDirectoryAccess(ctx context.Context, header *fuse.InH
 
 // Access serves access(2) and chdir(2).
 func (fs *fileSystem) Access(_ <-chan struct{}, input *fuse.AccessIn) fuse.Status {
-	ctx, n := fs.beginRequest(&input.InHeader)
+	ctx, n, err := fs.beginPathRequest(&input.InHeader)
+	if err != nil {
+		return fs.toStatus(err)
+	}
 	access := namespacepb.Access(input.Mask)
 	if n.inode.isDirectory() {
 		return fs.toStatus(fs.checkDirectoryAccess(ctx, &input.InHeader, n.inode, access))

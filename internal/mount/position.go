@@ -6,7 +6,7 @@ package mount
 // new position, the kernel would have to move that node's only dentry. It merely
 // tries the locks for that, and fails the call with ESTALE if one is held.
 type position struct {
-	parent nodeID
+	parent *node
 	name   string
 }
 
@@ -17,7 +17,7 @@ func (fs *fileSystem) selectDirectoryNode(i *inode, at position) *node {
 		return n
 	}
 	n := fs.addNode(i)
-	n.position = at
+	n.position.Store(new(at))
 	fs.positions.replace(at, n)
 	return n
 }
@@ -40,7 +40,7 @@ func (fs *fileSystem) moveNode(n *node, to position) {
 	n.inode.mu.Lock()
 	defer n.inode.mu.Unlock()
 	if n.lookupCount > 0 {
-		n.position = to
+		n.position.Store(&to)
 		fs.positions.replace(to, n)
 	}
 }

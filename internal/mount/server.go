@@ -44,6 +44,13 @@ type Options struct {
 	// AllowSetID and AllowDevices remove the nosuid and nodev mount flags.
 	AllowSetID   bool
 	AllowDevices bool
+	// DisableEntryCache makes the kernel send a LOOKUP for every path component.
+	DisableEntryCache bool
+	// KernelPermissions makes the kernel check modes too, which also enforces
+	// those of FIFOs, sockets and devices. It is off because each path component
+	// then costs a round trip; see journal/fuse-requests.md. Turn it on where
+	// users share directories that have such files.
+	KernelPermissions bool
 	// TraceRequests logs every FUSE request and reply.
 	TraceRequests bool
 
@@ -171,6 +178,9 @@ func buildMountOptions(options Options) *fuse.MountOptions {
 	var flags []string
 	if options.ReadOnly {
 		flags = append(flags, "ro")
+	}
+	if options.KernelPermissions {
+		flags = append(flags, "default_permissions")
 	}
 	if options.AllowSetID {
 		flags = append(flags, "suid")

@@ -13,12 +13,14 @@ import (
 
 // SetAttr serves truncate, chmod, chown and utimens.
 func (fs *fileSystem) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
-	ctx, n := fs.beginRequest(&input.InHeader)
+	ctx, n, err := fs.beginPathRequest(&input.InHeader)
+	if err != nil {
+		return fs.toStatus(err)
+	}
 	w := n.acquireWorkingCopy()
 	if w != nil {
 		defer w.release(ctx)
 	}
-	var err error
 	if size, isTruncate := input.GetSize(); isTruncate {
 		err = fs.truncate(ctx, input, n, w, size)
 	} else if changes := toAttributeChanges(input); changes.SizeVT() > 0 {

@@ -15,7 +15,10 @@ const userXattrPrefix = "user."
 
 // GetXAttr reads an extended attribute.
 func (fs *fileSystem) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name string, buffer []byte) (uint32, fuse.Status) {
-	ctx, n := fs.beginRequest(header)
+	ctx, n, err := fs.beginPathRequest(header)
+	if err != nil {
+		return 0, fs.toStatus(err)
+	}
 	if !strings.HasPrefix(name, userXattrPrefix) {
 		return 0, fuse.ENOTSUP
 	}
@@ -28,7 +31,10 @@ func (fs *fileSystem) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name st
 
 // ListXAttr lists the names of the extended attributes.
 func (fs *fileSystem) ListXAttr(_ <-chan struct{}, header *fuse.InHeader, buffer []byte) (uint32, fuse.Status) {
-	ctx, n := fs.beginRequest(header)
+	ctx, n, err := fs.beginPathRequest(header)
+	if err != nil {
+		return 0, fs.toStatus(err)
+	}
 	names, err := fs.client.Meta.ListXattrs(ctx, n.inode.number)
 	if err != nil {
 		return 0, fs.toStatus(err)
@@ -62,7 +68,10 @@ func (fs *fileSystem) RemoveXAttr(_ <-chan struct{}, header *fuse.InHeader, name
 }
 
 func (fs *fileSystem) changeXattr(header *fuse.InHeader, name string, change *namespacepb.SetXattr) fuse.Status {
-	ctx, n := fs.beginRequest(header)
+	ctx, n, err := fs.beginPathRequest(header)
+	if err != nil {
+		return fs.toStatus(err)
+	}
 	if !strings.HasPrefix(name, userXattrPrefix) {
 		return fuse.ENOTSUP
 	}

@@ -92,23 +92,14 @@ func (f fixture) countRequests(t *testing.T, mountIndex int, operation string) i
 	return f.readMetric(t, mountIndex, fmt.Sprintf("vulcan_mount_requests_total{operation=%q}", operation))
 }
 
-func skipUnlessRequired(t *testing.T, reason string) {
-	t.Helper()
-	require.Empty(t, os.Getenv("VULCAN_TEST_REQUIRE_ALL"), reason)
-	t.Skip(reason)
-}
-
 func requireRoot(t *testing.T) {
-	if os.Geteuid() != 0 {
-		skipUnlessRequired(t, "this test acts as several users, which needs root")
-	}
+	require.Zero(t, os.Geteuid(), "this test needs root")
 }
 
 func requirePrograms(t *testing.T, programs ...string) {
 	for _, program := range programs {
-		if _, err := exec.LookPath(program); err != nil {
-			skipUnlessRequired(t, program+" is not installed")
-		}
+		_, err := exec.LookPath(program)
+		require.NoError(t, err, "run scripts/install-test-dependencies")
 	}
 }
 

@@ -2,7 +2,6 @@ package posix
 
 import (
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -98,9 +97,7 @@ func testSecondRsyncCopiesNothing(t *testing.T, f fixture) {
 }
 
 func requireExampleData(t *testing.T) {
-	if _, err := os.Stat(bowtie2Examples + "/reads"); err != nil {
-		skipUnlessRequired(t, "the bowtie2-examples package is not installed")
-	}
+	require.DirExists(t, bowtie2Examples+"/reads", "run scripts/install-test-dependencies")
 }
 
 func testBowtie2MatchesLocalRun(t *testing.T, f fixture) {

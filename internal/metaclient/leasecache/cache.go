@@ -18,6 +18,7 @@ import (
 	"context"
 	"hash/maphash"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
@@ -43,9 +44,10 @@ type Cache struct {
 	readClock  func() time.Duration
 	seed       maphash.Seed
 	// ctx ends when the cache closes.
-	ctx      context.Context
-	cancel   context.CancelFunc
-	renewers sync.WaitGroup
+	ctx         context.Context
+	cancel      context.CancelFunc
+	renewers    sync.WaitGroup
+	releaseHook atomic.Pointer[func(leasepb.Key)]
 
 	mu struct {
 		sync.RWMutex
@@ -70,7 +72,7 @@ type stripe struct {
 
 // New returns an empty cache. getSession returns the client's current session.
 func New(router *leaderclient.Router, getSession func() base.SessionID) *Cache {
-	cache := &Cache{router: router, getSession: getSession, readClock: readBootClock, seed: maphash.MakeSeed()}
+	cache := &Cache{router: router, getSession: getSession, readClock: ReadBootClock, seed: maphash.MakeSeed()}
 	cache.ctx, cache.cancel = context.WithCancel(context.Background())
 	cache.mu.shards = make(map[base.GroupID]*shardLeases)
 	cache.mu.demands = make(map[base.GroupID]demand)
@@ -167,10 +169,24 @@ func (c *Cache) Put(ticket Ticket, key leasepb.Key, value Value, isGranted bool)
 // BeginMutation drops key, and keeps it out of the cache until EndMutation.
 func (c *Cache) BeginMutation(group base.GroupID, key leasepb.Key) {
 	c.mu.Lock()
-	defer c.mu.Unlock()
 	c.getStripeLocked(key).mutationCount++
 	if shard := c.mu.shards[group]; shard != nil {
 		delete(shard.values, key)
+	}
+	c.mu.Unlock()
+	c.runReleaseHook(key)
+}
+
+// SetReleaseHook sets a function that runs after a key has left the cache and
+// before its value can change, unless the lease expires first. The hook may block
+// until copies of the value are gone. The zero key stands for all keys.
+func (c *Cache) SetReleaseHook(hook func(leasepb.Key)) {
+	c.releaseHook.Store(&hook)
+}
+
+func (c *Cache) runReleaseHook(key leasepb.Key) {
+	if hook := c.releaseHook.Load(); hook != nil {
+		(*hook)(key)
 	}
 }
 

@@ -62,7 +62,7 @@ func newFixture(t *testing.T) *fixture {
 		Pool:        network.NewIdleEndpoint(pki.Principal{Name: "client", Role: pki.RoleClient}).Pool,
 		GetReplicas: func(base.GroupID) []string { return []string{address} },
 	}), func() base.SessionID { return clientSession })
-	f.cache.readClock = func() time.Duration { return readBootClock() + time.Duration(f.suspendedTime.Load()) }
+	f.cache.readClock = func() time.Duration { return ReadBootClock() + time.Duration(f.suspendedTime.Load()) }
 	t.Cleanup(f.cache.Close)
 	f.waitUntilCached()
 	return f

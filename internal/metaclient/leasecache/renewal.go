@@ -113,6 +113,7 @@ func (c *Cache) renewWhileUsed(ctx context.Context, group base.GroupID, shard *s
 			request.Holder, request.AcknowledgedSequence = response.Holder, 0
 		}
 		for _, recall := range response.Recalls {
+			c.runReleaseHook(getRecalledKey(recall))
 			request.AcknowledgedSequence = recall.Sequence
 		}
 	}
@@ -126,11 +127,15 @@ func (c *Cache) applyRenewal(shard *shardLeases, response *leasepb.RenewResponse
 		clear(shard.values)
 	}
 	for _, recall := range response.Recalls {
-		key := leasepb.Key{Directory: base.Inode(recall.Directory), Name: string(recall.Name)}
+		key := getRecalledKey(recall)
 		delete(shard.values, key)
 		c.invalidateLocked(key)
 	}
 	shard.expiry = expiry
+}
+
+func getRecalledKey(recall *leasepb.Recall) leasepb.Key {
+	return leasepb.Key{Directory: base.Inode(recall.Directory), Name: string(recall.Name)}
 }
 
 // releaseShard drops the shard's leases, and then tells the leader.
@@ -144,15 +149,16 @@ func (c *Cache) releaseShard(group base.GroupID, shard *shardLeases) {
 	if holder == 0 {
 		return
 	}
+	c.runReleaseHook(leasepb.Key{})
 	ctx, cancel := context.WithTimeout(context.Background(), releaseTimeout)
 	defer cancel()
 	// After a failure the leader outwaits the leases.
 	_, _ = leaderclient.Call(ctx, c.router, group, leasepb.Release, &leasepb.ReleaseRequest{Group: uint32(group), Holder: holder})
 }
 
-// readBootClock reads CLOCK_BOOTTIME. Go's monotonic clock stops during a
+// ReadBootClock reads CLOCK_BOOTTIME. Go's monotonic clock stops during a
 // suspend, which would stretch a lease.
-func readBootClock() time.Duration {
+func ReadBootClock() time.Duration {
 	var now unix.Timespec
 	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &now); err != nil {
 		panic(fmt.Sprintf("clock_gettime(CLOCK_BOOTTIME): %v", err))
