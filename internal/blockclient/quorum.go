@@ -121,7 +121,10 @@ func (q *quorum) waitForSuccess(ctx context.Context, deadline time.Time) error {
 		if !now.Before(deadline) {
 			return q.describeFailure(fserr.Unavailable, q.lastFailure)
 		}
-		q.hedgeLateAttempts(now)
+		// A result that waits for a descheduled client is not its node's delay.
+		if len(q.results) == 0 {
+			q.hedgeLateAttempts(now)
+		}
 		if !q.startAttempts(ctx, now) {
 			if err := q.continueAfterPass(ctx, now); err != nil {
 				return err

@@ -1,0 +1,69 @@
+package posix
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/config"
+	"github.com/vulcan-fs/vulcan/internal/controlclient"
+	"github.com/vulcan-fs/vulcan/internal/localcluster"
+	"github.com/vulcan-fs/vulcan/internal/testcluster"
+)
+
+// TestSaveAfterSessionExpiry checks G5 with a block that was uploaded before
+// its mount was paused past the session timeout.
+func TestSaveAfterSessionExpiry(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{
+		MountCount: 2,
+		Configure: func(_ localcluster.Node, file *config.File) {
+			file.Meta.SessionTimeout = config.Duration{Duration: 4 * time.Second}
+		},
+	})
+	runCases(t, cluster, testSaveSucceedsIfItsBlocksRemain, testSaveFailsIfItsBlocksWereSwept)
+}
+
+// writeAcrossExpiry overwrites a file through the first mount, runs action while
+// that mount's session is expired, and returns the result of close.
+func writeAcrossExpiry(t *testing.T, f fixture, content string, action func()) error {
+	saveFile(t, f.a+"/file", "previous")
+	uploadedBytes := f.readMetric(t, 0, uploadedBytesMetric)
+	writer := openFile(t, f.a+"/file", os.O_WRONLY|os.O_TRUNC)
+	writeString(t, writer, content)
+	waitUntil(t, "the first block is uploaded", func() bool { return f.readMetric(t, 0, uploadedBytesMetric) > uploadedBytes })
+
+	// The second mount gets this lock when the session of the first has ended.
+	require.NoError(t, setRangeLock(openFile(t, f.a+"/lock", os.O_RDWR|os.O_CREATE), unix.F_SETLK, unix.F_WRLCK, 0, 0))
+	whilePaused(t, f, 0, func() {
+		require.NoError(t, setRangeLock(openFile(t, f.b+"/lock", os.O_RDWR), unix.F_SETLKW, unix.F_WRLCK, 0, 0))
+		action()
+	})
+	return writer.Close()
+}
+
+func testSaveSucceedsIfItsBlocksRemain(t *testing.T, f fixture) {
+	content := makeRandomContent(5 * mebibyte)
+	require.NoError(t, writeAcrossExpiry(t, f, content, func() {}))
+	f.RequireCommand("gc", "run", "--retention", "0s")
+	requireSameBytes(t, content, loadFile(t, f.b+"/file"))
+}
+
+func testSaveFailsIfItsBlocksWereSwept(t *testing.T, f fixture) {
+	// A `vulcan gc run` child would hang while it closes its copies of the
+	// paused mount's descriptors.
+	file, err := config.Load(f.GetAdminConfigPath())
+	require.NoError(t, err)
+	endpoint, err := file.NewEndpoint()
+	require.NoError(t, err)
+	defer endpoint.Close()
+	control := controlclient.New(controlclient.Options{MetaAddresses: file.MetaAddresses, Endpoint: endpoint})
+	err = writeAcrossExpiry(t, f, makeRandomContent(5*mebibyte), func() {
+		_, err := control.CollectGarbage(t.Context(), nil, func(controlclient.Collection) {})
+		require.NoError(t, err)
+	})
+	require.ErrorIs(t, err, unix.EIO)
+	require.Equal(t, "previous", loadFile(t, f.b+"/file"))
+}
