@@ -71,9 +71,9 @@ func (r *fileReader) readPages(visit func(*backuppb.Page) error) error {
 		page := new(backuppb.Page)
 		err := protodelim.UnmarshalFrom(r.input, page)
 		switch {
-		case err == io.EOF && slices.Contains(isEnded, false):
+		case errors.Is(err, io.EOF) && slices.Contains(isEnded, false):
 			return fmt.Errorf("the backup lacks the end of shard %d", slices.Index(isEnded, false)+1)
-		case err == io.EOF:
+		case errors.Is(err, io.EOF):
 			return nil
 		case err != nil:
 			return fmt.Errorf("read the backup: %w", err)

@@ -1,0 +1,185 @@
+package meta_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/controlclient"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/meta"
+	"github.com/vulcan-fs/vulcan/internal/pki"
+	"github.com/vulcan-fs/vulcan/internal/proto/backuppb"
+	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/rpctest"
+)
+
+const waitTimeout, waitInterval = 30 * time.Second, 20 * time.Millisecond
+
+// cluster is three metadata nodes in this process, with one shard.
+type cluster struct {
+	t         *testing.T
+	network   *rpctest.Network
+	addresses []string
+	stopNode  []func()
+	admin     *controlclient.Client
+	sequence  uint64
+}
+
+func startCluster(t *testing.T, options meta.Options) *cluster {
+	t.Parallel()
+	c := &cluster{t: t, network: rpctest.NewNetwork(t)}
+	var listeners []net.Listener
+	for range 3 {
+		listeners = append(listeners, c.network.Listen("127.0.0.1:0"))
+		c.addresses = append(c.addresses, listeners[len(listeners)-1].Addr().String())
+	}
+	options.MetaAddresses, options.ShardCount, options.Logger = c.addresses, 1, slog.New(slog.DiscardHandler)
+	for index, listener := range listeners {
+		options.Name, options.Address, options.DataDirectory = fmt.Sprint("meta", index), c.addresses[index], t.TempDir()
+		endpoint := c.network.NewIdleEndpoint(pki.Principal{Name: options.Name, Role: pki.RoleMeta})
+		options.Endpoint = endpoint
+		node, err := meta.Start(options)
+		require.NoError(t, err)
+		go endpoint.Server.Serve(listener)
+		c.stopNode = append(c.stopNode, sync.OnceFunc(func() {
+			endpoint.Close()
+			require.NoError(t, node.Close())
+		}))
+		t.Cleanup(c.stopNode[index])
+	}
+	c.admin = c.newClient(pki.RoleAdmin)
+	_, err := c.admin.RefreshMap(t.Context())
+	require.NoError(t, err)
+	return c
+}
+
+func (c *cluster) newClient(role pki.Role) *controlclient.Client {
+	endpoint, _ := c.network.NewEndpoint(role)
+	return controlclient.New(controlclient.Options{MetaAddresses: c.addresses, Endpoint: endpoint, Logger: slog.New(slog.DiscardHandler)})
+}
+
+func (c *cluster) openSession(client *controlclient.Client) *controlclient.Session {
+	session, err := client.OpenSession(c.t.Context(), "test")
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { _ = session.Close() })
+	return session
+}
+
+func (c *cluster) createFile(session base.SessionID, name string) error {
+	c.sequence++
+	_, err := leaderclient.Call(c.t.Context(), c.admin.Router(), 1, namespacepb.Mutate, &namespacepb.MutateRequest{
+		Id: &namespacepb.MutationID{Session: uint64(session), Sequence: c.sequence},
+		Operation: &namespacepb.MutateRequest_Create{Create: &namespacepb.Create{
+			Directory: uint64(base.RootInode), Name: []byte(name), Mode: syscall.S_IFREG | 0o644,
+		}},
+	})
+	return err
+}
+
+func (c *cluster) requireSessionEndsOnShard(session base.SessionID) {
+	require.Eventually(c.t, func() bool { return fserr.Is(c.createFile(session, "file"), fserr.SessionExpired) }, waitTimeout, waitInterval)
+}
+
+// waitForCycle returns a complete GC cycle whose epoch is above epoch.
+func (c *cluster) waitForCycle(epoch base.Epoch) (cycle *controlpb.GCCycle) {
+	require.Eventually(c.t, func() bool {
+		status, _ := c.admin.GetStatus(c.t.Context())
+		cycle = status.GetCycle()
+		return base.Epoch(cycle.GetEpoch()) > epoch
+	}, waitTimeout, waitInterval)
+	return cycle
+}
+
+func TestN1SilentSessionEndsOnShards(t *testing.T) {
+	c := startCluster(t, meta.Options{SessionTimeout: 3 * time.Second})
+	silentClient := c.newClient(pki.RoleClient)
+	live, silent := c.openSession(c.admin), c.openSession(silentClient)
+	liveID := live.ID()
+	silentClient.Endpoint().Close()
+	c.requireSessionEndsOnShard(silent.ID())
+	require.NoError(t, c.createFile(liveID, "other"))
+}
+
+func TestG5EndedSessionIsReplacedAndLosesItsPins(t *testing.T) {
+	c := startCluster(t, meta.Options{GCInterval: time.Millisecond})
+	session := c.openSession(c.admin)
+	endedID, pin := session.ID(), session.Pin()
+	c.waitForCycle(pin.Epoch())
+	request := &controlpb.CloseSessionRequest{SessionId: uint64(endedID), Incarnation: c.admin.Map().Record().GetIncarnation()}
+	_, err := controlclient.Call(t.Context(), c.admin, controlpb.CloseSession, request)
+	require.NoError(t, err)
+
+	replacementID, err := session.WaitForReplacement(t.Context(), endedID)
+	require.NoError(t, err)
+	require.False(t, pin.IsValid())
+	require.NoError(t, c.createFile(replacementID, "other"))
+	c.requireSessionEndsOnShard(endedID)
+}
+
+func TestG4PinHoldsHorizonAcrossFailover(t *testing.T) {
+	c := startCluster(t, meta.Options{GCInterval: time.Millisecond})
+	pin := c.openSession(c.admin).Pin()
+	cycle := c.waitForCycle(pin.Epoch())
+	c.stopNode[0]()
+	cycle = c.waitForCycle(base.Epoch(cycle.Epoch) + 1)
+	require.LessOrEqual(t, base.Epoch(cycle.Horizon), pin.Epoch())
+
+	pin.Release()
+	_, err := c.admin.CollectGarbage(t.Context(), nil, func(controlclient.Collection) {})
+	require.NoError(t, err)
+	require.Greater(t, c.waitForCycle(0).Horizon, cycle.Epoch)
+}
+
+func TestRevokedNameIsRefusedByEveryNode(t *testing.T) {
+	c := startCluster(t, meta.Options{})
+	endpoint := c.newClient(pki.RoleClient).Endpoint()
+	_, err := controlclient.Call(t.Context(), c.admin, controlpb.RevokeName, &controlpb.RevokeNameRequest{Name: endpoint.Identity.Name})
+	require.NoError(t, err)
+	for _, address := range c.addresses {
+		require.Eventually(t, func() bool {
+			_, err := controlpb.GetMap.Call(t.Context(), endpoint.Pool, address, &controlpb.GetMapRequest{})
+			return err != nil && !fserr.Is(err, fserr.NotLeader)
+		}, waitTimeout, waitInterval)
+	}
+}
+
+// The snapshot is due when the clock passes the cut, not when it is asked for.
+func TestBackupExcludesWhatFollowsItsTime(t *testing.T) {
+	c := startCluster(t, meta.Options{})
+	ctx, endpoint, session := context.Background(), c.admin.Endpoint(), c.openSession(c.admin).ID()
+	_, err := c.admin.GetStatus(ctx) // It waits for the leader of the shard.
+	require.NoError(t, err)
+	backup := &backuppb.Backup{Id: 1, TimeNanoseconds: endpoint.Clock.Now() + int64(time.Hour)}
+	prepared, err := leaderclient.Call(ctx, c.admin.Router(), 1, backuppb.Prepare, &backuppb.PrepareRequest{ShardId: 1, Backup: backup})
+	require.NoError(t, err)
+	require.NoError(t, c.createFile(session, "before-the-cut"))
+	endpoint.Clock.Observe(backup.TimeNanoseconds + 1)
+	require.NoError(t, c.createFile(session, "after-the-cut"))
+
+	for held := new(backuppb.HoldResponse); !held.IsDone; {
+		held, err = backuppb.Hold.Call(ctx, endpoint.Pool, prepared.Address, &backuppb.HoldRequest{ShardId: 1, BackupId: 1})
+		require.NoError(t, err)
+	}
+	page, _, err := backuppb.Read.Call(ctx, endpoint.Pool, prepared.Address, &backuppb.ReadRequest{ShardId: 1, BackupId: 1}, nil)
+	require.NoError(t, err)
+	for name, expected := range map[string]bool{"before-the-cut": true, "after-the-cut": false} {
+		require.Equal(t, expected, slices.ContainsFunc(page.Keys, func(key []byte) bool { return bytes.HasSuffix(key, []byte(name)) }), name)
+	}
+
+	backup = &backuppb.Backup{Id: 2, TimeNanoseconds: backup.TimeNanoseconds}
+	_, err = leaderclient.Call(ctx, c.admin.Router(), 1, backuppb.Prepare, &backuppb.PrepareRequest{ShardId: 1, Backup: backup})
+	require.True(t, fserr.Is(err, fserr.Conflict), "error: %v", err)
+}
