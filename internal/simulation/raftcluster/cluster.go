@@ -4,6 +4,7 @@
 package raftcluster
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -26,7 +27,9 @@ const (
 
 // Options configures a Cluster. The seed chooses everything else.
 type Options struct {
-	GroupCount      int
+	GroupCount int
+	// FounderCount, if not 0, is the number of nodes, all of which are founders.
+	FounderCount    int
 	NewStateMachine func(*Replica) statestore.StateMachine
 }
 
@@ -39,7 +42,6 @@ type Cluster struct {
 	founders       []string
 	plans          []core.GroupPlan
 
-	replicaCount     int
 	segmentBytes     int64
 	maxDiskLatency   time.Duration
 	maxRoundDuration time.Duration
@@ -58,11 +60,11 @@ type hintKey struct {
 
 // New returns a cluster of three or five founders and up to two spare nodes.
 func New(w *world.World, options Options) *Cluster {
-	founderCount := world.DrawElement(w, 3, 3, 5)
+	founderCount := cmp.Or(options.FounderCount, world.DrawElement(w, 3, 3, 5))
+	nodeCount := cmp.Or(options.FounderCount, founderCount+w.Random.IntN(3))
 	c := &Cluster{
 		world: w, options: options,
 		nodesByAddress:   map[string]*Node{},
-		replicaCount:     world.DrawElement(w, 3, founderCount),
 		segmentBytes:     world.DrawElement[int64](w, 8<<10, 16<<10, 64<<10),
 		maxDiskLatency:   world.DrawElement(w, time.Millisecond, 5*time.Millisecond, 30*time.Millisecond),
 		maxRoundDuration: world.DrawElement(w, 0, 200*time.Microsecond, 5*time.Millisecond),
@@ -70,8 +72,8 @@ func New(w *world.World, options Options) *Cluster {
 		commands:         map[groupIndex][]byte{},
 		leaderHints:      map[hintKey]*Node{},
 	}
-	c.plans = multiraft.PlanGroups(founderCount, options.GroupCount, c.replicaCount)
-	for index := range founderCount + w.Random.IntN(3) {
+	c.plans = multiraft.PlanGroups(founderCount, options.GroupCount, world.DrawElement(w, 3, founderCount))
+	for index := range nodeCount {
 		node := &Node{cluster: c, id: base.NodeID(index + 1), address: fmt.Sprintf("meta%d", index+1), disk: newDisk(w, vfs.NewCrashableMem())}
 		c.nodes, c.nodesByAddress[node.address] = append(c.nodes, node), node
 		if index < founderCount {
@@ -165,7 +167,7 @@ func (c *Cluster) findSettledReplicas(group base.GroupID) (replicas []*Replica) 
 // isDurablySettled reports whether every group is settled, and would be after a
 // power loss.
 func (c *Cluster) isDurablySettled() bool {
-	isWriting := slices.ContainsFunc(c.nodes, func(n *Node) bool { return n.host != nil && (n.host.appendRecord != nil || n.host.isOutputAdded) })
+	isWriting := slices.ContainsFunc(c.nodes, func(n *Node) bool { return n.host != nil && (n.host.appendRecord != nil || n.host.isRoundScheduled) })
 	return !isWriting && !slices.ContainsFunc(c.plans, func(plan core.GroupPlan) bool { return c.findSettledReplicas(plan.Group) == nil })
 }
 

@@ -144,7 +144,7 @@ func (c *Cluster) changeMembers() {
 		return
 	}
 	var members []core.Member
-	for _, index := range w.Random.Perm(len(c.nodes))[:c.replicaCount] {
+	for _, index := range w.Random.Perm(len(c.nodes))[:min(world.DrawElement(w, 3, 3, 5), len(c.nodes))] {
 		members = append(members, core.Member{Node: c.nodes[index].id, Address: c.nodes[index].address})
 	}
 	c.faults.membersVersion++

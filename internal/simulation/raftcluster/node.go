@@ -65,13 +65,15 @@ type host struct {
 	store    *statestore.Store
 	replicas map[base.GroupID]*Replica
 	// appendRecord performs the log append that is in progress, if any.
-	appendRecord  func() int64
-	isOutputAdded bool
+	appendRecord     func() int64
+	drawLogLatency   func() time.Duration
+	isRoundScheduled bool
 }
 
 func (n *Node) start() {
 	c := n.cluster
 	h := &host{Node: n, world: c.world, process: c.world.NewProcess(n.address), replicas: map[base.GroupID]*Replica{}}
+	h.drawLogLatency = h.drawDiskLatency
 	c.world.Tracef("%s: start", n.address)
 	var err error
 	h.store, err = statestore.Open(statestore.Options{
@@ -114,12 +116,12 @@ func (n *Node) stop() {
 // input runs function on the core, and then or soon afterwards its outputs.
 func (h *host) input(function func()) {
 	function()
-	if h.isOutputAdded {
+	if h.isRoundScheduled {
 		return
 	}
-	h.isOutputAdded = true
+	h.isRoundScheduled = true
 	h.process.After(h.world.DrawDuration(0, h.cluster.maxRoundDuration), func() {
-		h.isOutputAdded = false
+		h.isRoundScheduled = false
 		h.core.ProcessOutputs()
 	})
 }
@@ -162,7 +164,7 @@ func (h *host) AppendLog(record *multiraftpb.LogRecord, switchesSegment bool) {
 		world.Check(err)
 		return usedBytes
 	}
-	h.process.After(h.drawDiskLatency(), func() {
+	h.process.After(h.drawLogLatency(), func() {
 		usedBytes := h.appendRecord()
 		h.input(func() { h.core.CompleteLogAppend(usedBytes) })
 	})

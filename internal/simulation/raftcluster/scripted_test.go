@@ -1,0 +1,187 @@
+package raftcluster
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/multiraft/statestore"
+	"github.com/vulcan-fs/vulcan/internal/simulation/world"
+)
+
+// indexMachine returns the index of each command.
+type indexMachine struct{}
+
+func (indexMachine) Load(pebble.Reader) error { return nil }
+
+func (indexMachine) Apply(_ *pebble.Batch, index uint64, _ []byte) (any, error) { return index, nil }
+
+// script is a cluster of three nodes and two groups, without random faults.
+type script struct {
+	*Cluster
+	*world.World
+	lastIndexes [2]uint64
+}
+
+// runScript runs body on a settled cluster, for several seeds. The cluster must
+// then converge.
+func runScript(t *testing.T, body func(s *script)) {
+	t.Parallel()
+	for seed := range uint64(5) {
+		w := world.New(seed, nil)
+		s := &script{World: w, Cluster: New(w, Options{
+			GroupCount: 2, FounderCount: 3,
+			NewStateMachine: func(*Replica) statestore.StateMachine { return indexMachine{} },
+		})}
+		err := w.Run(timeLimitOfScript, func() {
+			s.Start()
+			s.CheckConvergence()
+			body(s)
+			s.commit(0)
+			s.CheckConvergence()
+		})
+		s.Close()
+		require.NoError(t, err, "seed %d", seed)
+	}
+}
+
+const timeLimitOfScript = 3 * time.Minute
+
+// commit applies a new command, and checks that no earlier one was lost.
+func (s *script) commit(group base.GroupID) {
+	index, err := CallLeaderUntilDone(s.Cluster, group, func(r *Replica) (any, error) {
+		return r.Propose(context.Background(), fmt.Appendf(nil, "%200d", s.Random.Uint64()))
+	})
+	world.Check(err)
+	s.Requiref(index.(uint64) > s.lastIndexes[group], "index %d follows index %d", index, s.lastIndexes[group])
+	s.lastIndexes[group] = index.(uint64)
+}
+
+func (s *script) requireNoLeader() {
+	s.Requiref(!s.WaitUntil(10*time.Second, func() bool { return s.FindLeader(0) != nil }), "group 0 has a leader")
+}
+
+// loseLastCommit leaves node 0 down with a commit that node 1 never had, and that
+// node 2 acknowledged but lost. Node 2's files are those from before.
+func (s *script) loseLastCommit() (oldFiles *vfs.MemFS) {
+	oldFiles = s.nodes[2].disk.cloneDurableFiles()
+	s.nodes[1].crash()
+	s.commit(0)
+	s.nodes[0].crash()
+	s.nodes[2].crash()
+	return oldFiles
+}
+
+func TestN6EmptyDiskDoesNotVote(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.loseLastCommit()
+		s.nodes[2].disk = newDisk(s.World, vfs.NewCrashableMem())
+		s.nodes[1].start()
+		s.nodes[2].start()
+		s.requireNoLeader()
+		s.nodes[0].start()
+	})
+}
+
+// The leader crashes before it logs how far it has seen node 2 come. After it
+// has verified the copy, only the vote floor keeps node 1 from winning.
+func TestN6CopiedDiskDoesNotElectAShorterLog(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.Sleep(time.Second)
+		s.nodes[2].disk = newDisk(s.World, s.loseLastCommit())
+		s.nodes[1].start()
+		s.nodes[2].start()
+		s.requireNoLeader()
+		s.blockLink(s.nodes[0], s.nodes[1], 20*time.Second)
+		s.nodes[0].start()
+		s.WaitUntil(time.Second, func() bool { return s.nodes[0].host.appendRecord == nil })
+		s.Sleep(3 * tickInterval)
+		s.nodes[0].crash()
+		s.Sleep(5 * time.Second)
+		s.nodes[0].start()
+	})
+}
+
+func TestN6BlockLevelRollbackIsSeenByAPeer(t *testing.T) {
+	runScript(t, func(s *script) {
+		node := s.nodes[2]
+		oldFiles := node.disk.cloneDurableFiles()
+		s.commit(0)
+		s.Sleep(time.Second)
+		node.crash()
+		node.disk.MemFS = oldFiles
+		node.start()
+		s.Sleep(time.Second)
+		s.Requiref(s.Counters["created a replica on invitation"] == 2, "the old replicas were not replaced")
+	})
+}
+
+func TestN6IntactMajorityRestartsUnaided(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.commit(0)
+		for _, node := range s.nodes {
+			node.crash()
+		}
+		s.nodes[1].start()
+		s.nodes[2].start()
+		s.commit(0)
+		s.nodes[0].start()
+		s.Sleep(time.Second)
+		s.Requiref(s.Counters["created a replica on invitation"] == 0, "an intact replica was replaced")
+	})
+}
+
+func TestCutOffLeaderRefusesReadsAndIsReplaced(t *testing.T) {
+	runScript(t, func(s *script) {
+		start, leader := s.Now(), s.FindLeader(0)
+		for _, peer := range s.nodes {
+			s.blockLink(leader.Node, peer, 10*time.Second)
+			s.blockLink(peer, leader.Node, 10*time.Second)
+		}
+		_, err := world.Call(s.World, leader.Node, 3*time.Second, func() (uint64, error) { return leader.ReadIndex(context.Background()) })
+		s.Requiref(fserr.Is(err, fserr.NotLeader), "the read returned %v", err)
+		s.commit(0)
+		s.Requiref(s.Now()-start < 3*time.Second, "the failover took %s", s.Now()-start)
+	})
+}
+
+func TestPausesAndSlowDisksStartNoElection(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.Sleep(5 * time.Second)
+		electionCount := s.Counters["became the leader"]
+		for _, node := range s.nodes {
+			node.slowUntil = s.Now() + 20*time.Second
+		}
+		for range 10 {
+			if s.DrawChance(0.5) {
+				s.nodes[2].host.process.Pause(2 * time.Second)
+			} else {
+				for _, node := range s.nodes {
+					node.host.process.Pause(2 * time.Second)
+				}
+			}
+			s.Sleep(3 * time.Second)
+			s.commit(0)
+		}
+		s.Requiref(s.Counters["became the leader"] == electionCount, "a leader changed")
+	})
+}
+
+func TestLeaderCommitsWithoutItsOwnDisk(t *testing.T) {
+	runScript(t, func(s *script) {
+		leader := s.FindLeader(0).Node
+		leader.host.drawLogLatency = func() time.Duration { return time.Hour }
+		s.commit(0)
+		s.commit(0)
+		world.Check(leader.host.store.Flush())
+		leader.crash()
+		leader.start()
+	})
+}
