@@ -5,10 +5,9 @@
 package metadatasize
 
 import (
-	"bytes"
 	"context"
+	"errors"
 	"flag"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -17,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/internal/config"
@@ -50,11 +50,11 @@ func TestLoadedFilesSurviveRestartAndDiskReplacement(t *testing.T) {
 		fileCount, err := strconv.Atoi(text)
 		require.NoError(t, err)
 		m.loadFiles(fileCount)
-		m.logMemory("after the load")
+		m.logResourceUse(m.metaNodes[0], "after the load")
 		m.collectGarbage()
-		m.logMemory("after GC")
+		m.logResourceUse(m.metaNodes[0], "after GC")
 		m.restartNodes()
-		m.logMemory("after the restart")
+		m.logResourceUse(m.metaNodes[0], "after the restart")
 		m.verifyFiles()
 		m.logDiskUse()
 		m.replaceDisk()
@@ -136,6 +136,7 @@ func (m *measurement) replaceDisk() {
 		return status.IsUp && status.ReplicaCount == cluster.ShardCount+1 && status.LeaderCount > 0
 	})
 	m.Logf("catch-up of an empty node: %s", time.Since(start).Round(time.Millisecond))
+	m.logResourceUse(node, "after the catch-up")
 }
 
 func (m *measurement) waitForNode(node localcluster.Node, isReached func(*controlpb.Status, *controlpb.NodeStatus) bool) {
@@ -150,18 +151,16 @@ func (m *measurement) waitForNode(node localcluster.Node, isReached func(*contro
 	}, statusTimeout, 50*time.Millisecond)
 }
 
-func (m *measurement) logMemory(phase string) {
-	pid, err := m.cluster.GetPID(m.metaNodes[0])
+// logResourceUse logs the totals of one node since its process started.
+func (m *measurement) logResourceUse(node localcluster.Node, phase string) {
+	pid, err := m.cluster.GetPID(node)
 	require.NoError(m, err)
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	process, err := procfs.NewProc(pid)
 	require.NoError(m, err)
-	readMebibytes := func(field string) (size int) {
-		_, value, _ := bytes.Cut(status, []byte(field+":"))
-		_, err := fmt.Sscan(string(value), &size)
-		require.NoError(m, err)
-		return size >> 10
-	}
-	m.Logf("resident memory of one node %s: %d MiB, peak %d MiB", phase, readMebibytes("VmRSS"), readMebibytes("VmHWM"))
+	status, statusErr := process.NewStatus()
+	counters, countersErr := process.Stat()
+	require.NoError(m, errors.Join(statusErr, countersErr))
+	m.Logf("%s %s: %d MiB resident, peak %d MiB, %.1f CPU seconds", node.Name, phase, status.VmRSS>>20, status.VmHWM>>20, counters.CPUTime())
 }
 
 func (m *measurement) logDiskUse() {
