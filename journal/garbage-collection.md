@@ -1,0 +1,35 @@
+# The GC cycle and its marks
+
+**Problem.** Every storage node needs the live hashes of its placement groups from every shard: 715 million hashes at the
+target size, which no process may hold in memory.
+
+**Choice.** Each shard's leader sorts 8-byte marks into an unlinked temporary file with one section per placement group.
+Storage nodes pull sections.
+
+| Option | Verdict |
+| --- | --- |
+| Scan the shard once per hash range | Block lists are keyed by inode, so each range costs a full scan. Not built. |
+| Keep sorted runs and serve each group from all of them | By arithmetic, 69 million reads of 256 bytes per cycle. Not built. |
+| Runs split by leading byte, then one sort per range | Chosen. Two sequential passes and no merge heap. |
+
+`go test ./internal/meta/gc -run - -bench SortMarks` sorts 60 million marks, one of 12 shards at the target size: 22 s
+of CPU (34 s of wall time on an overloaded machine) and 212 MiB of peak resident memory. The scan of the shard is not in
+that figure. `vulcan gc run` took 2.6 s on 6 storage nodes with one mount, and 4.8 s on 600 with 2,540 sessions; 2 s of
+each is the grace period in which a client can still pin the previous epoch.
+
+## What the design did not say
+
+- **Marks need a checksum.** A flipped bit in the temporary file would delete a live block on all three owners.
+- **A cycle number does not identify marks.** A node that restarts and scans again for the same cycle has another
+  snapshot. Pages of the two, combined by offset, could skip marks. Each scan has a random id.
+- **Shards need no barrier between fence and mark,** because a commit reuses hashes only from its own shard.
+- **"Expire a session that lags many epochs" is wrong alone.** `vulcan gc run` advances the epoch every one or two
+  seconds, so it would expire a client that is merely slow. The lag must also last 10 minutes.
+- **A manual run needs two cycles.** After an abandoned cycle, shards are one epoch ahead of the control group.
+
+## A wrong guess in fsck
+
+Scans are not snapshots. The first version reported a finding if three scans agreed and the inode's ctime was unchanged.
+A test that renamed directories between shards in a loop produced "the directory has 2 names": a rename does not change
+the ctime of the renamed inode, and three scans in a row saw it twice. While the namespace changes, scans are now repeated
+for 10 s. That makes a false report unlikely, not impossible; running fsck on a backup's cut would make it exact.
