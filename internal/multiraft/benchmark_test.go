@@ -40,16 +40,21 @@ func BenchmarkReadIndex(b *testing.B) {
 	})
 }
 
-// runBenchmarks reports latency percentiles and the CPU time of all three nodes.
-func runBenchmarks(b *testing.B, call func(context.Context, *multiraft.Group) error) {
-	const groupCount = 12
-	cluster := multirafttest.Start(b, multirafttest.Options{
+const groupCount = 12
+
+func startBenchmarkCluster(b *testing.B) *multirafttest.Cluster {
+	return multirafttest.Start(b, multirafttest.Options{
 		NodeCount: 3, GroupCount: groupCount,
 		NewStateMachine: func(int, *multiraft.Group) multiraft.StateMachine { return nopMachine{} },
 		Configure: func(_ int, _ *multirafttest.Node, options *multiraft.Options) {
 			options.TickInterval, options.LogRetentionBytes = 0, 0
 		},
 	})
+}
+
+// runBenchmarks reports latency percentiles and the CPU time of all three nodes.
+func runBenchmarks(b *testing.B, call func(context.Context, *multiraft.Group) error) {
+	cluster := startBenchmarkCluster(b)
 	var leaders []*multiraft.Group
 	for group := range base.GroupID(groupCount) {
 		leaders = append(leaders, cluster.WaitForLeader(group))
@@ -76,6 +81,22 @@ func runBenchmarks(b *testing.B, call func(context.Context, *multiraft.Group) er
 			b.ReportMetric(float64(latencies[b.N/2].Microseconds()), "p50-µs")
 			b.ReportMetric(float64(latencies[b.N*99/100].Microseconds()), "p99-µs")
 		})
+	}
+}
+
+// BenchmarkFailover measures the time from the stop of a leader's process to the
+// first read on its successor.
+func BenchmarkFailover(b *testing.B) {
+	cluster := startBenchmarkCluster(b)
+	for b.Loop() {
+		index := cluster.WaitForLeaderIndex(0)
+		cluster.StopNode(index)
+		_, err := cluster.WaitForLeader(0).ReadIndex(b.Context())
+		require.NoError(b, err)
+		b.StopTimer()
+		cluster.StartNode(index)
+		require.Eventually(b, func() bool { return cluster.WaitForLeaderIndex(0) == 0 }, time.Minute, 10*time.Millisecond)
+		b.StartTimer()
 	}
 }
 

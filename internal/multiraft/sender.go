@@ -2,8 +2,10 @@ package multiraft
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/multiraft/core"
@@ -110,7 +112,10 @@ func (s *sender) sendMerged(envelopes []*multiraftpb.Envelope) {
 		for envelopes = envelopes[1:]; len(envelopes) > 0 && core.MergeEnvelopes(merged, envelopes[0]); {
 			envelopes = envelopes[1:]
 		}
-		if multiraftpb.Deliver.Send(host.ctx, host.pool, s.address, merged) != nil {
+		if err := multiraftpb.Deliver.Send(host.ctx, host.pool, s.address, merged); err != nil {
+			if errors.Is(err, syscall.ECONNREFUSED) {
+				host.executor.submit(func() { host.node.ReportConnectionRefused(s.address) })
+			}
 			host.metrics.droppedEnvelopes.Add(float64(1 + len(envelopes)))
 			select {
 			case <-time.After(host.options.TickInterval):

@@ -14,6 +14,13 @@ const (
 	// forgetLeaderTicks is the silence after which a replica grants votes. It is
 	// below electionTicks because the ticks of two nodes are not in phase.
 	forgetLeaderTicks = electionTicks - 2
+	// A replica that has missed suspicionTicks heartbeats writes to the leader,
+	// to learn whether its process has ended.
+	suspicionTicks = 3
+	// Once it has, the next earlyElectionCount elections start after 1 to
+	// earlyElectionTicks ticks.
+	earlyElectionCount = 4
+	earlyElectionTicks = 3
 	// maxBackoffShift limits how often lost elections double the timeout.
 	maxBackoffShift = 3
 )
@@ -26,6 +33,8 @@ type electionTimer struct {
 	// backoff lets an election end when fdatasync outlasts the timeout.
 	failureCount   int
 	hasKnownLeader bool
+	// earlyCount is the number of early elections that remain.
+	earlyCount int
 }
 
 func (r *replica) resetElectionTimer() {
@@ -34,8 +43,31 @@ func (r *replica) resetElectionTimer() {
 	r.election.timeoutTicks = timeoutTicks << min(max(r.election.failureCount-1, 0), maxBackoffShift)
 }
 
+// ReportConnectionRefused tells the node that no process listens at address, so
+// that the groups which were led there need not wait for a timeout. A wrong
+// report is harmless: replicas that still hear the leader refuse pre-votes.
+func (node *Node) ReportConnectionRefused(address string) {
+	for r := range node.iterateReplicas {
+		if r.processReady(); r.isParticipating() && r.leadership == nil && r.leaderID != 0 && r.getAddress(r.leaderID) == address {
+			assertSuccess(r.raft.ForgetLeader())
+			r.processReady()
+			r.election.earlyCount = earlyElectionCount
+			r.scheduleEarlyElection()
+			r.group.markDirty()
+		}
+	}
+}
+
+func (r *replica) scheduleEarlyElection() {
+	r.election.earlyCount--
+	r.election.elapsedTicks, r.election.timeoutTicks = 0, 1+r.node.options.Random.IntN(earlyElectionTicks)
+}
+
 func (r *replica) tickElectionTimer() {
 	r.election.elapsedTicks++
+	if r.election.elapsedTicks >= suspicionTicks && r.leaderID != 0 {
+		r.announceTo(r.getAddress(r.leaderID))
+	}
 	if r.election.elapsedTicks >= forgetLeaderTicks && r.leaderID != 0 {
 		assertSuccess(r.raft.ForgetLeader())
 	}
@@ -44,7 +76,10 @@ func (r *replica) tickElectionTimer() {
 		if r.role == raft.StateCandidate {
 			r.election.failureCount++
 		}
-		r.resetElectionTimer()
+		// A vote, also for itself, gives the replica a full timeout again.
+		if r.resetElectionTimer(); r.election.earlyCount > 0 {
+			r.scheduleEarlyElection()
+		}
 		r.campaign()
 		r.announceToPeers()
 	case r.isFirstCandidate():

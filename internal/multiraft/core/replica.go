@@ -203,7 +203,7 @@ func (r *replica) handleReady(ready *raft.Ready, discardsLog bool) {
 	if ready.SoftState != nil || r.hardState.term != previous.term {
 		r.updateRole(ready.SoftState)
 	}
-	if r.hardState.vote != previous.vote && r.hardState.vote != 0 {
+	if r.hardState.vote != 0 && (r.hardState.vote != previous.vote || r.hardState.term != previous.term) {
 		r.resetElectionTimer()
 	}
 	// A change of only the commit index is written with the next entries.
@@ -231,7 +231,8 @@ func (r *replica) updateRole(state *raft.SoftState) {
 		r.beginLeadership()
 	}
 	if r.leaderID != 0 {
-		r.election.hasKnownLeader, r.election.failureCount = true, 0
+		r.election = electionTimer{hasKnownLeader: true}
+		r.resetElectionTimer()
 	}
 }
 

@@ -45,6 +45,8 @@ type Cluster struct {
 	segmentBytes     int64
 	maxDiskLatency   time.Duration
 	maxRoundDuration time.Duration
+	// refusesConnections is true if a crashed node is not merely silent.
+	refusesConnections bool
 
 	leaders  map[groupTerm]string
 	commands map[groupIndex][]byte
@@ -64,13 +66,14 @@ func New(w *world.World, options Options) *Cluster {
 	nodeCount := cmp.Or(options.FounderCount, founderCount+w.Random.IntN(3))
 	c := &Cluster{
 		world: w, options: options,
-		nodesByAddress:   map[string]*Node{},
-		segmentBytes:     world.DrawElement[int64](w, 8<<10, 16<<10, 64<<10),
-		maxDiskLatency:   world.DrawElement(w, time.Millisecond, 5*time.Millisecond, 30*time.Millisecond),
-		maxRoundDuration: world.DrawElement(w, 0, 200*time.Microsecond, 5*time.Millisecond),
-		leaders:          map[groupTerm]string{},
-		commands:         map[groupIndex][]byte{},
-		leaderHints:      map[hintKey]*Node{},
+		nodesByAddress:     map[string]*Node{},
+		segmentBytes:       world.DrawElement[int64](w, 8<<10, 16<<10, 64<<10),
+		maxDiskLatency:     world.DrawElement(w, time.Millisecond, 5*time.Millisecond, 30*time.Millisecond),
+		maxRoundDuration:   world.DrawElement(w, 0, 200*time.Microsecond, 5*time.Millisecond),
+		refusesConnections: w.DrawChance(0.5),
+		leaders:            map[groupTerm]string{},
+		commands:           map[groupIndex][]byte{},
+		leaderHints:        map[hintKey]*Node{},
 	}
 	c.plans = multiraft.PlanGroups(founderCount, options.GroupCount, world.DrawElement(w, 3, founderCount))
 	for index := range nodeCount {

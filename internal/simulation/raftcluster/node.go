@@ -143,6 +143,10 @@ func (h *host) sendTo(address string, receive func(*host)) {
 	h.world.Network.Send(h.address, address, func() {
 		if peer := h.cluster.nodesByAddress[address].host; peer != nil {
 			peer.process.After(0, func() { peer.input(func() { receive(peer) }) })
+		} else if h.cluster.refusesConnections {
+			h.world.Network.Send(address, h.address, func() {
+				h.process.After(0, func() { h.input(func() { h.core.ReportConnectionRefused(address) }) })
+			})
 		}
 	})
 }

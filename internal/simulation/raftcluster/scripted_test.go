@@ -152,6 +152,17 @@ func TestCutOffLeaderRefusesReadsAndIsReplaced(t *testing.T) {
 	})
 }
 
+func TestRefusedConnectionStartsElectionEarly(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.refusesConnections = true
+		leader, electionCount := s.FindLeader(0).Node, s.Counters["became the leader"]
+		leader.crash()
+		s.Sleep(11 * tickInterval)
+		s.Requiref(s.Counters["became the leader"] > electionCount, "no election ended before the timeout")
+		leader.start()
+	})
+}
+
 func TestPausesAndSlowDisksStartNoElection(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.Sleep(5 * time.Second)
