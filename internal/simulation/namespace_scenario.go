@@ -14,7 +14,8 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/simulation/world"
 )
 
-const namespaceClientCount = 4
+// The first client only reads, so it stays with a deposed leader that answers.
+const namespaceClientCount = 5
 
 // namespaceScenario runs conflicting creates, links, removals, renames and reads
 // across shards. It checks that their history is linearizable (N1 to N4), that
@@ -41,7 +42,11 @@ func (s *namespaceScenario) run() {
 	s.Start()
 	for index := range namespaceClientCount {
 		client := &namespaceClient{metadata: s.metadata, session: uint64(index + 1)}
-		w.NewProcess(fmt.Sprint("client", index)).Go(func() { s.runClient(client) })
+		runOperation := s.workload.RunOperation
+		if index == 0 {
+			runOperation = s.workload.RunLookup
+		}
+		w.NewProcess(fmt.Sprint("client", index)).Go(func() { s.runClient(client, runOperation) })
 	}
 	s.InjectFaults(faultPeriod)
 	s.isEnding = true
@@ -58,13 +63,13 @@ func (s *namespaceScenario) run() {
 }
 
 // runClient sends bursts that start together with those of the other clients.
-func (s *namespaceScenario) runClient(client *namespaceClient) {
+func (s *namespaceScenario) runClient(client *namespaceClient, runOperation func(namespacetest.Caller) error) {
 	const burstInterval = 400 * time.Millisecond
 	w := s.world
 	for !s.isEnding {
 		w.Sleep(burstInterval - w.Now()%burstInterval + w.DrawDuration(0, 20*time.Millisecond))
 		for range w.Random.IntN(8) {
-			err := s.workload.RunOperation(client)
+			err := runOperation(client)
 			w.Tracef("session %d: %v", client.session, err)
 			w.Counters[fmt.Sprintf("namespace operation, successful=%t", err == nil)]++
 		}

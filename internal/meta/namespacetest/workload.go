@@ -92,7 +92,17 @@ func (w *Workload) chooseOperation() any {
 
 // RunOperation sends one operation and returns its error.
 func (w *Workload) RunOperation(caller Caller) error {
-	input, callTime := w.chooseOperation(), w.countEvent()
+	return w.recordOperation(caller, w.chooseOperation())
+}
+
+// RunLookup is RunOperation for a caller that only reads.
+func (w *Workload) RunLookup(caller Caller) error {
+	directory, name := w.chooseName()
+	return w.recordOperation(caller, &namespacepb.LookupRequest{Directory: directory, Name: name})
+}
+
+func (w *Workload) recordOperation(caller Caller, input any) error {
+	callTime := w.countEvent()
 	var result outcome
 	switch operation := input.(type) {
 	case *namespacepb.LookupRequest:
