@@ -179,13 +179,15 @@ func TestN2CreateRaceLoserCreatesAgainIfWinnerIsDeleted(t *testing.T) {
 func TestListingFetchesStatesFromOtherShards(t *testing.T) {
 	client, server := newScriptedClient(t)
 	scriptReplies(server, namespacepb.ReadDirectory, &namespacepb.ReadDirectoryResponse{
-		Entries: []*namespacepb.DirectoryEntry{{Entry: newFileEntry(2)}, {Entry: newFileEntry(3)}},
+		Entries: []*namespacepb.DirectoryEntry{{Entry: newFileEntry(2)}, {Entry: newFileEntry(3)}, {Entry: newFileEntry(4)}},
 	})
 	scriptReplies(server, namespacepb.GetInodes, &namespacepb.GetInodesResponse{States: []*namespacepb.InodeState{newFileState(2, 1), newFileState(3, 0)}})
+	scriptReplies(server, namespacepb.GetInode, &namespacepb.GetInodeResponse{State: newFileState(4, 1)})
 	page, err := client.ReadDirectory(t.Context(), &namespacepb.ReadDirectoryRequest{Directory: 1, WithStates: true})
 	require.NoError(t, err)
 	require.EqualValues(t, 2, page.Entries[0].State.Attributes.Inode)
 	require.Nil(t, page.Entries[1].State)
+	require.EqualValues(t, 4, page.Entries[2].State.Attributes.Inode)
 }
 
 func TestWaitLockRetriesAfterConflictEnds(t *testing.T) {

@@ -2,6 +2,8 @@ package metaclient
 
 import (
 	"context"
+	"errors"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -103,14 +105,23 @@ func (c *Client) fetchShardStates(ctx context.Context, entries []*namespacepb.Di
 	if err != nil {
 		return err
 	}
-	linkedStates := make(map[uint64]*namespacepb.InodeState, len(response.States))
+	states := make(map[uint64]*namespacepb.InodeState, len(response.States))
 	for _, state := range response.States {
-		if state.Attributes.GetLinkCount() > 0 {
-			linkedStates[state.Attributes.Inode] = state
-		}
+		states[state.Attributes.GetInode()] = state
 	}
 	for _, entry := range entries {
-		entry.State = linkedStates[entry.Entry.GetInode()]
+		state := states[entry.Entry.GetInode()]
+		if state == nil {
+			// Only a read of a single inode waits for the transactions that change it.
+			single, err := c.GetState(ctx, base.Inode(entry.Entry.GetInode()))
+			if err != nil && !errors.Is(err, syscall.ESTALE) {
+				return err
+			}
+			state = single.InodeState
+		}
+		if state.GetAttributes().GetLinkCount() > 0 {
+			entry.State = state
+		}
 	}
 	return nil
 }
