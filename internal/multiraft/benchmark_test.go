@@ -2,7 +2,10 @@ package multiraft_test
 
 import (
 	"context"
+	"crypto/rand"
+	"encoding/binary"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -42,10 +45,10 @@ func BenchmarkReadIndex(b *testing.B) {
 
 const groupCount = 12
 
-func startBenchmarkCluster(b *testing.B) *multirafttest.Cluster {
+func startBenchmarkCluster(b *testing.B, machine multiraft.StateMachine) *multirafttest.Cluster {
 	return multirafttest.Start(b, multirafttest.Options{
 		NodeCount: 3, GroupCount: groupCount,
-		NewStateMachine: func(int, *multiraft.Group) multiraft.StateMachine { return nopMachine{} },
+		NewStateMachine: func(int, *multiraft.Group) multiraft.StateMachine { return machine },
 		Configure: func(_ int, _ *multirafttest.Node, options *multiraft.Options) {
 			options.TickInterval, options.LogRetentionBytes = 0, 0
 		},
@@ -54,7 +57,7 @@ func startBenchmarkCluster(b *testing.B) *multirafttest.Cluster {
 
 // runBenchmarks reports latency percentiles and the CPU time of all three nodes.
 func runBenchmarks(b *testing.B, call func(context.Context, *multiraft.Group) error) {
-	cluster := startBenchmarkCluster(b)
+	cluster := startBenchmarkCluster(b, nopMachine{})
 	var leaders []*multiraft.Group
 	for group := range base.GroupID(groupCount) {
 		leaders = append(leaders, cluster.WaitForLeader(group))
@@ -87,7 +90,7 @@ func runBenchmarks(b *testing.B, call func(context.Context, *multiraft.Group) er
 // BenchmarkFailover measures the time from the stop of a leader's process to the
 // first read on its successor.
 func BenchmarkFailover(b *testing.B) {
-	cluster := startBenchmarkCluster(b)
+	cluster := startBenchmarkCluster(b, nopMachine{})
 	for b.Loop() {
 		index := cluster.WaitForLeaderIndex(0)
 		cluster.StopNode(index)
@@ -97,6 +100,42 @@ func BenchmarkFailover(b *testing.B) {
 		cluster.StartNode(index)
 		require.Eventually(b, func() bool { return cluster.WaitForLeaderIndex(0) == 0 }, time.Minute, 10*time.Millisecond)
 		b.StartTimer()
+	}
+}
+
+const recordBytes = 100
+
+// recordMachine stores each recordBytes of a command as one key of group 0.
+type recordMachine struct{ nopMachine }
+
+func (recordMachine) Apply(batch *pebble.Batch, index uint64, command []byte) (_ any, err error) {
+	for offset := 0; offset < len(command) && err == nil; offset += recordBytes {
+		key := binary.BigEndian.AppendUint64(multiraft.GetKeyPrefix(0), index<<32|uint64(offset))
+		err = batch.Set(key, command[offset:offset+recordBytes], nil)
+	}
+	return nil, err
+}
+
+// BenchmarkDiskReplacement measures the time from the start of an emptied node
+// until it votes again in a group with two million incompressible keys.
+func BenchmarkDiskReplacement(b *testing.B) {
+	cluster := startBenchmarkCluster(b, recordMachine{})
+	for range 200 {
+		command := make([]byte, 10_000*recordBytes)
+		rand.Read(command)
+		_, err := cluster.WaitForLeader(0).Propose(b.Context(), command)
+		require.NoError(b, err)
+	}
+	for b.Loop() {
+		b.StopTimer()
+		cluster.StopNode(2)
+		require.NoError(b, os.RemoveAll(cluster.Nodes[2].Directory))
+		b.StartTimer()
+		cluster.StartNode(2)
+		require.Eventually(b, func() bool {
+			group := cluster.Nodes[2].Host.GetGroup(0)
+			return group != nil && group.GetStatus().IsSettled
+		}, time.Minute, 10*time.Millisecond)
 	}
 }
 
