@@ -64,6 +64,25 @@ func TestCollectionRunsByItselfAcrossFailovers(t *testing.T) {
 	f.requireFiles("/live", liveCount)
 }
 
+func TestLostMarksAreReplacedWithoutWaitingForInterval(t *testing.T) {
+	t.Parallel()
+	f := fixture{testcluster.Start(t, testcluster.Options{StorageCount: 4, Configure: func(_ localcluster.Node, file *config.File) {
+		file.Meta.GCInterval.Duration = time.Hour
+	}}), t}
+	files := f.Connect(t)
+	writeFiles(t, files, "/deleted", 20)
+	require.NoError(t, files.RemoveAll(t.Context(), "/deleted"))
+	writeFiles(t, files, "/live", 20)
+	require.NoError(t, f.KillNodes(f.getNode("storage0")))
+	f.collectGarbage("--retention", "0s")
+
+	// The marks that storage0 has not swept do not survive this.
+	require.NoError(t, f.KillNodes(f.ListNodes(localcluster.RoleMeta)))
+	f.StartStoppedNodes()
+	f.requireHealthy()
+	f.waitUntil("only live blocks remain", func() bool { return f.countBlockCopies() == 3*20 })
+}
+
 func TestG4SessionSurvivesOutageAndEndsOnItsShards(t *testing.T) {
 	f := startFixture(t, 3)
 	files := f.Connect(t)

@@ -20,6 +20,9 @@ const (
 	// maxSweepWait is how long a slow sweep delays the next automatic cycle,
 	// which may discard the marks that it reads.
 	maxSweepWait = 10 * time.Minute
+	// marksProbeInterval is how often an unswept cycle's marks are checked. They
+	// are lost with their metadata node, and the sweep then needs a new cycle.
+	marksProbeInterval = 2 * time.Second
 )
 
 // GetEpoch implements gc.Control.
@@ -80,7 +83,7 @@ func (l *leader) runCollector() {
 // the term ends. The pause is at least lastDuration, so that automatic marking
 // runs at most half of the time.
 func (l *leader) waitForNextCycle(lastDuration time.Duration) (retention time.Duration, isRequested bool) {
-	start := time.Now()
+	start, lastProbe := time.Now(), time.Now()
 	for {
 		select {
 		case retention := <-l.gcRequests:
@@ -96,9 +99,17 @@ func (l *leader) waitForNextCycle(lastDuration time.Duration) (retention time.Du
 		}
 		// A sweep that takes far longer than the mark has probably failed.
 		sweepWait := min(10*pause, maxSweepWait)
-		isSwept := current.findUnswept(l.state.view.Load().cycle.GetEpoch()) == nil
+		cycle := l.state.view.Load().cycle
+		isSwept := current.findUnswept(cycle.GetEpoch()) == nil
 		if paused := time.Since(start); paused >= pause && (isSwept || paused >= sweepWait) {
 			return retention, false
+		}
+		if !isSwept && time.Since(lastProbe) >= marksProbeInterval {
+			if err := l.shards.probeMarks(l.ctx, cycle); err != nil {
+				l.logFailure("reach the marks of an unswept GC cycle", err)
+				return retention, cycle.IsRequested
+			}
+			lastProbe = time.Now()
 		}
 	}
 }

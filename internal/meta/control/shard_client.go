@@ -11,7 +11,10 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
 )
 
-const buildMarksWait = 2 * time.Second
+const (
+	buildMarksWait = 2 * time.Second
+	probeTimeout   = 5 * time.Second
+)
 
 // shardClient calls the leaders of the shards. It implements gc.Shards.
 type shardClient struct {
@@ -46,6 +49,17 @@ func (c *shardClient) BuildMarks(ctx context.Context, shard base.GroupID, epoch,
 			return response.GetMarks(), err
 		}
 	}
+}
+
+// probeMarks returns an error unless all marks of cycle can be downloaded.
+func (c *shardClient) probeMarks(ctx context.Context, cycle *controlpb.GCCycle) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	return c.ForEach(ctx, func(ctx context.Context, shard base.GroupID) error {
+		marks := cycle.Shards[shard-1]
+		_, _, err := controlpb.GetMarks.Call(ctx, c.client.Endpoint().Pool, marks.Address, &controlpb.GetMarksRequest{SetId: marks.SetId}, nil)
+		return err
+	})
 }
 
 func (c *shardClient) endSessions(ctx context.Context, shard base.GroupID, ids []uint64, endedBelow base.SessionID) error {

@@ -37,4 +37,4 @@ var BuildMarks = rpc.NewMethod[BuildMarksRequest, BuildMarksResponse](601, "gc.B
 
 // GetMarks is served by the metadata node that ShardMarks names. It answers
 // NotFound once the node has discarded the cycle's marks.
-var GetMarks = rpc.NewBulkMethod[GetMarksRequest, GetMarksResponse](600, "gc.GetMarks", pki.RoleStorage|pki.RoleAdmin)
+var GetMarks = rpc.NewBulkMethod[GetMarksRequest, GetMarksResponse](600, "gc.GetMarks", pki.RoleStorage|pki.RoleMeta)
