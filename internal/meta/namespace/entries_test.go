@@ -107,6 +107,7 @@ func TestLookupThatRacesReplacingRenameRereadsEntry(t *testing.T) {
 	c := newClient(t, 1)
 	c.CreateFile(root, "file")
 	replacement := c.CreateFile(root, "temporary")
+	c.Shards[0].ChangeLeader() // Empties the caches.
 	database := &interruptedReader{Reader: c.Database, interrupt: func() { c.Mutate(namespacetest.NewRename(root, "temporary", root, "file")) }}
 	response, err := c.Shards[0].Machine.NewReader(database).Lookup(&namespacepb.LookupRequest{Directory: root, Name: []byte("file")})
 	require.NoError(t, err)

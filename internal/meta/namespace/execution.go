@@ -25,7 +25,7 @@ var (
 type execution struct {
 	Reader
 	machine *Machine
-	// batch is nil in a preview, which must not use the machine's caches either.
+	// batch is nil in a preview, which must not use the caches that belong to Apply either.
 	batch *pebble.Batch
 	index uint64
 	now   int64
@@ -110,7 +110,7 @@ func (e *execution) recordOutcome(err error) error {
 
 func (e *execution) flush() error {
 	for _, inode := range e.dirtyInodes {
-		if err := writeRecord(e.batch, e.makeInodeKey(tableInode, getNumber(inode)), inode); err != nil {
+		if err := e.writeCachedRecord(e.makeInodeKey(tableInode, getNumber(inode)), inode); err != nil {
 			return err
 		}
 	}
@@ -182,7 +182,7 @@ func (e *execution) touch(inode *shardpb.InodeRecord) {
 func (e *execution) deleteInode(inode *shardpb.InodeRecord) error {
 	e.dirtyInodes = slices.DeleteFunc(e.dirtyInodes, func(dirty *shardpb.InodeRecord) bool { return dirty == inode })
 	e.machine.inodes.remove(getNumber(inode))
-	return e.batch.Delete(e.makeInodeKey(tableInode, getNumber(inode)), nil)
+	return e.deleteCachedRecord(e.makeInodeKey(tableInode, getNumber(inode)))
 }
 
 func (e *execution) getSlot(slot base.Slot) (*shardpb.SlotRecord, error) {
@@ -216,7 +216,7 @@ func (e *execution) getEntry(directory base.Inode, name []byte) (*namespacepb.En
 		return loaded.directory == directory && slices.Equal(loaded.name, name)
 	})
 	if index < 0 {
-		stored, err := readRecord[shardpb.EntryRecord](e.database, e.makeEntryKey(directory, name))
+		stored, err := e.readEntryRecord(e.makeEntryKey(directory, name))
 		if err != nil {
 			return nil, err
 		}
@@ -225,6 +225,13 @@ func (e *execution) getEntry(directory base.Inode, name []byte) (*namespacepb.En
 	}
 	stored := e.entries[index].record
 	return stored.GetEntry(), checkIntent(stored.GetIntent())
+}
+
+func (e *execution) readEntryRecord(entryKey key) (*shardpb.EntryRecord, error) {
+	if !e.isPreview() && e.machine.names.isAbsent(entryKey) {
+		return nil, nil
+	}
+	return readCachedRecord[shardpb.EntryRecord](e.Reader, entryKey)
 }
 
 // copyState returns a state that later commands do not modify.

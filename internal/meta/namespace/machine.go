@@ -42,8 +42,8 @@ const (
 	cachedChannelCount = 4096
 )
 
-// Machine is one replica of a shard. Load and Apply are called by one goroutine
-// at a time; the other methods are safe for concurrent use.
+// Machine is one replica of a shard. Load, Apply and ObserveCommit are called
+// one at a time; the other methods are safe for concurrent use.
 type Machine struct {
 	keyspace
 	group base.GroupID
@@ -51,9 +51,13 @@ type Machine struct {
 	// shard is replaced, never modified. It is nil until the shard is initialized.
 	shard atomic.Pointer[shardpb.ShardRecord]
 
+	// records is nil from Load, whose reader may be an uncommitted batch, until ObserveCommit.
+	records atomic.Pointer[recordCache]
+
 	// These write-through caches belong to Load and Apply.
 	inodes    cache[base.Inode, *shardpb.InodeRecord]
 	sequences cache[channelID, uint64]
+	names     nameFilter
 	slots     map[base.Slot]*shardpb.SlotRecord
 
 	// mu guards copies of tableIntent and tableDecision, whose rows live for
@@ -114,6 +118,8 @@ func (m *Machine) Load(reader pebble.Reader) error {
 			m.group, shard.FormatVersion, formatVersion)
 	}
 	m.shard.Store(shard)
+	m.records.Store(nil)
+	m.names = newNameFilter()
 	m.inodes.removeAll()
 	m.sequences.removeAll()
 	m.slots = make(map[base.Slot]*shardpb.SlotRecord)
@@ -156,9 +162,18 @@ func (m *Machine) Apply(batch *pebble.Batch, index uint64, encoded []byte) (any,
 	return &e.result, nil
 }
 
+// ObserveCommit implements statestore.CommitObserver.
+func (m *Machine) ObserveCommit() {
+	if records := m.records.Load(); records != nil {
+		records.publishWrites()
+	} else {
+		m.records.Store(newRecordCache())
+	}
+}
+
 // Preview predicts, without changing anything, whether a Mutation or Prepare
-// command would be incomplete or blocked. reader may be stale or inconsistent,
-// so the result is a hint: only Apply decides.
+// command would be incomplete or blocked. reader is the live database,
+// which may be stale, so the result is a hint: only Apply decides.
 func (m *Machine) Preview(reader pebble.Reader, command *shardpb.Command) *Result {
 	e := &execution{Reader: m.NewReader(reader), machine: m}
 	if err := e.recordOutcome(e.execute(command)); err != nil {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -31,14 +32,16 @@ const (
 type Reader struct {
 	keyspace
 	database pebble.Reader
+	records  *atomic.Pointer[recordCache]
 	shard    *shardpb.ShardRecord
 	// settledInode is set by IgnoreIntentsOf.
 	settledInode base.Inode
 }
 
-// NewReader returns a reader of the shard's state in database.
+// NewReader returns a reader of the shard's state. database is the live database,
+// not a snapshot.
 func (m *Machine) NewReader(database pebble.Reader) Reader {
-	return Reader{keyspace: m.keyspace, database: database, shard: m.shard.Load()}
+	return Reader{keyspace: m.keyspace, database: database, records: &m.records, shard: m.shard.Load()}
 }
 
 // PendingInodeError reports transactions that may have changed an inode's link
@@ -84,7 +87,7 @@ func (r Reader) IsLocal(inode base.Inode) bool {
 
 // ReadInode returns an inode's record, or ESTALE.
 func (r Reader) ReadInode(number base.Inode) (*shardpb.InodeRecord, error) {
-	inode, err := readRecord[shardpb.InodeRecord](r.database, r.makeInodeKey(tableInode, number))
+	inode, err := readCachedRecord[shardpb.InodeRecord](r, r.makeInodeKey(tableInode, number))
 	if err == nil && inode == nil {
 		return nil, fserr.FromErrno(syscall.ESTALE)
 	}
@@ -222,7 +225,7 @@ func (r Reader) Lookup(request *namespacepb.LookupRequest) (*namespacepb.LookupR
 
 // readEntry returns the target of a name, ENOENT or ENOTDIR.
 func (r Reader) readEntry(directory base.Inode, name []byte) (*namespacepb.Entry, error) {
-	stored, err := readRecord[shardpb.EntryRecord](r.database, r.makeEntryKey(directory, name))
+	stored, err := readCachedRecord[shardpb.EntryRecord](r, r.makeEntryKey(directory, name))
 	if err != nil {
 		return nil, err
 	}

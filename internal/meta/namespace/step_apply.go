@@ -118,7 +118,7 @@ func (e *execution) beginReplaceEntry(directory *shardpb.InodeRecord, replace *s
 	}
 	if intent != nil {
 		locked := &shardpb.EntryRecord{Entry: replace.OldEntry, Intent: intent}
-		if err := writeRecord(e.batch, e.makeEntryKey(getNumber(directory), replace.Name), locked); err != nil {
+		if err := e.writeCachedRecord(e.makeEntryKey(getNumber(directory), replace.Name), locked); err != nil {
 			return err
 		}
 	}
@@ -133,7 +133,7 @@ func (e *execution) finishReplaceEntry(
 	}
 	entryKey := e.makeEntryKey(getNumber(directory), replace.Name)
 	if !isCommitted {
-		return writeRecord(e.batch, entryKey, &shardpb.EntryRecord{Entry: replace.OldEntry})
+		return e.writeCachedRecord(entryKey, &shardpb.EntryRecord{Entry: replace.OldEntry})
 	}
 	if replace.IsDeletion {
 		if err := e.retireEntry(getNumber(directory), replace.Name, replace.OldEntry); err != nil {
@@ -142,12 +142,13 @@ func (e *execution) finishReplaceEntry(
 	}
 	if replace.NewEntry == nil {
 		directory.EntryCount--
-		return e.batch.Delete(entryKey, nil)
+		return e.deleteCachedRecord(entryKey)
 	}
 	if replace.OldEntry == nil {
+		e.machine.names.add(entryKey, directory.EntryCount == 0)
 		directory.EntryCount++
 	}
-	return writeRecord(e.batch, entryKey, &shardpb.EntryRecord{Entry: replace.NewEntry})
+	return e.writeCachedRecord(entryKey, &shardpb.EntryRecord{Entry: replace.NewEntry})
 }
 
 // getLinkIntents returns the inode's list of pending changes in the direction of delta.

@@ -157,6 +157,7 @@ func (s *Shard) Apply(command *shardpb.Command) *namespace.Result {
 	result, err := s.Machine.Apply(batch, s.Index, encoded)
 	require.NoError(c.T, err)
 	require.NoError(c.T, batch.Commit(pebble.NoSync))
+	s.Machine.ObserveCommit()
 	return result.(*namespace.Result)
 }
 

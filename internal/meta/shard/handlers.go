@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
 	"github.com/vulcan-fs/vulcan/internal/meta/txn"
 	"github.com/vulcan-fs/vulcan/internal/proto/leasepb"
@@ -15,6 +16,16 @@ import (
 
 // handler serves a call on the leader of its shard.
 type handler[Request, Response any] func(l *leader, ctx context.Context, request *Request) (*Response, error)
+
+// serve discards the answer of a leader that was deposed during the call: its
+// replica may have been deleted after ReadIndex, and then every key reads as absent.
+func (handle handler[Request, Response]) serve(ctx context.Context, l *leader, request *Request) (*Response, error) {
+	response, err := handle(l, ctx, request)
+	if status := l.group.GetStatus(); (!status.IsLeader || status.Term != l.term) && !fserr.Is(err, fserr.NotLeader) {
+		return nil, fserr.New(fserr.Unavailable, "term %d of shard %d ended during the call", l.term, l.group.GetID())
+	}
+	return response, err
+}
 
 // route returns the shard that serves a request.
 type route[Request any] func(s *Service, request *Request) base.GroupID
@@ -38,7 +49,7 @@ func register[Request, Response any](
 			return nil, err
 		}
 		start := time.Now()
-		response, err := handle(l, ctx, request)
+		response, err := handle.serve(ctx, l, request)
 		latency.Observe(time.Since(start).Seconds())
 		return response, err
 	})

@@ -55,7 +55,7 @@ func callLeader[Request, Response any](
 	ctx context.Context, p *peers, group base.GroupID, method *rpc.Method[Request, Response], handle handler[Request, Response], request *Request,
 ) (*Response, error) {
 	if l, err := p.service.getLeader(group); err == nil {
-		if response, err := handle(l, ctx, request); !fserr.Is(err, fserr.NotLeader) {
+		if response, err := handle.serve(ctx, l, request); !fserr.Is(err, fserr.NotLeader) && !fserr.Is(err, fserr.Unavailable) {
 			return response, err
 		}
 	}

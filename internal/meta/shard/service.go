@@ -76,6 +76,7 @@ func NewService(options Options) *Service {
 type StateMachine interface {
 	multiraft.StateMachine
 	multiraft.Leader
+	multiraft.CommitObserver
 	// ScanMarks visits every block hash in snapshot.
 	ScanMarks(snapshot *pebble.Snapshot, minimumFence base.Epoch, visit func(block.Hash) error) error
 }
