@@ -16,9 +16,10 @@ import (
 
 // The ways in which a command stops without a result. All leave the state unchanged.
 var (
-	errIncomplete  = errors.New("steps on other shards are not prepared")
-	errMustRestart = errors.New("the transaction cannot commit")
-	errPreviewEnd  = errors.New("a preview reached its first change")
+	errIncomplete       = errors.New("steps on other shards are not prepared")
+	errMustRestart      = errors.New("the transaction cannot commit")
+	errAffectsDirectory = errors.New("the mutation excludes directories")
+	errPreviewEnd       = errors.New("a preview reached its first change")
 )
 
 // execution is the state of one command while it is applied or previewed.
@@ -102,6 +103,8 @@ func (e *execution) recordOutcome(err error) error {
 		e.result.MissingSteps = e.plan.missing
 	} else if errors.Is(err, errMustRestart) {
 		e.result.MustRestart = true
+	} else if errors.Is(err, errAffectsDirectory) {
+		e.result.AffectsDirectory = true
 	} else {
 		return err
 	}

@@ -80,8 +80,8 @@ func NewMachine(group base.GroupID) *Machine {
 	}
 }
 
-// Result is the outcome of a command. Err, Blocker, MissingSteps and MustRestart
-// exclude each other.
+// Result is the outcome of a command. Err, Blocker, MissingSteps, MustRestart
+// and AffectsDirectory exclude each other.
 type Result struct {
 	// Err is the definite refusal of the command.
 	Err error
@@ -93,6 +93,8 @@ type Result struct {
 	ExpectsRefusal bool
 	// MustRestart means that the mutation's transaction can never commit.
 	MustRestart bool
+	// AffectsDirectory means that the mutation excludes directories and met one.
+	AffectsDirectory bool
 
 	// Decision is set if a mutation committed its transaction, and by an abort.
 	Decision *shardpb.Decision

@@ -141,6 +141,8 @@ func (e *execution) rename(rename *namespacepb.Rename) (*namespacepb.MutateRespo
 	switch {
 	case err != nil:
 		return nil, err
+	case e.plan.mutation.ExcludesDirectories && (target.IsDirectory() || (source.IsDirectory() && e.IsLocal(base.Inode(rename.SourceDirectory)))):
+		return nil, errAffectsDirectory
 	case target != nil && rename.NoReplace:
 		return nil, fserr.FromErrno(syscall.EEXIST)
 	case target == nil && rename.Exchange:

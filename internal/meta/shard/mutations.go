@@ -2,11 +2,13 @@ package shard
 
 import (
 	"context"
+	"errors"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
 	"github.com/vulcan-fs/vulcan/internal/meta/lease"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
+	"github.com/vulcan-fs/vulcan/internal/meta/txn"
 	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
 )
@@ -14,6 +16,12 @@ import (
 func (l *leader) mutate(ctx context.Context, request *namespacepb.MutateRequest) (*namespacepb.MutateResponse, error) {
 	if err := namespace.ValidateMutation(request); err != nil {
 		return nil, err
+	}
+	if request.GetRename() != nil {
+		// Most renames move files, and must not wait out the leases of a failed leader.
+		if response, err := l.driver.RenameFiles(ctx, request); !errors.Is(err, txn.ErrAffectsDirectory) {
+			return response, err
+		}
 	}
 	if keys := l.listRevokedKeys(request); len(keys) > 0 {
 		release, err := l.leases.Revoke(ctx, l.term, base.SessionID(request.Id.Session), keys...)
@@ -44,11 +52,18 @@ func (l *leader) listRevokedKeys(request *namespacepb.MutateRequest) []lease.Key
 			return []lease.Key{lease.EntryKey(base.Inode(remove.Directory), remove.Name)}
 		}
 	case *namespacepb.MutateRequest_SetAttributes:
-		if changes := operation.SetAttributes.Changes; changes.Mode != nil || changes.Uid != nil || changes.Gid != nil {
-			return []lease.Key{lease.AttributesKey(base.Inode(operation.SetAttributes.Inode))}
+		inode, changes := base.Inode(operation.SetAttributes.Inode), operation.SetAttributes.Changes
+		if (changes.Mode != nil || changes.Uid != nil || changes.Gid != nil) && l.mayBeDirectory(inode) {
+			return []lease.Key{lease.AttributesKey(inode)}
 		}
 	}
 	return nil
+}
+
+// mayBeDirectory needs no ReadIndex, because the type of an inode never changes.
+func (l *leader) mayBeDirectory(number base.Inode) bool {
+	inode, err := l.NewReader(l.group.GetDB()).ReadInode(number)
+	return err != nil || inode.Attributes.IsDirectory()
 }
 
 func (l *leader) prepare(ctx context.Context, request *shardpb.PrepareRequest) (*shardpb.PrepareResponse, error) {

@@ -174,6 +174,38 @@ func TestRenameOfDirectoryRecallsLeaseOnSourceShard(t *testing.T) {
 	require.NoError(t, rename.Wait())
 }
 
+// The leaders are new, so for an hour they must assume that their predecessors granted leases.
+func TestOnlyChangesOfDirectoriesWaitForPredecessorLeases(t *testing.T) {
+	c := startCluster(t, shard.PlacementSpread, time.Hour)
+	remote := c.makeRemoteDirectory()
+	file, directory := c.create(root, "file", syscall.S_IFREG), c.create(root, "directory", syscall.S_IFDIR)
+	chmod := &namespacepb.AttributeChanges{Mode: new(uint32(0o700))}
+	for _, operation := range []any{
+		&namespacepb.SetAttributes{Inode: file, Changes: chmod},
+		namespacetest.NewRename(root, "file", root, "renamed"),
+		namespacetest.NewRename(root, "renamed", remote, "file"),
+	} {
+		_, err := c.tryMutate(operation)
+		require.NoError(t, err)
+	}
+	exchange := namespacetest.NewRename(remote, "file", root, "directory")
+	exchange.Exchange = true
+	for _, operation := range []any{
+		&namespacepb.SetAttributes{Inode: directory, Changes: chmod},
+		&namespacepb.Remove{Directory: root, Name: []byte("directory"), IsDirectory: true},
+		namespacetest.NewRename(root, "directory", root, "renamed"),
+		namespacetest.NewRename(root, "directory", remote, "renamed"),
+		exchange,
+	} {
+		request := namespacetest.WrapOperation(operation)
+		request.Id = &namespacepb.MutationID{Session: c.lastSession.Add(1), Sequence: 1}
+		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+		_, err := leaderclient.Call(ctx, c.router, getGroup(uint64(request.GetRoutingInode())), namespacepb.Mutate, request)
+		cancel()
+		require.ErrorIs(t, err, context.DeadlineExceeded, "%v", operation)
+	}
+}
+
 func TestLockWaitEndsWithUnlock(t *testing.T) {
 	c := startCluster(t, shard.PlacementLocal, -1)
 	file := c.create(root, "file", syscall.S_IFREG)

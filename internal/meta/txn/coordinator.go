@@ -22,10 +22,11 @@ var (
 // coordinator is the state of one mutation across its attempts.
 type coordinator struct {
 	*Driver
-	request       *namespacepb.MutateRequest
-	directorySlot *uint32
-	startNs       int64
-	backoff       backoff
+	request             *namespacepb.MutateRequest
+	directorySlot       *uint32
+	excludesDirectories bool
+	startNs             int64
+	backoff             backoff
 
 	// The current attempt.
 	mutation *shardpb.Mutation
@@ -38,9 +39,22 @@ type coordinator struct {
 // Mutate executes a mutation that has passed namespace.ValidateMutation.
 // directorySlot, if not nil, is the slot of the directory that it creates.
 func (d *Driver) Mutate(ctx context.Context, request *namespacepb.MutateRequest, directorySlot *uint32) (*namespacepb.MutateResponse, error) {
-	c := &coordinator{Driver: d, request: request, directorySlot: directorySlot, backoff: d.newBackoff()}
+	return (&coordinator{Driver: d, request: request, directorySlot: directorySlot, backoff: d.newBackoff()}).run(ctx)
+}
+
+// ErrAffectsDirectory is the error of RenameFiles for a rename that it cannot execute.
+var ErrAffectsDirectory = errors.New("the rename affects a directory's entry")
+
+// RenameFiles is Mutate for a rename whose leases on this shard were not revoked.
+// If it would change the entry of a directory there, it has no effect and fails
+// with ErrAffectsDirectory. The request may then be passed to Mutate.
+func (d *Driver) RenameFiles(ctx context.Context, request *namespacepb.MutateRequest) (*namespacepb.MutateResponse, error) {
+	return (&coordinator{Driver: d, request: request, excludesDirectories: true, backoff: d.newBackoff()}).run(ctx)
+}
+
+func (c *coordinator) run(ctx context.Context) (*namespacepb.MutateResponse, error) {
 	for {
-		c.mutation = &shardpb.Mutation{Request: c.request, DirectorySlot: directorySlot}
+		c.mutation = &shardpb.Mutation{Request: c.request, DirectorySlot: c.directorySlot, ExcludesDirectories: c.excludesDirectories}
 		c.participants = c.participants[:0]
 		result, err := c.runAttempt(ctx)
 		c.finishAttempt(result)
@@ -73,7 +87,7 @@ func (c *coordinator) runAttempt(ctx context.Context) (*namespace.Result, error)
 			result = c.options.Machine.Preview(c.options.Database, command)
 		}
 		var err error
-		if result == nil || (result.Blocker == nil && len(result.MissingSteps) == 0) {
+		if result == nil || (result.Blocker == nil && len(result.MissingSteps) == 0 && !result.AffectsDirectory) {
 			if result, err = c.options.Log.Propose(ctx, command); err != nil {
 				c.isInDoubt = true
 				return nil, err
@@ -84,6 +98,8 @@ func (c *coordinator) runAttempt(ctx context.Context) (*namespace.Result, error)
 			err = c.waitOrYield(ctx, c.mutation.Transaction, result.Blocker, &c.backoff)
 		case len(result.MissingSteps) > 0:
 			err = c.prepareSteps(ctx, result.MissingSteps, result.ExpectsRefusal)
+		case result.AffectsDirectory:
+			err = ErrAffectsDirectory
 		case result.MustRestart:
 			err = errYielded
 		default:

@@ -304,6 +304,9 @@ type Mutation struct {
 	Request *namespacepb.MutateRequest `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
 	// The slot of a new directory. The default is its parent's.
 	DirectorySlot *uint32 `protobuf:"varint,2,opt,name=directory_slot,json=directorySlot,proto3,oneof" json:"directory_slot,omitempty"`
+	// A rename whose leases were not revoked. It has no effect if its source or
+	// destination is a directory's entry on this shard.
+	ExcludesDirectories bool `protobuf:"varint,7,opt,name=excludes_directories,json=excludesDirectories,proto3" json:"excludes_directories,omitempty"`
 	// The remaining fields are set if steps were prepared.
 	Transaction *Transaction    `protobuf:"bytes,3,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	Prepared    []*PreparedStep `protobuf:"bytes,4,rep,name=prepared,proto3" json:"prepared,omitempty"`
@@ -356,6 +359,13 @@ func (x *Mutation) GetDirectorySlot() uint32 {
 		return *x.DirectorySlot
 	}
 	return 0
+}
+
+func (x *Mutation) GetExcludesDirectories() bool {
+	if x != nil {
+		return x.ExcludesDirectories
+	}
+	return false
 }
 
 func (x *Mutation) GetTransaction() *Transaction {
@@ -972,10 +982,11 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\n" +
 	"Initialize\x12\x1f\n" +
 	"\vslot_bitmap\x18\x01 \x01(\fR\n" +
-	"slotBitmap\"\xd4\x02\n" +
+	"slotBitmap\"\x87\x03\n" +
 	"\bMutation\x129\n" +
 	"\arequest\x18\x01 \x01(\v2\x1f.vulcan.namespace.MutateRequestR\arequest\x12*\n" +
-	"\x0edirectory_slot\x18\x02 \x01(\rH\x00R\rdirectorySlot\x88\x01\x01\x12;\n" +
+	"\x0edirectory_slot\x18\x02 \x01(\rH\x00R\rdirectorySlot\x88\x01\x01\x121\n" +
+	"\x14excludes_directories\x18\a \x01(\bR\x13excludesDirectories\x12;\n" +
 	"\vtransaction\x18\x03 \x01(\v2\x19.vulcan.shard.TransactionR\vtransaction\x126\n" +
 	"\bprepared\x18\x04 \x03(\v2\x1a.vulcan.shard.PreparedStepR\bprepared\x120\n" +
 	"\aintents\x18\x05 \x03(\v2\x16.vulcan.shard.IntentIDR\aintents\x12'\n" +

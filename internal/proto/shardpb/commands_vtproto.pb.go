@@ -159,6 +159,7 @@ func (m *Mutation) CloneVT() *Mutation {
 	}
 	r := new(Mutation)
 	r.Request = m.Request.CloneVT()
+	r.ExcludesDirectories = m.ExcludesDirectories
 	r.Transaction = m.Transaction.CloneVT()
 	r.ExpectsRefusal = m.ExpectsRefusal
 	if rhs := m.DirectorySlot; rhs != nil {
@@ -754,6 +755,9 @@ func (this *Mutation) EqualVT(that *Mutation) bool {
 		}
 	}
 	if this.ExpectsRefusal != that.ExpectsRefusal {
+		return false
+	}
+	if this.ExcludesDirectories != that.ExcludesDirectories {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1377,6 +1381,16 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExcludesDirectories {
+		i--
+		if m.ExcludesDirectories {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.ExpectsRefusal {
 		i--
@@ -2148,6 +2162,9 @@ func (m *Mutation) SizeVT() (n int) {
 		}
 	}
 	if m.ExpectsRefusal {
+		n += 2
+	}
+	if m.ExcludesDirectories {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3128,6 +3145,26 @@ func (m *Mutation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ExpectsRefusal = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExcludesDirectories", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExcludesDirectories = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
