@@ -45,6 +45,8 @@ func newRecordCommand() *cobra.Command {
 	}
 	addRecorderFlags(command, &options, &outputPath)
 	command.Flags().DurationVar(&duration, "duration", 0, "time to record (default until SIGINT or SIGTERM)")
+	command.Flags().Uint64Var(&options.ObjectsPerPeriod, "objects", 1,
+		"objects of each class in use at a time; the same on all recorders, about a quarter of all their mounts")
 	command.Flags().StringSliceVar(&classes, "classes", nil, "classes of objects in the load (default all)")
 	return command
 }

@@ -60,7 +60,7 @@ func (s *session) startRecorder(path string) (stop func() error, err error) {
 	}
 	ctx, cancel := context.WithCancel(s.ctx)
 	command := exec.CommandContext(ctx, executable, "record", "--mounts", strings.Join(s.MountPaths, ","),
-		"--classes", strings.Join(s.options.Classes, ","), "--output", path)
+		"--classes", strings.Join(s.options.Classes, ","), "--objects", fmt.Sprint(len(s.Mounts)/4), "--output", path)
 	command.Stderr = os.Stderr
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	if err := command.Start(); err != nil {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"math"
 	"runtime"
 	"slices"
 	"strings"
@@ -39,6 +38,8 @@ type Result struct {
 	AnswerCounts  map[Class]int
 	FailureCounts map[string]int
 	ObjectCount   int
+	// ClockUncertainty is the most that an interval was widened on each side.
+	ClockUncertainty time.Duration
 	// Slowest is the operation with the longest system call.
 	Slowest    *Operation
 	Violations []Violation
@@ -52,7 +53,8 @@ type Result struct {
 //   - each acknowledged append is in its log once, and in order;
 //   - no call failed with an errno that a fault cannot explain, and no audit read failed.
 //
-// clockError bounds the difference between the clocks of any two recorders.
+// clockError bounds the difference between the clocks of any two recorders. Audits must
+// have started after all recorders ended, and have their own history files.
 func Check(operations []*Operation, clockError time.Duration) *Result {
 	result := &Result{AnswerCounts: map[Class]int{}, FailureCounts: map[string]int{}, Slowest: new(Operation)}
 	byObject := map[Object][]*Operation{}
@@ -67,12 +69,17 @@ func Check(operations []*Operation, clockError time.Duration) *Result {
 	})
 	result.ObjectCount = len(objects)
 
+	clocks := estimateClocks(operations, clockError)
+	for _, c := range clocks {
+		result.ClockUncertainty = max(result.ClockUncertainty, time.Duration(c.uncertainty))
+	}
+
 	details := make([]string, len(objects))
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for index, object := range objects {
 		group.Go(func() error {
-			details[index] = checkObject(object.Class, byObject[object], int64(clockError))
+			details[index] = checkObject(object.Class, byObject[object], clocks)
 			return nil
 		})
 	}
@@ -108,28 +115,32 @@ func (r *Result) addOperation(operation *Operation) {
 	r.Violations = append(r.Violations, Violation{operation.Object, fmt.Sprint(problem, ": ", operation)})
 }
 
-// getEnd returns the latest time at which the operation can have taken effect.
-func getEnd(operation *Operation, clockError int64) int64 {
-	if operation.isUnknown() {
-		return math.MaxInt64
-	}
-	return operation.End + clockError
-}
-
 // checkObject returns a description of the object's violation, or "".
-func checkObject(class Class, operations []*Operation, clockError int64) string {
+func checkObject(class Class, operations []*Operation, clocks []clock) string {
 	if class == ClassLog {
-		return checkLog(operations, clockError)
+		return checkLog(operations, timeline{clocks, 1})
 	}
 	model, found := models[class]
 	if !found {
 		return fmt.Sprintf("unknown class %q", class)
 	}
-	intervals := make([]porcupine.Operation, len(operations))
-	for index, operation := range operations {
-		intervals[index] = porcupine.Operation{Input: operation, Call: operation.Start, Return: getEnd(operation, clockError)}
+	makeIntervals := func(share float64) []porcupine.Operation {
+		times := timeline{clocks, share}
+		intervals := make([]porcupine.Operation, len(operations))
+		for index, operation := range operations {
+			intervals[index] = porcupine.Operation{Input: operation, Call: times.getStart(operation), Return: times.getEnd(operation)}
+		}
+		return intervals
 	}
-	switch porcupine.CheckOperationsTimeout(model, intervals, searchTimeout) {
+	// An order that fits narrower intervals also fits the full ones, and is far cheaper to find.
+	if slices.ContainsFunc(clocks, func(c clock) bool { return c.uncertainty > 0 }) {
+		for _, share := range []float64{0, 0.2, 0.5} {
+			if porcupine.CheckOperationsTimeout(model, makeIntervals(share), searchTimeout/4) == porcupine.Ok {
+				return ""
+			}
+		}
+	}
+	switch intervals := makeIntervals(1); porcupine.CheckOperationsTimeout(model, intervals, searchTimeout) {
 	case porcupine.Ok:
 		return ""
 	case porcupine.Unknown:
@@ -168,7 +179,7 @@ func describeViolation(model porcupine.Model, intervals []porcupine.Operation) s
 	return text.String()
 }
 
-func checkLog(operations []*Operation, clockError int64) string {
+func checkLog(operations []*Operation, times timeline) string {
 	appends := map[uint64]*Operation{}
 	for _, operation := range operations {
 		if operation.Kind == Append {
@@ -177,7 +188,7 @@ func checkLog(operations []*Operation, clockError int64) string {
 	}
 	for _, operation := range operations {
 		if operation.Kind == Read {
-			if problem := checkLogRead(operation, maps.Clone(appends), clockError); problem != "" {
+			if problem := checkLogRead(operation, maps.Clone(appends), times); problem != "" {
 				return fmt.Sprintf("%s\n    in %v", problem, operation)
 			}
 		}
@@ -186,21 +197,21 @@ func checkLog(operations []*Operation, clockError int64) string {
 }
 
 // checkLogRead consumes appends.
-func checkLogRead(read *Operation, appends map[uint64]*Operation, clockError int64) string {
+func checkLogRead(read *Operation, appends map[uint64]*Operation, times timeline) string {
 	var latestStart int64
 	for _, record := range read.Values {
 		operation, found := appends[record]
 		if !found {
 			return fmt.Sprintf("record %d is repeated or was never appended", record)
 		}
-		if getEnd(operation, clockError) < latestStart {
+		if times.getEnd(operation) < latestStart {
 			return fmt.Sprintf("a record follows one that was appended later: %v", operation)
 		}
-		latestStart = max(latestStart, operation.Start)
+		latestStart = max(latestStart, times.getStart(operation))
 		delete(appends, record)
 	}
 	for _, operation := range appends {
-		if getEnd(operation, clockError) < max(read.Start, latestStart) {
+		if times.getEnd(operation) < max(times.getStart(read), latestStart) {
 			return fmt.Sprintf("an acknowledged record is missing: %v", operation)
 		}
 	}
@@ -227,6 +238,9 @@ func (r *Result) WriteText(output io.Writer) {
 	fmt.Fprintf(output, "answered operations: %d on %d objects, %v\n", total, r.ObjectCount, r.AnswerCounts)
 	fmt.Fprintf(output, "failed operations: %v\n", r.FailureCounts)
 	fmt.Fprintf(output, "longest call: %v, in %v %v\n", r.Slowest.LongestCall.Round(time.Millisecond), r.Slowest.Object, r.Slowest)
+	if r.ClockUncertainty > 0 {
+		fmt.Fprintf(output, "clock uncertainty: %v\n", r.ClockUncertainty)
+	}
 	counts := map[Class]int{}
 	for _, violation := range r.Violations {
 		if counts[violation.Object.Class]++; counts[violation.Object.Class] <= maxPrintedViolationCount {

@@ -82,10 +82,28 @@ func TestCheckDecidesHistories(t *testing.T) {
 	}
 }
 
-func TestClockErrorWidensIntervals(t *testing.T) {
-	operations := []Operation{{Kind: Write, Value: 5}, {Kind: Read, Value: ValueAbsent}}
-	require.Error(t, checkSequence(ClassSaved, 4, operations...).Err())
-	require.NoError(t, checkSequence(ClassSaved, 6, operations...).Err())
+func TestCausalityNarrowsClockError(t *testing.T) {
+	// The second recorder's clock is 40 ms behind.
+	at := func(fileIndex int, kind Kind, value uint64, milliseconds int64) Operation {
+		start := (1000 + milliseconds - 40*int64(fileIndex)) * int64(time.Millisecond)
+		return Operation{fileIndex: fileIndex, Kind: kind, Value: value, Start: start, End: start + int64(time.Millisecond)}
+	}
+	operations := []Operation{at(0, Write, 5, 0), at(1, Read, 5, 2), at(1, Write, 6, 100), at(0, Read, 6, 102), at(0, Write, 7, 200)}
+	require.Error(t, checkSequence(ClassOverwritten, 0, operations...).Err())
+	result := checkSequence(ClassOverwritten, time.Second, operations...)
+	require.NoError(t, result.Err())
+	require.Equal(t, 3*time.Millisecond+driftAllowance, result.ClockUncertainty)
+
+	staleRead := at(1, Read, 6, 210)
+	require.Error(t, checkSequence(ClassOverwritten, time.Second, append(operations, staleRead)...).Err())
+}
+
+func TestAuditFollowsEverythingWhateverItsClock(t *testing.T) {
+	write := Operation{Kind: Write, Value: 5, Start: 100, End: 110}
+	audit := Operation{fileIndex: 1, IsAudit: true, Kind: Read, Value: 5, Start: 1, End: 2}
+	require.NoError(t, checkSequence(ClassSaved, 0, write, audit).Err())
+	audit.Value = ValueAbsent
+	require.Error(t, checkSequence(ClassSaved, 0, write, audit).Err())
 }
 
 func TestEmptyHistoryFails(t *testing.T) {

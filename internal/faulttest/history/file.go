@@ -86,10 +86,13 @@ func (w *Writer) Close() error {
 // Load returns the operations of all the history files.
 func Load(paths ...string) ([]*Operation, error) {
 	var all []*Operation
-	for _, path := range paths {
+	for index, path := range paths {
 		operations, err := loadFile(path)
 		if err != nil {
 			return nil, fmt.Errorf("load history %s: %w", path, err)
+		}
+		for _, operation := range operations {
+			operation.fileIndex = index
 		}
 		all = append(all, operations...)
 	}

@@ -123,6 +123,9 @@ type Operation struct {
 	Corruption string `json:"corruption,omitempty"`
 	// IsAudit marks a read after the faults have ended, which must not fail.
 	IsAudit bool `json:"audit,omitempty"`
+
+	// fileIndex identifies the history file, and so the clock, among those loaded together.
+	fileIndex int
 }
 
 func (o *Operation) isUnknown() bool {

@@ -40,6 +40,10 @@ type Options struct {
 	RunName string
 	// Classes restricts the load to these classes of objects. The default is all.
 	Classes []history.Class
+	// ObjectsPerPeriod divides the workers of all recorders among this many objects of each
+	// class. The search for a linearization is exponential in the workers of one object, and
+	// quick for those of about four mounts. The default is 1.
+	ObjectsPerPeriod uint64
 }
 
 // behavior is what workers do with one class of objects.
@@ -124,8 +128,10 @@ func (w *worker) run(class history.Class) {
 	defer w.closeRoot()
 	b := behaviors[class]
 	var prepared history.Object
+	objectCount, salt := max(w.options.ObjectsPerPeriod, 1), rand.Uint64()
 	for w.pause(rand.N(b.maxPause)) {
-		w.object = history.Object{Class: class, ID: uint64(w.history.Now() / int64(objectPeriod))}
+		period := uint64(w.history.Now() / int64(objectPeriod))
+		w.object = history.Object{Class: class, ID: period*objectCount + rand.NewPCG(salt, period).Uint64()%objectCount}
 		err := w.openRoot()
 		if err == nil && w.object != prepared {
 			if err = b.prepare(w); err == nil {

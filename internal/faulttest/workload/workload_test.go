@@ -22,13 +22,16 @@ func recordAndCheck(t *testing.T, damage func(directory string), classes ...hist
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
 	require.NoError(t, Record(ctx, options, writer))
+	require.NoError(t, writer.Close())
 
 	damage(directory)
 	recorded, err := history.Load(path)
 	require.NoError(t, err)
+	writer, err = history.NewWriter(path + ".audit")
+	require.NoError(t, err)
 	require.NoError(t, Audit(t.Context(), options, recorded, writer))
 	require.NoError(t, writer.Close())
-	recorded, err = history.Load(path)
+	recorded, err = history.Load(path, path+".audit")
 	require.NoError(t, err)
 	return history.Check(recorded, 0)
 }
