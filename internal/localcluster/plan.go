@@ -160,7 +160,7 @@ func (c *Cluster) saveNodes(nodes []Node, spec Spec) error {
 			DataDirectory:  filepath.Join("..", "data", node.Name),
 		}
 		if node.Role == RoleMount {
-			file.Mount.Path = filepath.Join("..", "mnt", node.Name)
+			file.Mount.Path, file.Mount.PeerAddress = filepath.Join("..", "mnt", node.Name), node.Address
 		}
 		if spec.Configure != nil {
 			spec.Configure(node, &file)
