@@ -169,22 +169,33 @@ func (r Reader) GetInode(number base.Inode) (*namespacepb.InodeState, error) {
 	return state, nil
 }
 
-// GetInodes implements the call of that name. A link count may be too high
-// while a transaction lowers it.
+// findListedState returns the state of an inode for a listing, or nil if it was
+// reclaimed or has an intent. The client then asks for it alone, and only that call waits.
+func (r Reader) findListedState(number base.Inode, extentLimit int) (*namespacepb.InodeState, error) {
+	inode, err := r.ReadInode(number)
+	if isReclaimed(err) || (err == nil && len(listInodeIntents(inode)) > 0) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	return makeState(inode, extentLimit), nil
+}
+
+// GetInodes implements the call of that name.
 func (r Reader) GetInodes(request *namespacepb.GetInodesRequest) (*namespacepb.GetInodesResponse, error) {
 	if err := validateCount("inodes", len(request.Inodes), namespacepb.MaxPageEntries); err != nil {
 		return nil, err
 	}
 	response := &namespacepb.GetInodesResponse{}
 	for _, number := range request.Inodes {
-		inode, err := r.ReadInode(base.Inode(number))
-		if isReclaimed(err) {
-			continue
-		}
+		state, err := r.findListedState(base.Inode(number), 0)
 		if err != nil {
 			return nil, err
 		}
-		response.States = append(response.States, makeState(inode, 0))
+		if state != nil {
+			response.States = append(response.States, state)
+		}
 	}
 	return response, nil
 }
@@ -279,13 +290,10 @@ func (r Reader) ReadDirectory(request *namespacepb.ReadDirectoryRequest) (*names
 	return response, checkIntent(blocker)
 }
 
-func (r Reader) addStates(entries []*namespacepb.DirectoryEntry) error {
+func (r Reader) addStates(entries []*namespacepb.DirectoryEntry) (err error) {
 	for _, entry := range entries {
 		if number := base.Inode(entry.Entry.Inode); r.IsLocal(number) {
-			inode, err := r.ReadInode(number)
-			if err == nil {
-				entry.State = makeState(inode, shortPageExtents)
-			} else if !isReclaimed(err) {
+			if entry.State, err = r.findListedState(number, shortPageExtents); err != nil {
 				return err
 			}
 		}

@@ -131,6 +131,16 @@ func TestStatAfterRemoteUnlinkSeesLowerLinkCount(t *testing.T) {
 	require.Zero(t, f.GetAttributes(f.file).LinkCount)
 }
 
+func TestListingOmitsStateThatTransactionIsChanging(t *testing.T) {
+	f := newFixture(t)
+	link := &namespacepb.Link{Directory: f.destination, Name: []byte("file"), Entry: &namespacepb.Entry{Inode: f.file, Type: syscall.S_IFREG}}
+	f.interruptCommit(link)
+	listing, err := f.Shards[0].NewReader().ReadDirectory(&namespacepb.ReadDirectoryRequest{Directory: f.source, WithStates: true})
+	require.NoError(t, err)
+	require.Nil(t, listing.Entries[0].State)
+	require.EqualValues(t, 1, f.GetAttributes(f.file).LinkCount)
+}
+
 func TestLastUnlinkWaitsForPendingLink(t *testing.T) {
 	f := newFixture(t)
 	commit := f.interruptCommit(&namespacepb.Link{Directory: f.destination, Name: []byte("file"), Entry: &namespacepb.Entry{Inode: f.file, Type: syscall.S_IFREG}})

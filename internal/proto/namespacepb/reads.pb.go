@@ -319,7 +319,7 @@ func (x *GetInodesRequest) GetInodes() []uint64 {
 
 type GetInodesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// In request order, omitting reclaimed inodes.
+	// In request order, omitting inodes that are reclaimed or that a transaction is changing.
 	States        []*InodeState `protobuf:"bytes,1,rep,name=states,proto3" json:"states,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -445,7 +445,8 @@ type DirectoryEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Entry *Entry                 `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"`
-	// With with_states, if the inode is on this shard. Its first page is short.
+	// With with_states, if the inode is on this shard and no transaction is changing
+	// it. Its first page is short.
 	State         *InodeState `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
