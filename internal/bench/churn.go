@@ -16,7 +16,8 @@ const (
 	churnDuration         = 30 * time.Second
 	filesPerUploader      = 4
 	maxUploadSize         = 128 * kibibyte
-	// stalledUploadSize puts a whole 4 MiB block into each half of a stalled upload.
+	// stalledUploadSize puts a whole 4 MiB block into each half of a stalled upload. One
+	// per storage node has this size, whatever the scale.
 	stalledUploadSize = 9 * mebibyte
 	maxUploadPause    = time.Second
 	replicaCount      = 3
@@ -88,7 +89,11 @@ func (c *churn) runUploader(p *phase, client *client, index int) error {
 	u := &uploader{churn: c, index: index, client: client, random: c.newRandom(fmt.Sprint("uploader", index)), saved: map[string]file{}}
 	c.uploaders[index] = u
 	if index%uploadsPerStorageNode == 0 {
-		return u.upload(p, u.newVersion(u.getPath(0), stalledUploadSize), c.duration)
+		size := int64(maxUploadSize)
+		if index/uploadsPerStorageNode < c.options.StorageNodeCount {
+			size = stalledUploadSize
+		}
+		return u.upload(p, u.newVersion(u.getPath(0), size), c.duration)
 	}
 	for deadline := time.Now().Add(c.duration); time.Now().Before(deadline) && c.ctx.Err() == nil; {
 		if err := u.changeFile(p); err != nil {

@@ -114,7 +114,7 @@ func (s *session) injectFault(name string) error {
 		pause,
 		func() error { return faults[name].inject(s) },
 		pause,
-		s.CheckLogs,
+		s.CheckNodes,
 		s.Heal,
 		s.Resume,
 		func() error { return s.StartStoppedNodes(s.ctx) },

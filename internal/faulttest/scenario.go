@@ -128,7 +128,7 @@ func Run(ctx context.Context, name string, options Options) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	err = selected.run(&session{bed, ctx, options, rand.New(rand.NewPCG(options.Seed, 0))})
-	return errors.Join(err, bed.CheckLogs(), bed.KillNodes(bed.Nodes))
+	return errors.Join(err, bed.CheckNodes(), bed.KillNodes(bed.Nodes))
 }
 
 // chooseNodes returns count random nodes.

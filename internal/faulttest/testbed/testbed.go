@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -53,9 +54,9 @@ type Testbed struct {
 	Meta, Storage, Mounts []Node
 	MountPaths            []string
 
-	logger        *slog.Logger
-	paused        []Node
-	isPartitioned bool
+	logger         *slog.Logger
+	paused, killed []Node
+	isPartitioned  bool
 }
 
 // Start creates a cluster and returns when it serves.
@@ -126,6 +127,7 @@ func (t *Testbed) StartStoppedNodes(ctx context.Context) error {
 	start := time.Now()
 	err := t.Up(ctx, t.Nodes)
 	if err == nil {
+		t.killed = nil
 		t.logger.Info("all nodes serve", "after", time.Since(start).Round(time.Millisecond))
 	}
 	return err
@@ -134,6 +136,7 @@ func (t *Testbed) StartStoppedNodes(ctx context.Context) error {
 // Kill ends nodes with SIGKILL.
 func (t *Testbed) Kill(nodes []Node) error {
 	t.logger.Info("kill", "nodes", listNames(nodes))
+	t.killed = append(t.killed, nodes...)
 	return t.KillNodes(nodes)
 }
 
@@ -224,12 +227,16 @@ func (t *Testbed) WaitUntilSucceeds(ctx context.Context, arguments ...string) er
 	return err
 }
 
-// CheckLogs returns an error if a node has logged a crash or a data race.
-func (t *Testbed) CheckLogs() error {
+// CheckNodes returns an error if a node has logged a crash or a data race, or has exited
+// without being killed.
+func (t *Testbed) CheckNodes() error {
 	return forEach(t.Nodes, func(node Node) error {
 		log, err := os.ReadFile(t.GetLogPath(node))
 		if report := localcluster.FindCrashReport(log); report != "" {
 			return fmt.Errorf("logged %s", report)
+		}
+		if pid, _ := t.GetPID(node); pid == 0 && !slices.Contains(t.killed, node) {
+			return fmt.Errorf("exited by itself; its log ends with:\n%s", log[max(0, len(log)-1000):])
 		}
 		return err
 	})
