@@ -25,16 +25,17 @@ const (
 
 // GetAttr serves fstat, stat of a directory, and a read at the end of a file.
 func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	defer fs.metrics.recordRequest(input.Opcode, time.Now())
 	ctx, n, err := fs.beginPathRequest(&input.InHeader)
 	if err != nil {
 		return fs.toStatus(err)
 	}
 	if w := n.acquireWorkingCopy(); w != nil {
 		defer w.release(ctx)
-		if err := fs.refreshWorkingCopy(ctx, w); err != nil {
+		if err := w.refresh(ctx); err != nil {
 			return fs.toStatus(err)
 		}
-	} else if err := fs.refreshInode(ctx, n.inode); err != nil {
+	} else if err := n.inode.refresh(ctx); err != nil {
 		return fs.toStatus(err)
 	}
 	n.inode.mu.Lock()
@@ -115,6 +116,7 @@ func fillAttributes(attributes *namespacepb.Attributes, out *fuse.Attr) {
 
 // StatFs reports the cluster's logical capacity.
 func (fs *fileSystem) StatFs(_ <-chan struct{}, header *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	defer fs.metrics.recordRequest(header.Opcode, time.Now())
 	ctx, _ := fs.beginRequest(header)
 	usage, err := fs.client.Control.GetUsage(ctx)
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -24,6 +25,7 @@ type directoryHandle struct {
 
 // OpenDir opens a directory.
 func (fs *fileSystem) OpenDir(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	defer fs.metrics.recordRequest(input.Opcode, time.Now())
 	ctx, n, err := fs.beginPathRequest(&input.InHeader)
 	if err != nil {
 		return fs.toStatus(err)
@@ -38,12 +40,13 @@ func (fs *fileSystem) OpenDir(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.O
 
 // ReleaseDir closes a directory.
 func (fs *fileSystem) ReleaseDir(input *fuse.ReleaseIn) {
-	fs.metrics.countRequest(input.Opcode)
+	defer fs.metrics.recordRequest(input.Opcode, time.Now())
 	fs.directoryHandles.remove(input.Fh)
 }
 
 // ReadDir returns entries from input.Offset. Offset 0 starts a fresh listing.
 func (fs *fileSystem) ReadDir(_ <-chan struct{}, input *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	defer fs.metrics.recordRequest(input.Opcode, time.Now())
 	ctx, n := fs.beginRequest(&input.InHeader)
 	h := fs.directoryHandles.get(input.Fh)
 	h.mu.Lock()

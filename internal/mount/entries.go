@@ -31,6 +31,7 @@ func (fs *fileSystem) Symlink(_ <-chan struct{}, header *fuse.InHeader, target, 
 }
 
 func (fs *fileSystem) createInode(header *fuse.InHeader, name string, create *namespacepb.Create, out *fuse.EntryOut) fuse.Status {
+	defer fs.metrics.recordRequest(header.Opcode, time.Now())
 	ctx, parent := fs.beginRequest(header)
 	create.Directory, create.Name = uint64(parent.inode.number), []byte(name)
 	caller := fs.getCaller(header)
@@ -44,6 +45,7 @@ func (fs *fileSystem) createInode(header *fuse.InHeader, name string, create *na
 
 // Readlink returns the target of a symbolic link, which never changes.
 func (fs *fileSystem) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte, fuse.Status) {
+	defer fs.metrics.recordRequest(header.Opcode, time.Now())
 	_, n := fs.beginRequest(header)
 	n.inode.mu.Lock()
 	defer n.inode.mu.Unlock()
@@ -52,6 +54,7 @@ func (fs *fileSystem) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte
 
 // Link adds a name for an inode.
 func (fs *fileSystem) Link(_ <-chan struct{}, input *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
+	defer fs.metrics.recordRequest(input.Opcode, time.Now())
 	ctx, parent := fs.beginRequest(&input.InHeader)
 	fs.finishPathWalk(threadID(input.Pid), requestVersionNode)
 	n := fs.nodes.get(nodeID(input.Oldnodeid))
@@ -91,6 +94,7 @@ func (fs *fileSystem) Rmdir(_ <-chan struct{}, header *fuse.InHeader, name strin
 }
 
 func (fs *fileSystem) removeEntry(header *fuse.InHeader, name string, isDirectory bool) fuse.Status {
+	defer fs.metrics.recordRequest(header.Opcode, time.Now())
 	ctx, parent, err := fs.beginPathRequest(header)
 	if err := cmp.Or(err, fs.expireEntry(header, position{parent, name})); err != nil {
 		return fs.toStatus(err)
@@ -106,6 +110,7 @@ func (fs *fileSystem) removeEntry(header *fuse.InHeader, name string, isDirector
 // Rename serves rename and renameat2.
 func (fs *fileSystem) Rename(_ <-chan struct{}, input *fuse.RenameIn, sourceName, destinationName string) fuse.Status {
 	header := &input.InHeader
+	defer fs.metrics.recordRequest(header.Opcode, time.Now())
 	ctx, sourceParent, err := fs.beginPathRequest(header)
 	source, destination := position{sourceParent, sourceName}, position{fs.nodes.get(nodeID(input.Newdir)), destinationName}
 	walk := fs.finishPathWalk(threadID(input.Pid), requestVersionNode)

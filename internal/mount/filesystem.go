@@ -87,11 +87,10 @@ func (fs *fileSystem) OnUnmount() {
 	}
 }
 
-// beginRequest counts a request and returns its context and node. The context
+// beginRequest returns the context and the node of a request. The context
 // is never cancelled: a signal must not abort a mutation, and the client bounds
 // the duration of every call.
 func (fs *fileSystem) beginRequest(header *fuse.InHeader) (context.Context, *node) {
-	fs.metrics.countRequest(header.Opcode)
 	return context.Background(), fs.nodes.get(nodeID(header.NodeId))
 }
 

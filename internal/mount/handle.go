@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -67,6 +68,7 @@ func (h *fileHandle) isBystander(thread threadID, lockOwner uint64) bool {
 
 // Flush arrives for every close of a descriptor, including duplicates.
 func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status {
+	defer fs.metrics.recordRequest(input.Opcode, time.Now())
 	ctx, n := fs.beginRequest(&input.InHeader)
 	h := fs.fileHandles.get(input.Fh)
 	owner := lockOwner{id: input.LockOwner}
@@ -80,12 +82,14 @@ func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status 
 
 // Fsync saves the handle's working copy.
 func (fs *fileSystem) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status {
+	defer fs.metrics.recordRequest(input.Opcode, time.Now())
 	ctx, _ := fs.beginRequest(&input.InHeader)
 	return fs.toStatus(fs.fileHandles.get(input.Fh).save(ctx))
 }
 
 // Release arrives some time after the last descriptor and mapping are gone.
 func (fs *fileSystem) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
+	defer fs.metrics.recordRequest(input.Opcode, time.Now())
 	ctx, _ := fs.beginRequest(&input.InHeader)
 	fs.releaseHandle(ctx, input.Fh)
 }

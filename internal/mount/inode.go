@@ -15,6 +15,7 @@ import (
 type inode struct {
 	number   base.Inode
 	fileType uint32
+	meta     *metaclient.Client
 
 	// mu guards the fields below, and the mutable fields of the inode's nodes
 	// and working copies.
@@ -63,7 +64,7 @@ func (fs *fileSystem) lockInode(state metaclient.State) *inode {
 	for {
 		i := fs.inodes.get(state.GetInode())
 		if i == nil {
-			i = fs.inodes.add(state.GetInode(), &inode{number: state.GetInode(), fileType: state.Attributes.GetType()})
+			i = fs.inodes.add(state.GetInode(), &inode{number: state.GetInode(), fileType: state.Attributes.GetType(), meta: fs.client.Meta})
 		}
 		i.mu.Lock()
 		if !i.isRemoved {
@@ -83,10 +84,10 @@ func (fs *fileSystem) observeState(state metaclient.State) {
 	}
 }
 
-// refreshInode reads the current state. A reclaimed inode keeps its last state
+// refresh reads the current state. A reclaimed inode keeps its last state
 // with a link count of 0, because a descriptor may still refer to it.
-func (fs *fileSystem) refreshInode(ctx context.Context, i *inode) error {
-	state, err := fs.client.Meta.GetState(ctx, i.number)
+func (i *inode) refresh(ctx context.Context) error {
+	state, err := i.meta.GetState(ctx, i.number)
 	i.mu.Lock()
 	defer i.mu.Unlock()
 	if errors.Is(err, syscall.ESTALE) {

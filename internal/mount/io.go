@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -36,7 +37,7 @@ func (fs *fileSystem) readFile(ctx context.Context, h *fileHandle, read func(dat
 	defer w.release(ctx)
 	if !w.writer.GetStatus().Used {
 		w.mu.Lock()
-		err := fs.followNewestVersion(ctx, w, true)
+		err := w.followNewestVersion(ctx, true)
 		w.mu.Unlock()
 		if err != nil {
 			return err
@@ -54,6 +55,7 @@ func (fs *fileSystem) editFile(ctx context.Context, header *fuse.InHeader, h *fi
 
 // Read serves read, read-ahead and page faults.
 func (fs *fileSystem) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
+	defer fs.metrics.recordRequest(input.Opcode, time.Now())
 	ctx, _ := fs.beginRequest(&input.InHeader)
 	reply := new(readReply)
 	err := fs.readFile(ctx, fs.fileHandles.get(input.Fh), func(source dataSource) (err error) {
@@ -86,6 +88,7 @@ func (r *readReply) Done() { r.loan.Release() }
 
 // Write serves write, and the writeback of a shared mapping.
 func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+	defer fs.metrics.recordRequest(input.Opcode, time.Now())
 	ctx, _ := fs.beginRequest(&input.InHeader)
 	h := fs.fileHandles.get(input.Fh)
 	offset := int64(input.Offset)
@@ -113,6 +116,7 @@ func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte)
 
 // Lseek serves SEEK_DATA and SEEK_HOLE.
 func (fs *fileSystem) Lseek(_ <-chan struct{}, input *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
+	defer fs.metrics.recordRequest(input.Opcode, time.Now())
 	ctx, _ := fs.beginRequest(&input.InHeader)
 	if int64(input.Offset) < 0 {
 		return fuse.Status(syscall.ENXIO)
@@ -132,6 +136,7 @@ func (fs *fileSystem) Lseek(_ <-chan struct{}, input *fuse.LseekIn, out *fuse.Ls
 // the blocks that a later write makes do not exist yet.
 func (fs *fileSystem) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fuse.Status {
 	const zeroingModes = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_ZERO_RANGE
+	defer fs.metrics.recordRequest(input.Opcode, time.Now())
 	ctx, _ := fs.beginRequest(&input.InHeader)
 	switch {
 	case input.Mode&^(zeroingModes|unix.FALLOC_FL_KEEP_SIZE) != 0:
@@ -163,6 +168,7 @@ func (fs *fileSystem) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fuse
 
 // CopyFileRange copies by sharing blocks.
 func (fs *fileSystem) CopyFileRange(_ <-chan struct{}, input *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
+	defer fs.metrics.recordRequest(input.Opcode, time.Now())
 	ctx, _ := fs.beginRequest(&input.InHeader)
 	if input.OffOut >= namespacepb.MaxFileSize {
 		return 0, fuse.Status(syscall.EFBIG)
@@ -190,7 +196,7 @@ func (fs *fileSystem) openCopySource(ctx context.Context, h *fileHandle) (source
 	n := h.node
 	if w := n.acquireWorkingCopy(); w != nil {
 		release = func() { w.release(ctx) }
-		if err := fs.refreshWorkingCopy(ctx, w); err != nil {
+		if err := w.refresh(ctx); err != nil {
 			release()
 			return nil, nil, err
 		}

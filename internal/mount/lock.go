@@ -59,6 +59,7 @@ func toLock(input *fuse.LkIn) (lockOwner, *namespacepb.Lock) {
 
 // GetLk serves F_GETLK.
 func (fs *fileSystem) GetLk(_ <-chan struct{}, input *fuse.LkIn, out *fuse.LkOut) fuse.Status {
+	defer fs.metrics.recordRequest(input.Opcode, time.Now())
 	ctx, n := fs.beginRequest(&input.InHeader)
 	_, lock := toLock(input)
 	conflict, err := fs.client.Meta.GetConflictingLock(ctx, n.inode.number, lock)
@@ -77,6 +78,7 @@ func (fs *fileSystem) GetLk(_ <-chan struct{}, input *fuse.LkIn, out *fuse.LkOut
 
 // SetLk serves F_SETLK, and flock with LOCK_NB.
 func (fs *fileSystem) SetLk(_ <-chan struct{}, input *fuse.LkIn) fuse.Status {
+	defer fs.metrics.recordRequest(input.Opcode, time.Now())
 	ctx, _ := fs.beginRequest(&input.InHeader)
 	err := fs.setLock(ctx, input, func() (context.Context, context.CancelFunc) {
 		return context.WithTimeout(ctx, releaseDelay)
@@ -89,6 +91,7 @@ func (fs *fileSystem) SetLk(_ <-chan struct{}, input *fuse.LkIn) fuse.Status {
 
 // SetLkw serves the blocking lock calls, which a signal interrupts.
 func (fs *fileSystem) SetLkw(interrupt <-chan struct{}, input *fuse.LkIn) fuse.Status {
+	defer fs.metrics.recordRequest(input.Opcode, time.Now())
 	ctx, _ := fs.beginRequest(&input.InHeader)
 	return fs.toStatus(fs.setLock(ctx, input, func() (context.Context, context.CancelFunc) {
 		return context.WithCancel(&fuse.Context{Cancel: interrupt})

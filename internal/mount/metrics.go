@@ -2,6 +2,7 @@ package mount
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -18,9 +19,9 @@ var requestNames = [...]string{
 }
 
 type metrics struct {
-	requestCounts  [len(requestNames)]prometheus.Counter
-	ioErrorCount   prometheus.Counter
-	openRetryCount prometheus.Counter
+	requestCounts, requestSeconds [len(requestNames)]prometheus.Counter
+	ioErrorCount                  prometheus.Counter
+	openRetryCount                prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer, fs *fileSystem) *metrics {
@@ -40,14 +41,19 @@ func newMetrics(registerer prometheus.Registerer, fs *fileSystem) *metrics {
 	requests := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "vulcan_mount_requests_total", Help: "FUSE requests by operation.",
 	}, []string{"operation"})
+	seconds := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "vulcan_mount_request_seconds_total", Help: "Time spent serving FUSE requests, by operation.",
+	}, []string{"operation"})
 	for opcode, name := range requestNames {
 		if name != "" {
 			m.requestCounts[opcode] = requests.WithLabelValues(name)
+			m.requestSeconds[opcode] = seconds.WithLabelValues(name)
 		}
 	}
 	return m
 }
 
-func (m *metrics) countRequest(opcode uint32) {
+func (m *metrics) recordRequest(opcode uint32, start time.Time) {
+	m.requestSeconds[opcode].Add(time.Since(start).Seconds())
 	m.requestCounts[opcode].Inc()
 }

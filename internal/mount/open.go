@@ -55,6 +55,7 @@ func (r *openRequest) getAccess() namespacepb.Access {
 
 // Open opens an existing regular file.
 func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	defer fs.metrics.recordRequest(input.Opcode, time.Now())
 	ctx, n := fs.beginRequest(&input.InHeader)
 	previous := fs.finishPathWalk(threadID(input.Pid), requestVersionNode)
 	request := &openRequest{
@@ -65,7 +66,7 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 		isRetry:       previous.request != requestVersionNode,
 	}
 	if !request.isNodeCurrent {
-		if err := fs.refreshInode(ctx, n.inode); err != nil {
+		if err := n.inode.refresh(ctx); err != nil {
 			return fs.toStatus(err)
 		}
 	}
@@ -74,6 +75,7 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 
 // Create serves O_CREAT for a name that the preceding LOOKUP found absent.
 func (fs *fileSystem) Create(_ <-chan struct{}, input *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+	defer fs.metrics.recordRequest(input.Opcode, time.Now())
 	ctx, parent := fs.beginRequest(&input.InHeader)
 	thread := threadID(input.Pid)
 	fs.finishPathWalk(thread, requestVersionNode)
@@ -167,12 +169,24 @@ func (fs *fileSystem) openNode(ctx context.Context, n *node, request *openReques
 	out.Fh = fs.lastID.Add(1)
 	fs.fileHandles.add(out.Fh, h)
 	if request.isTruncating() {
-		if err := fs.editFile(ctx, request.header, h, 0, func(w *workingCopy) error { return w.writer.Truncate(0) }); err != nil {
+		if err := fs.truncateAtOpen(ctx, request.header, h); err != nil {
 			fs.releaseHandle(ctx, out.Fh)
 			return fs.toStatus(err)
 		}
 	}
 	return fuse.OK
+}
+
+func (fs *fileSystem) truncateAtOpen(ctx context.Context, header *fuse.InHeader, h *fileHandle) error {
+	w := h.node.acquireWorkingCopy()
+	defer w.release(ctx)
+	if err := fs.editWorkingCopy(ctx, header, h.node, w, 0, func() error { return w.writer.Truncate(0) }); err != nil {
+		return err
+	}
+	w.inode.mu.Lock()
+	defer w.inode.mu.Unlock()
+	w.isOnlyTruncated = len(h.node.handles) == 1 && w.status.Size == 0 && w.pending.mode == nil
+	return nil
 }
 
 // openVersionNode gives h a reader of its node's content. The caller holds inode.mu.

@@ -74,6 +74,7 @@ func (fs *fileSystem) checkDirectoryAccess(ctx context.Context, header *fuse.InH
 
 // Access serves access(2) and chdir(2).
 func (fs *fileSystem) Access(_ <-chan struct{}, input *fuse.AccessIn) fuse.Status {
+	defer fs.metrics.recordRequest(input.Opcode, time.Now())
 	ctx, n, err := fs.beginPathRequest(&input.InHeader)
 	if err != nil {
 		return fs.toStatus(err)
@@ -83,7 +84,7 @@ func (fs *fileSystem) Access(_ <-chan struct{}, input *fuse.AccessIn) fuse.Statu
 		return fs.toStatus(fs.checkDirectoryAccess(ctx, &input.InHeader, n.inode, access))
 	}
 	if !fs.threads.get(threadID(input.Pid)).hasJustLookedUp(n) {
-		if err := fs.refreshInode(ctx, n.inode); err != nil {
+		if err := n.inode.refresh(ctx); err != nil {
 			return fs.toStatus(err)
 		}
 	}

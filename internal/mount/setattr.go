@@ -13,6 +13,7 @@ import (
 
 // SetAttr serves truncate, chmod, chown and utimens.
 func (fs *fileSystem) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	defer fs.metrics.recordRequest(input.Opcode, time.Now())
 	ctx, n, err := fs.beginPathRequest(&input.InHeader)
 	if err != nil {
 		return fs.toStatus(err)
@@ -76,7 +77,7 @@ func (fs *fileSystem) deferChanges(w *workingCopy, caller *namespacepb.Caller, c
 	defer w.mu.Unlock()
 	w.inode.mu.Lock()
 	defer w.inode.mu.Unlock()
-	if !w.status.Dirty || caller.Uid != 0 && caller.Uid != w.inode.newest.Attributes.Uid {
+	if !w.status.Dirty || w.isOnlyTruncated || caller.Uid != 0 && caller.Uid != w.inode.newest.Attributes.Uid {
 		return false
 	}
 	now := fs.client.Clock.Now()

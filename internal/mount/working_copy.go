@@ -42,6 +42,8 @@ type workingCopy struct {
 	refreshTime time.Time
 	// lockSession is the session in which the copy's handles hold locks, or 0.
 	lockSession base.SessionID
+	// isOnlyTruncated is set while the only change is the O_TRUNC of the open.
+	isOnlyTruncated bool
 	// failure is the error of a failed save, which every later save repeats (F3).
 	failure error
 }
@@ -154,9 +156,9 @@ func (w *workingCopy) getAttributes() *namespacepb.Attributes {
 	return attributes
 }
 
-// refreshWorkingCopy prepares for fstat. A working copy that was neither read
+// refresh prepares for fstat. A working copy that was neither read
 // nor written follows the newest version (F2).
-func (fs *fileSystem) refreshWorkingCopy(ctx context.Context, w *workingCopy) error {
+func (w *workingCopy) refresh(ctx context.Context) error {
 	isUsed := w.writer.GetStatus().Used
 	w.inode.mu.Lock()
 	isRecent := time.Since(w.refreshTime) < attributeTimeout
@@ -168,23 +170,23 @@ func (fs *fileSystem) refreshWorkingCopy(ctx context.Context, w *workingCopy) er
 	case !isUsed:
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		return fs.followNewestVersion(ctx, w, true)
+		return w.followNewestVersion(ctx, true)
 	case isRecent:
 		return nil
 	default:
-		return fs.refreshInode(ctx, w.inode)
+		return w.inode.refresh(ctx)
 	}
 }
 
 // followNewestVersion rebases a working copy that was neither read nor written
 // (F2). Without checksRemote it sees only the saves that the mount knows of.
 // The caller holds w.mu.
-func (fs *fileSystem) followNewestVersion(ctx context.Context, w *workingCopy, checksRemote bool) error {
+func (w *workingCopy) followNewestVersion(ctx context.Context, checksRemote bool) error {
 	if w.writer.GetStatus().Used {
 		return nil
 	}
 	if checksRemote {
-		if err := fs.refreshInode(ctx, w.inode); err != nil {
+		if err := w.inode.refresh(ctx); err != nil {
 			return err
 		}
 	}
@@ -218,7 +220,7 @@ const appendOffset = namespacepb.MaxFileSize
 func (fs *fileSystem) editWorkingCopy(ctx context.Context, header *fuse.InHeader, n *node, w *workingCopy, offset int64, edit func() error) error {
 	i := w.inode
 	w.mu.Lock()
-	if err := fs.followNewestVersion(ctx, w, !w.skipsRemoteCheck); err != nil {
+	if err := w.followNewestVersion(ctx, !w.skipsRemoteCheck); err != nil {
 		w.mu.Unlock()
 		return err
 	}
@@ -237,7 +239,7 @@ func (fs *fileSystem) editWorkingCopy(ctx context.Context, header *fuse.InHeader
 		w.preview = nil
 	}
 	editedFrom := min(offset, w.status.Size)
-	w.status, w.pending.mtime = w.writer.GetStatus(), nil
+	w.status, w.pending.mtime, w.isOnlyTruncated = w.writer.GetStatus(), nil, false
 	mode := i.newest.Attributes.Mode
 	if w.pending.mode == nil && mode != removeSetIDBits(mode) && !fs.isRoot(header) && header.Pid != 0 {
 		w.pending.mode = new(removeSetIDBits(mode) &^ syscall.S_IFMT)
@@ -257,11 +259,33 @@ func (fs *fileSystem) editWorkingCopy(ctx context.Context, header *fuse.InHeader
 	return err
 }
 
+// isTruncationSuperseded reports whether the file was saved after an open that
+// truncated it and did nothing else. That save must stand (F2): STAR opens its
+// output twice, writes through the second handle, and closes the first at exit.
+func (w *workingCopy) isTruncationSuperseded(ctx context.Context) (bool, error) {
+	i := w.inode
+	i.mu.Lock()
+	isOnlyTruncated := w.isOnlyTruncated
+	i.mu.Unlock()
+	if !isOnlyTruncated {
+		return false, nil
+	}
+	if err := i.refresh(ctx); err != nil {
+		return false, err
+	}
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	return i.newest.Version.GetNumber() > w.status.Base.ID, nil
+}
+
 // save commits the unsaved changes, if any.
 func (w *workingCopy) save(ctx context.Context) error {
 	i := w.inode
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if isSuperseded, err := w.isTruncationSuperseded(ctx); isSuperseded || err != nil {
+		return err
+	}
 	i.mu.Lock()
 	if !w.status.Dirty || w.failure != nil {
 		defer i.mu.Unlock()
@@ -278,7 +302,7 @@ func (w *workingCopy) save(ctx context.Context) error {
 	i.mu.Lock()
 	defer i.mu.Unlock()
 	previous, preview := w.status, w.preview
-	w.status, w.preview, w.pending = w.writer.GetStatus(), nil, pendingAttributes{}
+	w.status, w.preview, w.pending, w.isOnlyTruncated = w.writer.GetStatus(), nil, pendingAttributes{}, false
 	if err != nil {
 		w.failure = err
 		return err

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"strings"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -15,6 +16,7 @@ const userXattrPrefix = "user."
 
 // GetXAttr reads an extended attribute.
 func (fs *fileSystem) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name string, buffer []byte) (uint32, fuse.Status) {
+	defer fs.metrics.recordRequest(header.Opcode, time.Now())
 	ctx, n, err := fs.beginPathRequest(header)
 	if err != nil {
 		return 0, fs.toStatus(err)
@@ -31,6 +33,7 @@ func (fs *fileSystem) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name st
 
 // ListXAttr lists the names of the extended attributes.
 func (fs *fileSystem) ListXAttr(_ <-chan struct{}, header *fuse.InHeader, buffer []byte) (uint32, fuse.Status) {
+	defer fs.metrics.recordRequest(header.Opcode, time.Now())
 	ctx, n, err := fs.beginPathRequest(header)
 	if err != nil {
 		return 0, fs.toStatus(err)
@@ -68,6 +71,7 @@ func (fs *fileSystem) RemoveXAttr(_ <-chan struct{}, header *fuse.InHeader, name
 }
 
 func (fs *fileSystem) changeXattr(header *fuse.InHeader, name string, change *namespacepb.SetXattr) fuse.Status {
+	defer fs.metrics.recordRequest(header.Opcode, time.Now())
 	ctx, n, err := fs.beginPathRequest(header)
 	if err != nil {
 		return fs.toStatus(err)

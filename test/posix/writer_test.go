@@ -28,6 +28,7 @@ func TestWriters(t *testing.T) {
 		testForkedChildDoesNotPublish,
 		testChildThatWritesSavesAtExit,
 		testTruncationAloneIsSaved,
+		testTruncationAloneNeverOverwritesALaterSave,
 		testSharedMappingIsSaved,
 		testSignalsAbortNothing,
 		testAppendsInTurnLoseNothing,
@@ -143,6 +144,23 @@ func testTruncationAloneIsSaved(t *testing.T, f fixture) {
 	saveFile(t, a, "content")
 	require.NoError(t, openFile(t, a, os.O_WRONLY|os.O_TRUNC).Close())
 	require.Empty(t, loadFile(t, b))
+}
+
+// STAR does this when its output exists from an earlier run.
+func testTruncationAloneNeverOverwritesALaterSave(t *testing.T, f fixture) {
+	a, b := f.getPaths("sorted.bam")
+	for _, secondPath := range []string{a, b} {
+		saveFile(t, a, "earlier run")
+		idle, late := openFile(t, a, os.O_WRONLY|os.O_TRUNC), openFile(t, a, os.O_WRONLY|os.O_TRUNC)
+		saveFile(t, secondPath, "alignments")
+		require.NoError(t, idle.Close())
+		require.Equal(t, "alignments", loadFile(t, b))
+
+		require.NoError(t, late.Sync())
+		writeString(t, late, "whole")
+		require.NoError(t, late.Close())
+		require.Equal(t, "whole", loadFile(t, b))
+	}
 }
 
 func testSharedMappingIsSaved(t *testing.T, f fixture) {
