@@ -48,6 +48,7 @@ func (n *Node) sendHeartbeat(ctx context.Context) error {
 		Address:         n.options.Address,
 		FailureDomain:   n.options.FailureDomain,
 		Groups:          n.buildGroupReports(),
+		SettledGroupIds: n.listSettledGroups(),
 		KnownMapVersion: uint64(current.Version()),
 		WaitNanoseconds: int64(heartbeatWait),
 	})
@@ -59,6 +60,15 @@ func (n *Node) sendHeartbeat(ctx context.Context) error {
 		return err
 	}
 	return n.client.ApplyMap(response.Map)
+}
+
+func (n *Node) listSettledGroups() (ids []uint32) {
+	for _, group := range n.host.ListGroups() {
+		if group.GetStatus().IsSettled {
+			ids = append(ids, uint32(group.GetID()))
+		}
+	}
+	return ids
 }
 
 func (n *Node) buildGroupReports() []*controlpb.GroupReport {

@@ -20,7 +20,7 @@ func (l *leader) receiveMetadataHeartbeat(ctx context.Context, request *controlp
 		}
 		l.logger.Info("metadata node registered", "node", node.Id, "name", node.Name, "address", node.Address)
 	}
-	l.nodes.recordMetadata(node.Id, request.Groups, l.getElapsed())
+	l.nodes.recordMetadata(node.Id, request, l.getElapsed())
 	current, err := l.waitForView(ctx, request.WaitNanoseconds, func(current view) bool {
 		return current.clusterMap.GetVersion() > request.KnownMapVersion
 	})

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -15,7 +16,7 @@ type nodeTracker struct {
 	// mu guards the remaining fields. The reports are immutable.
 	mu       sync.Mutex
 	storage  map[uint32]received[*controlpb.StorageReport]
-	metadata map[uint32]time.Duration
+	metadata map[uint32]received[*controlpb.MetadataHeartbeatRequest]
 	groups   map[uint32]received[*controlpb.GroupReport]
 	// The sums over all sweeps reported to this leader.
 	sweptBlockCount, sweptBytes uint64
@@ -30,7 +31,7 @@ func newNodeTracker(downTimeout time.Duration) *nodeTracker {
 	return &nodeTracker{
 		downTimeout: downTimeout,
 		storage:     make(map[uint32]received[*controlpb.StorageReport]),
-		metadata:    make(map[uint32]time.Duration),
+		metadata:    make(map[uint32]received[*controlpb.MetadataHeartbeatRequest]),
 		groups:      make(map[uint32]received[*controlpb.GroupReport]),
 	}
 }
@@ -45,11 +46,11 @@ func (t *nodeTracker) recordStorage(id uint32, report *controlpb.StorageReport, 
 	t.storage[id] = received[*controlpb.StorageReport]{report, now}
 }
 
-func (t *nodeTracker) recordMetadata(id uint32, groups []*controlpb.GroupReport, now time.Duration) {
+func (t *nodeTracker) recordMetadata(id uint32, heartbeat *controlpb.MetadataHeartbeatRequest, now time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.metadata[id] = now
-	for _, report := range groups {
+	t.metadata[id] = received[*controlpb.MetadataHeartbeatRequest]{heartbeat, now}
+	for _, report := range heartbeat.Groups {
 		if report.Term >= t.groups[report.GroupId].report.GetTerm() {
 			t.groups[report.GroupId] = received[*controlpb.GroupReport]{report, now}
 		}
@@ -70,6 +71,9 @@ type health struct {
 	isMetadataUp []bool
 	// An element is nil if no leader of the group has reported recently.
 	groups []*controlpb.GroupReport
+	// hasRejoiningMember is true for a group if a running member does not vote in
+	// it yet. After a disk replacement, the member knows that before the leader.
+	hasRejoiningMember []bool
 }
 
 type storageHealth struct {
@@ -91,13 +95,17 @@ func (t *nodeTracker) getHealth(clusterMap *controlpb.ClusterMap, now time.Durat
 	}
 	for _, node := range clusterMap.GetMetadata().GetNodes() {
 		last, isKnown := t.metadata[node.Id]
-		result.isMetadataUp = append(result.isMetadataUp, isKnown && now-last <= t.downTimeout)
+		result.isMetadataUp = append(result.isMetadataUp, isKnown && now-last.at <= t.downTimeout)
 	}
 	result.groups = make([]*controlpb.GroupReport, len(clusterMap.GetMetadata().GetGroups()))
 	for id := range result.groups {
 		if last := t.groups[uint32(id)]; now-last.at <= t.downTimeout {
 			result.groups[id] = last.report
 		}
+		result.hasRejoiningMember = append(result.hasRejoiningMember, slices.ContainsFunc(clusterMap.Metadata.Groups[id].NodeIds, func(node uint32) bool {
+			last, isKnown := t.metadata[node]
+			return isKnown && now-last.at <= t.downTimeout && !slices.Contains(last.report.SettledGroupIds, uint32(id))
+		}))
 	}
 	return result
 }

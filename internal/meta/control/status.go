@@ -129,7 +129,8 @@ func (p *problemList) checkMetadata(current health) {
 	for id, report := range current.groups {
 		if report == nil {
 			leaderless = append(leaderless, fmt.Sprint(id))
-		} else if !current.isGroupSettled(id) || len(report.VoterIds) < getTargetGroupSize(layout) || slices.ContainsFunc(report.VoterIds, isRemoved) {
+		} else if !current.isGroupSettled(id) || current.hasRejoiningMember[id] ||
+			len(report.VoterIds) < getTargetGroupSize(layout) || slices.ContainsFunc(report.VoterIds, isRemoved) {
 			unsettled = append(unsettled, fmt.Sprint(id))
 		}
 	}

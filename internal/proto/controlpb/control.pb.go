@@ -907,6 +907,8 @@ type MetadataHeartbeatRequest struct {
 	Groups          []*GroupReport `protobuf:"bytes,5,rep,name=groups,proto3" json:"groups,omitempty"`
 	KnownMapVersion uint64         `protobuf:"varint,6,opt,name=known_map_version,json=knownMapVersion,proto3" json:"known_map_version,omitempty"`
 	WaitNanoseconds int64          `protobuf:"varint,7,opt,name=wait_nanoseconds,json=waitNanoseconds,proto3" json:"wait_nanoseconds,omitempty"`
+	// The groups in which the node's own replica is a verified voter.
+	SettledGroupIds []uint32 `protobuf:"varint,8,rep,packed,name=settled_group_ids,json=settledGroupIds,proto3" json:"settled_group_ids,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -988,6 +990,13 @@ func (x *MetadataHeartbeatRequest) GetWaitNanoseconds() int64 {
 		return x.WaitNanoseconds
 	}
 	return 0
+}
+
+func (x *MetadataHeartbeatRequest) GetSettledGroupIds() []uint32 {
+	if x != nil {
+		return x.SettledGroupIds
+	}
+	return nil
 }
 
 // GroupReport is a leader's view of its Raft group.
@@ -1257,7 +1266,7 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\vincarnation\x18\a \x01(\tR\vincarnation\"p\n" +
 	"\x11HeartbeatResponse\x12,\n" +
 	"\x03map\x18\x01 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\x12-\n" +
-	"\x05cycle\x18\x02 \x01(\v2\x17.vulcan.control.GCCycleR\x05cycle\"\x94\x02\n" +
+	"\x05cycle\x18\x02 \x01(\v2\x17.vulcan.control.GCCycleR\x05cycle\"\xc0\x02\n" +
 	"\x18MetadataHeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1265,7 +1274,8 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\x0efailure_domain\x18\x04 \x01(\tR\rfailureDomain\x123\n" +
 	"\x06groups\x18\x05 \x03(\v2\x1b.vulcan.control.GroupReportR\x06groups\x12*\n" +
 	"\x11known_map_version\x18\x06 \x01(\x04R\x0fknownMapVersion\x12)\n" +
-	"\x10wait_nanoseconds\x18\a \x01(\x03R\x0fwaitNanoseconds\"\xb4\x01\n" +
+	"\x10wait_nanoseconds\x18\a \x01(\x03R\x0fwaitNanoseconds\x12*\n" +
+	"\x11settled_group_ids\x18\b \x03(\rR\x0fsettledGroupIds\"\xb4\x01\n" +
 	"\vGroupReport\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +

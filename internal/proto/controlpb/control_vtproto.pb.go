@@ -293,6 +293,11 @@ func (m *MetadataHeartbeatRequest) CloneVT() *MetadataHeartbeatRequest {
 		}
 		r.Groups = tmpContainer
 	}
+	if rhs := m.SettledGroupIds; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SettledGroupIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -759,6 +764,15 @@ func (this *MetadataHeartbeatRequest) EqualVT(that *MetadataHeartbeatRequest) bo
 	}
 	if this.WaitNanoseconds != that.WaitNanoseconds {
 		return false
+	}
+	if len(this.SettledGroupIds) != len(that.SettledGroupIds) {
+		return false
+	}
+	for i, vx := range this.SettledGroupIds {
+		vy := that.SettledGroupIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1612,6 +1626,26 @@ func (m *MetadataHeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.SettledGroupIds) > 0 {
+		var pksize2 int
+		for _, num := range m.SettledGroupIds {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.SettledGroupIds {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x42
+	}
 	if m.WaitNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitNanoseconds))
 		i--
@@ -2167,6 +2201,13 @@ func (m *MetadataHeartbeatRequest) SizeVT() (n int) {
 	}
 	if m.WaitNanoseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WaitNanoseconds))
+	}
+	if len(m.SettledGroupIds) > 0 {
+		l = 0
+		for _, e := range m.SettledGroupIds {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4248,6 +4289,82 @@ func (m *MetadataHeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 8:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.SettledGroupIds = append(m.SettledGroupIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.SettledGroupIds) == 0 {
+					m.SettledGroupIds = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.SettledGroupIds = append(m.SettledGroupIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettledGroupIds", wireType)
 			}
 		default:
 			iNdEx = preIndex
