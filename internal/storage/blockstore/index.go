@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -165,6 +166,30 @@ func (index *index) copySegments() map[segmentID]segmentState {
 
 func (index *index) get(hash block.Hash) (entry, bool, error) {
 	return readEntry(index.db, hash)
+}
+
+// findAll visits the entry of each of blocks that exists. For the runs of
+// consecutive hashes that repair compares, it is far cheaper than get.
+func (index *index) findAll(blocks []Info, visit func(position int, existing entry)) error {
+	iterator, err := index.db.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	for position := range blocks {
+		key := makeBlockKey(blocks[position].Hash)
+		var fields entryFields
+		if !iterator.SeekGE(key) {
+			err = iterator.Error() // The next seek would clear it.
+		} else if bytes.Equal(iterator.Key(), key) {
+			if err = decodeVarints(iterator.Value(), fields[:]); err == nil {
+				visit(position, fields.toEntry())
+			}
+		}
+		if err != nil {
+			break
+		}
+	}
+	return errors.Join(err, iterator.Close())
 }
 
 // scan visits the entries from the hash first on, in order, while visit returns true.

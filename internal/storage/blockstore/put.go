@@ -131,18 +131,17 @@ func (store *Store) RaiseStamps(blocks []Info) ([]bool, error) {
 	stamped := make([]bool, len(blocks))
 	var records []*record
 	var positions []int
-	for position, info := range blocks {
-		existing, found, err := store.index.get(info.Hash)
-		if err != nil {
-			return nil, err
-		}
-		stamped[position] = found && !existing.corrupt
-		if found && existing.stamp < info.Stamp {
+	err := store.index.findAll(blocks, func(position int, existing entry) {
+		stamped[position] = !existing.corrupt
+		if info := blocks[position]; existing.stamp < info.Stamp {
 			records = append(records, &record{recordHeader: recordHeader{hash: info.Hash, stamp: info.Stamp}})
 			positions = append(positions, position)
 		}
+	})
+	if err == nil {
+		err = store.appendRecords(smallAppender, records...)
 	}
-	if err := store.appendRecords(smallAppender, records...); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	for recordIndex, position := range positions {
