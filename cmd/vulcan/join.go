@@ -52,7 +52,7 @@ func newJoinCommand(options *globalOptions) *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&directory, "dir", defaultConfigDirectory, "`directory` that receives the configuration")
 	flags.StringVar(&name, "name", "", "unique `name` of the node (default HOSTNAME-ROLE)")
-	flags.StringVar(&file.Address, "address", "", "`HOST:PORT` at which others reach the node (default HOSTNAME:7400, 7401 or 7402)")
+	flags.StringVar(&file.Address, "address", "", "`HOST:PORT` at which others reach the node (default HOSTNAME:7400 or 7401; any port for a client)")
 	flags.StringVar(&file.DataDirectory, "data-dir", "", "`directory` of the node's state (default /var/lib/vulcan/ROLE)")
 	flags.StringVar(&file.FailureDomain, "failure-domain", "", "`name` of the machine or rack that fails as one (default HOSTNAME)")
 	flags.StringVar(&file.MetricsAddress, "metrics-address", "", "`HOST:PORT` of the metrics listener (default 127.0.0.1:7410, 7411 or 7412)")

@@ -15,6 +15,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/vulcan-fs/vulcan/internal/activity"
 	"github.com/vulcan-fs/vulcan/internal/config"
 	"github.com/vulcan-fs/vulcan/internal/enrollment"
 	"github.com/vulcan-fs/vulcan/internal/pki"
@@ -74,6 +75,7 @@ func (p *process) serve(listener net.Listener) {
 	nodepb.Ping.Handle(p.endpoint.Server, func(context.Context, *nodepb.PingRequest) (*nodepb.PingResponse, error) {
 		return &nodepb.PingResponse{Name: p.endpoint.Identity.Name, Version: version.Release}, nil
 	})
+	activity.Serve(p.endpoint.Server)
 	go p.endpoint.Server.Serve(listener)
 }
 

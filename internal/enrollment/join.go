@@ -38,8 +38,12 @@ func applyDefaults(file config.File, role pki.Role, host string) config.File {
 	if role == pki.RoleAdmin {
 		return file
 	}
+	file.MetricsAddress = cmp.Or(file.MetricsAddress, "127.0.0.1:"+strconv.Itoa(defaults.port+metricsPortOffset))
 	if role == pki.RoleClient {
 		file.Mount.Path = cmp.Or(file.Mount.Path, defaultMountPath)
+		// A mount's only listener is the one for other mounts.
+		file.Mount.PeerAddress, file.Address = file.Address, ""
+		return file
 	}
 	file.Address = cmp.Or(file.Address, net.JoinHostPort(host, strconv.Itoa(defaults.port)))
 	// Debian resolves a machine's own name to a loopback address, so a node
@@ -47,7 +51,6 @@ func applyDefaults(file config.File, role pki.Role, host string) config.File {
 	if addressHost, port, _ := net.SplitHostPort(file.Address); net.ParseIP(addressHost) == nil {
 		file.ListenAddress = ":" + port
 	}
-	file.MetricsAddress = cmp.Or(file.MetricsAddress, "127.0.0.1:"+strconv.Itoa(defaults.port+metricsPortOffset))
 	file.DataDirectory = cmp.Or(file.DataDirectory, filepath.Join(defaultDataRoot, defaults.stem))
 	file.FailureDomain = cmp.Or(file.FailureDomain, host)
 	return file

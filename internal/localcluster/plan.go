@@ -154,13 +154,13 @@ func (c *Cluster) saveNodes(nodes []Node, spec Spec) error {
 		// Relative paths let the directory be copied to other machines.
 		file := config.File{
 			MetaAddresses:  adminFile.MetaAddresses,
-			Address:        node.Address,
 			FailureDomain:  node.Host,
 			MetricsAddress: node.MetricsAddress,
-			DataDirectory:  filepath.Join("..", "data", node.Name),
 		}
 		if node.Role == RoleMount {
 			file.Mount.Path, file.Mount.PeerAddress = filepath.Join("..", "mnt", node.Name), node.Address
+		} else {
+			file.DataDirectory, file.Address = filepath.Join("..", "data", node.Name), node.Address
 		}
 		if spec.Configure != nil {
 			spec.Configure(node, &file)

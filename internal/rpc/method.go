@@ -181,6 +181,9 @@ func registerHandler[Request, Response any](
 			return nil, nil, fserr.New(fserr.Invalid, "decode the request of %s: %v", method.name, err)
 		}
 		response, payload, err := handle(ctx, request, received.payload)
+		if observe := server.observer.Load(); observe != nil {
+			(*observe)(GetPeer(ctx), any(request).(Message), len(received.payload)+len(payload))
+		}
 		return any(response).(Message), payload, err
 	}})
 }

@@ -28,6 +28,7 @@ type Server struct {
 	endpoint   *Endpoint
 	handlers   sync.Map // MethodID to *handler
 	bulkBudget *semaphore.Weighted
+	observer   atomic.Pointer[Observer]
 	// ctx ends when the server closes.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -59,6 +60,15 @@ func (s *Server) register(h *handler) {
 	if previous, exists := s.handlers.LoadOrStore(h.id, h); exists {
 		panic(fmt.Sprintf("method id %d of %s is registered for %s", h.id, h.name, previous.(*handler).name))
 	}
+}
+
+// Observer sees each request after its handler has returned, with the payload
+// bytes of both directions. Calls are concurrent.
+type Observer func(caller pki.Principal, request Message, payloadBytes int)
+
+// SetObserver installs the server's only observer, or removes it if it is nil.
+func (s *Server) SetObserver(observer *Observer) {
+	s.observer.Store(observer)
 }
 
 // Serve accepts connections on a TCP listener until the server or the listener

@@ -12,4 +12,6 @@ var (
 	// Certify asks a metadata node for a certificate: a first one with a join
 	// token, and otherwise a renewal.
 	Certify = rpc.NewMethod[CertifyRequest, CertifyResponse](2, "node.Certify", pki.RoleAny|pki.RoleToken)
+	// SampleActivity counts the calls that a node serves during an interval.
+	SampleActivity = rpc.NewMethod[SampleActivityRequest, Activity](3, "node.SampleActivity", pki.RoleAdmin)
 )

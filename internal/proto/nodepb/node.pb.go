@@ -220,6 +220,175 @@ func (x *CertifyResponse) GetAuthority() []byte {
 	return nil
 }
 
+type SampleActivityRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most a minute.
+	DurationNanoseconds int64 `protobuf:"varint,1,opt,name=duration_nanoseconds,json=durationNanoseconds,proto3" json:"duration_nanoseconds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *SampleActivityRequest) Reset() {
+	*x = SampleActivityRequest{}
+	mi := &file_nodepb_node_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SampleActivityRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SampleActivityRequest) ProtoMessage() {}
+
+func (x *SampleActivityRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_nodepb_node_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SampleActivityRequest.ProtoReflect.Descriptor instead.
+func (*SampleActivityRequest) Descriptor() ([]byte, []int) {
+	return file_nodepb_node_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SampleActivityRequest) GetDurationNanoseconds() int64 {
+	if x != nil {
+		return x.DurationNanoseconds
+	}
+	return 0
+}
+
+// Activity lists the busiest keys of an interval, by descending call count.
+type Activity struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Keyed by the name in the caller's certificate.
+	Clients []*Counter `protobuf:"bytes,1,rep,name=clients,proto3" json:"clients,omitempty"`
+	// Keyed by inode number, 8 bytes big-endian.
+	Directories []*Counter `protobuf:"bytes,2,rep,name=directories,proto3" json:"directories,omitempty"`
+	// Keyed by hash.
+	Blocks        []*Counter `protobuf:"bytes,3,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Activity) Reset() {
+	*x = Activity{}
+	mi := &file_nodepb_node_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Activity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Activity) ProtoMessage() {}
+
+func (x *Activity) ProtoReflect() protoreflect.Message {
+	mi := &file_nodepb_node_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Activity.ProtoReflect.Descriptor instead.
+func (*Activity) Descriptor() ([]byte, []int) {
+	return file_nodepb_node_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Activity) GetClients() []*Counter {
+	if x != nil {
+		return x.Clients
+	}
+	return nil
+}
+
+func (x *Activity) GetDirectories() []*Counter {
+	if x != nil {
+		return x.Directories
+	}
+	return nil
+}
+
+func (x *Activity) GetBlocks() []*Counter {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
+type Counter struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	CallCount     uint64                 `protobuf:"varint,2,opt,name=call_count,json=callCount,proto3" json:"call_count,omitempty"`
+	PayloadBytes  uint64                 `protobuf:"varint,3,opt,name=payload_bytes,json=payloadBytes,proto3" json:"payload_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Counter) Reset() {
+	*x = Counter{}
+	mi := &file_nodepb_node_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Counter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Counter) ProtoMessage() {}
+
+func (x *Counter) ProtoReflect() protoreflect.Message {
+	mi := &file_nodepb_node_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Counter.ProtoReflect.Descriptor instead.
+func (*Counter) Descriptor() ([]byte, []int) {
+	return file_nodepb_node_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Counter) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Counter) GetCallCount() uint64 {
+	if x != nil {
+		return x.CallCount
+	}
+	return 0
+}
+
+func (x *Counter) GetPayloadBytes() uint64 {
+	if x != nil {
+		return x.PayloadBytes
+	}
+	return 0
+}
+
 var File_nodepb_node_proto protoreflect.FileDescriptor
 
 const file_nodepb_node_proto_rawDesc = "" +
@@ -235,7 +404,18 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\"Q\n" +
 	"\x0fCertifyResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x1c\n" +
-	"\tauthority\x18\x02 \x01(\fR\tauthorityB3Z1github.com/vulcan-fs/vulcan/internal/proto/nodepbb\x06proto3"
+	"\tauthority\x18\x02 \x01(\fR\tauthority\"J\n" +
+	"\x15SampleActivityRequest\x121\n" +
+	"\x14duration_nanoseconds\x18\x01 \x01(\x03R\x13durationNanoseconds\"\xa0\x01\n" +
+	"\bActivity\x12.\n" +
+	"\aclients\x18\x01 \x03(\v2\x14.vulcan.node.CounterR\aclients\x126\n" +
+	"\vdirectories\x18\x02 \x03(\v2\x14.vulcan.node.CounterR\vdirectories\x12,\n" +
+	"\x06blocks\x18\x03 \x03(\v2\x14.vulcan.node.CounterR\x06blocks\"_\n" +
+	"\aCounter\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
+	"\n" +
+	"call_count\x18\x02 \x01(\x04R\tcallCount\x12#\n" +
+	"\rpayload_bytes\x18\x03 \x01(\x04R\fpayloadBytesB3Z1github.com/vulcan-fs/vulcan/internal/proto/nodepbb\x06proto3"
 
 var (
 	file_nodepb_node_proto_rawDescOnce sync.Once
@@ -249,19 +429,25 @@ func file_nodepb_node_proto_rawDescGZIP() []byte {
 	return file_nodepb_node_proto_rawDescData
 }
 
-var file_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_nodepb_node_proto_goTypes = []any{
-	(*PingRequest)(nil),     // 0: vulcan.node.PingRequest
-	(*PingResponse)(nil),    // 1: vulcan.node.PingResponse
-	(*CertifyRequest)(nil),  // 2: vulcan.node.CertifyRequest
-	(*CertifyResponse)(nil), // 3: vulcan.node.CertifyResponse
+	(*PingRequest)(nil),           // 0: vulcan.node.PingRequest
+	(*PingResponse)(nil),          // 1: vulcan.node.PingResponse
+	(*CertifyRequest)(nil),        // 2: vulcan.node.CertifyRequest
+	(*CertifyResponse)(nil),       // 3: vulcan.node.CertifyResponse
+	(*SampleActivityRequest)(nil), // 4: vulcan.node.SampleActivityRequest
+	(*Activity)(nil),              // 5: vulcan.node.Activity
+	(*Counter)(nil),               // 6: vulcan.node.Counter
 }
 var file_nodepb_node_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	6, // 0: vulcan.node.Activity.clients:type_name -> vulcan.node.Counter
+	6, // 1: vulcan.node.Activity.directories:type_name -> vulcan.node.Counter
+	6, // 2: vulcan.node.Activity.blocks:type_name -> vulcan.node.Counter
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_nodepb_node_proto_init() }
@@ -275,7 +461,7 @@ func file_nodepb_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_nodepb_node_proto_rawDesc), len(file_nodepb_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

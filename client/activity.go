@@ -1,0 +1,78 @@
+package client
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/activity"
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/proto/nodepb"
+)
+
+// Activity lists what kept the cluster busiest during an interval, by
+// descending call rate. Calls that a client's cache answered do not count.
+type Activity struct {
+	Clients     []Load `json:"clients"`
+	Directories []Load `json:"directories"`
+	Blocks      []Load `json:"blocks"`
+	// SilentAddresses are the nodes whose calls are missing.
+	SilentAddresses []string `json:"silent_addresses"`
+}
+
+// Load is the traffic of one client, directory or block.
+type Load struct {
+	// Name is a client's name, a directory's path or a block's hash. A
+	// directory that no longer exists is named "inode N".
+	Name           string  `json:"name"`
+	CallsPerSecond float64 `json:"calls_per_second"`
+	BytesPerSecond float64 `json:"bytes_per_second"`
+}
+
+// SampleActivity watches every node for duration, at most a minute, and returns
+// the limit busiest clients, directories and blocks. It needs admin credentials.
+func (c *Client) SampleActivity(ctx context.Context, duration time.Duration, limit int) (Activity, error) {
+	sample, silentAddresses, err := activity.Collect(ctx, c.endpoint.Pool, c.listNodeAddresses(), duration, limit)
+	if err != nil {
+		return Activity{}, convertError(err)
+	}
+	convert := func(counters []*nodepb.Counter, getName func(key []byte) string) []Load {
+		loads := make([]Load, len(counters))
+		for index, counter := range counters {
+			seconds := duration.Seconds()
+			loads[index] = Load{getName(counter.Key), float64(counter.CallCount) / seconds, float64(counter.PayloadBytes) / seconds}
+		}
+		return loads
+	}
+	return Activity{
+		Clients: convert(sample.Clients, func(key []byte) string { return string(key) }),
+		Directories: convert(sample.Directories, func(key []byte) string {
+			directory := base.Inode(binary.BigEndian.Uint64(key))
+			if path, err := c.findDirectoryPath(ctx, directory); err == nil {
+				return path
+			}
+			return fmt.Sprintf("inode %d", directory)
+		}),
+		Blocks:          convert(sample.Blocks, hex.EncodeToString),
+		SilentAddresses: silentAddresses,
+	}, nil
+}
+
+func (c *Client) listNodeAddresses() []string {
+	var addresses []string
+	clusterMap := c.core.Control.Map().Record()
+	for _, node := range clusterMap.GetMetadata().GetNodes() {
+		if node.State != controlpb.NodeState_NODE_STATE_REMOVED {
+			addresses = append(addresses, node.Address)
+		}
+	}
+	for _, node := range clusterMap.StorageNodes {
+		if node.State != controlpb.NodeState_NODE_STATE_REMOVED {
+			addresses = append(addresses, node.Address)
+		}
+	}
+	return addresses
+}

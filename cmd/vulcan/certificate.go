@@ -1,0 +1,89 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vulcan-fs/vulcan/internal/config"
+	"github.com/vulcan-fs/vulcan/internal/controlclient"
+	"github.com/vulcan-fs/vulcan/internal/enrollment"
+	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
+)
+
+func init() {
+	registerCommand(groupAdmin, func(options *globalOptions) *cobra.Command {
+		return newParentCommand("certificate", "Renew and revoke certificates", newRenewCommand(options), newRevokeCommand(options))
+	})
+}
+
+func newRenewCommand(options *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:     "renew",
+		Short:   "Replace the key and certificate of the configuration",
+		Long:    "Replace the configuration's key and certificate with ones that are valid for a\nyear. Running nodes and mounts do this by themselves.",
+		Example: "  vulcan certificate renew --config ~/vulcan/admin.toml",
+		Args:    cobra.NoArgs,
+		RunE: options.withConfig(func(ctx context.Context, file *config.File) error {
+			endpoint, err := file.NewEndpoint()
+			if err != nil {
+				return err
+			}
+			defer endpoint.Close()
+			if err := enrollment.Renew(ctx, endpoint, file); err != nil {
+				return err
+			}
+			name, expiry := endpoint.Identity.Name, endpoint.Identity.GetExpiry()
+			return options.printResult(map[string]any{"name": name, "expiry": expiry}, func(w io.Writer) {
+				fmt.Fprintf(w, "The certificate of %s is valid until %s.\n", name, expiry.Format(time.DateOnly))
+			})
+		}),
+	}
+}
+
+func newRevokeCommand(options *globalOptions) *cobra.Command {
+	var isConfirmed bool
+	command := &cobra.Command{
+		Use:   "revoke NAME",
+		Short: "Refuse the certificates of a node, client, administrator or token for good",
+		Long: `Make every process refuse all certificates with the given name, on established
+connections too. This cannot be undone: the machine must join under a new name.
+Without --yes, the command only reports what it would revoke.`,
+		Example: "  vulcan certificate revoke compute17-mount --yes",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			ctx, name := command.Context(), arguments[0]
+			return options.useControlClient(func(client *controlclient.Client) error {
+				status, err := controlclient.Call(ctx, client, controlpb.GetStatus, &controlpb.GetStatusRequest{})
+				if err == nil && isConfirmed {
+					_, err = controlclient.Call(ctx, client, controlpb.RevokeName, &controlpb.RevokeNameRequest{Name: name})
+				}
+				if err != nil {
+					return err
+				}
+				isNode := slices.ContainsFunc(slices.Concat(status.MetadataNodes, status.StorageNodes),
+					func(node *controlpb.NodeStatus) bool { return node.Name == name })
+				return options.printResult(map[string]any{"name": name, "is_node": isNode, "is_revoked": isConfirmed}, func(w io.Writer) {
+					writeRevocation(w, name, isNode, isConfirmed)
+				})
+			})
+		},
+	}
+	command.Flags().BoolVar(&isConfirmed, "yes", false, "revoke instead of reporting")
+	return command
+}
+
+func writeRevocation(w io.Writer, name string, isNode, isRevoked bool) {
+	if isNode {
+		fmt.Fprintf(w, "%q is a node of the cluster: once revoked, it counts as failed until 'vulcan node remove'.\n", name)
+	}
+	if isRevoked {
+		fmt.Fprintf(w, "The certificates of %q are revoked.\n", name)
+	} else {
+		fmt.Fprintf(w, "Nothing was changed. Pass --yes to revoke the certificates of %q for good.\n", name)
+	}
+}

@@ -1,0 +1,51 @@
+# Prometheus alert rules. docs/operations.md has a runbook for each alert.
+groups:
+  - name: vulcan
+    rules:
+      - alert: VulcanNoControlLeader
+        expr: absent(vulcan_control_map_version)
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: The control group has no leader. }
+      - alert: VulcanShardWithoutLeader
+        expr: vulcan_meta_raft_leaderless_groups > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} has replicas that know no leader." }
+      - alert: VulcanMetadataNodeDown
+        expr: vulcan_control_metadata_nodes_up < vulcan_control_metadata_nodes
+        for: 5m
+        labels: { severity: critical }
+        annotations: { summary: A metadata node is down. }
+      - alert: VulcanStorageNodeDown
+        expr: vulcan_control_storage_nodes_up < vulcan_control_storage_nodes
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: A storage node is down. }
+      - alert: VulcanUnhealthy
+        expr: vulcan_control_problems > 0
+        for: 2h
+        labels: { severity: warning }
+        annotations: { summary: "vulcan status has reported a problem for two hours." }
+      - alert: VulcanSpaceLow
+        expr: vulcan_control_available_bytes / vulcan_control_capacity_bytes < 0.2
+        for: 15m
+        labels: { severity: warning }
+        annotations: { summary: "Less than 20% of the space is available. History is discarded at 15%." }
+      - alert: VulcanCorruptBlocks
+        expr: increase(vulcan_storage_corrupt_blocks_total[1h]) > 0
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} found corrupt copies." }
+      - alert: VulcanSavesFailing
+        expr: increase(vulcan_client_failed_writers_total[10m]) > 0 or increase(vulcan_mount_io_errors_total[10m]) > 0
+        labels: { severity: critical }
+        annotations: { summary: "Applications on {{ $labels.instance }} got I/O errors." }
+      - alert: VulcanGarbageCollectionStalled
+        expr: changes(max(vulcan_control_gc_horizon)[10m:1m]) == 0
+        for: 4h
+        labels: { severity: warning }
+        annotations: { summary: The GC horizon has not advanced for four hours. }
+      - alert: VulcanCertificateExpiring
+        expr: vulcan_certificate_expiry_timestamp_seconds - time() < 60 * 86400
+        labels: { severity: warning }
+        annotations: { summary: "The certificate of {{ $labels.instance }} expires within 60 days." }

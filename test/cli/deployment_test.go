@@ -1,0 +1,122 @@
+package cli
+
+import (
+	"bytes"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/config"
+	"github.com/vulcan-fs/vulcan/internal/mount"
+	"github.com/vulcan-fs/vulcan/internal/testcluster"
+)
+
+// deployment follows docs/deployment.md, with one directory per machine.
+type deployment struct {
+	t          *testing.T
+	executable string
+	directory  string
+}
+
+func (d *deployment) tryCommand(arguments ...string) (string, error) {
+	command := exec.CommandContext(d.t.Context(), d.executable, arguments...)
+	command.Dir, command.Env = d.directory, append(os.Environ(), config.EnvironmentVariable+"=admin/admin.toml")
+	var stderr bytes.Buffer
+	command.Stderr = &stderr
+	output, err := command.Output()
+	if err != nil {
+		return stderr.String(), err
+	}
+	return string(output), nil
+}
+
+func (d *deployment) runCommand(arguments ...string) string {
+	output, err := d.tryCommand(arguments...)
+	require.NoError(d.t, err, "%v: %s", arguments, output)
+	return output
+}
+
+func (d *deployment) reserveAddress() string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(d.t, err)
+	defer listener.Close()
+	return listener.Addr().String()
+}
+
+// startNode runs a node, with its state and metrics moved from the machine-wide defaults.
+func (d *deployment) startNode(role, configPath string) {
+	configPath = filepath.Join(d.directory, configPath)
+	file, err := config.Load(configPath)
+	require.NoError(d.t, err)
+	file.DataDirectory, file.MetricsAddress = "data", ""
+	require.NoError(d.t, file.Save(configPath))
+	node := exec.Command(d.executable, role, "--config", configPath)
+	var log bytes.Buffer
+	node.Stderr = &log
+	require.NoError(d.t, node.Start())
+	d.t.Cleanup(func() {
+		require.NoError(d.t, node.Process.Signal(syscall.SIGTERM))
+		require.NoError(d.t, node.Wait(), log.String())
+		require.NotContains(d.t, log.String(), "PRIVATE KEY")
+	})
+}
+
+func (d *deployment) joinMachine(role, name string) {
+	require.NoError(d.t, os.WriteFile(filepath.Join(d.directory, "token"), []byte(d.runCommand("token", role)), 0o600))
+	d.runCommand("join", "token", "--dir", name, "--name", name, "--address", d.reserveAddress(), "--metrics-address", "127.0.0.1:0")
+}
+
+// mountWithHelper runs the fstab helper as mount(8) does.
+func (d *deployment) mountWithHelper(configPath, options string) string {
+	mountPath := d.t.TempDir()
+	helper := exec.Command("../../packaging/mount.vulcan", filepath.Join(d.directory, configPath), mountPath, "-n", "-o", options)
+	helper.Env = append(os.Environ(), "PATH="+filepath.Dir(d.executable)+":"+os.Getenv("PATH"))
+	require.NoError(d.t, helper.Run())
+	d.t.Cleanup(func() { require.NoError(d.t, mount.Detach(mountPath)) })
+	return mountPath
+}
+
+func TestDeployFromNothing(t *testing.T) {
+	d := &deployment{t: t, executable: testcluster.BuildExecutable(t), directory: t.TempDir()}
+	d.runCommand("init", "--dir", "admin", d.reserveAddress(), d.reserveAddress(), d.reserveAddress())
+	for _, name := range []string{"meta0", "meta1", "meta2"} {
+		d.startNode("meta", filepath.Join("admin", name, "meta.toml"))
+	}
+	d.runCommand("node", "list")
+	for _, name := range []string{"disk-a", "disk-b", "disk-c"} {
+		d.joinMachine("storage", name)
+		d.startNode("storage", filepath.Join(name, "storage.toml"))
+	}
+	d.joinMachine("meta", "meta3")
+	d.startNode("meta", "meta3/meta.toml")
+	d.runCommand("status", "--wait", "2m")
+
+	const clientConfig = "compute1/mount.toml"
+	d.joinMachine("client", "compute1")
+	mountPath := d.mountWithHelper(clientConfig, "rw,_netdev")
+	require.NoError(t, os.WriteFile(filepath.Join(mountPath, "file"), []byte("contents"), 0o644))
+	d.joinMachine("client", "compute2")
+	require.ErrorIs(t, os.WriteFile(filepath.Join(d.mountWithHelper("compute2/mount.toml", "ro"), "other"), nil, 0o644), syscall.EROFS)
+
+	d.runCommand("certificate", "renew", "--config", clientConfig)
+	d.runCommand("certificate", "revoke", "compute1")
+	require.Equal(t, "contents", d.runCommand("cat", "/file", "--config", clientConfig))
+	for _, adminCommand := range []string{"node drain disk-a", "gc run", "top", "certificate revoke admin --yes"} {
+		output, err := d.tryCommand(append(strings.Fields(adminCommand), "--config", clientConfig)...)
+		require.Error(t, err, adminCommand)
+		require.Contains(t, output, "needs the role", adminCommand)
+	}
+
+	d.runCommand("certificate", "revoke", "compute1", "--yes")
+	d.runCommand("status", "--wait", "2m")
+	output, err := d.tryCommand("cat", "/file", "--config", clientConfig)
+	require.Error(t, err)
+	require.Contains(t, output, "revoked")
+	require.Equal(t, "contents", d.runCommand("cat", "/file"))
+}

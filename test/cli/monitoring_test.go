@@ -1,0 +1,79 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vulcan-fs/vulcan/client"
+	"github.com/vulcan-fs/vulcan/internal/testcluster"
+)
+
+func TestTopNamesTheBusiestClientDirectoryAndBlock(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{MountCount: 2})
+	directory := filepath.Join(cluster.Mounts[1], "runs", "busy")
+	require.NoError(t, os.MkdirAll(directory, 0o755))
+	ctx, stopLoad := context.WithCancel(t.Context())
+	var load errgroup.Group
+	load.Go(func() error {
+		for index := 0; ctx.Err() == nil; index++ {
+			name := fmt.Sprint(index)
+			if err := os.WriteFile(filepath.Join(directory, name), []byte(name), 0o644); err != nil {
+				return err
+			}
+			if index%4 == 0 {
+				if _, err := os.ReadFile(filepath.Join(cluster.Mounts[0], "runs", "busy", name)); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+	output := cluster.RequireCommand("top", "--json", "--limit", "1", "--duration", "3s")
+	stopLoad()
+	require.NoError(t, load.Wait())
+
+	var activity client.Activity
+	require.NoError(t, json.Unmarshal([]byte(output), &activity))
+	require.Equal(t, "mount1", activity.Clients[0].Name)
+	require.Equal(t, "/runs/busy", activity.Directories[0].Name)
+	require.Positive(t, activity.Blocks[0].BytesPerSecond)
+	require.Empty(t, activity.SilentAddresses)
+}
+
+func TestDashboardAndAlertsUseExportedMetrics(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{MountCount: 1})
+	require.NoError(t, os.WriteFile(filepath.Join(cluster.Mounts[0], "file"), []byte("contents"), 0o644))
+	cluster.RequireCommand("gc", "run")
+	metricName := regexp.MustCompile(`vulcan_[a-z_]+`)
+	isExported := make(map[string]bool)
+	for _, node := range cluster.Nodes {
+		response, err := http.Get("http://" + node.MetricsAddress + "/metrics")
+		require.NoError(t, err)
+		page, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		for _, name := range metricName.FindAll(page, -1) {
+			isExported[string(name)] = true
+		}
+	}
+
+	const directory = "../../packaging/monitoring"
+	for _, fileName := range []string{"alerts.yml", "dashboard.json"} {
+		contents, err := os.ReadFile(filepath.Join(directory, fileName))
+		require.NoError(t, err)
+		require.Regexp(t, metricName, string(contents))
+		for _, name := range metricName.FindAll(contents, -1) {
+			require.True(t, isExported[string(name)], "%s uses %s", fileName, name)
+		}
+	}
+}
