@@ -14,7 +14,7 @@ import (
 const maxListedNames = 8
 
 func (l *leader) getStatus(ctx context.Context, _ *controlpb.GetStatusRequest) (*controlpb.Status, error) {
-	l.waitForReports(ctx)
+	l.waitForReports(ctx, statusReportWait)
 	if err := l.confirmLeadership(ctx); err != nil {
 		return nil, err
 	}

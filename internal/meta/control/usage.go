@@ -15,27 +15,29 @@ const (
 	// usageInterval bounds how long a project can write past its quota.
 	usageInterval = time.Second
 	usageTimeout  = 5 * time.Second
-	// firstReportWait covers the heartbeats that follow an election.
-	firstReportWait = 2 * time.Second
+	// After an election, calls wait this long for the first heartbeats. statfs
+	// prefers a low figure to a stall.
+	usageReportWait  = 500 * time.Millisecond
+	statusReportWait = 2 * time.Second
 	// Space is low if less than this percentage is available in the cluster, or
 	// less than a third of it on one node.
 	lowSpacePercent = 15
 )
 
 func (l *leader) getUsage(ctx context.Context, _ *controlpb.GetUsageRequest) (*controlpb.Usage, error) {
-	return l.sumUsage(l.waitForReports(ctx)), ctx.Err()
+	return l.sumUsage(l.waitForReports(ctx, usageReportWait)), ctx.Err()
 }
 
-// waitForReports returns the health, once a new leader has had time to hear
-// from every node that runs.
-func (l *leader) waitForReports(ctx context.Context) health {
+// waitForReports returns the health, once every node has reported or the leader
+// has led for wait.
+func (l *leader) waitForReports(ctx context.Context, wait time.Duration) health {
 	var current health
-	waitUntil(ctx, firstReportWait, func() bool {
+	waitUntil(ctx, wait, func() bool {
 		current = l.getHealth()
 		isMissing := func(storage storageHealth) bool {
 			return isExpected(storage.node) && !storage.node.Down && storage.report == nil
 		}
-		return l.getElapsed() >= firstReportWait || !slices.ContainsFunc(current.storage, isMissing) && current.isMetadataReady()
+		return l.getElapsed() >= wait || !slices.ContainsFunc(current.storage, isMissing) && current.isMetadataReady()
 	})
 	return current
 }

@@ -1,0 +1,43 @@
+# The control plane
+
+**Problem.** 600 storage nodes and 2,540 clients must learn of map and epoch changes quickly, without loading the control
+group or losing their sessions when it fails over.
+
+**Choice.** Renewals and heartbeats are long polls to the leader, whose replies carry map deltas. The leader decides from
+memory and logs only changes. Changes are batched into versions 100 µs apart per watcher. Timers count ticks in which the
+leader confirmed its majority, so neither a pause nor an election expires anything.
+
+## Measurements
+
+`go test ./test/scale -v -timeout 30m -storage-count 600 -client-count 2540 -file-count 20000 -idle-time 12s` (5 s in the
+first run): 3 metadata and 600 storage processes, and 2,540 clients in one process, each with its own TLS connections and
+session. The 32 vCPUs were shared with other work (load average 150 to 550), so times are upper bounds. One run each, not
+alternated.
+
+| | Renewal every 1 s | Every 6 s |
+| --- | --- | --- |
+| Start all nodes | 7.5 s | 7.9 s |
+| Open all sessions at once | 7.9 s | 10.2 s |
+| Idle control leader | 0.61 cores, 200 MiB | 0.30 cores, 207 MiB |
+| Another idle metadata node | 0.05 cores, 110 MiB | 0.11 cores, 113 MiB |
+| Idle storage node | 0.005 cores, 32 MiB | 0.003 cores, 32 MiB |
+| A map version reaches every client | 0.30 s | 0.23 s |
+| `vulcan gc run` | 4.8 s | 4.9 s |
+| Everyone reconnected after SIGKILL of the control leader | 3.3 s | 3.4 s |
+| The same after SIGKILL and restart of all metadata nodes | 6.4 s | 4.2 s |
+| Sessions expired, and map versions caused, by both | 0 | 0 |
+| Add 30 nodes and rebalance 60,000 small copies | 14.8 s | 17.1 s |
+
+The failover figure includes up to 2 s in which the status call waits for the dead node's first heartbeat. `statfs` shared
+that wait and could exceed the 3 s stall budget; it now waits 0.5 s. The longer renewal has one cost: after a leader is
+paused or cut off, a client's session takes up to 6.5 s to reach the successor, which delays only the GC horizon.
+
+## Failures on the way
+
+- `vulcan status` was healthy for one tick after `node remove --force`, while groups still had the removed voter.
+- A removed metadata node that still ran was refused its heartbeat, so it never received the map that told it to hand over
+  the groups that it led. Found by reading the code after the first failure.
+- `vulcan status` right after `cluster up` failed, because the first repair pass had not been reported. It now waits up to
+  2 s for an unhealthy cluster.
+- Marks are lost with their metadata node, and the next cycle waited ten intervals for a sweep that could not succeed. The
+  leader now probes the marks of an unswept cycle.
