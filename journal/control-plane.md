@@ -41,3 +41,6 @@ paused or cut off, a client's session takes up to 6.5 s to reach the successor, 
   2 s for an unhealthy cluster.
 - Marks are lost with their metadata node, and the next cycle waited ten intervals for a sweep that could not succeed. The
   leader now probes the marks of an unswept cycle.
+- With a down timeout of 5 s, storage nodes on 87 machines with saturated links went down and up about 20 times in one
+  `hotfile` run, each time a map version for every client. The map now waits 15 s, and only the status uses 5 s. The
+  run was not repeated for this entry.

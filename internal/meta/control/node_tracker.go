@@ -8,10 +8,14 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
 )
 
+// maxUpSilence is how long a node counts as up after a heartbeat. The status
+// therefore shows a failure before the map does.
+const maxUpSilence = 5 * time.Second
+
 // nodeTracker holds the heartbeats that one leader has received. Times are
 // readings of the leader's clock.
 type nodeTracker struct {
-	downTimeout time.Duration
+	upSilence time.Duration
 
 	// mu guards the remaining fields. The reports are immutable.
 	mu       sync.Mutex
@@ -29,10 +33,10 @@ type received[Report any] struct {
 
 func newNodeTracker(downTimeout time.Duration) *nodeTracker {
 	return &nodeTracker{
-		downTimeout: downTimeout,
-		storage:     make(map[uint32]received[*controlpb.StorageReport]),
-		metadata:    make(map[uint32]received[*controlpb.MetadataHeartbeatRequest]),
-		groups:      make(map[uint32]received[*controlpb.GroupReport]),
+		upSilence: min(downTimeout, maxUpSilence),
+		storage:   make(map[uint32]received[*controlpb.StorageReport]),
+		metadata:  make(map[uint32]received[*controlpb.MetadataHeartbeatRequest]),
+		groups:    make(map[uint32]received[*controlpb.GroupReport]),
 	}
 }
 
@@ -91,20 +95,20 @@ func (t *nodeTracker) getHealth(clusterMap *controlpb.ClusterMap, now time.Durat
 	result := health{clusterMap: clusterMap, storage: make([]storageHealth, len(clusterMap.GetStorageNodes()))}
 	for index, node := range clusterMap.GetStorageNodes() {
 		last, isKnown := t.storage[node.Id]
-		result.storage[index] = storageHealth{node, last.report, now - last.at, isKnown && now-last.at <= t.downTimeout}
+		result.storage[index] = storageHealth{node, last.report, now - last.at, isKnown && now-last.at <= t.upSilence}
 	}
 	for _, node := range clusterMap.GetMetadata().GetNodes() {
 		last, isKnown := t.metadata[node.Id]
-		result.isMetadataUp = append(result.isMetadataUp, isKnown && now-last.at <= t.downTimeout)
+		result.isMetadataUp = append(result.isMetadataUp, isKnown && now-last.at <= t.upSilence)
 	}
 	result.groups = make([]*controlpb.GroupReport, len(clusterMap.GetMetadata().GetGroups()))
 	for id := range result.groups {
-		if last := t.groups[uint32(id)]; now-last.at <= t.downTimeout {
+		if last := t.groups[uint32(id)]; now-last.at <= t.upSilence {
 			result.groups[id] = last.report
 		}
 		result.hasRejoiningMember = append(result.hasRejoiningMember, slices.ContainsFunc(clusterMap.Metadata.Groups[id].NodeIds, func(node uint32) bool {
 			last, isKnown := t.metadata[node]
-			return isKnown && now-last.at <= t.downTimeout && !slices.Contains(last.report.SettledGroupIds, uint32(id))
+			return isKnown && now-last.at <= t.upSilence && !slices.Contains(last.report.SettledGroupIds, uint32(id))
 		}))
 	}
 	return result

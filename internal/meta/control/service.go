@@ -37,7 +37,9 @@ const (
 type Policy struct {
 	// SessionTimeout ends a session that is not renewed. The default is 30 s.
 	SessionTimeout time.Duration
-	// DownTimeout marks a silent node as down. The default is 5 s.
+	// DownTimeout marks a silent storage node as down in the map. The default is
+	// 15 s: clients avoid a slow node by themselves, and each change of state
+	// costs a map version and a repair pass.
 	DownTimeout time.Duration
 	// OutTimeout moves the blocks of a silent storage node to other nodes. The
 	// default is 1 min.
@@ -52,7 +54,7 @@ type Policy struct {
 func (p Policy) applyDefaults() Policy {
 	return Policy{
 		SessionTimeout: cmp.Or(p.SessionTimeout, 30*time.Second),
-		DownTimeout:    cmp.Or(p.DownTimeout, 5*time.Second),
+		DownTimeout:    cmp.Or(p.DownTimeout, 15*time.Second),
 		OutTimeout:     cmp.Or(p.OutTimeout, time.Minute),
 		GCInterval:     cmp.Or(p.GCInterval, 30*time.Second),
 		Retention:      max(cmp.Or(p.Retention, 24*time.Hour), 0),

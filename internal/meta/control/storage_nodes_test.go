@@ -73,7 +73,7 @@ func (f *mapFixture) advanceTime(duration time.Duration, silent ...uint32) {
 func TestSilentNodeGoesDownThenOutAndReturns(t *testing.T) {
 	fixture := newMapFixture(t, 6)
 	repairVersion := fixture.current.RepairVersion
-	fixture.advanceTime(10*time.Second, 1)
+	fixture.advanceTime(20*time.Second, 1)
 	require.True(t, fixture.current.StorageNodes[0].Down)
 	require.Equal(t, repairVersion, fixture.current.RepairVersion, "a down node must not move blocks")
 
@@ -108,8 +108,8 @@ func TestB3HistoryWaitsForDownNode(t *testing.T) {
 	fixture := newMapFixture(t, 6)
 	cleanVersion := fixture.current.CleanVersion
 	require.NoError(t, fixture.register(&controlpb.RegisterStorageRequest{Name: "added"}))
-	fixture.advanceTime(10*time.Second, 2)
-	fixture.advanceTime(10*time.Second, 2)
+	fixture.advanceTime(20*time.Second, 2)
+	fixture.advanceTime(20*time.Second, 2)
 	require.Equal(t, cleanVersion, fixture.current.CleanVersion)
 	fixture.advanceTime(time.Second)
 	require.Greater(t, fixture.current.CleanVersion, cleanVersion)
