@@ -3,7 +3,8 @@
 //
 // By default the heap may grow to twice its live size, so a full block cache
 // costs twice its capacity. But a collection's work depends on the memory that
-// has pointers, and buffers have none. The headroom here follows that memory.
+// has pointers, and buffers have none. Here the headroom above the live heap is
+// bounded, unless that memory exceeds the bound.
 package heapgoal
 
 import (
@@ -14,11 +15,10 @@ import (
 )
 
 const (
+	// The headroom is the live heap, limited to this range. A lower maximum
+	// slows the pipeline wave (journal/block-cache.md).
 	minHeadroomBytes = 32 << 20
-	// The headroom is scannableFactor times the memory with pointers, and at
-	// least the live heap over liveDivisor, which bounds the cost of sweeping.
-	scannableFactor = 2
-	liveDivisor     = 8
+	maxHeadroomBytes = 224 << 20
 	// minLiveBytes is the runtime's smallest heap goal at a percentage of 100.
 	minLiveBytes = 4 << 20
 )
@@ -47,6 +47,6 @@ func adjustCollector(previousPercent int) {
 
 // computePercent returns the headroom as a percentage of the live heap.
 func computePercent(liveBytes, scannableBytes uint64) int {
-	headroomBytes := max(minHeadroomBytes, scannableFactor*scannableBytes, liveBytes/liveDivisor)
-	return int(100 * headroomBytes / max(liveBytes, minLiveBytes))
+	headroomBytes := max(minHeadroomBytes, min(liveBytes, maxHeadroomBytes), scannableBytes)
+	return int(max(100*headroomBytes/max(liveBytes, minLiveBytes), 1))
 }

@@ -11,12 +11,13 @@ import (
 
 func TestHeadroomFollowsMemoryWithPointers(t *testing.T) {
 	require.Equal(t, 800, computePercent(0, 0))
-	require.Equal(t, 12, computePercent(1<<30, 1<<20))
-	require.Equal(t, 200, computePercent(1<<30, 1<<30))
+	require.Equal(t, 100, computePercent(100<<20, 1<<20))
+	require.Equal(t, 21, computePercent(1<<30, 1<<20))
+	require.Equal(t, 100, computePercent(1<<30, 1<<30))
 }
 
 func TestBuffersDoNotDoubleTheHeapGoal(t *testing.T) {
-	const bufferBytes = 256 << 20
+	const bufferBytes = 1 << 30
 	t.Setenv("GOGC", "")
 	Start()
 	buffer := make([]byte, bufferBytes)
