@@ -19,8 +19,8 @@ type faultState struct {
 	membersVersion uint64
 }
 
-// InjectFaults runs the cluster's faults and those of the caller, which must not
-// block, at random for duration. It returns when all of them have ended. Each
+// InjectFaults runs the cluster's faults and those of the caller at random for
+// duration. It returns when all of them have ended. Each
 // seed enables its own subset, because some faults hide the effects of others.
 func (c *Cluster) InjectFaults(duration time.Duration, extraFaults ...func()) {
 	w := c.world
@@ -124,14 +124,20 @@ func (c *Cluster) loseDisk() {
 		return
 	}
 	c.faults.hasIntactDisks = false
-	if w.DrawChance(0.3) {
+	files, description := vfs.NewCrashableMem(), "empty disk"
+	switch choice := w.Random.IntN(3); {
+	case choice == 0 && len(node.oldDisks) > 0:
+		files, description = world.DrawElement(w, node.oldDisks...).CrashClone(vfs.CrashCloneCfg{}), "old disk"
+	case choice == 1:
+		// The copy lacks a few entries that another node may never have had.
+		c.crashNode()
+		files, description = node.disk.cloneDurableFiles(), "slightly old disk"
+		w.Sleep(w.DrawDuration(0, 200*time.Millisecond))
+	}
+	if w.DrawChance(0.5) {
 		c.crashAllNodes()
 	}
 	c.restartNode(node)
-	files, description := vfs.NewCrashableMem(), "empty disk"
-	if w.DrawChance(0.6) {
-		files, description = world.DrawElement(w, node.oldDisks...).CrashClone(vfs.CrashCloneCfg{}), "copied disk"
-	}
 	w.Counters[description]++
 	w.Tracef("%s: %s", node.address, description)
 	node.disk = newDisk(w, files)

@@ -71,8 +71,9 @@ func (s *script) requireNoLeader() {
 // loseLastCommit leaves node 0 down with a commit that node 1 never had, and that
 // node 2 acknowledged but lost. Node 2's files are those from before.
 func (s *script) loseLastCommit() (oldFiles *vfs.MemFS) {
-	oldFiles = s.nodes[2].disk.cloneDurableFiles()
 	s.nodes[1].crash()
+	s.Sleep(3 * time.Second)
+	oldFiles = s.nodes[2].disk.cloneDurableFiles()
 	s.commit(0)
 	s.nodes[0].crash()
 	s.nodes[2].crash()
@@ -94,8 +95,8 @@ func TestN6EmptyDiskDoesNotVote(t *testing.T) {
 // has verified the copy, only the vote floor keeps node 1 from winning.
 func TestN6CopiedDiskDoesNotElectAShorterLog(t *testing.T) {
 	runScript(t, func(s *script) {
-		s.Sleep(time.Second)
-		s.nodes[2].disk = newDisk(s.World, s.loseLastCommit())
+		oldFiles := s.loseLastCommit()
+		s.nodes[2].disk = newDisk(s.World, oldFiles)
 		s.nodes[1].start()
 		s.nodes[2].start()
 		s.requireNoLeader()
@@ -104,7 +105,7 @@ func TestN6CopiedDiskDoesNotElectAShorterLog(t *testing.T) {
 		s.WaitUntil(time.Second, func() bool { return s.nodes[0].host.appendRecord == nil })
 		s.Sleep(3 * tickInterval)
 		s.nodes[0].crash()
-		s.Sleep(5 * time.Second)
+		s.requireNoLeader()
 		s.nodes[0].start()
 	})
 }

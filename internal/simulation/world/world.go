@@ -14,6 +14,9 @@ import (
 	"time"
 )
 
+// maxEventCount turns a storm of messages into a violation.
+const maxEventCount = 3_000_000
+
 // World is one simulation run. It is not safe for concurrent use, and needs no
 // lock: exactly one event or task runs at a time.
 type World struct {
@@ -92,7 +95,9 @@ func (w *World) Run(timeLimit time.Duration, main func()) error {
 	for !isDone && w.failure == nil {
 		next := heap.Pop(&w.events).(event)
 		w.now = next.time
-		w.Requiref(w.now <= timeLimit, "the run did not end within %s", timeLimit)
+		if w.now > timeLimit || w.eventCount > maxEventCount {
+			w.Requiref(false, "the run did not end within %s and %d events", timeLimit, maxEventCount)
+		}
 		w.catchPanic(next.run)
 	}
 	for _, process := range w.processes {
