@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -22,20 +23,24 @@ func (e *execution) mutate(mutation *shardpb.Mutation) error {
 	e.transaction = mutation.Transaction
 	e.plan.mutation = mutation
 
-	channel := channelID{session: e.session, channel: request.Id.GetChannel()}
-	channelKey := e.makeSessionKey(e.session).addBytes(sessionRowChannel).addNumber(uint64(channel.channel))
-	sequence := request.Id.GetSequence()
-	stored, err := e.findStoredResult(channel, channelKey, sequence)
-	if err != nil {
-		return err
+	channel, sequence := channelID{session: e.session, channel: request.Id.GetChannel()}, request.Id.GetSequence()
+	if e.isPreview() {
+		return e.previewMutation(request, channel)
+	}
+	var stored *shardpb.ChannelRecord
+	var err error
+	if last, isCached := e.machine.sequences.get(channel); !isCached || last >= sequence {
+		if stored, err = e.findStoredResult(channel, sequence); err != nil {
+			return err
+		}
 	}
 	if stored == nil {
-		if stored, err = e.executeOperation(request); err != nil || e.isPreview() {
+		if stored, err = e.executeOperation(request); err != nil {
 			return err
 		}
 		stored.Sequence = sequence
 		e.machine.sequences.set(channel, sequence)
-		if err := writeRecord(e.batch, channelKey, stored); err != nil {
+		if err := writeRecord(e.batch, e.makeChannelKey(channel), stored); err != nil {
 			return err
 		}
 	}
@@ -43,14 +48,25 @@ func (e *execution) mutate(mutation *shardpb.Mutation) error {
 	return stored.Failure.ToError()
 }
 
-// findStoredResult returns nil if the mutation is new and its session is live.
-func (e *execution) findStoredResult(channel channelID, channelKey key, sequence uint64) (*shardpb.ChannelRecord, error) {
-	if !e.isPreview() {
-		if last, found := e.machine.sequences.get(channel); found && last < sequence {
-			return nil, nil
+// previewMutation reads the stored result only if it would spare the coordinator
+// a transaction.
+func (e *execution) previewMutation(request *namespacepb.MutateRequest, channel channelID) error {
+	_, outcome := e.executeOperation(request)
+	if errors.Is(outcome, errIncomplete) {
+		if stored, err := e.findStoredResult(channel, request.Id.GetSequence()); stored != nil || err != nil {
+			return err
 		}
 	}
-	stored, err := readRecord[shardpb.ChannelRecord](e.database, channelKey)
+	return outcome
+}
+
+func (e *execution) makeChannelKey(channel channelID) key {
+	return e.makeSessionKey(channel.session).addBytes(sessionRowChannel).addNumber(uint64(channel.channel))
+}
+
+// findStoredResult returns nil if the mutation is new and its session is live.
+func (e *execution) findStoredResult(channel channelID, sequence uint64) (*shardpb.ChannelRecord, error) {
+	stored, err := readRecord[shardpb.ChannelRecord](e.database, e.makeChannelKey(channel))
 	switch {
 	case err != nil:
 		return nil, err
@@ -160,7 +176,7 @@ func (e *execution) deleteSessionRows(rows keyRange) error {
 		if err := e.batch.Delete(row, nil); err != nil || row[rowOffset] != sessionRowOwned {
 			return err
 		}
-		owned := key(slices.Concat(e.prefix, row[rowOffset+1:]))
+		owned := slices.Concat(e.prefix, row[rowOffset+1:])
 		if table(row[rowOffset+1]) == tableHold {
 			return e.deleteHold(owned)
 		}
