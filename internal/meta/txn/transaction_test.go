@@ -214,3 +214,23 @@ func TestConcurrentMovesCloseNoCycle(t *testing.T) {
 		require.Equal(t, 1, refusedCount, "seed %d", seed)
 	}
 }
+
+// The walk reads child's parent before child leaves it, and parent's after parent
+// has moved under source. It thus meets source, which never was an ancestor of child.
+func TestWalkOverChangedPointersDoesNotGiveEINVAL(t *testing.T) {
+	f := newFixture(t)
+	parent := f.MakeDirectory(root, "parent", 1)
+	child := f.MakeDirectory(parent, "child", 2)
+	commit := f.interruptCommit(namespacetest.NewRename(root, "parent", f.source, "parent"))
+	f.BeforePropose = func(_ *namespacetest.Shard, command *shardpb.Command) error {
+		if command.GetAbort() != nil {
+			f.BeforePropose = nil
+			f.NewClient().Mutate(namespacetest.NewRename(parent, "child", root, "child"))
+			require.NotNil(t, f.Shards[0].Apply(commit).Decision)
+		}
+		return nil
+	}
+	f.Mutate(namespacetest.NewRename(root, "source", child, "source"))
+	require.Nil(t, f.BeforePropose)
+	f.CheckStructure()
+}
