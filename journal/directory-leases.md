@@ -9,7 +9,7 @@ directories that other mounts have just resolved, so outwaiting a 1 s lease is n
 
 | Choice | Reason | Rejected |
 | --- | --- | --- |
-| A lease is keyed by (parent, name), or by the directory for its mode and owner | A shard can revoke before it knows whether the name is a directory, at the cost of one map lookup | Keying by the child's inode needs a read before the proposal, and the entry can change in between |
+| A lease is keyed by (parent, name), or by the directory for its mode and owner | The request names the key, and revoking an unleased key costs one map lookup | Keying by the child's inode needs a read before the proposal, and the entry can change in between |
 | One long poll per (client, shard) renews, delivers recalls and acknowledges them | A recall is one round trip, and clients need no listener | A separate recall poll would allow renewals every 0.8 s instead of 0.375 s, but is a second protocol. Not built |
 | A session's own mutation does not wait for its own lease | The commonest holder of a job's directory is the mount that renames it. Its client drops the key before it sends | Waiting adds a round trip while the kernel holds the mount's rename lock |
 | Grants and invalidations are ordered by counters over 1,024 hash stripes, at both ends | Fixed memory; a collision only refuses a grant | Tracking every read in flight by key |
@@ -20,9 +20,12 @@ The exemption has a trap. A mutation that the client gave up on can arrive later
 a lease that was granted meanwhile. After such a mutation the client therefore registers its holders
 without a session (`TestN5AbandonedMutationWaitsForItsOwnClient`).
 
-A new leader delays every rename and rmdir by one lease duration, also renames of files, because it does
-not know the type before it proposes. In a run that paused one metadata node and then killed another, the
-longest calls of six clients took 0.86 to 1.62 s.
+A new leader delays the rename, rmdir, chmod and chown of directories by one lease duration. At first it
+delayed renames of files too, because it revoked before it knew the type. It now proposes a rename that
+refuses to move a directory, and revokes only if that is refused.
+
+The tests can fail: with recalls removed from `Revoke`, all four seeds of `test/model` and
+`TestN5LeasedPathsAreNeverStale` failed within 2 s.
 
 ## Wrong guess: renewals are negligible
 

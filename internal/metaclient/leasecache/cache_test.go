@@ -120,8 +120,8 @@ func TestN5PartitionedClientExpiresBeforeMutationProceeds(t *testing.T) {
 
 func TestN5SuspendCountsAgainstLease(t *testing.T) {
 	f := newFixture(t)
-	f.suspendedTime.Store(int64(leaseDuration))
 	f.isPartitioned.Store(true)
+	f.suspendedTime.Store(int64(leaseDuration))
 	require.False(t, f.isCached())
 }
 
