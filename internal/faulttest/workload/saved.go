@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -81,19 +82,63 @@ func (w *worker) stepSavedFiles() {
 				w.saveNewFile(earlier.value, 0)
 			}
 		}
+	case choice < 128:
+		w.moveContent(file, w.linkFile)
+	case choice < 136:
+		w.moveContent(file, w.copyFile)
 	default:
 		w.readVersion(func() {})
 		w.saved.add(file)
 	}
 }
 
-func (w *worker) saveNewFile(value uint64, pause time.Duration) {
+// moveContent makes a new file from source, without writing its bytes, and deletes source.
+// The blocks then depend on a link count, or on references from another shard.
+func (w *worker) moveContent(source savedFile, duplicate func(sourcePath string, value uint64) bool) {
+	sourcePath := w.getPath(0)
 	w.object.ID = rand.Uint64()
-	var descriptor int
-	isCreated := w.record(history.Operation{Kind: history.Initialize, Value: history.ValueEmpty}, func(*history.Operation) (err error) {
+	if duplicate(sourcePath, source.value) {
+		w.saved.add(savedFile{w.object, source.value})
+		w.object = source.object
+		w.deleteFile()
+	}
+}
+
+func (w *worker) linkFile(sourcePath string, value uint64) bool {
+	return w.record(history.Operation{Kind: history.Write, Value: value}, func(*history.Operation) error {
+		return w.timeCall(func() error { return unix.Linkat(w.root, sourcePath, w.root, w.getPath(0), 0) })
+	})
+}
+
+func (w *worker) copyFile(sourcePath string, value uint64) (isSaved bool) {
+	w.recordFailure(w.withOpenFile(sourcePath, unix.O_RDONLY, func(source int) error {
+		target, isCreated := w.createFile()
+		isSaved = isCreated && w.record(history.Operation{Kind: history.Write, Value: value}, func(*history.Operation) error {
+			err := w.timeCall(func() error {
+				length, err := unix.CopyFileRange(source, nil, target, nil, getSize(value), 0)
+				if err == nil && length != getSize(value) {
+					return newCorruption("copy_file_range copied %d of %d bytes", length, getSize(value))
+				}
+				return err
+			})
+			return cmp.Or(err, w.close(target))
+		})
+		return nil
+	}))
+	return isSaved
+}
+
+func (w *worker) createFile() (descriptor int, isCreated bool) {
+	isCreated = w.record(history.Operation{Kind: history.Initialize, Value: history.ValueEmpty}, func(*history.Operation) (err error) {
 		descriptor, err = w.open(w.getPath(0), unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL)
 		return err
 	})
+	return descriptor, isCreated
+}
+
+func (w *worker) saveNewFile(value uint64, pause time.Duration) {
+	w.object.ID = rand.Uint64()
+	descriptor, isCreated := w.createFile()
 	if !isCreated || !w.saveVersion(descriptor, value, pause) || w.saved.add(savedFile{w.object, value}) <= maxSavedFileCount {
 		return
 	}
