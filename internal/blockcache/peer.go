@@ -13,6 +13,7 @@ import (
 // ServePeers answers the readers that storage nodes redirect to this cache. It
 // waits for a fetch in flight, but never starts one for a peer.
 func (c *Cache) ServePeers(server *rpc.Server) {
+	storagepb.HandleProbes(server)
 	storagepb.GetCached.Handle(server, func(ctx context.Context, request *storagepb.GetCachedRequest, _ []byte) (*storagepb.GetCachedResponse, []byte, error) {
 		whole, err := request.GetRange()
 		if err != nil {

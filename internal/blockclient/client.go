@@ -69,6 +69,7 @@ type Client struct {
 	// still serves gets.
 	puts, stamps, gets *nodeTracker
 	redirects          redirectBreaker
+	prober             *prober
 }
 
 // New returns a client. It has no background work and needs no Close.
@@ -79,6 +80,7 @@ func New(options Options) *Client {
 		options:     options,
 		metrics:     newMetrics(options.Registerer),
 		hedgeBudget: rate.NewLimiter(hedgeTokensPerSecond, hedgeTokenBurst),
+		prober:      &prober{pool: options.Pool, probes: make(map[string]probe)},
 		puts:        newNodeTracker(),
 		stamps:      newNodeTracker(),
 		gets:        newNodeTracker(),
@@ -151,13 +153,14 @@ func (c *Client) Get(ctx context.Context, part block.Range) ([]byte, error) {
 	if err := block.CheckRange(part.Offset, part.Length, part.BlockLength); err != nil {
 		return nil, err
 	}
-	var attemptCount atomic.Int32
+	var attemptCount, redirectCount atomic.Int32
 	return c.runQuorum(ctx, operation{
 		name:          "get",
 		hash:          part.Hash,
 		byteCount:     part.Length,
 		requiredCount: 1,
 		tracker:       c.gets,
+		redirectCount: &redirectCount,
 		listNodes: func(clusterMap *placement.Map) []*placement.Node {
 			holders := clusterMap.GetHolders(placement.GetGroup(part.Hash))
 			ownerCount := min(len(holders), placement.CopyCount)
@@ -166,36 +169,43 @@ func (c *Client) Get(ctx context.Context, part block.Range) ([]byte, error) {
 			return holders
 		},
 		call: func(ctx context.Context, _ base.MapVersion, node *placement.Node) ([]byte, error) {
-			return c.fetchFromNode(ctx, node, part, c.acceptsRedirect(part, attemptCount.Add(1)))
+			data, source, err := c.fetchFromNode(ctx, node, part, c.acceptsRedirect(part, attemptCount.Add(1)))
+			if source == "" {
+				return data, err
+			}
+			redirectCount.Add(1)
+			data, err = c.fetchFromCache(ctx, source, part)
+			redirectCount.Add(-1)
+			if err != nil {
+				data, _, err = c.fetchFromNode(ctx, node, part, false)
+			}
+			return data, err
 		},
 	})
 }
 
-// fetchFromNode gets part from one node, or from the source that it names, and
-// verifies it.
-func (c *Client) fetchFromNode(ctx context.Context, node *placement.Node, part block.Range, acceptsRedirect bool) ([]byte, error) {
+// fetchFromNode gets part from one node and verifies it, or returns the address
+// of the source to which the node redirects.
+func (c *Client) fetchFromNode(ctx context.Context, node *placement.Node, part block.Range, acceptsRedirect bool) (data []byte, source string, err error) {
 	request := &storagepb.GetRequest{Hash: part.Hash[:], Offset: uint32(part.Offset), Length: uint32(part.Length)}
 	if acceptsRedirect {
 		request.AcceptsRedirect, request.PeerAddress = true, c.options.PeerAddress
 	}
 	response, payload, err := storagepb.Get.Call(ctx, c.options.Pool, node.Address, request, nil)
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	c.gets.recordLoad(node.ID, int(response.Load))
 	if acceptsRedirect && response.Redirect != "" {
-		if data, err := c.fetchFromCache(ctx, response.Redirect, part); err == nil {
-			return data, nil
-		}
-		return c.fetchFromNode(ctx, node, part, false)
+		return nil, response.Redirect, nil
 	}
 	c.metrics.fetchedBytes.Add(float64(len(payload)))
-	data, err := block.VerifyPayload(part.Hash, part.BlockLength, part.Offset, part.Length, payload)
+	data, err = block.VerifyPayload(part.Hash, part.BlockLength, part.Offset, part.Length, payload)
 	if err != nil {
 		bufpool.Put(payload)
 		c.reportCorruptCopy(ctx, node, part.Hash)
 	}
-	return data, err
+	return data, "", err
 }
 
 // reportCorruptCopy asks node to verify and replace its copy. A lost report

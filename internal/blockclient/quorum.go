@@ -3,6 +3,7 @@ package blockclient
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
@@ -17,10 +18,11 @@ const (
 	// lateMargin. It is then hedged if the budget allows.
 	lateFactor = 3
 	lateMargin = 15 * time.Millisecond
-	// It is stalled, and hedged regardless of the budget, after stalledFactor
-	// times the typical latency, and no sooner than minStalledDelay.
+	// It is hedged regardless of the budget once its node fails a probe, or it
+	// is stalled: after stalledFactor times the typical latency, and no sooner
+	// than minStalledDelay.
 	stalledFactor   = 8
-	minStalledDelay = 400 * time.Millisecond
+	minStalledDelay = 4 * time.Second
 
 	// An early hedge costs one token, and one more per bytesPerHedgeToken.
 	hedgeTokensPerSecond = 20
@@ -45,6 +47,9 @@ type operation struct {
 	// isSinglePass makes the call fail as soon as it runs out of nodes.
 	isSinglePass bool
 	tracker      *nodeTracker
+	// redirectCount, if not nil, counts the attempts that are following a
+	// redirect. They watch their source themselves, so none is hedged meanwhile.
+	redirectCount *atomic.Int32
 	// listNodes returns the candidates in order of preference.
 	listNodes func(*placement.Map) []*placement.Node
 	// call makes one attempt, and may return a bufpool buffer.
@@ -55,6 +60,8 @@ type attempt struct {
 	node      *placement.Node
 	startTime time.Time
 	isLate    bool
+	// recheckTime is the earliest time at which to reconsider a hedge.
+	recheckTime time.Time
 	// isHedged is set once another node may be tried in this one's stead.
 	isHedged bool
 	// data and err are set before the attempt is sent to quorum.results.
@@ -240,10 +247,10 @@ func (q *quorum) continueAfterPass(ctx context.Context, now time.Time) error {
 
 // getHedgeTime returns when the attempt next needs attention.
 func (q *quorum) getHedgeTime(running *attempt) time.Time {
-	if running.isLate {
-		return running.startTime.Add(max(stalledFactor*q.typicalLatency, minStalledDelay))
+	if lateTime := running.startTime.Add(lateFactor*q.typicalLatency + lateMargin); lateTime.After(running.recheckTime) {
+		return lateTime
 	}
-	return running.startTime.Add(lateFactor*q.typicalLatency + lateMargin)
+	return running.recheckTime
 }
 
 func (q *quorum) hedgeLateAttempts(now time.Time) {
@@ -251,13 +258,19 @@ func (q *quorum) hedgeLateAttempts(now time.Time) {
 		if running.isHedged || now.Before(q.getHedgeTime(running)) {
 			continue
 		}
+		running.recheckTime = now.Add(recheckInterval)
+		if q.redirectCount != nil && q.redirectCount.Load() > 0 {
+			continue
+		}
+		isStalled := !q.client.prober.isResponsive(running.node.Address) ||
+			now.Sub(running.startTime) >= max(stalledFactor*q.typicalLatency, minStalledDelay)
 		// A write that no node has acknowledged yet points at the client or
 		// at general overload, which an early hedge would make worse.
-		isOutlier := q.requiredCount == 1 || len(q.succeeded) > 0
-		if isOutlier || running.isLate {
+		isOutlier := !running.isLate && (q.requiredCount == 1 || len(q.succeeded) > 0)
+		if isOutlier || isStalled {
 			q.tracker.recordFailure(running.node.ID, running.startTime, now)
 		}
-		running.isHedged = running.isLate || isOutlier && q.client.hedgeBudget.AllowN(now, 1+q.byteCount/bytesPerHedgeToken)
+		running.isHedged = isStalled || isOutlier && q.client.hedgeBudget.AllowN(now, 1+q.byteCount/bytesPerHedgeToken)
 		running.isLate = true
 		if running.isHedged {
 			q.client.metrics.hedges.WithLabelValues(q.name).Inc()

@@ -14,8 +14,9 @@ import (
 const (
 	// redirectedAttemptLimit leaves a get's last owner to serve it directly.
 	redirectedAttemptLimit = 2
-	// minSourceTimeout is the least time that a redirect's source gets.
-	minSourceTimeout = 2 * time.Second
+	// sourceTimeout bounds the wait for a source that answers probes. It may be
+	// waiting for its own source.
+	sourceTimeout = 15 * time.Second
 	// After redirectFailureLimit consecutive sources that cannot be reached, as
 	// behind a firewall, the client refuses redirects for redirectPause.
 	redirectFailureLimit = 16
@@ -53,8 +54,9 @@ func (c *Client) acceptsRedirect(part block.Range, attemptNumber int32) bool {
 
 // fetchFromCache gets a whole block from a mount or a cache node and verifies it (B2).
 func (c *Client) fetchFromCache(ctx context.Context, address string, whole block.Range) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, max(minSourceTimeout, stalledFactor*c.gets.getMedianLatency(whole.Length)))
+	ctx, cancel := context.WithTimeout(ctx, sourceTimeout)
 	defer cancel()
+	go c.prober.cancelIfUnresponsive(ctx, address, cancel)
 	request := &storagepb.GetCachedRequest{Hash: whole.Hash[:], Length: uint32(whole.Length)}
 	_, payload, err := storagepb.GetCached.Call(ctx, c.options.Pool, address, request, nil)
 	c.metrics.fetchedBytes.Add(float64(len(payload)))

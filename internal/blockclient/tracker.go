@@ -27,7 +27,10 @@ const (
 	// to the first, which alone keeps a large new block in memory.
 	firstOwnerBias = 8
 
-	initialLatency = 10 * time.Millisecond
+	// Until there are samples, a call is expected to take initialLatency, and
+	// initialGroupLatency more for each block.GroupSize bytes.
+	initialLatency      = 10 * time.Millisecond
+	initialGroupLatency = 1500 * time.Microsecond
 	// Each sample moves a median estimate by 1/medianStepDivisor of itself.
 	medianStepDivisor = 16
 	// Size classes double from block.GroupSize to block.MaxSize.
@@ -57,7 +60,7 @@ type nodeState struct {
 func newNodeTracker() *nodeTracker {
 	tracker := &nodeTracker{nodes: make(map[base.NodeID]*nodeState)}
 	for class := range tracker.medianLatencies {
-		tracker.medianLatencies[class] = initialLatency
+		tracker.medianLatencies[class] = initialLatency + initialGroupLatency<<class
 	}
 	return tracker
 }

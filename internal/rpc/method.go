@@ -93,6 +93,12 @@ func (m *BulkMethod[Request, Response]) ServedBy(servers pki.Role) *BulkMethod[R
 	return m
 }
 
+// ServedBy is like BulkMethod.ServedBy.
+func (m *Method[Request, Response]) ServedBy(servers pki.Role) *Method[Request, Response] {
+	m.servers = servers
+	return m
+}
+
 // Call is like Method.Call. It does not reference payload after it returns,
 // and the caller owns the returned bufpool buffer.
 func (m *BulkMethod[Request, Response]) Call(

@@ -17,7 +17,7 @@ import (
 
 const (
 	// serverBulkBudgetBytes limits the bulk requests in flight on all connections.
-	serverBulkBudgetBytes = 1 << 30
+	serverBulkBudgetBytes = 128 << 20
 	// maxIdleWorkers limits the goroutines that keep their grown stacks for reuse.
 	maxIdleWorkers   = 128
 	acceptRetryDelay = 100 * time.Millisecond

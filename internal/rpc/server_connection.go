@@ -24,7 +24,7 @@ const (
 	// Beyond connectionBudgetBytes of requests in flight, the server stops reading.
 	connectionBudgetBytes = 32 << 20
 	// bodyTimeout frees the budget that a stalled sender of a bulk request holds.
-	bodyTimeout = 30 * time.Second
+	bodyTimeout = 10 * time.Second
 )
 
 // serverConnection admits and runs the calls of one connection.

@@ -23,6 +23,7 @@ func (node *Node) registerHandlers() {
 	storagepb.Stamp.Handle(server, node.handleStamp)
 	storagepb.Get.Handle(server, node.handleGet)
 	storagepb.GetCached.Handle(server, node.handleGetCached)
+	storagepb.HandleProbes(server)
 	storagepb.Check.Handle(server, node.handleCheck)
 	storagepb.ReportCorrupt.Handle(server, node.handleReportCorrupt)
 	storagepb.Offer.Handle(server, bindRepairer(node, (*repair.Repairer).HandleOffer))

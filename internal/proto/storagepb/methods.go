@@ -2,6 +2,8 @@
 package storagepb
 
 import (
+	"context"
+
 	"github.com/vulcan-fs/vulcan/internal/pki"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 )
@@ -36,6 +38,9 @@ var (
 	GetCached = rpc.NewBulkMethod[GetCachedRequest, GetCachedResponse](620, "storage.GetCached", clientRoles).
 			ServedBy(clientRoles | pki.RoleStorage)
 
+	// Probe does nothing. Every server of Get or GetCached answers it.
+	Probe = rpc.NewMethod[ProbeRequest, ProbeResponse](621, "storage.Probe", readerRoles).ServedBy(clientRoles | pki.RoleStorage)
+
 	// Check returns the state of the node's copy of each block.
 	Check = rpc.NewMethod[CheckRequest, CheckResponse](503, "storage.Check", readerRoles)
 
@@ -43,6 +48,11 @@ var (
 	// verifies the copy itself and, if it is bad, replaces it from a peer.
 	ReportCorrupt = rpc.NewMethod[ReportCorruptRequest, ReportCorruptResponse](504, "storage.ReportCorrupt", readerRoles)
 )
+
+// HandleProbes makes server answer Probe.
+func HandleProbes(server *rpc.Server) {
+	Probe.Handle(server, func(context.Context, *ProbeRequest) (*ProbeResponse, error) { return &ProbeResponse{}, nil })
+}
 
 // The calls of repair.
 var (

@@ -2,7 +2,8 @@
 // block, so that the capacity to serve it grows with the demand for it.
 //
 // A reader that serves its cache becomes a source for the next two, which makes
-// a binary tree whose roots read from the node. Other readers go to storage
+// a binary tree whose roots read from the node. Only the first reader on each
+// machine joins that tree; the later ones form a tree of their own. Other readers go to storage
 // nodes that act as read-through caches, about the square root of their number
 // to each. A redirect is only a hint: readers verify every byte and come back
 // if the source fails. journal/hot-blocks.md compares the two kinds of source.
@@ -10,6 +11,7 @@ package redirect
 
 import (
 	"math"
+	"strings"
 	"sync"
 	"time"
 
@@ -29,14 +31,13 @@ const (
 	rootCount          = 2
 	cacheNodeThreshold = 8
 	fanOut             = 2
-	// A source older than sourceLifetime may have evicted the block.
+	// A source older than sourceLifetime may have evicted the block, so a newer
+	// one is preferred.
 	sourceLifetime = time.Second
 
-	maxBlockCount = 1 << 14
-	// maxSourceCount bounds the sources of one block, and maxTotalSourceCount
-	// those that are added in one window.
-	maxSourceCount      = 1 << 12
-	maxTotalSourceCount = 1 << 18
+	// A window ends early at these sizes.
+	maxBlockCount       = 1 << 13
+	maxTotalSourceCount = 1 << 16
 )
 
 // Tracker counts the recent readers of each block. The zero value is ready, and
@@ -53,9 +54,13 @@ type demand struct {
 	readerCount int
 	// cacheNodeReaderCount counts the readers that found no peer.
 	cacheNodeReaderCount int
-	// sources is oldest first. A source precedes its readers, so there is no cycle.
-	sources []source
+	// shared holds the first source of each host, and byHost all of them.
+	shared sourceQueue
+	byHost map[string]*sourceQueue
 }
+
+// sourceQueue is oldest first. A source precedes its readers, so there is no cycle.
+type sourceQueue []source
 
 type source struct {
 	address     string
@@ -74,18 +79,16 @@ func (tracker *Tracker) Route(hash block.Hash, peerAddress string, clusterMap *p
 	}
 	current := tracker.blocks[hash]
 	if current == nil {
-		current = new(demand)
+		current = &demand{byHost: make(map[string]*sourceQueue)}
 		tracker.blocks[hash] = current
 	}
-	var address string
-	if current.readerCount++; current.readerCount > rootCount {
-		address = current.takeSource(peerAddress, now)
-	}
-	switch {
-	case peerAddress != "" && len(current.sources) < maxSourceCount:
-		current.sources = append(current.sources, source{address: peerAddress, addTime: now})
+	current.readerCount++
+	if peerAddress != "" {
 		tracker.totalSourceCount++
-	case peerAddress == "" && address == "":
+		return current.routePeer(peerAddress, now)
+	}
+	address := current.takeSource(&current.shared, "", now)
+	if address == "" {
 		if current.cacheNodeReaderCount++; current.cacheNodeReaderCount > cacheNodeThreshold {
 			address = selectCacheNode(hash, current.cacheNodeReaderCount, clusterMap)
 		}
@@ -93,11 +96,30 @@ func (tracker *Tracker) Route(hash block.Hash, peerAddress string, clusterMap *p
 	return address
 }
 
+// routePeer returns the source of a reader, which then becomes one.
+func (current *demand) routePeer(peerAddress string, now time.Time) string {
+	host := peerAddress[:strings.LastIndexByte(peerAddress, ':')+1]
+	local := current.byHost[host]
+	if local == nil {
+		local = new(sourceQueue)
+		current.byHost[host] = local
+	}
+	added := source{address: peerAddress, addTime: now}
+	address := current.takeSource(local, peerAddress, now)
+	if address == "" {
+		address = current.takeSource(&current.shared, peerAddress, now)
+		current.shared = append(current.shared, added)
+	}
+	*local = append(*local, added)
+	return address
+}
+
 // takeSource returns the oldest usable source, which keeps the tree shallow.
-func (current *demand) takeSource(readerAddress string, now time.Time) string {
-	for ; len(current.sources) > 0; current.sources = current.sources[1:] {
-		oldest := &current.sources[0]
-		if oldest.readerCount < fanOut && oldest.address != readerAddress && now.Sub(oldest.addTime) < sourceLifetime {
+func (current *demand) takeSource(queue *sourceQueue, readerAddress string, now time.Time) string {
+	for ; current.readerCount > rootCount && len(*queue) > 0; *queue = (*queue)[1:] {
+		oldest := &(*queue)[0]
+		isSuperseded := len(*queue) > 1 && now.Sub(oldest.addTime) >= sourceLifetime
+		if oldest.readerCount < fanOut && oldest.address != readerAddress && !isSuperseded {
 			oldest.readerCount++
 			return oldest.address
 		}

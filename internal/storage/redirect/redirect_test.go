@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -33,7 +35,7 @@ func TestSimultaneousMountsFormAShallowTree(t *testing.T) {
 	var tracker Tracker
 	clusterMap, depths, servedCounts := newMap(t), map[string]int{"": 0}, make(map[string]int)
 	for reader := range readerCount {
-		address := fmt.Sprintf("mount-%d", reader)
+		address := fmt.Sprintf("machine-%d:7400", reader)
 		parent := tracker.Route(hash, address, clusterMap, startTime)
 		require.Contains(t, depths, parent)
 		depths[address] = depths[parent] + 1
@@ -41,6 +43,19 @@ func TestSimultaneousMountsFormAShallowTree(t *testing.T) {
 	}
 	require.Equal(t, 2, slices.Max(slices.Collect(maps.Values(servedCounts))))
 	require.Equal(t, 11, slices.Max(slices.Collect(maps.Values(depths))))
+}
+
+func TestEachMachineReceivesTheBlockOnce(t *testing.T) {
+	const machineCount = 50
+	var tracker Tracker
+	clusterMap, transferCount := newMap(t), 0
+	for reader := range readerCount {
+		host := fmt.Sprintf("machine-%d:", reader%machineCount)
+		if !strings.HasPrefix(tracker.Route(hash, host+strconv.Itoa(reader), clusterMap, startTime), host) {
+			transferCount++
+		}
+	}
+	require.Equal(t, machineCount, transferCount)
 }
 
 func TestReadersWithoutAPeerAddressSpreadOverCacheNodes(t *testing.T) {
@@ -58,7 +73,7 @@ func TestInfrequentAndRepeatedReadersAreServedDirectly(t *testing.T) {
 	var tracker Tracker
 	clusterMap := newMap(t)
 	for reader := range 20 {
-		require.Empty(t, tracker.Route(hash, fmt.Sprint(reader), clusterMap, startTime.Add(time.Duration(reader)*sourceLifetime)))
+		require.Empty(t, tracker.Route(hash, fmt.Sprint(reader), clusterMap, startTime.Add(time.Duration(reader)*window/2)))
 	}
 	for range 20 {
 		require.Empty(t, tracker.Route(hash, "same", clusterMap, startTime.Add(time.Hour)))

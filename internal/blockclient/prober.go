@@ -1,0 +1,82 @@
+package blockclient
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/proto/storagepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
+)
+
+const (
+	// probeInterval is how long the result of a probe is used.
+	probeInterval = 250 * time.Millisecond
+	probeTimeout  = 500 * time.Millisecond
+	// recheckInterval is how often a slow call asks whether its server responds.
+	recheckInterval = 50 * time.Millisecond
+	// Above maxProbedAddressCount, the prober forgets the expired results.
+	maxProbedAddressCount = 256
+)
+
+// prober tells a congested server from one that is paused or cut off, which the
+// latency of a transfer cannot: a probe does not queue behind block data. A
+// hedge helps only in the second case, and in the first it adds to the load.
+type prober struct {
+	pool *rpc.Pool
+
+	mu     sync.Mutex
+	probes map[string]probe
+}
+
+// probe is the state of one address.
+type probe struct {
+	isInFlight, hasFailed bool
+	endTime               time.Time
+}
+
+func (p probe) isExpired(now time.Time) bool {
+	return !p.isInFlight && now.Sub(p.endTime) >= probeInterval
+}
+
+// isResponsive reports, without blocking, whether the last probe of address has
+// not failed. It starts a probe unless there is a recent one.
+func (p *prober) isResponsive(address string) bool {
+	now := time.Now()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	last := p.probes[address]
+	if last.isExpired(now) {
+		if len(p.probes) >= maxProbedAddressCount {
+			maps.DeleteFunc(p.probes, func(_ string, other probe) bool { return other.isExpired(now) })
+		}
+		p.probes[address] = probe{isInFlight: true, hasFailed: last.hasFailed}
+		go p.runProbe(address)
+	}
+	return !last.hasFailed
+}
+
+func (p *prober) runProbe(address string) {
+	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+	defer cancel()
+	_, err := storagepb.Probe.Call(ctx, p.pool, address, &storagepb.ProbeRequest{})
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.probes[address] = probe{hasFailed: err != nil, endTime: time.Now()}
+}
+
+// cancelIfUnresponsive calls cancel if address stops responding before ctx ends.
+// It sends no probe for a call that ends within probeInterval.
+func (p *prober) cancelIfUnresponsive(ctx context.Context, address string, cancel func()) {
+	for delay := probeInterval; ; delay = recheckInterval {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(delay):
+			if !p.isResponsive(address) {
+				cancel()
+			}
+		}
+	}
+}
