@@ -46,6 +46,26 @@ type directoryReader struct {
 	directory base.Inode
 	afterName []byte
 	isAtEnd   bool
+	// isSearchable is the user's execute permission as of the latest page.
+	isSearchable bool
+}
+
+func (r *directoryReader) newDirEntry(node treeNode) fs.DirEntry {
+	entry := fs.FileInfoToDirEntry(newFileInfo(node.entry.name, node.state.Attributes))
+	if r.isSearchable {
+		return entry
+	}
+	return unsearchableEntry{entry, node.path}
+}
+
+// unsearchableEntry has a name and a type only, as lstat needs execute permission.
+type unsearchableEntry struct {
+	fs.DirEntry
+	path string
+}
+
+func (e unsearchableEntry) Info() (fs.FileInfo, error) {
+	return nil, wrapPathError("lstat", e.path, syscall.EACCES)
 }
 
 // readPage returns the next entries, at most limit of them if limit is positive.
@@ -60,6 +80,7 @@ func (r *directoryReader) readPage(ctx context.Context, limit int) ([]treeNode, 
 	if err != nil {
 		return nil, err
 	}
+	r.isSearchable = r.client.caller.HasAccess(page.Directory.GetAttributes(), namespacepb.AccessExecute)
 	nodes := make([]treeNode, 0, len(page.Entries))
 	for _, listed := range page.Entries {
 		entry := entryName{r.directory, string(listed.Name)}

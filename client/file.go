@@ -269,7 +269,7 @@ func (f *File) ReadDir(limit int) ([]fs.DirEntry, error) {
 			return entries, f.wrapError("readdir", err)
 		}
 		for _, node := range nodes {
-			entries = append(entries, fs.FileInfoToDirEntry(newFileInfo(node.entry.name, node.state.Attributes)))
+			entries = append(entries, f.directory.newDirEntry(node))
 		}
 	}
 	if limit > 0 && len(entries) == 0 {

@@ -47,7 +47,8 @@ type Revision struct {
 
 // History returns the retained revisions of path, oldest first and the current
 // one last. The path and its ancestors may have been deleted. A version that a
-// later one merely extended is not listed.
+// later one merely extended is not listed, and only root and a file's owner see
+// its overwritten versions.
 func (c *Client) History(ctx context.Context, path string) ([]Revision, error) {
 	revisions, err := c.listRevisions(ctx, path)
 	return revisions, wrapPathError("history", path, err)
@@ -114,7 +115,7 @@ func (c *Client) listDeletedRevisions(ctx context.Context, node treeNode) ([]Rev
 func (c *Client) addOverwrittenRevisions(ctx context.Context, lastRevisions []Revision) ([]Revision, error) {
 	var revisions []Revision
 	for _, last := range lastRevisions {
-		if isRegularFile(last.node.state) {
+		if isRegularFile(last.node.state) && c.isOwnerOrRoot(last.node.state) {
 			versions, err := c.meta.ListVersions(ctx, last.node.state.GetInode())
 			if err != nil && !errors.Is(err, syscall.ESTALE) {
 				return nil, err
@@ -126,6 +127,12 @@ func (c *Client) addOverwrittenRevisions(ctx context.Context, lastRevisions []Re
 		revisions = append(revisions, last)
 	}
 	return revisions, nil
+}
+
+// isOwnerOrRoot guards the contents that a file had under another path or mode
+// than its present ones, whose permissions are not recorded.
+func (c *Client) isOwnerOrRoot(state metaclient.State) bool {
+	return c.caller.Uid == 0 || c.caller.Uid == state.Attributes.Uid
 }
 
 func newOverwrittenRevision(node treeNode, version *namespacepb.RetainedVersion) Revision {
@@ -166,14 +173,21 @@ func (c *Client) forEachDeletedEntry(ctx context.Context, entry entryName, visit
 	}
 }
 
-// loadDeletedNode gives node the state of a deleted inode, unless its retention has ended.
+// loadDeletedNode gives node the state of a deleted inode, unless its retention
+// has ended or the user may not see it.
 func (c *Client) loadDeletedNode(ctx context.Context, node treeNode, deleted *namespacepb.DeletedEntry) (_ treeNode, isRetained bool, err error) {
 	node.isDeleted = true
 	node.state, err = c.meta.GetState(ctx, base.Inode(deleted.Entry.GetInode()))
 	if errors.Is(err, syscall.ESTALE) {
 		return treeNode{}, false, nil
 	}
-	return node, err == nil, err
+	if err != nil {
+		return treeNode{}, false, err
+	}
+	// Through another hard link, the file may have been changed in a private directory.
+	attributes := node.state.Attributes
+	mayHaveChanged := isRegularFile(node.state) && (attributes.LinkCount > 0 || attributes.MtimeNs > deleted.DeletedNs)
+	return node, !mayHaveChanged || c.isOwnerOrRoot(node.state), nil
 }
 
 // lookupEntryOrDeleted falls back to the inode that was deleted last.

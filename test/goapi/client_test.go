@@ -165,6 +165,12 @@ func TestPermissionsAreChecked(t *testing.T) {
 	require.ErrorIs(t, other.Truncate(ctx, f.getPath("public"), 0), fs.ErrPermission)
 	require.ErrorIs(t, other.Chmod(ctx, f.getPath("public"), 0o666), fs.ErrPermission)
 	require.ErrorIs(t, getError(other.ReadDir(ctx, f.getPath("private"))), fs.ErrPermission)
+
+	require.NoError(t, owner.Chmod(ctx, f.getPath("private"), 0o744))
+	entries, err := other.ReadDir(ctx, f.getPath("private"))
+	require.NoError(t, err)
+	require.Equal(t, "inner", entries[0].Name())
+	require.ErrorIs(t, getError(entries[0].Info()), fs.ErrPermission)
 }
 
 func TestAttributesAndXattrs(t *testing.T) {

@@ -131,6 +131,26 @@ func TestPrivateTreeIsUnreadableThroughHistoryRestoreAndClone(t *testing.T) {
 	f.requireText("private/secret", "second")
 }
 
+func TestContentsFromPrivateTreeStayPrivateUnderPublicName(t *testing.T) {
+	f := newFixture(t)
+	ctx, owner, other := t.Context(), f.WithUser(alice), f.WithUser(bob)
+	private, public := f.getPath("private/file"), f.getPath("public")
+	require.NoError(t, errors.Join(
+		owner.Mkdir(ctx, f.getPath("private"), 0o700),
+		owner.WriteFile(ctx, private, []byte("secret draft"), 0o644),
+		owner.WriteFile(ctx, private, []byte("published"), 0o644),
+		owner.Link(ctx, private, public),
+	))
+	options := client.RestoreOptions{Destination: f.getPath("restored")}
+	require.ErrorIs(t, getError(other.Restore(ctx, public, options)), client.ErrNoRevision)
+
+	require.NoError(t, errors.Join(owner.Remove(ctx, public), owner.WriteFile(ctx, private, []byte("secret sequel"), 0o644)))
+	require.ErrorIs(t, getError(other.Restore(ctx, public, options)), fs.ErrNotExist)
+	require.NoError(t, owner.Remove(ctx, private))
+	require.ErrorIs(t, getError(other.Restore(ctx, public, options)), fs.ErrNotExist)
+	require.NoError(t, getError(owner.Restore(ctx, public, options)))
+}
+
 func TestQuotaLimitsProject(t *testing.T) {
 	f := newFixture(t)
 	ctx, project := t.Context(), f.getPath("project")
