@@ -97,6 +97,9 @@ type State struct {
 	// cache. Then only its inode number, mode, uid and gid are current; the
 	// times, link count and parent may be old.
 	LeaseRemaining time.Duration
+	// IsEntryLeased is set by Lookup if LeaseRemaining also covers the entry. A
+	// directory on another shard can be cached while its entry has no lease.
+	IsEntryLeased bool
 }
 
 // GetInode returns the inode number.

@@ -74,7 +74,7 @@ func (c *Client) lookupCached(caller *namespacepb.Caller, key leasepb.Key) (Stat
 	if !state.IsCached() {
 		return State{}, false
 	}
-	state.LeaseRemaining = min(state.LeaseRemaining, entryRemaining)
+	state.LeaseRemaining, state.IsEntryLeased = min(state.LeaseRemaining, entryRemaining), true
 	c.leaseHitCount.Inc()
 	return state, true
 }

@@ -32,7 +32,7 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 		return fs.toStatus(err)
 	}
 	fs.replyWithEntry(threadID(header.Pid), caller, at, state, out)
-	if isCacheable && state.IsCached() && nodeID(out.NodeId) == known.id {
+	if isCacheable && state.IsEntryLeased && nodeID(out.NodeId) == known.id {
 		out.SetEntryTimeout(fs.grantEntryTimeout(ctx, ticket, at, state.LeaseRemaining))
 	}
 	return fuse.OK

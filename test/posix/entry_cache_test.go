@@ -15,6 +15,7 @@ import (
 func TestCachedDirectoryEntries(t *testing.T) {
 	runCases(t, startCluster(t),
 		testCachedPathIsNeverStale,
+		testRenameOfBusyDirectoryOnAnotherShard,
 		testCachedPathObeysChmod,
 		testRenamesUnderOneParentOnBothMounts,
 		testPausedMountResolvesNoStalePath,
@@ -51,6 +52,41 @@ func testCachedPathIsNeverStale(t *testing.T, f fixture) {
 	}
 }
 
+// While a rename waits for recalls, lookups get no lease on the entry but keep
+// the one on the subdirectory's mode, if that is on another shard.
+func testRenameOfBusyDirectoryOnAnotherShard(t *testing.T, f fixture) {
+	for round := range 8 {
+		// A child of the root is placed on any shard, and stays there when it moves.
+		name := fmt.Sprintf("/busy%d", round)
+		runShell(t, f.Mounts[0], `mkdir ".$1"; touch ".$1/file"; mv ".$1" "$2"`, name, f.a)
+		f.waitUntilPathIsCached(t, 1, f.b+name+"/file")
+		requireRenameHidesBusyPath(t, f.b+name+"/file", f.a+name, func(rename func()) { rename() })
+	}
+}
+
+// requireRenameHidesBusyPath walks path in several threads while injectFault
+// runs the rename of directory, and checks each thread's first walk after it.
+func requireRenameHidesBusyPath(t *testing.T, path, directory string, injectFault func(rename func())) {
+	var isRenamed atomic.Bool
+	var group errgroup.Group
+	for range 4 {
+		group.Go(func() error {
+			for !isRenamed.Load() {
+				_ = unix.Access(path, unix.F_OK) // Either result is right during the rename.
+			}
+			if unix.Access(path, unix.F_OK) == nil {
+				return fmt.Errorf("%s still resolves", path)
+			}
+			return nil
+		})
+	}
+	injectFault(func() {
+		defer isRenamed.Store(true)
+		require.NoError(t, os.Rename(directory, directory+".moved"))
+	})
+	require.NoError(t, group.Wait())
+}
+
 func testCachedPathObeysChmod(t *testing.T, f fixture) {
 	requireRoot(t)
 	runShell(t, f.a, "mkdir -p home/public/deep; echo content > home/public/deep/file")
@@ -83,23 +119,6 @@ func testPausedMountResolvesNoStalePath(t *testing.T, f fixture) {
 		path := f.b + name + "/lib/module"
 		runShell(t, f.a, `mkdir -p ".$1/lib"; touch ".$1/lib/module"`, name)
 		f.waitUntilPathIsCached(t, 1, path)
-		var isRenamed atomic.Bool
-		var group errgroup.Group
-		for range 4 {
-			group.Go(func() error {
-				for !isRenamed.Load() {
-					_ = unix.Access(path, unix.F_OK) // Either result is right during the rename.
-				}
-				if unix.Access(path, unix.F_OK) == nil {
-					return fmt.Errorf("%s still resolves", path)
-				}
-				return nil
-			})
-		}
-		whilePaused(t, f, 1, func() {
-			defer isRenamed.Store(true)
-			require.NoError(t, os.Rename(f.a+name, f.a+name+".moved"))
-		})
-		require.NoError(t, group.Wait())
+		requireRenameHidesBusyPath(t, path, f.a+name, func(rename func()) { whilePaused(t, f, 1, rename) })
 	}
 }
