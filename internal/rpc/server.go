@@ -19,6 +19,7 @@ const (
 	// serverBulkBudgetBytes limits the bulk requests in flight on all connections.
 	serverBulkBudgetBytes = 128 << 20
 	// maxIdleWorkers limits the goroutines that keep their grown stacks for reuse.
+	// A Raft batch releases hundreds of handlers at once.
 	maxIdleWorkers   = 1024
 	acceptRetryDelay = 100 * time.Millisecond
 )
