@@ -35,14 +35,15 @@ All were groups that stayed without a leader, or replicas that stayed unverified
 | --- | --- | --- |
 | 2 of the first 822 | Followers wrote the commit index lazily. After a power loss they forgot that a promotion was committed, and needed the vote of a disk that was then lost. | The commit of a configuration change is logged at once. |
 | 1 of the first 822 | A voter with an old configuration had no address for the only possible candidate, and dropped its own vote. | Replicas remember the addresses of recent candidates. |
-| 5 of 3,000 | "Copied" was a property of the node. One stale replica of a group that had moved away kept it so. | It is logged per replica, and any replica can tell a stale one that it was removed. |
+| 5 of about 2,400 | "Copied" was a property of the node. One stale replica of a group that had moved away kept it so. | It is logged per replica, and any replica can tell a stale one that it was removed. |
 | 1 of 5,000 | A copy was verified and served for 5 s. Then a node that was not its peer reported the rollback, and it deleted all replicas, one of them in a group that was down to two voters. | A replica that all of its peers verified is kept. |
+| 1 of 10,000 | A removed replica deleted itself before the slow disks of two others had the commit of its removal. Then the power failed, and the third lost its disk. | A removed replica is told 2 s after the change. That narrows the window; it does not close it. |
 
 Two more failures among the first 822 were the simulator's: it destroyed a second disk before the first was verified.
 `Status.IsSettled` had claimed otherwise, so that was fixed too. For the same reason `vulcan status` now uses each
 member's own report, because the leader's is stale for one heartbeat after a replacement.
 
-Thinking about the last row showed a hole that no seed had hit: peers from an old configuration need not intersect the
+Thinking about the fourth row showed a hole that no seed had hit: peers from an old configuration need not intersect the
 majorities of the current one. A peer that knows an unknown voter no longer counts as a witness.
 
 ## Remaining limits

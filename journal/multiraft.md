@@ -67,8 +67,30 @@ long-lived goroutine, and that queued envelopes are merged. Those three were not
 `BenchmarkDiskReplacement`: an emptied node votes again in a group of two million 100-byte keys after 3.4 s (mean of 2,
 load average near 160).
 
+### In the wave, on a CPU-starved machine
+
+`vulcan bench wave --scale 0.5` with 8 mounts at commit 0339755, while other work kept the load average between 108 and
+224. Three alternating runs each. The load changed the rate by a factor of two between equal runs, so only the last row
+is a clear result.
+
+| Variant | Jobs/hour (thousands) | Mean lookup on the server (ms) | Mean log append (ms) | CPU of the metadata nodes over that of the mounts |
+| --- | --- | --- | --- | --- |
+| As committed | 368, 344, 173 | 2.9, 3.3, 4.8 | 1.7, 2.6, 4.5 | 0.57, 0.59, 0.56 |
+| No direct I/O | 361, 244, 232 | 3.0, 4.0, 4.0 | 1.8, 2.6, 3.1 | 0.58, 0.55, 0.56 |
+| No inline sending | 343, 261, 308 | 3.6, 4.6, 3.7 | 2.0, 2.7, 2.5 | 0.59, 0.56, 0.57 |
+| No ReadIndex at all (unsafe) | 424, 338, 227 | 0.06, 0.04, 0.07 | 1.7, 3.3, 3.2 | 0.50, 0.50, 0.48 |
+
+Direct I/O and inline sending stay, without a proven gain: relative to the log append time, lookups were 7 to 28% faster
+with inline sending in each round, which is weak evidence.
+
+The last row bounds what leader leases could gain: nearly all of a lookup's time on the server, and about 14% of the
+metadata nodes' CPU time. They are not built, because N2 keeps clocks out of the read path. An untried way to get half of
+the latency without a clock: the client asks a follower for its term in parallel with the lookup.
+
 ## Wrong guesses
 
 - I expected goroutine wake-ups to dominate and wrote inline sending first. A woken goroutine runs next on the waker's
-  own processor, so the hop was nearly free, while the shared channel, 7% of a CPU profile, cost much more than its share.
-- Comparisons on a machine with a load average of 190 varied by a factor of three between equal runs. None is reported.
+  own processor, which is probably why the hop cost so little. The shared channel was only 7% of a CPU profile, and is
+  the likeliest cause of the threefold loss.
+- Comparisons on a machine with a load average of 190 varied by a factor of three between equal runs of the
+  microbenchmark. None of those is reported.

@@ -35,7 +35,7 @@ func encodeMembershipChange(membership *multiraftpb.Membership) []byte {
 func (r *replica) applyConfigurationChange(entry *raftpb.Entry) {
 	change := new(raftpb.ConfChange)
 	assertSuccess(proto.Unmarshal(entry.Data, change))
-	r.configuration = r.configuration.CloneVT()
+	r.configuration, r.configurationTick = r.configuration.CloneVT(), r.node.tickCount
 	if change.GetType() == raftpb.ConfChangeUpdateNode {
 		membership := new(multiraftpb.Membership)
 		assertSuccess(membership.UnmarshalVT(change.Context))

@@ -20,6 +20,9 @@ import (
 const (
 	invitationIntervalTicks = 2
 	maxQueuedChangeCount    = 16
+	// removalDelayTicks is how long a removed replica outlives the change. Until
+	// the others have logged its commit, they may need that replica's vote.
+	removalDelayTicks = 40
 	// maxUnverifiedTicks is how long a replica waits for verification while a
 	// leader shows that the group could replace it.
 	maxUnverifiedTicks = 100
@@ -199,7 +202,7 @@ func (r *replica) receiveAnnouncement(address string, id uint64) {
 		if r.leadership != nil {
 			r.leadership.announcements[getNodeOf(id)] = id
 		}
-	case findReplica(r.configuration, id) == nil && len(r.applier.entries) == 0:
+	case findReplica(r.configuration, id) == nil && len(r.applier.entries) == 0 && r.node.tickCount-r.configurationTick >= removalDelayTicks:
 		r.node.outbox.addNotice(address, &multiraftpb.Notice{
 			Kind: multiraftpb.Notice_KIND_REMOVAL, Group: uint32(r.group.id), ReplicaId: id, LogTerm: r.applied.term, Index: r.applied.index,
 		})

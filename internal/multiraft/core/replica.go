@@ -54,6 +54,8 @@ type replica struct {
 	// configuration includes every change that raft has reported as committed.
 	// It is replaced, never modified.
 	configuration *multiraftpb.Configuration
+	// configurationTick is the time of its last change.
+	configurationTick uint64
 
 	role     raft.StateType
 	leaderID uint64
