@@ -76,14 +76,15 @@ type Client struct {
 func New(options Options) *Client {
 	options.Timeout = cmp.Or(options.Timeout, defaultTimeout)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
+	prober := &prober{pool: options.Pool, probes: make(map[string]probe)}
 	return &Client{
 		options:     options,
 		metrics:     newMetrics(options.Registerer),
 		hedgeBudget: rate.NewLimiter(hedgeTokensPerSecond, hedgeTokenBurst),
-		prober:      &prober{pool: options.Pool, probes: make(map[string]probe)},
-		puts:        newNodeTracker(),
-		stamps:      newNodeTracker(),
-		gets:        newNodeTracker(),
+		prober:      prober,
+		puts:        newNodeTracker(prober),
+		stamps:      newNodeTracker(prober),
+		gets:        newNodeTracker(prober),
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/vulcan-fs/vulcan/internal/block"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
@@ -35,7 +36,8 @@ func (c *fakeCluster) requireGet(part block.Range, blockData []byte) {
 func TestCallsSucceedWithTwoFaultyOwners(t *testing.T) {
 	for name, breakNode := range map[string]func(*fakeNode){
 		"dead":       func(node *fakeNode) { node.endpoint.Close() },
-		"paused":     func(node *fakeNode) { node.setFault(pauseForever) },
+		"paused":     (*fakeNode).pause,
+		"hung disk":  func(node *fakeNode) { node.setFault(pauseForever) },
 		"full":       func(node *fakeNode) { node.setFault(failWith(fserr.NoSpace)) },
 		"overloaded": func(node *fakeNode) { node.setFault(failWith(fserr.Overloaded)) },
 	} {
@@ -56,7 +58,7 @@ func TestCallsSucceedWithTwoFaultyOwners(t *testing.T) {
 func TestB1PutNeverSucceedsWithTwoCopies(t *testing.T) {
 	cluster := newFakeCluster(t, 4, shortTimeout)
 	cluster.nodes[0].endpoint.Close()
-	cluster.nodes[1].setFault(pauseForever)
+	cluster.nodes[1].pause()
 	data, whole := makeBlock(1, 100)
 	requireKind(t, cluster.client.Put(t.Context(), whole.Hash, data, 1), fserr.Unavailable)
 }
@@ -114,7 +116,7 @@ func TestPutReportsFullNodesBeforeTheTimeout(t *testing.T) {
 func TestUnresponsiveNodeIsAvoided(t *testing.T) {
 	const putCount = 200
 	cluster := newFakeCluster(t, 6, longTimeout)
-	cluster.nodes[0].setFault(pauseForever)
+	cluster.nodes[0].pause()
 	for seed := range byte(putCount) {
 		data, whole := makeBlock(seed, 100)
 		require.NoError(t, cluster.client.Put(t.Context(), whole.Hash, data, 1))
@@ -172,7 +174,7 @@ func TestB3GetTriesTheCandidatesOfOlderMaps(t *testing.T) {
 
 func TestB3UnreachableNodeIsNotProofOfAbsence(t *testing.T) {
 	cluster := newFakeCluster(t, 3, shortTimeout)
-	cluster.nodes[0].setFault(pauseForever)
+	cluster.nodes[0].pause()
 	_, whole := makeBlock(1, 100)
 	_, err := cluster.client.Get(t.Context(), whole)
 	requireKind(t, err, fserr.Unavailable)
@@ -224,4 +226,32 @@ func TestCancellationEndsACall(t *testing.T) {
 	})
 	data, whole := makeBlock(1, 100)
 	require.ErrorIs(t, cluster.client.Put(ctx, whole.Hash, data, 1), context.Canceled)
+}
+
+func TestCongestionDoesNotMultiplyTransfers(t *testing.T) {
+	const blockCount = 60
+	cluster := newFakeCluster(t, 6, longTimeout)
+	for index, node := range cluster.nodes {
+		node.setFault(func(context.Context) error {
+			time.Sleep(time.Duration(1+index%2*4) * 200 * time.Millisecond)
+			return nil
+		})
+	}
+	var calls errgroup.Group
+	for seed := range byte(blockCount) {
+		data, whole := makeBlock(seed, 1<<20)
+		calls.Go(func() error {
+			if err := cluster.client.Put(t.Context(), whole.Hash, data, 1); err != nil {
+				return err
+			}
+			_, err := cluster.client.Get(t.Context(), whole)
+			return err
+		})
+	}
+	require.NoError(t, calls.Wait())
+	var attemptCount int32
+	for _, node := range cluster.nodes {
+		attemptCount += node.putCount.Load() + node.getCount.Load()
+	}
+	require.Less(t, attemptCount, int32(blockCount*(placement.CopyCount+1)*5/4))
 }

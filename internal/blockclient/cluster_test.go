@@ -37,6 +37,7 @@ func failWith(kind fserr.Kind) fault {
 type fakeNode struct {
 	endpoint                        *rpc.Endpoint
 	fault                           atomic.Pointer[fault]
+	isPaused                        atomic.Bool
 	putCount, getCount, reportCount atomic.Int32
 
 	mu            sync.Mutex
@@ -54,6 +55,19 @@ func (n *fakeNode) runFault(ctx context.Context) error {
 		return (*injected)(ctx)
 	}
 	return nil
+}
+
+// pause stops the node from answering anything. A fault alone spares probes.
+func (n *fakeNode) pause() {
+	n.setFault(pauseForever)
+	n.isPaused.Store(true)
+}
+
+func (n *fakeNode) probe(ctx context.Context, _ *storagepb.ProbeRequest) (*storagepb.ProbeResponse, error) {
+	if n.isPaused.Load() {
+		return nil, pauseForever(ctx)
+	}
+	return new(storagepb.ProbeResponse), nil
 }
 
 func (n *fakeNode) update(change func()) {
@@ -143,6 +157,7 @@ func (c *fakeCluster) startNodes(count int) (addresses []string) {
 		storagepb.Put.Handle(endpoint.Server, node.put)
 		storagepb.Stamp.Handle(endpoint.Server, node.stamp)
 		storagepb.Get.Handle(endpoint.Server, node.get)
+		storagepb.Probe.Handle(endpoint.Server, node.probe)
 		storagepb.ReportCorrupt.Handle(endpoint.Server, func(context.Context, *storagepb.ReportCorruptRequest) (*storagepb.ReportCorruptResponse, error) {
 			node.reportCount.Add(1)
 			return new(storagepb.ReportCorruptResponse), nil

@@ -15,7 +15,7 @@ import (
 
 const (
 	// A node is avoided from its failureThreshold-th consecutive failure, for
-	// a period that doubles with each further one.
+	// a period that quadruples with each further one.
 	failureThreshold = 2
 	minAvoidance     = 100 * time.Millisecond
 	maxAvoidance     = 5 * time.Second
@@ -40,6 +40,8 @@ const (
 // nodeTracker records how the nodes respond to one kind of call. It is a
 // circuit breaker that reorders candidates and never excludes one.
 type nodeTracker struct {
+	prober *prober
+
 	mu    sync.Mutex
 	nodes map[base.NodeID]*nodeState
 	// medianLatencies estimates the median over all nodes per size class. A
@@ -57,8 +59,8 @@ type nodeState struct {
 	avoidUntil      time.Time
 }
 
-func newNodeTracker() *nodeTracker {
-	tracker := &nodeTracker{nodes: make(map[base.NodeID]*nodeState)}
+func newNodeTracker(prober *prober) *nodeTracker {
+	tracker := &nodeTracker{prober: prober, nodes: make(map[base.NodeID]*nodeState)}
 	for class := range tracker.medianLatencies {
 		tracker.medianLatencies[class] = initialLatency + initialGroupLatency<<class
 	}
@@ -80,12 +82,12 @@ func (t *nodeTracker) getStateLocked(id base.NodeID) *nodeState {
 
 func (s *nodeState) extendAvoidance(now time.Time) {
 	if excess := s.failureCount - failureThreshold; excess >= 0 {
-		s.avoidUntil = now.Add(min(minAvoidance<<min(excess, 16), maxAvoidance))
+		s.avoidUntil = now.Add(min(minAvoidance<<min(2*excess, 16), maxAvoidance))
 	}
 }
 
 // beginAttempt counts a call in flight. A call to a node whose avoidance has
-// expired is a probe, and other calls avoid the node until it succeeds.
+// expired is a trial, and other calls avoid the node until it succeeds.
 func (t *nodeTracker) beginAttempt(id base.NodeID, now time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -142,10 +144,13 @@ func (t *nodeTracker) getMedianLatency(byteCount int) time.Duration {
 
 // getHealthRankLocked returns 0 for a healthy node and more for a worse one.
 func (t *nodeTracker) getHealthRankLocked(node *placement.Node, now time.Time) int {
-	switch {
+	switch state := t.getStateLocked(node.ID); {
 	case node.Down:
 		return 2
-	case now.Before(t.getStateLocked(node.ID).avoidUntil):
+	case state.failureCount > 0 && !t.prober.isResponsive(node.Address):
+		// Probes, not calls, find out when a paused node is back.
+		return 2
+	case now.Before(state.avoidUntil):
 		return 1
 	default:
 		return 0
