@@ -47,6 +47,8 @@ type Mount struct {
 	KernelPermissions bool   `toml:"kernel_permissions,omitempty"`
 	AllowDevices      bool   `toml:"allow_devices,omitempty"`
 	TraceRequests     bool   `toml:"trace_requests,omitempty"`
+	// ReadAheadSize is mount.Options.ReadAheadBytes.
+	ReadAheadSize ByteSize `toml:"read_ahead_size,omitempty"`
 	// PeerAddress is where the mount serves hot blocks to other mounts.
 	PeerAddress string `toml:"peer_address,omitempty"`
 	// DisablePeerServing saves the listener and the mount's outgoing bandwidth.

@@ -51,6 +51,7 @@ func RunMount(ctx context.Context, file *config.File, onMounted func()) error {
 			AllowDevices:      file.Mount.AllowDevices,
 			DisableEntryCache: file.Mount.DisableEntryCache,
 			KernelPermissions: file.Mount.KernelPermissions,
+			ReadAheadBytes:    file.Mount.ReadAheadSize.Bytes,
 			TraceRequests:     file.Mount.TraceRequests,
 			Logger:            p.logger,
 			Registerer:        p.registry,

@@ -51,6 +51,11 @@ type Options struct {
 	// then costs a round trip; see journal/fuse-requests.md. Turn it on where
 	// users share directories that have such files.
 	KernelPermissions bool
+	// ReadAheadBytes, if not 0, replaces the kernel's read-ahead of 128 KiB, and
+	// needs root. 4 MiB doubles the rate of one cold stream. It is off because a
+	// page fault then reads that much too; see journal/block-cache.md. Set it on
+	// machines that stream files and do not map them.
+	ReadAheadBytes int64
 	// TraceRequests logs every FUSE request and reply.
 	TraceRequests bool
 
@@ -98,7 +103,22 @@ func Start(client *fsclient.Client, options Options) (*Server, error) {
 	if err := fuseServer.WaitMount(); err != nil {
 		return nil, errors.Join(fmt.Errorf("wait for the mount at %q: %w", path, err), server.Unmount())
 	}
+	if options.ReadAheadBytes != 0 {
+		if err := setReadAhead(path, options.ReadAheadBytes); err != nil {
+			return nil, errors.Join(fmt.Errorf("set the read-ahead of %q to %d bytes: %w", path, options.ReadAheadBytes, err), server.Unmount())
+		}
+	}
 	return server, nil
+}
+
+// setReadAhead uses sysfs, because the FUSE protocol can only lower the value.
+func setReadAhead(path string, byteCount int64) error {
+	var status unix.Stat_t
+	if err := unix.Stat(path, &status); err != nil {
+		return err
+	}
+	setting := fmt.Sprintf("/sys/class/bdi/%d:%d/read_ahead_kb", unix.Major(status.Dev), unix.Minor(status.Dev))
+	return os.WriteFile(setting, fmt.Append(nil, byteCount>>10), 0)
 }
 
 // Wait returns when the file system has been unmounted and its last file is closed.

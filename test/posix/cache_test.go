@@ -44,3 +44,17 @@ func TestDiskCacheOutlivesItsMountAndIsVerified(t *testing.T) {
 	require.GreaterOrEqual(t, restartAndRead(), 2*blockBytes)
 	require.Zero(t, restartAndRead())
 }
+
+func TestReadAheadSizeEnlargesRequests(t *testing.T) {
+	const fileBytes, defaultRequestBytes = 32 * mebibyte, 128 * kibibyte
+	requireRoot(t)
+	f := newFixture(t, testcluster.Start(t, testcluster.Options{
+		MountCount: 2,
+		Configure:  func(_ localcluster.Node, file *config.File) { file.Mount.ReadAheadSize.Bytes = 4 * mebibyte },
+	}))
+	a, b := f.getPaths("stream")
+	content := makeRandomContent(fileBytes)
+	saveFile(t, a, content)
+	requireSameBytes(t, content, loadFile(t, b))
+	require.Less(t, f.countRequests(t, 1, "read"), fileBytes/defaultRequestBytes/2)
+}
