@@ -4,6 +4,11 @@
 The kernel has one page cache and one size per FUSE node id. With one id per inode, a local write
 shows up in the readers' pages and `O_TRUNC` kills an mmap reader with SIGBUS.
 
+Other systems accept this or cache for a fixed time. JuiceFS keeps names and attributes for 1 s, and
+its users reported reads cut short by a cached size and opens of a deleted inode by a cached name.
+TernFS needs eBPF to recognize the last close. Vulcan can do neither: write-then-rename must be
+visible at once, and a mount must work without privileges.
+
 **Decision.** One node id per version, and a private node id per writer (`internal/mount/doc.go`).
 
 ## Getting a private node
