@@ -29,7 +29,7 @@ upload but never for an idle file, which would deadlock a single-threaded demult
 
 | Check | Result |
 | --- | --- |
-| 5,000 open files, 10 rounds of 16 KiB each | Peak resident size 707 MiB, and 794 MiB with Go's default pacing (`block-cache.md`) |
+| 5,000 open files, 20 rounds of 16 KiB each | Peak resident size 828 MiB (heap pacing: `block-cache.md`) |
 | 20 GiB, fdatasync every 32 MiB | 640 commits. Median of the first 64: 45 ms; of the last 64: 36 ms. Peak resident size 220 MiB. The file repeated 32 MiB of content to fit the disk: every block was sent, but nodes stored each once |
 
 ## Small extents

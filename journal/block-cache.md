@@ -1,0 +1,77 @@
+# Block cache, read-ahead and the cost of a byte
+
+All runs have 3 metadata and 6 storage nodes on one 32-core AMD EPYC guest, with TLS. "Quiet" runs had the machine to
+themselves, alternated the two builds and are given as the three results of each. The others shared it.
+
+## Cache of fragments
+
+A random read needs 64 KiB of a 4 MiB block and a stream needs all of it, often at the same time. The cache therefore
+holds disjoint verified ranges of each block, and a miss fetches only the gaps between ranges that are cached or in
+flight. Buffers are pooled and reference-counted, which is why this is not a library cache.
+
+| Cold 64 KiB reads at random 4 KiB offsets | Bytes fetched per byte read |
+| --- | --- |
+| `pread` | 1.9 (two 64 KiB groups and the 4 KiB hash tree, less what earlier reads cached) |
+| `mmap` | 2.8, which misses the target of 2. The kernel asks for 128 KiB around each fault, which spans three groups |
+
+## One stream: bound by the kernel, not by the client
+
+The client prefetches up to 64 MiB, yet a cold stream runs at 1.04 to 1.06 GB/s (quiet). The kernel keeps one 128 KiB
+READ in flight, and each takes about 106 µs, mostly two cross-core wake-ups.
+
+| `read_ahead_kb` (quiet, each after a wave; 512 MiB stream, 64 MiB mapped files) | Stream, MB/s | Random `mmap`, MB/s |
+| --- | --- | --- |
+| 128, the default | 916, 868, 876 | 369, 383, 413 |
+| 256 | 1,115, 1,110, 1,167 | 306, 344, 334 |
+| 512 | 422, 1,225, 1,187 | 134, 267, 297 |
+| 1,024 | 1,513, 1,109, 1,539 | 144, 126, 304 |
+| 4,096 | 936, 1,879, 1,773 | 247, 528, 506 |
+
+The rows for 512 and 4,096 are from the build with 32 MiB of heap headroom (below), and their first results from a run
+in which the host starved the guest. The same setting sizes the read around a page fault. The last `mmap` row looks good
+only because a few faults fetch the whole small file; in a 30 GB index each would fetch 4 MiB. The default stays,
+and `mount.read_ahead_size` raises it. So the target of 1.5 GB/s is met only with that setting.
+
+Pushing pages with FUSE_NOTIFY_STORE would need no READ at all. It was not built: the call sleeps uninterruptibly on a
+page that a pending READ has locked, so a mount that is killed at that moment could never exit.
+
+## Copies
+
+CPU time of a mount per MiB, from profiles on the shared machine:
+
+| | System calls | AES-GCM | User-space copies | BLAKE3 | Total |
+| --- | --- | --- | --- | --- | --- |
+| Cold read, before the change below | 0.72 ms | 0.40 ms | 0.46 ms | 0.31 ms | 2.1 ms |
+| Write of three copies | 1.29 ms | 0.98 ms | 0.84 ms | 0.37 ms | 3.9 ms |
+
+A read made three copies in user space: two inside and around `crypto/tls`, and one from the cache to the reply. The last
+is gone, since a READ now replies from the cache's buffer. The expected gain for a stream did not appear (quiet: 355,
+1,042, 1,049 MB/s before; 956, 1,055, 1,037 after), because wake-ups dominate. Random `mmap` reads went from 194, 412, 405
+to 445, 449, 440 MB/s. Both builds also differed in heap pacing. One trap: go-fuse calls `Done` on a plain result *before*
+it writes the bytes, so the reply must use the vectored interface.
+
+## Heap pacing
+
+Go lets the heap grow to twice its live size, so a mount with a full cache of 256 MiB reached 748 MiB after 192,000
+`stat` calls. Buffers have no pointers, so the guess was that frequent collections would be nearly free.
+
+| Headroom (quiet wave, 8 mounts) | CPU of all mounts, s | Largest peak resident size, MiB |
+| --- | --- | --- |
+| Go's default | 205, 159, 163 | 917, 880, 910 |
+| About 32 MiB, same run | 170, 177, 187 | 485, 471, 486 |
+| About 32 MiB, a later commit | 217, 157, 153 | 478, 481, 452 |
+| The live heap, within 32 to 224 MiB (chosen), same run | 143, 134, 135 | 804, 777, 789 |
+
+The guess was wrong: tight pacing halved the memory and cost 7 to 14% more CPU. The wave is the main job, so the
+headroom is now only capped. 5,000 open files written in 20 rounds of 16 KiB peak at 828 MiB. `GOGC` overrides the pacing.
+
+## Disk cache
+
+| 512 MiB stream after a restart of the mount (shared machine) | MB/s | CPU of the mount, s |
+| --- | --- | --- |
+| No disk cache | 664, 718, 690 | 1.5, 1.4, 1.4 |
+| Filling it | 438, 371, 487 | 4.1, 3.7, 3.9 |
+| Reading from it | 897, 769, 847 | 0.8, 0.7, 0.8 |
+
+It is off by default: a first read costs 2.7 times the CPU, and the kernel's page cache already keeps what fits in
+memory. Turn it on for references that exceed memory or must survive a restart. The files were in the page cache here.
