@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"syscall"
 
@@ -100,6 +101,8 @@ func (c *Cluster) StartNode(node Node) error {
 	}
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Dir = "/"
+	// A later duplicate wins, so the caller's own GOMAXPROCS takes precedence.
+	command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(c.getProcessorShare(node))}, os.Environ()...)
 	command.Stdout, command.Stderr = logFile, logFile
 	command.ExtraFiles = []*os.File{pidFile} // The child inherits the lock.
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
@@ -109,6 +112,20 @@ func (c *Cluster) StartNode(node Node) error {
 	go command.Wait() //nolint:errcheck // This only reaps the child; its log explains an exit.
 	_, err = pidFile.WriteString(strconv.Itoa(command.Process.Pid) + "\n")
 	return err
+}
+
+// getProcessorShare returns the GOMAXPROCS of a node that shares its machine.
+// With the default, every node wakes a thread per core to look for work.
+func (c *Cluster) getProcessorShare(node Node) int {
+	const minShare, oversubscription = 4, 3
+	coreCount := runtime.GOMAXPROCS(0)
+	neighbours := filterNodes(c.Nodes, func(other Node) bool { return other.Host == node.Host && other != node })
+	share := oversubscription * coreCount / (len(neighbours) + 1)
+	if node.Role == RoleMeta {
+		// Three metadata nodes must be able to use the whole machine.
+		share = max(share, coreCount/3)
+	}
+	return min(max(share, minShare), coreCount)
 }
 
 // SignalNode sends signal to a node if it is running.
