@@ -15,19 +15,23 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/testcluster"
 )
 
+const sessionTimeout = 4 * time.Second
+
 // TestFailures checks what programs see when nodes fail. Each case restores the cluster.
 func TestFailures(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{
 		StorageCount: 5,
 		MountCount:   2,
 		Configure: func(_ localcluster.Node, file *config.File) {
-			file.Meta.SessionTimeout = config.Duration{Duration: 4 * time.Second}
+			file.Meta.SessionTimeout = config.Duration{Duration: sessionTimeout}
 			file.Client.Timeout = config.Duration{Duration: 5 * time.Second}
 		},
 	})
 	runCases(t, cluster,
 		testReadContinuesWithoutTwoStorageNodes,
 		testFailedSaveFailsCloseAndKeepsPreviousVersion,
+		testAttributesSurviveMetadataFailover,
+		testOpenFileOutlivesSessionTimeoutAndCollection,
 		testLocksEndWithKilledMount,
 		testHandleThatLostItsLockCannotCommit,
 	)
@@ -61,6 +65,34 @@ func testFailedSaveFailsCloseAndKeepsPreviousVersion(t *testing.T, f fixture) {
 	require.Equal(t, "previous", loadFile(t, a))
 	require.Equal(t, "previous", loadFile(t, b))
 	require.Equal(t, 1, f.readMetric(t, 0, "vulcan_client_failed_writers_total"))
+}
+
+// tar fails if the ctime of a file differs before and after it reads the file.
+func testAttributesSurviveMetadataFailover(t *testing.T, f fixture) {
+	a, b := f.getPaths("file")
+	saveFile(t, a, "content")
+	expected := statPath(t, b)
+	for _, node := range f.ListNodes(localcluster.RoleMeta) {
+		require.NoError(t, f.KillNodes([]localcluster.Node{node}))
+		require.Equal(t, "content", loadFile(t, b))
+		require.Equal(t, expected, statPath(t, b))
+		f.StartStoppedNodes()
+	}
+}
+
+func testOpenFileOutlivesSessionTimeoutAndCollection(t *testing.T, f fixture) {
+	a, b := f.getPaths("file")
+	content := makeRandomContent(5 * mebibyte)
+	saveFile(t, a, content)
+	reader, writer := openFile(t, b, os.O_RDONLY), openFile(t, a+".unsaved", os.O_WRONLY|os.O_CREATE)
+	unsaved := makeRandomContent(5 * mebibyte)
+	writeString(t, writer, unsaved)
+	saveFile(t, a, "replacement")
+	time.Sleep(sessionTimeout + time.Second)
+	f.RequireCommand("gc", "run", "--retention", "0s")
+	requireSameBytes(t, content, readWholeFile(t, reader))
+	require.NoError(t, writer.Close())
+	requireSameBytes(t, unsaved, loadFile(t, b+".unsaved"))
 }
 
 func testLocksEndWithKilledMount(t *testing.T, f fixture) {

@@ -1,6 +1,7 @@
 package posix
 
 import (
+	"net"
 	"os"
 	"os/exec"
 	"runtime"
@@ -75,6 +76,7 @@ func TestPermissions(t *testing.T) {
 		testOnlyOwnerChangesAttributes,
 		testWriteRemovesSetuid,
 		testExecuteNeedsPermission,
+		testPrivateSocketRefusesOthers,
 	)
 }
 
@@ -170,6 +172,24 @@ func testExecuteNeedsPermission(t *testing.T, f fixture) {
 	require.NoError(t, run(0o711))
 }
 
+func testPrivateSocketRefusesOthers(t *testing.T, f fixture) {
+	path := f.a + "/agent"
+	listener, err := net.Listen("unix", path)
+	require.NoError(t, err)
+	defer listener.Close()
+	require.NoError(t, os.Chown(path, owner.id, owner.id))
+	require.NoError(t, os.Chmod(path, 0o600))
+	connect := func() error {
+		connection, err := net.Dial("unix", path)
+		if err != nil {
+			return err
+		}
+		return connection.Close()
+	}
+	require.ErrorIs(t, outsider.run(connect), unix.ECONNREFUSED)
+	require.NoError(t, owner.run(connect))
+}
+
 func TestMountOptions(t *testing.T) {
 	cluster := testcluster.Create(t, localcluster.Spec{
 		Meta: localcluster.Tier{Count: 3}, Storage: localcluster.Tier{Count: 3}, Mount: localcluster.Tier{Count: 4},
@@ -178,7 +198,7 @@ func TestMountOptions(t *testing.T) {
 			case "mount1":
 				file.Mount.ReadOnly = true
 			case "mount2":
-				file.Mount.RootSquash = true
+				file.Mount.RootSquash, file.Mount.KernelPermissions = true, true
 			case "mount3":
 				file.Mount.Subdirectory = "/projects/one"
 			}
@@ -197,6 +217,10 @@ func TestMountOptions(t *testing.T) {
 	t.Run("Subdirectory", func(t *testing.T) {
 		require.Equal(t, "file\ndata", runShell(t, subdirectory, "ls; cat file; echo -n more > second"))
 		require.Equal(t, "more", loadFile(t, full+"/projects/one/second"))
+	})
+	t.Run("KernelPermissions", func(t *testing.T) {
+		runShell(t, full, "mkfifo -m 644 public/fifo")
+		require.ErrorIs(t, outsider.open(squashed+"/public/fifo", os.O_RDWR), unix.EACCES)
 	})
 	t.Run("RootSquash", func(t *testing.T) {
 		requireRoot(t)
