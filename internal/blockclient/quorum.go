@@ -23,6 +23,9 @@ const (
 	// than minStalledDelay.
 	stalledFactor   = 8
 	minStalledDelay = 4 * time.Second
+	// unacknowledgedDelay is the least age at which a write is hedged before any
+	// node has acknowledged it. That points at the client or at general overload.
+	unacknowledgedDelay = 10 * time.Second
 
 	// An early hedge costs one token, and one more per bytesPerHedgeToken.
 	hedgeTokensPerSecond = 20
@@ -259,14 +262,13 @@ func (q *quorum) hedgeLateAttempts(now time.Time) {
 			continue
 		}
 		running.recheckTime = now.Add(recheckInterval)
-		if q.redirectCount != nil && q.redirectCount.Load() > 0 {
+		age := now.Sub(running.startTime)
+		isUnacknowledged := q.requiredCount > 1 && len(q.succeeded) == 0
+		if isUnacknowledged && age < unacknowledgedDelay || q.redirectCount != nil && q.redirectCount.Load() > 0 {
 			continue
 		}
-		isStalled := !q.client.prober.isResponsive(running.node.Address) ||
-			now.Sub(running.startTime) >= max(stalledFactor*q.typicalLatency, minStalledDelay)
-		// A write that no node has acknowledged yet points at the client or
-		// at general overload, which an early hedge would make worse.
-		isOutlier := !running.isLate && (q.requiredCount == 1 || len(q.succeeded) > 0)
+		isStalled := !q.client.prober.isResponsive(running.node.Address) || age >= max(stalledFactor*q.typicalLatency, minStalledDelay)
+		isOutlier := !running.isLate
 		if isOutlier || isStalled {
 			q.tracker.recordFailure(running.node.ID, running.startTime, now)
 		}
