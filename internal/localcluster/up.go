@@ -44,7 +44,7 @@ func (c *Cluster) Up(ctx context.Context, nodes []Node) error {
 		}
 		obstacle := launch.checkReadiness(ctx)
 		if obstacle == nil {
-			return nil
+			return claimRootDirectory(ctx, adminFile, endpoint)
 		}
 		select {
 		case <-ctx.Done():
