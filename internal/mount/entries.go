@@ -96,7 +96,8 @@ func (fs *fileSystem) Rmdir(_ <-chan struct{}, header *fuse.InHeader, name strin
 func (fs *fileSystem) removeEntry(header *fuse.InHeader, name string, isDirectory bool) fuse.Status {
 	defer fs.metrics.recordRequest(header.Opcode, time.Now())
 	ctx, parent, err := fs.beginPathRequest(header)
-	if err := cmp.Or(err, fs.expireEntry(header, position{parent, name})); err != nil {
+	walk := fs.finishPathWalk(threadID(header.Pid), requestVersionNode)
+	if err := cmp.Or(err, fs.expireEntry(header, position{parent, name}, walk)); err != nil {
 		return fs.toStatus(err)
 	}
 	remove := &namespacepb.Remove{Directory: uint64(parent.inode.number), Name: []byte(name), IsDirectory: isDirectory}
@@ -117,7 +118,7 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, input *fuse.RenameIn, sourceName
 	if input.Flags&^(unix.RENAME_NOREPLACE|unix.RENAME_EXCHANGE) != 0 {
 		return fuse.EINVAL
 	}
-	if err := cmp.Or(err, fs.expireEntry(header, source)); err != nil {
+	if err := cmp.Or(err, fs.expireEntry(header, source, walk)); err != nil {
 		return fs.toStatus(err)
 	}
 	isExchange := input.Flags&unix.RENAME_EXCHANGE != 0

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -72,9 +73,9 @@ func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status 
 	ctx, n := fs.beginRequest(&input.InHeader)
 	h := fs.fileHandles.get(input.Fh)
 	owner := lockOwner{id: input.LockOwner}
-	var err error
+	err := fs.saveLockedWrites(ctx, h, owner)
 	if h.needsSave() && (n.inode.getHeldLock(owner) != nil || !h.isBystander(threadID(input.Pid), input.LockOwner)) {
-		err = h.save(ctx)
+		err = cmp.Or(err, h.save(ctx))
 	}
 	fs.releaseLocks(ctx, n.inode, func(candidate lockOwner, _ *heldLock) bool { return candidate == owner })
 	return fs.toStatus(err)
@@ -112,6 +113,9 @@ func (h *fileHandle) save(ctx context.Context) error {
 	h.writers = nil
 	h.mu.Unlock()
 	w := h.node.acquireWorkingCopy()
+	if w == nil {
+		return nil // The caller is another handle's request, and RELEASE has saved h.
+	}
 	defer w.release(ctx)
 	return w.save(ctx)
 }

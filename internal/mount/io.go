@@ -108,6 +108,10 @@ func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte)
 		}
 		return w.writer.WriteAt(ctx, data, offset)
 	})
+	// The kernel sends no FSYNC after a direct write. O_SYNC includes O_DSYNC.
+	if err == nil && input.Flags&syscall.O_DSYNC != 0 && input.WriteFlags&fuse.WRITE_CACHE == 0 {
+		err = h.save(ctx)
+	}
 	if err != nil {
 		return 0, fs.toStatus(err)
 	}

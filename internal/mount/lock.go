@@ -106,8 +106,8 @@ func (fs *fileSystem) setLock(ctx context.Context, input *fuse.LkIn, beginWait f
 	owner, lock := toLock(input)
 	// Giving up an exclusive lock publishes what was written under it.
 	var saveErr error
-	if lock.Type != namespacepb.LockType_LOCK_TYPE_EXCLUSIVE && i.getHeldLock(owner) != nil && !i.isSQLiteIndex() && h.needsSave() {
-		saveErr = h.save(ctx)
+	if lock.Type != namespacepb.LockType_LOCK_TYPE_EXCLUSIVE {
+		saveErr = fs.saveLockedWrites(ctx, h, owner)
 	}
 	if lock.Type == namespacepb.LockType_LOCK_TYPE_UNLOCK {
 		i.lockMu.Lock()
@@ -132,6 +132,24 @@ func (fs *fileSystem) setLock(ctx context.Context, input *fuse.LkIn, beginWait f
 		return err
 	}
 	return fs.refreshLockedFile(ctx, h, owner, result)
+}
+
+// saveLockedWrites precedes the end of owner's locks, if any, through h. An fcntl
+// lock may have been taken through another handle, which is saved too.
+func (fs *fileSystem) saveLockedWrites(ctx context.Context, h *fileHandle, owner lockOwner) (err error) {
+	i := h.node.inode
+	held := i.getHeldLock(owner)
+	if held == nil || i.isSQLiteIndex() {
+		return nil
+	}
+	for _, handle := range slices.Compact([]*fileHandle{held.handle, h}) {
+		if handle.isWritable {
+			// This makes the kernel write back the dirty pages of shared mappings.
+			fs.invalidatePages(handle.node, 0, 0)
+			err = cmp.Or(err, handle.save(ctx))
+		}
+	}
+	return err
 }
 
 // tryLock takes a lock without waiting. It records the lock first, because a
@@ -227,9 +245,10 @@ func (fs *fileSystem) refreshLockedFile(ctx context.Context, h *fileHandle, owne
 	w.lockSession = cmp.Or(w.lockSession, result.Session)
 	nodes := slices.Clone(w.nodes)
 	i.mu.Unlock()
-	if isChanged {
-		for _, changed := range nodes {
-			fs.invalidatePages(changed, 0, 0)
+	for _, other := range nodes {
+		// Writeback from another node's mapping has not invalidated n.
+		if isChanged || other == n && !i.isSQLiteIndex() {
+			fs.invalidatePages(other, 0, 0)
 		}
 	}
 	return err

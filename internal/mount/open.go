@@ -63,7 +63,7 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 		flags:         input.Flags,
 		followsLookup: previous.lookupNode == n.id,
 		isNodeCurrent: previous.hasJustLookedUp(n),
-		isRetry:       previous.request != requestVersionNode,
+		isRetry:       previous.isRetry(),
 	}
 	if !request.isNodeCurrent {
 		if err := n.inode.refresh(ctx); err != nil {
@@ -169,7 +169,7 @@ func (fs *fileSystem) openNode(ctx context.Context, n *node, request *openReques
 	out.Fh = fs.lastID.Add(1)
 	fs.fileHandles.add(out.Fh, h)
 	if request.isTruncating() {
-		if err := fs.truncateAtOpen(ctx, request.header, h); err != nil {
+		if err := fs.truncateAtOpen(ctx, request, h); err != nil {
 			fs.releaseHandle(ctx, out.Fh)
 			return fs.toStatus(err)
 		}
@@ -177,11 +177,15 @@ func (fs *fileSystem) openNode(ctx context.Context, n *node, request *openReques
 	return fuse.OK
 }
 
-func (fs *fileSystem) truncateAtOpen(ctx context.Context, header *fuse.InHeader, h *fileHandle) error {
+func (fs *fileSystem) truncateAtOpen(ctx context.Context, request *openRequest, h *fileHandle) error {
 	w := h.node.acquireWorkingCopy()
 	defer w.release(ctx)
-	if err := fs.editWorkingCopy(ctx, header, h.node, w, 0, func() error { return w.writer.Truncate(0) }); err != nil {
+	if err := fs.editWorkingCopy(ctx, request.header, h.node, w, 0, func() error { return w.writer.Truncate(0) }); err != nil {
 		return err
+	}
+	// An unsaved truncation would make the first save replace what others append (F4).
+	if request.flags&syscall.O_APPEND != 0 {
+		return w.save(ctx)
 	}
 	w.inode.mu.Lock()
 	defer w.inode.mu.Unlock()

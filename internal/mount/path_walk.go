@@ -78,10 +78,13 @@ func (fs *fileSystem) grantEntryTimeout(ctx context.Context, ticket entrycache.T
 }
 
 // expireEntry fails with ESTALE if that spares a rename or rmdir of the entry at
-// a position the wait for the kernel's timeout.
-func (fs *fileSystem) expireEntry(header *fuse.InHeader, at position) error {
-	if n := fs.positions.get(at); n != nil && header.Pid != 0 && fs.entries.NeedsRetry(&n.entry, entrycache.Thread(header.Pid)) {
-		return syscall.ESTALE
+// a position the wait for the kernel's timeout. The kernel repeats a call only
+// once, so the repetition waits even if the entry has a new grant by then.
+func (fs *fileSystem) expireEntry(header *fuse.InHeader, at position, walk threadState) error {
+	n := fs.positions.get(at)
+	if n == nil || header.Pid == 0 || !fs.entries.NeedsRetry(&n.entry, entrycache.Thread(header.Pid)) || walk.isRetry() {
+		return nil
 	}
-	return nil
+	fs.finishPathWalk(threadID(header.Pid), requestPrivateNode)
+	return syscall.ESTALE
 }

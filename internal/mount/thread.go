@@ -46,8 +46,8 @@ type threadState struct {
 	lookupTime     time.Time
 	// earlierNode is the last lookupNode with another position.
 	earlierNode nodeID
-	// request is set when an OPEN is answered with ESTALE, which makes the
-	// kernel repeat the path walk and the OPEN once.
+	// request is set when an OPEN, RENAME or RMDIR is answered with ESTALE, which
+	// makes the kernel repeat the path walk and the request once.
 	request nodeRequest
 	// caller caches the supplementary groups that were read at callerTime.
 	caller     *namespacepb.Caller
@@ -88,12 +88,17 @@ func (t *threadTable) removeIdle(now time.Time) {
 		isFull := len(shard.threads) > maxThreadsPerShard
 		for id, state := range shard.threads {
 			idleTime := min(now.Sub(state.lookupTime), now.Sub(state.callerTime))
-			if idleTime > threadIdleTimeout || isFull && state.request == requestVersionNode && idleTime > time.Second {
+			if idleTime > threadIdleTimeout || isFull && !state.isRetry() && idleTime > time.Second {
 				delete(shard.threads, id)
 			}
 		}
 		shard.mu.Unlock()
 	}
+}
+
+// isRetry reports whether the kernel is repeating the thread's system call.
+func (state threadState) isRetry() bool {
+	return state.request != requestVersionNode
 }
 
 // hasJustLookedUp reports whether the thread's current system call can be

@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -22,6 +23,8 @@ func TestLocks(t *testing.T) {
 		testSharedFlockOnReadOnlyDescriptors,
 		testFlockExcludesAcrossVersionsOnOneMount,
 		testLockRefreshesAndUnlockSaves,
+		testUnlockSavesMappedWrites,
+		testUnlockThroughAnotherDescriptorSaves,
 		testDisjointRangesOnOneMountKeepAllWrites,
 		testSignalInterruptsLockWait,
 		testSQLiteCounterFromTwoMounts,
@@ -138,6 +141,39 @@ func testLockRefreshesAndUnlockSaves(t *testing.T, f fixture) {
 	saveFile(t, f.a+"/count", "0")
 	runShell(t, f.a, `(`+script+`) & cd "$1"; `+script+`; wait $!`, f.b)
 	require.Equal(t, "20\n", loadFile(t, f.b+"/count"))
+}
+
+func testUnlockSavesMappedWrites(t *testing.T, f fixture) {
+	const incrementCount = 12
+	a, b := f.getPaths("counter")
+	saveFile(t, a, "\x00")
+	var files []*os.File
+	var mappings [][]byte
+	for _, path := range []string{a, a, b} {
+		file := openFile(t, path, os.O_RDWR)
+		files, mappings = append(files, file), append(mappings, mapFile(t, file, 1, unix.PROT_READ|unix.PROT_WRITE))
+	}
+	for _, index := range slices.Repeat([]int{0, 1, 0, 2}, incrementCount/4) {
+		require.NoError(t, setRangeLock(files[index], unix.F_OFD_SETLKW, unix.F_WRLCK, 0, 0))
+		mappings[index][0]++
+		require.NoError(t, setRangeLock(files[index], unix.F_OFD_SETLK, unix.F_UNLCK, 0, 0))
+	}
+	require.EqualValues(t, incrementCount, loadFile(t, a)[0])
+}
+
+// A process's fcntl lock can end through any of its descriptors of the file.
+func testUnlockThroughAnotherDescriptorSaves(t *testing.T, f fixture) {
+	for name, unlock := range map[string]func(*os.File) error{
+		"close":  (*os.File).Close,
+		"unlock": func(file *os.File) error { return setRangeLock(file, unix.F_SETLK, unix.F_UNLCK, 0, 0) },
+	} {
+		a, b := f.getPaths(name)
+		holder := openFile(t, a, os.O_RDWR|os.O_CREATE)
+		require.NoError(t, setRangeLock(holder, unix.F_SETLK, unix.F_WRLCK, 0, 0))
+		writeString(t, holder, name)
+		require.NoError(t, unlock(openFile(t, a, os.O_RDONLY)))
+		require.Equal(t, name, loadFile(t, b))
+	}
 }
 
 func testDisjointRangesOnOneMountKeepAllWrites(t *testing.T, f fixture) {

@@ -33,6 +33,8 @@ func TestWriters(t *testing.T) {
 		testSignalsAbortNothing,
 		testAppendsInTurnLoseNothing,
 		testConcurrentAppendsLoseNothing,
+		testAppendsAfterTruncatingOpensLoseNothing,
+		testSynchronousWriteSaves,
 		testEachFsyncCostsOnlyNewBytes,
 		testAttributesTravelWithCommit,
 		testMtimeFollowsWriteOrder,
@@ -241,6 +243,27 @@ func testConcurrentAppendsLoseNothing(t *testing.T, f fixture) {
 	}
 	require.NoError(t, group.Wait())
 	require.ElementsMatch(t, expected, slices.Collect(strings.Lines(loadFile(t, b))))
+}
+
+// Slurm opens a job's output with these flags.
+func testAppendsAfterTruncatingOpensLoseNothing(t *testing.T, f fixture) {
+	const flags = os.O_WRONLY | os.O_APPEND | os.O_TRUNC
+	a, b := f.getPaths("log")
+	saveFile(t, a, "earlier run")
+	first, second := openFile(t, a, flags), openFile(t, b, flags)
+	writeString(t, first, "first,")
+	writeString(t, second, "second")
+	require.NoError(t, first.Close())
+	require.NoError(t, second.Close())
+	require.Equal(t, "first,second", loadFile(t, a))
+}
+
+func testSynchronousWriteSaves(t *testing.T, f fixture) {
+	for name, flag := range map[string]int{"sync": unix.O_SYNC, "dsync": unix.O_DSYNC} {
+		a, b := f.getPaths(name)
+		writeString(t, openFile(t, a, os.O_WRONLY|os.O_CREATE|flag), name)
+		require.Equal(t, name, loadFile(t, b))
+	}
 }
 
 func testEachFsyncCostsOnlyNewBytes(t *testing.T, f fixture) {
