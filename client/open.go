@@ -29,8 +29,12 @@ func (c *Client) Create(ctx context.Context, path string) (*File, error) {
 }
 
 // OpenFile opens path. flags is O_RDONLY, O_WRONLY or O_RDWR, with any of
-// O_CREATE, O_EXCL, O_TRUNC and O_APPEND. ctx applies to all calls on the File.
+// O_CREATE, O_EXCL, O_TRUNC and O_APPEND. O_SYNC gives EINVAL: call Sync instead.
+// ctx applies to all calls on the File.
 func (c *Client) OpenFile(ctx context.Context, path string, flags int, permissions fs.FileMode) (*File, error) {
+	if flags&os.O_SYNC != 0 {
+		return nil, wrapPathError("open", path, syscall.EINVAL)
+	}
 	for attemptCount := 1; ; attemptCount++ {
 		file, err := c.openPath(ctx, path, flags, permissions)
 		if !errors.Is(err, syscall.ESTALE) || attemptCount == maxOpenAttempts {
@@ -107,7 +111,11 @@ func (f *File) openWriter(state metaclient.State, shouldTruncate, isCreated bool
 	}
 	f.mu.isFollowing = !shouldTruncate && (!f.isAppending || f.access&namespacepb.AccessRead != 0)
 	if shouldTruncate && !isCreated {
-		if err = f.writer.Truncate(0); err != nil {
+		// An unsaved truncation would make the first save replace what others append (F4).
+		if err = f.writer.Truncate(0); err == nil && f.isAppending {
+			err = f.saveVersion()
+		}
+		if err != nil {
 			f.writer.Close()
 		}
 	}

@@ -94,6 +94,24 @@ func TestN2CreateRaceOpensOneFile(t *testing.T) {
 	}
 }
 
+func TestF4AppendsAfterTruncatingOpensLoseNothing(t *testing.T) {
+	f := newFixture(t)
+	path, racers := f.getPath("log"), f.connectRacers()
+	require.NoError(t, racers[0].WriteFile(t.Context(), path, []byte("earlier run"), 0o644))
+	files := make([]*client.File, len(racers))
+	f.runRace(racers, func(index int, racer *client.Client) (err error) {
+		files[index], err = racer.OpenFile(t.Context(), path, os.O_WRONLY|os.O_TRUNC|os.O_APPEND, 0)
+		return err
+	})
+	f.runRace(racers, func(index int, _ *client.Client) error {
+		return errors.Join(getError(io.WriteString(files[index], "line\n")), files[index].Close())
+	})
+	f.requireText("log", strings.Repeat("line\n", racerCount))
+
+	_, err := racers[0].OpenFile(t.Context(), path, os.O_WRONLY|os.O_SYNC, 0)
+	require.ErrorIs(t, err, syscall.EINVAL)
+}
+
 // Each racer moves one directory below the next one's, which together would close a cycle.
 func TestN4ConcurrentMovesFormNoCycle(t *testing.T) {
 	f := newFixture(t)
