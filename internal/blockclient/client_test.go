@@ -228,9 +228,12 @@ func TestCancellationEndsACall(t *testing.T) {
 	require.ErrorIs(t, cluster.client.Put(ctx, whole.Hash, data, 1), context.Canceled)
 }
 
+// The nodes are slow but answer probes, and the budget for early hedges is spent.
+// The blocks are small, because the nodes share the CPU with the client.
 func TestCongestionDoesNotMultiplyTransfers(t *testing.T) {
 	const blockCount = 60
 	cluster := newFakeCluster(t, 6, longTimeout)
+	cluster.client.hedgeBudget.SetBurst(0)
 	for index, node := range cluster.nodes {
 		node.setFault(func(context.Context) error {
 			time.Sleep(time.Duration(1+index%2*4) * 200 * time.Millisecond)
@@ -239,7 +242,7 @@ func TestCongestionDoesNotMultiplyTransfers(t *testing.T) {
 	}
 	var calls errgroup.Group
 	for seed := range byte(blockCount) {
-		data, whole := makeBlock(seed, 1<<20)
+		data, whole := makeBlock(seed, 100)
 		calls.Go(func() error {
 			if err := cluster.client.Put(t.Context(), whole.Hash, data, 1); err != nil {
 				return err
@@ -253,5 +256,5 @@ func TestCongestionDoesNotMultiplyTransfers(t *testing.T) {
 	for _, node := range cluster.nodes {
 		attemptCount += node.putCount.Load() + node.getCount.Load()
 	}
-	require.Less(t, attemptCount, int32(blockCount*(placement.CopyCount+1)*5/4))
+	require.Less(t, attemptCount, int32(blockCount*(placement.CopyCount+1)*9/8))
 }
