@@ -48,5 +48,9 @@ type SessionID uint64
 // block, the fence of a shard and the horizon of a cycle are epochs.
 type Epoch uint64
 
+// FirstEpoch is the epoch at which the control group and every shard start. A
+// shard that started lower would retire versions below the first fence.
+const FirstEpoch Epoch = 1
+
 // MapVersion orders the versions of the cluster map.
 type MapVersion uint64

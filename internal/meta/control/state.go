@@ -19,7 +19,6 @@ import (
 
 const (
 	stateFormatVersion = 1
-	firstEpoch         = 1
 	maxSessionCount    = 100_000
 )
 
@@ -95,7 +94,7 @@ func (s *state) Load(reader pebble.Reader) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.sessions, s.nonces = make(map[base.SessionID]*controlpb.SessionRecord), make(map[uint64]base.SessionID)
-	counters := &controlpb.Counters{FormatVersion: stateFormatVersion, Epoch: firstEpoch}
+	counters := &controlpb.Counters{FormatVersion: stateFormatVersion, Epoch: uint64(base.FirstEpoch)}
 	var clusterMap *controlpb.ClusterMap
 	err := errors.Join(
 		scanRecords(reader, countersTag, func(record *controlpb.Counters) { counters = record }),

@@ -129,7 +129,7 @@ func (e *execution) initialize(initialize *shardpb.Initialize) error {
 	if e.shard != nil {
 		return nil
 	}
-	e.shard = &shardpb.ShardRecord{FormatVersion: formatVersion, SlotBitmap: initialize.SlotBitmap}
+	e.shard = &shardpb.ShardRecord{FormatVersion: formatVersion, SlotBitmap: initialize.SlotBitmap, Epoch: uint64(base.FirstEpoch)}
 	if e.IsLocal(base.RootInode) {
 		root := &shardpb.CreateInode{Mode: syscall.S_IFDIR | 0o755, Parent: uint64(base.RootInode)}
 		if err := e.insertInode(base.RootInode, root); err != nil {
