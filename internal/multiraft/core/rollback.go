@@ -124,7 +124,7 @@ func (node *Node) answerProbe(envelope *multiraftpb.Envelope) {
 		}
 		reply.Positions = append(reply.Positions, &multiraftpb.ReplicaPosition{
 			Group: uint32(r.group.id), ReplicaId: r.id, Term: max(r.hardState.term, last.term), LogTerm: last.term, Index: last.index,
-			VoterIds: makeConfState(r.configuration).Voters,
+			VoterIds: makeConfState(r.configuration).Voters, Commit: r.hardState.commit,
 		})
 	}
 	// A floor that names an entry which no disk holds might never be reached.
@@ -219,12 +219,13 @@ func (r *replica) verify() {
 }
 
 // findWitnessPosition returns the position of a peer in reply, or nil. It ignores
-// a peer that knows a voter which this replica does not: there may then be a
-// majority that the peers of this replica do not intersect.
+// a peer that knows a voter which is newer than this replica's configuration:
+// there may then be a majority that the peers of this replica do not intersect.
 func (r *replica) findWitnessPosition(reply *multiraftpb.ProbeReply, peerID uint64) *multiraftpb.ReplicaPosition {
 	isUnknown := func(id uint64) bool { return findReplica(r.configuration, id) == nil }
 	for _, reported := range reply.GetPositions() {
-		if base.GroupID(reported.Group) == r.group.id && reported.ReplicaId == peerID && !slices.ContainsFunc(reported.VoterIds, isUnknown) {
+		if base.GroupID(reported.Group) == r.group.id && reported.ReplicaId == peerID &&
+			(reported.Commit <= r.hardState.commit || !slices.ContainsFunc(reported.VoterIds, isUnknown)) {
 			return reported
 		}
 	}

@@ -960,13 +960,15 @@ func (x *Notice) GetIndex() uint64 {
 
 // ReplicaPosition is the term of a replica and the end of its log.
 type ReplicaPosition struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	ReplicaId     uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	LogTerm       uint64                 `protobuf:"varint,4,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
-	Index         uint64                 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
-	VoterIds      []uint64               `protobuf:"varint,6,rep,packed,name=voter_ids,json=voterIds,proto3" json:"voter_ids,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Group     uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	ReplicaId uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	Term      uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	LogTerm   uint64                 `protobuf:"varint,4,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
+	Index     uint64                 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
+	// The voters as of the commit index.
+	VoterIds      []uint64 `protobuf:"varint,6,rep,packed,name=voter_ids,json=voterIds,proto3" json:"voter_ids,omitempty"`
+	Commit        uint64   `protobuf:"varint,7,opt,name=commit,proto3" json:"commit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1041,6 +1043,13 @@ func (x *ReplicaPosition) GetVoterIds() []uint64 {
 		return x.VoterIds
 	}
 	return nil
+}
+
+func (x *ReplicaPosition) GetCommit() uint64 {
+	if x != nil {
+		return x.Commit
+	}
+	return 0
 }
 
 // ProbeReply answers a probe, or refuses a sender whose disk is out of date.
@@ -1490,7 +1499,7 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fKIND_INVITATION\x10\x01\x12\x15\n" +
 	"\x11KIND_ANNOUNCEMENT\x10\x02\x12\x10\n" +
-	"\fKIND_REMOVAL\x10\x03\"\xa8\x01\n" +
+	"\fKIND_REMOVAL\x10\x03\"\xc0\x01\n" +
 	"\x0fReplicaPosition\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -1498,7 +1507,8 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x19\n" +
 	"\blog_term\x18\x04 \x01(\x04R\alogTerm\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x1b\n" +
-	"\tvoter_ids\x18\x06 \x03(\x04R\bvoterIds\"\xba\x01\n" +
+	"\tvoter_ids\x18\x06 \x03(\x04R\bvoterIds\x12\x16\n" +
+	"\x06commit\x18\a \x01(\x04R\x06commit\"\xba\x01\n" +
 	"\n" +
 	"ProbeReply\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12$\n" +

@@ -347,6 +347,7 @@ func (m *ReplicaPosition) CloneVT() *ReplicaPosition {
 	r.Term = m.Term
 	r.LogTerm = m.LogTerm
 	r.Index = m.Index
+	r.Commit = m.Commit
 	if rhs := m.VoterIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -970,6 +971,9 @@ func (this *ReplicaPosition) EqualVT(that *ReplicaPosition) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Commit != that.Commit {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1990,6 +1994,11 @@ func (m *ReplicaPosition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Commit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Commit))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.VoterIds) > 0 {
 		var pksize2 int
 		for _, num := range m.VoterIds {
@@ -2680,6 +2689,9 @@ func (m *ReplicaPosition) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.Commit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Commit))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4947,6 +4959,25 @@ func (m *ReplicaPosition) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field VoterIds", wireType)
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Commit", wireType)
+			}
+			m.Commit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Commit |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
