@@ -44,7 +44,9 @@ Two more failures among the first 822 were the simulator's: it destroyed a secon
 member's own report, because the leader's is stale for one heartbeat after a replacement.
 
 Thinking about the fourth row showed a hole that no seed had hit: peers from an old configuration need not intersect the
-majorities of the current one. A peer that knows an unknown voter no longer counts as a witness.
+majorities of the current one. A peer that knows an unknown voter no longer counts as a witness. That rule
+was too strict at first: in 1 of 10,000 seeds the peers were behind the copy, knew a voter that it had removed, and the
+group never regained a majority. The rule now applies only to a peer with a higher commit index.
 
 ## Remaining limits
 
