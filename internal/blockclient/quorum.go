@@ -272,7 +272,9 @@ func (q *quorum) hedgeLateAttempts(now time.Time) {
 		if isOutlier || isStalled {
 			q.tracker.recordFailure(running.node.ID, running.startTime, now)
 		}
-		running.isHedged = isStalled || isOutlier && q.client.hedgeBudget.AllowN(now, 1+q.byteCount/bytesPerHedgeToken)
+		// A single pass would give up on a node that is merely late, and its
+		// caller would then transfer the whole block.
+		running.isHedged = isStalled || isOutlier && !q.isSinglePass && q.client.hedgeBudget.AllowN(now, 1+q.byteCount/bytesPerHedgeToken)
 		running.isLate = true
 		if running.isHedged {
 			q.client.metrics.hedges.WithLabelValues(q.name).Inc()
