@@ -14,6 +14,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/fserr"
 	"github.com/vulcan-fs/vulcan/internal/pki"
 	"github.com/vulcan-fs/vulcan/internal/proto/leasepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/rpctest"
 )
 
@@ -42,10 +43,12 @@ type fakeGroup struct {
 func startFakeGroup(t *testing.T, options Options, behaviors ...behavior) *fakeGroup {
 	network := rpctest.NewNetwork(t)
 	group := &fakeGroup{addresses: make([]string, len(behaviors)), callCounts: make([]atomic.Int32, len(behaviors))}
+	endpoints := make([]*rpc.Endpoint, len(behaviors))
+	for index := range endpoints {
+		endpoints[index], group.addresses[index] = network.NewEndpoint(pki.RoleMeta)
+	}
 	for index, behave := range behaviors {
-		endpoint, address := network.NewEndpoint(pki.RoleMeta)
-		group.addresses[index] = address
-		leasepb.Renew.Handle(endpoint.Server, func(ctx context.Context, _ *leasepb.RenewRequest) (*leasepb.RenewResponse, error) {
+		leasepb.Renew.Handle(endpoints[index].Server, func(ctx context.Context, _ *leasepb.RenewRequest) (*leasepb.RenewResponse, error) {
 			group.callCounts[index].Add(1)
 			return &leasepb.RenewResponse{Holder: uint64(index)}, behave(ctx, group.addresses)
 		})
