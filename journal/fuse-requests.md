@@ -79,3 +79,8 @@ not set it, because a mount that has a machine to itself needs the cores for has
 
 Cold random 64 KiB reads fetch 1.06 times their bytes by `pread`, but 4.1 times by `mmap` with the
 kernel's default read-ahead of 128 KiB, which reads around each fault and then once more ahead.
+
+One read-ahead setting serves both streams and page faults, and a stream wants more. Pushing a
+stream's pages ahead with store notifications would separate the two. It was not built: such a
+notification waits for pages that a READ has locked, and a daemon that is killed during that wait cannot
+exit. The invalidations of a growing or locked file have the same window, but they are rare.
