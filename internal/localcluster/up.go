@@ -18,6 +18,9 @@ import (
 const (
 	pollInterval = 25 * time.Millisecond
 	probeTimeout = time.Second
+	// Every host of a large cluster polls the control leader, whose answer grows
+	// with the node count, so the interval grows with it too.
+	nodesPerPollInterval = 32
 )
 
 // Up starts those of nodes that are not running, and returns when all serve and
@@ -49,7 +52,7 @@ func (c *Cluster) Up(ctx context.Context, nodes []Node) error {
 		select {
 		case <-ctx.Done():
 			return fmt.Errorf("the cluster in %s is not ready: %w", c.Directory, obstacle)
-		case <-time.After(pollInterval):
+		case <-time.After(pollInterval * time.Duration(1+len(c.Nodes)/nodesPerPollInterval)):
 		}
 	}
 }
