@@ -31,6 +31,8 @@ const (
 	indexMemtableBytes = 4 << 20
 	// maxCheckpointTime ends the wait for a flush, which Pebble retries forever.
 	maxCheckpointTime = time.Minute
+	// diskFullDelay slows those retries, which would fill a core and the log.
+	diskFullDelay = time.Second
 )
 
 var errMalformedValue = errors.New("malformed index value")
@@ -74,7 +76,7 @@ type index struct {
 // openIndex opens the index at path. onDamage is called if it turns out to be corrupt.
 func openIndex(fileSystem vfs.FS, path string, logger *slog.Logger, onDamage func()) (*index, error) {
 	options := &pebble.Options{
-		FS:                 fileSystem,
+		FS:                 vfs.OnDiskFull(fileSystem, func() { time.Sleep(diskFullDelay) }),
 		FormatMajorVersion: pebble.FormatColumnarBlocks,
 		DisableWAL:         true,
 		CacheSize:          indexCacheBytes,

@@ -1,0 +1,35 @@
+# Repair
+
+**Problem.** Lost disks, corrupt copies, puts that went past an owner, new nodes and draining all need blocks moved to
+their owners. There is no location table, and a wrong drop loses data.
+
+## One protocol
+
+A holder offers (hash, stamp) lists to a group's owners, and the owners fetch what they lack. Pushing the bytes was the
+first plan. It has two survivors send the same block to a new owner, and needs a second path for a node that must
+replace its own corrupt copy. With fetching, the owner merges duplicates and sets its own pace. The audit reuses it too:
+a mark is only 8 bytes of a hash, so an owner that lacks one asks the holders to offer the group.
+
+Comparing all blocks after each change of the map would cost 400 MB of offers per node at 5 million blocks. A pass
+therefore covers only the groups in which a candidate changed or restarted. Looking at the owners alone is wrong: when
+a put went to A, B and the fallback D, and D dies, no owner changes and the block has two copies.
+
+## Where the design was changed
+
+- **No durable map.** B4 asks for the node's durable map version. A stored map can be rolled back with an old disk. A
+  node instead confirms and takes puts only after registration, which returns the current map. The cost is that a node
+  which restarts while the control group has no leader serves only gets.
+- **A put checks its map twice.** A map that arrives during the fsync starts a pass that misses the block, and the node
+  would report that version clean. Checking again after the write closes this without a lock.
+- **A third trap of B4.** A node evaluates a drop under map V, learns V+1 in which it is an owner, and confirms the
+  block from a lock-free read before the deletion commits. A confirmation now waits for the index updates in progress.
+
+## Measurements
+
+| Change | Before | After |
+| --- | --- | --- |
+| One index iterator per offer instead of 1,024 lookups. CPU time of a node's first pass over 500,000 blocks | 10.8 s | 2.7 s |
+
+Hand-overs first started 0.5 s after a put went past an owner. On an overloaded machine a wave of 800 jobs made 150 to
+700 of them, and in one 5 s profile of a node their rereads took 8% of its CPU time. Such a block has three copies
+already, so a busy node now waits up to a minute. The gain of that was not measured separately.
