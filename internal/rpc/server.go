@@ -18,10 +18,7 @@ import (
 const (
 	// serverBulkBudgetBytes limits the bulk requests in flight on all connections.
 	serverBulkBudgetBytes = 128 << 20
-	// maxIdleWorkers limits the goroutines that keep their grown stacks for reuse.
-	// A Raft batch releases hundreds of handlers at once.
-	maxIdleWorkers   = 1024
-	acceptRetryDelay = 100 * time.Millisecond
+	acceptRetryDelay      = 100 * time.Millisecond
 )
 
 // Server answers the calls that a process receives.
@@ -34,8 +31,7 @@ type Server struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	idleWorkers     chan *serverCall
-	idleWorkerCount atomic.Int32
+	workers workerPool
 
 	// closeMutex orders the start of a connection against Close.
 	closeMutex  sync.Mutex
@@ -49,9 +45,8 @@ type handler struct {
 
 func newServer(endpoint *Endpoint) *Server {
 	server := &Server{
-		endpoint:    endpoint,
-		bulkBudget:  semaphore.NewWeighted(serverBulkBudgetBytes),
-		idleWorkers: make(chan *serverCall),
+		endpoint:   endpoint,
+		bulkBudget: semaphore.NewWeighted(serverBulkBudgetBytes),
 	}
 	server.ctx, server.cancel = context.WithCancel(context.Background())
 	return server
@@ -113,29 +108,7 @@ func (s *Server) Close() {
 	s.cancel()
 	s.closeMutex.Unlock()
 	s.connections.Wait()
-}
-
-// dispatch runs call on an idle worker, or on a new one.
-func (s *Server) dispatch(call *serverCall) {
-	select {
-	case s.idleWorkers <- call:
-	default:
-		go s.runWorker(call)
-	}
-}
-
-func (s *Server) runWorker(call *serverCall) {
-	for call != nil {
-		call.run()
-		call = nil
-		if s.idleWorkerCount.Add(1) <= maxIdleWorkers {
-			select {
-			case call = <-s.idleWorkers:
-			case <-s.ctx.Done():
-			}
-		}
-		s.idleWorkerCount.Add(-1)
-	}
+	s.workers.close()
 }
 
 type peerKey struct{}

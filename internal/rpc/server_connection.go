@@ -157,7 +157,7 @@ func (c *serverConnection) admitCall(h header) error {
 	c.mu.Unlock()
 	c.running.Add(1)
 	c.callCount.Add(1)
-	c.server.dispatch(call)
+	c.server.workers.dispatch(call)
 	return nil
 }
 
