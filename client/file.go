@@ -46,6 +46,8 @@ type File struct {
 		isFollowing bool
 		// lockSession holds the file's lock, or is 0.
 		lockSession base.SessionID
+		// mayHoldLock is set if a lock call timed out, and may have taken the lock.
+		mayHoldLock bool
 	}
 }
 

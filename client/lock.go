@@ -5,6 +5,7 @@ import (
 	"io/fs"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
 	"github.com/vulcan-fs/vulcan/internal/metaclient"
 	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
 )
@@ -49,11 +50,12 @@ func (f *File) acquireLock(mode LockMode, setLock func(context.Context, base.Ino
 		return fs.ErrClosed
 	}
 	result, err := setLock(f.ctx, f.inode, f.newLock(namespacepb.LockType(mode)))
-	if err != nil {
-		return err
-	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if err != nil {
+		f.mu.mayHoldLock = f.mu.mayHoldLock || fserr.Is(err, fserr.Unavailable)
+		return err
+	}
 	// Changes made under a lock that was lost must not be saved under a new one.
 	if f.mu.lockSession == 0 || f.writer == nil || !f.writer.GetStatus().Dirty {
 		f.mu.lockSession = result.Session
@@ -67,12 +69,12 @@ func (f *File) acquireLock(mode LockMode, setLock func(context.Context, base.Ino
 func (f *File) releaseLock() error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.mu.lockSession == 0 {
+	if f.mu.lockSession == 0 && !f.mu.mayHoldLock {
 		return nil
 	}
 	_, err := f.client.meta.SetLock(f.ctx, f.inode, f.newLock(namespacepb.LockType_LOCK_TYPE_UNLOCK))
 	if err == nil {
-		f.mu.lockSession = 0
+		f.mu.lockSession, f.mu.mayHoldLock = 0, false
 	}
 	return err
 }

@@ -11,6 +11,7 @@ package metaclient
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -22,6 +23,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/proto/leasepb"
 	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/watch"
 )
 
 // Session is the part of controlclient.Session that a Client uses.
@@ -49,6 +51,11 @@ type Client struct {
 	leases       *leasecache.Cache
 	channels     *channelPool
 
+	// unlockQueueMu serializes the changes of queuedUnlocks.
+	unlockQueueMu sync.Mutex
+	queuedUnlocks watch.Value[[]queuedUnlock]
+	stopUnlocks   context.CancelFunc
+
 	readSeconds     prometheus.Observer
 	mutationSeconds prometheus.Observer
 	leaseHitCount   prometheus.Counter
@@ -62,12 +69,14 @@ func New(options Options) *Client {
 		Help:    "Duration of calls to namespace shards, retries included.",
 		Buckets: prometheus.ExponentialBuckets(100e-6, 3, 12),
 	}, []string{"kind"})
-	return &Client{
+	ctx, cancel := context.WithCancel(context.Background())
+	client := &Client{
 		router:          options.Router,
 		getSlotShard:    options.GetShard,
 		session:         options.Session,
 		leases:          leasecache.New(options.Router, options.Session.ID),
 		channels:        newChannelPool(namespacepb.MaxChannels),
+		stopUnlocks:     cancel,
 		readSeconds:     callSeconds.WithLabelValues("read"),
 		mutationSeconds: callSeconds.WithLabelValues("mutation"),
 		leaseHitCount: metrics.NewCounter(prometheus.CounterOpts{
@@ -75,6 +84,8 @@ func New(options Options) *Client {
 			Help: "Directory reads that a lease answered without a call.",
 		}),
 	}
+	go client.repeatUnlocks(ctx)
+	return client
 }
 
 // SetLeaseReleaseHook is leasecache.Cache.SetReleaseHook.
@@ -84,6 +95,7 @@ func (c *Client) SetLeaseReleaseHook(hook func(leasepb.Key)) {
 
 // Close returns the client's leases, so that no other client waits for them.
 func (c *Client) Close() {
+	c.stopUnlocks()
 	c.leases.Close()
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
 	"github.com/vulcan-fs/vulcan/internal/leaderclient"
 	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
 )
@@ -19,10 +20,26 @@ const lockPollWait = time.Second
 // newest version of the file (F6).
 //
 // The cancellation of ctx is ignored, because it could leave a lock that the
-// caller does not know of.
+// caller does not know of. A lock that fails with Unavailable may be held, so the
+// caller must unlock it. An unlock that fails so is repeated in the background.
 func (c *Client) SetLock(ctx context.Context, inode base.Inode, lock *namespacepb.Lock) (Result, error) {
+	ctx = context.WithoutCancel(ctx)
+	isUnlock := lock.Type == namespacepb.LockType_LOCK_TYPE_UNLOCK
+	if !isUnlock {
+		if err := c.waitForQueuedUnlocks(ctx, inode, lock); err != nil {
+			return Result{}, err
+		}
+	}
+	result, err := c.sendLock(ctx, inode, lock)
+	if isUnlock && fserr.Is(err, fserr.Unavailable) {
+		c.queueUnlock(queuedUnlock{inode, lock})
+	}
+	return result, err
+}
+
+func (c *Client) sendLock(ctx context.Context, inode base.Inode, lock *namespacepb.Lock) (Result, error) {
 	operation := &namespacepb.MutateRequest_SetLock{SetLock: &namespacepb.SetLock{Inode: uint64(inode), Lock: lock}}
-	return c.mutate(context.WithoutCancel(ctx), &namespacepb.MutateRequest{Operation: operation})
+	return c.mutate(ctx, &namespacepb.MutateRequest{Operation: operation})
 }
 
 // WaitLock is SetLock that waits for conflicting locks to end. If ctx ends

@@ -11,6 +11,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/vulcan-fs/vulcan/internal/fserr"
 	"github.com/vulcan-fs/vulcan/internal/metaclient"
 	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
 )
@@ -122,7 +123,7 @@ func (fs *fileSystem) setLock(ctx context.Context, input *fuse.LkIn, beginWait f
 	if errors.Is(err, syscall.EAGAIN) {
 		waitCtx, cancel := beginWait()
 		defer cancel()
-		if result, err = fs.client.Meta.WaitLock(waitCtx, i.number, lock); err == nil {
+		if result, err = fs.client.Meta.WaitLock(waitCtx, i.number, lock); err == nil || fserr.Is(err, fserr.Unavailable) {
 			i.lockMu.Lock()
 			i.recordLock(h, owner, lock)
 			i.lockMu.Unlock()
@@ -189,16 +190,18 @@ func (fs *fileSystem) unlock(ctx context.Context, i *inode, owner lockOwner, loc
 	if held == nil {
 		return nil
 	}
-	if _, err := fs.client.Meta.SetLock(ctx, i.number, lock); err != nil {
+	// The client repeats an unlock that times out.
+	_, err := fs.client.Meta.SetLock(ctx, i.number, lock)
+	if err != nil && !fserr.Is(err, fserr.Unavailable) {
 		return err
 	}
 	if lock.Start <= held.start && held.end <= lock.End {
 		i.forgetLock(owner)
 	}
 	if len(i.locks) == 1 && owner != mountOwner {
-		return fs.unlock(ctx, i, mountOwner, mountOwner.newLock(namespacepb.LockType_LOCK_TYPE_UNLOCK))
+		return cmp.Or(err, fs.unlock(ctx, i, mountOwner, mountOwner.newLock(namespacepb.LockType_LOCK_TYPE_UNLOCK)))
 	}
-	return nil
+	return err
 }
 
 // releaseLocks releases all locks of the owners that isSelected accepts.
@@ -216,7 +219,7 @@ func (fs *fileSystem) releaseLocks(ctx context.Context, i *inode, isSelected fun
 			continue
 		}
 		if err := fs.unlock(ctx, i, owner, owner.newLock(namespacepb.LockType_LOCK_TYPE_UNLOCK)); err != nil {
-			fs.options.Logger.Error("unlock at close failed; the lock may last until the session ends", "inode", i.number, "error", err)
+			fs.options.Logger.Error("unlock at close failed", "inode", i.number, "error", err)
 		}
 	}
 }

@@ -15,7 +15,10 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/testcluster"
 )
 
-const sessionTimeout = 4 * time.Second
+const (
+	sessionTimeout = 4 * time.Second
+	clientTimeout  = 5 * time.Second
+)
 
 // TestFailures checks what programs see when nodes fail. Each case restores the cluster.
 func TestFailures(t *testing.T) {
@@ -24,7 +27,7 @@ func TestFailures(t *testing.T) {
 		MountCount:   2,
 		Configure: func(_ localcluster.Node, file *config.File) {
 			file.Meta.SessionTimeout = config.Duration{Duration: sessionTimeout}
-			file.Client.Timeout = config.Duration{Duration: 5 * time.Second}
+			file.Client.Timeout = config.Duration{Duration: clientTimeout}
 		},
 	})
 	runCases(t, cluster,
@@ -33,6 +36,7 @@ func TestFailures(t *testing.T) {
 		testAttributesSurviveMetadataFailover,
 		testOpenFileOutlivesSessionTimeoutAndCollection,
 		testLocksEndWithKilledMount,
+		testLockThatIsClosedDuringAnOutageEnds,
 		testHandleThatLostItsLockCannotCommit,
 	)
 }
@@ -103,6 +107,18 @@ func testLocksEndWithKilledMount(t *testing.T, f fixture) {
 	require.NoError(t, f.KillNodes([]localcluster.Node{f.getMountNode(0)}))
 	defer f.StartStoppedNodes()
 	require.NoError(t, setRangeLock(waiter, unix.F_SETLKW, unix.F_WRLCK, 0, 0))
+}
+
+// The outage expires no session, so only a repeated unlock can end the lock.
+func testLockThatIsClosedDuringAnOutageEnds(t *testing.T, f fixture) {
+	a, b := f.getPaths("lock")
+	holder, waiter := openFile(t, a, os.O_RDWR|os.O_CREATE), openFile(t, b, os.O_RDWR)
+	require.NoError(t, setRangeLock(holder, unix.F_SETLK, unix.F_WRLCK, 0, 0))
+	require.NoError(t, f.KillNodes(f.ListNodes(localcluster.RoleMeta)))
+	require.NoError(t, holder.Close())
+	time.Sleep(clientTimeout + time.Second) // Outlasts any attempt that RELEASE makes.
+	f.StartStoppedNodes()
+	waitUntil(t, "the lock is free", func() bool { return setRangeLock(waiter, unix.F_SETLK, unix.F_WRLCK, 0, 0) == nil })
 }
 
 func testHandleThatLostItsLockCannotCommit(t *testing.T, f fixture) {
