@@ -33,7 +33,7 @@ not say that a mutation follows.
 | A fixed 500 ms timeout | Upper bound, and stale. LOOKUPs 325,532 to 72,216; mount CPU 62.8 to 52.2 s, system time of the benchmark 15.3 to 9.9 s (one run each, busy machine). |
 | An entry notification before a recall is acknowledged | Not built. It waits for the parent's lock, which a rename on this mount holds while it recalls the other mount's lease. go-fuse sends only the variant that unhashes the dentry, which breaks `getcwd` and detaches mounts even if the rename then fails. |
 | No recall; check the ancestors at each request and answer ESTALE | Not built as the main mechanism. `O_PATH` and `readlink` send no request, and a process whose working directory was moved looks the same as a stale walk. |
-| **A timeout is a sublease, and a recall outwaits it** | Chosen (`internal/mount/entrycache`). The ancestor check remains for timeouts that a pause stretches. |
+| **A timeout is a sublease, and a recall outwaits it** | Built (`internal/mount/entrycache`). The ancestor check remains for timeouts that a pause stretches. |
 
 The timeout is an eighth of the time for which the entry has been in constant use, from 10 to 250 ms,
 after 16 lookups. A job's short-lived directories get little or none, so their removal rarely waits.
@@ -54,8 +54,8 @@ LOOKUPs per job, with set-up, fell from about 540 to about 165.
 **Costs.** A rename, `rmdir` or `chmod` of a directory that another mount uses constantly waits up to
 250 ms. One case is not closed: if the daemon or the machine is suspended past its lease between
 granting a timeout and the timeout's end, and the directory is moved meanwhile, then for up to 250 ms
-the calls that send no request (`O_PATH`, `readlink`) still find the old name. `disable_entry_cache`
-removes both costs.
+the calls that send no request (`O_PATH`, `readlink`) still find the old name. That is a wrong
+answer, however rare, so the cache is off by default and `mount.entry_cache` turns it on.
 
 **Failure.** The first version gave stale paths with no fault at all, which the fault harness found
 within minutes. A subdirectory on another shard can have a lease on its mode while its entry has none,

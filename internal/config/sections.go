@@ -43,7 +43,7 @@ type Mount struct {
 	RootSquash        bool   `toml:"root_squash,omitempty"`
 	AllowOther        bool   `toml:"allow_other,omitempty"`
 	AllowSetID        bool   `toml:"allow_suid,omitempty"`
-	DisableEntryCache bool   `toml:"disable_entry_cache,omitempty"`
+	EntryCache        bool   `toml:"entry_cache,omitempty"`
 	KernelPermissions bool   `toml:"kernel_permissions,omitempty"`
 	AllowDevices      bool   `toml:"allow_devices,omitempty"`
 	TraceRequests     bool   `toml:"trace_requests,omitempty"`

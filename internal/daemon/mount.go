@@ -49,7 +49,7 @@ func RunMount(ctx context.Context, file *config.File, onMounted func()) error {
 			AllowOther:        file.Mount.AllowOther,
 			AllowSetID:        file.Mount.AllowSetID,
 			AllowDevices:      file.Mount.AllowDevices,
-			DisableEntryCache: file.Mount.DisableEntryCache,
+			EntryCache:        file.Mount.EntryCache,
 			KernelPermissions: file.Mount.KernelPermissions,
 			ReadAheadBytes:    file.Mount.ReadAheadSize.Bytes,
 			TraceRequests:     file.Mount.TraceRequests,

@@ -22,8 +22,9 @@
 // The kernel never caches the entry of a file or an absent name, so each path
 // walk ends in a linearizable read (N2). It never caches the attributes of a
 // directory, so a lease can answer a directory's LOOKUP while stat stays
-// linearizable (N5). It caches the entries of busy directories, under the rules
-// of package entrycache. Mutations and saves ignore FUSE interrupts (F3).
+// linearizable (N5). With Options.EntryCache it caches the entries of busy
+// directories, under the rules of package entrycache. Mutations and saves ignore
+// FUSE interrupts (F3).
 //
 // # Kernel notifications
 //

@@ -23,7 +23,7 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 	var ticket entrycache.Ticket
 	var isCacheable bool
 	known := fs.positions.get(at)
-	if known != nil && header.Pid != 0 && !fs.options.DisableEntryCache {
+	if known != nil && header.Pid != 0 && fs.options.EntryCache {
 		ticket, isCacheable = fs.entries.BeginLookup(&known.entry, entrycache.Thread(header.Pid))
 	}
 	caller := fs.getCaller(header)

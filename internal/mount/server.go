@@ -44,8 +44,11 @@ type Options struct {
 	// AllowSetID and AllowDevices remove the nosuid and nodev mount flags.
 	AllowSetID   bool
 	AllowDevices bool
-	// DisableEntryCache makes the kernel send a LOOKUP for every path component.
-	DisableEntryCache bool
+	// EntryCache lets the kernel cache the entries of busy directories, which
+	// saves 15% of the wave's CPU. It is off because a pause of the daemon can
+	// then leave O_PATH and readlink stale for 250 ms; see journal/fuse-requests.md.
+	// Turn it on where directories that are in use are never moved.
+	EntryCache bool
 	// KernelPermissions makes the kernel check modes too, which also enforces
 	// those of FIFOs, sockets and devices. It is off because each path component
 	// then costs a round trip; see journal/fuse-requests.md. Turn it on where

@@ -9,11 +9,16 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/config"
+	"github.com/vulcan-fs/vulcan/internal/localcluster"
+	"github.com/vulcan-fs/vulcan/internal/testcluster"
 )
 
 // TestCachedDirectoryEntries covers N5 for the entries that the kernel caches.
 func TestCachedDirectoryEntries(t *testing.T) {
-	runCases(t, startCluster(t),
+	enableEntryCache := func(_ localcluster.Node, file *config.File) { file.Mount.EntryCache = true }
+	runCases(t, testcluster.Start(t, testcluster.Options{MountCount: 2, Configure: enableEntryCache}),
 		testCachedPathIsNeverStale,
 		testRenameOfBusyDirectoryOnAnotherShard,
 		testCachedPathObeysChmod,
