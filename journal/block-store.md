@@ -92,6 +92,10 @@ the index, not the segment, so a damaged header cannot make it drop one. Copying
 at a garbage fraction g. A busy node therefore compacts only above one half, and goes down to 4% when it is idle, short
 of space, or asked to by `vulcan gc run`.
 
+A disk that another program had filled to the last byte showed that Pebble retries a failed flush without a pause:
+62,000 log lines in 15 s. With a pause of one second there were 15 lines in 8 s. Such a node still cannot free space,
+because a segment is removed only after a flush. A ballast file would allow it, at the cost of that much disk on every node.
+
 ## Checks
 
 Removing the fsync fails `TestCrashKeepsEveryAcknowledgedWrite`. A dedup put that keeps the old stamp fails

@@ -30,6 +30,9 @@ a put went to A, B and the fallback D, and D dies, no owner changes and the bloc
 | --- | --- | --- |
 | One index iterator per offer instead of 1,024 lookups. CPU time of a node's first pass over 500,000 blocks | 10.8 s | 2.7 s |
 
+On an idle local cluster of six nodes, a node that lost about 750 MiB in blocks of 4 MiB was started on an empty
+directory, and `vulcan status` was healthy 1.6, 1.8 and 2.1 s later.
+
 Hand-overs first started 0.5 s after a put went past an owner. On an overloaded machine a wave of 800 jobs made 150 to
 700 of them, and in one 5 s profile of a node their rereads took 8% of its CPU time. Such a block has three copies
 already, so a busy node now waits up to a minute. The gain of that was not measured separately.
