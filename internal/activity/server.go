@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
 	"github.com/vulcan-fs/vulcan/internal/pki"
 	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
@@ -42,10 +43,7 @@ func (s *sampler) sampleActivity(ctx context.Context, request *nodepb.SampleActi
 	}
 	sample := newTables()
 	s.setRunning(&sample, true)
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
+	ctxtime.Sleep(ctx, duration)
 	s.setRunning(&sample, false)
 	return sample.listBusiest(reportedKeyCount), ctx.Err()
 }

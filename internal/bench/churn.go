@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/ctxtime"
 )
 
 const (
@@ -143,7 +145,7 @@ func (u *uploader) upload(p *phase, f file, pause time.Duration) error {
 		if err := d.writeRange(f.content, 0, f.size/2, transferSize); err != nil {
 			return err
 		}
-		sleepUntil(u.ctx, time.Now().Add(pause))
+		ctxtime.Sleep(u.ctx, pause)
 		if err := d.writeRange(f.content, f.size/2, f.size, transferSize); err != nil {
 			return err
 		}

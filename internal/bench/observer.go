@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/controlclient"
+	"github.com/vulcan-fs/vulcan/internal/ctxtime"
 )
 
 // heartbeatDelay exceeds the time for a storage node's counters to reach the control group.
@@ -34,7 +35,7 @@ func (r *runner) getStorageUsage() (storageUsage, error) {
 	if !r.observesStorage() {
 		return usage, nil
 	}
-	sleepUntil(r.ctx, time.Now().Add(heartbeatDelay))
+	ctxtime.Sleep(r.ctx, heartbeatDelay)
 	status, err := r.options.Storage.Control.GetStatus(r.ctx)
 	if err != nil {
 		return usage, fmt.Errorf("read the counters of the storage nodes: %w", err)

@@ -12,6 +12,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/ctxtime"
 )
 
 const (
@@ -167,7 +169,7 @@ func (p *peak) offerLoad(l load, c *client, start time.Time) {
 	inFlight.SetLimit(maxInFlight)
 	for index := c.mountIndex; index < l.count; index += p.mountCount {
 		scheduled := start.Add(time.Duration(float64(p.duration) * float64(index) / float64(l.count)))
-		if !sleepUntil(p.ctx, scheduled) {
+		if !ctxtime.Sleep(p.ctx, time.Until(scheduled)) {
 			break
 		}
 		inFlight.Go(func() error {

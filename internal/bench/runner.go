@@ -289,17 +289,6 @@ func runSteps(steps ...func() error) error {
 	return nil
 }
 
-// sleepUntil waits for deadline and reports whether ctx is still active.
-func sleepUntil(ctx context.Context, deadline time.Time) bool {
-	timer := time.NewTimer(time.Until(deadline))
-	defer timer.Stop()
-	select {
-	case <-ctx.Done():
-	case <-timer.C:
-	}
-	return ctx.Err() == nil
-}
-
 // errWrongAnswer marks a result that contradicts what the workload stored.
 var errWrongAnswer = errors.New("wrong answer")
 

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/ctxtime"
 )
 
 const (
@@ -90,7 +92,7 @@ func (w *wave) watchRunDirectory(ctx context.Context, p *phase) error {
 func repeatAtInterval(ctx context.Context, interval time.Duration, action func() error) error {
 	for {
 		next := time.Now().Add(interval)
-		if err := action(); err != nil || !sleepUntil(ctx, next) {
+		if err := action(); err != nil || !ctxtime.Sleep(ctx, time.Until(next)) {
 			return err
 		}
 	}

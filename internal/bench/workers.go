@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/vulcan-fs/vulcan/internal/ctxtime"
 )
 
 const (
@@ -116,7 +118,7 @@ func (g *workerGroup) receive(name string, message any) error {
 		if time.Now().After(deadline) {
 			return fmt.Errorf("message %q did not appear in %s within %v", name, g.directory, messageTimeout)
 		}
-		if !sleepUntil(g.ctx, time.Now().Add(interval)) {
+		if !ctxtime.Sleep(g.ctx, interval) {
 			return context.Cause(g.ctx)
 		}
 	}
@@ -174,6 +176,6 @@ func (g *workerGroup) startTogether() error {
 	if err != nil {
 		return err
 	}
-	sleepUntil(g.ctx, time.Now().Add(min(time.Until(start), startDelay)))
+	ctxtime.Sleep(g.ctx, min(time.Until(start), startDelay))
 	return context.Cause(g.ctx)
 }

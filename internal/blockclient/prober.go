@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/proto/storagepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 )
@@ -69,14 +70,9 @@ func (p *prober) runProbe(address string) {
 // cancelIfUnresponsive calls cancel if address stops responding before ctx ends.
 // It sends no probe for a call that ends within probeInterval.
 func (p *prober) cancelIfUnresponsive(ctx context.Context, address string, cancel func()) {
-	for delay := probeInterval; ; delay = recheckInterval {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(delay):
-			if !p.isResponsive(address) {
-				cancel()
-			}
+	for delay := probeInterval; ctxtime.Sleep(ctx, delay); delay = recheckInterval {
+		if !p.isResponsive(address) {
+			cancel()
 		}
 	}
 }

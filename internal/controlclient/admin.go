@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
 	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
 )
@@ -23,7 +24,7 @@ func (c *Client) GetStatus(ctx context.Context) (*controlpb.Status, error) {
 // WaitUntilHealthy returns the first status without an error, or the last one
 // within timeout.
 func (c *Client) WaitUntilHealthy(ctx context.Context, timeout time.Duration) (*controlpb.Status, error) {
-	for deadline := time.Now().Add(timeout); ; sleep(ctx, statusPollInterval) {
+	for deadline := time.Now().Add(timeout); ; ctxtime.Sleep(ctx, statusPollInterval) {
 		if status, err := c.GetStatus(ctx); err != nil || status.CountErrors() == 0 || time.Now().After(deadline) {
 			return status, err
 		}
@@ -48,7 +49,7 @@ func (c *Client) ForEachShard(ctx context.Context, step func(context.Context, ba
 
 // WaitUntilDrained waits for the drain of the node with a name or an address.
 func (c *Client) WaitUntilDrained(ctx context.Context, name string) error {
-	for ; ; sleep(ctx, statusPollInterval) {
+	for ; ; ctxtime.Sleep(ctx, statusPollInterval) {
 		status, err := c.GetStatus(ctx)
 		if err != nil {
 			return err

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/leaderclient"
 	"github.com/vulcan-fs/vulcan/internal/placement"
 	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
@@ -210,14 +211,6 @@ func (c *Client) refreshReplicas(ctx context.Context) {
 func (c *Client) pauseAfterFailure(ctx context.Context, operation string, err error) {
 	if err != nil && ctx.Err() == nil {
 		c.logger.Warn("control call failed", "operation", operation, "error", err)
-		sleep(ctx, pollWait)
-	}
-}
-
-// sleep returns after duration, or when ctx ends.
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
+		ctxtime.Sleep(ctx, pollWait)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/config"
+	"github.com/vulcan-fs/vulcan/internal/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
 	"github.com/vulcan-fs/vulcan/internal/pki"
 	"github.com/vulcan-fs/vulcan/internal/proto/nodepb"
@@ -43,10 +44,8 @@ func KeepRenewed(ctx context.Context, endpoint *rpc.Endpoint, file *config.File,
 				logger.Warn("certificate renewal failed", "expiry", endpoint.Identity.GetExpiry(), "error", err)
 			}
 		}
-		select {
-		case <-ctx.Done():
+		if !ctxtime.Sleep(ctx, renewalCheckInterval) {
 			return
-		case <-time.After(renewalCheckInterval):
 		}
 	}
 }

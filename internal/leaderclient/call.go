@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 )
@@ -169,12 +170,8 @@ func (c *call[Request, Response]) waitBeforeRetry(ctx context.Context, attemptIn
 		backoff = maxBackoff
 		c.router.refreshReplicas()
 	}
-	select {
-	case <-time.After(backoff/2 + rand.N(backoff/2)):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	ctxtime.Sleep(ctx, backoff/2+rand.N(backoff/2))
+	return ctx.Err()
 }
 
 func (c *call[Request, Response]) describeFailure(lastErr error) error {

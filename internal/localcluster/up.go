@@ -11,6 +11,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/config"
 	"github.com/vulcan-fs/vulcan/internal/controlclient"
+	"github.com/vulcan-fs/vulcan/internal/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/proto/nodepb"
 )
@@ -49,10 +50,8 @@ func (c *Cluster) Up(ctx context.Context, nodes []Node) error {
 		if obstacle == nil {
 			return claimRootDirectory(ctx, adminFile, endpoint)
 		}
-		select {
-		case <-ctx.Done():
+		if !ctxtime.Sleep(ctx, pollInterval*time.Duration(1+len(c.Nodes)/nodesPerPollInterval)) {
 			return fmt.Errorf("the cluster in %s is not ready: %w", c.Directory, obstacle)
-		case <-time.After(pollInterval * time.Duration(1+len(c.Nodes)/nodesPerPollInterval)):
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base"
 	"github.com/vulcan-fs/vulcan/internal/controlclient"
+	"github.com/vulcan-fs/vulcan/internal/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
 	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
@@ -26,10 +27,7 @@ func (n *Node) runHeartbeats(ctx context.Context) {
 	for ctx.Err() == nil {
 		if err := errors.Join(n.sendHeartbeat(ctx), n.updateMembers(ctx)); err != nil && ctx.Err() == nil {
 			n.options.Logger.Warn("metadata heartbeat failed", "error", err)
-			select {
-			case <-time.After(failureDelay):
-			case <-ctx.Done():
-			}
+			ctxtime.Sleep(ctx, failureDelay)
 		}
 	}
 }

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"sync"
 	"syscall"
-	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/core"
 	"github.com/vulcan-fs/vulcan/internal/proto/multiraftpb"
 )
@@ -117,10 +117,7 @@ func (s *sender) sendMerged(envelopes []*multiraftpb.Envelope) {
 				host.executor.submit(func() { host.node.ReportConnectionRefused(s.address) })
 			}
 			host.metrics.droppedEnvelopes.Add(float64(1 + len(envelopes)))
-			select {
-			case <-time.After(host.options.TickInterval):
-			case <-host.ctx.Done():
-			}
+			ctxtime.Sleep(host.ctx, host.options.TickInterval)
 			return
 		}
 	}

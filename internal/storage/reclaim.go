@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/placement"
 	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
-	"github.com/vulcan-fs/vulcan/internal/storage/throttle"
 	"github.com/vulcan-fs/vulcan/internal/watch"
 )
 
@@ -96,7 +96,7 @@ func (node *Node) runCompactions(ctx context.Context) {
 		isPostponed = node.throttle.IsBusy()
 		if err := node.compactStore(ctx, !isPostponed); err != nil && ctx.Err() == nil {
 			node.options.Logger.Warn("compaction failed", "error", err)
-			isPostponed = throttle.Sleep(ctx, sweepRetryDelay) == nil
+			isPostponed = ctxtime.Sleep(ctx, sweepRetryDelay)
 		}
 	}
 }

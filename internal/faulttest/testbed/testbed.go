@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/config"
+	"github.com/vulcan-fs/vulcan/internal/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/localcluster"
 )
 
@@ -207,14 +208,10 @@ func WaitUntil(ctx context.Context, check func() error) error {
 	}
 }
 
-// Sleep waits for duration or the end of ctx.
+// Sleep is ctxtime.Sleep as a step of a fault: it returns the cause if ctx has ended.
 func Sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-time.After(duration):
-		return nil
-	}
+	ctxtime.Sleep(ctx, duration)
+	return context.Cause(ctx)
 }
 
 // WaitUntilSucceeds repeats a vulcan command, such as status, until its exit code is 0.

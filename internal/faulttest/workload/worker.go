@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/vulcan-fs/vulcan/internal/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/faulttest/history"
 )
 
@@ -67,11 +68,7 @@ func (w *worker) closeRoot() {
 
 // pause sleeps and reports whether the load should continue.
 func (w *worker) pause(duration time.Duration) bool {
-	select {
-	case <-w.ctx.Done():
-	case <-time.After(duration):
-	}
-	return w.ctx.Err() == nil
+	return ctxtime.Sleep(w.ctx, duration)
 }
 
 // getPath returns the path of the worker's object in one of the top directories.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
 	"github.com/vulcan-fs/vulcan/internal/meta/gc"
 	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
@@ -75,7 +76,7 @@ func (l *leader) runCollector() {
 		l.gcFailure.Store(new(err.Error()))
 		l.logFailure("run a GC cycle", err)
 		duration = 0
-		sleep(l.ctx, time.Second)
+		ctxtime.Sleep(l.ctx, time.Second)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
 	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
@@ -61,7 +62,7 @@ func (s *Service) Lead(ctx context.Context, term uint64) {
 	for s.view.Load().clusterMap == nil {
 		err := l.foundCluster(s.options.FoundingLayout)
 		l.logFailure("log the first cluster map", err)
-		if err != nil && !sleep(ctx, tickInterval) {
+		if err != nil && !ctxtime.Sleep(ctx, tickInterval) {
 			return
 		}
 	}
@@ -129,7 +130,7 @@ func (l *leader) checkIncarnation(ctx context.Context, incarnation string) error
 
 // runTicks advances the leader's clock and acts on its timers.
 func (l *leader) runTicks() {
-	for sleep(l.ctx, tickInterval) {
+	for ctxtime.Sleep(l.ctx, tickInterval) {
 		// The edit waits for a majority, which stops the clock without one.
 		if err := l.editMap(l.ctx, l.reconcileMap); err != nil {
 			l.logFailure("update the cluster map", err)
@@ -163,21 +164,11 @@ func waitUntil(ctx context.Context, timeout time.Duration, condition func() bool
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for !condition() {
-		if !sleep(ctx, conditionInterval) {
+		if !ctxtime.Sleep(ctx, conditionInterval) {
 			return false
 		}
 	}
 	return true
-}
-
-// sleep reports whether duration elapsed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }
 
 // offerValue sends value unless the channel is full.

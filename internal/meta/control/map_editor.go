@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
 	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
 )
@@ -87,7 +88,7 @@ func (l *leader) runMapEdits() {
 		}
 		if l.commitEdits(batch) {
 			watcherCount := len(l.state.listLiveSessions()) + len(l.getMap().GetStorageNodes())
-			sleep(l.ctx, time.Duration(watcherCount)*publishCostPerWatcher)
+			ctxtime.Sleep(l.ctx, time.Duration(watcherCount)*publishCostPerWatcher)
 		}
 	}
 }

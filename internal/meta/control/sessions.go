@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
 	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
 )
@@ -92,7 +93,7 @@ func (l *leader) expireSessions() error {
 
 // runSessionEnds makes every shard log the end of each ended session (N1).
 func (l *leader) runSessionEnds() {
-	for sleep(l.ctx, sessionEndInterval) {
+	for ctxtime.Sleep(l.ctx, sessionEndInterval) {
 		if ended, endedBelow := l.state.listEndedSessions(); len(ended) > 0 {
 			l.logFailure("end sessions on the shards", l.propagateSessionEnds(ended, endedBelow))
 			continue

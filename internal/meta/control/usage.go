@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/placement"
 	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
@@ -76,7 +77,7 @@ func (h health) isSpaceLow() bool {
 // runUsageAggregation tells each shard the limit of every project and its usage
 // on the other shards, so that no commit touches a shared counter.
 func (l *leader) runUsageAggregation() {
-	for sleep(l.ctx, usageInterval) {
+	for ctxtime.Sleep(l.ctx, usageInterval) {
 		l.logFailure("aggregate usage", l.aggregateUsage())
 	}
 }

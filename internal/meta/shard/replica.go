@@ -8,6 +8,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base"
 	"github.com/vulcan-fs/vulcan/internal/block"
+	"github.com/vulcan-fs/vulcan/internal/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
 	"github.com/vulcan-fs/vulcan/internal/hlc"
 	"github.com/vulcan-fs/vulcan/internal/meta/lease"
@@ -54,14 +55,14 @@ func (r *replica) Lead(ctx context.Context, term uint64) {
 	for r.GetShardRecord() == nil {
 		if err := l.initialize(ctx); err != nil {
 			logger.Debug("cannot initialize the shard yet", "error", err)
-			if sleep(ctx, pollInterval) != nil {
+			if !ctxtime.Sleep(ctx, pollInterval) {
 				return
 			}
 		}
 	}
 	r.leader.Store(l)
 	defer r.leader.Store(nil)
-	for sleep(ctx, recoveryInterval) == nil {
+	for ctxtime.Sleep(ctx, recoveryInterval) {
 		if err := l.driver.Recover(ctx); err != nil && ctx.Err() == nil {
 			logger.Warn("transaction recovery is incomplete and will be repeated", "error", err)
 		}
@@ -129,8 +130,8 @@ func (r *replica) scanMarks(ctx context.Context, minimumFence base.Epoch, visit 
 		if isStarted || !fserr.Is(err, fserr.Unavailable) || time.Now().After(deadline) {
 			return err
 		}
-		if err := sleep(ctx, pollInterval); err != nil {
-			return err
+		if !ctxtime.Sleep(ctx, pollInterval) {
+			return ctx.Err()
 		}
 	}
 }
@@ -145,18 +146,10 @@ func (r systemRuntime) Now() int64 {
 }
 
 func (systemRuntime) Sleep(ctx context.Context, duration time.Duration) error {
-	return sleep(ctx, duration)
+	ctxtime.Sleep(ctx, duration)
+	return ctx.Err()
 }
 
 func (systemRuntime) GetRandom() uint64 {
 	return rand.Uint64()
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

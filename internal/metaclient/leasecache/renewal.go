@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/leaderclient"
 	"github.com/vulcan-fs/vulcan/internal/proto/leasepb"
 )
@@ -102,10 +103,7 @@ func (c *Cache) renewWhileUsed(ctx context.Context, group base.GroupID, shard *s
 		if duration = time.Duration(response.GetDurationNanoseconds()); err != nil || duration == 0 {
 			// Leases are only an optimization, so reads report a failure that
 			// persists. The pause keeps each of them from restarting the renewals.
-			select {
-			case <-ctx.Done():
-			case <-time.After(restartDelay):
-			}
+			ctxtime.Sleep(ctx, restartDelay)
 			return
 		}
 		c.applyRenewal(shard, response, sentAt+duration-duration/clockRateMarginDivisor)

@@ -33,6 +33,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base"
 	"github.com/vulcan-fs/vulcan/internal/block"
+	"github.com/vulcan-fs/vulcan/internal/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/placement"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
@@ -191,7 +192,7 @@ func (repairer *Repairer) Run(ctx context.Context) {
 		case <-mapChanged:
 			retryDelay = minRetryDelay
 		case <-dirtySignal:
-			_ = throttle.Sleep(ctx, batchDelay) // The loop condition handles the end of ctx.
+			ctxtime.Sleep(ctx, batchDelay)
 		case <-fullPass.C:
 			repairer.plannedMap = nil
 		}

@@ -13,10 +13,10 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/vulcan-fs/vulcan/internal/block"
+	"github.com/vulcan-fs/vulcan/internal/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
 	"github.com/vulcan-fs/vulcan/internal/placement"
 	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
-	"github.com/vulcan-fs/vulcan/internal/storage/throttle"
 )
 
 const (
@@ -48,7 +48,7 @@ func Run(ctx context.Context, options Options) {
 	scrubber := scrubber{Options: options, scrubbedBytes: promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{
 		Name: "vulcan_storage_scrubbed_bytes_total", Help: "Bytes that the scrubber has verified.",
 	})}
-	for throttle.Sleep(ctx, min(options.Period/2, maxPause)) == nil {
+	for ctxtime.Sleep(ctx, min(options.Period/2, maxPause)) {
 		if err := scrubber.scrubAll(ctx); err != nil && ctx.Err() == nil {
 			options.Logger.Warn("scrub pass failed", "error", err)
 		}

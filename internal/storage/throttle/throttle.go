@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/vulcan-fs/vulcan/internal/block"
+	"github.com/vulcan-fs/vulcan/internal/ctxtime"
 )
 
 const (
@@ -56,17 +57,8 @@ func (throttle *Throttle) WaitUntilIdle(ctx context.Context, maxDelay time.Durat
 	ctx, cancel := context.WithTimeout(ctx, maxDelay)
 	defer cancel()
 	for throttle.IsBusy() {
-		if Sleep(ctx, time.Duration(throttle.busyUntil.Load())-time.Since(throttle.startTime)) != nil {
+		if !ctxtime.Sleep(ctx, time.Duration(throttle.busyUntil.Load())-time.Since(throttle.startTime)) {
 			return
 		}
 	}
-}
-
-// Sleep blocks for duration, or until ctx ends, and returns the error of ctx.
-func Sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err()
 }
