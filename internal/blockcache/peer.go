@@ -32,6 +32,24 @@ func (c *Cache) ServePeers(server *rpc.Server) {
 	})
 }
 
+// minPromotedFragmentCount keeps a mount that reads a hot block only once from
+// fetching all of it.
+const minPromotedFragmentCount = 2
+
+// Promote replaces the fragments of a block with one fetch of the whole, which
+// peers can serve and which this cache can serve to them. Reads of the block wait
+// for it. The old fragments stay valid for their readers until they are evicted.
+func (c *Cache) Promote(whole block.Range) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.mu.blocks[whole.Hash]) < minPromotedFragmentCount || c.mu.pendingBytes >= min(maxFetchingBytes, c.capacityBytes)/2 {
+		return
+	}
+	if promoted := newFragment(whole); c.startFetchLocked(promoted) {
+		c.mu.blocks[whole.Hash] = []*fragment{promoted}
+	}
+}
+
 // acquireFragment returns a reference to the fragment that is exactly whole, or nil.
 func (c *Cache) acquireFragment(whole block.Range) *fragment {
 	c.mu.Lock()

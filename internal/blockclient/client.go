@@ -54,8 +54,11 @@ type Options struct {
 	PeerAddress string
 	// RefusesRedirects is for a cache node, which is itself the target of redirects.
 	RefusesRedirects bool
-	Logger           *slog.Logger
-	Registerer       prometheus.Registerer
+	// OnHotBlock, if set, is called with a whole block whose owner is swamped by
+	// gets of its parts. It must not block.
+	OnHotBlock func(whole block.Range)
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
 }
 
 // Client is safe for concurrent use.
@@ -199,6 +202,9 @@ func (c *Client) fetchFromNode(ctx context.Context, node *placement.Node, part b
 	c.gets.recordLoad(node.ID, int(response.Load))
 	if acceptsRedirect && response.Redirect != "" {
 		return nil, response.Redirect, nil
+	}
+	if response.IsHot && c.options.OnHotBlock != nil {
+		c.options.OnHotBlock(block.Range{Hash: part.Hash, BlockLength: part.BlockLength, Length: part.BlockLength})
 	}
 	c.metrics.fetchedBytes.Add(float64(len(payload)))
 	data, err = block.VerifyPayload(part.Hash, part.BlockLength, part.Offset, part.Length, payload)

@@ -1,6 +1,7 @@
 package fsclient
 
 import (
+	"github.com/vulcan-fs/vulcan/internal/block"
 	"github.com/vulcan-fs/vulcan/internal/blockcache"
 	"github.com/vulcan-fs/vulcan/internal/blockclient"
 	"github.com/vulcan-fs/vulcan/internal/filedata"
@@ -14,6 +15,7 @@ func (c *Client) openDataPath(options Options) (err error) {
 		Maps:        c.Control,
 		Timeout:     options.Timeout,
 		PeerAddress: options.PeerAddress,
+		OnHotBlock:  func(whole block.Range) { c.cache.Promote(whole) },
 		Logger:      options.Logger,
 		Registerer:  options.Registerer,
 	})

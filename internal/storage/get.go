@@ -40,6 +40,8 @@ func (node *Node) handleGet(ctx context.Context, request *storagepb.GetRequest, 
 		return nil, nil, err
 	}
 	node.metrics.getBytes.Add(uint64(len(payload)))
+	// Only a part of a block comes with a hash tree.
+	response.IsHot = request.Length > 0 && len(payload) > int(request.Length) && node.hotBlocks.RecordRangeRead(hash, startTime)
 	node.metrics.getSeconds.Observe(time.Since(startTime).Seconds())
 	return response, payload, nil
 }

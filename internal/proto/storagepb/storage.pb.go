@@ -411,7 +411,10 @@ type GetResponse struct {
 	MapVersion uint64 `protobuf:"varint,2,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	// If set, there is no payload: the block is hot, and the caller should use
 	// GetCached at this address, or ask again without accepts_redirect.
-	Redirect      string `protobuf:"bytes,3,opt,name=redirect,proto3" json:"redirect,omitempty"`
+	Redirect string `protobuf:"bytes,3,opt,name=redirect,proto3" json:"redirect,omitempty"`
+	// Ranges of this block are in such demand that a caller with a cache should
+	// fetch all of it, which can be redirected.
+	IsHot         bool `protobuf:"varint,4,opt,name=is_hot,json=isHot,proto3" json:"is_hot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -465,6 +468,13 @@ func (x *GetResponse) GetRedirect() string {
 		return x.Redirect
 	}
 	return ""
+}
+
+func (x *GetResponse) GetIsHot() bool {
+	if x != nil {
+		return x.IsHot
+	}
+	return false
 }
 
 type GetCachedRequest struct {
@@ -900,12 +910,13 @@ const file_storagepb_storage_proto_rawDesc = "" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\rR\x06length\x12)\n" +
 	"\x10accepts_redirect\x18\x04 \x01(\bR\x0facceptsRedirect\x12!\n" +
-	"\fpeer_address\x18\x05 \x01(\tR\vpeerAddress\"^\n" +
+	"\fpeer_address\x18\x05 \x01(\tR\vpeerAddress\"u\n" +
 	"\vGetResponse\x12\x12\n" +
 	"\x04load\x18\x01 \x01(\rR\x04load\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
 	"mapVersion\x12\x1a\n" +
-	"\bredirect\x18\x03 \x01(\tR\bredirect\">\n" +
+	"\bredirect\x18\x03 \x01(\tR\bredirect\x12\x15\n" +
+	"\x06is_hot\x18\x04 \x01(\bR\x05isHot\">\n" +
 	"\x10GetCachedRequest\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\rR\x06length\"\x13\n" +

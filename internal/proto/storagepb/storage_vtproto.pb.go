@@ -140,6 +140,7 @@ func (m *GetResponse) CloneVT() *GetResponse {
 	r.Load = m.Load
 	r.MapVersion = m.MapVersion
 	r.Redirect = m.Redirect
+	r.IsHot = m.IsHot
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -472,6 +473,9 @@ func (this *GetResponse) EqualVT(that *GetResponse) bool {
 		return false
 	}
 	if this.Redirect != that.Redirect {
+		return false
+	}
+	if this.IsHot != that.IsHot {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -969,6 +973,16 @@ func (m *GetResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsHot {
+		i--
+		if m.IsHot {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Redirect) > 0 {
 		i -= len(m.Redirect)
@@ -1470,6 +1484,9 @@ func (m *GetResponse) SizeVT() (n int) {
 	l = len(m.Redirect)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsHot {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2385,6 +2402,26 @@ func (m *GetResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Redirect = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsHot", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsHot = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

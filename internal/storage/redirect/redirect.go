@@ -30,7 +30,10 @@ const (
 	// cacheNodeThreshold before any is sent to a cache node.
 	rootCount          = 2
 	cacheNodeThreshold = 8
-	fanOut             = 2
+	// hotRangeCount range reads of a block per window are 13 MB/s. A few mounts
+	// never reach it, since each caches the 64 ranges of a block.
+	hotRangeCount = 1024
+	fanOut        = 2
 	// A source older than sourceLifetime may have evicted the block, so a newer
 	// one is preferred.
 	sourceLifetime = time.Second
@@ -51,7 +54,7 @@ type Tracker struct {
 
 // demand is the state of one block in the current window.
 type demand struct {
-	readerCount int
+	readerCount, rangeCount int
 	// cacheNodeReaderCount counts the readers that found no peer.
 	cacheNodeReaderCount int
 	// shared holds the first source of each host, and byHost all of them.
@@ -74,14 +77,7 @@ type source struct {
 func (tracker *Tracker) Route(hash block.Hash, peerAddress string, clusterMap *placement.Map, now time.Time) string {
 	tracker.mu.Lock()
 	defer tracker.mu.Unlock()
-	if !now.Before(tracker.windowEnd) || len(tracker.blocks) >= maxBlockCount || tracker.totalSourceCount >= maxTotalSourceCount {
-		tracker.windowEnd, tracker.blocks, tracker.totalSourceCount = now.Add(window), make(map[block.Hash]*demand), 0
-	}
-	current := tracker.blocks[hash]
-	if current == nil {
-		current = &demand{byHost: make(map[string]*sourceQueue)}
-		tracker.blocks[hash] = current
-	}
+	current := tracker.getDemandLocked(hash, now)
 	current.readerCount++
 	if peerAddress != "" {
 		tracker.totalSourceCount++
@@ -94,6 +90,28 @@ func (tracker *Tracker) Route(hash block.Hash, peerAddress string, clusterMap *p
 		}
 	}
 	return address
+}
+
+// RecordRangeRead records a read of a part of a block and reports whether such
+// reads are hot. They are not redirected, because no mount may have the range.
+func (tracker *Tracker) RecordRangeRead(hash block.Hash, now time.Time) (isHot bool) {
+	tracker.mu.Lock()
+	defer tracker.mu.Unlock()
+	current := tracker.getDemandLocked(hash, now)
+	current.rangeCount++
+	return current.rangeCount > hotRangeCount
+}
+
+func (tracker *Tracker) getDemandLocked(hash block.Hash, now time.Time) *demand {
+	if !now.Before(tracker.windowEnd) || len(tracker.blocks) >= maxBlockCount || tracker.totalSourceCount >= maxTotalSourceCount {
+		tracker.windowEnd, tracker.blocks, tracker.totalSourceCount = now.Add(window), make(map[block.Hash]*demand), 0
+	}
+	current := tracker.blocks[hash]
+	if current == nil {
+		current = &demand{byHost: make(map[string]*sourceQueue)}
+		tracker.blocks[hash] = current
+	}
+	return current
 }
 
 // routePeer returns the source of a reader, which then becomes one.

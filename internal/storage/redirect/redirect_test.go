@@ -79,3 +79,12 @@ func TestInfrequentAndRepeatedReadersAreServedDirectly(t *testing.T) {
 		require.Empty(t, tracker.Route(hash, "same", clusterMap, startTime.Add(time.Hour)))
 	}
 }
+
+func TestRangeReadsAreHotOnlyAboveTheThreshold(t *testing.T) {
+	var tracker Tracker
+	for range hotRangeCount {
+		require.False(t, tracker.RecordRangeRead(hash, startTime))
+	}
+	require.True(t, tracker.RecordRangeRead(hash, startTime))
+	require.False(t, tracker.RecordRangeRead(hash, startTime.Add(window)))
+}
