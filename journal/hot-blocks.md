@@ -42,6 +42,12 @@ stall limit of 10 s, cache nodes wasted less (1.5-1.7 bytes per byte) but took 1
 node has acknowledged is not hedged at first. Before, a mount hedged 310 times in 385 puts, on capped and
 uncapped links; in the trial, 9 times in 72.
 
+**Range reads were left out, on the guess that they spread over a reference's blocks.** With 2,540 mounts and small
+references they do not: in the wave one block took 7,900 gets a second. A range cannot be redirected, since no known mount
+has it. Above 1,024 range reads in 5 s the owner now tells its readers to fetch the whole block. A threshold of 64 would
+also trigger with 8 mounts on a reference as large as their cache, at 64 times the bytes per miss. A reference that is both
+this hot and larger than the cache still pays that price. This change has unit tests and no measurement of its own.
+
 ## Targets
 
 | Target | Result |
