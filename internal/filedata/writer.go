@@ -2,6 +2,7 @@ package filedata
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -278,6 +279,10 @@ func (w *Writer) getError() error {
 // failLocked makes err the result of all later mutations. It logs the loss,
 // because shells and many programs ignore the result of close.
 func (w *Writer) failLocked(err error) {
+	if errors.Is(err, syscall.ESTALE) {
+		// An expired session loses blocks and versions alike. Both give EIO.
+		err = fserr.New(fserr.NotFound, "the base of the changes was reclaimed: %v", err)
+	}
 	if w.err == nil {
 		w.err = err
 		w.store.metrics.failedWriters.Inc()
