@@ -9,6 +9,7 @@ import (
 	"lukechampine.com/blake3"
 
 	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/fserr/fserrtest"
 )
 
 var testLengths = []int{1, 1024, serialWriteSize + 1, GroupSize, GroupSize + 1, 3 * GroupSize, 5*GroupSize - 7, MaxSize - 1, MaxSize}
@@ -79,7 +80,7 @@ func TestHashListRoundTrip(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, hashes, decoded)
 	_, err = HashesFromBytes(make([]byte, HashSize+1))
-	require.True(t, fserr.Is(err, fserr.Invalid))
+	fserrtest.RequireKind(t, err, fserr.Invalid)
 }
 
 func BenchmarkSum(b *testing.B) {

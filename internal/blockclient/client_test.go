@@ -12,6 +12,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/block"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/fserr/fserrtest"
 	"github.com/vulcan-fs/vulcan/internal/placement"
 	"github.com/vulcan-fs/vulcan/internal/placement/placementtest"
 )
@@ -20,11 +21,6 @@ const (
 	longTimeout  = 20 * time.Second
 	shortTimeout = 700 * time.Millisecond
 )
-
-func requireKind(t *testing.T, err error, expected fserr.Kind) {
-	t.Helper()
-	require.True(t, fserr.Is(err, expected), "expected %v, got %v", expected, err)
-}
 
 func (c *fakeCluster) requireGet(part block.Range, blockData []byte) {
 	c.t.Helper()
@@ -60,7 +56,7 @@ func TestB1PutNeverSucceedsWithTwoCopies(t *testing.T) {
 	cluster.nodes[0].endpoint.Close()
 	cluster.nodes[1].pause()
 	data, whole := makeBlock(1, 100)
-	requireKind(t, cluster.client.Put(t.Context(), whole.Hash, data, 1), fserr.Unavailable)
+	fserrtest.RequireKind(t, cluster.client.Put(t.Context(), whole.Hash, data, 1), fserr.Unavailable)
 }
 
 func TestB1CopiesAreInDistinctFailureDomains(t *testing.T) {
@@ -86,7 +82,7 @@ func TestB1CopiesAreInDistinctFailureDomains(t *testing.T) {
 
 	cluster.nodes[1].endpoint.Close()
 	data, whole := makeBlock(99, 100)
-	requireKind(t, cluster.client.Put(t.Context(), whole.Hash, data, 1), fserr.Unavailable)
+	fserrtest.RequireKind(t, cluster.client.Put(t.Context(), whole.Hash, data, 1), fserr.Unavailable)
 }
 
 func TestPutWaitsForANodeToReturn(t *testing.T) {
@@ -110,7 +106,7 @@ func TestPutReportsFullNodesBeforeTheTimeout(t *testing.T) {
 		node.setFault(failWith(fserr.NoSpace))
 	}
 	data, whole := makeBlock(1, 100)
-	requireKind(t, cluster.client.Put(t.Context(), whole.Hash, data, 1), fserr.NoSpace)
+	fserrtest.RequireKind(t, cluster.client.Put(t.Context(), whole.Hash, data, 1), fserr.NoSpace)
 }
 
 func TestUnresponsiveNodeIsAvoided(t *testing.T) {
@@ -141,7 +137,7 @@ func TestB2CorruptCopiesAreNeverReturned(t *testing.T) {
 	cluster.nodes[2].update(func() { cluster.nodes[2].flipsBit = true })
 	for _, requested := range []block.Range{whole, part} {
 		_, err := cluster.client.Get(t.Context(), requested)
-		requireKind(t, err, fserr.Corrupt)
+		fserrtest.RequireKind(t, err, fserr.Corrupt)
 	}
 	for _, node := range cluster.nodes {
 		require.Positive(t, node.reportCount.Load())
@@ -152,7 +148,7 @@ func TestB3GetRefreshesTheMapBeforeFailing(t *testing.T) {
 	cluster := newFakeCluster(t, 3, longTimeout)
 	data, whole := makeBlock(1, 100)
 	_, err := cluster.client.Get(t.Context(), whole)
-	requireKind(t, err, fserr.NotFound)
+	fserrtest.RequireKind(t, err, fserr.NotFound)
 
 	cluster.publishMap(placementtest.AddNodes(cluster.record, cluster.startNodes(1)...))
 	cluster.nodes[3].update(func() { cluster.nodes[3].blocks[whole.Hash] = data })
@@ -177,7 +173,7 @@ func TestB3UnreachableNodeIsNotProofOfAbsence(t *testing.T) {
 	cluster.nodes[0].pause()
 	_, whole := makeBlock(1, 100)
 	_, err := cluster.client.Get(t.Context(), whole)
-	requireKind(t, err, fserr.Unavailable)
+	fserrtest.RequireKind(t, err, fserr.Unavailable)
 }
 
 func TestB3PutWithAStaleMapIsRepeatedOnTheNewCandidates(t *testing.T) {
@@ -195,7 +191,7 @@ func TestB3PutWithAStaleMapIsRepeatedOnTheNewCandidates(t *testing.T) {
 func TestStampRaisesThreeCopies(t *testing.T) {
 	cluster := newFakeCluster(t, 3, longTimeout)
 	data, whole := makeBlock(1, 100)
-	requireKind(t, cluster.client.Stamp(t.Context(), whole.Hash, len(data), 1), fserr.NotFound)
+	fserrtest.RequireKind(t, cluster.client.Stamp(t.Context(), whole.Hash, len(data), 1), fserr.NotFound)
 
 	cluster.nodes[0].update(func() { cluster.nodes[0].blocks[whole.Hash] = data })
 	require.NoError(t, cluster.client.Stamp(t.Context(), whole.Hash, len(data), 2))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/config"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/fserr/fserrtest"
 	"github.com/vulcan-fs/vulcan/internal/pki"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/rpctest"
@@ -111,7 +112,7 @@ func TestRenewReplacesTheKeyOfTheCallerOnly(t *testing.T) {
 	require.Equal(t, after, inMemory)
 
 	_, _, err = requestIdentity(t.Context(), endpoint, f.addresses, "admin")
-	require.True(t, fserr.Is(err, fserr.Denied), err)
+	fserrtest.RequireKind(t, err, fserr.Denied)
 }
 
 func TestFoundClusterNeverReplacesKeys(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/fserr/fserrtest"
 )
 
 const (
@@ -131,7 +132,7 @@ func TestG5SaveFailsIfABlockWasSwept(t *testing.T) {
 	store.cluster.expireSession()
 	store.cluster.collectGarbage()
 	_, err := writer.Save(t.Context(), SaveOptions{})
-	require.True(t, fserr.Is(err, fserr.NotFound), "%v", err)
+	fserrtest.RequireKind(t, err, fserr.NotFound)
 	store.requireSaved(testInode, []byte("old"))
 }
 
@@ -140,7 +141,7 @@ func TestF6WriterThatLostItsLockSessionCannotCommit(t *testing.T) {
 	writer, lockSession := store.openUploadedWriter([]byte("data")), store.cluster.ID()
 	store.cluster.expireSession()
 	_, err := writer.Save(t.Context(), SaveOptions{Session: lockSession})
-	require.True(t, fserr.Is(err, fserr.SessionExpired), "%v", err)
+	fserrtest.RequireKind(t, err, fserr.SessionExpired)
 	_, err = writer.Save(t.Context(), SaveOptions{})
 	require.Error(t, err)
 	store.requireSaved(testInode, nil)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/fserr/fserrtest"
 	"github.com/vulcan-fs/vulcan/internal/pki"
 	"github.com/vulcan-fs/vulcan/internal/proto/leasepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
@@ -115,7 +116,7 @@ func TestDefiniteErrorIsNotRetried(t *testing.T) {
 func TestCallTimesOutWithoutLeader(t *testing.T) {
 	for _, behaviors := range [][]behavior{{staySilent}, {staySilent, redirectTo(0)}, {redirectTo(1), redirectTo(0)}} {
 		_, err := startFakeGroup(t, Options{Timeout: 100 * time.Millisecond}, behaviors...).callLeader(t.Context())
-		require.True(t, fserr.Is(err, fserr.Unavailable), "error: %v", err)
+		fserrtest.RequireKind(t, err, fserr.Unavailable)
 	}
 }
 
@@ -124,7 +125,7 @@ func TestCancellationEndsCall(t *testing.T) {
 	defer cancel()
 	_, err := startFakeGroup(t, Options{}, staySilent).callLeader(ctx)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
-	require.True(t, fserr.Is(err, fserr.Unavailable), "error: %v", err)
+	fserrtest.RequireKind(t, err, fserr.Unavailable)
 }
 
 func TestReplicasAreRefreshedWithoutLeader(t *testing.T) {
@@ -146,5 +147,5 @@ func TestClosedPoolEndsRetries(t *testing.T) {
 	group := startFakeGroup(t, Options{Timeout: time.Hour}, answerAsLeader)
 	group.router.options.Pool.Close()
 	_, err := group.callLeader(t.Context())
-	require.True(t, fserr.Is(err, fserr.Unavailable), "error: %v", err)
+	fserrtest.RequireKind(t, err, fserr.Unavailable)
 }

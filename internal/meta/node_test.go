@@ -17,6 +17,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base"
 	"github.com/vulcan-fs/vulcan/internal/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/fserr/fserrtest"
 	"github.com/vulcan-fs/vulcan/internal/leaderclient"
 	"github.com/vulcan-fs/vulcan/internal/meta"
 	"github.com/vulcan-fs/vulcan/internal/pki"
@@ -181,5 +182,5 @@ func TestBackupExcludesWhatFollowsItsTime(t *testing.T) {
 
 	backup = &backuppb.Backup{Id: 2, TimeNanoseconds: backup.TimeNanoseconds}
 	_, err = leaderclient.Call(ctx, c.admin.Router(), 1, backuppb.Prepare, &backuppb.PrepareRequest{ShardId: 1, Backup: backup})
-	require.True(t, fserr.Is(err, fserr.Conflict), "error: %v", err)
+	fserrtest.RequireKind(t, err, fserr.Conflict)
 }

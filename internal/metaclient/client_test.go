@@ -12,6 +12,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/fserr/fserrtest"
 	"github.com/vulcan-fs/vulcan/internal/leaderclient"
 	"github.com/vulcan-fs/vulcan/internal/pki"
 	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
@@ -113,7 +114,7 @@ func TestN1UnknownOutcomeIsNotRetriedInReplacementSession(t *testing.T) {
 	client, server := newScriptedClient(t)
 	getRequests := scriptReplies(server, namespacepb.Mutate, errTransport, errSessionExpired, &namespacepb.MutateResponse{})
 	_, err := client.Remove(t.Context(), nil, testRemove)
-	require.True(t, fserr.Is(err, fserr.Unavailable), "error: %v", err)
+	fserrtest.RequireKind(t, err, fserr.Unavailable)
 	require.Len(t, getRequests(), 2)
 }
 
@@ -124,7 +125,7 @@ func TestMutationOfNamedSessionFailsWithIt(t *testing.T) {
 		Id:        &namespacepb.MutationID{Session: 1},
 		Operation: &namespacepb.MutateRequest_Remove{Remove: testRemove},
 	})
-	require.True(t, fserr.Is(err, fserr.SessionExpired), "error: %v", err)
+	fserrtest.RequireKind(t, err, fserr.SessionExpired)
 }
 
 func TestChannelsAreExclusiveAndBounded(t *testing.T) {
@@ -138,7 +139,7 @@ func TestChannelsAreExclusiveAndBounded(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	_, err = pool.acquireID(ctx)
-	require.True(t, fserr.Is(err, fserr.Unavailable), "error: %v", err)
+	fserrtest.RequireKind(t, err, fserr.Unavailable)
 }
 
 func TestN2LookupThatRacesReplacingRenameRereadsEntry(t *testing.T) {
@@ -161,7 +162,7 @@ func TestDanglingEntryIsCorruption(t *testing.T) {
 	scriptReplies(server, namespacepb.Lookup, &namespacepb.LookupResponse{Entry: newFileEntry(2)})
 	scriptReplies(server, namespacepb.GetInode, syscall.ESTALE)
 	_, err := client.Lookup(t.Context(), nil, base.RootInode, "name")
-	require.True(t, fserr.Is(err, fserr.Corrupt), "error: %v", err)
+	fserrtest.RequireKind(t, err, fserr.Corrupt)
 }
 
 func TestN2CreateRaceLoserCreatesAgainIfWinnerIsDeleted(t *testing.T) {

@@ -20,6 +20,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/fserr/fserrtest"
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/multirafttest"
 )
@@ -131,16 +132,16 @@ func TestRequestsAreValidated(t *testing.T) {
 	leader := c.WaitForLeader(0)
 	for _, sizeBytes := range []int{0, multiraft.MaxCommandBytes + 1} {
 		_, err := leader.Propose(t.Context(), make([]byte, sizeBytes))
-		require.True(t, fserr.Is(err, fserr.Invalid), err)
+		fserrtest.RequireKind(t, err, fserr.Invalid)
 	}
 	term, err := leader.ReadIndex(t.Context())
 	require.NoError(t, err)
 	_, err = leader.ProposeInTerm(t.Context(), term+1, []byte("x"))
-	require.True(t, fserr.Is(err, fserr.NotLeader), err)
+	fserrtest.RequireKind(t, err, fserr.NotLeader)
 	_, err = leader.ProposeInTerm(t.Context(), term, []byte("x"))
 	require.NoError(t, err)
 	err = leader.SetMembers(t.Context(), 1, []multiraft.Member{{Node: 1, Address: "a"}, {Node: 1, Address: "b"}})
-	require.True(t, fserr.Is(err, fserr.Invalid), err)
+	fserrtest.RequireKind(t, err, fserr.Invalid)
 }
 
 func TestLargestCommandReplicates(t *testing.T) {
@@ -169,9 +170,9 @@ func TestLeaderInMinorityRefusesReadsAndWrites(t *testing.T) {
 	c.StopNode((leaderIndex + 1) % 3)
 	c.StopNode((leaderIndex + 2) % 3)
 	_, err := leader.ReadIndex(t.Context())
-	require.True(t, fserr.Is(err, fserr.NotLeader), err)
+	fserrtest.RequireKind(t, err, fserr.NotLeader)
 	_, err = leader.Propose(t.Context(), []byte("x"))
-	require.True(t, fserr.Is(err, fserr.NotLeader), err)
+	fserrtest.RequireKind(t, err, fserr.NotLeader)
 }
 
 func TestCommandsSurviveRestartOfAllNodes(t *testing.T) {
@@ -300,7 +301,7 @@ func TestFailedSyncIsNeverAcknowledged(t *testing.T) {
 	c.appendCommands(1, 1)
 	isFailing.Store(true)
 	_, err := c.WaitForLeader(0).Propose(t.Context(), []byte("x"))
-	require.True(t, fserr.Is(err, fserr.Unavailable), err)
+	fserrtest.RequireKind(t, err, fserr.Unavailable)
 	require.True(t, errors.Is(c.Nodes[0].Host.Err(), errorfs.ErrInjected))
 	isFailing.Store(false)
 }

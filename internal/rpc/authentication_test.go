@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/fserr/fserrtest"
 	"github.com/vulcan-fs/vulcan/internal/pki"
 )
 
@@ -46,7 +47,7 @@ func TestCallerRefusesUntrustedServers(t *testing.T) {
 	require.ErrorContains(t, f.callEcho(newFixture(t).client), "unknown authority")
 
 	_, f.address = f.startServer(pki.RoleClient, "127.0.0.1:0")
-	require.True(t, fserr.Is(f.callEcho(f.client), fserr.Denied))
+	fserrtest.RequireKind(t, f.callEcho(f.client), fserr.Denied)
 }
 
 func TestMethodChecksCallerRole(t *testing.T) {
@@ -55,7 +56,7 @@ func TestMethodChecksCallerRole(t *testing.T) {
 	_, err := customMethod.Call(t.Context(), f.client.Pool, f.address, &rawMessage{})
 	require.NoError(t, err)
 	_, err = customMethod.Call(t.Context(), f.newEndpoint("storage1", pki.RoleStorage).Pool, f.address, &rawMessage{})
-	require.True(t, fserr.Is(err, fserr.Denied), err)
+	fserrtest.RequireKind(t, err, fserr.Denied)
 }
 
 func TestRevocationAppliesToEstablishedConnections(t *testing.T) {
@@ -64,7 +65,7 @@ func TestRevocationAppliesToEstablishedConnections(t *testing.T) {
 	require.NoError(t, f.callEcho(f.client))
 
 	f.server.SetRevokedNames([]string{"client0"})
-	require.True(t, fserr.Is(f.callEcho(f.client), fserr.Denied))
+	fserrtest.RequireKind(t, f.callEcho(f.client), fserr.Denied)
 	require.NoError(t, f.callEcho(other))
 
 	other.SetRevokedNames([]string{"server0"})

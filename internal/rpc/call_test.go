@@ -17,6 +17,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/bufpool"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/fserr/fserrtest"
 	"github.com/vulcan-fs/vulcan/internal/pki"
 )
 
@@ -69,7 +70,7 @@ func TestHandlerSeesCallerDeadlineAndCancellation(t *testing.T) {
 	})
 	_, err := customMethod.Call(ctx, f.client.Pool, f.address, &rawMessage{})
 	require.ErrorIs(t, err, context.Canceled)
-	require.True(t, fserr.Is(err, fserr.Unavailable))
+	fserrtest.RequireKind(t, err, fserr.Unavailable)
 
 	handlerContext := <-handlerContexts
 	require.Equal(t, f.client.Identity.Principal, GetPeer(handlerContext))
@@ -104,7 +105,7 @@ func TestPoolReconnectsAfterRestart(t *testing.T) {
 	f := newFixture(t)
 	require.NoError(t, f.callEcho(f.client))
 	f.server.Close()
-	require.True(t, fserr.Is(f.callEcho(f.client), fserr.Unavailable))
+	fserrtest.RequireKind(t, f.callEcho(f.client), fserr.Unavailable)
 	f.startServer(pki.RoleStorage, f.address)
 	require.Eventually(t, func() bool { return f.callEcho(f.client) == nil }, time.Minute, 10*time.Millisecond)
 }

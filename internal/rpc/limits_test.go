@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/fserr/fserrtest"
 	"github.com/vulcan-fs/vulcan/internal/pki"
 )
 
@@ -17,7 +18,7 @@ func TestOversizedMessagesAreRefusedBySender(t *testing.T) {
 	f := newFixture(t)
 	oversized := &rawMessage{make([]byte, MaxMessageBytes+1)}
 	_, err := echoMethod.Call(t.Context(), f.client.Pool, f.address, oversized)
-	require.True(t, fserr.Is(err, fserr.Invalid), err)
+	fserrtest.RequireKind(t, err, fserr.Invalid)
 
 	customMethod.Handle(f.server.Server, func(context.Context, *rawMessage) (*rawMessage, error) { return oversized, nil })
 	_, err = customMethod.Call(t.Context(), f.client.Pool, f.address, &rawMessage{})
@@ -58,7 +59,7 @@ func TestFloodingCallerDoesNotStarveOthers(t *testing.T) {
 		go customMethod.Call(t.Context(), f.client.Pool, f.address, &rawMessage{}) //nolint:errcheck // It ends with the test.
 	}
 	admitted.Wait()
-	require.True(t, fserr.Is(f.callEcho(f.client), fserr.Overloaded))
+	fserrtest.RequireKind(t, f.callEcho(f.client), fserr.Overloaded)
 	require.NoError(t, f.callEcho(f.newEndpoint("client1", pki.RoleClient)))
 }
 
@@ -85,7 +86,7 @@ func FuzzErrorMessage(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input []byte) {
 		var message errorMessage
 		if err := message.UnmarshalVT(input); err != nil {
-			require.True(t, fserr.Is(err, fserr.Invalid))
+			fserrtest.RequireKind(t, err, fserr.Invalid)
 			return
 		}
 		encoded := make([]byte, message.SizeVT())

@@ -17,6 +17,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/block"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/fserr/fserrtest"
 	"github.com/vulcan-fs/vulcan/internal/pki"
 	"github.com/vulcan-fs/vulcan/internal/placement"
 	"github.com/vulcan-fs/vulcan/internal/placement/placementtest"
@@ -100,14 +101,9 @@ func (cluster *testCluster) putTarget(node *testNode, nodeID uint32) error {
 	return err
 }
 
-func requireKind(t *testing.T, kind fserr.Kind, err error) {
-	t.Helper()
-	require.True(t, fserr.Is(err, kind), "expected the kind %q, got %v", kind, err)
-}
-
 func TestPutForAnotherNodeIsRefused(t *testing.T) {
 	cluster := startCluster(t, 3)
-	requireKind(t, fserr.Unavailable, cluster.putTarget(cluster.nodes[0], cluster.nodes[1].id))
+	fserrtest.RequireKind(t, cluster.putTarget(cluster.nodes[0], cluster.nodes[1].id), fserr.Unavailable)
 	require.False(t, cluster.nodes[0].hasTarget())
 }
 
@@ -118,16 +114,16 @@ func TestPutWithAStaleMapIsRefused(t *testing.T) {
 	changed := placementtest.SetWeight(cluster.record, int(cluster.nodes[0].id), 0)
 	before, during := cluster.nodes[1], cluster.nodes[2]
 	require.NoError(t, before.control.ApplyMap(changed))
-	requireKind(t, fserr.StaleMap, cluster.putTarget(before, before.id))
+	fserrtest.RequireKind(t, cluster.putTarget(before, before.id), fserr.StaleMap)
 	during.onSync.Store(new(func() error { return during.control.ApplyMap(changed) }))
-	requireKind(t, fserr.StaleMap, cluster.putTarget(during, during.id))
+	fserrtest.RequireKind(t, cluster.putTarget(during, during.id), fserr.StaleMap)
 }
 
 func TestFailedSyncIsReportedAndNotAcknowledged(t *testing.T) {
 	cluster := startCluster(t, 3)
 	node := cluster.nodes[0]
 	node.onSync.Store(new(func() error { return syscall.EIO }))
-	requireKind(t, fserr.Unavailable, cluster.putTarget(node, node.id))
+	fserrtest.RequireKind(t, cluster.putTarget(node, node.id), fserr.Unavailable)
 	require.Contains(t, node.buildReport().Problem, syscall.EIO.Error())
 }
 

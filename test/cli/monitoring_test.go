@@ -4,8 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"io"
-	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -57,13 +55,8 @@ func TestDashboardAndAlertsUseExportedMetrics(t *testing.T) {
 	metricName := regexp.MustCompile(`vulcan_[a-z_]+`)
 	isExported := make(map[string]bool)
 	for _, node := range cluster.Nodes {
-		response, err := http.Get("http://" + node.MetricsAddress + "/metrics")
-		require.NoError(t, err)
-		page, err := io.ReadAll(response.Body)
-		require.NoError(t, err)
-		require.NoError(t, response.Body.Close())
-		for _, name := range metricName.FindAll(page, -1) {
-			isExported[string(name)] = true
+		for _, name := range metricName.FindAllString(testcluster.ScrapeMetrics(t, node), -1) {
+			isExported[name] = true
 		}
 	}
 

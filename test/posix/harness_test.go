@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -70,13 +69,8 @@ func (f fixture) getMountNode(index int) localcluster.Node {
 
 // readMetric returns the sum of a mount's samples whose lines start with prefix.
 func (f fixture) readMetric(t *testing.T, mountIndex int, prefix string) int {
-	response, err := http.Get("http://" + f.getMountNode(mountIndex).MetricsAddress + "/metrics")
-	require.NoError(t, err)
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	require.NoError(t, err)
 	sum, isFound := 0.0, false
-	for line := range strings.Lines(string(body)) {
+	for line := range strings.Lines(testcluster.ScrapeMetrics(t, f.getMountNode(mountIndex))) {
 		if strings.HasPrefix(line, prefix) {
 			fields := strings.Fields(line)
 			value, err := strconv.ParseFloat(fields[len(fields)-1], 64)

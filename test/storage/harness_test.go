@@ -3,10 +3,7 @@ package storage
 
 import (
 	"bytes"
-	"fmt"
-	"io"
 	"io/fs"
-	"net/http"
 	"path/filepath"
 	"regexp"
 	"strconv"
@@ -105,14 +102,9 @@ func (f *fixture) sumDiskBytes() (total int64) {
 
 func sumMetric(t require.TestingT, name string, nodes ...localcluster.Node) (total float64) {
 	for _, node := range nodes {
-		response, err := http.Get(fmt.Sprintf("http://%s/metrics", node.MetricsAddress))
-		require.NoError(t, err)
-		page, err := io.ReadAll(response.Body)
-		require.NoError(t, response.Body.Close())
-		require.NoError(t, err)
-		match := regexp.MustCompile(`(?m)^` + name + `(?:\{.*\})? (\S+)$`).FindSubmatch(page)
+		match := regexp.MustCompile(`(?m)^` + name + `(?:\{.*\})? (\S+)$`).FindStringSubmatch(testcluster.ScrapeMetrics(t, node))
 		require.NotNil(t, match, "%s has no metric %s", node.Name, name)
-		value, err := strconv.ParseFloat(string(match[1]), 64)
+		value, err := strconv.ParseFloat(match[1], 64)
 		require.NoError(t, err)
 		total += value
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base"
 	"github.com/vulcan-fs/vulcan/internal/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/fserr/fserrtest"
 	"github.com/vulcan-fs/vulcan/internal/pki"
 	"github.com/vulcan-fs/vulcan/internal/placement"
 	"github.com/vulcan-fs/vulcan/internal/placement/placementtest"
@@ -146,7 +147,7 @@ func TestG2DiscardedMarksAreNotReplacedByLaterOnes(t *testing.T) {
 	first, second := fixture.buildCycle(t, 1), fixture.buildCycle(t, 2)
 	fixture.buildCycle(t, 3)
 	_, err := fixture.client.FetchMarks(t.Context(), first, listEvenGroups())
-	require.True(t, fserr.Is(err, fserr.NotFound), "error: %v", err)
+	fserrtest.RequireKind(t, err, fserr.NotFound)
 	_, err = fixture.client.FetchMarks(t.Context(), second, listEvenGroups())
 	require.NoError(t, err)
 }
@@ -159,7 +160,7 @@ func TestG2CorruptMarkFileFailsTheFetch(t *testing.T) {
 	_, err = marks.file.WriteAt(make([]byte, 400), 0)
 	require.NoError(t, err)
 	_, err = fixture.client.FetchMarks(t.Context(), cycle, listEvenGroups())
-	require.True(t, fserr.Is(err, fserr.Corrupt), "error: %v", err)
+	fserrtest.RequireKind(t, err, fserr.Corrupt)
 }
 
 // BenchmarkSortMarks sorts one shard's share of 400 million files on 12 shards.

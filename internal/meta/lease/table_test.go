@@ -11,6 +11,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/fserr/fserrtest"
 	"github.com/vulcan-fs/vulcan/internal/proto/leasepb"
 )
 
@@ -142,7 +143,7 @@ func TestTermChangeFailsPendingRevocation(t *testing.T) {
 		require.True(f, f.grant(testKey))
 		time.AfterFunc(time.Millisecond, func() { f.table.ObserveTerm(2) })
 		_, err := f.table.Revoke(f.Context(), 1, otherSession, testKey)
-		require.True(f, fserr.Is(err, fserr.NotLeader), "error: %v", err)
+		fserrtest.RequireKind(f, err, fserr.NotLeader)
 	})
 }
 
@@ -151,7 +152,7 @@ func TestN5DeposedLeaderDoesNotRenew(t *testing.T) {
 		_, err := f.table.Renew(f.Context(), &leasepb.RenewRequest{Holder: f.holder}, func(context.Context) (uint64, error) {
 			return 0, fserr.New(fserr.NotLeader, "no quorum")
 		})
-		require.True(f, fserr.Is(err, fserr.NotLeader), "error: %v", err)
+		fserrtest.RequireKind(f, err, fserr.NotLeader)
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/fserr/fserrtest"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespacetest"
 	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
@@ -29,11 +30,6 @@ func newCreate(directory uint64, name string, mode uint32) *namespacepb.Create {
 
 func newUnlink(directory uint64, name string) *namespacepb.Remove {
 	return &namespacepb.Remove{Directory: directory, Name: []byte(name)}
-}
-
-func requireKind(t *testing.T, expected fserr.Kind, err error) {
-	t.Helper()
-	require.True(t, fserr.Is(err, expected), "expected the kind %q, got %v", expected, err)
 }
 
 func endSessions(c *namespacetest.Client, request *namespacepb.EndSessionsRequest) {
@@ -60,7 +56,7 @@ func TestMutationTakesEffectOnce(t *testing.T) {
 	require.ErrorIs(t, err, syscall.EEXIST)
 	c.CreateFile(root, "next")
 	_, err = c.Send(create, nil)
-	requireKind(t, fserr.Conflict, err)
+	fserrtest.RequireKind(t, err, fserr.Conflict)
 	_, err = c.Lookup(root, "file")
 	require.ErrorIs(t, err, syscall.ENOENT)
 }
@@ -71,10 +67,10 @@ func TestEndedSessionIsRefused(t *testing.T) {
 	listed.CreateFile(root, "a")
 	old.CreateFile(root, "b")
 	endSessions(listed, &namespacepb.EndSessionsRequest{Sessions: []uint64{uint64(listed.Session)}})
-	requireKind(t, fserr.SessionExpired, listed.TryMutate(newUnlink(root, "a")))
+	fserrtest.RequireKind(t, listed.TryMutate(newUnlink(root, "a")), fserr.SessionExpired)
 	endSessions(listed, &namespacepb.EndSessionsRequest{EndedBelow: uint64(live.Session)})
-	requireKind(t, fserr.SessionExpired, listed.TryMutate(newUnlink(root, "a")))
-	requireKind(t, fserr.SessionExpired, old.TryMutate(newUnlink(root, "a")))
+	fserrtest.RequireKind(t, listed.TryMutate(newUnlink(root, "a")), fserr.SessionExpired)
+	fserrtest.RequireKind(t, old.TryMutate(newUnlink(root, "a")), fserr.SessionExpired)
 	live.Mutate(newUnlink(root, "a"))
 }
 
@@ -271,5 +267,5 @@ func TestLocksConflictByRangeAndEndWithSession(t *testing.T) {
 
 	endSessions(a, &namespacepb.EndSessionsRequest{Sessions: []uint64{uint64(a.Session)}})
 	require.NoError(t, setLock(b, exclusive, 0, 1<<64-1))
-	requireKind(t, fserr.SessionExpired, a.TryMutate(&namespacepb.Commit{Inode: file}))
+	fserrtest.RequireKind(t, a.TryMutate(&namespacepb.Commit{Inode: file}), fserr.SessionExpired)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base"
 	"github.com/vulcan-fs/vulcan/internal/block"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/fserr/fserrtest"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespacetest"
 	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
@@ -168,16 +169,16 @@ func TestFenceRefusesOldStamps(t *testing.T) {
 	f.Mutate(hold)
 	f.collectGarbage()
 
-	requireKind(t, fserr.Fenced, f.TryMutate(stale(0, "swept", 1)))
-	requireKind(t, fserr.Fenced, f.TryMutate(stale(0, "held", 2)))
-	requireKind(t, fserr.Fenced, f.NewClient().TryMutate(stale(0, "held", 1)))
+	fserrtest.RequireKind(t, f.TryMutate(stale(0, "swept", 1)), fserr.Fenced)
+	fserrtest.RequireKind(t, f.TryMutate(stale(0, "held", 2)), fserr.Fenced)
+	fserrtest.RequireKind(t, f.NewClient().TryMutate(stale(0, "held", 1)), fserr.Fenced)
 	require.NoError(t, f.TryMutate(stale(0, "held", 1)))
 	require.NoError(t, f.TryMutate(stale(2, "saved", 0)))
 
 	hold.ClearBlocks = true
 	f.Mutate(hold)
 	hold.AddBlocks[0].Hash = makeHash("swept")
-	requireKind(t, fserr.Fenced, f.TryMutate(hold))
+	fserrtest.RequireKind(t, f.TryMutate(hold), fserr.Fenced)
 	require.NoError(t, f.TryMutate(stale(0, "held", 1)))
 }
 
@@ -191,13 +192,13 @@ func TestMarkListsRetiredVersionsUntilTheyAreDeleted(t *testing.T) {
 
 	f.collectGarbage()
 	f.requireMarks("new")
-	requireKind(t, fserr.NotFound, f.TryMutate(&namespacepb.Commit{Inode: f.inode, BaseVersion: old.Number, Size: 3}))
-	requireKind(t, fserr.NotFound, f.TryMutate(&namespacepb.UpdateHold{Inode: f.inode, HoldId: 1, Versions: []uint64{old.Number}}))
+	fserrtest.RequireKind(t, f.TryMutate(&namespacepb.Commit{Inode: f.inode, BaseVersion: old.Number, Size: 3}), fserr.NotFound)
+	fserrtest.RequireKind(t, f.TryMutate(&namespacepb.UpdateHold{Inode: f.inode, HoldId: 1, Versions: []uint64{old.Number}}), fserr.NotFound)
 }
 
 func TestMarkBeforeFenceFails(t *testing.T) {
 	_, err := newFile(t).tryListMarks(1)
-	requireKind(t, fserr.Unavailable, err)
+	fserrtest.RequireKind(t, err, fserr.Unavailable)
 }
 
 func TestHoldKeepsUnlinkedFileUntilReleaseOrSessionEnd(t *testing.T) {

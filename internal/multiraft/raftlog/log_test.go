@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/fserr/fserrtest"
 	"github.com/vulcan-fs/vulcan/internal/proto/multiraftpb"
 )
 
@@ -112,7 +113,7 @@ func TestDamageBeforeTheLastRecordIsCorruption(t *testing.T) {
 		log.appendRecord(makeRecord(1, 3, 3), false)
 		log.overwrite(log.currentIndex, endOffset-1, 0xff)
 		_, err := log.recoverState()
-		require.True(t, fserr.Is(err, fserr.Corrupt), err)
+		fserrtest.RequireKind(t, err, fserr.Corrupt)
 		require.ErrorContains(t, err, "record 2 is damaged")
 	}
 }
@@ -131,7 +132,7 @@ func TestMissingSegmentIsRefused(t *testing.T) {
 		log.appendRecord(makeRecord(1, 2, 2), true)
 		require.NoError(t, log.files.Remove(getSegmentPath(log.files, "/", removedIndex)))
 		_, _, err := Open(log.files, "/", testSegmentBytes)
-		require.True(t, fserr.Is(err, fserr.Corrupt), err)
+		fserrtest.RequireKind(t, err, fserr.Corrupt)
 	}
 }
 
@@ -157,7 +158,7 @@ func FuzzReplay(f *testing.F) {
 		require.Equal(t, frame(first), segment.frames[0])
 		state, err := replaySegments(new(parsedSegment), segment)
 		if err != nil {
-			require.True(t, fserr.Is(err, fserr.Corrupt), err)
+			fserrtest.RequireKind(t, err, fserr.Corrupt)
 			return
 		}
 		for _, replica := range state.Replicas {

@@ -27,6 +27,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base"
 	"github.com/vulcan-fs/vulcan/internal/block"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/fserr/fserrtest"
 	"github.com/vulcan-fs/vulcan/internal/storage/storagetest"
 )
 
@@ -147,9 +148,9 @@ func TestFailedIOIsNeverAcknowledged(t *testing.T) {
 			if _, err := store.Put(written.Hash, written.Data, 1, BypassCache); err == nil {
 				acknowledged = append(acknowledged, written)
 			} else {
-				requireKind(t, fserr.Unavailable, err)
+				fserrtest.RequireKind(t, err, fserr.Unavailable)
 				_, err = store.Lookup(written.Hash)
-				requireKind(t, fserr.NotFound, err)
+				fserrtest.RequireKind(t, err, fserr.NotFound)
 			}
 		}
 		isArmed.Store(false)
@@ -170,7 +171,7 @@ func TestFailedSyncSealsTheSegment(t *testing.T) {
 	}))})
 	written := storagetest.MakeBlock(1, 100)
 	_, err := store.Put(written.Hash, written.Data, 1, KeepCached)
-	requireKind(t, fserr.Unavailable, err)
+	fserrtest.RequireKind(t, err, fserr.Unavailable)
 
 	store.putBlocks(1, written)
 	store.compactFully()
@@ -188,7 +189,7 @@ func TestENOSPCFromTheDiskHasTheKindNoSpace(t *testing.T) {
 	}))})
 	written := storagetest.MakeBlock(1, 10)
 	_, err := store.Put(written.Hash, written.Data, 1, BypassCache)
-	requireKind(t, fserr.NoSpace, err)
+	fserrtest.RequireKind(t, err, fserr.NoSpace)
 }
 
 func TestRebuildKeepsAStampWhoseRecordWasCompacted(t *testing.T) {
@@ -215,7 +216,7 @@ func TestRebuildLosesOnlyTheRecordWithADamagedHeader(t *testing.T) {
 	})
 	store.requireBlocks(1, blocks[0], blocks[2])
 	_, err := store.Lookup(blocks[1].Hash)
-	requireKind(t, fserr.NotFound, err)
+	fserrtest.RequireKind(t, err, fserr.NotFound)
 }
 
 func TestDamagedIndexIsRebuilt(t *testing.T) {
@@ -259,7 +260,7 @@ func TestTruncatedSegmentMarksItsLostBlocks(t *testing.T) {
 		require.Equal(t, position > 0, info.Corrupt)
 	}
 	_, err := store.Read(blocks[2].Hash, 0, 0)
-	requireKind(t, fserr.Corrupt, err)
+	fserrtest.RequireKind(t, err, fserr.Corrupt)
 
 	store.putBlocks(1, blocks...)
 	store.compactFully()

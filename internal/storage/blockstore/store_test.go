@@ -13,6 +13,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base"
 	"github.com/vulcan-fs/vulcan/internal/block"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/fserr/fserrtest"
 	"github.com/vulcan-fs/vulcan/internal/placement"
 	"github.com/vulcan-fs/vulcan/internal/storage/storagetest"
 )
@@ -91,11 +92,6 @@ func (store *testStore) sumSegmentBytes() (total int64) {
 	return total
 }
 
-func requireKind(t *testing.T, kind fserr.Kind, err error) {
-	t.Helper()
-	require.True(t, fserr.Is(err, kind), "expected the kind %q, got %v", kind, err)
-}
-
 func TestWholeBlocksAndRangesSurviveARestart(t *testing.T) {
 	store := openStore(t, Options{Directory: t.TempDir()})
 	var blocks []storagetest.Block
@@ -126,18 +122,18 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 	store := openStore(t, Options{FS: vfs.NewMem()})
 	stored, other := storagetest.MakeBlock(1, 3*block.GroupSize), storagetest.MakeBlock(2, block.MaxSize+1)
 	_, err := store.Put(other.Hash, stored.Data, 1, BypassCache)
-	requireKind(t, fserr.Corrupt, err)
+	fserrtest.RequireKind(t, err, fserr.Corrupt)
 	_, err = store.Put(other.Hash, other.Data, 1, BypassCache)
-	requireKind(t, fserr.Invalid, err)
+	fserrtest.RequireKind(t, err, fserr.Invalid)
 	_, err = store.Put(block.Sum(nil), nil, 1, BypassCache)
-	requireKind(t, fserr.Invalid, err)
+	fserrtest.RequireKind(t, err, fserr.Invalid)
 	_, err = store.Read(other.Hash, 0, 0)
-	requireKind(t, fserr.NotFound, err)
+	fserrtest.RequireKind(t, err, fserr.NotFound)
 
 	store.putBlocks(1, stored)
 	for _, invalid := range [][2]int{{1, 10}, {block.GroupSize, 0}, {2 * block.GroupSize, 2 * block.GroupSize}} {
 		_, err = store.Read(stored.Hash, invalid[0], invalid[1])
-		requireKind(t, fserr.Invalid, err)
+		fserrtest.RequireKind(t, err, fserr.Invalid)
 	}
 }
 
@@ -159,7 +155,7 @@ func TestRaiseStampsAcknowledgesOnlyGoodCopies(t *testing.T) {
 	store.putBlocks(1, blocks[:2]...)
 	storagetest.FlipBit(t, fs, testDirectory, blocks[1].Data, 0)
 	_, err := store.Verify(blocks[1].Hash)
-	requireKind(t, fserr.Corrupt, err)
+	fserrtest.RequireKind(t, err, fserr.Corrupt)
 	stamped, err := store.RaiseStamps([]Info{{Hash: blocks[0].Hash, Stamp: 4}, {Hash: blocks[1].Hash, Stamp: 4}, {Hash: blocks[2].Hash, Stamp: 4}})
 	require.NoError(t, err)
 	require.Equal(t, []bool{true, false, false}, stamped)
@@ -189,7 +185,7 @@ func TestVerifyReportsCorruptionOnceAndClearsATransientOne(t *testing.T) {
 	storagetest.FlipBit(t, fs, testDirectory, written.Data[:500], 999)
 	for range 2 {
 		info, err := store.Verify(written.Hash)
-		requireKind(t, fserr.Corrupt, err)
+		fserrtest.RequireKind(t, err, fserr.Corrupt)
 		require.True(t, info.Corrupt)
 	}
 	require.Equal(t, []block.Hash{written.Hash}, reported)
@@ -298,7 +294,7 @@ func TestFullStoreRefusesPutsAndCanFreeItself(t *testing.T) {
 		if _, err := store.Put(written.Hash, written.Data, 1, BypassCache); err == nil {
 			stored = append(stored, written)
 		} else {
-			requireKind(t, fserr.NoSpace, err)
+			fserrtest.RequireKind(t, err, fserr.NoSpace)
 			refused = written
 		}
 	}
@@ -319,5 +315,5 @@ func TestPutsStopBeforeASharedDiskIsFull(t *testing.T) {
 	store := openStore(t, Options{FS: fs})
 	written := storagetest.MakeBlock(1, 10)
 	_, err := store.Put(written.Hash, written.Data, 1, BypassCache)
-	requireKind(t, fserr.NoSpace, err)
+	fserrtest.RequireKind(t, err, fserr.NoSpace)
 }
