@@ -48,19 +48,6 @@ type GroupPlan = core.GroupPlan
 // Status is this node's view of a group.
 type Status = core.Status
 
-// PlanGroups spreads groups 0 to groupCount-1 and their leaders evenly over the
-// founders, with min(replicaCount, founderCount) replicas each.
-func PlanGroups(founderCount, groupCount, replicaCount int) []GroupPlan {
-	plans := make([]GroupPlan, groupCount)
-	for group := range plans {
-		plans[group].Group = base.GroupID(group)
-		for replica := range min(replicaCount, founderCount) {
-			plans[group].Nodes = append(plans[group].Nodes, base.NodeID((group+replica)%founderCount+1))
-		}
-	}
-	return plans
-}
-
 // Options configures a Host. The zero value of a tunable selects its default.
 type Options struct {
 	// Directory holds the log and the database. It is created if absent.

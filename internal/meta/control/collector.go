@@ -150,7 +150,10 @@ func (l *leader) pollCollection(ctx context.Context, request *controlpb.RunGCReq
 			return true
 		}
 		response.WaitingFor = l.describeCycleDelay()
-		offerValue(l.gcRequests, retention)
+		select {
+		case l.gcRequests <- retention:
+		default: // A request is pending already.
+		}
 		return false
 	})
 	response.SweptBlockCount, response.SweptBytes = l.nodes.getSweptTotals()

@@ -170,11 +170,3 @@ func waitUntil(ctx context.Context, timeout time.Duration, condition func() bool
 	}
 	return true
 }
-
-// offerValue sends value unless the channel is full.
-func offerValue[T any](channel chan<- T, value T) {
-	select {
-	case channel <- value:
-	default:
-	}
-}

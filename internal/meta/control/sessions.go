@@ -8,6 +8,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
 	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/watch"
 )
 
 const (
@@ -73,7 +74,7 @@ func (l *leader) closeSession(ctx context.Context, request *controlpb.CloseSessi
 }
 
 func (l *leader) endSessions(ctx context.Context, ids []uint64) error {
-	defer offerValue(l.sessionEnded, struct{}{})
+	defer watch.Notify(l.sessionEnded)
 	_, err := l.propose(ctx, &controlpb.Command{Operation: &controlpb.Command_EndSessions{EndSessions: &controlpb.SessionList{Ids: ids}}})
 	return err
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
 	"github.com/vulcan-fs/vulcan/internal/proto/leasepb"
+	"github.com/vulcan-fs/vulcan/internal/watch"
 )
 
 // holder is one client's registration on one shard in one term. All of its
@@ -61,10 +62,7 @@ func (h *holder) recallHalf() {
 }
 
 func (h *holder) wakeRenewal() {
-	select {
-	case h.wake <- struct{}{}:
-	default:
-	}
+	watch.Notify(h.wake)
 }
 
 // Renew serves leasepb.Renew. It processes the acknowledgements, calls

@@ -85,7 +85,7 @@ func (c *Cluster) StartNode(index int) {
 	options := multiraft.Options{
 		Directory:         node.Directory,
 		Address:           node.Address,
-		FoundingGroups:    multiraft.PlanGroups(c.options.NodeCount, c.options.GroupCount, 3),
+		FoundingGroups:    PlanGroups(c.options.NodeCount, c.options.GroupCount, 3),
 		NewStateMachine:   func(group *multiraft.Group) multiraft.StateMachine { return c.options.NewStateMachine(index, group) },
 		Logger:            slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("node", name),
 		TickInterval:      25 * time.Millisecond,
@@ -133,4 +133,17 @@ func (c *Cluster) WaitForLeaderIndex(group base.GroupID) (leaderIndex int) {
 		return leaderTerm != 0
 	}, waitTimeout, pollInterval, "group %d has no leader", group)
 	return leaderIndex
+}
+
+// PlanGroups spreads groups 0 to groupCount-1 and their leaders evenly over the
+// founders, with min(replicaCount, founderCount) replicas each.
+func PlanGroups(founderCount, groupCount, replicaCount int) []multiraft.GroupPlan {
+	plans := make([]multiraft.GroupPlan, groupCount)
+	for group := range plans {
+		plans[group].Group = base.GroupID(group)
+		for replica := range min(replicaCount, founderCount) {
+			plans[group].Nodes = append(plans[group].Nodes, base.NodeID((group+replica)%founderCount+1))
+		}
+	}
+	return plans
 }

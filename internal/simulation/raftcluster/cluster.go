@@ -13,8 +13,8 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
-	"github.com/vulcan-fs/vulcan/internal/multiraft"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/core"
+	"github.com/vulcan-fs/vulcan/internal/multiraft/multirafttest"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/statestore"
 	"github.com/vulcan-fs/vulcan/internal/simulation/world"
 )
@@ -75,7 +75,7 @@ func New(w *world.World, options Options) *Cluster {
 		commands:           map[groupIndex][]byte{},
 		leaderHints:        map[hintKey]*Node{},
 	}
-	c.plans = multiraft.PlanGroups(founderCount, options.GroupCount, world.DrawElement(w, 3, founderCount))
+	c.plans = multirafttest.PlanGroups(founderCount, options.GroupCount, world.DrawElement(w, 3, founderCount))
 	for index := range nodeCount {
 		node := &Node{cluster: c, id: base.NodeID(index + 1), address: fmt.Sprintf("meta%d", index+1), disk: newDisk(w, vfs.NewCrashableMem())}
 		c.nodes, c.nodesByAddress[node.address] = append(c.nodes, node), node
