@@ -33,9 +33,10 @@ send FLUSH at exec, and block on the mount that its parent had just paused.
 | `ESTALE` reached applications in 83 of about 3,700 operations on directories that other mounts rename | One node id per directory made the kernel move its dentry, which only tries the rename lock | Directory node ids belong to a position |
 | After a failover, every rename stalled for 2.1 to 2.6 s and other calls for 1 s; calls in the same directories queued behind the rename | A new leader outwaited its predecessor's directory leases for file renames too | Only changes to directories wait |
 | `stat` of a directory's old path succeeded 10 to 30 ms after another mount's rename had returned, 3 to 5 times per 5-minute run, starting with the commit that let the kernel cache entries | For a subdirectory on another shard, a lease on its mode passed for a lease on its entry | The kernel caches an entry only under that entry's lease (f5c6795) |
+| A save on a mount that was paused past its session failed with `ESTALE` twice, and otherwise with `EIO`. No data was lost | A reclaimed base version and a swept block had different errnos | Both give `EIO` (9820e9a) |
 
 The design anticipated neither of the first two: both are in the kernel, between two requests that are each linearizable.
-The last came from a speed change whose own tests passed, which is the case for keeping random faults running.
+The stale path came from a speed change whose own tests passed, which is the case for keeping random faults running.
 
 ## Mistakes in the harness
 
