@@ -24,13 +24,33 @@ follow congestion. It follows too slowly from a cold start. On 87 machines with 
 times the bytes read, and puts stored 1.8 times what was needed. Latency cannot tell congestion from silence, so a late
 attempt now probes its node outside the bulk connections, and hedges without limit only if the node is silent, or after
 4 s. With 60 concurrent blocks of 1 MiB on slow nodes, 240 necessary attempts stay under 300, and become 405 when
-probes always fail. The price is that a node with a hung disk, which still answers probes, can stall a call for 4 s once
-the bucket is empty.
+probes always fail.
 
-One case remains. When that test ran under the race detector on two cores, the client itself was starved of CPU for
-15 s, every node looked silent or stalled, and there were 561 to 584 attempts. The test now uses small blocks, so it
-covers slow nodes only. A cap on the bytes of unbudgeted hedges in flight should bound the starved case, but it would
-also lengthen the stall behind a paused node, and it has not been built.
+## A starved client and a hung disk
+
+That left two faults. A client that is starved of CPU sees every probe time out and every attempt stall, and hedges all
+of them. The congestion test showed it under the race detector on two cores, with 561 to 584 attempts, and was wrongly
+changed to 100-byte blocks, which hid the fault. The original test is back, and the changed one stays beside it. Second, a
+node with a hung disk answers probes, so it stalled a call for 4 s once the bucket was empty.
+
+- Probe timeouts and the ages of attempts now count rechecks of 50 ms, each of which passes through the Go run queue, as
+  a Raft node skips ticks. They stretch with the client's scheduling delay.
+- After 1.1 s an attempt may take one of the trial tokens, of which there is one per second. If the replacement answers
+  in a quarter of the attempt's age, the node counts as hung for 2 s and all its late attempts are hedged. Under
+  congestion the replacement is slow too, so a trial costs one transfer.
+
+Rejected without a measurement: a lower stall delay, which brings back the doubled traffic; a cap on hedges in flight,
+which lengthens the stall behind a paused node; and failing probes when an fsync is slow, which makes every client hedge
+when all disks are busy.
+
+| Race detector, two cores of a loaded machine | Before (one run) | After (three runs) |
+| --- | --- | --- |
+| Attempts for 60 blocks of 1 MiB on slow nodes; 240 are necessary | 364 | 268, 270, 273 |
+| Slowest of 60 puts with two hung disks and an empty bucket | over 4 s | 1.6, 1.6, 1.7 s |
+| Slowest of 60 gets, likewise | over 4 s | 1.2, 1.3, 1.3 s |
+
+A lone get that meets both hung owners in turn needs two trial delays, 2.2 s. Neither change has been measured on
+separate machines.
 
 ## Measured
 

@@ -68,6 +68,8 @@ type Client struct {
 	// hedgeBudget keeps early hedges from multiplying the load on a cluster
 	// that is slow because it is overloaded.
 	hedgeBudget *rate.Limiter
+	// trialBudget bounds the hedges that test whether a node is hung.
+	trialBudget *rate.Limiter
 	// A node can be fit for one kind of call and not for another: a full disk
 	// still serves gets.
 	puts, stamps, gets *nodeTracker
@@ -84,6 +86,7 @@ func New(options Options) *Client {
 		options:     options,
 		metrics:     newMetrics(options.Registerer),
 		hedgeBudget: rate.NewLimiter(hedgeTokensPerSecond, hedgeTokenBurst),
+		trialBudget: rate.NewLimiter(trialsPerSecond, trialBurst),
 		prober:      prober,
 		puts:        newNodeTracker(prober),
 		stamps:      newNodeTracker(prober),

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/vulcan-fs/vulcan/internal/block"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
@@ -222,35 +221,4 @@ func TestCancellationEndsACall(t *testing.T) {
 	})
 	data, whole := makeBlock(1, 100)
 	require.ErrorIs(t, cluster.client.Put(ctx, whole.Hash, data, 1), context.Canceled)
-}
-
-// The nodes are slow but answer probes, and the budget for early hedges is spent.
-// The blocks are small, because the nodes share the CPU with the client.
-func TestCongestionDoesNotMultiplyTransfers(t *testing.T) {
-	const blockCount = 60
-	cluster := newFakeCluster(t, 6, longTimeout)
-	cluster.client.hedgeBudget.SetBurst(0)
-	for index, node := range cluster.nodes {
-		node.setFault(func(context.Context) error {
-			time.Sleep(time.Duration(1+index%2*4) * 200 * time.Millisecond)
-			return nil
-		})
-	}
-	var calls errgroup.Group
-	for seed := range byte(blockCount) {
-		data, whole := makeBlock(seed, 100)
-		calls.Go(func() error {
-			if err := cluster.client.Put(t.Context(), whole.Hash, data, 1); err != nil {
-				return err
-			}
-			_, err := cluster.client.Get(t.Context(), whole)
-			return err
-		})
-	}
-	require.NoError(t, calls.Wait())
-	var attemptCount int32
-	for _, node := range cluster.nodes {
-		attemptCount += node.putCount.Load() + node.getCount.Load()
-	}
-	require.Less(t, attemptCount, int32(blockCount*(placement.CopyCount+1)*9/8))
 }

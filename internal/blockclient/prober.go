@@ -3,6 +3,7 @@ package blockclient
 import (
 	"context"
 	"maps"
+	"runtime"
 	"sync"
 	"time"
 
@@ -59,12 +60,28 @@ func (p *prober) isResponsive(address string) bool {
 }
 
 func (p *prober) runProbe(address string) {
-	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
+	go cancelAfterObservedTime(ctx, probeTimeout, cancel)
 	_, err := storagepb.Probe.Call(ctx, p.pool, address, &storagepb.ProbeRequest{})
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.probes[address] = probe{hasFailed: err != nil, endTime: time.Now()}
+}
+
+// cancelAfterObservedTime calls cancel after timeout, unless ctx ends first. It
+// does not count the time for which this process is starved of CPU, when every
+// server would look silent.
+func cancelAfterObservedTime(ctx context.Context, timeout time.Duration, cancel func()) {
+	for range timeout / recheckInterval {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(recheckInterval):
+			runtime.Gosched() // A timer bypasses the run queue in which the response waits.
+		}
+	}
+	cancel()
 }
 
 // cancelIfUnresponsive calls cancel if address stops responding before ctx ends.

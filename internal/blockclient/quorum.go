@@ -2,6 +2,7 @@ package blockclient
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -14,24 +15,6 @@ import (
 )
 
 const (
-	// An attempt is late after lateFactor times the typical latency plus
-	// lateMargin. It is then hedged if the budget allows.
-	lateFactor = 3
-	lateMargin = 15 * time.Millisecond
-	// It is hedged regardless of the budget once its node fails a probe, or it
-	// is stalled: after stalledFactor times the typical latency, and no sooner
-	// than minStalledDelay.
-	stalledFactor   = 8
-	minStalledDelay = 4 * time.Second
-	// unacknowledgedDelay is the least age at which a write is hedged before any
-	// node has acknowledged it. That points at the client or at general overload.
-	unacknowledgedDelay = 10 * time.Second
-
-	// An early hedge costs one token, and one more per bytesPerHedgeToken.
-	hedgeTokensPerSecond = 20
-	hedgeTokenBurst      = 64
-	bytesPerHedgeToken   = 256 << 10
-
 	minBackoff     = 10 * time.Millisecond
 	maxBackoff     = 500 * time.Millisecond
 	refreshTimeout = time.Second
@@ -65,6 +48,9 @@ type attempt struct {
 	isLate    bool
 	// recheckTime is the earliest time at which to reconsider a hedge.
 	recheckTime time.Time
+	// observedAge is the age without the time for which this process was starved
+	// of CPU: each recheck adds recheckInterval, however late it runs.
+	observedAge time.Duration
 	// isHedged is set once another node may be tried in this one's stead.
 	isHedged bool
 	// data and err are set before the attempt is sent to quorum.results.
@@ -90,6 +76,8 @@ type quorum struct {
 	data      []byte
 	// typicalLatency is that of the first success, and until then the median.
 	typicalLatency time.Duration
+	// hasTrialToken lets the operation hedge each attempt that reaches trialDelay.
+	hasTrialToken bool
 
 	// candidateCount and refusalCount describe the current pass.
 	candidateCount   int
@@ -145,6 +133,7 @@ func (q *quorum) waitForSuccess(ctx context.Context, deadline time.Time) error {
 		case finished := <-q.results:
 			q.recordResult(finished)
 		case <-timer.C:
+			runtime.Gosched() // A timer bypasses the run queue in which results wait.
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -248,40 +237,6 @@ func (q *quorum) continueAfterPass(ctx context.Context, now time.Time) error {
 	return nil
 }
 
-// getHedgeTime returns when the attempt next needs attention.
-func (q *quorum) getHedgeTime(running *attempt) time.Time {
-	if lateTime := running.startTime.Add(lateFactor*q.typicalLatency + lateMargin); lateTime.After(running.recheckTime) {
-		return lateTime
-	}
-	return running.recheckTime
-}
-
-func (q *quorum) hedgeLateAttempts(now time.Time) {
-	for _, running := range q.inFlight {
-		if running.isHedged || now.Before(q.getHedgeTime(running)) {
-			continue
-		}
-		running.recheckTime = now.Add(recheckInterval)
-		age := now.Sub(running.startTime)
-		isUnacknowledged := q.requiredCount > 1 && len(q.succeeded) == 0
-		if isUnacknowledged && age < unacknowledgedDelay || q.redirectCount != nil && q.redirectCount.Load() > 0 {
-			continue
-		}
-		isStalled := !q.client.prober.isResponsive(running.node.Address) || age >= max(stalledFactor*q.typicalLatency, minStalledDelay)
-		isOutlier := !running.isLate
-		if isOutlier || isStalled {
-			q.tracker.recordFailure(running.node.ID, running.startTime, now)
-		}
-		// A single pass would give up on a node that is merely late, and its
-		// caller would then transfer the whole block.
-		running.isHedged = isStalled || isOutlier && !q.isSinglePass && q.client.hedgeBudget.AllowN(now, 1+q.byteCount/bytesPerHedgeToken)
-		running.isLate = true
-		if running.isHedged {
-			q.client.metrics.hedges.WithLabelValues(q.name).Inc()
-		}
-	}
-}
-
 func (q *quorum) getNextEventTime(deadline time.Time) time.Time {
 	next := deadline
 	if !q.nextPassTime.IsZero() && q.nextPassTime.Before(next) {
@@ -317,6 +272,9 @@ func (q *quorum) recordResult(finished *attempt) {
 		q.succeeded = append(q.succeeded, finished.node)
 	}
 	q.data = finished.data
+	if len(q.succeeded) == q.requiredCount {
+		q.recordHungNodes(latency, now)
+	}
 }
 
 // recordError classifies a failed attempt. A refusal is a definite answer that

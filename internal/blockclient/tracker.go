@@ -57,6 +57,7 @@ type nodeState struct {
 	failureCount    int
 	lastFailureTime time.Time
 	avoidUntil      time.Time
+	hungUntil       time.Time
 }
 
 func newNodeTracker(prober *prober) *nodeTracker {
@@ -114,6 +115,21 @@ func (t *nodeTracker) recordFailure(id base.NodeID, startTime, now time.Time) {
 	}
 }
 
+// recordHang notes that the node has left an attempt unanswered which another
+// served quickly. A success does not undo that: a node with a hung disk still
+// serves the blocks in its page cache.
+func (t *nodeTracker) recordHang(id base.NodeID, now time.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.getStateLocked(id).hungUntil = now.Add(hungLifetime)
+}
+
+func (t *nodeTracker) isHung(id base.NodeID, now time.Time) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return now.Before(t.getStateLocked(id).hungUntil)
+}
+
 // recordRecovery notes an answer that was not late.
 func (t *nodeTracker) recordRecovery(id base.NodeID) {
 	t.mu.Lock()
@@ -150,7 +166,7 @@ func (t *nodeTracker) getHealthRankLocked(node *placement.Node, now time.Time) i
 	case state.failureCount > 0 && !t.prober.isResponsive(node.Address):
 		// Probes, not calls, find out when a paused node is back.
 		return 2
-	case now.Before(state.avoidUntil):
+	case now.Before(state.avoidUntil) || now.Before(state.hungUntil):
 		return 1
 	default:
 		return 0
