@@ -2,6 +2,8 @@ package statestore
 
 import (
 	"log/slog"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -22,8 +24,12 @@ func (m setMachine) Apply(batch *pebble.Batch, _ uint64, command []byte) (any, e
 	return nil, batch.Set(append(GetKeyPrefix(base.GroupID(m)), command...), command, nil)
 }
 
+func newTestOptions(files vfs.FS) Options {
+	return Options{FS: files, Directory: "/", CacheBytes: 1 << 20, MemTableBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler)}
+}
+
 func openTestStore(t *testing.T, files vfs.FS) *Store {
-	store, err := Open(Options{FS: files, Directory: "/", CacheBytes: 1 << 20, MemTableBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler)})
+	store, err := Open(newTestOptions(files))
 	require.NoError(t, err)
 	store.stagedFileBytes = 10
 	t.Cleanup(func() { require.NoError(t, store.Close()) })
@@ -90,4 +96,51 @@ func TestMalformedSnapshotPageIsRefused(t *testing.T) {
 		require.True(t, fserr.Is(staged.AddPage(page), fserr.Invalid), "page %q", page)
 		staged.Discard()
 	}
+}
+
+// A process that is killed between the write and the sync of Pebble's manifest
+// leaves a state that the next Open reads but a power loss would undo. Recovery
+// relies on pebble.Open writing a new manifest, which Pebble does not document.
+func TestOpenMakesTheRecoveredStateDurable(t *testing.T) {
+	files := vfs.NewCrashableMem()
+	var skipsSync atomic.Bool
+	killed, err := Open(newTestOptions(manifestSyncSkipper{files, &skipsSync}))
+	require.NoError(t, err)
+	addKeys(t, killed, 1, "a")
+	require.NoError(t, killed.Flush())
+	skipsSync.Store(true)
+	addKeys(t, killed, 1, "b", "c")
+	require.NoError(t, killed.Flush())
+	require.NoError(t, killed.Close())
+	require.Equal(t, []string{"a"}, listKeys(t, openTestStore(t, files.CrashClone(vfs.CrashCloneCfg{})).GetDB(), 1))
+
+	require.Equal(t, []string{"a", "b", "c"}, listKeys(t, openTestStore(t, files).GetDB(), 1))
+	recovered := openTestStore(t, files.CrashClone(vfs.CrashCloneCfg{}))
+	require.Equal(t, []string{"a", "b", "c"}, listKeys(t, recovered.GetDB(), 1))
+}
+
+// manifestSyncSkipper ignores the syncs of manifests while skipsSync is set.
+type manifestSyncSkipper struct {
+	vfs.FS
+	skipsSync *atomic.Bool
+}
+
+func (files manifestSyncSkipper) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := files.FS.Create(name, category)
+	if err == nil && strings.HasPrefix(files.PathBase(name), "MANIFEST") {
+		file = manifestFile{file, files.skipsSync}
+	}
+	return file, err
+}
+
+type manifestFile struct {
+	vfs.File
+	skipsSync *atomic.Bool
+}
+
+func (file manifestFile) Sync() error {
+	if file.skipsSync.Load() {
+		return nil
+	}
+	return file.File.Sync()
 }
