@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"io"
@@ -54,7 +55,7 @@ unhealthy or damaged (status, fsck), 130 cancelled.`,
 		SilenceErrors: true,
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
 			// Cobra checks required flags only after this hook.
-			err := command.ValidateRequiredFlags()
+			err := cmp.Or(command.ValidateRequiredFlags(), command.ValidateFlagGroups())
 			options.isCommandStarted = err == nil
 			return err
 		},

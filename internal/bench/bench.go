@@ -20,6 +20,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -127,6 +128,12 @@ func (o *Options) validate(selected workload) error {
 		return fmt.Errorf("worker-count=%d requires the same nonzero seed on every worker", o.WorkerCount)
 	case selected.checks != "" && (o.Seed == 0 || o.WorkerCount > 1):
 		return errors.New("a check runs on one worker and requires the seed of the kept run")
+	}
+	// A mistyped mount would otherwise be created, and the local disk measured.
+	for _, mount := range o.Mounts {
+		if _, err := os.Stat(mount); err != nil {
+			return fmt.Errorf("mounts: %w", err)
+		}
 	}
 	for _, part := range o.Parts {
 		if !slices.Contains(selected.parts, part) {

@@ -222,6 +222,7 @@ func TestCancellationStopsRun(t *testing.T) {
 func TestInvalidOptionsAreNamed(t *testing.T) {
 	for expected, change := range map[string]func(*Options){
 		"mounts=":          func(o *Options) { o.Mounts = nil },
+		"mounts: stat":     func(o *Options) { o.Mounts[0] += "/absent" },
 		"scale=-1":         func(o *Options) { o.Scale = -1 },
 		"worker-index=2":   func(o *Options) { o.WorkerIndex, o.WorkerCount = 2, 2 },
 		"nonzero seed":     func(o *Options) { o.Seed, o.WorkerCount = 0, 2 },

@@ -105,6 +105,7 @@ func TestExitCodes(t *testing.T) {
 		{"cluster unknown --dir d", 2, "unknown command"},
 		{"cluster up", 2, `"dir" not set`},
 		{"cluster up --dir /dev/null/d --storage x", 2, "--storage"},
+		{"quota set /project", 2, "[bytes files]"},
 		{"storage --config /nonexistent.toml", 1, "/nonexistent.toml"},
 		{"storage --config /nonexistent.toml --json", 1, `{"code":1,"error":"read configuration`},
 	} {

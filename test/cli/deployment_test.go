@@ -118,5 +118,8 @@ func TestDeployFromNothing(t *testing.T) {
 	output, err := d.tryCommand("cat", "/file", "--config", clientConfig)
 	require.Error(t, err)
 	require.Contains(t, output, "revoked")
+	output, err = d.tryCommand("certificate", "revoke", "admin", "--yes")
+	require.Error(t, err)
+	require.Contains(t, output, "the caller's own")
 	require.Equal(t, "contents", d.runCommand("cat", "/file"))
 }

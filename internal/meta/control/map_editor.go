@@ -8,6 +8,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
 	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
 )
 
 // publishCostPerWatcher spaces map versions. Each version answers the long poll
@@ -167,6 +168,9 @@ func checkStateChange(request *controlpb.SetNodeStateRequest, state controlpb.No
 func (l *leader) revokeName(ctx context.Context, request *controlpb.RevokeNameRequest) (*controlpb.RevokeNameResponse, error) {
 	if err := checkLength("name", request.Name); err != nil {
 		return nil, err
+	}
+	if request.Name == rpc.GetPeer(ctx).Name {
+		return nil, fserr.New(fserr.Invalid, "name %q is the caller's own; revoke it with another administrator's certificate", request.Name)
 	}
 	return &controlpb.RevokeNameResponse{}, l.editMap(ctx, func(editor *mapEditor) error {
 		if index, isRevoked := slices.BinarySearch(editor.next.RevokedNames, request.Name); !isRevoked {
