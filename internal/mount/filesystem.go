@@ -40,6 +40,9 @@ type fileSystem struct {
 	fileHandles      table[uint64, *fileHandle]
 	directoryHandles table[uint64, *directoryHandle]
 	threads          threadTable
+	// releasingCount is the number of handles that have left fileHandles and may
+	// still be saving.
+	releasingCount atomic.Int64
 }
 
 func newFileSystem(ctx context.Context, client *fsclient.Client, options Options) (*fileSystem, error) {
@@ -85,6 +88,11 @@ func (fs *fileSystem) OnUnmount() {
 	for id := range fs.fileHandles.All {
 		fs.releaseHandle(context.Background(), id)
 	}
+}
+
+// hasOpenFiles reports whether a file or directory is open or being released.
+func (fs *fileSystem) hasOpenFiles() bool {
+	return fs.fileHandles.size.Load() > 0 || fs.directoryHandles.size.Load() > 0 || fs.releasingCount.Load() > 0
 }
 
 // beginRequest returns the context and the node of a request. The context

@@ -121,6 +121,8 @@ func (h *fileHandle) save(ctx context.Context) error {
 }
 
 func (fs *fileSystem) releaseHandle(ctx context.Context, id uint64) {
+	fs.releasingCount.Add(1)
+	defer fs.releasingCount.Add(-1)
 	h := fs.fileHandles.get(id)
 	fs.fileHandles.remove(id)
 	n, i := h.node, h.node.inode

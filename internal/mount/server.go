@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/prometheus/client_golang/prometheus"
@@ -26,6 +27,8 @@ const (
 	// maxBackgroundRequests bounds the read-ahead, writeback and RELEASE
 	// requests in flight.
 	maxBackgroundRequests = 256
+
+	drainPollInterval = 100 * time.Millisecond
 )
 
 // Options configures a mount.
@@ -68,9 +71,11 @@ type Options struct {
 
 // Server serves one mount.
 type Server struct {
-	path    string
-	fuse    *fuse.Server
-	stopped chan struct{}
+	path string
+	fs   *fileSystem
+	// detached is closed by Unmount, and stopped when the kernel ends the connection.
+	detached chan struct{}
+	stopped  chan struct{}
 }
 
 // Start mounts the client's namespace and returns once the mount serves requests.
@@ -97,7 +102,7 @@ func Start(client *fsclient.Client, options Options) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("mount at %q: %w", path, err)
 	}
-	server := &Server{path: path, fuse: fuseServer, stopped: make(chan struct{})}
+	server := &Server{path: path, fs: fs, detached: make(chan struct{}), stopped: make(chan struct{})}
 	go fs.runMaintenance(server.stopped)
 	go func() {
 		defer close(server.stopped)
@@ -125,23 +130,38 @@ func setReadAhead(path string, byteCount int64) error {
 }
 
 // Wait returns when the file system has been unmounted and its last file is closed.
+// After Unmount it does not wait for copies of the mount in other mount
+// namespaces, which give ENOTCONN once the process has exited.
 func (s *Server) Wait() {
-	<-s.stopped
+	select {
+	case <-s.stopped:
+		return
+	case <-s.detached:
+	}
+	ticker := time.NewTicker(drainPollInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-s.stopped:
+			return
+		case <-ticker.C:
+			if !s.fs.hasOpenFiles() {
+				return
+			}
+		}
+	}
 }
 
-// Unmount removes the mount. If files are open, it detaches the mount point and
-// returns; the server then runs until they are closed, which Wait reports.
+// Unmount detaches the mount point. Open files keep working until they are
+// closed, which Wait reports. It must be called at most once.
 func (s *Server) Unmount() error {
 	select {
 	case <-s.stopped:
 		return nil
 	default:
 	}
-	if err := s.fuse.Unmount(); err != nil {
-		return Detach(s.path)
-	}
-	s.Wait()
-	return nil
+	defer close(s.detached)
+	return Detach(s.path)
 }
 
 // Detach removes the mount at path from the directory tree, even if it is busy

@@ -1,0 +1,40 @@
+package posix
+
+import (
+	"os"
+	"os/exec"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestTerminatedMountExitsAfterLastCloseDespiteAnotherNamespace(t *testing.T) {
+	requireRoot(t)
+	f := newFixture(t, startCluster(t))
+	a, b := f.getPaths("file")
+	holder := exec.Command("sleep", "infinity")
+	holder.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS, Pdeathsig: syscall.SIGKILL}
+	require.NoError(t, holder.Start())
+	defer func() {
+		require.NoError(t, holder.Process.Kill())
+		require.Error(t, holder.Wait())
+	}()
+	writer := openFile(t, a, os.O_WRONLY|os.O_CREATE)
+
+	require.NoError(t, f.SignalNode(f.getMountNode(0), syscall.SIGTERM))
+	waitUntil(t, "the mount point is detached", func() bool {
+		_, err := os.Stat(f.a)
+		return os.IsNotExist(err)
+	})
+	time.Sleep(time.Second) // A mount that ignored open files would exit meanwhile.
+	writeString(t, writer, "written after SIGTERM")
+	require.NoError(t, writer.Close())
+	waitUntil(t, "the mount process has exited", func() bool {
+		pid, err := f.GetPID(f.getMountNode(0))
+		require.NoError(t, err)
+		return pid == 0
+	})
+	require.Equal(t, "written after SIGTERM", loadFile(t, b))
+}
