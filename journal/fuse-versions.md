@@ -45,6 +45,20 @@ extends an open node, and the GETATTR after it repeats that size without looking
 The last one is where the design was wrong: "truncation makes a handle dirty" and "a handle that has
 neither read nor written never overwrites a later save" conflict, and the second must win.
 
+## Opens that send no LOOKUP
+
+An open of a bind-mounted file sends OPEN alone. After a `stat` by name the mount sees LOOKUP, OPEN, as for an open by
+name, and so showed the version of that `stat` for 50 ms. FUSE does not mark the end of a system call.
+
+| Option | Outcome |
+| --- | --- |
+| Read the state at every OPEN | Exact, but two round trips for every open. Not built. |
+| A shorter window | Never exact, and a descheduled thread pays the round trip. Not built. |
+| **Read the state if an earlier LOOKUP of the node led to no OPEN** | Chosen: `mount` and `O_PATH` leave such a LOOKUP. So does `stat`, which is the cost. |
+
+A wave at scale 0.1 with 3,207 opens made 21,598 metadata reads before and 22,860 after, 6% more (one run each; the machine
+was too loaded to compare rates). `docs/posix.md` states the two cases that remain.
+
 ## Where the design was incomplete
 
 - Sharing SQLite's `-shm` mapping is not enough for WAL mode. Connections read the log and the

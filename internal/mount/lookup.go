@@ -69,6 +69,7 @@ func (fs *fileSystem) replyWithEntry(thread threadID, caller *namespacepb.Caller
 	}
 	walk.lookupNode, walk.lookupPosition, walk.lookupTime = n.id, at, now
 	fs.threads.set(thread, walk)
+	n.unopenedLookupCount++
 	fs.fillEntry(n, thread, now, out)
 }
 

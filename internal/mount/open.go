@@ -24,7 +24,7 @@ type openRequest struct {
 	// isCreator is set if the request created the file.
 	isCreator bool
 	// followsLookup is set if the thread's last LOOKUP returned the node, and
-	// isNodeCurrent if that was recent enough to be part of this system call.
+	// isNodeCurrent if that LOOKUP was part of this system call.
 	followsLookup bool
 	isNodeCurrent bool
 	// isRetry is set if the kernel will not repeat the open again.
@@ -62,7 +62,7 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 		header:        &input.InHeader,
 		flags:         input.Flags,
 		followsLookup: previous.lookupNode == n.id,
-		isNodeCurrent: previous.hasJustLookedUp(n),
+		isNodeCurrent: previous.hasJustLookedUp(n) && n.consumeLookup(),
 		isRetry:       previous.isRetry(),
 	}
 	if !request.isNodeCurrent {
@@ -71,6 +71,15 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 		}
 	}
 	return fs.openNode(ctx, n, request, out)
+}
+
+// consumeLookup attributes one LOOKUP of n to an OPEN. It reports false if the
+// OPEN may instead have reached n through a reference that an earlier LOOKUP made.
+func (n *node) consumeLookup() bool {
+	n.inode.mu.Lock()
+	defer n.inode.mu.Unlock()
+	n.unopenedLookupCount--
+	return n.unopenedLookupCount == 0
 }
 
 // Create serves O_CREAT for a name that the preceding LOOKUP found absent.
@@ -196,6 +205,10 @@ func (fs *fileSystem) truncateAtOpen(ctx context.Context, request *openRequest, 
 // openVersionNode gives h a reader of its node's content. The caller holds inode.mu.
 func (fs *fileSystem) openVersionNode(ctx context.Context, h *fileHandle, request *openRequest, out *fuse.OpenOut) error {
 	n := h.node
+	// A second path walk, unlike updateContent, also gives the kernel the new size.
+	if !request.isNodeCurrent && request.followsLookup && !request.isRetry && !n.inode.getContent().equals(n.content) {
+		return errWrongNode
+	}
 	// A saved version stays readable after it is replaced, but a preview does not.
 	if (!request.isNodeCurrent || n.content.preview != nil) && !fs.updateContent(ctx, n) {
 		return errWrongNode

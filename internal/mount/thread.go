@@ -9,8 +9,8 @@ import (
 
 const (
 	threadShardCount = 64
-	// maxLookupAge separates open("file") from stat("file") and a later open
-	// of a bind mount of that file, which send the same requests.
+	// maxLookupAge separates open("file") from the creation of a bind mount or an
+	// O_PATH descriptor and a later open of it, which send the same requests.
 	maxLookupAge = 50 * time.Millisecond
 	// threadIdleTimeout exceeds the longest path walk, so that a thread's
 	// retry request survives until its OPEN.
@@ -101,8 +101,8 @@ func (state threadState) isRetry() bool {
 	return state.request != requestVersionNode
 }
 
-// hasJustLookedUp reports whether the thread's current system call can be
-// assumed to have reached n by a LOOKUP, so that n needs no revalidation.
+// hasJustLookedUp reports whether the thread's last LOOKUP returned n, recently
+// enough to be part of its current system call.
 func (state threadState) hasJustLookedUp(n *node) bool {
 	return state.lookupNode == n.id && time.Since(state.lookupTime) < maxLookupAge
 }

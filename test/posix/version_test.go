@@ -26,6 +26,7 @@ func TestReaders(t *testing.T) {
 		testTailNeverSeesZerosOrGaps,
 		testReopenedDescriptorRevalidates,
 		testBindMountedFileRevalidates,
+		testBindMountedFileRevalidatesAfterStatByName,
 		testUnsavedBytesAreVisibleOnTheWritersMountOnly,
 		testLocalReaderNeverSeesALaterOverwrite,
 		testUnsavedRewriteIsInvisible,
@@ -196,6 +197,26 @@ func testBindMountedFileRevalidates(t *testing.T, f fixture) {
 	}
 	runShell(t, "/", `echo -n written > "$1"`, target)
 	require.Equal(t, "written", loadFile(t, a))
+}
+
+// A stat by name and an open of a bind mount send the same requests as an open by name.
+func testBindMountedFileRevalidatesAfterStatByName(t *testing.T, f fixture) {
+	requireRoot(t)
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	for round := range 20 {
+		a, b := f.getPaths(fmt.Sprint("file", round))
+		saveFile(t, a, "old")
+		target := filepath.Join(t.TempDir(), "bound")
+		saveFile(t, target, "")
+		require.NoError(t, unix.Mount(b, target, "", unix.MS_BIND, ""))
+		t.Cleanup(func() { require.NoError(t, unix.Unmount(target, unix.MNT_DETACH)) })
+		writer := openFile(t, a, os.O_WRONLY)
+		writeString(t, writer, "new and longer")
+		statPath(t, b)
+		require.NoError(t, writer.Close())
+		require.Equal(t, "new and longer", loadFile(t, target))
+	}
 }
 
 func testUnsavedBytesAreVisibleOnTheWritersMountOnly(t *testing.T, f fixture) {
