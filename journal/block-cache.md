@@ -35,6 +35,38 @@ and `mount.read_ahead_size` raises it. So the target of 1.5 GB/s is met only wit
 Pushing pages with FUSE_NOTIFY_STORE would need no READ at all. It was not built: the call sleeps uninterruptibly on a
 page that a pending READ has locked, so a mount that is killed at that moment could never exit.
 
+## What else bounds a cold read
+
+These runs shared the machine (load average 60 to 95), alternated the variants, and read a 1 GiB file through a new mount.
+They do not verify the bytes in the reader.
+
+The account above holds for calls of up to 128 KiB. On Linux 7.3 a call of 1 MiB already gives READs of 1 MiB. The reading
+thread is then busy for 80 to 90% of the run, and three quarters of its `read` calls go to allocating page-cache pages and
+submitting READs. The READ handler takes 0.1 s per GiB, so the client's prefetch is deep enough.
+
+| Stream of 1 MiB calls | MB/s | Default in the same runs | Outcome |
+| --- | --- | --- | --- |
+| `read_ahead_size` of 4 MiB | 1,088, 950, 1,159 | 977, 1,030, 1,094 | No clear gain under load, unlike the quiet runs above |
+| The same with calls of 128 KiB | 1,396, 1,422 | 1,003, 887 | An eighth of the READs |
+| `O_DIRECT` | 1,167, 1,313, 1,380 | 977, 1,030, 1,094 | The reader's CPU falls from 0.8 to 0.15 s. As a default it would lose the shared page cache. |
+| A second thread of the reader calls `POSIX_FADV_WILLNEED` | 1,641, 1,053, 1,527 | 977, 1,030, 1,094 | Not built into the mount, which would need a descriptor of its own file system, and would be charged for the pages |
+| `MADV_HUGEPAGE` on buffers of 2 MiB or more | 658, 810, 882 | 917, 1,184, 1,008 | A wrong guess: page faults fell from 84,000 to 24,000, but the mount's CPU rose from 2.3 to 3.0 s |
+
+`bufpool` loses no significant number of buffers to collections: the page faults of a stream equal the mount's final
+resident size. The target of 1.5 GB/s with default settings is still missed.
+
+A cold random `pread` of 64 KiB takes about 1.3 ms under this load, of which the storage node's handler takes 0.1 ms. The
+profile of mount and reader is flat: 24% context switches and wake-ups, 6% page faults, 6% goroutine stack growth.
+
+| Change | Result | Kept |
+| --- | --- | --- |
+| Grow a get's stack once, before the call | Stack growth from 6.2, 5.8, 5.9% to 2.7, 2.3, 2.9% of CPU. Faster in five of seven pairs, which is within the noise. | Yes |
+| Timer slack of 50 µs, not 500 µs | 38, 46, 49 MB/s against 44, 44, 50 | No |
+| Kernel read-ahead of 64, 32 or 16 KiB, for `mmap` | 3.7, 2.9 and 2.8 times the bytes against 3.9, at 27 to 46 MB/s against 41 and 53 | No |
+
+None of these read-ahead sizes meets the `mmap` target of 2: the kernel reads before and after each range, and each side costs a
+whole 64 KiB group.
+
 ## Copies
 
 CPU time of a mount per MiB, from profiles on the shared machine:

@@ -176,6 +176,7 @@ func (c *Client) Get(ctx context.Context, part block.Range) ([]byte, error) {
 			return holders
 		},
 		call: func(ctx context.Context, _ base.MapVersion, node *placement.Node) ([]byte, error) {
+			growStack(0)
 			data, source, err := c.fetchFromNode(ctx, node, part, c.acceptsRedirect(part, attemptCount.Add(1)))
 			if source == "" {
 				return data, err
