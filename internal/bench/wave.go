@@ -130,13 +130,13 @@ func runWave(r *runner) error {
 	var background sync.WaitGroup
 	err := r.measure(func() error {
 		for _, s := range sequencers {
-			background.Go(func() { r.recorder.recordFailure(s.stream(ctx, sequencerPhase)) })
+			background.Go(func() { r.recorder.recordFailure(s.streamFiles(ctx, sequencerPhase)) })
 		}
 		if r.isCoordinator() {
 			background.Go(func() { r.recorder.recordFailure(w.watchRunDirectory(ctx, listingPhase)) })
 		}
 		return r.forEach("wave", len(w.jobs), cmp.Or(r.options.JobsPerMount, waveJobsPerMount), func(c *client, index int) error {
-			r.recorder.recordFailure(jobPhase.timeOperation(0, func() error { return w.jobs[index].manage(c) }))
+			r.recorder.recordFailure(jobPhase.timeOperation(0, func() error { return w.jobs[index].runManager(c) }))
 			return nil
 		})
 	}, jobPhase, sequencerPhase, listingPhase)

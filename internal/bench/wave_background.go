@@ -35,7 +35,7 @@ func (w *wave) newSequencers() []*sequencer {
 	return sequencers
 }
 
-func (s *sequencer) stream(ctx context.Context, p *phase) error {
+func (s *sequencer) streamFiles(ctx context.Context, p *phase) error {
 	size := scaleSize(sequencerFileSize, min(s.wave.options.Scale, 1))
 	return repeatAtInterval(ctx, sequencerInterval, func() error {
 		f := s.wave.newFile(fmt.Sprintf("sequencers/mount%d-cycle%d.bcl", s.client.mountIndex, len(s.saved)), size)

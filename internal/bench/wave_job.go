@@ -84,9 +84,9 @@ func (j *job) addPublishedNames(names listing) {
 	}
 }
 
-// manage is the workflow manager: it prepares the job through another mount, runs it on
+// runManager is the workflow manager: it prepares the job through another mount, runs it on
 // worker, verifies the outputs and removes the work directory.
-func (j *job) manage(worker *client) error {
+func (j *job) runManager(worker *client) error {
 	manager := j.wave.getOtherClient(worker, 1)
 	directory := j.getWorkDirectory()
 	err := runSteps(

@@ -238,11 +238,11 @@ func TestLoanOutlivesEviction(t *testing.T) {
 	source := newFakeSource(4)
 	cache := newTestCache(t, source, 1)
 	part := source.getRange(0, 100, 500_000)
-	loan, err := cache.Borrow(t.Context(), Request{Range: part})
+	borrowed, err := cache.Borrow(t.Context(), Request{Range: part})
 	require.NoError(t, err)
-	defer loan.Release()
+	defer borrowed.Release()
 	for index := range source.ranges {
 		assertRead(t, cache, source, source.getRange(index, 100, 500_000))
 	}
-	require.True(t, bytes.Equal(source.getBytes(part), loan.Data))
+	require.True(t, bytes.Equal(source.getBytes(part), borrowed.Data))
 }

@@ -12,18 +12,18 @@ type Request struct {
 	Destination []byte
 }
 
-// Loan is bytes that may belong to the cache. They must not be modified, and
+// BorrowedBytes is bytes that may belong to the cache. They must not be modified, and
 // are valid until Release.
-type Loan struct {
+type BorrowedBytes struct {
 	Data []byte
-	// lender is nil if Data belongs to the caller.
-	lender *fragment
+	// owner is nil if Data belongs to the caller.
+	owner *fragment
 }
 
-// Release ends the loan. It must be called exactly once.
-func (l Loan) Release() {
-	if l.lender != nil {
-		l.lender.release()
+// Release gives up the reference to the bytes. It must be called exactly once.
+func (l BorrowedBytes) Release() {
+	if l.owner != nil {
+		l.owner.release()
 	}
 }
 
@@ -40,18 +40,18 @@ func (c *Cache) Read(ctx context.Context, requests ...Request) error {
 
 // Borrow returns the bytes of request. It uses Destination only if they are not
 // contiguous in the cache.
-func (c *Cache) Borrow(ctx context.Context, request Request) (Loan, error) {
+func (c *Cache) Borrow(ctx context.Context, request Request) (BorrowedBytes, error) {
 	transfers := c.planTransfers([]Request{request})
 	if len(transfers) > 1 {
-		return Loan{Data: request.Destination}, c.runTransfers(ctx, transfers)
+		return BorrowedBytes{Data: request.Destination}, c.runTransfers(ctx, transfers)
 	}
-	lender := transfers[0].from
-	if err := lender.waitUntilLoaded(ctx); err != nil {
-		lender.release()
-		return Loan{}, err
+	owner := transfers[0].from
+	if err := owner.waitUntilLoaded(ctx); err != nil {
+		owner.release()
+		return BorrowedBytes{}, err
 	}
 	c.readBytes.Add(float64(request.Length))
-	return Loan{Data: lender.data[request.Offset-lender.Offset:][:request.Length], lender: lender}, nil
+	return BorrowedBytes{Data: owner.data[request.Offset-owner.Offset:][:request.Length], owner: owner}, nil
 }
 
 func (c *Cache) planTransfers(requests []Request) []transfer {

@@ -55,13 +55,13 @@ func (s *session) waitForEntries(workload, directory string, count int) error {
 
 // newWaveScenario injects a fault after the first twentieth of a wave, and keeps it while
 // the wave finishes and other mounts read all that it saved.
-func newWaveScenario(inject func(s *session, victims []testbed.Node) error) func(*session) error {
+func newWaveScenario(inject func(s *session, targets []testbed.Node) error) func(*session) error {
 	return func(s *session) error {
 		report, err := s.runBench(func() error {
 			if err := s.waitForEntries("wave", "run", 1+int(175*s.options.Scale)); err != nil {
 				return err
 			}
-			return inject(s, s.chooseVictims())
+			return inject(s, s.chooseFaultTargets())
 		}, s.MountPaths, "wave")
 		if err != nil {
 			return err
@@ -75,8 +75,8 @@ func newWaveScenario(inject func(s *session, victims []testbed.Node) error) func
 	}
 }
 
-func (s *session) slowOneStorageNode(victims []testbed.Node) error {
-	s.SlowDown(s.ctx, victims[0], slowNodeDelay)
+func (s *session) slowOneStorageNode(targets []testbed.Node) error {
+	s.SlowDown(s.ctx, targets[0], slowNodeDelay)
 	return nil
 }
 

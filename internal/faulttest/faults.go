@@ -27,9 +27,9 @@ type fault struct {
 }
 
 var faults = map[string]fault{
-	"kill":       {isTolerated: true, inject: func(s *session) error { return s.Kill(s.chooseVictims()) }},
-	"pause":      {isTolerated: true, inject: func(s *session) error { return s.Pause(s.chooseVictims()) }},
-	"partition":  {isTolerated: true, inject: func(s *session) error { return s.Partition(s.chooseVictims()) }},
+	"kill":       {isTolerated: true, inject: func(s *session) error { return s.Kill(s.chooseFaultTargets()) }},
+	"pause":      {isTolerated: true, inject: func(s *session) error { return s.Pause(s.chooseFaultTargets()) }},
+	"partition":  {isTolerated: true, inject: func(s *session) error { return s.Partition(s.chooseFaultTargets()) }},
 	"one-way":    {isTolerated: true, inject: (*session).partitionOneWay},
 	"depose":     {isTolerated: true, inject: (*session).cutMetadataLinks},
 	"drain":      {isTolerated: true, inject: (*session).drainAndResume},
@@ -77,11 +77,11 @@ func (s *session) sleepUpTo(limit time.Duration) error {
 }
 
 func (s *session) partitionOneWay() error {
-	victims := s.chooseVictims()
+	targets := s.chooseFaultTargets()
 	if s.random.IntN(2) == 0 {
-		return s.DropPackets(victims, testbed.Exclude(s.Nodes, victims))
+		return s.DropPackets(targets, testbed.Exclude(s.Nodes, targets))
 	}
-	return s.DropPackets(testbed.Exclude(s.Nodes, victims), victims)
+	return s.DropPackets(testbed.Exclude(s.Nodes, targets), targets)
 }
 
 // cutMetadataLinks leaves a deposed leader within reach of every client, so that it would
@@ -97,31 +97,31 @@ func (s *session) drainAndResume() error {
 	return runSteps(
 		func() error { return s.RunCommand(s.ctx, "node", "drain", drained.Name) },
 		func() error { return s.sleepUpTo(2 * time.Second) },
-		func() error { return s.Kill(s.chooseVictims()) },
+		func() error { return s.Kill(s.chooseFaultTargets()) },
 		func() error { return s.sleepUpTo(2 * time.Second) },
 		func() error { return s.RunCommand(s.ctx, "node", "resume", drained.Name) },
 	)
 }
 
 func (s *session) eraseDisks() error {
-	victims := s.chooseVictims()
+	targets := s.chooseFaultTargets()
 	return runSteps(
-		func() error { return s.Kill(victims) },
-		func() error { return s.EraseDisks(victims) },
+		func() error { return s.Kill(targets) },
+		func() error { return s.EraseDisks(targets) },
 	)
 }
 
 // rollBackDisks lets nodes acknowledge writes for a while, and then makes them forget.
 func (s *session) rollBackDisks() error {
-	victims := s.chooseVictims()
+	targets := s.chooseFaultTargets()
 	return runSteps(
-		func() error { return s.Kill(victims) },
-		func() error { return s.CopyDisks(victims) },
+		func() error { return s.Kill(targets) },
+		func() error { return s.CopyDisks(targets) },
 		func() error { return s.StartStoppedNodes(s.ctx) },
 		func() error { return s.WaitUntilSucceeds(s.ctx, "status") },
 		func() error { return s.sleepUpTo(3 * time.Second) },
-		func() error { return s.Kill(victims) },
-		func() error { return s.RestoreDisks(victims) },
+		func() error { return s.Kill(targets) },
+		func() error { return s.RestoreDisks(targets) },
 	)
 }
 
@@ -131,10 +131,10 @@ func (s *session) flipBits() error {
 
 // truncateFiles damages one running and one stopped storage node, and all disk caches.
 func (s *session) truncateFiles() error {
-	victims := s.chooseNodes(s.Storage, 2)
+	targets := s.chooseNodes(s.Storage, 2)
 	return runSteps(
-		func() error { return s.Kill(victims[:1]) },
-		func() error { return s.TruncateFiles(append(victims, s.Mounts...), s.random) },
+		func() error { return s.Kill(targets[:1]) },
+		func() error { return s.TruncateFiles(append(targets, s.Mounts...), s.random) },
 	)
 }
 
@@ -171,25 +171,25 @@ func (s *session) cutAllPower() error {
 // majority that lacks those commits, and must not elect a leader (N6).
 func (s *session) formStaleMajority() error {
 	nodes := s.chooseNodes(s.Meta, 3)
-	lagging, forgetful, committers := nodes[:1], nodes[1:2], nodes[1:]
+	lagging, rolledBack, committers := nodes[:1], nodes[1:2], nodes[1:]
 	keepsOldDisk := s.random.IntN(2) == 0
 	return runSteps(
-		func() error { return s.Kill(forgetful) },
-		func() error { return s.CopyDisks(forgetful) },
+		func() error { return s.Kill(rolledBack) },
+		func() error { return s.CopyDisks(rolledBack) },
 		func() error { return s.StartStoppedNodes(s.ctx) },
 		func() error { return s.WaitUntilSucceeds(s.ctx, "status") },
 		func() error { return s.Partition(lagging) },
 		func() error { return testbed.Sleep(s.ctx, 4*time.Second) },
 		func() error { return s.Kill(committers) },
-		func() error { return s.RestoreDisks(forgetful) },
+		func() error { return s.RestoreDisks(rolledBack) },
 		func() error {
 			if keepsOldDisk {
 				return nil
 			}
-			return s.EraseDisks(forgetful)
+			return s.EraseDisks(rolledBack)
 		},
 		s.Heal,
-		func() error { return s.StartNode(forgetful[0]) },
+		func() error { return s.StartNode(rolledBack[0]) },
 		func() error { return testbed.Sleep(s.ctx, 4*time.Second) },
 	)
 }
@@ -197,10 +197,10 @@ func (s *session) formStaleMajority() error {
 // restartRepeatedly kills servers during their recovery and during elections.
 func (s *session) restartRepeatedly() error {
 	for range 12 {
-		victims := append(s.chooseMinority(), s.chooseNodes(s.Storage, 1)...)
+		targets := append(s.chooseMinority(), s.chooseNodes(s.Storage, 1)...)
 		err := runSteps(
-			func() error { return s.Kill(victims) },
-			func() error { return errors.Join(s.StartNode(victims[0]), s.StartNode(victims[1])) },
+			func() error { return s.Kill(targets) },
+			func() error { return errors.Join(s.StartNode(targets[0]), s.StartNode(targets[1])) },
 			func() error { return s.sleepUpTo(time.Second) },
 		)
 		if err != nil {

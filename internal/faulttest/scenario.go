@@ -144,8 +144,8 @@ func (s *session) chooseMinority() []testbed.Node {
 	return s.chooseNodes(s.Meta, 1)
 }
 
-// chooseVictims returns the most that may fail at once: two storage nodes and a metadata minority.
-func (s *session) chooseVictims() []testbed.Node {
+// chooseFaultTargets returns the most that may fail at once: two storage nodes and a metadata minority.
+func (s *session) chooseFaultTargets() []testbed.Node {
 	return append(s.chooseNodes(s.Storage, 2), s.chooseMinority()...)
 }
 

@@ -61,14 +61,14 @@ type layout struct {
 	overlay        []extent
 }
 
-// Loan is the result of BorrowAt.
-type Loan = blockcache.Loan
+// BorrowedBytes is the result of BorrowAt.
+type BorrowedBytes = blockcache.BorrowedBytes
 
 // Source is a *Reader or a *Writer.
 type Source interface {
 	// ReadAt and BorrowAt are described at Reader.
 	ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error)
-	BorrowAt(ctx context.Context, buffer []byte, offset int64) (Loan, error)
+	BorrowAt(ctx context.Context, buffer []byte, offset int64) (BorrowedBytes, error)
 	takeLayout(request layoutRequest) (layout, error)
 }
 
@@ -142,37 +142,37 @@ func (l *layout) listExtents(ctx context.Context) ([]extent, error) {
 
 // readRange fills buffer from offset, and returns the count.
 func (s *Store) readRange(ctx context.Context, source Source, buffer []byte, offset int64) (int, error) {
-	loan, err := s.borrowRange(ctx, source, buffer, offset)
-	return copyLoan(buffer, loan), err
+	borrowed, err := s.borrowRange(ctx, source, buffer, offset)
+	return copyAndRelease(buffer, borrowed), err
 }
 
-// copyLoan copies the data of loan to buffer, releases it and returns the count.
-func copyLoan(buffer []byte, loan Loan) int {
-	defer loan.Release()
-	return copy(buffer, loan.Data)
+// copyAndRelease copies the data of borrowed to buffer, releases it and returns the count.
+func copyAndRelease(buffer []byte, borrowed BorrowedBytes) int {
+	defer borrowed.Release()
+	return copy(buffer, borrowed.Data)
 }
 
 // borrowRange returns up to len(buffer) bytes from offset: in the cache if one
 // block has them all, and otherwise in buffer.
-func (s *Store) borrowRange(ctx context.Context, source Source, buffer []byte, offset int64) (Loan, error) {
+func (s *Store) borrowRange(ctx context.Context, source Source, buffer []byte, offset int64) (BorrowedBytes, error) {
 	taken, err := source.takeLayout(layoutRequest{offset: offset, length: int64(len(buffer)), destination: buffer})
 	if err != nil {
-		return Loan{}, err
+		return BorrowedBytes{}, err
 	}
 	defer taken.release()
-	loan := Loan{Data: buffer[:taken.end-offset]}
-	requests, err := taken.planRead(ctx, loan.Data)
+	borrowed := BorrowedBytes{Data: buffer[:taken.end-offset]}
+	requests, err := taken.planRead(ctx, borrowed.Data)
 	switch {
 	case err != nil || len(requests) == 0:
-	case requests[0].Length == len(loan.Data):
-		loan, err = s.options.Cache.Borrow(ctx, requests[0])
+	case requests[0].Length == len(borrowed.Data):
+		borrowed, err = s.options.Cache.Borrow(ctx, requests[0])
 	default:
 		err = s.options.Cache.Read(ctx, requests...)
 	}
 	if err != nil {
-		return Loan{}, err
+		return BorrowedBytes{}, err
 	}
-	return loan, nil
+	return borrowed, nil
 }
 
 // planRead zeroes the holes in buffer, which corresponds to the layout's range,

@@ -53,8 +53,8 @@ func (e extent) clip(start, end int64) extent {
 	return e
 }
 
-// continues reports whether e follows previous both in the file and in one block.
-func (e extent) continues(previous extent) bool {
+// isContiguousWith reports whether e follows previous both in the file and in one block.
+func (e extent) isContiguousWith(previous extent) bool {
 	return e.offset == previous.end() && e.source == previous.source &&
 		(e.source == nil || int64(e.blockOffset) == int64(previous.blockOffset)+previous.length)
 }
@@ -163,7 +163,7 @@ func (o *overlay) insertExtent(inserted extent) (isJoined bool) {
 		o.tree = btree.NewWithFreeListG(overlayDegree, func(a, b extent) bool { return a.offset < b.offset }, overlayFreeList)
 	}
 	o.removeRange(inserted.offset, inserted.end())
-	if previous, ok := o.findPredecessor(inserted.offset); ok && inserted.continues(previous) {
+	if previous, ok := o.findPredecessor(inserted.offset); ok && inserted.isContiguousWith(previous) {
 		previous.length += inserted.length
 		inserted, isJoined = previous, true
 	}

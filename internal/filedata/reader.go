@@ -58,13 +58,13 @@ func (r *Reader) takeLayout(request layoutRequest) (layout, error) {
 // ReadAt fills buffer from offset. The count is short only at the end of the
 // file, which is not an error.
 func (r *Reader) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error) {
-	loan, err := r.BorrowAt(ctx, buffer, offset)
-	return copyLoan(buffer, loan), err
+	borrowed, err := r.BorrowAt(ctx, buffer, offset)
+	return copyAndRelease(buffer, borrowed), err
 }
 
 // BorrowAt is like ReadAt, but returns the cache's own bytes where it can, and
-// then does not use buffer. The loan may outlive the reader.
-func (r *Reader) BorrowAt(ctx context.Context, buffer []byte, offset int64) (Loan, error) {
+// then does not use buffer. The result may outlive the reader.
+func (r *Reader) BorrowAt(ctx context.Context, buffer []byte, offset int64) (BorrowedBytes, error) {
 	r.readAhead.prefetch(ctx, r.store, r, offset, int64(len(buffer)))
 	return r.store.borrowRange(ctx, r, buffer, offset)
 }

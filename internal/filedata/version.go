@@ -58,9 +58,9 @@ type openVersion struct {
 	Version
 	store      *Store
 	protection *protection
-	// inodeKeeper, if not nil, is a retained earlier version whose protection
+	// inodeHolder, if not nil, is a retained earlier version whose protection
 	// keeps the unlinked inode.
-	inodeKeeper *openVersion
+	inodeHolder *openVersion
 	// referenceCount counts contents and layouts. At 0 the protection ends.
 	referenceCount atomic.Int32
 
@@ -105,7 +105,7 @@ func (s *Store) openPinnedVersion(version Version, pin epochPin) *openVersion {
 func (v *openVersion) openSuccessor(saved Version, pin epochPin) *openVersion {
 	successor := v.store.openPinnedVersion(saved, pin)
 	if saved.isUnlinked {
-		successor.inodeKeeper = cmp.Or(v.inodeKeeper, v).retain()
+		successor.inodeHolder = cmp.Or(v.inodeHolder, v).retain()
 	}
 	return successor
 }
@@ -120,8 +120,8 @@ func (v *openVersion) release() {
 		return
 	}
 	v.protection.release()
-	if v.inodeKeeper != nil {
-		v.inodeKeeper.release()
+	if v.inodeHolder != nil {
+		v.inodeHolder.release()
 	}
 }
 

@@ -101,12 +101,12 @@ func (w *Writer) takeLayout(request layoutRequest) (layout, error) {
 
 // ReadAt reads the working copy, like Reader.ReadAt.
 func (w *Writer) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error) {
-	loan, err := w.BorrowAt(ctx, buffer, offset)
-	return copyLoan(buffer, loan), err
+	borrowed, err := w.BorrowAt(ctx, buffer, offset)
+	return copyAndRelease(buffer, borrowed), err
 }
 
 // BorrowAt is like Reader.BorrowAt.
-func (w *Writer) BorrowAt(ctx context.Context, buffer []byte, offset int64) (Loan, error) {
+func (w *Writer) BorrowAt(ctx context.Context, buffer []byte, offset int64) (BorrowedBytes, error) {
 	w.isUsed.Store(true)
 	w.readAhead.prefetch(ctx, w.store, w, offset, int64(len(buffer)))
 	return w.store.borrowRange(ctx, w, buffer, offset)

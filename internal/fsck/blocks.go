@@ -159,7 +159,7 @@ func (c *blockChecker) countCopies(ctx context.Context, blocks []*checkedBlock, 
 	calls.SetLimit(nodeConcurrency)
 	for node, nodeBlocks := range blocksByNode {
 		calls.Go(func() error {
-			if err := c.askNode(ctx, node, nodeBlocks); err != nil {
+			if err := c.queryNode(ctx, node, nodeBlocks); err != nil {
 				c.mu.Lock()
 				defer c.mu.Unlock()
 				c.unreachable[node.ID] = fmt.Sprintf("%s (%v)", node.Name, err)
@@ -170,7 +170,7 @@ func (c *blockChecker) countCopies(ctx context.Context, blocks []*checkedBlock, 
 	return calls.Wait()
 }
 
-func (c *blockChecker) askNode(ctx context.Context, node *placement.Node, blocks []*checkedBlock) error {
+func (c *blockChecker) queryNode(ctx context.Context, node *placement.Node, blocks []*checkedBlock) error {
 	callBlockCount := storagepb.MaxBatchCount
 	if c.verify {
 		callBlockCount = verifyCallBlockCount

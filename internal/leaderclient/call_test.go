@@ -24,7 +24,7 @@ type behavior func(ctx context.Context, addresses []string) error
 
 func answerAsLeader(context.Context, []string) error { return nil }
 
-func staySilent(ctx context.Context, _ []string) error {
+func blockUntilCancelled(ctx context.Context, _ []string) error {
 	<-ctx.Done()
 	return ctx.Err()
 }
@@ -82,7 +82,7 @@ func TestCallFollowsRedirectAndRemembersLeader(t *testing.T) {
 }
 
 func TestCallFailsOverPastTwoSilentNodes(t *testing.T) {
-	group := startFakeGroup(t, Options{}, staySilent, staySilent, redirectTo(0), redirectTo(1), answerAsLeader)
+	group := startFakeGroup(t, Options{}, blockUntilCancelled, blockUntilCancelled, redirectTo(0), redirectTo(1), answerAsLeader)
 	group.requireLeader(t, 4)
 	require.True(t, group.router.isSuspect(group.addresses[0]))
 	require.True(t, group.router.isSuspect(group.addresses[1]))
@@ -114,7 +114,7 @@ func TestDefiniteErrorIsNotRetried(t *testing.T) {
 }
 
 func TestCallTimesOutWithoutLeader(t *testing.T) {
-	for _, behaviors := range [][]behavior{{staySilent}, {staySilent, redirectTo(0)}, {redirectTo(1), redirectTo(0)}} {
+	for _, behaviors := range [][]behavior{{blockUntilCancelled}, {blockUntilCancelled, redirectTo(0)}, {redirectTo(1), redirectTo(0)}} {
 		_, err := startFakeGroup(t, Options{Timeout: 100 * time.Millisecond}, behaviors...).callLeader(t.Context())
 		fserrtest.RequireKind(t, err, fserr.Unavailable)
 	}
@@ -123,7 +123,7 @@ func TestCallTimesOutWithoutLeader(t *testing.T) {
 func TestCancellationEndsCall(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
 	defer cancel()
-	_, err := startFakeGroup(t, Options{}, staySilent).callLeader(ctx)
+	_, err := startFakeGroup(t, Options{}, blockUntilCancelled).callLeader(ctx)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 	fserrtest.RequireKind(t, err, fserr.Unavailable)
 }

@@ -46,12 +46,12 @@ func (c *Cluster) Up(ctx context.Context, nodes []Node) error {
 		if err := launch.startMissingNodes(ctx); err != nil {
 			return err
 		}
-		obstacle := launch.checkReadiness(ctx)
-		if obstacle == nil {
+		readinessErr := launch.checkReadiness(ctx)
+		if readinessErr == nil {
 			return claimRootDirectory(ctx, adminFile, endpoint)
 		}
 		if !ctxtime.Sleep(ctx, pollInterval*time.Duration(1+len(c.Nodes)/nodesPerPollInterval)) {
-			return fmt.Errorf("the cluster in %s is not ready: %w", c.Directory, obstacle)
+			return fmt.Errorf("the cluster in %s is not ready: %w", c.Directory, readinessErr)
 		}
 	}
 }

@@ -103,7 +103,7 @@ func (fs *fileSystem) removeEntry(header *fuse.InHeader, name string, isDirector
 	remove := &namespacepb.Remove{Directory: uint64(parent.inode.number), Name: []byte(name), IsDirectory: isDirectory}
 	result, err := fs.client.Meta.Remove(ctx, fs.getCaller(header), remove)
 	if err == nil {
-		fs.noteEntryChange(result.Entry)
+		fs.recordEntryChange(result.Entry)
 	}
 	return fs.toStatus(err)
 }
@@ -133,7 +133,7 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, input *fuse.RenameIn, sourceName
 	})
 	if err == nil {
 		fs.mirrorRename(source, destination, isExchange)
-		fs.noteEntryChange(result.Replaced)
+		fs.recordEntryChange(result.Replaced)
 	}
 	return fs.toStatus(err)
 }
@@ -151,9 +151,9 @@ func (fs *fileSystem) guessSourceEntry(source position, walk threadState) *names
 	return &namespacepb.Entry{Inode: uint64(n.inode.number), Type: n.inode.fileType}
 }
 
-// noteEntryChange makes the next fstat of an open file read its link count. The
+// recordEntryChange makes the next fstat of an open file read its link count. The
 // kernel does so only for the node that the path walk found.
-func (fs *fileSystem) noteEntryChange(entry *namespacepb.Entry) {
+func (fs *fileSystem) recordEntryChange(entry *namespacepb.Entry) {
 	i := fs.inodes.get(base.Inode(entry.GetInode()))
 	if i == nil {
 		return

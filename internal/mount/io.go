@@ -59,7 +59,7 @@ func (fs *fileSystem) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte)
 	ctx, _ := fs.beginRequest(&input.InHeader)
 	reply := new(readReply)
 	err := fs.readFile(ctx, fs.fileHandles.get(input.Fh), func(source dataSource) (err error) {
-		reply.loan, err = source.BorrowAt(ctx, buffer[:input.Size], int64(input.Offset))
+		reply.borrowed, err = source.BorrowAt(ctx, buffer[:input.Size], int64(input.Offset))
 		return err
 	})
 	if err != nil {
@@ -70,21 +70,21 @@ func (fs *fileSystem) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte)
 
 // readReply sends bytes to the kernel straight from the block cache.
 type readReply struct {
-	loan filedata.Loan
+	borrowed filedata.BorrowedBytes
 }
 
 // Slices selects go-fuse's vectored path, the only one that calls Done after
 // the write.
-func (r *readReply) Slices() ([][]byte, fuse.Status) { return [][]byte{r.loan.Data}, fuse.OK }
+func (r *readReply) Slices() ([][]byte, fuse.Status) { return [][]byte{r.borrowed.Data}, fuse.OK }
 
 // Bytes copies, because go-fuse may call Done before it uses the result.
 func (r *readReply) Bytes(buffer []byte) ([]byte, fuse.Status) {
-	return buffer[:copy(buffer, r.loan.Data)], fuse.OK
+	return buffer[:copy(buffer, r.borrowed.Data)], fuse.OK
 }
 
-func (r *readReply) Size() int { return len(r.loan.Data) }
+func (r *readReply) Size() int { return len(r.borrowed.Data) }
 
-func (r *readReply) Done() { r.loan.Release() }
+func (r *readReply) Done() { r.borrowed.Release() }
 
 // Write serves write, and the writeback of a shared mapping.
 func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {

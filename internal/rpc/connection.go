@@ -72,7 +72,7 @@ func newConnection(
 	return c, nil
 }
 
-// writeFrame queues one frame; message may be nil. It waits only for room in
+// writeFrame queues one frame; message may be nil. It waits only for space in
 // the send queue, and does not reference payload after it returns.
 func (c *connection) writeFrame(ctx context.Context, h header, message Message, payload []byte) error {
 	messageBytes := 0
@@ -95,7 +95,7 @@ func (c *connection) writeFrame(ctx context.Context, h header, message Message, 
 	c.writeMutex.Lock()
 	for c.socket.getRoomSignal() != nil {
 		c.writeMutex.Unlock()
-		if err := c.socket.waitForRoom(ctx); err != nil {
+		if err := c.socket.waitForQueueSpace(ctx); err != nil {
 			return err
 		}
 		c.writeMutex.Lock()

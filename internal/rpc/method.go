@@ -128,7 +128,7 @@ func NewOneWayMethod[Request any, _ messagePointer[Request]](id MethodID, name s
 }
 
 // Send queues request for the server at address. It waits only to connect and
-// for room in the send queue. With a ctx that has ended, it succeeds if it need
+// for space in the send queue. With a ctx that has ended, it succeeds if it need
 // not wait.
 func (m *OneWayMethod[Request]) Send(ctx context.Context, pool *Pool, address string, request *Request) error {
 	connection, err := pool.waitForConnection(ctx, address, &m.descriptor)

@@ -140,7 +140,7 @@ func (c *serverConnection) admitCall(h header) error {
 	}
 
 	// A caller that does not read its responses gets no further ones produced.
-	if err := c.socket.waitForRoom(c.ctx); err != nil {
+	if err := c.socket.waitForQueueSpace(c.ctx); err != nil {
 		return err
 	}
 	call := &serverCall{connection: c, handler: handler}

@@ -197,8 +197,8 @@ func (s *socket) getRoomSignal() <-chan struct{} {
 	return s.mu.roomAvailable
 }
 
-// waitForRoom blocks until the send queue is below its limit.
-func (s *socket) waitForRoom(ctx context.Context) error {
+// waitForQueueSpace blocks until the send queue is below its limit.
+func (s *socket) waitForQueueSpace(ctx context.Context) error {
 	for signal := s.getRoomSignal(); signal != nil; signal = s.getRoomSignal() {
 		select {
 		case <-signal:

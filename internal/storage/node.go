@@ -41,7 +41,7 @@ const (
 	defaultScrubPeriod              = 7 * 24 * time.Hour
 
 	// clusterMarkerName is the marker file that names the cluster of the blocks.
-	// Another cluster's marks would condemn all of them.
+	// Another cluster's marks would make all of them garbage.
 	clusterMarkerName = "cluster"
 )
 
@@ -221,9 +221,9 @@ func (node *Node) newMembership(registration *controlclient.Registration) *membe
 		Maps:     node.control,
 		Pool:     node.options.Endpoint.Pool,
 		Throttle: node.throttle,
-		FindCondemned: func(ctx context.Context, blocks []blockstore.Info) (map[block.Hash]bool, error) {
+		FindGarbage: func(ctx context.Context, blocks []blockstore.Info) (map[block.Hash]bool, error) {
 			cycle, _ := registration.WatchCycle()
-			return sweeper.FindCondemned(ctx, cycle, blocks)
+			return sweeper.FindGarbage(ctx, cycle, blocks)
 		},
 		OnPass: func() {
 			node.scheduleCompaction()

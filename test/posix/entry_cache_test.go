@@ -100,7 +100,7 @@ func testCachedPathObeysChmod(t *testing.T, f fixture) {
 		require.NoError(t, os.Chmod(directory+"/home", 0o755))
 		f.waitUntilPathIsCached(t, 1, path)
 		require.NoError(t, os.Chmod(directory+"/home", 0o700))
-		require.ErrorIs(t, outsider.open(path, os.O_RDONLY), unix.EACCES)
+		require.ErrorIs(t, otherUser.open(path, os.O_RDONLY), unix.EACCES)
 	}
 }
 
@@ -124,6 +124,6 @@ func testPausedMountResolvesNoStalePath(t *testing.T, f fixture) {
 		path := f.b + name + "/lib/module"
 		runShell(t, f.a, `mkdir -p ".$1/lib"; touch ".$1/lib/module"`, name)
 		f.waitUntilPathIsCached(t, 1, path)
-		requireRenameHidesBusyPath(t, path, f.a+name, func(rename func()) { whilePaused(t, f, 1, rename) })
+		requireRenameHidesBusyPath(t, path, f.a+name, func(rename func()) { runWhilePaused(t, f, 1, rename) })
 	}
 }

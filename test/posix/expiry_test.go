@@ -37,7 +37,7 @@ func writeAcrossExpiry(t *testing.T, f fixture, content string, action func()) e
 
 	// The second mount gets this lock when the session of the first has ended.
 	require.NoError(t, setRangeLock(openFile(t, f.a+"/lock", os.O_RDWR|os.O_CREATE), unix.F_SETLK, unix.F_WRLCK, 0, 0))
-	whilePaused(t, f, 0, func() {
+	runWhilePaused(t, f, 0, func() {
 		require.NoError(t, setRangeLock(openFile(t, f.b+"/lock", os.O_RDWR), unix.F_SETLKW, unix.F_WRLCK, 0, 0))
 		action()
 	})

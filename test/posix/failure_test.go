@@ -126,7 +126,7 @@ func testHandleThatLostItsLockCannotCommit(t *testing.T, f fixture) {
 	first, second := openFile(t, a, os.O_RDWR|os.O_CREATE), openFile(t, b, os.O_RDWR)
 	require.NoError(t, setRangeLock(first, unix.F_SETLK, unix.F_WRLCK, 0, 0))
 	writeString(t, first, "from the paused mount")
-	whilePaused(t, f, 0, func() {
+	runWhilePaused(t, f, 0, func() {
 		require.NoError(t, setRangeLock(second, unix.F_SETLKW, unix.F_WRLCK, 0, 0))
 		writeString(t, second, "from the new holder")
 		require.NoError(t, second.Close())
@@ -135,8 +135,8 @@ func testHandleThatLostItsLockCannotCommit(t *testing.T, f fixture) {
 	require.Equal(t, "from the new holder", loadFile(t, b))
 }
 
-// whilePaused runs action while a mount's process is stopped.
-func whilePaused(t *testing.T, f fixture, mountIndex int, action func()) {
+// runWhilePaused runs action while a mount's process is stopped.
+func runWhilePaused(t *testing.T, f fixture, mountIndex int, action func()) {
 	require.NoError(t, f.SignalNode(f.getMountNode(mountIndex), syscall.SIGSTOP))
 	defer func() { require.NoError(t, f.SignalNode(f.getMountNode(mountIndex), syscall.SIGCONT)) }()
 	action()

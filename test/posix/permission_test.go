@@ -25,9 +25,9 @@ type user struct {
 }
 
 var (
-	owner    = user{id: 1001, groups: []int{projectGroup}}
-	member   = user{id: 1002, groups: []int{projectGroup}}
-	outsider = user{id: 1003}
+	owner     = user{id: 1001, groups: []int{projectGroup}}
+	member    = user{id: 1002, groups: []int{projectGroup}}
+	otherUser = user{id: 1003}
 )
 
 // run calls action on a thread that has the user's credentials. The thread is
@@ -91,13 +91,13 @@ func testFileModesAndSupplementaryGroups(t *testing.T, f fixture) {
 	require.ErrorIs(t, member.open(b, os.O_RDONLY|os.O_TRUNC), unix.EACCES)
 	require.ErrorIs(t, member.run(func() error { return os.Truncate(b, 0) }), unix.EACCES)
 	require.ErrorIs(t, member.run(func() error { return unix.Access(b, unix.W_OK) }), unix.EACCES)
-	require.ErrorIs(t, outsider.open(b, os.O_RDONLY), unix.EACCES)
-	require.ErrorIs(t, outsider.run(func() error { _, err := unix.Getxattr(b, "user.name", nil); return err }), unix.EACCES)
-	require.ErrorIs(t, outsider.open(b+".new", os.O_WRONLY|os.O_CREATE), unix.EACCES)
+	require.ErrorIs(t, otherUser.open(b, os.O_RDONLY), unix.EACCES)
+	require.ErrorIs(t, otherUser.run(func() error { _, err := unix.Getxattr(b, "user.name", nil); return err }), unix.EACCES)
+	require.ErrorIs(t, otherUser.open(b+".new", os.O_WRONLY|os.O_CREATE), unix.EACCES)
 	require.Equal(t, "content", loadFile(t, a))
 }
 
-// The owner's walks fill every cache on the outsider's mount first.
+// The owner's walks fill every cache on the other user's mount first.
 func testPrivateTreeIsUnreachable(t *testing.T, f fixture) {
 	makeOwnedDirectory(t, f.a+"/home", 0o755)
 	require.NoError(t, os.MkdirAll(f.a+"/home/public/deep", 0o755))
@@ -106,14 +106,14 @@ func testPrivateTreeIsUnreachable(t *testing.T, f fixture) {
 	for _, chmodDirectory := range []string{f.a, f.b} {
 		require.NoError(t, os.Chmod(chmodDirectory+"/home", 0o755))
 		for range 50 {
-			require.NoError(t, outsider.open(path, os.O_RDONLY))
+			require.NoError(t, otherUser.open(path, os.O_RDONLY))
 		}
 		require.NoError(t, os.Chmod(chmodDirectory+"/home", 0o700))
 		for range 20 {
-			require.ErrorIs(t, outsider.open(path, os.O_RDONLY), unix.EACCES)
+			require.ErrorIs(t, otherUser.open(path, os.O_RDONLY), unix.EACCES)
 			require.NoError(t, owner.open(path, os.O_RDONLY))
 		}
-		require.ErrorIs(t, outsider.open(f.b+"/home", os.O_RDONLY), unix.EACCES)
+		require.ErrorIs(t, otherUser.open(f.b+"/home", os.O_RDONLY), unix.EACCES)
 	}
 }
 
@@ -129,8 +129,8 @@ func testStickyDirectory(t *testing.T, f fixture) {
 	makeOwnedDirectory(t, f.a+"/scratch", unix.S_ISVTX|0o777)
 	a, b := f.getPaths("scratch/file")
 	require.NoError(t, member.open(a, os.O_WRONLY|os.O_CREATE))
-	require.ErrorIs(t, outsider.run(func() error { return unix.Unlink(b) }), unix.EPERM)
-	require.ErrorIs(t, outsider.run(func() error { return unix.Rename(b, b+"2") }), unix.EPERM)
+	require.ErrorIs(t, otherUser.run(func() error { return unix.Unlink(b) }), unix.EPERM)
+	require.ErrorIs(t, otherUser.run(func() error { return unix.Rename(b, b+"2") }), unix.EPERM)
 	require.NoError(t, member.run(func() error { return unix.Unlink(b) }))
 }
 
@@ -156,7 +156,7 @@ func testWriteRemovesSetuid(t *testing.T, f fixture) {
 	a, b := f.getPaths("program")
 	saveFile(t, a, "code")
 	require.NoError(t, unix.Chmod(a, unix.S_ISUID|0o777))
-	require.NoError(t, outsider.run(func() error { return os.WriteFile(b, []byte("other code"), 0) }))
+	require.NoError(t, otherUser.run(func() error { return os.WriteFile(b, []byte("other code"), 0) }))
 	require.EqualValues(t, 0o777, statPath(t, a).Mode&0o7777)
 }
 
@@ -165,7 +165,7 @@ func testExecuteNeedsPermission(t *testing.T, f fixture) {
 	run := func(mode os.FileMode) error {
 		require.NoError(t, os.Chmod(f.a+"/true", mode))
 		command := exec.Command(f.b + "/true")
-		command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: uint32(outsider.id), Gid: uint32(outsider.id)}}
+		command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: uint32(otherUser.id), Gid: uint32(otherUser.id)}}
 		return command.Run()
 	}
 	require.ErrorIs(t, run(0o744), unix.EACCES)
@@ -186,7 +186,7 @@ func testPrivateSocketRefusesOthers(t *testing.T, f fixture) {
 		}
 		return connection.Close()
 	}
-	require.ErrorIs(t, outsider.run(connect), unix.ECONNREFUSED)
+	require.ErrorIs(t, otherUser.run(connect), unix.ECONNREFUSED)
 	require.NoError(t, owner.run(connect))
 }
 
@@ -220,7 +220,7 @@ func TestMountOptions(t *testing.T) {
 	})
 	t.Run("KernelPermissions", func(t *testing.T) {
 		runShell(t, full, "mkfifo -m 644 public/fifo")
-		require.ErrorIs(t, outsider.open(squashed+"/public/fifo", os.O_RDWR), unix.EACCES)
+		require.ErrorIs(t, otherUser.open(squashed+"/public/fifo", os.O_RDWR), unix.EACCES)
 	})
 	t.Run("RootSquash", func(t *testing.T) {
 		requireRoot(t)

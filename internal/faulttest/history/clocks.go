@@ -25,7 +25,7 @@ func estimateClocks(operations []*Operation, clockError time.Duration) []clock {
 	}
 	clocks := make([]clock, count)
 	if clockError > 0 {
-		maxLead := boundLeads(operations, count, clockError)
+		maxLead := computeMaxClockOffsets(operations, count, clockError)
 		for index := range clocks {
 			lead, lag := maxLead[0][index], maxLead[index][0]
 			clocks[index] = clock{offset: (lead - lag) / 2, uncertainty: (lead + lag + 1) / 2}
@@ -50,8 +50,8 @@ func estimateClocks(operations []*Operation, clockError time.Duration) []clock {
 	return clocks
 }
 
-// boundLeads returns for each pair (a, b) the most by which clock b can be ahead of clock a.
-func boundLeads(operations []*Operation, count int, clockError time.Duration) [][]int64 {
+// computeMaxClockOffsets returns for each pair (a, b) the most by which clock b can be ahead of clock a.
+func computeMaxClockOffsets(operations []*Operation, count int, clockError time.Duration) [][]int64 {
 	maxLead := make([][]int64, count)
 	for a := range maxLead {
 		maxLead[a] = make([]int64, count)

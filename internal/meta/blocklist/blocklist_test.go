@@ -66,7 +66,7 @@ type modelVersion struct {
 	sources []byteSource
 }
 
-func paintExtents(sources []byteSource, extents []*namespacepb.Extent) []byteSource {
+func overlayExtents(sources []byteSource, extents []*namespacepb.Extent) []byteSource {
 	for _, extent := range extents {
 		for index := range extent.Length {
 			source := byteSource{}
@@ -105,7 +105,7 @@ func requireVersion(t *testing.T, store *memoryStore, version modelVersion, limi
 		}
 		all, hasMore = append(all, extents...), more
 	}
-	require.True(t, slices.Equal(version.sources, paintExtents(make([]byteSource, modelSize), all)))
+	require.True(t, slices.Equal(version.sources, overlayExtents(make([]byteSource, modelSize), all)))
 	require.Equal(t, allocatedBytes, CountAllocatedBytes(version.root))
 }
 
@@ -117,7 +117,7 @@ func TestVersionsMatchModelAndReleaseAllPages(t *testing.T) {
 			parent, edits := versions[len(versions)-1-random.IntN(min(len(versions), 2))], makeRandomEdits(random)
 			root, err := Edit(store, parent.root, edits)
 			require.NoError(t, err)
-			versions = append(versions, modelVersion{root, paintExtents(slices.Clone(parent.sources), edits)})
+			versions = append(versions, modelVersion{root, overlayExtents(slices.Clone(parent.sources), edits)})
 			if index := random.IntN(len(versions)); len(versions) > 5 {
 				require.NoError(t, Release(store, versions[index].root))
 				versions = slices.Delete(versions, index, index+1)

@@ -180,7 +180,7 @@ func (s *state) adoptCluster(batch *pebble.Batch, adoption *controlpb.Adoption) 
 	if refusal := current.clusterMap.CheckUnused(); refusal != nil {
 		return refusal, nil
 	}
-	// The marks of the new cluster's earlier cycles would condemn every block.
+	// The marks of the new cluster's earlier cycles would make every block garbage.
 	next := view{clusterMap: buildAdoptedMap(current.clusterMap, adoption), epoch: base.Epoch(adoption.Floor), horizon: current.horizon}
 	s.lastSessionID, s.adoptionEpoch = base.SessionID(adoption.Floor-1), adoption.Floor
 	clear(s.sessions)

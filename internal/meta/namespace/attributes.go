@@ -50,7 +50,7 @@ func (e *execution) setAttributes(inode *shardpb.InodeRecord, changes *namespace
 	if err := checkChanges(e.caller, inode.Attributes, changes); err != nil {
 		return err
 	}
-	e.touch(inode)
+	e.advanceChangeTime(inode)
 	return e.applyChanges(inode, changes)
 }
 
@@ -141,7 +141,7 @@ func (e *execution) setXattr(inode *shardpb.InodeRecord, set *namespacepb.SetXat
 	case !exists && attributes.XattrCount >= namespacepb.MaxXattrCount:
 		return fserr.FromErrno(syscall.ENOSPC)
 	}
-	e.touch(inode)
+	e.advanceChangeTime(inode)
 	if set.Remove {
 		attributes.XattrCount--
 		return e.batch.Delete(xattrKey, nil)

@@ -211,7 +211,7 @@ func (e *execution) publishVersion(inode *shardpb.InodeRecord, version *shardpb.
 		return err
 	}
 	inode.Newest = version
-	e.touch(inode)
+	e.advanceChangeTime(inode)
 	attributes.Size, attributes.AllocatedBytes = version.Size, blocklist.CountAllocatedBytes(version.Root)
 	attributes.MtimeNs = attributes.CtimeNs
 	if !isPrivileged(e.caller) {

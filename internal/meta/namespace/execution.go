@@ -174,8 +174,8 @@ func (e *execution) markDirty(inode *shardpb.InodeRecord) {
 	}
 }
 
-// touch advances the inode's ctime, also if proposers' commands were reordered.
-func (e *execution) touch(inode *shardpb.InodeRecord) {
+// advanceChangeTime advances the inode's ctime, also if proposers' commands were reordered.
+func (e *execution) advanceChangeTime(inode *shardpb.InodeRecord) {
 	if !e.keepsTimestamps {
 		inode.Attributes.CtimeNs = max(e.now, inode.Attributes.CtimeNs+1)
 	}

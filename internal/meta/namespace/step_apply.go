@@ -20,7 +20,7 @@ func (e *execution) beginStep(step *shardpb.Step, intent *shardpb.Transaction) (
 	if err != nil || step.GetCheckOwner() != 0 {
 		return inode, err
 	}
-	e.touch(inode)
+	e.advanceChangeTime(inode)
 	switch action := step.Action.(type) {
 	case *shardpb.Step_ReplaceEntry:
 		err = e.beginReplaceEntry(inode, action.ReplaceEntry, intent)
@@ -114,7 +114,7 @@ func (e *execution) beginReplaceEntry(directory *shardpb.InodeRecord, replace *s
 		if err != nil {
 			return err
 		}
-		e.touch(inode)
+		e.advanceChangeTime(inode)
 	}
 	if intent != nil {
 		locked := &shardpb.EntryRecord{Entry: replace.OldEntry, Intent: intent}

@@ -32,7 +32,7 @@ func TestNamespaceIsLinearizable(t *testing.T) {
 				cluster.FaultProbability = 0.03
 				cluster.Go(func() {
 					for activeCount > 0 {
-						disturbShard(cluster)
+						injectShardFault(cluster)
 					}
 				})
 			}
@@ -43,8 +43,8 @@ func TestNamespaceIsLinearizable(t *testing.T) {
 	}
 }
 
-// disturbShard yields, and sometimes changes a leader or runs its recovery.
-func disturbShard(cluster *namespacetest.Cluster) {
+// injectShardFault yields, and sometimes changes a leader or runs its recovery.
+func injectShardFault(cluster *namespacetest.Cluster) {
 	shard := cluster.Shards[cluster.Random.IntN(len(cluster.Shards))]
 	switch cluster.Yield(); cluster.Random.IntN(40) {
 	case 0:

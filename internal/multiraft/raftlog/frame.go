@@ -80,9 +80,9 @@ type parsedSegment struct {
 	frames []frame
 	// data is the header and the frames.
 	data []byte
-	// strandedSequence is the highest sequence number of a frame after
+	// trailingSequence is the highest sequence number of a frame after
 	// data. Such frames normally remain from the segment's previous use.
-	strandedSequence uint64
+	trailingSequence uint64
 }
 
 func (s *parsedSegment) getLastSequence() uint64 {
@@ -109,11 +109,11 @@ func parseSegment(data []byte) (*parsedSegment, error) {
 	}
 	segment.data = data[:len(data)-len(rest)]
 	for offset := bytes.Index(rest, salt[:]); offset >= 0; offset = bytes.Index(rest, salt[:]) {
-		stranded := decodeFrame(rest[offset:], salt)
-		if stranded != nil {
-			segment.strandedSequence = max(segment.strandedSequence, stranded.getSequence())
+		trailing := decodeFrame(rest[offset:], salt)
+		if trailing != nil {
+			segment.trailingSequence = max(segment.trailingSequence, trailing.getSequence())
 		}
-		rest = rest[offset+max(len(stranded), 1):]
+		rest = rest[offset+max(len(trailing), 1):]
 	}
 	return segment, nil
 }

@@ -23,8 +23,8 @@ func replaySegments(previous, current *parsedSegment) (*State, error) {
 		Replicas: map[base.GroupID]*multiraftpb.ReplicaUpdate{},
 		Peers:    map[uint64]*multiraftpb.PeerProgress{},
 	}
-	if stranded := max(previous.strandedSequence, current.strandedSequence); stranded > state.Sequence {
-		return nil, newCorruptionError("record %d is damaged, but record %d exists", state.Sequence+1, stranded)
+	if trailing := max(previous.trailingSequence, current.trailingSequence); trailing > state.Sequence {
+		return nil, newCorruptionError("record %d is damaged, but record %d exists", state.Sequence+1, trailing)
 	}
 	frames := current.frames
 	// A crash during a switch can damage the segment that was no longer needed.

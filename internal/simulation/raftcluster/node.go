@@ -113,8 +113,8 @@ func (n *Node) stop() {
 	world.Check(h.store.Close())
 }
 
-// input runs function on the core, and then or soon afterwards its outputs.
-func (h *host) input(function func()) {
+// submitInput runs function on the core, and then or soon afterwards its outputs.
+func (h *host) submitInput(function func()) {
 	function()
 	if h.isRoundScheduled {
 		return
@@ -127,7 +127,7 @@ func (h *host) input(function func()) {
 }
 
 func (h *host) tick() {
-	h.input(h.core.Tick)
+	h.submitInput(h.core.Tick)
 	h.process.After(h.world.DrawDuration(tickInterval*9/10, tickInterval*11/10), h.tick)
 }
 
@@ -142,10 +142,10 @@ func (h *host) drawDiskLatency() time.Duration {
 func (h *host) sendTo(address string, receive func(*host)) {
 	h.world.Network.Send(h.address, address, func() {
 		if peer := h.cluster.nodesByAddress[address].host; peer != nil {
-			peer.process.After(0, func() { peer.input(func() { receive(peer) }) })
+			peer.process.After(0, func() { peer.submitInput(func() { receive(peer) }) })
 		} else if h.cluster.refusesConnections {
 			h.world.Network.Send(address, h.address, func() {
-				h.process.After(0, func() { h.input(func() { h.core.ReportConnectionRefused(address) }) })
+				h.process.After(0, func() { h.submitInput(func() { h.core.ReportConnectionRefused(address) }) })
 			})
 		}
 	})
@@ -170,7 +170,7 @@ func (h *host) AppendLog(record *multiraftpb.LogRecord, switchesSegment bool) {
 	}
 	h.process.After(h.drawLogLatency(), func() {
 		usedBytes := h.appendRecord()
-		h.input(func() { h.core.CompleteLogAppend(usedBytes) })
+		h.submitInput(func() { h.core.CompleteLogAppend(usedBytes) })
 	})
 }
 
@@ -178,7 +178,7 @@ func (h *host) AppendLog(record *multiraftpb.LogRecord, switchesSegment bool) {
 func (h *host) runDiskTask(drawLatency func() time.Duration, task func() error, complete func()) {
 	h.process.After(drawLatency(), func() {
 		world.Check(task())
-		h.process.After(drawLatency(), func() { h.input(complete) })
+		h.process.After(drawLatency(), func() { h.submitInput(complete) })
 	})
 }
 
@@ -199,7 +199,7 @@ func (h *host) SendSnapshot(transfer *core.SnapshotTransfer) {
 	h.process.Go(func() {
 		h.world.Sleep(h.drawDiskLatency())
 		err := h.transferSnapshot(transfer)
-		h.input(func() { h.core.CompleteSnapshotTransfer(transfer, err == nil) })
+		h.submitInput(func() { h.core.CompleteSnapshotTransfer(transfer, err == nil) })
 	})
 }
 
@@ -222,7 +222,7 @@ func (h *host) transferSnapshot(transfer *core.SnapshotTransfer) error {
 		world.Check(err)
 		world.Check(staged.AddPage(payload))
 		world.Check(staged.Finish())
-		peer.host.input(func() { peer.host.core.ReceiveSnapshot(page.Envelope, staged) })
+		peer.host.submitInput(func() { peer.host.core.ReceiveSnapshot(page.Envelope, staged) })
 		return struct{}{}, nil
 	})
 	return err

@@ -76,7 +76,7 @@ func (w waiter) Complete(value any, term uint64, err error) { w(outcome{value, t
 
 func (r *Replica) runRequest(submit func(waiter)) outcome {
 	return world.Await(r.host.world, func(complete func(outcome)) {
-		r.host.input(func() { submit(complete) })
+		r.host.submitInput(func() { submit(complete) })
 	})
 }
 

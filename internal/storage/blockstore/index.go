@@ -109,7 +109,7 @@ func openIndex(fileSystem vfs.FS, path string, logger *slog.Logger, onDamage fun
 }
 
 func (index *index) loadSegments() error {
-	return index.iterate([]byte{segmentKeyPrefix}, []byte{segmentKeyPrefix + 1}, func(key, value []byte) (bool, error) {
+	return index.scanRange([]byte{segmentKeyPrefix}, []byte{segmentKeyPrefix + 1}, func(key, value []byte) (bool, error) {
 		var fields [3]uint64
 		err := decodeVarints(value, fields[:])
 		index.setSegmentLocked(segmentID(binary.BigEndian.Uint64(key[1:])),
@@ -196,7 +196,7 @@ func (index *index) findAll(blocks []Info, visit func(position int, existing ent
 
 // scan visits the entries from the hash first on, in order, while visit returns true.
 func (index *index) scan(first block.Hash, visit func(block.Hash, entry) bool) error {
-	return index.iterate(makeBlockKey(first), []byte{blockKeyPrefix + 1}, func(key, value []byte) (bool, error) {
+	return index.scanRange(makeBlockKey(first), []byte{blockKeyPrefix + 1}, func(key, value []byte) (bool, error) {
 		var fields entryFields
 		if err := decodeVarints(value, fields[:]); err != nil {
 			return false, err
@@ -205,7 +205,7 @@ func (index *index) scan(first block.Hash, visit func(block.Hash, entry) bool) e
 	})
 }
 
-func (index *index) iterate(lower, upper []byte, visit func(key, value []byte) (bool, error)) error {
+func (index *index) scanRange(lower, upper []byte, visit func(key, value []byte) (bool, error)) error {
 	iterator, err := index.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {
 		return err

@@ -93,12 +93,12 @@ func TestCrashKeepsEveryAcknowledgedWrite(t *testing.T) {
 			// on the old disk, so what they acknowledge later is discarded.
 			var remainingCount atomic.Int64
 			var crashed *vfs.MemFS
-			var survivors map[int]base.Epoch
+			var stampsAtCrash map[int]base.Epoch
 			running := disk
 			crash := func() {
 				acknowledged.mu.Lock()
 				defer acknowledged.mu.Unlock()
-				crashed, survivors = running.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: random.IntN(3) * 50, RNG: random}), maps.Clone(acknowledged.stamps)
+				crashed, stampsAtCrash = running.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: random.IntN(3) * 50, RNG: random}), maps.Clone(acknowledged.stamps)
 			}
 			crashOnce := sync.OnceFunc(crash)
 			store := openStore(t, Options{SegmentBytes: 300_000, FS: errorfs.Wrap(running, errorfs.InjectorFunc(func(errorfs.Op) error {
@@ -123,7 +123,7 @@ func TestCrashKeepsEveryAcknowledgedWrite(t *testing.T) {
 			}
 			workers.Wait()
 			crashOnce() // Waits for a crash that a background goroutine began.
-			disk, acknowledged.stamps = crashed, survivors
+			disk, acknowledged.stamps = crashed, stampsAtCrash
 		})
 	}
 }

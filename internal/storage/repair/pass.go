@@ -151,10 +151,10 @@ func (pass *pass) runRound(ctx context.Context, groups []placement.Group, maxCop
 }
 
 func (pass *pass) repairPage(ctx context.Context, tasks []*task, maxCopyCount int) error {
-	pass.askOwners(ctx, tasks, false)
-	tasks = pass.removeCondemned(ctx, slices.DeleteFunc(tasks, (*task).isFinished))
+	pass.queryOwners(ctx, tasks, false)
+	tasks = pass.removeGarbage(ctx, slices.DeleteFunc(tasks, (*task).isFinished))
 	selected := slices.DeleteFunc(slices.Clone(tasks), func(task *task) bool { return task.countCopies() > maxCopyCount })
-	pass.askOwners(ctx, selected, true)
+	pass.queryOwners(ctx, selected, true)
 	if err := pass.dropSurplus(selected); err != nil {
 		return err
 	}
@@ -172,20 +172,20 @@ func (pass *pass) repairPage(ctx context.Context, tasks []*task, maxCopyCount in
 	return nil
 }
 
-// removeCondemned leaves garbage to the sweep. Otherwise a node that has not
+// removeGarbage leaves garbage to the sweep. Otherwise a node that has not
 // swept yet would restore it on those that have.
-func (pass *pass) removeCondemned(ctx context.Context, tasks []*task) []*task {
+func (pass *pass) removeGarbage(ctx context.Context, tasks []*task) []*task {
 	blocks := make([]blockstore.Info, len(tasks))
 	for position, task := range tasks {
 		blocks[position] = task.Info
 	}
 	ctx, cancel := context.WithTimeout(ctx, marksTimeout)
 	defer cancel()
-	condemned, err := pass.options.FindCondemned(ctx, blocks)
+	garbage, err := pass.options.FindGarbage(ctx, blocks)
 	if err != nil {
 		pass.options.Logger.Debug("repairing without marks", "error", err)
 	}
-	return slices.DeleteFunc(tasks, func(task *task) bool { return condemned[task.Hash] })
+	return slices.DeleteFunc(tasks, func(task *task) bool { return garbage[task.Hash] })
 }
 
 // assignment is one block and the position of one of its owners.
@@ -194,9 +194,9 @@ type assignment struct {
 	ownerIndex int
 }
 
-// askOwners sets isStored from the owners' indexes or, with confirm, has the
+// queryOwners sets isStored from the owners' indexes or, with confirm, has the
 // owners fetch the blocks that they lack and reread the surplus ones.
-func (pass *pass) askOwners(ctx context.Context, tasks []*task, confirm bool) {
+func (pass *pass) queryOwners(ctx context.Context, tasks []*task, confirm bool) {
 	assignments := make(map[*placement.Node][]assignment)
 	for _, task := range tasks {
 		// Without all owners nothing can be dropped, so rereading is of no use.

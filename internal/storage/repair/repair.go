@@ -13,7 +13,7 @@
 //     and only if neither that version nor the stamp has changed since (B4).
 //   - Repair carries stamps and never invents one.
 //   - The node reports a map version as clean only when every block that it had
-//     under that map is on its owners or condemned, so readers may then stop
+//     under that map is on its owners or is garbage, so readers may then stop
 //     trying the candidates of older maps (B3).
 package repair
 
@@ -72,9 +72,9 @@ type Options struct {
 	Maps     MapSource
 	Pool     *rpc.Pool
 	Throttle *throttle.Throttle
-	// FindCondemned returns those of blocks, which are in hash order, that the
-	// latest complete marks condemn.
-	FindCondemned func(ctx context.Context, blocks []blockstore.Info) (map[block.Hash]bool, error)
+	// FindGarbage returns those of blocks, which are in hash order, that the
+	// latest complete marks identify as garbage.
+	FindGarbage func(ctx context.Context, blocks []blockstore.Info) (map[block.Hash]bool, error)
 	// OnPass is called after each pass, which may have changed the Status and
 	// deleted blocks.
 	OnPass     func()

@@ -40,7 +40,7 @@ type testNode struct {
 	disk       *vfs.MemFS
 	store      *blockstore.Store
 	clusterMap watch.Value[*placement.Map]
-	condemned  map[block.Hash]bool
+	garbage    map[block.Hash]bool
 	// onRead, if set, runs before each read of a segment, and onGet before each get.
 	onRead atomic.Pointer[func()]
 	onGet  atomic.Pointer[func(block.Hash)]
@@ -84,7 +84,7 @@ func newTestNode(t *testing.T, id base.NodeID, endpoint *rpc.Endpoint) *testNode
 	t.Cleanup(func() { require.NoError(t, node.store.Close()) })
 	node.Repairer = New(Options{
 		NodeID: id, Store: node.store, Maps: node, Pool: endpoint.Pool, Throttle: throttle.New(1), Logger: slog.New(slog.DiscardHandler),
-		FindCondemned: func(context.Context, []blockstore.Info) (map[block.Hash]bool, error) { return node.condemned, nil },
+		FindGarbage: func(context.Context, []blockstore.Info) (map[block.Hash]bool, error) { return node.garbage, nil },
 	})
 	storagepb.Offer.Handle(endpoint.Server, node.HandleOffer)
 	storagepb.Get.Handle(endpoint.Server, func(_ context.Context, request *storagepb.GetRequest, _ []byte) (*storagepb.GetResponse, []byte, error) {
@@ -223,13 +223,13 @@ func TestDropIsVoidIfTheMapChangedAfterConfirmation(t *testing.T) {
 	cluster := newTestCluster(t, 4)
 	candidates := cluster.getCandidates(target)
 	putCopies(target, 1, candidates...)
-	dropper := candidates[3]
-	current := newPass(dropper.Repairer, dropper.getMap())
-	tasks := []*task{{Info: blockstore.Info{Hash: target.Hash, Stamp: 1}, owners: dropper.getMap().GetOwners(placement.GetGroup(target.Hash)), isSurplus: true}}
-	current.askOwners(t.Context(), tasks, true)
+	surplusNode := candidates[3]
+	current := newPass(surplusNode.Repairer, surplusNode.getMap())
+	tasks := []*task{{Info: blockstore.Info{Hash: target.Hash, Stamp: 1}, owners: surplusNode.getMap().GetOwners(placement.GetGroup(target.Hash)), isSurplus: true}}
+	current.queryOwners(t.Context(), tasks, true)
 	require.NotContains(t, tasks[0].isConfirmed, false)
 
-	cluster.setMap(placementtest.SetWeight(cluster.record, int(candidates[0].options.NodeID), 0), dropper)
+	cluster.setMap(placementtest.SetWeight(cluster.record, int(candidates[0].options.NodeID), 0), surplusNode)
 	require.NoError(t, current.dropSurplus(tasks))
 	cluster.requireCopies(target, 1, candidates...)
 }
@@ -253,10 +253,10 @@ func TestLastCopiesAreKeptWithFewerThanThreeOwners(t *testing.T) {
 	cluster.requireCopies(target, 1, cluster.nodes...)
 }
 
-func TestCondemnedBlockIsNotRestored(t *testing.T) {
+func TestGarbageBlockIsNotRestored(t *testing.T) {
 	cluster := newTestCluster(t, 3)
 	putCopies(target, 1, cluster.nodes[0])
-	cluster.nodes[0].condemned = map[block.Hash]bool{target.Hash: true}
+	cluster.nodes[0].garbage = map[block.Hash]bool{target.Hash: true}
 	require.True(t, cluster.nodes[0].runOnePass())
 	cluster.requireCopies(target, 1, cluster.nodes[0])
 }

@@ -1,5 +1,5 @@
 // Package sweep is a storage node's part of garbage collection. It deletes the
-// blocks that a cycle condemns, and finds the referenced blocks that it lacks.
+// blocks that a cycle identifies as garbage, and finds the referenced blocks that it lacks.
 //
 // A block is deleted only if its stamp is below the cycle's horizon, checked
 // atomically against puts, and the complete marks of that same cycle for the
@@ -77,9 +77,9 @@ func (sweeper Sweeper) Sweep(ctx context.Context, cycle *controlpb.GCCycle, owne
 	return current.result, nil
 }
 
-// FindCondemned returns those of blocks that cycle condemns. blocks must be in
+// FindGarbage returns those of blocks that a sweep of cycle deletes. blocks must be in
 // hash order.
-func (sweeper Sweeper) FindCondemned(ctx context.Context, cycle *controlpb.GCCycle, blocks []blockstore.Info) (map[block.Hash]bool, error) {
+func (sweeper Sweeper) FindGarbage(ctx context.Context, cycle *controlpb.GCCycle, blocks []blockstore.Info) (map[block.Hash]bool, error) {
 	horizon := base.Epoch(cycle.GetHorizon())
 	var groups []placement.Group
 	for _, info := range blocks {
@@ -94,13 +94,13 @@ func (sweeper Sweeper) FindCondemned(ctx context.Context, cycle *controlpb.GCCyc
 	if err != nil {
 		return nil, err
 	}
-	condemned := make(map[block.Hash]bool)
+	garbage := make(map[block.Hash]bool)
 	for _, info := range blocks {
 		if _, isMarked := slices.BinarySearch(marks, placement.GetMark(info.Hash)); !isMarked && info.Stamp < horizon {
-			condemned[info.Hash] = true
+			garbage[info.Hash] = true
 		}
 	}
-	return condemned, nil
+	return garbage, nil
 }
 
 // sweep is the state of one call of Sweep.

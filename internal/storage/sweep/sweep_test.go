@@ -130,15 +130,15 @@ func TestAuditFindsMissingBlocksOfOwnedGroupsOnly(t *testing.T) {
 	require.Equal(t, []placement.Mark{placement.GetMark(missing.Hash)}, result.Missing)
 }
 
-func TestFindCondemnedAgreesWithTheSweep(t *testing.T) {
+func TestFindGarbageAgreesWithTheSweep(t *testing.T) {
 	fixture, blocks := newFixture(t), storagetest.MakeBlocks(3, 10)
 	fixture.marked = blocks[:1]
 	infos := []blockstore.Info{{Hash: blocks[0].Hash, Stamp: 1}, {Hash: blocks[1].Hash, Stamp: 1}, {Hash: blocks[2].Hash, Stamp: horizon}}
 	slices.SortFunc(infos, func(left, right blockstore.Info) int { return left.Hash.Compare(right.Hash) })
-	condemned, err := fixture.FindCondemned(t.Context(), cycle, infos)
+	garbage, err := fixture.FindGarbage(t.Context(), cycle, infos)
 	require.NoError(t, err)
-	require.Equal(t, map[block.Hash]bool{blocks[1].Hash: true}, condemned)
-	condemned, err = fixture.FindCondemned(t.Context(), nil, infos)
+	require.Equal(t, map[block.Hash]bool{blocks[1].Hash: true}, garbage)
+	garbage, err = fixture.FindGarbage(t.Context(), nil, infos)
 	require.NoError(t, err)
-	require.Empty(t, condemned)
+	require.Empty(t, garbage)
 }
