@@ -47,15 +47,15 @@ func (t table) listBusiest(limit int) []*nodepb.Counter {
 	return counters[:min(limit, len(counters))]
 }
 
-type tables struct {
+type counterTables struct {
 	clients, directories, blocks table
 }
 
-func newTables() tables {
-	return tables{clients: table{}, directories: table{}, blocks: table{}}
+func newTables() counterTables {
+	return counterTables{clients: table{}, directories: table{}, blocks: table{}}
 }
 
-func (t tables) listBusiest(limit int) *nodepb.Activity {
+func (t counterTables) listBusiest(limit int) *nodepb.Activity {
 	return &nodepb.Activity{
 		Clients:     t.clients.listBusiest(limit),
 		Directories: t.directories.listBusiest(limit),

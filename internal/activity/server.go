@@ -27,12 +27,12 @@ type sampler struct {
 	server *rpc.Server
 
 	mutex   sync.Mutex
-	samples map[*tables]bool
+	samples map[*counterTables]bool
 }
 
 // Serve makes server answer nodepb.SampleActivity.
 func Serve(server *rpc.Server) {
-	s := &sampler{server: server, samples: make(map[*tables]bool)}
+	s := &sampler{server: server, samples: make(map[*counterTables]bool)}
 	nodepb.SampleActivity.Handle(server, s.sampleActivity)
 }
 
@@ -55,7 +55,7 @@ func checkDuration(duration time.Duration) error {
 	return nil
 }
 
-func (s *sampler) setRunning(sample *tables, isRunning bool) {
+func (s *sampler) setRunning(sample *counterTables, isRunning bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if isRunning {

@@ -47,8 +47,8 @@ type peak struct {
 	popularFileCount, dataFileCount      int
 }
 
-// load is one kind of operation in the schedule.
-type load struct {
+// scheduledLoad is one kind of operation in the schedule.
+type scheduledLoad struct {
 	phase     *phase
 	count     int
 	byteCount int64
@@ -133,7 +133,7 @@ func (p *peak) createFiles() error {
 }
 
 func (p *peak) offerLoads() error {
-	loads := []load{
+	loads := []scheduledLoad{
 		{p.recorder.addPhase(partMetadata), p.metadataCount, 0, p.runMetadataOperation},
 		{p.recorder.addPhase(partWrite), p.writeCount, peakFileSize,
 			func(c *client, index int) error { return c.saveFile(p.getWrittenFile(index)) }},
@@ -164,7 +164,7 @@ func (p *peak) offerLoads() error {
 	})
 }
 
-func (p *peak) offerLoad(l load, c *client, start time.Time) {
+func (p *peak) offerLoad(l scheduledLoad, c *client, start time.Time) {
 	var inFlight errgroup.Group
 	inFlight.SetLimit(maxInFlight)
 	for index := c.mountIndex; index < l.count; index += p.mountCount {

@@ -23,8 +23,8 @@ type SaveOptions struct {
 	Session base.SessionID
 }
 
-// Saved is the result of a commit.
-type Saved struct {
+// SaveResult is the result of a commit.
+type SaveResult struct {
 	Version Version
 	State   *namespacepb.InodeState
 }
@@ -32,7 +32,7 @@ type Saved struct {
 // Save uploads the remaining bytes and commits a version. It returns nil, nil
 // if the working copy is clean. The writer remains usable, as a clean copy of
 // the saved version.
-func (w *Writer) Save(ctx context.Context, options SaveOptions) (*Saved, error) {
+func (w *Writer) Save(ctx context.Context, options SaveOptions) (*SaveResult, error) {
 	w.operationMu.Lock()
 	defer w.operationMu.Unlock()
 	if err := w.getError(); err != nil || !w.GetStatus().Dirty {
@@ -60,7 +60,7 @@ func (w *Writer) Save(ctx context.Context, options SaveOptions) (*Saved, error) 
 	// Another client's append moves this writer's bytes to higher offsets.
 	keepsBytes := !plan.isAppend || saved.Extends(w.version) && saved.Size == w.content.size
 	w.resetLocked(plan.base.openSuccessor(saved, pin), keepsBytes)
-	return &Saved{Version: saved, State: state}, nil
+	return &SaveResult{Version: saved, State: state}, nil
 }
 
 // flushBuffers returns when every block of the overlay is stored.

@@ -37,7 +37,7 @@ type blockChecker struct {
 
 	batch        map[block.Hash]*checkedBlock
 	checkedCount uint64
-	damaged      map[base.Inode]*damage
+	damaged      map[base.Inode]*fileDamage
 
 	// mu guards unreachable and checkedBlock.copyCount while nodes are asked.
 	mu          sync.Mutex
@@ -51,8 +51,8 @@ type checkedBlock struct {
 	copyCount int
 }
 
-// damage summarizes the blocks of one file that lack a copy.
-type damage struct {
+// fileDamage summarizes the blocks of one file that lack a copy.
+type fileDamage struct {
 	blockCount int
 	worst      *checkedBlock
 }
@@ -60,7 +60,7 @@ type damage struct {
 func newBlockChecker(source *clusterSource, client *controlclient.Client, verify bool) *blockChecker {
 	return &blockChecker{
 		source: source, client: client, verify: verify,
-		batch: make(map[block.Hash]*checkedBlock), damaged: make(map[base.Inode]*damage), unreachable: make(map[base.NodeID]string),
+		batch: make(map[block.Hash]*checkedBlock), damaged: make(map[base.Inode]*fileDamage), unreachable: make(map[base.NodeID]string),
 	}
 }
 
@@ -85,7 +85,7 @@ func (c *blockChecker) addFile(ctx context.Context, state *namespacepb.InodeStat
 		page, err := c.source.readExtents(ctx, inode, version.Number, endOffset)
 		if isReclaimed(err) {
 			// confirmDamage checks the version that replaced this one.
-			c.damaged[inode] = &damage{}
+			c.damaged[inode] = &fileDamage{}
 			return nil
 		} else if err != nil {
 			return fmt.Errorf("read the block list of inode %d: %w", inode, err)
@@ -133,7 +133,7 @@ func (c *blockChecker) checkBatch(ctx context.Context) error {
 	for _, checked := range pending {
 		for _, inode := range checked.files {
 			if c.damaged[inode] == nil {
-				c.damaged[inode] = &damage{}
+				c.damaged[inode] = &fileDamage{}
 			}
 			file := c.damaged[inode]
 			if file.blockCount++; file.worst == nil || checked.copyCount < file.worst.copyCount {
@@ -227,7 +227,7 @@ func (c *blockChecker) confirmDamage(ctx context.Context) ([]Problem, error) {
 	return problems, nil
 }
 
-func (d *damage) describe(inode base.Inode) Problem {
+func (d *fileDamage) describe(inode base.Inode) Problem {
 	if d.worst == nil {
 		return Problem{Kind: KindStructure, Inode: inode, Description: "the block list of the newest version is missing"}
 	}

@@ -36,7 +36,7 @@ func (c *Cluster) Up(ctx context.Context, nodes []Node) error {
 		return err
 	}
 	defer endpoint.Close()
-	launch := &launch{cluster: c, pending: slices.Clone(nodes), isStarted: make(map[string]bool)}
+	launch := &launchProgress{cluster: c, pending: slices.Clone(nodes), isStarted: make(map[string]bool)}
 	launch.control = controlclient.New(controlclient.Options{
 		MetaAddresses: adminFile.MetaAddresses, Endpoint: endpoint, Timeout: probeTimeout, Logger: slog.New(slog.DiscardHandler),
 	})
@@ -56,8 +56,8 @@ func (c *Cluster) Up(ctx context.Context, nodes []Node) error {
 	}
 }
 
-// launch is the progress of one call of Up.
-type launch struct {
+// launchProgress is the progress of one call of Up.
+type launchProgress struct {
 	cluster *Cluster
 	control *controlclient.Client
 	// pending are the nodes that have not been seen to serve.
@@ -65,7 +65,7 @@ type launch struct {
 	isStarted map[string]bool
 }
 
-func (l *launch) startMissingNodes(ctx context.Context) error {
+func (l *launchProgress) startMissingNodes(ctx context.Context) error {
 	for _, node := range slices.Clone(l.pending) {
 		pid, err := l.cluster.GetPID(node)
 		switch {
@@ -85,7 +85,7 @@ func (l *launch) startMissingNodes(ctx context.Context) error {
 	return nil
 }
 
-func (l *launch) isRemoved(ctx context.Context, node Node) bool {
+func (l *launchProgress) isRemoved(ctx context.Context, node Node) bool {
 	clusterMap, err := l.control.RefreshMap(ctx)
 	if err != nil {
 		return false
@@ -99,7 +99,7 @@ func (l *launch) isRemoved(ctx context.Context, node Node) bool {
 }
 
 // checkReadiness returns the first reason why the cluster is not ready, or nil.
-func (l *launch) checkReadiness(ctx context.Context) error {
+func (l *launchProgress) checkReadiness(ctx context.Context) error {
 	status, err := controlclient.Call(ctx, l.control, controlpb.GetStatus, &controlpb.GetStatusRequest{})
 	if err != nil {
 		return fmt.Errorf("the metadata service does not answer: %w", err)
@@ -132,7 +132,7 @@ func (l *launch) checkReadiness(ctx context.Context) error {
 	return nil
 }
 
-func (l *launch) probeNode(ctx context.Context, node Node) error {
+func (l *launchProgress) probeNode(ctx context.Context, node Node) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	if node.Role != RoleMount {

@@ -54,7 +54,7 @@ func (h *handle) saveContents() {
 	h.isDirty = false
 }
 
-func (r *run) openHandle() {
+func (r *modelRun) openHandle() {
 	if len(r.handles) == maxHandleCount {
 		r.closeHandle()
 	}
@@ -87,7 +87,7 @@ func (r *run) openHandle() {
 }
 
 // chooseHandle returns an open handle that satisfies isSuitable, or nil.
-func (r *run) chooseHandle(isSuitable func(*handle) bool) *handle {
+func (r *modelRun) chooseHandle(isSuitable func(*handle) bool) *handle {
 	suitable := slices.DeleteFunc(slices.Clone(r.handles), func(h *handle) bool { return !isSuitable(h) })
 	if len(suitable) == 0 {
 		return nil
@@ -97,7 +97,7 @@ func (r *run) chooseHandle(isSuitable func(*handle) bool) *handle {
 	return h
 }
 
-func (r *run) changeHandle() {
+func (r *modelRun) changeHandle() {
 	h := r.chooseHandle(func(h *handle) bool { return h.flags != os.O_RDONLY })
 	if h == nil {
 		return
@@ -126,7 +126,7 @@ func (r *run) changeHandle() {
 	require.NoError(r, err)
 }
 
-func (r *run) copyRange(destination *handle, offset int) {
+func (r *modelRun) copyRange(destination *handle, offset int) {
 	source := r.chooseHandle(func(h *handle) bool { return h != destination && h.owner == destination.owner && !h.isAppending() })
 	if source == nil {
 		r.checkHandleRange(destination, offset, 1)
@@ -143,14 +143,14 @@ func (r *run) copyRange(destination *handle, offset int) {
 	destination.isDirty = destination.isDirty || count > 0
 }
 
-func (r *run) readHandle() {
+func (r *modelRun) readHandle() {
 	if h := r.chooseHandle(func(h *handle) bool { return !h.isAppending() }); h != nil {
 		h.beginAccess()
 		r.checkHandleRange(h, r.random.IntN(len(h.contents)+2), r.chooseSize())
 	}
 }
 
-func (r *run) checkHandleRange(h *handle, offset, length int) {
+func (r *modelRun) checkHandleRange(h *handle, offset, length int) {
 	r.recordStep("read %d bytes at %d", length, offset)
 	buffer := make([]byte, length)
 	count, err := h.file.ReadAt(buffer, int64(offset))
@@ -163,7 +163,7 @@ func (r *run) checkHandleRange(h *handle, offset, length int) {
 	require.EqualValues(r, len(h.contents), info.Size())
 }
 
-func (r *run) syncHandle() {
+func (r *modelRun) syncHandle() {
 	if h := r.chooseHandle(func(h *handle) bool { return h.flags != os.O_RDONLY }); h != nil {
 		r.recordStep("sync")
 		require.NoError(r, h.file.Sync())
@@ -171,7 +171,7 @@ func (r *run) syncHandle() {
 	}
 }
 
-func (r *run) closeHandle() {
+func (r *modelRun) closeHandle() {
 	if h := r.chooseHandle(func(*handle) bool { return true }); h != nil {
 		r.recordStep("close")
 		require.NoError(r, h.file.Close())

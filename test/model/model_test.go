@@ -66,8 +66,8 @@ func TestRandomOperationsMatchModel(t *testing.T) {
 	}
 }
 
-// run is the state of one seed.
-type run struct {
+// modelRun is the state of one seed.
+type modelRun struct {
 	*testing.T
 	ctx    context.Context
 	random *rand.Rand
@@ -88,10 +88,10 @@ type run struct {
 	crossShardRenameCount int
 }
 
-func newRun(t *testing.T, cluster *testcluster.Cluster, seed uint64) *run {
+func newRun(t *testing.T, cluster *testcluster.Cluster, seed uint64) *modelRun {
 	var key [32]byte
 	binary.LittleEndian.PutUint64(key[:], seed)
-	r := &run{
+	r := &modelRun{
 		T:            t,
 		ctx:          t.Context(),
 		random:       rand.New(rand.NewPCG(seed, 0)),
@@ -114,12 +114,12 @@ func newRun(t *testing.T, cluster *testcluster.Cluster, seed uint64) *run {
 	return r
 }
 
-func (r *run) recordStep(format string, arguments ...any) {
+func (r *modelRun) recordStep(format string, arguments ...any) {
 	r.steps = append(r.steps, fmt.Sprintf("%5d ", len(r.steps))+fmt.Sprintf(format, arguments...))
 }
 
 // checkResult compares an error with the model's, and reports whether both succeeded.
-func (r *run) checkResult(err error, expected errnos) bool {
+func (r *modelRun) checkResult(err error, expected errnos) bool {
 	r.Helper()
 	if len(expected) == 0 {
 		require.NoError(r, err)
@@ -130,7 +130,7 @@ func (r *run) checkResult(err error, expected errnos) bool {
 	return false
 }
 
-func (r *run) checkInfo(path string, info fs.FileInfo, expected *node) {
+func (r *modelRun) checkInfo(path string, info fs.FileInfo, expected *node) {
 	r.Helper()
 	attributes := info.Sys().(*client.Attributes)
 	require.Equal(r, expected.mode, info.Mode(), "mode of %s", path)
@@ -143,7 +143,7 @@ func (r *run) checkInfo(path string, info fs.FileInfo, expected *node) {
 	require.Equal(r, expected.inode, attributes.Inode, "inode number of %s", path)
 }
 
-func (r *run) checkEntries(path string, entries []fs.DirEntry, expected *node) {
+func (r *modelRun) checkEntries(path string, entries []fs.DirEntry, expected *node) {
 	r.Helper()
 	var names []string
 	for _, listed := range entries {
@@ -157,7 +157,7 @@ func (r *run) checkEntries(path string, entries []fs.DirEntry, expected *node) {
 	}
 }
 
-func (r *run) checkBytes(path string, expected, actual []byte) {
+func (r *modelRun) checkBytes(path string, expected, actual []byte) {
 	r.Helper()
 	require.Equal(r, len(expected), len(actual), "length read from %s", path)
 	if string(expected) == string(actual) {
@@ -168,7 +168,7 @@ func (r *run) checkBytes(path string, expected, actual []byte) {
 	}
 }
 
-func (r *run) checkTree(path string, expected *node) {
+func (r *modelRun) checkTree(path string, expected *node) {
 	switch {
 	case expected.isDirectory():
 		entries, err := r.client.ReadDir(r.ctx, path)

@@ -15,27 +15,27 @@ var entryNames = []string{"a", "b", "c", "d", "e", "f", "g h", "\xff"}
 
 var operations = []struct {
 	weight  int
-	perform func(*run)
+	perform func(*modelRun)
 }{
-	{10, (*run).makeDirectory},
-	{8, (*run).writeFile},
-	{2, (*run).makeSymlink},
-	{4, (*run).makeHardLink},
-	{16, (*run).renamePath},
-	{7, (*run).removePath},
-	{3, (*run).changeMode},
-	{2, (*run).truncatePath},
-	{12, (*run).statPath},
-	{5, (*run).listDirectory},
-	{5, (*run).readFile},
-	{6, (*run).openHandle},
-	{10, (*run).changeHandle},
-	{5, (*run).readHandle},
-	{3, (*run).syncHandle},
-	{3, (*run).closeHandle},
+	{10, (*modelRun).makeDirectory},
+	{8, (*modelRun).writeFile},
+	{2, (*modelRun).makeSymlink},
+	{4, (*modelRun).makeHardLink},
+	{16, (*modelRun).renamePath},
+	{7, (*modelRun).removePath},
+	{3, (*modelRun).changeMode},
+	{2, (*modelRun).truncatePath},
+	{12, (*modelRun).statPath},
+	{5, (*modelRun).listDirectory},
+	{5, (*modelRun).readFile},
+	{6, (*modelRun).openHandle},
+	{10, (*modelRun).changeHandle},
+	{5, (*modelRun).readHandle},
+	{3, (*modelRun).syncHandle},
+	{3, (*modelRun).closeHandle},
 }
 
-func (r *run) runRandomOperation() {
+func (r *modelRun) runRandomOperation() {
 	clientIndex := r.random.IntN(len(r.clients))
 	r.client = r.clients[clientIndex]
 	totalWeight := 0
@@ -52,18 +52,18 @@ func (r *run) runRandomOperation() {
 	}
 }
 
-func chooseElement[Element any](r *run, elements []Element) Element {
+func chooseElement[Element any](r *modelRun, elements []Element) Element {
 	return elements[r.random.IntN(len(elements))]
 }
 
-func (r *run) isChosen(percent int) bool {
+func (r *modelRun) isChosen(percent int) bool {
 	return r.random.IntN(100) < percent
 }
 
 // choosePath returns a path below the run's root. Its last component is chosen
 // among the existing entries with the given probability. Some paths lead through
 // symbolic links, files or absent names.
-func (r *run) choosePath(existingPercent int) string {
+func (r *modelRun) choosePath(existingPercent int) string {
 	chosen, directory := r.rootPath, r.root
 	for len(directory.children) > 0 && r.isChosen(85) {
 		name := chooseElement(r, directory.listNames())
@@ -85,7 +85,7 @@ func (r *run) choosePath(existingPercent int) string {
 }
 
 // chooseSize returns a positive length or offset, sometimes beside a block boundary.
-func (r *run) chooseSize() int {
+func (r *modelRun) chooseSize() int {
 	switch choice := r.random.IntN(100); {
 	case choice < 60:
 		return 1 + r.random.IntN(300)
@@ -96,23 +96,23 @@ func (r *run) chooseSize() int {
 	}
 }
 
-func (r *run) generateBytes() []byte {
+func (r *modelRun) generateBytes() []byte {
 	data := make([]byte, r.chooseSize())
 	_, _ = r.bytes.Read(data) // ChaCha8 never fails.
 	return data
 }
 
-func (r *run) choosePermissions() fs.FileMode {
+func (r *modelRun) choosePermissions() fs.FileMode {
 	return fs.FileMode(r.random.IntN(0o1000))
 }
 
-func (r *run) makeDirectory() {
+func (r *modelRun) makeDirectory() {
 	path, permissions := r.choosePath(5), r.choosePermissions()
 	r.recordStep("mkdir %q", path)
 	r.checkResult(r.client.Mkdir(r.ctx, path, permissions), r.tree.addNode(path, newDirectory(permissions)))
 }
 
-func (r *run) writeFile() {
+func (r *modelRun) writeFile() {
 	path, data, permissions := r.choosePath(30), r.generateBytes(), r.choosePermissions()
 	r.recordStep("write %d bytes to %q", len(data), path)
 	file, _, expected := r.tree.createFile(path, permissions, false)
@@ -121,7 +121,7 @@ func (r *run) writeFile() {
 	}
 }
 
-func (r *run) makeSymlink() {
+func (r *modelRun) makeSymlink() {
 	path, target := r.choosePath(5), r.choosePath(90)
 	if r.isChosen(50) {
 		target = chooseElement(r, entryNames)
@@ -130,13 +130,13 @@ func (r *run) makeSymlink() {
 	r.checkResult(r.client.Symlink(r.ctx, target, path), r.tree.addNode(path, &node{mode: fs.ModeSymlink | 0o777, target: target}))
 }
 
-func (r *run) makeHardLink() {
+func (r *modelRun) makeHardLink() {
 	oldPath, newPath := r.choosePath(95), r.choosePath(5)
 	r.recordStep("link %q %q", oldPath, newPath)
 	r.checkResult(r.client.Link(r.ctx, oldPath, newPath), r.tree.linkNode(oldPath, newPath))
 }
 
-func (r *run) renamePath() {
+func (r *modelRun) renamePath() {
 	kind := chooseElement(r, []renameKind{renameReplace, renameReplace, renameNoReplace, renameExchange})
 	oldPath, newPath := r.choosePath(95), r.choosePath([]int{40, 20, 90}[kind])
 	r.recordStep("rename %q %q, kind %d", oldPath, newPath, kind)
@@ -156,7 +156,7 @@ func (r *run) renamePath() {
 }
 
 // getParentShard returns the shard of the entry at entryPath, or 0 if its directory is absent.
-func (r *run) getParentShard(entryPath string) uint32 {
+func (r *modelRun) getParentShard(entryPath string) uint32 {
 	if _, failure := r.tree.resolveEntry(entryPath, false); failure != nil {
 		return 0
 	}
@@ -165,7 +165,7 @@ func (r *run) getParentShard(entryPath string) uint32 {
 	return layout.Shard
 }
 
-func (r *run) removePath() {
+func (r *modelRun) removePath() {
 	path, isRecursive := r.choosePath(90), r.isChosen(5)
 	r.recordStep("remove %q, recursive %t", path, isRecursive)
 	remove := r.client.Remove
@@ -175,7 +175,7 @@ func (r *run) removePath() {
 	r.checkResult(remove(r.ctx, path), r.tree.removeEntry(path, isRecursive))
 }
 
-func (r *run) changeMode() {
+func (r *modelRun) changeMode() {
 	path, permissions := r.choosePath(90), r.choosePermissions()
 	r.recordStep("chmod %q %s", path, permissions)
 	changed, expected := r.tree.resolveNode(path, true)
@@ -184,7 +184,7 @@ func (r *run) changeMode() {
 	}
 }
 
-func (r *run) truncatePath() {
+func (r *modelRun) truncatePath() {
 	path, size := r.choosePath(90), r.chooseSize()-1
 	r.recordStep("truncate %q to %d", path, size)
 	file, expected := r.tree.resolveFile(path)
@@ -193,7 +193,7 @@ func (r *run) truncatePath() {
 	}
 }
 
-func (r *run) statPath() {
+func (r *modelRun) statPath() {
 	path, followsLink := r.choosePath(80), r.isChosen(50)
 	r.recordStep("stat %q, follow %t", path, followsLink)
 	stat := r.client.Lstat
@@ -206,7 +206,7 @@ func (r *run) statPath() {
 	}
 }
 
-func (r *run) listDirectory() {
+func (r *modelRun) listDirectory() {
 	path := r.choosePath(90)
 	r.recordStep("readdir %q", path)
 	entries, err := r.client.ReadDir(r.ctx, path)
@@ -217,7 +217,7 @@ func (r *run) listDirectory() {
 	}
 }
 
-func (r *run) readFile() {
+func (r *modelRun) readFile() {
 	path := r.choosePath(90)
 	r.recordStep("read %q", path)
 	contents, err := r.client.ReadFile(r.ctx, path)

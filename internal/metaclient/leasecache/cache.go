@@ -53,7 +53,7 @@ type Cache struct {
 		sync.RWMutex
 		shards map[base.GroupID]*shardLeases
 		// demands counts the recent directory reads of shards that are not in shards.
-		demands map[base.GroupID]demand
+		demands map[base.GroupID]readDemand
 		// invalidationCount orders tickets against invalidations.
 		invalidationCount uint64
 		stripes           [stripeCount]stripe
@@ -75,7 +75,7 @@ func New(router *leaderclient.Router, getSession func() base.SessionID) *Cache {
 	cache := &Cache{router: router, getSession: getSession, readClock: ReadBootClock, seed: maphash.MakeSeed()}
 	cache.ctx, cache.cancel = context.WithCancel(context.Background())
 	cache.mu.shards = make(map[base.GroupID]*shardLeases)
-	cache.mu.demands = make(map[base.GroupID]demand)
+	cache.mu.demands = make(map[base.GroupID]readDemand)
 	return cache
 }
 

@@ -55,8 +55,8 @@ func (s *shardLeases) addCredit() {
 	}
 }
 
-// demand is the number of directory reads in a window that ends at windowEnd.
-type demand struct {
+// readDemand is the number of directory reads in a window that ends at windowEnd.
+type readDemand struct {
 	readCount int
 	windowEnd time.Time
 }
@@ -64,7 +64,7 @@ type demand struct {
 func (c *Cache) recordDemandLocked(group base.GroupID) {
 	recent := c.mu.demands[group]
 	if now := time.Now(); now.After(recent.windowEnd) {
-		recent = demand{windowEnd: now.Add(demandWindow)}
+		recent = readDemand{windowEnd: now.Add(demandWindow)}
 	}
 	if recent.readCount++; recent.readCount < startReadCount {
 		c.mu.demands[group] = recent

@@ -67,7 +67,7 @@ type replica struct {
 	election   electionTimer
 	applier    applier
 	// installation is the snapshot that is replacing the state, or nil.
-	installation *installation
+	installation *pendingSnapshot
 
 	// isVerified is false until peers have had their chance to report that this
 	// disk is out of date. isCopied is true while the replica may lack entries
@@ -190,7 +190,7 @@ func (r *replica) processReady() {
 	for r.installation == nil && r.raft.HasReady() {
 		ready := r.raft.Ready()
 		if ready.Snapshot != nil {
-			r.installation = &installation{ready: ready}
+			r.installation = &pendingSnapshot{ready: ready}
 			return
 		}
 		r.handleReady(&ready, false)

@@ -67,9 +67,9 @@ func (node *Node) CompleteSnapshotTransfer(transfer *SnapshotTransfer, isSuccess
 	r.group.markDirty()
 }
 
-// installation is a snapshot that raft has accepted. The replica is suspended,
+// pendingSnapshot is a snapshot that raft has accepted. The replica is suspended,
 // with the rest of that Ready, until the snapshot is durably in the database.
-type installation struct {
+type pendingSnapshot struct {
 	ready    raft.Ready
 	snapshot *statestore.StagedSnapshot
 }

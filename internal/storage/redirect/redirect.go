@@ -48,12 +48,12 @@ const (
 type Tracker struct {
 	mu               sync.Mutex
 	windowEnd        time.Time
-	blocks           map[block.Hash]*demand
+	blocks           map[block.Hash]*blockDemand
 	totalSourceCount int
 }
 
-// demand is the state of one block in the current window.
-type demand struct {
+// blockDemand is the state of one block in the current window.
+type blockDemand struct {
 	readerCount, rangeCount int
 	// cacheNodeReaderCount counts the readers that found no peer.
 	cacheNodeReaderCount int
@@ -102,20 +102,20 @@ func (tracker *Tracker) RecordRangeRead(hash block.Hash, now time.Time) (isHot b
 	return current.rangeCount > hotRangeCount
 }
 
-func (tracker *Tracker) getDemandLocked(hash block.Hash, now time.Time) *demand {
+func (tracker *Tracker) getDemandLocked(hash block.Hash, now time.Time) *blockDemand {
 	if !now.Before(tracker.windowEnd) || len(tracker.blocks) >= maxBlockCount || tracker.totalSourceCount >= maxTotalSourceCount {
-		tracker.windowEnd, tracker.blocks, tracker.totalSourceCount = now.Add(window), make(map[block.Hash]*demand), 0
+		tracker.windowEnd, tracker.blocks, tracker.totalSourceCount = now.Add(window), make(map[block.Hash]*blockDemand), 0
 	}
 	current := tracker.blocks[hash]
 	if current == nil {
-		current = &demand{byHost: make(map[string]*sourceQueue)}
+		current = &blockDemand{byHost: make(map[string]*sourceQueue)}
 		tracker.blocks[hash] = current
 	}
 	return current
 }
 
 // routePeer returns the source of a reader, which then becomes one.
-func (current *demand) routePeer(peerAddress string, now time.Time) string {
+func (current *blockDemand) routePeer(peerAddress string, now time.Time) string {
 	host := peerAddress[:strings.LastIndexByte(peerAddress, ':')+1]
 	local := current.byHost[host]
 	if local == nil {
@@ -133,7 +133,7 @@ func (current *demand) routePeer(peerAddress string, now time.Time) string {
 }
 
 // takeSource returns the oldest usable source, which keeps the tree shallow.
-func (current *demand) takeSource(queue *sourceQueue, readerAddress string, now time.Time) string {
+func (current *blockDemand) takeSource(queue *sourceQueue, readerAddress string, now time.Time) string {
 	for ; current.readerCount > rootCount && len(*queue) > 0; *queue = (*queue)[1:] {
 		oldest := &(*queue)[0]
 		isSuperseded := len(*queue) > 1 && now.Sub(oldest.addTime) >= sourceLifetime
