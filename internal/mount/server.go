@@ -251,7 +251,10 @@ func buildMountOptions(options Options) *fuse.MountOptions {
 		DisableSplice: true,
 		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2 |
 			fuse.CAP_DIRECT_IO_ALLOW_MMAP,
-		Debug:  options.TraceRequests,
-		Logger: slog.NewLogLogger(options.Logger.Handler(), slog.LevelInfo),
+		// By default go-fuse answers EIO and continues, with the handler's locks
+		// held or with a half-edited working copy that a close would save.
+		PanicHandler: func(value any) fuse.Status { panic(value) },
+		Debug:        options.TraceRequests,
+		Logger:       slog.NewLogLogger(options.Logger.Handler(), slog.LevelInfo),
 	}
 }

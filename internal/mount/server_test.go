@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"log/slog"
 	"path/filepath"
 	"testing"
 
@@ -20,4 +21,9 @@ func TestMountPointMustBeADirectory(t *testing.T) {
 	require.NoError(t, prepareMountPoint(t.TempDir()))
 	require.ErrorContains(t, prepareMountPoint("server.go"), `"server.go" is not a directory`)
 	require.ErrorContains(t, prepareMountPoint(filepath.Join(t.TempDir(), "absent")), "no such file")
+}
+
+func TestPanicInAHandlerIsNotRecovered(t *testing.T) {
+	handlePanic := buildMountOptions(Options{Logger: slog.Default()}).PanicHandler
+	require.PanicsWithValue(t, "injected", func() { handlePanic("injected") })
 }
