@@ -214,6 +214,26 @@ func TestLongBlockListIsPublishedThroughDrafts(t *testing.T) {
 	store.requireSaved(testInode, data)
 }
 
+func TestF4AppendOfSeveralCommitsLosesNothing(t *testing.T) {
+	store := newTestStore(t, newFakeCluster(), 1)
+	writer, other := store.openWriter(testInode), store.openWriter(testInode)
+	data := makeData(1, namespacepb.MaxCommitExtents+100)
+	require.NoError(t, writer.Append(t.Context(), data))
+	require.NoError(t, writer.flushBuffers(t.Context()))
+	// One extent per byte stands for one per block.
+	plan := writer.planCommit(SaveOptions{})
+	whole := plan.extents[0]
+	plan.extents = nil
+	for offset := range whole.length {
+		plan.extents = append(plan.extents, whole.clip(offset, offset+1))
+	}
+	require.NoError(t, other.Append(t.Context(), []byte("other")))
+	store.save(other)
+	_, err := plan.run(t.Context())
+	require.NoError(t, err)
+	store.requireSaved(testInode, append([]byte("other"), data...))
+}
+
 func TestCommitCarriesTheTimeOfTheLastWrite(t *testing.T) {
 	store := newTestStore(t, newFakeCluster(), 1)
 	writer := store.openWriter(testInode)
