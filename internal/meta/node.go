@@ -101,7 +101,7 @@ func Start(options Options) (*Node, error) {
 			SessionTimeout: options.SessionTimeout, DownTimeout: options.StorageDownTimeout, OutTimeout: options.StorageOutTimeout,
 			GCInterval: options.GCInterval, Retention: options.Retention,
 		},
-		FoundingLayout: layout, Client: n.client, Logger: options.Logger, Registerer: options.Registerer,
+		Address: options.Address, FoundingLayout: layout, Client: n.client, Logger: options.Logger, Registerer: options.Registerer,
 	})
 	n.shards = shard.NewService(shard.Options{
 		Endpoint: options.Endpoint, Logger: options.Logger, Registerer: options.Registerer,

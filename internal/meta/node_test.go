@@ -29,7 +29,7 @@ import (
 
 const waitTimeout, waitInterval = 30 * time.Second, 20 * time.Millisecond
 
-// cluster is three metadata nodes in this process, with one shard.
+// cluster is metadata nodes in this process, with one shard.
 type cluster struct {
 	t         *testing.T
 	network   *rpctest.Network
@@ -40,10 +40,14 @@ type cluster struct {
 }
 
 func startCluster(t *testing.T, options meta.Options) *cluster {
+	return startClusterOfSize(t, 3, options)
+}
+
+func startClusterOfSize(t *testing.T, nodeCount int, options meta.Options) *cluster {
 	t.Parallel()
 	c := &cluster{t: t, network: rpctest.NewNetwork(t)}
 	var listeners []net.Listener
-	for range 3 {
+	for range nodeCount {
 		listeners = append(listeners, c.network.Listen("127.0.0.1:0"))
 		c.addresses = append(c.addresses, listeners[len(listeners)-1].Addr().String())
 	}
@@ -142,6 +146,17 @@ func TestG4PinHoldsHorizonAcrossFailover(t *testing.T) {
 	_, err := c.admin.CollectGarbage(t.Context(), nil, func(controlclient.Collection) {})
 	require.NoError(t, err)
 	require.Greater(t, c.waitForCycle(0).Horizon, cycle.Epoch)
+}
+
+func TestNodeWithoutControlReplicaRedirects(t *testing.T) {
+	c := startClusterOfSize(t, 4, meta.Options{})
+	replicas := c.admin.Map().GetReplicaAddresses(base.ControlGroup)
+	other := c.addresses[slices.IndexFunc(c.addresses, func(address string) bool { return !slices.Contains(replicas, address) })]
+	caller, _ := c.network.NewEndpoint(pki.RoleAdmin)
+	require.Eventually(t, func() bool {
+		_, err := controlpb.GetStatus.Call(t.Context(), caller.Pool, other, &controlpb.GetStatusRequest{})
+		return err != nil && slices.Contains(replicas, fserr.Classify(err).Redirect)
+	}, waitTimeout, waitInterval)
 }
 
 func TestRevokedNameIsRefusedByEveryNode(t *testing.T) {

@@ -12,11 +12,14 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/vulcan-fs/vulcan/internal/base"
 	"github.com/vulcan-fs/vulcan/internal/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
@@ -66,6 +69,8 @@ type Options struct {
 	Policy Policy
 	// FoundingLayout goes into the first map, if this node is the first leader.
 	FoundingLayout *controlpb.MetadataLayout
+	// Address is the node's own.
+	Address string
 	// Client is the node's map cache, which the service reads and updates.
 	Client     *controlclient.Client
 	Logger     *slog.Logger
@@ -139,6 +144,13 @@ func (s *Service) newRedirect() error {
 	redirect := fserr.New(fserr.NotLeader, "this node does not lead the control group")
 	if group := s.group.Load(); group != nil {
 		redirect.Redirect = group.GetStatus().Leader.Address
+	}
+	// A node without a replica never learns the leader. Unless it names a replica,
+	// a caller has to try every other metadata node of a large cluster first.
+	if clusterMap := s.options.Client.Map(); redirect.Redirect == "" && clusterMap != nil {
+		if replicas := clusterMap.GetReplicaAddresses(base.ControlGroup); !slices.Contains(replicas, s.options.Address) {
+			redirect.Redirect = replicas[rand.IntN(len(replicas))]
+		}
 	}
 	return redirect
 }
