@@ -54,9 +54,9 @@ func (h *fileHandle) recordWriter(thread threadID, lockOwner uint64) {
 	}
 }
 
-// isBystander reports whether the closing process certainly neither opened nor
+// isUnrelatedProcess reports whether the closing process certainly neither opened nor
 // wrote the handle. Its close must not publish half a file (F3).
-func (h *fileHandle) isBystander(thread threadID, lockOwner uint64) bool {
+func (h *fileHandle) isUnrelatedProcess(thread threadID, lockOwner uint64) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, writer := range h.writers {
@@ -74,7 +74,7 @@ func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status 
 	h := fs.fileHandles.get(input.Fh)
 	owner := lockOwner{id: input.LockOwner}
 	err := fs.saveLockedWrites(ctx, h, owner)
-	if h.needsSave() && (n.inode.getHeldLock(owner) != nil || !h.isBystander(threadID(input.Pid), input.LockOwner)) {
+	if h.needsSave() && (n.inode.getHeldLock(owner) != nil || !h.isUnrelatedProcess(threadID(input.Pid), input.LockOwner)) {
 		err = cmp.Or(err, h.save(ctx))
 	}
 	fs.releaseLocks(ctx, n.inode, func(candidate lockOwner, _ *heldLock) bool { return candidate == owner })
