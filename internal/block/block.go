@@ -80,15 +80,6 @@ func HashesFromBytes(encoded []byte) ([]Hash, error) {
 	return hashes, nil
 }
 
-// ConcatenateHashes returns the wire form of a hash list.
-func ConcatenateHashes(hashes []Hash) []byte {
-	encoded := make([]byte, 0, len(hashes)*HashSize)
-	for index := range hashes {
-		encoded = append(encoded, hashes[index][:]...)
-	}
-	return encoded
-}
-
 // ParseHash converts a hash from the form that String returns.
 func ParseHash(text string) (Hash, error) {
 	encoded, err := hex.DecodeString(text)

@@ -76,7 +76,7 @@ func TestCheckRangeRejectsUnverifiableRanges(t *testing.T) {
 
 func TestHashListRoundTrip(t *testing.T) {
 	hashes := []Hash{Sum([]byte("a")), Sum([]byte("b"))}
-	decoded, err := HashesFromBytes(ConcatenateHashes(hashes))
+	decoded, err := HashesFromBytes(slices.Concat(hashes[0][:], hashes[1][:]))
 	require.NoError(t, err)
 	require.Equal(t, hashes, decoded)
 	_, err = HashesFromBytes(make([]byte, HashSize+1))

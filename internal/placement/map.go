@@ -215,17 +215,6 @@ func (m *Map) GetShards() []base.GroupID {
 	return shards
 }
 
-// GetSlots returns the slots of shard in ascending order.
-func (m *Map) GetSlots(shard base.GroupID) []base.Slot {
-	var slots []base.Slot
-	for slot, owner := range m.record.Metadata.SlotShards {
-		if base.GroupID(owner) == shard {
-			slots = append(slots, base.Slot(slot))
-		}
-	}
-	return slots
-}
-
 // GetReplicaAddresses returns the addresses of the replicas of a shard or the
 // control group, the preferred leader first. While a replica moves, the leader
 // may be on another node, to which the listed ones redirect.

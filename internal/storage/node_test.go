@@ -132,7 +132,7 @@ func TestStampRereadsTheCopy(t *testing.T) {
 	node := cluster.nodes[0]
 	require.NoError(t, cluster.putTarget(node, node.id))
 	stampTarget := func() []bool {
-		request := &storagepb.StampRequest{Hashes: block.ConcatenateHashes([]block.Hash{target.Hash, {}}), Epoch: 5, MapVersion: 1, NodeId: node.id}
+		request := &storagepb.StampRequest{Hashes: slices.Concat(target.Hash[:], make([]byte, block.HashSize)), Epoch: 5, MapVersion: 1, NodeId: node.id}
 		response, err := storagepb.Stamp.Call(t.Context(), cluster.pool, node.options.Address, request)
 		require.NoError(t, err)
 		return response.Stamped
