@@ -3,7 +3,6 @@
 package fault
 
 import (
-	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -16,10 +15,7 @@ import (
 )
 
 func TestScenarios(t *testing.T) {
-	if err := testbed.CheckSandboxSupport(); err != nil {
-		require.Empty(t, os.Getenv("CI"), "CI must run the fault scenarios: %v", err)
-		t.Skip(err)
-	}
+	require.NoError(t, testbed.CheckSandboxSupport())
 	vulcan := testcluster.BuildExecutable(t)
 	harness := filepath.Join(t.TempDir(), "vulcan-faulttest")
 	output, err := exec.Command("go", "build", "-o", harness, "../../cmd/vulcan-faulttest").CombinedOutput()
@@ -35,9 +31,6 @@ func TestScenarios(t *testing.T) {
 		"wave survives two storage nodes killed": "wave-kill --scale 0.1",
 	} {
 		t.Run(name, func(t *testing.T) {
-			if _, err := os.Stat("/dev/loop-control"); strings.Contains(arguments, "power-loss") && (err != nil || os.Geteuid() != 0) {
-				t.Skip("power loss needs root and loop devices")
-			}
 			command := exec.CommandContext(t.Context(), harness,
 				append([]string{"run", "--vulcan", vulcan, "--dir", t.TempDir(), "--mounts", "2"}, strings.Fields(arguments)...)...)
 			output, err := command.CombinedOutput()
