@@ -20,7 +20,7 @@ linters:
       # The layers are those of the table in docs/architecture.md.
       rules:
         foundation:
-          files: ["**/internal/{base,block,bufpool,config,ctxtime,forkjoin,fserr,heapgoal,hlc,pki,placement,proto,rpc,version,watch}/**", "!$test"]
+          files: ["**/internal/{base,block,bufpool,config,ctxtime,durablefile,forkjoin,fserr,heapgoal,hlc,pki,placement,proto,rpc,version,watch}/**", "!$test"]
           deny:
             - { pkg: github.com/vulcan-fs/vulcan/internal/activity, desc: a higher layer }
             - { pkg: github.com/vulcan-fs/vulcan/internal/blockcache, desc: a higher layer }

@@ -6,12 +6,12 @@ import (
 	"os"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
 	"github.com/vulcan-fs/vulcan/internal/backupfile"
 	"github.com/vulcan-fs/vulcan/internal/controlclient"
+	"github.com/vulcan-fs/vulcan/internal/durablefile"
 )
 
 func init() { registerCommand(groupAdmin, newBackupCommand) }
@@ -37,18 +37,18 @@ the cluster keeps the backup's blocks until 'vulcan backup release'.`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return options.useControlClient(func(client *controlclient.Client) error {
-				file, err := renameio.NewPendingFile(arguments[0], renameio.WithStaticPermissions(0o600))
-				if err != nil {
-					return err
-				}
-				defer file.Cleanup() //nolint:errcheck // It only removes an incomplete file.
+				var summary backupfile.Summary
 				bar := newProgressBar("Writing", -1, progressbar.OptionShowBytes(true))
-				summary, err := backupfile.Create(command.Context(), client, io.MultiWriter(file, bar))
-				if _ = bar.Finish(); err != nil {
+				isCreated := false
+				err := durablefile.WriteWith(arguments[0], 0o600, func(file io.Writer) (err error) {
+					summary, err = backupfile.Create(command.Context(), client, io.MultiWriter(file, bar))
+					isCreated = err == nil
 					return err
-				}
-				if err := file.CloseAtomicallyReplace(); err != nil {
+				})
+				if _ = bar.Finish(); err != nil && isCreated {
 					return fmt.Errorf("save backup %s, whose blocks stay held until it is released: %w", summary.ID, err)
+				} else if err != nil {
+					return err
 				}
 				return options.printBackup("Created backup %s of %s.\n", summary)
 			})

@@ -10,9 +10,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/vulcan-fs/vulcan/internal/durablefile"
 	"github.com/vulcan-fs/vulcan/internal/pki"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 )
@@ -114,7 +114,7 @@ func (f *File) Save(path string) error {
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", path, err)
 	}
-	return renameio.WriteFile(path, contents, 0o644)
+	return durablefile.Write(path, contents, 0o644)
 }
 
 // NewEndpoint loads the credentials and returns an endpoint that presents them.

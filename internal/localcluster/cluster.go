@@ -20,7 +20,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/google/renameio/v2"
+	"github.com/vulcan-fs/vulcan/internal/durablefile"
 )
 
 // LoopbackHost is the host of every node in a single-machine cluster.
@@ -102,7 +102,7 @@ func (c *Cluster) saveManifest() error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(c.getManifestPath(), contents, 0o644)
+	return durablefile.Write(c.getManifestPath(), contents, 0o644)
 }
 
 // ListNodes returns the nodes of one role, in the order of their names' numbers.

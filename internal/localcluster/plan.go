@@ -11,6 +11,8 @@ import (
 	"strconv"
 	"strings"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/vulcan-fs/vulcan/internal/config"
 	"github.com/vulcan-fs/vulcan/internal/enrollment"
 	"github.com/vulcan-fs/vulcan/internal/pki"
@@ -125,7 +127,7 @@ func reservePort(host string, takenAddresses map[string]bool) (string, error) {
 			port = minLoopbackPort + rand.IntN(maxLoopbackPort-minLoopbackPort+1)
 		}
 		address := net.JoinHostPort(host, strconv.Itoa(port))
-		if !takenAddresses[address] && (host != LoopbackHost || canListen(address)) {
+		if !takenAddresses[address] && (host != LoopbackHost || claimPort(address)) {
 			takenAddresses[address] = true
 			return strconv.Itoa(port), nil
 		}
@@ -133,9 +135,23 @@ func reservePort(host string, takenAddresses map[string]bool) (string, error) {
 	return "", fmt.Errorf("no free port on host %s", host)
 }
 
-func canListen(address string) bool {
+// claimPort reports whether address is free, and keeps other clusters from
+// choosing it while this process lives: its node binds it only later. The claim
+// is an abstract Unix socket, which is never closed.
+func claimPort(address string) bool {
 	listener, err := net.Listen("tcp", address)
-	return err == nil && listener.Close() == nil
+	if err != nil || listener.Close() != nil {
+		return false
+	}
+	claim, err := unix.Socket(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return false
+	}
+	if unix.Bind(claim, &unix.SockaddrUnix{Name: "@vulcan-port-" + address}) != nil {
+		unix.Close(claim)
+		return false
+	}
+	return true
 }
 
 var certificateRoles = map[Role]pki.Role{RoleMeta: pki.RoleMeta, RoleStorage: pki.RoleStorage, RoleMount: pki.RoleClient}

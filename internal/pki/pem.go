@@ -8,7 +8,7 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/google/renameio/v2"
+	"github.com/vulcan-fs/vulcan/internal/durablefile"
 )
 
 // Secret is an Authority or an Identity.
@@ -62,7 +62,7 @@ func Save(path string, secret Secret) error {
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", path, err)
 	}
-	return renameio.WriteFile(path, contents, 0o600)
+	return durablefile.Write(path, contents, 0o600)
 }
 
 // LoadAuthority reads an authority that Save wrote.

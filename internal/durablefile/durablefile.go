@@ -1,0 +1,43 @@
+// Package durablefile replaces a local file atomically, so that the new
+// contents survive a power loss.
+package durablefile
+
+import (
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+)
+
+// Write replaces the file at path with contents.
+func Write(path string, contents []byte, permissions fs.FileMode) error {
+	return WriteWith(path, permissions, func(writer io.Writer) error {
+		_, err := writer.Write(contents)
+		return err
+	})
+}
+
+// WriteWith replaces the file at path with the output of write, unless that fails.
+func WriteWith(path string, permissions fs.FileMode, write func(io.Writer) error) error {
+	directoryPath := filepath.Dir(path)
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(directoryPath), renameio.WithPermissions(permissions))
+	if err != nil {
+		return err
+	}
+	defer file.Cleanup() //nolint:errcheck // It only removes the temporary file of a failed write.
+	if err := write(file); err != nil {
+		return err
+	}
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	// renameio syncs the contents, but not the new name.
+	directory, err := os.Open(directoryPath)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	return directory.Sync()
+}
