@@ -22,7 +22,9 @@ type holder struct {
 
 	// expiry >= the time until which the client uses the leases.
 	expiry time.Time
-	leases map[Key]*lease
+	// responseTime is when the latest renewal was answered.
+	responseTime time.Time
+	leases       map[Key]*lease
 	// recalled holds the unacknowledged recalls, in sequence order.
 	recalled     []*lease
 	lastSequence uint64
@@ -67,8 +69,10 @@ func (h *holder) wakeRenewal() {
 
 // Renew serves leasepb.Renew. It processes the acknowledgements, calls
 // confirmLeadership (a ReadIndex that returns the leader's term), extends the
-// holder's leases, and then waits for a recall or for 3/8 of the duration. Two
-// such waits fit in one duration, so a connected client's leases never lapse.
+// holder's leases, and then waits for a recall or until 3/8 of the duration after
+// its previous response. Two such periods fit in one duration. They include the
+// call's latency: if that lengthened them, an overloaded leader's leases would
+// lapse and turn into yet more reads (journal/scale.md).
 func (t *Table) Renew(ctx context.Context, request *leasepb.RenewRequest, confirmLeadership func(context.Context) (term uint64, err error)) (*leasepb.RenewResponse, error) {
 	if t.duration == 0 {
 		return &leasepb.RenewResponse{}, nil
@@ -83,11 +87,17 @@ func (t *Table) Renew(ctx context.Context, request *leasepb.RenewRequest, confir
 		return nil, err
 	}
 	if h.id == request.Holder {
-		if err := waitUntil(ctx, time.Now().Add(t.duration*3/8), h.wake); err != nil {
+		if err := waitUntil(ctx, t.getResponseDeadline(h), h.wake); err != nil {
 			return nil, err
 		}
 	}
-	return &leasepb.RenewResponse{Holder: h.id, DurationNanoseconds: int64(t.duration), Recalls: t.listRecalls(h)}, nil
+	return &leasepb.RenewResponse{Holder: h.id, DurationNanoseconds: int64(t.duration), Recalls: t.finishRenewal(h)}, nil
+}
+
+func (t *Table) getResponseDeadline(h *holder) time.Time {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return h.responseTime.Add(t.duration * 3 / 8)
 }
 
 // Release serves leasepb.Release, so that no mutation waits for a client that
@@ -157,9 +167,11 @@ func (t *Table) sweepHoldersLocked(now time.Time) {
 	}
 }
 
-func (t *Table) listRecalls(h *holder) []*leasepb.Recall {
+// finishRenewal records the time of a response and returns its recalls.
+func (t *Table) finishRenewal(h *holder) []*leasepb.Recall {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	h.responseTime = time.Now()
 	recalls := make([]*leasepb.Recall, len(h.recalled))
 	for index, l := range h.recalled {
 		recalls[index] = &leasepb.Recall{Sequence: l.sequence, Directory: uint64(l.key.Directory), Name: []byte(l.key.Name)}
