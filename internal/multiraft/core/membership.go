@@ -23,7 +23,7 @@ const (
 	// removalDelayTicks is how long a removed replica outlives the change. Until
 	// the others have logged its commit, they may need that replica's vote.
 	removalDelayTicks = 40
-	// maxUnverifiedTicks is how long a replica waits for verification while a
+	// maxUnverifiedTicks is how long a copied replica waits for verification while a
 	// leader shows that the group could replace it.
 	maxUnverifiedTicks = 100
 )
@@ -214,8 +214,9 @@ func (node *Node) acceptInvitation(envelope *multiraftpb.Envelope, notice *multi
 		return
 	}
 	g := node.getOrCreateGroup(base.GroupID(notice.Group))
-	if g.replica != nil && !g.replica.isVerified && node.tickCount > maxUnverifiedTicks {
-		g.replica.logger.Warn("replacing a replica that its former peers did not verify")
+	// An intact replica is unverified too while it replays its log, and must stay.
+	if r := g.replica; r != nil && r.isCopied && !r.isVerified && node.tickCount > maxUnverifiedTicks {
+		r.logger.Warn("replacing a replica that its former peers did not verify")
 		g.deleteReplica(false)
 	}
 	if g.replica == nil {

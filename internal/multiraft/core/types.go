@@ -37,7 +37,7 @@ type Status struct {
 	// Voters are the nodes that vote now.
 	Voters []base.NodeID
 	// IsSettled is true if exactly the Members vote, this replica among them, and
-	// it is not a copy that awaits verification.
+	// it neither replays its log nor is a copy that awaits verification.
 	IsSettled bool
 }
 
@@ -68,16 +68,16 @@ func getNodeOf(replicaID uint64) base.NodeID { return base.NodeID(replicaID >> 3
 
 // statusKey has the inputs of a Status, in comparable form.
 type statusKey struct {
-	isLeader, isCopied bool
-	term, leaderID     uint64
-	configuration      *multiraftpb.Configuration
+	isLeader, isCopied, isVerified bool
+	term, leaderID                 uint64
+	configuration                  *multiraftpb.Configuration
 }
 
 func (r *replica) getStatusKey() statusKey {
 	if r == nil || !r.group.isLoaded {
 		return statusKey{}
 	}
-	return statusKey{r.isServing(), r.isCopied, r.hardState.term, r.leaderID, r.configuration}
+	return statusKey{r.isServing(), r.isCopied, r.isVerified, r.hardState.term, r.leaderID, r.configuration}
 }
 
 func (r *replica) getStatus() Status {
@@ -94,7 +94,7 @@ func (r *replica) getStatus() Status {
 			status.Voters = append(status.Voters, getNodeOf(peer.Id))
 		}
 	}
-	status.IsSettled = !r.isCopied &&
+	status.IsSettled = r.isVerified && !r.isCopied &&
 		findReplica(r.configuration, r.id) != nil && len(r.configuration.Replicas) == len(membership.GetMembers())
 	for _, member := range membership.GetMembers() {
 		status.Members = append(status.Members, Member{base.NodeID(member.Node), member.Address})

@@ -27,6 +27,8 @@ type Node struct {
 	// slowUntil is the end of a period in which the disk is slow.
 	slowUntil   time.Duration
 	clockOffset time.Duration
+	// applyLatency, if not 0, replaces the drawn latency of applying entries.
+	applyLatency time.Duration
 	// host is nil while the node is down.
 	host *host
 }
@@ -186,6 +188,9 @@ func (h *host) RunJob(job *statestore.Job) {
 	drawLatency := h.drawDiskLatency
 	if job.Kind == statestore.JobApply && h.world.DrawChance(0.95) {
 		drawLatency = func() time.Duration { return h.world.DrawDuration(0, 200*time.Microsecond) }
+	}
+	if latency := h.applyLatency; job.Kind == statestore.JobApply && latency != 0 {
+		drawLatency = func() time.Duration { return latency }
 	}
 	h.runDiskTask(drawLatency, func() error { return h.replicas[job.Group].runJob(job) }, func() { h.core.CompleteJob(job) })
 }

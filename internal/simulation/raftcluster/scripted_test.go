@@ -139,6 +139,28 @@ func TestN6IntactMajorityRestartsUnaided(t *testing.T) {
 	})
 }
 
+// A replica is silent while it replays its log, so the leader invites its node.
+// Its log may be one of a majority, which accepting the invitation would delete.
+func TestN6IntactReplicaOutlastsASlowReplay(t *testing.T) {
+	runScript(t, func(s *script) {
+		node := s.nodes[2]
+		// The replay starts after a configuration that the database has.
+		world.Check(node.host.store.Flush())
+		for range 3 {
+			s.commit(0)
+		}
+		s.Sleep(time.Second)
+		node.crash()
+		node.applyLatency = 10 * time.Second
+		node.start()
+		s.Sleep(8 * time.Second)
+		s.Requiref(s.Counters["created a replica on invitation"] == 0, "an intact replica was replaced")
+		s.Requiref(!node.GetReplica(0).GetStatus().IsSettled, "a replica that cannot vote reports that it is settled")
+		node.applyLatency = 0
+		s.Sleep(15 * time.Second)
+	})
+}
+
 func TestCutOffLeaderRefusesReadsAndIsReplaced(t *testing.T) {
 	runScript(t, func(s *script) {
 		start, leader := s.Now(), s.FindLeader(0)
