@@ -64,3 +64,25 @@ Each was applied to a scratch copy, and each check passes without it.
 
 The two GC bugs lose about one file per 15 to 30 s of a run aimed at them, so the short run in CI is unlikely to catch
 them. Their scripted tests do that.
+
+## Results
+
+Random faults after the last fix above, 5 minutes per run, 4 mounts, pinned to 8 shared cores, each on the newest commit:
+
+| Commit | Faults | Answered operations | Violations |
+| --- | --- | --: | --: |
+| 1e76084 | All, with power loss | 289,085 | 0 |
+| 242e594 | All, with power loss | 320,063 | 0 |
+| ed58fc9 | Tolerated: no call failed, and the longest took 2.4 s | 391,448 | 0 |
+| bba08da | All, with power loss | 397,952 | 0 |
+| bba08da | All, with power loss | 367,252 | 0 |
+
+- **Stalls.** No job failed in any wave with two storage nodes and a metadata node down. The longest call was 1.0, 1.2 and
+  2.7 s for a kill (96231db, idle machine), and 2.3 and 2.4 s for a pause and a partition (13ac76e, scale 0.4). A directory
+  rename still waits for an election and then a lease, so the margin to 3 s is small. Before file renames stopped waiting,
+  random tolerated faults reached 3.1 to 3.6 s; with 2 contended cores, a killed wave reached 3.7 s.
+- **20,002 uploads in flight** (4540a02, `churn --scale 101.02 --duration 60s --mounts 8`, 8 shared cores). No file lacked a
+  block, and disk use ended at 1.03 times three copies of the live bytes. Four saves failed with `EIO`, all on the mount
+  that was paused past its session. It was badly overloaded: 665 saves/s, a p99 of 59 s, and one unlink of 74 s. The cause
+  was not profiled.
+- **Not run here:** the harness's mounts as a user other than root, because `/dev/fuse` had mode 0600.
