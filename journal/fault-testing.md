@@ -76,6 +76,7 @@ Random faults after the last fix above, 5 minutes per run, 4 mounts, pinned to 8
 | ed58fc9 | Tolerated: no call failed, and the longest took 2.4 s | 391,448 | 0 |
 | bba08da | All, with power loss | 397,952 | 0 |
 | bba08da | All, with power loss | 367,252 | 0 |
+| ccf29ef | Tolerated: no call failed, and the longest took 2.9 s | 425,994 | 0 |
 
 - **Stalls.** No job failed in any wave with two storage nodes and a metadata node down. The longest call was 1.0, 1.2 and
   2.7 s for a kill (96231db, idle machine), and 2.3 and 2.4 s for a pause and a partition (13ac76e, scale 0.4). A directory
