@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit 2bc42754d01feeafefc36f0b05d4bbcee7411224, from the first hour in which the wave ran end to
+The tag `baseline` is commit 2bc42754d01feeafefc36f0b05d4bbcee7411224, shortly after the wave first ran end to
 end. It has two known wrong answers in renames ([fault-testing.md](fault-testing.md)).
 
 It was measured in turn with commit 96231db and the peers, on the machine and with the commands of
@@ -48,3 +48,16 @@ own 8-stream write rate was 806, 140 and 119 MB/s in the three runs. That explan
 | `read_4k` | MB/s | 1,258 (1,111-1,312) | 1,431 (1,395-1,716) |
 | `random_read_4k` | MB/s | 54 (47-59) | 72 (67-74) |
 | `random_write_4k` | MB/s | 133 (87-158) | 155 (78-165) |
+
+## The release candidate, on a contended host
+
+Two more alternating series compared the baseline with 0fbda19 and 5c4ac4c, which have the same Go code. The host was oversubscribed, so
+each run is given with the seconds for which its virtual CPUs waited for the host. Three runs hit their time limit of 60 or 70 s.
+
+| | Thousand jobs per hour (wait, s) |
+| --- | --- |
+| Baseline | 339 (5), 515 (18), 174 (513); timed out (1,104), 362 (33), 236 (390) |
+| Release candidate | 498 (3), timed out (890), 473 (2); 243 and timed out in the clean-up (789), 438 (25), 334 (231) |
+
+The two undisturbed runs agree with the published 488. In the runs with waits under 40 s, the host measured 353 to 367 CPU seconds for
+the candidate and 422 to 581 for the baseline, set-up included.

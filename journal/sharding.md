@@ -7,7 +7,7 @@ namespace, 3,000 jobs must finish into one directory at once, and directory move
 
 ## What others do
 
-From the project's prior-art survey; these sources were not opened again for this entry.
+From a survey of other systems made before the design; these sources were not opened again for this entry.
 
 | System | Approach | Why not here |
 | --- | --- | --- |
