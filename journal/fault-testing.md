@@ -87,3 +87,10 @@ Random faults after the last fix above, 5 minutes per run, 4 mounts, pinned to 8
   that was paused past its session. It was badly overloaded: 665 saves/s, a p99 of 59 s, and one unlink of 74 s. The cause
   was not profiled.
 - **Not run here:** the harness's mounts as a user other than root, because `/dev/fuse` had mode 0600.
+
+## A late acknowledgement from a former owner
+
+`TestB3PutWithAStaleMapIsRepeatedOnTheNewCandidates` failed once in a full test run and in none of 150 repeats. It was a real race. A put
+discarded the acknowledgements of nodes that a newer map no longer listed, but only those that had arrived before the refresh. One that
+arrived later still counted, so a save could return with its third copy on a node that was no longer a candidate. Late acknowledgements
+now get the same check, and the test forces both orders. The fault runs above predate this fix.

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/internal/block"
+	"github.com/vulcan-fs/vulcan/internal/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
 	"github.com/vulcan-fs/vulcan/internal/fserr/fserrtest"
 	"github.com/vulcan-fs/vulcan/internal/placement"
@@ -176,12 +177,19 @@ func TestB3UnreachableNodeIsNotProofOfAbsence(t *testing.T) {
 }
 
 func TestB3PutWithAStaleMapIsRepeatedOnTheNewCandidates(t *testing.T) {
+	t.Run("acknowledged before the map refresh", func(t *testing.T) { checkPutWithStaleMap(t, 0) })
+	t.Run("acknowledged after the map refresh", func(t *testing.T) { checkPutWithStaleMap(t, 200*time.Millisecond) })
+}
+
+func checkPutWithStaleMap(t *testing.T, formerOwnerDelay time.Duration) {
 	cluster := newFakeCluster(t, 3, longTimeout)
 	cluster.publishMap(placementtest.SetWeight(placementtest.AddNodes(cluster.record, cluster.startNodes(1)...), 1, 0))
 	// Node 0 is no longer a candidate, but does not know it and acknowledges.
 	for _, node := range cluster.nodes[1:] {
 		node.update(func() { node.minMapVersion = cluster.record.Version })
 	}
+	cluster.nodes[0].setFault(func(ctx context.Context) error { ctxtime.Sleep(ctx, formerOwnerDelay); return nil })
+	cluster.nodes[3].setFault(func(ctx context.Context) error { ctxtime.Sleep(ctx, 2*formerOwnerDelay); return ctx.Err() })
 	data, whole := makeBlock(1, 100)
 	require.NoError(t, cluster.client.Put(t.Context(), whole.Hash, data, 1))
 	require.Subset(t, cluster.listStampedIndexes(whole.Hash, 1), []int{1, 2, 3})

@@ -43,9 +43,10 @@ type operation struct {
 }
 
 type attempt struct {
-	node      *placement.Node
-	startTime time.Time
-	isLate    bool
+	mapVersion base.MapVersion
+	node       *placement.Node
+	startTime  time.Time
+	isLate     bool
 	// recheckTime is the earliest time at which to reconsider a hedge.
 	recheckTime time.Time
 	// observedAge is the age without the time for which this process was starved
@@ -146,16 +147,18 @@ func (q *quorum) beginPass(clusterMap *placement.Map) {
 	q.clusterMap = clusterMap
 	candidates := q.listNodes(clusterMap)
 	q.candidateCount, q.refusalCount, q.nextPassTime = len(candidates), 0, time.Time{}
-	// An acknowledgement is void if its node has since left the list, or has
-	// restarted, possibly with an empty disk.
-	q.succeeded = slices.DeleteFunc(q.succeeded, func(done *placement.Node) bool {
-		return !slices.ContainsFunc(candidates, func(node *placement.Node) bool {
-			return node.ID == done.ID && node.RegisteredVersion == done.RegisteredVersion
-		})
-	})
+	q.succeeded = slices.DeleteFunc(q.succeeded, func(done *placement.Node) bool { return isVoid(done, candidates) })
 	q.untried = slices.DeleteFunc(candidates, func(node *placement.Node) bool {
 		return q.conflictsWithSuccess(node) ||
 			slices.ContainsFunc(q.inFlight, func(a *attempt) bool { return a.node.ID == node.ID })
+	})
+}
+
+// isVoid reports whether an acknowledgement no longer counts, because its node
+// has since left the list, or has restarted, possibly with an empty disk.
+func isVoid(acknowledger *placement.Node, candidates []*placement.Node) bool {
+	return !slices.ContainsFunc(candidates, func(node *placement.Node) bool {
+		return node.ID == acknowledger.ID && node.RegisteredVersion == acknowledger.RegisteredVersion
 	})
 }
 
@@ -194,10 +197,10 @@ func (q *quorum) startAttempts(ctx context.Context, now time.Time) bool {
 }
 
 func (q *quorum) startAttempt(ctx context.Context, node *placement.Node, now time.Time) {
-	started := &attempt{node: node, startTime: now}
+	version := q.clusterMap.Version()
+	started := &attempt{node: node, mapVersion: version, startTime: now}
 	q.inFlight = append(q.inFlight, started)
 	q.tracker.beginAttempt(node.ID, now)
-	version := q.clusterMap.Version()
 	go func() {
 		started.data, started.err = q.call(ctx, version, node)
 		q.tracker.endAttempt(node.ID)
@@ -268,7 +271,9 @@ func (q *quorum) recordResult(finished *attempt) {
 			running.isLate = running.isHedged // Judge the others against this latency.
 		}
 	}
-	if !q.conflictsWithSuccess(finished.node) {
+	// A write may be acknowledged after a pass with a newer map has begun.
+	isOutdated := q.requiredCount > 1 && finished.mapVersion != q.clusterMap.Version() && isVoid(finished.node, q.listNodes(q.clusterMap))
+	if !isOutdated && !q.conflictsWithSuccess(finished.node) {
 		q.succeeded = append(q.succeeded, finished.node)
 	}
 	q.data = finished.data
