@@ -84,6 +84,8 @@ func (e *execution) execute(command *shardpb.Command) error {
 		return e.reclaim(action.Reclaim)
 	case *shardpb.Command_SetQuota:
 		return e.setQuota(action.SetQuota)
+	case *shardpb.Command_SetSharedKeys:
+		return e.updateShard(func(shard *shardpb.ShardRecord) { shard.SharedKeyHashes = action.SetSharedKeys.Hashes })
 	default:
 		return fmt.Errorf("unknown action %T", action)
 	}

@@ -7,6 +7,7 @@
 package leasepb
 
 import (
+	namespacepb "github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -32,8 +33,12 @@ type RenewRequest struct {
 	Holder uint64 `protobuf:"varint,3,opt,name=holder,proto3" json:"holder,omitempty"`
 	// The client has dropped the keys of all recalls up to this sequence number.
 	AcknowledgedSequence uint64 `protobuf:"varint,4,opt,name=acknowledged_sequence,json=acknowledgedSequence,proto3" json:"acknowledged_sequence,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The holder takes long leases on all of the shard's shared keys, and no others.
+	IsShared bool `protobuf:"varint,5,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`
+	// The client has received the grants up to this sequence number.
+	GrantSequence uint64 `protobuf:"varint,6,opt,name=grant_sequence,json=grantSequence,proto3" json:"grant_sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RenewRequest) Reset() {
@@ -94,6 +99,20 @@ func (x *RenewRequest) GetAcknowledgedSequence() uint64 {
 	return 0
 }
 
+func (x *RenewRequest) GetIsShared() bool {
+	if x != nil {
+		return x.IsShared
+	}
+	return false
+}
+
+func (x *RenewRequest) GetGrantSequence() uint64 {
+	if x != nil {
+		return x.GrantSequence
+	}
+	return 0
+}
+
 type RenewResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Differs from the request's holder if the leader does not know that one. The
@@ -103,7 +122,12 @@ type RenewResponse struct {
 	// that the client first drops the recalled keys. 0: leases are disabled.
 	DurationNanoseconds int64 `protobuf:"varint,2,opt,name=duration_nanoseconds,json=durationNanoseconds,proto3" json:"duration_nanoseconds,omitempty"`
 	// Every unacknowledged recall, in order.
-	Recalls       []*Recall `protobuf:"bytes,3,rep,name=recalls,proto3" json:"recalls,omitempty"`
+	Recalls []*Recall `protobuf:"bytes,3,rep,name=recalls,proto3" json:"recalls,omitempty"`
+	// For a shared holder: the shared keys after grant_sequence, in order. Empty
+	// if there are recalls.
+	Grants []*Grant `protobuf:"bytes,4,rep,name=grants,proto3" json:"grants,omitempty"`
+	// The shard has shared keys, so a shared holder is worth its renewals.
+	HasSharedKeys bool `protobuf:"varint,5,opt,name=has_shared_keys,json=hasSharedKeys,proto3" json:"has_shared_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,6 +183,100 @@ func (x *RenewResponse) GetRecalls() []*Recall {
 	return nil
 }
 
+func (x *RenewResponse) GetGrants() []*Grant {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
+func (x *RenewResponse) GetHasSharedKeys() bool {
+	if x != nil {
+		return x.HasSharedKeys
+	}
+	return false
+}
+
+// Grant is a lease on a shared key, with its value.
+type Grant struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Sequence  uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Directory uint64                 `protobuf:"varint,2,opt,name=directory,proto3" json:"directory,omitempty"`
+	// Empty for the directory's own mode and owner.
+	Name []byte `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	// Set if name is.
+	Subdirectory uint64 `protobuf:"varint,4,opt,name=subdirectory,proto3" json:"subdirectory,omitempty"`
+	// Set if name is not.
+	State         *namespacepb.InodeState `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Grant) Reset() {
+	*x = Grant{}
+	mi := &file_leasepb_lease_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Grant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Grant) ProtoMessage() {}
+
+func (x *Grant) ProtoReflect() protoreflect.Message {
+	mi := &file_leasepb_lease_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Grant.ProtoReflect.Descriptor instead.
+func (*Grant) Descriptor() ([]byte, []int) {
+	return file_leasepb_lease_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Grant) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Grant) GetDirectory() uint64 {
+	if x != nil {
+		return x.Directory
+	}
+	return 0
+}
+
+func (x *Grant) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *Grant) GetSubdirectory() uint64 {
+	if x != nil {
+		return x.Subdirectory
+	}
+	return 0
+}
+
+func (x *Grant) GetState() *namespacepb.InodeState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
 // Recall names a key that the client must drop from its cache.
 type Recall struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -172,7 +290,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_leasepb_lease_proto_msgTypes[2]
+	mi := &file_leasepb_lease_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -184,7 +302,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_leasepb_lease_proto_msgTypes[2]
+	mi := &file_leasepb_lease_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -197,7 +315,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_leasepb_lease_proto_rawDescGZIP(), []int{2}
+	return file_leasepb_lease_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Recall) GetSequence() uint64 {
@@ -232,7 +350,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_leasepb_lease_proto_msgTypes[3]
+	mi := &file_leasepb_lease_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -244,7 +362,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasepb_lease_proto_msgTypes[3]
+	mi := &file_leasepb_lease_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -257,7 +375,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_leasepb_lease_proto_rawDescGZIP(), []int{3}
+	return file_leasepb_lease_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReleaseRequest) GetGroup() uint32 {
@@ -282,7 +400,7 @@ type ReleaseResponse struct {
 
 func (x *ReleaseResponse) Reset() {
 	*x = ReleaseResponse{}
-	mi := &file_leasepb_lease_proto_msgTypes[4]
+	mi := &file_leasepb_lease_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -294,7 +412,7 @@ func (x *ReleaseResponse) String() string {
 func (*ReleaseResponse) ProtoMessage() {}
 
 func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasepb_lease_proto_msgTypes[4]
+	mi := &file_leasepb_lease_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -307,23 +425,33 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_leasepb_lease_proto_rawDescGZIP(), []int{4}
+	return file_leasepb_lease_proto_rawDescGZIP(), []int{5}
 }
 
 var File_leasepb_lease_proto protoreflect.FileDescriptor
 
 const file_leasepb_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x13leasepb/lease.proto\x12\fvulcan.lease\"\x8b\x01\n" +
+	"\x13leasepb/lease.proto\x12\fvulcan.lease\x1a\x17namespacepb/types.proto\"\xcf\x01\n" +
 	"\fRenewRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\x04R\x06holder\x123\n" +
-	"\x15acknowledged_sequence\x18\x04 \x01(\x04R\x14acknowledgedSequence\"\x8a\x01\n" +
+	"\x15acknowledged_sequence\x18\x04 \x01(\x04R\x14acknowledgedSequence\x12\x1b\n" +
+	"\tis_shared\x18\x05 \x01(\bR\bisShared\x12%\n" +
+	"\x0egrant_sequence\x18\x06 \x01(\x04R\rgrantSequence\"\xdf\x01\n" +
 	"\rRenewResponse\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\x04R\x06holder\x121\n" +
 	"\x14duration_nanoseconds\x18\x02 \x01(\x03R\x13durationNanoseconds\x12.\n" +
-	"\arecalls\x18\x03 \x03(\v2\x14.vulcan.lease.RecallR\arecalls\"V\n" +
+	"\arecalls\x18\x03 \x03(\v2\x14.vulcan.lease.RecallR\arecalls\x12+\n" +
+	"\x06grants\x18\x04 \x03(\v2\x13.vulcan.lease.GrantR\x06grants\x12&\n" +
+	"\x0fhas_shared_keys\x18\x05 \x01(\bR\rhasSharedKeys\"\xad\x01\n" +
+	"\x05Grant\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1c\n" +
+	"\tdirectory\x18\x02 \x01(\x04R\tdirectory\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\fR\x04name\x12\"\n" +
+	"\fsubdirectory\x18\x04 \x01(\x04R\fsubdirectory\x122\n" +
+	"\x05state\x18\x05 \x01(\v2\x1c.vulcan.namespace.InodeStateR\x05state\"V\n" +
 	"\x06Recall\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\x04R\tdirectory\x12\x12\n" +
@@ -345,21 +473,25 @@ func file_leasepb_lease_proto_rawDescGZIP() []byte {
 	return file_leasepb_lease_proto_rawDescData
 }
 
-var file_leasepb_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_leasepb_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_leasepb_lease_proto_goTypes = []any{
-	(*RenewRequest)(nil),    // 0: vulcan.lease.RenewRequest
-	(*RenewResponse)(nil),   // 1: vulcan.lease.RenewResponse
-	(*Recall)(nil),          // 2: vulcan.lease.Recall
-	(*ReleaseRequest)(nil),  // 3: vulcan.lease.ReleaseRequest
-	(*ReleaseResponse)(nil), // 4: vulcan.lease.ReleaseResponse
+	(*RenewRequest)(nil),           // 0: vulcan.lease.RenewRequest
+	(*RenewResponse)(nil),          // 1: vulcan.lease.RenewResponse
+	(*Grant)(nil),                  // 2: vulcan.lease.Grant
+	(*Recall)(nil),                 // 3: vulcan.lease.Recall
+	(*ReleaseRequest)(nil),         // 4: vulcan.lease.ReleaseRequest
+	(*ReleaseResponse)(nil),        // 5: vulcan.lease.ReleaseResponse
+	(*namespacepb.InodeState)(nil), // 6: vulcan.namespace.InodeState
 }
 var file_leasepb_lease_proto_depIdxs = []int32{
-	2, // 0: vulcan.lease.RenewResponse.recalls:type_name -> vulcan.lease.Recall
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 0: vulcan.lease.RenewResponse.recalls:type_name -> vulcan.lease.Recall
+	2, // 1: vulcan.lease.RenewResponse.grants:type_name -> vulcan.lease.Grant
+	6, // 2: vulcan.lease.Grant.state:type_name -> vulcan.namespace.InodeState
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_leasepb_lease_proto_init() }
@@ -373,7 +505,7 @@ func file_leasepb_lease_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasepb_lease_proto_rawDesc), len(file_leasepb_lease_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -24,6 +24,116 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// ReadOptions is a part of the reads that thousands of clients may send to one shard.
+type ReadOptions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The client's session, by which the leader counts distinct clients.
+	Session uint64 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	// A follower may answer.
+	AllowsFollower bool `protobuf:"varint,2,opt,name=allows_follower,json=allowsFollower,proto3" json:"allows_follower,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ReadOptions) Reset() {
+	*x = ReadOptions{}
+	mi := &file_namespacepb_reads_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadOptions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadOptions) ProtoMessage() {}
+
+func (x *ReadOptions) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_reads_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadOptions.ProtoReflect.Descriptor instead.
+func (*ReadOptions) Descriptor() ([]byte, []int) {
+	return file_namespacepb_reads_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *ReadOptions) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *ReadOptions) GetAllowsFollower() bool {
+	if x != nil {
+		return x.AllowsFollower
+	}
+	return false
+}
+
+// ReadHints tells a client how to take load off the shard's leader.
+type ReadHints struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The directory that was read has a shared lease.
+	IsShared bool `protobuf:"varint,1,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`
+	// Reads of the next seconds should go to all replicas.
+	IsLeaderBusy  bool `protobuf:"varint,2,opt,name=is_leader_busy,json=isLeaderBusy,proto3" json:"is_leader_busy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadHints) Reset() {
+	*x = ReadHints{}
+	mi := &file_namespacepb_reads_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadHints) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadHints) ProtoMessage() {}
+
+func (x *ReadHints) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_reads_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadHints.ProtoReflect.Descriptor instead.
+func (*ReadHints) Descriptor() ([]byte, []int) {
+	return file_namespacepb_reads_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ReadHints) GetIsShared() bool {
+	if x != nil {
+		return x.IsShared
+	}
+	return false
+}
+
+func (x *ReadHints) GetIsLeaderBusy() bool {
+	if x != nil {
+		return x.IsLeaderBusy
+	}
+	return false
+}
+
 // An absent name, or a removed directory, gives ENOENT. "." and ".." are not entries.
 type LookupRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -31,14 +141,15 @@ type LookupRequest struct {
 	Name      []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Caller    *Caller                `protobuf:"bytes,3,opt,name=caller,proto3" json:"caller,omitempty"`
 	// If not 0 and the entry is a directory, asks for a lease (N5).
-	LeaseHolder   uint64 `protobuf:"varint,4,opt,name=lease_holder,json=leaseHolder,proto3" json:"lease_holder,omitempty"`
+	LeaseHolder   uint64       `protobuf:"varint,4,opt,name=lease_holder,json=leaseHolder,proto3" json:"lease_holder,omitempty"`
+	Options       *ReadOptions `protobuf:"bytes,5,opt,name=options,proto3" json:"options,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_namespacepb_reads_proto_msgTypes[0]
+	mi := &file_namespacepb_reads_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -50,7 +161,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_reads_proto_msgTypes[0]
+	mi := &file_namespacepb_reads_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -63,7 +174,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_namespacepb_reads_proto_rawDescGZIP(), []int{0}
+	return file_namespacepb_reads_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LookupRequest) GetDirectory() uint64 {
@@ -94,6 +205,13 @@ func (x *LookupRequest) GetLeaseHolder() uint64 {
 	return 0
 }
 
+func (x *LookupRequest) GetOptions() *ReadOptions {
+	if x != nil {
+		return x.Options
+	}
+	return nil
+}
+
 type LookupResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Entry *Entry                 `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
@@ -103,14 +221,15 @@ type LookupResponse struct {
 	// lease_holder was granted a lease on the entry.
 	EntryLeased bool `protobuf:"varint,3,opt,name=entry_leased,json=entryLeased,proto3" json:"entry_leased,omitempty"`
 	// lease_holder was granted a lease on the subdirectory's mode and owner.
-	AttributesLeased bool `protobuf:"varint,4,opt,name=attributes_leased,json=attributesLeased,proto3" json:"attributes_leased,omitempty"`
+	AttributesLeased bool       `protobuf:"varint,4,opt,name=attributes_leased,json=attributesLeased,proto3" json:"attributes_leased,omitempty"`
+	Hints            *ReadHints `protobuf:"bytes,5,opt,name=hints,proto3" json:"hints,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_namespacepb_reads_proto_msgTypes[1]
+	mi := &file_namespacepb_reads_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -122,7 +241,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_reads_proto_msgTypes[1]
+	mi := &file_namespacepb_reads_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -135,7 +254,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_namespacepb_reads_proto_rawDescGZIP(), []int{1}
+	return file_namespacepb_reads_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LookupResponse) GetEntry() *Entry {
@@ -166,18 +285,26 @@ func (x *LookupResponse) GetAttributesLeased() bool {
 	return false
 }
 
+func (x *LookupResponse) GetHints() *ReadHints {
+	if x != nil {
+		return x.Hints
+	}
+	return nil
+}
+
 type GetInodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Inode uint64                 `protobuf:"varint,1,opt,name=inode,proto3" json:"inode,omitempty"`
 	// If not 0 and the inode is a directory, asks for a lease on its mode and owner.
-	LeaseHolder   uint64 `protobuf:"varint,2,opt,name=lease_holder,json=leaseHolder,proto3" json:"lease_holder,omitempty"`
+	LeaseHolder   uint64       `protobuf:"varint,2,opt,name=lease_holder,json=leaseHolder,proto3" json:"lease_holder,omitempty"`
+	Options       *ReadOptions `protobuf:"bytes,3,opt,name=options,proto3" json:"options,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetInodeRequest) Reset() {
 	*x = GetInodeRequest{}
-	mi := &file_namespacepb_reads_proto_msgTypes[2]
+	mi := &file_namespacepb_reads_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -189,7 +316,7 @@ func (x *GetInodeRequest) String() string {
 func (*GetInodeRequest) ProtoMessage() {}
 
 func (x *GetInodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_reads_proto_msgTypes[2]
+	mi := &file_namespacepb_reads_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -202,7 +329,7 @@ func (x *GetInodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInodeRequest.ProtoReflect.Descriptor instead.
 func (*GetInodeRequest) Descriptor() ([]byte, []int) {
-	return file_namespacepb_reads_proto_rawDescGZIP(), []int{2}
+	return file_namespacepb_reads_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetInodeRequest) GetInode() uint64 {
@@ -219,17 +346,25 @@ func (x *GetInodeRequest) GetLeaseHolder() uint64 {
 	return 0
 }
 
+func (x *GetInodeRequest) GetOptions() *ReadOptions {
+	if x != nil {
+		return x.Options
+	}
+	return nil
+}
+
 type GetInodeResponse struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	State            *InodeState            `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
 	AttributesLeased bool                   `protobuf:"varint,2,opt,name=attributes_leased,json=attributesLeased,proto3" json:"attributes_leased,omitempty"`
+	Hints            *ReadHints             `protobuf:"bytes,3,opt,name=hints,proto3" json:"hints,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetInodeResponse) Reset() {
 	*x = GetInodeResponse{}
-	mi := &file_namespacepb_reads_proto_msgTypes[3]
+	mi := &file_namespacepb_reads_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -241,7 +376,7 @@ func (x *GetInodeResponse) String() string {
 func (*GetInodeResponse) ProtoMessage() {}
 
 func (x *GetInodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_reads_proto_msgTypes[3]
+	mi := &file_namespacepb_reads_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -254,7 +389,7 @@ func (x *GetInodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInodeResponse.ProtoReflect.Descriptor instead.
 func (*GetInodeResponse) Descriptor() ([]byte, []int) {
-	return file_namespacepb_reads_proto_rawDescGZIP(), []int{3}
+	return file_namespacepb_reads_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetInodeResponse) GetState() *InodeState {
@@ -271,6 +406,13 @@ func (x *GetInodeResponse) GetAttributesLeased() bool {
 	return false
 }
 
+func (x *GetInodeResponse) GetHints() *ReadHints {
+	if x != nil {
+		return x.Hints
+	}
+	return nil
+}
+
 // GetInodes reads up to MaxPageEntries inodes of one shard, without extents:
 // the second hop of a listing with attributes.
 type GetInodesRequest struct {
@@ -282,7 +424,7 @@ type GetInodesRequest struct {
 
 func (x *GetInodesRequest) Reset() {
 	*x = GetInodesRequest{}
-	mi := &file_namespacepb_reads_proto_msgTypes[4]
+	mi := &file_namespacepb_reads_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -294,7 +436,7 @@ func (x *GetInodesRequest) String() string {
 func (*GetInodesRequest) ProtoMessage() {}
 
 func (x *GetInodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_reads_proto_msgTypes[4]
+	mi := &file_namespacepb_reads_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -307,7 +449,7 @@ func (x *GetInodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInodesRequest.ProtoReflect.Descriptor instead.
 func (*GetInodesRequest) Descriptor() ([]byte, []int) {
-	return file_namespacepb_reads_proto_rawDescGZIP(), []int{4}
+	return file_namespacepb_reads_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetInodesRequest) GetInodes() []uint64 {
@@ -327,7 +469,7 @@ type GetInodesResponse struct {
 
 func (x *GetInodesResponse) Reset() {
 	*x = GetInodesResponse{}
-	mi := &file_namespacepb_reads_proto_msgTypes[5]
+	mi := &file_namespacepb_reads_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -339,7 +481,7 @@ func (x *GetInodesResponse) String() string {
 func (*GetInodesResponse) ProtoMessage() {}
 
 func (x *GetInodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_reads_proto_msgTypes[5]
+	mi := &file_namespacepb_reads_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -352,7 +494,7 @@ func (x *GetInodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInodesResponse.ProtoReflect.Descriptor instead.
 func (*GetInodesResponse) Descriptor() ([]byte, []int) {
-	return file_namespacepb_reads_proto_rawDescGZIP(), []int{5}
+	return file_namespacepb_reads_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetInodesResponse) GetStates() []*InodeState {
@@ -369,16 +511,17 @@ type ReadDirectoryRequest struct {
 	// Exclusive; empty for the first page.
 	AfterName []byte `protobuf:"bytes,2,opt,name=after_name,json=afterName,proto3" json:"after_name,omitempty"`
 	// 0 or anything above MaxPageEntries means MaxPageEntries.
-	Limit         uint32  `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	WithStates    bool    `protobuf:"varint,4,opt,name=with_states,json=withStates,proto3" json:"with_states,omitempty"`
-	Caller        *Caller `protobuf:"bytes,5,opt,name=caller,proto3" json:"caller,omitempty"`
+	Limit         uint32       `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	WithStates    bool         `protobuf:"varint,4,opt,name=with_states,json=withStates,proto3" json:"with_states,omitempty"`
+	Caller        *Caller      `protobuf:"bytes,5,opt,name=caller,proto3" json:"caller,omitempty"`
+	Options       *ReadOptions `protobuf:"bytes,6,opt,name=options,proto3" json:"options,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadDirectoryRequest) Reset() {
 	*x = ReadDirectoryRequest{}
-	mi := &file_namespacepb_reads_proto_msgTypes[6]
+	mi := &file_namespacepb_reads_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +533,7 @@ func (x *ReadDirectoryRequest) String() string {
 func (*ReadDirectoryRequest) ProtoMessage() {}
 
 func (x *ReadDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_reads_proto_msgTypes[6]
+	mi := &file_namespacepb_reads_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +546,7 @@ func (x *ReadDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*ReadDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_namespacepb_reads_proto_rawDescGZIP(), []int{6}
+	return file_namespacepb_reads_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadDirectoryRequest) GetDirectory() uint64 {
@@ -441,6 +584,13 @@ func (x *ReadDirectoryRequest) GetCaller() *Caller {
 	return nil
 }
 
+func (x *ReadDirectoryRequest) GetOptions() *ReadOptions {
+	if x != nil {
+		return x.Options
+	}
+	return nil
+}
+
 type DirectoryEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -454,7 +604,7 @@ type DirectoryEntry struct {
 
 func (x *DirectoryEntry) Reset() {
 	*x = DirectoryEntry{}
-	mi := &file_namespacepb_reads_proto_msgTypes[7]
+	mi := &file_namespacepb_reads_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +616,7 @@ func (x *DirectoryEntry) String() string {
 func (*DirectoryEntry) ProtoMessage() {}
 
 func (x *DirectoryEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_reads_proto_msgTypes[7]
+	mi := &file_namespacepb_reads_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +629,7 @@ func (x *DirectoryEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryEntry.ProtoReflect.Descriptor instead.
 func (*DirectoryEntry) Descriptor() ([]byte, []int) {
-	return file_namespacepb_reads_proto_rawDescGZIP(), []int{7}
+	return file_namespacepb_reads_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DirectoryEntry) GetName() []byte {
@@ -509,13 +659,14 @@ type ReadDirectoryResponse struct {
 	// If false, entries is not empty and more may follow.
 	End           bool        `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
 	Directory     *InodeState `protobuf:"bytes,3,opt,name=directory,proto3" json:"directory,omitempty"`
+	Hints         *ReadHints  `protobuf:"bytes,4,opt,name=hints,proto3" json:"hints,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadDirectoryResponse) Reset() {
 	*x = ReadDirectoryResponse{}
-	mi := &file_namespacepb_reads_proto_msgTypes[8]
+	mi := &file_namespacepb_reads_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +678,7 @@ func (x *ReadDirectoryResponse) String() string {
 func (*ReadDirectoryResponse) ProtoMessage() {}
 
 func (x *ReadDirectoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_reads_proto_msgTypes[8]
+	mi := &file_namespacepb_reads_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +691,7 @@ func (x *ReadDirectoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadDirectoryResponse.ProtoReflect.Descriptor instead.
 func (*ReadDirectoryResponse) Descriptor() ([]byte, []int) {
-	return file_namespacepb_reads_proto_rawDescGZIP(), []int{8}
+	return file_namespacepb_reads_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadDirectoryResponse) GetEntries() []*DirectoryEntry {
@@ -564,6 +715,13 @@ func (x *ReadDirectoryResponse) GetDirectory() *InodeState {
 	return nil
 }
 
+func (x *ReadDirectoryResponse) GetHints() *ReadHints {
+	if x != nil {
+		return x.Hints
+	}
+	return nil
+}
+
 // ReadExtents reads part of a version's block list. The answer never changes.
 // A reclaimed version gives the kind NotFound.
 type ReadExtentsRequest struct {
@@ -579,7 +737,7 @@ type ReadExtentsRequest struct {
 
 func (x *ReadExtentsRequest) Reset() {
 	*x = ReadExtentsRequest{}
-	mi := &file_namespacepb_reads_proto_msgTypes[9]
+	mi := &file_namespacepb_reads_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +749,7 @@ func (x *ReadExtentsRequest) String() string {
 func (*ReadExtentsRequest) ProtoMessage() {}
 
 func (x *ReadExtentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_reads_proto_msgTypes[9]
+	mi := &file_namespacepb_reads_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +762,7 @@ func (x *ReadExtentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadExtentsRequest.ProtoReflect.Descriptor instead.
 func (*ReadExtentsRequest) Descriptor() ([]byte, []int) {
-	return file_namespacepb_reads_proto_rawDescGZIP(), []int{9}
+	return file_namespacepb_reads_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadExtentsRequest) GetInode() uint64 {
@@ -648,7 +806,7 @@ type ReadExtentsResponse struct {
 
 func (x *ReadExtentsResponse) Reset() {
 	*x = ReadExtentsResponse{}
-	mi := &file_namespacepb_reads_proto_msgTypes[10]
+	mi := &file_namespacepb_reads_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +818,7 @@ func (x *ReadExtentsResponse) String() string {
 func (*ReadExtentsResponse) ProtoMessage() {}
 
 func (x *ReadExtentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_reads_proto_msgTypes[10]
+	mi := &file_namespacepb_reads_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +831,7 @@ func (x *ReadExtentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadExtentsResponse.ProtoReflect.Descriptor instead.
 func (*ReadExtentsResponse) Descriptor() ([]byte, []int) {
-	return file_namespacepb_reads_proto_rawDescGZIP(), []int{10}
+	return file_namespacepb_reads_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadExtentsResponse) GetExtents() []*Extent {
@@ -709,7 +867,7 @@ type GetXattrRequest struct {
 
 func (x *GetXattrRequest) Reset() {
 	*x = GetXattrRequest{}
-	mi := &file_namespacepb_reads_proto_msgTypes[11]
+	mi := &file_namespacepb_reads_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +879,7 @@ func (x *GetXattrRequest) String() string {
 func (*GetXattrRequest) ProtoMessage() {}
 
 func (x *GetXattrRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_reads_proto_msgTypes[11]
+	mi := &file_namespacepb_reads_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +892,7 @@ func (x *GetXattrRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetXattrRequest.ProtoReflect.Descriptor instead.
 func (*GetXattrRequest) Descriptor() ([]byte, []int) {
-	return file_namespacepb_reads_proto_rawDescGZIP(), []int{11}
+	return file_namespacepb_reads_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetXattrRequest) GetInode() uint64 {
@@ -767,7 +925,7 @@ type GetXattrResponse struct {
 
 func (x *GetXattrResponse) Reset() {
 	*x = GetXattrResponse{}
-	mi := &file_namespacepb_reads_proto_msgTypes[12]
+	mi := &file_namespacepb_reads_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +937,7 @@ func (x *GetXattrResponse) String() string {
 func (*GetXattrResponse) ProtoMessage() {}
 
 func (x *GetXattrResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_reads_proto_msgTypes[12]
+	mi := &file_namespacepb_reads_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +950,7 @@ func (x *GetXattrResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetXattrResponse.ProtoReflect.Descriptor instead.
 func (*GetXattrResponse) Descriptor() ([]byte, []int) {
-	return file_namespacepb_reads_proto_rawDescGZIP(), []int{12}
+	return file_namespacepb_reads_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetXattrResponse) GetValue() []byte {
@@ -811,7 +969,7 @@ type ListXattrsRequest struct {
 
 func (x *ListXattrsRequest) Reset() {
 	*x = ListXattrsRequest{}
-	mi := &file_namespacepb_reads_proto_msgTypes[13]
+	mi := &file_namespacepb_reads_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +981,7 @@ func (x *ListXattrsRequest) String() string {
 func (*ListXattrsRequest) ProtoMessage() {}
 
 func (x *ListXattrsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_reads_proto_msgTypes[13]
+	mi := &file_namespacepb_reads_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +994,7 @@ func (x *ListXattrsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListXattrsRequest.ProtoReflect.Descriptor instead.
 func (*ListXattrsRequest) Descriptor() ([]byte, []int) {
-	return file_namespacepb_reads_proto_rawDescGZIP(), []int{13}
+	return file_namespacepb_reads_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListXattrsRequest) GetInode() uint64 {
@@ -855,7 +1013,7 @@ type ListXattrsResponse struct {
 
 func (x *ListXattrsResponse) Reset() {
 	*x = ListXattrsResponse{}
-	mi := &file_namespacepb_reads_proto_msgTypes[14]
+	mi := &file_namespacepb_reads_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +1025,7 @@ func (x *ListXattrsResponse) String() string {
 func (*ListXattrsResponse) ProtoMessage() {}
 
 func (x *ListXattrsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_reads_proto_msgTypes[14]
+	mi := &file_namespacepb_reads_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +1038,7 @@ func (x *ListXattrsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListXattrsResponse.ProtoReflect.Descriptor instead.
 func (*ListXattrsResponse) Descriptor() ([]byte, []int) {
-	return file_namespacepb_reads_proto_rawDescGZIP(), []int{14}
+	return file_namespacepb_reads_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListXattrsResponse) GetNames() [][]byte {
@@ -904,7 +1062,7 @@ type TestLockRequest struct {
 
 func (x *TestLockRequest) Reset() {
 	*x = TestLockRequest{}
-	mi := &file_namespacepb_reads_proto_msgTypes[15]
+	mi := &file_namespacepb_reads_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +1074,7 @@ func (x *TestLockRequest) String() string {
 func (*TestLockRequest) ProtoMessage() {}
 
 func (x *TestLockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_reads_proto_msgTypes[15]
+	mi := &file_namespacepb_reads_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +1087,7 @@ func (x *TestLockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TestLockRequest.ProtoReflect.Descriptor instead.
 func (*TestLockRequest) Descriptor() ([]byte, []int) {
-	return file_namespacepb_reads_proto_rawDescGZIP(), []int{15}
+	return file_namespacepb_reads_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TestLockRequest) GetInode() uint64 {
@@ -963,7 +1121,7 @@ type TestLockResponse struct {
 
 func (x *TestLockResponse) Reset() {
 	*x = TestLockResponse{}
-	mi := &file_namespacepb_reads_proto_msgTypes[16]
+	mi := &file_namespacepb_reads_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1133,7 @@ func (x *TestLockResponse) String() string {
 func (*TestLockResponse) ProtoMessage() {}
 
 func (x *TestLockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_reads_proto_msgTypes[16]
+	mi := &file_namespacepb_reads_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1146,7 @@ func (x *TestLockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TestLockResponse.ProtoReflect.Descriptor instead.
 func (*TestLockResponse) Descriptor() ([]byte, []int) {
-	return file_namespacepb_reads_proto_rawDescGZIP(), []int{16}
+	return file_namespacepb_reads_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TestLockResponse) GetConflict() *Lock {
@@ -1011,7 +1169,7 @@ type ListVersionsRequest struct {
 
 func (x *ListVersionsRequest) Reset() {
 	*x = ListVersionsRequest{}
-	mi := &file_namespacepb_reads_proto_msgTypes[17]
+	mi := &file_namespacepb_reads_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1181,7 @@ func (x *ListVersionsRequest) String() string {
 func (*ListVersionsRequest) ProtoMessage() {}
 
 func (x *ListVersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_reads_proto_msgTypes[17]
+	mi := &file_namespacepb_reads_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1194,7 @@ func (x *ListVersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVersionsRequest.ProtoReflect.Descriptor instead.
 func (*ListVersionsRequest) Descriptor() ([]byte, []int) {
-	return file_namespacepb_reads_proto_rawDescGZIP(), []int{17}
+	return file_namespacepb_reads_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListVersionsRequest) GetInode() uint64 {
@@ -1065,7 +1223,7 @@ type RetainedVersion struct {
 
 func (x *RetainedVersion) Reset() {
 	*x = RetainedVersion{}
-	mi := &file_namespacepb_reads_proto_msgTypes[18]
+	mi := &file_namespacepb_reads_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1235,7 @@ func (x *RetainedVersion) String() string {
 func (*RetainedVersion) ProtoMessage() {}
 
 func (x *RetainedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_reads_proto_msgTypes[18]
+	mi := &file_namespacepb_reads_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1248,7 @@ func (x *RetainedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedVersion.ProtoReflect.Descriptor instead.
 func (*RetainedVersion) Descriptor() ([]byte, []int) {
-	return file_namespacepb_reads_proto_rawDescGZIP(), []int{18}
+	return file_namespacepb_reads_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RetainedVersion) GetNumber() uint64 {
@@ -1131,7 +1289,7 @@ type ListVersionsResponse struct {
 
 func (x *ListVersionsResponse) Reset() {
 	*x = ListVersionsResponse{}
-	mi := &file_namespacepb_reads_proto_msgTypes[19]
+	mi := &file_namespacepb_reads_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1301,7 @@ func (x *ListVersionsResponse) String() string {
 func (*ListVersionsResponse) ProtoMessage() {}
 
 func (x *ListVersionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_reads_proto_msgTypes[19]
+	mi := &file_namespacepb_reads_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1314,7 @@ func (x *ListVersionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVersionsResponse.ProtoReflect.Descriptor instead.
 func (*ListVersionsResponse) Descriptor() ([]byte, []int) {
-	return file_namespacepb_reads_proto_rawDescGZIP(), []int{19}
+	return file_namespacepb_reads_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListVersionsResponse) GetVersions() []*RetainedVersion {
@@ -1189,7 +1347,7 @@ type ListDeletedRequest struct {
 
 func (x *ListDeletedRequest) Reset() {
 	*x = ListDeletedRequest{}
-	mi := &file_namespacepb_reads_proto_msgTypes[20]
+	mi := &file_namespacepb_reads_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1359,7 @@ func (x *ListDeletedRequest) String() string {
 func (*ListDeletedRequest) ProtoMessage() {}
 
 func (x *ListDeletedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_reads_proto_msgTypes[20]
+	mi := &file_namespacepb_reads_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1372,7 @@ func (x *ListDeletedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeletedRequest.ProtoReflect.Descriptor instead.
 func (*ListDeletedRequest) Descriptor() ([]byte, []int) {
-	return file_namespacepb_reads_proto_rawDescGZIP(), []int{20}
+	return file_namespacepb_reads_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListDeletedRequest) GetDirectory() uint64 {
@@ -1256,7 +1414,7 @@ type DeletedEntry struct {
 
 func (x *DeletedEntry) Reset() {
 	*x = DeletedEntry{}
-	mi := &file_namespacepb_reads_proto_msgTypes[21]
+	mi := &file_namespacepb_reads_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1426,7 @@ func (x *DeletedEntry) String() string {
 func (*DeletedEntry) ProtoMessage() {}
 
 func (x *DeletedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_reads_proto_msgTypes[21]
+	mi := &file_namespacepb_reads_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1439,7 @@ func (x *DeletedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletedEntry.ProtoReflect.Descriptor instead.
 func (*DeletedEntry) Descriptor() ([]byte, []int) {
-	return file_namespacepb_reads_proto_rawDescGZIP(), []int{21}
+	return file_namespacepb_reads_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DeletedEntry) GetName() []byte {
@@ -1316,7 +1474,7 @@ type ListDeletedResponse struct {
 
 func (x *ListDeletedResponse) Reset() {
 	*x = ListDeletedResponse{}
-	mi := &file_namespacepb_reads_proto_msgTypes[22]
+	mi := &file_namespacepb_reads_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1486,7 @@ func (x *ListDeletedResponse) String() string {
 func (*ListDeletedResponse) ProtoMessage() {}
 
 func (x *ListDeletedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_reads_proto_msgTypes[22]
+	mi := &file_namespacepb_reads_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1499,7 @@ func (x *ListDeletedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeletedResponse.ProtoReflect.Descriptor instead.
 func (*ListDeletedResponse) Descriptor() ([]byte, []int) {
-	return file_namespacepb_reads_proto_rawDescGZIP(), []int{22}
+	return file_namespacepb_reads_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListDeletedResponse) GetEntries() []*DeletedEntry {
@@ -1362,27 +1520,37 @@ var File_namespacepb_reads_proto protoreflect.FileDescriptor
 
 const file_namespacepb_reads_proto_rawDesc = "" +
 	"\n" +
-	"\x17namespacepb/reads.proto\x12\x10vulcan.namespace\x1a\x17namespacepb/types.proto\"\x96\x01\n" +
+	"\x17namespacepb/reads.proto\x12\x10vulcan.namespace\x1a\x17namespacepb/types.proto\"P\n" +
+	"\vReadOptions\x12\x18\n" +
+	"\asession\x18\x01 \x01(\x04R\asession\x12'\n" +
+	"\x0fallows_follower\x18\x02 \x01(\bR\x0eallowsFollower\"N\n" +
+	"\tReadHints\x12\x1b\n" +
+	"\tis_shared\x18\x01 \x01(\bR\bisShared\x12$\n" +
+	"\x0eis_leader_busy\x18\x02 \x01(\bR\fisLeaderBusy\"\xcf\x01\n" +
 	"\rLookupRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x120\n" +
 	"\x06caller\x18\x03 \x01(\v2\x18.vulcan.namespace.CallerR\x06caller\x12!\n" +
-	"\flease_holder\x18\x04 \x01(\x04R\vleaseHolder\"\xc3\x01\n" +
+	"\flease_holder\x18\x04 \x01(\x04R\vleaseHolder\x127\n" +
+	"\aoptions\x18\x05 \x01(\v2\x1d.vulcan.namespace.ReadOptionsR\aoptions\"\xf6\x01\n" +
 	"\x0eLookupResponse\x12-\n" +
 	"\x05entry\x18\x01 \x01(\v2\x17.vulcan.namespace.EntryR\x05entry\x122\n" +
 	"\x05state\x18\x02 \x01(\v2\x1c.vulcan.namespace.InodeStateR\x05state\x12!\n" +
 	"\fentry_leased\x18\x03 \x01(\bR\ventryLeased\x12+\n" +
-	"\x11attributes_leased\x18\x04 \x01(\bR\x10attributesLeased\"J\n" +
+	"\x11attributes_leased\x18\x04 \x01(\bR\x10attributesLeased\x121\n" +
+	"\x05hints\x18\x05 \x01(\v2\x1b.vulcan.namespace.ReadHintsR\x05hints\"\x83\x01\n" +
 	"\x0fGetInodeRequest\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12!\n" +
-	"\flease_holder\x18\x02 \x01(\x04R\vleaseHolder\"s\n" +
+	"\flease_holder\x18\x02 \x01(\x04R\vleaseHolder\x127\n" +
+	"\aoptions\x18\x03 \x01(\v2\x1d.vulcan.namespace.ReadOptionsR\aoptions\"\xa6\x01\n" +
 	"\x10GetInodeResponse\x122\n" +
 	"\x05state\x18\x01 \x01(\v2\x1c.vulcan.namespace.InodeStateR\x05state\x12+\n" +
-	"\x11attributes_leased\x18\x02 \x01(\bR\x10attributesLeased\"*\n" +
+	"\x11attributes_leased\x18\x02 \x01(\bR\x10attributesLeased\x121\n" +
+	"\x05hints\x18\x03 \x01(\v2\x1b.vulcan.namespace.ReadHintsR\x05hints\"*\n" +
 	"\x10GetInodesRequest\x12\x16\n" +
 	"\x06inodes\x18\x01 \x03(\x04R\x06inodes\"I\n" +
 	"\x11GetInodesResponse\x124\n" +
-	"\x06states\x18\x01 \x03(\v2\x1c.vulcan.namespace.InodeStateR\x06states\"\xbc\x01\n" +
+	"\x06states\x18\x01 \x03(\v2\x1c.vulcan.namespace.InodeStateR\x06states\"\xf5\x01\n" +
 	"\x14ReadDirectoryRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x1d\n" +
 	"\n" +
@@ -1390,15 +1558,17 @@ const file_namespacepb_reads_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1f\n" +
 	"\vwith_states\x18\x04 \x01(\bR\n" +
 	"withStates\x120\n" +
-	"\x06caller\x18\x05 \x01(\v2\x18.vulcan.namespace.CallerR\x06caller\"\x87\x01\n" +
+	"\x06caller\x18\x05 \x01(\v2\x18.vulcan.namespace.CallerR\x06caller\x127\n" +
+	"\aoptions\x18\x06 \x01(\v2\x1d.vulcan.namespace.ReadOptionsR\aoptions\"\x87\x01\n" +
 	"\x0eDirectoryEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12-\n" +
 	"\x05entry\x18\x02 \x01(\v2\x17.vulcan.namespace.EntryR\x05entry\x122\n" +
-	"\x05state\x18\x03 \x01(\v2\x1c.vulcan.namespace.InodeStateR\x05state\"\xa1\x01\n" +
+	"\x05state\x18\x03 \x01(\v2\x1c.vulcan.namespace.InodeStateR\x05state\"\xd4\x01\n" +
 	"\x15ReadDirectoryResponse\x12:\n" +
 	"\aentries\x18\x01 \x03(\v2 .vulcan.namespace.DirectoryEntryR\aentries\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\bR\x03end\x12:\n" +
-	"\tdirectory\x18\x03 \x01(\v2\x1c.vulcan.namespace.InodeStateR\tdirectory\"r\n" +
+	"\tdirectory\x18\x03 \x01(\v2\x1c.vulcan.namespace.InodeStateR\tdirectory\x121\n" +
+	"\x05hints\x18\x04 \x01(\v2\x1b.vulcan.namespace.ReadHintsR\x05hints\"r\n" +
 	"\x12ReadExtentsRequest\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -1463,61 +1633,69 @@ func file_namespacepb_reads_proto_rawDescGZIP() []byte {
 	return file_namespacepb_reads_proto_rawDescData
 }
 
-var file_namespacepb_reads_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_namespacepb_reads_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_namespacepb_reads_proto_goTypes = []any{
-	(*LookupRequest)(nil),         // 0: vulcan.namespace.LookupRequest
-	(*LookupResponse)(nil),        // 1: vulcan.namespace.LookupResponse
-	(*GetInodeRequest)(nil),       // 2: vulcan.namespace.GetInodeRequest
-	(*GetInodeResponse)(nil),      // 3: vulcan.namespace.GetInodeResponse
-	(*GetInodesRequest)(nil),      // 4: vulcan.namespace.GetInodesRequest
-	(*GetInodesResponse)(nil),     // 5: vulcan.namespace.GetInodesResponse
-	(*ReadDirectoryRequest)(nil),  // 6: vulcan.namespace.ReadDirectoryRequest
-	(*DirectoryEntry)(nil),        // 7: vulcan.namespace.DirectoryEntry
-	(*ReadDirectoryResponse)(nil), // 8: vulcan.namespace.ReadDirectoryResponse
-	(*ReadExtentsRequest)(nil),    // 9: vulcan.namespace.ReadExtentsRequest
-	(*ReadExtentsResponse)(nil),   // 10: vulcan.namespace.ReadExtentsResponse
-	(*GetXattrRequest)(nil),       // 11: vulcan.namespace.GetXattrRequest
-	(*GetXattrResponse)(nil),      // 12: vulcan.namespace.GetXattrResponse
-	(*ListXattrsRequest)(nil),     // 13: vulcan.namespace.ListXattrsRequest
-	(*ListXattrsResponse)(nil),    // 14: vulcan.namespace.ListXattrsResponse
-	(*TestLockRequest)(nil),       // 15: vulcan.namespace.TestLockRequest
-	(*TestLockResponse)(nil),      // 16: vulcan.namespace.TestLockResponse
-	(*ListVersionsRequest)(nil),   // 17: vulcan.namespace.ListVersionsRequest
-	(*RetainedVersion)(nil),       // 18: vulcan.namespace.RetainedVersion
-	(*ListVersionsResponse)(nil),  // 19: vulcan.namespace.ListVersionsResponse
-	(*ListDeletedRequest)(nil),    // 20: vulcan.namespace.ListDeletedRequest
-	(*DeletedEntry)(nil),          // 21: vulcan.namespace.DeletedEntry
-	(*ListDeletedResponse)(nil),   // 22: vulcan.namespace.ListDeletedResponse
-	(*Caller)(nil),                // 23: vulcan.namespace.Caller
-	(*Entry)(nil),                 // 24: vulcan.namespace.Entry
-	(*InodeState)(nil),            // 25: vulcan.namespace.InodeState
-	(*Extent)(nil),                // 26: vulcan.namespace.Extent
-	(*Lock)(nil),                  // 27: vulcan.namespace.Lock
+	(*ReadOptions)(nil),           // 0: vulcan.namespace.ReadOptions
+	(*ReadHints)(nil),             // 1: vulcan.namespace.ReadHints
+	(*LookupRequest)(nil),         // 2: vulcan.namespace.LookupRequest
+	(*LookupResponse)(nil),        // 3: vulcan.namespace.LookupResponse
+	(*GetInodeRequest)(nil),       // 4: vulcan.namespace.GetInodeRequest
+	(*GetInodeResponse)(nil),      // 5: vulcan.namespace.GetInodeResponse
+	(*GetInodesRequest)(nil),      // 6: vulcan.namespace.GetInodesRequest
+	(*GetInodesResponse)(nil),     // 7: vulcan.namespace.GetInodesResponse
+	(*ReadDirectoryRequest)(nil),  // 8: vulcan.namespace.ReadDirectoryRequest
+	(*DirectoryEntry)(nil),        // 9: vulcan.namespace.DirectoryEntry
+	(*ReadDirectoryResponse)(nil), // 10: vulcan.namespace.ReadDirectoryResponse
+	(*ReadExtentsRequest)(nil),    // 11: vulcan.namespace.ReadExtentsRequest
+	(*ReadExtentsResponse)(nil),   // 12: vulcan.namespace.ReadExtentsResponse
+	(*GetXattrRequest)(nil),       // 13: vulcan.namespace.GetXattrRequest
+	(*GetXattrResponse)(nil),      // 14: vulcan.namespace.GetXattrResponse
+	(*ListXattrsRequest)(nil),     // 15: vulcan.namespace.ListXattrsRequest
+	(*ListXattrsResponse)(nil),    // 16: vulcan.namespace.ListXattrsResponse
+	(*TestLockRequest)(nil),       // 17: vulcan.namespace.TestLockRequest
+	(*TestLockResponse)(nil),      // 18: vulcan.namespace.TestLockResponse
+	(*ListVersionsRequest)(nil),   // 19: vulcan.namespace.ListVersionsRequest
+	(*RetainedVersion)(nil),       // 20: vulcan.namespace.RetainedVersion
+	(*ListVersionsResponse)(nil),  // 21: vulcan.namespace.ListVersionsResponse
+	(*ListDeletedRequest)(nil),    // 22: vulcan.namespace.ListDeletedRequest
+	(*DeletedEntry)(nil),          // 23: vulcan.namespace.DeletedEntry
+	(*ListDeletedResponse)(nil),   // 24: vulcan.namespace.ListDeletedResponse
+	(*Caller)(nil),                // 25: vulcan.namespace.Caller
+	(*Entry)(nil),                 // 26: vulcan.namespace.Entry
+	(*InodeState)(nil),            // 27: vulcan.namespace.InodeState
+	(*Extent)(nil),                // 28: vulcan.namespace.Extent
+	(*Lock)(nil),                  // 29: vulcan.namespace.Lock
 }
 var file_namespacepb_reads_proto_depIdxs = []int32{
-	23, // 0: vulcan.namespace.LookupRequest.caller:type_name -> vulcan.namespace.Caller
-	24, // 1: vulcan.namespace.LookupResponse.entry:type_name -> vulcan.namespace.Entry
-	25, // 2: vulcan.namespace.LookupResponse.state:type_name -> vulcan.namespace.InodeState
-	25, // 3: vulcan.namespace.GetInodeResponse.state:type_name -> vulcan.namespace.InodeState
-	25, // 4: vulcan.namespace.GetInodesResponse.states:type_name -> vulcan.namespace.InodeState
-	23, // 5: vulcan.namespace.ReadDirectoryRequest.caller:type_name -> vulcan.namespace.Caller
-	24, // 6: vulcan.namespace.DirectoryEntry.entry:type_name -> vulcan.namespace.Entry
-	25, // 7: vulcan.namespace.DirectoryEntry.state:type_name -> vulcan.namespace.InodeState
-	7,  // 8: vulcan.namespace.ReadDirectoryResponse.entries:type_name -> vulcan.namespace.DirectoryEntry
-	25, // 9: vulcan.namespace.ReadDirectoryResponse.directory:type_name -> vulcan.namespace.InodeState
-	26, // 10: vulcan.namespace.ReadExtentsResponse.extents:type_name -> vulcan.namespace.Extent
-	23, // 11: vulcan.namespace.GetXattrRequest.caller:type_name -> vulcan.namespace.Caller
-	27, // 12: vulcan.namespace.TestLockRequest.lock:type_name -> vulcan.namespace.Lock
-	27, // 13: vulcan.namespace.TestLockResponse.conflict:type_name -> vulcan.namespace.Lock
-	18, // 14: vulcan.namespace.ListVersionsResponse.versions:type_name -> vulcan.namespace.RetainedVersion
-	23, // 15: vulcan.namespace.ListDeletedRequest.caller:type_name -> vulcan.namespace.Caller
-	24, // 16: vulcan.namespace.DeletedEntry.entry:type_name -> vulcan.namespace.Entry
-	21, // 17: vulcan.namespace.ListDeletedResponse.entries:type_name -> vulcan.namespace.DeletedEntry
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	25, // 0: vulcan.namespace.LookupRequest.caller:type_name -> vulcan.namespace.Caller
+	0,  // 1: vulcan.namespace.LookupRequest.options:type_name -> vulcan.namespace.ReadOptions
+	26, // 2: vulcan.namespace.LookupResponse.entry:type_name -> vulcan.namespace.Entry
+	27, // 3: vulcan.namespace.LookupResponse.state:type_name -> vulcan.namespace.InodeState
+	1,  // 4: vulcan.namespace.LookupResponse.hints:type_name -> vulcan.namespace.ReadHints
+	0,  // 5: vulcan.namespace.GetInodeRequest.options:type_name -> vulcan.namespace.ReadOptions
+	27, // 6: vulcan.namespace.GetInodeResponse.state:type_name -> vulcan.namespace.InodeState
+	1,  // 7: vulcan.namespace.GetInodeResponse.hints:type_name -> vulcan.namespace.ReadHints
+	27, // 8: vulcan.namespace.GetInodesResponse.states:type_name -> vulcan.namespace.InodeState
+	25, // 9: vulcan.namespace.ReadDirectoryRequest.caller:type_name -> vulcan.namespace.Caller
+	0,  // 10: vulcan.namespace.ReadDirectoryRequest.options:type_name -> vulcan.namespace.ReadOptions
+	26, // 11: vulcan.namespace.DirectoryEntry.entry:type_name -> vulcan.namespace.Entry
+	27, // 12: vulcan.namespace.DirectoryEntry.state:type_name -> vulcan.namespace.InodeState
+	9,  // 13: vulcan.namespace.ReadDirectoryResponse.entries:type_name -> vulcan.namespace.DirectoryEntry
+	27, // 14: vulcan.namespace.ReadDirectoryResponse.directory:type_name -> vulcan.namespace.InodeState
+	1,  // 15: vulcan.namespace.ReadDirectoryResponse.hints:type_name -> vulcan.namespace.ReadHints
+	28, // 16: vulcan.namespace.ReadExtentsResponse.extents:type_name -> vulcan.namespace.Extent
+	25, // 17: vulcan.namespace.GetXattrRequest.caller:type_name -> vulcan.namespace.Caller
+	29, // 18: vulcan.namespace.TestLockRequest.lock:type_name -> vulcan.namespace.Lock
+	29, // 19: vulcan.namespace.TestLockResponse.conflict:type_name -> vulcan.namespace.Lock
+	20, // 20: vulcan.namespace.ListVersionsResponse.versions:type_name -> vulcan.namespace.RetainedVersion
+	25, // 21: vulcan.namespace.ListDeletedRequest.caller:type_name -> vulcan.namespace.Caller
+	26, // 22: vulcan.namespace.DeletedEntry.entry:type_name -> vulcan.namespace.Entry
+	23, // 23: vulcan.namespace.ListDeletedResponse.entries:type_name -> vulcan.namespace.DeletedEntry
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_reads_proto_init() }
@@ -1532,7 +1710,7 @@ func file_namespacepb_reads_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_reads_proto_rawDesc), len(file_namespacepb_reads_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

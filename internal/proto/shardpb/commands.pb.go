@@ -41,6 +41,7 @@ type Command struct {
 	//	*Command_EndSessions
 	//	*Command_Reclaim
 	//	*Command_SetQuota
+	//	*Command_SetSharedKeys
 	Action        isCommand_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -187,6 +188,15 @@ func (x *Command) GetSetQuota() *namespacepb.SetQuotaRequest {
 	return nil
 }
 
+func (x *Command) GetSetSharedKeys() *SetSharedKeys {
+	if x != nil {
+		if x, ok := x.Action.(*Command_SetSharedKeys); ok {
+			return x.SetSharedKeys
+		}
+	}
+	return nil
+}
+
 type isCommand_Action interface {
 	isCommand_Action()
 }
@@ -232,6 +242,10 @@ type Command_SetQuota struct {
 	SetQuota *namespacepb.SetQuotaRequest `protobuf:"bytes,12,opt,name=set_quota,json=setQuota,proto3,oneof"`
 }
 
+type Command_SetSharedKeys struct {
+	SetSharedKeys *SetSharedKeys `protobuf:"bytes,13,opt,name=set_shared_keys,json=setSharedKeys,proto3,oneof"`
+}
+
 func (*Command_Initialize) isCommand_Action() {}
 
 func (*Command_Mutation) isCommand_Action() {}
@@ -251,6 +265,8 @@ func (*Command_EndSessions) isCommand_Action() {}
 func (*Command_Reclaim) isCommand_Action() {}
 
 func (*Command_SetQuota) isCommand_Action() {}
+
+func (*Command_SetSharedKeys) isCommand_Action() {}
 
 // Initialize gives a new shard its slots, and creates the root directory on the
 // shard of its slot. Only the first one has an effect.
@@ -396,6 +412,51 @@ func (x *Mutation) GetExpectsRefusal() bool {
 	return false
 }
 
+// SetSharedKeys replaces ShardRecord.shared_key_hashes.
+type SetSharedKeys struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hashes        []uint64               `protobuf:"fixed64,1,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetSharedKeys) Reset() {
+	*x = SetSharedKeys{}
+	mi := &file_shardpb_commands_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetSharedKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetSharedKeys) ProtoMessage() {}
+
+func (x *SetSharedKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_commands_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetSharedKeys.ProtoReflect.Descriptor instead.
+func (*SetSharedKeys) Descriptor() ([]byte, []int) {
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SetSharedKeys) GetHashes() []uint64 {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
 type ForgetDecisions struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Transactions  []*Transaction         `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
@@ -405,7 +466,7 @@ type ForgetDecisions struct {
 
 func (x *ForgetDecisions) Reset() {
 	*x = ForgetDecisions{}
-	mi := &file_shardpb_commands_proto_msgTypes[3]
+	mi := &file_shardpb_commands_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -417,7 +478,7 @@ func (x *ForgetDecisions) String() string {
 func (*ForgetDecisions) ProtoMessage() {}
 
 func (x *ForgetDecisions) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[3]
+	mi := &file_shardpb_commands_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -430,7 +491,7 @@ func (x *ForgetDecisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetDecisions.ProtoReflect.Descriptor instead.
 func (*ForgetDecisions) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{3}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ForgetDecisions) GetTransactions() []*Transaction {
@@ -462,7 +523,7 @@ type PrepareRequest struct {
 
 func (x *PrepareRequest) Reset() {
 	*x = PrepareRequest{}
-	mi := &file_shardpb_commands_proto_msgTypes[4]
+	mi := &file_shardpb_commands_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -474,7 +535,7 @@ func (x *PrepareRequest) String() string {
 func (*PrepareRequest) ProtoMessage() {}
 
 func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[4]
+	mi := &file_shardpb_commands_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -487,7 +548,7 @@ func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareRequest.ProtoReflect.Descriptor instead.
 func (*PrepareRequest) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{4}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PrepareRequest) GetGroup() uint32 {
@@ -555,7 +616,7 @@ type PrepareResponse struct {
 
 func (x *PrepareResponse) Reset() {
 	*x = PrepareResponse{}
-	mi := &file_shardpb_commands_proto_msgTypes[5]
+	mi := &file_shardpb_commands_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +628,7 @@ func (x *PrepareResponse) String() string {
 func (*PrepareResponse) ProtoMessage() {}
 
 func (x *PrepareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[5]
+	mi := &file_shardpb_commands_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +641,7 @@ func (x *PrepareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareResponse.ProtoReflect.Descriptor instead.
 func (*PrepareResponse) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{5}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PrepareResponse) GetIndex() uint64 {
@@ -621,7 +682,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_shardpb_commands_proto_msgTypes[6]
+	mi := &file_shardpb_commands_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +694,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[6]
+	mi := &file_shardpb_commands_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +707,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{6}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ResolveRequest) GetGroup() uint32 {
@@ -671,7 +732,7 @@ type ResolveResponse struct {
 
 func (x *ResolveResponse) Reset() {
 	*x = ResolveResponse{}
-	mi := &file_shardpb_commands_proto_msgTypes[7]
+	mi := &file_shardpb_commands_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +744,7 @@ func (x *ResolveResponse) String() string {
 func (*ResolveResponse) ProtoMessage() {}
 
 func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[7]
+	mi := &file_shardpb_commands_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +757,7 @@ func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveResponse.ProtoReflect.Descriptor instead.
 func (*ResolveResponse) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{7}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{8}
 }
 
 // GetDecision asks a transaction's decider. If no coordinator is driving the
@@ -710,7 +771,7 @@ type GetDecisionRequest struct {
 
 func (x *GetDecisionRequest) Reset() {
 	*x = GetDecisionRequest{}
-	mi := &file_shardpb_commands_proto_msgTypes[8]
+	mi := &file_shardpb_commands_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +783,7 @@ func (x *GetDecisionRequest) String() string {
 func (*GetDecisionRequest) ProtoMessage() {}
 
 func (x *GetDecisionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[8]
+	mi := &file_shardpb_commands_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +796,7 @@ func (x *GetDecisionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDecisionRequest.ProtoReflect.Descriptor instead.
 func (*GetDecisionRequest) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{8}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetDecisionRequest) GetTransaction() *Transaction {
@@ -755,7 +816,7 @@ type GetDecisionResponse struct {
 
 func (x *GetDecisionResponse) Reset() {
 	*x = GetDecisionResponse{}
-	mi := &file_shardpb_commands_proto_msgTypes[9]
+	mi := &file_shardpb_commands_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +828,7 @@ func (x *GetDecisionResponse) String() string {
 func (*GetDecisionResponse) ProtoMessage() {}
 
 func (x *GetDecisionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[9]
+	mi := &file_shardpb_commands_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +841,7 @@ func (x *GetDecisionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDecisionResponse.ProtoReflect.Descriptor instead.
 func (*GetDecisionResponse) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{9}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetDecisionResponse) GetDecision() *Decision {
@@ -802,7 +863,7 @@ type ReadAncestorsRequest struct {
 
 func (x *ReadAncestorsRequest) Reset() {
 	*x = ReadAncestorsRequest{}
-	mi := &file_shardpb_commands_proto_msgTypes[10]
+	mi := &file_shardpb_commands_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +875,7 @@ func (x *ReadAncestorsRequest) String() string {
 func (*ReadAncestorsRequest) ProtoMessage() {}
 
 func (x *ReadAncestorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[10]
+	mi := &file_shardpb_commands_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +888,7 @@ func (x *ReadAncestorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAncestorsRequest.ProtoReflect.Descriptor instead.
 func (*ReadAncestorsRequest) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{10}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadAncestorsRequest) GetDirectory() uint64 {
@@ -855,7 +916,7 @@ type Ancestor struct {
 
 func (x *Ancestor) Reset() {
 	*x = Ancestor{}
-	mi := &file_shardpb_commands_proto_msgTypes[11]
+	mi := &file_shardpb_commands_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +928,7 @@ func (x *Ancestor) String() string {
 func (*Ancestor) ProtoMessage() {}
 
 func (x *Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[11]
+	mi := &file_shardpb_commands_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +941,7 @@ func (x *Ancestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
 func (*Ancestor) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{11}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Ancestor) GetDirectory() uint64 {
@@ -915,7 +976,7 @@ type ReadAncestorsResponse struct {
 
 func (x *ReadAncestorsResponse) Reset() {
 	*x = ReadAncestorsResponse{}
-	mi := &file_shardpb_commands_proto_msgTypes[12]
+	mi := &file_shardpb_commands_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +988,7 @@ func (x *ReadAncestorsResponse) String() string {
 func (*ReadAncestorsResponse) ProtoMessage() {}
 
 func (x *ReadAncestorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[12]
+	mi := &file_shardpb_commands_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1001,7 @@ func (x *ReadAncestorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAncestorsResponse.ProtoReflect.Descriptor instead.
 func (*ReadAncestorsResponse) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{12}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadAncestorsResponse) GetAncestors() []*Ancestor {
@@ -961,7 +1022,7 @@ var File_shardpb_commands_proto protoreflect.FileDescriptor
 
 const file_shardpb_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x16shardpb/commands.proto\x12\fvulcan.shard\x1a\x17namespacepb/admin.proto\x1a\x1bnamespacepb/mutations.proto\x1a\x17namespacepb/types.proto\x1a\x15shardpb/records.proto\"\xbe\x05\n" +
+	"\x16shardpb/commands.proto\x12\fvulcan.shard\x1a\x17namespacepb/admin.proto\x1a\x1bnamespacepb/mutations.proto\x1a\x17namespacepb/types.proto\x1a\x15shardpb/records.proto\"\x85\x06\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x10R\x06timeNs\x12:\n" +
@@ -977,7 +1038,8 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\fend_sessions\x18\n" +
 	" \x01(\v2$.vulcan.namespace.EndSessionsRequestH\x00R\vendSessions\x12<\n" +
 	"\areclaim\x18\v \x01(\v2 .vulcan.namespace.ReclaimRequestH\x00R\areclaim\x12@\n" +
-	"\tset_quota\x18\f \x01(\v2!.vulcan.namespace.SetQuotaRequestH\x00R\bsetQuotaB\b\n" +
+	"\tset_quota\x18\f \x01(\v2!.vulcan.namespace.SetQuotaRequestH\x00R\bsetQuota\x12E\n" +
+	"\x0fset_shared_keys\x18\r \x01(\v2\x1b.vulcan.shard.SetSharedKeysH\x00R\rsetSharedKeysB\b\n" +
 	"\x06action\"-\n" +
 	"\n" +
 	"Initialize\x12\x1f\n" +
@@ -991,7 +1053,9 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\bprepared\x18\x04 \x03(\v2\x1a.vulcan.shard.PreparedStepR\bprepared\x120\n" +
 	"\aintents\x18\x05 \x03(\v2\x16.vulcan.shard.IntentIDR\aintents\x12'\n" +
 	"\x0fexpects_refusal\x18\x06 \x01(\bR\x0eexpectsRefusalB\x11\n" +
-	"\x0f_directory_slot\"P\n" +
+	"\x0f_directory_slot\"'\n" +
+	"\rSetSharedKeys\x12\x16\n" +
+	"\x06hashes\x18\x01 \x03(\x06R\x06hashes\"P\n" +
 	"\x0fForgetDecisions\x12=\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x19.vulcan.shard.TransactionR\ftransactions\"\x98\x02\n" +
 	"\x0ePrepareRequest\x12\x14\n" +
@@ -1041,65 +1105,67 @@ func file_shardpb_commands_proto_rawDescGZIP() []byte {
 	return file_shardpb_commands_proto_rawDescData
 }
 
-var file_shardpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_shardpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_shardpb_commands_proto_goTypes = []any{
 	(*Command)(nil),                         // 0: vulcan.shard.Command
 	(*Initialize)(nil),                      // 1: vulcan.shard.Initialize
 	(*Mutation)(nil),                        // 2: vulcan.shard.Mutation
-	(*ForgetDecisions)(nil),                 // 3: vulcan.shard.ForgetDecisions
-	(*PrepareRequest)(nil),                  // 4: vulcan.shard.PrepareRequest
-	(*PrepareResponse)(nil),                 // 5: vulcan.shard.PrepareResponse
-	(*ResolveRequest)(nil),                  // 6: vulcan.shard.ResolveRequest
-	(*ResolveResponse)(nil),                 // 7: vulcan.shard.ResolveResponse
-	(*GetDecisionRequest)(nil),              // 8: vulcan.shard.GetDecisionRequest
-	(*GetDecisionResponse)(nil),             // 9: vulcan.shard.GetDecisionResponse
-	(*ReadAncestorsRequest)(nil),            // 10: vulcan.shard.ReadAncestorsRequest
-	(*Ancestor)(nil),                        // 11: vulcan.shard.Ancestor
-	(*ReadAncestorsResponse)(nil),           // 12: vulcan.shard.ReadAncestorsResponse
-	(*Transaction)(nil),                     // 13: vulcan.shard.Transaction
-	(*namespacepb.AdvanceEpochRequest)(nil), // 14: vulcan.namespace.AdvanceEpochRequest
-	(*namespacepb.EndSessionsRequest)(nil),  // 15: vulcan.namespace.EndSessionsRequest
-	(*namespacepb.ReclaimRequest)(nil),      // 16: vulcan.namespace.ReclaimRequest
-	(*namespacepb.SetQuotaRequest)(nil),     // 17: vulcan.namespace.SetQuotaRequest
-	(*namespacepb.MutateRequest)(nil),       // 18: vulcan.namespace.MutateRequest
-	(*PreparedStep)(nil),                    // 19: vulcan.shard.PreparedStep
-	(*IntentID)(nil),                        // 20: vulcan.shard.IntentID
-	(*Step)(nil),                            // 21: vulcan.shard.Step
-	(*namespacepb.Caller)(nil),              // 22: vulcan.namespace.Caller
-	(*namespacepb.Entry)(nil),               // 23: vulcan.namespace.Entry
-	(*Decision)(nil),                        // 24: vulcan.shard.Decision
+	(*SetSharedKeys)(nil),                   // 3: vulcan.shard.SetSharedKeys
+	(*ForgetDecisions)(nil),                 // 4: vulcan.shard.ForgetDecisions
+	(*PrepareRequest)(nil),                  // 5: vulcan.shard.PrepareRequest
+	(*PrepareResponse)(nil),                 // 6: vulcan.shard.PrepareResponse
+	(*ResolveRequest)(nil),                  // 7: vulcan.shard.ResolveRequest
+	(*ResolveResponse)(nil),                 // 8: vulcan.shard.ResolveResponse
+	(*GetDecisionRequest)(nil),              // 9: vulcan.shard.GetDecisionRequest
+	(*GetDecisionResponse)(nil),             // 10: vulcan.shard.GetDecisionResponse
+	(*ReadAncestorsRequest)(nil),            // 11: vulcan.shard.ReadAncestorsRequest
+	(*Ancestor)(nil),                        // 12: vulcan.shard.Ancestor
+	(*ReadAncestorsResponse)(nil),           // 13: vulcan.shard.ReadAncestorsResponse
+	(*Transaction)(nil),                     // 14: vulcan.shard.Transaction
+	(*namespacepb.AdvanceEpochRequest)(nil), // 15: vulcan.namespace.AdvanceEpochRequest
+	(*namespacepb.EndSessionsRequest)(nil),  // 16: vulcan.namespace.EndSessionsRequest
+	(*namespacepb.ReclaimRequest)(nil),      // 17: vulcan.namespace.ReclaimRequest
+	(*namespacepb.SetQuotaRequest)(nil),     // 18: vulcan.namespace.SetQuotaRequest
+	(*namespacepb.MutateRequest)(nil),       // 19: vulcan.namespace.MutateRequest
+	(*PreparedStep)(nil),                    // 20: vulcan.shard.PreparedStep
+	(*IntentID)(nil),                        // 21: vulcan.shard.IntentID
+	(*Step)(nil),                            // 22: vulcan.shard.Step
+	(*namespacepb.Caller)(nil),              // 23: vulcan.namespace.Caller
+	(*namespacepb.Entry)(nil),               // 24: vulcan.namespace.Entry
+	(*Decision)(nil),                        // 25: vulcan.shard.Decision
 }
 var file_shardpb_commands_proto_depIdxs = []int32{
 	1,  // 0: vulcan.shard.Command.initialize:type_name -> vulcan.shard.Initialize
 	2,  // 1: vulcan.shard.Command.mutation:type_name -> vulcan.shard.Mutation
-	4,  // 2: vulcan.shard.Command.prepare:type_name -> vulcan.shard.PrepareRequest
-	6,  // 3: vulcan.shard.Command.resolve:type_name -> vulcan.shard.ResolveRequest
-	13, // 4: vulcan.shard.Command.abort:type_name -> vulcan.shard.Transaction
-	3,  // 5: vulcan.shard.Command.forget:type_name -> vulcan.shard.ForgetDecisions
-	14, // 6: vulcan.shard.Command.advance_epoch:type_name -> vulcan.namespace.AdvanceEpochRequest
-	15, // 7: vulcan.shard.Command.end_sessions:type_name -> vulcan.namespace.EndSessionsRequest
-	16, // 8: vulcan.shard.Command.reclaim:type_name -> vulcan.namespace.ReclaimRequest
-	17, // 9: vulcan.shard.Command.set_quota:type_name -> vulcan.namespace.SetQuotaRequest
-	18, // 10: vulcan.shard.Mutation.request:type_name -> vulcan.namespace.MutateRequest
-	13, // 11: vulcan.shard.Mutation.transaction:type_name -> vulcan.shard.Transaction
-	19, // 12: vulcan.shard.Mutation.prepared:type_name -> vulcan.shard.PreparedStep
-	20, // 13: vulcan.shard.Mutation.intents:type_name -> vulcan.shard.IntentID
-	13, // 14: vulcan.shard.ForgetDecisions.transactions:type_name -> vulcan.shard.Transaction
-	13, // 15: vulcan.shard.PrepareRequest.transaction:type_name -> vulcan.shard.Transaction
-	21, // 16: vulcan.shard.PrepareRequest.steps:type_name -> vulcan.shard.Step
-	22, // 17: vulcan.shard.PrepareRequest.caller:type_name -> vulcan.namespace.Caller
-	19, // 18: vulcan.shard.PrepareResponse.steps:type_name -> vulcan.shard.PreparedStep
-	23, // 19: vulcan.shard.PrepareResponse.actual_entry:type_name -> vulcan.namespace.Entry
-	24, // 20: vulcan.shard.ResolveRequest.decisions:type_name -> vulcan.shard.Decision
-	13, // 21: vulcan.shard.GetDecisionRequest.transaction:type_name -> vulcan.shard.Transaction
-	24, // 22: vulcan.shard.GetDecisionResponse.decision:type_name -> vulcan.shard.Decision
-	13, // 23: vulcan.shard.ReadAncestorsRequest.transaction:type_name -> vulcan.shard.Transaction
-	11, // 24: vulcan.shard.ReadAncestorsResponse.ancestors:type_name -> vulcan.shard.Ancestor
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	5,  // 2: vulcan.shard.Command.prepare:type_name -> vulcan.shard.PrepareRequest
+	7,  // 3: vulcan.shard.Command.resolve:type_name -> vulcan.shard.ResolveRequest
+	14, // 4: vulcan.shard.Command.abort:type_name -> vulcan.shard.Transaction
+	4,  // 5: vulcan.shard.Command.forget:type_name -> vulcan.shard.ForgetDecisions
+	15, // 6: vulcan.shard.Command.advance_epoch:type_name -> vulcan.namespace.AdvanceEpochRequest
+	16, // 7: vulcan.shard.Command.end_sessions:type_name -> vulcan.namespace.EndSessionsRequest
+	17, // 8: vulcan.shard.Command.reclaim:type_name -> vulcan.namespace.ReclaimRequest
+	18, // 9: vulcan.shard.Command.set_quota:type_name -> vulcan.namespace.SetQuotaRequest
+	3,  // 10: vulcan.shard.Command.set_shared_keys:type_name -> vulcan.shard.SetSharedKeys
+	19, // 11: vulcan.shard.Mutation.request:type_name -> vulcan.namespace.MutateRequest
+	14, // 12: vulcan.shard.Mutation.transaction:type_name -> vulcan.shard.Transaction
+	20, // 13: vulcan.shard.Mutation.prepared:type_name -> vulcan.shard.PreparedStep
+	21, // 14: vulcan.shard.Mutation.intents:type_name -> vulcan.shard.IntentID
+	14, // 15: vulcan.shard.ForgetDecisions.transactions:type_name -> vulcan.shard.Transaction
+	14, // 16: vulcan.shard.PrepareRequest.transaction:type_name -> vulcan.shard.Transaction
+	22, // 17: vulcan.shard.PrepareRequest.steps:type_name -> vulcan.shard.Step
+	23, // 18: vulcan.shard.PrepareRequest.caller:type_name -> vulcan.namespace.Caller
+	20, // 19: vulcan.shard.PrepareResponse.steps:type_name -> vulcan.shard.PreparedStep
+	24, // 20: vulcan.shard.PrepareResponse.actual_entry:type_name -> vulcan.namespace.Entry
+	25, // 21: vulcan.shard.ResolveRequest.decisions:type_name -> vulcan.shard.Decision
+	14, // 22: vulcan.shard.GetDecisionRequest.transaction:type_name -> vulcan.shard.Transaction
+	25, // 23: vulcan.shard.GetDecisionResponse.decision:type_name -> vulcan.shard.Decision
+	14, // 24: vulcan.shard.ReadAncestorsRequest.transaction:type_name -> vulcan.shard.Transaction
+	12, // 25: vulcan.shard.ReadAncestorsResponse.ancestors:type_name -> vulcan.shard.Ancestor
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_shardpb_commands_proto_init() }
@@ -1119,6 +1185,7 @@ func file_shardpb_commands_proto_init() {
 		(*Command_EndSessions)(nil),
 		(*Command_Reclaim)(nil),
 		(*Command_SetQuota)(nil),
+		(*Command_SetSharedKeys)(nil),
 	}
 	file_shardpb_commands_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
@@ -1127,7 +1194,7 @@ func file_shardpb_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shardpb_commands_proto_rawDesc), len(file_shardpb_commands_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -40,8 +40,10 @@ type ShardRecord struct {
 	// Each retirement queue has no record below its log index here.
 	TransientQueueHead uint64 `protobuf:"varint,7,opt,name=transient_queue_head,json=transientQueueHead,proto3" json:"transient_queue_head,omitempty"`
 	HistoryQueueHead   uint64 `protobuf:"varint,8,opt,name=history_queue_head,json=historyQueueHead,proto3" json:"history_queue_head,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The hashes of the keys on which a client may hold a shared lease.
+	SharedKeyHashes []uint64 `protobuf:"fixed64,9,rep,packed,name=shared_key_hashes,json=sharedKeyHashes,proto3" json:"shared_key_hashes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ShardRecord) Reset() {
@@ -128,6 +130,13 @@ func (x *ShardRecord) GetHistoryQueueHead() uint64 {
 		return x.HistoryQueueHead
 	}
 	return 0
+}
+
+func (x *ShardRecord) GetSharedKeyHashes() []uint64 {
+	if x != nil {
+		return x.SharedKeyHashes
+	}
+	return nil
 }
 
 type SlotRecord struct {
@@ -1755,7 +1764,7 @@ var File_shardpb_records_proto protoreflect.FileDescriptor
 
 const file_shardpb_records_proto_rawDesc = "" +
 	"\n" +
-	"\x15shardpb/records.proto\x12\fvulcan.shard\x1a\x1bnamespacepb/mutations.proto\x1a\x17namespacepb/types.proto\"\xa2\x02\n" +
+	"\x15shardpb/records.proto\x12\fvulcan.shard\x1a\x1bnamespacepb/mutations.proto\x1a\x17namespacepb/types.proto\"\xce\x02\n" +
 	"\vShardRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vslot_bitmap\x18\x02 \x01(\fR\n" +
@@ -1768,7 +1777,8 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\vended_below\x18\x06 \x01(\x04R\n" +
 	"endedBelow\x120\n" +
 	"\x14transient_queue_head\x18\a \x01(\x04R\x12transientQueueHead\x12,\n" +
-	"\x12history_queue_head\x18\b \x01(\x04R\x10historyQueueHead\"o\n" +
+	"\x12history_queue_head\x18\b \x01(\x04R\x10historyQueueHead\x12*\n" +
+	"\x11shared_key_hashes\x18\t \x03(\x06R\x0fsharedKeyHashes\"o\n" +
 	"\n" +
 	"SlotRecord\x12!\n" +
 	"\flast_counter\x18\x01 \x01(\x04R\vlastCounter\x12\x1d\n" +

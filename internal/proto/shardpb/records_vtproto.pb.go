@@ -38,6 +38,11 @@ func (m *ShardRecord) CloneVT() *ShardRecord {
 		copy(tmpBytes, rhs)
 		r.SlotBitmap = tmpBytes
 	}
+	if rhs := m.SharedKeyHashes; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SharedKeyHashes = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -649,6 +654,15 @@ func (this *ShardRecord) EqualVT(that *ShardRecord) bool {
 	}
 	if this.HistoryQueueHead != that.HistoryQueueHead {
 		return false
+	}
+	if len(this.SharedKeyHashes) != len(that.SharedKeyHashes) {
+		return false
+	}
+	for i, vx := range this.SharedKeyHashes {
+		vy := that.SharedKeyHashes[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1566,6 +1580,15 @@ func (m *ShardRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SharedKeyHashes) > 0 {
+		for iNdEx := len(m.SharedKeyHashes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SharedKeyHashes[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SharedKeyHashes)*8))
+		i--
+		dAtA[i] = 0x4a
 	}
 	if m.HistoryQueueHead != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryQueueHead))
@@ -3071,6 +3094,9 @@ func (m *ShardRecord) SizeVT() (n int) {
 	if m.HistoryQueueHead != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HistoryQueueHead))
 	}
+	if len(m.SharedKeyHashes) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.SharedKeyHashes)*8)) + len(m.SharedKeyHashes)*8
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3863,6 +3889,58 @@ func (m *ShardRecord) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 9:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.SharedKeyHashes = append(m.SharedKeyHashes, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.SharedKeyHashes) == 0 {
+					m.SharedKeyHashes = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.SharedKeyHashes = append(m.SharedKeyHashes, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharedKeyHashes", wireType)
 			}
 		default:
 			iNdEx = preIndex
