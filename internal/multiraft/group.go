@@ -116,6 +116,16 @@ func (group *Group) ReadIndex(ctx context.Context) (term uint64, err error) {
 	return result.term, result.err
 }
 
+// ReadIndexOnVoter is ReadIndex for a node that leads or follows the group. A
+// follower needs one round trip to the leader, and the result proves no
+// leadership. It fails with fserr.NotLeader on a learner, without a known leader,
+// and if the replica has not caught up within a few ticks.
+func (group *Group) ReadIndexOnVoter(ctx context.Context) (term uint64, err error) {
+	w := waiterPool.Get().(waiter)
+	result := group.host.runRequest(ctx, w, func() { group.host.node.ReadIndexOnVoter(group.id, w) })
+	return result.term, result.err
+}
+
 // SetMembers logs the nodes that should host the group; members[0] is the
 // preferred leader. It has no effect unless version exceeds MembersVersion.
 // Leaders then add, catch up, promote and remove replicas in the background,

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -67,8 +68,8 @@ func runRaftScenario(w *world.World) error {
 	defer s.cluster.Close()
 	return w.Run(timeLimit, func() {
 		s.cluster.Start()
-		for client := range 4 {
-			w.NewProcess(fmt.Sprint("client", client)).Go(func() { s.runClient(client%2 == 0) })
+		for client, call := range slices.Repeat([]func(base.GroupID) error{s.increment, s.readOnLeader, s.readOnVoter}, 2) {
+			w.NewProcess(fmt.Sprint("client", client)).Go(func() { s.runClient(call) })
 		}
 		s.cluster.InjectFaults(faultPeriod)
 		s.isEnding = true
@@ -81,16 +82,10 @@ func runRaftScenario(w *world.World) error {
 	})
 }
 
-// runClient of a client that only reads stays with a deposed leader for as long
-// as that answers.
-func (s *raftScenario) runClient(isWriter bool) {
+func (s *raftScenario) runClient(call func(base.GroupID) error) {
 	w := s.world
 	for !s.isEnding {
 		w.Sleep(w.DrawDuration(0, 80*time.Millisecond))
-		call := s.read
-		if isWriter {
-			call = s.increment
-		}
 		if err := call(base.GroupID(w.Random.IntN(len(s.histories)))); !raftcluster.IsTransient(err) {
 			world.Check(err)
 		}
@@ -114,7 +109,8 @@ func (s *raftScenario) increment(group base.GroupID) error {
 	return nil
 }
 
-func (s *raftScenario) read(group base.GroupID) error {
+// readOnLeader stays with a deposed leader for as long as that answers.
+func (s *raftScenario) readOnLeader(group base.GroupID) error {
 	minimum := s.histories[group].highestCount
 	count, err := raftcluster.CallLeader(s.cluster, group, func(replica *raftcluster.Replica) (uint64, error) {
 		if _, err := replica.ReadIndex(context.Background()); err != nil {
@@ -124,6 +120,20 @@ func (s *raftScenario) read(group base.GroupID) error {
 	})
 	if err == nil {
 		s.recordCount("read", group, count, minimum)
+	}
+	return err
+}
+
+func (s *raftScenario) readOnVoter(group base.GroupID) error {
+	minimum := s.histories[group].highestCount
+	count, err := raftcluster.CallRandomNode(s.cluster, group, func(replica *raftcluster.Replica) (uint64, error) {
+		if _, err := replica.ReadIndexOnVoter(context.Background()); err != nil {
+			return 0, err
+		}
+		return replica.Machine.(counterMachine).readCount(replica.GetDB())
+	})
+	if err == nil {
+		s.recordCount("read on any voter", group, count, minimum)
 	}
 	return err
 }

@@ -20,8 +20,8 @@ type applier struct {
 	proposals []*proposal
 	// configurations has the outcome of each configuration change in entries.
 	configurations []indexedConfiguration
-	// isDue is true if a follower should apply now. Nobody waits for a
-	// follower, so it saves CPU time by applying once per tick.
+	// isDue is true if a follower should apply now. Unless a read waits for
+	// it, a follower saves CPU time by applying once per tick.
 	isDue bool
 }
 
@@ -45,7 +45,7 @@ func (r *replica) enqueueCommitted(entries []*raftpb.Entry) {
 // createApplyJob returns the job for the next entries, or nil.
 func (r *replica) createApplyJob() *statestore.Job {
 	a := &r.applier
-	if len(a.entries) == 0 || r.leadership == nil && !a.isDue && len(a.entries) < maxJobEntryCount {
+	if len(a.entries) == 0 || r.leadership == nil && !a.isDue && len(r.reads.rounds) == 0 && len(a.entries) < maxJobEntryCount {
 		return nil
 	}
 	a.runningCount = min(len(a.entries), maxJobEntryCount)
@@ -89,9 +89,6 @@ func (r *replica) completeApply(job *statestore.Job) {
 		completedCount++
 	}
 	a.proposals = dropFirst(a.proposals, completedCount)
-	if r.leadership != nil {
-		r.completeReads()
-	}
 }
 
 func (r *replica) reportApplied(entries []*raftpb.Entry) {

@@ -74,7 +74,7 @@ func isWellFormed(message *multiraftpb.Message) bool {
 	}
 	switch raftpb.MessageType(message.Type) {
 	case raftpb.MsgHeartbeatResp:
-		return message.Term != 0 && (len(message.Context) == 0 || len(message.Context) == 8)
+		return message.Term != 0 && len(message.Context) == 0
 	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgTimeoutNow,
 		raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp:
 		return message.Term != 0

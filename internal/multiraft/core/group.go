@@ -7,7 +7,7 @@ import (
 )
 
 // readerGraceTicks is how long the keys of a group outlive this node's
-// leadership, for callers that have passed ReadIndex and are still reading.
+// leadership and its last read, for callers that are still reading.
 const readerGraceTicks = 100
 
 // group owns the keys of one group on this node, across successive replicas.

@@ -30,19 +30,10 @@ type leadership struct {
 	// changeIndex is the index of the last proposed configuration change.
 	changeIndex uint64
 
-	// A read moves from queuedReads to readRounds. readCount counts both.
-	queuedReads           []Waiter
-	readRounds            []readRound
-	readCount             int
-	unconfirmedRoundCount int
-	lastRoundID           uint64
-
 	// followers has the other replicas of the configuration.
 	followers []*follower
 	// responseCount is the number of voters that have responded in this tick.
 	responseCount int
-	// isTicking is true while the messages of a tick are routed.
-	isTicking bool
 	// previousCommit is the commit index at the previous tick.
 	previousCommit uint64
 	// announcements has the last announced replica id of each member.
@@ -60,7 +51,7 @@ type follower struct {
 	// caughtUpTicks counts the consecutive ticks at which the follower was
 	// active and had everything that was committed a tick earlier.
 	caughtUpTicks int
-	// deferredAppend is an empty append that waits for the next tick.
+	// deferredAppend is an empty append that waits for the next tick or read.
 	deferredAppend *raftpb.Message
 }
 
@@ -79,8 +70,7 @@ func (r *replica) isServing() bool {
 
 func (r *replica) beginLeadership() {
 	r.logger.Info("became the leader", "term", r.hardState.term)
-	// Round ids differ between terms, so that no confirmation is misattributed.
-	r.leadership = &leadership{term: r.hardState.term, lastRoundID: r.hardState.term << 40, announcements: map[base.NodeID]uint64{}}
+	r.leadership = &leadership{term: r.hardState.term, announcements: map[base.NodeID]uint64{}}
 	r.updateFollowers()
 }
 
@@ -91,13 +81,8 @@ func (r *replica) endLeadership() {
 	r.group.deletionTick = r.node.tickCount + readerGraceTicks
 	r.resetElectionTimer()
 	failProposals(l.uncommitted, r.newUnknownOutcomeError())
-	notLeader := r.newNotLeaderError()
-	failProposals(slices.Concat(l.queued, l.queuedChanges), notLeader)
-	for _, round := range append(l.readRounds, readRound{waiters: l.queuedReads}) {
-		for _, waiter := range round.waiters {
-			waiter.Complete(nil, 0, notLeader)
-		}
-	}
+	failProposals(slices.Concat(l.queued, l.queuedChanges), r.newNotLeaderError())
+	r.failReads()
 }
 
 // updateFollowers makes followers match the configuration.
@@ -140,44 +125,36 @@ func (f *follower) isActive(tickCount uint64) bool {
 	return f.responseTick != 0 && tickCount-f.responseTick <= silenceTicks
 }
 
-// suppressMessage reports whether a leader's message need not be sent now. The
-// next tick makes up for any message that is suppressed wrongly.
-func (r *replica) suppressMessage(message *raftpb.Message) bool {
-	l := r.leadership
+// deferAppend reports whether a leader's message is an empty append, and keeps it.
+// It carries only the commit index, as the next append will.
+func (l *leadership) deferAppend(message *raftpb.Message) bool {
 	f := l.findFollower(message.GetTo())
-	if f == nil {
+	if f == nil || message.GetType() != raftpb.MsgApp {
 		return false
 	}
-	switch message.GetType() {
-	case raftpb.MsgApp:
-		// An empty append carries the commit index, as the next append will.
+	f.deferredAppend = nil
+	if len(message.Entries) == 0 {
+		f.deferredAppend = message
+	}
+	return f.deferredAppend != nil
+}
+
+// releaseDeferredAppend accepts a nil follower.
+func (r *replica) releaseDeferredAppend(f *follower) {
+	if f != nil && f.deferredAppend != nil {
+		r.releaseMessage(f.deferredAppend)
 		f.deferredAppend = nil
-		if len(message.Entries) == 0 {
-			f.deferredAppend = message
-		}
-		return f.deferredAppend != nil
-	case raftpb.MsgHeartbeat:
-		// A read needs a majority: ask the voters that were first in this tick.
-		neededCount := countVoters(r.configuration) / 2
-		isNeeded := l.responseCount < neededCount || f.responseTick == r.node.tickCount && f.responseRank < neededCount
-		return !l.isTicking && (f.isLearner || !isNeeded)
-	default:
-		return false
 	}
 }
 
 func (r *replica) tickLeader() {
 	l := r.leadership
 	for _, f := range l.followers {
-		if f.deferredAppend != nil {
-			r.releaseMessage(f.deferredAppend)
-			f.deferredAppend = nil
-		}
+		r.releaseDeferredAppend(f)
 	}
-	l.responseCount, l.isTicking = 0, true
+	l.responseCount = 0
 	r.raft.Tick()
 	r.processReady()
-	l.isTicking = false
 	if !r.isServing() {
 		return
 	}

@@ -109,8 +109,18 @@ func (node *Node) Receive(envelope *multiraftpb.Envelope) {
 		node.receiveNotice(envelope, notice)
 	}
 	for _, message := range envelope.Messages {
-		if replica := node.getAddressee(message); replica != nil {
+		if replica := node.getAddressee(message.Group, message.To); replica != nil {
 			replica.receiveMessage(envelope.Address, message)
+		}
+	}
+	for _, query := range envelope.ReadQueries {
+		if replica := node.getAddressee(query.Group, query.To); replica != nil {
+			replica.answerReadQuery(envelope.Address, query)
+		}
+	}
+	for _, confirmation := range envelope.ReadConfirmations {
+		if replica := node.getAddressee(confirmation.Group, confirmation.To); replica != nil {
+			replica.receiveReadConfirmation(confirmation)
 		}
 	}
 }
@@ -146,10 +156,10 @@ func (node *Node) getReplica(id base.GroupID) *replica {
 	return nil
 }
 
-// getAddressee returns the replica that message is for, if it can process one.
-func (node *Node) getAddressee(message *multiraftpb.Message) *replica {
-	replica := node.getReplica(base.GroupID(message.Group))
-	if replica == nil || replica.id != message.To || !replica.isParticipating() {
+// getAddressee returns the replica with the given id, if it can process a message.
+func (node *Node) getAddressee(group uint32, id uint64) *replica {
+	replica := node.getReplica(base.GroupID(group))
+	if replica == nil || replica.id != id || !replica.isParticipating() {
 		return nil
 	}
 	return replica

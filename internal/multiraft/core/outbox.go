@@ -62,11 +62,14 @@ func (node *Node) sendEnvelopes() {
 // into earlier. It changes nothing and reports false if they must stay apart.
 func MergeEnvelopes(earlier, later *multiraftpb.Envelope) bool {
 	if later.IsProbe || later.ProbeReply != nil || later.BootId != earlier.BootId || later.ClusterId != earlier.ClusterId ||
-		len(earlier.Messages) >= maxMergedMessageCount || earlier.SizeVT()+later.SizeVT() > envelopeTargetBytes {
+		len(earlier.Messages)+len(earlier.ReadQueries)+len(earlier.ReadConfirmations) >= maxMergedMessageCount ||
+		earlier.SizeVT()+later.SizeVT() > envelopeTargetBytes {
 		return false
 	}
 	earlier.Sequence = later.Sequence
 	earlier.Messages, earlier.Notices = append(earlier.Messages, later.Messages...), append(earlier.Notices, later.Notices...)
+	earlier.ReadQueries = append(earlier.ReadQueries, later.ReadQueries...)
+	earlier.ReadConfirmations = append(earlier.ReadConfirmations, later.ReadConfirmations...)
 	return true
 }
 

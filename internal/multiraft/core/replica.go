@@ -66,6 +66,7 @@ type replica struct {
 	leadership *leadership
 	election   electionTimer
 	applier    applier
+	reads      readQueue
 	// installation is the snapshot that is replacing the state, or nil.
 	installation *pendingSnapshot
 
@@ -88,6 +89,7 @@ func newReplica(g *group, id uint64, state hardState, log *memoryLog, applied st
 		logger:        g.node.options.Logger.With("group", g.id, "replica", fmt.Sprintf("%x", id)),
 		applied:       position{applied.Term, applied.Index},
 		configuration: applied.Configuration,
+		reads:         readQueue{lastRoundID: g.node.generateID()},
 	}
 	if r.configuration == nil {
 		r.configuration = new(multiraftpb.Configuration)
@@ -121,6 +123,7 @@ func (r *replica) close() {
 	if r.leadership != nil {
 		r.endLeadership()
 	}
+	r.failReads()
 	failProposals(r.applier.proposals, r.newUnknownOutcomeError())
 	if job := r.group.job; r.installation != nil && (job == nil || job.Snapshot != r.installation.snapshot) {
 		r.installation.snapshot.Discard()
@@ -135,6 +138,7 @@ func (r *replica) tick() {
 	// Inputs since the last output may have changed the role.
 	r.processReady()
 	r.tickVerification()
+	r.tickReads()
 	if !r.isParticipating() {
 		return
 	}
@@ -181,9 +185,11 @@ func (r *replica) receiveMessage(address string, message *multiraftpb.Message) {
 func (r *replica) processOutputs() {
 	r.processReady()
 	if r.isServing() {
-		r.submitRequests()
+		r.submitProposals()
 		r.processReady()
 	}
+	r.startReadRound()
+	r.completeReads()
 }
 
 func (r *replica) processReady() {
@@ -214,9 +220,6 @@ func (r *replica) handleReady(ready *raft.Ready, discardsLog bool) {
 		r.log.appendEntries(entries)
 		r.logUpdate(entries, discardsLog)
 	}
-	for _, state := range ready.ReadStates {
-		r.confirmReads(state)
-	}
 	for _, message := range ready.Messages {
 		r.routeMessage(message)
 	}
@@ -229,6 +232,7 @@ func (r *replica) updateRole(state *raft.SoftState) {
 	if r.leadership != nil && (r.role != raft.StateLeader || r.leadership.term != r.hardState.term) {
 		r.endLeadership()
 	}
+	r.failReads()
 	if r.leadership == nil && r.role == raft.StateLeader {
 		r.beginLeadership()
 	}
@@ -264,7 +268,7 @@ func (r *replica) routeMessage(message *raftpb.Message) {
 	case raftpb.MsgSnap:
 		r.startSnapshotTransfer(message)
 	default:
-		if r.leadership == nil || !r.suppressMessage(message) {
+		if r.leadership == nil || !r.leadership.deferAppend(message) {
 			r.releaseMessage(message)
 		}
 	}

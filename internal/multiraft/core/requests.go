@@ -1,10 +1,6 @@
 package core
 
 import (
-	"encoding/binary"
-	"slices"
-
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
@@ -15,14 +11,9 @@ const (
 	// MaxCommandBytes is the size limit of one command.
 	MaxCommandBytes = 4 << 20
 
-	// A leader refuses requests beyond these limits as Overloaded.
+	// A leader refuses proposals beyond these limits as Overloaded.
 	maxUncommittedBytes = 32 << 20
 	maxProposalCount    = 1 << 16
-	maxReadCount        = 1 << 16
-
-	// maxReadRoundCount is the number of unconfirmed read rounds per group.
-	// Further reads share the next round.
-	maxReadRoundCount = 2
 )
 
 type proposal struct {
@@ -31,14 +22,6 @@ type proposal struct {
 	waiter Waiter
 	// index is set when the proposal enters the log.
 	term, index uint64
-}
-
-// readRound is one ReadIndex of the raft library, shared by waiters.
-type readRound struct {
-	id      uint64
-	waiters []Waiter
-	// index is the commit index to wait for, or 0 until a majority confirms.
-	index uint64
 }
 
 // Propose replicates and applies command. If term is not 0, the command enters
@@ -62,22 +45,6 @@ func (node *Node) Propose(group base.GroupID, term uint64, command []byte, waite
 		l.queued = append(l.queued, &proposal{data: command, waiter: waiter, term: l.term})
 		l.uncommittedBytes += len(command)
 	}
-}
-
-// ReadIndex completes waiter when this node has applied every command that is
-// committed now.
-func (node *Node) ReadIndex(group base.GroupID, waiter Waiter) {
-	r := node.getLeader(group, waiter)
-	if r == nil {
-		return
-	}
-	l := r.leadership
-	if l.readCount >= maxReadCount {
-		waiter.Complete(nil, 0, fserr.New(fserr.Overloaded, "group %d has %d waiting reads", group, l.readCount))
-		return
-	}
-	l.queuedReads = append(l.queuedReads, waiter)
-	l.readCount++
 }
 
 // getLeader returns the replica if it leads. Otherwise it fails waiter.
@@ -113,16 +80,9 @@ func failProposals(proposals []*proposal, err error) {
 	}
 }
 
-// submitRequests passes queued requests to raft, which has no other output.
-func (r *replica) submitRequests() {
+// submitProposals passes queued proposals to raft, which has no other output.
+func (r *replica) submitProposals() {
 	l := r.leadership
-	if len(l.queuedReads) > 0 && l.unconfirmedRoundCount < maxReadRoundCount {
-		l.lastRoundID++
-		l.unconfirmedRoundCount++
-		l.readRounds = append(l.readRounds, readRound{id: l.lastRoundID, waiters: l.queuedReads})
-		l.queuedReads = nil
-		r.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, l.lastRoundID))
-	}
 	switch {
 	case l.transfer.targetID != 0:
 		r.continueTransfer()
@@ -168,34 +128,4 @@ func (l *leadership) takeCommitted(commitIndex uint64) []*proposal {
 	committed := l.uncommitted[:count]
 	l.uncommitted = l.uncommitted[count:]
 	return committed
-}
-
-func (r *replica) confirmReads(state raft.ReadState) {
-	l := r.leadership
-	if l == nil {
-		return
-	}
-	id := binary.LittleEndian.Uint64(state.RequestCtx)
-	if i := slices.IndexFunc(l.readRounds, func(round readRound) bool { return round.id == id }); i >= 0 {
-		l.readRounds[i].index = state.Index
-		l.unconfirmedRoundCount--
-		r.completeReads()
-	}
-	if len(l.queuedReads) > 0 {
-		r.group.markDirty()
-	}
-}
-
-func (r *replica) completeReads() {
-	l := r.leadership
-	l.readRounds = slices.DeleteFunc(l.readRounds, func(round readRound) bool {
-		if round.index == 0 || round.index > r.applied.index {
-			return false
-		}
-		for _, waiter := range round.waiters {
-			waiter.Complete(nil, l.term, nil)
-		}
-		l.readCount -= len(round.waiters)
-		return true
-	})
 }

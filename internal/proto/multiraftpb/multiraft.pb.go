@@ -1122,6 +1122,93 @@ func (x *ProbeReply) GetPositions() []*ReplicaPosition {
 	return nil
 }
 
+// ReadRound asks a replica to confirm that its term is at most `term`, or is that
+// confirmation.
+type ReadRound struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Group   uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	To      uint64                 `protobuf:"fixed64,2,opt,name=to,proto3" json:"to,omitempty"`
+	From    uint64                 `protobuf:"fixed64,3,opt,name=from,proto3" json:"from,omitempty"`
+	Term    uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	RoundId uint64                 `protobuf:"fixed64,5,opt,name=round_id,json=roundId,proto3" json:"round_id,omitempty"`
+	// In a confirmation from the leader of `term`: its commit index. Otherwise 0.
+	Commit        uint64 `protobuf:"varint,6,opt,name=commit,proto3" json:"commit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadRound) Reset() {
+	*x = ReadRound{}
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadRound) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadRound) ProtoMessage() {}
+
+func (x *ReadRound) ProtoReflect() protoreflect.Message {
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadRound.ProtoReflect.Descriptor instead.
+func (*ReadRound) Descriptor() ([]byte, []int) {
+	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ReadRound) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *ReadRound) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *ReadRound) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *ReadRound) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ReadRound) GetRoundId() uint64 {
+	if x != nil {
+		return x.RoundId
+	}
+	return 0
+}
+
+func (x *ReadRound) GetCommit() uint64 {
+	if x != nil {
+		return x.Commit
+	}
+	return 0
+}
+
 // Envelope carries everything that one node has for another at one moment.
 type Envelope struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1137,15 +1224,17 @@ type Envelope struct {
 	Messages []*Message `protobuf:"bytes,7,rep,name=messages,proto3" json:"messages,omitempty"`
 	Notices  []*Notice  `protobuf:"bytes,8,rep,name=notices,proto3" json:"notices,omitempty"`
 	// Requests a ProbeReply.
-	IsProbe       bool        `protobuf:"varint,9,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
-	ProbeReply    *ProbeReply `protobuf:"bytes,10,opt,name=probe_reply,json=probeReply,proto3" json:"probe_reply,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsProbe           bool         `protobuf:"varint,9,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
+	ProbeReply        *ProbeReply  `protobuf:"bytes,10,opt,name=probe_reply,json=probeReply,proto3" json:"probe_reply,omitempty"`
+	ReadQueries       []*ReadRound `protobuf:"bytes,11,rep,name=read_queries,json=readQueries,proto3" json:"read_queries,omitempty"`
+	ReadConfirmations []*ReadRound `protobuf:"bytes,12,rep,name=read_confirmations,json=readConfirmations,proto3" json:"read_confirmations,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_multiraftpb_multiraft_proto_msgTypes[14]
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1246,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraftpb_multiraft_proto_msgTypes[14]
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1259,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{14}
+	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Envelope) GetClusterId() uint64 {
@@ -1243,6 +1332,20 @@ func (x *Envelope) GetProbeReply() *ProbeReply {
 	return nil
 }
 
+func (x *Envelope) GetReadQueries() []*ReadRound {
+	if x != nil {
+		return x.ReadQueries
+	}
+	return nil
+}
+
+func (x *Envelope) GetReadConfirmations() []*ReadRound {
+	if x != nil {
+		return x.ReadConfirmations
+	}
+	return nil
+}
+
 // SnapshotPage is one call of a snapshot transfer. The payload is a sequence of
 // keys and values, each preceded by its length as a uvarint.
 type SnapshotPage struct {
@@ -1259,7 +1362,7 @@ type SnapshotPage struct {
 
 func (x *SnapshotPage) Reset() {
 	*x = SnapshotPage{}
-	mi := &file_multiraftpb_multiraft_proto_msgTypes[15]
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1374,7 @@ func (x *SnapshotPage) String() string {
 func (*SnapshotPage) ProtoMessage() {}
 
 func (x *SnapshotPage) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraftpb_multiraft_proto_msgTypes[15]
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1387,7 @@ func (x *SnapshotPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPage.ProtoReflect.Descriptor instead.
 func (*SnapshotPage) Descriptor() ([]byte, []int) {
-	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{15}
+	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SnapshotPage) GetEnvelope() *Envelope {
@@ -1330,7 +1433,7 @@ type SnapshotPageResponse struct {
 
 func (x *SnapshotPageResponse) Reset() {
 	*x = SnapshotPageResponse{}
-	mi := &file_multiraftpb_multiraft_proto_msgTypes[16]
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1445,7 @@ func (x *SnapshotPageResponse) String() string {
 func (*SnapshotPageResponse) ProtoMessage() {}
 
 func (x *SnapshotPageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraftpb_multiraft_proto_msgTypes[16]
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1458,7 @@ func (x *SnapshotPageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPageResponse.ProtoReflect.Descriptor instead.
 func (*SnapshotPageResponse) Descriptor() ([]byte, []int) {
-	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{16}
+	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{17}
 }
 
 type Founding_Group struct {
@@ -1368,7 +1471,7 @@ type Founding_Group struct {
 
 func (x *Founding_Group) Reset() {
 	*x = Founding_Group{}
-	mi := &file_multiraftpb_multiraft_proto_msgTypes[17]
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1483,7 @@ func (x *Founding_Group) String() string {
 func (*Founding_Group) ProtoMessage() {}
 
 func (x *Founding_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraftpb_multiraft_proto_msgTypes[17]
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1617,14 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12$\n" +
 	"\x0eis_rolled_back\x18\x02 \x01(\bR\fisRolledBack\x121\n" +
 	"\bfounding\x18\x03 \x01(\v2\x15.multiraftpb.FoundingR\bfounding\x12:\n" +
-	"\tpositions\x18\x04 \x03(\v2\x1c.multiraftpb.ReplicaPositionR\tpositions\"\xec\x02\n" +
+	"\tpositions\x18\x04 \x03(\v2\x1c.multiraftpb.ReplicaPositionR\tpositions\"\x8c\x01\n" +
+	"\tReadRound\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\x06R\x04from\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x19\n" +
+	"\bround_id\x18\x05 \x01(\x06R\aroundId\x12\x16\n" +
+	"\x06commit\x18\x06 \x01(\x04R\x06commit\"\xee\x03\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
@@ -1528,7 +1638,9 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"\bis_probe\x18\t \x01(\bR\aisProbe\x128\n" +
 	"\vprobe_reply\x18\n" +
 	" \x01(\v2\x17.multiraftpb.ProbeReplyR\n" +
-	"probeReply\"\xdc\x01\n" +
+	"probeReply\x129\n" +
+	"\fread_queries\x18\v \x03(\v2\x16.multiraftpb.ReadRoundR\vreadQueries\x12E\n" +
+	"\x12read_confirmations\x18\f \x03(\v2\x16.multiraftpb.ReadRoundR\x11readConfirmations\"\xdc\x01\n" +
 	"\fSnapshotPage\x121\n" +
 	"\benvelope\x18\x01 \x01(\v2\x15.multiraftpb.EnvelopeR\benvelope\x12@\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x1a.multiraftpb.ConfigurationR\rconfiguration\x12\x1f\n" +
@@ -1552,7 +1664,7 @@ func file_multiraftpb_multiraft_proto_rawDescGZIP() []byte {
 }
 
 var file_multiraftpb_multiraft_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_multiraftpb_multiraft_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_multiraftpb_multiraft_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_multiraftpb_multiraft_proto_goTypes = []any{
 	(Notice_Kind)(0),             // 0: multiraftpb.Notice.Kind
 	(*Entry)(nil),                // 1: multiraftpb.Entry
@@ -1569,16 +1681,17 @@ var file_multiraftpb_multiraft_proto_goTypes = []any{
 	(*Notice)(nil),               // 12: multiraftpb.Notice
 	(*ReplicaPosition)(nil),      // 13: multiraftpb.ReplicaPosition
 	(*ProbeReply)(nil),           // 14: multiraftpb.ProbeReply
-	(*Envelope)(nil),             // 15: multiraftpb.Envelope
-	(*SnapshotPage)(nil),         // 16: multiraftpb.SnapshotPage
-	(*SnapshotPageResponse)(nil), // 17: multiraftpb.SnapshotPageResponse
-	(*Founding_Group)(nil),       // 18: multiraftpb.Founding.Group
+	(*ReadRound)(nil),            // 15: multiraftpb.ReadRound
+	(*Envelope)(nil),             // 16: multiraftpb.Envelope
+	(*SnapshotPage)(nil),         // 17: multiraftpb.SnapshotPage
+	(*SnapshotPageResponse)(nil), // 18: multiraftpb.SnapshotPageResponse
+	(*Founding_Group)(nil),       // 19: multiraftpb.Founding.Group
 }
 var file_multiraftpb_multiraft_proto_depIdxs = []int32{
 	2,  // 0: multiraftpb.Membership.members:type_name -> multiraftpb.Member
 	4,  // 1: multiraftpb.Configuration.replicas:type_name -> multiraftpb.Replica
 	3,  // 2: multiraftpb.Configuration.membership:type_name -> multiraftpb.Membership
-	18, // 3: multiraftpb.Founding.groups:type_name -> multiraftpb.Founding.Group
+	19, // 3: multiraftpb.Founding.groups:type_name -> multiraftpb.Founding.Group
 	6,  // 4: multiraftpb.Identity.founding:type_name -> multiraftpb.Founding
 	1,  // 5: multiraftpb.ReplicaUpdate.entries:type_name -> multiraftpb.Entry
 	7,  // 6: multiraftpb.LogRecord.identity:type_name -> multiraftpb.Identity
@@ -1591,14 +1704,16 @@ var file_multiraftpb_multiraft_proto_depIdxs = []int32{
 	11, // 13: multiraftpb.Envelope.messages:type_name -> multiraftpb.Message
 	12, // 14: multiraftpb.Envelope.notices:type_name -> multiraftpb.Notice
 	14, // 15: multiraftpb.Envelope.probe_reply:type_name -> multiraftpb.ProbeReply
-	15, // 16: multiraftpb.SnapshotPage.envelope:type_name -> multiraftpb.Envelope
-	5,  // 17: multiraftpb.SnapshotPage.configuration:type_name -> multiraftpb.Configuration
-	3,  // 18: multiraftpb.Founding.Group.membership:type_name -> multiraftpb.Membership
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	15, // 16: multiraftpb.Envelope.read_queries:type_name -> multiraftpb.ReadRound
+	15, // 17: multiraftpb.Envelope.read_confirmations:type_name -> multiraftpb.ReadRound
+	16, // 18: multiraftpb.SnapshotPage.envelope:type_name -> multiraftpb.Envelope
+	5,  // 19: multiraftpb.SnapshotPage.configuration:type_name -> multiraftpb.Configuration
+	3,  // 20: multiraftpb.Founding.Group.membership:type_name -> multiraftpb.Membership
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_multiraftpb_multiraft_proto_init() }
@@ -1612,7 +1727,7 @@ func file_multiraftpb_multiraft_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_multiraftpb_multiraft_proto_rawDesc), len(file_multiraftpb_multiraft_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

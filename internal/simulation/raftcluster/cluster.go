@@ -110,18 +110,27 @@ func CallLeader[T any](c *Cluster, group base.GroupID, handler func(*Replica) (T
 	if node == nil {
 		node = world.DrawElement(c.world, c.nodes...)
 	}
-	result, err := world.Call(c.world, node, callTimeout, func() (result T, err error) {
+	result, err := callReplica(node, group, handler)
+	c.leaderHints[key] = node
+	if IsTransient(err) {
+		c.leaderHints[key] = c.nodesByAddress[fserr.Classify(err).Redirect]
+	}
+	return result, err
+}
+
+// CallRandomNode makes one attempt to run handler on any node's replica of the group.
+func CallRandomNode[T any](c *Cluster, group base.GroupID, handler func(*Replica) (T, error)) (T, error) {
+	return callReplica(world.DrawElement(c.world, c.nodes...), group, handler)
+}
+
+func callReplica[T any](node *Node, group base.GroupID, handler func(*Replica) (T, error)) (T, error) {
+	return world.Call(node.cluster.world, node, callTimeout, func() (result T, err error) {
 		replica := node.GetReplica(group)
 		if replica == nil {
 			return result, fserr.New(fserr.NotLeader, "%s has no replica of group %d", node.address, group)
 		}
 		return handler(replica)
 	})
-	c.leaderHints[key] = node
-	if IsTransient(err) {
-		c.leaderHints[key] = c.nodesByAddress[fserr.Classify(err).Redirect]
-	}
-	return result, err
 }
 
 // CallLeaderUntilDone repeats CallLeader until the outcome is definite.

@@ -50,6 +50,12 @@ func (r *Replica) ReadIndex(context.Context) (uint64, error) {
 	return result.term, result.err
 }
 
+// ReadIndexOnVoter is multiraft.Group.ReadIndexOnVoter.
+func (r *Replica) ReadIndexOnVoter(context.Context) (uint64, error) {
+	result := r.runRequest(func(w waiter) { r.host.core.ReadIndexOnVoter(r.Group, w) })
+	return result.term, result.err
+}
+
 // ConfirmTerm is ReadIndex, but fails unless this node leads in the given term.
 func (r *Replica) ConfirmTerm(ctx context.Context, term uint64) error {
 	confirmedTerm, err := r.ReadIndex(ctx)

@@ -219,3 +219,29 @@ func TestLeaderCommitsWithoutItsOwnDisk(t *testing.T) {
 		leader.start()
 	})
 }
+
+func (s *script) readOnVoter(node *Node) error {
+	_, err := callReplica(node, 0, func(r *Replica) (uint64, error) { return r.ReadIndexOnVoter(context.Background()) })
+	return err
+}
+
+func TestFollowerReadSeesTheLastCommit(t *testing.T) {
+	runScript(t, func(s *script) {
+		for _, node := range s.nodes {
+			s.commit(0)
+			world.Check(s.readOnVoter(node))
+			appliedIndex := node.GetReplica(0).getAppliedIndex()
+			s.Requiref(appliedIndex >= s.lastIndexes[0], "%s read at index %d, expected %d", node.address, appliedIndex, s.lastIndexes[0])
+		}
+	})
+}
+
+func TestCutOffFollowerRefusesReads(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.Sleep(5 * time.Second)
+		leader, follower := s.nodes[0], s.nodes[1]
+		s.blockLink(leader, follower, 3*time.Second)
+		err := s.readOnVoter(follower)
+		s.Requiref(fserr.Is(err, fserr.NotLeader), "the read returned %v", err)
+	})
+}
