@@ -10,7 +10,7 @@ in the mount and 20 µs in the caller.
 | --- | --- | --- |
 | `stat` of a file or an absent name | LOOKUP | 1 |
 | `stat` of a directory | GETATTR | 1 |
-| `open`, `read`, `close` | LOOKUP, OPEN, READ unless cached, RELEASE in the background | 1, or 2 if the mount has seen a `stat` of this version |
+| `open`, `read`, `close` | LOOKUP, OPEN, READ unless cached, RELEASE in the background | 1 |
 | Create, `write`, `close` | LOOKUP, CREATE, WRITE, FLUSH, RELEASE | 3 |
 | `unlink`, `mkdir` | LOOKUP and the mutation | 2 |
 | `rename` | 2 LOOKUPs, RENAME | 3 |

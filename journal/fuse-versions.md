@@ -54,10 +54,17 @@ name, and so showed the version of that `stat` for 50 ms. FUSE does not mark the
 | --- | --- |
 | Read the state at every OPEN | Exact, but two round trips for every open. Not built. |
 | A shorter window | Never exact, and a descheduled thread pays the round trip. Not built. |
-| **Read the state if an earlier LOOKUP of the node led to no OPEN** | Chosen: `mount` and `O_PATH` leave such a LOOKUP. So does `stat`, which is the cost. |
+| Read the state if an earlier LOOKUP of the node led to no OPEN | Released in 0.1.0. It cost 6% more metadata reads in a wave (21,598 to 22,860, one run each), and still gave the old version when the LOOKUP itself made the reference, or an ordinary descriptor was reopened. |
+| Answer OPEN with ESTALE, and trust it if the retry sends a LOOKUP | Exact and local, but doubles the requests of every open. Not built. |
+| A save waits until recent lookups of its file are too old to count | A lease on files: saves would wait. Not built. |
+| **Compare `/proc/TID/syscall` at LOOKUP and at OPEN** | Chosen. Equal numbers, arguments, stack pointers and program counters mean one call. If the file is unreadable or the thread is not asleep, OPEN reads the state. |
 
-A wave at scale 0.1 with 3,207 opens made 21,598 metadata reads before and 22,860 after, 6% more (one run each; the machine
-was too loaded to compare rates). `docs/posix.md` states the two cases that remain.
+One read of that file took 11 µs on a loaded machine. Every LOOKUP of a regular file makes one, and OPEN another. In return,
+200 opens of a file that had been `stat`ed made 200 metadata reads instead of 412.
+
+Two calls give equal lines if one call site repeats an open with the same flags and path buffer. For a stale result, the first
+would have to fail in the kernel after its LOOKUP, as `open("file/")` does, and the second to reopen that file through a
+descriptor within 50 ms.
 
 ## Where the design was incomplete
 

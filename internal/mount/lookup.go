@@ -40,6 +40,10 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 
 // replyWithEntry gives the kernel a reference to a node of state.
 func (fs *fileSystem) replyWithEntry(thread threadID, caller *namespacepb.Caller, at position, state metaclient.State, out *fuse.EntryOut) {
+	var call systemCall
+	if state.Attributes.GetType() == syscall.S_IFREG {
+		call = readSystemCall(thread)
+	}
 	now := time.Now()
 	i := fs.lockInode(state)
 	defer i.mu.Unlock()
@@ -67,9 +71,8 @@ func (fs *fileSystem) replyWithEntry(thread threadID, caller *namespacepb.Caller
 	if isRenameHazard || isForbidden {
 		n = fs.addPrivateNode(i)
 	}
-	walk.lookupNode, walk.lookupPosition, walk.lookupTime = n.id, at, now
+	walk.lookupNode, walk.lookupPosition, walk.lookupTime, walk.lookupCall = n.id, at, now, call
 	fs.threads.set(thread, walk)
-	n.unopenedLookupCount++
 	fs.fillEntry(n, thread, now, out)
 }
 

@@ -35,9 +35,6 @@ type node struct {
 	// lookupCount is the kernel's reference count.
 	lookupCount uint64
 	handles     []*fileHandle
-	// unopenedLookupCount counts the LOOKUPs that no OPEN followed. Each may have
-	// made a bind mount or an O_PATH descriptor, which opens n without a LOOKUP.
-	unopenedLookupCount uint64
 
 	// position and entry belong to a directory other than the root. Reading
 	// position needs no lock.

@@ -62,7 +62,7 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 		header:        &input.InHeader,
 		flags:         input.Flags,
 		followsLookup: previous.lookupNode == n.id,
-		isNodeCurrent: previous.hasJustLookedUp(n) && n.consumeLookup(),
+		isNodeCurrent: previous.hasJustLookedUp(n) && previous.lookupCall.isInProgress(threadID(input.Pid)),
 		isRetry:       previous.isRetry(),
 	}
 	if !request.isNodeCurrent {
@@ -71,15 +71,6 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 		}
 	}
 	return fs.openNode(ctx, n, request, out)
-}
-
-// consumeLookup attributes one LOOKUP of n to an OPEN. It reports false if the
-// OPEN may instead have reached n through a reference that an earlier LOOKUP made.
-func (n *node) consumeLookup() bool {
-	n.inode.mu.Lock()
-	defer n.inode.mu.Unlock()
-	n.unopenedLookupCount--
-	return n.unopenedLookupCount == 0
 }
 
 // Create serves O_CREAT for a name that the preceding LOOKUP found absent.

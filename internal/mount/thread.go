@@ -9,8 +9,8 @@ import (
 
 const (
 	threadShardCount = 64
-	// maxLookupAge separates open("file") from the creation of a bind mount or an
-	// O_PATH descriptor and a later open of it, which send the same requests.
+	// maxLookupAge bounds the time between the LOOKUP and the next request of one
+	// system call. A slower call reads the inode's state again.
 	maxLookupAge = 50 * time.Millisecond
 	// threadIdleTimeout exceeds the longest path walk, so that a thread's
 	// retry request survives until its OPEN.
@@ -44,6 +44,7 @@ type threadState struct {
 	lookupNode     nodeID
 	lookupPosition position
 	lookupTime     time.Time
+	lookupCall     systemCall
 	// earlierNode is the last lookupNode with another position.
 	earlierNode nodeID
 	// request is set when an OPEN, RENAME or RMDIR is answered with ESTALE, which

@@ -25,6 +25,8 @@ func TestReaders(t *testing.T) {
 		testReaderFollowsRemoteAppends,
 		testTailNeverSeesZerosOrGaps,
 		testReopenedDescriptorRevalidates,
+		testReopenJustAfterLookupRevalidates,
+		testOpenByNameReadsMetadataOnce,
 		testBindMountedFileRevalidates,
 		testBindMountedFileRevalidatesAfterStatByName,
 		testUnsavedBytesAreVisibleOnTheWritersMountOnly,
@@ -181,6 +183,42 @@ func testReopenedDescriptorRevalidates(t *testing.T, f fixture) {
 		require.Equal(t, "new and longer", string(content))
 		return true
 	})
+}
+
+// The kernel sends LOOKUP and OPEN for these calls, as for one open by name.
+func testReopenJustAfterLookupRevalidates(t *testing.T, f fixture) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	for round := range 20 {
+		a, b := f.getPaths(fmt.Sprint("file", round))
+		saveFile(t, a, "old")
+		writer := openFile(t, a, os.O_WRONLY|os.O_APPEND)
+		writeString(t, writer, " and new")
+		var anchor *os.File
+		if round%2 == 0 {
+			anchor = openFile(t, b, unix.O_PATH)
+		} else {
+			anchor = openFile(t, b, os.O_RDONLY)
+			statPath(t, b)
+		}
+		require.NoError(t, writer.Close())
+		require.Equal(t, "old and new", loadFile(t, fmt.Sprintf("/proc/self/fd/%d", anchor.Fd())), "round %d", round)
+	}
+}
+
+func testOpenByNameReadsMetadataOnce(t *testing.T, f fixture) {
+	const openCount, readCountMetric = 200, `vulcan_client_metadata_call_seconds_count{kind="read"}`
+	a, b := f.getPaths("file")
+	saveFile(t, a, "content")
+	statPath(t, b)
+	initialCount := f.readMetric(t, 1, readCountMetric)
+	for range openCount {
+		descriptor, err := unix.Open(b, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+		require.NoError(t, err)
+		require.NoError(t, unix.Close(descriptor))
+	}
+	// A thread that is preempted, and an expired directory lease, each add a read.
+	require.Less(t, f.readMetric(t, 1, readCountMetric)-initialCount, openCount*3/2)
 }
 
 func testBindMountedFileRevalidates(t *testing.T, f fixture) {
