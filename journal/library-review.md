@@ -15,7 +15,7 @@ contracts. The review found no path that loses saved data or returns wrong bytes
 | go-fuse recovers a handler's panic and answers `EIO`. The mount assumed that a panic ends the process: it would have continued with locks held, or saved a half-edited working copy | The panic ends the mount, which leaves the previous versions intact. No such panic has been seen | `TestPanicInAHandlerIsNotRecovered` |
 | A client starved of CPU hedged every call, and the test that showed it had been weakened | Fixed, and the test restored: [hedging.md](hedging.md) | `TestCongestionDoesNotMultiplyTransfers` |
 | A hung disk stalled calls for 4 s | Fixed: [hedging.md](hedging.md) | `TestCallsPassTwoHungDisksBeforeTheStallDelay` |
-| An `O_APPEND` save of more than 16,383 extents takes several commits | A limit in [posix.md](../docs/posix.md#limits). A fix needs a shard operation that appends a draft, whose offsets it would have to shift in one log entry | `TestF4AppendOfSeveralCommitsLosesNothing` |
+| An `O_APPEND` save of more than 16,383 extents takes several commits | Fixed after 0.1.0: [wrong-answers.md](wrong-answers.md) | `TestF4AppendOfSeveralCommitsIsOneVersion` |
 
 ## A wrong guess
 

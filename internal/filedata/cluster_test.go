@@ -304,7 +304,7 @@ func (c *fakeCluster) updateHoldLocked(update *namespacepb.UpdateHold) error {
 // checkExtentsLocked enforces G1, and fails a commit that passes it with a missing block.
 func (c *fakeCluster) checkExtentsLocked(commit *namespacepb.Commit) error {
 	extents := slices.Concat(commit.Extents, commit.MergedExtents)
-	if len(extents) > namespacepb.MaxCommitExtents {
+	if max(len(commit.Extents), len(commit.MergedExtents)) > namespacepb.MaxCommitExtents {
 		return fserr.New(fserr.Invalid, "%d extents", len(extents))
 	}
 	hold := cmp.Or(c.holds[commit.HoldId], new(fakeHold))
@@ -335,6 +335,9 @@ func (c *fakeCluster) commitLocked(commit *namespacepb.Commit) (*namespacepb.Ino
 	created := &fakeVersion{number: file.lastNumber, size: commit.Size, extendsFrom: file.lastNumber, retiredEpoch: c.epoch}
 	edits := commit.Extents
 	if isAppend {
+		if commit.AppendedDraft != 0 {
+			edits = applyEdits(sliceExtents(file.versions[commit.AppendedDraft].extents, 0, commit.Size), edits)
+		}
 		for _, next := range edits {
 			next.Offset += newest.size
 		}

@@ -114,8 +114,7 @@ func (p *commitPlan) run(ctx context.Context) (*namespacepb.InodeState, error) {
 	return p.commitReplacement(ctx)
 }
 
-// commitReplacement publishes one whole version. A list that is too long for
-// one commit is built up in drafts, which nobody else sees.
+// commitReplacement publishes one whole version.
 func (p *commitPlan) commitReplacement(ctx context.Context) (*namespacepb.InodeState, error) {
 	commit := &namespacepb.Commit{Mode: namespacepb.CommitMode_COMMIT_MODE_REPLACE, Size: uint64(p.size), PreservesBase: p.preservesBase}
 	// A file that was truncated to 0 does not depend on its base at all.
@@ -127,43 +126,59 @@ func (p *commitPlan) commitReplacement(ctx context.Context) (*namespacepb.InodeS
 	if p.keepSize < p.base.Size {
 		commit.KeepSize = new(uint64(p.keepSize))
 	}
-	for remaining := p.extents; ; {
-		batch := remaining[:min(len(remaining), namespacepb.MaxCommitExtents)]
-		remaining = remaining[len(batch):]
-		commit.Draft = len(remaining) > 0
-		state, err := p.sendCommit(ctx, commit, batch, func() { commit.Extents = encodeExtents(batch, 0) })
-		if err != nil || !commit.Draft {
-			return state, err
-		}
-		commit = &namespacepb.Commit{Mode: commit.Mode, Size: commit.Size, BaseVersion: state.GetVersion().GetNumber()}
-	}
-}
-
-// commitAppend adds the bytes past the base to the newest version. More than
-// MaxCommitExtents of them take several appends.
-func (p *commitPlan) commitAppend(ctx context.Context) (state *namespacepb.InodeState, err error) {
-	origin := p.base.Size
-	for batch := range slices.Chunk(p.extents, namespacepb.MaxCommitExtents-1) {
-		var merged, appended []extent
-		for _, next := range batch {
-			if next.offset < origin {
-				merged = append(merged, next.clip(0, origin))
-			}
-			if next.end() > origin {
-				appended = append(appended, next.clip(origin, next.end()))
-			}
-		}
-		end := max(batch[len(batch)-1].end(), origin)
-		commit := &namespacepb.Commit{Mode: namespacepb.CommitMode_COMMIT_MODE_APPEND, BaseVersion: p.base.ID, Size: uint64(end - origin)}
-		state, err = p.sendCommit(ctx, commit, batch, func() {
-			commit.MergedExtents, commit.Extents = encodeExtents(merged, 0), encodeExtents(appended, origin)
-		})
-		if err != nil {
+	remaining := p.extents
+	if len(remaining) > namespacepb.MaxCommitExtents {
+		var draft uint64
+		var err error
+		if draft, remaining, err = p.storeDraft(ctx, commit, remaining, 0); err != nil {
 			return nil, err
 		}
-		origin = end
+		commit = &namespacepb.Commit{Mode: commit.Mode, Size: commit.Size, BaseVersion: draft}
 	}
-	return state, nil
+	return p.sendCommit(ctx, commit, remaining, func() { commit.Extents = encodeExtents(remaining, 0) })
+}
+
+// commitAppend adds the bytes past the base to the newest version, in one piece.
+func (p *commitPlan) commitAppend(ctx context.Context) (*namespacepb.InodeState, error) {
+	origin := p.base.Size
+	var merged, appended []extent
+	for _, next := range p.extents {
+		if next.offset < origin {
+			merged = append(merged, next.clip(0, origin))
+		}
+		if next.end() > origin {
+			appended = append(appended, next.clip(origin, next.end()))
+		}
+	}
+	commit := &namespacepb.Commit{Mode: namespacepb.CommitMode_COMMIT_MODE_APPEND, BaseVersion: p.base.ID, Size: uint64(p.size - origin)}
+	if len(appended) > namespacepb.MaxCommitExtents {
+		var err error
+		if commit.AppendedDraft, appended, err = p.storeDraft(ctx, &namespacepb.Commit{Size: commit.Size}, appended, origin); err != nil {
+			return nil, err
+		}
+	}
+	return p.sendCommit(ctx, commit, slices.Concat(merged, appended), func() {
+		commit.MergedExtents, commit.Extents = encodeExtents(merged, 0), encodeExtents(appended, origin)
+	})
+}
+
+// storeDraft puts the first of extents, at offsets relative to origin, into a
+// version that nobody else sees, until the remaining ones fit one commit. first
+// describes the draft's base and size.
+func (p *commitPlan) storeDraft(
+	ctx context.Context, first *namespacepb.Commit, extents []extent, origin int64,
+) (draft uint64, remaining []extent, err error) {
+	for commit := first; len(extents) > namespacepb.MaxCommitExtents; extents = extents[namespacepb.MaxCommitExtents:] {
+		batch := extents[:namespacepb.MaxCommitExtents]
+		commit.Draft = true
+		state, err := p.sendCommit(ctx, commit, batch, func() { commit.Extents = encodeExtents(batch, origin) })
+		if err != nil {
+			return 0, nil, err
+		}
+		draft = state.GetVersion().GetNumber()
+		commit = &namespacepb.Commit{Size: commit.Size, BaseVersion: draft}
+	}
+	return draft, extents, nil
 }
 
 func encodeExtents(extents []extent, origin int64) []*namespacepb.Extent {

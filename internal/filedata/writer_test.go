@@ -214,10 +214,10 @@ func TestLongBlockListIsPublishedThroughDrafts(t *testing.T) {
 	store.requireSaved(testInode, data)
 }
 
-func TestF4AppendOfSeveralCommitsLosesNothing(t *testing.T) {
+func TestF4AppendOfSeveralCommitsIsOneVersion(t *testing.T) {
 	store := newTestStore(t, newFakeCluster(), 1)
 	writer, other := store.openWriter(testInode), store.openWriter(testInode)
-	data := makeData(1, namespacepb.MaxCommitExtents+100)
+	data := makeData(1, 2*namespacepb.MaxCommitExtents+100)
 	require.NoError(t, writer.Append(t.Context(), data))
 	require.NoError(t, writer.flushBuffers(t.Context()))
 	// One extent per byte stands for one per block.
@@ -232,6 +232,7 @@ func TestF4AppendOfSeveralCommitsLosesNothing(t *testing.T) {
 	_, err := plan.run(t.Context())
 	require.NoError(t, err)
 	store.requireSaved(testInode, append([]byte("other"), data...))
+	require.EqualValues(t, 2, store.cluster.counters.draftCount, "only the last of the three commits publishes a version")
 }
 
 func TestCommitCarriesTheTimeOfTheLastWrite(t *testing.T) {

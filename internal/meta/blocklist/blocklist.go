@@ -4,7 +4,8 @@
 // The root is stored inside its version, so a small file has no pages. Other
 // pages are immutable and shared between the versions of one inode. An edit
 // rewrites only the paths to the extents that it changes, whichever version it
-// starts from. The invariants:
+// starts from. A reference can shift the offsets under it, so a list is moved
+// without rewriting it. The invariants:
 //
 //   - Extents are sorted, disjoint and not empty, and no page is empty.
 //   - The reference count of a page is the number of roots and pages that point
@@ -74,7 +75,7 @@ func (r *listReader) readPage(page *shardpb.Page) error {
 			r.hasMore = true
 			return nil
 		}
-		child, err := r.pages.ReadPage(reference.Page)
+		child, err := readChild(r.pages, reference)
 		if err != nil {
 			return err
 		}
@@ -83,6 +84,30 @@ func (r *listReader) readPage(page *shardpb.Page) error {
 		}
 	}
 	return nil
+}
+
+// readChild returns the page that reference points to, with the offsets of the
+// page that has the reference.
+func readChild(pages PageReader, reference *shardpb.PageReference) (*shardpb.Page, error) {
+	child, err := pages.ReadPage(reference.Page)
+	return shiftPage(child, reference.Shift), err
+}
+
+// shiftPage returns page with all offsets under it increased by shift.
+func shiftPage(page *shardpb.Page, shift uint64) *shardpb.Page {
+	if page == nil || shift == 0 {
+		return page
+	}
+	shifted := page.CloneVT()
+	for _, extent := range shifted.Extents {
+		extent.Offset += shift
+	}
+	for _, reference := range shifted.Children {
+		reference.StartOffset += shift
+		reference.EndOffset += shift
+		reference.Shift += shift
+	}
+	return shifted
 }
 
 // CountAllocatedBytes returns the total length of the extents under page.

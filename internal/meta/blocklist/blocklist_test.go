@@ -109,6 +109,19 @@ func requireVersion(t *testing.T, store *memoryStore, version modelVersion, limi
 	require.Equal(t, allocatedBytes, CountAllocatedBytes(version.root))
 }
 
+// concatenateVersions returns the first shift bytes of first, followed by the start of second.
+func concatenateVersions(t *testing.T, store *memoryStore, first, second modelVersion, shift uint64) modelVersion {
+	head, err := Edit(store, first.root, []*namespacepb.Extent{{Offset: shift, Length: modelSize}})
+	require.NoError(t, err)
+	tail, err := Edit(store, second.root, []*namespacepb.Extent{{Offset: modelSize - shift, Length: modelSize}})
+	require.NoError(t, err)
+	root, err := Concatenate(store, head, tail, shift)
+	require.NoError(t, err)
+	require.NoError(t, Release(store, head))
+	require.NoError(t, Release(store, tail))
+	return modelVersion{root, slices.Concat(first.sources[:shift], second.sources[:modelSize-shift])}
+}
+
 func TestVersionsMatchModelAndReleaseAllPages(t *testing.T) {
 	for seed := range uint64(4) {
 		random, store := rand.New(rand.NewPCG(seed, 0)), newMemoryStore()
@@ -118,6 +131,9 @@ func TestVersionsMatchModelAndReleaseAllPages(t *testing.T) {
 			root, err := Edit(store, parent.root, edits)
 			require.NoError(t, err)
 			versions = append(versions, modelVersion{root, overlayExtents(slices.Clone(parent.sources), edits)})
+			if random.IntN(4) == 0 {
+				versions = append(versions, concatenateVersions(t, store, parent, versions[len(versions)-1], random.Uint64N(modelSize)))
+			}
 			if index := random.IntN(len(versions)); len(versions) > 5 {
 				require.NoError(t, Release(store, versions[index].root))
 				versions = slices.Delete(versions, index, index+1)

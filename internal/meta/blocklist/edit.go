@@ -16,6 +16,36 @@ import (
 // root stays valid, and the new one must eventually be passed to Release.
 func Edit(pages PageStore, root *shardpb.Page, edits []*namespacepb.Extent) (*shardpb.Page, error) {
 	level, err := editPage(pages, root, edits, 0, math.MaxUint64)
+	if err != nil {
+		return nil, err
+	}
+	return buildRoot(pages, level)
+}
+
+// Concatenate returns the root of a new list: that of first, and then that of
+// second moved up by shift, which is not below the end of first. Its cost does
+// not depend on their lengths. Like Edit, it leaves the old roots valid.
+func Concatenate(pages PageStore, first, second *shardpb.Page, shift uint64) (*shardpb.Page, error) {
+	var references []*shardpb.PageReference
+	for index, root := range []*shardpb.Page{first, shiftPage(second, shift)} {
+		err := addReferences(pages, root)
+		switch {
+		case err != nil, root == nil:
+		case index == 0 && len(root.Children) > 0:
+			// The depth must not grow with each call.
+			references = slices.Clone(root.Children)
+		default:
+			references, err = createPages(pages, references, []*shardpb.Page{root})
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return buildRoot(pages, splitChildren(references))
+}
+
+// buildRoot returns the root of a tree over unstored pages.
+func buildRoot(pages PageStore, level []*shardpb.Page) (_ *shardpb.Page, err error) {
 	for err == nil && len(level) > 1 {
 		var references []*shardpb.PageReference
 		references, err = createPages(pages, nil, level)
@@ -60,7 +90,7 @@ func editChild(
 		only.Offset <= reference.StartOffset && only.GetEndOffset() >= reference.EndOffset {
 		return output, nil
 	}
-	child, err := pages.ReadPage(reference.Page)
+	child, err := readChild(pages, reference)
 	if err != nil {
 		return nil, err
 	}
@@ -171,14 +201,12 @@ func createPages(pages PageStore, output []*shardpb.PageReference, level []*shar
 // collapseRoot replaces a root that has a single child with a copy of that child.
 func collapseRoot(pages PageStore, root *shardpb.Page) (*shardpb.Page, error) {
 	for len(root.Children) == 1 {
-		child, err := pages.ReadPage(root.Children[0].Page)
+		child, err := readChild(pages, root.Children[0])
 		if err != nil {
 			return nil, err
 		}
-		for _, reference := range child.Children {
-			if err := pages.AddReference(reference.Page); err != nil {
-				return nil, err
-			}
+		if err := addReferences(pages, child); err != nil {
+			return nil, err
 		}
 		if err := Release(pages, root); err != nil {
 			return nil, err
@@ -186,4 +214,14 @@ func collapseRoot(pages PageStore, root *shardpb.Page) (*shardpb.Page, error) {
 		root = child
 	}
 	return root, nil
+}
+
+// addReferences accounts for a copy of page.
+func addReferences(pages PageStore, page *shardpb.Page) error {
+	for _, reference := range page.GetChildren() {
+		if err := pages.AddReference(reference.Page); err != nil {
+			return err
+		}
+	}
+	return nil
 }

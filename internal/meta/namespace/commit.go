@@ -19,6 +19,8 @@ type versionEdit struct {
 	keepSize uint64
 	size     uint64
 	extents  []*namespacepb.Extent
+	// appended, if not nil, is a draft whose extents follow those of base.
+	appended *shardpb.VersionRecord
 	// extendsNewest is true if the newest version is a prefix of the result.
 	extendsNewest bool
 }
@@ -38,7 +40,7 @@ func (e *execution) commit(inode *shardpb.InodeRecord, commit *namespacepb.Commi
 	if err := e.checkFence(pages, edit, commit.HoldId); err != nil {
 		return nil, err
 	}
-	root, err := blocklist.Edit(pages, edit.base.GetRoot(), edit.listEdits())
+	root, err := edit.buildList(pages)
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +80,11 @@ func checkRegularFile(inode *shardpb.InodeRecord) error {
 func (e *execution) resolveEdit(inode *shardpb.InodeRecord, commit *namespacepb.Commit) (versionEdit, error) {
 	newest := inode.Newest
 	if commit.Mode == namespacepb.CommitMode_COMMIT_MODE_APPEND {
-		return resolveAppend(newest, commit), nil
+		draft, err := e.readVersion(inode, commit.AppendedDraft)
+		if err == nil && draft.GetSize() > commit.Size {
+			err = fserr.New(fserr.Invalid, "appended_draft %d has %d bytes, more than size %d", draft.Number, draft.Size, commit.Size)
+		}
+		return resolveAppend(newest, draft, commit), err
 	}
 	edit := versionEdit{base: newest, size: commit.Size, extents: commit.Extents}
 	if commit.Mode == namespacepb.CommitMode_COMMIT_MODE_REPLACE {
@@ -99,9 +105,9 @@ func (e *execution) resolveEdit(inode *shardpb.InodeRecord, commit *namespacepb.
 	return edit, nil
 }
 
-func resolveAppend(newest *shardpb.VersionRecord, commit *namespacepb.Commit) versionEdit {
+func resolveAppend(newest, draft *shardpb.VersionRecord, commit *namespacepb.Commit) versionEdit {
 	end := newest.GetSize()
-	edit := versionEdit{base: newest, keepSize: end, size: end + commit.Size, extendsNewest: true}
+	edit := versionEdit{base: newest, keepSize: end, size: end + commit.Size, appended: draft, extendsNewest: true}
 	if merged := commit.MergedExtents; len(merged) > 0 && merged[len(merged)-1].GetEndOffset() <= end &&
 		newest.GetExtendsFrom() <= commit.BaseVersion && commit.BaseVersion <= newest.GetNumber() {
 		edit.extents = slices.Clip(merged)
@@ -112,6 +118,22 @@ func resolveAppend(newest *shardpb.VersionRecord, commit *namespacepb.Commit) ve
 		edit.extents = append(edit.extents, shifted)
 	}
 	return edit
+}
+
+// buildList returns the root of the new version's block list.
+func (edit versionEdit) buildList(pages blocklist.PageStore) (*shardpb.Page, error) {
+	if edit.appended == nil {
+		return blocklist.Edit(pages, edit.base.GetRoot(), edit.listEdits())
+	}
+	joined, err := blocklist.Concatenate(pages, edit.base.GetRoot(), edit.appended.Root, edit.base.GetSize())
+	if err != nil {
+		return nil, err
+	}
+	root, err := blocklist.Edit(pages, joined, edit.listEdits())
+	if err != nil {
+		return nil, err
+	}
+	return root, blocklist.Release(pages, joined)
 }
 
 // listEdits returns the extents, with holes over the rest of the base from keepSize on.

@@ -116,8 +116,8 @@ func validateCommit(commit *namespacepb.Commit) error {
 	case commit.Size > namespacepb.MaxFileSize:
 		return fserr.FromErrno(syscall.EFBIG)
 	case commit.Draft && commit.Mode != namespacepb.CommitMode_COMMIT_MODE_REPLACE,
-		len(commit.MergedExtents) > 0 && commit.Mode != namespacepb.CommitMode_COMMIT_MODE_APPEND:
-		return fserr.New(fserr.Invalid, "commit mode %s excludes draft or merged_extents", commit.Mode)
+		(len(commit.MergedExtents) > 0 || commit.AppendedDraft != 0) && commit.Mode != namespacepb.CommitMode_COMMIT_MODE_APPEND:
+		return fserr.New(fserr.Invalid, "commit mode %s excludes draft, merged_extents or appended_draft", commit.Mode)
 	case commit.Changes != nil && commit.Changes.Project != nil:
 		return fserr.New(fserr.Invalid, "a commit cannot change the project")
 	}

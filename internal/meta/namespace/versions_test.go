@@ -157,6 +157,33 @@ func TestAppendsLoseNothingAndMergeTails(t *testing.T) {
 	f.requireContent("XYZd", appendWithMerge(third, "abc", "d"))
 }
 
+func TestAppendedDraftFollowsTheNewestVersion(t *testing.T) {
+	f := newFile(t)
+	expected := ""
+	for round := range 3 {
+		draft, content := &namespacepb.Commit{Draft: true}, ""
+		for index := range 3000 {
+			line := fmt.Sprint(round, ":", index, ",")
+			draft.Extents = append(draft.Extents, f.makeExtents(draft.Size, line)...)
+			content += line
+			draft.Size = uint64(len(content))
+		}
+		number := f.commit(draft).Number
+		other := f.commit(&namespacepb.Commit{Mode: appendMode, Size: 5, Extents: f.makeExtents(0, "other")})
+		f.requireContent(expected+"other", other)
+		tooShort := &namespacepb.Commit{Inode: f.inode, Mode: appendMode, AppendedDraft: number, Size: draft.Size - 1}
+		require.True(t, fserr.Is(f.TryMutate(tooShort), fserr.Invalid))
+		version := f.commit(&namespacepb.Commit{Mode: appendMode, AppendedDraft: number, Size: draft.Size + 3, Extents: f.makeExtents(draft.Size, "end")})
+		expected += "other" + content + "end"
+		f.collectGarbage()
+		f.requireContent(expected, version)
+		require.True(t, version.Extends(other.Number))
+	}
+	f.overwrite("short")
+	f.collectGarbage()
+	f.requireMarks("short")
+}
+
 func TestFenceRefusesOldStamps(t *testing.T) {
 	f := newFile(t)
 	first := f.overwrite("saved")

@@ -29,6 +29,8 @@ func (request *MutateRequest) GetRoutingInode() base.Inode {
 		inode = operation.SetXattr.GetInode()
 	case *MutateRequest_SetLock:
 		inode = operation.SetLock.GetInode()
+	case *MutateRequest_Cancel:
+		inode = operation.Cancel.GetInode()
 	}
 	return base.Inode(inode)
 }

@@ -99,6 +99,7 @@ type MutateRequest struct {
 	//	*MutateRequest_UpdateHold
 	//	*MutateRequest_SetXattr
 	//	*MutateRequest_SetLock
+	//	*MutateRequest_Cancel
 	Operation     isMutateRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -236,6 +237,15 @@ func (x *MutateRequest) GetSetLock() *SetLock {
 	return nil
 }
 
+func (x *MutateRequest) GetCancel() *Cancel {
+	if x != nil {
+		if x, ok := x.Operation.(*MutateRequest_Cancel); ok {
+			return x.Cancel
+		}
+	}
+	return nil
+}
+
 type isMutateRequest_Operation interface {
 	isMutateRequest_Operation()
 }
@@ -276,6 +286,10 @@ type MutateRequest_SetLock struct {
 	SetLock *SetLock `protobuf:"bytes,11,opt,name=set_lock,json=setLock,proto3,oneof"`
 }
 
+type MutateRequest_Cancel struct {
+	Cancel *Cancel `protobuf:"bytes,12,opt,name=cancel,proto3,oneof"`
+}
+
 func (*MutateRequest_Create) isMutateRequest_Operation() {}
 
 func (*MutateRequest_Link) isMutateRequest_Operation() {}
@@ -294,6 +308,8 @@ func (*MutateRequest_SetXattr) isMutateRequest_Operation() {}
 
 func (*MutateRequest_SetLock) isMutateRequest_Operation() {}
 
+func (*MutateRequest_Cancel) isMutateRequest_Operation() {}
+
 type MutateResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The inode after a Create, Link, SetAttributes, Commit, SetXattr or SetLock.
@@ -308,7 +324,8 @@ type MutateResponse struct {
 	SourceDirectory *Attributes `protobuf:"bytes,4,opt,name=source_directory,json=sourceDirectory,proto3" json:"source_directory,omitempty"`
 	// Rename: the entry that was replaced or exchanged, if any.
 	Replaced *Entry `protobuf:"bytes,5,opt,name=replaced,proto3" json:"replaced,omitempty"`
-	// Create with open_existing: the name existed, and nothing changed.
+	// Nothing changed: the name of a Create with open_existing existed, or both
+	// names of a Rename are links to one inode.
 	Existed bool `protobuf:"varint,6,opt,name=existed,proto3" json:"existed,omitempty"`
 	// Rename without exchange: the replaced inode after the change.
 	ReplacedAttributes *Attributes `protobuf:"bytes,7,opt,name=replaced_attributes,json=replacedAttributes,proto3" json:"replaced_attributes,omitempty"`
@@ -790,7 +807,10 @@ type Commit struct {
 	// Store the version without publishing it, to build a list longer than
 	// MaxCommitExtents. state.version is then the draft: use it as the next base,
 	// and protect it like any replaced version. Only with COMMIT_MODE_REPLACE.
-	Draft         bool `protobuf:"varint,11,opt,name=draft,proto3" json:"draft,omitempty"`
+	Draft bool `protobuf:"varint,11,opt,name=draft,proto3" json:"draft,omitempty"`
+	// Append only: a draft of at most size bytes. Its extents are appended too,
+	// and extents overwrite them. The cost does not depend on its length.
+	AppendedDraft uint64 `protobuf:"varint,12,opt,name=appended_draft,json=appendedDraft,proto3" json:"appended_draft,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -900,6 +920,13 @@ func (x *Commit) GetDraft() bool {
 		return x.Draft
 	}
 	return false
+}
+
+func (x *Commit) GetAppendedDraft() uint64 {
+	if x != nil {
+		return x.AppendedDraft
+	}
+	return 0
 }
 
 // UpdateHold creates, changes or releases a hold of the session, which keeps the
@@ -1190,11 +1217,58 @@ func (x *SetLock) GetLock() *Lock {
 	return nil
 }
 
+// Cancel is sent under the MutationID of a mutation whose outcome is unknown.
+// Once it has a definite result, that mutation has taken effect or never will.
+type Cancel struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The routing inode of that mutation.
+	Inode         uint64 `protobuf:"varint,1,opt,name=inode,proto3" json:"inode,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cancel) Reset() {
+	*x = Cancel{}
+	mi := &file_namespacepb_mutations_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cancel) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cancel) ProtoMessage() {}
+
+func (x *Cancel) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_mutations_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
+func (*Cancel) Descriptor() ([]byte, []int) {
+	return file_namespacepb_mutations_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Cancel) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
 var File_namespacepb_mutations_proto protoreflect.FileDescriptor
 
 const file_namespacepb_mutations_proto_rawDesc = "" +
 	"\n" +
-	"\x1bnamespacepb/mutations.proto\x12\x10vulcan.namespace\x1a\x17namespacepb/types.proto\"\xf8\x04\n" +
+	"\x1bnamespacepb/mutations.proto\x12\x10vulcan.namespace\x1a\x17namespacepb/types.proto\"\xac\x05\n" +
 	"\rMutateRequest\x12,\n" +
 	"\x02id\x18\x01 \x01(\v2\x1c.vulcan.namespace.MutationIDR\x02id\x120\n" +
 	"\x06caller\x18\x02 \x01(\v2\x18.vulcan.namespace.CallerR\x06caller\x122\n" +
@@ -1208,7 +1282,8 @@ const file_namespacepb_mutations_proto_rawDesc = "" +
 	"updateHold\x129\n" +
 	"\tset_xattr\x18\n" +
 	" \x01(\v2\x1a.vulcan.namespace.SetXattrH\x00R\bsetXattr\x126\n" +
-	"\bset_lock\x18\v \x01(\v2\x19.vulcan.namespace.SetLockH\x00R\asetLockB\v\n" +
+	"\bset_lock\x18\v \x01(\v2\x19.vulcan.namespace.SetLockH\x00R\asetLock\x122\n" +
+	"\x06cancel\x18\f \x01(\v2\x18.vulcan.namespace.CancelH\x00R\x06cancelB\v\n" +
 	"\toperation\"\x96\x03\n" +
 	"\x0eMutateResponse\x122\n" +
 	"\x05state\x18\x01 \x01(\v2\x1c.vulcan.namespace.InodeStateR\x05state\x12-\n" +
@@ -1246,7 +1321,7 @@ const file_namespacepb_mutations_proto_rawDesc = "" +
 	"sourceHint\"c\n" +
 	"\rSetAttributes\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12<\n" +
-	"\achanges\x18\x02 \x01(\v2\".vulcan.namespace.AttributeChangesR\achanges\"\xc0\x03\n" +
+	"\achanges\x18\x02 \x01(\v2\".vulcan.namespace.AttributeChangesR\achanges\"\xe7\x03\n" +
 	"\x06Commit\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x120\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x1c.vulcan.namespace.CommitModeR\x04mode\x12!\n" +
@@ -1259,7 +1334,8 @@ const file_namespacepb_mutations_proto_rawDesc = "" +
 	"\achanges\x18\t \x01(\v2\".vulcan.namespace.AttributeChangesR\achanges\x12\x17\n" +
 	"\ahold_id\x18\n" +
 	" \x01(\x04R\x06holdId\x12\x14\n" +
-	"\x05draft\x18\v \x01(\bR\x05draftB\f\n" +
+	"\x05draft\x18\v \x01(\bR\x05draft\x12%\n" +
+	"\x0eappended_draft\x18\f \x01(\x04R\rappendedDraftB\f\n" +
 	"\n" +
 	"_keep_size\"\xd3\x01\n" +
 	"\n" +
@@ -1285,7 +1361,9 @@ const file_namespacepb_mutations_proto_rawDesc = "" +
 	"\x06remove\x18\x06 \x01(\bR\x06remove\"K\n" +
 	"\aSetLock\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12*\n" +
-	"\x04lock\x18\x02 \x01(\v2\x16.vulcan.namespace.LockR\x04lock*Z\n" +
+	"\x04lock\x18\x02 \x01(\v2\x16.vulcan.namespace.LockR\x04lock\"\x1e\n" +
+	"\x06Cancel\x12\x14\n" +
+	"\x05inode\x18\x01 \x01(\x04R\x05inode*Z\n" +
 	"\n" +
 	"CommitMode\x12\x17\n" +
 	"\x13COMMIT_MODE_REPLACE\x10\x00\x12\x1b\n" +
@@ -1305,7 +1383,7 @@ func file_namespacepb_mutations_proto_rawDescGZIP() []byte {
 }
 
 var file_namespacepb_mutations_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_namespacepb_mutations_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_namespacepb_mutations_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_namespacepb_mutations_proto_goTypes = []any{
 	(CommitMode)(0),          // 0: vulcan.namespace.CommitMode
 	(*MutateRequest)(nil),    // 1: vulcan.namespace.MutateRequest
@@ -1320,18 +1398,19 @@ var file_namespacepb_mutations_proto_goTypes = []any{
 	(*StampedBlock)(nil),     // 10: vulcan.namespace.StampedBlock
 	(*SetXattr)(nil),         // 11: vulcan.namespace.SetXattr
 	(*SetLock)(nil),          // 12: vulcan.namespace.SetLock
-	(*MutationID)(nil),       // 13: vulcan.namespace.MutationID
-	(*Caller)(nil),           // 14: vulcan.namespace.Caller
-	(*InodeState)(nil),       // 15: vulcan.namespace.InodeState
-	(*Entry)(nil),            // 16: vulcan.namespace.Entry
-	(*Attributes)(nil),       // 17: vulcan.namespace.Attributes
-	(*AttributeChanges)(nil), // 18: vulcan.namespace.AttributeChanges
-	(*Extent)(nil),           // 19: vulcan.namespace.Extent
-	(*Lock)(nil),             // 20: vulcan.namespace.Lock
+	(*Cancel)(nil),           // 13: vulcan.namespace.Cancel
+	(*MutationID)(nil),       // 14: vulcan.namespace.MutationID
+	(*Caller)(nil),           // 15: vulcan.namespace.Caller
+	(*InodeState)(nil),       // 16: vulcan.namespace.InodeState
+	(*Entry)(nil),            // 17: vulcan.namespace.Entry
+	(*Attributes)(nil),       // 18: vulcan.namespace.Attributes
+	(*AttributeChanges)(nil), // 19: vulcan.namespace.AttributeChanges
+	(*Extent)(nil),           // 20: vulcan.namespace.Extent
+	(*Lock)(nil),             // 21: vulcan.namespace.Lock
 }
 var file_namespacepb_mutations_proto_depIdxs = []int32{
-	13, // 0: vulcan.namespace.MutateRequest.id:type_name -> vulcan.namespace.MutationID
-	14, // 1: vulcan.namespace.MutateRequest.caller:type_name -> vulcan.namespace.Caller
+	14, // 0: vulcan.namespace.MutateRequest.id:type_name -> vulcan.namespace.MutationID
+	15, // 1: vulcan.namespace.MutateRequest.caller:type_name -> vulcan.namespace.Caller
 	3,  // 2: vulcan.namespace.MutateRequest.create:type_name -> vulcan.namespace.Create
 	4,  // 3: vulcan.namespace.MutateRequest.link:type_name -> vulcan.namespace.Link
 	5,  // 4: vulcan.namespace.MutateRequest.remove:type_name -> vulcan.namespace.Remove
@@ -1341,26 +1420,27 @@ var file_namespacepb_mutations_proto_depIdxs = []int32{
 	9,  // 8: vulcan.namespace.MutateRequest.update_hold:type_name -> vulcan.namespace.UpdateHold
 	11, // 9: vulcan.namespace.MutateRequest.set_xattr:type_name -> vulcan.namespace.SetXattr
 	12, // 10: vulcan.namespace.MutateRequest.set_lock:type_name -> vulcan.namespace.SetLock
-	15, // 11: vulcan.namespace.MutateResponse.state:type_name -> vulcan.namespace.InodeState
-	16, // 12: vulcan.namespace.MutateResponse.entry:type_name -> vulcan.namespace.Entry
-	17, // 13: vulcan.namespace.MutateResponse.directory:type_name -> vulcan.namespace.Attributes
-	17, // 14: vulcan.namespace.MutateResponse.source_directory:type_name -> vulcan.namespace.Attributes
-	16, // 15: vulcan.namespace.MutateResponse.replaced:type_name -> vulcan.namespace.Entry
-	17, // 16: vulcan.namespace.MutateResponse.replaced_attributes:type_name -> vulcan.namespace.Attributes
-	16, // 17: vulcan.namespace.Link.entry:type_name -> vulcan.namespace.Entry
-	16, // 18: vulcan.namespace.Rename.source_hint:type_name -> vulcan.namespace.Entry
-	18, // 19: vulcan.namespace.SetAttributes.changes:type_name -> vulcan.namespace.AttributeChanges
-	0,  // 20: vulcan.namespace.Commit.mode:type_name -> vulcan.namespace.CommitMode
-	19, // 21: vulcan.namespace.Commit.extents:type_name -> vulcan.namespace.Extent
-	19, // 22: vulcan.namespace.Commit.merged_extents:type_name -> vulcan.namespace.Extent
-	18, // 23: vulcan.namespace.Commit.changes:type_name -> vulcan.namespace.AttributeChanges
-	10, // 24: vulcan.namespace.UpdateHold.add_blocks:type_name -> vulcan.namespace.StampedBlock
-	20, // 25: vulcan.namespace.SetLock.lock:type_name -> vulcan.namespace.Lock
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	13, // 11: vulcan.namespace.MutateRequest.cancel:type_name -> vulcan.namespace.Cancel
+	16, // 12: vulcan.namespace.MutateResponse.state:type_name -> vulcan.namespace.InodeState
+	17, // 13: vulcan.namespace.MutateResponse.entry:type_name -> vulcan.namespace.Entry
+	18, // 14: vulcan.namespace.MutateResponse.directory:type_name -> vulcan.namespace.Attributes
+	18, // 15: vulcan.namespace.MutateResponse.source_directory:type_name -> vulcan.namespace.Attributes
+	17, // 16: vulcan.namespace.MutateResponse.replaced:type_name -> vulcan.namespace.Entry
+	18, // 17: vulcan.namespace.MutateResponse.replaced_attributes:type_name -> vulcan.namespace.Attributes
+	17, // 18: vulcan.namespace.Link.entry:type_name -> vulcan.namespace.Entry
+	17, // 19: vulcan.namespace.Rename.source_hint:type_name -> vulcan.namespace.Entry
+	19, // 20: vulcan.namespace.SetAttributes.changes:type_name -> vulcan.namespace.AttributeChanges
+	0,  // 21: vulcan.namespace.Commit.mode:type_name -> vulcan.namespace.CommitMode
+	20, // 22: vulcan.namespace.Commit.extents:type_name -> vulcan.namespace.Extent
+	20, // 23: vulcan.namespace.Commit.merged_extents:type_name -> vulcan.namespace.Extent
+	19, // 24: vulcan.namespace.Commit.changes:type_name -> vulcan.namespace.AttributeChanges
+	10, // 25: vulcan.namespace.UpdateHold.add_blocks:type_name -> vulcan.namespace.StampedBlock
+	21, // 26: vulcan.namespace.SetLock.lock:type_name -> vulcan.namespace.Lock
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_mutations_proto_init() }
@@ -1379,6 +1459,7 @@ func file_namespacepb_mutations_proto_init() {
 		(*MutateRequest_UpdateHold)(nil),
 		(*MutateRequest_SetXattr)(nil),
 		(*MutateRequest_SetLock)(nil),
+		(*MutateRequest_Cancel)(nil),
 	}
 	file_namespacepb_mutations_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
@@ -1387,7 +1468,7 @@ func file_namespacepb_mutations_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_mutations_proto_rawDesc), len(file_namespacepb_mutations_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

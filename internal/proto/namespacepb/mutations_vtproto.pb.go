@@ -123,6 +123,15 @@ func (m *MutateRequest_SetLock) CloneVT() isMutateRequest_Operation {
 	return r
 }
 
+func (m *MutateRequest_Cancel) CloneVT() isMutateRequest_Operation {
+	if m == nil {
+		return (*MutateRequest_Cancel)(nil)
+	}
+	r := new(MutateRequest_Cancel)
+	r.Cancel = m.Cancel.CloneVT()
+	return r
+}
+
 func (m *MutateResponse) CloneVT() *MutateResponse {
 	if m == nil {
 		return (*MutateResponse)(nil)
@@ -284,6 +293,7 @@ func (m *Commit) CloneVT() *Commit {
 	r.Changes = m.Changes.CloneVT()
 	r.HoldId = m.HoldId
 	r.Draft = m.Draft
+	r.AppendedDraft = m.AppendedDraft
 	if rhs := m.KeepSize; rhs != nil {
 		tmpVal := *rhs
 		r.KeepSize = &tmpVal
@@ -412,6 +422,23 @@ func (m *SetLock) CloneVT() *SetLock {
 }
 
 func (m *SetLock) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Cancel) CloneVT() *Cancel {
+	if m == nil {
+		return (*Cancel)(nil)
+	}
+	r := new(Cancel)
+	r.Inode = m.Inode
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Cancel) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -674,6 +701,31 @@ func (this *MutateRequest_SetLock) EqualVT(thatIface isMutateRequest_Operation) 
 	return true
 }
 
+func (this *MutateRequest_Cancel) EqualVT(thatIface isMutateRequest_Operation) bool {
+	that, ok := thatIface.(*MutateRequest_Cancel)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Cancel, that.Cancel; p != q {
+		if p == nil {
+			p = &Cancel{}
+		}
+		if q == nil {
+			q = &Cancel{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *MutateResponse) EqualVT(that *MutateResponse) bool {
 	if this == that {
 		return true
@@ -921,6 +973,9 @@ func (this *Commit) EqualVT(that *Commit) bool {
 	if this.Draft != that.Draft {
 		return false
 	}
+	if this.AppendedDraft != that.AppendedDraft {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1058,6 +1113,25 @@ func (this *SetLock) EqualVT(that *SetLock) bool {
 
 func (this *SetLock) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*SetLock)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Cancel) EqualVT(that *Cancel) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Inode != that.Inode {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Cancel) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Cancel)
 	if !ok {
 		return false
 	}
@@ -1293,6 +1367,25 @@ func (m *MutateRequest_SetLock) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x5a
+	}
+	return len(dAtA) - i, nil
+}
+func (m *MutateRequest_Cancel) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *MutateRequest_Cancel) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Cancel != nil {
+		size, err := m.Cancel.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x62
 	}
 	return len(dAtA) - i, nil
 }
@@ -1746,6 +1839,11 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AppendedDraft != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppendedDraft))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.Draft {
 		i--
 		if m.Draft {
@@ -2103,6 +2201,44 @@ func (m *SetLock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *Cancel) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Cancel) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Cancel) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Inode != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Inode))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *MutateRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2228,6 +2364,18 @@ func (m *MutateRequest_SetLock) SizeVT() (n int) {
 	_ = l
 	if m.SetLock != nil {
 		l = m.SetLock.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *MutateRequest_Cancel) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Cancel != nil {
+		l = m.Cancel.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -2437,6 +2585,9 @@ func (m *Commit) SizeVT() (n int) {
 	if m.Draft {
 		n += 2
 	}
+	if m.AppendedDraft != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AppendedDraft))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2535,6 +2686,19 @@ func (m *SetLock) SizeVT() (n int) {
 	if m.Lock != nil {
 		l = m.Lock.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Cancel) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Inode != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Inode))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3008,6 +3172,47 @@ func (m *MutateRequest) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Operation = &MutateRequest_SetLock{SetLock: v}
+			}
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cancel", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*MutateRequest_Cancel); ok {
+				if err := oneof.Cancel.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Cancel{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &MutateRequest_Cancel{Cancel: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -4406,6 +4611,25 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Draft = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppendedDraft", wireType)
+			}
+			m.AppendedDraft = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AppendedDraft |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5053,6 +5277,76 @@ func (m *SetLock) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Cancel) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Cancel: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Cancel: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Inode", wireType)
+			}
+			m.Inode = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Inode |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -522,8 +522,10 @@ type PageReference struct {
 	StartOffset    uint64 `protobuf:"varint,2,opt,name=start_offset,json=startOffset,proto3" json:"start_offset,omitempty"`
 	EndOffset      uint64 `protobuf:"varint,3,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
 	AllocatedBytes uint64 `protobuf:"varint,4,opt,name=allocated_bytes,json=allocatedBytes,proto3" json:"allocated_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Added to every offset that the subtree stores. start_offset and end_offset include it.
+	Shift         uint64 `protobuf:"varint,5,opt,name=shift,proto3" json:"shift,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PageReference) Reset() {
@@ -580,6 +582,13 @@ func (x *PageReference) GetEndOffset() uint64 {
 func (x *PageReference) GetAllocatedBytes() uint64 {
 	if x != nil {
 		return x.AllocatedBytes
+	}
+	return 0
+}
+
+func (x *PageReference) GetShift() uint64 {
+	if x != nil {
+		return x.Shift
 	}
 	return 0
 }
@@ -1821,13 +1830,14 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\x0e_draft_extends\"s\n" +
 	"\x04Page\x122\n" +
 	"\aextents\x18\x01 \x03(\v2\x18.vulcan.namespace.ExtentR\aextents\x127\n" +
-	"\bchildren\x18\x02 \x03(\v2\x1b.vulcan.shard.PageReferenceR\bchildren\"\x8e\x01\n" +
+	"\bchildren\x18\x02 \x03(\v2\x1b.vulcan.shard.PageReferenceR\bchildren\"\xa4\x01\n" +
 	"\rPageReference\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\x04R\x04page\x12!\n" +
 	"\fstart_offset\x18\x02 \x01(\x04R\vstartOffset\x12\x1d\n" +
 	"\n" +
 	"end_offset\x18\x03 \x01(\x04R\tendOffset\x12'\n" +
-	"\x0fallocated_bytes\x18\x04 \x01(\x04R\x0eallocatedBytes\"o\n" +
+	"\x0fallocated_bytes\x18\x04 \x01(\x04R\x0eallocatedBytes\x12\x14\n" +
+	"\x05shift\x18\x05 \x01(\x04R\x05shift\"o\n" +
 	"\vEntryRecord\x12-\n" +
 	"\x05entry\x18\x01 \x01(\v2\x17.vulcan.namespace.EntryR\x05entry\x121\n" +
 	"\x06intent\x18\x02 \x01(\v2\x19.vulcan.shard.TransactionR\x06intent\"\x9a\x01\n" +

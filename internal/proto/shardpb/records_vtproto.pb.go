@@ -185,6 +185,7 @@ func (m *PageReference) CloneVT() *PageReference {
 	r.StartOffset = m.StartOffset
 	r.EndOffset = m.EndOffset
 	r.AllocatedBytes = m.AllocatedBytes
+	r.Shift = m.Shift
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -891,6 +892,9 @@ func (this *PageReference) EqualVT(that *PageReference) bool {
 		return false
 	}
 	if this.AllocatedBytes != that.AllocatedBytes {
+		return false
+	}
+	if this.Shift != that.Shift {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1988,6 +1992,11 @@ func (m *PageReference) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Shift != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Shift))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.AllocatedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AllocatedBytes))
@@ -3257,6 +3266,9 @@ func (m *PageReference) SizeVT() (n int) {
 	}
 	if m.AllocatedBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AllocatedBytes))
+	}
+	if m.Shift != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Shift))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4925,6 +4937,25 @@ func (m *PageReference) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AllocatedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Shift", wireType)
+			}
+			m.Shift = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Shift |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
