@@ -80,9 +80,7 @@ After both fixes, 30,000 seeds pass. Planted bugs, each run against 400 seeds an
 | Create ignores an rmdir intent | 36 | Yes |
 | Transactions always wait | 54 | Yes |
 
-Known gap: ENOTEMPTY for a directory on another shard is read there at one instant, and its entry is checked before and
-after. If the directory is renamed away, filled, emptied and renamed back in between, the error is not linearizable. No
-seed has produced this, and no change is affected.
+No seed found a third fault, a false ENOTEMPTY; [wrong-answers.md](wrong-answers.md) describes it.
 
 ## A stall that the fault harness found
 

@@ -60,6 +60,8 @@ type Machine struct {
 	names     nameFilter
 	slots     map[base.Slot]*shardpb.SlotRecord
 
+	entryChanges entryChanges
+
 	// mu guards copies of tableIntent and tableDecision, whose rows live for
 	// milliseconds: scanning the tables would mostly skip tombstones. Apply is
 	// their only writer, so it reads them without the lock.
@@ -166,6 +168,7 @@ func (m *Machine) Apply(batch *pebble.Batch, index uint64, encoded []byte) (any,
 
 // ObserveCommit implements statestore.CommitObserver.
 func (m *Machine) ObserveCommit() {
+	m.entryChanges.publishChanges()
 	if records := m.records.Load(); records != nil {
 		records.publishWrites()
 	} else {

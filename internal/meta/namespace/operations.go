@@ -153,7 +153,7 @@ func (e *execution) rename(rename *namespacepb.Rename) (*namespacepb.MutateRespo
 			return nil, errIncomplete
 		}
 		return &namespacepb.MutateResponse{
-			Entry: source, Directory: directory.Attributes.CloneVT(), SourceDirectory: sourceDirectory.CloneVT(),
+			Entry: source, Directory: directory.Attributes.CloneVT(), SourceDirectory: sourceDirectory.CloneVT(), Existed: true,
 		}, nil
 	case sourceDirectory != nil && sourceDirectory.Project != directory.Attributes.Project:
 		return nil, fserr.FromErrno(syscall.EXDEV)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
@@ -120,6 +121,10 @@ func (e *execution) dispatchOperation(request *namespacepb.MutateRequest) (*name
 	}
 	if e.isPreview() {
 		return nil, errPreviewEnd
+	}
+	if request.GetCancel() != nil {
+		// Its stored result answers any later copy of the cancelled mutation.
+		return nil, fserr.FromErrno(syscall.ECANCELED)
 	}
 	if update := request.GetUpdateHold(); update != nil {
 		return &namespacepb.MutateResponse{}, e.updateHold(update)

@@ -106,6 +106,7 @@ func (e *execution) insertInode(number base.Inode, create *shardpb.CreateInode) 
 }
 
 func (e *execution) beginReplaceEntry(directory *shardpb.InodeRecord, replace *shardpb.ReplaceEntry, intent *shardpb.Transaction) error {
+	e.machine.entryChanges.recordChange(replace.Directory, replace.Name)
 	if !e.keepsTimestamps {
 		directory.Attributes.MtimeNs = directory.Attributes.CtimeNs
 	}

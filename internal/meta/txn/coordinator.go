@@ -32,6 +32,8 @@ type coordinator struct {
 	mutation *shardpb.Mutation
 	// participants has the shard of each Prepare call, in order.
 	participants []base.GroupID
+	// entryChangeCount is Machine.CountEntryChanges from before the first steps were planned.
+	entryChangeCount uint32
 	// isInDoubt is set if a proposal that could commit has an unknown outcome.
 	isInDoubt bool
 }
@@ -82,6 +84,9 @@ func (c *coordinator) canSpanShards() bool {
 func (c *coordinator) runAttempt(ctx context.Context) (*namespace.Result, error) {
 	command := &shardpb.Command{Action: &shardpb.Command_Mutation{Mutation: c.mutation}}
 	for {
+		if c.mutation.Transaction == nil {
+			c.entryChangeCount = c.options.Machine.CountEntryChanges(c.request)
+		}
 		var result *namespace.Result
 		if c.canSpanShards() {
 			result = c.options.Machine.Preview(c.options.Database, command)
@@ -187,6 +192,22 @@ func (c *coordinator) prepareSteps(ctx context.Context, steps []*shardpb.Step, e
 			}
 		}
 		c.mutation.Prepared = append(c.mutation.Prepared, prepared)
+	}
+	return c.confirmFailure(ctx, response.Steps[len(response.Steps)-1])
+}
+
+// confirmFailure checks that an inode which refused its step, as a directory that
+// is not empty does, had the planned name at that instant. A failed step leaves no
+// intent, and the inode may have been renamed away and back.
+func (c *coordinator) confirmFailure(ctx context.Context, prepared *shardpb.PreparedStep) error {
+	if prepared.Failure == nil || prepared.Step.GetReplaceEntry() != nil {
+		return nil
+	}
+	if err := c.options.Log.ReadIndex(ctx); err != nil {
+		return err
+	}
+	if c.options.Machine.CountEntryChanges(c.request) != c.entryChangeCount {
+		return errYielded
 	}
 	return nil
 }

@@ -234,3 +234,39 @@ func TestWalkOverChangedPointersDoesNotGiveEINVAL(t *testing.T) {
 	require.Nil(t, f.BeforePropose)
 	f.CheckStructure()
 }
+
+// The directory is never both full and at the name that is removed.
+func TestDirectoryThatIsFullOnlyUnderAnotherNameIsRemoved(t *testing.T) {
+	f := newFixture(t)
+	other := f.NewClient()
+	directory := f.MakeDirectory(f.source, "directory", 2)
+	f.Recover()
+	renameBack := func(*namespacetest.Shard, *shardpb.Command) error {
+		f.BeforePropose = nil
+		other.Mutate(&namespacepb.Remove{Directory: directory, Name: []byte("file")})
+		other.Mutate(namespacetest.NewRename(f.source, "away", f.source, "directory"))
+		return nil
+	}
+	f.BeforePropose = func(_ *namespacetest.Shard, command *shardpb.Command) error {
+		require.NotNil(t, command.GetPrepare())
+		f.BeforePropose = nil
+		other.Mutate(namespacetest.NewRename(f.source, "directory", f.source, "away"))
+		other.CreateFile(directory, "file")
+		f.BeforePropose = renameBack
+		return nil
+	}
+	f.Mutate(&namespacepb.Remove{Directory: f.source, Name: []byte("directory"), IsDirectory: true})
+	f.CheckStructure()
+}
+
+func TestCancelledMutationNeverTakesEffect(t *testing.T) {
+	f := newFixture(t)
+	commit := f.interruptCommit(f.newRename())
+	cancel := namespacetest.WrapOperation(&namespacepb.Cancel{Inode: f.destination})
+	cancel.Id = commit.GetMutation().Request.Id
+	_, err := f.Send(cancel, nil)
+	require.ErrorIs(t, err, syscall.ECANCELED)
+	require.ErrorIs(t, f.Shards[2].Apply(commit).Err, syscall.ECANCELED)
+	f.requireFileIn(f.source)
+	f.CheckStructure()
+}
