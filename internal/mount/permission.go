@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"syscall"
 	"time"
 
@@ -66,6 +67,12 @@ func (fs *fileSystem) checkDirectoryAccess(ctx context.Context, header *fuse.InH
 		return nil
 	}
 	state, err := fs.client.Meta.GetDirectoryPermissions(ctx, directory.number)
+	if errors.Is(err, syscall.ESTALE) {
+		// The directory was removed and reclaimed, and may be a working directory.
+		directory.mu.Lock()
+		state, err = directory.newest, nil
+		directory.mu.Unlock()
+	}
 	if err != nil {
 		return err
 	}

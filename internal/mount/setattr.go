@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"math"
 	"syscall"
 	"time"
@@ -102,6 +103,9 @@ func (fs *fileSystem) deferChanges(w *workingCopy, caller *namespacepb.Caller, c
 // working copies from undoing them.
 func (fs *fileSystem) changeAttributes(ctx context.Context, i *inode, caller *namespacepb.Caller, changes *namespacepb.AttributeChanges) error {
 	result, err := fs.client.Meta.SetAttributes(ctx, caller, i.number, changes)
+	if errors.Is(err, syscall.ESTALE) {
+		return i.changeReclaimedAttributes(caller, changes, fs.client.Clock.Now())
+	}
 	if err != nil {
 		return err
 	}
@@ -119,6 +123,20 @@ func (fs *fileSystem) changeAttributes(ctx context.Context, i *inode, caller *na
 			w.pending.mtime = new(result.State.Attributes.MtimeNs)
 		}
 	}
+	return nil
+}
+
+// changeReclaimedAttributes changes an inode that only the mount still has, such
+// as a removed working directory.
+func (i *inode) changeReclaimedAttributes(caller *namespacepb.Caller, changes *namespacepb.AttributeChanges, now int64) error {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	if err := caller.CheckChanges(i.newest.Attributes, changes); err != nil {
+		return err
+	}
+	i.newest.InodeState = i.newest.CloneVT()
+	i.newest.Attributes.LinkCount, i.newest.Attributes.CtimeNs = 0, now
+	i.newest.Attributes.ApplyChanges(caller, changes)
 	return nil
 }
 

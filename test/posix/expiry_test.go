@@ -1,6 +1,8 @@
 package posix
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"testing"
 	"time"
@@ -66,4 +68,27 @@ func testSaveFailsIfItsBlocksWereSwept(t *testing.T, f fixture) {
 	})
 	require.ErrorIs(t, err, unix.EIO)
 	require.Equal(t, "previous", loadFile(t, f.b+"/file"))
+}
+
+// Nothing holds a removed directory, so the mount is left with its only record.
+func TestCollectedDirectoryKeepsItsAttributes(t *testing.T) {
+	requireRoot(t)
+	f := newFixture(t, startCluster(t))
+	a, b := f.getPaths("directory")
+	require.NoError(t, os.Mkdir(a, 0o755))
+	directory := openFile(t, a, os.O_RDONLY)
+	require.NoError(t, os.Remove(b))
+	waitUntil(t, "the directory is reclaimed", func() bool {
+		f.RequireCommand("gc", "run", "--retention", "0s")
+		_, err := unix.Flistxattr(int(directory.Fd()), nil)
+		return errors.Is(err, unix.ESTALE)
+	})
+	require.NoError(t, directory.Chmod(0o705))
+	status := statFile(t, directory)
+	require.EqualValues(t, unix.S_IFDIR|0o705, status.Mode)
+	require.Zero(t, status.Nlink)
+
+	output := runShell(t, fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), directory.Fd()),
+		`setpriv --reuid 1000 --regid 1000 --clear-groups sh -c 'ls . && ! chmod 777 . 2>&1'`)
+	require.Contains(t, output, "Operation not permitted")
 }

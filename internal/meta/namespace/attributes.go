@@ -8,28 +8,6 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
 )
 
-const permissionBits = 0o7777
-
-// isPrivileged reports whether the shard checks no ownership for the caller.
-func isPrivileged(caller *namespacepb.Caller) bool {
-	return !caller.GetCheckPermissions() || caller.Uid == 0
-}
-
-func isOwner(caller *namespacepb.Caller, attributes *namespacepb.Attributes) bool {
-	return isPrivileged(caller) || caller.Uid == attributes.Uid
-}
-
-func mayUseGroup(caller *namespacepb.Caller, gid uint32) bool {
-	return isPrivileged(caller) || caller.IsInGroup(gid)
-}
-
-func checkAccess(caller *namespacepb.Caller, attributes *namespacepb.Attributes, access namespacepb.Access) error {
-	if caller.GetCheckPermissions() && !caller.HasAccess(attributes, access) {
-		return fserr.FromErrno(syscall.EACCES)
-	}
-	return nil
-}
-
 // checkDirectory checks that the result of reading an inode is a directory that
 // has not been removed and that grants access.
 func checkDirectory(directory *shardpb.InodeRecord, readErr error, caller *namespacepb.Caller, access namespacepb.Access) error {
@@ -43,34 +21,15 @@ func checkDirectory(directory *shardpb.InodeRecord, readErr error, caller *names
 	case directory.Attributes.LinkCount == 0:
 		return fserr.FromErrno(syscall.ENOENT)
 	}
-	return checkAccess(caller, directory.Attributes, access)
+	return caller.CheckAccess(directory.Attributes, access)
 }
 
 func (e *execution) setAttributes(inode *shardpb.InodeRecord, changes *namespacepb.AttributeChanges) error {
-	if err := checkChanges(e.caller, inode.Attributes, changes); err != nil {
+	if err := e.caller.CheckChanges(inode.Attributes, changes); err != nil {
 		return err
 	}
 	e.advanceChangeTime(inode)
 	return e.applyChanges(inode, changes)
-}
-
-// checkChanges applies the ownership rules of chmod, chown and utimensat.
-func checkChanges(caller *namespacepb.Caller, attributes *namespacepb.Attributes, changes *namespacepb.AttributeChanges) error {
-	if isPrivileged(caller) {
-		return nil
-	}
-	needsRoot := changes.Project != nil ||
-		(changes.Uid != nil && *changes.Uid != attributes.Uid) ||
-		(changes.Gid != nil && *changes.Gid != attributes.Gid && !caller.IsInGroup(*changes.Gid))
-	needsOwner := changes.Mode != nil || changes.Uid != nil || changes.Gid != nil || changes.AtimeNs != nil || changes.MtimeNs != nil
-	switch {
-	case needsRoot, needsOwner && !isOwner(caller, attributes):
-		return fserr.FromErrno(syscall.EPERM)
-	case (changes.AtimeNow || changes.MtimeNow) && !isOwner(caller, attributes):
-		return checkAccess(caller, attributes, namespacepb.AccessWrite)
-	default:
-		return nil
-	}
 }
 
 // applyChanges changes an inode that the command has touched.
@@ -78,55 +37,19 @@ func (e *execution) applyChanges(inode *shardpb.InodeRecord, changes *namespacep
 	if changes == nil {
 		return nil
 	}
-	attributes := inode.Attributes
-	if changes.Uid != nil || changes.Gid != nil {
-		clearSetID(attributes)
-	}
-	assignIfPresent(&attributes.Uid, changes.Uid)
-	assignIfPresent(&attributes.Gid, changes.Gid)
-	if changes.Mode != nil {
-		attributes.Mode = attributes.GetType() | *changes.Mode&permissionBits
-		if !mayUseGroup(e.caller, attributes.Gid) {
-			attributes.Mode &^= syscall.S_ISGID
-		}
-	}
-	assignIfPresent(&attributes.AtimeNs, changes.AtimeNs)
-	assignIfPresent(&attributes.MtimeNs, changes.MtimeNs)
-	if changes.AtimeNow {
-		attributes.AtimeNs = attributes.CtimeNs
-	}
-	if changes.MtimeNow {
-		attributes.MtimeNs = attributes.CtimeNs
-	}
+	inode.Attributes.ApplyChanges(e.caller, changes)
 	if changes.Project != nil {
 		return e.setProject(inode, *changes.Project)
 	}
 	return nil
 }
 
-func assignIfPresent[T any](field, value *T) {
-	if value != nil {
-		*field = *value
-	}
-}
-
-// clearSetID drops the privileges of an executable whose owner or content changes.
-func clearSetID(attributes *namespacepb.Attributes) {
-	if attributes.IsDirectory() {
-		return
-	}
-	attributes.Mode &^= syscall.S_ISUID
-	if attributes.Mode&syscall.S_IXGRP != 0 {
-		attributes.Mode &^= syscall.S_ISGID
-	}
-}
-
 func (e *execution) setXattr(inode *shardpb.InodeRecord, set *namespacepb.SetXattr) error {
 	attributes := inode.Attributes
-	if attributes.IsDirectory() && attributes.Mode&syscall.S_ISVTX != 0 && !isOwner(e.caller, attributes) {
+	if attributes.IsDirectory() && attributes.Mode&syscall.S_ISVTX != 0 && !e.caller.IsOwner(attributes) {
 		return fserr.FromErrno(syscall.EPERM)
 	}
-	if err := checkAccess(e.caller, attributes, namespacepb.AccessWrite); err != nil {
+	if err := e.caller.CheckAccess(attributes, namespacepb.AccessWrite); err != nil {
 		return err
 	}
 	xattrKey := e.makeInodeKey(tableXattr, getNumber(inode)).addBytes(set.Name...)

@@ -236,8 +236,8 @@ func (e *execution) publishVersion(inode *shardpb.InodeRecord, version *shardpb.
 	e.advanceChangeTime(inode)
 	attributes.Size, attributes.AllocatedBytes = version.Size, blocklist.CountAllocatedBytes(version.Root)
 	attributes.MtimeNs = attributes.CtimeNs
-	if !isPrivileged(e.caller) {
-		clearSetID(attributes)
+	if !e.caller.IsPrivileged() {
+		attributes.ClearSetID()
 	}
 	return nil
 }

@@ -28,7 +28,7 @@ func (e *execution) findEntry(number uint64, name []byte) (*shardpb.InodeRecord,
 
 func (e *execution) addEntryStep(replace *shardpb.ReplaceEntry) (*namespacepb.Attributes, error) {
 	directory, err := e.addStep(&shardpb.Step{Action: &shardpb.Step_ReplaceEntry{ReplaceEntry: replace}})
-	if err == nil && replace.OldEntry != nil && directory.GetMode()&syscall.S_ISVTX != 0 && !isOwner(e.caller, directory) {
+	if err == nil && replace.OldEntry != nil && directory.GetMode()&syscall.S_ISVTX != 0 && !e.caller.IsOwner(directory) {
 		_, err = e.addStep(&shardpb.Step{Action: &shardpb.Step_CheckOwner{CheckOwner: replace.OldEntry.Inode}})
 	}
 	return directory, err
@@ -60,7 +60,7 @@ func (e *execution) create(create *namespacepb.Create) (*namespacepb.MutateRespo
 	case existing != nil:
 		return nil, fserr.FromErrno(syscall.EEXIST)
 	}
-	if err := checkAccess(e.caller, directory.Attributes, namespacepb.AccessWrite); err != nil {
+	if err := e.caller.CheckAccess(directory.Attributes, namespacepb.AccessWrite); err != nil {
 		return nil, err
 	}
 	created, err := e.addStep(&shardpb.Step{Action: &shardpb.Step_CreateInode{CreateInode: e.describeNewInode(directory, create)}})
@@ -84,7 +84,7 @@ func (e *execution) describeNewInode(directory *shardpb.InodeRecord, create *nam
 		inode.Gid = parent.Gid
 	}
 	if create.Mode&syscall.S_IFMT != syscall.S_IFDIR {
-		if inode.Mode&syscall.S_IXGRP != 0 && !mayUseGroup(e.caller, inode.Gid) {
+		if inode.Mode&syscall.S_IXGRP != 0 && !e.caller.MayUseGroup(inode.Gid) {
 			inode.Mode &^= syscall.S_ISGID
 		}
 		return inode

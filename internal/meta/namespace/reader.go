@@ -205,7 +205,7 @@ func (r Reader) Lookup(request *namespacepb.LookupRequest) (*namespacepb.LookupR
 	if err := validateName(request.Name); err != nil {
 		return nil, err
 	}
-	if !isPrivileged(request.Caller) {
+	if !request.Caller.IsPrivileged() {
 		if _, err := r.readDirectory(base.Inode(request.Directory), request.Caller, namespacepb.AccessExecute); err != nil {
 			return nil, err
 		}
@@ -280,7 +280,7 @@ func (r Reader) ReadDirectory(request *namespacepb.ReadDirectoryRequest) (*names
 	if err == nil {
 		err = checkIntent(directory.RemoveIntent)
 	}
-	if err == nil && request.WithStates && checkAccess(request.Caller, directory.Attributes, namespacepb.AccessExecute) == nil {
+	if err == nil && request.WithStates && request.Caller.CheckAccess(directory.Attributes, namespacepb.AccessExecute) == nil {
 		err = r.addStates(response.Entries)
 	}
 	if err != nil {
@@ -330,7 +330,7 @@ func (r Reader) GetXattr(request *namespacepb.GetXattrRequest) (*namespacepb.Get
 	if err != nil {
 		return nil, err
 	}
-	if err := checkAccess(request.Caller, inode.Attributes, namespacepb.AccessRead); err != nil {
+	if err := request.Caller.CheckAccess(inode.Attributes, namespacepb.AccessRead); err != nil {
 		return nil, err
 	}
 	value, exists, err := readValue(r.database, r.makeInodeKey(tableXattr, getNumber(inode)).addBytes(request.Name...))

@@ -86,7 +86,7 @@ func (r Reader) ListDeleted(request *namespacepb.ListDeletedRequest) (*namespace
 	if len(request.Name) > 0 {
 		prefix, access = prefix.addBytes(request.Name...).addBytes(0), namespacepb.AccessExecute
 	}
-	if err := checkAccess(request.Caller, directory.Attributes, access); err != nil {
+	if err := request.Caller.CheckAccess(directory.Attributes, access); err != nil {
 		return nil, err
 	}
 	response := &namespacepb.ListDeletedResponse{}

@@ -46,7 +46,7 @@ func (e *execution) checkStep(step *shardpb.Step) (*namespacepb.Attributes, erro
 			err = e.checkDirectoryIsEmpty(inode)
 		}
 	case *shardpb.Step_CheckOwner:
-		if !isOwner(e.caller, inode.Attributes) {
+		if !e.caller.IsOwner(inode.Attributes) {
 			err = fserr.FromErrno(syscall.EPERM)
 		}
 	default:
@@ -86,7 +86,7 @@ func (e *execution) checkReplaceEntry(directory *shardpb.InodeRecord, replace *s
 	case getLinkDelta(replace) > 0 && directory.Attributes.LinkCount >= namespacepb.MaxLinkCount:
 		return fserr.FromErrno(syscall.EMLINK)
 	}
-	return checkAccess(e.caller, directory.Attributes, namespacepb.AccessWrite)
+	return e.caller.CheckAccess(directory.Attributes, namespacepb.AccessWrite)
 }
 
 func checkAddLink(inode *shardpb.InodeRecord, entry *namespacepb.Entry) error {

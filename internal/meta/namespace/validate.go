@@ -70,7 +70,7 @@ func validateName(name []byte) error {
 }
 
 func validateCreate(create *namespacepb.Create) error {
-	fileType := create.Mode &^ permissionBits
+	fileType := create.Mode &^ namespacepb.PermissionBits
 	switch fileType {
 	case syscall.S_IFREG, syscall.S_IFDIR, syscall.S_IFLNK, syscall.S_IFIFO, syscall.S_IFSOCK, syscall.S_IFCHR, syscall.S_IFBLK:
 	default:
