@@ -26,7 +26,7 @@ type QuotaAmount struct {
 
 // Quota is the limit and the usage of a project directory.
 type Quota struct {
-	// Path is empty if the directory was removed or the user cannot reach it.
+	// Path is empty if the user cannot reach the directory, or it is being moved.
 	Path  string      `json:"path"`
 	Inode uint64      `json:"inode"`
 	Limit QuotaAmount `json:"limit"`
@@ -125,7 +125,7 @@ func (c *Client) getRootShard() base.GroupID {
 
 // ListQuotas returns every project that has a limit, sorted by path.
 func (c *Client) ListQuotas(ctx context.Context) ([]Quota, error) {
-	quotas := []Quota{}
+	var quotas []Quota
 	usages := make(map[uint64]QuotaAmount)
 	for _, shard := range c.core.Control.Map().GetShards() {
 		response, err := leaderclient.Call(ctx, c.core.Control.Router(), shard, namespacepb.GetUsage, &namespacepb.GetUsageRequest{Group: uint32(shard)})
@@ -141,16 +141,24 @@ func (c *Client) ListQuotas(ctx context.Context) ([]Quota, error) {
 			}
 		}
 	}
-	for index := range quotas {
-		quota := &quotas[index]
-		directoryPath, err := c.findDirectoryPath(ctx, base.Inode(quota.Inode))
+	listed := []Quota{}
+	for _, quota := range quotas {
+		// The cluster deletes the limit of a removed directory in the background.
+		state, err := c.meta.GetState(ctx, base.Inode(quota.Inode))
+		if errors.Is(err, syscall.ESTALE) || err == nil && state.Attributes.LinkCount == 0 {
+			continue
+		}
+		if err == nil {
+			quota.Path, err = c.findDirectoryPath(ctx, state.GetInode())
+		}
 		if err != nil && !errors.Is(err, syscall.ENOENT) && !errors.Is(err, syscall.ESTALE) && !errors.Is(err, syscall.EACCES) {
 			return nil, convertError(err)
 		}
-		quota.Path, quota.Usage = directoryPath, usages[quota.Inode]
+		quota.Usage = usages[quota.Inode]
+		listed = append(listed, quota)
 	}
-	slices.SortFunc(quotas, func(a, b Quota) int { return cmp.Compare(a.Path, b.Path) })
-	return quotas, nil
+	slices.SortFunc(listed, func(a, b Quota) int { return cmp.Compare(a.Path, b.Path) })
+	return listed, nil
 }
 
 // findDirectoryPath searches each ancestor of directory for its name.

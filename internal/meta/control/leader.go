@@ -70,7 +70,7 @@ func (s *Service) Lead(ctx context.Context, term uint64) {
 	s.leader.Store(l)
 	defer s.leader.Store(nil)
 	var loops sync.WaitGroup
-	for _, loop := range []func(){l.runTicks, l.runMapEdits, l.runSessionEnds, l.runCollector, l.runUsageAggregation} {
+	for _, loop := range []func(){l.runTicks, l.runMapEdits, l.runSessionEnds, l.runCollector, l.runUsageAggregation, l.runQuotaCleanup} {
 		loops.Go(loop)
 	}
 	loops.Wait()

@@ -76,3 +76,9 @@ func (c *shardClient) setQuota(ctx context.Context, request *namespacepb.SetQuot
 	_, err := leaderclient.Call(ctx, c.client.Router(), base.GroupID(request.Group), namespacepb.SetQuota, request)
 	return err
 }
+
+func (c *shardClient) getAttributes(ctx context.Context, inode base.Inode) (*namespacepb.Attributes, error) {
+	request := &namespacepb.GetInodeRequest{Inode: uint64(inode)}
+	response, err := leaderclient.Call(ctx, c.client.Router(), c.client.Map().GetShard(inode.Slot()), namespacepb.GetInode, request)
+	return response.GetState().GetAttributes(), err
+}

@@ -1,0 +1,42 @@
+package control
+
+import (
+	"errors"
+	"syscall"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/ctxtime"
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+)
+
+const quotaCleanupInterval = 10 * time.Second
+
+// runQuotaCleanup deletes the limits of removed directories. They have no path
+// by which to remove them, and would still bind files that have other hard links.
+func (l *leader) runQuotaCleanup() {
+	for ctxtime.Sleep(l.ctx, quotaCleanupInterval) {
+		l.logFailure("delete the quotas of removed directories", l.deleteOrphanedQuotas())
+	}
+}
+
+func (l *leader) deleteOrphanedQuotas() error {
+	rootShard := l.shards.client.Map().GetShard(base.RootInode.Slot())
+	usage, err := l.shards.getUsage(l.ctx, rootShard)
+	if err != nil {
+		return err
+	}
+	for _, quota := range usage.Quotas {
+		if quota.Limit.SizeVT() == 0 {
+			continue
+		}
+		directory, err := l.shards.getAttributes(l.ctx, base.Inode(quota.Project))
+		if errors.Is(err, syscall.ESTALE) || err == nil && directory.GetLinkCount() == 0 {
+			err = l.shards.setQuota(l.ctx, &namespacepb.SetQuotaRequest{Group: uint32(rootShard), Quota: &namespacepb.Quota{Project: quota.Project}})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
