@@ -55,9 +55,10 @@ type appender struct {
 	segmentBytes int64
 	mode         writeMode
 
-	// writer is the active segment, or nil. It belongs to the leader of the
-	// oldest unfinished batch.
+	// writer is the active segment, or nil. It and buffer belong to the leader
+	// of the oldest unfinished batch.
 	writer *segmentWriter
+	buffer []byte
 
 	// mu guards the fields below. It is never held during I/O.
 	mu sync.Mutex
@@ -67,10 +68,13 @@ type appender struct {
 	lastDone chan struct{}
 }
 
-func (store *Store) newAppender(mode writeMode) *appender {
+func (store *Store) newAppender(id appenderID) *appender {
 	lastDone := make(chan struct{})
 	close(lastDone)
-	return &appender{files: store.files, index: store.index, segmentBytes: store.space.segmentBytes, mode: mode, lastDone: lastDone}
+	return &appender{
+		files: store.files, index: store.index, segmentBytes: store.space.segmentBytes,
+		mode: appenderModes[id], buffer: store.writeBuffers.getBuffer(id), lastDone: lastDone,
+	}
 }
 
 // append returns when the records are durable and applied to the index.
@@ -109,7 +113,7 @@ func (appender *appender) enqueueBatchLocked() *batch {
 // the kernel reports lost pages once, so a later fsync would prove nothing.
 func (appender *appender) commit(records []*record) (err error) {
 	if appender.writer == nil {
-		if appender.writer, err = createSegment(appender.files, appender.mode); err != nil {
+		if appender.writer, err = createSegment(appender.files, appender.mode, appender.buffer); err != nil {
 			return fmt.Errorf("create segment: %w", err)
 		}
 	}

@@ -41,8 +41,8 @@ func (store *Store) load() error {
 	if err != nil {
 		return errors.Join(err, store.unload())
 	}
-	for _, mode := range appenderModes {
-		store.appenders = append(store.appenders, store.newAppender(mode))
+	for id := range appenderModes {
+		store.appenders = append(store.appenders, store.newAppender(appenderID(id)))
 	}
 	return nil
 }

@@ -69,6 +69,8 @@ type Store struct {
 	options Options
 	space   spaceLimits
 	lock    io.Closer
+	// writeBuffers is used by the appenders only.
+	writeBuffers writeBuffers
 
 	// lifecycle is held for reading by every operation, and for writing to
 	// close the store or to rebuild its index. It guards the fields below it;
@@ -127,8 +129,11 @@ func (store *Store) openDirectory() (err error) {
 	if store.lock, err = fs.Lock(fs.PathJoin(directory, "LOCK")); err != nil {
 		return err
 	}
-	if err := store.load(); err != nil {
+	if store.writeBuffers, err = mapWriteBuffers(); err != nil {
 		return errors.Join(err, store.lock.Close())
+	}
+	if err := store.load(); err != nil {
+		return errors.Join(err, store.writeBuffers.unmap(), store.lock.Close())
 	}
 	return nil
 }
@@ -148,7 +153,7 @@ func (store *Store) Close() error {
 			store.options.Logger.Warn("final checkpoint failed; the next start replays the segments", "error", err)
 		}
 	}
-	return errors.Join(store.unload(), store.lock.Close())
+	return errors.Join(store.unload(), store.writeBuffers.unmap(), store.lock.Close())
 }
 
 // acquire admits an operation, which must call release when it ends. Callers

@@ -96,7 +96,7 @@ func TestWholeBlocksAndRangesSurviveARestart(t *testing.T) {
 	store := openStore(t, Options{Directory: t.TempDir()})
 	var blocks []storagetest.Block
 	const fillsPage = pageSize - segmentHeaderSize - recordHeaderSize
-	for _, length := range []int{fillsPage, 1, block.GroupSize, block.GroupSize + 1, cachedChunkBytes, block.MaxSize} {
+	for _, length := range []int{fillsPage, 1, block.GroupSize, block.GroupSize + 1, chunkBytes, block.MaxSize} {
 		for _, hint := range []CacheHint{KeepCached, BypassCache} {
 			written := storagetest.MakeBlock(len(blocks), length)
 			_, err := store.Put(written.Hash, written.Data, 3, hint)

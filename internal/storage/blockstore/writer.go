@@ -2,13 +2,9 @@ package blockstore
 
 import (
 	"fmt"
-	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
-
-	"github.com/vulcan-fs/vulcan/internal/block"
-	"github.com/vulcan-fs/vulcan/internal/bufpool"
 )
 
 // writeMode says how a segment's bytes reach the disk. The files are the same.
@@ -29,9 +25,9 @@ const (
 	// pageSize is the alignment of every write.
 	pageSize      = 4 << 10
 	zeroFillBytes = 128 << 10
-	// A cached write starts the writeback of each chunk before it copies the next.
-	cachedChunkBytes = 1 << 20
-	directChunkBytes = block.MaxSize + 32<<10
+	// chunkBytes bounds a write, which does not cross a multiple of it. Short
+	// syncs on the same disk queue behind a chunk, not behind a whole batch.
+	chunkBytes = 1 << 20
 )
 
 // segmentWriter writes whole pages to one segment: it pads the last page with
@@ -42,11 +38,17 @@ type segmentWriter struct {
 	mode writeMode
 	// size is the end of the durable records; size <= paddedSize.
 	size, paddedSize int64
-	// tail is the content of the last page up to size.
-	tail []byte
+	// chunk is the content of the file from chunkOffset, a multiple of pageSize,
+	// on. Between batches it is the last page up to size.
+	chunk       []byte
+	chunkOffset int64
+	// err is the first failure; later writes are skipped.
+	err error
 }
 
-func createSegment(files *segmentFiles, mode writeMode) (*segmentWriter, error) {
+// createSegment returns a writer that gathers its writes in buffer, which is
+// aligned to a page and has chunkBytes bytes.
+func createSegment(files *segmentFiles, mode writeMode, buffer []byte) (*segmentWriter, error) {
 	id, file, err := files.create()
 	if err != nil {
 		return nil, err
@@ -54,7 +56,7 @@ func createSegment(files *segmentFiles, mode writeMode) (*segmentWriter, error) 
 	if mode == writeDirect && !enableDirectIO(file) {
 		mode = writeCached
 	}
-	return &segmentWriter{id: id, file: file, mode: mode, size: segmentHeaderSize, tail: encodeSegmentHeader()}, nil
+	return &segmentWriter{id: id, file: file, mode: mode, size: segmentHeaderSize, chunk: append(buffer[:0], encodeSegmentHeader()...)}, nil
 }
 
 func enableDirectIO(file vfs.File) bool {
@@ -82,24 +84,23 @@ func (writer *segmentWriter) writeDurably(records []*record) error {
 	if writer.mode == writeZeroFilled && paddedEnd > writer.paddedSize {
 		paddedEnd += zeroFillBytes
 	}
-	stream := writer.newStream(paddedEnd)
-	defer bufpool.Put(stream.allocation)
-	stream.add(writer.tail)
 	var header [recordHeaderSize]byte
 	for _, record := range records {
-		record.at = location{writer.id, stream.offset + int64(len(stream.chunk))}
-		stream.add(appendRecordHeader(header[:0], record.recordHeader, record.at))
-		stream.add(record.tree)
-		stream.add(record.data)
+		record.at = location{writer.id, writer.getPosition()}
+		writer.addBytes(appendRecordHeader(header[:0], record.recordHeader, record.at))
+		writer.addBytes(record.tree)
+		writer.addBytes(record.data)
 	}
-	writer.tail = append(writer.tail[:0], stream.chunk[len(stream.chunk)-int(end%pageSize):]...)
-	stream.add(zeros[:paddedEnd-end])
-	if stream.flush(); stream.err == nil {
-		stream.err = writer.file.SyncData()
+	var lastPage [pageSize]byte
+	tail := append(lastPage[:0], writer.chunk[len(writer.chunk)-int(end%pageSize):]...)
+	writer.addBytes(zeros[:paddedEnd-end])
+	if writer.writeChunk(); writer.err == nil {
+		writer.err = writer.file.SyncData()
 	}
-	if stream.err != nil {
-		return fmt.Errorf("write segment %d at offset %d: %w", writer.id, writer.size, stream.err)
+	if writer.err != nil {
+		return fmt.Errorf("write segment %d at offset %d: %w", writer.id, writer.size, writer.err)
 	}
+	writer.chunk, writer.chunkOffset = append(writer.chunk[:0], tail...), end-int64(len(tail))
 	writer.size, writer.paddedSize = end, max(writer.paddedSize, paddedEnd)
 	return nil
 }
@@ -113,54 +114,36 @@ func (writer *segmentWriter) close() {
 	_ = writer.file.Close() // Every acknowledged record has been synced.
 }
 
-// chunkStream gathers bytes in an aligned buffer, and writes it whenever it is full.
-type chunkStream struct {
-	writer     *segmentWriter
-	allocation []byte
-	// chunk is the content of the file from offset on. Its capacity is whole pages.
-	chunk  []byte
-	offset int64
-	// err is the first failure; later writes are skipped.
-	err error
+func (writer *segmentWriter) getPosition() int64 {
+	return writer.chunkOffset + int64(len(writer.chunk))
 }
 
-func (writer *segmentWriter) newStream(end int64) *chunkStream {
-	offset, chunkBytes := writer.size-int64(len(writer.tail)), int64(cachedChunkBytes)
-	if writer.mode == writeDirect {
-		chunkBytes = directChunkBytes
-	}
-	chunkBytes = min(chunkBytes, end-offset)
-	allocation := bufpool.Get(int(chunkBytes) + pageSize)
-	address := int64(uintptr(unsafe.Pointer(unsafe.SliceData(allocation))))
-	start := alignUp(address) - address
-	return &chunkStream{writer: writer, allocation: allocation, chunk: allocation[start : start : start+chunkBytes], offset: offset}
-}
-
-func (stream *chunkStream) add(data []byte) {
+// addBytes gathers data, and writes each chunk that it goes beyond.
+func (writer *segmentWriter) addBytes(data []byte) {
 	for len(data) > 0 {
-		if len(stream.chunk) == cap(stream.chunk) {
-			stream.flush()
-			stream.startWriteback()
+		usedBytes := int(writer.getPosition() % chunkBytes)
+		if usedBytes == 0 && len(writer.chunk) > 0 {
+			writer.writeChunk()
+			writer.startWriteback()
+			writer.chunk, writer.chunkOffset = writer.chunk[:0], writer.getPosition()
 		}
-		length := min(len(data), cap(stream.chunk)-len(stream.chunk))
-		stream.chunk, data = append(stream.chunk, data[:length]...), data[length:]
+		length := min(len(data), chunkBytes-usedBytes)
+		writer.chunk, data = append(writer.chunk, data[:length]...), data[length:]
 	}
 }
 
-func (stream *chunkStream) flush() {
-	if stream.err == nil {
-		_, stream.err = stream.writer.file.WriteAt(stream.chunk, stream.offset)
+func (writer *segmentWriter) writeChunk() {
+	if writer.err == nil {
+		_, writer.err = writer.file.WriteAt(writer.chunk, writer.chunkOffset)
 	}
-	stream.offset += int64(len(stream.chunk))
-	stream.chunk = stream.chunk[:0]
 }
 
-// startWriteback does not wait, so it leaves any error for the sync to report.
-func (stream *chunkStream) startWriteback() {
-	if stream.writer.mode == writeCached {
-		length := int64(cap(stream.chunk))
-		adviseKernel(stream.writer.file, func(descriptor int) error {
-			return unix.SyncFileRange(descriptor, stream.offset-length, length, unix.SYNC_FILE_RANGE_WRITE)
+// startWriteback lets the disk write a cached chunk while the next is copied.
+// It does not wait, so it leaves any error for the sync to report.
+func (writer *segmentWriter) startWriteback() {
+	if writer.mode == writeCached {
+		adviseKernel(writer.file, func(descriptor int) error {
+			return unix.SyncFileRange(descriptor, writer.chunkOffset, int64(len(writer.chunk)), unix.SYNC_FILE_RANGE_WRITE)
 		})
 	}
 }
