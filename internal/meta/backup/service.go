@@ -82,11 +82,21 @@ func (s *Service) confirmLeadership(ctx context.Context, shardID uint32) (*machi
 	return m, term, err
 }
 
+// scanTable is scanRange over the keys with a tag. It fails if term has ended,
+// because a replica that was deleted meanwhile reads as empty (G2).
+func (m *machine) scanTable(term uint64, tag byte, visit func(key, value []byte) (bool, error)) error {
+	err := scanRange(m.group.GetDB(), m.makeKey(tag), m.makeKey(tag+1), visit)
+	if status := m.group.GetStatus(); err == nil && (!status.IsLeader || status.Term != term) {
+		return fserr.New(fserr.Unavailable, "term %d of shard %d ended during the scan", term, m.group.GetID())
+	}
+	return err
+}
+
 // ScanHeldMarks visits the marks of a shard's backups. A GC cycle calls it after
 // it has taken its own snapshot. A backup with an earlier cut is then logged,
 // has failed with its term, or is running on this node and is waited for.
 func (s *Service) ScanHeldMarks(ctx context.Context, shardID base.GroupID, visit func(placement.Mark) error) error {
-	m, _, err := s.confirmLeadership(ctx, uint32(shardID))
+	m, term, err := s.confirmLeadership(ctx, uint32(shardID))
 	if err != nil {
 		return err
 	}
@@ -98,7 +108,7 @@ func (s *Service) ScanHeldMarks(ctx context.Context, shardID base.GroupID, visit
 		}
 	}
 	var marks []placement.Mark
-	return scanRange(m.group.GetDB(), m.makeKey(marksTag), m.makeKey(marksTag+1), func(_, value []byte) (bool, error) {
+	return m.scanTable(term, marksTag, func(_, value []byte) (bool, error) {
 		marks = placement.DecodeMarks(marks[:0], value)
 		for _, mark := range marks {
 			if err := visit(mark); err != nil {
@@ -190,12 +200,12 @@ func (s *Service) readPage(_ context.Context, request *backuppb.ReadRequest, _ [
 }
 
 func (s *Service) listBackups(ctx context.Context, request *backuppb.ListRequest) (*backuppb.ListResponse, error) {
-	m, _, err := s.confirmLeadership(ctx, request.ShardId)
+	m, term, err := s.confirmLeadership(ctx, request.ShardId)
 	if err != nil {
 		return nil, err
 	}
 	response := &backuppb.ListResponse{}
-	return response, scanRange(m.group.GetDB(), m.makeKey(backupTag), m.makeKey(backupTag+1), func(_, value []byte) (bool, error) {
+	return response, m.scanTable(term, backupTag, func(_, value []byte) (bool, error) {
 		backup := new(backuppb.Backup)
 		response.Backups = append(response.Backups, backup)
 		return true, backup.UnmarshalVT(value)
