@@ -9,9 +9,11 @@ package fsck
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
@@ -23,8 +25,8 @@ const (
 	// confirmationCount is the number of further checks that a finding must fail.
 	confirmationCount = 2
 	confirmationDelay = 100 * time.Millisecond
-	// busyConfirmationTime extends the checks while the namespace changes. A scan
-	// can see a renamed inode twice or not at all, and its ctime does not tell.
+	// busyConfirmationTime extends the checks while the namespace changes. An
+	// intent on an entry, or a move of an ancestor, does not show in an inode's ctime.
 	busyConfirmationTime = 10 * time.Second
 	// maxProblemCount bounds Report.Problems.
 	maxProblemCount = 10_000
@@ -121,10 +123,12 @@ func Check(ctx context.Context, client *controlclient.Client, options Options) (
 	return report, assignPaths(ctx, source, structure, report.Problems)
 }
 
-// confirmFindings returns the findings that further scans repeat.
+// confirmFindings returns the findings that further scans repeat, of inodes that
+// did not change meanwhile. A scan can see a renamed inode twice or not at all.
 func confirmFindings(ctx context.Context, source namespaceSource, findings map[finding]bool) ([]Problem, error) {
 	deadline, isBusy := time.Now().Add(busyConfirmationTime), false
 	var lastChangeTime int64
+	changeTimes := make(map[finding]int64)
 	for round := 0; len(findings) > 0 && (round < confirmationCount || isBusy && time.Now().Before(deadline)); round++ {
 		time.Sleep(confirmationDelay)
 		structure, err := scanStructure(ctx, source, func(*namespacepb.InodeState) error { return nil })
@@ -135,12 +139,32 @@ func confirmFindings(ctx context.Context, source namespaceSource, findings map[f
 		lastChangeTime = structure.lastChangeTime
 		repeated := structure.listFindings()
 		maps.DeleteFunc(findings, func(candidate finding, _ bool) bool { return !repeated[candidate] })
+		if err := dropChangedFindings(ctx, source, findings, changeTimes); err != nil {
+			return nil, err
+		}
 	}
 	var problems []Problem
 	for confirmed := range findings {
 		problems = append(problems, Problem{Kind: KindStructure, Inode: confirmed.inode, Description: confirmed.description})
 	}
 	return problems, nil
+}
+
+// dropChangedFindings deletes each finding whose inode's ctime differs from that
+// in changeTimes, and records the ctime of the others.
+func dropChangedFindings(ctx context.Context, source namespaceSource, findings map[finding]bool, changeTimes map[finding]int64) error {
+	for candidate := range findings {
+		state, err := source.getInode(ctx, candidate.inode)
+		if err != nil && !errors.Is(err, syscall.ESTALE) {
+			return fmt.Errorf("read inode %d: %w", candidate.inode, err)
+		}
+		changeTime := state.GetAttributes().GetCtimeNs()
+		if previous, isRecorded := changeTimes[candidate]; isRecorded && previous != changeTime {
+			delete(findings, candidate)
+		}
+		changeTimes[candidate] = changeTime
+	}
+	return nil
 }
 
 // assignPaths sets the Path of each problem, with one more scan of the entries.

@@ -16,6 +16,7 @@ type namespaceSource interface {
 	listShards() []base.GroupID
 	scanInodes(ctx context.Context, shard base.GroupID, visit func(*namespacepb.ScannedInode) error) error
 	scanEntries(ctx context.Context, shard base.GroupID, visit func(*namespacepb.ScannedEntry)) error
+	getInode(ctx context.Context, inode base.Inode) (*namespacepb.InodeState, error)
 }
 
 // clusterSource reads from the shards' leaders.

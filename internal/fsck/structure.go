@@ -29,7 +29,6 @@ type typedInode struct {
 // linkBalance compares a non-directory's link count with its entries.
 type linkBalance struct {
 	linkCount, entryCount uint32
-	changeTime            int64
 }
 
 type directory struct {
@@ -38,7 +37,6 @@ type directory struct {
 	parent           base.Inode
 	linkCount        uint32
 	storedEntryCount uint64
-	changeTime       int64
 	// From the entries in the directory.
 	entryCount, subdirectoryCount uint64
 	// From the entries that name the directory.
@@ -47,11 +45,9 @@ type directory struct {
 	name      string
 }
 
-// finding is an inconsistency that one scan saw. changeTime keeps two scans
-// from agreeing on an inode that changed between them.
+// finding is an inconsistency that one scan saw.
 type finding struct {
 	inode       base.Inode
-	changeTime  int64
 	description string
 }
 
@@ -85,7 +81,7 @@ func (s *structure) getDirectory(inode base.Inode) *directory {
 
 func (s *structure) addLinks(key typedInode, added linkBalance) {
 	balance := s.unbalanced[key]
-	balance = linkBalance{balance.linkCount + added.linkCount, balance.entryCount + added.entryCount, max(balance.changeTime, added.changeTime)}
+	balance = linkBalance{balance.linkCount + added.linkCount, balance.entryCount + added.entryCount}
 	if balance.linkCount == balance.entryCount {
 		delete(s.unbalanced, key)
 	} else {
@@ -98,12 +94,12 @@ func (s *structure) addInode(scanned *namespacepb.ScannedInode) {
 	inode := base.Inode(attributes.Inode)
 	s.lastChangeTime, s.hasIntent = max(s.lastChangeTime, attributes.CtimeNs), s.hasIntent || scanned.HasIntent
 	if !attributes.IsDirectory() {
-		s.addLinks(typedInode{inode, attributes.GetType()}, linkBalance{linkCount: attributes.LinkCount, changeTime: attributes.CtimeNs})
+		s.addLinks(typedInode{inode, attributes.GetType()}, linkBalance{linkCount: attributes.LinkCount})
 		return
 	}
 	record := s.getDirectory(inode)
 	record.isLinked, record.parent, record.linkCount = true, base.Inode(scanned.State.Parent), attributes.LinkCount
-	record.storedEntryCount, record.changeTime = scanned.EntryCount, attributes.CtimeNs
+	record.storedEntryCount = scanned.EntryCount
 }
 
 func (s *structure) addEntry(scanned *namespacepb.ScannedEntry) {
@@ -127,11 +123,11 @@ func (s *structure) listFindings() map[finding]bool {
 		if balance.linkCount == 0 {
 			description = fmt.Sprintf("%d entries of type %#o have no matching inode or link", balance.entryCount, key.fileType)
 		}
-		findings[finding{key.inode, balance.changeTime, description}] = true
+		findings[finding{key.inode, description}] = true
 	}
 	for inode, record := range s.directories {
 		if description := s.checkDirectory(inode, record); description != "" {
-			findings[finding{inode, record.changeTime, description}] = true
+			findings[finding{inode, description}] = true
 		}
 	}
 	return findings

@@ -39,6 +39,13 @@ func (n *fakeNamespace) scanEntries(_ context.Context, shard base.GroupID, visit
 	return nil
 }
 
+func (n *fakeNamespace) getInode(_ context.Context, inode base.Inode) (*namespacepb.InodeState, error) {
+	if scanned := n.inodes[uint64(inode)]; scanned != nil {
+		return scanned.State, nil
+	}
+	return nil, syscall.ESTALE
+}
+
 func (n *fakeNamespace) addLink(parent uint64, name string, inode uint64, fileType uint32) {
 	if n.inodes[inode] == nil {
 		n.inodes[inode] = &namespacepb.ScannedInode{State: &namespacepb.InodeState{Attributes: &namespacepb.Attributes{Inode: inode, Mode: fileType}, Parent: parent}}
@@ -117,4 +124,28 @@ func TestChangeDuringScanIsNotDamage(t *testing.T) {
 	problems, err := confirmFindings(t.Context(), newFakeNamespace(), findings)
 	require.NoError(t, err)
 	require.Empty(t, problems)
+}
+
+// The scan meets the file under its old name and its new one, every time.
+func TestContinuouslyRenamedFileIsNotDamage(t *testing.T) {
+	t.Parallel()
+	tree := &renamingNamespace{newFakeNamespace()}
+	tree.addLink(1, "renamed", 4, syscall.S_IFREG)
+	tree.inodes[4].State.Attributes.LinkCount = 1
+	structure, err := scanStructure(t.Context(), tree, func(*namespacepb.InodeState) error { return nil })
+	require.NoError(t, err)
+	require.NotEmpty(t, structure.listFindings())
+	problems, err := confirmFindings(t.Context(), tree, structure.listFindings())
+	require.NoError(t, err)
+	require.Empty(t, problems)
+}
+
+// renamingNamespace advances the ctime of inode 4 during each scan.
+type renamingNamespace struct {
+	*fakeNamespace
+}
+
+func (n *renamingNamespace) scanEntries(ctx context.Context, shard base.GroupID, visit func(*namespacepb.ScannedEntry)) error {
+	n.inodes[4].State.Attributes.CtimeNs++
+	return n.fakeNamespace.scanEntries(ctx, shard, visit)
 }
