@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -26,7 +27,8 @@ type CopyResult struct {
 // and extended attributes are kept, and owners too if the user is root. Hard
 // links become separate files.
 //
-// Each file is one whole version, but the tree is not a snapshot.
+// Each file is one whole version, but the tree is not a snapshot. The destination
+// appears when the copy is complete.
 func (c *Client) Clone(ctx context.Context, source, destination string) (CopyResult, error) {
 	state, err := c.resolveCurrentState(ctx, source, noFollowLink)
 	if err != nil {
@@ -37,7 +39,7 @@ func (c *Client) Clone(ctx context.Context, source, destination string) (CopyRes
 		return CopyResult{}, wrapPathError("clone", destination, err)
 	}
 	copier := &treeCopy{treeWalk: c.newTreeWalk()}
-	err = copier.copyNode(ctx, treeNode{path: source, state: state}, treeNode{path: destination, entry: entry})
+	err = copier.copyNode(ctx, treeNode{path: source, state: state}, treeNode{path: destination, entry: entry}, false)
 	return copier.getResult(), err
 }
 
@@ -58,48 +60,74 @@ func (t *treeCopy) getResult() CopyResult {
 	return CopyResult{FileCount: t.fileCount.Load(), DirectoryCount: t.directoryCount.Load(), Bytes: t.byteCount.Load()}
 }
 
+// resetProgress forgets a copy that was discarded.
+func (t *treeCopy) resetProgress() {
+	t.destinationRoot.Store(0)
+	t.fileCount.Store(0)
+	t.directoryCount.Store(0)
+	t.byteCount.Store(0)
+}
+
 // copyNode copies source to the entry of destination, whose state is ignored.
-func (t *treeCopy) copyNode(ctx context.Context, source, destination treeNode) error {
+// isStaged is set if that entry is below a temporary name.
+func (t *treeCopy) copyNode(ctx context.Context, source, destination treeNode, isStaged bool) error {
 	var err error
 	switch {
 	case source.state.Attributes.Inode == t.destinationRoot.Load():
-	case source.state.IsDirectory():
-		err = t.copyDirectory(ctx, source, destination)
 	case t.isRestore && source.entry == destination.entry && !source.isDeleted:
+		err = syscall.EEXIST
+	case isStaged:
+		err = t.createCopy(ctx, source, destination)
 	default:
-		err = t.copyLeaf(ctx, source, destination)
+		err = t.client.publishEntry(ctx, destination.entry, func(staged entryName) error {
+			return t.createCopy(ctx, source, treeNode{path: destination.path, entry: staged})
+		})
 	}
 	if t.isRestore && errors.Is(err, syscall.EEXIST) {
-		return nil
+		err = t.mergeDirectory(ctx, source, destination, isStaged)
 	}
 	return wrapPathError("copy", destination.path, err)
 }
 
-func (t *treeCopy) copyDirectory(ctx context.Context, source, destination treeNode) error {
-	// The copy stays private and writable until it is complete.
-	result, err := t.client.createEntry(ctx, destination.entry, &namespacepb.Create{Mode: syscall.S_IFDIR | 0o700})
-	isCreated := err == nil
-	if destination.state = result.ToState(); t.isRestore && errors.Is(err, syscall.EEXIST) {
-		if destination.state, err = t.client.lookupEntry(ctx, destination.entry); err == nil && !destination.state.IsDirectory() {
-			err = syscall.EEXIST
-		}
+// mergeDirectory copies the children of source if both it and the existing
+// destination are directories.
+func (t *treeCopy) mergeDirectory(ctx context.Context, source, destination treeNode, isStaged bool) (err error) {
+	if !source.state.IsDirectory() {
+		return nil
 	}
-	if err != nil {
+	if destination.state, err = t.client.lookupEntry(ctx, destination.entry); err != nil || !destination.state.IsDirectory() {
 		return err
 	}
-	if isCreated {
-		t.destinationRoot.CompareAndSwap(0, destination.state.Attributes.Inode)
-		t.directoryCount.Add(1)
+	return t.copyChildren(ctx, source, destination, isStaged)
+}
+
+func (t *treeCopy) createCopy(ctx context.Context, source, destination treeNode) (err error) {
+	if !source.state.IsDirectory() {
+		return t.copyLeaf(ctx, source, destination)
 	}
-	if err := t.copyChildren(ctx, source, destination); err != nil || !isCreated {
+	if destination.state, err = t.createDirectory(ctx, destination.entry); err != nil {
+		return err
+	}
+	t.directoryCount.Add(1)
+	if err := t.copyChildren(ctx, source, destination, true); err != nil {
 		return err
 	}
 	return t.copyAttributes(ctx, source.state, destination.state.GetInode())
 }
 
-func (t *treeCopy) copyChildren(ctx context.Context, source, destination treeNode) error {
+// createDirectory makes a directory that is private and writable.
+func (t *treeCopy) createDirectory(ctx context.Context, entry entryName) (metaclient.State, error) {
+	result, err := t.client.createEntry(ctx, entry, &namespacepb.Create{Mode: syscall.S_IFDIR | 0o700})
+	t.destinationRoot.CompareAndSwap(0, uint64(result.ToState().GetInode()))
+	return result.ToState(), err
+}
+
+func (t *treeCopy) copyChildren(ctx context.Context, source, destination treeNode, isStaged bool) error {
 	copyChild := func(ctx context.Context, child treeNode) error {
-		return t.copyNode(ctx, child, destination.getChild(child.entry.name))
+		if child.isDeleted && strings.HasPrefix(child.entry.name, stagingPrefix) {
+			return nil
+		}
+		return t.copyNode(ctx, child, destination.getChild(child.entry.name), isStaged)
 	}
 	var err error
 	if !source.isDeleted {
@@ -131,8 +159,6 @@ func (t *treeCopy) copyLeaf(ctx context.Context, source, destination treeNode) e
 	}
 	if destination.state = result.ToState(); contents != nil {
 		if err := t.copyContents(ctx, contents, destination); err != nil {
-			// An empty file must not pass for the copy. Its removal is best effort.
-			_ = t.client.removeEntry(context.WithoutCancel(ctx), destination.entry, false)
 			return err
 		}
 	}

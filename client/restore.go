@@ -29,7 +29,8 @@ type RestoreOptions struct {
 //
 // Missing ancestors of the destination are created with mode 0700. If a file is
 // restored over an existing file, it becomes that file's new version. Within a
-// tree, names that exist are left as they are.
+// tree, names that exist are left as they are. Each new file or directory appears
+// when it is complete, so a restore that fails can be repeated.
 func (c *Client) Restore(ctx context.Context, path string, options RestoreOptions) (CopyResult, error) {
 	revisions, err := c.History(ctx, path)
 	if err != nil {
@@ -62,22 +63,14 @@ func (t *treeCopy) restoreNode(ctx context.Context, source treeNode, destination
 	destination.state, err = t.client.resolveCurrentState(ctx, destinationPath, noFollowLink)
 	switch {
 	case errors.Is(err, syscall.ENOENT):
-		if parent, _ := path.Split(strings.TrimRight(destinationPath, "/")); parent != "" {
-			if err := t.client.MkdirAll(ctx, parent, 0o700); err != nil {
-				return err
-			}
-		}
-		if destination.entry, err = t.client.resolveEntryName(ctx, destinationPath, syscall.EINVAL); err != nil {
-			return err
-		}
-		return t.copyNode(ctx, source, destination)
+		return t.restoreMissingPath(ctx, source, destinationPath)
 	case err != nil:
 		return err
 	case source.state.IsDirectory() && destination.state.IsDirectory():
 		if source.state.GetInode() != destination.state.GetInode() {
 			t.destinationRoot.Store(destination.state.Attributes.Inode)
 		}
-		return t.copyChildren(ctx, source, destination)
+		return t.copyChildren(ctx, source, destination, false)
 	case isRegularFile(source.state) && isRegularFile(destination.state):
 		contents, err := t.client.openState(ctx, source.path, source.state, os.O_RDONLY, false)
 		if err != nil {
@@ -89,4 +82,40 @@ func (t *treeCopy) restoreNode(ctx context.Context, source treeNode, destination
 	default:
 		return syscall.EEXIST
 	}
+}
+
+// restoreMissingPath copies source to a path that does not exist, and creates its
+// missing ancestors under one temporary name.
+func (t *treeCopy) restoreMissingPath(ctx context.Context, source treeNode, destinationPath string) error {
+	topPath, names := strings.TrimRight(destinationPath, "/"), []string(nil)
+	top, err := t.client.resolveEntryName(ctx, topPath, syscall.EINVAL)
+	for errors.Is(err, syscall.ENOENT) && strings.Contains(topPath, "/") {
+		parent, name := path.Split(topPath)
+		topPath, names = strings.TrimRight(parent, "/"), append(names, name)
+		top, err = t.client.resolveEntryName(ctx, topPath, syscall.EINVAL)
+	}
+	if err != nil {
+		return err
+	}
+	if len(names) == 0 {
+		return t.copyNode(ctx, source, treeNode{path: destinationPath, entry: top}, false)
+	}
+	err = t.client.publishEntry(ctx, top, func(entry entryName) error {
+		for _, name := range slices.Backward(slices.DeleteFunc(names, func(name string) bool { return name == "." })) {
+			directory, err := t.createDirectory(ctx, entry)
+			if err != nil {
+				return err
+			}
+			entry = entryName{directory.GetInode(), name}
+		}
+		return t.createCopy(ctx, source, treeNode{path: destinationPath, entry: entry})
+	})
+	if errors.Is(err, syscall.EEXIST) {
+		// Another restore may have created the ancestor meanwhile.
+		if _, err = t.client.resolvePath(ctx, topPath, followLink); err == nil {
+			t.resetProgress()
+			return t.restoreNode(ctx, source, destinationPath)
+		}
+	}
+	return err
 }

@@ -1,9 +1,11 @@
 package goapi
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"path"
 	"slices"
 	"syscall"
 	"testing"
@@ -175,4 +177,84 @@ func TestQuotaLimitsProject(t *testing.T) {
 	f.writeText("project/a/large", generateText(5000))
 	require.NoError(t, f.Rename(ctx, project+"/a", f.getPath("outside")))
 	require.ErrorIs(t, f.RemoveQuota(ctx, project), client.ErrNoQuota)
+}
+
+func TestQuotaEndsWithItsDirectory(t *testing.T) {
+	f := newFixture(t)
+	ctx, project, survivor := t.Context(), f.getPath("project"), f.getPath("survivor")
+	f.writeText("project/file", "")
+	require.NoError(t, f.SetQuota(ctx, project, client.QuotaAmount{Bytes: 4321}))
+	require.NoError(t, f.Link(ctx, project+"/file", survivor))
+	overwriteSurvivor := func() error {
+		return errors.Join(f.WriteFile(ctx, survivor, []byte(generateText(5000)), 0o644), f.WriteFile(ctx, survivor, nil, 0o644))
+	}
+	require.Eventually(t, func() bool { return errors.Is(overwriteSurvivor(), syscall.EDQUOT) }, 30*time.Second, 50*time.Millisecond)
+
+	require.NoError(t, f.RemoveAll(ctx, project))
+	quotas, err := f.ListQuotas(ctx)
+	require.NoError(t, err)
+	require.False(t, slices.ContainsFunc(quotas, func(quota client.Quota) bool { return quota.Limit.Bytes == 4321 }))
+	require.Eventually(t, func() bool { return overwriteSurvivor() == nil }, time.Minute, 250*time.Millisecond)
+}
+
+func TestFailedRestoreLeavesNoEmptyDirectory(t *testing.T) {
+	f := newFixture(t)
+	ctx, user := t.Context(), f.WithUser(alice)
+	f.writeText("tree/nested/private", "secret")
+	require.NoError(t, f.Chmod(ctx, f.getPath("tree/nested/private"), 0o600))
+	require.NoError(t, f.RemoveAll(ctx, f.getPath("tree")))
+	for _, source := range []string{"tree", "tree/nested/private"} {
+		_, err := user.Restore(ctx, f.getPath(source), client.RestoreOptions{Destination: f.getPath("missing/ancestors/copy")})
+		require.ErrorIs(t, err, syscall.EACCES)
+		require.ErrorIs(t, getError(f.Lstat(ctx, f.getPath("missing"))), syscall.ENOENT)
+	}
+}
+
+// A restore skips the names that exist, so it must never leave an incomplete one.
+func TestInterruptedRestoreCanBeRepeated(t *testing.T) {
+	const fileCount = 100
+	f := newFixture(t)
+	getName := func(index int) string { return fmt.Sprintf("tree/directory%d/file%d", index%5, index) }
+	for index := range fileCount {
+		f.writeText(getName(index), getName(index))
+	}
+	require.NoError(t, f.RemoveAll(t.Context(), f.getPath("tree")))
+	for timeout := time.Millisecond; ; timeout += timeout / 4 {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		_, err := f.Restore(ctx, f.getPath("tree"), client.RestoreOptions{})
+		cancel()
+		if err == nil {
+			break
+		}
+		require.Less(t, timeout, time.Minute, "%v", err)
+	}
+	for index := range fileCount {
+		f.requireText(getName(index), getName(index))
+		require.EqualValues(t, 0o644, f.statPath(getName(index)).Mode().Perm())
+		require.EqualValues(t, 0o755, f.statPath(path.Dir(getName(index))).Mode().Perm())
+	}
+}
+
+func TestConcurrentRestoresShareTheirMissingAncestors(t *testing.T) {
+	f := newFixture(t)
+	racers := f.connectRacers()
+	getName := func(index int) string { return fmt.Sprint("tree/nested/file", index) }
+	revisions := make([]string, len(racers))
+	for index := range racers {
+		f.writeText(getName(index), getName(index))
+		f.writeText(getName(index), "overwritten")
+		history, err := f.History(t.Context(), f.getPath(getName(index)))
+		require.NoError(t, err)
+		revisions[index] = history[0].ID
+	}
+	f.runRace(racers, func(index int, racer *client.Client) error {
+		options := client.RestoreOptions{Revision: revisions[index], Destination: f.getPath("copy/./" + getName(index))}
+		return getError(racer.Restore(t.Context(), f.getPath(getName(index)), options))
+	})
+	for index := range racers {
+		f.requireText("copy/"+getName(index), getName(index))
+	}
+	entries, err := f.ReadDir(t.Context(), f.root)
+	require.NoError(t, err)
+	require.Len(t, entries, 2)
 }
