@@ -105,7 +105,7 @@ func (c *Cluster) StartNode(node Node) error {
 	command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(c.getProcessorShare(node))}, os.Environ()...)
 	command.Stdout, command.Stderr = logFile, logFile
 	command.ExtraFiles = []*os.File{pidFile} // The child inherits the lock.
-	command.SysProcAttr = &syscall.SysProcAttr{Setsid: os.Getenv("PGID") == "", Setpgid: os.Getenv("PGID") != ""}
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if err := command.Start(); err != nil {
 		return fmt.Errorf("start %s: %w", node.Name, err)
 	}

@@ -8,8 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
-	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -100,15 +98,7 @@ func Start(client *fsclient.Client, options Options) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	procs := runtime.GOMAXPROCS(0)
-	if os.Getenv("MODE") == "few" {
-		runtime.GOMAXPROCS(2)
-	}
 	fuseServer, err := fuse.NewServer(fs, path, buildMountOptions(options))
-	if p, _ := strconv.Atoi(os.Getenv("PROCS")); p > 0 {
-		procs = p
-	}
-	runtime.GOMAXPROCS(procs)
 	if err != nil {
 		return nil, fmt.Errorf("mount at %q: %w", path, err)
 	}
@@ -116,10 +106,6 @@ func Start(client *fsclient.Client, options Options) (*Server, error) {
 	go fs.runMaintenance(server.stopped)
 	go func() {
 		defer close(server.stopped)
-		if m := os.Getenv("MODE"); m != "" && m != "few" {
-			serveProto(fs, fuseServer, buildMountOptions(options), m)
-			return
-		}
 		fuseServer.Serve()
 	}()
 	if err := fuseServer.WaitMount(); err != nil {
