@@ -56,7 +56,7 @@ hot-block redirects, and all performance figures.
 | 4 | A counter in a shared mapping lost updates under `flock` | An unlock did not write back dirty pages | `UnlockSavesMappedWrites` |
 | 5 | The next holder of an `fcntl` lock read old bytes | The lock ended through another descriptor, and only that one was saved | `UnlockThroughAnotherDescriptorSaves` |
 | 6 | An `O_APPEND` and `O_TRUNC` open erased other appenders' lines, in the Go API too | The unsaved truncation made its first save a replacement | `AppendsAfterTruncatingOpensLoseNothing` |
-| 7 | After an outage, every `flock` of a file blocked for good | By the code, a waiter's timed-out call can take the lock unrecorded, so `close` does not release it | The runs with short timeouts below |
+| 7 | After an outage, every `flock` of a file blocked for good | By the code, a waiter's timed-out call can take the lock unrecorded, so `close` does not release it | `TestCloseEndsLockOfWaitThatTimedOut` |
 | 8 | The same after a `close` during an outage | Nothing repeated a timed-out unlock, and an outage expires no session | `LockThatIsClosedDuringAnOutageEnds` |
 | 9 | With 5 metadata nodes, a shard was lost for good when two disks were emptied while `status` was healthy | A restarted, intact replica was silent for over 5 s, which the code allows only during its replay. It deleted itself at the leader's invitation, and had reported itself settled | `TestN6IntactReplicaOutlastsASlowReplay` |
 
