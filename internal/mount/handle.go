@@ -81,11 +81,20 @@ func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status 
 	return fs.toStatus(err)
 }
 
-// Fsync saves the handle's working copy.
+// Fsync saves the handle's working copy, or the unsaved bytes that a reader can see (F5).
 func (fs *fileSystem) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status {
 	defer fs.metrics.recordRequest(input.Opcode, time.Now())
-	ctx, _ := fs.beginRequest(&input.InHeader)
-	return fs.toStatus(fs.fileHandles.get(input.Fh).save(ctx))
+	ctx, n := fs.beginRequest(&input.InHeader)
+	if h := fs.fileHandles.get(input.Fh); h.isOnWriterNode {
+		return fs.toStatus(h.save(ctx))
+	}
+	n.inode.mu.Lock()
+	preview := n.inode.getContent().preview
+	n.inode.mu.Unlock()
+	if preview == nil {
+		return fuse.OK
+	}
+	return fs.toStatus(preview.workingCopy.save(ctx))
 }
 
 // Release arrives some time after the last descriptor and mapping are gone.

@@ -35,6 +35,7 @@ func TestWriters(t *testing.T) {
 		testConcurrentAppendsLoseNothing,
 		testAppendsAfterTruncatingOpensLoseNothing,
 		testSynchronousWriteSaves,
+		testFsyncThroughReaderSavesWhatItShows,
 		testEachFsyncCostsOnlyNewBytes,
 		testAttributesTravelWithCommit,
 		testMtimeFollowsWriteOrder,
@@ -320,4 +321,17 @@ func testSizeAndTimesAreFinalAtClose(t *testing.T, f fixture) {
 		status.Dev = atClose.Dev
 		require.Equal(t, atClose, status)
 	}
+}
+
+// sync(1) opens the file read-only.
+func testFsyncThroughReaderSavesWhatItShows(t *testing.T, f fixture) {
+	a, b := f.getPaths("log")
+	writer := openFile(t, a, os.O_WRONLY|os.O_CREATE)
+	writeString(t, writer, "first line")
+	require.NoError(t, openFile(t, a, os.O_RDONLY).Sync())
+	require.Equal(t, "first line", loadFile(t, b))
+
+	writeStringAt(t, writer, "half", 0)
+	require.NoError(t, openFile(t, a, os.O_RDONLY).Sync())
+	require.Equal(t, "first line", loadFile(t, b))
 }
