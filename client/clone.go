@@ -34,7 +34,7 @@ func (c *Client) Clone(ctx context.Context, source, destination string) (CopyRes
 	if err != nil {
 		return CopyResult{}, wrapPathError("clone", source, err)
 	}
-	entry, err := c.resolveEntryName(ctx, destination, syscall.EEXIST)
+	entry, err := c.resolveNewEntryName(ctx, destination, state.IsDirectory())
 	if err != nil {
 		return CopyResult{}, wrapPathError("clone", destination, err)
 	}

@@ -41,7 +41,7 @@ func (c *Client) Symlink(ctx context.Context, target, path string) error {
 }
 
 func (c *Client) createPath(ctx context.Context, path string, create *namespacepb.Create) error {
-	entry, err := c.resolveEntryName(ctx, path, syscall.EEXIST)
+	entry, err := c.resolveNewEntryName(ctx, path, create.Mode&syscall.S_IFMT == syscall.S_IFDIR)
 	if err == nil {
 		_, err = c.createEntry(ctx, entry, create)
 	}
@@ -72,7 +72,7 @@ func (c *Client) linkPath(ctx context.Context, oldPath, newPath string) error {
 	if err != nil {
 		return err
 	}
-	destination, err := c.resolveEntryName(ctx, newPath, syscall.EEXIST)
+	destination, err := c.resolveNewEntryName(ctx, newPath, false)
 	if err != nil {
 		return err
 	}
@@ -107,6 +107,11 @@ func (c *Client) renamePath(ctx context.Context, oldPath, newPath string, rename
 	destination, err := c.resolveEntryName(ctx, newPath, syscall.EBUSY)
 	if err != nil {
 		return err
+	}
+	if strings.HasSuffix(newPath, "/") && !rename.Exchange {
+		if err := c.checkDirectoryOrAbsent(ctx, source); err != nil {
+			return err
+		}
 	}
 	rename.SourceDirectory, rename.SourceName = uint64(source.directory), []byte(source.name)
 	rename.DestinationDirectory, rename.DestinationName = uint64(destination.directory), []byte(destination.name)

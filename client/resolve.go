@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"syscall"
@@ -166,8 +168,8 @@ func (c *Client) resolveCurrentState(ctx context.Context, path string, policy li
 }
 
 // resolveEntryName returns the entry that an operation on path creates, removes
-// or renames. It ignores trailing slashes, and fails with dotErrno for the root
-// and for a path that ends in "." or "..".
+// or renames. It fails with dotErrno for the root and for a path that ends in "."
+// or "..", and with ENOTDIR if a trailing slash follows anything but a directory.
 func (c *Client) resolveEntryName(ctx context.Context, path string, dotErrno syscall.Errno) (entryName, error) {
 	if path == "" {
 		return entryName{}, syscall.ENOENT
@@ -176,7 +178,33 @@ func (c *Client) resolveEntryName(ctx context.Context, path string, dotErrno sys
 	if err == nil && entry.isDot() {
 		err = dotErrno
 	}
+	if err == nil && strings.HasSuffix(path, "/") {
+		err = c.checkDirectoryOrAbsent(ctx, entry)
+	}
 	return entry, err
+}
+
+// resolveNewEntryName is resolveEntryName for an inode to be created at path.
+func (c *Client) resolveNewEntryName(ctx context.Context, path string, isDirectory bool) (entryName, error) {
+	trimmed := strings.TrimRight(path, "/")
+	entry, err := c.resolveEntryName(ctx, cmp.Or(trimmed, path), syscall.EEXIST)
+	if err == nil && trimmed != path && !isDirectory {
+		_, err = c.lookupEntry(ctx, entry)
+		err = cmp.Or[error](err, syscall.EEXIST)
+	}
+	return entry, err
+}
+
+// checkDirectoryOrAbsent fails with ENOTDIR unless entry is absent or a directory.
+func (c *Client) checkDirectoryOrAbsent(ctx context.Context, entry entryName) error {
+	switch state, err := c.lookupEntry(ctx, entry); {
+	case errors.Is(err, syscall.ENOENT):
+		return nil
+	case err == nil && !state.IsDirectory():
+		return syscall.ENOTDIR
+	default:
+		return err
+	}
 }
 
 func (c *Client) checkAccess(state metaclient.State, access namespacepb.Access) error {

@@ -86,6 +86,7 @@ func copyPaths(ctx context.Context, from, to volume, sources []string, destinati
 	}
 	c := &copier{from: from, to: to, options: options, pool: forkjoin.NewPool(options.Parallelism)}
 	err = c.pool.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
+		sourcesByTarget := make(map[string]string)
 		for _, source := range sources {
 			info, err := from.Stat(ctx, source)
 			if err != nil {
@@ -95,6 +96,10 @@ func copyPaths(ctx context.Context, from, to volume, sources []string, destinati
 			if name := path.Base(source); isIntoDirectory && name != ".." {
 				target = path.Join(destination, name)
 			}
+			if other, isTaken := sourcesByTarget[target]; isTaken && !info.IsDir() {
+				return fmt.Errorf("the sources %q and %q would both be copied to %q", other, source, target)
+			}
+			sourcesByTarget[target] = source
 			group.Go(func() error { return c.copyEntry(ctx, source, target, info) })
 		}
 		return nil
@@ -156,8 +161,9 @@ func (c *copier) copyDirectory(ctx context.Context, source, destination string, 
 	if err != nil {
 		return err
 	}
-	// A read-only directory gets its mode after its entries.
-	err = c.to.Mkdir(ctx, destination, 0o700)
+	// A read-only directory gets its mode after its entries. The other bits are
+	// set at once, because a repetition of a failed copy keeps the modes that it finds.
+	err = c.to.Mkdir(ctx, destination, info.Mode().Perm()|0o700)
 	isCreated := err == nil
 	if !isCreated && !errors.Is(err, fs.ErrExist) {
 		return err

@@ -131,6 +131,28 @@ func TestPathResolution(t *testing.T) {
 	f.requireText("a/new", "through the link")
 }
 
+func TestTrailingSlashRequiresDirectory(t *testing.T) {
+	f := newFixture(t)
+	ctx, file, link, absent := t.Context(), f.getPath("directory/file"), f.getPath("link"), f.getPath("absent")
+	f.writeText("directory/file", "contents")
+	require.NoError(t, f.Symlink(ctx, "directory", link))
+	for index, err := range []error{
+		f.Unlink(ctx, file+"/"), f.Remove(ctx, file+"/"), f.RemoveAll(ctx, file+"/"), f.RemoveAll(ctx, link+"/"),
+		f.Rename(ctx, file+"/", absent), f.Rename(ctx, file, absent+"/"), f.Exchange(ctx, f.getPath("directory"), link+"/"),
+	} {
+		require.ErrorIs(t, err, syscall.ENOTDIR, "call %d", index)
+	}
+	for index, err := range []error{
+		f.Symlink(ctx, "target", absent+"/"), f.Link(ctx, file, absent+"/"), getError(f.Clone(ctx, file, absent+"/")),
+	} {
+		require.ErrorIs(t, err, syscall.ENOENT, "call %d", index)
+	}
+	require.NoError(t, f.Mkdir(ctx, absent+"/", 0o755))
+	require.NoError(t, f.Rename(ctx, f.getPath("directory/"), absent+"/"))
+	f.requireText("absent/file", "contents")
+	require.NoError(t, f.RemoveAll(ctx, absent+"/"))
+}
+
 func TestUnsavedChangesStayPrivate(t *testing.T) {
 	f := newFixture(t)
 	f.writeText("file", "first")

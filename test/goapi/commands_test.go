@@ -83,6 +83,8 @@ func TestPutAndGetRoundTripTree(t *testing.T) {
 		[]string{run + "/lane", run + "/lane/empty", run + "/lane/large", run + "/link", `"` + run + `/not UTF-8 \xff\n"`, run + "/zero", ""},
 		strings.Split(f.requireCommand("ls", "-r", run), "\n"))
 	f.requireFailure("need a directory", "get", run+"/zero", run+"/link", destination+"/absent")
+	f.writeText("other/zero", "not empty")
+	f.requireFailure("would both be copied to", "get", run+"/zero", f.getPath("other/zero"), destination)
 }
 
 func TestRemoveAndRestoreCommands(t *testing.T) {
