@@ -133,12 +133,12 @@ func (s *socket) flush(expectsMore bool) {
 	// Any failure of this attempt recurs in drain, which reports it.
 	writtenBytes := 0
 	_ = s.raw.Write(func(descriptor uintptr) bool {
-		if byteCount, err := unix.Write(int(descriptor), batch[0]); err == nil {
+		if byteCount, err := unix.Writev(int(descriptor), batch); err == nil {
 			writtenBytes = byteCount
 		}
 		return true
 	})
-	if len(batch) == 1 && writtenBytes == len(batch[0]) {
+	if writtenBytes == countBytes(batch) {
 		batch, writtenBytes = s.finishBatch(batch, nil), 0
 	}
 	if batch != nil {
@@ -146,11 +146,21 @@ func (s *socket) flush(expectsMore bool) {
 	}
 }
 
-// drain writes batch, from the given offset in its first chunk, and then
-// whatever else is queued.
+func countBytes(batch [][]byte) (byteCount int) {
+	for _, chunk := range batch {
+		byteCount += len(chunk)
+	}
+	return byteCount
+}
+
+// drain writes batch, from the given offset, and then whatever else is queued.
 func (s *socket) drain(batch [][]byte, offset int) {
 	for ; batch != nil; offset = 0 {
-		buffers := append(net.Buffers{batch[0][offset:]}, batch[1:]...)
+		unsent := batch
+		for ; offset >= len(unsent[0]); unsent = unsent[1:] {
+			offset -= len(unsent[0])
+		}
+		buffers := append(net.Buffers{unsent[0][offset:]}, unsent[1:]...)
 		_, err := buffers.WriteTo(s.Conn)
 		batch = s.finishBatch(batch, err)
 	}
@@ -159,9 +169,8 @@ func (s *socket) drain(batch [][]byte, offset int) {
 // finishBatch releases a written batch and returns the next one. If it returns
 // nil, the caller is no longer the flusher.
 func (s *socket) finishBatch(batch [][]byte, err error) [][]byte {
-	batchBytes := 0
+	batchBytes := countBytes(batch)
 	for _, chunk := range batch {
-		batchBytes += len(chunk)
 		bufpool.Put(chunk)
 	}
 	if err != nil {
