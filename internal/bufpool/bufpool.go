@@ -1,7 +1,7 @@
 // Package bufpool recycles the byte buffers of the data path.
 //
-// Capacities are a power of two plus 1/64, so that a block with its hash tree
-// or a record header stays in the size class of the block.
+// Capacities are a power of two plus 1/16, at most 8 KiB, so that a block or a
+// 64 KiB range of one stays in its size class when the hash tree is added.
 package bufpool
 
 import (
@@ -13,6 +13,8 @@ import (
 const (
 	minShift = 9  // 512 B
 	maxShift = 23 // 8 MiB
+
+	maxSlackBytes = 8 << 10
 )
 
 // pools[shift] holds pointers to the first byte of buffers of getCapacity(shift)
@@ -20,7 +22,7 @@ const (
 var pools [maxShift + 1]sync.Pool
 
 func getCapacity(shift int) int {
-	return 1<<shift + 1<<(shift-6)
+	return 1<<shift + min(1<<(shift-4), maxSlackBytes)
 }
 
 // getShift returns the smallest size class that holds length bytes.

@@ -18,7 +18,9 @@ func TestGetWastesLessThanHalf(t *testing.T) {
 }
 
 func TestBlockWithItsHashTreeStaysInSizeClass(t *testing.T) {
-	require.Equal(t, cap(Get(4<<20)), cap(Get(4<<20+4040)))
+	for _, length := range []int{64 << 10, 128 << 10, 4 << 20} {
+		require.Equal(t, cap(Get(length)), cap(Get(length+4040)))
+	}
 }
 
 func TestPutIgnoresSuffixOfBuffer(t *testing.T) {
