@@ -18,6 +18,8 @@ const (
 	slowNodeDelay = 100 * time.Millisecond
 	// maxDiskUseRatio bounds the disk use after churn, over three times the live bytes.
 	maxDiskUseRatio = 1.1
+	// waveEntryCount is the final size of the run directory of a wave at scale 1.
+	waveEntryCount = 3500
 )
 
 // runBench runs "vulcan bench" and calls disturb meanwhile. It returns the report even if jobs failed.
@@ -41,16 +43,18 @@ func (s *session) runBench(disturb func() error, mountPaths []string, arguments 
 	return report, nil
 }
 
-// waitForEntries returns when a directory of the running benchmark has count entries.
-func (s *session) waitForEntries(workload, directory string, count int) error {
+// checkEntryCount fails unless a directory of the running benchmark has at least count entries.
+func (s *session) checkEntryCount(workload, directory string, count int) error {
 	path := filepath.Join(s.MountPaths[0], fmt.Sprintf("vulcan-bench-%s-%d", workload, s.options.Seed), directory)
-	return testbed.WaitUntil(s.ctx, func() error {
-		entries, err := os.ReadDir(path)
-		if err == nil && len(entries) < count {
-			return fmt.Errorf("%s has %d entries, expected %d", path, len(entries), count)
-		}
-		return err
-	})
+	entries, err := os.ReadDir(path)
+	if err == nil && len(entries) < count {
+		return fmt.Errorf("%s has %d entries, expected %d", path, len(entries), count)
+	}
+	return err
+}
+
+func (s *session) waitForEntries(workload, directory string, count int) error {
+	return testbed.WaitUntil(s.ctx, func() error { return s.checkEntryCount(workload, directory, count) })
 }
 
 // newWaveScenario injects a fault after the first twentieth of a wave, and keeps it while
@@ -58,7 +62,7 @@ func (s *session) waitForEntries(workload, directory string, count int) error {
 func newWaveScenario(inject func(s *session, targets []testbed.Node) error) func(*session) error {
 	return func(s *session) error {
 		report, err := s.runBench(func() error {
-			if err := s.waitForEntries("wave", "run", 1+int(175*s.options.Scale)); err != nil {
+			if err := s.waitForEntries("wave", "run", 1+int(waveEntryCount/20*s.options.Scale)); err != nil {
 				return err
 			}
 			return inject(s, s.chooseFaultTargets())
@@ -78,6 +82,25 @@ func newWaveScenario(inject func(s *session, targets []testbed.Node) error) func
 func (s *session) slowOneStorageNode(targets []testbed.Node) error {
 	s.SlowDown(s.ctx, targets[0], slowNodeDelay)
 	return nil
+}
+
+// repairAndCollect replaces the disk of a storage node, and then collects garbage without
+// a retention or a pause until the wave is nearly over.
+func (s *session) repairAndCollect(targets []testbed.Node) error {
+	err := runSteps(
+		func() error { return s.Kill(targets[:1]) },
+		func() error { return s.EraseDisks(targets[:1]) },
+		func() error { return s.StartStoppedNodes(s.ctx) },
+	)
+	if err != nil {
+		return err
+	}
+	var collectErr error
+	err = testbed.WaitUntil(s.ctx, func() error {
+		collectErr = errors.Join(collectErr, s.RunCommand(s.ctx, "gc", "run", "--retention", "0s"))
+		return s.checkEntryCount("wave", "run", int(waveEntryCount*9/10*s.options.Scale))
+	})
+	return errors.Join(collectErr, err)
 }
 
 // runChurn pauses one mount past its session while uploads are in flight. That mount's

@@ -77,6 +77,7 @@ var scenarios = map[string]scenario{
 	"wave-pause":     {run: newWaveScenario((*session).Pause)},
 	"wave-partition": {run: newWaveScenario((*session).Partition)},
 	"wave-slow":      {run: newWaveScenario((*session).slowOneStorageNode)},
+	"wave-repair":    {run: newWaveScenario((*session).repairAndCollect)},
 }
 
 // ListScenarios returns the names that Run accepts.
