@@ -1,6 +1,7 @@
 package leaderclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -43,6 +44,17 @@ func CallLongPoll[Request, Response any](
 	return result.response, result.err
 }
 
+// CallAnyVoter is Call for a read that a follower may answer. It starts at a
+// random replica.
+func CallAnyVoter[Request, Response any](
+	ctx context.Context, router *Router, group base.GroupID, method *rpc.Method[Request, Response], request *Request,
+) (*Response, error) {
+	c := newCall(router, group, method, request, 0)
+	c.allowsFollower = true
+	result := c.retry(ctx, nil)
+	return result.response, result.err
+}
+
 // CallMutation is Call for a request whose result the leader stores in a
 // session. An expired session has lost its results, so SessionExpired is
 // returned only if there was no other attempt, and means that the request had
@@ -66,6 +78,8 @@ type call[Request, Response any] struct {
 	request  *Request
 	wait     time.Duration
 	deadline time.Time
+	// allowsFollower means that an answer does not identify the leader.
+	allowsFollower bool
 
 	attemptCount atomic.Int32
 }
@@ -84,7 +98,7 @@ type result[Response any] struct {
 	err      error
 }
 
-// isDefinite reports whether a leader has executed or rejected the request.
+// isDefinite reports whether a replica has executed or rejected the request.
 func (r result[Response]) isDefinite() bool {
 	if r.err == nil {
 		return true
@@ -97,6 +111,9 @@ func (r result[Response]) isDefinite() bool {
 // It skips the nodes in pending, which have not answered an earlier attempt.
 func (c *call[Request, Response]) retry(ctx context.Context, pending []string) result[Response] {
 	address := c.router.chooseLeader(c.group, pending)
+	if c.allowsFollower && len(pending) == 0 {
+		address = cmp.Or(c.router.chooseRandomReplica(c.group), address)
+	}
 	var lastErr error
 	for attemptIndex := 0; ; attemptIndex++ {
 		if address != "" {
@@ -139,9 +156,10 @@ func (c *call[Request, Response]) attempt(ctx context.Context, address string, p
 	if wasHedged {
 		other = <-hedged
 	}
-	if direct.isDefinite() {
+	switch {
+	case direct.isDefinite() && !c.allowsFollower:
 		c.router.recordLeader(c.group, address)
-	} else if wasHedged && other.isDefinite() {
+	case !direct.isDefinite() && wasHedged && other.isDefinite():
 		c.router.recordSuspect(address)
 		return other
 	}

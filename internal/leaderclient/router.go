@@ -11,6 +11,7 @@ package leaderclient
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -85,6 +86,18 @@ func (r *Router) chooseReplicaAfter(group base.GroupID, previous string, exclude
 		if address := replicas[(start+offset)%len(replicas)]; !slices.Contains(excluded, address) {
 			return address
 		}
+	}
+	return ""
+}
+
+// chooseRandomReplica returns a replica of group, or "" if it drew a suspect.
+func (r *Router) chooseRandomReplica(group base.GroupID) string {
+	replicas := r.options.GetReplicas(group)
+	if len(replicas) == 0 {
+		return ""
+	}
+	if address := replicas[rand.N(len(replicas))]; !r.isSuspect(address) {
+		return address
 	}
 	return ""
 }

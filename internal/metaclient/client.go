@@ -50,6 +50,7 @@ type Client struct {
 	session      Session
 	leases       *leasecache.Cache
 	channels     *channelPool
+	busyShards   busyShards
 
 	// unlockQueueMu serializes the changes of queuedUnlocks.
 	unlockQueueMu sync.Mutex
@@ -137,8 +138,10 @@ func (c *Client) getShard(inode base.Inode) base.GroupID {
 func callShard[Request, Response any](
 	ctx context.Context, c *Client, inode base.Inode, method *rpc.Method[Request, Response], request *Request,
 ) (*Response, error) {
-	start := time.Now()
-	response, err := leaderclient.Call(ctx, c.router, c.getShard(inode), method, request)
+	defer c.observeRead(time.Now())
+	return leaderclient.Call(ctx, c.router, c.getShard(inode), method, request)
+}
+
+func (c *Client) observeRead(start time.Time) {
 	c.readSeconds.Observe(time.Since(start).Seconds())
-	return response, err
 }

@@ -86,19 +86,31 @@ func (c *Client) getCachedDirectory(view *leasecache.View, directory base.Inode)
 
 func (c *Client) readEntry(ctx context.Context, caller *namespacepb.Caller, key leasepb.Key) (*namespacepb.Entry, State, error) {
 	epoch, ticket := c.session.Epoch(), c.leases.BeginRead(c.getShard(key.Directory))
-	request := &namespacepb.LookupRequest{Directory: uint64(key.Directory), Name: []byte(key.Name), Caller: caller, LeaseHolder: ticket.Holder}
-	response, err := callShard(ctx, c, key.Directory, namespacepb.Lookup, request)
+	request := &namespacepb.LookupRequest{
+		Directory: uint64(key.Directory), Name: []byte(key.Name), Caller: caller, LeaseHolder: ticket.Holder, Options: c.makeCachingOptions(),
+	}
+	response, err := callVoter(ctx, c, key.Directory, namespacepb.Lookup, request)
 	if err != nil {
 		return nil, State{}, err
 	}
-	if response.Entry.IsDirectory() {
+	if response.Entry.IsDirectory() && isShortLeaseUseful(response.EntryLeased, response.Hints) {
 		subdirectory := base.Inode(response.Entry.Inode)
-		c.leases.Put(ticket, key, leasecache.Value{Subdirectory: subdirectory}, response.EntryLeased)
+		c.leases.Put(ticket, key, leasepb.Value{Subdirectory: subdirectory}, response.EntryLeased)
 		if response.AttributesLeased && response.State != nil {
-			c.leases.Put(ticket, leasepb.Key{Directory: subdirectory}, leasecache.Value{State: response.State}, true)
+			c.leases.Put(ticket, leasepb.Key{Directory: subdirectory}, leasepb.Value{State: response.State}, true)
 		}
 	}
 	return response.Entry, State{InodeState: response.State, Epoch: epoch}, nil
+}
+
+// makeCachingOptions returns the options of a read whose result may be leased.
+func (c *Client) makeCachingOptions() *namespacepb.ReadOptions {
+	return &namespacepb.ReadOptions{Session: uint64(c.session.ID())}
+}
+
+// isShortLeaseUseful keeps the reads of a shared key from starting renewals of short leases.
+func isShortLeaseUseful(isGranted bool, hints *namespacepb.ReadHints) bool {
+	return isGranted || !hints.GetIsShared()
 }
 
 // GetDirectoryPermissions returns a state of directory whose mode, uid and gid
@@ -110,13 +122,14 @@ func (c *Client) GetDirectoryPermissions(ctx context.Context, directory base.Ino
 		return state, nil
 	}
 	epoch, ticket := c.session.Epoch(), c.leases.BeginRead(c.getShard(directory))
-	response, err := c.GetInode(ctx, &namespacepb.GetInodeRequest{Inode: uint64(directory), LeaseHolder: ticket.Holder})
+	request := &namespacepb.GetInodeRequest{Inode: uint64(directory), LeaseHolder: ticket.Holder, Options: c.makeCachingOptions()}
+	response, err := callVoter(ctx, c, directory, namespacepb.GetInode, request)
 	if err != nil {
 		return State{}, err
 	}
 	state := State{InodeState: response.State, Epoch: epoch}
-	if state.IsDirectory() && state.Attributes.LinkCount > 0 {
-		c.leases.Put(ticket, leasepb.Key{Directory: directory}, leasecache.Value{State: response.State}, response.AttributesLeased)
+	if state.IsDirectory() && state.Attributes.LinkCount > 0 && isShortLeaseUseful(response.AttributesLeased, response.Hints) {
+		c.leases.Put(ticket, leasepb.Key{Directory: directory}, leasepb.Value{State: response.State}, response.AttributesLeased)
 	}
 	return state, nil
 }
@@ -125,6 +138,7 @@ func (c *Client) GetDirectoryPermissions(ctx context.Context, directory base.Ino
 // inode has a link count of 0, and a reclaimed one gives ESTALE.
 func (c *Client) GetState(ctx context.Context, inode base.Inode) (State, error) {
 	epoch := c.session.Epoch()
-	response, err := c.GetInode(ctx, &namespacepb.GetInodeRequest{Inode: uint64(inode)})
+	request := &namespacepb.GetInodeRequest{Inode: uint64(inode), Options: new(namespacepb.ReadOptions)}
+	response, err := callVoter(ctx, c, inode, namespacepb.GetInode, request)
 	return State{InodeState: response.GetState(), Epoch: epoch}, err
 }

@@ -14,11 +14,6 @@ import (
 // maxParallelShardReads bounds the second hop of one listing page.
 const maxParallelShardReads = 16
 
-// GetInode calls namespacepb.GetInode.
-func (c *Client) GetInode(ctx context.Context, request *namespacepb.GetInodeRequest) (*namespacepb.GetInodeResponse, error) {
-	return callShard(ctx, c, base.Inode(request.Inode), namespacepb.GetInode, request)
-}
-
 // ReadExtents calls namespacepb.ReadExtents.
 func (c *Client) ReadExtents(ctx context.Context, request *namespacepb.ReadExtentsRequest) (*namespacepb.ReadExtentsResponse, error) {
 	return callShard(ctx, c, base.Inode(request.Inode), namespacepb.ReadExtents, request)
@@ -66,10 +61,11 @@ type DirectoryPage struct {
 
 // ReadDirectory returns one page of a listing. With WithStates it also fetches
 // the states that are on other shards. An entry has no state only if its inode
-// was deleted after the page was read.
+// was deleted after the page was read. It overwrites request.Options.
 func (c *Client) ReadDirectory(ctx context.Context, request *namespacepb.ReadDirectoryRequest) (DirectoryPage, error) {
 	epoch := c.session.Epoch()
-	response, err := callShard(ctx, c, base.Inode(request.Directory), namespacepb.ReadDirectory, request)
+	request.Options = new(namespacepb.ReadOptions)
+	response, err := callVoter(ctx, c, base.Inode(request.Directory), namespacepb.ReadDirectory, request)
 	if err == nil && request.WithStates {
 		err = c.fetchRemoteStates(ctx, response.Entries)
 	}

@@ -17,6 +17,9 @@ import (
 type holder struct {
 	id      uint64
 	session base.SessionID
+	// isShared holders have leases on the shared keys, and on no others.
+	isShared bool
+	duration time.Duration
 	// wake ends the wait of a pending renewal.
 	wake chan struct{}
 
@@ -28,6 +31,8 @@ type holder struct {
 	// recalled holds the unacknowledged recalls, in sequence order.
 	recalled     []*lease
 	lastSequence uint64
+	// grantSequence is the last grant of a shared key that a response has carried.
+	grantSequence uint64
 }
 
 // lease is one key of one holder. The fields after key are set once, by the recall.
@@ -69,10 +74,10 @@ func (h *holder) wakeRenewal() {
 
 // Renew serves leasepb.Renew. It processes the acknowledgements, calls
 // confirmLeadership (a ReadIndex that returns the leader's term), extends the
-// holder's leases, and then waits for a recall or until 3/8 of the duration after
-// its previous response. Two such periods fit in one duration. They include the
-// call's latency: if that lengthened them, an overloaded leader's leases would
-// lapse and turn into yet more reads (journal/scale.md).
+// holder's leases, and then waits for a recall or a grant, or until 3/8 of the
+// duration after its previous response. Two such periods fit in one duration. They
+// include the call's latency: if that lengthened them, an overloaded leader's leases
+// would lapse and turn into yet more reads (journal/scale.md).
 func (t *Table) Renew(ctx context.Context, request *leasepb.RenewRequest, confirmLeadership func(context.Context) (term uint64, err error)) (*leasepb.RenewResponse, error) {
 	if t.duration == 0 {
 		return &leasepb.RenewResponse{}, nil
@@ -86,18 +91,22 @@ func (t *Table) Renew(ctx context.Context, request *leasepb.RenewRequest, confir
 	if err != nil {
 		return nil, err
 	}
-	if h.id == request.Holder {
-		if err := waitUntil(ctx, t.getResponseDeadline(h), h.wake); err != nil {
-			return nil, err
-		}
+	if h.id != request.Holder {
+		return t.finishRenewal(h, 0), nil
 	}
-	return &leasepb.RenewResponse{Holder: h.id, DurationNanoseconds: int64(t.duration), Recalls: t.finishRenewal(h)}, nil
+	if err := waitUntil(ctx, t.getResponseDeadline(h, request.GrantSequence), h.wake); err != nil {
+		return nil, err
+	}
+	return t.finishRenewal(h, request.GrantSequence), nil
 }
 
-func (t *Table) getResponseDeadline(h *holder) time.Time {
+func (t *Table) getResponseDeadline(h *holder, grantSequence uint64) time.Time {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return h.responseTime.Add(t.duration * 3 / 8)
+	if len(t.listGrantsLocked(h, grantSequence)) > 0 {
+		return time.Time{}
+	}
+	return h.responseTime.Add(h.duration * 3 / 8)
 }
 
 // Release serves leasepb.Release, so that no mutation waits for a client that
@@ -143,14 +152,20 @@ func (t *Table) extendHolder(term uint64, request *leasepb.RenewRequest) (*holde
 			return nil, fserr.New(fserr.Overloaded, "shard %d has %d lease holders", request.Group, len(t.mu.holders))
 		}
 		h = &holder{
-			id:      rand.Uint64() | 1,
-			session: base.SessionID(request.Session),
-			wake:    make(chan struct{}, 1),
-			leases:  make(map[Key]*lease),
+			id:       rand.Uint64() | 1,
+			session:  base.SessionID(request.Session),
+			isShared: request.IsShared,
+			duration: t.duration,
+			wake:     make(chan struct{}, 1),
+			leases:   make(map[Key]*lease),
+		}
+		if h.isShared {
+			// The leader awaits a shared lease for its client's own mutations too.
+			h.session, h.duration = 0, t.sharedDuration
 		}
 		t.mu.holders[h.id] = h
 	}
-	h.expiry = now.Add(t.duration)
+	h.expiry = now.Add(h.duration)
 	return h, nil
 }
 
@@ -167,19 +182,30 @@ func (t *Table) sweepHoldersLocked(now time.Time) {
 	}
 }
 
-// finishRenewal records the time of a response and returns its recalls.
-func (t *Table) finishRenewal(h *holder) []*leasepb.Recall {
+// finishRenewal returns the response for a holder that has the grants up to
+// grantSequence, and records what it carries.
+func (t *Table) finishRenewal(h *holder, grantSequence uint64) *leasepb.RenewResponse {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	h.responseTime = time.Now()
-	recalls := make([]*leasepb.Recall, len(h.recalled))
-	for index, l := range h.recalled {
-		recalls[index] = &leasepb.Recall{Sequence: l.sequence, Directory: uint64(l.key.Directory), Name: []byte(l.key.Name)}
+	if t.mu.holders[h.id] != h {
+		// Its recalls are gone, and no revocation would wait for new grants.
+		return &leasepb.RenewResponse{DurationNanoseconds: int64(h.duration)}
 	}
-	return recalls
+	response := &leasepb.RenewResponse{
+		Holder: h.id, DurationNanoseconds: int64(h.duration),
+		Grants: t.listGrantsLocked(h, grantSequence), HasSharedKeys: len(t.mu.shared.grants) > 0,
+	}
+	for _, l := range h.recalled {
+		response.Recalls = append(response.Recalls, &leasepb.Recall{Sequence: l.sequence, Directory: uint64(l.key.Directory), Name: []byte(l.key.Name)})
+	}
+	for _, grant := range response.Grants {
+		h.grantSequence = max(h.grantSequence, grant.Sequence)
+	}
+	h.responseTime = time.Now()
+	return response
 }
 
-func (t *Table) addLeaseLocked(h *holder, key Key) {
+func (t *Table) addLeaseLocked(h *holder, key Key) *lease {
 	l := &lease{key: key}
 	h.leases[key] = l
 	if t.mu.leases[key] == nil {
@@ -187,6 +213,7 @@ func (t *Table) addLeaseLocked(h *holder, key Key) {
 	}
 	t.mu.leases[key][h] = l
 	t.mu.leaseCount++
+	return l
 }
 
 func (t *Table) removeLeaseLocked(h *holder, l *lease) {

@@ -2,12 +2,17 @@
 // lets a client resolve a directory-to-subdirectory entry, or check a
 // directory's mode and owner, without a round trip.
 //
-// Leases live in the leader's memory only. The invariants:
+// A short lease is granted by a read, and lives in the leader's memory only.
+// When hundreds of clients use a shard, the keys that many of them read become
+// shared: a renewal delivers them all, and their leases last eight times as long.
+// The invariants:
 //
 //   - A client uses a lease only until one lease duration after it sent its
 //     latest answered renewal, and the leader confirms its leadership after it
 //     receives each renewal. A new leader therefore waits one duration, and
-//     then knows every lease.
+//     then knows every short lease.
+//   - A key's hash is in the shard's log for as long as a shared lease on it may
+//     exist. A new leader waits the longer duration for those keys only.
 //   - A mutation of a leased key is proposed only after every holder has
 //     acknowledged the recall or its lease has run out.
 //   - A key is granted only if no revocation of it overlapped the read.
@@ -28,7 +33,7 @@ import (
 )
 
 // DefaultDuration bounds how long a dead client or a leader change delays a
-// rename, rmdir, chmod or chown.
+// rename, rmdir, chmod or chown of a directory that is not shared.
 const DefaultDuration = time.Second
 
 const (
@@ -55,15 +60,18 @@ func AttributesKey(directory base.Inode) Key {
 // safe for concurrent use. Each term parameter is a Raft term in which the
 // replica is, or was, the leader.
 type Table struct {
-	duration time.Duration
-	seed     maphash.Seed
+	duration       time.Duration
+	sharedDuration time.Duration
+	seed           maphash.Seed
+	// nomination wakes ShareKeys.
+	nomination chan struct{}
 	// releaseCount is written under mu and orders tickets against revocations.
 	releaseCount atomic.Uint64
 
 	mu struct {
 		sync.Mutex
 		term uint64
-		// predecessorDeadline is when the leases of all earlier terms have run out.
+		// predecessorDeadline is when the short leases of all earlier terms have run out.
 		predecessorDeadline time.Time
 		nextSweep           time.Time
 		holders             map[uint64]*holder
@@ -71,6 +79,8 @@ type Table struct {
 		leases     map[Key]map[*holder]*lease
 		leaseCount int
 		stripes    [stripeCount]stripe
+		shared     sharedKeys
+		readers    readerCounts
 	}
 }
 
@@ -84,18 +94,25 @@ type stripe struct {
 
 // NewTable returns an empty table. A duration of 0 disables leases.
 func NewTable(duration time.Duration) *Table {
-	table := &Table{duration: duration, seed: maphash.MakeSeed()}
+	table := &Table{duration: duration, sharedDuration: sharedDurationFactor * duration, seed: maphash.MakeSeed(), nomination: make(chan struct{}, 1)}
+	table.mu.shared = newSharedKeys()
 	table.mu.holders = make(map[uint64]*holder)
 	table.mu.leases = make(map[Key]map[*holder]*lease)
 	return table
 }
 
-// ObserveTerm starts the wait for the previous leader's leases. Renew and
-// Revoke also do that; a call on winning an election starts the wait earlier.
-func (t *Table) ObserveTerm(term uint64) {
+// ObserveTerm starts the wait for the previous leaders' leases. Call it before
+// the term's first Revoke, with the hashes that their ShareKeys logged last.
+func (t *Table) ObserveTerm(term uint64, sharedKeyHashes ...uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.advanceTermLocked(term)
+	if t.checkTermLocked(term) != nil {
+		return
+	}
+	expiry := time.Now().Add(t.sharedDuration)
+	for _, hash := range sharedKeyHashes {
+		t.mu.shared.inherited[hash], t.mu.shared.withdrawn[hash] = expiry, expiry
+	}
 }
 
 func (t *Table) advanceTermLocked(term uint64) {
@@ -104,6 +121,7 @@ func (t *Table) advanceTermLocked(term uint64) {
 	}
 	t.mu.term = term
 	t.mu.predecessorDeadline = time.Now().Add(t.duration)
+	t.mu.shared = newSharedKeys()
 	for _, h := range t.mu.holders {
 		t.removeHolderLocked(h)
 	}
@@ -125,27 +143,51 @@ func (t *Table) getStripeLocked(key Key) *stripe {
 type Ticket struct {
 	term         uint64
 	releaseCount uint64
+	session      base.SessionID
+	holderID     uint64
 }
 
 // BeginRead returns the ticket for Grant. Call it before reading the state
-// machine, for a read that is linearizable in term.
-func (t *Table) BeginRead(term uint64) Ticket {
-	return Ticket{term: term, releaseCount: t.releaseCount.Load()}
+// machine, for a read that is linearizable in term. session and holderID are the
+// client's, and each may be 0.
+func (t *Table) BeginRead(term uint64, session base.SessionID, holderID uint64) Ticket {
+	return Ticket{term: term, releaseCount: t.releaseCount.Load(), session: session, holderID: holderID}
 }
 
-// Grant leases key to the holder and reports whether it did. The caller has
-// read key since BeginRead, and found a directory and no intent.
-func (t *Table) Grant(ticket Ticket, holderID uint64, key Key) bool {
-	if holderID == 0 {
-		return false
+// isReadCurrentLocked reports whether no revocation of key has overlapped the read.
+func (t *Table) isReadCurrentLocked(ticket Ticket, key Key) bool {
+	s := t.getStripeLocked(key)
+	return ticket.term == t.mu.term && s.activeCount == 0 && s.releasedAt <= ticket.releaseCount
+}
+
+// Outcome is the result of Grant.
+type Outcome struct {
+	// IsLeased means that the ticket's holder has a short lease on the key.
+	IsLeased bool
+	// IsShared means that a shared holder gets the key, now or within a second.
+	IsShared bool
+}
+
+// Grant counts the ticket's client as a reader of key, and gives its holder a
+// short lease. The caller has read value since BeginRead, and found a directory
+// and no intent.
+func (t *Table) Grant(ticket Ticket, key Key, value leasepb.Value) Outcome {
+	if t.duration == 0 || ticket.session == 0 && ticket.holderID == 0 {
+		return Outcome{}
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	h := t.mu.holders[holderID]
-	if h == nil || ticket.term != t.mu.term {
-		return false
+	if !t.isReadCurrentLocked(ticket, key) {
+		return Outcome{}
 	}
-	if s := t.getStripeLocked(key); s.activeCount > 0 || s.releasedAt > ticket.releaseCount {
+	return Outcome{
+		IsLeased: t.grantShortLocked(t.mu.holders[ticket.holderID], key),
+		IsShared: t.nominateLocked(ticket.session, key, value),
+	}
+}
+
+func (t *Table) grantShortLocked(h *holder, key Key) bool {
+	if h == nil || h.isShared {
 		return false
 	}
 	if existing := h.leases[key]; existing != nil {
@@ -187,8 +229,13 @@ func (t *Table) beginRevocation(term uint64, requester base.SessionID, keys []Ke
 	if err := t.checkTermLocked(term); err != nil {
 		return nil, time.Time{}, err
 	}
+	predecessorDeadline = t.mu.predecessorDeadline
 	for _, key := range keys {
 		t.getStripeLocked(key).activeCount++
+		if expiry := t.mu.shared.inherited[hashKey(key)]; expiry.After(predecessorDeadline) {
+			predecessorDeadline = expiry
+		}
+		t.withdrawLocked(key)
 		for h, l := range t.mu.leases[key] {
 			h.recall(l)
 			if requester == 0 || h.session != requester {
@@ -197,7 +244,7 @@ func (t *Table) beginRevocation(term uint64, requester base.SessionID, keys []Ke
 			}
 		}
 	}
-	return awaited, t.mu.predecessorDeadline, nil
+	return awaited, predecessorDeadline, nil
 }
 
 func (t *Table) awaitRevocation(ctx context.Context, term uint64, awaited []*lease, predecessorDeadline time.Time) error {

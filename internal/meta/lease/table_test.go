@@ -20,7 +20,10 @@ const (
 	otherSession  base.SessionID = 8
 )
 
-var testKey = EntryKey(base.RootInode, []byte("work"))
+var (
+	testKey   = EntryKey(base.RootInode, []byte("work"))
+	testValue = leasepb.Value{Subdirectory: 42}
+)
 
 // fixture is a table in term 1, past its wait for the predecessor, with one holder.
 type fixture struct {
@@ -49,7 +52,7 @@ func (f *fixture) renew(acknowledgedSequence uint64) *leasepb.RenewResponse {
 }
 
 func (f *fixture) grant(key Key) bool {
-	return f.table.Grant(f.table.BeginRead(f.term), f.holder, key)
+	return f.table.Grant(f.table.BeginRead(f.term, 0, f.holder), key, testValue).IsLeased
 }
 
 // measureRevocation returns how long a revocation of testKey waited.
@@ -115,26 +118,25 @@ func TestRequesterLeaseIsAwaitedOnlyByOtherSessions(t *testing.T) {
 
 func TestN5ReadThatOverlapsRevocationIsNotLeased(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
-		ticket := f.table.BeginRead(f.term)
+		ticket := f.table.BeginRead(f.term, 0, f.holder)
 		release, err := f.table.Revoke(f.Context(), f.term, otherSession, testKey)
 		require.NoError(f, err)
 		require.False(f, f.grant(testKey))
 		release()
-		require.False(f, f.table.Grant(ticket, f.holder, testKey))
+		require.False(f, f.table.Grant(ticket, testKey, testValue).IsLeased)
 		require.True(f, f.grant(testKey))
 	})
 }
 
 func TestN5NewLeaderOutwaitsPredecessor(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
-		staleTicket := f.table.BeginRead(f.term)
 		f.term++
 		require.Equal(f, DefaultDuration, f.measureRevocation(otherSession))
 
 		staleHolder := f.holder
 		f.holder = f.renew(0).Holder
 		require.NotEqual(f, staleHolder, f.holder)
-		require.False(f, f.table.Grant(staleTicket, f.holder, AttributesKey(base.RootInode)))
+		require.False(f, f.table.Grant(f.table.BeginRead(f.term-1, 0, f.holder), AttributesKey(base.RootInode), testValue).IsLeased)
 	})
 }
 

@@ -239,6 +239,11 @@ func (e *BlockedError) Error() string {
 	return fmt.Sprintf("blocked by transaction %x of shard %d", e.Blocker.GetNonce(), e.Blocker.GetDecider())
 }
 
+// IsIntentError reports whether a read must be repeated after a transaction is resolved.
+func IsIntentError(err error) bool {
+	return errors.As(err, new(*BlockedError)) || errors.As(err, new(*PendingInodeError))
+}
+
 // checkIntent returns a BlockedError unless intent is nil.
 func checkIntent(intent *shardpb.Transaction) error {
 	if intent != nil {

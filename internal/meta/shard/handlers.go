@@ -38,12 +38,19 @@ func routeByGroup[Request any](getGroup func(*Request) uint32) route[Request] {
 	return func(_ *Service, request *Request) base.GroupID { return base.GroupID(getGroup(request)) }
 }
 
-// register serves method, and records its latency under the label name.
+// register serves method on leaders, and records its latency under the label name.
 func register[Request, Response any](
 	s *Service, name string, method *rpc.Method[Request, Response], getGroup route[Request], handle handler[Request, Response],
 ) {
+	method.Handle(s.options.Endpoint.Server, bindToLeader(s, name, getGroup, handle))
+}
+
+// bindToLeader returns a function that runs handle if this node leads the request's shard.
+func bindToLeader[Request, Response any](
+	s *Service, name string, getGroup route[Request], handle handler[Request, Response],
+) func(context.Context, *Request) (*Response, error) {
 	latency := s.metrics.callSeconds.WithLabelValues(name)
-	method.Handle(s.options.Endpoint.Server, func(ctx context.Context, request *Request) (*Response, error) {
+	return func(ctx context.Context, request *Request) (*Response, error) {
 		l, err := s.getLeader(getGroup(s, request))
 		if err != nil {
 			return nil, err
@@ -52,7 +59,7 @@ func register[Request, Response any](
 		response, err := handle.serve(ctx, l, request)
 		latency.Observe(time.Since(start).Seconds())
 		return response, err
-	})
+	}
 }
 
 // serveRead makes a method of namespace.Reader a linearizable call.
@@ -65,11 +72,13 @@ func serveRead[Request, Response any](read func(namespace.Reader, *Request) (*Re
 func (s *Service) registerClientMethods() {
 	register(s, "mutate", namespacepb.Mutate,
 		routeByInode(func(request *namespacepb.MutateRequest) uint64 { return uint64(request.GetRoutingInode()) }), (*leader).mutate)
-	register(s, "lookup", namespacepb.Lookup, routeByInode((*namespacepb.LookupRequest).GetDirectory), (*leader).lookup)
-	register(s, "get_inode", namespacepb.GetInode, routeByInode((*namespacepb.GetInodeRequest).GetInode), (*leader).getInode)
+	registerVoterRead(s, "lookup", namespacepb.Lookup,
+		routeByInode((*namespacepb.LookupRequest).GetDirectory), (*leader).lookup, lookupOnFollower)
+	registerVoterRead(s, "get_inode", namespacepb.GetInode,
+		routeByInode((*namespacepb.GetInodeRequest).GetInode), (*leader).getInode, getInodeOnFollower)
 	register(s, "get_inodes", namespacepb.GetInodes, routeByInode(getFirstInode), serveRead(namespace.Reader.GetInodes))
-	register(s, "read_directory", namespacepb.ReadDirectory,
-		routeByInode((*namespacepb.ReadDirectoryRequest).GetDirectory), (*leader).readDirectory)
+	registerVoterRead(s, "read_directory", namespacepb.ReadDirectory,
+		routeByInode((*namespacepb.ReadDirectoryRequest).GetDirectory), (*leader).readDirectory, readDirectoryOnFollower)
 	register(s, "read_extents", namespacepb.ReadExtents,
 		routeByInode((*namespacepb.ReadExtentsRequest).GetInode), serveRead(namespace.Reader.ReadExtents))
 	register(s, "get_xattr", namespacepb.GetXattr,

@@ -8,11 +8,12 @@ import (
 )
 
 type metrics struct {
-	callSeconds     *prometheus.HistogramVec
-	sentCommits     prometheus.Counter
-	sentAborts      prometheus.Counter
-	intentInquiries prometheus.Counter
-	reclaimedItems  prometheus.Counter
+	callSeconds         *prometheus.HistogramVec
+	followerReadSeconds *prometheus.HistogramVec
+	sentCommits         prometheus.Counter
+	sentAborts          prometheus.Counter
+	intentInquiries     prometheus.Counter
+	reclaimedItems      prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -21,11 +22,17 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		Name: "vulcan_meta_transaction_decisions_total",
 		Help: "Decisions of cross-shard transactions, counted once per participant.",
 	}, []string{"outcome"})
+	buckets := prometheus.ExponentialBuckets(100e-6, 3, 11)
 	return &metrics{
 		callSeconds: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "vulcan_meta_shard_call_seconds",
 			Help:    "Duration of the calls that shard leaders on this node served.",
-			Buckets: prometheus.ExponentialBuckets(100e-6, 3, 11),
+			Buckets: buckets,
+		}, []string{"method"}),
+		followerReadSeconds: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name:    "vulcan_meta_follower_read_seconds",
+			Help:    "Duration of the reads that followers on this node served for busy leaders.",
+			Buckets: buckets,
 		}, []string{"method"}),
 		sentCommits: decisions.WithLabelValues("commit"),
 		sentAborts:  decisions.WithLabelValues("abort"),

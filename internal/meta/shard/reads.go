@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
 	"github.com/vulcan-fs/vulcan/internal/meta/lease"
@@ -19,28 +20,38 @@ import (
 const maxWholePageAttempts = 16
 
 func (l *leader) lookup(ctx context.Context, request *namespacepb.LookupRequest) (*namespacepb.LookupResponse, error) {
-	return txn.Read(ctx, l.driver, func(reader namespace.Reader) (*namespacepb.LookupResponse, error) {
-		ticket := l.leases.BeginRead(l.term)
+	var isShared bool
+	response, err := txn.Read(ctx, l.driver, func(reader namespace.Reader) (*namespacepb.LookupResponse, error) {
+		ticket := l.leases.BeginRead(l.term, base.SessionID(request.Options.GetSession()), request.LeaseHolder)
 		response, err := reader.Lookup(request)
-		if err == nil && request.LeaseHolder != 0 && response.Entry.IsDirectory() {
-			response.EntryLeased = l.leases.Grant(ticket, request.LeaseHolder, lease.EntryKey(base.Inode(request.Directory), request.Name))
-			response.AttributesLeased = l.grantAttributes(ticket, request.LeaseHolder, response.State)
+		if err == nil && response.Entry.IsDirectory() {
+			key := lease.EntryKey(base.Inode(request.Directory), request.Name)
+			entry := l.leases.Grant(ticket, key, leasepb.Value{Subdirectory: base.Inode(response.Entry.Inode)})
+			attributes := l.grantAttributes(ticket, response.State)
+			response.EntryLeased, response.AttributesLeased, isShared = entry.IsLeased, attributes.IsLeased, entry.IsShared
 		}
 		return response, err
 	})
+	if hints := l.makeHints(isShared); err == nil {
+		response.Hints = hints
+	}
+	return response, err
 }
 
 func (l *leader) getInode(ctx context.Context, request *namespacepb.GetInodeRequest) (*namespacepb.GetInodeResponse, error) {
 	return txn.Read(ctx, l.driver, func(reader namespace.Reader) (*namespacepb.GetInodeResponse, error) {
-		ticket := l.leases.BeginRead(l.term)
+		ticket := l.leases.BeginRead(l.term, base.SessionID(request.Options.GetSession()), request.LeaseHolder)
 		state, err := reader.GetInode(base.Inode(request.Inode))
-		return &namespacepb.GetInodeResponse{State: state, AttributesLeased: l.grantAttributes(ticket, request.LeaseHolder, state)}, err
+		attributes := l.grantAttributes(ticket, state)
+		return &namespacepb.GetInodeResponse{State: state, AttributesLeased: attributes.IsLeased, Hints: l.makeHints(attributes.IsShared)}, err
 	})
 }
 
-func (l *leader) grantAttributes(ticket lease.Ticket, holder uint64, state *namespacepb.InodeState) bool {
-	attributes := state.GetAttributes()
-	return attributes.IsDirectory() && l.leases.Grant(ticket, holder, lease.AttributesKey(base.Inode(attributes.Inode)))
+func (l *leader) grantAttributes(ticket lease.Ticket, state *namespacepb.InodeState) lease.Outcome {
+	if !state.GetAttributes().IsDirectory() {
+		return lease.Outcome{}
+	}
+	return l.leases.Grant(ticket, lease.AttributesKey(base.Inode(state.Attributes.Inode)), leasepb.Value{State: state})
 }
 
 func (l *leader) readDirectory(ctx context.Context, request *namespacepb.ReadDirectoryRequest) (*namespacepb.ReadDirectoryResponse, error) {
@@ -49,7 +60,10 @@ func (l *leader) readDirectory(ctx context.Context, request *namespacepb.ReadDir
 		response, err := reader.ReadDirectory(request)
 		attemptCount++
 		if errors.As(err, new(*namespace.BlockedError)) && attemptCount >= maxWholePageAttempts && len(response.GetEntries()) > 0 {
-			return response, nil
+			err = nil
+		}
+		if err == nil {
+			response.Hints = l.makeHints(false)
 		}
 		return response, err
 	})
@@ -57,6 +71,15 @@ func (l *leader) readDirectory(ctx context.Context, request *namespacepb.ReadDir
 
 func (l *leader) readAncestors(ctx context.Context, request *shardpb.ReadAncestorsRequest) (*shardpb.ReadAncestorsResponse, error) {
 	return l.driver.ReadAncestors(ctx, request)
+}
+
+// logSharedKeys makes hashes what the next leader finds in the shard's record.
+func (l *leader) logSharedKeys(ctx context.Context, hashes []uint64) error {
+	if slices.Equal(hashes, l.GetShardRecord().SharedKeyHashes) {
+		return nil
+	}
+	_, err := l.execute(ctx, &shardpb.Command{Action: &shardpb.Command_SetSharedKeys{SetSharedKeys: &shardpb.SetSharedKeys{Hashes: hashes}}})
+	return err
 }
 
 func (l *leader) renewLeases(ctx context.Context, request *leasepb.RenewRequest) (*leasepb.RenewResponse, error) {

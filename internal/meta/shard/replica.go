@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -41,11 +42,12 @@ type leader struct {
 	term        uint64
 	driver      *txn.Driver
 	lockSignals lockSignals
+	readRate    readRate
 }
 
 // Lead implements multiraft.Leader.
 func (r *replica) Lead(ctx context.Context, term uint64) {
-	r.leases.ObserveTerm(term)
+	r.leases.ObserveTerm(term, r.GetShardRecord().GetSharedKeyHashes()...)
 	l := &leader{replica: r, term: term}
 	runtime := systemRuntime{clock: r.service.options.Endpoint.Clock}
 	l.driver = txn.NewDriver(txn.Options{
@@ -62,6 +64,9 @@ func (r *replica) Lead(ctx context.Context, term uint64) {
 	}
 	r.leader.Store(l)
 	defer r.leader.Store(nil)
+	var sharing sync.WaitGroup
+	defer sharing.Wait()
+	sharing.Go(func() { r.leases.ShareKeys(ctx, term, l.logSharedKeys) })
 	for ctxtime.Sleep(ctx, recoveryInterval) {
 		if err := l.driver.Recover(ctx); err != nil && ctx.Err() == nil {
 			logger.Warn("transaction recovery is incomplete and will be repeated", "error", err)

@@ -8,8 +8,8 @@
 //   - a recalled key is dropped before the recall is acknowledged, and before
 //     the response that carried it extends the other leases;
 //   - a read's result is not stored if its key was invalidated meanwhile;
-//   - the leader does not wait for this client's own mutations, so their keys
-//     stay out of the cache until the outcome is known.
+//   - the leader does not recall short leases for this client's own mutations, so
+//     their keys get none until the outcome is known.
 //
 // Its size is bounded by the leaders, which limit the leases of each holder.
 package leasecache
@@ -24,18 +24,9 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base"
 	"github.com/vulcan-fs/vulcan/internal/leaderclient"
 	"github.com/vulcan-fs/vulcan/internal/proto/leasepb"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
 )
 
 const stripeCount = 1024
-
-// Value is what a lease covers. It is immutable.
-type Value struct {
-	// Subdirectory is the target of an entry's key.
-	Subdirectory base.Inode
-	// State is the value of a directory's own key.
-	State *namespacepb.InodeState
-}
 
 // Cache holds the leases of one client. It is safe for concurrent use.
 type Cache struct {
@@ -51,8 +42,8 @@ type Cache struct {
 
 	mu struct {
 		sync.RWMutex
-		shards map[base.GroupID]*shardLeases
-		// demands counts the recent directory reads of shards that are not in shards.
+		shards map[holderKey]*shardLeases
+		// demands counts the recent directory reads of shards without short leases.
 		demands map[base.GroupID]readDemand
 		// invalidationCount orders tickets against invalidations.
 		invalidationCount uint64
@@ -74,7 +65,7 @@ type stripe struct {
 func New(router *leaderclient.Router, getSession func() base.SessionID) *Cache {
 	cache := &Cache{router: router, getSession: getSession, readClock: ReadBootClock, seed: maphash.MakeSeed()}
 	cache.ctx, cache.cancel = context.WithCancel(context.Background())
-	cache.mu.shards = make(map[base.GroupID]*shardLeases)
+	cache.mu.shards = make(map[holderKey]*shardLeases)
 	cache.mu.demands = make(map[base.GroupID]readDemand)
 	return cache
 }
@@ -105,19 +96,27 @@ func (c *Cache) NewView() View {
 
 // Get returns the value of key and the remaining time of its lease, which is 0
 // if there is no valid lease.
-func (v *View) Get(group base.GroupID, key leasepb.Key) (Value, time.Duration) {
+func (v *View) Get(group base.GroupID, key leasepb.Key) (leasepb.Value, time.Duration) {
+	// A shared lease comes first, so that the short one earns no credit.
+	if value, remaining := v.getLease(holderKey{group, sharedLeases}, key); remaining > 0 {
+		return value, remaining
+	}
+	return v.getLease(holderKey{group, shortLeases}, key)
+}
+
+func (v *View) getLease(holder holderKey, key leasepb.Key) (leasepb.Value, time.Duration) {
 	c := v.cache
 	c.mu.RLock()
-	shard := c.mu.shards[group]
+	shard := c.mu.shards[holder]
 	if shard == nil {
 		c.mu.RUnlock()
-		return Value{}, 0
+		return leasepb.Value{}, 0
 	}
 	value, isFound := shard.values[key]
 	expiry := shard.expiry
 	c.mu.RUnlock()
 	if !isFound {
-		return Value{}, 0
+		return leasepb.Value{}, 0
 	}
 	if shard != v.creditedShard {
 		shard.addCredit()
@@ -143,7 +142,7 @@ func (c *Cache) BeginRead(group base.GroupID) Ticket {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	ticket := Ticket{group: group, invalidationCount: c.mu.invalidationCount}
-	if shard := c.mu.shards[group]; shard != nil {
+	if shard := c.mu.shards[holderKey{group, shortLeases}]; shard != nil {
 		ticket.Holder = shard.holder
 	}
 	return ticket
@@ -152,10 +151,10 @@ func (c *Cache) BeginRead(group base.GroupID) Ticket {
 // Put records the result of a read that found a directory. isGranted tells
 // whether the leader leased key to the ticket's holder. Frequent calls for a
 // shard start its renewals, so that later reads are granted.
-func (c *Cache) Put(ticket Ticket, key leasepb.Key, value Value, isGranted bool) {
+func (c *Cache) Put(ticket Ticket, key leasepb.Key, value leasepb.Value, isGranted bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	shard := c.mu.shards[ticket.group]
+	shard := c.mu.shards[holderKey{ticket.group, shortLeases}]
 	if shard == nil {
 		c.recordDemandLocked(ticket.group)
 		return
@@ -166,11 +165,20 @@ func (c *Cache) Put(ticket Ticket, key leasepb.Key, value Value, isGranted bool)
 	}
 }
 
-// BeginMutation drops key, and keeps it out of the cache until EndMutation.
+// AcquireSharedLeases starts the renewals that deliver the shared keys of group.
+func (c *Cache) AcquireSharedLeases(group base.GroupID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if holder := (holderKey{group, sharedLeases}); c.mu.shards[holder] == nil {
+		c.startRenewalsLocked(holder)
+	}
+}
+
+// BeginMutation drops the short lease on key, and refuses another until EndMutation.
 func (c *Cache) BeginMutation(group base.GroupID, key leasepb.Key) {
 	c.mu.Lock()
 	c.getStripeLocked(key).mutationCount++
-	if shard := c.mu.shards[group]; shard != nil {
+	if shard := c.mu.shards[holderKey{group, shortLeases}]; shard != nil {
 		delete(shard.values, key)
 	}
 	c.mu.Unlock()
@@ -205,10 +213,10 @@ func (c *Cache) AbandonMutation(session base.SessionID) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.mu.abandonedSession = max(c.mu.abandonedSession, session)
-	for group, shard := range c.mu.shards {
+	for holder, shard := range c.mu.shards {
 		if shard.session == session {
 			shard.stop()
-			delete(c.mu.shards, group)
+			delete(c.mu.shards, holder)
 		}
 	}
 }

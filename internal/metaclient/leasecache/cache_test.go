@@ -27,7 +27,7 @@ const (
 
 var (
 	testKey   = leasepb.Key{Directory: base.RootInode, Name: "work"}
-	testValue = Value{Subdirectory: 42}
+	testValue = leasepb.Value{Subdirectory: 42}
 )
 
 // fixture connects a cache to a real lease table.
@@ -71,7 +71,7 @@ func newFixture(t *testing.T) *fixture {
 // sendRead runs a lookup up to the leader's reply, and returns its delivery.
 func (f *fixture) sendRead() (deliverReply func()) {
 	ticket := f.cache.BeginRead(testGroup)
-	isGranted := f.table.Grant(f.table.BeginRead(f.term.Load()), ticket.Holder, testKey)
+	isGranted := f.table.Grant(f.table.BeginRead(f.term.Load(), 0, ticket.Holder), testKey, testValue).IsLeased
 	return func() { f.cache.Put(ticket, testKey, testValue, isGranted) }
 }
 
@@ -165,7 +165,7 @@ func TestIdleClientReleasesItsHolder(t *testing.T) {
 	f := newFixture(t)
 	holder := f.cache.BeginRead(testGroup).Holder
 	require.Eventually(t, func() bool {
-		return !f.table.Grant(f.table.BeginRead(1), holder, testKey)
+		return !f.table.Grant(f.table.BeginRead(1, 0, holder), testKey, testValue).IsLeased
 	}, waitTimeout, 10*time.Millisecond)
 	require.Zero(t, f.cache.BeginRead(testGroup).Holder)
 }

@@ -35,7 +35,22 @@ const (
 	clockRateMarginDivisor = 32
 )
 
-// shardLeases holds the leases from one shard. One goroutine renews them.
+type leaseKind uint8
+
+const (
+	// shortLeases are granted one by one, by reads.
+	shortLeases leaseKind = iota
+	// sharedLeases cover all of a shard's shared keys, and are granted by renewals.
+	sharedLeases
+)
+
+// holderKey names one of the client's registrations with a shard's leader.
+type holderKey struct {
+	group base.GroupID
+	kind  leaseKind
+}
+
+// shardLeases holds the leases of one kind from one shard. One goroutine renews them.
 type shardLeases struct {
 	// session is the session whose mutations do not wait for this holder, or 0.
 	session base.SessionID
@@ -46,7 +61,7 @@ type shardLeases struct {
 	holder uint64
 	// expiry is a reading of Cache.readClock.
 	expiry time.Duration
-	values map[leasepb.Key]Value
+	values map[leasepb.Key]leasepb.Value
 }
 
 func (s *shardLeases) addCredit() {
@@ -71,35 +86,35 @@ func (c *Cache) recordDemandLocked(group base.GroupID) {
 		return
 	}
 	delete(c.mu.demands, group)
-	c.startRenewalsLocked(group)
+	c.startRenewalsLocked(holderKey{group, shortLeases})
 }
 
-func (c *Cache) startRenewalsLocked(group base.GroupID) {
+func (c *Cache) startRenewalsLocked(holder holderKey) {
 	if c.ctx.Err() != nil {
 		return
 	}
 	ctx, stop := context.WithCancel(c.ctx)
-	shard := &shardLeases{session: c.getSession(), stop: stop, values: make(map[leasepb.Key]Value)}
-	if shard.session <= c.mu.abandonedSession {
+	shard := &shardLeases{session: c.getSession(), stop: stop, values: make(map[leasepb.Key]leasepb.Value)}
+	if holder.kind == sharedLeases || shard.session <= c.mu.abandonedSession {
 		shard.session = 0
 	}
 	shard.credits.Store(initialCredits)
-	c.mu.shards[group] = shard
+	c.mu.shards[holder] = shard
 	c.renewers.Go(func() {
 		defer stop()
-		c.renewWhileUsed(ctx, group, shard)
-		c.releaseShard(group, shard)
+		c.renewWhileUsed(ctx, holder, shard)
+		c.releaseShard(holder, shard)
 	})
 }
 
 // renewWhileUsed returns when the shard has no credit or no leader, or when ctx ends.
-func (c *Cache) renewWhileUsed(ctx context.Context, group base.GroupID, shard *shardLeases) {
-	request := &leasepb.RenewRequest{Group: uint32(group), Session: uint64(shard.session)}
+func (c *Cache) renewWhileUsed(ctx context.Context, holder holderKey, shard *shardLeases) {
+	request := &leasepb.RenewRequest{Group: uint32(holder.group), Session: uint64(shard.session), IsShared: holder.kind == sharedLeases}
 	session := c.getSession()
 	var duration time.Duration
 	for c.getSession() == session && shard.credits.Add(-1) >= 0 {
 		sentAt := c.readClock()
-		response, err := leaderclient.CallLongPoll(ctx, c.router, group, leasepb.Renew, request, duration/2)
+		response, err := leaderclient.CallLongPoll(ctx, c.router, holder.group, leasepb.Renew, request, duration/2)
 		if duration = time.Duration(response.GetDurationNanoseconds()); err != nil || duration == 0 {
 			// Leases are only an optimization, so reads report a failure that
 			// persists. The pause keeps each of them from restarting the renewals.
@@ -108,11 +123,21 @@ func (c *Cache) renewWhileUsed(ctx context.Context, group base.GroupID, shard *s
 		}
 		c.applyRenewal(shard, response, sentAt+duration-duration/clockRateMarginDivisor)
 		if response.Holder != request.Holder {
-			request.Holder, request.AcknowledgedSequence = response.Holder, 0
+			request.Holder, request.AcknowledgedSequence, request.GrantSequence = response.Holder, 0, 0
 		}
 		for _, recall := range response.Recalls {
-			c.runReleaseHook(getRecalledKey(recall))
+			c.runReleaseHook(recall.GetKey())
 			request.AcknowledgedSequence = recall.Sequence
+		}
+		for _, grant := range response.Grants {
+			request.GrantSequence = grant.Sequence
+		}
+		if len(response.Grants) > 0 {
+			// The leader chose the time of this renewal, so it shows no disuse.
+			shard.addCredit()
+		}
+		if response.HasSharedKeys && holder.kind == shortLeases {
+			c.AcquireSharedLeases(holder.group)
 		}
 	}
 }
@@ -125,24 +150,23 @@ func (c *Cache) applyRenewal(shard *shardLeases, response *leasepb.RenewResponse
 		clear(shard.values)
 	}
 	for _, recall := range response.Recalls {
-		key := getRecalledKey(recall)
+		key := recall.GetKey()
 		delete(shard.values, key)
 		c.invalidateLocked(key)
+	}
+	for _, grant := range response.Grants {
+		shard.values[grant.GetKey()] = grant.GetValue()
 	}
 	shard.expiry = expiry
 }
 
-func getRecalledKey(recall *leasepb.Recall) leasepb.Key {
-	return leasepb.Key{Directory: base.Inode(recall.Directory), Name: string(recall.Name)}
-}
-
 // releaseShard drops the shard's leases, and then tells the leader.
-func (c *Cache) releaseShard(group base.GroupID, shard *shardLeases) {
+func (c *Cache) releaseShard(key holderKey, shard *shardLeases) {
 	c.mu.Lock()
-	if c.mu.shards[group] == shard {
-		delete(c.mu.shards, group)
+	if c.mu.shards[key] == shard {
+		delete(c.mu.shards, key)
 	}
-	holder := shard.holder
+	group, holder := key.group, shard.holder
 	c.mu.Unlock()
 	if holder == 0 {
 		return

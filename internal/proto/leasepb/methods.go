@@ -4,6 +4,7 @@ package leasepb
 import (
 	"github.com/vulcan-fs/vulcan/internal/base"
 	"github.com/vulcan-fs/vulcan/internal/pki"
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 )
 
@@ -18,4 +19,35 @@ var (
 type Key struct {
 	Directory base.Inode
 	Name      string
+}
+
+// Value is what a lease covers. It is immutable.
+type Value struct {
+	// Subdirectory is the target of an entry's key.
+	Subdirectory base.Inode
+	// State is the value of a directory's own key.
+	State *namespacepb.InodeState
+}
+
+// GetKey returns the recalled key.
+func (r *Recall) GetKey() Key {
+	return Key{Directory: base.Inode(r.Directory), Name: string(r.Name)}
+}
+
+// NewGrant returns the grant of a shared key.
+func NewGrant(sequence uint64, key Key, value Value) *Grant {
+	return &Grant{
+		Sequence: sequence, Directory: uint64(key.Directory), Name: []byte(key.Name),
+		Subdirectory: uint64(value.Subdirectory), State: value.State,
+	}
+}
+
+// GetKey returns the granted key.
+func (g *Grant) GetKey() Key {
+	return Key{Directory: base.Inode(g.Directory), Name: string(g.Name)}
+}
+
+// GetValue returns the value of the granted key.
+func (g *Grant) GetValue() Value {
+	return Value{Subdirectory: base.Inode(g.Subdirectory), State: g.State}
 }

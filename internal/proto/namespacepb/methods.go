@@ -12,7 +12,8 @@ const (
 	controlRoles = pki.RoleAdmin | pki.RoleMeta
 )
 
-// Calls of clients. A replica that is not the leader answers NotLeader.
+// Calls of clients. A replica that is not the leader answers NotLeader, unless
+// the request is a VoterRead that allows a follower.
 var (
 	Mutate        = rpc.NewMethod[MutateRequest, MutateResponse](200, "namespace.Mutate", clientRoles)
 	Lookup        = rpc.NewMethod[LookupRequest, LookupResponse](201, "namespace.Lookup", clientRoles)
@@ -37,3 +38,9 @@ var (
 	ScanEntries  = rpc.NewMethod[ScanEntriesRequest, ScanEntriesResponse](234, "namespace.ScanEntries", controlRoles)
 	SetQuota     = rpc.NewMethod[SetQuotaRequest, SetQuotaResponse](235, "namespace.SetQuota", controlRoles)
 )
+
+// VoterRead is a request that a follower may answer.
+type VoterRead[Request any] interface {
+	*Request
+	GetOptions() *ReadOptions
+}

@@ -27,7 +27,7 @@ const (
 // ReadOptions is a part of the reads that thousands of clients may send to one shard.
 type ReadOptions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The client's session, by which the leader counts distinct clients.
+	// Set if the client would cache a directory. The leader counts distinct sessions.
 	Session uint64 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
 	// A follower may answer.
 	AllowsFollower bool `protobuf:"varint,2,opt,name=allows_follower,json=allowsFollower,proto3" json:"allows_follower,omitempty"`

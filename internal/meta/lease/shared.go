@@ -1,0 +1,187 @@
+package lease
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"hash/fnv"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/ctxtime"
+	"github.com/vulcan-fs/vulcan/internal/proto/leasepb"
+	"github.com/vulcan-fs/vulcan/internal/watch"
+)
+
+const (
+	// sharedDurationFactor is the length of a shared lease over that of a short one.
+	sharedDurationFactor = 8
+	maxSharedKeys        = 1024
+	// maxEvictionsPerRound bounds the recalls of a shard that has more popular keys
+	// than maxSharedKeys.
+	maxEvictionsPerRound = 16
+	// minRoundInterval batches new shared keys, because each round wakes every holder.
+	minRoundInterval = 500 * time.Millisecond
+)
+
+// sharedKeys is the state of one term's shared leases. A key is nominated, then
+// logged, then granted to every shared holder, until a revocation or an eviction
+// withdraws it.
+type sharedKeys struct {
+	nominated map[Key]leasepb.Value
+	// A shared holder has a lease on each grant up to its grantSequence.
+	grants       map[Key]*leasepb.Grant
+	lastSequence uint64
+	// withdrawn has the hashes that are not in grants but must stay logged, and
+	// the times at which their leases have run out.
+	withdrawn map[uint64]time.Time
+	// inherited is the part of withdrawn whose holders only earlier terms knew.
+	inherited map[uint64]time.Time
+}
+
+func newSharedKeys() sharedKeys {
+	return sharedKeys{
+		nominated: make(map[Key]leasepb.Value), grants: make(map[Key]*leasepb.Grant),
+		withdrawn: make(map[uint64]time.Time), inherited: make(map[uint64]time.Time),
+	}
+}
+
+// hashKey is part of the log's format. A collision makes a new leader outwait a
+// lease that does not exist.
+func hashKey(key Key) uint64 {
+	hash := fnv.New64a()
+	hash.Write(append(binary.BigEndian.AppendUint64(nil, uint64(key.Directory)), key.Name...))
+	return hash.Sum64()
+}
+
+// nominateLocked counts a reader of key, and nominates the key if enough clients
+// read it. It reports whether the key is granted or nominated.
+func (t *Table) nominateLocked(session base.SessionID, key Key, value leasepb.Value) bool {
+	shared := &t.mu.shared
+	if _, isNominated := shared.nominated[key]; isNominated || shared.grants[key] != nil {
+		return true
+	}
+	if t.countClientsLocked() < minSharingClients {
+		t.mu.readers.sessions[session] = struct{}{}
+		return false
+	}
+	readerCount := max(t.mu.readers.addKeyReader(t.seed, key, session), len(t.mu.leases[key]))
+	if readerCount < minKeyReaders || len(shared.nominated) >= maxSharedKeys {
+		return false
+	}
+	shared.nominated[key] = value
+	watch.Notify(t.nomination)
+	return true
+}
+
+// ShareKeys grants the nominated keys until ctx ends. logHashes must return nil
+// only when hashes has replaced the list that the next leader passes to
+// ObserveTerm.
+func (t *Table) ShareKeys(ctx context.Context, term uint64, logHashes func(ctx context.Context, hashes []uint64) error) {
+	for t.duration > 0 && waitUntil(ctx, time.Now().Add(t.sharedDuration), t.nomination) == nil {
+		keys, hashes, err := t.planRound(term)
+		if err != nil {
+			return
+		}
+		if logHashes(ctx, hashes) == nil {
+			t.grantNominated(term, keys)
+		}
+		ctxtime.Sleep(ctx, minRoundInterval)
+	}
+}
+
+// planRound evicts keys, and returns the keys to grant and the sorted hashes
+// that must be logged before that.
+func (t *Table) planRound(term uint64) (keys []Key, hashes []uint64, err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if err := t.checkTermLocked(term); err != nil {
+		return nil, nil, err
+	}
+	shared, now := &t.mu.shared, time.Now()
+	t.sweepHoldersLocked(now)
+	if t.countClientsLocked() < minSharingClients/2 {
+		t.evictLocked(len(shared.grants))
+	} else {
+		t.evictLocked(min(len(shared.grants)+len(shared.nominated)-maxSharedKeys, maxEvictionsPerRound))
+	}
+	keys = slices.Collect(maps.Keys(shared.nominated))
+	keys = keys[:min(len(keys), maxSharedKeys-len(shared.grants))]
+
+	maps.DeleteFunc(shared.withdrawn, func(_ uint64, expiry time.Time) bool { return now.After(expiry) })
+	hashes = slices.Collect(maps.Keys(shared.withdrawn))
+	for _, key := range slices.AppendSeq(slices.Clip(keys), maps.Keys(shared.grants)) {
+		hashes = append(hashes, hashKey(key))
+	}
+	slices.Sort(hashes)
+	return keys, slices.Compact(hashes), nil
+}
+
+// evictLocked withdraws count arbitrary keys. One that is still popular is
+// nominated again.
+func (t *Table) evictLocked(count int) {
+	for key := range t.mu.shared.grants {
+		if count--; count < 0 {
+			return
+		}
+		t.withdrawLocked(key)
+	}
+}
+
+// grantNominated grants those of keys that no revocation has withdrawn since planRound.
+func (t *Table) grantNominated(term uint64, keys []Key) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(keys) == 0 || t.checkTermLocked(term) != nil {
+		return
+	}
+	shared := &t.mu.shared
+	for _, key := range keys {
+		if value, isNominated := shared.nominated[key]; isNominated {
+			delete(shared.nominated, key)
+			shared.lastSequence++
+			shared.grants[key] = leasepb.NewGrant(shared.lastSequence, key, value)
+		}
+	}
+	for _, h := range t.mu.holders {
+		if h.isShared {
+			h.wakeRenewal()
+		}
+	}
+}
+
+// withdrawLocked ends the sharing of key, and gives each of its holders a
+// recalled lease. Until then a shared key costs no memory per holder.
+func (t *Table) withdrawLocked(key Key) {
+	shared := &t.mu.shared
+	delete(shared.nominated, key)
+	grant := shared.grants[key]
+	if grant == nil {
+		return
+	}
+	delete(shared.grants, key)
+	shared.withdrawn[hashKey(key)] = time.Now().Add(t.sharedDuration)
+	for _, h := range t.mu.holders {
+		if h.grantSequence >= grant.Sequence {
+			h.recall(t.addLeaseLocked(h, key))
+		}
+	}
+}
+
+// listGrantsLocked returns the grants after sequence, in order. A holder gets
+// none until it has acknowledged its recalls, so it has at most one lease on a key.
+func (t *Table) listGrantsLocked(h *holder, sequence uint64) []*leasepb.Grant {
+	if !h.isShared || len(h.recalled) > 0 || sequence >= t.mu.shared.lastSequence {
+		return nil
+	}
+	var grants []*leasepb.Grant
+	for _, grant := range t.mu.shared.grants {
+		if grant.Sequence > sequence {
+			grants = append(grants, grant)
+		}
+	}
+	slices.SortFunc(grants, func(a, b *leasepb.Grant) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	return grants
+}

@@ -1,0 +1,108 @@
+package shard
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
+)
+
+// A follower's read takes one more round trip than the leader's. So clients use
+// followers only while a leader is busy: it has hundreds of clients, and serves
+// rateSampleReads reads within busySampleTime, or 4,096 a second.
+const (
+	rateSampleReads = 512
+	busySampleTime  = 125 * time.Millisecond
+)
+
+// readRate tells whether a leader is busy. It reads the clock once per sample.
+type readRate struct {
+	readCount   atomic.Uint64
+	sampleStart atomic.Pointer[time.Time]
+	isBusy      atomic.Bool
+}
+
+// makeHints counts a read, and returns the hints for its response or nil.
+func (l *leader) makeHints(isShared bool) *namespacepb.ReadHints {
+	rate := &l.readRate
+	if rate.readCount.Add(1)%rateSampleReads == 0 {
+		start := rate.sampleStart.Swap(new(time.Now()))
+		rate.isBusy.Store(start != nil && time.Since(*start) < busySampleTime && l.leases.HasManyClients())
+	}
+	if isBusy := rate.isBusy.Load(); isBusy || isShared {
+		return &namespacepb.ReadHints{IsShared: isShared, IsLeaderBusy: isBusy}
+	}
+	return nil
+}
+
+// followerRead reads from a follower's state. needsLeader means that the client
+// wants a lease on the result, which only the leader can grant.
+type followerRead[Request, Response any] func(reader namespace.Reader, request *Request) (response *Response, needsLeader bool, err error)
+
+// registerVoterRead is register for a read that a follower serves too, if the
+// request allows that.
+func registerVoterRead[Request, Response any, Pointer namespacepb.VoterRead[Request]](
+	s *Service, name string, method *rpc.Method[Request, Response], getGroup route[Request],
+	lead handler[Request, Response], follow followerRead[Request, Response],
+) {
+	serveOnLeader := bindToLeader(s, name, getGroup, lead)
+	latency := s.metrics.followerReadSeconds.WithLabelValues(name)
+	method.Handle(s.options.Endpoint.Server, func(ctx context.Context, request *Request) (*Response, error) {
+		options := Pointer(request).GetOptions()
+		if !options.GetAllowsFollower() {
+			return serveOnLeader(ctx, request)
+		}
+		r, err := s.getReplica(getGroup(s, request))
+		if err != nil || r.leader.Load() != nil {
+			return serveOnLeader(ctx, request)
+		}
+		start := time.Now()
+		response, needsLeader, err := readOnFollower(ctx, r, follow, request)
+		latency.Observe(time.Since(start).Seconds())
+		if !needsLeader {
+			return response, err
+		}
+		// Calls from one node share a connection, so they cost the leader less than a redirect.
+		options.AllowsFollower = false
+		return leaderclient.Call(ctx, s.peers.router, r.group.GetID(), method, request)
+	})
+}
+
+// readOnFollower performs a linearizable read (N2). It leaves intents to the leader.
+func readOnFollower[Request, Response any](
+	ctx context.Context, r *replica, read followerRead[Request, Response], request *Request,
+) (response *Response, needsLeader bool, err error) {
+	term, err := r.group.ReadIndexOnVoter(ctx)
+	if err != nil {
+		return nil, false, err
+	}
+	if r.GetShardRecord() == nil {
+		return nil, true, nil
+	}
+	response, needsLeader, err = read(r.NewReader(r.group.GetDB()), request)
+	if status := r.group.GetStatus(); !status.HasReplica || status.Term != term {
+		return nil, false, fserr.New(fserr.Unavailable, "term %d of shard %d ended during the call", term, r.group.GetID())
+	}
+	return response, needsLeader || namespace.IsIntentError(err), err
+}
+
+func lookupOnFollower(reader namespace.Reader, request *namespacepb.LookupRequest) (*namespacepb.LookupResponse, bool, error) {
+	response, err := reader.Lookup(request)
+	return response, request.Options.Session != 0 && response.GetEntry().IsDirectory(), err
+}
+
+func getInodeOnFollower(reader namespace.Reader, request *namespacepb.GetInodeRequest) (*namespacepb.GetInodeResponse, bool, error) {
+	state, err := reader.GetInode(base.Inode(request.Inode))
+	return &namespacepb.GetInodeResponse{State: state}, request.Options.Session != 0 && state.GetAttributes().IsDirectory(), err
+}
+
+func readDirectoryOnFollower(reader namespace.Reader, request *namespacepb.ReadDirectoryRequest) (*namespacepb.ReadDirectoryResponse, bool, error) {
+	response, err := reader.ReadDirectory(request)
+	return response, false, err
+}

@@ -1,0 +1,92 @@
+package shard_test
+
+import (
+	"context"
+	"fmt"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/fserr/fserrtest"
+	"github.com/vulcan-fs/vulcan/internal/meta/namespacetest"
+	"github.com/vulcan-fs/vulcan/internal/meta/shard"
+	"github.com/vulcan-fs/vulcan/internal/proto/leasepb"
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+)
+
+func newFollowerLookup(directory uint64, name string) *namespacepb.LookupRequest {
+	return &namespacepb.LookupRequest{Directory: directory, Name: []byte(name), Options: &namespacepb.ReadOptions{AllowsFollower: true}}
+}
+
+// lookupOnNode asks one node only, and repeats the call while that has no leader.
+func (c *cluster) lookupOnNode(ctx context.Context, index int, request *namespacepb.LookupRequest) (*namespacepb.LookupResponse, error) {
+	for {
+		response, err := namespacepb.Lookup.Call(ctx, c.Nodes[index].Endpoint.Pool, c.Nodes[index].Address, request)
+		if ctx.Err() != nil || !fserr.Is(err, fserr.NotLeader) && !fserr.Is(err, fserr.Unavailable) {
+			return response, err
+		}
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// A rename across shards returns while its source still has an intent, which a
+// follower leaves to its leader.
+func TestN2EveryReplicaSeesCompletedRenames(t *testing.T) {
+	c := startCluster(t, shard.PlacementSpread, -1)
+	directories := [2]uint64{root, c.makeRemoteDirectory()}
+	file := c.create(root, "file", syscall.S_IFREG)
+	for index := range 100 {
+		source, destination, node := directories[index%2], directories[1-index%2], index%nodeCount
+		_, err := c.tryMutate(namespacetest.NewRename(source, "file", destination, "file"))
+		require.NoError(t, err)
+		_, err = c.lookupOnNode(t.Context(), node, newFollowerLookup(source, "file"))
+		require.ErrorIs(t, err, syscall.ENOENT)
+		found, err := c.lookupOnNode(t.Context(), node, newFollowerLookup(destination, "file"))
+		require.NoError(t, err)
+		require.Equal(t, file, found.Entry.Inode)
+	}
+}
+
+func TestFollowerAnswersOnlyWithMajorityAndPermission(t *testing.T) {
+	c := startCluster(t, shard.PlacementLocal, -1)
+	c.create(root, "file", syscall.S_IFREG)
+	leaderIndex := c.WaitForLeaderIndex(getGroup(root))
+	followerIndex := (leaderIndex + 1) % nodeCount
+	follower, request := c.Nodes[followerIndex], newFollowerLookup(root, "file")
+	_, err := c.lookupOnNode(t.Context(), followerIndex, request)
+	require.NoError(t, err)
+	_, err = namespacepb.Lookup.Call(t.Context(), follower.Endpoint.Pool, follower.Address, &namespacepb.LookupRequest{Directory: root, Name: request.Name})
+	fserrtest.RequireKind(t, err, fserr.NotLeader)
+
+	c.StopNode(leaderIndex)
+	c.StopNode((leaderIndex + 2) % nodeCount)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err = c.lookupOnNode(ctx, followerIndex, request)
+	require.Error(t, err)
+	require.Error(t, ctx.Err(), "the follower gave the definite error %v", err)
+}
+
+func TestFollowerGetsLeaseFromLeader(t *testing.T) {
+	c := startCluster(t, shard.PlacementLocal, time.Minute)
+	c.create(root, "directory", syscall.S_IFDIR)
+	renewed, err := call(c, root, leasepb.Renew, &leasepb.RenewRequest{Group: uint32(getGroup(root))})
+	require.NoError(t, err)
+	var lookups errgroup.Group
+	for index := range nodeCount {
+		lookups.Go(func() error {
+			request := newFollowerLookup(root, "directory")
+			request.LeaseHolder, request.Options.Session = renewed.Holder, 1
+			response, err := c.lookupOnNode(t.Context(), index, request)
+			if err == nil && !response.EntryLeased {
+				return fmt.Errorf("node %d returned no lease", index)
+			}
+			return err
+		})
+	}
+	require.NoError(t, lookups.Wait())
+}
