@@ -29,14 +29,23 @@ Bytes per file, restart time and the load rate are flat. Of the 140 bytes, 64 ar
 is not flat: it doubled over a 35-fold increase in files. The run does not show where it levels off, and the
 growth was not profiled.
 
-**Extrapolation, not measurement.** Linear from the slope between 4 and 14 million, for three nodes that each
-hold everything. More metadata nodes divide each figure.
+**40 million files.** That first run stopped at 14 million for lack of time. A second, at commit 2d02784 with
+`-file-counts 4000000,40000000`, started on an idle machine and ended under a load average of about 70.
 
-| | 400 million files | 4 billion files |
+| Files | 4 million | 40 million |
 | --- | --- | --- |
-| Disk per replica | 56 GB | 560 GB |
-| GC cycle up to complete marks | 5.4 min | 54 min |
-| Catch-up of an emptied node (about 200 MB/s) | 4.5 min | 45 min |
+| Tables per node, MiB | 538 | 5,335 |
+| Peak resident memory through load and GC, MiB | 802 | 1,374 |
+| Resident memory after a restart, MiB | 308 | 447 |
+| Restart, s | 1.9 | 2.6 |
+| Catch-up of an emptied node, s | 4.4 | 22.1 |
+| GC cycle up to complete marks, s | 3.2 | 22.2 |
+| Load rate, files/s | 43,676 | 25,950 |
+| Uniformly random path lookups/s, after the restart and after the catch-up | 59,674, 56,110 | 10,856, 14,610 |
 
-**Missed.** The target was 40 million files. At 7,000 files/s that takes 95 minutes and 17 GB, and neither was
-available. The storage nodes held no blocks, so the GC figure excludes their download of marks and their sweep.
+The fall of the lookup rate has two possible causes that the run does not separate: the other load, and tables that no
+longer fit Pebble's block cache.
+
+The extrapolation in [docs/scale.md](../docs/scale.md) is linear from the slope between these two sizes, for three nodes
+that each hold everything. More metadata nodes divide each figure. The storage nodes held no blocks, so the GC figure
+excludes their download of marks and their sweep.
