@@ -45,6 +45,9 @@ func callVoter[Request, Response any, Read namespacepb.VoterRead[Request], Hinte
 		call = leaderclient.CallAnyVoter
 	}
 	defer c.observeRead(time.Now())
+	if err := c.waitForCancellations(ctx, inode); err != nil {
+		return nil, err
+	}
 	response, err := call(ctx, c.router, group, method, request)
 	hints := Hinted(response).GetHints()
 	if hints.GetIsLeaderBusy() {

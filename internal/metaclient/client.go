@@ -3,8 +3,8 @@
 // that span two shards (N2), and caches directories under leases (N5).
 //
 // An error of the kind fserr.Unavailable means that no leader answered within
-// the router's timeout or the caller's context; a mutation may then still take
-// effect. Every other error is definite.
+// the router's timeout or the caller's context; a mutation may then take effect,
+// but not after the client's next call to that shard. Every other error is definite.
 //
 // Results may share memory with the cache, and must not be modified.
 package metaclient
@@ -55,7 +55,11 @@ type Client struct {
 	// unlockQueueMu serializes the changes of queuedUnlocks.
 	unlockQueueMu sync.Mutex
 	queuedUnlocks watch.Value[[]queuedUnlock]
-	stopUnlocks   context.CancelFunc
+	cancellations cancellationSet
+
+	// ctx ends the background calls at Close.
+	ctx    context.Context
+	cancel context.CancelFunc
 
 	readSeconds     prometheus.Observer
 	mutationSeconds prometheus.Observer
@@ -77,7 +81,8 @@ func New(options Options) *Client {
 		session:         options.Session,
 		leases:          leasecache.New(options.Router, options.Session.ID),
 		channels:        newChannelPool(namespacepb.MaxChannels),
-		stopUnlocks:     cancel,
+		ctx:             ctx,
+		cancel:          cancel,
 		readSeconds:     callSeconds.WithLabelValues("read"),
 		mutationSeconds: callSeconds.WithLabelValues("mutation"),
 		leaseHitCount: metrics.NewCounter(prometheus.CounterOpts{
@@ -96,7 +101,7 @@ func (c *Client) SetLeaseReleaseHook(hook func(leasepb.Key)) {
 
 // Close returns the client's leases, so that no other client waits for them.
 func (c *Client) Close() {
-	c.stopUnlocks()
+	c.cancel()
 	c.leases.Close()
 }
 
@@ -139,6 +144,9 @@ func callShard[Request, Response any](
 	ctx context.Context, c *Client, inode base.Inode, method *rpc.Method[Request, Response], request *Request,
 ) (*Response, error) {
 	defer c.observeRead(time.Now())
+	if err := c.waitForCancellations(ctx, inode); err != nil {
+		return nil, err
+	}
 	return leaderclient.Call(ctx, c.router, c.getShard(inode), method, request)
 }
 

@@ -212,3 +212,65 @@ func TestWaitLockIsInterruptible(t *testing.T) {
 	_, err := client.WaitLock(ctx, 2, &namespacepb.Lock{})
 	require.ErrorIs(t, err, syscall.EINTR)
 }
+
+// unreliableShard loses every rename, and answers a Cancel once isReachable is set.
+type unreliableShard struct {
+	isReachable     atomic.Bool
+	lost, cancelled atomic.Pointer[namespacepb.MutationID]
+}
+
+func (s *unreliableShard) mutate(_ context.Context, request *namespacepb.MutateRequest) (*namespacepb.MutateResponse, error) {
+	switch {
+	case request.GetRename() != nil:
+		s.lost.Store(request.Id)
+		return nil, errTransport
+	case request.GetCancel() == nil:
+		return &namespacepb.MutateResponse{}, nil
+	case !s.isReachable.Load():
+		return nil, errTransport
+	}
+	s.cancelled.Store(request.Id)
+	return nil, fserr.FromErrno(syscall.ECANCELED)
+}
+
+func TestN1LaterCallsFollowTheCancellationOfAFailedMutation(t *testing.T) {
+	const source, destination, unrelated = 2, 3, 4
+	client, server := newScriptedClient(t)
+	shard := new(unreliableShard)
+	namespacepb.Mutate.Handle(server, shard.mutate)
+	scriptReplies(server, namespacepb.GetInode, &namespacepb.GetInodeResponse{State: newFileState(2, 1)})
+	scriptReplies(server, namespacepb.ListXattrs, &namespacepb.ListXattrsResponse{})
+	calls := []func(context.Context, base.Inode) error{
+		func(ctx context.Context, inode base.Inode) error { _, err := client.GetState(ctx, inode); return err },
+		func(ctx context.Context, inode base.Inode) error { _, err := client.ListXattrs(ctx, inode); return err },
+		func(ctx context.Context, inode base.Inode) error {
+			_, err := client.Truncate(ctx, nil, inode, 0)
+			return err
+		},
+	}
+	newShortContext := func() context.Context {
+		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+		t.Cleanup(cancel)
+		return ctx
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() {
+		defer cancel()
+		for shard.lost.Load() == nil && t.Context().Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+	}()
+	_, err := client.Rename(ctx, nil, &namespacepb.Rename{SourceDirectory: source, DestinationDirectory: destination})
+	fserrtest.RequireKind(t, err, fserr.Unavailable)
+
+	for _, call := range calls {
+		require.NoError(t, call(t.Context(), unrelated))
+		fserrtest.RequireKind(t, call(newShortContext(), source), fserr.Unavailable)
+		fserrtest.RequireKind(t, call(newShortContext(), destination+base.SlotCount), fserr.Unavailable)
+	}
+	shard.isReachable.Store(true)
+	for _, call := range calls {
+		require.NoError(t, call(t.Context(), source))
+		require.True(t, shard.lost.Load().EqualVT(shard.cancelled.Load()))
+	}
+}

@@ -2,6 +2,7 @@ package metaclient
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
@@ -60,9 +61,27 @@ func (c *Client) Remove(ctx context.Context, caller *namespacepb.Caller, remove 
 	return c.mutate(ctx, &namespacepb.MutateRequest{Caller: caller, Operation: &namespacepb.MutateRequest_Remove{Remove: remove}})
 }
 
-// Rename is renameat2.
+// Rename is renameat2. It sets rename.TouchesSource.
 func (c *Client) Rename(ctx context.Context, caller *namespacepb.Caller, rename *namespacepb.Rename) (Result, error) {
-	return c.mutate(ctx, &namespacepb.MutateRequest{Caller: caller, Operation: &namespacepb.MutateRequest_Rename{Rename: rename}})
+	rename.TouchesSource = true
+	result, err := c.mutate(ctx, &namespacepb.MutateRequest{Caller: caller, Operation: &namespacepb.MutateRequest_Rename{Rename: rename}})
+	if err != nil || result.Existed {
+		return result, err
+	}
+	source, destination := base.Inode(rename.SourceDirectory), base.Inode(rename.DestinationDirectory)
+	// The shards advance the ctime of a directory whose parent changes, and of an inode on one of ownShards.
+	advanceChangeTime := func(moved *namespacepb.Entry, ownShards ...base.GroupID) {
+		inode := base.Inode(moved.GetInode())
+		if !slices.Contains(ownShards, c.getShard(inode)) && (source == destination || !moved.IsDirectory()) {
+			// The rename has succeeded, and POSIX does not require this.
+			_, _ = c.SetAttributes(ctx, nil, inode, new(namespacepb.AttributeChanges))
+		}
+	}
+	advanceChangeTime(result.Entry, c.getShard(source), c.getShard(destination))
+	if rename.Exchange {
+		advanceChangeTime(result.Replaced, c.getShard(destination))
+	}
+	return result, nil
 }
 
 // SetAttributes is chmod, chown and utimens.
@@ -113,6 +132,13 @@ func (c *Client) mutate(ctx context.Context, request *namespacepb.MutateRequest)
 // mutateInSession sends request under a new identity, which all retries share.
 func (c *Client) mutateInSession(ctx context.Context, session base.SessionID, request *namespacepb.MutateRequest) (Result, error) {
 	start := time.Now()
+	err := c.waitForCancellations(ctx, request.GetRoutingInode())
+	if rename := request.GetRename(); err == nil && rename != nil {
+		err = c.waitForCancellations(ctx, base.Inode(rename.SourceDirectory))
+	}
+	if err != nil {
+		return Result{}, err
+	}
 	id, err := c.channels.acquireID(ctx)
 	if err != nil {
 		return Result{}, err
@@ -128,6 +154,9 @@ func (c *Client) mutateInSession(ctx context.Context, session base.SessionID, re
 	epoch := c.session.Epoch()
 	identified := &namespacepb.MutateRequest{Id: id, Caller: request.Caller, Operation: request.Operation}
 	response, err := leaderclient.CallMutation(ctx, c.router, c.getShard(request.GetRoutingInode()), namespacepb.Mutate, identified)
+	if fserr.Is(err, fserr.Unavailable) {
+		c.cancelMutation(identified)
+	}
 	if len(leaseKeys) > 0 && err != nil && !fserr.Is(err, fserr.POSIX) {
 		c.leases.AbandonMutation(session)
 	}

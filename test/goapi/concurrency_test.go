@@ -1,6 +1,7 @@
 package goapi
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -193,4 +195,37 @@ func TestF6LockEndsWithItsSession(t *testing.T) {
 	require.ErrorIs(t, waiter.TryLock(client.LockExclusive), syscall.EAGAIN)
 	require.NoError(t, holder.Close())
 	require.NoError(t, waiter.Lock(client.LockExclusive))
+}
+
+func TestRenameAdvancesChangeTimeOnAnyShard(t *testing.T) {
+	f := newFixture(t)
+	ctx, directories := t.Context(), f.makeSpreadDirectories(3)
+	getChangeTime := func(path string) time.Time {
+		info, err := f.Lstat(ctx, path)
+		require.NoError(t, err)
+		return info.Sys().(*client.Attributes).ChangeTime
+	}
+	current, other := directories[0]+"/file", directories[0]+"/other"
+	require.NoError(t, f.WriteFile(ctx, current, nil, 0o644))
+	require.NoError(t, f.WriteFile(ctx, other, nil, 0o644))
+	requireAdvance := func(rename func(context.Context, string, string) error, source, destination string) {
+		before := getChangeTime(source)
+		require.NoError(t, rename(ctx, source, destination))
+		require.True(t, getChangeTime(destination).After(before), "%s to %s", source, destination)
+	}
+	for step, index := range []int{0, 1, 1, 2, 0, 2} {
+		next := fmt.Sprint(directories[index], "/file", step)
+		requireAdvance(f.Rename, current, next)
+		current = next
+	}
+	requireAdvance(func(ctx context.Context, a, b string) error { return f.Exchange(ctx, b, a) }, current, other)
+	for _, directory := range directories[:2] {
+		requireAdvance(f.Rename, directory, directory+"-renamed")
+	}
+
+	// A rename of one link to another does nothing.
+	require.NoError(t, f.Link(ctx, current, current+"-link"))
+	before := getChangeTime(current)
+	require.NoError(t, f.Rename(ctx, current, current+"-link"))
+	require.Equal(t, before, getChangeTime(current))
 }

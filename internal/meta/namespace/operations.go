@@ -165,6 +165,14 @@ func (e *execution) rename(rename *namespacepb.Rename) (*namespacepb.MutateRespo
 	if err != nil {
 		return nil, err
 	}
+	if moved := base.Inode(source.Inode); rename.TouchesSource && e.IsLocal(moved) && !e.IsLocal(base.Inode(rename.SourceDirectory)) {
+		inode, err := e.getInode(moved)
+		if err != nil {
+			return nil, err
+		}
+		e.advanceChangeTime(inode)
+		response.State = e.copyState(inode)
+	}
 	sourceState, err := e.getPlannedState(rename.SourceDirectory)
 	if err != nil {
 		return nil, err

@@ -637,7 +637,10 @@ type Rename struct {
 	Exchange             bool                   `protobuf:"varint,6,opt,name=exchange,proto3" json:"exchange,omitempty"`
 	// Optional: the source entry as last seen. For a directory, a correct hint
 	// saves a round trip between shards. A wrong one is harmless.
-	SourceHint    *Entry `protobuf:"bytes,7,opt,name=source_hint,json=sourceHint,proto3" json:"source_hint,omitempty"`
+	SourceHint *Entry `protobuf:"bytes,7,opt,name=source_hint,json=sourceHint,proto3" json:"source_hint,omitempty"`
+	// Advances the ctime of a source inode on the destination's shard too. Log
+	// entries of release 0.1.0 lack it.
+	TouchesSource bool `protobuf:"varint,8,opt,name=touches_source,json=touchesSource,proto3" json:"touches_source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -719,6 +722,13 @@ func (x *Rename) GetSourceHint() *Entry {
 		return x.SourceHint
 	}
 	return nil
+}
+
+func (x *Rename) GetTouchesSource() bool {
+	if x != nil {
+		return x.TouchesSource
+	}
+	return false
 }
 
 // SetAttributes is chmod, chown and utimens. To truncate, use Commit.
@@ -1307,7 +1317,7 @@ const file_namespacepb_mutations_proto_rawDesc = "" +
 	"\x06Remove\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12!\n" +
-	"\fis_directory\x18\x03 \x01(\bR\visDirectory\"\xa9\x02\n" +
+	"\fis_directory\x18\x03 \x01(\bR\visDirectory\"\xd0\x02\n" +
 	"\x06Rename\x12)\n" +
 	"\x10source_directory\x18\x01 \x01(\x04R\x0fsourceDirectory\x12\x1f\n" +
 	"\vsource_name\x18\x02 \x01(\fR\n" +
@@ -1318,7 +1328,8 @@ const file_namespacepb_mutations_proto_rawDesc = "" +
 	"no_replace\x18\x05 \x01(\bR\tnoReplace\x12\x1a\n" +
 	"\bexchange\x18\x06 \x01(\bR\bexchange\x128\n" +
 	"\vsource_hint\x18\a \x01(\v2\x17.vulcan.namespace.EntryR\n" +
-	"sourceHint\"c\n" +
+	"sourceHint\x12%\n" +
+	"\x0etouches_source\x18\b \x01(\bR\rtouchesSource\"c\n" +
 	"\rSetAttributes\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12<\n" +
 	"\achanges\x18\x02 \x01(\v2\".vulcan.namespace.AttributeChangesR\achanges\"\xe7\x03\n" +

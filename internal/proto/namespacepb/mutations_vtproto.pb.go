@@ -241,6 +241,7 @@ func (m *Rename) CloneVT() *Rename {
 	r.NoReplace = m.NoReplace
 	r.Exchange = m.Exchange
 	r.SourceHint = m.SourceHint.CloneVT()
+	r.TouchesSource = m.TouchesSource
 	if rhs := m.SourceName; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -872,6 +873,9 @@ func (this *Rename) EqualVT(that *Rename) bool {
 		return false
 	}
 	if !this.SourceHint.EqualVT(that.SourceHint) {
+		return false
+	}
+	if this.TouchesSource != that.TouchesSource {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1704,6 +1708,16 @@ func (m *Rename) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TouchesSource {
+		i--
+		if m.TouchesSource {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.SourceHint != nil {
 		size, err := m.SourceHint.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2517,6 +2531,9 @@ func (m *Rename) SizeVT() (n int) {
 	if m.SourceHint != nil {
 		l = m.SourceHint.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TouchesSource {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4195,6 +4212,26 @@ func (m *Rename) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TouchesSource", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TouchesSource = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

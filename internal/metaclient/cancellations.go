@@ -1,0 +1,80 @@
+package metaclient
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/watch"
+)
+
+// A mutation that fails with Unavailable may still be in a socket buffer or in a
+// coordinator, and could undo a later call. So the client sends a Cancel under its
+// identity. The shard stores the result of whichever arrives first (N1), and the
+// client's later calls wait for that.
+
+// cancellation is a Cancel without a definite result.
+type cancellation struct {
+	shard base.GroupID
+	// sourceDirectory is that of a rename, or 0. It may be on another shard.
+	sourceDirectory base.Inode
+}
+
+// cancellationSet has at most MaxChannels elements per shard, because no mutation
+// starts on a shard that has one.
+type cancellationSet struct {
+	// mu serializes the changes of pending, whose slices are never modified.
+	mu      sync.Mutex
+	pending watch.Value[[]*cancellation]
+}
+
+func (s *cancellationSet) add(added *cancellation) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pending.Store(append(s.pending.Load(), added))
+}
+
+func (s *cancellationSet) remove(removed *cancellation) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pending.Store(slices.DeleteFunc(slices.Clone(s.pending.Load()), func(other *cancellation) bool { return other == removed }))
+}
+
+// cancelMutation cancels request in the background, until the client closes.
+func (c *Client) cancelMutation(request *namespacepb.MutateRequest) {
+	inode := request.GetRoutingInode()
+	pending := &cancellation{shard: c.getShard(inode), sourceDirectory: base.Inode(request.GetRename().GetSourceDirectory())}
+	cancel := &namespacepb.MutateRequest{Id: request.Id, Operation: &namespacepb.MutateRequest_Cancel{Cancel: &namespacepb.Cancel{Inode: uint64(inode)}}}
+	c.cancellations.add(pending)
+	go func() {
+		defer c.cancellations.remove(pending)
+		for c.ctx.Err() == nil {
+			// Any refusal will do: a later sequence or the session's end also excludes request.
+			if _, err := leaderclient.Call(c.ctx, c.router, pending.shard, namespacepb.Mutate, cancel); !fserr.Is(err, fserr.Unavailable) {
+				return
+			}
+		}
+	}()
+}
+
+// waitForCancellations returns when no failed mutation can change inode's shard
+// or, if it is a directory, its entries.
+func (c *Client) waitForCancellations(ctx context.Context, inode base.Inode) error {
+	if len(c.cancellations.pending.Load()) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.router.Timeout())
+	defer cancel()
+	shard := c.getShard(inode)
+	_, err := c.cancellations.pending.WaitUntil(ctx, func(pending []*cancellation) bool {
+		return !slices.ContainsFunc(pending, func(other *cancellation) bool { return other.shard == shard || other.sourceDirectory == inode })
+	})
+	if err != nil {
+		return fserr.New(fserr.Unavailable, "an earlier mutation that may concern inode %d is not cancelled yet: %v", inode, err)
+	}
+	return nil
+}
