@@ -106,6 +106,9 @@ func (s *structure) addEntry(scanned *namespacepb.ScannedEntry) {
 	parent, inode := s.getDirectory(base.Inode(scanned.Directory)), base.Inode(scanned.Entry.GetInode())
 	parent.entryCount++
 	s.hasIntent = s.hasIntent || scanned.HasIntent
+	if scanned.Entry == nil {
+		return // A transaction is creating the name.
+	}
 	if !scanned.Entry.IsDirectory() {
 		s.addLinks(typedInode{inode, scanned.Entry.GetType()}, linkBalance{entryCount: 1})
 		return

@@ -114,6 +114,12 @@ func (l *shardLeader) Sleep(_ context.Context, duration time.Duration) error {
 	return nil
 }
 
+func (l *shardLeader) RunConcurrently(first, second func()) {
+	l.metadata.world.RunAll(2, func(index int) { []func(){first, second}[index]() })
+}
+
+func (l *shardLeader) RunInBackground(task func()) { l.metadata.world.GetCurrentProcess().Go(task) }
+
 // serveOnShard adapts a handler of a shard's leader to raftcluster.CallLeader.
 func serveOnShard[Response any](handler func(*shardLeader) (Response, error)) func(*raftcluster.Replica) (Response, error) {
 	return func(replica *raftcluster.Replica) (response Response, err error) {
@@ -171,7 +177,7 @@ func (m *metadata) GetSlotGroup(slot base.Slot) base.GroupID {
 func (m *metadata) Prepare(_ context.Context, request *shardpb.PrepareRequest) (*shardpb.PrepareResponse, error) {
 	request = request.CloneVT()
 	return callPeer(m, base.GroupID(request.Group), func(l *shardLeader) (*shardpb.PrepareResponse, error) {
-		m.world.Counters["prepare"]++
+		m.world.Counters["prepare, "+request.Mode.String()]++
 		return l.driver.Prepare(l.ctx, request.CloneVT())
 	})
 }

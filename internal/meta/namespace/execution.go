@@ -74,6 +74,8 @@ func (e *execution) execute(command *shardpb.Command) error {
 		return e.resolveAll(action.Resolve.Decisions)
 	case *shardpb.Command_Abort:
 		return e.abort(action.Abort)
+	case *shardpb.Command_Decide:
+		return e.decide(action.Decide)
 	case *shardpb.Command_Forget:
 		return e.forgetDecisions(action.Forget.Transactions)
 	case *shardpb.Command_AdvanceEpoch:

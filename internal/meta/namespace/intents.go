@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
 )
 
@@ -19,30 +20,41 @@ func (e *execution) prepare(request *shardpb.PrepareRequest) error {
 			}
 		}
 	}
-	response := &shardpb.PrepareResponse{}
-	e.result.Prepare = response
-	for _, step := range request.Steps {
-		prepared := &shardpb.PreparedStep{Step: step}
-		response.Steps = append(response.Steps, prepared)
-		_, err := e.checkStep(step)
-		if mismatch, ok := errors.AsType[*entryMismatchError](err); ok {
-			response.Steps, response.ActualEntry = nil, mismatch.actual
-			return nil
-		}
-		if refusal := asRefusal(err); refusal != nil {
-			// The decider relies on the earlier steps to choose the error, so they need their intents.
-			prepared.Failure, e.keepsTimestamps = shardpb.NewFailure(refusal), true
-			break
-		}
-		if err != nil {
-			return err
-		}
+	if request.Mode == shardpb.PrepareRequest_MODE_FENCE {
+		return e.fencePrediction(request.Predicted.GetGeneration())
 	}
-	if e.isPreview() {
-		return errPreviewEnd
+	response, err := e.checkSteps(request.Steps)
+	if e.result.Prepare = response; err != nil || response.ActualEntry != nil || e.isPreview() {
+		return err
+	}
+	if request.Mode == shardpb.PrepareRequest_MODE_STAGE && !e.isAsPredicted(response, request.Predicted) {
+		e.result.Prepare = &shardpb.PrepareResponse{MustYield: true}
+		return nil
 	}
 	response.Index = e.index
 	return e.placeIntents(&shardpb.IntentRecord{Transaction: request.Transaction, Round: request.Round, Index: e.index, Steps: response.Steps})
+}
+
+// checkSteps returns the steps up to the first that fails. The state of each other
+// has the attributes that its inode has now.
+func (e *execution) checkSteps(steps []*shardpb.Step) (*shardpb.PrepareResponse, error) {
+	response := &shardpb.PrepareResponse{Generation: e.shard.Generation}
+	for _, step := range steps {
+		attributes, err := e.checkStep(step)
+		if mismatch, ok := errors.AsType[*entryMismatchError](err); ok {
+			return &shardpb.PrepareResponse{ActualEntry: mismatch.actual}, nil
+		}
+		if refusal := asRefusal(err); refusal != nil {
+			// The decider relies on the earlier steps to choose the error, so they need their intents.
+			response.Steps, e.keepsTimestamps = append(response.Steps, &shardpb.PreparedStep{Step: step, Failure: shardpb.NewFailure(refusal)}), true
+			break
+		}
+		if err != nil {
+			return nil, err
+		}
+		response.Steps = append(response.Steps, &shardpb.PreparedStep{Step: step, State: &namespacepb.InodeState{Attributes: attributes}})
+	}
+	return response, nil
 }
 
 func (e *execution) placeIntents(intent *shardpb.IntentRecord) error {
@@ -125,19 +137,27 @@ func (e *execution) commitTransaction(decision *shardpb.Decision) error {
 	return writeRecord(e.batch, e.makeTransactionKey(tableDecision, decision.Transaction), decision)
 }
 
-// abort makes sure that a transaction which has not committed never will. It
-// ends the generation instead of storing a record that could never be deleted
-// safely. That restarts the shard's other undecided transactions, which is
+// abort makes sure that a transaction which is neither committed nor staged never
+// commits. It ends the generation instead of storing a record that could never be
+// deleted safely. That restarts the shard's other undecided transactions, which is
 // acceptable because only recovery aborts this way.
 func (e *execution) abort(transaction *shardpb.Transaction) error {
 	if e.result.Decision = e.machine.mu.decisions[transaction.GetID()]; e.result.Decision != nil {
 		return nil
 	}
-	e.result.Decision = &shardpb.Decision{Transaction: transaction}
-	if transaction.Generation < e.shard.Generation {
+	if staged := e.findStagedIntent(transaction); staged != nil {
+		e.result.Staging = staged.Staging
 		return nil
 	}
-	return e.updateShard(func(shard *shardpb.ShardRecord) { shard.Generation = transaction.Generation + 1 })
+	e.result.Decision = &shardpb.Decision{Transaction: transaction}
+	return e.endGeneration(transaction.Generation)
+}
+
+func (e *execution) endGeneration(generation uint64) error {
+	if generation < e.shard.Generation {
+		return nil
+	}
+	return e.updateShard(func(shard *shardpb.ShardRecord) { shard.Generation = generation + 1 })
 }
 
 // forgetDecisions deletes commits that every participant has applied.

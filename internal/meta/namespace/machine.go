@@ -98,7 +98,9 @@ type Result struct {
 	// AffectsDirectory means that the mutation excludes directories and met one.
 	AffectsDirectory bool
 
-	// Decision is set if a mutation committed its transaction, and by an abort.
+	// Staging is set if a mutation was staged, or an abort met one that is.
+	Staging *shardpb.Staging
+	// Decision is set if a mutation committed its transaction, and by an abort or a Decide.
 	Decision *shardpb.Decision
 	Mutate   *namespacepb.MutateResponse
 	Prepare  *shardpb.PrepareResponse

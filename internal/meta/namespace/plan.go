@@ -21,6 +21,8 @@ type plan struct {
 	missing []*shardpb.Step
 	// usedCount is the number of prepared steps that the plan needs.
 	usedCount int
+	// staged has the local steps if they left intents.
+	staged []*shardpb.PreparedStep
 }
 
 // addStep plans a step. It returns the attributes of the step's inode or
@@ -91,6 +93,8 @@ func (e *execution) executePlan() error {
 		return errMustRestart
 	case e.isPreview():
 		return errPreviewEnd
+	case mutation.Staging != nil:
+		return e.stagePlan()
 	}
 	for _, step := range e.plan.local {
 		inode, err := e.beginStep(step, nil)
@@ -113,19 +117,27 @@ func (e *execution) getPlannedState(number uint64) (*namespacepb.InodeState, err
 	if number == 0 {
 		return nil, nil
 	}
-	if e.IsLocal(base.Inode(number)) {
-		inode, err := e.getInode(base.Inode(number))
-		if err != nil {
-			return nil, err
-		}
-		return e.copyState(inode), nil
+	if !e.IsLocal(base.Inode(number)) {
+		return findPreparedState(e.plan.mutation.Prepared, number), nil
 	}
-	for _, prepared := range slices.Backward(e.plan.mutation.Prepared) {
+	if state := findPreparedState(e.plan.staged, number); state != nil {
+		return state, nil
+	}
+	inode, err := e.getInode(base.Inode(number))
+	if err != nil {
+		return nil, err
+	}
+	return e.copyState(inode), nil
+}
+
+// findPreparedState returns the state of an inode after the last of steps that concerns it, or nil.
+func findPreparedState(steps []*shardpb.PreparedStep, number uint64) *namespacepb.InodeState {
+	for _, prepared := range slices.Backward(steps) {
 		if prepared.State.GetAttributes().GetInode() == number {
-			return prepared.State, nil
+			return prepared.State
 		}
 	}
-	return nil, nil
+	return nil
 }
 
 // finishOperation executes the plan, and describes entry and directory as they are afterwards.

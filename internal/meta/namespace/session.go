@@ -17,6 +17,10 @@ type channelID struct {
 	channel uint32
 }
 
+func makeChannelID(id *namespacepb.MutationID) channelID {
+	return channelID{session: base.SessionID(id.GetSession()), channel: id.GetChannel()}
+}
+
 // mutate executes a mutation once, and stores its result for retries (N1).
 func (e *execution) mutate(mutation *shardpb.Mutation) error {
 	request := mutation.Request
@@ -24,7 +28,7 @@ func (e *execution) mutate(mutation *shardpb.Mutation) error {
 	e.transaction = mutation.Transaction
 	e.plan.mutation = mutation
 
-	channel, sequence := channelID{session: e.session, channel: request.Id.GetChannel()}, request.Id.GetSequence()
+	channel, sequence := makeChannelID(request.Id), request.Id.GetSequence()
 	if e.isPreview() {
 		return e.previewMutation(request, channel)
 	}
@@ -80,7 +84,7 @@ func (e *execution) findStoredResult(channel channelID, sequence uint64) (*shard
 		return nil, fserr.New(fserr.Conflict, "sequence %d on channel %d of session %d was superseded by sequence %d",
 			sequence, channel.channel, channel.session, stored.Sequence)
 	default:
-		return stored, nil
+		return stored, checkIntent(stored.Intent)
 	}
 }
 
@@ -97,6 +101,11 @@ func (e *execution) executeOperation(request *namespacepb.MutateRequest) (*shard
 	response, err := e.dispatchOperation(request)
 	refusal := asRefusal(err)
 	switch {
+	case e.result.Staging != nil:
+		return &shardpb.ChannelRecord{Response: response, Intent: e.transaction}, err
+	case e.plan.mutation.Staging != nil && (err == nil || refusal != nil):
+		// No result may rest on a prediction alone.
+		return nil, errMustRestart
 	case refusal == nil:
 		return &shardpb.ChannelRecord{Response: response}, err
 	case len(e.plan.missing) > 0:

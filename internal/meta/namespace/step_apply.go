@@ -9,7 +9,7 @@ import (
 )
 
 // beginStep makes the changes of a checked step that precede its transaction's
-// decision: intents, higher link counts, and timestamps. Timestamps change now
+// decision: intents, higher link and entry counts, and timestamps. Timestamps change now
 // because the resolution may come after the operation has returned. intent is
 // nil if finishStep follows in the same command. It returns the step's inode.
 func (e *execution) beginStep(step *shardpb.Step, intent *shardpb.Transaction) (*shardpb.InodeRecord, error) {
@@ -117,9 +117,13 @@ func (e *execution) beginReplaceEntry(directory *shardpb.InodeRecord, replace *s
 		}
 		e.advanceChangeTime(inode)
 	}
+	entryKey := e.makeEntryKey(getNumber(directory), replace.Name)
+	if replace.OldEntry == nil {
+		e.machine.names.add(entryKey, directory.EntryCount == 0)
+		directory.EntryCount++
+	}
 	if intent != nil {
-		locked := &shardpb.EntryRecord{Entry: replace.OldEntry, Intent: intent}
-		if err := e.writeCachedRecord(e.makeEntryKey(getNumber(directory), replace.Name), locked); err != nil {
+		if err := e.writeCachedRecord(entryKey, &shardpb.EntryRecord{Entry: replace.OldEntry, Intent: intent}); err != nil {
 			return err
 		}
 	}
@@ -132,24 +136,19 @@ func (e *execution) finishReplaceEntry(
 	if err := e.finishLinkChange(directory, getLinkDelta(replace), intent, isCommitted); err != nil {
 		return err
 	}
-	entryKey := e.makeEntryKey(getNumber(directory), replace.Name)
+	entryKey, entry := e.makeEntryKey(getNumber(directory), replace.Name), replace.NewEntry
 	if !isCommitted {
-		return e.writeCachedRecord(entryKey, &shardpb.EntryRecord{Entry: replace.OldEntry})
-	}
-	if replace.IsDeletion {
+		entry = replace.OldEntry
+	} else if replace.IsDeletion {
 		if err := e.retireEntry(getNumber(directory), replace.Name, replace.OldEntry); err != nil {
 			return err
 		}
 	}
-	if replace.NewEntry == nil {
+	if entry == nil {
 		directory.EntryCount--
 		return e.deleteCachedRecord(entryKey)
 	}
-	if replace.OldEntry == nil {
-		e.machine.names.add(entryKey, directory.EntryCount == 0)
-		directory.EntryCount++
-	}
-	return e.writeCachedRecord(entryKey, &shardpb.EntryRecord{Entry: replace.NewEntry})
+	return e.writeCachedRecord(entryKey, &shardpb.EntryRecord{Entry: entry})
 }
 
 // getLinkIntents returns the inode's list of pending changes in the direction of delta.

@@ -120,11 +120,30 @@ func (c *Cluster) GetRandom() uint64 {
 	return c.Random.Uint64()
 }
 
+// RunConcurrently implements txn.Runtime.
+func (c *Cluster) RunConcurrently(first, second func()) {
+	isDone := false
+	c.RunInBackground(func() { first(); isDone = true })
+	for second(); !isDone; {
+		c.Yield()
+	}
+}
+
+// RunInBackground implements txn.Runtime. Outside Run, it runs task at once.
+func (c *Cluster) RunInBackground(task func()) {
+	if c.scheduler.running == nil {
+		task()
+	} else {
+		c.Go(task)
+	}
+}
+
 // Recover runs recovery without faults, and checks that no intent or decision remains.
 func (c *Cluster) Recover() {
 	c.FaultProbability = 0
 	c.Run()
-	for range 2 {
+	// The second pass may commit a staged transaction, and the fourth deletes that decision.
+	for range 4 {
 		for _, shard := range c.Shards {
 			require.NoError(c.T, shard.Driver.Recover(context.Background()))
 		}

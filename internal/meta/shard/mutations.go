@@ -67,7 +67,7 @@ func (l *leader) mayBeDirectory(number base.Inode) bool {
 }
 
 func (l *leader) prepare(ctx context.Context, request *shardpb.PrepareRequest) (*shardpb.PrepareResponse, error) {
-	if request.Transaction == nil || len(request.Steps) == 0 {
+	if request.Transaction == nil || len(request.Steps) == 0 && request.Mode != shardpb.PrepareRequest_MODE_FENCE {
 		return nil, fserr.New(fserr.Invalid, "prepare needs a transaction and steps")
 	}
 	for _, step := range request.Steps {

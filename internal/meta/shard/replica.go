@@ -158,3 +158,14 @@ func (systemRuntime) Sleep(ctx context.Context, duration time.Duration) error {
 func (systemRuntime) GetRandom() uint64 {
 	return rand.Uint64()
 }
+
+func (systemRuntime) RunConcurrently(first, second func()) {
+	var tasks sync.WaitGroup
+	tasks.Go(second)
+	first()
+	tasks.Wait()
+}
+
+func (systemRuntime) RunInBackground(task func()) {
+	go task()
+}

@@ -15,8 +15,9 @@ import (
 
 // The ways in which an attempt ends without a result.
 var (
-	errYielded = errors.New("the transaction yielded to another")
-	errNewHint = errors.New("the source entry differs from the hint")
+	errYielded    = errors.New("the transaction yielded to another")
+	errNewHint    = errors.New("the source entry differs from the hint")
+	errSequential = errors.New("the transaction cannot be staged")
 )
 
 // coordinator is the state of one mutation across its attempts.
@@ -27,6 +28,8 @@ type coordinator struct {
 	excludesDirectories bool
 	startNs             int64
 	backoff             backoff
+	// isSequential is set once staging has been tried.
+	isSequential bool
 
 	// The current attempt.
 	mutation *shardpb.Mutation
@@ -36,6 +39,8 @@ type coordinator struct {
 	entryChangeCount uint32
 	// isInDoubt is set if a proposal that could commit has an unknown outcome.
 	isInDoubt bool
+	// stagedCommit is set when both parts of a staged transaction are in place.
+	stagedCommit *shardpb.Decide
 }
 
 // Mutate executes a mutation that has passed namespace.ValidateMutation.
@@ -59,13 +64,17 @@ func (c *coordinator) run(ctx context.Context) (*namespacepb.MutateResponse, err
 		c.mutation = &shardpb.Mutation{Request: c.request, DirectorySlot: c.directorySlot, ExcludesDirectories: c.excludesDirectories}
 		c.participants = c.participants[:0]
 		result, err := c.runAttempt(ctx)
-		c.finishAttempt(result)
+		if c.stagedCommit != nil {
+			c.options.Runtime.RunInBackground(func() { c.finishStagedCommit(context.WithoutCancel(ctx)) })
+		} else {
+			c.finishAttempt(result)
+		}
 		switch {
 		case err == nil:
 			return result.Mutate, result.Err
 		case errors.Is(err, errYielded):
 			err = c.backoff.wait(ctx)
-		case errors.Is(err, errNewHint):
+		case errors.Is(err, errNewHint), errors.Is(err, errSequential):
 			err = ctx.Err()
 		}
 		if err != nil {
@@ -93,14 +102,15 @@ func (c *coordinator) runAttempt(ctx context.Context) (*namespace.Result, error)
 		}
 		var err error
 		if result == nil || (result.Blocker == nil && len(result.MissingSteps) == 0 && !result.AffectsDirectory) {
-			if result, err = c.options.Log.Propose(ctx, command); err != nil {
-				c.isInDoubt = true
+			if result, err = c.proposeCommit(ctx, command); err != nil {
 				return nil, err
 			}
 		}
 		switch {
 		case result.Blocker != nil:
 			err = c.waitOrYield(ctx, c.mutation.Transaction, result.Blocker, &c.backoff)
+		case c.canStage(result):
+			return c.runStaged(ctx, result.MissingSteps, command)
 		case len(result.MissingSteps) > 0:
 			err = c.prepareSteps(ctx, result.MissingSteps, result.ExpectsRefusal)
 		case result.AffectsDirectory:
@@ -114,6 +124,13 @@ func (c *coordinator) runAttempt(ctx context.Context) (*namespace.Result, error)
 			return nil, err
 		}
 	}
+}
+
+// proposeCommit proposes a command that may commit or stage the transaction.
+func (c *coordinator) proposeCommit(ctx context.Context, command *shardpb.Command) (*namespace.Result, error) {
+	result, err := c.options.Log.Propose(ctx, command)
+	c.isInDoubt = err != nil
+	return result, err
 }
 
 // finishAttempt tells the participants the outcome, if it is known. If not,
@@ -154,21 +171,30 @@ func (c *coordinator) beginTransaction() {
 	c.setAttemptState(c.mutation.Transaction, attemptActive)
 }
 
-// prepareSteps prepares those of steps that share a shard with the first.
-func (c *coordinator) prepareSteps(ctx context.Context, steps []*shardpb.Step, expectsRefusal bool) error {
+// newPrepareRequest returns the request for those of steps that share a shard with the first.
+func (c *coordinator) newPrepareRequest(steps []*shardpb.Step) (*shardpb.PrepareRequest, error) {
 	group := c.options.Peers.GetSlotGroup(steps[0].GetSlot())
 	if group == base.ControlGroup {
-		return fserr.New(fserr.Unavailable, "the shard of slot %d is not known yet", steps[0].GetSlot())
+		return nil, fserr.New(fserr.Unavailable, "the shard of slot %d is not known yet", steps[0].GetSlot())
 	}
 	steps = slices.DeleteFunc(steps, func(step *shardpb.Step) bool { return c.options.Peers.GetSlotGroup(step.GetSlot()) != group })
 	if c.mutation.Transaction == nil {
 		c.beginTransaction()
 	}
-	request := &shardpb.PrepareRequest{
+	return &shardpb.PrepareRequest{
 		Group: uint32(group), Transaction: c.mutation.Transaction, Round: uint32(len(c.participants)), Steps: steps,
-		Caller: c.request.Caller, Session: c.request.Id.Session, ExpectsRefusal: expectsRefusal,
+		Caller: c.request.Caller, Session: c.request.Id.Session,
+	}, nil
+}
+
+// prepareSteps prepares those of steps that share a shard with the first.
+func (c *coordinator) prepareSteps(ctx context.Context, steps []*shardpb.Step, expectsRefusal bool) error {
+	request, err := c.newPrepareRequest(steps)
+	if err != nil {
+		return err
 	}
-	c.participants = append(c.participants, group)
+	request.ExpectsRefusal = expectsRefusal
+	c.participants = append(c.participants, base.GroupID(request.Group))
 	response, err := c.options.Peers.Prepare(ctx, request)
 	switch {
 	case err != nil:
@@ -184,7 +210,7 @@ func (c *coordinator) prepareSteps(ctx context.Context, steps []*shardpb.Step, e
 		c.setSourceHint(source)
 	}
 	c.mutation.ExpectsRefusal = c.mutation.ExpectsRefusal || expectsRefusal
-	c.mutation.Intents = append(c.mutation.Intents, &shardpb.IntentID{Group: uint32(group), Index: response.Index})
+	c.mutation.Intents = append(c.mutation.Intents, &shardpb.IntentID{Group: request.Group, Index: response.Index})
 	for _, prepared := range response.Steps {
 		if move := prepared.Step.GetMoveDirectory(); move != nil && prepared.Failure == nil {
 			if prepared, err = c.checkMove(ctx, prepared, move); err != nil {

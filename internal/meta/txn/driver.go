@@ -4,7 +4,8 @@
 // The leader of the shard that a mutation is sent to is its coordinator and its
 // decider. It asks the state machine which steps belong to other shards, places
 // intents for them there, and proposes the mutation: that one log entry commits
-// the transaction and applies the decider's own part. The invariants:
+// the transaction and applies the decider's own part. The rename of a file logs
+// both parts in parallel instead, and its commit afterwards. The invariants:
 //
 //   - An intent is committed only if a decision in the decider's log lists it.
 //   - An intent is aborted only if its transaction can never commit: its
@@ -54,13 +55,17 @@ type Peers interface {
 	ReadAncestors(ctx context.Context, request *shardpb.ReadAncestorsRequest) (*shardpb.ReadAncestorsResponse, error)
 }
 
-// Runtime supplies time and randomness.
+// Runtime supplies time, randomness and concurrency.
 type Runtime interface {
 	// Now returns the hybrid logical clock.
 	Now() int64
 	// Sleep returns ctx.Err() if ctx ends first.
 	Sleep(ctx context.Context, duration time.Duration) error
 	GetRandom() uint64
+	// RunConcurrently returns when both tasks have.
+	RunConcurrently(first, second func())
+	// RunInBackground starts a task that only proposes and sends.
+	RunInBackground(task func())
 }
 
 // Options configures a Driver.

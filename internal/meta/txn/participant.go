@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -22,6 +23,9 @@ func (d *Driver) Prepare(ctx context.Context, request *shardpb.PrepareRequest) (
 		request.Steps[0].GetReplaceEntry().OldEntry = source
 	}
 	command := &shardpb.Command{Action: &shardpb.Command_Prepare{Prepare: request}}
+	if request.Mode == shardpb.PrepareRequest_MODE_PREDICT {
+		return cmp.Or(d.options.Machine.Preview(d.options.Database, command).Prepare, &shardpb.PrepareResponse{MustYield: true}), nil
+	}
 	var holder *shardpb.Transaction
 	if request.Round > 0 {
 		holder = request.Transaction
@@ -35,6 +39,9 @@ func (d *Driver) Prepare(ctx context.Context, request *shardpb.PrepareRequest) (
 		if result.Blocker == nil {
 			return result.Prepare, result.Err
 		}
+		if request.Mode == shardpb.PrepareRequest_MODE_STAGE {
+			return &shardpb.PrepareResponse{MustYield: true}, nil
+		}
 		if err := d.waitOrYield(ctx, holder, result.Blocker, &retry); errors.Is(err, errYielded) {
 			return &shardpb.PrepareResponse{MustYield: true}, nil
 		} else if err != nil {
@@ -46,6 +53,9 @@ func (d *Driver) Prepare(ctx context.Context, request *shardpb.PrepareRequest) (
 // previewUnknownSource returns the source entry of a rename that has no hint. It
 // may be stale, because the step verifies it.
 func (d *Driver) previewUnknownSource(request *shardpb.PrepareRequest) *namespacepb.Entry {
+	if len(request.Steps) == 0 {
+		return nil
+	}
 	if replace := request.Steps[0].GetReplaceEntry(); replace == nil || replace.OldEntry != nil {
 		return nil
 	}
@@ -83,6 +93,9 @@ func (d *Driver) GetDecision(ctx context.Context, request *shardpb.GetDecisionRe
 		return &shardpb.GetDecisionResponse{Decision: &shardpb.Decision{Transaction: request.Transaction}}, nil
 	}
 	result, err := d.options.Log.Propose(ctx, &shardpb.Command{Action: &shardpb.Command_Abort{Abort: request.Transaction}})
+	if err == nil && result.Staging != nil {
+		result, err = d.recoverStaged(ctx, request.Transaction, result.Staging)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -36,6 +36,13 @@ func (f *fixture) newRename() *namespacepb.Rename {
 	return namespacetest.NewRename(f.source, "file", f.destination, "file")
 }
 
+// newSequentialRename returns a rename that is not staged, because its hint is wrong.
+func (f *fixture) newSequentialRename() *namespacepb.Rename {
+	rename := f.newRename()
+	rename.SourceHint = &namespacepb.Entry{Inode: f.file + 1, Type: syscall.S_IFREG}
+	return rename
+}
+
 // requireFileIn checks that exactly one of the two directories has the file.
 func (f *fixture) requireFileIn(expected uint64) {
 	for _, directory := range []uint64{f.source, f.destination} {
@@ -77,7 +84,7 @@ func TestReaderThatMeetsCommittedIntentSeesTheRename(t *testing.T) {
 
 func TestCommitThatFollowsLoggedAbortIsRefused(t *testing.T) {
 	f := newFixture(t)
-	commit := f.interruptCommit(f.newRename())
+	commit := f.interruptCommit(f.newSequentialRename())
 	f.requireFileIn(f.source)
 	require.True(t, f.Shards[2].Apply(commit).MustRestart)
 	f.requireFileIn(f.source)
@@ -86,7 +93,7 @@ func TestCommitThatFollowsLoggedAbortIsRefused(t *testing.T) {
 
 func TestRecoveryFinishesCommitOfDeadCoordinator(t *testing.T) {
 	f := newFixture(t)
-	require.NotNil(t, f.Shards[2].Apply(f.interruptCommit(f.newRename())).Decision)
+	require.NotNil(t, f.Shards[2].Apply(f.interruptCommit(f.newSequentialRename())).Decision)
 	for _, shard := range f.Shards {
 		shard.ChangeLeader()
 	}
@@ -172,15 +179,6 @@ func TestRefusedRenameKeepsTimestamps(t *testing.T) {
 	require.True(t, file.EqualVT(f.GetAttributes(f.file)))
 }
 
-func TestRenameWithHintTakesOneEntryPerShardBeforeItReturns(t *testing.T) {
-	f := newFixture(t)
-	sourceIndex, destinationIndex := f.Shards[0].Index, f.Shards[2].Index
-	rename := f.newRename()
-	rename.SourceHint = &namespacepb.Entry{Inode: f.file, Type: syscall.S_IFREG}
-	f.Mutate(rename)
-	require.Equal(t, []uint64{sourceIndex + 1, destinationIndex + 1}, []uint64{f.Shards[0].Index, f.Shards[2].Index})
-}
-
 func TestMoveUnderItselfGivesEINVAL(t *testing.T) {
 	f := newFixture(t)
 	descendant := f.MakeDirectory(f.MakeDirectory(f.source, "child", 1), "grandchild", 2)
@@ -261,7 +259,7 @@ func TestDirectoryThatIsFullOnlyUnderAnotherNameIsRemoved(t *testing.T) {
 
 func TestCancelledMutationNeverTakesEffect(t *testing.T) {
 	f := newFixture(t)
-	commit := f.interruptCommit(f.newRename())
+	commit := f.interruptCommit(f.newSequentialRename())
 	cancel := namespacetest.WrapOperation(&namespacepb.Cancel{Inode: f.destination})
 	cancel.Id = commit.GetMutation().Request.Id
 	_, err := f.Send(cancel, nil)

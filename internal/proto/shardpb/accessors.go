@@ -6,6 +6,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
 )
 
 // TransactionID is the comparable identity of a transaction.
@@ -85,4 +86,9 @@ func (failure *Failure) ToError() error {
 		return nil
 	}
 	return &fserr.Error{Kind: fserr.Kind(failure.Kind), Errno: syscall.Errno(failure.Errno), Message: failure.Message}
+}
+
+// GetFirstAttributes returns the attributes of the first step's inode or directory.
+func (r *PrepareResponse) GetFirstAttributes() *namespacepb.Attributes {
+	return r.Steps[0].GetState().GetAttributes()
 }

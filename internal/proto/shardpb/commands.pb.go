@@ -24,6 +24,61 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type PrepareRequest_Mode int32
+
+const (
+	PrepareRequest_MODE_SEQUENTIAL PrepareRequest_Mode = 0
+	// Logs nothing, and answers from a state that may be stale.
+	PrepareRequest_MODE_PREDICT PrepareRequest_Mode = 1
+	// Places the intents only if `predicted` still holds, and waits for no others.
+	PrepareRequest_MODE_STAGE PrepareRequest_Mode = 2
+	// Has no steps. It returns the intents, or ends the generation of `predicted`.
+	PrepareRequest_MODE_FENCE PrepareRequest_Mode = 3
+)
+
+// Enum value maps for PrepareRequest_Mode.
+var (
+	PrepareRequest_Mode_name = map[int32]string{
+		0: "MODE_SEQUENTIAL",
+		1: "MODE_PREDICT",
+		2: "MODE_STAGE",
+		3: "MODE_FENCE",
+	}
+	PrepareRequest_Mode_value = map[string]int32{
+		"MODE_SEQUENTIAL": 0,
+		"MODE_PREDICT":    1,
+		"MODE_STAGE":      2,
+		"MODE_FENCE":      3,
+	}
+)
+
+func (x PrepareRequest_Mode) Enum() *PrepareRequest_Mode {
+	p := new(PrepareRequest_Mode)
+	*p = x
+	return p
+}
+
+func (x PrepareRequest_Mode) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (PrepareRequest_Mode) Descriptor() protoreflect.EnumDescriptor {
+	return file_shardpb_commands_proto_enumTypes[0].Descriptor()
+}
+
+func (PrepareRequest_Mode) Type() protoreflect.EnumType {
+	return &file_shardpb_commands_proto_enumTypes[0]
+}
+
+func (x PrepareRequest_Mode) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use PrepareRequest_Mode.Descriptor instead.
+func (PrepareRequest_Mode) EnumDescriptor() ([]byte, []int) {
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{6, 0}
+}
+
 type Command struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
@@ -42,6 +97,7 @@ type Command struct {
 	//	*Command_Reclaim
 	//	*Command_SetQuota
 	//	*Command_SetSharedKeys
+	//	*Command_Decide
 	Action        isCommand_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -197,6 +253,15 @@ func (x *Command) GetSetSharedKeys() *SetSharedKeys {
 	return nil
 }
 
+func (x *Command) GetDecide() *Decide {
+	if x != nil {
+		if x, ok := x.Action.(*Command_Decide); ok {
+			return x.Decide
+		}
+	}
+	return nil
+}
+
 type isCommand_Action interface {
 	isCommand_Action()
 }
@@ -218,7 +283,7 @@ type Command_Resolve struct {
 }
 
 type Command_Abort struct {
-	// Aborts the transaction unless it has committed.
+	// Aborts the transaction unless it has committed or is staged.
 	Abort *Transaction `protobuf:"bytes,7,opt,name=abort,proto3,oneof"`
 }
 
@@ -246,6 +311,10 @@ type Command_SetSharedKeys struct {
 	SetSharedKeys *SetSharedKeys `protobuf:"bytes,13,opt,name=set_shared_keys,json=setSharedKeys,proto3,oneof"`
 }
 
+type Command_Decide struct {
+	Decide *Decide `protobuf:"bytes,20,opt,name=decide,proto3,oneof"`
+}
+
 func (*Command_Initialize) isCommand_Action() {}
 
 func (*Command_Mutation) isCommand_Action() {}
@@ -267,6 +336,8 @@ func (*Command_Reclaim) isCommand_Action() {}
 func (*Command_SetQuota) isCommand_Action() {}
 
 func (*Command_SetSharedKeys) isCommand_Action() {}
+
+func (*Command_Decide) isCommand_Action() {}
 
 // Initialize gives a new shard its slots, and creates the root directory on the
 // shard of its slot. Only the first one has an effect.
@@ -329,8 +400,10 @@ type Mutation struct {
 	Intents     []*IntentID     `protobuf:"bytes,5,rep,name=intents,proto3" json:"intents,omitempty"`
 	// A step was prepared with expects_refusal, so the transaction must not commit.
 	ExpectsRefusal bool `protobuf:"varint,6,opt,name=expects_refusal,json=expectsRefusal,proto3" json:"expects_refusal,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If set, `prepared` is a prediction, and the entry places intents or has no effect.
+	Staging       *Staging `protobuf:"bytes,8,opt,name=staging,proto3" json:"staging,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Mutation) Reset() {
@@ -412,6 +485,67 @@ func (x *Mutation) GetExpectsRefusal() bool {
 	return false
 }
 
+func (x *Mutation) GetStaging() *Staging {
+	if x != nil {
+		return x.Staging
+	}
+	return nil
+}
+
+// Decide ends a staged transaction.
+type Decide struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Transaction *Transaction           `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	// The transaction commits if this has the index of the participant's intents.
+	Prepared      *PrepareResponse `protobuf:"bytes,2,opt,name=prepared,proto3" json:"prepared,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Decide) Reset() {
+	*x = Decide{}
+	mi := &file_shardpb_commands_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Decide) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Decide) ProtoMessage() {}
+
+func (x *Decide) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_commands_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Decide.ProtoReflect.Descriptor instead.
+func (*Decide) Descriptor() ([]byte, []int) {
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Decide) GetTransaction() *Transaction {
+	if x != nil {
+		return x.Transaction
+	}
+	return nil
+}
+
+func (x *Decide) GetPrepared() *PrepareResponse {
+	if x != nil {
+		return x.Prepared
+	}
+	return nil
+}
+
 // SetSharedKeys replaces ShardRecord.shared_key_hashes.
 type SetSharedKeys struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -422,7 +556,7 @@ type SetSharedKeys struct {
 
 func (x *SetSharedKeys) Reset() {
 	*x = SetSharedKeys{}
-	mi := &file_shardpb_commands_proto_msgTypes[3]
+	mi := &file_shardpb_commands_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +568,7 @@ func (x *SetSharedKeys) String() string {
 func (*SetSharedKeys) ProtoMessage() {}
 
 func (x *SetSharedKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[3]
+	mi := &file_shardpb_commands_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +581,7 @@ func (x *SetSharedKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSharedKeys.ProtoReflect.Descriptor instead.
 func (*SetSharedKeys) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{3}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SetSharedKeys) GetHashes() []uint64 {
@@ -466,7 +600,7 @@ type ForgetDecisions struct {
 
 func (x *ForgetDecisions) Reset() {
 	*x = ForgetDecisions{}
-	mi := &file_shardpb_commands_proto_msgTypes[4]
+	mi := &file_shardpb_commands_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +612,7 @@ func (x *ForgetDecisions) String() string {
 func (*ForgetDecisions) ProtoMessage() {}
 
 func (x *ForgetDecisions) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[4]
+	mi := &file_shardpb_commands_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +625,7 @@ func (x *ForgetDecisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetDecisions.ProtoReflect.Descriptor instead.
 func (*ForgetDecisions) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{4}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ForgetDecisions) GetTransactions() []*Transaction {
@@ -516,14 +650,16 @@ type PrepareRequest struct {
 	// The requester, whose directory leases need not be awaited.
 	Session uint64 `protobuf:"varint,6,opt,name=session,proto3" json:"session,omitempty"`
 	// The steps only confirm that the operation fails, so they change no timestamp.
-	ExpectsRefusal bool `protobuf:"varint,7,opt,name=expects_refusal,json=expectsRefusal,proto3" json:"expects_refusal,omitempty"`
+	ExpectsRefusal bool                `protobuf:"varint,7,opt,name=expects_refusal,json=expectsRefusal,proto3" json:"expects_refusal,omitempty"`
+	Mode           PrepareRequest_Mode `protobuf:"varint,8,opt,name=mode,proto3,enum=vulcan.shard.PrepareRequest_Mode" json:"mode,omitempty"`
+	Predicted      *PrepareResponse    `protobuf:"bytes,9,opt,name=predicted,proto3" json:"predicted,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PrepareRequest) Reset() {
 	*x = PrepareRequest{}
-	mi := &file_shardpb_commands_proto_msgTypes[5]
+	mi := &file_shardpb_commands_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +671,7 @@ func (x *PrepareRequest) String() string {
 func (*PrepareRequest) ProtoMessage() {}
 
 func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[5]
+	mi := &file_shardpb_commands_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +684,7 @@ func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareRequest.ProtoReflect.Descriptor instead.
 func (*PrepareRequest) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{5}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PrepareRequest) GetGroup() uint32 {
@@ -600,6 +736,20 @@ func (x *PrepareRequest) GetExpectsRefusal() bool {
 	return false
 }
 
+func (x *PrepareRequest) GetMode() PrepareRequest_Mode {
+	if x != nil {
+		return x.Mode
+	}
+	return PrepareRequest_MODE_SEQUENTIAL
+}
+
+func (x *PrepareRequest) GetPredicted() *PrepareResponse {
+	if x != nil {
+		return x.Predicted
+	}
+	return nil
+}
+
 type PrepareResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Of the intents.
@@ -608,15 +758,17 @@ type PrepareResponse struct {
 	Steps []*PreparedStep `protobuf:"bytes,2,rep,name=steps,proto3" json:"steps,omitempty"`
 	// The entry of a ReplaceEntry step differs from its old_entry, and is this.
 	ActualEntry *namespacepb.Entry `protobuf:"bytes,3,opt,name=actual_entry,json=actualEntry,proto3" json:"actual_entry,omitempty"`
-	// The transaction met one of higher priority and must abort.
-	MustYield     bool `protobuf:"varint,4,opt,name=must_yield,json=mustYield,proto3" json:"must_yield,omitempty"`
+	// The transaction met one of higher priority, or a prediction failed, so it must abort.
+	MustYield bool `protobuf:"varint,4,opt,name=must_yield,json=mustYield,proto3" json:"must_yield,omitempty"`
+	// In a prediction: the participant's generation.
+	Generation    uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PrepareResponse) Reset() {
 	*x = PrepareResponse{}
-	mi := &file_shardpb_commands_proto_msgTypes[6]
+	mi := &file_shardpb_commands_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +780,7 @@ func (x *PrepareResponse) String() string {
 func (*PrepareResponse) ProtoMessage() {}
 
 func (x *PrepareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[6]
+	mi := &file_shardpb_commands_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +793,7 @@ func (x *PrepareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareResponse.ProtoReflect.Descriptor instead.
 func (*PrepareResponse) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{6}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PrepareResponse) GetIndex() uint64 {
@@ -672,6 +824,13 @@ func (x *PrepareResponse) GetMustYield() bool {
 	return false
 }
 
+func (x *PrepareResponse) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 type ResolveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -682,7 +841,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_shardpb_commands_proto_msgTypes[7]
+	mi := &file_shardpb_commands_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -694,7 +853,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[7]
+	mi := &file_shardpb_commands_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -707,7 +866,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{7}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ResolveRequest) GetGroup() uint32 {
@@ -732,7 +891,7 @@ type ResolveResponse struct {
 
 func (x *ResolveResponse) Reset() {
 	*x = ResolveResponse{}
-	mi := &file_shardpb_commands_proto_msgTypes[8]
+	mi := &file_shardpb_commands_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +903,7 @@ func (x *ResolveResponse) String() string {
 func (*ResolveResponse) ProtoMessage() {}
 
 func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[8]
+	mi := &file_shardpb_commands_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +916,7 @@ func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveResponse.ProtoReflect.Descriptor instead.
 func (*ResolveResponse) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{8}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{9}
 }
 
 // GetDecision asks a transaction's decider. If no coordinator is driving the
@@ -771,7 +930,7 @@ type GetDecisionRequest struct {
 
 func (x *GetDecisionRequest) Reset() {
 	*x = GetDecisionRequest{}
-	mi := &file_shardpb_commands_proto_msgTypes[9]
+	mi := &file_shardpb_commands_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +942,7 @@ func (x *GetDecisionRequest) String() string {
 func (*GetDecisionRequest) ProtoMessage() {}
 
 func (x *GetDecisionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[9]
+	mi := &file_shardpb_commands_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +955,7 @@ func (x *GetDecisionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDecisionRequest.ProtoReflect.Descriptor instead.
 func (*GetDecisionRequest) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{9}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetDecisionRequest) GetTransaction() *Transaction {
@@ -816,7 +975,7 @@ type GetDecisionResponse struct {
 
 func (x *GetDecisionResponse) Reset() {
 	*x = GetDecisionResponse{}
-	mi := &file_shardpb_commands_proto_msgTypes[10]
+	mi := &file_shardpb_commands_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +987,7 @@ func (x *GetDecisionResponse) String() string {
 func (*GetDecisionResponse) ProtoMessage() {}
 
 func (x *GetDecisionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[10]
+	mi := &file_shardpb_commands_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +1000,7 @@ func (x *GetDecisionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDecisionResponse.ProtoReflect.Descriptor instead.
 func (*GetDecisionResponse) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{10}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetDecisionResponse) GetDecision() *Decision {
@@ -863,7 +1022,7 @@ type ReadAncestorsRequest struct {
 
 func (x *ReadAncestorsRequest) Reset() {
 	*x = ReadAncestorsRequest{}
-	mi := &file_shardpb_commands_proto_msgTypes[11]
+	mi := &file_shardpb_commands_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -875,7 +1034,7 @@ func (x *ReadAncestorsRequest) String() string {
 func (*ReadAncestorsRequest) ProtoMessage() {}
 
 func (x *ReadAncestorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[11]
+	mi := &file_shardpb_commands_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -888,7 +1047,7 @@ func (x *ReadAncestorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAncestorsRequest.ProtoReflect.Descriptor instead.
 func (*ReadAncestorsRequest) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{11}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadAncestorsRequest) GetDirectory() uint64 {
@@ -916,7 +1075,7 @@ type Ancestor struct {
 
 func (x *Ancestor) Reset() {
 	*x = Ancestor{}
-	mi := &file_shardpb_commands_proto_msgTypes[12]
+	mi := &file_shardpb_commands_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1087,7 @@ func (x *Ancestor) String() string {
 func (*Ancestor) ProtoMessage() {}
 
 func (x *Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[12]
+	mi := &file_shardpb_commands_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1100,7 @@ func (x *Ancestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
 func (*Ancestor) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{12}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Ancestor) GetDirectory() uint64 {
@@ -976,7 +1135,7 @@ type ReadAncestorsResponse struct {
 
 func (x *ReadAncestorsResponse) Reset() {
 	*x = ReadAncestorsResponse{}
-	mi := &file_shardpb_commands_proto_msgTypes[13]
+	mi := &file_shardpb_commands_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1147,7 @@ func (x *ReadAncestorsResponse) String() string {
 func (*ReadAncestorsResponse) ProtoMessage() {}
 
 func (x *ReadAncestorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[13]
+	mi := &file_shardpb_commands_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1160,7 @@ func (x *ReadAncestorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAncestorsResponse.ProtoReflect.Descriptor instead.
 func (*ReadAncestorsResponse) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{13}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadAncestorsResponse) GetAncestors() []*Ancestor {
@@ -1022,7 +1181,7 @@ var File_shardpb_commands_proto protoreflect.FileDescriptor
 
 const file_shardpb_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x16shardpb/commands.proto\x12\fvulcan.shard\x1a\x17namespacepb/admin.proto\x1a\x1bnamespacepb/mutations.proto\x1a\x17namespacepb/types.proto\x1a\x15shardpb/records.proto\"\x85\x06\n" +
+	"\x16shardpb/commands.proto\x12\fvulcan.shard\x1a\x17namespacepb/admin.proto\x1a\x1bnamespacepb/mutations.proto\x1a\x17namespacepb/types.proto\x1a\x15shardpb/records.proto\"\xb5\x06\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x10R\x06timeNs\x12:\n" +
@@ -1039,12 +1198,13 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	" \x01(\v2$.vulcan.namespace.EndSessionsRequestH\x00R\vendSessions\x12<\n" +
 	"\areclaim\x18\v \x01(\v2 .vulcan.namespace.ReclaimRequestH\x00R\areclaim\x12@\n" +
 	"\tset_quota\x18\f \x01(\v2!.vulcan.namespace.SetQuotaRequestH\x00R\bsetQuota\x12E\n" +
-	"\x0fset_shared_keys\x18\r \x01(\v2\x1b.vulcan.shard.SetSharedKeysH\x00R\rsetSharedKeysB\b\n" +
+	"\x0fset_shared_keys\x18\r \x01(\v2\x1b.vulcan.shard.SetSharedKeysH\x00R\rsetSharedKeys\x12.\n" +
+	"\x06decide\x18\x14 \x01(\v2\x14.vulcan.shard.DecideH\x00R\x06decideB\b\n" +
 	"\x06action\"-\n" +
 	"\n" +
 	"Initialize\x12\x1f\n" +
 	"\vslot_bitmap\x18\x01 \x01(\fR\n" +
-	"slotBitmap\"\x87\x03\n" +
+	"slotBitmap\"\xb8\x03\n" +
 	"\bMutation\x129\n" +
 	"\arequest\x18\x01 \x01(\v2\x1f.vulcan.namespace.MutateRequestR\arequest\x12*\n" +
 	"\x0edirectory_slot\x18\x02 \x01(\rH\x00R\rdirectorySlot\x88\x01\x01\x121\n" +
@@ -1052,12 +1212,16 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\vtransaction\x18\x03 \x01(\v2\x19.vulcan.shard.TransactionR\vtransaction\x126\n" +
 	"\bprepared\x18\x04 \x03(\v2\x1a.vulcan.shard.PreparedStepR\bprepared\x120\n" +
 	"\aintents\x18\x05 \x03(\v2\x16.vulcan.shard.IntentIDR\aintents\x12'\n" +
-	"\x0fexpects_refusal\x18\x06 \x01(\bR\x0eexpectsRefusalB\x11\n" +
-	"\x0f_directory_slot\"'\n" +
+	"\x0fexpects_refusal\x18\x06 \x01(\bR\x0eexpectsRefusal\x12/\n" +
+	"\astaging\x18\b \x01(\v2\x15.vulcan.shard.StagingR\astagingB\x11\n" +
+	"\x0f_directory_slot\"\x80\x01\n" +
+	"\x06Decide\x12;\n" +
+	"\vtransaction\x18\x01 \x01(\v2\x19.vulcan.shard.TransactionR\vtransaction\x129\n" +
+	"\bprepared\x18\x02 \x01(\v2\x1d.vulcan.shard.PrepareResponseR\bprepared\"'\n" +
 	"\rSetSharedKeys\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\x06R\x06hashes\"P\n" +
 	"\x0fForgetDecisions\x12=\n" +
-	"\ftransactions\x18\x01 \x03(\v2\x19.vulcan.shard.TransactionR\ftransactions\"\x98\x02\n" +
+	"\ftransactions\x18\x01 \x03(\v2\x19.vulcan.shard.TransactionR\ftransactions\"\xdb\x03\n" +
 	"\x0ePrepareRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12;\n" +
 	"\vtransaction\x18\x02 \x01(\v2\x19.vulcan.shard.TransactionR\vtransaction\x12\x14\n" +
@@ -1065,13 +1229,25 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\x05steps\x18\x04 \x03(\v2\x12.vulcan.shard.StepR\x05steps\x120\n" +
 	"\x06caller\x18\x05 \x01(\v2\x18.vulcan.namespace.CallerR\x06caller\x12\x18\n" +
 	"\asession\x18\x06 \x01(\x04R\asession\x12'\n" +
-	"\x0fexpects_refusal\x18\a \x01(\bR\x0eexpectsRefusal\"\xb4\x01\n" +
+	"\x0fexpects_refusal\x18\a \x01(\bR\x0eexpectsRefusal\x125\n" +
+	"\x04mode\x18\b \x01(\x0e2!.vulcan.shard.PrepareRequest.ModeR\x04mode\x12;\n" +
+	"\tpredicted\x18\t \x01(\v2\x1d.vulcan.shard.PrepareResponseR\tpredicted\"M\n" +
+	"\x04Mode\x12\x13\n" +
+	"\x0fMODE_SEQUENTIAL\x10\x00\x12\x10\n" +
+	"\fMODE_PREDICT\x10\x01\x12\x0e\n" +
+	"\n" +
+	"MODE_STAGE\x10\x02\x12\x0e\n" +
+	"\n" +
+	"MODE_FENCE\x10\x03\"\xd4\x01\n" +
 	"\x0fPrepareResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x120\n" +
 	"\x05steps\x18\x02 \x03(\v2\x1a.vulcan.shard.PreparedStepR\x05steps\x12:\n" +
 	"\factual_entry\x18\x03 \x01(\v2\x17.vulcan.namespace.EntryR\vactualEntry\x12\x1d\n" +
 	"\n" +
-	"must_yield\x18\x04 \x01(\bR\tmustYield\"\\\n" +
+	"must_yield\x18\x04 \x01(\bR\tmustYield\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x05 \x01(\x04R\n" +
+	"generation\"\\\n" +
 	"\x0eResolveRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x124\n" +
 	"\tdecisions\x18\x02 \x03(\v2\x16.vulcan.shard.DecisionR\tdecisions\"\x11\n" +
@@ -1105,67 +1281,77 @@ func file_shardpb_commands_proto_rawDescGZIP() []byte {
 	return file_shardpb_commands_proto_rawDescData
 }
 
-var file_shardpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_shardpb_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_shardpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_shardpb_commands_proto_goTypes = []any{
-	(*Command)(nil),                         // 0: vulcan.shard.Command
-	(*Initialize)(nil),                      // 1: vulcan.shard.Initialize
-	(*Mutation)(nil),                        // 2: vulcan.shard.Mutation
-	(*SetSharedKeys)(nil),                   // 3: vulcan.shard.SetSharedKeys
-	(*ForgetDecisions)(nil),                 // 4: vulcan.shard.ForgetDecisions
-	(*PrepareRequest)(nil),                  // 5: vulcan.shard.PrepareRequest
-	(*PrepareResponse)(nil),                 // 6: vulcan.shard.PrepareResponse
-	(*ResolveRequest)(nil),                  // 7: vulcan.shard.ResolveRequest
-	(*ResolveResponse)(nil),                 // 8: vulcan.shard.ResolveResponse
-	(*GetDecisionRequest)(nil),              // 9: vulcan.shard.GetDecisionRequest
-	(*GetDecisionResponse)(nil),             // 10: vulcan.shard.GetDecisionResponse
-	(*ReadAncestorsRequest)(nil),            // 11: vulcan.shard.ReadAncestorsRequest
-	(*Ancestor)(nil),                        // 12: vulcan.shard.Ancestor
-	(*ReadAncestorsResponse)(nil),           // 13: vulcan.shard.ReadAncestorsResponse
-	(*Transaction)(nil),                     // 14: vulcan.shard.Transaction
-	(*namespacepb.AdvanceEpochRequest)(nil), // 15: vulcan.namespace.AdvanceEpochRequest
-	(*namespacepb.EndSessionsRequest)(nil),  // 16: vulcan.namespace.EndSessionsRequest
-	(*namespacepb.ReclaimRequest)(nil),      // 17: vulcan.namespace.ReclaimRequest
-	(*namespacepb.SetQuotaRequest)(nil),     // 18: vulcan.namespace.SetQuotaRequest
-	(*namespacepb.MutateRequest)(nil),       // 19: vulcan.namespace.MutateRequest
-	(*PreparedStep)(nil),                    // 20: vulcan.shard.PreparedStep
-	(*IntentID)(nil),                        // 21: vulcan.shard.IntentID
-	(*Step)(nil),                            // 22: vulcan.shard.Step
-	(*namespacepb.Caller)(nil),              // 23: vulcan.namespace.Caller
-	(*namespacepb.Entry)(nil),               // 24: vulcan.namespace.Entry
-	(*Decision)(nil),                        // 25: vulcan.shard.Decision
+	(PrepareRequest_Mode)(0),                // 0: vulcan.shard.PrepareRequest.Mode
+	(*Command)(nil),                         // 1: vulcan.shard.Command
+	(*Initialize)(nil),                      // 2: vulcan.shard.Initialize
+	(*Mutation)(nil),                        // 3: vulcan.shard.Mutation
+	(*Decide)(nil),                          // 4: vulcan.shard.Decide
+	(*SetSharedKeys)(nil),                   // 5: vulcan.shard.SetSharedKeys
+	(*ForgetDecisions)(nil),                 // 6: vulcan.shard.ForgetDecisions
+	(*PrepareRequest)(nil),                  // 7: vulcan.shard.PrepareRequest
+	(*PrepareResponse)(nil),                 // 8: vulcan.shard.PrepareResponse
+	(*ResolveRequest)(nil),                  // 9: vulcan.shard.ResolveRequest
+	(*ResolveResponse)(nil),                 // 10: vulcan.shard.ResolveResponse
+	(*GetDecisionRequest)(nil),              // 11: vulcan.shard.GetDecisionRequest
+	(*GetDecisionResponse)(nil),             // 12: vulcan.shard.GetDecisionResponse
+	(*ReadAncestorsRequest)(nil),            // 13: vulcan.shard.ReadAncestorsRequest
+	(*Ancestor)(nil),                        // 14: vulcan.shard.Ancestor
+	(*ReadAncestorsResponse)(nil),           // 15: vulcan.shard.ReadAncestorsResponse
+	(*Transaction)(nil),                     // 16: vulcan.shard.Transaction
+	(*namespacepb.AdvanceEpochRequest)(nil), // 17: vulcan.namespace.AdvanceEpochRequest
+	(*namespacepb.EndSessionsRequest)(nil),  // 18: vulcan.namespace.EndSessionsRequest
+	(*namespacepb.ReclaimRequest)(nil),      // 19: vulcan.namespace.ReclaimRequest
+	(*namespacepb.SetQuotaRequest)(nil),     // 20: vulcan.namespace.SetQuotaRequest
+	(*namespacepb.MutateRequest)(nil),       // 21: vulcan.namespace.MutateRequest
+	(*PreparedStep)(nil),                    // 22: vulcan.shard.PreparedStep
+	(*IntentID)(nil),                        // 23: vulcan.shard.IntentID
+	(*Staging)(nil),                         // 24: vulcan.shard.Staging
+	(*Step)(nil),                            // 25: vulcan.shard.Step
+	(*namespacepb.Caller)(nil),              // 26: vulcan.namespace.Caller
+	(*namespacepb.Entry)(nil),               // 27: vulcan.namespace.Entry
+	(*Decision)(nil),                        // 28: vulcan.shard.Decision
 }
 var file_shardpb_commands_proto_depIdxs = []int32{
-	1,  // 0: vulcan.shard.Command.initialize:type_name -> vulcan.shard.Initialize
-	2,  // 1: vulcan.shard.Command.mutation:type_name -> vulcan.shard.Mutation
-	5,  // 2: vulcan.shard.Command.prepare:type_name -> vulcan.shard.PrepareRequest
-	7,  // 3: vulcan.shard.Command.resolve:type_name -> vulcan.shard.ResolveRequest
-	14, // 4: vulcan.shard.Command.abort:type_name -> vulcan.shard.Transaction
-	4,  // 5: vulcan.shard.Command.forget:type_name -> vulcan.shard.ForgetDecisions
-	15, // 6: vulcan.shard.Command.advance_epoch:type_name -> vulcan.namespace.AdvanceEpochRequest
-	16, // 7: vulcan.shard.Command.end_sessions:type_name -> vulcan.namespace.EndSessionsRequest
-	17, // 8: vulcan.shard.Command.reclaim:type_name -> vulcan.namespace.ReclaimRequest
-	18, // 9: vulcan.shard.Command.set_quota:type_name -> vulcan.namespace.SetQuotaRequest
-	3,  // 10: vulcan.shard.Command.set_shared_keys:type_name -> vulcan.shard.SetSharedKeys
-	19, // 11: vulcan.shard.Mutation.request:type_name -> vulcan.namespace.MutateRequest
-	14, // 12: vulcan.shard.Mutation.transaction:type_name -> vulcan.shard.Transaction
-	20, // 13: vulcan.shard.Mutation.prepared:type_name -> vulcan.shard.PreparedStep
-	21, // 14: vulcan.shard.Mutation.intents:type_name -> vulcan.shard.IntentID
-	14, // 15: vulcan.shard.ForgetDecisions.transactions:type_name -> vulcan.shard.Transaction
-	14, // 16: vulcan.shard.PrepareRequest.transaction:type_name -> vulcan.shard.Transaction
-	22, // 17: vulcan.shard.PrepareRequest.steps:type_name -> vulcan.shard.Step
-	23, // 18: vulcan.shard.PrepareRequest.caller:type_name -> vulcan.namespace.Caller
-	20, // 19: vulcan.shard.PrepareResponse.steps:type_name -> vulcan.shard.PreparedStep
-	24, // 20: vulcan.shard.PrepareResponse.actual_entry:type_name -> vulcan.namespace.Entry
-	25, // 21: vulcan.shard.ResolveRequest.decisions:type_name -> vulcan.shard.Decision
-	14, // 22: vulcan.shard.GetDecisionRequest.transaction:type_name -> vulcan.shard.Transaction
-	25, // 23: vulcan.shard.GetDecisionResponse.decision:type_name -> vulcan.shard.Decision
-	14, // 24: vulcan.shard.ReadAncestorsRequest.transaction:type_name -> vulcan.shard.Transaction
-	12, // 25: vulcan.shard.ReadAncestorsResponse.ancestors:type_name -> vulcan.shard.Ancestor
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	2,  // 0: vulcan.shard.Command.initialize:type_name -> vulcan.shard.Initialize
+	3,  // 1: vulcan.shard.Command.mutation:type_name -> vulcan.shard.Mutation
+	7,  // 2: vulcan.shard.Command.prepare:type_name -> vulcan.shard.PrepareRequest
+	9,  // 3: vulcan.shard.Command.resolve:type_name -> vulcan.shard.ResolveRequest
+	16, // 4: vulcan.shard.Command.abort:type_name -> vulcan.shard.Transaction
+	6,  // 5: vulcan.shard.Command.forget:type_name -> vulcan.shard.ForgetDecisions
+	17, // 6: vulcan.shard.Command.advance_epoch:type_name -> vulcan.namespace.AdvanceEpochRequest
+	18, // 7: vulcan.shard.Command.end_sessions:type_name -> vulcan.namespace.EndSessionsRequest
+	19, // 8: vulcan.shard.Command.reclaim:type_name -> vulcan.namespace.ReclaimRequest
+	20, // 9: vulcan.shard.Command.set_quota:type_name -> vulcan.namespace.SetQuotaRequest
+	5,  // 10: vulcan.shard.Command.set_shared_keys:type_name -> vulcan.shard.SetSharedKeys
+	4,  // 11: vulcan.shard.Command.decide:type_name -> vulcan.shard.Decide
+	21, // 12: vulcan.shard.Mutation.request:type_name -> vulcan.namespace.MutateRequest
+	16, // 13: vulcan.shard.Mutation.transaction:type_name -> vulcan.shard.Transaction
+	22, // 14: vulcan.shard.Mutation.prepared:type_name -> vulcan.shard.PreparedStep
+	23, // 15: vulcan.shard.Mutation.intents:type_name -> vulcan.shard.IntentID
+	24, // 16: vulcan.shard.Mutation.staging:type_name -> vulcan.shard.Staging
+	16, // 17: vulcan.shard.Decide.transaction:type_name -> vulcan.shard.Transaction
+	8,  // 18: vulcan.shard.Decide.prepared:type_name -> vulcan.shard.PrepareResponse
+	16, // 19: vulcan.shard.ForgetDecisions.transactions:type_name -> vulcan.shard.Transaction
+	16, // 20: vulcan.shard.PrepareRequest.transaction:type_name -> vulcan.shard.Transaction
+	25, // 21: vulcan.shard.PrepareRequest.steps:type_name -> vulcan.shard.Step
+	26, // 22: vulcan.shard.PrepareRequest.caller:type_name -> vulcan.namespace.Caller
+	0,  // 23: vulcan.shard.PrepareRequest.mode:type_name -> vulcan.shard.PrepareRequest.Mode
+	8,  // 24: vulcan.shard.PrepareRequest.predicted:type_name -> vulcan.shard.PrepareResponse
+	22, // 25: vulcan.shard.PrepareResponse.steps:type_name -> vulcan.shard.PreparedStep
+	27, // 26: vulcan.shard.PrepareResponse.actual_entry:type_name -> vulcan.namespace.Entry
+	28, // 27: vulcan.shard.ResolveRequest.decisions:type_name -> vulcan.shard.Decision
+	16, // 28: vulcan.shard.GetDecisionRequest.transaction:type_name -> vulcan.shard.Transaction
+	28, // 29: vulcan.shard.GetDecisionResponse.decision:type_name -> vulcan.shard.Decision
+	16, // 30: vulcan.shard.ReadAncestorsRequest.transaction:type_name -> vulcan.shard.Transaction
+	14, // 31: vulcan.shard.ReadAncestorsResponse.ancestors:type_name -> vulcan.shard.Ancestor
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_shardpb_commands_proto_init() }
@@ -1186,6 +1372,7 @@ func file_shardpb_commands_proto_init() {
 		(*Command_Reclaim)(nil),
 		(*Command_SetQuota)(nil),
 		(*Command_SetSharedKeys)(nil),
+		(*Command_Decide)(nil),
 	}
 	file_shardpb_commands_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
@@ -1193,13 +1380,14 @@ func file_shardpb_commands_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shardpb_commands_proto_rawDesc), len(file_shardpb_commands_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   14,
+			NumEnums:      1,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_shardpb_commands_proto_goTypes,
 		DependencyIndexes: file_shardpb_commands_proto_depIdxs,
+		EnumInfos:         file_shardpb_commands_proto_enumTypes,
 		MessageInfos:      file_shardpb_commands_proto_msgTypes,
 	}.Build()
 	File_shardpb_commands_proto = out.File

@@ -33,7 +33,7 @@ type ShardRecord struct {
 	Epoch      uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// fence <= epoch.
 	Fence uint64 `protobuf:"varint,4,opt,name=fence,proto3" json:"fence,omitempty"`
-	// Only a transaction that began in this generation can commit.
+	// Only a transaction that began, or was predicted, in this generation can commit.
 	Generation uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Every session with a lower id has ended.
 	EndedBelow uint64 `protobuf:"varint,6,opt,name=ended_below,json=endedBelow,proto3" json:"ended_below,omitempty"`
@@ -595,8 +595,9 @@ func (x *PageReference) GetShift() uint64 {
 
 type EntryRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Entry *namespacepb.Entry     `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
-	// This transaction removes or replaces the entry if it commits.
+	// Absent only with an intent.
+	Entry *namespacepb.Entry `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
+	// This transaction creates, removes or replaces the entry if it commits.
 	Intent        *Transaction `protobuf:"bytes,2,opt,name=intent,proto3" json:"intent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -648,10 +649,12 @@ func (x *EntryRecord) GetIntent() *Transaction {
 
 // ChannelRecord is the result of the last mutation on a session's channel.
 type ChannelRecord struct {
-	state         protoimpl.MessageState      `protogen:"open.v1"`
-	Sequence      uint64                      `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Response      *namespacepb.MutateResponse `protobuf:"bytes,2,opt,name=response,proto3" json:"response,omitempty"`
-	Failure       *Failure                    `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	state    protoimpl.MessageState      `protogen:"open.v1"`
+	Sequence uint64                      `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Response *namespacepb.MutateResponse `protobuf:"bytes,2,opt,name=response,proto3" json:"response,omitempty"`
+	Failure  *Failure                    `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	// The response holds only if this staged transaction commits.
+	Intent        *Transaction `protobuf:"bytes,4,opt,name=intent,proto3" json:"intent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -703,6 +706,13 @@ func (x *ChannelRecord) GetResponse() *namespacepb.MutateResponse {
 func (x *ChannelRecord) GetFailure() *Failure {
 	if x != nil {
 		return x.Failure
+	}
+	return nil
+}
+
+func (x *ChannelRecord) GetIntent() *Transaction {
+	if x != nil {
+		return x.Intent
 	}
 	return nil
 }
@@ -1597,8 +1607,11 @@ type IntentRecord struct {
 	Transaction *Transaction           `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	Round       uint32                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
 	// The log index of the prepare.
-	Index         uint64          `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	Steps         []*PreparedStep `protobuf:"bytes,4,rep,name=steps,proto3" json:"steps,omitempty"`
+	Index uint64          `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Steps []*PreparedStep `protobuf:"bytes,4,rep,name=steps,proto3" json:"steps,omitempty"`
+	// These are set if the steps are the decider's part of a staged transaction.
+	Staging       *Staging                `protobuf:"bytes,5,opt,name=staging,proto3" json:"staging,omitempty"`
+	Mutation      *namespacepb.MutationID `protobuf:"bytes,6,opt,name=mutation,proto3" json:"mutation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1661,6 +1674,74 @@ func (x *IntentRecord) GetSteps() []*PreparedStep {
 	return nil
 }
 
+func (x *IntentRecord) GetStaging() *Staging {
+	if x != nil {
+		return x.Staging
+	}
+	return nil
+}
+
+func (x *IntentRecord) GetMutation() *namespacepb.MutationID {
+	if x != nil {
+		return x.Mutation
+	}
+	return nil
+}
+
+// Staging names the one participant of a transaction whose parts are logged in parallel.
+type Staging struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Participant uint32                 `protobuf:"varint,1,opt,name=participant,proto3" json:"participant,omitempty"`
+	// The participant places its intents only in this generation.
+	Generation    uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Staging) Reset() {
+	*x = Staging{}
+	mi := &file_shardpb_records_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Staging) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Staging) ProtoMessage() {}
+
+func (x *Staging) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_records_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Staging.ProtoReflect.Descriptor instead.
+func (*Staging) Descriptor() ([]byte, []int) {
+	return file_shardpb_records_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Staging) GetParticipant() uint32 {
+	if x != nil {
+		return x.Participant
+	}
+	return 0
+}
+
+func (x *Staging) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 // IntentID names an IntentRecord. A duplicate Prepare that arrives after the
 // resolution gets another index, so it is never committed.
 type IntentID struct {
@@ -1673,7 +1754,7 @@ type IntentID struct {
 
 func (x *IntentID) Reset() {
 	*x = IntentID{}
-	mi := &file_shardpb_records_proto_msgTypes[21]
+	mi := &file_shardpb_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1766,7 @@ func (x *IntentID) String() string {
 func (*IntentID) ProtoMessage() {}
 
 func (x *IntentID) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[21]
+	mi := &file_shardpb_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1779,7 @@ func (x *IntentID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentID.ProtoReflect.Descriptor instead.
 func (*IntentID) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{21}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *IntentID) GetGroup() uint32 {
@@ -1727,7 +1808,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_shardpb_records_proto_msgTypes[22]
+	mi := &file_shardpb_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1820,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[22]
+	mi := &file_shardpb_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1833,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{22}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Decision) GetTransaction() *Transaction {
@@ -1840,11 +1921,12 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\x05shift\x18\x05 \x01(\x04R\x05shift\"o\n" +
 	"\vEntryRecord\x12-\n" +
 	"\x05entry\x18\x01 \x01(\v2\x17.vulcan.namespace.EntryR\x05entry\x121\n" +
-	"\x06intent\x18\x02 \x01(\v2\x19.vulcan.shard.TransactionR\x06intent\"\x9a\x01\n" +
+	"\x06intent\x18\x02 \x01(\v2\x19.vulcan.shard.TransactionR\x06intent\"\xcd\x01\n" +
 	"\rChannelRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12<\n" +
 	"\bresponse\x18\x02 \x01(\v2 .vulcan.namespace.MutateResponseR\bresponse\x12/\n" +
-	"\afailure\x18\x03 \x01(\v2\x15.vulcan.shard.FailureR\afailure\"M\n" +
+	"\afailure\x18\x03 \x01(\v2\x15.vulcan.shard.FailureR\afailure\x121\n" +
+	"\x06intent\x18\x04 \x01(\v2\x19.vulcan.shard.TransactionR\x06intent\"M\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x12\x18\n" +
@@ -1910,12 +1992,19 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\fPreparedStep\x12&\n" +
 	"\x04step\x18\x01 \x01(\v2\x12.vulcan.shard.StepR\x04step\x122\n" +
 	"\x05state\x18\x02 \x01(\v2\x1c.vulcan.namespace.InodeStateR\x05state\x12/\n" +
-	"\afailure\x18\x03 \x01(\v2\x15.vulcan.shard.FailureR\afailure\"\xa9\x01\n" +
+	"\afailure\x18\x03 \x01(\v2\x15.vulcan.shard.FailureR\afailure\"\x94\x02\n" +
 	"\fIntentRecord\x12;\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x19.vulcan.shard.TransactionR\vtransaction\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x120\n" +
-	"\x05steps\x18\x04 \x03(\v2\x1a.vulcan.shard.PreparedStepR\x05steps\"6\n" +
+	"\x05steps\x18\x04 \x03(\v2\x1a.vulcan.shard.PreparedStepR\x05steps\x12/\n" +
+	"\astaging\x18\x05 \x01(\v2\x15.vulcan.shard.StagingR\astaging\x128\n" +
+	"\bmutation\x18\x06 \x01(\v2\x1c.vulcan.namespace.MutationIDR\bmutation\"K\n" +
+	"\aStaging\x12 \n" +
+	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\"6\n" +
 	"\bIntentID\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"}\n" +
@@ -1935,7 +2024,7 @@ func file_shardpb_records_proto_rawDescGZIP() []byte {
 	return file_shardpb_records_proto_rawDescData
 }
 
-var file_shardpb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_shardpb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_shardpb_records_proto_goTypes = []any{
 	(*ShardRecord)(nil),                // 0: vulcan.shard.ShardRecord
 	(*SlotRecord)(nil),                 // 1: vulcan.shard.SlotRecord
@@ -1958,48 +2047,53 @@ var file_shardpb_records_proto_goTypes = []any{
 	(*MoveDirectory)(nil),              // 18: vulcan.shard.MoveDirectory
 	(*PreparedStep)(nil),               // 19: vulcan.shard.PreparedStep
 	(*IntentRecord)(nil),               // 20: vulcan.shard.IntentRecord
-	(*IntentID)(nil),                   // 21: vulcan.shard.IntentID
-	(*Decision)(nil),                   // 22: vulcan.shard.Decision
-	(*namespacepb.Attributes)(nil),     // 23: vulcan.namespace.Attributes
-	(*namespacepb.Extent)(nil),         // 24: vulcan.namespace.Extent
-	(*namespacepb.Entry)(nil),          // 25: vulcan.namespace.Entry
-	(*namespacepb.MutateResponse)(nil), // 26: vulcan.namespace.MutateResponse
-	(*namespacepb.InodeState)(nil),     // 27: vulcan.namespace.InodeState
+	(*Staging)(nil),                    // 21: vulcan.shard.Staging
+	(*IntentID)(nil),                   // 22: vulcan.shard.IntentID
+	(*Decision)(nil),                   // 23: vulcan.shard.Decision
+	(*namespacepb.Attributes)(nil),     // 24: vulcan.namespace.Attributes
+	(*namespacepb.Extent)(nil),         // 25: vulcan.namespace.Extent
+	(*namespacepb.Entry)(nil),          // 26: vulcan.namespace.Entry
+	(*namespacepb.MutateResponse)(nil), // 27: vulcan.namespace.MutateResponse
+	(*namespacepb.InodeState)(nil),     // 28: vulcan.namespace.InodeState
+	(*namespacepb.MutationID)(nil),     // 29: vulcan.namespace.MutationID
 }
 var file_shardpb_records_proto_depIdxs = []int32{
-	23, // 0: vulcan.shard.InodeRecord.attributes:type_name -> vulcan.namespace.Attributes
+	24, // 0: vulcan.shard.InodeRecord.attributes:type_name -> vulcan.namespace.Attributes
 	14, // 1: vulcan.shard.InodeRecord.unlink_intents:type_name -> vulcan.shard.Transaction
 	14, // 2: vulcan.shard.InodeRecord.link_intents:type_name -> vulcan.shard.Transaction
 	3,  // 3: vulcan.shard.InodeRecord.newest:type_name -> vulcan.shard.VersionRecord
 	14, // 4: vulcan.shard.InodeRecord.move_intent:type_name -> vulcan.shard.Transaction
 	14, // 5: vulcan.shard.InodeRecord.remove_intent:type_name -> vulcan.shard.Transaction
 	4,  // 6: vulcan.shard.VersionRecord.root:type_name -> vulcan.shard.Page
-	24, // 7: vulcan.shard.Page.extents:type_name -> vulcan.namespace.Extent
+	25, // 7: vulcan.shard.Page.extents:type_name -> vulcan.namespace.Extent
 	5,  // 8: vulcan.shard.Page.children:type_name -> vulcan.shard.PageReference
-	25, // 9: vulcan.shard.EntryRecord.entry:type_name -> vulcan.namespace.Entry
+	26, // 9: vulcan.shard.EntryRecord.entry:type_name -> vulcan.namespace.Entry
 	14, // 10: vulcan.shard.EntryRecord.intent:type_name -> vulcan.shard.Transaction
-	26, // 11: vulcan.shard.ChannelRecord.response:type_name -> vulcan.namespace.MutateResponse
+	27, // 11: vulcan.shard.ChannelRecord.response:type_name -> vulcan.namespace.MutateResponse
 	8,  // 12: vulcan.shard.ChannelRecord.failure:type_name -> vulcan.shard.Failure
-	11, // 13: vulcan.shard.LockRecord.ranges:type_name -> vulcan.shard.LockRange
-	13, // 14: vulcan.shard.RetirementRecord.items:type_name -> vulcan.shard.RetiredItem
-	16, // 15: vulcan.shard.Step.replace_entry:type_name -> vulcan.shard.ReplaceEntry
-	17, // 16: vulcan.shard.Step.create_inode:type_name -> vulcan.shard.CreateInode
-	25, // 17: vulcan.shard.Step.add_link:type_name -> vulcan.namespace.Entry
-	18, // 18: vulcan.shard.Step.move_directory:type_name -> vulcan.shard.MoveDirectory
-	25, // 19: vulcan.shard.ReplaceEntry.old_entry:type_name -> vulcan.namespace.Entry
-	25, // 20: vulcan.shard.ReplaceEntry.new_entry:type_name -> vulcan.namespace.Entry
-	15, // 21: vulcan.shard.PreparedStep.step:type_name -> vulcan.shard.Step
-	27, // 22: vulcan.shard.PreparedStep.state:type_name -> vulcan.namespace.InodeState
-	8,  // 23: vulcan.shard.PreparedStep.failure:type_name -> vulcan.shard.Failure
-	14, // 24: vulcan.shard.IntentRecord.transaction:type_name -> vulcan.shard.Transaction
-	19, // 25: vulcan.shard.IntentRecord.steps:type_name -> vulcan.shard.PreparedStep
-	14, // 26: vulcan.shard.Decision.transaction:type_name -> vulcan.shard.Transaction
-	21, // 27: vulcan.shard.Decision.committed:type_name -> vulcan.shard.IntentID
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	14, // 13: vulcan.shard.ChannelRecord.intent:type_name -> vulcan.shard.Transaction
+	11, // 14: vulcan.shard.LockRecord.ranges:type_name -> vulcan.shard.LockRange
+	13, // 15: vulcan.shard.RetirementRecord.items:type_name -> vulcan.shard.RetiredItem
+	16, // 16: vulcan.shard.Step.replace_entry:type_name -> vulcan.shard.ReplaceEntry
+	17, // 17: vulcan.shard.Step.create_inode:type_name -> vulcan.shard.CreateInode
+	26, // 18: vulcan.shard.Step.add_link:type_name -> vulcan.namespace.Entry
+	18, // 19: vulcan.shard.Step.move_directory:type_name -> vulcan.shard.MoveDirectory
+	26, // 20: vulcan.shard.ReplaceEntry.old_entry:type_name -> vulcan.namespace.Entry
+	26, // 21: vulcan.shard.ReplaceEntry.new_entry:type_name -> vulcan.namespace.Entry
+	15, // 22: vulcan.shard.PreparedStep.step:type_name -> vulcan.shard.Step
+	28, // 23: vulcan.shard.PreparedStep.state:type_name -> vulcan.namespace.InodeState
+	8,  // 24: vulcan.shard.PreparedStep.failure:type_name -> vulcan.shard.Failure
+	14, // 25: vulcan.shard.IntentRecord.transaction:type_name -> vulcan.shard.Transaction
+	19, // 26: vulcan.shard.IntentRecord.steps:type_name -> vulcan.shard.PreparedStep
+	21, // 27: vulcan.shard.IntentRecord.staging:type_name -> vulcan.shard.Staging
+	29, // 28: vulcan.shard.IntentRecord.mutation:type_name -> vulcan.namespace.MutationID
+	14, // 29: vulcan.shard.Decision.transaction:type_name -> vulcan.shard.Transaction
+	22, // 30: vulcan.shard.Decision.committed:type_name -> vulcan.shard.IntentID
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_shardpb_records_proto_init() }
@@ -2023,7 +2117,7 @@ func file_shardpb_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shardpb_records_proto_rawDesc), len(file_shardpb_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

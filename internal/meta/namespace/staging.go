@@ -1,0 +1,87 @@
+package namespace
+
+import (
+	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+)
+
+// A staged mutation logs its decider's part and its one participant's part in
+// parallel (N3). The decider plans with steps that the participant has only
+// predicted, and places intents for its own steps instead of applying them. The
+// participant places its intents only if the prediction still holds. Once both
+// have, the coordinator may answer, so a later Decide entry has to commit; package
+// txn has the rules for that entry.
+
+// stagePlan places intents for the local steps of a complete plan.
+func (e *execution) stagePlan() error {
+	mutation := e.plan.mutation
+	intent := &shardpb.IntentRecord{Transaction: e.transaction, Index: e.index, Staging: mutation.Staging, Mutation: mutation.Request.Id}
+	for _, step := range e.plan.local {
+		intent.Steps = append(intent.Steps, &shardpb.PreparedStep{Step: step})
+	}
+	e.plan.staged, e.result.Staging = intent.Steps, mutation.Staging
+	return e.placeIntents(intent)
+}
+
+// findStagedIntent returns nil unless this shard has staged the transaction and
+// not decided it.
+func (e *execution) findStagedIntent(transaction *shardpb.Transaction) *shardpb.IntentRecord {
+	if intents := e.machine.mu.intents[transaction.GetID()]; len(intents) > 0 && intents[0].Staging != nil {
+		return intents[0]
+	}
+	return nil
+}
+
+// decide commits or aborts a staged transaction. Only the first such entry has an effect.
+func (e *execution) decide(decide *shardpb.Decide) error {
+	intent := e.findStagedIntent(decide.Transaction)
+	if intent == nil {
+		return e.abort(decide.Transaction)
+	}
+	if err := e.settleStagedResult(intent, decide.Prepared); err != nil {
+		return err
+	}
+	decision := &shardpb.Decision{Transaction: decide.Transaction}
+	if decide.Prepared.GetIndex() == 0 {
+		e.result.Decision = decision
+		return e.resolve(decision)
+	}
+	decision.Committed = []*shardpb.IntentID{
+		{Group: intent.Staging.Participant, Index: decide.Prepared.Index},
+		{Group: uint32(e.machine.group), Index: intent.Index},
+	}
+	return e.commitTransaction(decision)
+}
+
+// settleStagedResult releases the stored result of a staged mutation to retries,
+// or withdraws it so that a retry executes the mutation (N1).
+func (e *execution) settleStagedResult(intent *shardpb.IntentRecord, prepared *shardpb.PrepareResponse) error {
+	channel := makeChannelID(intent.Mutation)
+	stored, err := readRecord[shardpb.ChannelRecord](e.database, e.makeChannelKey(channel))
+	if err != nil || !stored.GetIntent().EqualVT(intent.Transaction) {
+		// The session has ended, or has reused the channel.
+		return err
+	}
+	if prepared.GetIndex() != 0 {
+		stored.Intent, stored.Response.SourceDirectory = nil, prepared.GetFirstAttributes()
+	} else {
+		superseded := fserr.New(fserr.Conflict, "the mutation was superseded by sequence %d", stored.Sequence)
+		stored = &shardpb.ChannelRecord{Sequence: stored.Sequence - 1, Failure: shardpb.NewFailure(superseded)}
+	}
+	return writeRecord(e.batch, e.makeChannelKey(channel), stored)
+}
+
+// isAsPredicted reports whether the decider's plan would have been the same with
+// the checked steps as with the predicted ones.
+func (e *execution) isAsPredicted(checked, predicted *shardpb.PrepareResponse) bool {
+	actual, expected := checked.GetFirstAttributes(), predicted.GetFirstAttributes()
+	return predicted.Generation == e.shard.Generation && checked.Steps[0].Failure == nil &&
+		actual.Mode == expected.Mode && actual.Uid == expected.Uid && actual.Project == expected.Project
+}
+
+// fencePrediction makes a participant that has no intent of a staged transaction
+// refuse it for good.
+func (e *execution) fencePrediction(generation uint64) error {
+	e.result.Prepare = &shardpb.PrepareResponse{MustYield: true}
+	return e.endGeneration(generation)
+}

@@ -1,0 +1,120 @@
+package txn
+
+import (
+	"context"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
+	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+)
+
+// The kernel holds one lock per mount during a rename across directories, so such
+// a rename of a file is staged: both shards log their intents in parallel, and the
+// call returns after the latency of one commit. The decider's Decide entry follows.
+//
+//   - The coordinator answers only when both shards have applied their intents.
+//     It alone may abort a transaction that has both, and only if it has not answered.
+//   - Anyone else asks the participant's log. That entry either finds the intents,
+//     or ends the generation in which they could be placed.
+//   - Neither part waits for another transaction. If one is refused, the mutation
+//     starts over as a sequential transaction, which also chooses any error.
+
+// canStage reports whether result lacks only the source entry of a file's rename.
+func (c *coordinator) canStage(result *namespace.Result) bool {
+	rename := c.request.GetRename()
+	if rename == nil || rename.Exchange || c.isSequential || c.mutation.Transaction != nil ||
+		result.ExpectsRefusal || len(result.MissingSteps) != 1 {
+		return false
+	}
+	source := result.MissingSteps[0].GetReplaceEntry()
+	return source != nil && !source.OldEntry.IsDirectory()
+}
+
+// runStaged returns the result of a staged attempt, or errSequential.
+func (c *coordinator) runStaged(ctx context.Context, steps []*shardpb.Step, command *shardpb.Command) (*namespace.Result, error) {
+	c.isSequential = true
+	request, err := c.predictSteps(ctx, steps)
+	if err != nil {
+		return nil, err
+	}
+	if preview := c.options.Machine.Preview(c.options.Database, command); preview.Blocker != nil || len(preview.MissingSteps) > 0 ||
+		preview.MustRestart || preview.AffectsDirectory {
+		return nil, errSequential
+	}
+
+	var staged *namespace.Result
+	var prepared *shardpb.PrepareResponse
+	var prepareErr error
+	c.participants = append(c.participants, base.GroupID(request.Group))
+	c.options.Runtime.RunConcurrently(
+		func() { prepared, prepareErr = c.options.Peers.Prepare(ctx, request) },
+		func() { staged, err = c.proposeCommit(ctx, command) },
+	)
+	switch {
+	case err != nil:
+		return nil, err
+	case staged.Staging == nil:
+		return nil, errSequential
+	case prepareErr == nil && prepared.Index != 0:
+		c.stagedCommit = &shardpb.Decide{Transaction: c.mutation.Transaction, Prepared: prepared}
+		staged.Mutate.SourceDirectory = prepared.GetFirstAttributes()
+		return staged, nil
+	}
+	aborted, err := c.proposeCommit(ctx, newDecideCommand(&shardpb.Decide{Transaction: c.mutation.Transaction}))
+	if err != nil {
+		return nil, err
+	}
+	if prepareErr != nil {
+		return aborted, asUnavailable(prepareErr)
+	}
+	return aborted, errSequential
+}
+
+// predictSteps adds the participant's prediction to the mutation, and returns the
+// request that places the intents.
+func (c *coordinator) predictSteps(ctx context.Context, steps []*shardpb.Step) (*shardpb.PrepareRequest, error) {
+	request, err := c.newPrepareRequest(steps)
+	if err != nil {
+		return nil, err
+	}
+	query := request.CloneVT()
+	query.Mode = shardpb.PrepareRequest_MODE_PREDICT
+	predicted, err := c.options.Peers.Prepare(ctx, query)
+	switch {
+	case err != nil:
+		return nil, asUnavailable(err)
+	case predicted.ActualEntry != nil:
+		c.setSourceHint(predicted.ActualEntry)
+		return nil, errSequential
+	case predicted.MustYield || predicted.Steps[0].Failure != nil:
+		return nil, errSequential
+	}
+	step := predicted.Steps[0].Step
+	c.setSourceHint(step.GetReplaceEntry().OldEntry)
+	c.mutation.Prepared = predicted.Steps
+	c.mutation.Staging = &shardpb.Staging{Participant: request.Group, Generation: predicted.Generation}
+	request.Mode, request.Steps, request.Predicted = shardpb.PrepareRequest_MODE_STAGE, []*shardpb.Step{step}, predicted
+	return request, nil
+}
+
+func newDecideCommand(decide *shardpb.Decide) *shardpb.Command {
+	return &shardpb.Command{Action: &shardpb.Command_Decide{Decide: decide}}
+}
+
+// finishStagedCommit logs the commit of a transaction whose call has returned.
+func (c *coordinator) finishStagedCommit(ctx context.Context) {
+	result, _ := c.proposeCommit(ctx, newDecideCommand(c.stagedCommit)) // An error leaves the commit to recovery.
+	c.finishAttempt(result)
+}
+
+// recoverStaged decides a staged transaction that has no coordinator.
+func (d *Driver) recoverStaged(ctx context.Context, transaction *shardpb.Transaction, staging *shardpb.Staging) (*namespace.Result, error) {
+	prepared, err := d.options.Peers.Prepare(ctx, &shardpb.PrepareRequest{
+		Group: staging.Participant, Transaction: transaction,
+		Mode: shardpb.PrepareRequest_MODE_FENCE, Predicted: &shardpb.PrepareResponse{Generation: staging.Generation},
+	})
+	if err != nil {
+		return nil, asUnavailable(err)
+	}
+	return d.options.Log.Propose(ctx, newDecideCommand(&shardpb.Decide{Transaction: transaction, Prepared: prepared}))
+}
