@@ -19,9 +19,6 @@ import (
 const (
 	pollInterval = 25 * time.Millisecond
 	probeTimeout = time.Second
-	// Every host of a large cluster polls the control leader, whose answer grows
-	// with the node count, so the interval grows with it too.
-	nodesPerPollInterval = 32
 )
 
 // Up starts those of nodes that are not running, and returns when all serve and
@@ -50,7 +47,7 @@ func (c *Cluster) Up(ctx context.Context, nodes []Node) error {
 		if readinessErr == nil {
 			return claimRootDirectory(ctx, adminFile, endpoint)
 		}
-		if !ctxtime.Sleep(ctx, pollInterval*time.Duration(1+len(c.Nodes)/nodesPerPollInterval)) {
+		if !ctxtime.Sleep(ctx, pollInterval) {
 			return fmt.Errorf("the cluster in %s is not ready: %w", c.Directory, readinessErr)
 		}
 	}
