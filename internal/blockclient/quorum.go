@@ -75,7 +75,8 @@ type quorum struct {
 	inFlight  []*attempt
 	succeeded []*placement.Node
 	data      []byte
-	// typicalLatency is that of the first success, and until then the median.
+	// typicalLatency is the median, or that of the latest success if it is higher.
+	// The first success alone would make the others late whenever queues differ.
 	typicalLatency time.Duration
 	// hasTrialToken lets the operation hedge each attempt that reaches trialDelay.
 	hasTrialToken bool
@@ -264,9 +265,8 @@ func (q *quorum) recordResult(finished *attempt) {
 	if !finished.isLate {
 		q.tracker.recordRecovery(finished.node.ID)
 	}
+	q.typicalLatency = max(latency, q.tracker.recordLatency(q.byteCount, latency))
 	if len(q.succeeded) == 0 {
-		q.tracker.recordLatency(q.byteCount, latency)
-		q.typicalLatency = latency
 		for _, running := range q.inFlight {
 			running.isLate = running.isHedged // Judge the others against this latency.
 		}

@@ -145,11 +145,13 @@ func (t *nodeTracker) recordLoad(id base.NodeID, load int) {
 	state.reportedLoad, state.reportTime = load, time.Now()
 }
 
-func (t *nodeTracker) recordLatency(byteCount int, latency time.Duration) {
+// recordLatency adds a sample and returns the new median.
+func (t *nodeTracker) recordLatency(byteCount int, latency time.Duration) time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	median := &t.medianLatencies[getSizeClass(byteCount)]
 	*median += time.Duration(cmp.Compare(latency, *median)) * (*median/medianStepDivisor + 1)
+	return *median
 }
 
 func (t *nodeTracker) getMedianLatency(byteCount int) time.Duration {
