@@ -168,3 +168,35 @@ func TestCacheNodeReadsThroughWithoutStoringACopy(t *testing.T) {
 	require.EqualValues(t, len(target.Data), owner.buildReport().ServedBytes)
 	require.False(t, cacheNode.hasTarget())
 }
+
+func TestIdleCompactionStopsWhenAClientReturns(t *testing.T) {
+	node := startCluster(t, 1).nodes[0]
+	const blockCount, blockLength = 12, 1 << 20
+	var hashes []block.Hash
+	for seed := range blockCount {
+		stored := storagetest.MakeBlock(seed, blockLength)
+		_, err := node.store.Put(stored.Hash, stored.Data, 1, blockstore.BypassCache)
+		require.NoError(t, err)
+		hashes = append(hashes, stored.Hash)
+	}
+	var copyCount atomic.Int32
+	node.onSync.Store(new(func() error {
+		copyCount.Add(1)
+		node.throttle.RecordClientCall()
+		return nil
+	}))
+	_, err := node.store.Delete(hashes[:1], func(blockstore.Info) bool { return true })
+	require.NoError(t, err)
+
+	isPostponed, err := node.compactForLoad(t.Context())
+	require.NoError(t, err)
+	require.True(t, isPostponed)
+	require.Less(t, copyCount.Load(), int32(blockCount/4), "a whole compaction takes %d copies of 2 MiB", blockCount/2)
+
+	node.onSync.Store(nil)
+	node.scheduleCompaction()
+	waitUntil(t, func() bool {
+		usage, err := node.store.GetUsage()
+		return err == nil && usage.GarbageBytes < blockLength
+	})
+}

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
@@ -20,6 +21,9 @@ const (
 	// Any compaction leaves at most 1 byte of garbage per this many available bytes.
 	availableBytesPerGarbageByte = 4
 )
+
+// errBusy ends a thorough compaction that began while the node was idle.
+var errBusy = errors.New("clients are using the node")
 
 // sweepReport describes the last complete sweep.
 type sweepReport struct {
@@ -63,12 +67,20 @@ func (node *Node) sweepCycle(ctx context.Context, member *membership, cycle *con
 		return err
 	}
 	member.repairer.SetMissing(result.Missing)
-	if err := node.compactStore(ctx, cycle.IsRequested || !node.throttle.IsBusy()); err != nil {
+	if err := node.compactForCycle(ctx, cycle); err != nil {
 		return err
 	}
 	node.lastSweep.Store(&sweepReport{epoch: cycle.Epoch, blockCount: result.DeletedCount, byteCount: result.DeletedBytes})
 	member.registration.SendReport()
 	return nil
+}
+
+func (node *Node) compactForCycle(ctx context.Context, cycle *controlpb.GCCycle) error {
+	if cycle.IsRequested {
+		return node.compactStore(ctx, true, node.throttle.Wait)
+	}
+	_, err := node.compactForLoad(ctx)
+	return err
 }
 
 func (node *Node) scheduleCompaction() {
@@ -93,21 +105,38 @@ func (node *Node) runCompactions(ctx context.Context) {
 			}
 		case <-node.compactionDue:
 		}
-		isPostponed = node.throttle.IsBusy()
-		if err := node.compactStore(ctx, !isPostponed); err != nil && ctx.Err() == nil {
+		var err error
+		if isPostponed, err = node.compactForLoad(ctx); err != nil && ctx.Err() == nil {
 			node.options.Logger.Warn("compaction failed", "error", err)
 			isPostponed = ctxtime.Sleep(ctx, sweepRetryDelay)
 		}
 	}
 }
 
+// compactForLoad compacts thoroughly for as long as the node is idle. Otherwise it
+// does only the cheap part, and reports that the rest is postponed.
+func (node *Node) compactForLoad(ctx context.Context) (isPostponed bool, err error) {
+	checkIdle := func(context.Context, int) error {
+		if node.throttle.IsBusy() {
+			return errBusy
+		}
+		return nil
+	}
+	if !node.throttle.IsBusy() {
+		if err := node.compactStore(ctx, true, checkIdle); !errors.Is(err, errBusy) {
+			return false, err
+		}
+	}
+	return true, node.compactStore(ctx, false, node.throttle.Wait)
+}
+
 // compactStore tolerates less garbage as the disk fills, and none on a full one.
-func (node *Node) compactStore(ctx context.Context, isThorough bool) error {
+func (node *Node) compactStore(ctx context.Context, isThorough bool, pace func(context.Context, int) error) error {
 	usage, err := node.store.GetUsage()
 	if err != nil {
 		return err
 	}
-	maxGarbageBytes, pace := usage.AvailableBytes/availableBytesPerGarbageByte, node.throttle.Wait
+	maxGarbageBytes := usage.AvailableBytes / availableBytesPerGarbageByte
 	if usage.GarbageBytes > maxGarbageBytes {
 		// Throttling would turn a shortage of space into failed puts.
 		pace = func(context.Context, int) error { return nil }
