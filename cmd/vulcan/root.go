@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -110,6 +111,7 @@ func (o *globalOptions) printResult(result any, writeText func(io.Writer)) error
 	if o.json {
 		return json.NewEncoder(os.Stdout).Encode(result)
 	}
-	writeText(os.Stdout)
-	return nil
+	output := bufio.NewWriter(os.Stdout)
+	writeText(output)
+	return output.Flush()
 }

@@ -116,3 +116,16 @@ func TestQuotaCommands(t *testing.T) {
 	f.requireCommand("quota", "remove", f.root)
 	require.NotContains(t, f.requireCommand("quota", "list"), f.root)
 }
+
+func TestListingToFullDiskFails(t *testing.T) {
+	f := newFixture(t)
+	f.writeText("file", "")
+	full, err := os.OpenFile("/dev/full", os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer full.Close()
+	var stderr strings.Builder
+	command := exec.CommandContext(t.Context(), testcluster.BuildExecutable(t), "ls", f.root)
+	command.Stdout, command.Stderr = full, &stderr
+	require.Error(t, command.Run())
+	require.Contains(t, stderr.String(), "no space left on device")
+}
