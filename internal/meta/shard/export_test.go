@@ -1,0 +1,22 @@
+package shard
+
+import (
+	"context"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+)
+
+// LookupAfterDelay serves a lookup on the leader, and calls delay between ReadIndex and the read.
+func (s *Service) LookupAfterDelay(ctx context.Context, request *namespacepb.LookupRequest, delay func()) error {
+	l, err := s.getLeader(s.getInodeGroup(base.Inode(request.Directory)))
+	if err != nil {
+		return err
+	}
+	_, err = serveRead(func(reader namespace.Reader, request *namespacepb.LookupRequest) (*namespacepb.LookupResponse, error) {
+		delay()
+		return reader.Lookup(request)
+	}).serve(ctx, l, request)
+	return err
+}
