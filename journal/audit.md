@@ -69,7 +69,7 @@ three. Violation 9 appeared in the only run with 5 metadata nodes, on an overloa
 
 ## Limits that the docs now state
 
-The system still behaves like this.
+Release 0.1.0 behaves like this. [wrong-answers.md](wrong-answers.md) says which of these were fixed afterwards.
 
 - A call that failed with `EIO` can take effect later. A `utimens` from a cut-off mount undid a newer one 1.9 s after it had
   failed; TCP had kept retransmitting it. The runs with a 2 s client timeout saw 5 such reads, and the checker allows them.

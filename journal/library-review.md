@@ -41,9 +41,5 @@ Pebble does not document this for a database without a write-ahead log, so `Test
 
 ## Remaining risks
 
-- A former leader keeps a removed replica's keys for 100 ticks, for reads that have passed ReadIndex. A read that is
-  delayed for longer while its own node ticks could see them absent.
 - An index rebuild accepts the first copy of a block unverified. Reads, stamps and repair's confirmations verify it, but
   until one of them or the scrubber does, a torn copy counts as present.
-- `renameio` does not sync the directory, so a power loss just after `vulcan init` can lose certificates or the
-  configuration file.
