@@ -74,7 +74,8 @@ func registerVoterRead[Request, Response any, Pointer namespacepb.VoterRead[Requ
 	})
 }
 
-// readOnFollower performs a linearizable read (N2). It leaves intents to the leader.
+// readOnFollower performs a linearizable read (N2). It leaves intents to the leader,
+// and inconsistent records too: a snapshot may replace the state during the read.
 func readOnFollower[Request, Response any](
 	ctx context.Context, r *replica, read followerRead[Request, Response], request *Request,
 ) (response *Response, needsLeader bool, err error) {
@@ -89,7 +90,7 @@ func readOnFollower[Request, Response any](
 	if status := r.group.GetStatus(); !status.HasReplica || status.Term != term {
 		return nil, false, fserr.New(fserr.Unavailable, "term %d of shard %d ended during the call", term, r.group.GetID())
 	}
-	return response, needsLeader || namespace.IsIntentError(err), err
+	return response, needsLeader || namespace.IsIntentError(err) || fserr.Is(err, fserr.Corrupt), err
 }
 
 func lookupOnFollower(reader namespace.Reader, request *namespacepb.LookupRequest) (*namespacepb.LookupResponse, bool, error) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/fserr/fserrtest"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespacetest"
 	"github.com/vulcan-fs/vulcan/internal/meta/shard"
+	"github.com/vulcan-fs/vulcan/internal/multiraft/statestore"
 	"github.com/vulcan-fs/vulcan/internal/proto/leasepb"
 	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
 )
@@ -89,4 +91,31 @@ func TestFollowerGetsLeaseFromLeader(t *testing.T) {
 		})
 	}
 	require.NoError(t, lookups.Wait())
+}
+
+// A read that overlaps the installation of a snapshot can get an entry from the old
+// record cache and find no inode in the new keys. The test stores that state.
+func TestN2FollowerLeavesEntryWithoutInodeToLeader(t *testing.T) {
+	c := startCluster(t, shard.PlacementLocal, -1)
+	file := c.create(root, "file", syscall.S_IFREG)
+	followerIndex := (c.WaitForLeaderIndex(getGroup(root)) + 1) % nodeCount
+	_, err := c.lookupOnNode(t.Context(), followerIndex, newFollowerLookup(root, "file"))
+	require.NoError(t, err)
+
+	// The file is the last row of the inode table, whose tag is 'i'.
+	database, prefix := c.Nodes[followerIndex].Host.GetDB(), statestore.GetKeyPrefix(getGroup(root))
+	inodes, err := database.NewIter(&pebble.IterOptions{LowerBound: fmt.Appendf(nil, "%si", prefix), UpperBound: fmt.Appendf(nil, "%sj", prefix)})
+	require.NoError(t, err)
+	require.True(t, inodes.Last())
+	require.NoError(t, database.Delete(inodes.Key(), pebble.NoSync))
+	require.NoError(t, inodes.Close())
+	require.NoError(t, database.Flush())
+	// The restart empties the record cache.
+	c.StopNode(followerIndex)
+	c.services[followerIndex].Close()
+	c.StartNode(followerIndex)
+
+	found, err := c.lookupOnNode(t.Context(), followerIndex, newFollowerLookup(root, "file"))
+	require.NoError(t, err)
+	require.Equal(t, file, found.State.Attributes.Inode)
 }
