@@ -56,3 +56,14 @@ Go has no vDSO path for `CLOCK_BOOTTIME`. Reading it for each of a lookup's two 
 a client's CPU in a stat loop. One reading per lookup is as safe, because the lookup is linearized at or
 after it. CPU per hit, three runs each on a loaded machine: as root 1.10-1.24 µs before and 0.60-0.69 µs
 after; as another user 1.69-1.78 µs before and 0.67-0.74 µs after.
+
+## The duration is in the log
+
+A review of shared leases found that a new leader waited for its own duration, not its predecessor's. After a restart
+from 1 h to 10 ms, a rename returned while a lease on the old name had an hour left. With a restart to `"0s"` it did not
+wait at all, and a shared lease of the default 8 s outlasts a restart. Documenting "all nodes use the same duration"
+does not cover a change of the setting. A leader now raises the logged duration before its first call, and lowers it
+once eight times the old one has passed. 0.1.0 logged none, so its leases are taken to have the new leader's duration.
+
+The same review suspected that a directory move across shards could never outwait a dead shared holder (8 s), because a
+call between shards ends after 4 s. That was wrong: the recall keeps its deadline, and the client's retry waits the rest.

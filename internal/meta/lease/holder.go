@@ -100,10 +100,16 @@ func (t *Table) Renew(ctx context.Context, request *leasepb.RenewRequest, confir
 	return t.finishRenewal(h, request.GrantSequence), nil
 }
 
+// getResponseDeadline returns the zero time if there is something to report, which
+// a lost response may have carried before. It consumes the earlier wakeups.
 func (t *Table) getResponseDeadline(h *holder, grantSequence uint64) time.Time {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if len(t.listGrantsLocked(h, grantSequence)) > 0 {
+	select {
+	case <-h.wake:
+	default:
+	}
+	if t.mu.holders[h.id] != h || len(h.recalled) > 0 || len(t.listGrantsLocked(h, grantSequence)) > 0 {
 		return time.Time{}
 	}
 	return h.responseTime.Add(h.duration * 3 / 8)
@@ -131,10 +137,6 @@ func (t *Table) acknowledgeRecalls(holderID, sequence uint64) {
 		t.removeLeaseLocked(h, h.recalled[count])
 	}
 	h.recalled = slices.Delete(h.recalled, 0, count)
-	if len(h.recalled) > 0 {
-		// The response that carried these may have been lost.
-		h.wakeRenewal()
-	}
 }
 
 // extendHolder renews the request's holder, or registers a new one if it is unknown.

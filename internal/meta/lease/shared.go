@@ -76,29 +76,31 @@ func (t *Table) nominateLocked(session base.SessionID, key Key, value leasepb.Va
 	return true
 }
 
-// ShareKeys grants the nominated keys until ctx ends. logHashes must return nil
-// only when hashes has replaced the list that the next leader passes to
-// ObserveTerm.
-func (t *Table) ShareKeys(ctx context.Context, term uint64, logHashes func(ctx context.Context, hashes []uint64) error) {
-	for t.duration > 0 && waitUntil(ctx, time.Now().Add(t.sharedDuration), t.nomination) == nil {
-		keys, hashes, err := t.planRound(term)
+// ShareKeys grants the nominated keys and keeps the shard's record current, until
+// ctx ends. logRecord must return nil only when its argument has replaced the
+// record that the next leader passes to ObserveTerm.
+func (t *Table) ShareKeys(ctx context.Context, term uint64, logRecord func(context.Context, Record) error) {
+	for waitUntil(ctx, time.Now().Add(t.sharedDuration), t.nomination) == nil {
+		keys, record, err := t.planRound(term)
 		if err != nil {
 			return
 		}
-		if logHashes(ctx, hashes) == nil {
+		if logRecord(ctx, record) == nil {
 			t.grantNominated(term, keys)
 		}
-		ctxtime.Sleep(ctx, minRoundInterval)
+		if !ctxtime.Sleep(ctx, minRoundInterval) {
+			return
+		}
 	}
 }
 
-// planRound evicts keys, and returns the keys to grant and the sorted hashes
-// that must be logged before that.
-func (t *Table) planRound(term uint64) (keys []Key, hashes []uint64, err error) {
+// planRound evicts keys, and returns the keys to grant and the record that
+// must be logged before that.
+func (t *Table) planRound(term uint64) (keys []Key, record Record, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if err := t.checkTermLocked(term); err != nil {
-		return nil, nil, err
+		return nil, Record{}, err
 	}
 	shared, now := &t.mu.shared, time.Now()
 	t.sweepHoldersLocked(now)
@@ -108,15 +110,23 @@ func (t *Table) planRound(term uint64) (keys []Key, hashes []uint64, err error) 
 		t.evictLocked(min(len(shared.grants)+len(shared.nominated)-maxSharedKeys, maxEvictionsPerRound))
 	}
 	keys = slices.Collect(maps.Keys(shared.nominated))
+	if len(keys) > 0 {
+		// Another round follows, because this one may fail or leave some of keys.
+		watch.Notify(t.nomination)
+	}
 	keys = keys[:min(len(keys), maxSharedKeys-len(shared.grants))]
 
 	maps.DeleteFunc(shared.withdrawn, func(_ uint64, expiry time.Time) bool { return now.After(expiry) })
-	hashes = slices.Collect(maps.Keys(shared.withdrawn))
+	hashes := slices.Collect(maps.Keys(shared.withdrawn))
 	for _, key := range slices.AppendSeq(slices.Clip(keys), maps.Keys(shared.grants)) {
 		hashes = append(hashes, hashKey(key))
 	}
 	slices.Sort(hashes)
-	return keys, slices.Compact(hashes), nil
+	record = Record{Duration: t.duration, SharedKeyHashes: slices.Compact(hashes)}
+	if !now.After(t.mu.inheritedExpiry) {
+		record.Duration = t.mu.inheritedDuration
+	}
+	return keys, record, nil
 }
 
 // evictLocked withdraws count arbitrary keys. One that is still popular is
@@ -162,7 +172,10 @@ func (t *Table) withdrawLocked(key Key) {
 		return
 	}
 	delete(shared.grants, key)
-	shared.withdrawn[hashKey(key)] = time.Now().Add(t.sharedDuration)
+	// An inherited lease on key may last longer than this term's.
+	if hash, expiry := hashKey(key), time.Now().Add(t.sharedDuration); expiry.After(shared.withdrawn[hash]) {
+		shared.withdrawn[hash] = expiry
+	}
 	for _, h := range t.mu.holders {
 		if h.grantSequence >= grant.Sequence {
 			h.recall(t.addLeaseLocked(h, key))

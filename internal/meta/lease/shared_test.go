@@ -22,13 +22,13 @@ type sharingFixture struct {
 	request leasepb.RenewRequest
 	// logGate, if not nil, delays the log until it is closed.
 	logGate      chan struct{}
-	loggedHashes atomic.Pointer[[]uint64]
+	loggedRecord atomic.Pointer[Record]
 }
 
 func runWithSharing(t *testing.T, test func(f *sharingFixture)) {
 	runWithFixture(t, func(inner *fixture) {
 		f := &sharingFixture{fixture: inner, request: leasepb.RenewRequest{IsShared: true, Session: uint64(holderSession)}}
-		f.loggedHashes.Store(new([]uint64))
+		f.loggedRecord.Store(new(Record))
 		f.startSharing()
 		f.renewShared()
 		test(f)
@@ -36,20 +36,20 @@ func runWithSharing(t *testing.T, test func(f *sharingFixture)) {
 }
 
 func (f *sharingFixture) startSharing() {
-	go f.table.ShareKeys(f.Context(), f.term, func(_ context.Context, hashes []uint64) error {
+	go f.table.ShareKeys(f.Context(), f.term, func(_ context.Context, record Record) error {
 		if f.logGate != nil {
 			<-f.logGate
 		}
-		f.loggedHashes.Store(&hashes)
+		f.loggedRecord.Store(&record)
 		return nil
 	})
 }
 
 // electLeader replaces the table with that of a leader on another node.
-func (f *sharingFixture) electLeader() {
-	f.table.ObserveTerm(f.term + 1)
-	f.table, f.term = NewTable(DefaultDuration), f.term+1
-	f.table.ObserveTerm(f.term, *f.loggedHashes.Load()...)
+func (f *sharingFixture) electLeader(duration time.Duration) {
+	f.table.ObserveTerm(f.term+1, Record{})
+	f.table, f.term = NewTable(duration), f.term+1
+	f.table.ObserveTerm(f.term, *f.loggedRecord.Load())
 	f.startSharing()
 }
 
@@ -104,7 +104,7 @@ func TestN5SharedKeyIsLoggedBeforeItIsGranted(t *testing.T) {
 		require.Empty(f, f.renewShared().Grants)
 		close(f.logGate)
 		require.Len(f, f.renewShared().Grants, 1)
-		require.Equal(f, []uint64{hashKey(testKey)}, *f.loggedHashes.Load())
+		require.Equal(f, []uint64{hashKey(testKey)}, f.loggedRecord.Load().SharedKeyHashes)
 	})
 }
 
@@ -167,12 +167,12 @@ func TestN5KeyIsNotGrantedAgainBeforeItsRecallIsAcknowledged(t *testing.T) {
 func TestN5NewLeaderOutwaitsSharedLeasesOfLoggedKeysOnly(t *testing.T) {
 	runWithSharing(t, func(f *sharingFixture) {
 		f.shareTestKey()
-		f.electLeader()
+		f.electLeader(DefaultDuration)
 		// The second leader logs another key, and must keep the first one's.
 		require.True(f, f.readKey(AttributesKey(42), testValue, 2*minSharingClients))
 		synctest.Wait()
-		require.Len(f, *f.loggedHashes.Load(), 2)
-		f.electLeader()
+		require.Len(f, f.loggedRecord.Load().SharedKeyHashes, 2)
+		f.electLeader(DefaultDuration)
 
 		start := time.Now()
 		release, err := f.table.Revoke(f.Context(), f.term, otherSession, AttributesKey(43))
@@ -184,17 +184,31 @@ func TestN5NewLeaderOutwaitsSharedLeasesOfLoggedKeysOnly(t *testing.T) {
 	})
 }
 
+func TestN5LongerDurationStaysLoggedUntilItsLeasesRunOut(t *testing.T) {
+	for _, duration := range []time.Duration{0, DefaultDuration / 100} {
+		runWithSharing(t, func(f *sharingFixture) {
+			f.shareTestKey()
+			f.electLeader(duration)
+			time.Sleep(sharedDuration / 2)
+			f.electLeader(duration)
+			require.Equal(f, sharedDuration, f.measureRevocation(otherSession))
+			time.Sleep(2 * minRoundInterval)
+			require.Equal(f, Record{Duration: duration}, *f.loggedRecord.Load())
+		})
+	}
+}
+
 func TestN5WithdrawnKeyStaysLoggedUntilItsLeasesRunOut(t *testing.T) {
 	runWithSharing(t, func(f *sharingFixture) {
 		f.shareTestKey()
 		// The clients have left, except for the holder, which ignores its recall.
 		for len(f.renewShared().Recalls) == 0 {
-			require.Len(f, *f.loggedHashes.Load(), 1)
+			require.Len(f, f.loggedRecord.Load().SharedKeyHashes, 1)
 		}
 		time.Sleep(sharedDuration / 2)
-		require.Len(f, *f.loggedHashes.Load(), 1)
+		require.Len(f, f.loggedRecord.Load().SharedKeyHashes, 1)
 		time.Sleep(2 * sharedDuration)
-		require.Empty(f, *f.loggedHashes.Load())
+		require.Empty(f, f.loggedRecord.Load().SharedKeyHashes)
 	})
 }
 
@@ -209,5 +223,31 @@ func TestFullShardReplacesSharedKeys(t *testing.T) {
 		time.Sleep(2 * minRoundInterval)
 		require.Len(f, f.renewShared().Recalls, 1)
 		require.Equal(f, testKey, f.renewShared().Grants[0].GetKey())
+	})
+}
+
+func TestFullShardGrantsEveryNominatedKeyWithoutFurtherReads(t *testing.T) {
+	runWithSharing(t, func(f *sharingFixture) {
+		const roundCount = 4
+		for index := range maxSharedKeys + roundCount*maxEvictionsPerRound {
+			if index == maxSharedKeys {
+				time.Sleep(2 * minRoundInterval)
+			}
+			require.True(f, f.readKey(EntryKey(base.RootInode, fmt.Append(nil, index)), testValue, 2*minSharingClients))
+		}
+		time.Sleep((roundCount + 1) * minRoundInterval)
+		grants := f.renewShared().Grants
+		require.EqualValues(f, maxSharedKeys+roundCount*maxEvictionsPerRound, grants[len(grants)-1].Sequence)
+	})
+}
+
+func TestGrantBetweenRenewalsCostsOneRenewal(t *testing.T) {
+	runWithSharing(t, func(f *sharingFixture) {
+		require.True(f, f.readKey(testKey, testValue, 2*minSharingClients))
+		synctest.Wait()
+		require.Len(f, f.renewShared().Grants, 1)
+		start := time.Now()
+		f.renewShared()
+		require.Equal(f, sharedDuration*3/8, time.Since(start))
 	})
 }

@@ -13,11 +13,11 @@
 //     then knows every short lease.
 //   - A key's hash is in the shard's log for as long as a shared lease on it may
 //     exist. A new leader waits the longer duration for those keys only.
+//   - The log has the longest duration of any lease that may exist, so the nodes'
+//     durations may differ and may change at a restart.
 //   - A mutation of a leased key is proposed only after every holder has
 //     acknowledged the recall or its lease has run out.
 //   - A key is granted only if no revocation of it overlapped the read.
-//
-// All metadata nodes of a cluster must use the same duration.
 package lease
 
 import (
@@ -73,8 +73,12 @@ type Table struct {
 		term uint64
 		// predecessorDeadline is when the short leases of all earlier terms have run out.
 		predecessorDeadline time.Time
-		nextSweep           time.Time
-		holders             map[uint64]*holder
+		// inheritedDuration is the logged duration at the start of the term. It must
+		// stay logged until inheritedExpiry, when its shared leases have run out too.
+		inheritedDuration time.Duration
+		inheritedExpiry   time.Time
+		nextSweep         time.Time
+		holders           map[uint64]*holder
 		// leases[key][h] exists if and only if h.leases[key] exists.
 		leases     map[Key]map[*holder]*lease
 		leaseCount int
@@ -101,16 +105,28 @@ func NewTable(duration time.Duration) *Table {
 	return table
 }
 
+// Record is what the shard's log tells a new leader about the leases that may exist.
+type Record struct {
+	// Duration is the longest duration of a short lease. It must be at least the
+	// table's duration before the first Renew of a term.
+	Duration time.Duration
+	// SharedKeyHashes is sorted.
+	SharedKeyHashes []uint64
+}
+
 // ObserveTerm starts the wait for the previous leaders' leases. Call it before
-// the term's first Revoke, with the hashes that their ShareKeys logged last.
-func (t *Table) ObserveTerm(term uint64, sharedKeyHashes ...uint64) {
+// the term's first Revoke, with the record that they logged last.
+func (t *Table) ObserveTerm(term uint64, record Record) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.checkTermLocked(term) != nil {
 		return
 	}
-	expiry := time.Now().Add(t.sharedDuration)
-	for _, hash := range sharedKeyHashes {
+	// A shard that has no logged duration is taken to have used the table's.
+	now, duration := time.Now(), max(record.Duration, t.duration)
+	expiry := now.Add(sharedDurationFactor * duration)
+	t.mu.predecessorDeadline, t.mu.inheritedDuration, t.mu.inheritedExpiry = now.Add(duration), duration, expiry
+	for _, hash := range record.SharedKeyHashes {
 		t.mu.shared.inherited[hash], t.mu.shared.withdrawn[hash] = expiry, expiry
 	}
 }
@@ -208,9 +224,6 @@ func (t *Table) grantShortLocked(h *holder, key Key) bool {
 // The caller proposes its mutation in term, and calls release exactly once,
 // when the mutation has been applied or can no longer commit in that term.
 func (t *Table) Revoke(ctx context.Context, term uint64, requester base.SessionID, keys ...Key) (release func(), err error) {
-	if t.duration == 0 {
-		return func() {}, nil
-	}
 	awaited, predecessorDeadline, err := t.beginRevocation(term, requester, keys)
 	if err != nil {
 		return nil, err

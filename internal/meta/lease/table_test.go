@@ -37,7 +37,7 @@ type fixture struct {
 func runWithFixture(t *testing.T, test func(f *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{T: t, table: NewTable(DefaultDuration), term: 1}
-		f.table.ObserveTerm(f.term)
+		f.table.ObserveTerm(f.term, Record{})
 		time.Sleep(DefaultDuration)
 		f.holder = f.renew(0).Holder
 		test(f)
@@ -143,7 +143,7 @@ func TestN5NewLeaderOutwaitsPredecessor(t *testing.T) {
 func TestTermChangeFailsPendingRevocation(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		require.True(f, f.grant(testKey))
-		time.AfterFunc(time.Millisecond, func() { f.table.ObserveTerm(2) })
+		time.AfterFunc(time.Millisecond, func() { f.table.ObserveTerm(2, Record{}) })
 		_, err := f.table.Revoke(f.Context(), 1, otherSession, testKey)
 		fserrtest.RequireKind(f, err, fserr.NotLeader)
 	})

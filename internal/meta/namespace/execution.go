@@ -86,8 +86,10 @@ func (e *execution) execute(command *shardpb.Command) error {
 		return e.reclaim(action.Reclaim)
 	case *shardpb.Command_SetQuota:
 		return e.setQuota(action.SetQuota)
-	case *shardpb.Command_SetSharedKeys:
-		return e.updateShard(func(shard *shardpb.ShardRecord) { shard.SharedKeyHashes = action.SetSharedKeys.Hashes })
+	case *shardpb.Command_SetLeases:
+		return e.updateShard(func(shard *shardpb.ShardRecord) {
+			shard.SharedKeyHashes, shard.LeaseDurationNs = action.SetLeases.SharedKeyHashes, action.SetLeases.LeaseDurationNs
+		})
 	default:
 		return fmt.Errorf("unknown action %T", action)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
 	"github.com/vulcan-fs/vulcan/internal/meta/lease"
@@ -73,13 +74,26 @@ func (l *leader) readAncestors(ctx context.Context, request *shardpb.ReadAncesto
 	return l.driver.ReadAncestors(ctx, request)
 }
 
-// logSharedKeys makes hashes what the next leader finds in the shard's record.
-func (l *leader) logSharedKeys(ctx context.Context, hashes []uint64) error {
-	if slices.Equal(hashes, l.GetShardRecord().SharedKeyHashes) {
+func (r *replica) getLeaseRecord() lease.Record {
+	shard := r.GetShardRecord()
+	return lease.Record{Duration: time.Duration(shard.GetLeaseDurationNs()), SharedKeyHashes: shard.GetSharedKeyHashes()}
+}
+
+// logLeaseRecord makes record what the next leader gets from getLeaseRecord.
+func (l *leader) logLeaseRecord(ctx context.Context, record lease.Record) error {
+	if logged := l.getLeaseRecord(); logged.Duration == record.Duration && slices.Equal(logged.SharedKeyHashes, record.SharedKeyHashes) {
 		return nil
 	}
-	_, err := l.execute(ctx, &shardpb.Command{Action: &shardpb.Command_SetSharedKeys{SetSharedKeys: &shardpb.SetSharedKeys{Hashes: hashes}}})
+	setLeases := &shardpb.SetLeases{SharedKeyHashes: record.SharedKeyHashes, LeaseDurationNs: int64(record.Duration)}
+	_, err := l.execute(ctx, &shardpb.Command{Action: &shardpb.Command_SetLeases{SetLeases: setLeases}})
 	return err
+}
+
+// logLeaseDuration raises the logged lease duration to this node's.
+func (l *leader) logLeaseDuration(ctx context.Context) error {
+	record := l.getLeaseRecord()
+	record.Duration = max(record.Duration, l.service.options.LeaseDuration)
+	return l.logLeaseRecord(ctx, record)
 }
 
 func (l *leader) renewLeases(ctx context.Context, request *leasepb.RenewRequest) (*leasepb.RenewResponse, error) {

@@ -47,31 +47,39 @@ type leader struct {
 
 // Lead implements multiraft.Leader.
 func (r *replica) Lead(ctx context.Context, term uint64) {
-	r.leases.ObserveTerm(term, r.GetShardRecord().GetSharedKeyHashes()...)
+	r.leases.ObserveTerm(term, r.getLeaseRecord())
 	l := &leader{replica: r, term: term}
 	runtime := systemRuntime{clock: r.service.options.Endpoint.Clock}
 	l.driver = txn.NewDriver(txn.Options{
 		Group: r.group.GetID(), Machine: r.Machine, Database: r.group.GetDB(), Log: l, Peers: r.service.peers, Runtime: runtime,
 	})
 	logger := r.service.options.Logger.With("shard", r.group.GetID(), "term", term)
-	for r.GetShardRecord() == nil {
-		if err := l.initialize(ctx); err != nil {
-			logger.Debug("cannot initialize the shard yet", "error", err)
-			if !ctxtime.Sleep(ctx, pollInterval) {
-				return
-			}
+	for err := l.beginTerm(ctx); err != nil; err = l.beginTerm(ctx) {
+		logger.Debug("cannot serve the shard yet", "error", err)
+		if !ctxtime.Sleep(ctx, pollInterval) {
+			return
 		}
 	}
 	r.leader.Store(l)
 	defer r.leader.Store(nil)
 	var sharing sync.WaitGroup
 	defer sharing.Wait()
-	sharing.Go(func() { r.leases.ShareKeys(ctx, term, l.logSharedKeys) })
+	sharing.Go(func() { r.leases.ShareKeys(ctx, term, l.logLeaseRecord) })
 	for ctxtime.Sleep(ctx, recoveryInterval) {
 		if err := l.driver.Recover(ctx); err != nil && ctx.Err() == nil {
 			logger.Warn("transaction recovery is incomplete and will be repeated", "error", err)
 		}
 	}
+}
+
+// beginTerm logs what must precede the term's first call. Most terms need no entry.
+func (l *leader) beginTerm(ctx context.Context) error {
+	for l.GetShardRecord() == nil {
+		if err := l.initialize(ctx); err != nil {
+			return err
+		}
+	}
+	return l.logLeaseDuration(ctx)
 }
 
 // initialize logs the shard's slots, so that applying commands needs no cluster map.

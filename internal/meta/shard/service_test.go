@@ -53,17 +53,19 @@ type cluster struct {
 	services    [nodeCount]*shard.Service
 	router      *leaderclient.Router
 	lastSession atomic.Uint64
+	// leaseDuration applies to each node from its next start.
+	leaseDuration time.Duration
 }
 
 func startCluster(t *testing.T, placement shard.Placement, leaseDuration time.Duration) *cluster {
-	c := &cluster{t: t}
+	c := &cluster{t: t, leaseDuration: leaseDuration}
 	var router staticRouter
 	c.Cluster = multirafttest.Start(t, multirafttest.Options{
 		NodeCount: nodeCount, GroupCount: 1 + shardCount,
 		Configure: func(index int, node *multirafttest.Node, options *multiraft.Options) {
 			router = staticRouter{addresses: options.Founders}
 			c.services[index] = shard.NewService(shard.Options{
-				Endpoint: node.Endpoint, Router: router, Placement: placement, LeaseDuration: leaseDuration, Logger: options.Logger,
+				Endpoint: node.Endpoint, Router: router, Placement: placement, LeaseDuration: c.leaseDuration, Logger: options.Logger,
 			})
 			options.NewStateMachine = func(group *multiraft.Group) multiraft.StateMachine { return c.services[index].NewStateMachine(group) }
 		},

@@ -96,7 +96,7 @@ type Command struct {
 	//	*Command_EndSessions
 	//	*Command_Reclaim
 	//	*Command_SetQuota
-	//	*Command_SetSharedKeys
+	//	*Command_SetLeases
 	//	*Command_Decide
 	Action        isCommand_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
@@ -244,10 +244,10 @@ func (x *Command) GetSetQuota() *namespacepb.SetQuotaRequest {
 	return nil
 }
 
-func (x *Command) GetSetSharedKeys() *SetSharedKeys {
+func (x *Command) GetSetLeases() *SetLeases {
 	if x != nil {
-		if x, ok := x.Action.(*Command_SetSharedKeys); ok {
-			return x.SetSharedKeys
+		if x, ok := x.Action.(*Command_SetLeases); ok {
+			return x.SetLeases
 		}
 	}
 	return nil
@@ -307,8 +307,8 @@ type Command_SetQuota struct {
 	SetQuota *namespacepb.SetQuotaRequest `protobuf:"bytes,12,opt,name=set_quota,json=setQuota,proto3,oneof"`
 }
 
-type Command_SetSharedKeys struct {
-	SetSharedKeys *SetSharedKeys `protobuf:"bytes,13,opt,name=set_shared_keys,json=setSharedKeys,proto3,oneof"`
+type Command_SetLeases struct {
+	SetLeases *SetLeases `protobuf:"bytes,13,opt,name=set_leases,json=setLeases,proto3,oneof"`
 }
 
 type Command_Decide struct {
@@ -335,7 +335,7 @@ func (*Command_Reclaim) isCommand_Action() {}
 
 func (*Command_SetQuota) isCommand_Action() {}
 
-func (*Command_SetSharedKeys) isCommand_Action() {}
+func (*Command_SetLeases) isCommand_Action() {}
 
 func (*Command_Decide) isCommand_Action() {}
 
@@ -546,28 +546,29 @@ func (x *Decide) GetPrepared() *PrepareResponse {
 	return nil
 }
 
-// SetSharedKeys replaces ShardRecord.shared_key_hashes.
-type SetSharedKeys struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hashes        []uint64               `protobuf:"fixed64,1,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+// SetLeases replaces the fields of ShardRecord that have the same names.
+type SetLeases struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	SharedKeyHashes []uint64               `protobuf:"fixed64,1,rep,packed,name=shared_key_hashes,json=sharedKeyHashes,proto3" json:"shared_key_hashes,omitempty"`
+	LeaseDurationNs int64                  `protobuf:"varint,2,opt,name=lease_duration_ns,json=leaseDurationNs,proto3" json:"lease_duration_ns,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
-func (x *SetSharedKeys) Reset() {
-	*x = SetSharedKeys{}
+func (x *SetLeases) Reset() {
+	*x = SetLeases{}
 	mi := &file_shardpb_commands_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SetSharedKeys) String() string {
+func (x *SetLeases) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SetSharedKeys) ProtoMessage() {}
+func (*SetLeases) ProtoMessage() {}
 
-func (x *SetSharedKeys) ProtoReflect() protoreflect.Message {
+func (x *SetLeases) ProtoReflect() protoreflect.Message {
 	mi := &file_shardpb_commands_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -579,16 +580,23 @@ func (x *SetSharedKeys) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SetSharedKeys.ProtoReflect.Descriptor instead.
-func (*SetSharedKeys) Descriptor() ([]byte, []int) {
+// Deprecated: Use SetLeases.ProtoReflect.Descriptor instead.
+func (*SetLeases) Descriptor() ([]byte, []int) {
 	return file_shardpb_commands_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *SetSharedKeys) GetHashes() []uint64 {
+func (x *SetLeases) GetSharedKeyHashes() []uint64 {
 	if x != nil {
-		return x.Hashes
+		return x.SharedKeyHashes
 	}
 	return nil
+}
+
+func (x *SetLeases) GetLeaseDurationNs() int64 {
+	if x != nil {
+		return x.LeaseDurationNs
+	}
+	return 0
 }
 
 type ForgetDecisions struct {
@@ -1181,7 +1189,7 @@ var File_shardpb_commands_proto protoreflect.FileDescriptor
 
 const file_shardpb_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x16shardpb/commands.proto\x12\fvulcan.shard\x1a\x17namespacepb/admin.proto\x1a\x1bnamespacepb/mutations.proto\x1a\x17namespacepb/types.proto\x1a\x15shardpb/records.proto\"\xb5\x06\n" +
+	"\x16shardpb/commands.proto\x12\fvulcan.shard\x1a\x17namespacepb/admin.proto\x1a\x1bnamespacepb/mutations.proto\x1a\x17namespacepb/types.proto\x1a\x15shardpb/records.proto\"\xa8\x06\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x10R\x06timeNs\x12:\n" +
@@ -1197,8 +1205,9 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\fend_sessions\x18\n" +
 	" \x01(\v2$.vulcan.namespace.EndSessionsRequestH\x00R\vendSessions\x12<\n" +
 	"\areclaim\x18\v \x01(\v2 .vulcan.namespace.ReclaimRequestH\x00R\areclaim\x12@\n" +
-	"\tset_quota\x18\f \x01(\v2!.vulcan.namespace.SetQuotaRequestH\x00R\bsetQuota\x12E\n" +
-	"\x0fset_shared_keys\x18\r \x01(\v2\x1b.vulcan.shard.SetSharedKeysH\x00R\rsetSharedKeys\x12.\n" +
+	"\tset_quota\x18\f \x01(\v2!.vulcan.namespace.SetQuotaRequestH\x00R\bsetQuota\x128\n" +
+	"\n" +
+	"set_leases\x18\r \x01(\v2\x17.vulcan.shard.SetLeasesH\x00R\tsetLeases\x12.\n" +
 	"\x06decide\x18\x14 \x01(\v2\x14.vulcan.shard.DecideH\x00R\x06decideB\b\n" +
 	"\x06action\"-\n" +
 	"\n" +
@@ -1217,9 +1226,10 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\x0f_directory_slot\"\x80\x01\n" +
 	"\x06Decide\x12;\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x19.vulcan.shard.TransactionR\vtransaction\x129\n" +
-	"\bprepared\x18\x02 \x01(\v2\x1d.vulcan.shard.PrepareResponseR\bprepared\"'\n" +
-	"\rSetSharedKeys\x12\x16\n" +
-	"\x06hashes\x18\x01 \x03(\x06R\x06hashes\"P\n" +
+	"\bprepared\x18\x02 \x01(\v2\x1d.vulcan.shard.PrepareResponseR\bprepared\"c\n" +
+	"\tSetLeases\x12*\n" +
+	"\x11shared_key_hashes\x18\x01 \x03(\x06R\x0fsharedKeyHashes\x12*\n" +
+	"\x11lease_duration_ns\x18\x02 \x01(\x03R\x0fleaseDurationNs\"P\n" +
 	"\x0fForgetDecisions\x12=\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x19.vulcan.shard.TransactionR\ftransactions\"\xdb\x03\n" +
 	"\x0ePrepareRequest\x12\x14\n" +
@@ -1289,7 +1299,7 @@ var file_shardpb_commands_proto_goTypes = []any{
 	(*Initialize)(nil),                      // 2: vulcan.shard.Initialize
 	(*Mutation)(nil),                        // 3: vulcan.shard.Mutation
 	(*Decide)(nil),                          // 4: vulcan.shard.Decide
-	(*SetSharedKeys)(nil),                   // 5: vulcan.shard.SetSharedKeys
+	(*SetLeases)(nil),                       // 5: vulcan.shard.SetLeases
 	(*ForgetDecisions)(nil),                 // 6: vulcan.shard.ForgetDecisions
 	(*PrepareRequest)(nil),                  // 7: vulcan.shard.PrepareRequest
 	(*PrepareResponse)(nil),                 // 8: vulcan.shard.PrepareResponse
@@ -1325,7 +1335,7 @@ var file_shardpb_commands_proto_depIdxs = []int32{
 	18, // 7: vulcan.shard.Command.end_sessions:type_name -> vulcan.namespace.EndSessionsRequest
 	19, // 8: vulcan.shard.Command.reclaim:type_name -> vulcan.namespace.ReclaimRequest
 	20, // 9: vulcan.shard.Command.set_quota:type_name -> vulcan.namespace.SetQuotaRequest
-	5,  // 10: vulcan.shard.Command.set_shared_keys:type_name -> vulcan.shard.SetSharedKeys
+	5,  // 10: vulcan.shard.Command.set_leases:type_name -> vulcan.shard.SetLeases
 	4,  // 11: vulcan.shard.Command.decide:type_name -> vulcan.shard.Decide
 	21, // 12: vulcan.shard.Mutation.request:type_name -> vulcan.namespace.MutateRequest
 	16, // 13: vulcan.shard.Mutation.transaction:type_name -> vulcan.shard.Transaction
@@ -1371,7 +1381,7 @@ func file_shardpb_commands_proto_init() {
 		(*Command_EndSessions)(nil),
 		(*Command_Reclaim)(nil),
 		(*Command_SetQuota)(nil),
-		(*Command_SetSharedKeys)(nil),
+		(*Command_SetLeases)(nil),
 		(*Command_Decide)(nil),
 	}
 	file_shardpb_commands_proto_msgTypes[2].OneofWrappers = []any{}

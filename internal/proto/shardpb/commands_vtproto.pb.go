@@ -132,12 +132,12 @@ func (m *Command_SetQuota) CloneVT() isCommand_Action {
 	return r
 }
 
-func (m *Command_SetSharedKeys) CloneVT() isCommand_Action {
+func (m *Command_SetLeases) CloneVT() isCommand_Action {
 	if m == nil {
-		return (*Command_SetSharedKeys)(nil)
+		return (*Command_SetLeases)(nil)
 	}
-	r := new(Command_SetSharedKeys)
-	r.SetSharedKeys = m.SetSharedKeys.CloneVT()
+	r := new(Command_SetLeases)
+	r.SetLeases = m.SetLeases.CloneVT()
 	return r
 }
 
@@ -228,15 +228,16 @@ func (m *Decide) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *SetSharedKeys) CloneVT() *SetSharedKeys {
+func (m *SetLeases) CloneVT() *SetLeases {
 	if m == nil {
-		return (*SetSharedKeys)(nil)
+		return (*SetLeases)(nil)
 	}
-	r := new(SetSharedKeys)
-	if rhs := m.Hashes; rhs != nil {
+	r := new(SetLeases)
+	r.LeaseDurationNs = m.LeaseDurationNs
+	if rhs := m.SharedKeyHashes; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
-		r.Hashes = tmpContainer
+		r.SharedKeyHashes = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -245,7 +246,7 @@ func (m *SetSharedKeys) CloneVT() *SetSharedKeys {
 	return r
 }
 
-func (m *SetSharedKeys) CloneMessageVT() proto.Message {
+func (m *SetLeases) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -747,8 +748,8 @@ func (this *Command_SetQuota) EqualVT(thatIface isCommand_Action) bool {
 	return true
 }
 
-func (this *Command_SetSharedKeys) EqualVT(thatIface isCommand_Action) bool {
-	that, ok := thatIface.(*Command_SetSharedKeys)
+func (this *Command_SetLeases) EqualVT(thatIface isCommand_Action) bool {
+	that, ok := thatIface.(*Command_SetLeases)
 	if !ok {
 		return false
 	}
@@ -758,12 +759,12 @@ func (this *Command_SetSharedKeys) EqualVT(thatIface isCommand_Action) bool {
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if p, q := this.SetSharedKeys, that.SetSharedKeys; p != q {
+	if p, q := this.SetLeases, that.SetLeases; p != q {
 		if p == nil {
-			p = &SetSharedKeys{}
+			p = &SetLeases{}
 		}
 		if q == nil {
-			q = &SetSharedKeys{}
+			q = &SetLeases{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -906,26 +907,29 @@ func (this *Decide) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *SetSharedKeys) EqualVT(that *SetSharedKeys) bool {
+func (this *SetLeases) EqualVT(that *SetLeases) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
 		return false
 	}
-	if len(this.Hashes) != len(that.Hashes) {
+	if len(this.SharedKeyHashes) != len(that.SharedKeyHashes) {
 		return false
 	}
-	for i, vx := range this.Hashes {
-		vy := that.Hashes[i]
+	for i, vx := range this.SharedKeyHashes {
+		vy := that.SharedKeyHashes[i]
 		if vx != vy {
 			return false
 		}
 	}
+	if this.LeaseDurationNs != that.LeaseDurationNs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *SetSharedKeys) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*SetSharedKeys)
+func (this *SetLeases) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*SetLeases)
 	if !ok {
 		return false
 	}
@@ -1482,15 +1486,15 @@ func (m *Command_SetQuota) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Command_SetSharedKeys) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Command_SetLeases) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Command_SetSharedKeys) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Command_SetLeases) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.SetSharedKeys != nil {
-		size, err := m.SetSharedKeys.MarshalToSizedBufferVT(dAtA[:i])
+	if m.SetLeases != nil {
+		size, err := m.SetLeases.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1727,7 +1731,7 @@ func (m *Decide) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *SetSharedKeys) MarshalVT() (dAtA []byte, err error) {
+func (m *SetLeases) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1740,12 +1744,12 @@ func (m *SetSharedKeys) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *SetSharedKeys) MarshalToVT(dAtA []byte) (int, error) {
+func (m *SetLeases) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *SetSharedKeys) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *SetLeases) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1757,12 +1761,17 @@ func (m *SetSharedKeys) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Hashes) > 0 {
-		for iNdEx := len(m.Hashes) - 1; iNdEx >= 0; iNdEx-- {
+	if m.LeaseDurationNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaseDurationNs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if len(m.SharedKeyHashes) > 0 {
+		for iNdEx := len(m.SharedKeyHashes) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Hashes[iNdEx]))
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SharedKeyHashes[iNdEx]))
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Hashes)*8))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SharedKeyHashes)*8))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -2453,14 +2462,14 @@ func (m *Command_SetQuota) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Command_SetSharedKeys) SizeVT() (n int) {
+func (m *Command_SetLeases) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.SetSharedKeys != nil {
-		l = m.SetSharedKeys.SizeVT()
+	if m.SetLeases != nil {
+		l = m.SetLeases.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -2552,14 +2561,17 @@ func (m *Decide) SizeVT() (n int) {
 	return n
 }
 
-func (m *SetSharedKeys) SizeVT() (n int) {
+func (m *SetLeases) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if len(m.Hashes) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Hashes)*8)) + len(m.Hashes)*8
+	if len(m.SharedKeyHashes) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.SharedKeyHashes)*8)) + len(m.SharedKeyHashes)*8
+	}
+	if m.LeaseDurationNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaseDurationNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3235,7 +3247,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 13:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SetSharedKeys", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SetLeases", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3262,16 +3274,16 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Action.(*Command_SetSharedKeys); ok {
-				if err := oneof.SetSharedKeys.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Action.(*Command_SetLeases); ok {
+				if err := oneof.SetLeases.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &SetSharedKeys{}
+				v := &SetLeases{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Action = &Command_SetSharedKeys{SetSharedKeys: v}
+				m.Action = &Command_SetLeases{SetLeases: v}
 			}
 			iNdEx = postIndex
 		case 20:
@@ -3832,7 +3844,7 @@ func (m *Decide) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *SetSharedKeys) UnmarshalVT(dAtA []byte) error {
+func (m *SetLeases) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3855,10 +3867,10 @@ func (m *SetSharedKeys) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: SetSharedKeys: wiretype end group for non-group")
+			return fmt.Errorf("proto: SetLeases: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: SetSharedKeys: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: SetLeases: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3869,7 +3881,7 @@ func (m *SetSharedKeys) UnmarshalVT(dAtA []byte) error {
 				}
 				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 				iNdEx += 8
-				m.Hashes = append(m.Hashes, v)
+				m.SharedKeyHashes = append(m.SharedKeyHashes, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -3898,8 +3910,8 @@ func (m *SetSharedKeys) UnmarshalVT(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.Hashes) == 0 {
-					m.Hashes = make([]uint64, 0, elementCount)
+				if elementCount != 0 && len(m.SharedKeyHashes) == 0 {
+					m.SharedKeyHashes = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -3908,10 +3920,29 @@ func (m *SetSharedKeys) UnmarshalVT(dAtA []byte) error {
 					}
 					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 					iNdEx += 8
-					m.Hashes = append(m.Hashes, v)
+					m.SharedKeyHashes = append(m.SharedKeyHashes, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Hashes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SharedKeyHashes", wireType)
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaseDurationNs", wireType)
+			}
+			m.LeaseDurationNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaseDurationNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

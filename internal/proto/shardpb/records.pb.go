@@ -42,6 +42,8 @@ type ShardRecord struct {
 	HistoryQueueHead   uint64 `protobuf:"varint,8,opt,name=history_queue_head,json=historyQueueHead,proto3" json:"history_queue_head,omitempty"`
 	// The hashes of the keys on which a client may hold a shared lease.
 	SharedKeyHashes []uint64 `protobuf:"fixed64,9,rep,packed,name=shared_key_hashes,json=sharedKeyHashes,proto3" json:"shared_key_hashes,omitempty"`
+	// The longest duration of a short lease that a client may hold.
+	LeaseDurationNs int64 `protobuf:"varint,10,opt,name=lease_duration_ns,json=leaseDurationNs,proto3" json:"lease_duration_ns,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -137,6 +139,13 @@ func (x *ShardRecord) GetSharedKeyHashes() []uint64 {
 		return x.SharedKeyHashes
 	}
 	return nil
+}
+
+func (x *ShardRecord) GetLeaseDurationNs() int64 {
+	if x != nil {
+		return x.LeaseDurationNs
+	}
+	return 0
 }
 
 type SlotRecord struct {
@@ -1854,7 +1863,7 @@ var File_shardpb_records_proto protoreflect.FileDescriptor
 
 const file_shardpb_records_proto_rawDesc = "" +
 	"\n" +
-	"\x15shardpb/records.proto\x12\fvulcan.shard\x1a\x1bnamespacepb/mutations.proto\x1a\x17namespacepb/types.proto\"\xce\x02\n" +
+	"\x15shardpb/records.proto\x12\fvulcan.shard\x1a\x1bnamespacepb/mutations.proto\x1a\x17namespacepb/types.proto\"\xfa\x02\n" +
 	"\vShardRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vslot_bitmap\x18\x02 \x01(\fR\n" +
@@ -1868,7 +1877,9 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"endedBelow\x120\n" +
 	"\x14transient_queue_head\x18\a \x01(\x04R\x12transientQueueHead\x12,\n" +
 	"\x12history_queue_head\x18\b \x01(\x04R\x10historyQueueHead\x12*\n" +
-	"\x11shared_key_hashes\x18\t \x03(\x06R\x0fsharedKeyHashes\"o\n" +
+	"\x11shared_key_hashes\x18\t \x03(\x06R\x0fsharedKeyHashes\x12*\n" +
+	"\x11lease_duration_ns\x18\n" +
+	" \x01(\x03R\x0fleaseDurationNs\"o\n" +
 	"\n" +
 	"SlotRecord\x12!\n" +
 	"\flast_counter\x18\x01 \x01(\x04R\vlastCounter\x12\x1d\n" +

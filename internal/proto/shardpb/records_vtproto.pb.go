@@ -33,6 +33,7 @@ func (m *ShardRecord) CloneVT() *ShardRecord {
 	r.EndedBelow = m.EndedBelow
 	r.TransientQueueHead = m.TransientQueueHead
 	r.HistoryQueueHead = m.HistoryQueueHead
+	r.LeaseDurationNs = m.LeaseDurationNs
 	if rhs := m.SlotBitmap; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -685,6 +686,9 @@ func (this *ShardRecord) EqualVT(that *ShardRecord) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.LeaseDurationNs != that.LeaseDurationNs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1636,6 +1640,11 @@ func (m *ShardRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LeaseDurationNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaseDurationNs))
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.SharedKeyHashes) > 0 {
 		for iNdEx := len(m.SharedKeyHashes) - 1; iNdEx >= 0; iNdEx-- {
@@ -3231,6 +3240,9 @@ func (m *ShardRecord) SizeVT() (n int) {
 	if len(m.SharedKeyHashes) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.SharedKeyHashes)*8)) + len(m.SharedKeyHashes)*8
 	}
+	if m.LeaseDurationNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaseDurationNs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4106,6 +4118,25 @@ func (m *ShardRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SharedKeyHashes", wireType)
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaseDurationNs", wireType)
+			}
+			m.LeaseDurationNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaseDurationNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
