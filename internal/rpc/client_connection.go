@@ -57,6 +57,10 @@ func (c *clientConnection) isDialed() bool {
 	}
 }
 
+func (c *clientConnection) isEstablished() bool {
+	return c.isDialed() && c.dialErr == nil
+}
+
 func (c *clientConnection) release() {
 	c.userCount.Add(-1)
 }
@@ -64,7 +68,7 @@ func (c *clientConnection) release() {
 // closeIfIdle closes the connection if nobody acquired it since the previous
 // call. The caller holds the pool's mutex.
 func (c *clientConnection) closeIfIdle() bool {
-	isIdle := !c.wasUsed && c.userCount.Load() == 0 && c.isDialed() && c.dialErr == nil
+	isIdle := !c.wasUsed && c.userCount.Load() == 0 && c.isEstablished()
 	c.wasUsed = false
 	if isIdle {
 		c.close()

@@ -89,26 +89,52 @@ func (p *Pool) waitForConnection(ctx context.Context, address string, method *de
 	return connection, nil
 }
 
-// chooseConnection returns the least busy connection of a route, or a new one.
+// chooseConnection returns the least busy connection of a route. A route dials
+// one connection at a time, and no call waits for it if another is established,
+// because a server that is slow with handshakes must not be sent more of them.
 func (p *Pool) chooseConnection(route route) *clientConnection {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	connections := p.mu.connections[route]
-	var chosen *clientConnection
-	for _, connection := range connections {
-		if chosen == nil || connection.userCount.Load() < chosen.userCount.Load() {
+	if len(connections) == 0 {
+		connections = p.addConnectionLocked(route)
+	}
+	// Only the last connection can be dialing.
+	chosen := connections[0]
+	for _, connection := range connections[1:] {
+		if connection.isEstablished() && connection.userCount.Load() < chosen.userCount.Load() {
 			chosen = connection
 		}
 	}
-	canAdd := route.lane == laneBulk && len(connections) < maxBulkConnections
-	if chosen == nil || canAdd && chosen.userCount.Load() >= busyCallCount {
-		chosen = newClientConnection()
-		p.mu.connections[route] = append(connections, chosen)
-		go p.runConnection(route, chosen)
+	canAdd := route.lane == laneBulk && len(connections) < maxBulkConnections && connections[len(connections)-1].isEstablished()
+	if canAdd && chosen.userCount.Load() >= busyCallCount {
+		p.addConnectionLocked(route)
 	}
 	chosen.userCount.Add(1)
 	chosen.wasUsed = true
 	return chosen
+}
+
+func (p *Pool) addConnectionLocked(route route) []*clientConnection {
+	added := newClientConnection()
+	p.mu.connections[route] = append(p.mu.connections[route], added)
+	go p.runConnection(route, added)
+	return p.mu.connections[route]
+}
+
+// WaitForBulkDial reports whether bulk calls to address are waiting for a dial,
+// and if so waits for its result. It starts no dial.
+func (p *Pool) WaitForBulkDial(ctx context.Context, address string) (wasDialing bool, err error) {
+	p.mu.Lock()
+	var first *clientConnection
+	if connections := p.mu.connections[route{address, laneBulk}]; len(connections) > 0 {
+		first = connections[0]
+	}
+	p.mu.Unlock()
+	if first == nil || first.isEstablished() {
+		return false, nil
+	}
+	return true, first.waitUntilDialed(ctx)
 }
 
 // runConnection dials, and then reads responses until the connection fails.
