@@ -1,5 +1,11 @@
 package block
 
+import "errors"
+
+// ErrHot is the result of a get of part of a block that has too many readers.
+// The caller should get the whole block, which other readers can serve.
+var ErrHot = errors.New("the block is hot and must be fetched whole")
+
 // Range is the bytes [Offset, Offset+Length) of a block of BlockLength bytes.
 type Range struct {
 	Hash        Hash
@@ -14,5 +20,11 @@ func (r Range) End() int { return r.Offset + r.Length }
 // Align returns the smallest verifiable range that contains r.
 func (r Range) Align() Range {
 	r.Offset, r.Length = AlignRange(r.Offset, r.Length, r.BlockLength)
+	return r
+}
+
+// GetWhole returns the range that is all of r's block.
+func (r Range) GetWhole() Range {
+	r.Offset, r.Length = 0, r.BlockLength
 	return r
 }

@@ -12,6 +12,7 @@ import (
 	"cmp"
 	"container/list"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -37,7 +38,8 @@ const (
 // Source supplies the bytes that a cache lacks.
 type Source interface {
 	// Get returns the verified bytes of an aligned range in a bufpool buffer
-	// that the caller owns. It must return in bounded time.
+	// that the caller owns. It must return in bounded time. For part of a block
+	// it may fail with block.ErrHot.
 	Get(ctx context.Context, part block.Range) ([]byte, error)
 }
 
@@ -236,6 +238,9 @@ func (c *Cache) fetchFragment(missing *fragment) {
 		missing.data, missing.err = c.source.Get(c.ctx, missing.Range)
 		c.fetchLimiter.Release(length)
 		c.missBytes.Add(float64(len(missing.data)))
+	}
+	if errors.Is(missing.err, block.ErrHot) {
+		missing.data, missing.err = c.copyFromWholeBlock(missing.Range)
 	}
 	c.mu.Lock()
 	c.mu.pendingBytes -= length

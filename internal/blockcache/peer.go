@@ -2,6 +2,7 @@ package blockcache
 
 import (
 	"context"
+	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/block"
 	"github.com/vulcan-fs/vulcan/internal/bufpool"
@@ -10,8 +11,12 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 )
 
+// peerLoadTimeout covers the time between a fetch's report to the owner and its
+// arrival in the cache. A longer wait is for a new fetch of an evicted block.
+const peerLoadTimeout = time.Second
+
 // ServePeers answers the readers that storage nodes redirect to this cache. It
-// waits for a fetch in flight, but never starts one for a peer.
+// never starts a fetch for a peer.
 func (c *Cache) ServePeers(server *rpc.Server) {
 	storagepb.HandleProbes(server)
 	storagepb.GetCached.Handle(server, func(ctx context.Context, request *storagepb.GetCachedRequest, _ []byte) (*storagepb.GetCachedResponse, []byte, error) {
@@ -23,31 +28,37 @@ func (c *Cache) ServePeers(server *rpc.Server) {
 		if found == nil {
 			return nil, nil, fserr.New(fserr.NotFound, "block %s is not cached", whole.Hash)
 		}
-		defer found.release()
-		if err := found.waitUntilLoaded(ctx); err != nil {
-			return nil, nil, err
-		}
-		c.peerBytes.Add(float64(whole.Length))
-		return &storagepb.GetCachedResponse{}, append(bufpool.Get(whole.Length)[:0], found.data...), nil
+		ctx, cancel := context.WithTimeout(ctx, peerLoadTimeout)
+		defer cancel()
+		data, err := found.copyAndRelease(ctx, whole)
+		c.peerBytes.Add(float64(len(data)))
+		return &storagepb.GetCachedResponse{}, data, err
 	})
 }
 
-// minPromotedFragmentCount keeps a mount that reads a hot block only once from
-// fetching all of it.
-const minPromotedFragmentCount = 2
-
-// Promote replaces the fragments of a block with one fetch of the whole, which
-// peers can serve and which this cache can serve to them. Reads of the block wait
-// for it. The old fragments stay valid for their readers until they are evicted.
-func (c *Cache) Promote(whole block.Range) {
+// copyFromWholeBlock returns part in a bufpool buffer. It replaces the fragments
+// of the block with one fetch of the whole, which peers can serve and which this
+// cache can serve to them. The old fragments stay valid for their readers.
+func (c *Cache) copyFromWholeBlock(part block.Range) ([]byte, error) {
+	whole := part.GetWhole()
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	if len(c.mu.blocks[whole.Hash]) < minPromotedFragmentCount || c.mu.pendingBytes >= min(maxFetchingBytes, c.capacityBytes)/2 {
-		return
+	if fragments := c.mu.blocks[whole.Hash]; len(fragments) > 0 && fragments[0].Range != whole {
+		delete(c.mu.blocks, whole.Hash)
 	}
-	if promoted := newFragment(whole); c.startFetchLocked(promoted) {
-		c.mu.blocks[whole.Hash] = []*fragment{promoted}
+	var found *fragment
+	c.coverLocked(whole, func(covering *fragment) { found = covering })
+	found.referenceCount.Add(1)
+	c.mu.Unlock()
+	return found.copyAndRelease(c.ctx, part)
+}
+
+// copyAndRelease returns part of a whole block in a bufpool buffer.
+func (f *fragment) copyAndRelease(ctx context.Context, part block.Range) ([]byte, error) {
+	defer f.release()
+	if err := f.waitUntilLoaded(ctx); err != nil {
+		return nil, err
 	}
+	return append(bufpool.Get(part.Length)[:0], f.data[part.Offset:part.End()]...), nil
 }
 
 // acquireFragment returns a reference to the fragment that is exactly whole, or nil.

@@ -4,44 +4,50 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/internal/block"
 )
 
-// hotSource reports every get of a part as hot, before the get returns.
+// hotSource refuses every get of a part after the first.
 type hotSource struct {
-	cache    *Cache
-	data     []byte
-	getCount atomic.Int32
+	data                     []byte
+	partCount, wholeGetCount atomic.Int32
 }
 
 func (s *hotSource) Get(_ context.Context, part block.Range) ([]byte, error) {
-	s.getCount.Add(1)
-	if part.Length < part.BlockLength {
-		s.cache.Promote(block.Range{Hash: part.Hash, BlockLength: part.BlockLength, Length: part.BlockLength})
+	if part == part.GetWhole() {
+		s.wholeGetCount.Add(1)
+	} else if s.partCount.Add(1) > 1 {
+		return nil, block.ErrHot
 	}
 	return slices.Clone(s.data[part.Offset:part.End()]), nil
 }
 
-func TestHotBlockIsFetchedWholeAfterTwoParts(t *testing.T) {
+func TestConcurrentReadsOfAHotBlockFetchItWholeOnce(t *testing.T) {
 	source := &hotSource{data: make([]byte, 16*block.GroupSize)}
 	_, _ = rand.NewChaCha8([32]byte{}).Read(source.data)
-	source.cache = New(source, Options{})
-	defer source.cache.Close()
+	cache := New(source, Options{})
+	defer cache.Close()
 	whole := block.Range{Hash: block.Sum(source.data), BlockLength: len(source.data), Length: len(source.data)}
-	for _, group := range rand.Perm(16) {
-		part := whole
-		part.Offset, part.Length = group*block.GroupSize, block.GroupSize
-		destination := make([]byte, part.Length)
-		require.NoError(t, source.cache.Read(t.Context(), Request{Range: part, Destination: destination}))
-		require.Equal(t, source.data[part.Offset:part.End()], destination)
+	var readers sync.WaitGroup
+	for group := range 16 {
+		readers.Go(func() {
+			part := whole
+			part.Offset, part.Length = group*block.GroupSize, block.GroupSize
+			destination := make([]byte, part.Length)
+			assert.NoError(t, cache.Read(t.Context(), Request{Range: part, Destination: destination}))
+			assert.Equal(t, source.data[part.Offset:part.End()], destination)
+		})
 	}
-	require.EqualValues(t, 3, source.getCount.Load())
-	served := source.cache.acquireFragment(whole)
+	readers.Wait()
+	require.EqualValues(t, 1, source.wholeGetCount.Load())
+	served := cache.acquireFragment(whole)
 	require.NotNil(t, served, "peers can read the block")
 	served.release()
 }

@@ -14,9 +14,9 @@ package blockclient
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -54,26 +54,20 @@ type Options struct {
 	PeerAddress string
 	// RefusesRedirects is for a cache node, which is itself the target of redirects.
 	RefusesRedirects bool
-	// OnHotBlock, if set, is called with a whole block whose owner is swamped by
-	// gets of its parts. It must not block.
-	OnHotBlock func(whole block.Range)
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	Logger           *slog.Logger
+	Registerer       prometheus.Registerer
 }
 
 // Client is safe for concurrent use.
 type Client struct {
-	options Options
-	metrics *metrics
-	// hedgeBudget keeps early hedges from multiplying the load on a cluster
-	// that is slow because it is overloaded.
-	hedgeBudget *rate.Limiter
+	options     Options
+	metrics     *metrics
+	hedgeBudget *hedgeBudget
 	// trialBudget bounds the hedges that test whether a node is hung.
 	trialBudget *rate.Limiter
 	// A node can be fit for one kind of call and not for another: a full disk
 	// still serves gets.
 	puts, stamps, gets *nodeTracker
-	redirects          redirectBreaker
 	prober             *prober
 }
 
@@ -85,7 +79,7 @@ func New(options Options) *Client {
 	return &Client{
 		options:     options,
 		metrics:     newMetrics(options.Registerer),
-		hedgeBudget: rate.NewLimiter(hedgeTokensPerSecond, hedgeTokenBurst),
+		hedgeBudget: &hedgeBudget{tokens: rate.NewLimiter(hedgeTokensPerSecond, hedgeTokenBurst)},
 		trialBudget: rate.NewLimiter(trialsPerSecond, trialBurst),
 		prober:      prober,
 		puts:        newNodeTracker(prober),
@@ -155,19 +149,19 @@ func (c *Client) Stamp(ctx context.Context, hash block.Hash, blockLength int, ep
 
 // Get returns the verified bytes of part, which must satisfy block.CheckRange,
 // in a bufpool buffer that the caller owns. It fails with the kind NotFound or
-// Corrupt if no good copy exists.
+// Corrupt if no good copy exists, and with block.ErrHot for part of a hot block.
 func (c *Client) Get(ctx context.Context, part block.Range) ([]byte, error) {
 	if err := block.CheckRange(part.Offset, part.Length, part.BlockLength); err != nil {
 		return nil, err
 	}
-	var attemptCount, redirectCount atomic.Int32
-	return c.runQuorum(ctx, operation{
+	redirected := newRedirectedGet(c, part)
+	data, err := c.runQuorum(ctx, operation{
 		name:          "get",
 		hash:          part.Hash,
 		byteCount:     part.Length,
 		requiredCount: 1,
 		tracker:       c.gets,
-		redirectCount: &redirectCount,
+		isRedirected:  redirected.isActive,
 		listNodes: func(clusterMap *placement.Map) []*placement.Node {
 			holders := clusterMap.GetHolders(placement.GetGroup(part.Hash))
 			ownerCount := min(len(holders), placement.CopyCount)
@@ -177,46 +171,45 @@ func (c *Client) Get(ctx context.Context, part block.Range) ([]byte, error) {
 		},
 		call: func(ctx context.Context, _ base.MapVersion, node *placement.Node) ([]byte, error) {
 			growStack(0)
-			data, source, err := c.fetchFromNode(ctx, node, part, c.acceptsRedirect(part, attemptCount.Add(1)))
-			if source == "" {
+			data, err := c.fetchFromNode(ctx, node, part, !c.options.RefusesRedirects)
+			switch {
+			case !errors.Is(err, block.ErrHot):
 				return data, err
+			case part.Length < part.BlockLength:
+				return nil, nil // It is an answer, so no other node is asked.
+			default:
+				return redirected.fetchBlock(ctx, node)
 			}
-			redirectCount.Add(1)
-			data, err = c.fetchFromCache(ctx, source, part)
-			redirectCount.Add(-1)
-			if err != nil {
-				data, _, err = c.fetchFromNode(ctx, node, part, false)
-			}
-			return data, err
 		},
 	})
+	if err == nil && data == nil {
+		return nil, block.ErrHot
+	}
+	return data, err
 }
 
-// fetchFromNode gets part from one node and verifies it, or returns the address
-// of the source to which the node redirects.
-func (c *Client) fetchFromNode(ctx context.Context, node *placement.Node, part block.Range, acceptsRedirect bool) (data []byte, source string, err error) {
+// fetchFromNode gets part from one node and verifies it. With acceptsRedirect it
+// may fail with block.ErrHot.
+func (c *Client) fetchFromNode(ctx context.Context, node *placement.Node, part block.Range, acceptsRedirect bool) ([]byte, error) {
 	request := &storagepb.GetRequest{Hash: part.Hash[:], Offset: uint32(part.Offset), Length: uint32(part.Length)}
 	if acceptsRedirect {
-		request.AcceptsRedirect, request.PeerAddress = true, c.options.PeerAddress
+		request.BlockLength = uint32(part.BlockLength)
 	}
 	response, payload, err := storagepb.Get.Call(ctx, c.options.Pool, node.Address, request, nil)
 	if err != nil {
-		return nil, "", err
+		return nil, err
 	}
 	c.gets.recordLoad(node.ID, int(response.Load))
-	if acceptsRedirect && response.Redirect != "" {
-		return nil, response.Redirect, nil
-	}
-	if response.IsHot && c.options.OnHotBlock != nil {
-		c.options.OnHotBlock(block.Range{Hash: part.Hash, BlockLength: part.BlockLength, Length: part.BlockLength})
+	if acceptsRedirect && response.IsHot {
+		return nil, block.ErrHot
 	}
 	c.metrics.fetchedBytes.Add(float64(len(payload)))
-	data, err = block.VerifyPayload(part.Hash, part.BlockLength, part.Offset, part.Length, payload)
+	data, err := block.VerifyPayload(part.Hash, part.BlockLength, part.Offset, part.Length, payload)
 	if err != nil {
 		bufpool.Put(payload)
 		c.reportCorruptCopy(ctx, node, part.Hash)
 	}
-	return data, "", err
+	return data, err
 }
 
 // reportCorruptCopy asks node to verify and replace its copy. A lost report

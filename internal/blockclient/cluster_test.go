@@ -45,7 +45,7 @@ type fakeNode struct {
 	stamps        map[block.Hash]uint64
 	minMapVersion uint64
 	flipsBit      bool
-	redirect      string
+	isHot         bool
 }
 
 func (n *fakeNode) setFault(injected fault) { n.fault.Store(&injected) }
@@ -111,8 +111,8 @@ func (n *fakeNode) get(ctx context.Context, request *storagepb.GetRequest, _ []b
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if request.AcceptsRedirect && n.redirect != "" {
-		return &storagepb.GetResponse{Redirect: n.redirect}, nil, nil
+	if request.BlockLength > 0 && n.isHot {
+		return &storagepb.GetResponse{IsHot: true}, nil, nil
 	}
 	data := n.blocks[block.Hash(request.Hash)]
 	if data == nil {

@@ -1,6 +1,13 @@
 package blockclient
 
-import "time"
+import (
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/vulcan-fs/vulcan/internal/placement"
+)
 
 // A hedge tries a further node while a slow attempt stays in flight. It helps
 // if one node is slow, and adds load if all are, so an attempt is hedged only
@@ -9,7 +16,12 @@ import "time"
 //   - after trialDelay, if Client.trialBudget allows. A trial that succeeds
 //     quickly shows that the node is hung, although it answers probes;
 //   - after stalledFactor times the typical latency, and minStalledDelay.
+//
+// With maxFailedNodeCount hedged attempts in flight only the last rule applies:
+// so many silent nodes point at overload, of them or of the client.
 const (
+	maxFailedNodeCount = placement.CopyCount - 1
+
 	// An attempt is late after lateFactor times the typical latency plus lateMargin.
 	lateFactor = 3
 	lateMargin = 15 * time.Millisecond
@@ -17,6 +29,9 @@ const (
 	hedgeTokensPerSecond = 20
 	hedgeTokenBurst      = 64
 	bytesPerHedgeToken   = 256 << 10
+	// At most one call in callsPerHedge is hedged early, after a burst of hedgeBurst.
+	callsPerHedge = 10
+	hedgeBurst    = 4
 
 	// trialDelay lets a get pass two hung nodes in turn within 3 s.
 	trialDelay      = 1100 * time.Millisecond
@@ -33,6 +48,34 @@ const (
 	// node has acknowledged it. That points at the client or at general overload.
 	unacknowledgedDelay = 10 * time.Second
 )
+
+// hedgeBudget keeps early hedges from multiplying the load on a cluster that is
+// slow because it is overloaded. The token bucket bounds a busy client. The ratio
+// bounds thousands of clients that each make too few calls to empty theirs.
+type hedgeBudget struct {
+	tokens *rate.Limiter
+
+	mu sync.Mutex
+	// debt rises by callsPerHedge with each hedge, and falls by 1 with each call.
+	debt int
+}
+
+func (b *hedgeBudget) recordCall() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.debt = max(b.debt-1, 0)
+}
+
+// takeHedge reports whether a call of byteCount bytes may be hedged, and if so charges it.
+func (b *hedgeBudget) takeHedge(byteCount int, now time.Time) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.debt > (hedgeBurst-1)*callsPerHedge || !b.tokens.AllowN(now, 1+byteCount/bytesPerHedgeToken) {
+		return false
+	}
+	b.debt += callsPerHedge
+	return true
+}
 
 func (q *quorum) getLateDelay() time.Duration { return lateFactor*q.typicalLatency + lateMargin }
 
@@ -52,7 +95,10 @@ func (q *quorum) hedgeLateAttempts(now time.Time) {
 		running.recheckTime = now.Add(recheckInterval)
 		running.observedAge = max(running.observedAge+recheckInterval, q.getLateDelay())
 		isUnacknowledged := q.requiredCount > 1 && len(q.succeeded) == 0
-		if isUnacknowledged && running.observedAge < unacknowledgedDelay || q.redirectCount != nil && q.redirectCount.Load() > 0 {
+		if isUnacknowledged && running.observedAge < unacknowledgedDelay || q.isRedirected != nil && q.isRedirected() {
+			continue
+		}
+		if q.countHedgedAttempts() >= maxFailedNodeCount && running.observedAge < q.getStalledDelay() {
 			continue
 		}
 		isStalled, isOutlier := q.isStalled(running, now), !running.isLate
@@ -70,14 +116,27 @@ func (q *quorum) hedgeLateAttempts(now time.Time) {
 // isStalled reports whether a late attempt is hedged regardless of the budgets.
 func (q *quorum) isStalled(running *attempt, now time.Time) bool {
 	return !q.client.prober.isResponsive(running.node.Address) || q.tracker.isHung(running.node.ID, now) ||
-		running.observedAge >= max(stalledFactor*q.typicalLatency, minStalledDelay)
+		running.observedAge >= q.getStalledDelay()
+}
+
+func (q *quorum) getStalledDelay() time.Duration {
+	return max(stalledFactor*q.typicalLatency, minStalledDelay)
+}
+
+func (q *quorum) countHedgedAttempts() (count int) {
+	for _, running := range q.inFlight {
+		if running.isHedged {
+			count++
+		}
+	}
+	return count
 }
 
 // takeHedgeToken reports whether a budget pays for the hedge of a late attempt.
 func (q *quorum) takeHedgeToken(running *attempt, now time.Time) bool {
 	// A single pass would give up on a node that is merely late, and its caller
 	// would then transfer the whole block.
-	if !running.isLate && !q.isSinglePass && q.client.hedgeBudget.AllowN(now, 1+q.byteCount/bytesPerHedgeToken) {
+	if !running.isLate && !q.isSinglePass && q.client.hedgeBudget.takeHedge(q.byteCount, now) {
 		return true
 	}
 	if running.observedAge < trialDelay {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/vulcan-fs/vulcan/internal/placement"
 )
@@ -53,7 +54,7 @@ func TestCongestionDoesNotMultiplyTransfers(t *testing.T) {
 
 func TestSlowNodesAreNotHedgedWithoutBudget(t *testing.T) {
 	cluster := newFakeCluster(t, 6, longTimeout)
-	cluster.client.hedgeBudget.SetBurst(0)
+	cluster.client.hedgeBudget.tokens.SetBurst(0)
 	require.Less(t, cluster.countCongestedAttempts(100), necessaryAttemptCount*9/8)
 }
 
@@ -64,7 +65,7 @@ func TestCallsPassTwoHungDisksBeforeTheStallDelay(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			cluster := newFakeCluster(t, 6, longTimeout)
 			client := cluster.client
-			client.hedgeBudget.SetBurst(0)
+			client.hedgeBudget.tokens.SetBurst(0)
 			var calls []func() error
 			for seed := range byte(concurrentBlockCount) {
 				data, whole := makeBlock(seed, 100)
@@ -104,4 +105,30 @@ func TestEarlyAcknowledgementDoesNotMakeTypicalOnesLate(t *testing.T) {
 	q := &quorum{operation: operation{byteCount: 1, requiredCount: placement.CopyCount, tracker: tracker}, client: cluster.client, clusterMap: clusterMap}
 	q.recordResult(&attempt{node: clusterMap.GetStorageNode(1), mapVersion: clusterMap.Version(), startTime: time.Now()})
 	require.Greater(t, q.getLateDelay(), median)
+}
+
+// Nodes that are behind with their handshakes all look paused.
+func TestGetAsksOnlyTheOwnersWhileAllAreSilent(t *testing.T) {
+	cluster := newFakeCluster(t, 10, minStalledDelay-time.Second)
+	_, whole := makeBlock(1, 100)
+	for _, node := range cluster.nodes {
+		node.pause()
+	}
+	_, err := cluster.client.Get(t.Context(), whole)
+	require.Error(t, err)
+	for _, node := range cluster.listCandidates(whole.Hash)[placement.CopyCount:] {
+		require.Zero(t, node.getCount.Load())
+	}
+}
+
+func TestEarlyHedgesAreAShareOfTheCalls(t *testing.T) {
+	const callCount = 1000
+	budget, hedgeCount := hedgeBudget{tokens: rate.NewLimiter(rate.Inf, 0)}, 0
+	for range callCount {
+		budget.recordCall()
+		if budget.takeHedge(1, time.Now()) {
+			hedgeCount++
+		}
+	}
+	require.InDelta(t, callCount/callsPerHedge, hedgeCount, hedgeBurst)
 }

@@ -18,6 +18,9 @@ const (
 	probeTimeout  = 500 * time.Millisecond
 	// recheckInterval is how often a slow call asks whether its server responds.
 	recheckInterval = 50 * time.Millisecond
+	// firstProbeDelay spares a watched call the probe, and its connection, unless
+	// it outlasts the longest wait of storagepb.FindSource.
+	firstProbeDelay = 1250 * time.Millisecond
 	// Above maxProbedAddressCount, the prober forgets the expired results.
 	maxProbedAddressCount = 256
 )
@@ -63,7 +66,12 @@ func (p *prober) runProbe(address string) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	go cancelAfterObservedTime(ctx, probeTimeout, cancel)
-	_, err := storagepb.Probe.Call(ctx, p.pool, address, &storagepb.ProbeRequest{})
+	// A dial in progress is as good a probe, and a second one would double the
+	// load of a server that is behind with its handshakes.
+	wasDialing, err := p.pool.WaitForBulkDial(ctx, address)
+	if !wasDialing {
+		_, err = storagepb.Probe.Call(ctx, p.pool, address, &storagepb.ProbeRequest{})
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.probes[address] = probe{hasFailed: err != nil, endTime: time.Now()}
@@ -84,12 +92,16 @@ func cancelAfterObservedTime(ctx context.Context, timeout time.Duration, cancel 
 	cancel()
 }
 
-// cancelIfUnresponsive calls cancel if address stops responding before ctx ends.
-// It sends no probe for a call that ends within probeInterval.
-func (p *prober) cancelIfUnresponsive(ctx context.Context, address string, cancel func()) {
-	for delay := probeInterval; ctxtime.Sleep(ctx, delay); delay = recheckInterval {
-		if !p.isResponsive(address) {
-			cancel()
+// watchServer returns a context for a call to address, which ends after timeout
+// or when the server fails a probe.
+func (p *prober) watchServer(ctx context.Context, address string, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	go func() {
+		for delay := firstProbeDelay; ctxtime.Sleep(ctx, delay); delay = recheckInterval {
+			if !p.isResponsive(address) {
+				cancel()
+			}
 		}
-	}
+	}()
+	return ctx, cancel
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"runtime"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
@@ -33,9 +32,9 @@ type operation struct {
 	// isSinglePass makes the call fail as soon as it runs out of nodes.
 	isSinglePass bool
 	tracker      *nodeTracker
-	// redirectCount, if not nil, counts the attempts that are following a
-	// redirect. They watch their source themselves, so none is hedged meanwhile.
-	redirectCount *atomic.Int32
+	// isRedirected, if not nil, reports whether an attempt is following a
+	// redirect. It watches its source itself, so none is hedged meanwhile.
+	isRedirected func() bool
 	// listNodes returns the candidates in order of preference.
 	listNodes func(*placement.Map) []*placement.Node
 	// call makes one attempt, and may return a bufpool buffer.
@@ -102,6 +101,7 @@ func (c *Client) runQuorum(ctx context.Context, op operation) ([]byte, error) {
 		results:        make(chan *attempt, op.requiredCount),
 		typicalLatency: op.tracker.getMedianLatency(op.byteCount),
 	}
+	c.hedgeBudget.recordCall()
 	q.beginPass(c.options.Maps.Map())
 	ctx, cancel := context.WithCancel(ctx)
 	err := q.waitForSuccess(ctx, startTime.Add(c.options.Timeout))
@@ -216,6 +216,9 @@ func (q *quorum) continueAfterPass(ctx context.Context, now time.Time) error {
 		return q.describeFailure(fserr.Unavailable, q.lastFailure)
 	case q.nextPassTime.IsZero():
 		q.backoff = min(max(2*q.backoff, minBackoff), maxBackoff)
+		if q.countHedgedAttempts() > maxFailedNodeCount {
+			q.backoff = minStalledDelay // The others have just refused, and retries add to the overload.
+		}
 		q.nextPassTime = now.Add(q.backoff)
 		return nil
 	case now.Before(q.nextPassTime):

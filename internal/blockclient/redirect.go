@@ -2,72 +2,121 @@ package blockclient
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/block"
 	"github.com/vulcan-fs/vulcan/internal/bufpool"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/placement"
 	"github.com/vulcan-fs/vulcan/internal/proto/storagepb"
 )
 
 const (
-	// redirectedAttemptLimit leaves a get's last owner to serve it directly.
-	redirectedAttemptLimit = 2
-	// sourceTimeout bounds the wait for a source that answers probes. It may be
-	// waiting for its own source.
-	sourceTimeout = 15 * time.Second
-	// After redirectFailureLimit consecutive sources that cannot be reached, as
-	// behind a firewall, the client refuses redirects for redirectPause.
-	redirectFailureLimit = 16
-	redirectPause        = 30 * time.Second
+	// sourceTimeout bounds a call to a source or an owner that answers probes. It
+	// doubles with each source that exceeds it, since this client may be the slow one.
+	sourceTimeout = 4 * time.Second
+	// After overdueDelay, a reader accepts a cache node instead of waiting for a mount.
+	overdueDelay = 3 * time.Second
+	// After peerFailureLimit failed sources a reader asks for a cache node, and
+	// if that fails too it reads from the owner.
+	peerFailureLimit = 3
 )
 
-// redirectBreaker is the circuit breaker of redirects.
-type redirectBreaker struct {
-	mu           sync.Mutex
-	failureCount int
-	pausedUntil  time.Time
+// redirectedGet fetches a whole hot block from the sources that an owner names.
+// Package redirect describes how the owner chooses them.
+type redirectedGet struct {
+	client *Client
+	whole  block.Range
+	// lock is held by the one attempt that follows redirects. Hedged attempts may
+	// learn from several owners that the block is hot, and must not all fetch it.
+	// A success keeps the lock.
+	lock chan struct{}
 }
 
-func (b *redirectBreaker) isPaused() bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return time.Now().Before(b.pausedUntil)
+func newRedirectedGet(client *Client, whole block.Range) *redirectedGet {
+	return &redirectedGet{client: client, whole: whole, lock: make(chan struct{}, 1)}
 }
 
-func (b *redirectBreaker) recordResult(isReachable bool) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if isReachable {
-		b.failureCount = 0
-	} else if b.failureCount++; b.failureCount >= redirectFailureLimit {
-		b.failureCount, b.pausedUntil = 0, time.Now().Add(redirectPause)
+func (g *redirectedGet) isActive() bool { return len(g.lock) > 0 }
+
+// fetchBlock returns the verified block, and offers it to the owner's other readers.
+func (g *redirectedGet) fetchBlock(ctx context.Context, owner *placement.Node) ([]byte, error) {
+	select {
+	case g.lock <- struct{}{}:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	data, source, err := g.followRedirects(ctx, owner)
+	if data == nil {
+		<-g.lock // A get from the owner is hedged like any other.
+		if err == nil {
+			data, err = g.client.fetchFromNode(ctx, owner, g.whole, false)
+		}
+	}
+	if err == nil && g.client.options.PeerAddress != "" {
+		go g.reportTransfer(owner, source)
+	}
+	return data, err
+}
+
+// followRedirects returns the block and the address of its source. With neither
+// data nor an error, the owner itself is the source.
+func (g *redirectedGet) followRedirects(ctx context.Context, owner *placement.Node) (data []byte, source string, err error) {
+	request := &storagepb.FindSourceRequest{Hash: g.whole.Hash[:], PeerAddress: g.client.options.PeerAddress}
+	startTime, timeout := time.Now(), sourceTimeout
+	for failureCount := 0; ; {
+		request.IsOverdue = time.Since(startTime) >= overdueDelay
+		found, err := g.findSource(ctx, owner, request)
+		if err != nil || found.IsFound && found.Address == "" {
+			return nil, "", err
+		}
+		if request.HasFailed = found.IsFound; !found.IsFound {
+			continue
+		}
+		transferStartTime := time.Now()
+		if data, err := g.fetchFromCache(ctx, found.Address, timeout); err == nil {
+			return data, found.Address, nil
+		}
+		if request.PeerAddress == "" {
+			return nil, "", ctx.Err()
+		}
+		if time.Since(transferStartTime) >= timeout {
+			timeout *= 2
+		}
+		if failureCount++; failureCount == peerFailureLimit {
+			request.PeerAddress = ""
+		}
 	}
 }
 
-// acceptsRedirect reports whether the attemptNumber-th attempt to get part, from
-// 1 on, lets the storage node name another source.
-func (c *Client) acceptsRedirect(part block.Range, attemptNumber int32) bool {
-	return !c.options.RefusesRedirects && part.Length == part.BlockLength && attemptNumber <= redirectedAttemptLimit && !c.redirects.isPaused()
+func (g *redirectedGet) findSource(ctx context.Context, owner *placement.Node, request *storagepb.FindSourceRequest) (*storagepb.FindSourceResponse, error) {
+	ctx, cancel := g.client.prober.watchServer(ctx, owner.Address, sourceTimeout)
+	defer cancel()
+	response, _, err := storagepb.FindSource.Call(ctx, g.client.options.Pool, owner.Address, request, nil)
+	return response, err
 }
 
-// fetchFromCache gets a whole block from a mount or a cache node and verifies it (B2).
-func (c *Client) fetchFromCache(ctx context.Context, address string, whole block.Range) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, sourceTimeout)
+// fetchFromCache gets the block from a mount or a cache node and verifies it (B2).
+func (g *redirectedGet) fetchFromCache(ctx context.Context, address string, timeout time.Duration) ([]byte, error) {
+	ctx, cancel := g.client.prober.watchServer(ctx, address, timeout)
 	defer cancel()
-	go c.prober.cancelIfUnresponsive(ctx, address, cancel)
-	request := &storagepb.GetCachedRequest{Hash: whole.Hash[:], Length: uint32(whole.Length)}
-	_, payload, err := storagepb.GetCached.Call(ctx, c.options.Pool, address, request, nil)
-	c.metrics.fetchedBytes.Add(float64(len(payload)))
-	c.redirects.recordResult(err == nil || fserr.Is(err, fserr.NotFound))
+	request := &storagepb.GetCachedRequest{Hash: g.whole.Hash[:], Length: uint32(g.whole.Length)}
+	_, payload, err := storagepb.GetCached.Call(ctx, g.client.options.Pool, address, request, nil)
+	g.client.metrics.fetchedBytes.Add(float64(len(payload)))
 	if err == nil {
-		_, err = block.VerifyPayload(whole.Hash, whole.BlockLength, 0, whole.Length, payload)
+		_, err = block.VerifyPayload(g.whole.Hash, g.whole.BlockLength, 0, g.whole.Length, payload)
 	}
 	if err != nil {
 		bufpool.Put(payload)
-		c.metrics.failedAttempts.WithLabelValues("redirect").Inc()
+		g.client.metrics.failedAttempts.WithLabelValues("redirect").Inc()
 		return nil, err
 	}
 	return payload, nil
+}
+
+// reportTransfer ignores errors: a lost report only leaves the owner with fewer sources.
+func (g *redirectedGet) reportTransfer(owner *placement.Node, source string) {
+	ctx, cancel := context.WithTimeout(context.Background(), sourceTimeout)
+	defer cancel()
+	request := &storagepb.ReportTransferRequest{Hash: g.whole.Hash[:], PeerAddress: g.client.options.PeerAddress, SourceAddress: source}
+	_, _, _ = storagepb.ReportTransfer.Call(ctx, g.client.options.Pool, owner.Address, request, nil)
 }

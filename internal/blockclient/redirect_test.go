@@ -3,7 +3,9 @@ package blockclient
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,54 +15,114 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/proto/storagepb"
 )
 
-// redirectGets makes every node redirect to a new peer that answers with getBlock.
-func (c *fakeCluster) redirectGets(getBlock func(context.Context) ([]byte, error)) {
+// peerHandler is a fake peer's answer to GetCached.
+type peerHandler func(context.Context) ([]byte, error)
+
+// hotCluster is three owners of one hot block.
+type hotCluster struct {
+	*fakeCluster
+	data  []byte
+	whole block.Range
+	// reportedSources receives the source address of each ReportTransfer.
+	reportedSources chan string
+	sources         atomic.Pointer[[]*storagepb.FindSourceResponse]
+}
+
+func newHotCluster(t *testing.T) *hotCluster {
+	c := &hotCluster{fakeCluster: newFakeCluster(t, 3, longTimeout), reportedSources: make(chan string, 3)}
+	c.data, c.whole = makeBlock(1, 3*block.GroupSize)
+	c.client.options.PeerAddress = "reader:7400"
+	var callCount atomic.Int32
+	for _, node := range c.nodes {
+		node.update(func() { node.blocks[c.whole.Hash], node.isHot = c.data, true })
+		storagepb.FindSource.Handle(node.endpoint.Server, func(ctx context.Context, _ *storagepb.FindSourceRequest, _ []byte) (*storagepb.FindSourceResponse, []byte, error) {
+			sources := *c.sources.Load()
+			if response := sources[min(int(callCount.Add(1)), len(sources))-1]; response != nil {
+				return response, nil, nil
+			}
+			return nil, nil, pauseForever(ctx)
+		})
+		storagepb.ReportTransfer.Handle(node.endpoint.Server, func(_ context.Context, request *storagepb.ReportTransferRequest, _ []byte) (*storagepb.ReportTransferResponse, []byte, error) {
+			c.reportedSources <- request.SourceAddress
+			return new(storagepb.ReportTransferResponse), nil, nil
+		})
+	}
+	return c
+}
+
+// startPeer returns the answer to FindSource that names a new peer.
+func (c *hotCluster) startPeer(handler peerHandler) *storagepb.FindSourceResponse {
 	endpoint, address := c.network.NewEndpoint(pki.RoleClient)
+	storagepb.HandleProbes(endpoint.Server)
 	storagepb.GetCached.Handle(endpoint.Server, func(ctx context.Context, _ *storagepb.GetCachedRequest, _ []byte) (*storagepb.GetCachedResponse, []byte, error) {
-		data, err := getBlock(ctx)
+		data, err := handler(ctx)
 		return new(storagepb.GetCachedResponse), slices.Clone(data), err
 	})
-	for _, node := range c.nodes {
-		node.update(func() { node.redirect = address })
-	}
+	return &storagepb.FindSourceResponse{IsFound: true, Address: address}
 }
 
-func TestGetFollowsARedirect(t *testing.T) {
-	cluster := newFakeCluster(t, 3, longTimeout)
-	data, whole := makeBlock(1, 3*block.GroupSize)
-	cluster.redirectGets(func(context.Context) ([]byte, error) { return data, nil })
-	cluster.requireGet(whole, data)
+func (c *hotCluster) serveBlock(context.Context) ([]byte, error) { return c.data, nil }
+
+// setSources makes the owners give the responses in turn, and then repeat the last.
+// A nil response is never sent.
+func (c *hotCluster) setSources(responses ...*storagepb.FindSourceResponse) {
+	c.sources.Store(&responses)
 }
 
-// B2 holds for peers, and no peer can keep a reader from the one live owner.
-func TestGetSurvivesAFaultyPeer(t *testing.T) {
-	data, whole := makeBlock(1, 3*block.GroupSize)
-	otherData, _ := makeBlock(2, len(data))
-	for name, getBlock := range map[string]func(context.Context) ([]byte, error){
+// B2 holds for peers, and a faulty one does not send its reader to the owner.
+func TestGetReplacesAFaultyPeerWithAnother(t *testing.T) {
+	otherData, _ := makeBlock(2, 3*block.GroupSize)
+	for name, handler := range map[string]peerHandler{
 		"evicted":     func(context.Context) ([]byte, error) { return nil, fserr.New(fserr.NotFound, "evicted") },
 		"wrong bytes": func(context.Context) ([]byte, error) { return otherData, nil },
-		"truncated":   func(context.Context) ([]byte, error) { return data[:100], nil },
-		"paused":      func(ctx context.Context) ([]byte, error) { return nil, pauseForever(ctx) },
+		"truncated":   func(context.Context) ([]byte, error) { return otherData[:100], nil },
+		"hung":        func(ctx context.Context) ([]byte, error) { return nil, pauseForever(ctx) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			cluster := newFakeCluster(t, 3, longTimeout)
-			require.NoError(t, cluster.client.Put(t.Context(), whole.Hash, data, 1))
-			cluster.redirectGets(getBlock)
-			for _, owner := range cluster.listCandidates(whole.Hash)[1:] {
-				owner.endpoint.Close()
-			}
-			cluster.requireGet(whole, data)
+			cluster := newHotCluster(t)
+			healthy := cluster.startPeer(cluster.serveBlock)
+			cluster.setSources(cluster.startPeer(handler), &storagepb.FindSourceResponse{IsFound: false}, healthy)
+			cluster.requireGet(cluster.whole, cluster.data)
+			require.Equal(t, healthy.Address, <-cluster.reportedSources)
 		})
 	}
 }
 
-func TestUnreachablePeersPauseRedirects(t *testing.T) {
-	cluster := newFakeCluster(t, 3, longTimeout)
-	data, whole := makeBlock(1, 3*block.GroupSize)
-	require.NoError(t, cluster.client.Put(t.Context(), whole.Hash, data, 1))
-	cluster.redirectGets(func(context.Context) ([]byte, error) { return nil, fserr.New(fserr.Unavailable, "no route") })
-	for range 2 * redirectFailureLimit {
-		cluster.requireGet(whole, data)
+func TestGetReadsFromTheOwnerIfEverySourceFails(t *testing.T) {
+	cluster := newHotCluster(t)
+	cluster.setSources(cluster.startPeer(func(context.Context) ([]byte, error) { return nil, fserr.New(fserr.Unavailable, "no route") }))
+	cluster.requireGet(cluster.whole, cluster.data)
+	require.Empty(t, <-cluster.reportedSources)
+}
+
+func TestGetLeavesAnOwnerThatNeverNamesASource(t *testing.T) {
+	cluster := newHotCluster(t)
+	healthy := cluster.startPeer(cluster.serveBlock)
+	cluster.setSources(nil, healthy)
+	cluster.requireGet(cluster.whole, cluster.data)
+	require.Equal(t, healthy.Address, <-cluster.reportedSources)
+}
+
+func TestHedgedAttemptsFetchAHotBlockOnce(t *testing.T) {
+	const delay = 500 * time.Millisecond
+	cluster := newHotCluster(t)
+	for _, node := range cluster.nodes {
+		node.setFault(func(context.Context) error { time.Sleep(delay); return nil })
 	}
-	require.False(t, cluster.client.acceptsRedirect(whole, 1))
+	var transferCount atomic.Int32
+	cluster.setSources(cluster.startPeer(func(context.Context) ([]byte, error) {
+		transferCount.Add(1)
+		time.Sleep(delay)
+		return cluster.data, nil
+	}))
+	cluster.requireGet(cluster.whole, cluster.data)
+	require.EqualValues(t, 1, transferCount.Load())
+}
+
+func TestGetOfPartOfAHotBlockFails(t *testing.T) {
+	cluster := newHotCluster(t)
+	part := cluster.whole
+	part.Length = block.GroupSize
+	_, err := cluster.client.Get(t.Context(), part)
+	require.ErrorIs(t, err, block.ErrHot)
 }

@@ -1,7 +1,6 @@
 package fsclient
 
 import (
-	"github.com/vulcan-fs/vulcan/internal/block"
 	"github.com/vulcan-fs/vulcan/internal/blockcache"
 	"github.com/vulcan-fs/vulcan/internal/blockclient"
 	"github.com/vulcan-fs/vulcan/internal/filedata"
@@ -15,7 +14,6 @@ func (c *Client) openDataPath(options Options) (err error) {
 		Maps:        c.Control,
 		Timeout:     options.Timeout,
 		PeerAddress: options.PeerAddress,
-		OnHotBlock:  func(whole block.Range) { c.cache.Promote(whole) },
 		Logger:      options.Logger,
 		Registerer:  options.Registerer,
 	})

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -32,35 +33,54 @@ func (node *Node) handleGet(ctx context.Context, request *storagepb.GetRequest, 
 	}
 	response := &storagepb.GetResponse{Load: uint32(node.activeGetCount.Add(1) - 1), MapVersion: node.getMapVersion()}
 	defer node.activeGetCount.Add(-1)
-	if response.Redirect, err = node.routeReader(hash, request, startTime); err != nil || response.Redirect != "" {
+	part := block.Range{Hash: hash, BlockLength: int(request.BlockLength), Offset: int(request.Offset), Length: int(request.Length)}
+	if response.IsHot = !node.hotBlocks.AdmitRead(part); response.IsHot {
+		// A node without the block must not collect its readers.
+		_, err := node.store.Lookup(hash)
 		return response, nil, err
 	}
-	payload, err := node.store.Read(hash, int(request.Offset), int(request.Length))
+	payload, err := node.store.Read(hash, part.Offset, part.Length)
 	if err != nil {
 		return nil, nil, err
 	}
 	node.metrics.getBytes.Add(uint64(len(payload)))
-	// Only a part of a block comes with a hash tree.
-	response.IsHot = request.Length > 0 && len(payload) > int(request.Length) && node.hotBlocks.RecordRangeRead(hash, startTime)
 	node.metrics.getSeconds.Observe(time.Since(startTime).Seconds())
 	return response, payload, nil
 }
 
-// routeReader returns the address to which to redirect a get, or "".
-func (node *Node) routeReader(hash block.Hash, request *storagepb.GetRequest, now time.Time) (string, error) {
+func (node *Node) handleFindSource(ctx context.Context, request *storagepb.FindSourceRequest, _ []byte) (*storagepb.FindSourceResponse, []byte, error) {
+	hash, err := block.HashFromBytes(request.Hash)
+	if err = cmp.Or(err, checkAddresses(request.PeerAddress)); err != nil {
+		return nil, nil, err
+	}
 	clusterMap := node.control.Map()
-	if !request.AcceptsRedirect || request.Length < redirect.MinBlockBytes || clusterMap == nil {
-		return "", nil
+	if clusterMap == nil {
+		return nil, nil, fserr.New(fserr.Unavailable, "the node has no cluster map yet")
 	}
-	if len(request.PeerAddress) > maxPeerAddressBytes {
-		return "", fserr.New(fserr.Invalid, "peer_address has %d bytes, expected at most %d", len(request.PeerAddress), maxPeerAddressBytes)
+	reader := redirect.Reader{Address: request.PeerAddress, HasFailed: request.HasFailed, IsOverdue: request.IsOverdue}
+	address, isFound := node.hotBlocks.FindSource(ctx, hash, reader, clusterMap)
+	if address != "" {
+		node.metrics.redirects.Inc()
 	}
-	address := node.hotBlocks.Route(hash, request.PeerAddress, clusterMap, now)
-	if address == "" || address == node.options.Address {
-		return "", nil
+	return &storagepb.FindSourceResponse{IsFound: isFound, Address: address}, nil, nil
+}
+
+func (node *Node) handleReportTransfer(_ context.Context, request *storagepb.ReportTransferRequest, _ []byte) (*storagepb.ReportTransferResponse, []byte, error) {
+	hash, err := block.HashFromBytes(request.Hash)
+	if err = cmp.Or(err, checkAddresses(request.PeerAddress, request.SourceAddress)); err != nil {
+		return nil, nil, err
 	}
-	node.metrics.redirects.Inc()
-	return address, nil
+	node.hotBlocks.RecordTransfer(hash, request.PeerAddress, request.SourceAddress)
+	return &storagepb.ReportTransferResponse{}, nil, nil
+}
+
+func checkAddresses(addresses ...string) error {
+	for _, address := range addresses {
+		if len(address) > maxPeerAddressBytes {
+			return fserr.New(fserr.Invalid, "address has %d bytes, expected at most %d", len(address), maxPeerAddressBytes)
+		}
+	}
+	return nil
 }
 
 // newReadThroughCache returns the memory cache from which the node serves the

@@ -22,6 +22,8 @@ func (node *Node) registerHandlers() {
 	storagepb.Put.Handle(server, node.handlePut)
 	storagepb.Stamp.Handle(server, node.handleStamp)
 	storagepb.Get.Handle(server, node.handleGet)
+	storagepb.FindSource.Handle(server, node.handleFindSource)
+	storagepb.ReportTransfer.Handle(server, node.handleReportTransfer)
 	storagepb.GetCached.Handle(server, node.handleGetCached)
 	storagepb.HandleProbes(server)
 	storagepb.Check.Handle(server, node.handleCheck)

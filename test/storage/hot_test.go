@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vulcan-fs/vulcan/internal/block"
 	"github.com/vulcan-fs/vulcan/internal/localcluster"
 	"github.com/vulcan-fs/vulcan/internal/storage/storagetest"
 	"github.com/vulcan-fs/vulcan/internal/testcluster"
@@ -17,7 +18,7 @@ import (
 
 func TestMountsServeAHotFileToEachOther(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{MetaCount: 1, StorageCount: 3, MountCount: 8})
-	reference := storagetest.MakeBlock(1, 1<<20).Data
+	reference := storagetest.MakeBlock(1, block.MaxSize).Data
 	require.NoError(t, cluster.Connect(t).WriteFile(t.Context(), "/reference", reference, 0o644))
 	var readers sync.WaitGroup
 	for _, mount := range cluster.Mounts {

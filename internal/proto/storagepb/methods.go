@@ -16,7 +16,7 @@ const (
 	readerRoles = clientRoles | pki.RoleStorage | pki.RoleMeta
 )
 
-// Every call is idempotent.
+// Every call is safe to repeat.
 var (
 	// Put stores a block. It succeeds only when the node has verified the hash
 	// and made the bytes and the stamp durable (B1). Errors: StaleMap (refresh
@@ -32,6 +32,13 @@ var (
 	// the payload to block.VerifyPayload (B2). Errors: NotFound, or Corrupt for
 	// a copy that cannot be read.
 	Get = rpc.NewBulkMethod[GetRequest, GetResponse](502, "storage.Get", readerRoles)
+
+	// FindSource reserves a source of a hot block, and waits up to a second for
+	// one. It is a bulk method so that it shares the connection of the Get before it.
+	FindSource = rpc.NewBulkMethod[FindSourceRequest, FindSourceResponse](622, "storage.FindSource", clientRoles)
+
+	// ReportTransfer releases that source and makes the caller one.
+	ReportTransfer = rpc.NewBulkMethod[ReportTransferRequest, ReportTransferResponse](623, "storage.ReportTransfer", clientRoles)
 
 	// GetCached returns a whole hot block, unverified. A storage node reads it
 	// through from an owner. A mount answers NotFound unless it has the block.

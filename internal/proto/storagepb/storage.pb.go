@@ -330,10 +330,8 @@ type GetRequest struct {
 	// select the whole block.
 	Offset uint32 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	Length uint32 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
-	// The caller wants the whole block and follows GetResponse.redirect.
-	AcceptsRedirect bool `protobuf:"varint,4,opt,name=accepts_redirect,json=acceptsRedirect,proto3" json:"accepts_redirect,omitempty"`
-	// Where the caller will serve this block with GetCached, if it does.
-	PeerAddress   string `protobuf:"bytes,5,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
+	// The length of the block if the caller handles GetResponse.is_hot, or 0.
+	BlockLength   uint32 `protobuf:"varint,6,opt,name=block_length,json=blockLength,proto3" json:"block_length,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -389,18 +387,11 @@ func (x *GetRequest) GetLength() uint32 {
 	return 0
 }
 
-func (x *GetRequest) GetAcceptsRedirect() bool {
+func (x *GetRequest) GetBlockLength() uint32 {
 	if x != nil {
-		return x.AcceptsRedirect
+		return x.BlockLength
 	}
-	return false
-}
-
-func (x *GetRequest) GetPeerAddress() string {
-	if x != nil {
-		return x.PeerAddress
-	}
-	return ""
+	return 0
 }
 
 // The payload is what block.VerifyPayload takes.
@@ -409,12 +400,9 @@ type GetResponse struct {
 	// The number of other gets in progress on the node, for replica choice.
 	Load       uint32 `protobuf:"varint,1,opt,name=load,proto3" json:"load,omitempty"`
 	MapVersion uint64 `protobuf:"varint,2,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
-	// If set, there is no payload: the block is hot, and the caller should use
-	// GetCached at this address, or ask again without accepts_redirect.
-	Redirect string `protobuf:"bytes,3,opt,name=redirect,proto3" json:"redirect,omitempty"`
-	// Ranges of this block are in such demand that a caller with a cache should
-	// fetch all of it, which can be redirected.
-	IsHot         bool `protobuf:"varint,4,opt,name=is_hot,json=isHot,proto3" json:"is_hot,omitempty"`
+	// If set, there is no payload: the block has too many readers, and the caller
+	// should fetch all of it from the source that FindSource names.
+	IsHot         bool `protobuf:"varint,5,opt,name=is_hot,json=isHot,proto3" json:"is_hot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -463,18 +451,235 @@ func (x *GetResponse) GetMapVersion() uint64 {
 	return 0
 }
 
-func (x *GetResponse) GetRedirect() string {
-	if x != nil {
-		return x.Redirect
-	}
-	return ""
-}
-
 func (x *GetResponse) GetIsHot() bool {
 	if x != nil {
 		return x.IsHot
 	}
 	return false
+}
+
+type FindSourceRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Hash  []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	// Where the caller will serve the block with GetCached. Without an address,
+	// the caller is sent to a storage node at once.
+	PeerAddress string `protobuf:"bytes,2,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
+	// The caller's previous source has failed.
+	HasFailed bool `protobuf:"varint,3,opt,name=has_failed,json=hasFailed,proto3" json:"has_failed,omitempty"`
+	// The caller has waited so long that a cache node may serve it.
+	IsOverdue     bool `protobuf:"varint,4,opt,name=is_overdue,json=isOverdue,proto3" json:"is_overdue,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindSourceRequest) Reset() {
+	*x = FindSourceRequest{}
+	mi := &file_storagepb_storage_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindSourceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindSourceRequest) ProtoMessage() {}
+
+func (x *FindSourceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_storagepb_storage_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindSourceRequest.ProtoReflect.Descriptor instead.
+func (*FindSourceRequest) Descriptor() ([]byte, []int) {
+	return file_storagepb_storage_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *FindSourceRequest) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *FindSourceRequest) GetPeerAddress() string {
+	if x != nil {
+		return x.PeerAddress
+	}
+	return ""
+}
+
+func (x *FindSourceRequest) GetHasFailed() bool {
+	if x != nil {
+		return x.HasFailed
+	}
+	return false
+}
+
+func (x *FindSourceRequest) GetIsOverdue() bool {
+	if x != nil {
+		return x.IsOverdue
+	}
+	return false
+}
+
+type FindSourceResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If false, every source is busy and the caller should ask again.
+	IsFound bool `protobuf:"varint,1,opt,name=is_found,json=isFound,proto3" json:"is_found,omitempty"`
+	// Where to call GetCached, or "" for a Get from this node.
+	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindSourceResponse) Reset() {
+	*x = FindSourceResponse{}
+	mi := &file_storagepb_storage_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindSourceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindSourceResponse) ProtoMessage() {}
+
+func (x *FindSourceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_storagepb_storage_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindSourceResponse.ProtoReflect.Descriptor instead.
+func (*FindSourceResponse) Descriptor() ([]byte, []int) {
+	return file_storagepb_storage_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *FindSourceResponse) GetIsFound() bool {
+	if x != nil {
+		return x.IsFound
+	}
+	return false
+}
+
+func (x *FindSourceResponse) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+type ReportTransferRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Hash  []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	// Where the caller now serves the block.
+	PeerAddress string `protobuf:"bytes,2,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
+	// FindSourceResponse.address.
+	SourceAddress string `protobuf:"bytes,3,opt,name=source_address,json=sourceAddress,proto3" json:"source_address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportTransferRequest) Reset() {
+	*x = ReportTransferRequest{}
+	mi := &file_storagepb_storage_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportTransferRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportTransferRequest) ProtoMessage() {}
+
+func (x *ReportTransferRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_storagepb_storage_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportTransferRequest.ProtoReflect.Descriptor instead.
+func (*ReportTransferRequest) Descriptor() ([]byte, []int) {
+	return file_storagepb_storage_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ReportTransferRequest) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *ReportTransferRequest) GetPeerAddress() string {
+	if x != nil {
+		return x.PeerAddress
+	}
+	return ""
+}
+
+func (x *ReportTransferRequest) GetSourceAddress() string {
+	if x != nil {
+		return x.SourceAddress
+	}
+	return ""
+}
+
+type ReportTransferResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportTransferResponse) Reset() {
+	*x = ReportTransferResponse{}
+	mi := &file_storagepb_storage_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportTransferResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportTransferResponse) ProtoMessage() {}
+
+func (x *ReportTransferResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_storagepb_storage_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportTransferResponse.ProtoReflect.Descriptor instead.
+func (*ReportTransferResponse) Descriptor() ([]byte, []int) {
+	return file_storagepb_storage_proto_rawDescGZIP(), []int{9}
 }
 
 type GetCachedRequest struct {
@@ -488,7 +693,7 @@ type GetCachedRequest struct {
 
 func (x *GetCachedRequest) Reset() {
 	*x = GetCachedRequest{}
-	mi := &file_storagepb_storage_proto_msgTypes[6]
+	mi := &file_storagepb_storage_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -500,7 +705,7 @@ func (x *GetCachedRequest) String() string {
 func (*GetCachedRequest) ProtoMessage() {}
 
 func (x *GetCachedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storagepb_storage_proto_msgTypes[6]
+	mi := &file_storagepb_storage_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -513,7 +718,7 @@ func (x *GetCachedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCachedRequest.ProtoReflect.Descriptor instead.
 func (*GetCachedRequest) Descriptor() ([]byte, []int) {
-	return file_storagepb_storage_proto_rawDescGZIP(), []int{6}
+	return file_storagepb_storage_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetCachedRequest) GetHash() []byte {
@@ -539,7 +744,7 @@ type GetCachedResponse struct {
 
 func (x *GetCachedResponse) Reset() {
 	*x = GetCachedResponse{}
-	mi := &file_storagepb_storage_proto_msgTypes[7]
+	mi := &file_storagepb_storage_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +756,7 @@ func (x *GetCachedResponse) String() string {
 func (*GetCachedResponse) ProtoMessage() {}
 
 func (x *GetCachedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storagepb_storage_proto_msgTypes[7]
+	mi := &file_storagepb_storage_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +769,7 @@ func (x *GetCachedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCachedResponse.ProtoReflect.Descriptor instead.
 func (*GetCachedResponse) Descriptor() ([]byte, []int) {
-	return file_storagepb_storage_proto_rawDescGZIP(), []int{7}
+	return file_storagepb_storage_proto_rawDescGZIP(), []int{11}
 }
 
 type ProbeRequest struct {
@@ -575,7 +780,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_storagepb_storage_proto_msgTypes[8]
+	mi := &file_storagepb_storage_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +792,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storagepb_storage_proto_msgTypes[8]
+	mi := &file_storagepb_storage_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +805,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_storagepb_storage_proto_rawDescGZIP(), []int{8}
+	return file_storagepb_storage_proto_rawDescGZIP(), []int{12}
 }
 
 type ProbeResponse struct {
@@ -611,7 +816,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_storagepb_storage_proto_msgTypes[9]
+	mi := &file_storagepb_storage_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -623,7 +828,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storagepb_storage_proto_msgTypes[9]
+	mi := &file_storagepb_storage_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -636,7 +841,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_storagepb_storage_proto_rawDescGZIP(), []int{9}
+	return file_storagepb_storage_proto_rawDescGZIP(), []int{13}
 }
 
 type CheckRequest struct {
@@ -651,7 +856,7 @@ type CheckRequest struct {
 
 func (x *CheckRequest) Reset() {
 	*x = CheckRequest{}
-	mi := &file_storagepb_storage_proto_msgTypes[10]
+	mi := &file_storagepb_storage_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +868,7 @@ func (x *CheckRequest) String() string {
 func (*CheckRequest) ProtoMessage() {}
 
 func (x *CheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storagepb_storage_proto_msgTypes[10]
+	mi := &file_storagepb_storage_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +881,7 @@ func (x *CheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
 func (*CheckRequest) Descriptor() ([]byte, []int) {
-	return file_storagepb_storage_proto_rawDescGZIP(), []int{10}
+	return file_storagepb_storage_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CheckRequest) GetHashes() []byte {
@@ -703,7 +908,7 @@ type CheckResponse struct {
 
 func (x *CheckResponse) Reset() {
 	*x = CheckResponse{}
-	mi := &file_storagepb_storage_proto_msgTypes[11]
+	mi := &file_storagepb_storage_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +920,7 @@ func (x *CheckResponse) String() string {
 func (*CheckResponse) ProtoMessage() {}
 
 func (x *CheckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storagepb_storage_proto_msgTypes[11]
+	mi := &file_storagepb_storage_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +933,7 @@ func (x *CheckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResponse.ProtoReflect.Descriptor instead.
 func (*CheckResponse) Descriptor() ([]byte, []int) {
-	return file_storagepb_storage_proto_rawDescGZIP(), []int{11}
+	return file_storagepb_storage_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CheckResponse) GetReplicas() []*Replica {
@@ -749,7 +954,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_storagepb_storage_proto_msgTypes[12]
+	mi := &file_storagepb_storage_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +966,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_storagepb_storage_proto_msgTypes[12]
+	mi := &file_storagepb_storage_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +979,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_storagepb_storage_proto_rawDescGZIP(), []int{12}
+	return file_storagepb_storage_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Replica) GetState() ReplicaState {
@@ -807,7 +1012,7 @@ type ReportCorruptRequest struct {
 
 func (x *ReportCorruptRequest) Reset() {
 	*x = ReportCorruptRequest{}
-	mi := &file_storagepb_storage_proto_msgTypes[13]
+	mi := &file_storagepb_storage_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +1024,7 @@ func (x *ReportCorruptRequest) String() string {
 func (*ReportCorruptRequest) ProtoMessage() {}
 
 func (x *ReportCorruptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storagepb_storage_proto_msgTypes[13]
+	mi := &file_storagepb_storage_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +1037,7 @@ func (x *ReportCorruptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportCorruptRequest.ProtoReflect.Descriptor instead.
 func (*ReportCorruptRequest) Descriptor() ([]byte, []int) {
-	return file_storagepb_storage_proto_rawDescGZIP(), []int{13}
+	return file_storagepb_storage_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReportCorruptRequest) GetHash() []byte {
@@ -850,7 +1055,7 @@ type ReportCorruptResponse struct {
 
 func (x *ReportCorruptResponse) Reset() {
 	*x = ReportCorruptResponse{}
-	mi := &file_storagepb_storage_proto_msgTypes[14]
+	mi := &file_storagepb_storage_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +1067,7 @@ func (x *ReportCorruptResponse) String() string {
 func (*ReportCorruptResponse) ProtoMessage() {}
 
 func (x *ReportCorruptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storagepb_storage_proto_msgTypes[14]
+	mi := &file_storagepb_storage_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +1080,7 @@ func (x *ReportCorruptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportCorruptResponse.ProtoReflect.Descriptor instead.
 func (*ReportCorruptResponse) Descriptor() ([]byte, []int) {
-	return file_storagepb_storage_proto_rawDescGZIP(), []int{14}
+	return file_storagepb_storage_proto_rawDescGZIP(), []int{18}
 }
 
 var File_storagepb_storage_proto protoreflect.FileDescriptor
@@ -903,20 +1108,33 @@ const file_storagepb_storage_proto_rawDesc = "" +
 	"\rStampResponse\x12\x18\n" +
 	"\astamped\x18\x01 \x03(\bR\astamped\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
-	"mapVersion\"\x9e\x01\n" +
+	"mapVersion\"\x7f\n" +
 	"\n" +
 	"GetRequest\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x16\n" +
-	"\x06length\x18\x03 \x01(\rR\x06length\x12)\n" +
-	"\x10accepts_redirect\x18\x04 \x01(\bR\x0facceptsRedirect\x12!\n" +
-	"\fpeer_address\x18\x05 \x01(\tR\vpeerAddress\"u\n" +
+	"\x06length\x18\x03 \x01(\rR\x06length\x12!\n" +
+	"\fblock_length\x18\x06 \x01(\rR\vblockLengthJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"e\n" +
 	"\vGetResponse\x12\x12\n" +
 	"\x04load\x18\x01 \x01(\rR\x04load\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
-	"mapVersion\x12\x1a\n" +
-	"\bredirect\x18\x03 \x01(\tR\bredirect\x12\x15\n" +
-	"\x06is_hot\x18\x04 \x01(\bR\x05isHot\">\n" +
+	"mapVersion\x12\x15\n" +
+	"\x06is_hot\x18\x05 \x01(\bR\x05isHotJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x88\x01\n" +
+	"\x11FindSourceRequest\x12\x12\n" +
+	"\x04hash\x18\x01 \x01(\fR\x04hash\x12!\n" +
+	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x1d\n" +
+	"\n" +
+	"has_failed\x18\x03 \x01(\bR\thasFailed\x12\x1d\n" +
+	"\n" +
+	"is_overdue\x18\x04 \x01(\bR\tisOverdue\"I\n" +
+	"\x12FindSourceResponse\x12\x19\n" +
+	"\bis_found\x18\x01 \x01(\bR\aisFound\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"u\n" +
+	"\x15ReportTransferRequest\x12\x12\n" +
+	"\x04hash\x18\x01 \x01(\fR\x04hash\x12!\n" +
+	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12%\n" +
+	"\x0esource_address\x18\x03 \x01(\tR\rsourceAddress\"\x18\n" +
+	"\x16ReportTransferResponse\">\n" +
 	"\x10GetCachedRequest\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\rR\x06length\"\x13\n" +
@@ -953,27 +1171,31 @@ func file_storagepb_storage_proto_rawDescGZIP() []byte {
 }
 
 var file_storagepb_storage_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_storagepb_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_storagepb_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_storagepb_storage_proto_goTypes = []any{
-	(ReplicaState)(0),             // 0: vulcan.storage.ReplicaState
-	(*PutRequest)(nil),            // 1: vulcan.storage.PutRequest
-	(*PutResponse)(nil),           // 2: vulcan.storage.PutResponse
-	(*StampRequest)(nil),          // 3: vulcan.storage.StampRequest
-	(*StampResponse)(nil),         // 4: vulcan.storage.StampResponse
-	(*GetRequest)(nil),            // 5: vulcan.storage.GetRequest
-	(*GetResponse)(nil),           // 6: vulcan.storage.GetResponse
-	(*GetCachedRequest)(nil),      // 7: vulcan.storage.GetCachedRequest
-	(*GetCachedResponse)(nil),     // 8: vulcan.storage.GetCachedResponse
-	(*ProbeRequest)(nil),          // 9: vulcan.storage.ProbeRequest
-	(*ProbeResponse)(nil),         // 10: vulcan.storage.ProbeResponse
-	(*CheckRequest)(nil),          // 11: vulcan.storage.CheckRequest
-	(*CheckResponse)(nil),         // 12: vulcan.storage.CheckResponse
-	(*Replica)(nil),               // 13: vulcan.storage.Replica
-	(*ReportCorruptRequest)(nil),  // 14: vulcan.storage.ReportCorruptRequest
-	(*ReportCorruptResponse)(nil), // 15: vulcan.storage.ReportCorruptResponse
+	(ReplicaState)(0),              // 0: vulcan.storage.ReplicaState
+	(*PutRequest)(nil),             // 1: vulcan.storage.PutRequest
+	(*PutResponse)(nil),            // 2: vulcan.storage.PutResponse
+	(*StampRequest)(nil),           // 3: vulcan.storage.StampRequest
+	(*StampResponse)(nil),          // 4: vulcan.storage.StampResponse
+	(*GetRequest)(nil),             // 5: vulcan.storage.GetRequest
+	(*GetResponse)(nil),            // 6: vulcan.storage.GetResponse
+	(*FindSourceRequest)(nil),      // 7: vulcan.storage.FindSourceRequest
+	(*FindSourceResponse)(nil),     // 8: vulcan.storage.FindSourceResponse
+	(*ReportTransferRequest)(nil),  // 9: vulcan.storage.ReportTransferRequest
+	(*ReportTransferResponse)(nil), // 10: vulcan.storage.ReportTransferResponse
+	(*GetCachedRequest)(nil),       // 11: vulcan.storage.GetCachedRequest
+	(*GetCachedResponse)(nil),      // 12: vulcan.storage.GetCachedResponse
+	(*ProbeRequest)(nil),           // 13: vulcan.storage.ProbeRequest
+	(*ProbeResponse)(nil),          // 14: vulcan.storage.ProbeResponse
+	(*CheckRequest)(nil),           // 15: vulcan.storage.CheckRequest
+	(*CheckResponse)(nil),          // 16: vulcan.storage.CheckResponse
+	(*Replica)(nil),                // 17: vulcan.storage.Replica
+	(*ReportCorruptRequest)(nil),   // 18: vulcan.storage.ReportCorruptRequest
+	(*ReportCorruptResponse)(nil),  // 19: vulcan.storage.ReportCorruptResponse
 }
 var file_storagepb_storage_proto_depIdxs = []int32{
-	13, // 0: vulcan.storage.CheckResponse.replicas:type_name -> vulcan.storage.Replica
+	17, // 0: vulcan.storage.CheckResponse.replicas:type_name -> vulcan.storage.Replica
 	0,  // 1: vulcan.storage.Replica.state:type_name -> vulcan.storage.ReplicaState
 	2,  // [2:2] is the sub-list for method output_type
 	2,  // [2:2] is the sub-list for method input_type
@@ -993,7 +1215,7 @@ func file_storagepb_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_storagepb_storage_proto_rawDesc), len(file_storagepb_storage_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,156 +1,204 @@
 // Package redirect decides where a storage node sends the readers of a hot
 // block, so that the capacity to serve it grows with the demand for it.
 //
-// A reader that serves its cache becomes a source for the next two, which makes
-// a binary tree whose roots read from the node. Only the first reader on each
-// machine joins that tree; the later ones form a tree of their own. Other readers go to storage
-// nodes that act as read-through caches, about the square root of their number
-// to each. A redirect is only a hint: readers verify every byte and come back
-// if the source fails. journal/hot-blocks.md compares the two kinds of source.
+// The node serves a bounded amount of each block. Further readers ask it for a
+// source and wait until one is free. A reader that has fetched the block reports
+// that and becomes a source, so the number of copies triples with each round of
+// transfers. Readers that do not serve, and those that have waited long, go to
+// storage nodes that act as read-through caches.
+//
+// Invariants:
+//   - A mount is named as a source only after it has reported the whole block. No
+//     reader waits for another's fetch, so a slow source delays only its own readers.
+//   - A reader whose source fails gets another. Failures add no load to the owner.
+//   - All state is a hint: readers verify every byte, and a lost call costs one slot.
+//
+// journal/hot-blocks.md has the measurements and the alternatives.
 package redirect
 
 import (
+	"context"
+	"maps"
 	"math"
-	"strings"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/vulcan-fs/vulcan/internal/block"
 	"github.com/vulcan-fs/vulcan/internal/placement"
 )
 
 const (
-	// MinBlockBytes is the size below which serving a block costs about as much
+	// minBlockBytes is the size below which serving a block costs about as much
 	// as a redirect and a connection to a new peer.
-	MinBlockBytes = 2 * block.GroupSize
+	minBlockBytes = 2 * block.GroupSize
 
-	// window is the period over which readers are counted.
-	window = 5 * time.Second
-	// rootCount readers of a block per window are served directly, and
-	// cacheNodeThreshold before any is sent to a cache node.
-	rootCount          = 2
+	// A block is hot once whole reads of it exceed directBytes in a window, and
+	// for as long as range reads exceed rangeBytesPerSecond with a burst of
+	// directBytes. Ranges get more, because a refused one costs a whole block.
+	window              = 5 * time.Second
+	directBytes         = 2 * block.MaxSize
+	rangeBytesPerSecond = 200 * block.GroupSize
+	// After largeSwarmTransferCount transfers it stays hot until its swarm expires.
+	largeSwarmTransferCount = 16
+
+	// The owner serves the first cacheNodeThreshold readers that need a cache node.
 	cacheNodeThreshold = 8
-	// hotRangeCount range reads of a block per window are 13 MB/s. A few mounts
-	// never reach it, since each caches the 64 ranges of a block.
-	hotRangeCount = 1024
-	fanOut        = 2
-	// A source older than sourceLifetime may have evicted the block, so a newer
-	// one is preferred.
-	sourceLifetime = time.Second
+	// maxWait is how long FindSource holds a reader.
+	maxWait = time.Second
 
-	// A window ends early at these sizes.
-	maxBlockCount       = 1 << 13
-	maxTotalSourceCount = 1 << 16
+	// A window ends early at maxBlockCount blocks. All swarms are dropped at
+	// maxSwarmCount swarms, or maxHostCount hosts in them.
+	maxBlockCount = 1 << 13
+	maxSwarmCount = 1 << 12
+	maxHostCount  = 1 << 17
 )
 
-// Tracker counts the recent readers of each block. The zero value is ready, and
+// Tracker holds the recent readers of each block. The zero value is ready, and
 // it is safe for concurrent use.
 type Tracker struct {
-	mu               sync.Mutex
-	windowEnd        time.Time
-	blocks           map[block.Hash]*blockDemand
-	totalSourceCount int
+	mu        sync.Mutex
+	windowEnd time.Time
+	demands   map[block.Hash]*blockDemand
+	swarms    map[block.Hash]*swarm
+	// hostCount is the sum of len(swarm.hosts).
+	hostCount int
 }
 
-// blockDemand is the state of one block in the current window.
+// blockDemand measures the direct reads of one block in the current window.
 type blockDemand struct {
-	readerCount, rangeCount int
-	// cacheNodeReaderCount counts the readers that found no peer.
-	cacheNodeReaderCount int
-	// shared holds the first source of each host, and byHost all of them.
-	shared sourceQueue
-	byHost map[string]*sourceQueue
+	wholeBytes  int
+	rangeBudget *rate.Limiter
 }
 
-// sourceQueue is oldest first. A source precedes its readers, so there is no cycle.
-type sourceQueue []source
-
-type source struct {
-	address     string
-	addTime     time.Time
-	readerCount int
+// Reader is a client that needs a source.
+type Reader struct {
+	// Address is where the reader will serve the block, or "".
+	Address string
+	// HasFailed is set if the reader's previous source has just failed.
+	HasFailed bool
+	// IsOverdue is set if the reader prefers a cache node to waiting.
+	IsOverdue bool
 }
 
-// Route records a reader of a whole block and returns the address that it should
-// read from, or "" for this node. peerAddress is where the reader serves its
-// cache, or "".
-func (tracker *Tracker) Route(hash block.Hash, peerAddress string, clusterMap *placement.Map, now time.Time) string {
-	tracker.mu.Lock()
-	defer tracker.mu.Unlock()
-	current := tracker.getDemandLocked(hash, now)
-	current.readerCount++
-	if peerAddress != "" {
-		tracker.totalSourceCount++
-		return current.routePeer(peerAddress, now)
+// AdmitRead records a get of part and reports whether the node should serve it.
+// Otherwise the block is hot.
+func (t *Tracker) AdmitRead(part block.Range) bool {
+	if part.BlockLength < minBlockBytes {
+		return true
 	}
-	address := current.takeSource(&current.shared, "", now)
-	if address == "" {
-		if current.cacheNodeReaderCount++; current.cacheNodeReaderCount > cacheNodeThreshold {
-			address = selectCacheNode(hash, current.cacheNodeReaderCount, clusterMap)
+	now := time.Now()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.expireLocked(now)
+	if current := t.swarms[part.Hash]; current != nil && current.transferCount >= largeSwarmTransferCount {
+		return false
+	}
+	demand := t.demands[part.Hash]
+	if demand == nil {
+		demand = &blockDemand{rangeBudget: rate.NewLimiter(rangeBytesPerSecond, directBytes)}
+		t.demands[part.Hash] = demand
+	}
+	if part.Length < part.BlockLength {
+		return demand.rangeBudget.AllowN(now, part.Length)
+	}
+	demand.wholeBytes += part.Length
+	return demand.wholeBytes <= directBytes
+}
+
+// FindSource returns the address from which reader should fetch a hot block, or
+// "" for this node. It waits for a free source until ctx ends or maxWait passes.
+func (t *Tracker) FindSource(ctx context.Context, hash block.Hash, reader Reader, clusterMap *placement.Map) (address string, isFound bool) {
+	now := time.Now()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	current := t.getSwarmLocked(hash, now)
+	if reader.Address != "" {
+		var pool *slotPool
+		if address, pool = current.takeSource(t.getHostLocked(current, reader.Address), reader, now); pool == nil {
+			return address, true
+		}
+		if !reader.IsOverdue || pool != &current.remote {
+			return t.waitForSlotLocked(ctx, pool)
 		}
 	}
-	return address
+	current.cacheNodeReaderCount++
+	return selectCacheNode(hash, current.cacheNodeReaderCount, clusterMap), true
 }
 
-// RecordRangeRead records a read of a part of a block and reports whether such
-// reads are hot. They are not redirected, because no mount may have the range.
-func (tracker *Tracker) RecordRangeRead(hash block.Hash, now time.Time) (isHot bool) {
-	tracker.mu.Lock()
-	defer tracker.mu.Unlock()
-	current := tracker.getDemandLocked(hash, now)
-	current.rangeCount++
-	return current.rangeCount > hotRangeCount
+// RecordTransfer notes that the mount at readerAddress has fetched the block from
+// sourceAddress, which FindSource returned.
+func (t *Tracker) RecordTransfer(hash block.Hash, readerAddress, sourceAddress string) {
+	now := time.Now()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	current := t.getSwarmLocked(hash, now)
+	current.recordTransfer(t.getHostLocked(current, readerAddress), readerAddress, sourceAddress, now)
 }
 
-func (tracker *Tracker) getDemandLocked(hash block.Hash, now time.Time) *blockDemand {
-	if !now.Before(tracker.windowEnd) || len(tracker.blocks) >= maxBlockCount || tracker.totalSourceCount >= maxTotalSourceCount {
-		tracker.windowEnd, tracker.blocks, tracker.totalSourceCount = now.Add(window), make(map[block.Hash]*blockDemand), 0
+// waitForSlotLocked releases t.mu while it waits.
+func (t *Tracker) waitForSlotLocked(ctx context.Context, pool *slotPool) (address string, isFound bool) {
+	waiter := pool.addWaiter()
+	t.mu.Unlock()
+	select {
+	case address = <-waiter:
+	case <-time.After(maxWait):
+	case <-ctx.Done():
 	}
-	current := tracker.blocks[hash]
+	t.mu.Lock()
+	if address == "" {
+		address = pool.removeWaiter(waiter)
+	}
+	return address, address != ""
+}
+
+// expireLocked begins a new window if necessary, and drops the unused swarms.
+func (t *Tracker) expireLocked(now time.Time) {
+	isFull := len(t.swarms) >= maxSwarmCount || t.hostCount >= maxHostCount
+	if now.Before(t.windowEnd) && len(t.demands) < maxBlockCount && !isFull {
+		return
+	}
+	t.windowEnd, t.demands = now.Add(window), make(map[block.Hash]*blockDemand)
+	if t.swarms == nil || isFull {
+		t.swarms, t.hostCount = make(map[block.Hash]*swarm), 0
+	}
+	maps.DeleteFunc(t.swarms, func(_ block.Hash, unused *swarm) bool {
+		isExpired := now.Sub(unused.lastUseTime) >= slotLifetime
+		if isExpired {
+			t.hostCount -= len(unused.hosts)
+		}
+		return isExpired
+	})
+}
+
+func (t *Tracker) getSwarmLocked(hash block.Hash, now time.Time) *swarm {
+	t.expireLocked(now)
+	current := t.swarms[hash]
 	if current == nil {
-		current = &blockDemand{byHost: make(map[string]*sourceQueue)}
-		tracker.blocks[hash] = current
+		current = newSwarm()
+		t.swarms[hash] = current
 	}
+	current.lastUseTime = now
 	return current
 }
 
-// routePeer returns the source of a reader, which then becomes one.
-func (current *blockDemand) routePeer(peerAddress string, now time.Time) string {
-	host := peerAddress[:strings.LastIndexByte(peerAddress, ':')+1]
-	local := current.byHost[host]
-	if local == nil {
-		local = new(sourceQueue)
-		current.byHost[host] = local
+func (t *Tracker) getHostLocked(current *swarm, address string) *host {
+	name := getHostName(address)
+	if current.hosts[name] == nil {
+		current.hosts[name] = new(host)
+		t.hostCount++
 	}
-	added := source{address: peerAddress, addTime: now}
-	address := current.takeSource(local, peerAddress, now)
-	if address == "" {
-		address = current.takeSource(&current.shared, peerAddress, now)
-		current.shared = append(current.shared, added)
-	}
-	*local = append(*local, added)
-	return address
+	return current.hosts[name]
 }
 
-// takeSource returns the oldest usable source, which keeps the tree shallow.
-func (current *blockDemand) takeSource(queue *sourceQueue, readerAddress string, now time.Time) string {
-	for ; current.readerCount > rootCount && len(*queue) > 0; *queue = (*queue)[1:] {
-		oldest := &(*queue)[0]
-		isSuperseded := len(*queue) > 1 && now.Sub(oldest.addTime) >= sourceLifetime
-		if oldest.readerCount < fanOut && oldest.address != readerAddress && !isSuperseded {
-			oldest.readerCount++
-			return oldest.address
-		}
-	}
-	return ""
-}
-
-// selectCacheNode returns the cache node of a block's readerNumber-th reader.
-// The choice is the same on all owners, so they share the cache nodes.
+// selectCacheNode returns the cache node of the readerNumber-th reader that needs
+// one, or "" for the owner. About the square root of all such readers share a
+// node. The choice is the same on all owners, so they share the cache nodes.
 func selectCacheNode(hash block.Hash, readerNumber int, clusterMap *placement.Map) string {
 	nodes := clusterMap.GetStorageNodes()
 	cacheNumber := uint64(math.Sqrt(float64(readerNumber)))
-	if node := nodes[(hash.Prefix()+cacheNumber)%uint64(len(nodes))]; !node.Down {
+	if node := nodes[(hash.Prefix()+cacheNumber)%uint64(len(nodes))]; readerNumber > cacheNodeThreshold && !node.Down {
 		return node.Address
 	}
 	return ""

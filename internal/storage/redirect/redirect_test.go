@@ -4,11 +4,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
-	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/internal/block"
@@ -16,75 +17,171 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/placement/placementtest"
 )
 
-const readerCount = 2500
-
-var (
-	hash      = block.Sum([]byte("reference"))
-	startTime = time.Unix(1, 0)
+const (
+	readerCount  = 2500
+	transferTime = 100 * time.Millisecond
 )
 
-func newMap(t *testing.T) *placement.Map {
+var whole = block.Range{Hash: block.Sum([]byte("reference")), BlockLength: block.MaxSize, Length: block.MaxSize}
+
+// simulation runs readers against a tracker on simulated time.
+type simulation struct {
+	Tracker
+	t          *testing.T
+	clusterMap *placement.Map
+
+	resultMutex sync.Mutex
+	// sources has the address from which each finished reader got the block.
+	sources map[string]string
+}
+
+func runSimulation(t *testing.T, run func(*simulation)) {
 	addresses := make([]string, 600)
 	for index := range addresses {
-		addresses[index] = fmt.Sprintf("storage-%d", index)
+		addresses[index] = fmt.Sprintf("storage-%d:7400", index)
 	}
-	return placementtest.NewMap(t, placementtest.NewRecord(addresses...))
+	clusterMap := placementtest.NewMap(t, placementtest.NewRecord(addresses...))
+	synctest.Test(t, func(t *testing.T) { run(&simulation{t: t, clusterMap: clusterMap, sources: map[string]string{}}) })
 }
 
-func TestSimultaneousMountsFormAShallowTree(t *testing.T) {
-	var tracker Tracker
-	clusterMap, depths, servedCounts := newMap(t), map[string]int{"": 0}, make(map[string]int)
-	for reader := range readerCount {
-		address := fmt.Sprintf("machine-%d:7400", reader)
-		parent := tracker.Route(hash, address, clusterMap, startTime)
-		require.Contains(t, depths, parent)
-		depths[address] = depths[parent] + 1
-		servedCounts[parent]++
-	}
-	require.Equal(t, 2, slices.Max(slices.Collect(maps.Values(servedCounts))))
-	require.Equal(t, 11, slices.Max(slices.Collect(maps.Values(depths))))
+func (s *simulation) findSource(reader Reader) (string, bool) {
+	return s.FindSource(s.t.Context(), whole.Hash, reader, s.clusterMap)
 }
 
-func TestEachMachineReceivesTheBlockOnce(t *testing.T) {
-	const machineCount = 50
-	var tracker Tracker
-	clusterMap, transferCount := newMap(t), 0
-	for reader := range readerCount {
-		host := fmt.Sprintf("machine-%d:", reader%machineCount)
-		if !strings.HasPrefix(tracker.Route(hash, host+strconv.Itoa(reader), clusterMap, startTime), host) {
-			transferCount++
+// fetchBlock is one reader. Its transfer takes the time that getDuration gives for its source.
+func (s *simulation) fetchBlock(address string, getDuration func(source string) time.Duration) {
+	source, isFound := "", false
+	for !isFound {
+		source, isFound = s.findSource(Reader{Address: address})
+	}
+	s.resultMutex.Lock()
+	if source != "" {
+		assert.Contains(s.t, s.sources, source, "a source has the whole block")
+	}
+	duration := getDuration(source)
+	s.resultMutex.Unlock()
+	time.Sleep(duration)
+	s.resultMutex.Lock()
+	s.sources[address] = source
+	s.resultMutex.Unlock()
+	s.RecordTransfer(whole.Hash, address, source)
+}
+
+// startReaders starts readerCount readers at once on hostCount hosts.
+func (s *simulation) startReaders(hostCount int, getDuration func(source string) time.Duration) *sync.WaitGroup {
+	var readers sync.WaitGroup
+	for index := range readerCount {
+		readers.Go(func() { s.fetchBlock(fmt.Sprintf("host-%d:%d", index%hostCount, index), getDuration) })
+	}
+	return &readers
+}
+
+func (s *simulation) countTransfers(matches func(reader, source string) bool) (count int) {
+	s.resultMutex.Lock()
+	defer s.resultMutex.Unlock()
+	for reader, source := range s.sources {
+		if matches(reader, source) {
+			count++
 		}
 	}
-	require.Equal(t, machineCount, transferCount)
+	return count
 }
 
-func TestReadersWithoutAPeerAddressSpreadOverCacheNodes(t *testing.T) {
-	var tracker Tracker
-	clusterMap, servedCounts := newMap(t), make(map[string]int)
-	for range readerCount {
-		servedCounts[tracker.Route(hash, "", clusterMap, startTime)]++
-	}
-	require.Equal(t, cacheNodeThreshold, servedCounts[""])
-	require.Less(t, len(servedCounts), 60)
-	require.Less(t, slices.Max(slices.Collect(maps.Values(servedCounts))), 110)
+func getTransferTime(string) time.Duration { return transferTime }
+
+func TestCopiesTripleInEachRound(t *testing.T) {
+	runSimulation(t, func(s *simulation) {
+		startTime := time.Now()
+		s.startReaders(readerCount, getTransferTime).Wait()
+		require.Equal(t, 8*transferTime, time.Since(startTime), "2 * 3^7 copies exceed readerCount")
+		require.Equal(t, seedBurst, s.countTransfers(func(_, source string) bool { return source == "" }))
+	})
 }
 
-func TestInfrequentAndRepeatedReadersAreServedDirectly(t *testing.T) {
-	var tracker Tracker
-	clusterMap := newMap(t)
-	for reader := range 20 {
-		require.Empty(t, tracker.Route(hash, fmt.Sprint(reader), clusterMap, startTime.Add(time.Duration(reader)*window/2)))
-	}
-	for range 20 {
-		require.Empty(t, tracker.Route(hash, "same", clusterMap, startTime.Add(time.Hour)))
-	}
+func TestEachHostReceivesTheBlockOnce(t *testing.T) {
+	const hostCount = 250
+	runSimulation(t, func(s *simulation) {
+		s.startReaders(hostCount, getTransferTime).Wait()
+		require.Equal(t, hostCount, s.countTransfers(func(reader, source string) bool { return getHostName(reader) != getHostName(source) }))
+	})
 }
 
-func TestRangeReadsAreHotOnlyAboveTheThreshold(t *testing.T) {
-	var tracker Tracker
-	for range hotRangeCount {
-		require.False(t, tracker.RecordRangeRead(hash, startTime))
-	}
-	require.True(t, tracker.RecordRangeRead(hash, startTime))
-	require.False(t, tracker.RecordRangeRead(hash, startTime.Add(window)))
+func TestSlowSourceDelaysOnlyItsOwnReaders(t *testing.T) {
+	runSimulation(t, func(s *simulation) {
+		slowSource := ""
+		readers := s.startReaders(250, func(source string) time.Duration {
+			if slowSource == "" {
+				slowSource = source
+			}
+			if source != "" && source == slowSource {
+				return time.Minute
+			}
+			return transferTime
+		})
+		time.Sleep(2 * hostTimeout)
+		require.GreaterOrEqual(t, s.countTransfers(func(_, _ string) bool { return true }), readerCount-2*slotsPerSource)
+		readers.Wait()
+	})
+}
+
+func TestOnlyAnOverdueDelegateGetsACacheNode(t *testing.T) {
+	runSimulation(t, func(s *simulation) {
+		var source string
+		for index := range seedBurst + cacheNodeThreshold + 1 {
+			source, _ = s.findSource(Reader{Address: fmt.Sprintf("host-%d:1", index), IsOverdue: true})
+		}
+		require.Contains(t, source, "storage-")
+		_, isFound := s.findSource(Reader{Address: "host-0:2", IsOverdue: true})
+		require.False(t, isFound, "another mount of the host is fetching the block")
+	})
+}
+
+func TestSourcesThatMayHaveEvictedTheBlockAreNotNamed(t *testing.T) {
+	runSimulation(t, func(s *simulation) {
+		s.RecordTransfer(whole.Hash, "a:1", "")
+		source, _ := s.findSource(Reader{Address: "a:1", HasFailed: true})
+		require.Empty(t, source, "a reader is not its own source")
+		s.RecordTransfer(whole.Hash, "a:1", "")
+		time.Sleep(slotLifetime)
+		source, _ = s.findSource(Reader{Address: "b:1"})
+		require.Empty(t, source)
+	})
+}
+
+func TestReadersWithoutAnAddressSpreadOverCacheNodes(t *testing.T) {
+	runSimulation(t, func(s *simulation) {
+		servedCounts := make(map[string]int)
+		for range readerCount {
+			source, _ := s.findSource(Reader{})
+			servedCounts[source]++
+		}
+		require.Equal(t, cacheNodeThreshold, servedCounts[""])
+		require.Less(t, len(servedCounts), 60)
+		require.Less(t, slices.Max(slices.Collect(maps.Values(servedCounts))), 110)
+	})
+}
+
+func TestBlockIsHotOnlyWhileItsDemandLasts(t *testing.T) {
+	part, small := whole, whole
+	part.Length = block.GroupSize
+	small.BlockLength, small.Length = block.GroupSize, block.GroupSize
+	runSimulation(t, func(s *simulation) {
+		for _, read := range []block.Range{whole, part} {
+			for range directBytes / read.Length {
+				require.True(t, s.AdmitRead(read))
+			}
+			require.False(t, s.AdmitRead(read))
+		}
+		time.Sleep(window)
+		require.True(t, s.AdmitRead(part))
+		s.startReaders(readerCount, getTransferTime).Wait()
+		require.False(t, s.AdmitRead(part), "the block has a large swarm")
+		for range readerCount {
+			require.True(t, s.AdmitRead(small))
+		}
+		time.Sleep(window + slotLifetime)
+		require.True(t, s.AdmitRead(whole))
+		require.Empty(t, s.swarms)
+		require.Zero(t, s.hostCount)
+	})
 }
