@@ -7,17 +7,12 @@ const hotFileSize = 256 * mebibyte
 func runHotFile(r *runner) error {
 	size := scaleSize(hotFileSize, r.options.Scale)
 	alone, hot := r.newFile("alone.idx", size), r.newFile("hot.idx", size)
-	var before, after storageUsage
+	var load storageLoad
 	r.summarize = func(report *Report) {
-		report.setRatio("time_over_one_reader", report.GetPhase("all_readers").Seconds, report.GetPhase("one_reader").Seconds)
-		var total, busiest float64
-		for name, servedBytes := range after.servedBytes {
-			served := float64(servedBytes - before.servedBytes[name])
-			total, busiest = total+served, max(busiest, served)
-		}
-		report.setRatio("busiest_storage_node_over_mean", busiest*float64(len(after.servedBytes)), total)
+		seconds := report.GetPhase("all_readers").Seconds
+		report.setRatio("time_over_one_reader", seconds, report.GetPhase("one_reader").Seconds)
 		if r.observesStorage() {
-			report.setRatio("storage_bytes_over_read_bytes", total, float64(size)*float64(r.mountCount))
+			load.setFigures(report, seconds, float64(size)*float64(r.mountCount))
 		}
 	}
 	measureReaders := func(name string, f file, readerCount int) error {
@@ -29,8 +24,9 @@ func runHotFile(r *runner) error {
 		func() error { return r.setUp(1, func(c *client, _ int) error { return c.saveFile(alone) }) },
 		func() error { return r.setUp(1, func(c *client, _ int) error { return c.saveFile(hot) }) },
 		func() error { return measureReaders("one_reader", alone, 1) },
-		func() (err error) { before, err = r.getStorageUsage(); return err },
-		func() error { return measureReaders("all_readers", hot, r.mountCount) },
-		func() (err error) { after, err = r.getStorageUsage(); return err },
+		func() (err error) {
+			load, err = r.observeStorageLoad(func() error { return measureReaders("all_readers", hot, r.mountCount) })
+			return err
+		},
 	)
 }

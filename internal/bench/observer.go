@@ -1,18 +1,26 @@
 package bench
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/vulcan-fs/vulcan/internal/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/ctxtime"
 )
 
-// heartbeatDelay exceeds the time for a storage node's counters to reach the control group.
-const heartbeatDelay = 2500 * time.Millisecond
+const (
+	// heartbeatDelay exceeds the time for a storage node's counters to reach the control group.
+	heartbeatDelay = 2500 * time.Millisecond
+	// usagePollInterval is short enough to see each of a node's heartbeats, one per second.
+	usagePollInterval = 250 * time.Millisecond
+)
 
 // StorageObserver adds to a run on Vulcan the figures that POSIX calls cannot observe.
-// It is never used during a timed phase.
+// During a timed phase it only polls the status.
 type StorageObserver struct {
 	Control *controlclient.Client
 	// Retention, if not nil, replaces the cluster's retention in the collections that churn requests.
@@ -31,11 +39,15 @@ func (r *runner) observesStorage() bool {
 
 // getStorageUsage returns zero values on a worker that does not observe the storage nodes.
 func (r *runner) getStorageUsage() (storageUsage, error) {
-	usage := storageUsage{servedBytes: map[string]uint64{}}
 	if !r.observesStorage() {
-		return usage, nil
+		return storageUsage{}, nil
 	}
 	ctxtime.Sleep(r.ctx, heartbeatDelay)
+	return r.readStorageUsage()
+}
+
+func (r *runner) readStorageUsage() (storageUsage, error) {
+	usage := storageUsage{servedBytes: map[string]uint64{}}
 	status, err := r.options.Storage.Control.GetStatus(r.ctx)
 	if err != nil {
 		return usage, fmt.Errorf("read the counters of the storage nodes: %w", err)
@@ -45,6 +57,63 @@ func (r *runner) getStorageUsage() (storageUsage, error) {
 		usage.usedBytes += node.Report.GetUsedBytes()
 	}
 	return usage, nil
+}
+
+// storageLoad is what the storage nodes served during a phase.
+type storageLoad struct {
+	first, last storageUsage
+	// peakBytes is the most that a node served between two of its heartbeats.
+	peakBytes uint64
+}
+
+func (l *storageLoad) addSample(usage storageUsage) {
+	for name, servedBytes := range usage.servedBytes {
+		if previous := l.last.servedBytes[name]; servedBytes > previous {
+			l.peakBytes = max(l.peakBytes, servedBytes-previous)
+		}
+	}
+	l.last = usage
+}
+
+// setFigures reports the balance of a phase that lasted for seconds and read readBytes.
+func (l *storageLoad) setFigures(report *Report, seconds, readBytes float64) {
+	var total, busiest float64
+	for name, servedBytes := range l.last.servedBytes {
+		served := float64(servedBytes - l.first.servedBytes[name])
+		total, busiest = total+served, max(busiest, served)
+	}
+	nodeCount := float64(len(l.last.servedBytes))
+	report.setRatio("busiest_storage_node_over_mean", busiest*nodeCount, total)
+	report.setRatio("busiest_storage_node_second_over_mean", float64(l.peakBytes)*nodeCount*max(seconds, 1), total)
+	report.setRatio("storage_bytes_over_read_bytes", total, readBytes)
+}
+
+// observeStorageLoad calls run, and samples the storage nodes until their counters include it.
+func (r *runner) observeStorageLoad(run func() error) (load storageLoad, err error) {
+	if !r.observesStorage() {
+		return load, run()
+	}
+	if load.first, err = r.getStorageUsage(); err != nil {
+		return load, err
+	}
+	load.last = load.first
+	ctx, stopSampling := context.WithCancel(r.ctx)
+	defer stopSampling()
+	var sampler errgroup.Group
+	sampler.Go(func() error {
+		for ctxtime.Sleep(ctx, usagePollInterval) {
+			usage, err := r.readStorageUsage()
+			if err != nil {
+				return err
+			}
+			load.addSample(usage)
+		}
+		return nil
+	})
+	err = run()
+	time.AfterFunc(heartbeatDelay, stopSampling)
+	err = cmp.Or(err, sampler.Wait())
+	return load, err
 }
 
 // collectGarbage returns the disk use of the storage nodes, once a full collection and the
