@@ -74,7 +74,7 @@ type Options struct {
 	// FS is the file system of Directory. The default is the operating system's.
 	FS vfs.FS
 	// TickInterval is the heartbeat interval. An election starts after 12 to 20
-	// ticks without a leader. The default is 50 ms.
+	// ticks without a leader, or more on a slow link. The default is 50 ms.
 	TickInterval time.Duration
 	// CacheBytes is the size of the database's block cache. The default is 256 MiB.
 	CacheBytes int64

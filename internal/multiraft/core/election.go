@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/proto/multiraftpb"
 )
 
 const (
@@ -94,6 +95,14 @@ func (r *replica) isFirstCandidate() bool {
 	members := r.configuration.GetMembership().GetMembers()
 	return !r.election.hasKnownLeader && r.role != raft.StateCandidate && r.election.failureCount == 0 &&
 		r.election.elapsedTicks%2 == 1 && len(members) > 0 && base.NodeID(members[0].Node) == getNodeOf(r.id)
+}
+
+// outranksPreCandidate breaks the tie of two pre-votes that crossed, which would
+// otherwise split the vote. It holds for half a timeout only, because this replica
+// may be unable to reach a majority.
+func (r *replica) outranksPreCandidate(preVote *multiraftpb.Message) bool {
+	return r.role == raft.StatePreCandidate && 2*r.election.elapsedTicks < r.election.timeoutTicks && r.id < preVote.From &&
+		preVote.Term == r.hardState.term+1 && r.log.getLast() == position{preVote.LogTerm, preVote.Index}
 }
 
 func (r *replica) campaign() {

@@ -153,14 +153,22 @@ func (r *replica) tickLeader() {
 		r.releaseDeferredAppend(f)
 	}
 	l.responseCount = 0
-	r.raft.Tick()
+	isTimeoutTick := r.isTimeoutTick()
+	if isTimeoutTick {
+		r.raft.Tick()
+	} else {
+		// The library accepts a local message only from one of its storage threads.
+		r.step(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
+	}
 	r.processReady()
 	if !r.isServing() {
 		return
 	}
 	r.updateCaughtUpTicks()
 	if l.transfer.targetID != 0 {
-		r.tickTransfer()
+		if isTimeoutTick {
+			r.tickTransfer()
+		}
 		return
 	}
 	r.inviteMembers()

@@ -73,16 +73,18 @@ type Node struct {
 	// dirtyGroups may have output.
 	dirtyGroups []*group
 
-	writer logWriter
-	outbox outbox
-	boot   bootState
-	peers  peerTable
+	writer    logWriter
+	outbox    outbox
+	boot      bootState
+	peers     peerTable
+	latencies latencyTable
 }
 
 // Tick advances the node's clock by one heartbeat interval. A driver that falls
 // behind must skip ticks, so that a pause of this node starts no election.
 func (node *Node) Tick() {
 	node.tickCount++
+	node.latencies.deleteExpired(node.tickCount)
 	if node.isAwaitingFounding() {
 		node.tickFounding()
 	}
@@ -99,6 +101,7 @@ func (node *Node) Receive(envelope *multiraftpb.Envelope) {
 	if !node.admitEnvelope(envelope) {
 		return
 	}
+	node.latencies.recordEnvelope(envelope, node.tickCount)
 	if envelope.IsProbe {
 		node.answerProbe(envelope)
 	}

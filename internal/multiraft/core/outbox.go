@@ -50,6 +50,7 @@ func (node *Node) sendEnvelopes() {
 	if node.writer.durableSequence >= node.boot.identitySequence {
 		for _, item := range node.outbox.items {
 			if item.address != "" {
+				item.envelope.Tick, item.envelope.EchoTick = node.tickCount, node.latencies.getEchoTick(item.address, node.tickCount)
 				node.environment.Send(item.address, node.addSenderFields(item.envelope))
 			}
 		}
@@ -66,7 +67,7 @@ func MergeEnvelopes(earlier, later *multiraftpb.Envelope) bool {
 		earlier.SizeVT()+later.SizeVT() > envelopeTargetBytes {
 		return false
 	}
-	earlier.Sequence = later.Sequence
+	earlier.Sequence, earlier.Tick, earlier.EchoTick = later.Sequence, later.Tick, later.EchoTick
 	earlier.Messages, earlier.Notices = append(earlier.Messages, later.Messages...), append(earlier.Notices, later.Notices...)
 	earlier.ReadQueries = append(earlier.ReadQueries, later.ReadQueries...)
 	earlier.ReadConfirmations = append(earlier.ReadConfirmations, later.ReadConfirmations...)

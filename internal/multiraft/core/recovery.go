@@ -20,7 +20,10 @@ func NewNode(
 	if err := validateFounders(options); err != nil {
 		return nil, err
 	}
-	node := &Node{options: options, environment: environment, tickCount: 1, groups: map[base.GroupID]*group{}, peers: newPeerTable(logState.Peers)}
+	node := &Node{
+		options: options, environment: environment, tickCount: 1, groups: map[base.GroupID]*group{},
+		peers: newPeerTable(logState.Peers), latencies: latencyTable{},
+	}
 	node.writer.durableSequence = logState.Sequence
 	node.startBoot(logState)
 	for _, id := range slices.Sorted(maps.Keys(logState.Replicas)) {

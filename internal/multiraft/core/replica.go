@@ -144,7 +144,7 @@ func (r *replica) tick() {
 	}
 	if r.leadership != nil {
 		r.tickLeader()
-	} else {
+	} else if r.isTimeoutTick() {
 		r.tickElectionTimer()
 	}
 }
@@ -174,6 +174,9 @@ func (r *replica) receiveMessage(address string, message *multiraftpb.Message) {
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		r.recordContact(message.From, address)
+		if messageType == raftpb.MsgPreVote && r.outranksPreCandidate(message) {
+			return
+		}
 	case raftpb.MsgHeartbeatResp, raftpb.MsgAppResp:
 		if r.leadership != nil {
 			r.leadership.recordResponse(message.From, r.node.tickCount)

@@ -6,8 +6,9 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 )
 
-// The methods that metadata nodes call on each other.
+// The methods that metadata nodes call on each other. Release 0.1.0, whose nodes must
+// not join these groups, uses the ids 100 and 101.
 var (
-	Deliver          = rpc.NewOneWayMethod[Envelope](100, "multiraft.Deliver", pki.RoleMeta)
-	SendSnapshotPage = rpc.NewBulkMethod[SnapshotPage, SnapshotPageResponse](101, "multiraft.SendSnapshotPage", pki.RoleMeta).ServedBy(pki.RoleMeta)
+	Deliver          = rpc.NewOneWayMethod[Envelope](102, "multiraft.Deliver", pki.RoleMeta)
+	SendSnapshotPage = rpc.NewBulkMethod[SnapshotPage, SnapshotPageResponse](103, "multiraft.SendSnapshotPage", pki.RoleMeta).ServedBy(pki.RoleMeta)
 )

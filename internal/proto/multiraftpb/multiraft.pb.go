@@ -1220,7 +1220,10 @@ type Envelope struct {
 	// The sequence number of the last log record found at that start.
 	BootSequence uint64 `protobuf:"varint,5,opt,name=boot_sequence,json=bootSequence,proto3" json:"boot_sequence,omitempty"`
 	// The sequence number of the last durable log record.
-	Sequence uint64     `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Sequence uint64 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The sender's count of ticks, and the one that it has just seen from the receiver, or 0.
+	Tick     uint64     `protobuf:"varint,13,opt,name=tick,proto3" json:"tick,omitempty"`
+	EchoTick uint64     `protobuf:"varint,14,opt,name=echo_tick,json=echoTick,proto3" json:"echo_tick,omitempty"`
 	Messages []*Message `protobuf:"bytes,7,rep,name=messages,proto3" json:"messages,omitempty"`
 	Notices  []*Notice  `protobuf:"bytes,8,rep,name=notices,proto3" json:"notices,omitempty"`
 	// Requests a ProbeReply.
@@ -1300,6 +1303,20 @@ func (x *Envelope) GetBootSequence() uint64 {
 func (x *Envelope) GetSequence() uint64 {
 	if x != nil {
 		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Envelope) GetTick() uint64 {
+	if x != nil {
+		return x.Tick
+	}
+	return 0
+}
+
+func (x *Envelope) GetEchoTick() uint64 {
+	if x != nil {
+		return x.EchoTick
 	}
 	return 0
 }
@@ -1624,7 +1641,7 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"\x04from\x18\x03 \x01(\x06R\x04from\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x19\n" +
 	"\bround_id\x18\x05 \x01(\x06R\aroundId\x12\x16\n" +
-	"\x06commit\x18\x06 \x01(\x04R\x06commit\"\xee\x03\n" +
+	"\x06commit\x18\x06 \x01(\x04R\x06commit\"\x9f\x04\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
@@ -1632,7 +1649,9 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"\adisk_id\x18\x03 \x01(\x06R\x06diskId\x12\x17\n" +
 	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\x12#\n" +
 	"\rboot_sequence\x18\x05 \x01(\x04R\fbootSequence\x12\x1a\n" +
-	"\bsequence\x18\x06 \x01(\x04R\bsequence\x120\n" +
+	"\bsequence\x18\x06 \x01(\x04R\bsequence\x12\x12\n" +
+	"\x04tick\x18\r \x01(\x04R\x04tick\x12\x1b\n" +
+	"\techo_tick\x18\x0e \x01(\x04R\bechoTick\x120\n" +
 	"\bmessages\x18\a \x03(\v2\x14.multiraftpb.MessageR\bmessages\x12-\n" +
 	"\anotices\x18\b \x03(\v2\x13.multiraftpb.NoticeR\anotices\x12\x19\n" +
 	"\bis_probe\x18\t \x01(\bR\aisProbe\x128\n" +

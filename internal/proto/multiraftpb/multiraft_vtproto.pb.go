@@ -423,6 +423,8 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.BootId = m.BootId
 	r.BootSequence = m.BootSequence
 	r.Sequence = m.Sequence
+	r.Tick = m.Tick
+	r.EchoTick = m.EchoTick
 	r.IsProbe = m.IsProbe
 	r.ProbeReply = m.ProbeReply.CloneVT()
 	if rhs := m.Messages; rhs != nil {
@@ -1194,6 +1196,12 @@ func (this *Envelope) EqualVT(that *Envelope) bool {
 				return false
 			}
 		}
+	}
+	if this.Tick != that.Tick {
+		return false
+	}
+	if this.EchoTick != that.EchoTick {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2318,6 +2326,16 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EchoTick != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoTick))
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.Tick != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Tick))
+		i--
+		dAtA[i] = 0x68
+	}
 	if len(m.ReadConfirmations) > 0 {
 		for iNdEx := len(m.ReadConfirmations) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.ReadConfirmations[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3000,6 +3018,12 @@ func (m *Envelope) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Tick != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Tick))
+	}
+	if m.EchoTick != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EchoTick))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5845,6 +5869,44 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tick", wireType)
+			}
+			m.Tick = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Tick |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoTick", wireType)
+			}
+			m.EchoTick = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoTick |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

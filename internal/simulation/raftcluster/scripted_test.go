@@ -245,3 +245,50 @@ func TestCutOffFollowerRefusesReads(t *testing.T) {
 		s.Requiref(fserr.Is(err, fserr.NotLeader), "the read returned %v", err)
 	})
 }
+
+func TestLeaderOutlastsRoundTripsAboveTheElectionTimeout(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.nodes[2].crash()
+		s.Sleep(3 * time.Second)
+		s.Network.QueueingDelay = 1200 * time.Millisecond
+		s.Sleep(40 * time.Second)
+		leader := s.FindLeader(0)
+		s.Requiref(leader != nil, "group 0 has no leader")
+		term := leader.GetStatus().Term
+		s.Sleep(40 * time.Second)
+		s.Requiref(leader.GetStatus().IsLeader && leader.GetStatus().Term == term, "term %d has ended", term)
+		s.Network.QueueingDelay = 0
+		s.nodes[2].start()
+	})
+}
+
+func TestGrowingQueueWithStallsStartsNoElection(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.Sleep(5 * time.Second)
+		electionCount := s.Counters["became the leader"]
+		for s.Network.QueueingDelay < time.Second {
+			s.Network.QueueingDelay += 10 * time.Millisecond
+			s.Sleep(tickInterval)
+		}
+		// A lost segment stalls a connection for more than its round trip.
+		for _, peer := range s.nodes {
+			s.blockLink(s.nodes[0], peer, 3*time.Second)
+		}
+		s.Sleep(10 * time.Second)
+		s.Network.QueueingDelay = 0
+		s.Sleep(5 * time.Second)
+		s.Requiref(s.Counters["became the leader"] == electionCount, "a leader changed")
+	})
+}
+
+func TestLeaderThatCannotReceiveIsReplacedWithoutDelay(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.Sleep(5 * time.Second)
+		leader := s.FindLeader(0)
+		for _, peer := range s.nodes {
+			s.blockLink(peer, leader.Node, 10*time.Second)
+		}
+		isReplaced := func() bool { return s.FindLeader(0) != nil && s.FindLeader(0) != leader }
+		s.Requiref(s.WaitUntil(4*time.Second, isReplaced), "group 0 has no other leader")
+	})
+}

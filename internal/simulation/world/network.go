@@ -12,6 +12,8 @@ type Network struct {
 	// FaultProbability applies separately to the loss, the duplication and a
 	// long delay of each message.
 	FaultProbability float64
+	// QueueingDelay is added to each message between two machines.
+	QueueingDelay time.Duration
 
 	world *World
 	// blockCounts has, by source and destination, the partitions in force.
@@ -48,7 +50,7 @@ func (n *Network) drawDelay() time.Duration {
 	if n.world.DrawChance(n.FaultProbability) {
 		return n.world.DrawDuration(0, 3*time.Second)
 	}
-	return n.world.DrawDuration(100*time.Microsecond, 2*time.Millisecond)
+	return n.QueueingDelay + n.world.DrawDuration(100*time.Microsecond, 2*time.Millisecond)
 }
 
 // Server is the destination of calls.
