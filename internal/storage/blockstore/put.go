@@ -12,9 +12,10 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/watch"
 )
 
-// The largest blocks of the small and the medium appenders.
+// The largest blocks of the small and the medium appenders. Readers take a block
+// of one group from any owner, so every copy of it must be cached.
 const (
-	maxSmallBlockBytes  = 32 << 10
+	maxSmallBlockBytes  = block.GroupSize
 	maxMediumBlockBytes = 512 << 10
 )
 

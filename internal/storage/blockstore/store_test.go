@@ -317,3 +317,7 @@ func TestPutsStopBeforeASharedDiskIsFull(t *testing.T) {
 	_, err := store.Put(written.Hash, written.Data, 1, BypassCache)
 	fserrtest.RequireKind(t, err, fserr.NoSpace)
 }
+
+func TestEveryCopyOfAOneGroupBlockIsCached(t *testing.T) {
+	require.NotEqual(t, writeDirect, appenderModes[selectAppender(block.GroupSize, BypassCache)])
+}
