@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"syscall"
 	"time"
@@ -27,6 +28,9 @@ const (
 	// maxBackgroundRequests bounds the read-ahead, writeback and RELEASE
 	// requests in flight.
 	maxBackgroundRequests = 256
+	// waitingReaderCount bounds the goroutines that wait for a request, but not
+	// those that serve one. It is the least that go-fuse allows.
+	waitingReaderCount = 3
 
 	drainPollInterval = 100 * time.Millisecond
 )
@@ -98,7 +102,7 @@ func Start(client *fsclient.Client, options Options) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	fuseServer, err := fuse.NewServer(fs, path, buildMountOptions(options))
+	fuseServer, err := newFUSEServer(fs, path, options)
 	if err != nil {
 		return nil, fmt.Errorf("mount at %q: %w", path, err)
 	}
@@ -117,6 +121,19 @@ func Start(client *fsclient.Client, options Options) (*Server, error) {
 		}
 	}
 	return server, nil
+}
+
+// newFUSEServer mounts fs, and adds a processor to the Go runtime for each of
+// go-fuse's readers.
+//
+// A reader keeps its processor while it waits for a request, until the runtime's
+// monitor thread takes it away. go-fuse allows one reader more than the GOMAXPROCS
+// that it sees here, so by default they can hold all processors, and the responses
+// of other nodes wait (journal/scheduler-overhead.md).
+func newFUSEServer(fs *fileSystem, path string, options Options) (*fuse.Server, error) {
+	processorCount := runtime.GOMAXPROCS(waitingReaderCount - 1)
+	defer runtime.GOMAXPROCS(processorCount + waitingReaderCount)
+	return fuse.NewServer(fs, path, buildMountOptions(options))
 }
 
 // setReadAhead uses sysfs, because the FUSE protocol can only lower the value.
