@@ -9,6 +9,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/metaclient"
 	"github.com/vulcan-fs/vulcan/internal/mount/entrycache"
+	"github.com/vulcan-fs/vulcan/internal/mount/systemcall"
 	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
 )
 
@@ -26,12 +27,15 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 	if known != nil && header.Pid != 0 && fs.options.EntryCache {
 		ticket, isCacheable = fs.entries.BeginLookup(&known.entry, entrycache.Thread(header.Pid))
 	}
-	caller := fs.getCaller(header)
-	state, err := fs.client.Meta.Lookup(ctx, caller, parent.inode.number, name)
+	thread, caller := threadID(header.Pid), fs.getCaller(header)
+	state, err := fs.readEntry(ctx, thread, caller, at)
 	if err != nil {
 		return fs.toStatus(err)
 	}
-	fs.replyWithEntry(threadID(header.Pid), caller, at, state, out)
+	fs.replyWithEntry(thread, caller, at, state, out)
+	if state.IsDirectory() {
+		fs.enterDirectory(ctx, thread, caller, name, fs.nodes.get(nodeID(out.NodeId)))
+	}
 	if isCacheable && state.IsEntryLeased && nodeID(out.NodeId) == known.id {
 		out.SetEntryTimeout(fs.grantEntryTimeout(ctx, ticket, at, state.LeaseRemaining))
 	}
@@ -40,9 +44,9 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 
 // replyWithEntry gives the kernel a reference to a node of state.
 func (fs *fileSystem) replyWithEntry(thread threadID, caller *namespacepb.Caller, at position, state metaclient.State, out *fuse.EntryOut) {
-	var call systemCall
+	var call systemcall.Call
 	if state.Attributes.GetType() == syscall.S_IFREG {
-		call = readSystemCall(thread)
+		call = systemcall.Read(int(thread))
 	}
 	now := time.Now()
 	i := fs.lockInode(state)

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/mount/systemcall"
 	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
 )
 
@@ -44,12 +45,15 @@ type threadState struct {
 	lookupNode     nodeID
 	lookupPosition position
 	lookupTime     time.Time
-	lookupCall     systemCall
+	// lookupCall tells an open by name from a stat that is followed by an open of
+	// /proc/self/fd/N or of a bind mount, which must see any save in between.
+	lookupCall systemcall.Call
 	// earlierNode is the last lookupNode with another position.
 	earlierNode nodeID
 	// request is set when an OPEN, RENAME or RMDIR is answered with ESTALE, which
 	// makes the kernel repeat the path walk and the request once.
 	request nodeRequest
+	walk    pathWalk
 	// caller caches the supplementary groups that were read at callerTime.
 	caller     *namespacepb.Caller
 	callerTime time.Time
