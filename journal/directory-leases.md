@@ -48,7 +48,7 @@ Poisson arrivals, 64 directories with Zipf popularity, cold caches; one run each
 
 Credits cost a busy client 3 to 6% over its first 10 s, and in these runs were never worse than no leases.
 A busy client still pays 2.7 calls/s per shard. One renewal per metadata node instead of per shard would
-divide that by 4; it is not built.
+divide that by 4; it is not built. [shared-leases.md](shared-leases.md) has what thousands of clients needed.
 
 ## The clock is a system call
 

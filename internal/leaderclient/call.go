@@ -1,7 +1,6 @@
 package leaderclient
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -77,6 +76,7 @@ type call[Request, Response any] struct {
 	method   *rpc.Method[Request, Response]
 	request  *Request
 	wait     time.Duration
+	start    time.Time
 	deadline time.Time
 	// allowsFollower means that an answer does not identify the leader.
 	allowsFollower bool
@@ -87,9 +87,10 @@ type call[Request, Response any] struct {
 func newCall[Request, Response any](
 	router *Router, group base.GroupID, method *rpc.Method[Request, Response], request *Request, wait time.Duration,
 ) *call[Request, Response] {
+	now := time.Now()
 	return &call[Request, Response]{
 		router: router, group: group, method: method, request: request,
-		wait: wait, deadline: time.Now().Add(router.options.Timeout + wait),
+		wait: wait, start: now, deadline: now.Add(router.options.Timeout + wait),
 	}
 }
 
@@ -110,26 +111,23 @@ func (r result[Response]) isDefinite() bool {
 // retry asks replicas until the result is definite or the call has timed out.
 // It skips the nodes in pending, which have not answered an earlier attempt.
 func (c *call[Request, Response]) retry(ctx context.Context, pending []string) result[Response] {
-	address := c.router.chooseLeader(c.group, pending)
-	if c.allowsFollower && len(pending) == 0 {
-		address = cmp.Or(c.router.chooseRandomReplica(c.group), address)
-	}
+	s := search{group: c.group, pending: pending, start: c.start, previousEnd: c.start}
 	var lastErr error
-	for attemptIndex := 0; ; attemptIndex++ {
+	for retryIndex, address := 0, c.chooseFirstAddress(&s); ; retryIndex++ {
+		var attempted result[Response]
 		if address != "" {
-			attempted := c.attempt(ctx, address, pending)
-			if attempted.isDefinite() {
+			if attempted = c.attempt(ctx, address, pending); attempted.isDefinite() {
 				return attempted
 			}
-			lastErr = attempted.err
+			lastErr, s.previous, s.previousEnd = attempted.err, address, time.Now()
 		}
-		if err := c.waitBeforeRetry(ctx, attemptIndex); err != nil {
+		if err := c.waitBeforeRetry(ctx, retryIndex); err != nil {
 			return result[Response]{err: errors.Join(c.describeFailure(lastErr), err)}
 		}
 		if time.Now().After(c.deadline) || c.router.options.Pool.IsClosed() {
 			return result[Response]{err: c.describeFailure(lastErr)}
 		}
-		address = c.chooseNextAddress(address, lastErr, pending)
+		address = c.chooseNextAddress(&s, retryIndex, attempted.err)
 	}
 }
 
@@ -139,7 +137,7 @@ func (c *call[Request, Response]) retry(ctx context.Context, pending []string) r
 func (c *call[Request, Response]) attempt(ctx context.Context, address string, pending []string) result[Response] {
 	c.attemptCount.Add(1)
 	delay := hedgeDelay
-	if c.router.isSuspect(address) {
+	if c.router.getNode(address).isSuspect.Load() {
 		delay = suspectHedgeDelay
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -156,34 +154,48 @@ func (c *call[Request, Response]) attempt(ctx context.Context, address string, p
 	if wasHedged {
 		other = <-hedged
 	}
-	switch {
-	case direct.isDefinite() && !c.allowsFollower:
-		c.router.recordLeader(c.group, address)
-	case !direct.isDefinite() && wasHedged && other.isDefinite():
-		c.router.recordSuspect(address)
+	if direct.isDefinite() {
+		c.router.recordAnswer(c.group, address, !c.allowsFollower)
+	} else if wasHedged && other.isDefinite() {
+		c.router.getNode(address).isSuspect.Store(true)
 		return other
 	}
 	return direct
 }
 
-func (c *call[Request, Response]) chooseNextAddress(previous string, lastErr error, pending []string) string {
-	if classified, ok := errors.AsType[*fserr.Error](lastErr); ok && previous != "" {
+func (c *call[Request, Response]) chooseFirstAddress(s *search) string {
+	switch {
+	case len(s.pending) > 0:
+		return c.router.chooseProbe(s)
+	case c.allowsFollower:
+		return c.router.chooseVoter(c.group)
+	default:
+		return c.router.chooseLeader(c.group)
+	}
+}
+
+// chooseNextAddress returns "" to skip a retry. err is nil after a skipped one.
+func (c *call[Request, Response]) chooseNextAddress(s *search, retryIndex int, err error) string {
+	if classified, ok := errors.AsType[*fserr.Error](err); ok {
 		if classified.Kind == fserr.Overloaded {
-			return previous
+			return s.previous
 		}
-		if redirect := classified.Redirect; redirect != "" && redirect != previous && !slices.Contains(pending, redirect) {
+		if redirect := classified.Redirect; redirect != "" && redirect != s.previous && !slices.Contains(s.pending, redirect) {
 			return redirect
 		}
 	}
-	return c.router.chooseReplicaAfter(c.group, previous, pending)
+	if retryIndex < immediateRetryCount && len(s.pending) == 0 {
+		return c.router.chooseReplicaAfter(c.group, s.previous)
+	}
+	return c.router.chooseProbe(s)
 }
 
 // waitBeforeRetry sleeps for an exponential backoff with jitter.
-func (c *call[Request, Response]) waitBeforeRetry(ctx context.Context, attemptIndex int) error {
-	if attemptIndex < immediateRetryCount || ctx.Err() != nil {
+func (c *call[Request, Response]) waitBeforeRetry(ctx context.Context, retryIndex int) error {
+	if retryIndex < immediateRetryCount || ctx.Err() != nil {
 		return ctx.Err()
 	}
-	backoff := minBackoff << min(attemptIndex-immediateRetryCount, 16)
+	backoff := minBackoff << min(retryIndex-immediateRetryCount, 16)
 	if backoff >= maxBackoff {
 		backoff = maxBackoff
 		c.router.refreshReplicas()
@@ -194,7 +206,7 @@ func (c *call[Request, Response]) waitBeforeRetry(ctx context.Context, attemptIn
 
 func (c *call[Request, Response]) describeFailure(lastErr error) error {
 	if lastErr == nil {
-		return fserr.New(fserr.Unavailable, "no replica of group %d is known", c.group)
+		return fserr.New(fserr.Unavailable, "no replica of group %d is known, or none answered within %s", c.group, c.router.options.Timeout)
 	}
 	return fserr.New(fserr.Unavailable, "no leader of group %d answered (timeout %s): %v", c.group, c.router.options.Timeout, lastErr)
 }

@@ -84,8 +84,8 @@ func TestCallFollowsRedirectAndRemembersLeader(t *testing.T) {
 func TestCallFailsOverPastTwoSilentNodes(t *testing.T) {
 	group := startFakeGroup(t, Options{}, blockUntilCancelled, blockUntilCancelled, redirectTo(0), redirectTo(1), answerAsLeader)
 	group.requireLeader(t, 4)
-	require.True(t, group.router.isSuspect(group.addresses[0]))
-	require.True(t, group.router.isSuspect(group.addresses[1]))
+	require.True(t, group.router.getNode(group.addresses[0]).isSuspect.Load())
+	require.True(t, group.router.getNode(group.addresses[1]).isSuspect.Load())
 }
 
 func TestSlowLeaderKeepsItsCall(t *testing.T) {

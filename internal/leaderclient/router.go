@@ -4,6 +4,7 @@
 // A node that stays silent may be dead or merely slow. The call to it is left
 // in flight while the other replicas are asked: if one of them has become the
 // leader, its answer wins, and otherwise the original call loses no progress.
+// A node that answers other calls is not suspected.
 // A request may therefore be executed more than once, also concurrently, and
 // must be idempotent or carry an identity (N1).
 package leaderclient
@@ -14,6 +15,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
@@ -39,25 +41,40 @@ type Options struct {
 // Router remembers the leader of each group. It is safe for concurrent use.
 type Router struct {
 	options Options
+	// groups maps a base.GroupID to a *groupState, and nodes an address to a *nodeState.
+	groups, nodes sync.Map
 
 	mu struct {
-		sync.RWMutex
-		leaders map[base.GroupID]string
-		// suspects holds the nodes that stayed silent while another replica
-		// answered. Calls to them are hedged early, so that a dead node costs
-		// one hedge delay instead of one for each group that it led.
-		suspects    map[string]bool
+		sync.Mutex
 		nextRefresh time.Time
 	}
+}
+
+// answer records a definite result.
+type answer struct {
+	address string
+	time    time.Time
+}
+
+type groupState struct {
+	// leader is the latest answer that only a leader could give.
+	leader     atomic.Pointer[answer]
+	nextProbe  atomic.Pointer[time.Time]
+	probeCount atomic.Uint32
+}
+
+type nodeState struct {
+	latestAnswer atomic.Pointer[answer]
+	// isSuspect is set if the node stayed silent while another replica answered.
+	// Calls to it are hedged early, so that a dead node costs one hedge delay
+	// instead of one for each group that it led.
+	isSuspect atomic.Bool
 }
 
 // New returns a Router that knows no leader yet.
 func New(options Options) *Router {
 	options.Timeout = cmp.Or(options.Timeout, DefaultTimeout)
-	router := &Router{options: options}
-	router.mu.leaders = make(map[base.GroupID]string)
-	router.mu.suspects = make(map[string]bool)
-	return router
+	return &Router{options: options}
 }
 
 // Timeout returns the bound on each call.
@@ -65,66 +82,62 @@ func (r *Router) Timeout() time.Duration {
 	return r.options.Timeout
 }
 
-// chooseLeader returns the likeliest leader of group that is not in excluded,
-// or "" if there is none.
-func (r *Router) chooseLeader(group base.GroupID, excluded []string) string {
-	r.mu.RLock()
-	leader := r.mu.leaders[group]
-	r.mu.RUnlock()
-	if leader != "" && !slices.Contains(excluded, leader) {
-		return leader
-	}
-	return r.chooseReplicaAfter(group, "", excluded)
+func (r *Router) getGroup(group base.GroupID) *groupState {
+	return loadOrCreate[groupState](&r.groups, group)
 }
 
-// chooseReplicaAfter returns the replica that follows previous in cyclic order
-// and is not in excluded, or "" if there is none.
-func (r *Router) chooseReplicaAfter(group base.GroupID, previous string, excluded []string) string {
+func (r *Router) getNode(address string) *nodeState {
+	return loadOrCreate[nodeState](&r.nodes, address)
+}
+
+func loadOrCreate[State any, Key comparable](states *sync.Map, key Key) *State {
+	state, isFound := states.Load(key)
+	if !isFound {
+		state, _ = states.LoadOrStore(key, new(State))
+	}
+	return state.(*State)
+}
+
+// chooseLeader returns the likeliest leader of group, or "" if no replica is known.
+func (r *Router) chooseLeader(group base.GroupID) string {
+	if leader := r.getGroup(group).leader.Load(); leader != nil {
+		return leader.address
+	}
+	return r.chooseReplica(group, 0, nil)
+}
+
+// chooseVoter returns a random replica of group, or its leader instead of a suspect.
+func (r *Router) chooseVoter(group base.GroupID) string {
+	if address := r.chooseReplica(group, int(rand.Int32()), nil); address != "" && !r.getNode(address).isSuspect.Load() {
+		return address
+	}
+	return r.chooseLeader(group)
+}
+
+// chooseReplicaAfter returns the replica that follows previous in cyclic order.
+func (r *Router) chooseReplicaAfter(group base.GroupID, previous string) string {
+	return r.chooseReplica(group, slices.Index(r.options.GetReplicas(group), previous)+1, nil)
+}
+
+// chooseReplica returns the first replica from index on, in cyclic order, that is
+// not in excluded, or "" if there is none.
+func (r *Router) chooseReplica(group base.GroupID, index int, excluded []string) string {
 	replicas := r.options.GetReplicas(group)
-	start := slices.Index(replicas, previous) + 1
 	for offset := range replicas {
-		if address := replicas[(start+offset)%len(replicas)]; !slices.Contains(excluded, address) {
+		if address := replicas[(index+offset)%len(replicas)]; !slices.Contains(excluded, address) {
 			return address
 		}
 	}
 	return ""
 }
 
-// chooseRandomReplica returns a replica of group, or "" if it drew a suspect.
-func (r *Router) chooseRandomReplica(group base.GroupID) string {
-	replicas := r.options.GetReplicas(group)
-	if len(replicas) == 0 {
-		return ""
+func (r *Router) recordAnswer(group base.GroupID, address string, isLeader bool) {
+	node, latest := r.getNode(address), &answer{address: address, time: time.Now()}
+	node.latestAnswer.Store(latest)
+	node.isSuspect.Store(false)
+	if isLeader {
+		r.getGroup(group).leader.Store(latest)
 	}
-	if address := replicas[rand.N(len(replicas))]; !r.isSuspect(address) {
-		return address
-	}
-	return ""
-}
-
-func (r *Router) isSuspect(address string) bool {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	return r.mu.suspects[address]
-}
-
-func (r *Router) recordSuspect(address string) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.mu.suspects[address] = true
-}
-
-func (r *Router) recordLeader(group base.GroupID, address string) {
-	r.mu.RLock()
-	isKnown := r.mu.leaders[group] == address && !r.mu.suspects[address]
-	r.mu.RUnlock()
-	if isKnown {
-		return
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.mu.leaders[group] = address
-	delete(r.mu.suspects, address)
 }
 
 // refreshReplicas starts RefreshReplicas in the background, at most once per

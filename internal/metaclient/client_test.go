@@ -2,6 +2,7 @@ package metaclient
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -115,7 +116,9 @@ func TestN1UnknownOutcomeIsNotRetriedInReplacementSession(t *testing.T) {
 	getRequests := scriptReplies(server, namespacepb.Mutate, errTransport, errSessionExpired, &namespacepb.MutateResponse{})
 	_, err := client.Remove(t.Context(), nil, testRemove)
 	fserrtest.RequireKind(t, err, fserr.Unavailable)
-	require.Len(t, getRequests(), 2)
+	// A Cancel follows in the background.
+	isCancel := func(request *namespacepb.MutateRequest) bool { return request.GetCancel() != nil }
+	require.Len(t, slices.DeleteFunc(slices.Clone(getRequests()), isCancel), 2)
 }
 
 func TestMutationOfNamedSessionFailsWithIt(t *testing.T) {

@@ -21,10 +21,21 @@ const maxDanglingReads = 4
 // lease cache; see State.LeaseRemaining.
 func (c *Client) Lookup(ctx context.Context, caller *namespacepb.Caller, directory base.Inode, name string) (State, error) {
 	key := leasepb.Key{Directory: directory, Name: name}
-	if state, isCached := c.lookupCached(caller, key); isCached {
+	subdirectory, state := c.lookupCached(caller, key)
+	if subdirectory == 0 && c.leases.WaitForSharedLease(ctx, c.getShard(directory), key) {
+		subdirectory, state = c.lookupCached(caller, key)
+	}
+	if state.IsCached() {
 		return state, nil
 	}
-	return c.resolveEntry(ctx, key, func() (*namespacepb.Entry, State, error) { return c.readEntry(ctx, caller, key) })
+	return c.resolveEntry(ctx, key, func() (*namespacepb.Entry, State, error) {
+		if subdirectory == 0 {
+			return c.readEntry(ctx, caller, key)
+		}
+		entry := &namespacepb.Entry{Inode: uint64(subdirectory), Type: syscall.S_IFDIR}
+		subdirectory = 0
+		return entry, State{}, nil
+	})
 }
 
 // resolveEntry completes readEntry with the inode's state if that is on another
@@ -53,30 +64,29 @@ func (c *Client) resolveEntry(ctx context.Context, key leasepb.Key, readEntry fu
 	return State{}, fserr.New(fserr.Corrupt, "entry %q in directory %d names the deleted inode %d", key.Name, key.Directory, deletedInode)
 }
 
-// lookupCached answers a lookup from leases alone. It leaves a denial of
-// permission to the shard.
-func (c *Client) lookupCached(caller *namespacepb.Caller, key leasepb.Key) (State, bool) {
+// lookupCached returns the subdirectory if its entry is leased, and its state if
+// that is leased too. It leaves a denial of permission to the shard.
+func (c *Client) lookupCached(caller *namespacepb.Caller, key leasepb.Key) (base.Inode, State) {
 	if key.Name == "" {
-		return State{}, false
+		return 0, State{}
 	}
 	view := c.leases.NewView()
 	entry, entryRemaining := view.Get(c.getShard(key.Directory), key)
 	if entryRemaining == 0 {
-		return State{}, false
+		return 0, State{}
 	}
 	if caller.GetCheckPermissions() && caller.GetUid() != 0 {
 		parent := c.getCachedDirectory(&view, key.Directory)
 		if !parent.IsCached() || !caller.HasAccess(parent.Attributes, namespacepb.AccessExecute) {
-			return State{}, false
+			return 0, State{}
 		}
 	}
 	state := c.getCachedDirectory(&view, entry.Subdirectory)
-	if !state.IsCached() {
-		return State{}, false
+	if state.IsCached() {
+		state.LeaseRemaining, state.IsEntryLeased = min(state.LeaseRemaining, entryRemaining), true
+		c.leaseHitCount.Inc()
 	}
-	state.LeaseRemaining, state.IsEntryLeased = min(state.LeaseRemaining, entryRemaining), true
-	c.leaseHitCount.Inc()
-	return state, true
+	return entry.Subdirectory, state
 }
 
 func (c *Client) getCachedDirectory(view *leasecache.View, directory base.Inode) State {
@@ -116,8 +126,12 @@ func isShortLeaseUseful(isGranted bool, hints *namespacepb.ReadHints) bool {
 // GetDirectoryPermissions returns a state of directory whose mode, uid and gid
 // are current. It takes a lease, so that later calls need no round trip.
 func (c *Client) GetDirectoryPermissions(ctx context.Context, directory base.Inode) (State, error) {
-	view := c.leases.NewView()
-	if state := c.getCachedDirectory(&view, directory); state.IsCached() {
+	getCached := func() State { return c.getCachedDirectory(new(c.leases.NewView()), directory) }
+	state := getCached()
+	if !state.IsCached() && c.leases.WaitForSharedLease(ctx, c.getShard(directory), leasepb.Key{Directory: directory}) {
+		state = getCached()
+	}
+	if state.IsCached() {
 		c.leaseHitCount.Inc()
 		return state, nil
 	}
@@ -127,7 +141,7 @@ func (c *Client) GetDirectoryPermissions(ctx context.Context, directory base.Ino
 	if err != nil {
 		return State{}, err
 	}
-	state := State{InodeState: response.State, Epoch: epoch}
+	state = State{InodeState: response.State, Epoch: epoch}
 	if state.IsDirectory() && state.Attributes.LinkCount > 0 && isShortLeaseUseful(response.AttributesLeased, response.Hints) {
 		c.leases.Put(ticket, leasepb.Key{Directory: directory}, leasepb.Value{State: response.State}, response.AttributesLeased)
 	}

@@ -23,7 +23,7 @@ const (
 	// than maxSharedKeys.
 	maxEvictionsPerRound = 16
 	// minRoundInterval batches new shared keys, because each round wakes every holder.
-	minRoundInterval = 500 * time.Millisecond
+	minRoundInterval = 250 * time.Millisecond
 )
 
 // sharedKeys is the state of one term's shared leases. A key is nominated, then
@@ -197,4 +197,11 @@ func (t *Table) listGrantsLocked(h *holder, sequence uint64) []*leasepb.Grant {
 	}
 	slices.SortFunc(grants, func(a, b *leasepb.Grant) int { return cmp.Compare(a.Sequence, b.Sequence) })
 	return grants
+}
+
+// IsLogged reports whether key is among the hashes that ShareKeys logged, and so
+// probably shared.
+func IsLogged(hashes []uint64, key Key) bool {
+	_, isFound := slices.BinarySearch(hashes, hashKey(key))
+	return isFound
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
 	"github.com/vulcan-fs/vulcan/internal/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/meta/lease"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
 	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
@@ -42,8 +43,8 @@ func (l *leader) makeHints(isShared bool) *namespacepb.ReadHints {
 }
 
 // followerRead reads from a follower's state. needsLeader means that the client
-// wants a lease on the result, which only the leader can grant.
-type followerRead[Request, Response any] func(reader namespace.Reader, request *Request) (response *Response, needsLeader bool, err error)
+// wants a lease on the result, and the leader must grant it or count the reader.
+type followerRead[Request, Response any] func(r *replica, request *Request) (response *Response, needsLeader bool, err error)
 
 // registerVoterRead is register for a read that a follower serves too, if the
 // request allows that.
@@ -86,24 +87,41 @@ func readOnFollower[Request, Response any](
 	if r.GetShardRecord() == nil {
 		return nil, true, nil
 	}
-	response, needsLeader, err = read(r.NewReader(r.group.GetDB()), request)
+	response, needsLeader, err = read(r, request)
 	if status := r.group.GetStatus(); !status.HasReplica || status.Term != term {
 		return nil, false, fserr.New(fserr.Unavailable, "term %d of shard %d ended during the call", term, r.group.GetID())
 	}
 	return response, needsLeader || namespace.IsIntentError(err) || fserr.Is(err, fserr.Corrupt), err
 }
 
-func lookupOnFollower(reader namespace.Reader, request *namespacepb.LookupRequest) (*namespacepb.LookupResponse, bool, error) {
-	response, err := reader.Lookup(request)
-	return response, request.Options.Session != 0 && response.GetEntry().IsDirectory(), err
+func (r *replica) lookupOnFollower(request *namespacepb.LookupRequest) (*namespacepb.LookupResponse, bool, error) {
+	response, err := r.NewReader(r.group.GetDB()).Lookup(request)
+	if err != nil || request.Options.Session == 0 || !response.Entry.IsDirectory() {
+		return response, false, err
+	}
+	response.Hints = r.makeSharingHint(lease.EntryKey(base.Inode(request.Directory), request.Name))
+	return response, response.Hints == nil, nil
 }
 
-func getInodeOnFollower(reader namespace.Reader, request *namespacepb.GetInodeRequest) (*namespacepb.GetInodeResponse, bool, error) {
-	state, err := reader.GetInode(base.Inode(request.Inode))
-	return &namespacepb.GetInodeResponse{State: state}, request.Options.Session != 0 && state.GetAttributes().IsDirectory(), err
+func (r *replica) getInodeOnFollower(request *namespacepb.GetInodeRequest) (*namespacepb.GetInodeResponse, bool, error) {
+	state, err := r.NewReader(r.group.GetDB()).GetInode(base.Inode(request.Inode))
+	response := &namespacepb.GetInodeResponse{State: state}
+	if err != nil || request.Options.Session == 0 || !state.Attributes.IsDirectory() {
+		return response, false, err
+	}
+	response.Hints = r.makeSharingHint(lease.AttributesKey(base.Inode(request.Inode)))
+	return response, response.Hints == nil, nil
 }
 
-func readDirectoryOnFollower(reader namespace.Reader, request *namespacepb.ReadDirectoryRequest) (*namespacepb.ReadDirectoryResponse, bool, error) {
-	response, err := reader.ReadDirectory(request)
+func (r *replica) readDirectoryOnFollower(request *namespacepb.ReadDirectoryRequest) (*namespacepb.ReadDirectoryResponse, bool, error) {
+	response, err := r.NewReader(r.group.GetDB()).ReadDirectory(request)
 	return response, false, err
+}
+
+// makeSharingHint returns nil unless the leader has logged key as shared.
+func (r *replica) makeSharingHint(key lease.Key) *namespacepb.ReadHints {
+	if !lease.IsLogged(r.GetShardRecord().GetSharedKeyHashes(), key) {
+		return nil
+	}
+	return &namespacepb.ReadHints{IsShared: true}
 }

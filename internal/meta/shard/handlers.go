@@ -73,12 +73,12 @@ func (s *Service) registerClientMethods() {
 	register(s, "mutate", namespacepb.Mutate,
 		routeByInode(func(request *namespacepb.MutateRequest) uint64 { return uint64(request.GetRoutingInode()) }), (*leader).mutate)
 	registerVoterRead(s, "lookup", namespacepb.Lookup,
-		routeByInode((*namespacepb.LookupRequest).GetDirectory), (*leader).lookup, lookupOnFollower)
+		routeByInode((*namespacepb.LookupRequest).GetDirectory), (*leader).lookup, (*replica).lookupOnFollower)
 	registerVoterRead(s, "get_inode", namespacepb.GetInode,
-		routeByInode((*namespacepb.GetInodeRequest).GetInode), (*leader).getInode, getInodeOnFollower)
+		routeByInode((*namespacepb.GetInodeRequest).GetInode), (*leader).getInode, (*replica).getInodeOnFollower)
 	register(s, "get_inodes", namespacepb.GetInodes, routeByInode(getFirstInode), serveRead(namespace.Reader.GetInodes))
 	registerVoterRead(s, "read_directory", namespacepb.ReadDirectory,
-		routeByInode((*namespacepb.ReadDirectoryRequest).GetDirectory), (*leader).readDirectory, readDirectoryOnFollower)
+		routeByInode((*namespacepb.ReadDirectoryRequest).GetDirectory), (*leader).readDirectory, (*replica).readDirectoryOnFollower)
 	register(s, "read_extents", namespacepb.ReadExtents,
 		routeByInode((*namespacepb.ReadExtentsRequest).GetInode), serveRead(namespace.Reader.ReadExtents))
 	register(s, "get_xattr", namespacepb.GetXattr,

@@ -29,6 +29,7 @@ const (
 const (
 	// restartDelay follows a failed renewal, or one that found leases disabled.
 	restartDelay   = 5 * time.Second
+	maxRenewalWait = 5 * time.Second
 	releaseTimeout = 500 * time.Millisecond
 	// clockRateMarginDivisor shortens each lease by 1/32, which covers a leader
 	// whose clock runs 3% faster than the client's.
@@ -62,6 +63,8 @@ type shardLeases struct {
 	// expiry is a reading of Cache.readClock.
 	expiry time.Duration
 	values map[leasepb.Key]leasepb.Value
+	// renewed closes when the renewal in flight ends. It is nil if none follows.
+	renewed chan struct{}
 }
 
 func (s *shardLeases) addCredit() {
@@ -94,7 +97,7 @@ func (c *Cache) startRenewalsLocked(holder holderKey) {
 		return
 	}
 	ctx, stop := context.WithCancel(c.ctx)
-	shard := &shardLeases{session: c.getSession(), stop: stop, values: make(map[leasepb.Key]leasepb.Value)}
+	shard := &shardLeases{session: c.getSession(), stop: stop, values: make(map[leasepb.Key]leasepb.Value), renewed: make(chan struct{})}
 	if holder.kind == sharedLeases || shard.session <= c.mu.abandonedSession {
 		shard.session = 0
 	}
@@ -102,13 +105,23 @@ func (c *Cache) startRenewalsLocked(holder holderKey) {
 	c.mu.shards[holder] = shard
 	c.renewers.Go(func() {
 		defer stop()
-		c.renewWhileUsed(ctx, holder, shard)
+		hasFailed := !c.renewWhileUsed(ctx, holder, shard)
+		c.mu.Lock()
+		close(shard.renewed)
+		shard.renewed = nil
+		c.mu.Unlock()
+		if hasFailed {
+			// Leases are only an optimization, so reads report a failure that
+			// persists. The pause keeps each of them from restarting the renewals.
+			ctxtime.Sleep(ctx, restartDelay)
+		}
 		c.releaseShard(holder, shard)
 	})
 }
 
-// renewWhileUsed returns when the shard has no credit or no leader, or when ctx ends.
-func (c *Cache) renewWhileUsed(ctx context.Context, holder holderKey, shard *shardLeases) {
+// renewWhileUsed returns true when the shard has no credit, and false when it has
+// no leader or no leases, or when ctx ends.
+func (c *Cache) renewWhileUsed(ctx context.Context, holder holderKey, shard *shardLeases) bool {
 	request := &leasepb.RenewRequest{Group: uint32(holder.group), Session: uint64(shard.session), IsShared: holder.kind == sharedLeases}
 	session := c.getSession()
 	var duration time.Duration
@@ -116,10 +129,7 @@ func (c *Cache) renewWhileUsed(ctx context.Context, holder holderKey, shard *sha
 		sentAt := c.readClock()
 		response, err := leaderclient.CallLongPoll(ctx, c.router, holder.group, leasepb.Renew, request, duration/2)
 		if duration = time.Duration(response.GetDurationNanoseconds()); err != nil || duration == 0 {
-			// Leases are only an optimization, so reads report a failure that
-			// persists. The pause keeps each of them from restarting the renewals.
-			ctxtime.Sleep(ctx, restartDelay)
-			return
+			return false
 		}
 		c.applyRenewal(shard, response, sentAt+duration-duration/clockRateMarginDivisor)
 		if response.Holder != request.Holder {
@@ -140,6 +150,30 @@ func (c *Cache) renewWhileUsed(ctx context.Context, holder holderKey, shard *sha
 			c.AcquireSharedLeases(holder.group)
 		}
 	}
+	return true
+}
+
+// WaitForSharedLease waits if a renewal in flight may deliver or extend a shared
+// lease on key, and reports whether it did wait. A read would queue as long as the
+// renewal, and the reads of a slow leader's lapsed leases would keep it slow.
+func (c *Cache) WaitForSharedLease(ctx context.Context, group base.GroupID, key leasepb.Key) bool {
+	var renewed chan struct{}
+	c.mu.RLock()
+	if shard := c.mu.shards[holderKey{group, sharedLeases}]; shard != nil {
+		if _, isFound := shard.values[key]; shard.holder == 0 || isFound && shard.expiry <= c.readClock() {
+			renewed = shard.renewed
+		}
+	}
+	c.mu.RUnlock()
+	if renewed == nil {
+		return false
+	}
+	select {
+	case <-renewed:
+	case <-time.After(maxRenewalWait):
+	case <-ctx.Done():
+	}
+	return true
 }
 
 func (c *Cache) applyRenewal(shard *shardLeases, response *leasepb.RenewResponse, expiry time.Duration) {
@@ -158,6 +192,8 @@ func (c *Cache) applyRenewal(shard *shardLeases, response *leasepb.RenewResponse
 		shard.values[grant.GetKey()] = grant.GetValue()
 	}
 	shard.expiry = expiry
+	close(shard.renewed)
+	shard.renewed = make(chan struct{})
 }
 
 // releaseShard drops the shard's leases, and then tells the leader.
