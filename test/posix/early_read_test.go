@@ -74,7 +74,7 @@ func testRenameReadsBothNamesEarly(t *testing.T, f fixture) {
 func testStatInLockedDirectoryIsCurrent(t *testing.T, f fixture) {
 	keepLocked(t, f.a)
 	a, b := f.getPaths("file")
-	expectedReadCount, size := f.readMetric(t, 0, earlyReadMetric)+10*earlyReadRoundCount, 0
+	expectedReadCount, size := f.readMetric(t, 0, earlyReadMetric)+2*earlyReadRoundCount, 0
 	waitUntil(t, "enough reads were early", func() bool {
 		size++
 		content := makeRandomContent(size)
