@@ -52,6 +52,17 @@ when all disks are busy.
 A lone get that meets both hung owners in turn needs two trial delays, 2.2 s. Neither change has been measured on
 separate machines.
 
+## Thousands of idle clients
+
+The token bucket was sized for a busy client. In a wave on 2,560 mounts each makes about one block call a second, so no bucket ever
+emptied, and probes failed because a node that is behind with its TLS handshakes looks paused. Gets were hedged 9 times each
+([hot-blocks.md](hot-blocks.md#the-queue) has the figures). Three rules were added:
+
+- Early hedges are also limited to a tenth of the calls, after a burst of four.
+- The cluster tolerates two failed nodes, so with two hedged attempts in flight a call hedges again only after the stall delay. With
+  three, it also waits that long between passes.
+- A route dials one connection at a time, and a dial in progress takes the role of the probe.
+
 ## Measured
 
 Cold 1 GiB stream through a new mount, 6 storage nodes on one shared 32-core machine; 1,303 MB/s when healthy. The slow

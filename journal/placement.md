@@ -36,4 +36,5 @@ in rounds of one node per failure domain.
 At 600 equal nodes a node owns 55 to 111 groups (median 82). The fullest node therefore fills at about 74% of the raw
 capacity, after which its writes go to fallback candidates that repair cannot hand back. At 2,000 nodes the mean is 25
 groups and the spread is wider. Correcting the weights from the computed ownership would need no format change, since
-weights are free values in the map. It is not built.
+weights are free values in the map. It is not built: every membership change would then adjust the weights of unrelated
+nodes and move blocks between them, and the first correction would move data that an existing cluster has already placed.
