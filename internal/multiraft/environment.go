@@ -25,7 +25,7 @@ func (e *environment) Send(address string, envelope *multiraftpb.Envelope) {
 		e.senders[address] = s
 	}
 	if s.enqueue(envelope) {
-		e.claimedSenders = append(e.claimedSenders, s)
+		e.effects.claimedSenders = append(e.effects.claimedSenders, s)
 	}
 }
 

@@ -12,8 +12,7 @@ const maxQueuedInputCount = 1 << 16
 // put a wake-up before each of the five inputs on the path of a commit. A plain
 // mutex would lose the batching of a round.
 type executor struct {
-	// finishRound returns the senders to start.
-	finishRound func() []*sender
+	finishRound func() roundEffects
 	// handoffs passes the right to run rounds to runHandoffs.
 	handoffs chan struct{}
 	// spare is the queue of the previous round. The running goroutine owns it.
@@ -28,7 +27,7 @@ type executor struct {
 	}
 }
 
-func (e *executor) initialize(finishRound func() []*sender) {
+func (e *executor) initialize(finishRound func() roundEffects) {
 	e.finishRound, e.handoffs = finishRound, make(chan struct{}, 1)
 	e.mu.becameIdle.L = &e.mu.Mutex
 }
@@ -50,8 +49,12 @@ func (e *executor) enqueue(input func(), isDroppable bool) bool {
 	wasRunning := e.mu.isRunning
 	e.mu.isRunning = true
 	e.mu.Unlock()
-	if !wasRunning && e.runRound() {
-		e.handoffs <- struct{}{}
+	if !wasRunning {
+		effects, hasMore := e.runRound()
+		if hasMore {
+			e.handoffs <- struct{}{}
+		}
+		effects.perform()
 	}
 	return true
 }
@@ -59,14 +62,17 @@ func (e *executor) enqueue(input func(), isDroppable bool) bool {
 // runHandoffs continues the rounds that submitters leave, until close.
 func (e *executor) runHandoffs() {
 	for range e.handoffs {
-		for e.runRound() {
+		for hasMore := true; hasMore; {
+			var effects roundEffects
+			effects, hasMore = e.runRound()
+			effects.perform()
 		}
 	}
 }
 
 // runRound runs the queued inputs and reports whether more have arrived. If none
 // has, the executor becomes idle.
-func (e *executor) runRound() bool {
+func (e *executor) runRound() (effects roundEffects, hasMore bool) {
 	e.mu.Lock()
 	inputs := e.mu.queue
 	e.mu.queue = e.spare
@@ -75,26 +81,34 @@ func (e *executor) runRound() bool {
 	for _, input := range inputs {
 		input()
 	}
-	senders := e.finishRound()
+	effects = e.finishRound()
 	clear(inputs)
 	e.spare = inputs[:0]
 
 	e.mu.Lock()
-	hasMore := len(e.mu.queue) > 0
-	if e.mu.isRunning = hasMore; !hasMore {
+	defer e.mu.Unlock()
+	if e.mu.isRunning = len(e.mu.queue) > 0; !e.mu.isRunning {
 		e.mu.becameIdle.Broadcast()
 	}
-	e.mu.Unlock()
+	return effects, e.mu.isRunning
+}
 
-	// A write costs more than a round, so it never delays one.
-	for _, s := range senders {
-		if hasMore {
-			s.startInBackground()
-		} else {
-			s.sendInline()
-		}
+// roundEffects is the work of a round that needs no exclusion.
+type roundEffects struct {
+	claimedSenders []*sender
+	// completed is a list through request.next.
+	completed *request
+}
+
+// perform sends first. A goroutine that is woken after hundreds of callers, or a
+// write that follows them, would delay the next round trip by all of their work.
+func (effects roundEffects) perform() {
+	for _, s := range effects.claimedSenders {
+		s.sendInline()
 	}
-	return hasMore
+	for r := effects.completed; r != nil; {
+		r = r.wakeCaller()
+	}
 }
 
 // close refuses further inputs and waits for the accepted ones.

@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/multiraft/core"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/statestore"
 )
 
@@ -99,8 +99,7 @@ func (group *Group) Propose(ctx context.Context, command []byte) (any, error) {
 // enters the log in the given term. It suits a command that depends on a
 // leader's in-memory state.
 func (group *Group) ProposeInTerm(ctx context.Context, term uint64, command []byte) (any, error) {
-	w := waiterPool.Get().(waiter)
-	result := group.host.runRequest(ctx, w, func() { group.host.node.Propose(group.id, term, command, w) })
+	result := group.host.runRequest(ctx, func(w core.Waiter) { group.host.node.Propose(group.id, term, command, w) })
 	return result.value, result.err
 }
 
@@ -111,8 +110,7 @@ func (group *Group) ProposeInTerm(ctx context.Context, term uint64, command []by
 // Commands are applied concurrently with the read: use one iterator or a
 // pebble.Snapshot to read several keys atomically.
 func (group *Group) ReadIndex(ctx context.Context) (term uint64, err error) {
-	w := waiterPool.Get().(waiter)
-	result := group.host.runRequest(ctx, w, func() { group.host.node.ReadIndex(group.id, w) })
+	result := group.host.runRequest(ctx, func(w core.Waiter) { group.host.node.ReadIndex(group.id, w) })
 	return result.term, result.err
 }
 
@@ -121,8 +119,7 @@ func (group *Group) ReadIndex(ctx context.Context) (term uint64, err error) {
 // leadership. It fails with fserr.NotLeader on a learner, without a known leader,
 // and if the replica has not caught up within a few ticks.
 func (group *Group) ReadIndexOnVoter(ctx context.Context) (term uint64, err error) {
-	w := waiterPool.Get().(waiter)
-	result := group.host.runRequest(ctx, w, func() { group.host.node.ReadIndexOnVoter(group.id, w) })
+	result := group.host.runRequest(ctx, func(w core.Waiter) { group.host.node.ReadIndexOnVoter(group.id, w) })
 	return result.term, result.err
 }
 
@@ -132,36 +129,5 @@ func (group *Group) ReadIndexOnVoter(ctx context.Context) (term uint64, err erro
 // until Status.IsSettled. A node with an empty directory learns its id from
 // that. A member that returns with an empty or old disk needs no call.
 func (group *Group) SetMembers(ctx context.Context, version uint64, members []Member) error {
-	w := waiterPool.Get().(waiter)
-	return group.host.runRequest(ctx, w, func() { group.host.node.SetMembers(group.id, version, members, w) }).err
-}
-
-type outcome struct {
-	value any
-	term  uint64
-	err   error
-}
-
-// waiter is a core.Waiter with room for its one outcome.
-type waiter chan outcome
-
-var waiterPool = sync.Pool{New: func() any { return make(waiter, 1) }}
-
-func (w waiter) Complete(value any, term uint64, err error) { w <- outcome{value, term, err} }
-
-// runRequest submits an input that completes w, and waits for that.
-func (host *Host) runRequest(ctx context.Context, w waiter, input func()) outcome {
-	if err := ctx.Err(); err != nil {
-		return outcome{err: err}
-	}
-	if !host.executor.submit(input) {
-		return outcome{err: fserr.New(fserr.Unavailable, "the Raft host has stopped: %v", host.Err())}
-	}
-	select {
-	case result := <-w:
-		waiterPool.Put(w)
-		return result
-	case <-ctx.Done():
-		return outcome{err: ctx.Err()}
-	}
+	return group.host.runRequest(ctx, func(w core.Waiter) { group.host.node.SetMembers(group.id, version, members, w) }).err
 }

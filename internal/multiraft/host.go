@@ -49,11 +49,10 @@ type Host struct {
 	closeOnce func() error
 
 	executor executor
-	// These three are accessed in the executor only. claimedSenders are those
-	// that the current round must start.
-	node           *core.Node
-	senders        map[string]*sender
-	claimedSenders []*sender
+	// These three are accessed in the executor only.
+	node    *core.Node
+	senders map[string]*sender
+	effects roundEffects
 
 	nodeID atomic.Uint32
 	// groups is replaced, never modified.
@@ -136,13 +135,13 @@ func readFingerprint(fileSystem vfs.FS, directory string) (string, error) {
 	return "", nil
 }
 
-func (host *Host) finishRound() (claimed []*sender) {
+func (host *Host) finishRound() (effects roundEffects) {
 	if host.ctx.Err() == nil {
 		host.nodeID.Store(uint32(host.node.GetID()))
 		host.node.ProcessOutputs()
 	}
-	claimed, host.claimedSenders = host.claimedSenders, nil
-	return claimed
+	effects, host.effects = host.effects, roundEffects{}
+	return effects
 }
 
 func (host *Host) runTicker() {
@@ -171,6 +170,7 @@ func (host *Host) failRequestsAtStop() {
 	<-host.ctx.Done()
 	host.executor.close()
 	host.node.Close()
+	host.effects.perform()
 }
 
 // fail stops the host after a disk error. Nothing that depends on the failed

@@ -47,7 +47,7 @@ func newSender(host *Host, address string) *sender {
 }
 
 // enqueue reports whether the caller has claimed the sender. It must then call
-// sendInline or startInBackground.
+// sendInline.
 func (s *sender) enqueue(envelope *multiraftpb.Envelope) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -61,8 +61,6 @@ func (s *sender) enqueue(envelope *multiraftpb.Envelope) bool {
 	return !wasClaimed
 }
 
-func (s *sender) startInBackground() { s.claims <- struct{}{} }
-
 // sendInline sends the first envelope if that needs no waiting.
 func (s *sender) sendInline() {
 	s.mu.Lock()
@@ -75,7 +73,7 @@ func (s *sender) sendInline() {
 		s.mu.queue = slices.Delete(s.mu.queue, 0, 1)
 	}
 	if s.mu.isClaimed = len(s.mu.queue) > 0; s.mu.isClaimed {
-		s.startInBackground()
+		s.claims <- struct{}{}
 	}
 }
 

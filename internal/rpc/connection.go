@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,6 +23,8 @@ const (
 	// From batchingCallCount calls in flight, saving system calls matters more
 	// than the latency of one frame.
 	batchingCallCount = 8
+	// maxBatchBytes bounds the frames that share a TLS record.
+	maxBatchBytes = 16 << 10
 )
 
 // connection exchanges frames with one authenticated peer. Any goroutine may
@@ -39,6 +42,12 @@ type connection struct {
 	// encrypting, never while waiting for the network.
 	writeMutex   sync.Mutex
 	headerBuffer [headerBytes]byte
+
+	batch struct {
+		sync.Mutex
+		// frames is a bufpool buffer, or nil. The sender of its first frame writes it.
+		frames []byte
+	}
 }
 
 // newConnection completes the TLS handshake; wrap is tls.Client or tls.Server.
@@ -92,6 +101,13 @@ func (c *connection) writeFrame(ctx context.Context, h header, message Message, 
 		}
 	}
 
+	if len(payload) == 0 && c.isBusy() && c.socket.getRoomSignal() == nil {
+		if isAdded, isFirst := c.addToBatch(buffer); isFirst {
+			return c.writeBatch()
+		} else if isAdded {
+			return nil
+		}
+	}
 	c.writeMutex.Lock()
 	for c.socket.getRoomSignal() != nil {
 		c.writeMutex.Unlock()
@@ -100,12 +116,43 @@ func (c *connection) writeFrame(ctx context.Context, h header, message Message, 
 		}
 		c.writeMutex.Lock()
 	}
-	_, err := c.tls.Write(buffer)
+	return c.writeAndUnlock(buffer, payload)
+}
+
+func (c *connection) addToBatch(encoded []byte) (isAdded, isFirst bool) {
+	c.batch.Lock()
+	defer c.batch.Unlock()
+	if len(c.batch.frames)+len(encoded) > maxBatchBytes {
+		return false, false
+	}
+	if isFirst = c.batch.frames == nil; isFirst {
+		c.batch.frames = bufpool.Get(maxBatchBytes)[:0]
+	}
+	c.batch.frames = append(c.batch.frames, encoded...)
+	return true, isFirst
+}
+
+// writeBatch first lets the other runnable senders add their frames, which then
+// share one encryption and one system call.
+func (c *connection) writeBatch() error {
+	runtime.Gosched()
+	c.writeMutex.Lock()
+	c.batch.Lock()
+	frames := c.batch.frames
+	c.batch.frames = nil
+	c.batch.Unlock()
+	defer bufpool.Put(frames)
+	return c.writeAndUnlock(frames, nil)
+}
+
+// writeAndUnlock requires writeMutex, and releases it before the system call.
+func (c *connection) writeAndUnlock(encoded, payload []byte) error {
+	_, err := c.tls.Write(encoded)
 	if err == nil && len(payload) > 0 {
 		_, err = c.tls.Write(payload)
 	}
 	c.writeMutex.Unlock()
-	c.socket.flush(c.isBusy())
+	c.socket.flush()
 	return err
 }
 

@@ -31,10 +31,11 @@ const (
 type serverConnection struct {
 	*connection
 	server *Server
-	// ctx carries the peer, and ends with the connection.
-	ctx     context.Context
-	budget  *semaphore.Weighted
-	running sync.WaitGroup
+	// ctx carries the peer, and ends with the connection. The contexts of calls
+	// derive from callCtx, which never ends, so that they share no lock.
+	ctx, callCtx context.Context
+	budget       *semaphore.Weighted
+	running      sync.WaitGroup
 
 	mu struct {
 		sync.Mutex
@@ -55,7 +56,7 @@ func (s *Server) serveConnection(tcpConnection *net.TCPConn) {
 	context.AfterFunc(ctx, connection.close)
 	expiry := time.AfterFunc(time.Until(connection.tls.ConnectionState().PeerCertificates[0].NotAfter), cancel)
 	defer expiry.Stop()
-	c := &serverConnection{connection: connection, server: s, ctx: ctx, budget: semaphore.NewWeighted(connectionBudgetBytes)}
+	c := &serverConnection{connection: connection, server: s, ctx: ctx, callCtx: context.WithoutCancel(ctx), budget: semaphore.NewWeighted(connectionBudgetBytes)}
 	c.mu.cancelByCallID = make(map[uint64]context.CancelFunc)
 	for err == nil {
 		err = c.serveFrame()
@@ -64,7 +65,16 @@ func (s *Server) serveConnection(tcpConnection *net.TCPConn) {
 		logger.Warn("connection closed", "peer", connection.peer.Name, "error", err)
 	}
 	cancel()
+	c.cancelCalls()
 	c.running.Wait()
+}
+
+func (c *serverConnection) cancelCalls() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, cancel := range c.mu.cancelByCallID {
+		cancel()
+	}
 }
 
 // serveFrame reads and dispatches one frame. An error closes the connection.
@@ -148,9 +158,9 @@ func (c *serverConnection) admitCall(h header) error {
 		return err
 	}
 	if h.timeoutMilliseconds == 0 {
-		call.ctx, call.cancel = context.WithCancel(c.ctx)
+		call.ctx, call.cancel = context.WithCancel(c.callCtx)
 	} else {
-		call.ctx, call.cancel = context.WithTimeout(c.ctx, time.Duration(h.timeoutMilliseconds)*time.Millisecond)
+		call.ctx, call.cancel = context.WithTimeout(c.callCtx, time.Duration(h.timeoutMilliseconds)*time.Millisecond)
 	}
 	c.mu.Lock()
 	c.mu.cancelByCallID[h.callID] = call.cancel

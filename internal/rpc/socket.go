@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"runtime"
 	"sync"
 	"syscall"
 	"time"
@@ -107,25 +106,19 @@ func (s *socket) Write(ciphertext []byte) (int, error) {
 	isChunkFull := len(s.mu.chunks[last]) >= largeChunkBytes
 	s.mu.Unlock()
 	if isChunkFull || s.isHandshaking {
-		s.flush(false)
+		s.flush()
 	}
 	return len(ciphertext), nil
 }
 
-// flush starts the transmission of everything queued, without blocking. With
-// expectsMore, it first lets the other runnable senders join the system call.
-func (s *socket) flush(expectsMore bool) {
+// flush starts the transmission of everything queued, without blocking.
+func (s *socket) flush() {
 	s.mu.Lock()
 	if s.mu.isFlushing || len(s.mu.chunks) == 0 {
 		s.mu.Unlock()
 		return
 	}
 	s.mu.isFlushing = true
-	if expectsMore {
-		s.mu.Unlock()
-		runtime.Gosched()
-		s.mu.Lock()
-	}
 	batch := s.mu.chunks
 	s.mu.chunks = nil
 	s.mu.Unlock()
