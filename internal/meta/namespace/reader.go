@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -36,6 +37,8 @@ type Reader struct {
 	shard    *shardpb.ShardRecord
 	// settledInode is set by IgnoreIntentsOf.
 	settledInode base.Inode
+	// staged is set by WithStagedView.
+	staged StagedView
 }
 
 // NewReader returns a reader of the shard's state. database is the live database,
@@ -262,10 +265,14 @@ func (r Reader) ReadDirectory(request *namespacepb.ReadDirectoryRequest) (*names
 	response := &namespacepb.ReadDirectoryResponse{End: true}
 	limit := clampLimit(request.Limit, namespacepb.MaxPageEntries)
 	var blocker *shardpb.Transaction
-	err := scanRecords(r.database, r.makeInodeKey(tableEntry, number).getRangeAfter(request.AfterName), func(k key, stored *shardpb.EntryRecord) error {
+	names := r.makeInodeKey(tableEntry, number).getRangeAfter(request.AfterName)
+	err := scanRecords(cmp.Or(r.staged.Snapshot, r.database), names, func(k key, stored *shardpb.EntryRecord) error {
 		if len(response.Entries) < limit {
-			if blocker = stored.Intent; blocker == nil {
-				response.Entries = append(response.Entries, &namespacepb.DirectoryEntry{Name: slices.Clone(k[inodeKeyLength:]), Entry: stored.Entry})
+			var entry *namespacepb.Entry
+			if entry, blocker = r.staged.resolveEntry(stored); blocker == nil {
+				if entry != nil {
+					response.Entries = append(response.Entries, &namespacepb.DirectoryEntry{Name: slices.Clone(k[inodeKeyLength:]), Entry: entry})
+				}
 				return nil
 			}
 		}

@@ -1,7 +1,12 @@
 package namespace
 
 import (
+	"cmp"
+
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
 )
 
@@ -84,4 +89,30 @@ func (e *execution) isAsPredicted(checked, predicted *shardpb.PrepareResponse) b
 func (e *execution) fencePrediction(generation uint64) error {
 	e.result.Prepare = &shardpb.PrepareResponse{MustYield: true}
 	return e.endGeneration(generation)
+}
+
+// StagedView is the database and what its leader knew of its staged renames, at
+// one instant. A listing that has one need not wait for their intents, of which a
+// directory that many jobs publish into always has some.
+type StagedView struct {
+	Snapshot pebble.Reader
+	// NewEntries has the destination's new entry for each rename that had taken
+	// effect, and nil for each that had not yet.
+	NewEntries map[shardpb.TransactionID]*namespacepb.Entry
+}
+
+// WithStagedView returns a reader whose ReadDirectory lists the entries of view.
+func (r Reader) WithStagedView(view StagedView) Reader {
+	r.staged = view
+	return r
+}
+
+// resolveEntry returns the target of a name, nil if it is absent, or a blocker.
+func (view StagedView) resolveEntry(stored *shardpb.EntryRecord) (entry *namespacepb.Entry, blocker *shardpb.Transaction) {
+	if stored.Intent != nil {
+		if newEntry, isKnown := view.NewEntries[stored.Intent.GetID()]; isKnown {
+			return cmp.Or(newEntry, stored.Entry), nil
+		}
+	}
+	return stored.Entry, stored.Intent
 }

@@ -29,6 +29,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
 )
 
@@ -73,7 +74,7 @@ type Options struct {
 	Group base.GroupID
 	// Machine is initialized, and applies Log to Database.
 	Machine  *namespace.Machine
-	Database pebble.Reader
+	Database *pebble.DB
 	Log      Log
 	Peers    Peers
 	Runtime  Runtime
@@ -89,6 +90,8 @@ type Driver struct {
 		// those that it has recently aborted. It lets an inquiry be answered
 		// without logging an abort.
 		attempts map[shardpb.TransactionID]attemptState
+		// stagedEntries is namespace.StagedView.NewEntries for the active attempts.
+		stagedEntries map[shardpb.TransactionID]*namespacepb.Entry
 	}
 
 	// seenBefore belongs to Recover: the intents and decisions of its last pass.
@@ -109,6 +112,7 @@ const (
 func NewDriver(options Options) *Driver {
 	driver := &Driver{options: options}
 	driver.mu.attempts = make(map[shardpb.TransactionID]attemptState)
+	driver.mu.stagedEntries = make(map[shardpb.TransactionID]*namespacepb.Entry)
 	return driver
 }
 
@@ -121,6 +125,7 @@ func (d *Driver) getAttemptState(transaction *shardpb.Transaction) attemptState 
 func (d *Driver) setAttemptState(transaction *shardpb.Transaction, state attemptState) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	delete(d.mu.stagedEntries, transaction.GetID())
 	if state == attemptUnknown {
 		delete(d.mu.attempts, transaction.GetID())
 	} else {

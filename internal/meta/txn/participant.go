@@ -131,7 +131,7 @@ func retryRead[Response any](
 	reader := d.options.Machine.NewReader(d.options.Database)
 	retry := d.newBackoff()
 	for {
-		response, err := read(reader)
+		response, err := readPastStaged(ctx, d, reader, read)
 		if blocked, ok := errors.AsType[*namespace.BlockedError](err); ok {
 			err = d.waitOrYield(ctx, holder, blocked.Blocker, &retry)
 		} else if pending, ok := errors.AsType[*namespace.PendingInodeError](err); ok {

@@ -2,9 +2,12 @@ package txn
 
 import (
 	"context"
+	"errors"
+	"maps"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
 )
 
@@ -46,6 +49,7 @@ func (c *coordinator) runStaged(ctx context.Context, steps []*shardpb.Step, comm
 	var prepared *shardpb.PrepareResponse
 	var prepareErr error
 	c.participants = append(c.participants, base.GroupID(request.Group))
+	c.setStagedEntry(request.Transaction, nil)
 	c.options.Runtime.RunConcurrently(
 		func() { prepared, prepareErr = c.options.Peers.Prepare(ctx, request) },
 		func() { staged, err = c.proposeCommit(ctx, command) },
@@ -56,6 +60,7 @@ func (c *coordinator) runStaged(ctx context.Context, steps []*shardpb.Step, comm
 	case staged.Staging == nil:
 		return nil, errSequential
 	case prepareErr == nil && prepared.Index != 0:
+		c.setStagedEntry(request.Transaction, staged.Mutate.Entry)
 		c.stagedCommit = &shardpb.Decide{Transaction: c.mutation.Transaction, Prepared: prepared}
 		staged.Mutate.SourceDirectory = prepared.GetFirstAttributes()
 		return staged, nil
@@ -117,4 +122,42 @@ func (d *Driver) recoverStaged(ctx context.Context, transaction *shardpb.Transac
 		return nil, asUnavailable(err)
 	}
 	return d.options.Log.Propose(ctx, newDecideCommand(&shardpb.Decide{Transaction: transaction, Prepared: prepared}))
+}
+
+// setStagedEntry with an entry is the instant at which a staged rename takes effect.
+func (d *Driver) setStagedEntry(transaction *shardpb.Transaction, newEntry *namespacepb.Entry) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.mu.stagedEntries[transaction.GetID()] = newEntry
+}
+
+// openStagedView returns a nil snapshot unless blocker is a staged rename of this driver.
+func (d *Driver) openStagedView(blocker *shardpb.Transaction) (view namespace.StagedView) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if _, isStaged := d.mu.stagedEntries[blocker.GetID()]; isStaged {
+		view = namespace.StagedView{Snapshot: d.options.Database.NewSnapshot(), NewEntries: maps.Clone(d.mu.stagedEntries)}
+	}
+	return view
+}
+
+// readPastStaged calls read, and again with a view if a staged rename blocks it.
+func readPastStaged[Response any](
+	ctx context.Context, d *Driver, reader namespace.Reader, read func(namespace.Reader) (*Response, error),
+) (*Response, error) {
+	response, err := read(reader)
+	blocked, isBlocked := errors.AsType[*namespace.BlockedError](err)
+	if !isBlocked {
+		return response, err
+	}
+	view := d.openStagedView(blocked.Blocker)
+	if view.Snapshot == nil {
+		return nil, err
+	}
+	defer view.Snapshot.Close()
+	if response, err = read(reader.WithStagedView(view)); err != nil {
+		return nil, err
+	}
+	// A deposed leader's rename may have taken effect after changes that its database lacks.
+	return response, d.options.Log.ReadIndex(ctx)
 }

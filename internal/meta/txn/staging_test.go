@@ -134,3 +134,31 @@ func TestCancelDoesNotHideAStagedRename(t *testing.T) {
 	require.Equal(t, f.file, response.Entry.Inode)
 	f.requireFileIn(f.destination)
 }
+
+func TestListingDoesNotWaitForAStagedRename(t *testing.T) {
+	f := newFixture(t)
+	requireEntryCount := func(expected int) {
+		// The rename is suspended, so a read that waited for it would never end.
+		listing, err := f.ReadDirectory(&namespacepb.ReadDirectoryRequest{Directory: f.destination})
+		require.NoError(t, err)
+		require.Len(t, listing.Entries, expected)
+	}
+	listingCount := 0
+	f.BeforePropose = func(_ *namespacetest.Shard, command *shardpb.Command) error {
+		switch {
+		case isStagedPrepare(command):
+			for len(f.Shards[2].Machine.ListIntents()) == 0 {
+				f.Yield()
+			}
+			requireEntryCount(0)
+			listingCount++
+		case isDecide(command):
+			requireEntryCount(1)
+			listingCount++
+		}
+		return nil
+	}
+	f.Go(func() { f.Mutate(f.newRename()) })
+	f.Run()
+	require.Equal(t, 2, listingCount)
+}
