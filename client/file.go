@@ -139,10 +139,7 @@ func (f *File) Read(buffer []byte) (int, error) {
 
 // WriteAt implements io.WriterAt. It fails with EINVAL after O_APPEND.
 func (f *File) WriteAt(data []byte, offset int64) (int, error) {
-	err := cmp.Or(checkOffset(offset), f.beginAccess(namespacepb.AccessWrite))
-	if err == nil && f.isAppending {
-		err = syscall.EINVAL
-	}
+	err := f.beginWriteAt(offset)
 	if err == nil {
 		err = f.writer.WriteAt(f.ctx, data, offset)
 	}
@@ -150,6 +147,16 @@ func (f *File) WriteAt(data []byte, offset int64) (int, error) {
 		return 0, f.wrapError("write", err)
 	}
 	return len(data), nil
+}
+
+// beginWriteAt refuses an appender, whose save would then replace the bytes of
+// other appenders (F4).
+func (f *File) beginWriteAt(offset int64) error {
+	err := cmp.Or(checkOffset(offset), f.beginAccess(namespacepb.AccessWrite))
+	if err == nil && f.isAppending {
+		return syscall.EINVAL
+	}
+	return err
 }
 
 // Write implements io.Writer. After O_APPEND, a save adds the written bytes to
@@ -213,12 +220,13 @@ func (f *File) Truncate(size int64) error {
 }
 
 // CopyRange copies up to length bytes of source to offset by sharing blocks, and
-// returns the count, which is short only at the end of source.
+// returns the count, which is short only at the end of source. It fails with EINVAL
+// after O_APPEND.
 func (f *File) CopyRange(source *File, sourceOffset, offset, length int64) (int64, error) {
 	if err := cmp.Or(checkOffset(sourceOffset), source.beginAccess(namespacepb.AccessRead)); err != nil {
 		return 0, source.wrapError("copy", err)
 	}
-	if err := cmp.Or(checkOffset(offset), checkOffset(length), f.beginAccess(namespacepb.AccessWrite)); err != nil {
+	if err := cmp.Or(checkOffset(length), f.beginWriteAt(offset)); err != nil {
 		return 0, f.wrapError("copy", err)
 	}
 	var copiedBytes int64

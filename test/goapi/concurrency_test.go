@@ -114,6 +114,25 @@ func TestF4AppendsAfterTruncatingOpensLoseNothing(t *testing.T) {
 	require.ErrorIs(t, err, syscall.EINVAL)
 }
 
+// A copy has an offset, so its save would replace the other appenders' bytes.
+func TestF4AppenderRefusesCopyRange(t *testing.T) {
+	f := newFixture(t)
+	ctx, path := t.Context(), f.getPath("log")
+	require.NoError(t, f.WriteFile(ctx, path, []byte("first\n"), 0o644))
+	source, err := f.Open(ctx, path)
+	require.NoError(t, err)
+	defer source.Discard()
+	copier, err := f.OpenFile(ctx, path, os.O_WRONLY|os.O_APPEND, 0)
+	require.NoError(t, err)
+	other, err := f.OpenFile(ctx, path, os.O_WRONLY|os.O_APPEND, 0)
+	require.NoError(t, err)
+
+	_, copyErr := copier.CopyRange(source, 0, 6, 6)
+	require.NoError(t, errors.Join(getError(io.WriteString(other, "second\n")), other.Close(), copier.Close()))
+	f.requireText("log", "first\nsecond\n")
+	require.ErrorIs(t, copyErr, syscall.EINVAL)
+}
+
 // Each racer moves one directory below the next one's, which together would close a cycle.
 func TestN4ConcurrentMovesFormNoCycle(t *testing.T) {
 	f := newFixture(t)
