@@ -23,8 +23,11 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 	at := position{parent, name}
 	var ticket entrycache.Ticket
 	var isCacheable bool
-	known := fs.positions.get(at)
-	if known != nil && header.Pid != 0 && fs.options.EntryCache {
+	var known *node
+	if fs.options.EntryCache && header.Pid != 0 {
+		known = fs.positions.get(at)
+	}
+	if known != nil {
 		ticket, isCacheable = fs.entries.BeginLookup(&known.entry, entrycache.Thread(header.Pid))
 	}
 	thread, caller := threadID(header.Pid), fs.getCaller(header)

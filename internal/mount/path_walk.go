@@ -31,6 +31,9 @@ func newEntryCache() (*entrycache.Cache, error) {
 // beginPathRequest is beginRequest for a request that may be part of a path walk.
 func (fs *fileSystem) beginPathRequest(header *fuse.InHeader) (context.Context, *node, error) {
 	ctx, n := fs.beginRequest(header)
+	if !fs.options.EntryCache {
+		return ctx, n, nil
+	}
 	fs.entries.Confirm(entrycache.Thread(header.Pid))
 	return ctx, n, fs.verifyAncestors(ctx, header, n)
 }
