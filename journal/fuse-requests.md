@@ -61,9 +61,29 @@ answer, however rare, so the cache is off by default and `mount.entry_cache` tur
 within minutes. A subdirectory on another shard can have a lease on its mode while its entry has none,
 and the mount took the one for the other. The POSIX tests had missed it.
 
-## What bounds the wave now
+## No timeout is safe
 
-Mean latency seen by the mounts at 7bb7c9e, three runs on the same machine:
+On an idle machine the cache raised a wave of 1,500 jobs from 665 and 647 to 752 and 731 thousand jobs an hour (release 0.1.0; a third
+pair ran on a starved host). That was reason to look for a design that is never stale. There is none. `fuse_dentry_revalidate` accepts a
+dentry without a request until its timeout, which `fuse_change_entry_timeout` starts when the caller processes the reply and counts in
+ticks that stop during a suspend. `O_PATH`, `readlink` and a walk that leaves through `..` then send nothing. Whatever the daemon checks
+last, a pause can follow the check.
+
+| Idea | Why it fails |
+| --- | --- |
+| `FUSE_NOTIFY_INC_EPOCH` | It voids a reply in flight, which is what is needed, but a paused daemon cannot send it. It also unhashes every dentry, which detaches mounts |
+| An expire-only notification after a late reply | It shortens the window to microseconds, but the woken caller runs first |
+| Let the kernel drop a late reply: a timer that kills a helper process, or an `io_uring` timeout | It covers a paused daemon, but not a machine that pauses between the reply and its processing |
+| Never cache the root's entries, and hold those LOOKUPs while a grant is overdue | Safe for every walk from the root, and working directories and open directories are visible to the mount too. But a walk can start at an `O_PATH` descriptor or a bind mount, which are made without a request. It also gives back one LOOKUP per call |
+| Two timers that are never renewed together: the entry's, and the parent's attributes under `default_permissions` | Cached attributes make `stat` of a directory stale, and a suspend stops both |
+| A directory's change waits for the holder without a limit | One lost machine blocks it for ever |
+
+The cache stays, off by default: 13% is worth having where directories in use are never moved. It excludes
+[early reads](early-reads.md), which need to see each step of a walk.
+
+## What bounded the wave at 0.1.0
+
+[roofline.md](roofline.md) has the full account. Mean latency seen by the mounts at 7bb7c9e, three runs on the same machine:
 
 | Call | Count | Mean |
 | --- | --- | --- |

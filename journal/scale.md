@@ -38,6 +38,19 @@ The method and the figures are in [docs/scale.md](../docs/scale.md). These are t
    had new leaders, but four groups that it had only followed changed leader up to 8 times between their two remaining nodes, and one call
    took 42 s. The likely cause is that one of the two led a hot shard and its link delayed heartbeats; this was not confirmed.
 
+## 60 storage nodes and 254 mounts on one machine
+
+One run on 32 cores, with 3 metadata nodes (commit e63309f). `cluster up` took 2.1 s. Resident memory, median and maximum:
+
+| | Idle, MiB | After the wave, MiB | Idle CPU, % of a core |
+| --- | --- | --- | --- |
+| Mount | 31.1, 31.6 | 129, 350 | 0.1 |
+| Storage node | 31.8, 32.0 | 138, 176 | 0.4 |
+| Metadata node | 48.9, 56.8 | 210, 214 | 3.8 |
+
+`vulcan bench wave --scale 0.1 --jobs 2032 --jobs-per-mount 2` ran at 384,123 jobs an hour, with a p50 of 3.9 s, a p99 of 5.7 s, no failed
+job and no wrong answer. Afterwards `status` was healthy and `fsck` found no problem.
+
 ## Where the design was wrong
 
 It assumed that directory leases keep the root's shard cool. They cost one renewal stream per client on that one leader, and they fail in

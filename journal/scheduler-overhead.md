@@ -31,3 +31,32 @@ mount and GOMAXPROCS 2, the median `stat` took 0.86 and 1.25 ms before, and 0.83
 Every node sets a slack of 500 µs and executes itself again, because `sysmon` starts before `main` and can only inherit it.
 `syscall.AllThreadsSyscall` would avoid the exec, but it fails in a binary that links cgo, which `go install` builds by default.
 `vulcan cluster up` also gives each node a share of the cores; a node that has its machine to itself keeps them all.
+
+## FUSE readers that hold processors
+
+go-fuse lets GOMAXPROCS + 1 goroutines, at most 17, block on `/dev/fuse`. Each keeps its processor until `sysmon` takes it, so on a mount
+with few processors nothing polls the network meanwhile. The evidence was that GOMAXPROCS 3 on all nodes gave 536 and 540 thousand jobs an
+hour, the share of `cluster up` (5 for a mount) 665 and 647, and 16 gave 668 and 688 with 12% more CPU in the mounts (release 0.1.0, 1,500 jobs).
+
+The mount now has three waiting readers and three more processors. An idle machine, alternating runs, 6ae32d0 against e63309f without
+early reads; the host was short of CPU in the first round:
+
+| | Before | After |
+| --- | --- | --- |
+| Wave, thousand jobs per hour | 484; 527; 564 | 598; 589; 599 |
+| Mount CPU with set-up, s | 180; 124; 122 | 128; 119; 119 |
+| `ops` `stat` per second | 29,842; 30,317; 29,284 | 31,568; 34,799; 34,674 |
+| `ops` `open` per second | 23,547; 22,792; 23,308 | 29,354; 31,386; 32,691 |
+
+Context switches in the mounts fell from about 1,000 to 850 per job. Readers beyond three exit and are started again: ending goroutines,
+starting them and growing their stacks is 8% of a mount's samples.
+
+## What did not help
+
+| Option | Outcome |
+| --- | --- |
+| An event loop: one reader that answers leased LOOKUPs itself and hands the rest to workers (commit d72b9ac) | Thousand jobs an hour in the one round with a quiet host, all under `SCHED_BATCH`: 653 on the runtime's poller, 668 with 3 processors, 661 with 80 µs of spinning after a directory, 637 with a blocking read, against 689 for go-fuse with three readers. Switches fell by up to 45%, but CPU by 8% at best: the caller still sleeps for each request. It also needs our own mount and READ code |
+| `SCHED_BATCH` for all nodes | 712 and 702 against 665 and 647, with 7% less CPU in the mounts. But beside one busy loop per core, `stat` fell from 1,555 and 971 per second to 180 and 183, because a woken node waits for the end of a time slice. Real jobs compute, so it was dropped |
+| Pinning each node to a few cores | 709 and 665 against 665 and 647. Not kept: a lone stream would lose the other cores |
+| The large timer slack for `sysmon` only | The guess was that the 3 µs sleep of a thread that steals work had become 500 µs. No gain: 666 and 612 |
+| All nodes in one session, and so in one scheduling group | 633 in the round above, with 12% more CPU in the mounts |
