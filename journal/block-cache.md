@@ -107,3 +107,48 @@ headroom is now only capped. 5,000 open files written in 20 rounds of 16 KiB pea
 
 It is off by default: a first read costs 2.7 times the CPU, and the kernel's page cache already keeps what fits in
 memory. Turn it on for references that exceed memory or must survive a restart. The files were in the page cache here.
+
+## Where a cold read's time goes
+
+A trace of the system calls and wake-ups of one cold `pread` of 64 KiB, about 1,050 µs on a lightly loaded machine:
+
+| Step | µs |
+| --- | --- |
+| The reader allocates 16 pages and sends READ | 50 |
+| Four wake-ups: mount, node, mount, reader | 200 |
+| The mount, from READ to its request | 210 |
+| The node: two wake-ups of idle threads, index, two reads, TLS | 270 |
+| The mount receives into new pages, decrypts and verifies | 280 |
+| It copies the reply | 30 |
+
+Twice MooseFS's rate would need 390 µs. No step dominates, and each runs on a core with cold caches.
+
+| Change | Result | Kept |
+| --- | --- | --- |
+| Header and payload in one `writev`; a second goroutine used to send the payload | See below | Yes |
+| A range with its hash tree stays in the size class of 64 KiB | Such a fragment costs 68 KiB of the cache, not 130 | Yes |
+| The reader's goroutine fetches | Median 1,090 to 1,260 µs against 1,040 to 1,330 | No |
+| The same, and it calls the node itself, without hedging | 1,000 to 1,120 µs | No: a tenth, for a second path around the quorum |
+| Timer slack of 50 µs | 1,240 to 1,430 µs | No |
+| Huge pages for the heap ([shared-disk.md](shared-disk.md)) | 40 to 44 MB/s against 46 to 53 | No |
+| A file's first block in four parallel gets | `read_4k` from 7% slower to 21% faster | No: a mount can serve only whole blocks to its peers |
+
+`bench ops` on an idle machine, 0.1.0 and commit 8e15f68 in turn, MB/s. The newer build has other changes too. The first run of
+0.1.0 met memory that the guest had never touched.
+
+| Phase | 0.1.0 | Now |
+| --- | --- | --- |
+| `random_read_64k` | 278, 541, 502 | 658, 609, 616 |
+| `random_mmap_64k` | 204, 391, 430 | 374, 408, 399 |
+| `read_1m_one_stream` | 362, 995, 935 | 1,056, 1,134, 1,125 |
+| `read_4k` | 1,484, 2,463, 2,415 | 2,647, 2,493, 2,456 |
+
+**Smaller verified ranges would not help `mmap`.** For 2,048 aligned ranges of 64 KiB the kernel sent 3,400 READs of up to 128 KiB,
+and the mount fetched 457 to 477 MB, little more than they ask for. A fault reads 128 KiB around itself, and the same range then
+reaches the mark that starts the next 128 KiB. A short reply would mean the end of the file, and a failed one leaves pages that are
+later read one at a time. `MADV_RANDOM` in the application turns both reads off.
+
+**A stream of 1 MiB calls is bound by the reader's thread.** It spends 0.7 s per GiB in the kernel, two thirds of it adding 4 KiB
+pages to the page cache, so it reached at most 1.4 GB/s without looking at the bytes. Linux 7.3 used no large folios here. The
+read-ahead size belongs to the mount, and `FOPEN_DIRECT_IO` is fixed at the open, before the size of the calls is known; it would
+make each 4 KiB call a round trip. Only `O_DIRECT` in the application, or pages added by another thread, avoid that cost.

@@ -84,6 +84,8 @@ The gain is a tenth of the nodes' system time and no measurable time. The choice
 block in the cluster's memory once, not three times. Shorter writes were meant to let the metadata log's fsyncs pass
 the block data in the shared disk's queue, and did nothing.
 
+[shared-disk.md](shared-disk.md) has the later work on this path.
+
 ## Returning space
 
 Punching holes would free a large block without copying. It was not built: it does not help small blocks, so compaction

@@ -11,8 +11,8 @@ A get is a quorum of one and a put a quorum of three, so one loop does both. It 
 stays in flight while the next candidate is tried. Timeouts per attempt were rejected because under overload they
 discard work that was about to finish.
 
-- Late means three times the typical latency plus 15 ms. For a put, that is the latency of its own first
-  acknowledgement. For a get it is a running median, since a mean rises with a slow node's samples.
+- Late means three times the typical latency plus 15 ms. That is a running median (see "Late against what"),
+  since a mean rises with a slow node's samples.
 - Early hedges draw on a token bucket of about 5 MB/s.
 - Two consecutive late attempts move a node to the end of the list, for 0.1 to 5 s. Overlapping attempts count once,
   because one fsync delays them all.
@@ -77,3 +77,18 @@ with real calls, and quadruples the avoidance instead of doubling it.
 The change saves hedges and no time with paused nodes: so short a run is dominated by the first stalls, each of which
 waits for a probe to time out. With two nodes killed, which refuse connections, an earlier build read at 1,268 MB/s against
 1,048 healthy, with a longest read of 25 ms.
+
+## Late against what
+
+A put's attempts were first judged against its own first acknowledgement. On a busy disk that one comes from the shortest of
+three queues, so healthy nodes looked late, were hedged and then avoided, and readers missed the blocks on their owners. The
+reference is now the median of all acknowledgements, or the put's latest if that is higher.
+
+| `bench ops --parts large-io`, 620 puts, shared machine | First acknowledgement | Median |
+| --- | --- | --- |
+| Hedged puts | 111, 150, 142 | 65, 58, 69 |
+| Gets that failed on a node | 191, 390, 514 | 0, 0, 0 |
+
+**No gain: a longer memory for a slow node.** A timely answer lowered the failure count by one instead of clearing it. With one node
+paused for 100 ms of every 110, half a wave had 382, 390 and 415 hedged puts and a p99 of 1.46, 1.52 and 1.50 s, against 468, 405 and
+342, and 1.43, 1.52 and 1.29 s, before both changes.

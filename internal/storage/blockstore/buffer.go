@@ -12,7 +12,7 @@ const hugePageSize = 2 << 20
 // writeBuffers is a memory mapping with one buffer of chunkBytes per appender.
 //
 // It asks for huge pages. A direct write is then one physical range instead of
-// one per 4 KiB, which doubles the rate of a virtual disk (journal/block-store.md).
+// one per 4 KiB, which a virtual disk writes faster (journal/shared-disk.md).
 type writeBuffers []byte
 
 func mapWriteBuffers() (writeBuffers, error) {
