@@ -63,6 +63,10 @@ emptied, and probes failed because a node that is behind with its TLS handshakes
   three, it also waits that long between passes.
 - A route dials one connection at a time, and a dial in progress takes the role of the probe.
 
+Their cost with one slow node is not settled. In alternating runs of `wave-slow` with 8 mounts, thousand jobs per hour were 396, 494 and
+626 before, and 599, 506 and 509 after. The first two runs before had a busy host, and the last two after had stalls of about 1 s that
+also hit metadata calls.
+
 ## Measured
 
 Cold 1 GiB stream through a new mount, 6 storage nodes on one shared 32-core machine; 1,303 MB/s when healthy. The slow
