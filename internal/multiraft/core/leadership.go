@@ -17,11 +17,15 @@ const (
 	// stableTicks is how long the preferred leader must keep up before it gets
 	// the leadership, so that a node that keeps failing does not.
 	stableTicks = 40
+	// minTermTicks is how long a member leads before it yields to the preferred
+	// leader. Every term first outwaits the leases of its predecessors, for up to 8 s,
+	// so shorter terms would let one unstable node starve the changes that wait for that.
+	minTermTicks = 240
 )
 
 // leadership is the state of a leader during one term.
 type leadership struct {
-	term uint64
+	term, startTick uint64
 
 	// A proposal moves from queued or queuedChanges to uncommitted, and then to
 	// the applier. uncommittedBytes counts the data of these three.
@@ -70,7 +74,7 @@ func (r *replica) isServing() bool {
 
 func (r *replica) beginLeadership() {
 	r.logger.Info("became the leader", "term", r.hardState.term)
-	r.leadership = &leadership{term: r.hardState.term, announcements: map[base.NodeID]uint64{}}
+	r.leadership = &leadership{term: r.hardState.term, startTick: r.node.tickCount, announcements: map[base.NodeID]uint64{}}
 	r.updateFollowers()
 }
 
@@ -206,6 +210,9 @@ func (r *replica) getCatchUpIndex() uint64 {
 func (r *replica) chooseSuccessor() uint64 {
 	members := r.configuration.Membership.Members
 	if findMember(r.configuration, getNodeOf(r.id)) != nil {
+		if r.node.tickCount-r.leadership.startTick < minTermTicks {
+			return 0
+		}
 		members = members[:1]
 	}
 	for _, member := range members {

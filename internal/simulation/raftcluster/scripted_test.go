@@ -292,3 +292,22 @@ func TestLeaderThatCannotReceiveIsReplacedWithoutDelay(t *testing.T) {
 		s.Requiref(s.WaitUntil(4*time.Second, isReplaced), "group 0 has no other leader")
 	})
 }
+
+// A change of a shared directory needs a term that outlasts the 8 s leases of its predecessor.
+func TestRepeatedlyPausedLeaderLeavesLongTerms(t *testing.T) {
+	runScript(t, func(s *script) {
+		var term uint64
+		var termStart, longestTerm time.Duration
+		for second := range 35 {
+			if second%7 == 0 {
+				s.nodes[0].host.process.Pause(2 * time.Second)
+			}
+			s.Sleep(time.Second)
+			if leader := s.FindLeader(0); leader == nil || leader.GetStatus().Term != term {
+				term, termStart = s.nodes[1].GetReplica(0).GetStatus().Term, s.Now()
+			}
+			longestTerm = max(longestTerm, s.Now()-termStart)
+		}
+		s.Requiref(longestTerm >= 10*time.Second, "the longest term lasted %s, expected at least 10s", longestTerm)
+	})
+}
