@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"fmt"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"syscall"
@@ -41,8 +42,11 @@ func ParsePlacement(name string) (Placement, error) {
 }
 
 const (
-	// maxSpreadDepth is the depth of the deepest directories that always spread.
-	maxSpreadDepth = 2
+	// Directories up to baseSpreadDepth always spread. The depth grows by one at
+	// deepSpreadShardCount shards and at each doubling of that, so that a narrow
+	// tree that everyone reads is not left on one of many shards.
+	baseSpreadDepth      = 2
+	deepSpreadShardCount = 16
 	// maxLocalSubdirectories is how many subdirectories stay with their parent.
 	maxLocalSubdirectories = 16
 )
@@ -61,5 +65,11 @@ func (l *leader) shouldSpread(parent base.Inode) bool {
 	}
 	// If the read fails, so does the mutation, with the right error.
 	directory, err := l.NewReader(l.group.GetDB()).ReadInode(parent)
-	return err == nil && (directory.Depth < maxSpreadDepth || directory.Attributes.LinkCount >= 2+maxLocalSubdirectories)
+	return err == nil && (int(directory.Depth) < getSpreadDepth(l.GetShardRecord().CountSlots()) || directory.Attributes.LinkCount >= 2+maxLocalSubdirectories)
+}
+
+// getSpreadDepth returns the depth of the deepest directories that always spread.
+// Shards have equal numbers of slots, so slotCount tells how many there are.
+func getSpreadDepth(slotCount int) int {
+	return baseSpreadDepth + bits.Len(uint(base.SlotCount/max(slotCount, 1)/deepSpreadShardCount))
 }
