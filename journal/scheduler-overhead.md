@@ -57,6 +57,7 @@ starting them and growing their stacks is 8% of a mount's samples.
 | --- | --- |
 | An event loop: one reader that answers leased LOOKUPs itself and hands the rest to workers (commit d72b9ac) | Thousand jobs an hour in the one round with a quiet host, all under `SCHED_BATCH`: 653 on the runtime's poller, 668 with 3 processors, 661 with 80 µs of spinning after a directory, 637 with a blocking read, against 689 for go-fuse with three readers. Switches fell by up to 45%, but CPU by 8% at best: the caller still sleeps for each request. It also needs our own mount and READ code |
 | `SCHED_BATCH` for all nodes | 712 and 702 against 665 and 647, with 7% less CPU in the mounts. But beside one busy loop per core, `stat` fell from 1,555 and 971 per second to 180 and 183, because a woken node waits for the end of a time slice. Real jobs compute, so it was dropped |
+| Seven waiting readers instead of three, so that fewer exit | 5 to 8% more CPU and 22% more switches in the mounts, in each of three pairs on a busy machine |
 | Pinning each node to a few cores | 709 and 665 against 665 and 647. Not kept: a lone stream would lose the other cores |
 | The large timer slack for `sysmon` only | The guess was that the 3 µs sleep of a thread that steals work had become 500 µs. No gain: 666 and 612 |
 | All nodes in one session, and so in one scheduling group | 633 in the round above, with 12% more CPU in the mounts |
