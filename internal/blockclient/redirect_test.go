@@ -2,6 +2,7 @@ package blockclient
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -69,15 +70,20 @@ func (c *hotCluster) setSources(responses ...*storagepb.FindSourceResponse) {
 	c.sources.Store(&responses)
 }
 
+var otherBlockData, _ = makeBlock(2, 3*block.GroupSize)
+
+var faultyPeers = map[string]peerHandler{
+	"evicted":     func(context.Context) ([]byte, error) { return nil, fserr.New(fserr.NotFound, "evicted") },
+	"unavailable": func(context.Context) ([]byte, error) { return nil, fserr.New(fserr.Unavailable, "no route") },
+	"wrong bytes": func(context.Context) ([]byte, error) { return otherBlockData, nil },
+	"truncated":   func(context.Context) ([]byte, error) { return otherBlockData[:100], nil },
+}
+
 // B2 holds for peers, and a faulty one does not send its reader to the owner.
 func TestGetReplacesAFaultyPeerWithAnother(t *testing.T) {
-	otherData, _ := makeBlock(2, 3*block.GroupSize)
-	for name, handler := range map[string]peerHandler{
-		"evicted":     func(context.Context) ([]byte, error) { return nil, fserr.New(fserr.NotFound, "evicted") },
-		"wrong bytes": func(context.Context) ([]byte, error) { return otherData, nil },
-		"truncated":   func(context.Context) ([]byte, error) { return otherData[:100], nil },
-		"hung":        func(ctx context.Context) ([]byte, error) { return nil, pauseForever(ctx) },
-	} {
+	peers := maps.Clone(faultyPeers)
+	peers["hung"] = func(ctx context.Context) ([]byte, error) { return nil, pauseForever(ctx) }
+	for name, handler := range peers {
 		t.Run(name, func(t *testing.T) {
 			cluster := newHotCluster(t)
 			healthy := cluster.startPeer(cluster.serveBlock)
@@ -88,11 +94,18 @@ func TestGetReplacesAFaultyPeerWithAnother(t *testing.T) {
 	}
 }
 
-func TestGetReadsFromTheOwnerIfEverySourceFails(t *testing.T) {
-	cluster := newHotCluster(t)
-	cluster.setSources(cluster.startPeer(func(context.Context) ([]byte, error) { return nil, fserr.New(fserr.Unavailable, "no route") }))
-	cluster.requireGet(cluster.whole, cluster.data)
-	require.Empty(t, <-cluster.reportedSources)
+func TestGetReadsFromTheOneLiveOwnerIfEverySourceFails(t *testing.T) {
+	for name, handler := range faultyPeers {
+		t.Run(name, func(t *testing.T) {
+			cluster := newHotCluster(t)
+			cluster.setSources(cluster.startPeer(handler))
+			for _, owner := range cluster.listCandidates(cluster.whole.Hash)[1:] {
+				owner.endpoint.Close()
+			}
+			cluster.requireGet(cluster.whole, cluster.data)
+			require.Empty(t, <-cluster.reportedSources)
+		})
+	}
 }
 
 func TestGetLeavesAnOwnerThatNeverNamesASource(t *testing.T) {

@@ -119,6 +119,10 @@ func TestN1UnknownOutcomeIsNotRetriedInReplacementSession(t *testing.T) {
 	// A Cancel follows in the background.
 	isCancel := func(request *namespacepb.MutateRequest) bool { return request.GetCancel() != nil }
 	require.Len(t, slices.DeleteFunc(slices.Clone(getRequests()), isCancel), 2)
+	requests := getRequests()
+	for _, request := range requests {
+		require.True(t, request.Id.EqualVT(requests[0].Id), "request %v has a new identity", request)
+	}
 }
 
 func TestMutationOfNamedSessionFailsWithIt(t *testing.T) {
