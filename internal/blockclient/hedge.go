@@ -56,24 +56,24 @@ type hedgeBudget struct {
 	tokens *rate.Limiter
 
 	mu sync.Mutex
-	// debt rises by callsPerHedge with each hedge, and falls by 1 with each call.
-	debt int
+	// chargedCallCount rises by callsPerHedge with each hedge, and falls by 1 with each call.
+	chargedCallCount int
 }
 
 func (b *hedgeBudget) recordCall() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.debt = max(b.debt-1, 0)
+	b.chargedCallCount = max(b.chargedCallCount-1, 0)
 }
 
 // takeHedge reports whether a call of byteCount bytes may be hedged, and if so charges it.
 func (b *hedgeBudget) takeHedge(byteCount int, now time.Time) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.debt > (hedgeBurst-1)*callsPerHedge || !b.tokens.AllowN(now, 1+byteCount/bytesPerHedgeToken) {
+	if b.chargedCallCount > (hedgeBurst-1)*callsPerHedge || !b.tokens.AllowN(now, 1+byteCount/bytesPerHedgeToken) {
 		return false
 	}
-	b.debt += callsPerHedge
+	b.chargedCallCount += callsPerHedge
 	return true
 }
 

@@ -148,16 +148,16 @@ func (q *quorum) beginPass(clusterMap *placement.Map) {
 	q.clusterMap = clusterMap
 	candidates := q.listNodes(clusterMap)
 	q.candidateCount, q.refusalCount, q.nextPassTime = len(candidates), 0, time.Time{}
-	q.succeeded = slices.DeleteFunc(q.succeeded, func(done *placement.Node) bool { return isVoid(done, candidates) })
+	q.succeeded = slices.DeleteFunc(q.succeeded, func(done *placement.Node) bool { return isAcknowledgementStale(done, candidates) })
 	q.untried = slices.DeleteFunc(candidates, func(node *placement.Node) bool {
 		return q.conflictsWithSuccess(node) ||
 			slices.ContainsFunc(q.inFlight, func(a *attempt) bool { return a.node.ID == node.ID })
 	})
 }
 
-// isVoid reports whether an acknowledgement no longer counts, because its node
-// has since left the list, or has restarted, possibly with an empty disk.
-func isVoid(acknowledger *placement.Node, candidates []*placement.Node) bool {
+// isAcknowledgementStale reports whether acknowledger has since left candidates, or
+// has restarted, possibly with an empty disk.
+func isAcknowledgementStale(acknowledger *placement.Node, candidates []*placement.Node) bool {
 	return !slices.ContainsFunc(candidates, func(node *placement.Node) bool {
 		return node.ID == acknowledger.ID && node.RegisteredVersion == acknowledger.RegisteredVersion
 	})
@@ -275,7 +275,7 @@ func (q *quorum) recordResult(finished *attempt) {
 		}
 	}
 	// A write may be acknowledged after a pass with a newer map has begun.
-	isOutdated := q.requiredCount > 1 && finished.mapVersion != q.clusterMap.Version() && isVoid(finished.node, q.listNodes(q.clusterMap))
+	isOutdated := q.requiredCount > 1 && finished.mapVersion != q.clusterMap.Version() && isAcknowledgementStale(finished.node, q.listNodes(q.clusterMap))
 	if !isOutdated && !q.conflictsWithSuccess(finished.node) {
 		q.succeeded = append(q.succeeded, finished.node)
 	}

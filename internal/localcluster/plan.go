@@ -3,15 +3,11 @@ package localcluster
 import (
 	"cmp"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/vulcan-fs/vulcan/internal/config"
 	"github.com/vulcan-fs/vulcan/internal/enrollment"
@@ -19,13 +15,6 @@ import (
 )
 
 const (
-	// Loopback ports lie below Linux's ephemeral range, so that no outgoing
-	// connection takes the port of a node while it is down.
-	minLoopbackPort = 10000
-	maxLoopbackPort = 32767
-	// FirstRemotePort is the port of the first node on any other host.
-	FirstRemotePort = 7400
-
 	minStorageCount = 3
 	maxNodeCount    = 10000
 )
@@ -116,42 +105,6 @@ func (c *Cluster) assignNodes(spec Spec) ([]Node, error) {
 	added := nodes[len(c.Nodes):]
 	c.Nodes = nodes
 	return added, nil
-}
-
-// reservePort returns a free port of the loopback host, and for another host
-// the first port that no node has.
-func reservePort(host string, takenAddresses map[string]bool) (string, error) {
-	for attempt := range maxNodeCount {
-		port := FirstRemotePort + attempt
-		if host == LoopbackHost {
-			port = minLoopbackPort + rand.IntN(maxLoopbackPort-minLoopbackPort+1)
-		}
-		address := net.JoinHostPort(host, strconv.Itoa(port))
-		if !takenAddresses[address] && (host != LoopbackHost || claimPort(address)) {
-			takenAddresses[address] = true
-			return strconv.Itoa(port), nil
-		}
-	}
-	return "", fmt.Errorf("no free port on host %s", host)
-}
-
-// claimPort reports whether address is free, and keeps other clusters from
-// choosing it while this process lives: its node binds it only later. The claim
-// is an abstract Unix socket, which is never closed.
-func claimPort(address string) bool {
-	listener, err := net.Listen("tcp", address)
-	if err != nil || listener.Close() != nil {
-		return false
-	}
-	claim, err := unix.Socket(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
-		return false
-	}
-	if unix.Bind(claim, &unix.SockaddrUnix{Name: "@vulcan-port-" + address}) != nil {
-		unix.Close(claim)
-		return false
-	}
-	return true
 }
 
 var certificateRoles = map[Role]pki.Role{RoleMeta: pki.RoleMeta, RoleStorage: pki.RoleStorage, RoleMount: pki.RoleClient}

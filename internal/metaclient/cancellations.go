@@ -3,13 +3,11 @@ package metaclient
 import (
 	"context"
 	"slices"
-	"sync"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
 	"github.com/vulcan-fs/vulcan/internal/leaderclient"
 	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
-	"github.com/vulcan-fs/vulcan/internal/watch"
 )
 
 // A mutation that fails with Unavailable may still be in a socket buffer or in a
@@ -24,36 +22,18 @@ type cancellation struct {
 	sourceDirectory base.Inode
 }
 
-// cancellationSet has at most MaxChannels elements per shard, because no mutation
-// starts on a shard that has one.
-type cancellationSet struct {
-	// mu serializes the changes of pending, whose slices are never modified.
-	mu      sync.Mutex
-	pending watch.Value[[]*cancellation]
-}
-
-func (s *cancellationSet) add(added *cancellation) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.pending.Store(append(s.pending.Load(), added))
-}
-
-func (s *cancellationSet) remove(removed *cancellation) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.pending.Store(slices.DeleteFunc(slices.Clone(s.pending.Load()), func(other *cancellation) bool { return other == removed }))
-}
-
 // cancelMutation cancels request in the background, until the client closes.
 func (c *Client) cancelMutation(request *namespacepb.MutateRequest) {
 	inode := request.GetRoutingInode()
 	pending := &cancellation{shard: c.getShard(inode), sourceDirectory: base.Inode(request.GetRename().GetSourceDirectory())}
 	cancel := &namespacepb.MutateRequest{Id: request.Id, Operation: &namespacepb.MutateRequest_Cancel{Cancel: &namespacepb.Cancel{Inode: uint64(inode)}}}
-	c.cancellations.add(pending)
+	c.cancellations.Update(func(all []*cancellation) []*cancellation { return append(all, pending) })
 	go func() {
-		defer c.cancellations.remove(pending)
+		defer c.cancellations.Update(func(all []*cancellation) []*cancellation {
+			return slices.DeleteFunc(slices.Clone(all), func(other *cancellation) bool { return other == pending })
+		})
 		for c.ctx.Err() == nil {
-			// Any refusal will do: a later sequence or the session's end also excludes request.
+			// Any refusal is sufficient: a later sequence or the session's end also excludes request.
 			if _, err := leaderclient.Call(c.ctx, c.router, pending.shard, namespacepb.Mutate, cancel); !fserr.Is(err, fserr.Unavailable) {
 				return
 			}
@@ -64,13 +44,13 @@ func (c *Client) cancelMutation(request *namespacepb.MutateRequest) {
 // waitForCancellations returns when no failed mutation can change inode's shard
 // or, if it is a directory, its entries.
 func (c *Client) waitForCancellations(ctx context.Context, inode base.Inode) error {
-	if len(c.cancellations.pending.Load()) == 0 {
+	if len(c.cancellations.Load()) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.router.Timeout())
 	defer cancel()
 	shard := c.getShard(inode)
-	_, err := c.cancellations.pending.WaitUntil(ctx, func(pending []*cancellation) bool {
+	_, err := c.cancellations.WaitUntil(ctx, func(pending []*cancellation) bool {
 		return !slices.ContainsFunc(pending, func(other *cancellation) bool { return other.shard == shard || other.sourceDirectory == inode })
 	})
 	if err != nil {

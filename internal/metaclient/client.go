@@ -11,7 +11,6 @@ package metaclient
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -52,10 +51,10 @@ type Client struct {
 	channels     *channelPool
 	busyShards   busyShards
 
-	// unlockQueueMu serializes the changes of queuedUnlocks.
-	unlockQueueMu sync.Mutex
 	queuedUnlocks watch.Value[[]queuedUnlock]
-	cancellations cancellationSet
+	// cancellations has at most MaxChannels elements per shard, because no mutation
+	// starts on a shard that has one.
+	cancellations watch.Value[[]*cancellation]
 
 	// ctx ends the background calls at Close.
 	ctx    context.Context

@@ -20,15 +20,8 @@ type queuedUnlock struct {
 	lock  *namespacepb.Lock
 }
 
-// editUnlockQueue runs edit, which must not overwrite an element: readers take no lock.
-func (c *Client) editUnlockQueue(edit func([]queuedUnlock) []queuedUnlock) {
-	c.unlockQueueMu.Lock()
-	defer c.unlockQueueMu.Unlock()
-	c.queuedUnlocks.Store(edit(c.queuedUnlocks.Load()))
-}
-
 func (c *Client) queueUnlock(unlock queuedUnlock) {
-	c.editUnlockQueue(func(queue []queuedUnlock) []queuedUnlock {
+	c.queuedUnlocks.Update(func(queue []queuedUnlock) []queuedUnlock {
 		if len(queue) >= maxQueuedUnlocks {
 			return queue
 		}
@@ -44,7 +37,7 @@ func (c *Client) repeatUnlocks(ctx context.Context) {
 			return
 		}
 		_, err = c.sendLock(ctx, queue[0].inode, queue[0].lock)
-		c.editUnlockQueue(func(queue []queuedUnlock) []queuedUnlock {
+		c.queuedUnlocks.Update(func(queue []queuedUnlock) []queuedUnlock {
 			if fserr.Is(err, fserr.Unavailable) {
 				queue = append(queue, queue[0])
 			}

@@ -111,29 +111,28 @@ func (s *raftScenario) increment(group base.GroupID) error {
 
 // readOnLeader stays with a deposed leader for as long as that answers.
 func (s *raftScenario) readOnLeader(group base.GroupID) error {
-	minimum := s.histories[group].highestCount
-	count, err := raftcluster.CallLeader(s.cluster, group, func(replica *raftcluster.Replica) (uint64, error) {
-		if _, err := replica.ReadIndex(context.Background()); err != nil {
-			return 0, err
-		}
-		return replica.Machine.(counterMachine).readCount(replica.GetDB())
-	})
-	if err == nil {
-		s.recordCount("read", group, count, minimum)
-	}
-	return err
+	return s.checkRead("read", group, raftcluster.CallLeader, (*raftcluster.Replica).ReadIndex)
 }
 
 func (s *raftScenario) readOnVoter(group base.GroupID) error {
+	return s.checkRead("read on any voter", group, raftcluster.CallRandomNode, (*raftcluster.Replica).ReadIndexOnVoter)
+}
+
+// checkRead reads the counter after readIndex, on the replica that callReplica chooses.
+func (s *raftScenario) checkRead(
+	operation string, group base.GroupID,
+	callReplica func(*raftcluster.Cluster, base.GroupID, func(*raftcluster.Replica) (uint64, error)) (uint64, error),
+	readIndex func(*raftcluster.Replica, context.Context) (uint64, error),
+) error {
 	minimum := s.histories[group].highestCount
-	count, err := raftcluster.CallRandomNode(s.cluster, group, func(replica *raftcluster.Replica) (uint64, error) {
-		if _, err := replica.ReadIndexOnVoter(context.Background()); err != nil {
+	count, err := callReplica(s.cluster, group, func(replica *raftcluster.Replica) (uint64, error) {
+		if _, err := readIndex(replica, context.Background()); err != nil {
 			return 0, err
 		}
 		return replica.Machine.(counterMachine).readCount(replica.GetDB())
 	})
 	if err == nil {
-		s.recordCount("read on any voter", group, count, minimum)
+		s.recordCount(operation, group, count, minimum)
 	}
 	return err
 }

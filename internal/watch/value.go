@@ -3,6 +3,7 @@ package watch
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 )
 
@@ -10,6 +11,8 @@ import (
 // concurrent use, and Load takes no lock.
 type Value[T any] struct {
 	current atomic.Pointer[revision[T]]
+	// updateMutex serializes the calls of Update.
+	updateMutex sync.Mutex
 }
 
 type revision[T any] struct {
@@ -38,6 +41,14 @@ func (v *Value[T]) Store(value T) {
 	if previous := v.current.Swap(&revision[T]{value, make(chan struct{})}); previous != nil {
 		close(previous.replaced)
 	}
+}
+
+// Update stores the result of edit, atomically with respect to other calls of
+// Update. edit must not modify what a reader of its argument can see.
+func (v *Value[T]) Update(edit func(T) T) {
+	v.updateMutex.Lock()
+	defer v.updateMutex.Unlock()
+	v.Store(edit(v.Load()))
 }
 
 // WaitUntil returns the first value observed for which condition holds. If ctx

@@ -199,9 +199,9 @@ func (t *Table) listGrantsLocked(h *holder, sequence uint64) []*leasepb.Grant {
 	return grants
 }
 
-// IsLogged reports whether key is among the hashes that ShareKeys logged, and so
+// IsKeyLogged reports whether key is among the hashes that ShareKeys logged, and so
 // probably shared.
-func IsLogged(hashes []uint64, key Key) bool {
+func IsKeyLogged(hashes []uint64, key Key) bool {
 	_, isFound := slices.BinarySearch(hashes, hashKey(key))
 	return isFound
 }

@@ -43,7 +43,7 @@ func (l *leader) makeHints(isShared bool) *namespacepb.ReadHints {
 }
 
 // followerRead reads from a follower's state. needsLeader means that the client
-// wants a lease on the result, and the leader must grant it or count the reader.
+// requests a lease on the result, and the leader must grant it or count the reader.
 type followerRead[Request, Response any] func(r *replica, request *Request) (response *Response, needsLeader bool, err error)
 
 // registerVoterRead is register for a read that a follower serves too, if the
@@ -120,7 +120,7 @@ func (r *replica) readDirectoryOnFollower(request *namespacepb.ReadDirectoryRequ
 
 // makeSharingHint returns nil unless the leader has logged key as shared.
 func (r *replica) makeSharingHint(key lease.Key) *namespacepb.ReadHints {
-	if !lease.IsLogged(r.GetShardRecord().GetSharedKeyHashes(), key) {
+	if !lease.IsKeyLogged(r.GetShardRecord().GetSharedKeyHashes(), key) {
 		return nil
 	}
 	return &namespacepb.ReadHints{IsShared: true}

@@ -3,8 +3,6 @@ package shard
 import (
 	"context"
 	"errors"
-	"slices"
-	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
 	"github.com/vulcan-fs/vulcan/internal/meta/lease"
@@ -48,13 +46,6 @@ func (l *leader) getInode(ctx context.Context, request *namespacepb.GetInodeRequ
 	})
 }
 
-func (l *leader) grantAttributes(ticket lease.Ticket, state *namespacepb.InodeState) lease.Outcome {
-	if !state.GetAttributes().IsDirectory() {
-		return lease.Outcome{}
-	}
-	return l.leases.Grant(ticket, lease.AttributesKey(base.Inode(state.Attributes.Inode)), leasepb.Value{State: state})
-}
-
 func (l *leader) readDirectory(ctx context.Context, request *namespacepb.ReadDirectoryRequest) (*namespacepb.ReadDirectoryResponse, error) {
 	attemptCount := 0
 	return txn.Read(ctx, l.driver, func(reader namespace.Reader) (*namespacepb.ReadDirectoryResponse, error) {
@@ -72,35 +63,4 @@ func (l *leader) readDirectory(ctx context.Context, request *namespacepb.ReadDir
 
 func (l *leader) readAncestors(ctx context.Context, request *shardpb.ReadAncestorsRequest) (*shardpb.ReadAncestorsResponse, error) {
 	return l.driver.ReadAncestors(ctx, request)
-}
-
-func (r *replica) getLeaseRecord() lease.Record {
-	shard := r.GetShardRecord()
-	return lease.Record{Duration: time.Duration(shard.GetLeaseDurationNs()), SharedKeyHashes: shard.GetSharedKeyHashes()}
-}
-
-// logLeaseRecord makes record what the next leader gets from getLeaseRecord.
-func (l *leader) logLeaseRecord(ctx context.Context, record lease.Record) error {
-	if logged := l.getLeaseRecord(); logged.Duration == record.Duration && slices.Equal(logged.SharedKeyHashes, record.SharedKeyHashes) {
-		return nil
-	}
-	setLeases := &shardpb.SetLeases{SharedKeyHashes: record.SharedKeyHashes, LeaseDurationNs: int64(record.Duration)}
-	_, err := l.execute(ctx, &shardpb.Command{Action: &shardpb.Command_SetLeases{SetLeases: setLeases}})
-	return err
-}
-
-// logLeaseDuration raises the logged lease duration to this node's.
-func (l *leader) logLeaseDuration(ctx context.Context) error {
-	record := l.getLeaseRecord()
-	record.Duration = max(record.Duration, l.service.options.LeaseDuration)
-	return l.logLeaseRecord(ctx, record)
-}
-
-func (l *leader) renewLeases(ctx context.Context, request *leasepb.RenewRequest) (*leasepb.RenewResponse, error) {
-	return l.leases.Renew(ctx, request, l.group.ReadIndex)
-}
-
-func (l *leader) releaseLeases(_ context.Context, request *leasepb.ReleaseRequest) (*leasepb.ReleaseResponse, error) {
-	l.leases.Release(request)
-	return &leasepb.ReleaseResponse{}, nil
 }

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"context"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/block"
 	"github.com/vulcan-fs/vulcan/internal/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
-	"github.com/vulcan-fs/vulcan/internal/hlc"
 	"github.com/vulcan-fs/vulcan/internal/meta/lease"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
 	"github.com/vulcan-fs/vulcan/internal/meta/txn"
@@ -147,33 +145,4 @@ func (r *replica) scanMarks(ctx context.Context, minimumFence base.Epoch, visit 
 			return ctx.Err()
 		}
 	}
-}
-
-// systemRuntime implements txn.Runtime.
-type systemRuntime struct {
-	clock *hlc.Clock
-}
-
-func (r systemRuntime) Now() int64 {
-	return r.clock.Now()
-}
-
-func (systemRuntime) Sleep(ctx context.Context, duration time.Duration) error {
-	ctxtime.Sleep(ctx, duration)
-	return ctx.Err()
-}
-
-func (systemRuntime) GetRandom() uint64 {
-	return rand.Uint64()
-}
-
-func (systemRuntime) RunConcurrently(first, second func()) {
-	var tasks sync.WaitGroup
-	tasks.Go(second)
-	first()
-	tasks.Wait()
-}
-
-func (systemRuntime) RunInBackground(task func()) {
-	go task()
 }

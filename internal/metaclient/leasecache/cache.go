@@ -42,7 +42,7 @@ type Cache struct {
 
 	mu struct {
 		sync.RWMutex
-		shards map[holderKey]*shardLeases
+		shards map[registrationID]*shardLeases
 		// demands counts the recent directory reads of shards without short leases.
 		demands map[base.GroupID]readDemand
 		// invalidationCount orders tickets against invalidations.
@@ -65,7 +65,7 @@ type stripe struct {
 func New(router *leaderclient.Router, getSession func() base.SessionID) *Cache {
 	cache := &Cache{router: router, getSession: getSession, readClock: ReadBootClock, seed: maphash.MakeSeed()}
 	cache.ctx, cache.cancel = context.WithCancel(context.Background())
-	cache.mu.shards = make(map[holderKey]*shardLeases)
+	cache.mu.shards = make(map[registrationID]*shardLeases)
 	cache.mu.demands = make(map[base.GroupID]readDemand)
 	return cache
 }
@@ -98,16 +98,16 @@ func (c *Cache) NewView() View {
 // if there is no valid lease.
 func (v *View) Get(group base.GroupID, key leasepb.Key) (leasepb.Value, time.Duration) {
 	// A shared lease comes first, so that the short one earns no credit.
-	if value, remaining := v.getLease(holderKey{group, sharedLeases}, key); remaining > 0 {
+	if value, remaining := v.getLease(registrationID{group, sharedLeases}, key); remaining > 0 {
 		return value, remaining
 	}
-	return v.getLease(holderKey{group, shortLeases}, key)
+	return v.getLease(registrationID{group, shortLeases}, key)
 }
 
-func (v *View) getLease(holder holderKey, key leasepb.Key) (leasepb.Value, time.Duration) {
+func (v *View) getLease(id registrationID, key leasepb.Key) (leasepb.Value, time.Duration) {
 	c := v.cache
 	c.mu.RLock()
-	shard := c.mu.shards[holder]
+	shard := c.mu.shards[id]
 	if shard == nil {
 		c.mu.RUnlock()
 		return leasepb.Value{}, 0
@@ -142,7 +142,7 @@ func (c *Cache) BeginRead(group base.GroupID) Ticket {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	ticket := Ticket{group: group, invalidationCount: c.mu.invalidationCount}
-	if shard := c.mu.shards[holderKey{group, shortLeases}]; shard != nil {
+	if shard := c.mu.shards[registrationID{group, shortLeases}]; shard != nil {
 		ticket.Holder = shard.holder
 	}
 	return ticket
@@ -154,7 +154,7 @@ func (c *Cache) BeginRead(group base.GroupID) Ticket {
 func (c *Cache) Put(ticket Ticket, key leasepb.Key, value leasepb.Value, isGranted bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	shard := c.mu.shards[holderKey{ticket.group, shortLeases}]
+	shard := c.mu.shards[registrationID{ticket.group, shortLeases}]
 	if shard == nil {
 		c.recordDemandLocked(ticket.group)
 		return
@@ -169,8 +169,8 @@ func (c *Cache) Put(ticket Ticket, key leasepb.Key, value leasepb.Value, isGrant
 func (c *Cache) AcquireSharedLeases(group base.GroupID) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if holder := (holderKey{group, sharedLeases}); c.mu.shards[holder] == nil {
-		c.startRenewalsLocked(holder)
+	if id := (registrationID{group, sharedLeases}); c.mu.shards[id] == nil {
+		c.startRenewalsLocked(id)
 	}
 }
 
@@ -178,7 +178,7 @@ func (c *Cache) AcquireSharedLeases(group base.GroupID) {
 func (c *Cache) BeginMutation(group base.GroupID, key leasepb.Key) {
 	c.mu.Lock()
 	c.getStripeLocked(key).mutationCount++
-	if shard := c.mu.shards[holderKey{group, shortLeases}]; shard != nil {
+	if shard := c.mu.shards[registrationID{group, shortLeases}]; shard != nil {
 		delete(shard.values, key)
 	}
 	c.mu.Unlock()
@@ -213,10 +213,10 @@ func (c *Cache) AbandonMutation(session base.SessionID) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.mu.abandonedSession = max(c.mu.abandonedSession, session)
-	for holder, shard := range c.mu.shards {
+	for id, shard := range c.mu.shards {
 		if shard.session == session {
 			shard.stop()
-			delete(c.mu.shards, holder)
+			delete(c.mu.shards, id)
 		}
 	}
 }

@@ -49,8 +49,8 @@ const (
 	sharedLeases
 )
 
-// holderKey names one of the client's registrations with a shard's leader.
-type holderKey struct {
+// registrationID names one of the client's registrations with a shard's leader.
+type registrationID struct {
 	group base.GroupID
 	kind  leaseKind
 }
@@ -94,23 +94,23 @@ func (c *Cache) recordDemandLocked(group base.GroupID) {
 		return
 	}
 	delete(c.mu.demands, group)
-	c.startRenewalsLocked(holderKey{group, shortLeases})
+	c.startRenewalsLocked(registrationID{group, shortLeases})
 }
 
-func (c *Cache) startRenewalsLocked(holder holderKey) {
+func (c *Cache) startRenewalsLocked(id registrationID) {
 	if c.ctx.Err() != nil {
 		return
 	}
 	ctx, stop := context.WithCancel(c.ctx)
 	shard := &shardLeases{session: c.getSession(), stop: stop, values: make(map[leasepb.Key]leasepb.Value), renewed: make(chan struct{})}
-	if holder.kind == sharedLeases || shard.session <= c.mu.abandonedSession {
+	if id.kind == sharedLeases || shard.session <= c.mu.abandonedSession {
 		shard.session = 0
 	}
 	shard.credits.Store(initialCredits)
-	c.mu.shards[holder] = shard
+	c.mu.shards[id] = shard
 	c.renewers.Go(func() {
 		defer stop()
-		hasFailed := !c.renewWhileUsed(ctx, holder, shard)
+		hasFailed := !c.renewWhileUsed(ctx, id, shard)
 		c.mu.Lock()
 		close(shard.renewed)
 		shard.renewed = nil
@@ -120,20 +120,20 @@ func (c *Cache) startRenewalsLocked(holder holderKey) {
 			// persists. The pause keeps each of them from restarting the renewals.
 			ctxtime.Sleep(ctx, restartDelay)
 		}
-		c.releaseShard(holder, shard)
+		c.releaseShard(id, shard)
 	})
 }
 
 // renewWhileUsed returns true when the shard has no credit, and false when it has
 // no leader or no leases, or when ctx ends.
-func (c *Cache) renewWhileUsed(ctx context.Context, holder holderKey, shard *shardLeases) bool {
-	request := &leasepb.RenewRequest{Group: uint32(holder.group), Session: uint64(shard.session), IsShared: holder.kind == sharedLeases}
+func (c *Cache) renewWhileUsed(ctx context.Context, id registrationID, shard *shardLeases) bool {
+	request := &leasepb.RenewRequest{Group: uint32(id.group), Session: uint64(shard.session), IsShared: id.kind == sharedLeases}
 	session := c.getSession()
 	var duration time.Duration
 	for c.getSession() == session && shard.credits.Add(-1) >= 0 {
 		shard.renewalCount.Add(1)
 		sentAt := c.readClock()
-		response, err := leaderclient.CallLongPoll(ctx, c.router, holder.group, leasepb.Renew, request, duration/2)
+		response, err := leaderclient.CallLongPoll(ctx, c.router, id.group, leasepb.Renew, request, duration/2)
 		if duration = time.Duration(response.GetDurationNanoseconds()); err != nil || duration == 0 {
 			return false
 		}
@@ -152,8 +152,8 @@ func (c *Cache) renewWhileUsed(ctx context.Context, holder holderKey, shard *sha
 			// The leader chose the time of this renewal, so it shows no disuse.
 			shard.addCredit()
 		}
-		if response.HasSharedKeys && holder.kind == shortLeases {
-			c.AcquireSharedLeases(holder.group)
+		if response.HasSharedKeys && id.kind == shortLeases {
+			c.AcquireSharedLeases(id.group)
 		}
 	}
 	return true
@@ -165,7 +165,7 @@ func (c *Cache) renewWhileUsed(ctx context.Context, holder holderKey, shard *sha
 func (c *Cache) WaitForSharedLease(ctx context.Context, group base.GroupID, key leasepb.Key) bool {
 	var renewed chan struct{}
 	c.mu.RLock()
-	if shard := c.mu.shards[holderKey{group, sharedLeases}]; shard != nil {
+	if shard := c.mu.shards[registrationID{group, sharedLeases}]; shard != nil {
 		if _, isFound := shard.values[key]; shard.holder == 0 || isFound && shard.expiry <= c.readClock() {
 			renewed = shard.renewed
 		}
@@ -203,12 +203,12 @@ func (c *Cache) applyRenewal(shard *shardLeases, response *leasepb.RenewResponse
 }
 
 // releaseShard drops the shard's leases, and then tells the leader.
-func (c *Cache) releaseShard(key holderKey, shard *shardLeases) {
+func (c *Cache) releaseShard(id registrationID, shard *shardLeases) {
 	c.mu.Lock()
-	if c.mu.shards[key] == shard {
-		delete(c.mu.shards, key)
+	if c.mu.shards[id] == shard {
+		delete(c.mu.shards, id)
 	}
-	group, holder := key.group, shard.holder
+	group, holder := id.group, shard.holder
 	c.mu.Unlock()
 	if holder == 0 {
 		return

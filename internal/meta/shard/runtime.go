@@ -1,0 +1,40 @@
+package shard
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/ctxtime"
+	"github.com/vulcan-fs/vulcan/internal/hlc"
+)
+
+// systemRuntime implements txn.Runtime.
+type systemRuntime struct {
+	clock *hlc.Clock
+}
+
+func (r systemRuntime) Now() int64 {
+	return r.clock.Now()
+}
+
+func (systemRuntime) Sleep(ctx context.Context, duration time.Duration) error {
+	ctxtime.Sleep(ctx, duration)
+	return ctx.Err()
+}
+
+func (systemRuntime) GetRandom() uint64 {
+	return rand.Uint64()
+}
+
+func (systemRuntime) RunConcurrently(first, second func()) {
+	var tasks sync.WaitGroup
+	tasks.Go(second)
+	first()
+	tasks.Wait()
+}
+
+func (systemRuntime) RunInBackground(task func()) {
+	go task()
+}
