@@ -76,3 +76,22 @@ compaction that began on an idle node also went on after clients returned, and n
 | Now | 761, 670, 629 | 2,585, 1,981, 1,723 | 88%, 101%, 110% | 936, 819, 770 |
 
 Eight streams beat `fio`, so it understates the disk. Against them one stream has 81 to 82%.
+
+## A slow node, and repair with collection
+
+`vulcan-faulttest run SCENARIO --mounts 8`, commit 5e55230, idle, six rounds in two orders. In three rounds the guest's cores waited 9 to
+31 s in all for the host's, and in the others 3 to 4 s. No job failed.
+
+| Scenario | Thousand jobs per hour | p99, s |
+| --- | --- | --- |
+| `wave-healthy` | 556, 483, 481, 646, 531, 649 | 1.7, 2.4, 2.4, 1.2, 3.1, 1.2 |
+| `wave-slow` | 586, 616, 622, 543, 463, 534 | 1.3, 1.4, 1.2, 2.4, 2.8, 1.9 |
+| `wave-repair` | 504, 489, 470, 534, 593, 550 | 2.1, 2.5, 2.9, 1.6, 1.3, 2.3 |
+
+By medians, repair with collection keeps 95% of the rate at 1.07 times the p99, and the slow node costs nothing. That is weak evidence:
+over half of the runs, healthy ones too, have a p99 above 1.6 s and last 2 to 4 s longer, with about the same median job time. The cause
+is unknown. Five waves on another machine, with the disk sampled twice a second, showed no such tail. The best runs with a fault have
+96% (slow) and 91% (repair) of the best healthy rate.
+
+The collection in `wave-repair` is the costly kind. In a separate wave with the same command it swept 2.4 GB, and the nodes read 3.4 GB to
+compact down to 4% of garbage.
