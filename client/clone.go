@@ -69,36 +69,36 @@ func (t *treeCopy) resetProgress() {
 }
 
 // copyNode copies source to the entry of destination, whose state is ignored.
-// isStaged is set if that entry is below a temporary name.
-func (t *treeCopy) copyNode(ctx context.Context, source, destination treeNode, isStaged bool) error {
+// isUnpublished is set if that entry is below a temporary name.
+func (t *treeCopy) copyNode(ctx context.Context, source, destination treeNode, isUnpublished bool) error {
 	var err error
 	switch {
 	case source.state.Attributes.Inode == t.destinationRoot.Load():
 	case t.isRestore && source.entry == destination.entry && !source.isDeleted:
 		err = syscall.EEXIST
-	case isStaged:
+	case isUnpublished:
 		err = t.createCopy(ctx, source, destination)
 	default:
-		err = t.client.publishEntry(ctx, destination.entry, func(staged entryName) error {
-			return t.createCopy(ctx, source, treeNode{path: destination.path, entry: staged})
+		err = t.client.publishEntry(ctx, destination.entry, func(temporary entryName) error {
+			return t.createCopy(ctx, source, treeNode{path: destination.path, entry: temporary})
 		})
 	}
 	if t.isRestore && errors.Is(err, syscall.EEXIST) {
-		err = t.mergeDirectory(ctx, source, destination, isStaged)
+		err = t.mergeDirectory(ctx, source, destination, isUnpublished)
 	}
 	return wrapPathError("copy", destination.path, err)
 }
 
 // mergeDirectory copies the children of source if both it and the existing
 // destination are directories.
-func (t *treeCopy) mergeDirectory(ctx context.Context, source, destination treeNode, isStaged bool) (err error) {
+func (t *treeCopy) mergeDirectory(ctx context.Context, source, destination treeNode, isUnpublished bool) (err error) {
 	if !source.state.IsDirectory() {
 		return nil
 	}
 	if destination.state, err = t.client.lookupEntry(ctx, destination.entry); err != nil || !destination.state.IsDirectory() {
 		return err
 	}
-	return t.copyChildren(ctx, source, destination, isStaged)
+	return t.copyChildren(ctx, source, destination, isUnpublished)
 }
 
 func (t *treeCopy) createCopy(ctx context.Context, source, destination treeNode) (err error) {
@@ -122,12 +122,12 @@ func (t *treeCopy) createDirectory(ctx context.Context, entry entryName) (metacl
 	return result.ToState(), err
 }
 
-func (t *treeCopy) copyChildren(ctx context.Context, source, destination treeNode, isStaged bool) error {
+func (t *treeCopy) copyChildren(ctx context.Context, source, destination treeNode, isUnpublished bool) error {
 	copyChild := func(ctx context.Context, child treeNode) error {
-		if child.isDeleted && strings.HasPrefix(child.entry.name, stagingPrefix) {
+		if child.isDeleted && strings.HasPrefix(child.entry.name, temporaryPrefix) {
 			return nil
 		}
-		return t.copyNode(ctx, child, destination.getChild(child.entry.name), isStaged)
+		return t.copyNode(ctx, child, destination.getChild(child.entry.name), isUnpublished)
 	}
 	var err error
 	if !source.isDeleted {

@@ -45,9 +45,11 @@ the cluster keeps the backup's blocks until 'vulcan backup release'.`,
 					isCreated = err == nil
 					return err
 				})
-				if _ = bar.Finish(); err != nil && isCreated {
+				_ = bar.Finish()
+				if err != nil && isCreated {
 					return fmt.Errorf("save backup %s, whose blocks stay held until it is released: %w", summary.ID, err)
-				} else if err != nil {
+				}
+				if err != nil {
 					return err
 				}
 				return options.printBackup("Created backup %s of %s.\n", summary)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,11 +19,6 @@ const (
 	handshakeTimeout = 10 * time.Second
 	// bulkReadBytes is the size from which a frame is read through a large buffer.
 	bulkReadBytes = 48 << 10
-	// From batchingCallCount calls in flight, saving system calls matters more
-	// than the latency of one frame.
-	batchingCallCount = 8
-	// maxBatchBytes bounds the frames that share a TLS record.
-	maxBatchBytes = 16 << 10
 )
 
 // connection exchanges frames with one authenticated peer. Any goroutine may
@@ -43,11 +37,7 @@ type connection struct {
 	writeMutex   sync.Mutex
 	headerBuffer [headerBytes]byte
 
-	batch struct {
-		sync.Mutex
-		// frames is a bufpool buffer, or nil. The sender of its first frame writes it.
-		frames []byte
-	}
+	batch frameBatch
 }
 
 // newConnection completes the TLS handshake; wrap is tls.Client or tls.Server.
@@ -119,32 +109,6 @@ func (c *connection) writeFrame(ctx context.Context, h header, message Message, 
 	return c.writeAndUnlock(buffer, payload)
 }
 
-func (c *connection) addToBatch(encoded []byte) (isAdded, isFirst bool) {
-	c.batch.Lock()
-	defer c.batch.Unlock()
-	if len(c.batch.frames)+len(encoded) > maxBatchBytes {
-		return false, false
-	}
-	if isFirst = c.batch.frames == nil; isFirst {
-		c.batch.frames = bufpool.Get(maxBatchBytes)[:0]
-	}
-	c.batch.frames = append(c.batch.frames, encoded...)
-	return true, isFirst
-}
-
-// writeBatch first lets the other runnable senders add their frames, which then
-// share one encryption and one system call.
-func (c *connection) writeBatch() error {
-	runtime.Gosched()
-	c.writeMutex.Lock()
-	c.batch.Lock()
-	frames := c.batch.frames
-	c.batch.frames = nil
-	c.batch.Unlock()
-	defer bufpool.Put(frames)
-	return c.writeAndUnlock(frames, nil)
-}
-
 // writeAndUnlock requires writeMutex, and releases it before the system call.
 func (c *connection) writeAndUnlock(encoded, payload []byte) error {
 	_, err := c.tls.Write(encoded)
@@ -154,11 +118,6 @@ func (c *connection) writeAndUnlock(encoded, payload []byte) error {
 	c.writeMutex.Unlock()
 	c.socket.flush()
 	return err
-}
-
-// isBusy reports whether further frames are likely to follow at once.
-func (c *connection) isBusy() bool {
-	return c.callCount.Load() >= batchingCallCount
 }
 
 func (c *connection) readHeader() (header, error) {

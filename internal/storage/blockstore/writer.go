@@ -94,7 +94,8 @@ func (writer *segmentWriter) writeDurably(records []*record) error {
 	var lastPage [pageSize]byte
 	tail := append(lastPage[:0], writer.chunk[len(writer.chunk)-int(end%pageSize):]...)
 	writer.addBytes(zeros[:paddedEnd-end])
-	if writer.writeChunk(); writer.err == nil {
+	writer.writeChunk()
+	if writer.err == nil {
 		writer.err = writer.file.SyncData()
 	}
 	if writer.err != nil {
