@@ -32,6 +32,13 @@ linters:
           files: ["**/internal/multiraft/**"]
           deny:
             - { pkg: github.com/vulcan-fs/vulcan/internal/proto/namespacepb, desc: Raft knows nothing about files }
+            - { pkg: github.com/vulcan-fs/vulcan/internal/proto/shardpb, desc: Raft knows nothing about files }
+            - { pkg: github.com/vulcan-fs/vulcan/internal/meta, desc: a higher layer }
+        mount:
+          files: ["**/internal/mount/**"]
+          deny:
+            - { pkg: github.com/vulcan-fs/vulcan/internal/daemon, desc: a higher layer }
+            - { pkg: github.com/vulcan-fs/vulcan/internal/enrollment, desc: a higher layer }
         # Each remaining rule lists the packages that may import one layer.
         metadata-node:
           files: [$all, "!$test", "!${base-path}/cmd/**", "!**/internal/{daemon,meta,multiraft,simulation}/**"]

@@ -1,6 +1,7 @@
 // Package metaclient calls the namespace shards by inode. It routes each call
-// to its shard's leader, makes mutations take effect once (N1), completes reads
-// that span two shards (N2), and caches directories under leases (N5).
+// to its shard's leader, or a read to any voter while that leader is busy. It makes
+// mutations take effect once (N1), completes reads that span two shards (N2), and
+// caches directories under leases (N5).
 //
 // An error of the kind fserr.Unavailable means that no leader answered within
 // the router's timeout or the caller's context; a mutation may then take effect,

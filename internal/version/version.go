@@ -1,5 +1,5 @@
 // Package version names the release of this build.
 package version
 
-// Release is the version of Vulcan. The Makefile reads it to name packages.
+// Release is the version of Vulcan. "vulcan --version" prints it, and packages carry it.
 const Release = "0.1.0"
