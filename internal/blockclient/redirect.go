@@ -62,6 +62,8 @@ func (g *redirectedGet) fetchBlock(ctx context.Context, owner *placement.Node) (
 // data nor an error, the owner itself is the source.
 func (g *redirectedGet) followRedirects(ctx context.Context, owner *placement.Node) (data []byte, source string, err error) {
 	request := &storagepb.FindSourceRequest{Hash: g.whole.Hash[:], PeerAddress: g.client.options.PeerAddress}
+	// Hung sources, the cache node included, leave half of the get's time for the owner.
+	maxTimeout := g.client.options.Timeout / 2 / (peerFailureLimit + 1)
 	startTime, timeout := time.Now(), sourceTimeout
 	for failureCount := 0; ; {
 		request.IsOverdue = time.Since(startTime) >= overdueDelay
@@ -73,7 +75,7 @@ func (g *redirectedGet) followRedirects(ctx context.Context, owner *placement.No
 			continue
 		}
 		transferStartTime := time.Now()
-		if data, err := g.fetchFromCache(ctx, found.Address, timeout); err == nil {
+		if data, err := g.fetchFromCache(ctx, found.Address, min(timeout, maxTimeout)); err == nil {
 			return data, found.Address, nil
 		}
 		if request.PeerAddress == "" {

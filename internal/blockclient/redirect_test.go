@@ -2,7 +2,6 @@ package blockclient
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -73,6 +72,7 @@ func (c *hotCluster) setSources(responses ...*storagepb.FindSourceResponse) {
 var otherBlockData, _ = makeBlock(2, 3*block.GroupSize)
 
 var faultyPeers = map[string]peerHandler{
+	"hung":        func(ctx context.Context) ([]byte, error) { return nil, pauseForever(ctx) },
 	"evicted":     func(context.Context) ([]byte, error) { return nil, fserr.New(fserr.NotFound, "evicted") },
 	"unavailable": func(context.Context) ([]byte, error) { return nil, fserr.New(fserr.Unavailable, "no route") },
 	"wrong bytes": func(context.Context) ([]byte, error) { return otherBlockData, nil },
@@ -81,9 +81,7 @@ var faultyPeers = map[string]peerHandler{
 
 // B2 holds for peers, and a faulty one does not send its reader to the owner.
 func TestGetReplacesAFaultyPeerWithAnother(t *testing.T) {
-	peers := maps.Clone(faultyPeers)
-	peers["hung"] = func(ctx context.Context) ([]byte, error) { return nil, pauseForever(ctx) }
-	for name, handler := range peers {
+	for name, handler := range faultyPeers {
 		t.Run(name, func(t *testing.T) {
 			cluster := newHotCluster(t)
 			healthy := cluster.startPeer(cluster.serveBlock)
