@@ -77,13 +77,25 @@ func (fs *fileSystem) addNode(i *inode) *node {
 	return fs.nodes.add(n.id, n)
 }
 
-// Forget drops kernel references to a node.
+// Forget drops kernel references to a node. It must not block: go-fuse starts no
+// other reader during a FORGET, and the holder of inode.mu may be waiting for a
+// READ that is still in the kernel's queue.
 func (fs *fileSystem) Forget(id, count uint64) {
 	n := fs.nodes.get(nodeID(id))
-	n.inode.mu.Lock()
-	defer n.inode.mu.Unlock()
-	n.lookupCount -= count
-	fs.removeIfUnused(n)
+	dropAndUnlock := func() {
+		defer n.inode.mu.Unlock()
+		n.lookupCount -= count
+		fs.removeIfUnused(n)
+	}
+	if n.inode.mu.TryLock() {
+		dropAndUnlock()
+		return
+	}
+	// The kernel's references bound the number of these goroutines.
+	go func() {
+		n.inode.mu.Lock()
+		dropAndUnlock()
+	}()
 }
 
 // removeIfUnused deletes an unreferenced node. The caller holds inode.mu.
