@@ -19,7 +19,8 @@ import (
 // An early read is linearizable like any other (N2), because it starts inside the
 // system call that gets its result. It answers one LOOKUP of its own position, and
 // only if the thread is in the same call and has not begun another walk. A wrong
-// name therefore costs a round trip, never an answer.
+// name therefore costs a round trip, never an answer. A repeated call has the same
+// registers, so a walk also drops its reads at a failed LOOKUP.
 
 // earlyRead is the read of a path's last component.
 type earlyRead struct {
@@ -45,15 +46,27 @@ type pathWalk struct {
 }
 
 // readEntry returns the state at a position for a LOOKUP of thread.
-func (fs *fileSystem) readEntry(ctx context.Context, thread threadID, caller *namespacepb.Caller, at position) (metaclient.State, error) {
+func (fs *fileSystem) readEntry(ctx context.Context, thread threadID, caller *namespacepb.Caller, at position) (_ metaclient.State, err error) {
 	// Threads with the id 0 are indistinguishable, and a cached entry hides a part of the walk.
 	if thread != 0 && !fs.options.EntryCache {
+		defer func() {
+			if err != nil {
+				fs.dropEarlyReads(thread)
+			}
+		}()
 		if read := fs.takeEarlyRead(ctx, thread, caller, at); read != nil && fs.waitForEarlyRead(read) {
 			fs.metrics.earlyReadCount.Inc()
 			return read.state, read.err
 		}
 	}
 	return fs.client.Meta.Lookup(ctx, caller, at.parent.inode.number, at.name)
+}
+
+func (fs *fileSystem) dropEarlyReads(thread threadID) {
+	if state := fs.threads.get(thread); len(state.walk.earlyReads) > 0 {
+		state.walk.earlyReads = nil
+		fs.threads.set(thread, state)
+	}
 }
 
 // takeEarlyRead records the start of a LOOKUP, and returns its early read or nil.
@@ -69,8 +82,9 @@ func (fs *fileSystem) takeEarlyRead(ctx context.Context, thread threadID, caller
 	case previous == nil:
 		reads = nil
 	default:
-		// One walk stopped at a directory and another begins, as in a rename.
-		if reads = planEarlyReads(thread, 2); reads != nil {
+		// One walk stopped at a directory and another begins, as in a rename. A
+		// directory with another name is the result of an earlier call.
+		if reads = planEarlyReads(thread, 2); reads != nil && reads[0].parentName == previous.position.Load().name {
 			fs.startEarlyRead(ctx, caller, reads[0], previous)
 		}
 	}

@@ -27,6 +27,7 @@ func TestEarlyReads(t *testing.T) {
 		testRenameReadsBothNamesEarly,
 		testStatInLockedDirectoryIsCurrent,
 		testUnusedEarlyReadAnswersNoLaterCall,
+		testFailedRenameLeavesNoEarlyRead,
 		testLostMkdirRaceDetachesNoMount,
 	)
 }
@@ -106,6 +107,34 @@ func testUnusedEarlyReadAnswersNoLaterCall(t *testing.T, f fixture) {
 		require.Equal(t, unix.ENOENT, checkExistence(f.a+"/twin/twin/"+name))
 		saveFile(t, f.b+"/twin/"+name, "")
 		require.Zero(t, checkExistence(name))
+	}
+}
+
+// Each rename fails in the outer directory and is repeated in the inner one, with the
+// same registers and paths. Its first LOOKUP then has the position of an unused read.
+func testFailedRenameLeavesNoEarlyRead(t *testing.T, f fixture) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	for _, c := range []struct{ source, destination, setup string }{
+		{"old", "new", "touch old"},
+		{"source/old", "inner/source", "mkdir source inner; touch source/old"},
+	} {
+		source, err := unix.BytePtrFromString(c.source)
+		require.NoError(t, err)
+		destination, err := unix.BytePtrFromString(c.destination)
+		require.NoError(t, err)
+		for range 10 {
+			runShell(t, f.a, "rm -rf inner source; mkdir inner source")
+			directory, inner := openFile(t, f.a, os.O_RDONLY).Fd(), openFile(t, f.a+"/inner", os.O_RDONLY).Fd()
+			for _, expected := range []unix.Errno{unix.ENOENT, 0} {
+				_, _, errno := unix.Syscall6(unix.SYS_RENAMEAT2, directory, uintptr(unsafe.Pointer(source)), directory, uintptr(unsafe.Pointer(destination)), 0, 0)
+				require.Equal(t, expected, errno, "rename of %q", c.source)
+				if errno != 0 {
+					runShell(t, f.b+"/inner", c.setup)
+					require.NoError(t, unix.Dup3(int(inner), int(directory), unix.O_CLOEXEC))
+				}
+			}
+		}
 	}
 }
 
