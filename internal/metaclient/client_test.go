@@ -281,3 +281,23 @@ func TestN1LaterCallsFollowTheCancellationOfAFailedMutation(t *testing.T) {
 		require.True(t, shard.lost.Load().EqualVT(shard.cancelled.Load()))
 	}
 }
+
+// A later sequence on the channel would end the Cancel before a staged rename is decided.
+func TestN1WaitingMutationDoesNotSupersedeACancel(t *testing.T) {
+	const source, destination = 2, 3
+	client, server := newScriptedClient(t)
+	client.channels = newChannelPool(1)
+	shard := new(unreliableShard)
+	namespacepb.Mutate.Handle(server, shard.mutate)
+	renameCtx, cancelRename := context.WithCancel(t.Context())
+	go func() {
+		_, _ = client.Rename(renameCtx, nil, &namespacepb.Rename{SourceDirectory: source, DestinationDirectory: destination})
+	}()
+	require.Eventually(t, func() bool { return shard.lost.Load() != nil }, time.Minute, time.Millisecond)
+	time.AfterFunc(200*time.Millisecond, cancelRename)
+
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err := client.Truncate(ctx, nil, destination, 0)
+	fserrtest.RequireKind(t, err, fserr.Unavailable)
+}

@@ -132,19 +132,21 @@ func (c *Client) mutate(ctx context.Context, request *namespacepb.MutateRequest)
 // mutateInSession sends request under a new identity, which all retries share.
 func (c *Client) mutateInSession(ctx context.Context, session base.SessionID, request *namespacepb.MutateRequest) (Result, error) {
 	start := time.Now()
-	err := c.waitForCancellations(ctx, request.GetRoutingInode())
-	if rename := request.GetRename(); err == nil && rename != nil {
-		err = c.waitForCancellations(ctx, base.Inode(rename.SourceDirectory))
-	}
-	if err != nil {
-		return Result{}, err
-	}
 	id, err := c.channels.acquireID(ctx)
 	if err != nil {
 		return Result{}, err
 	}
 	defer c.channels.releaseID(id)
 	id.Session = uint64(session)
+	// In this order, because the channel may be that of a mutation which has just
+	// failed. A later sequence would end its Cancel while a staged rename is undecided.
+	err = c.waitForCancellations(ctx, request.GetRoutingInode())
+	if rename := request.GetRename(); err == nil && rename != nil {
+		err = c.waitForCancellations(ctx, base.Inode(rename.SourceDirectory))
+	}
+	if err != nil {
+		return Result{}, err
+	}
 
 	leaseKeys := listLeaseKeys(request)
 	for _, key := range leaseKeys {
