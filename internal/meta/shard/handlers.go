@@ -88,8 +88,7 @@ func (s *Service) registerClientMethods() {
 	register(s, "test_lock", namespacepb.TestLock, routeByInode((*namespacepb.TestLockRequest).GetInode), (*leader).testLock)
 	register(s, "list_versions", namespacepb.ListVersions,
 		routeByInode((*namespacepb.ListVersionsRequest).GetInode), serveRead(namespace.Reader.ListVersions))
-	register(s, "list_deleted", namespacepb.ListDeleted,
-		routeByInode((*namespacepb.ListDeletedRequest).GetDirectory), serveRead(namespace.Reader.ListDeleted))
+	register(s, "list_deleted", namespacepb.ListDeleted, routeByInode((*namespacepb.ListDeletedRequest).GetDirectory), (*leader).listDeleted)
 	register(s, "get_usage", namespacepb.GetUsage,
 		routeByGroup((*namespacepb.GetUsageRequest).GetGroup), serveRead(namespace.Reader.GetUsage))
 	register(s, "renew_leases", leasepb.Renew, routeByGroup((*leasepb.RenewRequest).GetGroup), (*leader).renewLeases)

@@ -61,6 +61,10 @@ func (l *leader) readDirectory(ctx context.Context, request *namespacepb.ReadDir
 	})
 }
 
+func (l *leader) listDeleted(ctx context.Context, request *namespacepb.ListDeletedRequest) (*namespacepb.ListDeletedResponse, error) {
+	return l.driver.ListDeleted(ctx, request)
+}
+
 func (l *leader) readAncestors(ctx context.Context, request *shardpb.ReadAncestorsRequest) (*shardpb.ReadAncestorsResponse, error) {
 	return l.driver.ReadAncestors(ctx, request)
 }

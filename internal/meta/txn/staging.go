@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
@@ -160,4 +161,19 @@ func readPastStaged[Response any](
 	}
 	// A deposed leader's rename may have taken effect after changes that its database lacks.
 	return response, d.options.Log.ReadIndex(ctx)
+}
+
+// ListDeleted serves the call of that name. A staged rename returns before its
+// Decide entry records the entry that it replaced, so the read waits for those.
+func (d *Driver) ListDeleted(ctx context.Context, request *namespacepb.ListDeletedRequest) (*namespacepb.ListDeletedResponse, error) {
+	if err := d.options.Log.ReadIndex(ctx); err != nil {
+		return nil, err
+	}
+	undecided := slices.DeleteFunc(d.options.Machine.ListIntents(), func(transaction *shardpb.Transaction) bool {
+		return base.GroupID(transaction.Decider) != d.options.Group
+	})
+	if err := d.waitForAll(ctx, undecided, new(d.newBackoff())); err != nil {
+		return nil, err
+	}
+	return d.options.Machine.NewReader(d.options.Database).ListDeleted(request)
 }

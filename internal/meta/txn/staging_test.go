@@ -162,3 +162,14 @@ func TestListingDoesNotWaitForAStagedRename(t *testing.T) {
 	f.Run()
 	require.Equal(t, 2, listingCount)
 }
+
+func TestDeletedEntriesIncludeTheTargetOfAStagedRename(t *testing.T) {
+	f := newFixture(t)
+	replaced := f.CreateFile(f.destination, "file")
+	_, err := f.sendWithoutCommands(f.NewRequest(f.newRename()), isDecide)
+	require.NoError(t, err)
+	deleted, err := f.Shards[2].Driver.ListDeleted(t.Context(), &namespacepb.ListDeletedRequest{Directory: f.destination})
+	require.NoError(t, err)
+	require.Len(t, deleted.Entries, 1)
+	require.Equal(t, replaced, deleted.Entries[0].Entry.Inode)
+}
