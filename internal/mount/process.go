@@ -7,6 +7,8 @@ import (
 	"strconv"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/mount/systemcall"
 )
 
 // The functions of this file run while the inspected thread waits for the
@@ -17,7 +19,7 @@ import (
 // is not visible in /proc.
 func readSupplementaryGroups(thread threadID) []uint32 {
 	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", thread))
-	if err != nil {
+	if err != nil || !systemcall.HasOwnProcFileSystem() {
 		return nil
 	}
 	_, rest, _ := bytes.Cut(status, []byte("\nGroups:"))
@@ -34,7 +36,7 @@ func readSupplementaryGroups(thread threadID) []uint32 {
 // areSeparateProcesses reports whether both threads certainly exist and belong
 // to different processes.
 func areSeparateProcesses(first, second threadID) bool {
-	if first == second || first == 0 || second == 0 {
+	if first == second || first == 0 || second == 0 || !systemcall.HasOwnProcFileSystem() {
 		return false
 	}
 	exists := func(process, thread threadID) bool {

@@ -2,8 +2,9 @@
 // reply to a FUSE request. FUSE says neither which call sent a request nor where
 // a call ends, but /proc does.
 //
-// It needs the permission to trace the thread. Without that, or if the thread is
-// not asleep yet, the call is unknown. A caller must be correct in that case too.
+// It needs Linux 5.7 and the permission to trace the thread. Without those, or if
+// the thread is not asleep yet, the call is unknown. A caller must be correct in
+// that case too.
 package systemcall
 
 import (
@@ -31,6 +32,9 @@ type Call struct {
 // thread's exec lock, which execve holds during FLUSH, but not during those two
 // requests.
 func Read(thread int) Call {
+	if !hasExecUpdateLock() || !HasOwnProcFileSystem() {
+		return Call{}
+	}
 	// The os package would double the system calls of this function.
 	descriptor, err := unix.Open("/proc/"+strconv.Itoa(thread)+"/syscall", unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
