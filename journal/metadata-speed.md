@@ -59,4 +59,4 @@ another shard 2.5 (which first tries unlink).
 - Memtable inserts are half of a create's apply time. Two of the five, the directory and the slot counter, could be
   written once per batch, which needs an end-of-batch hook in the state machine interface.
 - A rename across shards takes two commits in sequence, under the kernel's per-mount lock. Logging both shards' parts
-  in parallel would save one, but the decider's log alone would no longer decide the outcome.
+  in parallel saves one: see [staged-renames.md](staged-renames.md).
