@@ -75,17 +75,22 @@ func testRenameReadsBothNamesEarly(t *testing.T, f fixture) {
 func testStatInLockedDirectoryIsCurrent(t *testing.T, f fixture) {
 	keepLocked(t, f.a)
 	a, b := f.getPaths("file")
-	expectedReadCount, size := f.readMetric(t, 0, earlyReadMetric)+2*earlyReadRoundCount, 0
-	waitUntil(t, "enough reads were early", func() bool {
-		size++
-		content := makeRandomContent(size)
-		saveFile(t, b, content)
-		require.EqualValues(t, size, statPath(t, a).Size)
-		require.Equal(t, content, loadFile(t, a))
-		require.NoError(t, os.Remove(b))
-		require.ErrorIs(t, unix.Access(a, unix.F_OK), unix.ENOENT)
-		return f.readMetric(t, 0, earlyReadMetric) >= expectedReadCount
-	})
+	const batchCount, readsPerBatch = 5, 100
+	size := 0
+	// Each batch has its own timeout, so that a slow machine needs no lower count.
+	for range batchCount {
+		expectedReadCount := f.readMetric(t, 0, earlyReadMetric) + readsPerBatch
+		waitUntil(t, "enough reads were early", func() bool {
+			size++
+			content := makeRandomContent(size)
+			saveFile(t, b, content)
+			require.EqualValues(t, size, statPath(t, a).Size)
+			require.Equal(t, content, loadFile(t, a))
+			require.NoError(t, os.Remove(b))
+			require.ErrorIs(t, unix.Access(a, unix.F_OK), unix.ENOENT)
+			return f.readMetric(t, 0, earlyReadMetric) >= expectedReadCount
+		})
+	}
 }
 
 // The first path makes the mount read the name in the outer directory, where only
