@@ -45,10 +45,15 @@ type pathWalk struct {
 	earlyReads []*earlyRead
 }
 
+// canReadEarly reports whether the mount sees each LOOKUP of the thread's walks. Threads
+// with the id 0 are indistinguishable, and a cached entry hides a part of a walk.
+func (fs *fileSystem) canReadEarly(thread threadID) bool {
+	return thread != 0 && !fs.options.EntryCache
+}
+
 // readEntry returns the state at a position for a LOOKUP of thread.
 func (fs *fileSystem) readEntry(ctx context.Context, thread threadID, caller *namespacepb.Caller, at position) (_ metaclient.State, err error) {
-	// Threads with the id 0 are indistinguishable, and a cached entry hides a part of the walk.
-	if thread != 0 && !fs.options.EntryCache {
+	if fs.canReadEarly(thread) {
 		defer func() {
 			if err != nil {
 				fs.dropEarlyReads(thread)
@@ -107,12 +112,12 @@ func (fs *fileSystem) waitForEarlyRead(read *earlyRead) bool {
 
 // enterDirectory records that a LOOKUP of name returns directory to thread.
 func (fs *fileSystem) enterDirectory(ctx context.Context, thread threadID, caller *namespacepb.Caller, name string, directory *node) {
-	if thread == 0 || fs.options.EntryCache {
+	if !fs.canReadEarly(thread) {
 		return
 	}
 	state := fs.threads.get(thread)
 	state.walk.directory = directory
-	if len(state.walk.earlyReads) == 0 && directory.isLocked.Load() {
+	if len(state.walk.earlyReads) == 0 && directory.hasKernelLock.Load() {
 		state.walk.earlyReads = planEarlyReads(thread, 1)
 	}
 	for _, read := range state.walk.earlyReads {
@@ -147,9 +152,9 @@ func (fs *fileSystem) startEarlyRead(ctx context.Context, caller *namespacepb.Ca
 	}()
 }
 
-// markLocked records that the kernel holds the lock of directory for the current
-// request. The result ends that.
-func markLocked(directory *node) (unmark func()) {
-	directory.isLocked.Store(true)
-	return func() { directory.isLocked.Store(false) }
+// recordKernelLock records that the kernel holds the lock of directory for the
+// current request, until the caller calls recordUnlock.
+func recordKernelLock(directory *node) (recordUnlock func()) {
+	directory.hasKernelLock.Store(true)
+	return func() { directory.hasKernelLock.Store(false) }
 }

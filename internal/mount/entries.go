@@ -33,7 +33,7 @@ func (fs *fileSystem) Symlink(_ <-chan struct{}, header *fuse.InHeader, target, 
 func (fs *fileSystem) createInode(header *fuse.InHeader, name string, create *namespacepb.Create, out *fuse.EntryOut) fuse.Status {
 	defer fs.metrics.recordRequest(header.Opcode, time.Now())
 	ctx, parent := fs.beginRequest(header)
-	defer markLocked(parent)()
+	defer recordKernelLock(parent)()
 	create.Directory, create.Name = uint64(parent.inode.number), []byte(name)
 	caller := fs.getCaller(header)
 	result, err := fs.client.Meta.Create(ctx, caller, create)
@@ -97,11 +97,11 @@ func (fs *fileSystem) Rmdir(_ <-chan struct{}, header *fuse.InHeader, name strin
 func (fs *fileSystem) removeEntry(header *fuse.InHeader, name string, isDirectory bool) fuse.Status {
 	defer fs.metrics.recordRequest(header.Opcode, time.Now())
 	ctx, parent, err := fs.beginPathRequest(header)
-	walk := fs.finishPathWalk(threadID(header.Pid), requestVersionNode)
-	if err := cmp.Or(err, fs.expireEntry(header, position{parent, name}, walk)); err != nil {
+	previous := fs.finishPathWalk(threadID(header.Pid), requestVersionNode)
+	if err := cmp.Or(err, fs.expireEntry(header, position{parent, name}, previous)); err != nil {
 		return fs.toStatus(err)
 	}
-	defer markLocked(parent)()
+	defer recordKernelLock(parent)()
 	remove := &namespacepb.Remove{Directory: uint64(parent.inode.number), Name: []byte(name), IsDirectory: isDirectory}
 	result, err := fs.client.Meta.Remove(ctx, fs.getCaller(header), remove)
 	if err == nil {
@@ -116,15 +116,15 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, input *fuse.RenameIn, sourceName
 	defer fs.metrics.recordRequest(header.Opcode, time.Now())
 	ctx, sourceParent, err := fs.beginPathRequest(header)
 	source, destination := position{sourceParent, sourceName}, position{fs.nodes.get(nodeID(input.Newdir)), destinationName}
-	walk := fs.finishPathWalk(threadID(input.Pid), requestVersionNode)
+	previous := fs.finishPathWalk(threadID(input.Pid), requestVersionNode)
 	if input.Flags&^(unix.RENAME_NOREPLACE|unix.RENAME_EXCHANGE) != 0 {
 		return fuse.EINVAL
 	}
-	if err := cmp.Or(err, fs.expireEntry(header, source, walk)); err != nil {
+	if err := cmp.Or(err, fs.expireEntry(header, source, previous)); err != nil {
 		return fs.toStatus(err)
 	}
-	defer markLocked(source.parent)()
-	defer markLocked(destination.parent)()
+	defer recordKernelLock(source.parent)()
+	defer recordKernelLock(destination.parent)()
 	isExchange := input.Flags&unix.RENAME_EXCHANGE != 0
 	result, err := fs.client.Meta.Rename(ctx, fs.getCaller(header), &namespacepb.Rename{
 		SourceDirectory:      uint64(source.parent.inode.number),
@@ -133,7 +133,7 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, input *fuse.RenameIn, sourceName
 		DestinationName:      []byte(destinationName),
 		NoReplace:            input.Flags&unix.RENAME_NOREPLACE != 0,
 		Exchange:             isExchange,
-		SourceHint:           fs.guessSourceEntry(source, walk),
+		SourceHint:           fs.guessSourceEntry(source, previous),
 	})
 	if err == nil {
 		fs.mirrorRename(source, destination, isExchange)
@@ -144,10 +144,10 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, input *fuse.RenameIn, sourceName
 
 // guessSourceEntry returns what the rename's own lookup found at source, or nil.
 // It saves a round trip between shards under the kernel's rename lock.
-func (fs *fileSystem) guessSourceEntry(source position, walk threadState) *namespacepb.Entry {
-	n := fs.nodes.get(walk.lookupNode)
-	if walk.lookupPosition != source {
-		n = cmp.Or(fs.positions.get(source), fs.nodes.get(walk.earlierNode))
+func (fs *fileSystem) guessSourceEntry(source position, previous threadState) *namespacepb.Entry {
+	n := fs.nodes.get(previous.lookupNode)
+	if previous.lookupPosition != source {
+		n = cmp.Or(fs.positions.get(source), fs.nodes.get(previous.earlierNode))
 	}
 	if n == nil {
 		return nil

@@ -58,19 +58,19 @@ func (fs *fileSystem) replyWithEntry(thread threadID, caller *namespacepb.Caller
 		fs.fillEntry(fs.selectDirectoryNode(i, at), thread, now, out)
 		return
 	}
-	walk := fs.threads.get(thread)
+	tracked := fs.threads.get(thread)
 	if thread == 0 {
 		// Such threads are indistinguishable, so none can ask for a retry.
-		walk.request = max(walk.request, requestPrivateNode)
+		tracked.request = max(tracked.request, requestPrivateNode)
 	}
-	if walk.lookupPosition != at {
-		walk.earlierNode = walk.lookupNode
+	if tracked.lookupPosition != at {
+		tracked.earlierNode = tracked.lookupNode
 	}
 	i.sqliteRole = getSQLiteRole(at.name)
-	n := fs.selectNode(i, walk.request)
+	n := fs.selectNode(i, tracked.request)
 	// If both lookups of a rename give one node, the kernel reports success and
 	// sends no RENAME. But another mount may have moved the file between them.
-	isRenameHazard := n.id == walk.earlierNode && n != i.sharedWriterNode && (!i.isChannel() || i.newest.Attributes.LinkCount == 1)
+	isRenameHazard := n.id == tracked.earlierNode && n != i.sharedWriterNode && (!i.isChannel() || i.newest.Attributes.LinkCount == 1)
 	// The kernel opens a channel without asking. A caller without any permission
 	// gets a node that has no peer.
 	isForbidden := i.isChannel() && !caller.HasAccess(i.newest.Attributes, namespacepb.AccessRead) &&
@@ -78,8 +78,8 @@ func (fs *fileSystem) replyWithEntry(thread threadID, caller *namespacepb.Caller
 	if isRenameHazard || isForbidden {
 		n = fs.addPrivateNode(i)
 	}
-	walk.lookupNode, walk.lookupPosition, walk.lookupTime, walk.lookupCall = n.id, at, now, call
-	fs.threads.set(thread, walk)
+	tracked.lookupNode, tracked.lookupPosition, tracked.lookupTime, tracked.lookupCall = n.id, at, now, call
+	fs.threads.set(thread, tracked)
 	fs.fillEntry(n, thread, now, out)
 }
 

@@ -77,7 +77,7 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 func (fs *fileSystem) Create(_ <-chan struct{}, input *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	defer fs.metrics.recordRequest(input.Opcode, time.Now())
 	ctx, parent := fs.beginRequest(&input.InHeader)
-	defer markLocked(parent)()
+	defer recordKernelLock(parent)()
 	thread := threadID(input.Pid)
 	fs.finishPathWalk(thread, requestVersionNode)
 	result, err := fs.client.Meta.Create(ctx, fs.getCaller(&input.InHeader), &namespacepb.Create{

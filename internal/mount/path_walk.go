@@ -83,9 +83,9 @@ func (fs *fileSystem) grantEntryTimeout(ctx context.Context, ticket entrycache.T
 // expireEntry fails with ESTALE if that spares a rename or rmdir of the entry at
 // a position the wait for the kernel's timeout. The kernel repeats a call only
 // once, so the repetition waits even if the entry has a new grant by then.
-func (fs *fileSystem) expireEntry(header *fuse.InHeader, at position, walk threadState) error {
+func (fs *fileSystem) expireEntry(header *fuse.InHeader, at position, previous threadState) error {
 	n := fs.positions.get(at)
-	if n == nil || header.Pid == 0 || !fs.entries.NeedsRetry(&n.entry, entrycache.Thread(header.Pid)) || walk.isRetry() {
+	if n == nil || header.Pid == 0 || !fs.entries.NeedsRetry(&n.entry, entrycache.Thread(header.Pid)) || previous.isRetry() {
 		return nil
 	}
 	fs.finishPathWalk(threadID(header.Pid), requestPrivateNode)
