@@ -43,3 +43,47 @@ Pebble does not document this for a database without a write-ahead log, so `Test
 
 - An index rebuild accepts the first copy of a block unverified. Reads, stamps and repair's confirmations verify it, but
   until one of them or the scrubber does, a torn copy counts as present.
+
+## Second review: the changes after 242e594
+
+Another model that wrote none of the code read the changes up to 71c533c. It opened go-fuse's reader loop and the kernel's
+`proc_pid_syscall`, `lock_trace`, `task_current_syscall` and `exec_mmap`. The rows on raft, Pebble, `crypto/tls` and the file
+systems rest on the known contracts. It found no loss of saved data.
+
+### Faults
+
+Each test fails without its fix, except the one for old kernels, which checks only the version comparison.
+
+| Fault | Resolution | Test |
+| --- | --- | --- |
+| **The mount deadlocked for good.** go-fuse starts no other reader during a FORGET, and `Forget` took `inode.mu`. Its holder was invalidating a page whose READ no reader was left to take. One writer, one `stat` and two readers at the end of one file hung it within 6 s | `Forget` finishes in a goroutine if the lock is held. The same lock cycle exists in 0.1.0, which had up to 17 readers instead of 3 | `TestFollowingAGrowingFileDoesNotDeadlock`, `TestForgetDoesNotWaitForTheInodeLock` |
+| An early read that a failed rename had not used answered the same call in another directory: a false `ENOENT`, of any age | A failed LOOKUP drops the reads, and the source is read only in a directory of its parent's name | `testFailedRenameLeavesNoEarlyRead` |
+| A staged rename returns before its Decide entry records the replaced entry, so `history` and `restore` could miss that file | `ListDeleted` waits for the shard's own transactions | `TestDeletedEntriesIncludeTheTargetOfAStagedRename` |
+| A mutation that waited for a channel could take that of a failed rename. Its sequence ended the Cancel with `Conflict` while the staged rename could still commit | The client checks for cancellations after it has the channel | `TestN1WaitingMutationDoesNotSupersedeACancel` |
+| Before Linux 5.7, `/proc/TID/syscall` takes `cred_guard_mutex`, which `execve` holds during its LOOKUP. Running a program from the mount would hang. Found in the source; no such kernel was run | The call is unknown there | `TestReleasesBeforeTheExecUpdateLockAreNotInspected` |
+| With the `/proc` of another PID namespace, the mount read the system call and the groups of an unrelated thread | Both are unknown then | `TestProcOfAnotherPIDNamespaceIsNotInspected` |
+
+### Checked without a finding
+
+| Contract | How the code meets it |
+| --- | --- |
+| `exec_update_lock`, `mmap_lock` | The mount holds no lock of its own while it inspects a caller, and `execve` ends the other threads before it takes the lock. Three processes, one of them 32-bit, each ran `execve` 150 times from the mount while their threads mapped, renamed and read files: 1,967 early reads, no hang or error |
+| 32-bit callers, restarts after a signal | A wrong call number gives a wrong name, which only wastes a read. A restarted call is still the same call to its program |
+| Reads on followers | A round counts voters whose terms are at most its own, and takes the commit index only from a serving leader of that term. A copied disk raises its term to its floor before it confirms |
+| Election ticks | `MsgBeat` from a storage thread's id passes `RawNode.Step`. Skipping `Tick` delays only the quorum check and the end of a transfer, which is counted alike |
+| Staged renames | An abort before the staging entry ends the generation, and one after it asks the participant's log. Only the first Decide has an effect. A name with an intent counts as an entry, so its directory is neither removed nor reclaimed. A backup that has one part aborts it, and one that has both commits |
+| Log entries of 0.1.0 | They have no staging, mode or `touches_source`, and the moved entry count changes within one command |
+| Pebble snapshots | A listing takes its snapshot under the lock of the staged entries, and confirms its term afterwards |
+| Segment writes | Chunks start on a page and fit their buffer. `SYNC_FILE_RANGE_WRITE` does not consume a writeback error. A refused `O_DIRECT` falls back to cached writes. The package's tests pass on tmpfs. The Raft log's write path has not changed |
+| `crypto/tls`, `writev` | One mutex covers each frame's writes. A partial or refused `writev` continues in `drain`. A cancel frame can pass its batched request, which then runs to its end |
+| bao | Ranges of a hot block are cut from a whole block that was verified |
+
+### Remaining risks
+
+- `updateContent` still invalidates pages while it holds `inode.mu`. If RELEASE requests of that inode filled all 256 background
+  slots while a READ waited for one, the mount would deadlock. Bursts of 1,000 and 2,500 closes did not produce that in six runs.
+- The kernel gives a system call no identity beyond its registers. An unused early read can still answer a repetition with the
+  same paths from another directory, if the first call ends without a failed LOOKUP and the second starts in a directory that
+  the first reached. No test has produced that.
+- The two names of a rename are read at different instants. If another thread renames the same source to the same destination
+  between them, `RENAME_NOREPLACE` fails with `EEXIST` instead of `ENOENT`, as it already could between two mounts.
