@@ -6,6 +6,7 @@ package namespacetest
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -124,7 +125,8 @@ func (c *Cluster) GetRandom() uint64 {
 func (c *Cluster) RunConcurrently(first, second func()) {
 	isDone := false
 	c.RunInBackground(func() { first(); isDone = true })
-	for second(); !isDone; {
+	second()
+	for !isDone {
 		c.Yield()
 	}
 }
@@ -142,15 +144,30 @@ func (c *Cluster) RunInBackground(task func()) {
 func (c *Cluster) Recover() {
 	c.FaultProbability = 0
 	c.Run()
-	// The second pass may commit a staged transaction, and the fourth deletes that decision.
-	for range 4 {
+	c.recoverTwice()
+	// Only the commit of a staged transaction, which lists the decider's own intent,
+	// can be so new that it needs further passes.
+	for _, shard := range c.Shards {
+		for _, decision := range shard.Machine.ListDecisions() {
+			isOwn := func(intent *shardpb.IntentID) bool { return base.GroupID(intent.Group) == shard.Group }
+			require.True(c.T, slices.ContainsFunc(decision.Committed, isOwn), "decision %v outlasted two passes", decision)
+		}
+	}
+	c.recoverTwice()
+	for _, shard := range c.Shards {
+		require.Empty(c.T, shard.Machine.ListDecisions())
+	}
+}
+
+// recoverTwice runs the pass that finds leftovers and the one that resolves them.
+func (c *Cluster) recoverTwice() {
+	for range 2 {
 		for _, shard := range c.Shards {
 			require.NoError(c.T, shard.Driver.Recover(context.Background()))
 		}
 	}
 	for _, shard := range c.Shards {
 		require.Empty(c.T, shard.Machine.ListIntents())
-		require.Empty(c.T, shard.Machine.ListDecisions())
 	}
 }
 

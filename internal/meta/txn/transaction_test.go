@@ -43,6 +43,13 @@ func (f *fixture) newSequentialRename() *namespacepb.Rename {
 	return rename
 }
 
+// interruptSequentialCommit is interruptCommit for newSequentialRename.
+func (f *fixture) interruptSequentialCommit() *shardpb.Command {
+	commit := f.interruptCommit(f.newSequentialRename())
+	require.Nil(f.T, commit.GetMutation().Staging)
+	return commit
+}
+
 // requireFileIn checks that exactly one of the two directories has the file.
 func (f *fixture) requireFileIn(expected uint64) {
 	for _, directory := range []uint64{f.source, f.destination} {
@@ -84,7 +91,7 @@ func TestReaderThatMeetsCommittedIntentSeesTheRename(t *testing.T) {
 
 func TestCommitThatFollowsLoggedAbortIsRefused(t *testing.T) {
 	f := newFixture(t)
-	commit := f.interruptCommit(f.newSequentialRename())
+	commit := f.interruptSequentialCommit()
 	f.requireFileIn(f.source)
 	require.True(t, f.Shards[2].Apply(commit).MustRestart)
 	f.requireFileIn(f.source)
@@ -93,7 +100,7 @@ func TestCommitThatFollowsLoggedAbortIsRefused(t *testing.T) {
 
 func TestRecoveryFinishesCommitOfDeadCoordinator(t *testing.T) {
 	f := newFixture(t)
-	require.NotNil(t, f.Shards[2].Apply(f.interruptCommit(f.newSequentialRename())).Decision)
+	require.NotNil(t, f.Shards[2].Apply(f.interruptSequentialCommit()).Decision)
 	for _, shard := range f.Shards {
 		shard.ChangeLeader()
 	}
@@ -179,6 +186,13 @@ func TestRefusedRenameKeepsTimestamps(t *testing.T) {
 	require.True(t, file.EqualVT(f.GetAttributes(f.file)))
 }
 
+func TestSequentialRenameTakesOneEntryPerShardBeforeItReturns(t *testing.T) {
+	f := newFixture(t)
+	sourceIndex, destinationIndex := f.Shards[0].Index, f.Shards[2].Index
+	f.Mutate(f.newSequentialRename())
+	require.Equal(t, []uint64{sourceIndex + 1, destinationIndex + 1}, []uint64{f.Shards[0].Index, f.Shards[2].Index})
+}
+
 func TestMoveUnderItselfGivesEINVAL(t *testing.T) {
 	f := newFixture(t)
 	descendant := f.MakeDirectory(f.MakeDirectory(f.source, "child", 1), "grandchild", 2)
@@ -259,7 +273,7 @@ func TestDirectoryThatIsFullOnlyUnderAnotherNameIsRemoved(t *testing.T) {
 
 func TestCancelledMutationNeverTakesEffect(t *testing.T) {
 	f := newFixture(t)
-	commit := f.interruptCommit(f.newSequentialRename())
+	commit := f.interruptSequentialCommit()
 	cancel := namespacetest.WrapOperation(&namespacepb.Cancel{Inode: f.destination})
 	cancel.Id = commit.GetMutation().Request.Id
 	_, err := f.Send(cancel, nil)
