@@ -3,7 +3,6 @@ package shard
 import (
 	"cmp"
 	"fmt"
-	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"syscall"
@@ -42,11 +41,8 @@ func ParsePlacement(name string) (Placement, error) {
 }
 
 const (
-	// Directories up to baseSpreadDepth always spread. The depth grows by one at
-	// deepSpreadShardCount shards and at each doubling of that, so that a narrow
-	// tree that everyone reads is not left on one of many shards.
-	baseSpreadDepth      = 2
-	deepSpreadShardCount = 16
+	// maxSpreadDepth is the depth of the deepest directories that always spread.
+	maxSpreadDepth = 2
 	// maxLocalSubdirectories is how many subdirectories stay with their parent.
 	maxLocalSubdirectories = 16
 )
@@ -65,11 +61,5 @@ func (l *leader) shouldSpread(parent base.Inode) bool {
 	}
 	// If the read fails, so does the mutation, with the right error.
 	directory, err := l.NewReader(l.group.GetDB()).ReadInode(parent)
-	return err == nil && (int(directory.Depth) < getSpreadDepth(l.GetShardRecord().CountSlots()) || directory.Attributes.LinkCount >= 2+maxLocalSubdirectories)
-}
-
-// getSpreadDepth returns the depth of the deepest directories that always spread.
-// Shards have equal numbers of slots, so slotCount tells how many there are.
-func getSpreadDepth(slotCount int) int {
-	return baseSpreadDepth + bits.Len(uint(base.SlotCount/max(slotCount, 1)/deepSpreadShardCount))
+	return err == nil && (directory.Depth < maxSpreadDepth || directory.Attributes.LinkCount >= 2+maxLocalSubdirectories)
 }

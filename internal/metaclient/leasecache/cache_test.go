@@ -170,17 +170,6 @@ func TestIdleClientReleasesItsHolder(t *testing.T) {
 	require.Zero(t, f.cache.BeginRead(testGroup).Holder)
 }
 
-func TestCreditsGrowWithTheLengthOfUse(t *testing.T) {
-	for renewalCount, expected := range map[int64]int32{0: initialCredits, renewalsPerCredit: initialCredits + 1, 1 << 20: maxCredits} {
-		var shard shardLeases
-		shard.renewalCount.Store(renewalCount)
-		for range 2 * maxCredits {
-			shard.addCredit()
-		}
-		require.Equal(t, expected, shard.credits.Load())
-	}
-}
-
 func TestInfrequentReadsStartNoRenewals(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cache := New(nil, func() base.SessionID { return clientSession })

@@ -22,12 +22,8 @@ const (
 	// Renewals start after startReadCount directory reads within demandWindow.
 	startReadCount = 6
 	demandWindow   = time.Second
-	initialCredits = 3
-	// Credits are capped at initialCredits, plus one for every renewalsPerCredit
-	// renewals so far, up to maxCredits. A shard that served one job's directory
-	// is thus released sooner than one in constant use.
-	renewalsPerCredit = 16
-	maxCredits        = 16
+	initialCredits = 4
+	maxCredits     = 16
 )
 
 const (
@@ -58,10 +54,9 @@ type registrationID struct {
 // shardLeases holds the leases of one kind from one shard. One goroutine renews them.
 type shardLeases struct {
 	// session is the session whose mutations do not wait for this holder, or 0.
-	session      base.SessionID
-	stop         context.CancelFunc
-	credits      atomic.Int32
-	renewalCount atomic.Int64
+	session base.SessionID
+	stop    context.CancelFunc
+	credits atomic.Int32
 
 	// Cache.mu guards the remaining fields.
 	holder uint64
@@ -73,7 +68,7 @@ type shardLeases struct {
 }
 
 func (s *shardLeases) addCredit() {
-	if int64(s.credits.Load()) < min(initialCredits+s.renewalCount.Load()/renewalsPerCredit, maxCredits) {
+	if s.credits.Load() < maxCredits {
 		s.credits.Add(1)
 	}
 }
@@ -131,7 +126,6 @@ func (c *Cache) renewWhileUsed(ctx context.Context, id registrationID, shard *sh
 	session := c.getSession()
 	var duration time.Duration
 	for c.getSession() == session && shard.credits.Add(-1) >= 0 {
-		shard.renewalCount.Add(1)
 		sentAt := c.readClock()
 		response, err := leaderclient.CallLongPoll(ctx, c.router, id.group, leasepb.Renew, request, duration/2)
 		if duration = time.Duration(response.GetDurationNanoseconds()); err != nil || duration == 0 {

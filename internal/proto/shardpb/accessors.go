@@ -2,7 +2,6 @@ package shardpb
 
 import (
 	"cmp"
-	"math/bits"
 	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
@@ -63,14 +62,6 @@ func (step *Step) GetInode() base.Inode {
 func (shard *ShardRecord) OwnsSlot(slot base.Slot) bool {
 	bitmap := shard.GetSlotBitmap()
 	return int(slot/8) < len(bitmap) && bitmap[slot/8]&(1<<(slot%8)) != 0
-}
-
-// CountSlots returns the number of slots that the shard stores.
-func (shard *ShardRecord) CountSlots() (count int) {
-	for _, slots := range shard.GetSlotBitmap() {
-		count += bits.OnesCount8(slots)
-	}
-	return count
 }
 
 // MakeSlotBitmap returns the bitmap of the slots for which isOwned is true.
