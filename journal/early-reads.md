@@ -47,3 +47,10 @@ creates per second also had a third of the usual rate for renames within a direc
 
 The last two were found by reasoning, and each has a test. The test for the reused buffer failed in 11 of 15 runs without its check; it
 cannot force an early read.
+
+## Choice: removed
+
+The last commit with early reads is 987b4f2. A review found a fourth stale answer, and after its fix a fifth that cannot be closed
+([library-review.md](library-review.md)): the kernel gives a system call no identity, so a read that one call did not use can answer
+an identical later call. The same argument keeps the entry cache off. The gain was in one `ops` phase and not in the wave, and the
+price was reading the memory of every caller.

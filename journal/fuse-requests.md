@@ -78,8 +78,7 @@ last, a pause can follow the check.
 | Two timers that are never renewed together: the entry's, and the parent's attributes under `default_permissions` | Cached attributes make `stat` of a directory stale, and a suspend stops both |
 | A directory's change waits for the holder without a limit | One lost machine blocks it for ever |
 
-The cache stays, off by default: 13% is worth having where directories in use are never moved. It excludes
-[early reads](early-reads.md), which need to see each step of a walk.
+The cache stays, off by default: 13% is worth having where directories in use are never moved.
 
 ## What bounded the wave at 0.1.0
 

@@ -84,6 +84,6 @@ Each test fails without its fix, except the one for old kernels, which checks on
   slots while a READ waited for one, the mount would deadlock. Bursts of 1,000 and 2,500 closes did not produce that in six runs.
 - The kernel gives a system call no identity beyond its registers. An unused early read can still answer a repetition with the
   same paths from another directory, if the first call ends without a failed LOOKUP and the second starts in a directory that
-  the first reached. No test has produced that.
+  the first reached. No test has produced that. Early reads were removed for this reason ([early-reads.md](early-reads.md)).
 - The two names of a rename are read at different instants. If another thread renames the same source to the same destination
-  between them, `RENAME_NOREPLACE` fails with `EEXIST` instead of `ENOENT`, as it already could between two mounts.
+  between them, `RENAME_NOREPLACE` fails with `EEXIST` instead of `ENOENT`. Without early reads that needs two mounts.

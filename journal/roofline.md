@@ -44,8 +44,8 @@ The unit costs come from micro-benchmarks on a 14-core virtual machine of the sa
 
 Two limits were near, and both are far from the unit costs.
 
-1. **The rename lock** was about 70% busy, and a job spent 110 to 150 ms in `rename`. The lock is now held for the RENAME alone, about
-   10 ms ([early-reads.md](early-reads.md)).
+1. **The rename lock** was about 70% busy, and a job spent 110 to 150 ms in `rename`. A rename now takes one commit
+   ([staged-renames.md](staged-renames.md)). Moving the two reads out of the lock worked but was not safe ([early-reads.md](early-reads.md)).
 2. **Sleeps and wake-ups.** Nearly every request and call puts one thread to sleep and wakes another on an idle core, which in a virtual
    machine goes through the hypervisor. The kernel's context switch and wake-up were 38% of a mount's samples, against about 6% for AES and
    BLAKE3. Two thirds of the requests are LOOKUPs of leased directories. Only the kernel's cache removes them, and it cannot be made safe

@@ -23,9 +23,8 @@
 // walk ends in a linearizable read (N2). It never caches the attributes of a
 // directory, so a lease can answer a directory's LOOKUP while stat stays
 // linearizable (N5). With Options.EntryCache it caches the entries of busy
-// directories, under the rules of package entrycache. A LOOKUP under a kernel
-// lock may get its answer from an earlyRead. Mutations and saves ignore FUSE
-// interrupts (F3).
+// directories, under the rules of package entrycache. Mutations and saves ignore
+// FUSE interrupts (F3).
 //
 // # Kernel notifications
 //

@@ -33,7 +33,6 @@ func (fs *fileSystem) Symlink(_ <-chan struct{}, header *fuse.InHeader, target, 
 func (fs *fileSystem) createInode(header *fuse.InHeader, name string, create *namespacepb.Create, out *fuse.EntryOut) fuse.Status {
 	defer fs.metrics.recordRequest(header.Opcode, time.Now())
 	ctx, parent := fs.beginRequest(header)
-	defer recordKernelLock(parent)()
 	create.Directory, create.Name = uint64(parent.inode.number), []byte(name)
 	caller := fs.getCaller(header)
 	result, err := fs.client.Meta.Create(ctx, caller, create)
@@ -101,7 +100,6 @@ func (fs *fileSystem) removeEntry(header *fuse.InHeader, name string, isDirector
 	if err := cmp.Or(err, fs.expireEntry(header, position{parent, name}, previous)); err != nil {
 		return fs.toStatus(err)
 	}
-	defer recordKernelLock(parent)()
 	remove := &namespacepb.Remove{Directory: uint64(parent.inode.number), Name: []byte(name), IsDirectory: isDirectory}
 	result, err := fs.client.Meta.Remove(ctx, fs.getCaller(header), remove)
 	if err == nil {
@@ -123,8 +121,6 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, input *fuse.RenameIn, sourceName
 	if err := cmp.Or(err, fs.expireEntry(header, source, previous)); err != nil {
 		return fs.toStatus(err)
 	}
-	defer recordKernelLock(source.parent)()
-	defer recordKernelLock(destination.parent)()
 	isExchange := input.Flags&unix.RENAME_EXCHANGE != 0
 	result, err := fs.client.Meta.Rename(ctx, fs.getCaller(header), &namespacepb.Rename{
 		SourceDirectory:      uint64(source.parent.inode.number),

@@ -30,15 +30,12 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 	if known != nil {
 		ticket, isCacheable = fs.entries.BeginLookup(&known.entry, entrycache.Thread(header.Pid))
 	}
-	thread, caller := threadID(header.Pid), fs.getCaller(header)
-	state, err := fs.readEntry(ctx, thread, caller, at)
+	caller := fs.getCaller(header)
+	state, err := fs.client.Meta.Lookup(ctx, caller, parent.inode.number, name)
 	if err != nil {
 		return fs.toStatus(err)
 	}
-	fs.replyWithEntry(thread, caller, at, state, out)
-	if state.IsDirectory() {
-		fs.enterDirectory(ctx, thread, caller, name, fs.nodes.get(nodeID(out.NodeId)))
-	}
+	fs.replyWithEntry(threadID(header.Pid), caller, at, state, out)
 	if isCacheable && state.IsEntryLeased && nodeID(out.NodeId) == known.id {
 		out.SetEntryTimeout(fs.grantEntryTimeout(ctx, ticket, at, state.LeaseRemaining))
 	}

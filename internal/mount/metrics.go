@@ -22,7 +22,6 @@ type metrics struct {
 	requestCounts, requestSeconds [len(requestNames)]prometheus.Counter
 	ioErrorCount                  prometheus.Counter
 	openRetryCount                prometheus.Counter
-	earlyReadCount                prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer, fs *fileSystem) *metrics {
@@ -37,7 +36,6 @@ func newMetrics(registerer prometheus.Registerer, fs *fileSystem) *metrics {
 	newGauge("vulcan_mount_open_files", "Open file handles.", &fs.fileHandles.size)
 	m := &metrics{
 		ioErrorCount:   newCounter("vulcan_mount_io_errors_total", "Requests that failed with EIO."),
-		earlyReadCount: newCounter("vulcan_mount_early_reads_total", "LOOKUPs whose read started before the caller waited for a kernel lock."),
 		openRetryCount: newCounter("vulcan_mount_open_retries_total", "Opens that the kernel repeated to get another node."),
 	}
 	requests := factory.NewCounterVec(prometheus.CounterOpts{

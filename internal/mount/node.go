@@ -40,8 +40,6 @@ type node struct {
 	// position needs no lock.
 	position atomic.Pointer[position]
 	entry    entrycache.Entry
-	// hasKernelLock is set during a request that changes the directory's entries.
-	hasKernelLock atomic.Bool
 
 	// workingCopy is set for a writer node, and then len(handles) > 0.
 	workingCopy *workingCopy

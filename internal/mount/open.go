@@ -77,7 +77,6 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 func (fs *fileSystem) Create(_ <-chan struct{}, input *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	defer fs.metrics.recordRequest(input.Opcode, time.Now())
 	ctx, parent := fs.beginRequest(&input.InHeader)
-	defer recordKernelLock(parent)()
 	thread := threadID(input.Pid)
 	fs.finishPathWalk(thread, requestVersionNode)
 	result, err := fs.client.Meta.Create(ctx, fs.getCaller(&input.InHeader), &namespacepb.Create{
@@ -119,7 +118,6 @@ func (fs *fileSystem) finishPathWalk(thread threadID, next nodeRequest) threadSt
 	previous := fs.threads.get(thread)
 	state := previous
 	state.lookupNode, state.earlierNode, state.lookupTime, state.request = 0, 0, time.Now(), next
-	state.walk = pathWalk{}
 	fs.threads.set(thread, state)
 	return previous
 }
