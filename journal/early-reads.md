@@ -10,7 +10,7 @@ rest was the wait for the lock.
 | --- | --- |
 | Answer such a LOOKUP with a guess, since the shard validates the mutation | Not built. It would save 21 of a job's 81 lookups, but the guess is safe only for the last component, and nothing proves that. `mkdir /data/x`, where `/data` links to the mount's `x`, looks up `x` in the middle of the walk, and an overlay file system looks up the same name without changing it. `/proc/TID/stack` would tell, by function names that change between kernels |
 | Leases on file names | Excluded by N5: creating a file never waits for a lease |
-| **Take the names from the caller's system call, and start the real read before the wait** | Built (`internal/mount/early_read.go`). The answer is a linearizable read inside the same call, so a wrong name only wastes a round trip |
+| **Take the names from the caller's system call, and start the real read before the wait** | Built, and later removed. The answer is a linearizable read inside the same call, so a wrong name only wastes a round trip |
 | The same for every call, at the first LOOKUP, so that the read overlaps the walk | Built and dropped. 74 early reads per job, 5 to 13% more CPU in the mounts, and no gain: 598, 500, 552 thousand jobs per hour without and 546, 471, 556 with, alternately on a busy machine |
 
 Inspecting a call costs at least 11 µs, so the mount does it only when a second walk begins after one that stopped at a directory, or when a
