@@ -1,6 +1,10 @@
 # Scaling to 2,540 mounts
 
-The method and the figures are in [docs/scale.md](../docs/scale.md). These are the bottlenecks in the order in which they appeared.
+The method and the current figures are in [docs/scale.md](../docs/scale.md). These are the bottlenecks in the order in which they appeared.
+
+## Release 0.1.0
+
+Its waves had 12 jobs per mount, and 8 at full size. They ran at 139,000, 488,000 and 845,000 jobs an hour.
 
 | Run | Commit |
 | --- | --- |
@@ -24,7 +28,7 @@ The method and the figures are in [docs/scale.md](../docs/scale.md). These are t
 5. **Range reads of hot blocks.** The first full-size wave ran at about 200 jobs/s and was cut off by its time limit. One block served
    7,900 range gets a second, and only whole blocks were redirected. An owner now marks such a block as hot, and mounts fetch it whole.
    That was not the main limit: the next wave ran at about 170 jobs/s. Nor is it sufficient: in the last wave reads of a
-   reference still took up to 55 s. That is open.
+   reference still took up to 55 s. See item 9.
 6. **The root's shard.** With the block gets at 10 ms, metadata reads averaged 110 ms. One of the 30 metadata nodes served 17,600 lookups,
    9,000 inode reads and 7,200 lease renewals a second, at 200 ms each; most others served 1,500 calls. Every mount was renewing, so why
    the lookups? A renewal is held for 0.375 s and counts from its send, so a 1 s lease lapses between two renewals once a call takes over
@@ -36,7 +40,40 @@ The method and the figures are in [docs/scale.md](../docs/scale.md). These are t
    collapsed: one directory drew 22,400 lookups a second.
 7. **Elections on a saturated link.** After the control leader's machine was killed under `churn`, the control group and its own shards
    had new leaders, but four groups that it had only followed changed leader up to 8 times between their two remaining nodes, and one call
-   took 42 s. The likely cause is that one of the two led a hot shard and its link delayed heartbeats; this was not confirmed.
+   took 42 s. The likely cause is that one of the two led a hot shard and its link delayed heartbeats; see item 10.
+
+## After 0.1.0
+
+8. **The top directories, again.** Shared leases and follower reads removed item 6, once the hedges that multiplied an overload were
+   paced ([shared-leases.md](shared-leases.md)). At full size, metadata went from 14,200 operations a second to 117,930.
+9. **The stalled reads of item 5** were owners that fell behind with TLS handshakes and were then hedged nine times per get
+   ([hot-blocks.md](hot-blocks.md)). The longest read of the full-size wave went from 53 to 13 s.
+10. **The elections of item 7** were reproduced on a saturated link and fixed ([slow-links.md](slow-links.md)). At full size the loss of a
+    metadata machine under `peak` then caused four elections, and a node leads four shards. `churn` was not repeated with a failure.
+11. **The software tree's shard.** At f68ebd8 the wave ran at about 700 jobs a second in its middle, judging by its mutations, and 1,987,749 an hour overall. The tree
+    has two subdirectories per directory, so it stays on one shard. Its leader served 17,800 calls a second at 57 ms and its followers
+    15,700 and 13,700, while most nodes served about 7,000 at under 15 ms. Of 233,000 calls a second, 80,000 were renewals, mostly for
+    the directories of jobs.
+12. **No gain: spreading deeper, and releasing brief leases sooner** (commit 71c533c, reverted). With 120 shards it spread directories down to
+    depth 5, and it cut an idle holder's renewals from 16 to 3. A new cluster then ran 987b4f2, which has other changes too, among them
+    [early reads](early-reads.md). The hot shard was gone, but the total of calls was the same, and the time in `stat` fell by only 14%. The
+    time in `rename` rose 2.7-fold, with the run directory's leader at 63 ms per mutation, and one client machine finished 20 s after
+    the others. One run on other machines cannot tell a slow machine from a worse design, so the simpler code stayed.
+
+| Full size | f68ebd8 | 987b4f2 |
+| --- | --: | --: |
+| Wave, jobs per hour | 1,987,749 | 1,701,004 |
+| Its p50; p99; longest call, s | 6.0; 18.9; 13.0 | 6.2; 15.8; 9.5 |
+| Metadata at 120,000 offered: achieved; p50; p99 | 117,930; 27 ms; 442 ms | 118,836; 21 ms; 381 ms |
+| At 60,000 offered | | 59,508; 14 ms; 138 ms |
+| `hotdir` by create; rename; directory rename, s | 1.8; 3.2; 1.2 | 1.6; 2.2; 1.6 |
+| Their rates over the control's | 0.47; 0.52; 0.95 | 0.49; 0.87; 0.92 |
+| `hotfile`, s | 7.1 | 7.2, 7.8 |
+| One machine's ten mounts alone, s | 1.9, 2.2, 3.0 (on the 1/20 cluster) | 2.0, 2.8, 3.1 |
+
+A `peak --scale 0.0625` of 10 s without failures achieved 98% of its metadata load and 88 to 89% of its writes and reads: the last 8 MiB
+files take a second more, which counts. While the two storage machines were down and not yet replaced, `vulcan status` reported about
+170 missing copies; it reported none after the repair, and their origin was not examined.
 
 ## 60 storage nodes and 254 mounts on one machine
 
@@ -54,8 +91,8 @@ job and no wrong answer. Afterwards `status` was healthy and `fsck` found no pro
 ## Where the design was wrong
 
 It assumed that directory leases keep the root's shard cool. They cost one renewal stream per client on that one leader, and they fail in
-the direction of more load. The candidates, none of them built: lengthen
-the lease of a directory that has not changed for long; let followers or other metadata nodes sublease the top of the tree.
+the direction of more load. It also assumed that a leader can serve all reads of its shard.
+[shared-leases.md](shared-leases.md) has what replaced both.
 
 ## Mistakes in the runs
 
