@@ -1,10 +1,115 @@
-# Independent audit of the promises
+# Independent audits of the promises
+
+Each release had its own auditor, recorder and checker: [0.2.0](#release-020) and [0.1.0](#release-010).
+
+## Release 0.2.0
+
+A model that wrote none of the system found two violations, both fixed, and one limit that the docs did not state. The same
+model wrote the fixes, and nobody else has reviewed them. At the final code, 19482d1, 6.2 million recorded operations had no violation.
+
+### Method
+
+The recorder and checker are a new Go program of 1,400 lines, which is not in the repository. It makes the same calls through
+mounts and through the Go API.
+
+- Ten kinds of register have one writer each, whose values increase: a file overwritten, replaced from another shard, or read by
+  many clients at once; a file or directory that moves between shards under numbered names; an exchanged directory, slow and fast;
+  a directory's mode as another user sees it; an xattr; a time. Absent names and listings count as observations. Giving each
+  operation the lowest value that it and its predecessors allow decides linearizability.
+- All clients contend for four names in three directories, with create, unlink and three kinds of rename. A search looks for a
+  linearization. They also share a log and a locked counter, and save files of which half are duplicates of deleted ones.
+- After a failed write, the writer often reads the register. If the write is absent then, it must never appear.
+- 280 further Go API sessions only read, which turns on shared leases and follower reads. The metrics confirmed follower reads,
+  redirects and sweeps. Shared leases showed as 8 s waits after a change of leader.
+- GC runs every 300 or 500 ms with no retention. Every run ends with a power loss of all servers, `fsck` and a read of everything.
+  On one machine, that read runs with two storage nodes and a metadata minority down.
+- On one machine, each process has a network namespace, and each server an ext4 image that a power loss shuts down without a flush.
+  On separate machines, each call's interval is widened by the measured bounds of its clock's offset.
+- The checker found all of 15 faults planted in passing histories, among them a stale read, both names or neither name of a rename,
+  a late effect, a lost update, a lost file, a repeated append, and an answer from a minority.
+
+### Changes to the promises
+
+The [list for 0.1.0](#promises) still applies. These are new, stronger or checked for the first time.
+
+| Promise | Checked by | Violations |
+| --- | --- | --- |
+| A staged rename is atomic, also in a backup | Moving files and contended names; 16 backups under load, each restored | None |
+| Shared leases and follower reads are never stale | Directory, mode and name registers | None |
+| No call fails under tolerated faults, with hundreds of sessions too | The count of failed calls | 2 |
+| A call that failed with `EIO` does not undo its client's later calls | Registers, with client timeouts of 2 s and 0.7 s | None |
+| An append of any size is one version, and appenders lose nothing | The log; one append of 65 GiB and 16,690 extents among 831 short ones; reading the API | 1, and the limit |
+| A reopen sees the last save; `sync FILE` saves; a rename advances ctime; `rmdir` is exact after a rename | 60 scripted rounds on three mounts, under load | None |
+| No wrong bytes, from replicas or from the peers of a hot block | Contents; 19,851 flipped bits on two nodes at a time | None |
+| The upgrade from 0.1.0 fails no call, and 0.1.0 clients keep working | Load through the upgrade, then with clients of both releases | None |
+
+Not repeated: quotas, `ENOSPC`, history, clones, drains, `fcntl` locks, the shell habits and the commands' exit codes. The
+election timeouts and the paced search for a leader were checked only through the calls' results.
+
+### Violations
+
+| | What a client saw | Cause | Fix and test |
+| --- | --- | --- | --- |
+| 1 | `CopyRange` into a Go API file opened with `O_APPEND` erased a line that another appender had saved. Found by reading the code | The copy made the next save a replacement | It gives `EINVAL`, like `WriteAt`. `TestF4AppenderRefusesCopyRange` |
+| 2 | With one metadata node paused for 2 s of every 7 s, six renames and `chmod`s of shared directories failed after 60 s. File renames on such a mount waited as long | The node got its leadership back after 2 s, and every new leader restarts the 8 s wait for shared leases | A leader keeps its role for 12 s before it yields. `TestRepeatedlyPausedLeaderLeavesLongTerms` |
+
+The random faults never showed violation 2 as a failure, only as calls of 25 to 30 s. After the fix, the slowest call under the
+same pauses took 12.6, 11.6 and 2.9 s in three runs. Logging each withdrawn key's remaining lease time would also cover leaders that
+fail one after another, but changes the log's format. It was not built, and `docs/guarantees.md` states the assumption.
+
+The limit: `pwritev2` with `RWF_APPEND` on an open without `O_APPEND` undid another mount's append in 60 of 60 tries. The mount
+gets an ordinary write. `docs/posix.md` now says so.
+
+Within the promises, but slow:
+
+- Under successive faults, a change of a shared directory still took up to 29 s. The mount's other renames between directories wait for it.
+- Every new control leader restarts the expiry timers. In one run a killed mount's session lasted 200 s, and GC deleted nothing meanwhile.
+
+### What the audit got wrong or cannot see
+
+- It passed the stale answers of [early reads](early-reads.md), which a [review](library-review.md) found by reading the code.
+- It accepts `EEXIST` from `RENAME_NOREPLACE` whenever the destination exists, even if the source is absent by then.
+- The first checker reported a search that timed out as a violation, for 8 groups of names on separate machines. A search that places
+  reads early found a linearization of each, in the same history, and still finds the planted faults.
+- Neither kind of power loss drops a direct write that was not synced, or tears a 4 KiB block.
+- In two upgrades after a crash, 22 renames were in flight each time. Whether they had logged intents was not inspected.
+
+### Runs
+
+One overloaded machine: 3 metadata nodes, 6 storage nodes, 3 mounts and 2 Go API recorders. Separate machines: 3 metadata, 5 storage
+and 3 client machines with 336 sessions. *Tolerated* faults hit up to two storage nodes and a metadata minority: kill, pause, partitions,
+power loss, and empty and old disks. *Severe* ones hit clients, a majority or all servers, and allow failed calls.
+
+| Code | Machines | Faults | Operations | Result |
+| --- | --- | --- | --: | --- |
+| 0a9cda8 to 24d6277 | One | 20 runs, of the kinds below; also no leases, `kernel_permissions`, and 16 shards with `spread` | 9,418,600 | Pass |
+| 8e15f68 | One | One node paused repeatedly | 390,466 | Violation 2 |
+| e9c3422 | Separate | Tolerated; severe | 1,022,136; 1,124,488 | Pass |
+| 19482d1 | One | 18 tolerated | 658,167 | Pass, no failed call |
+| 19482d1 | One | 19, mostly severe; 2 s client timeout | 498,570 | Pass, 9,083 failed calls |
+| 19482d1 | One | 14, tolerated and a minority; 5 metadata nodes | 422,736 | Pass, no failed call |
+| 19482d1 | One | One node paused repeatedly | 297,258 | Pass, no failed call |
+| 19482d1 | One | Upgrade of 2d02784 after SIGTERM; SIGKILL; power loss. Then 5 to 8 faults | 548,029; 349,640; 500,288 | Pass, no failed call |
+| 19482d1 | One | Without the 280 sessions: scripted rounds with `entry_cache`; bit flips and backups; the long append | 278,328; 236,793; 294,298 | Pass, no failed call |
+| 19482d1 | Separate | Tolerated, and delay with loss; then power loss on all machines | 937,834 | Pass, no failed call before that, slowest save 1.4 s |
+| 19482d1 | Separate | Severe, with slow links and disks; then power loss on all machines; 2 s client timeout | 1,204,646 | Pass, 5,531 failed calls |
+
+`vulcan-faulttest` at 19482d1, on the one machine:
+
+| Scenario | Result |
+| --- | --- |
+| `random`, 5 minutes | 528,262 answered operations, no violation |
+| `minority` | Pass |
+| `wave-healthy`, `wave-slow`, `wave-repair` | No failed job; longest calls 171, 215 and 350 ms |
+| `wave-kill`, `wave-pause`, `wave-partition` | No failed job; longest calls 1.2, 1.1 and 1.4 s |
+
+## Release 0.1.0
 
 A model that wrote none of the system listed its promises, wrote a new recorder and checker without reading the fault
 harness's, and checked one against the other. It found nine bugs in the promises, all fixed, and seven places where the
 docs promised more than the system does. The same model wrote the fixes, and nobody else has reviewed them.
 
-## Method
+### Method
 
 The recorder is a standalone Go program of 1,000 lines that makes only POSIX calls. It is not in the repository.
 
@@ -22,7 +127,7 @@ The recorder is a standalone Go program of 1,000 lines that makes only POSIX cal
 Besides, 55 shell habits were compared with the local disk, 39 scripted scenarios were run, and the commands were tried
 with valid and invalid input.
 
-## Promises
+### Promises
 
 | Promise | Checked by | Violations |
 | --- | --- | --- |
@@ -46,7 +151,7 @@ with valid and invalid input.
 Not checked: the Debian package and systemd units, `init` and `join` beyond bad input, certificate renewal, monitoring,
 hot-block redirects, and all performance figures.
 
-## Violations
+### Violations
 
 | | What a client saw | Cause | Test |
 | --- | --- | --- | --- |
@@ -67,7 +172,7 @@ certificate; a missing flag of `quota set` gave exit code 1. Left as they are: t
 Violation 1 needs a directory that is busy, on another shard than its parent, and renamed. The existing tests never had all
 three. Violation 9 appeared in the only run with 5 metadata nodes, on an overloaded machine, but does not depend on the count.
 
-## Limits that the docs now state
+### Limits that the docs now state
 
 Release 0.1.0 behaves like this. [wrong-answers.md](wrong-answers.md) says which of these were fixed afterwards.
 
@@ -81,7 +186,7 @@ Release 0.1.0 behaves like this. [wrong-answers.md](wrong-answers.md) says which
 - A late save can set `mtime` back.
 - `sync` and `rename` do not save an open writer.
 
-## Runs
+### Runs
 
 One overloaded machine, 8 of its cores: 3 metadata nodes, 6 storage nodes, 4 mounts and 2 recorders. A tolerated fault hits
 two storage nodes and a metadata minority at once. Every failed call is recorded; they are allowed only under other faults.
