@@ -6,7 +6,77 @@ end. It has two known wrong answers in renames ([fault-testing.md](fault-testing
 A gain counts as shown only if the ranges of the three runs do not overlap. "Wait" is the time for which the guest's 32 virtual CPUs
 together waited for the host during a run. No run was discarded.
 
+## Commit 7e8c0f5 and release 0.1.0
+
+Three alternating rounds on a new machine of the same kind, with the later commit's benchmark binary. No job or scenario failed and no
+answer was wrong. The waits were 231, 124 and 5 s for 0.1.0 (2d02784) in runs of 30 to 61 s, and 714, 399 and 49 s for 7e8c0f5 in runs of
+177 to 214 s, which also held the workloads of the last table. **Rounds 1 and 2 were disturbed.**
+
+| Wave, rounds 1 to 3 | 0.1.0 | 7e8c0f5 |
+| --- | --: | --: |
+| Thousand jobs per hour | 209; 443; 475 | 328; 406; 487 |
+| p50, s | 1.84; 0.96; 0.68 | 1.05; 1.10; 0.71 |
+| p99, s | 6.2; 2.0; 3.5 | 3.9; 1.8; 2.6 |
+| Longest `rename`, ms | 3,178; 313; 913 | 1,212; 258; 469 |
+| Longest `fsync`, ms | 2,212; 96; 586 | 1,393; 80; 479 |
+| Longest create, ms | 758; 89; 264 | 440; 108; 151 |
+| Longest `unlink`, ms | 754; 139; 264 | 440; 59; 151 |
+| Longest `mkdir`, ms | 758; 62; 256 | 440; 52; 120 |
+| Longest `rmdir`, ms | 750; 48; 257 | 440; 48; 119 |
+| Longest `stat`, ms | 135; 148; 41 | 58; 72; 86 |
+| Probe's longest `fdatasync`, ms | 385; 61; 193 | 456; 23; 117 |
+| Probe's longest delay after a sleep, ms | 12; 16; 19 | 11; 12; 7 |
+
+The probe wrote and synced 4 KiB every 20 ms on the same disk, outside Vulcan, during the set-up and the wave. The four waves with a p99
+above 2.5 s are those in which it stalled for over 100 ms. In them all mutations stalled alike and `stat` did not, which points to the disk,
+not to a lease wait or a paused guest.
+
+| `ops --parts namespace --scale 0.25` | 0.1.0 | 7e8c0f5 | Ratio of the medians | Over the baseline's median in the next section |
+| --- | --: | --: | --- | --- |
+| `create` | 2,528; 3,269; 4,828 | 3,253; 3,508; 5,275 | 1.07 | 0.85 |
+| `create_shared_directory` | 1,567; 1,947; 2,405 | 1,689; 2,285; 2,697 | 1.17 | 1.07 |
+| `stat` | 15,104; 18,051; 31,395 | 18,180; 27,818; 32,555 | 1.54 | 1.16 |
+| `stat_absent` | 18,347; 19,077; 31,590 | 17,488; 32,871; 34,756 | 1.72 | 1.32 |
+| `open` | 12,954; 17,635; 26,276 | 16,894; 22,858; 27,540 | 1.30 | 1.07 |
+| `open_read` | 8,917; 11,495; 16,645 | 9,500; 13,826; 18,604 | 1.20 | 1.04 |
+| `readdir` | 3,470; 5,712; 7,193 | 5,815; 6,949; 6,736 | 1.18 | 1.32 |
+| `ls_l` | 550; 656; 922 | 552; 799; 1,046 | 1.22 | 1.01 |
+| `rename` | 5,267; 7,172; 9,455 | 5,942; 7,535; 9,198 | 1.05 | 1.14 |
+| `rename_across_directories` | 1,380; 1,572; 1,677 | 1,519; 1,664; 1,777 | 1.06 | 1.22, shown |
+| `mkdir` | 5,707; 7,730; 11,353 | 7,424; 9,689; 10,950 | 1.25 | 1.05 |
+| `rmdir` | 5,281; 7,257; 10,967 | 5,876; 7,513; 9,830 | 1.04 | 0.88 |
+| `unlink` | 4,918; 6,155; 8,316 | 5,052; 5,003; 7,608 | 0.82 | 0.70 |
+| `rm_rf` | 177; 217; 371 | 216; 303; 380 | 1.40 | 0.96 |
+
+**No gain over 0.1.0 is shown, in the wave or in any of these phases.** The disturbed rounds widen every range. Over the baseline, which
+ran on another machine, only the rows marked "shown" have ranges that do not overlap.
+
+| 7e8c0f5 only | Rounds 1 to 3 |
+| --- | --- |
+| `wave-healthy`: thousand jobs per hour / p99, s / longest call, s | 405 / 2.1 / 0.53; 411 / 1.8 / 0.45; 475 / 2.6 / 0.48 |
+| `wave-kill` | 452 / 2.6 / 1.13; 475 / 2.2 / 1.09; 632 / 1.9 / 0.94 |
+| `wave-slow` | 537 / 1.4 / 0.53; 463 / 2.2 / 0.76; 537 / 1.7 / 0.62 |
+| `wave-repair` | 356 / 2.6 / 0.65; 557 / 1.8 / 0.43; 563 / 1.8 / 0.57 |
+| `hotdir` by create: s / control, s | 2.15 / 1.57; 1.55 / 1.12; 1.57 / 1.12 |
+| By rename | 3.69 / 4.59; 2.26 / 2.29; 2.35 / 2.54 |
+| By directory rename | 1.95 / 1.93; 1.33 / 1.37; 1.35 / 1.37 |
+| `hotfile`: all readers, s / one reader, s | 6.55 / 0.33; 3.72 / 0.27; 3.56 / 0.32 |
+| Busiest storage node over the mean: whole phase / busiest second | 1.44 / 4.27; 1.19 / 1.76; 1.49 / 1.93 |
+| Bytes that the 64 mounts fetched, in file sizes, the single reader's included | 64.3; 64.4; 64.3 |
+| `bench metadata`, 90% reads: operations/s / p99, ms | 113,355 / 30; 192,622 / 20; 188,365 / 20 |
+| Creates/s in one directory / in 256 | 45,764 / 81,775; 59,460 / 93,096; 62,242 / 93,000 |
+| `ops --parts large-io`, MB/s, one stream: write / read | 607 / 948; 638 / 1,162; 628 / 1,191 |
+| Eight streams: write / read | 694 / 2,813; 859 / 4,344; 771 / 4,486 |
+| Random: `pread` / `mmap` / write | 468 / 296 / 522; 654 / 378 / 737; 638 / 465 / 697 |
+| Three parallel `dd bs=4M oflag=direct conv=fsync` of 1 GiB of random bytes, MB/s in all | 1,861; 2,230; 2,565 |
+
+The scenarios always ran in this order, and those with faults were mostly faster than the healthy one. The cause was not isolated. Against
+the 522 of the next section their medians are 91%, 103% and 107%. Waves with `mount.entry_cache` or a 2 ms round trip were not run.
+
 ## Commit 6412386, the baseline and the peers
+
+This commit had [early reads](early-reads.md), which were removed before 7e8c0f5. Its namespace rates and their gains, above all for renames,
+are not those of the later code.
 
 Three rounds, on the machine and with the commands of [docs/performance.md](../docs/performance.md), all with the later commit's benchmark
 binary. No job failed and no answer was wrong. A round had two halves of about 3 minutes, and the wait is known only per half:
