@@ -28,7 +28,7 @@ answer was wrong. The waits were 231, 124 and 5 s for 0.1.0 (2d02784) in runs of
 | Probe's longest delay after a sleep, ms | 12; 16; 19 | 11; 12; 7 |
 
 The probe wrote and synced 4 KiB every 20 ms on the same disk, outside Vulcan, during the set-up and the wave. The four waves with a p99
-above 2.5 s are those in which it stalled for over 100 ms. In them all mutations stalled alike and `stat` did not, which points to the disk,
+above 2.5 s are those in which it stalled for over 100 ms. In them every kind of mutation stalled and `stat` did not, which points to the disk,
 not to a lease wait or a paused guest.
 
 | `ops --parts namespace --scale 0.25` | 0.1.0 | 7e8c0f5 | Ratio of the medians | Over the baseline's median in the next section |
