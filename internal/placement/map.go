@@ -140,6 +140,14 @@ func (m *Map) RepairVersion() base.MapVersion { return base.MapVersion(m.record.
 // DomainCount returns the number of failure domains that have a candidate.
 func (m *Map) DomainCount() int { return m.history[0].getLayout().domainCount }
 
+// CandidateCount returns the length of every group's candidate list.
+func (m *Map) CandidateCount() int { return min(len(m.history[0].getLayout().members), CandidateCount) }
+
+// AreRedundant reports whether copies of a block on both nodes count as one (B1).
+func (m *Map) AreRedundant(a, b *Node) bool {
+	return a.ID == b.ID || a.SharesDomain(b) && m.DomainCount() >= CopyCount
+}
+
 // GetStorageNodes returns the storage nodes that are not removed, by id.
 func (m *Map) GetStorageNodes() []*Node {
 	return slices.DeleteFunc(slices.Clone(m.nodes), isRemoved)

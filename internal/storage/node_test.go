@@ -150,7 +150,7 @@ func TestAuditRestoresAMissingBlock(t *testing.T) {
 	lacking := cluster.nodes[0]
 	lacking.member.Load().repairer.SetMissing([]placement.Mark{placement.GetMark(target.Hash)})
 	require.NoError(t, cluster.putTarget(cluster.nodes[1], cluster.nodes[1].id))
-	waitUntil(t, func() bool { return lacking.hasTarget() && lacking.buildReport().DegradedBlockCount == 0 })
+	waitUntil(t, func() bool { return lacking.hasTarget() && lacking.buildReport().RequestedBlockCount == 0 })
 }
 
 func TestCacheNodeReadsThroughWithoutStoringACopy(t *testing.T) {

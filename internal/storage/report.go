@@ -44,6 +44,7 @@ func (node *Node) buildReport() *controlpb.StorageReport {
 	if member := node.member.Load(); member != nil {
 		status := member.repairer.GetStatus()
 		report.CleanVersion, report.DegradedBlockCount = uint64(status.CleanVersion), uint64(status.DegradedCount)
+		report.RequestedBlockCount = uint64(status.RequestedCount)
 	}
 	return report
 }
@@ -107,8 +108,11 @@ func (node *Node) registerGauges() {
 	addGauge("available_bytes", "Disk space left for puts.", func(usage blockstore.Usage) int64 { return usage.AvailableBytes })
 	addGauge("capacity_bytes", "Capacity of the node.", func(usage blockstore.Usage) int64 { return usage.CapacityBytes })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: metricPrefix + "degraded_blocks", Help: "Blocks known to lack a good copy on an owner.",
+		Name: metricPrefix + "degraded_blocks", Help: "Stored blocks known to have fewer than three good copies.",
 	}, func() float64 { return float64(node.buildReport().DegradedBlockCount) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: metricPrefix + "requested_blocks", Help: "Referenced blocks that the node owns, lacks and has requested from other nodes.",
+	}, func() float64 { return float64(node.buildReport().RequestedBlockCount) })
 	factory.NewCounterFunc(prometheus.CounterOpts{
 		Name: metricPrefix + "get_bytes_total", Help: "Bytes served to clients and peers.",
 	}, func() float64 { return float64(node.metrics.getBytes.Load()) })

@@ -73,12 +73,16 @@ func (f *fixture) waitForThreeCopies(nodes ...localcluster.Node) {
 	f.t.Helper()
 	require.EventuallyWithT(f.t, func(attempt *assert.CollectT) {
 		require.EqualValues(attempt, 3*len(f.files), sumMetric(attempt, "vulcan_storage_blocks", nodes...))
-		for _, command := range []string{"status", "fsck"} {
-			result := f.RunCommand(command)
-			require.Zero(attempt, result.ExitCode, "%s%s", result.Stdout, result.Stderr)
-		}
+		f.requireHealthy(attempt)
 	}, waitTimeout, pollInterval)
 	f.requireFiles()
+}
+
+func (f *fixture) requireHealthy(attempt *assert.CollectT) {
+	for _, command := range []string{"status", "fsck"} {
+		result := f.RunCommand(command)
+		require.Zero(attempt, result.ExitCode, "%s%s", result.Stdout, result.Stderr)
+	}
 }
 
 // restartNode kills node, calls change with its data directory and starts it again.

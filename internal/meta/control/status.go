@@ -8,6 +8,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/placement"
 	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/proto/storagepb"
 )
 
 // maxListedNames bounds the nodes or groups that one problem names.
@@ -143,9 +144,9 @@ func (p *problemList) checkMetadata(current health) {
 }
 
 func (p *problemList) checkStorage(current health) {
-	var down, out, repairing, faults []string
+	var down, out, repairing, faults, full []string
 	var writableCount int
-	var degradedCount uint64
+	var degradedCount, requestedCount uint64
 	for _, storage := range current.storage {
 		switch node := storage.node; {
 		case node.State == stateRemoved:
@@ -163,7 +164,11 @@ func (p *problemList) checkStorage(current health) {
 			if fault := storage.report.GetProblem(); fault != "" {
 				faults = append(faults, node.Name+" ("+fault+")")
 			}
+			if storage.report.GetCapacityBytes() > 0 && storagepb.IsFull(storage.report.AvailableBytes) {
+				full = append(full, node.Name)
+			}
 			degradedCount += storage.report.GetDegradedBlockCount()
+			requestedCount += storage.report.GetRequestedBlockCount()
 		}
 	}
 	if writableCount < placement.CopyCount {
@@ -172,9 +177,14 @@ func (p *problemList) checkStorage(current health) {
 	reportNames(p.addError, "storage nodes are down", down, "restart them; otherwise their blocks are copied to other nodes after the out timeout")
 	reportNames(p.addError, "storage nodes report a fault", faults, "read their logs, and check their disks")
 	reportNames(p.addError, "repair is in progress on storage nodes", repairing, "wait")
+	const repairAction = "wait for repair; if the count stays, run 'vulcan fsck'"
 	if degradedCount > 0 {
-		p.addError(fmt.Sprintf("storage nodes report %d missing or corrupt block copies", degradedCount), "wait for repair; if the count stays, run 'vulcan fsck'")
+		p.addError(fmt.Sprintf("storage nodes report %d blocks with a missing or corrupt copy, counted once per holder", degradedCount), repairAction)
 	}
+	if requestedCount > 0 {
+		p.addError(fmt.Sprintf("storage nodes have requested %d blocks that they own from other nodes", requestedCount), repairAction)
+	}
+	reportNames(p.addWarning, "storage nodes are full, so other nodes take their blocks and drains wait", full, "delete files or add storage nodes")
 	reportNames(p.addWarning, "storage nodes are down, and other nodes own their blocks", out, "restart them, or run 'vulcan node remove'")
 }
 

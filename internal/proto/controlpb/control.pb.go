@@ -622,9 +622,10 @@ type StorageReport struct {
 	BlockCount     uint64 `protobuf:"varint,4,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
 	// The version of the map with which the node began its last complete repair
 	// pass. The node had that map durably, and the pass confirmed each of its
-	// live blocks on all owners. 0 before the first such pass of this process.
+	// live blocks on all owners that have space. 0 before the first such pass of
+	// this process.
 	CleanVersion uint64 `protobuf:"varint,5,opt,name=clean_version,json=cleanVersion,proto3" json:"clean_version,omitempty"`
-	// Blocks that are known to lack a good copy on an owner.
+	// The node's blocks that are known to have fewer than three good copies.
 	DegradedBlockCount uint64 `protobuf:"varint,6,opt,name=degraded_block_count,json=degradedBlockCount,proto3" json:"degraded_block_count,omitempty"`
 	// The epoch of the last GC cycle that the node swept completely.
 	SweptEpoch uint64 `protobuf:"varint,7,opt,name=swept_epoch,json=sweptEpoch,proto3" json:"swept_epoch,omitempty"`
@@ -634,9 +635,11 @@ type StorageReport struct {
 	// A condition that needs an operator, such as a failed fsync. Usually empty.
 	Problem string `protobuf:"bytes,10,opt,name=problem,proto3" json:"problem,omitempty"`
 	// Bytes sent to readers since the process started.
-	ServedBytes   uint64 `protobuf:"varint,11,opt,name=served_bytes,json=servedBytes,proto3" json:"served_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ServedBytes uint64 `protobuf:"varint,11,opt,name=served_bytes,json=servedBytes,proto3" json:"served_bytes,omitempty"`
+	// Referenced blocks that the node owns, lacks and has space for.
+	RequestedBlockCount uint64 `protobuf:"varint,12,opt,name=requested_block_count,json=requestedBlockCount,proto3" json:"requested_block_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *StorageReport) Reset() {
@@ -742,6 +745,13 @@ func (x *StorageReport) GetProblem() string {
 func (x *StorageReport) GetServedBytes() uint64 {
 	if x != nil {
 		return x.ServedBytes
+	}
+	return 0
+}
+
+func (x *StorageReport) GetRequestedBlockCount() uint64 {
+	if x != nil {
+		return x.RequestedBlockCount
 	}
 	return 0
 }
@@ -1238,7 +1248,7 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"cluster_id\x18\x05 \x01(\tR\tclusterId\"`\n" +
 	"\x17RegisterStorageResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12,\n" +
-	"\x03map\x18\x02 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\"\xa1\x03\n" +
+	"\x03map\x18\x02 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\"\xd5\x03\n" +
 	"\rStorageReport\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
 	"\n" +
@@ -1255,7 +1265,8 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"sweptBytes\x12\x18\n" +
 	"\aproblem\x18\n" +
 	" \x01(\tR\aproblem\x12!\n" +
-	"\fserved_bytes\x18\v \x01(\x04R\vservedBytes\"\xa1\x02\n" +
+	"\fserved_bytes\x18\v \x01(\x04R\vservedBytes\x122\n" +
+	"\x15requested_block_count\x18\f \x01(\x04R\x13requestedBlockCount\"\xa1\x02\n" +
 	"\x10HeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x125\n" +
 	"\x06report\x18\x02 \x01(\v2\x1d.vulcan.control.StorageReportR\x06report\x12*\n" +

@@ -223,6 +223,7 @@ func (m *StorageReport) CloneVT() *StorageReport {
 	r.SweptBytes = m.SweptBytes
 	r.Problem = m.Problem
 	r.ServedBytes = m.ServedBytes
+	r.RequestedBlockCount = m.RequestedBlockCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -653,6 +654,9 @@ func (this *StorageReport) EqualVT(that *StorageReport) bool {
 		return false
 	}
 	if this.ServedBytes != that.ServedBytes {
+		return false
+	}
+	if this.RequestedBlockCount != that.RequestedBlockCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1406,6 +1410,11 @@ func (m *StorageReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RequestedBlockCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestedBlockCount))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.ServedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ServedBytes))
 		i--
@@ -2112,6 +2121,9 @@ func (m *StorageReport) SizeVT() (n int) {
 	}
 	if m.ServedBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ServedBytes))
+	}
+	if m.RequestedBlockCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestedBlockCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3698,6 +3710,25 @@ func (m *StorageReport) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ServedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestedBlockCount", wireType)
+			}
+			m.RequestedBlockCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestedBlockCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -63,7 +63,7 @@ func HandleProbes(server *rpc.Server) {
 
 // The calls of repair.
 var (
-	// Offer compares blocks with an owner, which raises its stamps to the
+	// Offer compares blocks with a holder, which raises its stamps to the
 	// caller's. It fails with StaleMap unless both have the same map version (B4).
 	Offer = rpc.NewMethod[OfferRequest, OfferResponse](510, "storage.Offer", pki.RoleStorage)
 

@@ -25,7 +25,7 @@ const (
 
 type OfferRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The owner that the caller means to reach.
+	// The node that the caller means to reach.
 	NodeId uint32 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// The caller.
 	SourceId   uint32 `protobuf:"varint,2,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
@@ -35,8 +35,10 @@ type OfferRequest struct {
 	// The caller's stamp of each block.
 	Stamps []uint64 `protobuf:"varint,5,rep,packed,name=stamps,proto3" json:"stamps,omitempty"`
 	// Reread each copy, and fetch a block that is absent or corrupt. Otherwise
-	// the owner consults only its index.
-	Confirm       bool `protobuf:"varint,6,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	// the node consults only its index.
+	Confirm bool `protobuf:"varint,6,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	// The node is not an owner, so its answer never lets the caller drop a copy.
+	IsFallback    bool `protobuf:"varint,7,opt,name=is_fallback,json=isFallback,proto3" json:"is_fallback,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -113,12 +115,21 @@ func (x *OfferRequest) GetConfirm() bool {
 	return false
 }
 
+func (x *OfferRequest) GetIsFallback() bool {
+	if x != nil {
+		return x.IsFallback
+	}
+	return false
+}
+
 type OfferResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Per hash: whether the owner has a durable copy with a stamp at least as high.
-	Stored        []bool `protobuf:"varint,1,rep,packed,name=stored,proto3" json:"stored,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Per hash: whether the node has a durable copy with a stamp at least as high.
+	Stored []bool `protobuf:"varint,1,rep,packed,name=stored,proto3" json:"stored,omitempty"`
+	// The bytes that puts can still use. Release 0.2.0 omits it.
+	AvailableBytes *uint64 `protobuf:"varint,2,opt,name=available_bytes,json=availableBytes,proto3,oneof" json:"available_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *OfferResponse) Reset() {
@@ -156,6 +167,13 @@ func (x *OfferResponse) GetStored() []bool {
 		return x.Stored
 	}
 	return nil
+}
+
+func (x *OfferResponse) GetAvailableBytes() uint64 {
+	if x != nil && x.AvailableBytes != nil {
+		return *x.AvailableBytes
+	}
+	return 0
 }
 
 type RequestRepairRequest struct {
@@ -243,7 +261,7 @@ var File_storagepb_repair_proto protoreflect.FileDescriptor
 
 const file_storagepb_repair_proto_rawDesc = "" +
 	"\n" +
-	"\x16storagepb/repair.proto\x12\x0evulcan.storage\"\xaf\x01\n" +
+	"\x16storagepb/repair.proto\x12\x0evulcan.storage\"\xd0\x01\n" +
 	"\fOfferRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1b\n" +
 	"\tsource_id\x18\x02 \x01(\rR\bsourceId\x12\x1f\n" +
@@ -251,9 +269,13 @@ const file_storagepb_repair_proto_rawDesc = "" +
 	"mapVersion\x12\x16\n" +
 	"\x06hashes\x18\x04 \x01(\fR\x06hashes\x12\x16\n" +
 	"\x06stamps\x18\x05 \x03(\x04R\x06stamps\x12\x18\n" +
-	"\aconfirm\x18\x06 \x01(\bR\aconfirm\"'\n" +
+	"\aconfirm\x18\x06 \x01(\bR\aconfirm\x12\x1f\n" +
+	"\vis_fallback\x18\a \x01(\bR\n" +
+	"isFallback\"i\n" +
 	"\rOfferResponse\x12\x16\n" +
-	"\x06stored\x18\x01 \x03(\bR\x06stored\".\n" +
+	"\x06stored\x18\x01 \x03(\bR\x06stored\x12,\n" +
+	"\x0favailable_bytes\x18\x02 \x01(\x04H\x00R\x0eavailableBytes\x88\x01\x01B\x12\n" +
+	"\x10_available_bytes\".\n" +
 	"\x14RequestRepairRequest\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\"\x17\n" +
 	"\x15RequestRepairResponseB6Z4github.com/vulcan-fs/vulcan/internal/proto/storagepbb\x06proto3"
@@ -290,6 +312,7 @@ func file_storagepb_repair_proto_init() {
 	if File_storagepb_repair_proto != nil {
 		return
 	}
+	file_storagepb_repair_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -28,6 +28,7 @@ func (m *OfferRequest) CloneVT() *OfferRequest {
 	r.SourceId = m.SourceId
 	r.MapVersion = m.MapVersion
 	r.Confirm = m.Confirm
+	r.IsFallback = m.IsFallback
 	if rhs := m.Hashes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -58,6 +59,10 @@ func (m *OfferResponse) CloneVT() *OfferResponse {
 		tmpContainer := make([]bool, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Stored = tmpContainer
+	}
+	if rhs := m.AvailableBytes; rhs != nil {
+		tmpVal := *rhs
+		r.AvailableBytes = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -137,6 +142,9 @@ func (this *OfferRequest) EqualVT(that *OfferRequest) bool {
 	if this.Confirm != that.Confirm {
 		return false
 	}
+	if this.IsFallback != that.IsFallback {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -161,6 +169,9 @@ func (this *OfferResponse) EqualVT(that *OfferResponse) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if p, q := this.AvailableBytes, that.AvailableBytes; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -242,6 +253,16 @@ func (m *OfferRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsFallback {
+		i--
+		if m.IsFallback {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Confirm {
 		i--
@@ -327,6 +348,11 @@ func (m *OfferResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AvailableBytes != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.AvailableBytes))
+		i--
+		dAtA[i] = 0x10
 	}
 	if len(m.Stored) > 0 {
 		for iNdEx := len(m.Stored) - 1; iNdEx >= 0; iNdEx-- {
@@ -459,6 +485,9 @@ func (m *OfferRequest) SizeVT() (n int) {
 	if m.Confirm {
 		n += 2
 	}
+	if m.IsFallback {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -471,6 +500,9 @@ func (m *OfferResponse) SizeVT() (n int) {
 	_ = l
 	if len(m.Stored) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Stored))) + len(m.Stored)*1
+	}
+	if m.AvailableBytes != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.AvailableBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -719,6 +751,26 @@ func (m *OfferRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Confirm = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFallback", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFallback = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -840,6 +892,26 @@ func (m *OfferResponse) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Stored", wireType)
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AvailableBytes", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AvailableBytes = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -21,7 +21,7 @@ const (
 )
 
 // SetMissing replaces the marks of the referenced blocks that this node owns
-// and lacks. They count as degraded until they arrive.
+// and lacks. They count as requested until they arrive.
 func (repairer *Repairer) SetMissing(marks []placement.Mark) {
 	repairer.missing.Store(marks)
 }
@@ -47,8 +47,17 @@ func (repairer *Repairer) runAudits(ctx context.Context) {
 				repairer.requestRepair(ctx, missing)
 			}
 		}
-		repairer.missingCount.Store(int64(len(missing)))
+		if len(missing) > 0 && repairer.isFull() {
+			repairer.missingCount.Store(0) // The holders count those that are degraded.
+		} else {
+			repairer.missingCount.Store(int64(len(missing)))
+		}
 	}
+}
+
+func (repairer *Repairer) isFull() bool {
+	usage, err := repairer.options.Store.GetUsage()
+	return err == nil && storagepb.IsFull(uint64(usage.AvailableBytes))
 }
 
 func (repairer *Repairer) filterMissing(marks []placement.Mark) []placement.Mark {

@@ -23,7 +23,7 @@ const (
 	fetchTimeout     = 10 * time.Second
 )
 
-// HandleOffer serves storagepb.Offer, the owner's side of a pass.
+// HandleOffer serves storagepb.Offer, the recipient's side of a pass.
 func (repairer *Repairer) HandleOffer(ctx context.Context, request *storagepb.OfferRequest) (*storagepb.OfferResponse, error) {
 	offered, clusterMap, err := repairer.checkOffer(ctx, request)
 	if err != nil {
@@ -37,13 +37,19 @@ func (repairer *Repairer) HandleOffer(ctx context.Context, request *storagepb.Of
 	}
 	// Under a newer map this node may have finished its pass before these
 	// blocks arrived, and may have dropped them again.
-	if current := repairer.getMap(); current != clusterMap {
+	current := repairer.getMap()
+	if current != clusterMap || request.IsFallback && request.Confirm {
 		for _, info := range offered {
 			repairer.ObserveWrite(placement.GetGroup(info.Hash))
 		}
-		return nil, newVersionMismatch(request, current)
 	}
-	return &storagepb.OfferResponse{Stored: stored}, err
+	if current != clusterMap {
+		return nil, newVersionMismatch(request, current)
+	} else if err != nil {
+		return nil, err
+	}
+	usage, err := repairer.options.Store.GetUsage()
+	return &storagepb.OfferResponse{Stored: stored, AvailableBytes: new(uint64(usage.AvailableBytes))}, err
 }
 
 // confirmCopies reports for each block whether the store has a copy that was
@@ -72,7 +78,7 @@ func (repairer *Repairer) confirmCopies(ctx context.Context, clusterMap *placeme
 }
 
 // checkOffer decodes an offer, and refuses it unless this node has the
-// caller's map version and owns the blocks under it (B4).
+// caller's map version and, unless it is a fallback, owns the blocks under it (B4).
 func (repairer *Repairer) checkOffer(ctx context.Context, request *storagepb.OfferRequest) ([]blockstore.Info, *placement.Map, error) {
 	hashes, err := storagepb.DecodeBatch(request.Hashes)
 	if err != nil {
@@ -95,7 +101,7 @@ func (repairer *Repairer) checkOffer(ctx context.Context, request *storagepb.Off
 	for position, hash := range hashes {
 		group := placement.GetGroup(hash)
 		isChecked := position > 0 && group == placement.GetGroup(hashes[position-1])
-		if !isChecked && !repairer.isOwner(clusterMap, group) {
+		if !isChecked && !request.IsFallback && !repairer.isOwner(clusterMap, group) {
 			return nil, nil, fserr.New(fserr.Invalid, "node %d does not own group %d in map %d", request.NodeId, group, request.MapVersion)
 		}
 		offered[position] = blockstore.Info{Hash: hash, Stamp: base.Epoch(request.Stamps[position])}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -12,7 +13,6 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base"
 	"github.com/vulcan-fs/vulcan/internal/block"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
 	"github.com/vulcan-fs/vulcan/internal/placement"
 	"github.com/vulcan-fs/vulcan/internal/proto/storagepb"
 	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
@@ -21,11 +21,6 @@ import (
 const (
 	pageSize        = storagepb.MaxBatchCount
 	pageConcurrency = 4
-	// maxConfirmBytes bounds the data that one offer makes an owner read or fetch.
-	maxConfirmBytes = 32 << 20
-
-	compareTimeout = 10 * time.Second
-	confirmTimeout = 2 * time.Minute
 	// marksTimeout ends the wait for marks; without them, garbage is repaired too.
 	marksTimeout = 3 * time.Second
 )
@@ -41,31 +36,57 @@ type pass struct {
 
 	// mu guards the fields below.
 	mu sync.Mutex
-	// failedOwners are not asked again in this pass.
-	failedOwners map[base.NodeID]bool
-	// unfinished, lackingCount and deferredCount describe the current round.
+	// failed recipients are not asked again in this pass.
+	failed map[recipient]bool
+	// availableBytes has the free space that each node reported last.
+	availableBytes map[base.NodeID]uint64
+	round          roundResult
+}
+
+// roundResult is the work that a round left.
+type roundResult struct {
 	unfinished map[placement.Group]struct{}
 	// deferredCount is the number of blocks with too many copies for the round.
-	lackingCount, deferredCount int
+	deferredCount int
+	degradedCount int
+	// pendingCount omits the blocks that only wait for space on an owner.
+	pendingCount int
+}
+
+// recipient is a node to which blocks are offered. isFallback is set if it is
+// not their owner.
+type recipient struct {
+	*placement.Node
+	isFallback bool
+}
+
+// replica is what a round knows about one node's copy of a block.
+type replica struct {
+	recipient
+	// isStored is set if the node is known to have the block and its stamp.
+	isStored bool
+	// isConfirmed is set if it has also reread or just fetched its copy.
+	isConfirmed bool
 }
 
 // task is the state of one block in one round.
 type task struct {
 	blockstore.Info
-	owners []*placement.Node
-	// isStored[i] is set if owners[i] is known to have the block and its stamp.
-	isStored [placement.CopyCount]bool
-	// isConfirmed[i] is set if owners[i] has also reread or just fetched its copy.
-	isConfirmed [placement.CopyCount]bool
+	owners []replica
+	// fallbacks are the remaining holders, listed only for a block that would
+	// otherwise count as degraded. This node's isStored is never set there.
+	fallbacks []replica
 	// isSurplus is set if this node is not an owner.
 	isSurplus bool
+	// isCandidate is set if this node is a candidate under the map of the pass.
+	isCandidate bool
 	// isDropped is set once the surplus copy is deleted.
 	isDropped bool
 }
 
-func (task *task) countOwnerCopies() (count int) {
-	for _, isStored := range task.isStored {
-		if isStored {
+func countStored(replicas []replica) (count int) {
+	for _, current := range replicas {
+		if current.isStored {
 			count++
 		}
 	}
@@ -73,26 +94,37 @@ func (task *task) countOwnerCopies() (count int) {
 }
 
 func (task *task) countCopies() int {
+	count := countStored(task.owners) + countStored(task.fallbacks)
 	if task.isSurplus && !task.Corrupt {
-		return task.countOwnerCopies() + 1
+		count++
 	}
-	return task.countOwnerCopies()
+	return count
 }
 
 func (task *task) isLacking() bool {
-	return task.countOwnerCopies() < len(task.owners)
+	return countStored(task.owners) < len(task.owners)
 }
 
 func (task *task) isFinished() bool {
 	return !task.isLacking() && (!task.isSurplus || task.isDropped)
 }
 
-func newPass(repairer *Repairer, clusterMap *placement.Map) *pass {
-	return &pass{Repairer: repairer, clusterMap: clusterMap, failedOwners: make(map[base.NodeID]bool)}
+func newTask(info blockstore.Info, candidates []*placement.Node, nodeID base.NodeID) *task {
+	rank := slices.IndexFunc(candidates, func(candidate *placement.Node) bool { return candidate.ID == nodeID })
+	owners := make([]replica, min(len(candidates), placement.CopyCount))
+	for index := range owners {
+		owners[index].Node = candidates[index]
+	}
+	return &task{Info: info, owners: owners, isSurplus: rank < 0 || rank >= len(owners), isCandidate: rank >= 0}
 }
 
-// run returns the groups that still have work. It stops when the map changes.
-func (pass *pass) run(ctx context.Context, groups []placement.Group) []placement.Group {
+func newPass(repairer *Repairer, clusterMap *placement.Map) *pass {
+	return &pass{Repairer: repairer, clusterMap: clusterMap, failed: make(map[recipient]bool), availableBytes: make(map[base.NodeID]uint64)}
+}
+
+// run returns the groups that still have work, and whether the node is clean. It
+// stops when the map changes.
+func (pass *pass) run(ctx context.Context, groups []placement.Group) (unfinished []placement.Group, isClean bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if current, mapChanged := pass.options.Maps.WatchMap(); current != pass.clusterMap {
@@ -106,20 +138,20 @@ func (pass *pass) run(ctx context.Context, groups []placement.Group) []placement
 			}
 		}()
 	}
-	for _, maxCopyCount := range []int{1, 2, placement.CopyCount + 1} {
-		pass.unfinished, pass.lackingCount, pass.deferredCount = make(map[placement.Group]struct{}), 0, 0
+	for _, maxCopyCount := range []int{1, 2, math.MaxInt} {
+		pass.round = roundResult{unfinished: make(map[placement.Group]struct{})}
 		if err := pass.runRound(ctx, groups, maxCopyCount); err != nil {
 			if ctx.Err() == nil {
 				pass.options.Logger.Warn("repair pass failed", "error", err)
 			}
-			return groups
+			return groups, false
 		}
-		pass.degradedCount.Store(int64(pass.lackingCount))
-		if groups = slices.Sorted(maps.Keys(pass.unfinished)); pass.deferredCount == 0 {
+		pass.degradedCount.Store(int64(pass.round.degradedCount))
+		if groups = slices.Sorted(maps.Keys(pass.round.unfinished)); pass.round.deferredCount == 0 {
 			break
 		}
 	}
-	return groups
+	return groups, pass.round.pendingCount == 0
 }
 
 // runRound repairs the blocks of groups that have at most maxCopyCount copies.
@@ -133,14 +165,13 @@ func (pass *pass) runRound(ctx context.Context, groups []placement.Group, maxCop
 		workers.Go(func() error { return pass.repairPage(ctx, page, maxCopyCount) })
 	}
 	for _, group := range groups {
-		owners := pass.clusterMap.GetOwners(group)
-		isSurplus := !slices.ContainsFunc(owners, pass.isSelf)
+		candidates := pass.clusterMap.GetCandidates(group)
 		for blocks, err := range pass.options.Store.ListPages(group, group, pageSize) {
 			if err != nil || ctx.Err() != nil {
 				return cmp.Or(workers.Wait(), err, ctx.Err())
 			}
 			for _, info := range blocks {
-				if tasks = append(tasks, &task{Info: info, owners: owners, isSurplus: isSurplus}); len(tasks) == pageSize {
+				if tasks = append(tasks, newTask(info, candidates, pass.options.NodeID)); len(tasks) == pageSize {
 					submitTasks()
 				}
 			}
@@ -153,23 +184,49 @@ func (pass *pass) runRound(ctx context.Context, groups []placement.Group, maxCop
 func (pass *pass) repairPage(ctx context.Context, tasks []*task, maxCopyCount int) error {
 	pass.queryOwners(ctx, tasks, false)
 	tasks = pass.removeGarbage(ctx, slices.DeleteFunc(tasks, (*task).isFinished))
+	pass.findFallbackCopies(ctx, tasks)
 	selected := slices.DeleteFunc(slices.Clone(tasks), func(task *task) bool { return task.countCopies() > maxCopyCount })
 	pass.queryOwners(ctx, selected, true)
+	pass.addFallbackCopies(ctx, selected)
 	if err := pass.dropSurplus(selected); err != nil {
 		return err
 	}
-	pass.mu.Lock()
-	defer pass.mu.Unlock()
-	pass.deferredCount += len(tasks) - len(selected)
+	pass.recordPage(tasks, len(tasks)-len(selected))
+	return nil
+}
+
+// recordPage adds the work that a page left to the result of the round.
+func (pass *pass) recordPage(tasks []*task, deferredCount int) {
+	tasks = slices.DeleteFunc(tasks, (*task).isFinished)
+	var degradedCount, pendingCount int
 	for _, task := range tasks {
-		if !task.isFinished() {
-			pass.unfinished[placement.GetGroup(task.Hash)] = struct{}{}
+		if pass.isDegraded(task) {
+			degradedCount++
 		}
-		if task.isLacking() {
-			pass.lackingCount++
+		if !pass.isWaitingForSpace(task) {
+			pendingCount++
 		}
 	}
-	return nil
+	pass.mu.Lock()
+	defer pass.mu.Unlock()
+	pass.round.deferredCount += deferredCount
+	pass.round.degradedCount += degradedCount
+	pass.round.pendingCount += pendingCount
+	for _, task := range tasks {
+		pass.round.unfinished[placement.GetGroup(task.Hash)] = struct{}{}
+	}
+}
+
+// isDegraded reports whether a block is known to have too few good copies. An
+// unreachable owner is presumed to have one until the map replaces it.
+func (pass *pass) isDegraded(task *task) bool {
+	count := task.countCopies()
+	for _, owner := range task.owners {
+		if !owner.isStored && pass.isUnreachable(owner.recipient) {
+			count++
+		}
+	}
+	return count < len(task.owners)
 }
 
 // removeGarbage leaves garbage to the sweep. Otherwise a node that has not
@@ -188,102 +245,34 @@ func (pass *pass) removeGarbage(ctx context.Context, tasks []*task) []*task {
 	return slices.DeleteFunc(tasks, func(task *task) bool { return garbage[task.Hash] })
 }
 
-// assignment is one block and the position of one of its owners.
-type assignment struct {
-	*task
-	ownerIndex int
-}
-
 // queryOwners sets isStored from the owners' indexes or, with confirm, has the
 // owners fetch the blocks that they lack and reread the surplus ones.
 func (pass *pass) queryOwners(ctx context.Context, tasks []*task, confirm bool) {
-	assignments := make(map[*placement.Node][]assignment)
+	offers := make(offerBatch)
 	for _, task := range tasks {
 		// Without all owners nothing can be dropped, so rereading is of no use.
-		mustReread := confirm && task.isSurplus && !slices.ContainsFunc(task.owners, pass.isUnreachable)
-		for ownerIndex, owner := range task.owners {
-			switch {
-			case pass.isSelf(owner) && !confirm:
-				task.isStored[ownerIndex] = !task.Corrupt
-			case !task.isStored[ownerIndex] || mustReread:
-				task.isStored[ownerIndex] = false
-				assignments[owner] = append(assignments[owner], assignment{task, ownerIndex})
+		mustReread := confirm && task.isSurplus && !slices.ContainsFunc(task.owners, func(owner replica) bool {
+			return pass.isUnreachable(owner.recipient) || pass.lacksSpace(task, owner)
+		})
+		for index := range task.owners {
+			switch owner := &task.owners[index]; {
+			case pass.isSelf(owner.Node) && !confirm:
+				owner.isStored = !task.Corrupt
+			case confirm && pass.lacksSpace(task, *owner):
+			case !owner.isStored || mustReread:
+				offers.addOffer(task, owner)
 			}
 		}
 	}
-	var calls sync.WaitGroup
-	for owner, assigned := range assignments {
-		calls.Go(func() { pass.offerAll(ctx, owner, assigned, confirm) })
-	}
-	calls.Wait()
-}
-
-func (pass *pass) isUnreachable(owner *placement.Node) bool {
-	pass.mu.Lock()
-	defer pass.mu.Unlock()
-	return owner.Down || pass.failedOwners[owner.ID]
-}
-
-func (pass *pass) offerAll(ctx context.Context, owner *placement.Node, assigned []assignment, confirm bool) {
-	for len(assigned) > 0 && !pass.isUnreachable(owner) {
-		var count, byteCount int
-		for ; count < len(assigned) && (!confirm || byteCount < maxConfirmBytes); count++ {
-			byteCount += assigned[count].Length
-		}
-		if err := pass.offer(ctx, owner, assigned[:count], confirm); err != nil {
-			if ctx.Err() == nil && !fserr.Is(err, fserr.StaleMap) {
-				pass.logWarning("offering blocks failed", "owner", owner.Name, "error", err)
-			}
-			pass.mu.Lock()
-			pass.failedOwners[owner.ID] = true
-			pass.mu.Unlock()
-		}
-		assigned = assigned[count:]
-	}
-}
-
-func (pass *pass) offer(ctx context.Context, owner *placement.Node, assigned []assignment, confirm bool) error {
-	request := &storagepb.OfferRequest{
-		NodeId:     uint32(owner.ID),
-		SourceId:   uint32(pass.options.NodeID),
-		MapVersion: uint64(pass.clusterMap.Version()),
-		Confirm:    confirm,
-	}
-	for _, offered := range assigned {
-		request.Hashes = append(request.Hashes, offered.Hash[:]...)
-		request.Stamps = append(request.Stamps, uint64(offered.Stamp))
-	}
-	timeout := compareTimeout
-	if confirm {
-		timeout = confirmTimeout
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	var response *storagepb.OfferResponse
-	var err error
-	if pass.isSelf(owner) { // The node's own copy is corrupt.
-		response, err = pass.HandleOffer(ctx, request)
-	} else {
-		response, err = storagepb.Offer.Call(ctx, pass.options.Pool, owner.Address, request)
-	}
-	if err != nil {
-		return err
-	}
-	if len(response.Stored) != len(assigned) {
-		return fserr.New(fserr.Invalid, "offer of %d blocks got %d answers", len(assigned), len(response.Stored))
-	}
-	for position, offered := range assigned {
-		offered.isStored[offered.ownerIndex] = response.Stored[position]
-		offered.isConfirmed[offered.ownerIndex] = response.Stored[position] && confirm
-	}
-	return nil
+	pass.sendOffers(ctx, offers, confirm)
 }
 
 // dropSurplus deletes the surplus copies that all owners confirmed (B4).
 func (pass *pass) dropSurplus(tasks []*task) error {
+	isUnconfirmed := func(owner replica) bool { return !owner.isConfirmed }
 	confirmed := make(map[block.Hash]*task)
 	for _, task := range tasks {
-		if task.isSurplus && !slices.Contains(task.isConfirmed[:], false) {
+		if task.isSurplus && len(task.owners) == placement.CopyCount && !slices.ContainsFunc(task.owners, isUnconfirmed) {
 			confirmed[task.Hash] = task
 		}
 	}

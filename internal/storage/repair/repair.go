@@ -2,6 +2,7 @@
 // One mechanism serves lost and corrupt copies, writes that went past an owner,
 // rebalancing and draining: a node offers its blocks of a dirty group to the
 // group's owners, which fetch what they lack, and then drops its surplus copies.
+// The next candidate takes the copy of a full owner until that has space.
 //
 // A group becomes dirty when its candidates change or one of them restarts,
 // when the node takes a put as a non-owner, when a copy is corrupt, when an
@@ -13,8 +14,9 @@
 //     and only if neither that version nor the stamp has changed since (B4).
 //   - Repair carries stamps and never invents one.
 //   - The node reports a map version as clean only when every block that it had
-//     under that map is on its owners or is garbage, so readers may then stop
-//     trying the candidates of older maps (B3).
+//     under that map is on its owners, is garbage, or has three copies and waits
+//     on a candidate for a full owner. Readers may then stop trying the
+//     candidates of older maps (B3).
 package repair
 
 import (
@@ -84,10 +86,14 @@ type Options struct {
 
 // Status is the outcome of the passes so far.
 type Status struct {
-	// CleanVersion is the latest map under which a pass left no work, or 0.
+	// CleanVersion is the latest map under which a pass left no work, except for
+	// hand-overs to full owners, or 0.
 	CleanVersion base.MapVersion
-	// DegradedCount is the number of blocks known to lack a good copy on an owner.
+	// DegradedCount is the number of the node's blocks known to have too few good copies.
 	DegradedCount int64
+	// RequestedCount is the number of referenced blocks that the node owns, lacks
+	// and has space for. They may have all their copies on other nodes.
+	RequestedCount int64
 }
 
 // Repairer runs one node's part of repair.
@@ -137,8 +143,9 @@ func New(options Options) *Repairer {
 // GetStatus returns the current status.
 func (repairer *Repairer) GetStatus() Status {
 	return Status{
-		CleanVersion:  base.MapVersion(repairer.cleanVersion.Load()),
-		DegradedCount: repairer.degradedCount.Load() + repairer.missingCount.Load(),
+		CleanVersion:   base.MapVersion(repairer.cleanVersion.Load()),
+		DegradedCount:  repairer.degradedCount.Load(),
+		RequestedCount: repairer.missingCount.Load(),
 	}
 }
 
@@ -214,15 +221,15 @@ func (repairer *Repairer) scheduleHandOvers(ctx context.Context) {
 
 // runPass processes the dirty groups under clusterMap and reports whether it
 // left no work.
-func (repairer *Repairer) runPass(ctx context.Context, clusterMap *placement.Map) (isClean bool) {
+func (repairer *Repairer) runPass(ctx context.Context, clusterMap *placement.Map) (isFinished bool) {
 	if err := repairer.planGroups(clusterMap); err != nil {
 		repairer.options.Logger.Warn("listing the placement groups failed", "error", err)
 		return false
 	}
 	current := newPass(repairer, clusterMap)
-	unfinished := current.run(ctx, repairer.takeDirty())
+	unfinished, isClean := current.run(ctx, repairer.takeDirty())
 	repairer.addDirty(unfinished)
-	if len(unfinished) == 0 {
+	if isClean {
 		repairer.cleanVersion.Store(uint64(clusterMap.Version()))
 	}
 	return len(unfinished) == 0

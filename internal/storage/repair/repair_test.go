@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -17,6 +18,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base"
 	"github.com/vulcan-fs/vulcan/internal/block"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/fserr/fserrtest"
 	"github.com/vulcan-fs/vulcan/internal/pki"
 	"github.com/vulcan-fs/vulcan/internal/placement"
 	"github.com/vulcan-fs/vulcan/internal/placement/placementtest"
@@ -30,7 +32,10 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/watch"
 )
 
-const dataDirectory = "/data"
+const (
+	dataDirectory = "/data"
+	capacityBytes = 4 << 20
+)
 
 // testNode is a Repairer whose passes and map the test controls.
 type testNode struct {
@@ -74,7 +79,7 @@ func newTestCluster(t *testing.T, nodeCount int) *testCluster {
 func newTestNode(t *testing.T, id base.NodeID, endpoint *rpc.Endpoint) *testNode {
 	node := &testNode{t: t, endpoint: endpoint, disk: vfs.NewMem()}
 	var err error
-	node.store, err = blockstore.Open(blockstore.Options{Directory: dataDirectory, FS: errorfs.Wrap(node.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	node.store, err = blockstore.Open(blockstore.Options{Directory: dataDirectory, CapacityBytes: capacityBytes, FS: errorfs.Wrap(node.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if onRead := node.onRead.Load(); onRead != nil && operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".segment") {
 			(*onRead)()
 		}
@@ -119,7 +124,7 @@ func putCopies(target storagetest.Block, stamp base.Epoch, nodes ...*testNode) {
 	}
 }
 
-func (node *testNode) runOnePass() (isClean bool) {
+func (node *testNode) runOnePass() (isFinished bool) {
 	return node.runPass(node.t.Context(), node.getMap())
 }
 
@@ -155,7 +160,66 @@ func TestSurplusCopyStaysWhileAnOwnerIsDown(t *testing.T) {
 	candidates[2].endpoint.Close()
 	require.False(t, candidates[3].runOnePass())
 	cluster.requireCopies(target, 1, candidates[0], candidates[1], candidates[3])
-	require.Equal(t, Status{DegradedCount: 1}, candidates[3].GetStatus())
+	require.Equal(t, Status{}, candidates[3].GetStatus())
+}
+
+// fillStore leaves no space for target, with blocks that repair skips as garbage.
+func (node *testNode) fillStore() {
+	node.garbage = make(map[block.Hash]bool)
+	for length := capacityBytes / 4; length >= len(target.Data)/2; {
+		filler := storagetest.MakeBlock(len(node.garbage), length)
+		node.garbage[filler.Hash] = true
+		if _, err := node.store.Put(filler.Hash, filler.Data, 1, blockstore.BypassCache); err != nil {
+			fserrtest.RequireKind(node.t, err, fserr.NoSpace)
+			length /= 2
+		}
+	}
+}
+
+func TestNextCandidateHoldsTheCopyOfAFullOwnerUntilItHasSpace(t *testing.T) {
+	cluster := newTestCluster(t, 6)
+	candidates := cluster.getCandidates(target)
+	fullOwner, holders := candidates[2], []*testNode{candidates[0], candidates[1], candidates[4]}
+	putCopies(target, 2, candidates[:2]...)
+	fullOwner.fillStore()
+	candidates[3].fillStore()
+	for _, holder := range holders {
+		require.False(t, holder.runOnePass())
+		cluster.requireCopies(target, 2, holders...)
+		require.Equal(t, Status{CleanVersion: 1}, holder.GetStatus())
+	}
+
+	_, err := fullOwner.store.Delete(slices.Collect(maps.Keys(fullOwner.garbage)), func(blockstore.Info) bool { return true })
+	require.NoError(t, err)
+	require.NoError(t, fullOwner.store.Compact(t.Context(), 0, func(context.Context, int) error { return nil }))
+	require.True(t, candidates[4].runOnePass())
+	cluster.requireCopies(target, 2, candidates[:3]...)
+}
+
+func TestB1FallbackCopyNeedsItsOwnFailureDomain(t *testing.T) {
+	cluster := newTestCluster(t, 4)
+	candidates, record := cluster.getCandidates(target), cluster.record.CloneVT()
+	for _, node := range []*testNode{candidates[1], candidates[3]} {
+		changed := record.StorageNodes[node.options.NodeID-1]
+		changed.FailureDomain, changed.Weights[0].FailureDomain = "rack", "rack"
+	}
+	cluster.setMap(record, cluster.nodes...)
+	putCopies(target, 1, candidates[:2]...)
+	candidates[2].fillStore()
+	require.False(t, candidates[0].runOnePass())
+	cluster.requireCopies(target, 1, candidates[:2]...)
+	require.Equal(t, Status{DegradedCount: 1}, candidates[0].GetStatus())
+}
+
+func TestB3DrainingNodeIsNotCleanWhileAnOwnerIsFull(t *testing.T) {
+	cluster := newTestCluster(t, 5)
+	candidates := cluster.getCandidates(target)
+	putCopies(target, 1, candidates[:3]...)
+	candidates[3].fillStore()
+	cluster.setMap(placementtest.SetWeight(cluster.record, int(candidates[0].options.NodeID), 0), cluster.nodes...)
+	require.False(t, candidates[0].runOnePass())
+	cluster.requireCopies(target, 1, candidates[:3]...)
+	require.Equal(t, Status{}, candidates[0].GetStatus())
 }
 
 func TestOwnerRereadsItsCopyBeforeItConfirms(t *testing.T) {
@@ -225,9 +289,11 @@ func TestDropIsVoidIfTheMapChangedAfterConfirmation(t *testing.T) {
 	putCopies(target, 1, candidates...)
 	surplusNode := candidates[3]
 	current := newPass(surplusNode.Repairer, surplusNode.getMap())
-	tasks := []*task{{Info: blockstore.Info{Hash: target.Hash, Stamp: 1}, owners: surplusNode.getMap().GetOwners(placement.GetGroup(target.Hash)), isSurplus: true}}
+	tasks := []*task{newTask(blockstore.Info{Hash: target.Hash, Stamp: 1}, surplusNode.getMap().GetCandidates(placement.GetGroup(target.Hash)), surplusNode.options.NodeID)}
 	current.queryOwners(t.Context(), tasks, true)
-	require.NotContains(t, tasks[0].isConfirmed, false)
+	for _, owner := range tasks[0].owners {
+		require.True(t, owner.isConfirmed)
+	}
 
 	cluster.setMap(placementtest.SetWeight(cluster.record, int(candidates[0].options.NodeID), 0), surplusNode)
 	require.NoError(t, current.dropSurplus(tasks))
