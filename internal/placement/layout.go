@@ -27,21 +27,28 @@ type scoredMember struct {
 }
 
 func newLayout(nodes []*Node, version base.MapVersion) *layout {
+	return buildLayout(nodes, func(node *Node) (weight uint64, failureDomain string) {
+		change := node.record.GetWeightAt(uint64(version))
+		return change.GetWeight(), change.GetFailureDomain()
+	})
+}
+
+func buildLayout(nodes []*Node, getInputs func(*Node) (weight uint64, failureDomain string)) *layout {
 	result := &layout{members: make([]member, 0, len(nodes))}
 	domainIndexes := make(map[string]int)
 	for _, node := range nodes {
-		change := node.record.GetWeightAt(uint64(version))
-		if change.GetWeight() == 0 {
+		weight, failureDomain := getInputs(node)
+		if weight == 0 {
 			continue
 		}
-		domain, known := domainIndexes[change.FailureDomain]
-		if !known || change.FailureDomain == "" {
+		domain, known := domainIndexes[failureDomain]
+		if !known || failureDomain == "" {
 			domain = result.domainCount
-			domainIndexes[change.FailureDomain] = domain
+			domainIndexes[failureDomain] = domain
 			result.domainCount++
 		}
 		result.members = append(result.members, member{
-			seed: mixBits(uint64(node.ID)), weight: float64(change.Weight), domain: domain, node: node,
+			seed: mixBits(uint64(node.ID)), weight: float64(weight), domain: domain, node: node,
 		})
 	}
 	return result

@@ -70,7 +70,7 @@ func (s *Service) Lead(ctx context.Context, term uint64) {
 	s.leader.Store(l)
 	defer s.leader.Store(nil)
 	var loops sync.WaitGroup
-	for _, loop := range []func(){l.runTicks, l.runMapEdits, l.runSessionEnds, l.runCollector, l.runUsageAggregation, l.runQuotaCleanup} {
+	for _, loop := range []func(){l.runTicks, l.runMapEdits, l.runSessionEnds, l.runCollector, l.runUsageAggregation, l.runQuotaCleanup, l.runBalancer} {
 		loops.Go(loop)
 	}
 	loops.Wait()

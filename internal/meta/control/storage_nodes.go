@@ -106,7 +106,7 @@ func (e *mapEditor) registerStorage(request *controlpb.RegisterStorageRequest) (
 	node := e.editStorageNode(known.Id)
 	node.Address, node.FailureDomain = request.Address, request.FailureDomain
 	if max(node.CapacityBytes, request.CapacityBytes)-min(node.CapacityBytes, request.CapacityBytes) > node.CapacityBytes/capacityTolerance {
-		node.CapacityBytes = request.CapacityBytes
+		node.CapacityBytes, node.BalancedWeight = request.CapacityBytes, 0
 	}
 	node.Down, node.Out = false, false
 	node.RegisteredVersion, e.next.RepairVersion = e.next.Version, e.next.Version
@@ -119,7 +119,7 @@ func (e *mapEditor) registerStorage(request *controlpb.RegisterStorageRequest) (
 func (e *mapEditor) updateWeight(node *controlpb.StorageNode) {
 	change := &controlpb.WeightChange{Version: e.next.Version}
 	if node.State == stateActive && !node.Out {
-		change.Weight, change.FailureDomain = max(node.CapacityBytes>>20, 1), node.FailureDomain
+		change.Weight, change.FailureDomain = placement.GetActiveWeight(node), node.FailureDomain
 	}
 	if current := node.GetWeightAt(e.next.Version); current.GetWeight() == change.Weight && current.GetFailureDomain() == change.FailureDomain {
 		return

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vulcan-fs/vulcan/internal/placement"
 	"github.com/vulcan-fs/vulcan/internal/placement/placementtest"
 	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
 )
@@ -141,4 +142,33 @@ func TestNodeIsRemovedOnlyOnceDrained(t *testing.T) {
 	require.ErrorContains(t, fixture.register(&controlpb.RegisterStorageRequest{Name: "storage1", ClusterId: "test"}), "was removed")
 	require.NoError(t, fixture.register(&controlpb.RegisterStorageRequest{Name: "storage1"}))
 	require.Len(t, fixture.current.StorageNodes, 5)
+}
+
+func TestB3BalancedWeightsKeepOldHoldersAndSurviveAFailure(t *testing.T) {
+	f := newMapFixture(t, 100)
+	original := placementtest.NewMap(t, f.current)
+	require.NoError(t, f.editMap(func(editor *mapEditor) error {
+		editor.setBalancedWeights(original.BalanceWeights(t.Context()))
+		return nil
+	}))
+	balanced := placementtest.NewMap(t, f.current)
+	require.Equal(t, balanced.Version(), balanced.RepairVersion())
+	for group := range placement.Group(placement.GroupCount) {
+		holders := balanced.GetHolders(group)
+		for _, candidate := range original.GetCandidates(group) {
+			require.True(t, slices.Contains(holders, balanced.GetStorageNode(candidate.ID)))
+		}
+	}
+
+	index := slices.IndexFunc(f.current.StorageNodes, func(node *controlpb.StorageNode) bool { return node.BalancedWeight != 0 })
+	lowered := f.current.StorageNodes[index]
+	for range 2 {
+		f.advanceTime(time.Hour, lowered.Id)
+	}
+	require.True(t, f.current.StorageNodes[index].Out)
+	require.Nil(t, placementtest.NewMap(t, f.current).BalanceWeights(t.Context()))
+	require.NoError(t, f.register(&controlpb.RegisterStorageRequest{Name: lowered.Name, CapacityBytes: lowered.CapacityBytes}))
+	require.Equal(t, lowered.BalancedWeight, f.current.StorageNodes[index].GetWeightAt(f.current.Version).Weight)
+	require.NoError(t, f.register(&controlpb.RegisterStorageRequest{Name: lowered.Name, CapacityBytes: 1 << 30}))
+	require.EqualValues(t, 1024, f.current.StorageNodes[index].GetWeightAt(f.current.Version).Weight)
 }

@@ -418,8 +418,10 @@ type StorageNode struct {
 	// The map version of the node's last process start.
 	RegisteredVersion uint64 `protobuf:"varint,10,opt,name=registered_version,json=registeredVersion,proto3" json:"registered_version,omitempty"`
 	ChangedVersion    uint64 `protobuf:"varint,11,opt,name=changed_version,json=changedVersion,proto3" json:"changed_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The weight while the node is active and not out. 0 selects its capacity in MiB.
+	BalancedWeight uint64 `protobuf:"varint,12,opt,name=balanced_weight,json=balancedWeight,proto3" json:"balanced_weight,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StorageNode) Reset() {
@@ -529,6 +531,13 @@ func (x *StorageNode) GetChangedVersion() uint64 {
 	return 0
 }
 
+func (x *StorageNode) GetBalancedWeight() uint64 {
+	if x != nil {
+		return x.BalancedWeight
+	}
+	return 0
+}
+
 // WeightChange gives a storage node's placement inputs from a map version on.
 type WeightChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -623,7 +632,7 @@ const file_controlpb_map_proto_rawDesc = "" +
 	"\x0efailure_domain\x18\x04 \x01(\tR\rfailureDomain\x12/\n" +
 	"\x05state\x18\x05 \x01(\x0e2\x19.vulcan.control.NodeStateR\x05state\"&\n" +
 	"\tRaftGroup\x12\x19\n" +
-	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\"\x80\x03\n" +
+	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\"\xa9\x03\n" +
 	"\vStorageNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -636,7 +645,8 @@ const file_controlpb_map_proto_rawDesc = "" +
 	"\aweights\x18\t \x03(\v2\x1c.vulcan.control.WeightChangeR\aweights\x12-\n" +
 	"\x12registered_version\x18\n" +
 	" \x01(\x04R\x11registeredVersion\x12'\n" +
-	"\x0fchanged_version\x18\v \x01(\x04R\x0echangedVersion\"g\n" +
+	"\x0fchanged_version\x18\v \x01(\x04R\x0echangedVersion\x12'\n" +
+	"\x0fbalanced_weight\x18\f \x01(\x04R\x0ebalancedWeight\"g\n" +
 	"\fWeightChange\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x04R\x06weight\x12%\n" +

@@ -149,6 +149,7 @@ func (m *StorageNode) CloneVT() *StorageNode {
 	r.Out = m.Out
 	r.RegisteredVersion = m.RegisteredVersion
 	r.ChangedVersion = m.ChangedVersion
+	r.BalancedWeight = m.BalancedWeight
 	if rhs := m.Weights; rhs != nil {
 		tmpContainer := make([]*WeightChange, len(rhs))
 		for k, v := range rhs {
@@ -424,6 +425,9 @@ func (this *StorageNode) EqualVT(that *StorageNode) bool {
 		return false
 	}
 	if this.ChangedVersion != that.ChangedVersion {
+		return false
+	}
+	if this.BalancedWeight != that.BalancedWeight {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -798,6 +802,11 @@ func (m *StorageNode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BalancedWeight != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BalancedWeight))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.ChangedVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangedVersion))
 		i--
@@ -1102,6 +1111,9 @@ func (m *StorageNode) SizeVT() (n int) {
 	}
 	if m.ChangedVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangedVersion))
+	}
+	if m.BalancedWeight != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BalancedWeight))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2274,6 +2286,25 @@ func (m *StorageNode) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ChangedVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BalancedWeight", wireType)
+			}
+			m.BalancedWeight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BalancedWeight |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

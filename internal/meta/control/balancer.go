@@ -1,0 +1,68 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/ctxtime"
+	"github.com/vulcan-fs/vulcan/internal/placement"
+	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
+)
+
+const (
+	// balanceInterval is how long the storage nodes must be unchanged before their
+	// weights are balanced, so that nodes which are added together cause one change.
+	balanceInterval = 5 * time.Second
+	// balancePercent is the use of one node's capacity from which uneven placement
+	// is worth moving blocks.
+	balancePercent = 60
+)
+
+// runBalancer evens the ownership of placement groups once the cluster fills.
+func (l *leader) runBalancer() {
+	var previousVersion, balancedVersion uint64
+	for ctxtime.Sleep(l.ctx, balanceInterval) {
+		current := l.getHealth()
+		version := current.clusterMap.RepairVersion
+		if version == previousVersion && version != balancedVersion && slices.ContainsFunc(current.storage, needsBalancing) {
+			err := l.balanceWeights(current.clusterMap)
+			if l.logFailure("balance the storage nodes", err); err == nil {
+				balancedVersion = version
+			}
+		}
+		previousVersion = version
+	}
+}
+
+func needsBalancing(storage storageHealth) bool {
+	return hasWeight(storage.node) && storage.report.GetUsedBytes() > storage.node.CapacityBytes/100*balancePercent
+}
+
+func (l *leader) balanceWeights(record *controlpb.ClusterMap) error {
+	clusterMap, err := placement.NewMap(record)
+	if err != nil {
+		return err
+	}
+	weights := clusterMap.BalanceWeights(l.ctx)
+	if weights == nil {
+		return nil
+	}
+	l.logger.Info("balancing the weights of the storage nodes; repair moves the affected blocks")
+	return l.editMap(l.ctx, func(editor *mapEditor) error {
+		if editor.next.RepairVersion == record.RepairVersion {
+			editor.setBalancedWeights(weights)
+		}
+		return nil
+	})
+}
+
+func (e *mapEditor) setBalancedWeights(weights map[base.NodeID]uint64) {
+	for id, weight := range weights {
+		if weight != placement.GetActiveWeight(e.next.StorageNodes[id-1]) {
+			node := e.editStorageNode(uint32(id))
+			node.BalancedWeight = weight
+			e.updateWeight(node)
+		}
+	}
+}
