@@ -62,7 +62,7 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 		header:        &input.InHeader,
 		flags:         input.Flags,
 		followsLookup: previous.lookupNode == n.id,
-		isNodeCurrent: previous.hasJustLookedUp(n) && previous.lookupCall.IsInProgress(),
+		isNodeCurrent: previous.hasJustLookedUp(n) && previous.lookupCall.IsOpenInProgress(),
 		isRetry:       previous.isRetry(),
 	}
 	if !request.isNodeCurrent {

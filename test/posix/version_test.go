@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"unsafe"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -26,6 +27,7 @@ func TestReaders(t *testing.T) {
 		testTailNeverSeesZerosOrGaps,
 		testReopenedDescriptorRevalidates,
 		testReopenJustAfterLookupRevalidates,
+		testReopenAfterIdenticalFailedOpenRevalidates,
 		testOpenByNameReadsMetadataOnce,
 		testBindMountedFileRevalidates,
 		testBindMountedFileRevalidatesAfterStatByName,
@@ -203,6 +205,32 @@ func testReopenJustAfterLookupRevalidates(t *testing.T, f fixture) {
 		}
 		require.NoError(t, writer.Close())
 		require.Equal(t, "old and new", loadFile(t, fmt.Sprintf("/proc/self/fd/%d", anchor.Fd())), "round %d", round)
+	}
+}
+
+// Both opens have the same registers, and the first fails in the kernel after its LOOKUP.
+func testReopenAfterIdenticalFailedOpenRevalidates(t *testing.T, f fixture) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	pathBuffer := make([]byte, unix.PathMax)
+	for round := range 20 {
+		a, b := f.getPaths(fmt.Sprint("file", round))
+		saveFile(t, a, "old")
+		writer := openFile(t, a, os.O_WRONLY)
+		writeString(t, writer, "new")
+		for _, path := range []string{b + "/", fmt.Sprint("/proc/self/fd/", openFile(t, b, unix.O_PATH).Fd())} {
+			copy(pathBuffer, path+"\x00")
+			descriptor, _, errno := unix.Syscall6(unix.SYS_OPENAT, 0, uintptr(unsafe.Pointer(&pathBuffer[0])), unix.O_CLOEXEC, 0, 0, 0)
+			if path == b+"/" {
+				require.Equal(t, unix.ENOTDIR, errno)
+				require.NoError(t, writer.Close())
+				continue
+			}
+			require.Zero(t, errno)
+			reader := os.NewFile(descriptor, path)
+			require.Equal(t, "new", readWholeFile(t, reader), "round %d", round)
+			require.NoError(t, reader.Close())
+		}
 	}
 }
 

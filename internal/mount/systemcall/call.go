@@ -1,15 +1,15 @@
 // Package systemcall inspects the system call in which a thread waits for the
 // reply to a FUSE request. FUSE says neither which call sent a request nor where
-// a call ends, but /proc does.
+// a call ends, and it omits some flags, but /proc has them.
 //
-// It needs Linux 5.7 and the permission to trace the thread. Without those, or if
-// the thread is not asleep yet, the call is unknown. A caller must be correct in
-// that case too.
+// It needs Linux 5.7 and the permission to trace the thread. Without those the
+// call is unknown.
 package systemcall
 
 import (
 	"bytes"
 	"strconv"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -18,6 +18,10 @@ const (
 	argumentCount = 6
 	// maxLineBytes exceeds one decimal and eight hexadecimal numbers.
 	maxLineBytes = 256
+
+	// Wait doubles its poll interval from the first of these to the second.
+	minPollInterval = 10 * time.Microsecond
+	maxPollInterval = time.Second
 )
 
 // Call is one thread's system call. The zero value is an unknown call.
@@ -26,30 +30,52 @@ type Call struct {
 	number uint64
 	// registers are the arguments, the stack pointer and the program counter.
 	registers [argumentCount + 2]uint64
+	// path is the path argument of a call that opens a file.
+	path string
 }
 
-// Read returns the call in which thread waits for a LOOKUP or OPEN. It takes the
-// thread's exec lock, which execve holds during FLUSH, but not during those two
-// requests.
+// Read returns the call in which thread waits for a reply, or an unknown call if
+// the thread is not asleep yet. It takes the thread's exec lock, which execve
+// holds during FLUSH, but not during LOOKUP, OPEN or a direct WRITE.
 func Read(thread int) Call {
+	call, _ := readCall(thread)
+	return call
+}
+
+// Wait is Read that waits until the thread is asleep.
+func Wait(thread int) Call {
+	for interval := minPollInterval; ; interval *= 2 {
+		if call, isRunning := readCall(thread); !isRunning || interval > maxPollInterval {
+			return call
+		}
+		// time.Sleep takes a millisecond in an idle process. EINTR only shortens the interval.
+		_ = unix.Nanosleep(new(unix.NsecToTimespec(interval.Nanoseconds())), nil)
+	}
+}
+
+func readCall(thread int) (call Call, isRunning bool) {
 	if !hasExecUpdateLock() || !HasOwnProcFileSystem() {
-		return Call{}
+		return Call{}, false
 	}
 	// The os package would double the system calls of this function.
 	descriptor, err := unix.Open("/proc/"+strconv.Itoa(thread)+"/syscall", unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return Call{}
+		return Call{}, false
 	}
 	defer unix.Close(descriptor)
 	var buffer [maxLineBytes]byte
 	length, err := unix.Read(descriptor, buffer[:])
 	if err != nil {
-		return Call{}
+		return Call{}, false
 	}
-	return parseLine(thread, buffer[:length])
+	call = parseLine(thread, buffer[:length])
+	if index, isOpen := openPathIndexes[call.number]; isOpen {
+		call.path = call.readPath(index)
+	}
+	return call, string(buffer[:length]) == "running\n"
 }
 
-// parseLine returns an unknown call unless different opens would give different lines.
+// parseLine returns an unknown call unless the line has the registers of a call.
 func parseLine(thread int, line []byte) Call {
 	call := Call{thread: thread}
 	field, rest, _ := bytes.Cut(bytes.TrimSpace(line), []byte(" "))
@@ -63,16 +89,15 @@ func parseLine(thread int, line []byte) Call {
 			return Call{}
 		}
 	}
-	hasFlagsInMemory := call.number == unix.SYS_OPENAT2 || call.number == unix.SYS_IO_URING_ENTER
 	// An io_uring worker never runs user code, so its program counter is 0.
-	if hasFlagsInMemory || call.registers[len(call.registers)-1] == 0 {
+	if call.registers[len(call.registers)-1] == 0 {
 		return Call{}
 	}
 	return call
 }
 
-// IsInProgress reports whether the thread is still in the call, or in a later
-// one that has the same registers.
-func (c Call) IsInProgress() bool {
-	return c != Call{} && c == Read(c.thread)
+// IsOpenInProgress reports whether the call opens a file, and the thread is still
+// in it or in a later call with the same registers and the same path.
+func (c Call) IsOpenInProgress() bool {
+	return c.path != "" && c == Read(c.thread)
 }

@@ -2,7 +2,10 @@ package systemcall
 
 import (
 	"fmt"
+	"runtime"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -16,9 +19,33 @@ func TestAmbiguousCallIsUnknown(t *testing.T) {
 	require.Equal(t, parse(unix.SYS_OPENAT, 0, 0x4000), parse(unix.SYS_OPENAT, 0, 0x4000))
 	require.NotEqual(t, parse(unix.SYS_OPENAT, 0, 0x4000), parse(unix.SYS_OPENAT, unix.O_PATH, 0x4000))
 	require.Zero(t, parse(unix.SYS_OPENAT, 0, 0))
-	require.Zero(t, parse(unix.SYS_OPENAT2, 0, 0x4000))
-	require.Zero(t, parse(unix.SYS_IO_URING_ENTER, 0, 0x4000))
 	require.Zero(t, parseLine(1, []byte("running\n")))
 	require.Zero(t, parseLine(1, []byte("-1 0x7ffc0000 0x4000\n")))
-	require.False(t, Read(0).IsInProgress())
+	require.False(t, Read(0).IsOpenInProgress())
+}
+
+// The open of a FIFO sleeps until it has a peer. The path spans several chunks.
+func TestOnlyAnOpenWithFlagsInRegistersIsIdentified(t *testing.T) {
+	path := t.TempDir() + strings.Repeat("/.", chunkBytes) + "/fifo"
+	require.NoError(t, unix.Mkfifo(path, 0o600))
+	inspect := func(number uint64, open func() (int, error)) (call Call) {
+		threads, descriptors := make(chan int), make(chan int)
+		go func() {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			threads <- unix.Gettid()
+			descriptor, _ := open()
+			descriptors <- descriptor
+		}()
+		thread := <-threads
+		require.Eventually(t, func() bool { call = Wait(thread); return call.number == number }, time.Minute, time.Millisecond)
+		peer, err := unix.Open(path, unix.O_WRONLY, 0)
+		require.NoError(t, err)
+		require.NoError(t, unix.Close(<-descriptors))
+		require.NoError(t, unix.Close(peer))
+		require.False(t, call.IsOpenInProgress())
+		return call
+	}
+	require.Equal(t, path, inspect(unix.SYS_OPENAT, func() (int, error) { return unix.Open(path, unix.O_RDONLY, 0) }).path)
+	require.Empty(t, inspect(unix.SYS_OPENAT2, func() (int, error) { return unix.Openat2(unix.AT_FDCWD, path, new(unix.OpenHow)) }).path)
 }
