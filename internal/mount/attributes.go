@@ -38,8 +38,8 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fus
 	} else if err := n.inode.refresh(ctx); err != nil {
 		return fs.toStatus(err)
 	}
-	n.inode.mu.Lock()
-	defer n.inode.mu.Unlock()
+	n.lockContent()
+	defer fs.unlockContent(n)
 	if n.isSizeUnsent {
 		n.isSizeUnsent = false
 	} else if n.inode.isRegular() && n.workingCopy == nil {

@@ -71,8 +71,25 @@ func (i *inode) getContent() content {
 	return newSavedContent(i.newest)
 }
 
+// lockContent locks contentMu and inode.mu.
+func (n *node) lockContent() {
+	n.contentMu.Lock()
+	n.inode.mu.Lock()
+}
+
+// unlockContent invalidates the pages that updateContent has made stale, which
+// would deadlock under inode.mu.
+func (fs *fileSystem) unlockContent(n *node) {
+	defer n.contentMu.Unlock()
+	n.inode.mu.Unlock()
+	if n.stalePageOffset != nil {
+		fs.invalidatePages(n, *n.stalePageOffset, 0)
+		n.stalePageOffset = nil
+	}
+}
+
 // updateContent moves a version node to the inode's current content if F1
-// allows it, and reports whether the node is current. The caller holds inode.mu.
+// allows it, and reports whether the node is current. It needs lockContent.
 func (fs *fileSystem) updateContent(ctx context.Context, n *node) bool {
 	next := n.inode.getContent()
 	switch {
@@ -85,12 +102,12 @@ func (fs *fileSystem) updateContent(ctx context.Context, n *node) bool {
 		}
 		// The last cached page is padded with zeros where next has bytes.
 		if size := n.content.getSize(); n.hasCachedPages && size%int64(os.Getpagesize()) != 0 {
-			fs.invalidatePages(n, size, 0)
+			n.stalePageOffset = &size
 		} else {
 			fs.invalidateAttributes(n)
 		}
 	case len(n.handles) == 0:
-		fs.invalidatePages(n, 0, 0)
+		n.stalePageOffset = new(int64(0))
 	default:
 		return false
 	}

@@ -30,10 +30,12 @@
 //
 // An inode notification makes the kernel discard the attributes in every reply
 // that is in flight for the node, including the reply to the notifying request.
-// A notification that covers pages waits for their READ and WRITE requests, so
-// its sender must hold no lock that those requests need.
+// A notification that covers pages waits for their READ and WRITE requests, which
+// may wait for a background slot that a RELEASE occupies. Its sender must hold no
+// lock that any of the three needs.
 //
 // # Lock order
 //
-// inode.lockMu, then workingCopy.mu, then inode.mu, then node.readerMu.
+// inode.lockMu, then workingCopy.mu or node.contentMu, then inode.mu, then
+// node.readerMu.
 package mount

@@ -70,8 +70,8 @@ func (fs *fileSystem) Link(_ <-chan struct{}, input *fuse.LinkIn, name string, o
 	if err != nil {
 		return fs.toStatus(err)
 	}
-	n.inode.mu.Lock()
-	defer n.inode.mu.Unlock()
+	n.lockContent()
+	defer fs.unlockContent(n)
 	n.inode.observe(result.ToState())
 	fs.fillEntry(n, threadID(input.Pid), time.Now(), out)
 	return fuse.OK

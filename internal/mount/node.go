@@ -53,6 +53,11 @@ type node struct {
 	// the size of content. The next GETATTR repeats that size.
 	isSizeUnsent bool
 
+	// contentMu is held by each request that may change content or tell the kernel
+	// its size, until the pages from stalePageOffset, if set, are invalidated.
+	contentMu       sync.Mutex
+	stalePageOffset *int64
+
 	// replyThread last received the node's attributes, at replyTime. It is 0 if
 	// that thread has since opened the node. Until contendedUntil, some other
 	// thread may be processing an earlier reply.
@@ -76,8 +81,7 @@ func (fs *fileSystem) addNode(i *inode) *node {
 }
 
 // Forget drops kernel references to a node. It must not block: go-fuse starts no
-// other reader during a FORGET, and the holder of inode.mu may be waiting for a
-// READ that is still in the kernel's queue.
+// other reader during a FORGET, and the holder of inode.mu may be waiting for a shard.
 func (fs *fileSystem) Forget(id, count uint64) {
 	n := fs.nodes.get(nodeID(id))
 	dropAndUnlock := func() {

@@ -139,7 +139,7 @@ func (fs *fileSystem) openNode(ctx context.Context, n *node, request *openReques
 		}
 	}
 	h := &fileHandle{node: n, isWritable: request.isWritable(), opener: thread}
-	n.inode.mu.Lock()
+	n.lockContent()
 	var err error
 	if n.workingCopy != nil || h.isWritable {
 		err = fs.openWriterNode(ctx, h, request, out)
@@ -153,7 +153,7 @@ func (fs *fileSystem) openNode(ctx context.Context, n *node, request *openReques
 		n.replyThread = 0
 	}
 	nextRequest := n.inode.getNodeRequest(request.flags)
-	n.inode.mu.Unlock()
+	fs.unlockContent(n)
 
 	// ESTALE from filedata means that the node's version was reclaimed.
 	if errors.Is(err, errWrongNode) || errors.Is(err, syscall.ESTALE) {

@@ -34,8 +34,8 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fus
 	if err != nil {
 		return fs.toStatus(err)
 	}
-	n.inode.mu.Lock()
-	defer n.inode.mu.Unlock()
+	n.lockContent()
+	defer fs.unlockContent(n)
 	// After a truncate by path, a version node still replies with its own size.
 	// The new size would make the kernel cut the pages of its readers (F1).
 	n.fillAttributeReply(threadID(input.Pid), out)

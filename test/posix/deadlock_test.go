@@ -2,6 +2,7 @@ package posix
 
 import (
 	"context"
+	"errors"
 	"os"
 	"testing"
 	"time"
@@ -21,14 +22,6 @@ func TestFollowingAGrowingFileDoesNotDeadlock(t *testing.T) {
 	writer := openFile(t, path, os.O_WRONLY|os.O_CREATE)
 	writeString(t, writer, "first")
 	reader := int(openFile(t, path, os.O_RDONLY).Fd())
-	readLastByte := func(readCount int) error {
-		var status unix.Stat_t
-		err := unix.Fstat(reader, &status)
-		for ; err == nil && readCount > 0; readCount-- {
-			_, err = unix.Pread(reader, make([]byte, 1), status.Size-1)
-		}
-		return err
-	}
 
 	ctx, cancel := context.WithTimeout(t.Context(), loadDuration)
 	defer cancel()
@@ -36,8 +29,8 @@ func TestFollowingAGrowingFileDoesNotDeadlock(t *testing.T) {
 	for _, step := range []func() error{
 		func() error { _, err := writer.WriteString("0123456789"); return err },
 		func() error { return unix.Stat(path, new(unix.Stat_t)) },
-		func() error { return readLastByte(1) },
-		func() error { return readLastByte(20) },
+		func() error { return readLastByte(reader, 1) },
+		func() error { return readLastByte(reader, 20) },
 	} {
 		group.Go(func() (err error) {
 			for ctx.Err() == nil && err == nil {
@@ -46,8 +39,64 @@ func TestFollowingAGrowingFileDoesNotDeadlock(t *testing.T) {
 			return err
 		})
 	}
+	<-ctx.Done()
+	requireNoDeadlock(t, f, &group)
+}
+
+// RELEASE and read-ahead share the kernel's 256 background slots. While the mount
+// is paused, the READ of a page queues behind many RELEASE requests of its file,
+// and a GETATTR that invalidates that page queues ahead of them.
+func TestBurstOfClosesOfAGrowingFileDoesNotDeadlock(t *testing.T) {
+	const closeCount, queueingDelay = 2000, 200 * time.Millisecond
+	requireRoot(t)
+	f := newFixture(t, startCluster(t))
+	a, b := f.getPaths("log")
+	saveFile(t, b, "first")
+	for range 2 {
+		reader := int(openFile(t, a, os.O_RDONLY).Fd())
+		descriptors := make([]int, closeCount)
+		for index := range descriptors {
+			var err error
+			descriptors[index], err = unix.Open(a, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+			require.NoError(t, err)
+		}
+		appendToFile(t, b, "next")
+		time.Sleep(queueingDelay) // The kernel's attributes expire.
+		steps := []func() error{
+			func() error { return readLastByte(reader, 0) },
+			func() (err error) {
+				for _, descriptor := range descriptors {
+					err = errors.Join(err, unix.Close(descriptor))
+				}
+				return err
+			},
+			// An ordinary read would skip its read-ahead on a congested connection.
+			func() error { return unix.Fadvise(reader, 0, 0, unix.FADV_WILLNEED) },
+		}
+		var group errgroup.Group
+		runWhilePaused(t, f, 0, func() {
+			for _, step := range steps {
+				group.Go(step)
+				time.Sleep(queueingDelay)
+			}
+		})
+		requireNoDeadlock(t, f, &group)
+	}
+}
+
+// readLastByte calls fstat, and then reads the last byte readCount times.
+func readLastByte(descriptor, readCount int) error {
+	var status unix.Stat_t
+	err := unix.Fstat(descriptor, &status)
+	for ; err == nil && readCount > 0; readCount-- {
+		_, err = unix.Pread(descriptor, make([]byte, 1), status.Size-1)
+	}
+	return err
+}
+
+func requireNoDeadlock(t *testing.T, f fixture, group *errgroup.Group) {
 	// No signal ends such a deadlock, but aborting the connection does.
-	abortTimer := time.AfterFunc(loadDuration+waitTimeout, func() { _ = unix.Unmount(f.Mounts[0], unix.MNT_FORCE) })
+	abortTimer := time.AfterFunc(waitTimeout, func() { _ = unix.Unmount(f.Mounts[0], unix.MNT_FORCE) })
 	err := group.Wait()
 	require.True(t, abortTimer.Stop(), "the mount stopped answering")
 	require.NoError(t, err)
