@@ -225,11 +225,16 @@ func (fs *fileSystem) releaseLocks(ctx context.Context, i *inode, isSelected fun
 }
 
 // refreshLockedFile moves a writable handle to the version that was the newest
-// when it took its lock, and ties its commits to the lock's session.
+// when it took its lock, and ties its commits to the lock's session. A read-only
+// handle moves only if that version extends its own (F1).
 func (fs *fileSystem) refreshLockedFile(ctx context.Context, h *fileHandle, owner lockOwner, result metaclient.Result) error {
 	n, i := h.node, h.node.inode
 	fs.observeState(result.ToState())
 	if !h.isOnWriterNode {
+		// A GETATTR that extends the node is too late for the read that sent it.
+		n.lockContent()
+		defer fs.unlockContent(n)
+		fs.updateContent(ctx, n)
 		fs.invalidateAttributes(n)
 		return nil
 	}

@@ -23,6 +23,7 @@ func TestLocks(t *testing.T) {
 		testSharedFlockOnReadOnlyDescriptors,
 		testFlockExcludesAcrossVersionsOnOneMount,
 		testLockRefreshesAndUnlockSaves,
+		testLockShowsAppendsToAReader,
 		testUnlockSavesMappedWrites,
 		testUnlockThroughAnotherDescriptorSaves,
 		testDisjointRangesOnOneMountKeepAllWrites,
@@ -141,6 +142,22 @@ func testLockRefreshesAndUnlockSaves(t *testing.T, f fixture) {
 	saveFile(t, f.a+"/count", "0")
 	runShell(t, f.a, `(`+script+`) & cd "$1"; `+script+`; wait $!`, f.b)
 	require.Equal(t, "20\n", loadFile(t, f.b+"/count"))
+}
+
+func testLockShowsAppendsToAReader(t *testing.T, f fixture) {
+	a, b := f.getPaths("log")
+	expected := "first"
+	saveFile(t, a, expected)
+	reader, buffer := openFile(t, a, os.O_RDONLY), make([]byte, kibibyte)
+	for _, path := range slices.Repeat([]string{a, b}, 5) {
+		appendToFile(t, path, ",next")
+		expected += ",next"
+		require.NoError(t, tryFlock(reader, unix.LOCK_SH))
+		count, err := unix.Pread(int(reader.Fd()), buffer, 0)
+		require.NoError(t, err)
+		require.Equal(t, expected, string(buffer[:count]))
+		require.NoError(t, tryFlock(reader, unix.LOCK_UN))
+	}
 }
 
 func testUnlockSavesMappedWrites(t *testing.T, f fixture) {
