@@ -66,6 +66,9 @@ type Status struct {
 	Used bool
 	// ExtendsBase is set if no byte of Base was overwritten or truncated (F5).
 	ExtendsBase bool
+	// HasPositionalChange is set if Save would replace the newest version instead
+	// of appending to it (F4).
+	HasPositionalChange bool
 }
 
 // OpenWriter returns a clean working copy of version. It fails like OpenReader.
@@ -84,12 +87,13 @@ func (w *Writer) GetStatus() Status {
 	w.mu.RLock()
 	defer w.mu.RUnlock()
 	return Status{
-		Base:        w.version,
-		Size:        w.content.size,
-		ModifyTime:  w.changes.modifyTime,
-		Dirty:       w.changes.isDirty,
-		Used:        w.isUsed.Load(),
-		ExtendsBase: !w.changes.overwritesBase,
+		Base:                w.version,
+		Size:                w.content.size,
+		ModifyTime:          w.changes.modifyTime,
+		Dirty:               w.changes.isDirty,
+		Used:                w.isUsed.Load(),
+		ExtendsBase:         !w.changes.overwritesBase,
+		HasPositionalChange: w.changes.hasPositionalChange,
 	}
 }
 

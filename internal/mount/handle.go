@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -20,7 +21,15 @@ type fileHandle struct {
 	node           *node
 	isWritable     bool
 	isOnWriterNode bool
-	opener         threadID
+	// hasTruncateFlag is set by O_TRUNC, also if the open created the file.
+	hasTruncateFlag bool
+	opener          threadID
+
+	// isFlushed and isReleased are set by the first FLUSH and by RELEASE.
+	isFlushed, isReleased atomic.Bool
+	// writebackCount counts the writes of mapped pages since the last save, or the
+	// last wait for a RELEASE that did not come.
+	writebackCount atomic.Int64
 
 	// reader is set if the node is a version node that shows a saved version.
 	// Each handle has its own, so that read-ahead sees one access pattern.
@@ -72,6 +81,7 @@ func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status 
 	defer fs.metrics.recordRequest(input.Opcode, time.Now())
 	ctx, n := fs.beginRequest(&input.InHeader)
 	h := fs.fileHandles.get(input.Fh)
+	h.isFlushed.Store(true)
 	owner := lockOwner{id: input.LockOwner}
 	err := fs.saveLockedWrites(ctx, h, owner)
 	if h.needsSave() && (n.inode.getHeldLock(owner) != nil || !h.isUnrelatedProcess(threadID(input.Pid), input.LockOwner)) {
@@ -121,6 +131,7 @@ func (h *fileHandle) save(ctx context.Context) error {
 	h.mu.Lock()
 	h.writers = nil
 	h.mu.Unlock()
+	h.writebackCount.Store(0)
 	w := h.node.acquireWorkingCopy()
 	if w == nil {
 		return nil // The caller is another handle's request, and RELEASE has saved h.
@@ -134,6 +145,7 @@ func (fs *fileSystem) releaseHandle(ctx context.Context, id uint64) {
 	defer fs.releasingCount.Add(-1)
 	h := fs.fileHandles.get(id)
 	fs.fileHandles.remove(id)
+	h.isReleased.Store(true)
 	n, i := h.node, h.node.inode
 	if h.needsSave() {
 		_ = h.save(ctx) // The writer logs a failure. No caller is left to tell.

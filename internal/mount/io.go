@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/vulcan-fs/vulcan/internal/filedata"
+	"github.com/vulcan-fs/vulcan/internal/mount/systemcall"
 	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
 )
 
@@ -98,7 +99,8 @@ func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte)
 	if input.WriteFlags&fuse.WRITE_CACHE != 0 {
 		// Writeback runs in a kernel thread, or in whichever process closes.
 		input.Pid = 0
-	} else if input.Flags&syscall.O_APPEND != 0 {
+		h.writebackCount.Add(1)
+	} else if h.isAppend(input) {
 		offset = appendOffset
 	}
 	h.recordWriter(threadID(input.Pid), input.LockOwner)
@@ -116,6 +118,21 @@ func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte)
 		return 0, fs.toStatus(err)
 	}
 	return uint32(len(data)), fuse.OK
+}
+
+// isAppend reports whether a direct write adds to the end of the file (F4). The
+// request has only the flags of the open, so the caller's system call is inspected
+// where a flag of pwritev2 would change the result.
+func (h *fileHandle) isAppend(input *fuse.WriteIn) bool {
+	h.node.inode.mu.Lock()
+	status := h.node.workingCopy.status
+	h.node.inode.mu.Unlock()
+	hasFlag := func(flag uint64) bool { return systemcall.Wait(int(input.Pid)).GetWriteFlags()&flag != 0 }
+	if input.Flags&syscall.O_APPEND != 0 {
+		return int64(input.Offset) == status.Size || !hasFlag(unix.RWF_NOAPPEND)
+	}
+	replacesFile := status.HasPositionalChange || h.hasTruncateFlag && !status.Used
+	return !replacesFile && hasFlag(unix.RWF_APPEND)
 }
 
 // Lseek serves SEEK_DATA and SEEK_HOLE.

@@ -35,6 +35,7 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 	if err != nil {
 		return fs.toStatus(err)
 	}
+	fs.waitForReleases(ctx, state.GetInode())
 	fs.replyWithEntry(threadID(header.Pid), caller, at, state, out)
 	if isCacheable && state.IsEntryLeased && nodeID(out.NodeId) == known.id {
 		out.SetEntryTimeout(fs.grantEntryTimeout(ctx, ticket, at, state.LeaseRemaining))

@@ -66,6 +66,7 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 		isRetry:       previous.isRetry(),
 	}
 	if !request.isNodeCurrent {
+		fs.waitForReleases(ctx, n.inode.number)
 		if err := n.inode.refresh(ctx); err != nil {
 			return fs.toStatus(err)
 		}
@@ -138,7 +139,7 @@ func (fs *fileSystem) openNode(ctx context.Context, n *node, request *openReques
 			return fs.toStatus(err)
 		}
 	}
-	h := &fileHandle{node: n, isWritable: request.isWritable(), opener: thread}
+	h := &fileHandle{node: n, isWritable: request.isWritable(), hasTruncateFlag: request.flags&syscall.O_TRUNC != 0, opener: thread}
 	n.lockContent()
 	var err error
 	if n.workingCopy != nil || h.isWritable {

@@ -30,10 +30,12 @@ func TestWriters(t *testing.T) {
 		testTruncationAloneIsSaved,
 		testTruncationAloneNeverOverwritesALaterSave,
 		testSharedMappingIsSaved,
+		testOpenAfterUnmapSeesMappedWrites,
 		testSignalsAbortNothing,
 		testAppendsInTurnLoseNothing,
 		testConcurrentAppendsLoseNothing,
 		testAppendsAfterTruncatingOpensLoseNothing,
+		testAppendFlagsOfOneWrite,
 		testSynchronousWriteSaves,
 		testFsyncThroughReaderSavesWhatItShows,
 		testEachFsyncCostsOnlyNewBytes,
@@ -187,6 +189,21 @@ func testSharedMappingIsSaved(t *testing.T, f fixture) {
 	waitUntil(t, "RELEASE has saved", func() bool { return loadFile(t, b) == "112233" })
 }
 
+func testOpenAfterUnmapSeesMappedWrites(t *testing.T, f fixture) {
+	a, _ := f.getPaths("file")
+	saveFile(t, a, "...")
+	for round := range 100 {
+		file := openFile(t, a, os.O_RDWR)
+		mapping, err := unix.Mmap(int(file.Fd()), 0, 3, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+		require.NoError(t, err)
+		require.NoError(t, file.Close())
+		expected := fmt.Sprintf("%03d", round)
+		copy(mapping, expected)
+		require.NoError(t, unix.Munmap(mapping))
+		require.Equal(t, expected, loadFile(t, a))
+	}
+}
+
 // The unix package, unlike os, does not repeat a call after EINTR.
 func testSignalsAbortNothing(t *testing.T, f fixture) {
 	runtime.LockOSThread()
@@ -257,6 +274,33 @@ func testAppendsAfterTruncatingOpensLoseNothing(t *testing.T, f fixture) {
 	require.NoError(t, first.Close())
 	require.NoError(t, second.Close())
 	require.Equal(t, "first,second", loadFile(t, a))
+}
+
+func testAppendFlagsOfOneWrite(t *testing.T, f fixture) {
+	a, b := f.getPaths("log")
+	writeWithFlag := func(file *os.File, content string, flag int) {
+		_, err := unix.Pwritev2(int(file.Fd()), [][]byte{[]byte(content)}, 0, flag)
+		require.NoError(t, err)
+	}
+	for range 30 {
+		saveFile(t, a, "0")
+		file := openFile(t, a, os.O_WRONLY)
+		appendToFile(t, b, "1")
+		writeWithFlag(file, "3", unix.RWF_APPEND)
+		appendToFile(t, b, "2")
+		writeWithFlag(file, "4", unix.RWF_APPEND)
+		require.NoError(t, file.Close())
+		require.Equal(t, "01234", loadFile(t, b))
+	}
+
+	file := openFile(t, a, os.O_WRONLY|os.O_APPEND)
+	expected := "x1234"
+	if _, err := unix.Pwritev2(int(file.Fd()), [][]byte{[]byte("x")}, 0, unix.RWF_NOAPPEND); err != nil {
+		require.ErrorIs(t, err, unix.EOPNOTSUPP) // Before Linux 6.9.
+		expected = "01234"
+	}
+	require.NoError(t, file.Close())
+	require.Equal(t, expected, loadFile(t, b))
 }
 
 func testSynchronousWriteSaves(t *testing.T, f fixture) {
