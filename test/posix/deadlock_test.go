@@ -47,41 +47,43 @@ func TestFollowingAGrowingFileDoesNotDeadlock(t *testing.T) {
 // is paused, the READ of a page queues behind many RELEASE requests of its file,
 // and a GETATTR that invalidates that page queues ahead of them.
 func TestBurstOfClosesOfAGrowingFileDoesNotDeadlock(t *testing.T) {
-	const closeCount, queueingDelay = 2000, 200 * time.Millisecond
+	const closeCount, queueingDelay = 600, 200 * time.Millisecond
 	requireRoot(t)
 	f := newFixture(t, startCluster(t))
 	a, b := f.getPaths("log")
 	saveFile(t, b, "first")
-	for range 2 {
-		reader := int(openFile(t, a, os.O_RDONLY).Fd())
-		descriptors := make([]int, closeCount)
-		for index := range descriptors {
-			var err error
-			descriptors[index], err = unix.Open(a, unix.O_RDONLY|unix.O_CLOEXEC, 0)
-			require.NoError(t, err)
-		}
-		appendToFile(t, b, "next")
-		time.Sleep(queueingDelay) // The kernel's attributes expire.
-		steps := []func() error{
-			func() error { return readLastByte(reader, 0) },
-			func() (err error) {
-				for _, descriptor := range descriptors {
-					err = errors.Join(err, unix.Close(descriptor))
-				}
-				return err
-			},
-			// An ordinary read would skip its read-ahead on a congested connection.
-			func() error { return unix.Fadvise(reader, 0, 0, unix.FADV_WILLNEED) },
-		}
-		var group errgroup.Group
-		runWhilePaused(t, f, 0, func() {
-			for _, step := range steps {
-				group.Go(step)
-				time.Sleep(queueingDelay)
-			}
-		})
-		requireNoDeadlock(t, f, &group)
+	reader := int(openFile(t, a, os.O_RDONLY).Fd())
+	descriptors := make([]int, closeCount)
+	for index := range descriptors {
+		var err error
+		descriptors[index], err = unix.Open(a, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+		require.NoError(t, err)
 	}
+	// Each RELEASE then has to unlock, which keeps the queue long.
+	for _, descriptor := range descriptors {
+		require.NoError(t, unix.Flock(descriptor, unix.LOCK_SH))
+	}
+	appendToFile(t, b, "next")
+	time.Sleep(queueingDelay) // The kernel's attributes expire.
+	steps := []func() error{
+		func() error { return readLastByte(reader, 0) },
+		func() (err error) {
+			for _, descriptor := range descriptors {
+				err = errors.Join(err, unix.Close(descriptor))
+			}
+			return err
+		},
+		// An ordinary read would skip its read-ahead on a congested connection.
+		func() error { return unix.Fadvise(reader, 0, 0, unix.FADV_WILLNEED) },
+	}
+	var group errgroup.Group
+	runWhilePaused(t, f, 0, func() {
+		for _, step := range steps {
+			group.Go(step)
+			time.Sleep(queueingDelay)
+		}
+	})
+	requireNoDeadlock(t, f, &group)
 }
 
 // readLastByte calls fstat, and then reads the last byte readCount times.
