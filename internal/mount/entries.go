@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/mount/systemcall"
 	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
 )
 
@@ -39,7 +40,7 @@ func (fs *fileSystem) createInode(header *fuse.InHeader, name string, create *na
 	if err != nil {
 		return fs.toStatus(err)
 	}
-	fs.replyWithEntry(threadID(header.Pid), caller, position{parent, name}, result.ToState(), out)
+	fs.replyWithEntry(threadID(header.Pid), systemcall.Call{}, caller, position{parent, name}, result.ToState(), out)
 	return fuse.OK
 }
 

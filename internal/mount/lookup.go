@@ -35,8 +35,15 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 	if err != nil {
 		return fs.toStatus(err)
 	}
-	fs.waitForReleases(ctx, state.GetInode())
-	fs.replyWithEntry(threadID(header.Pid), caller, at, state, out)
+	var call systemcall.Call
+	if state.Attributes.GetType() == syscall.S_IFREG {
+		fs.waitForReleases(ctx, state.GetInode())
+		call = systemcall.Read(int(header.Pid))
+	}
+	if fs.isRenameSourceInDoubt(ctx, threadID(header.Pid), call, newFoundEntry(at, state)) {
+		return fuse.ENOENT
+	}
+	fs.replyWithEntry(threadID(header.Pid), call, caller, at, state, out)
 	if isCacheable && state.IsEntryLeased && nodeID(out.NodeId) == known.id {
 		out.SetEntryTimeout(fs.grantEntryTimeout(ctx, ticket, at, state.LeaseRemaining))
 	}
@@ -44,11 +51,9 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 }
 
 // replyWithEntry gives the kernel a reference to a node of state.
-func (fs *fileSystem) replyWithEntry(thread threadID, caller *namespacepb.Caller, at position, state metaclient.State, out *fuse.EntryOut) {
-	var call systemcall.Call
-	if state.Attributes.GetType() == syscall.S_IFREG {
-		call = systemcall.Read(int(thread))
-	}
+func (fs *fileSystem) replyWithEntry(
+	thread threadID, call systemcall.Call, caller *namespacepb.Caller, at position, state metaclient.State, out *fuse.EntryOut,
+) {
 	now := time.Now()
 	i := fs.lockInode(state)
 	defer i.mu.Unlock()

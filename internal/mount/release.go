@@ -19,7 +19,7 @@ const (
 // its descriptor, but send no FLUSH and do not wait for the RELEASE.
 func (fs *fileSystem) waitForReleases(ctx context.Context, number base.Inode) {
 	i := fs.inodes.get(number)
-	if i == nil || !i.isRegular() {
+	if i == nil {
 		return
 	}
 	var dirtyHandles []*fileHandle

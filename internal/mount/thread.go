@@ -50,6 +50,10 @@ type threadState struct {
 	lookupCall systemcall.Call
 	// earlierNode is the last lookupNode with another position.
 	earlierNode nodeID
+	// lastEntry is what the thread's last LOOKUP found, of any type, at entryTime.
+	// earlierEntry is the last one with another position.
+	lastEntry, earlierEntry foundEntry
+	entryTime               time.Time
 	// request is set when an OPEN, RENAME or RMDIR is answered with ESTALE, which
 	// makes the kernel repeat the path walk and the request once.
 	request nodeRequest
@@ -91,7 +95,7 @@ func (t *threadTable) removeIdle(now time.Time) {
 		shard.mu.Lock()
 		isFull := len(shard.threads) > maxThreadsPerShard
 		for id, state := range shard.threads {
-			idleTime := min(now.Sub(state.lookupTime), now.Sub(state.callerTime))
+			idleTime := min(now.Sub(state.lookupTime), now.Sub(state.entryTime), now.Sub(state.callerTime))
 			if idleTime > threadIdleTimeout || isFull && !state.isRetry() && idleTime > time.Second {
 				delete(shard.threads, id)
 			}

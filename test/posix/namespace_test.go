@@ -21,6 +21,7 @@ func TestNamespace(t *testing.T) {
 		testLoserOfCreateRaceOpensWinner,
 		testReplacedNameNeverDisappears,
 		testOnlyOneRenameClaimsAFile,
+		testLoserOfExclusiveRenameFindsNoSource,
 		testMovedDirectoriesNeverGiveESTALE,
 		testWorkingDirectorySurvivesRenames,
 		testStatOfDirectoryIsCurrent,
@@ -106,6 +107,33 @@ func testOnlyOneRenameClaimsAFile(t *testing.T, f fixture) {
 			}()
 		}
 		require.ElementsMatch(t, []error{nil, unix.ENOENT}, []error{<-results, <-results})
+	}
+}
+
+// The source and the destination never exist at once, so EEXIST is wrong.
+func testLoserOfExclusiveRenameFindsNoSource(t *testing.T, f fixture) {
+	runShell(t, f.a, "mkdir queue claimed")
+	for round := range 300 {
+		source, destination := fmt.Sprint("/queue/task", round), fmt.Sprint("/claimed/task", round)
+		if round%2 == 0 {
+			destination = source + ".claimed"
+		}
+		switch round % 3 {
+		case 0:
+			saveFile(t, f.a+source, "")
+		case 1:
+			require.NoError(t, os.Symlink("target", f.a+source))
+		default:
+			require.NoError(t, os.Mkdir(f.a+source, 0o755))
+		}
+		results := make(chan error)
+		for index, directory := range []string{f.a, f.b} {
+			go func() {
+				time.Sleep(time.Duration(index*round) * 10 * time.Microsecond)
+				results <- unix.Renameat2(unix.AT_FDCWD, directory+source, unix.AT_FDCWD, directory+destination, unix.RENAME_NOREPLACE)
+			}()
+		}
+		require.ElementsMatch(t, []error{nil, unix.ENOENT}, []error{<-results, <-results}, "round %d", round)
 	}
 }
 

@@ -1,0 +1,64 @@
+package mount
+
+import (
+	"context"
+	"path"
+	"strings"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/metaclient"
+	"github.com/vulcan-fs/vulcan/internal/mount/systemcall"
+)
+
+// foundEntry is the result of a LOOKUP.
+type foundEntry struct {
+	position
+	inode base.Inode
+	ctime int64
+}
+
+func newFoundEntry(at position, state metaclient.State) foundEntry {
+	return foundEntry{at, state.GetInode(), state.Attributes.GetCtimeNs()}
+}
+
+// isRenameSourceInDoubt records found, and reports whether it is the destination
+// of a RENAME_NOREPLACE whose source may have gone since its own LOOKUP.
+//
+// The kernel gives EEXIST by itself if it finds both names, even if they never
+// existed at once. If the destination is reported absent, it sends RENAME, and the
+// shards decide.
+func (fs *fileSystem) isRenameSourceInDoubt(ctx context.Context, thread threadID, call systemcall.Call, found foundEntry) bool {
+	tracked := fs.threads.get(thread)
+	if tracked.lastEntry.position != found.position {
+		tracked.earlierEntry = tracked.lastEntry
+	}
+	tracked.lastEntry, tracked.entryTime = found, time.Now()
+	fs.threads.set(thread, tracked)
+
+	source := tracked.earlierEntry
+	if source.inode == found.inode && call == (systemcall.Call{}) {
+		call = systemcall.Wait(int(thread))
+	}
+	sourcePath, destinationPath := call.ReadExclusiveRenamePaths()
+	if path.Base(sourcePath) != source.name || !found.isDestination(sourcePath, destinationPath) {
+		return false
+	}
+	if source.inode == found.inode {
+		return true
+	}
+	state, err := fs.client.Meta.Lookup(ctx, nil, source.parent.inode.number, source.name)
+	return err != nil || newFoundEntry(source.position, state) != source
+}
+
+// isDestination reports whether the position's name, alone or after that of its
+// parent, ends destinationPath and occurs nowhere else in the two paths.
+func (at position) isDestination(sourcePath, destinationPath string) bool {
+	paths := "/" + sourcePath + "//" + destinationPath + "/"
+	isOnlyAtEnd := func(components string) bool {
+		_, rest, isFound := strings.Cut(paths, "/"+components+"/")
+		return isFound && strings.Trim(rest, "/") == ""
+	}
+	parent := at.parent.position.Load()
+	return isOnlyAtEnd(at.name) || parent != nil && isOnlyAtEnd(parent.name+"/"+at.name)
+}
