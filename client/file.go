@@ -221,7 +221,7 @@ func (f *File) Truncate(size int64) error {
 
 // CopyRange copies up to length bytes of source to offset by sharing blocks, and
 // returns the count, which is short only at the end of source. It fails with EINVAL
-// after O_APPEND.
+// after O_APPEND, and if source is f and the ranges overlap.
 func (f *File) CopyRange(source *File, sourceOffset, offset, length int64) (int64, error) {
 	if err := cmp.Or(checkOffset(sourceOffset), source.beginAccess(namespacepb.AccessRead)); err != nil {
 		return 0, source.wrapError("copy", err)
@@ -229,14 +229,8 @@ func (f *File) CopyRange(source *File, sourceOffset, offset, length int64) (int6
 	if err := cmp.Or(checkOffset(length), f.beginWriteAt(offset)); err != nil {
 		return 0, f.wrapError("copy", err)
 	}
-	var copiedBytes int64
-	for copiedBytes < length {
-		count, err := f.writer.CopyRange(f.ctx, source.getContents(), sourceOffset+copiedBytes, offset+copiedBytes, length-copiedBytes)
-		if copiedBytes += count; err != nil || count == 0 {
-			return copiedBytes, f.wrapError("copy", err)
-		}
-	}
-	return copiedBytes, nil
+	count, err := f.writer.CopyRange(f.ctx, source.getContents(), sourceOffset, offset, length)
+	return count, f.wrapError("copy", err)
 }
 
 // Stat describes the version that is open, or the working copy.

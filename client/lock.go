@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"errors"
 	"io/fs"
+	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
@@ -24,7 +26,18 @@ const (
 //
 // A working copy without unsaved changes moves to the newest version. If the
 // client's session expires, the lock is lost and the working copy cannot be saved.
+//
+// A conversion to LockShared saves like Sync. As in flock(2), a conversion that has
+// to wait first unlocks, so two of them do not deadlock.
 func (f *File) Lock(mode LockMode) error {
+	if f.hasLock() {
+		if err := f.TryLock(mode); !errors.Is(err, syscall.EAGAIN) {
+			return err
+		}
+		if err := f.Unlock(); err != nil {
+			return err
+		}
+	}
 	return f.wrapError("lock", f.acquireLock(mode, f.client.meta.WaitLock))
 }
 
@@ -41,6 +54,12 @@ func (f *File) Unlock() error {
 	return f.wrapError("unlock", f.releaseLock())
 }
 
+func (f *File) hasLock() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.mu.lockSession != 0
+}
+
 func (f *File) newLock(lockType namespacepb.LockType) *namespacepb.Lock {
 	return &namespacepb.Lock{Owner: f.lockOwner, Type: lockType, Class: namespacepb.LockClass_LOCK_CLASS_FLOCK}
 }
@@ -48,6 +67,11 @@ func (f *File) newLock(lockType namespacepb.LockType) *namespacepb.Lock {
 func (f *File) acquireLock(mode LockMode, setLock func(context.Context, base.Inode, *namespacepb.Lock) (metaclient.Result, error)) error {
 	if f.isClosed.Load() {
 		return fs.ErrClosed
+	}
+	if mode == LockShared && f.hasLock() {
+		if err := f.saveVersion(); err != nil {
+			return err
+		}
 	}
 	result, err := setLock(f.ctx, f.inode, f.newLock(namespacepb.LockType(mode)))
 	f.mu.Lock()

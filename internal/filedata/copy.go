@@ -2,15 +2,17 @@ package filedata
 
 import (
 	"context"
+	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/block"
 	"github.com/vulcan-fs/vulcan/internal/bufpool"
+	"github.com/vulcan-fs/vulcan/internal/fserr"
 )
 
 // CopyRange copies up to length bytes from sourceOffset of source to offset,
 // and returns the count, which is short only at the end of source. It shares
 // blocks instead of transferring them, and holes remain holes. If source is w,
-// the ranges must not overlap.
+// ranges that overlap give EINVAL.
 func (w *Writer) CopyRange(ctx context.Context, source Source, sourceOffset, offset, length int64) (int64, error) {
 	if err := checkRange(offset, 0); err != nil {
 		return 0, err
@@ -28,7 +30,11 @@ func (w *Writer) CopyRange(ctx context.Context, source Source, sourceOffset, off
 		}
 		// A copy within one file must not chase the end that it extends.
 		length = min(length, taken.size-sourceOffset)
-		err = w.copyLayout(ctx, source, &taken, offset-sourceOffset)
+		if source == Source(w) && max(offset-sourceOffset, sourceOffset-offset) < length {
+			err = fserr.FromErrno(syscall.EINVAL)
+		} else {
+			err = w.copyLayout(ctx, source, &taken, offset-sourceOffset)
+		}
 		taken.release()
 		if err != nil {
 			return copied, err

@@ -133,6 +133,19 @@ func TestF4AppenderRefusesCopyRange(t *testing.T) {
 	require.ErrorIs(t, copyErr, syscall.EINVAL)
 }
 
+func TestCopyRangeWithinOneFile(t *testing.T) {
+	f := newFixture(t)
+	f.writeText("file", "0123")
+	file := f.openFile(f.Client, "file", os.O_RDWR)
+	require.ErrorIs(t, getError(file.CopyRange(file, 0, 1, 3)), syscall.EINVAL)
+	require.ErrorIs(t, getError(file.CopyRange(file, 1, 0, 3)), syscall.EINVAL)
+	count, err := file.CopyRange(file, 0, 4, 100)
+	require.NoError(t, err)
+	require.EqualValues(t, 4, count)
+	require.NoError(t, file.Close())
+	f.requireText("file", "01230123")
+}
+
 // Each racer moves one directory below the next one's, which together would close a cycle.
 func TestN4ConcurrentMovesFormNoCycle(t *testing.T) {
 	f := newFixture(t)
@@ -203,6 +216,33 @@ func TestF6LockedIncrementsAreNotLost(t *testing.T) {
 		return errors.Join(err, file.Close())
 	})
 	f.requireText("counter", string(rune(racerCount*incrementCount)))
+}
+
+func TestF6DowngradeSaves(t *testing.T) {
+	f := newFixture(t)
+	f.writeText("file", "old")
+	first, second := f.openFile(f.Client, "file", os.O_RDWR), f.openFile(f.Client, "file", os.O_RDWR)
+	require.NoError(t, errors.Join(first.Lock(client.LockExclusive), getError(io.WriteString(first, "new"))))
+	require.NoError(t, errors.Join(first.Lock(client.LockShared), second.Lock(client.LockShared)))
+	f.requireText("file", "new")
+}
+
+func TestF6TwoUpgradesDoNotDeadlock(t *testing.T) {
+	f := newFixture(t)
+	var upgrades errgroup.Group
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var files []*client.File
+	for range 2 {
+		file, err := f.OpenFile(ctx, f.getPath("other"), os.O_RDWR|os.O_CREATE, 0o644)
+		require.NoError(t, err)
+		require.NoError(t, file.Lock(client.LockShared))
+		files = append(files, file)
+	}
+	for _, file := range files {
+		upgrades.Go(func() error { return errors.Join(file.Lock(client.LockExclusive), file.Close()) })
+	}
+	require.NoError(t, upgrades.Wait())
 }
 
 func TestF6LockEndsWithItsSession(t *testing.T) {
