@@ -11,6 +11,7 @@ import (
 	"flag"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -35,13 +36,15 @@ func createCluster(t *testing.T) *testcluster.Cluster {
 }
 
 func TestDataOfEveryReleaseOpensWhole(t *testing.T) {
-	if *shouldWriteFixture {
-		require.True(t, t.Run("write", writeFixture))
-	}
 	paths, err := filepath.Glob("testdata/*.zip")
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
-	for _, path := range paths {
+	newPath := filepath.Join(t.TempDir(), "unreleased.zip")
+	if *shouldWriteFixture {
+		newPath = filepath.Join("testdata", version.Release+".zip")
+	}
+	require.True(t, t.Run("write", func(t *testing.T) { writeFixture(t, newPath) }))
+	for _, path := range append(paths, newPath) {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			archive, err := zip.OpenReader(path)
 			require.NoError(t, err)
@@ -53,6 +56,9 @@ func TestDataOfEveryReleaseOpensWhole(t *testing.T) {
 			cluster.RequireCommand("fsck")
 			for _, root := range []string{flushedRoot, loggedRoot} {
 				verifyTree(t, cluster.Connect(t), root)
+				if !slices.Contains(fixturesWithoutSecondTree, filepath.Base(path)) {
+					verifySecondTree(t, cluster.Connect(t), root+secondTreeSuffix)
+				}
 			}
 		})
 	}
@@ -62,22 +68,27 @@ func TestDataOfEveryReleaseOpensWhole(t *testing.T) {
 // fixture has both database files and logs to replay.
 const flushedRoot, loggedRoot = "/flushed", "/logged"
 
-func writeFixture(t *testing.T) {
+func writeFixture(t *testing.T, path string) {
 	cluster := createCluster(t)
 	cluster.StartStoppedNodes()
 	writer := cluster.Connect(t)
 	writeTree(t, writer, flushedRoot)
+	writeSecondTree(t, cluster, flushedRoot+secondTreeSuffix)
 	cluster.RequireCommand("gc", "run")
 	require.NoError(t, cluster.Down(cluster.Nodes))
 	cluster.StartStoppedNodes()
 	writeTree(t, writer, loggedRoot)
+	writeSecondTree(t, cluster, loggedRoot+secondTreeSuffix)
 	require.NoError(t, writer.Close())
 	require.NoError(t, cluster.KillNodes(cluster.Nodes))
 
-	file, err := os.OpenFile(filepath.Join("testdata", version.Release+".zip"), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 	require.NoError(t, err)
 	archive := zip.NewWriter(file)
 	require.NoError(t, archive.AddFS(os.DirFS(filepath.Join(cluster.Directory, "data"))))
 	require.NoError(t, archive.Close())
+	info, err := file.Stat()
+	require.NoError(t, err)
 	require.NoError(t, file.Close())
+	t.Logf("%s has %d bytes", path, info.Size())
 }

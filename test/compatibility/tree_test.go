@@ -65,13 +65,15 @@ func writeTree(t *testing.T, cluster *client.Client, root string) {
 	require.NoError(t, cluster.RemoveAll(ctx, root+"/deleted"))
 }
 
+func requireFileContents(t *testing.T, cluster *client.Client, path string, expected []byte) {
+	actual, err := cluster.ReadFile(t.Context(), path)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(expected, actual), "contents of %q", path)
+}
+
 func verifyTree(t *testing.T, cluster *client.Client, root string) {
 	ctx := t.Context()
-	requireContents := func(name string, expected []byte) {
-		actual, err := cluster.ReadFile(ctx, root+"/"+name)
-		require.NoError(t, err)
-		require.True(t, bytes.Equal(expected, actual), "contents of %q", name)
-	}
+	requireContents := func(name string, expected []byte) { requireFileContents(t, cluster, root+"/"+name, expected) }
 	for name, contents := range plainFiles {
 		requireContents(name, contents)
 	}
