@@ -45,8 +45,8 @@ func (f *fixture) addFilesByOwner(count int, node localcluster.Node, isOwned boo
 		added := storagetest.MakeBlock(seed, 200_000)
 		owners := clusterMap.GetOwners(placement.GetGroup(added.Hash))
 		if slices.ContainsFunc(owners, func(owner *placement.Node) bool { return owner.Name == node.Name }) == isOwned {
-			require.NoError(f.t, f.client.WriteFile(f.t.Context(), getFilePath(added), added.Data, 0o644))
-			f.files, count = append(f.files, added), count-1
+			f.addFile(added)
+			count--
 		}
 	}
 }

@@ -50,10 +50,13 @@ func getFilePath(file storagetest.Block) string { return "/" + file.Hash.String(
 // addFiles saves count new files with sizes for every appender of the store.
 func (f *fixture) addFiles(count int) {
 	for range count {
-		file := storagetest.MakeBlock(len(f.files), []int{100, 20_000, 200_000, 1 << 20}[len(f.files)%4])
-		require.NoError(f.t, f.client.WriteFile(f.t.Context(), getFilePath(file), file.Data, 0o644))
-		f.files = append(f.files, file)
+		f.addFile(storagetest.MakeBlock(len(f.files), []int{100, 20_000, 200_000, 1 << 20}[len(f.files)%4]))
 	}
+}
+
+func (f *fixture) addFile(file storagetest.Block) {
+	require.NoError(f.t, f.client.WriteFile(f.t.Context(), getFilePath(file), file.Data, 0o644))
+	f.files = append(f.files, file)
 }
 
 // requireFiles reads every file through a client with an empty cache.
