@@ -112,6 +112,8 @@ func Start(options Options) (*Node, error) {
 		Directory: filepath.Join(options.DataDirectory, "raft"), Address: options.Address,
 		Founders: options.MetaAddresses, FoundingGroups: listGroupPlans(layout), NewStateMachine: n.newStateMachine,
 		Logger: options.Logger, Registerer: options.Registerer, TickInterval: options.TickInterval, CacheBytes: options.CacheBytes,
+		// Every new control leader restarts the timers of dead sessions and storage nodes (G4).
+		StickyGroups: []base.GroupID{base.ControlGroup},
 	})
 	if err != nil {
 		n.shards.Close()

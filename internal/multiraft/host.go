@@ -111,7 +111,7 @@ func (host *Host) recoverNode() (err error) {
 		return err
 	}
 	host.node, err = core.NewNode(core.Options{
-		Address: options.Address, Founders: options.Founders, FoundingGroups: options.FoundingGroups,
+		Address: options.Address, Founders: options.Founders, FoundingGroups: options.FoundingGroups, StickyGroups: options.StickyGroups,
 		Fingerprint: fingerprint, SegmentBytes: segmentBytes, Logger: options.Logger,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}, (*environment)(host), logState, host.store.ReadAppliedState)

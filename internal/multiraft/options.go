@@ -62,6 +62,9 @@ type Options struct {
 	// FoundingGroups are the groups that founding creates. The first founder's
 	// value is used.
 	FoundingGroups []GroupPlan
+	// StickyGroups keep their leader for as long as it works and is a member. Other
+	// groups return the leadership to their preferred leader.
+	StickyGroups []base.GroupID
 	// NewStateMachine is called at most once per group, when this node first
 	// has a replica of it, possibly before Open returns. It must not block or
 	// call Propose or ReadIndex.

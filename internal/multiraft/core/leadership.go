@@ -18,8 +18,8 @@ const (
 	// the leadership, so that a node that keeps failing does not.
 	stableTicks = 40
 	// minTermTicks is how long a member leads before it yields to the preferred
-	// leader. Every term first outwaits the leases of its predecessors, for up to 8 s,
-	// so shorter terms would let one unstable node starve the changes that wait for that.
+	// leader. A term first outwaits the leases of its predecessor, for up to 8 s, so with
+	// shorter terms one unstable node would delay every change that waits for that.
 	minTermTicks = 240
 )
 
@@ -210,7 +210,7 @@ func (r *replica) getCatchUpIndex() uint64 {
 func (r *replica) chooseSuccessor() uint64 {
 	members := r.configuration.Membership.Members
 	if findMember(r.configuration, getNodeOf(r.id)) != nil {
-		if r.node.tickCount-r.leadership.startTick < minTermTicks {
+		if r.node.tickCount-r.leadership.startTick < minTermTicks || slices.Contains(r.node.options.StickyGroups, r.group.id) {
 			return 0
 		}
 		members = members[:1]

@@ -51,6 +51,8 @@ type Options struct {
 	Address        string
 	Founders       []string
 	FoundingGroups []GroupPlan
+	// StickyGroups do not return their leadership to the preferred leader.
+	StickyGroups []base.GroupID
 	// Fingerprint changes when the data directory is copied.
 	Fingerprint string
 	// SegmentBytes is the size at which the log switches segments.
