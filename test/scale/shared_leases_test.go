@@ -18,6 +18,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/fsclient"
 	"github.com/vulcan-fs/vulcan/internal/localcluster"
 	"github.com/vulcan-fs/vulcan/internal/meta/lease"
+	"github.com/vulcan-fs/vulcan/internal/proto/leasepb"
 	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/testcluster"
 )
@@ -29,42 +30,84 @@ const (
 	lookupInterval     = 100 * time.Millisecond
 )
 
+// sharingFixture has clients that keep resolving popularName.
+type sharingFixture struct {
+	*fixture
+	directory base.Inode
+	lastMoved atomic.Uint64
+}
+
+func startSharingFixture(t *testing.T) *sharingFixture {
+	f := &sharingFixture{fixture: &fixture{Cluster: testcluster.Start(t, testcluster.Options{MetaCount: 3}), t: t}}
+	f.connectClients(sharingClientCount)
+	f.directory = f.createPopularDirectory(f.clients[0])
+	var readers sync.WaitGroup
+	t.Cleanup(readers.Wait)
+	for _, client := range f.clients {
+		readers.Go(func() { assert.NoError(t, checkLookups(t.Context(), client, &f.lastMoved)) })
+	}
+	return f
+}
+
+func (f *sharingFixture) moveDirectory() {
+	_, err := f.clients[0].Meta.Rename(f.t.Context(), nil, &namespacepb.Rename{
+		SourceDirectory: uint64(base.RootInode), SourceName: []byte(popularName),
+		DestinationDirectory: uint64(base.RootInode), DestinationName: fmt.Append(nil, f.directory),
+	})
+	require.NoError(f.t, err)
+	f.lastMoved.Store(uint64(f.directory))
+	f.directory = f.createPopularDirectory(f.clients[0])
+}
+
 // A paused leader leaves its clients with valid shared leases, which its
 // successor knows of only from the log.
 func TestN5SharedLeasesAreNeverStale(t *testing.T) {
-	f := &fixture{Cluster: testcluster.Start(t, testcluster.Options{MetaCount: 3}), t: t}
-	f.connectClients(sharingClientCount)
-	mover := f.clients[0]
-	var lastMoved atomic.Uint64
-	directory := f.createPopularDirectory(mover)
-
-	ctx, stopReaders := context.WithCancel(t.Context())
-	var readers sync.WaitGroup
-	defer readers.Wait()
-	defer stopReaders()
-	for _, client := range f.clients {
-		readers.Go(func() { assert.NoError(t, checkLookups(ctx, client, &lastMoved)) })
-	}
-	moveDirectory := func() {
-		_, err := mover.Meta.Rename(ctx, nil, &namespacepb.Rename{
-			SourceDirectory: uint64(base.RootInode), SourceName: []byte(popularName),
-			DestinationDirectory: uint64(base.RootInode), DestinationName: fmt.Append(nil, directory),
-		})
-		require.NoError(t, err)
-		lastMoved.Store(uint64(directory))
-		directory = f.createPopularDirectory(mover)
-	}
-
-	f.waitUntilShared(directory)
-	f.measureStep("move a shared directory", moveDirectory)
+	f := startSharingFixture(t)
+	f.waitUntilShared(f.directory)
+	f.measureStep("move a shared directory", f.moveDirectory)
 	for _, node := range f.ListNodes(localcluster.RoleMeta) {
-		f.waitUntilShared(directory)
+		f.waitUntilShared(f.directory)
 		require.NoError(t, f.SignalNode(node, syscall.SIGSTOP))
-		f.measureStep("move it while "+node.Name+" is paused", moveDirectory)
-		f.waitUntilShared(directory)
+		f.measureStep("move it while "+node.Name+" is paused", f.moveDirectory)
+		f.waitUntilShared(f.directory)
 		require.NoError(t, f.SignalNode(node, syscall.SIGCONT))
 		f.waitUntilHealthy()
 	}
+}
+
+// No term lasts as long as a shared lease.
+func TestN5SharedDirectoryMovesWhileLeadersKeepFailing(t *testing.T) {
+	f := startSharingFixture(t)
+	f.waitUntilShared(f.directory)
+	isPaused := make(chan struct{})
+	var faults sync.WaitGroup
+	t.Cleanup(faults.Wait)
+	faults.Go(func() {
+		notifyPaused := sync.OnceFunc(func() { close(isPaused) })
+		for ctxtime.Sleep(t.Context(), 2*time.Second) {
+			if leader, isFound := f.findRootLeader(); isFound {
+				assert.NoError(t, f.SignalNode(leader, syscall.SIGSTOP))
+				notifyPaused()
+				ctxtime.Sleep(t.Context(), 2*time.Second)
+				assert.NoError(t, f.SignalNode(leader, syscall.SIGCONT))
+			}
+		}
+	})
+	<-isPaused
+	f.measureStep("move a shared directory", f.moveDirectory)
+	time.Sleep(10 * lookupInterval) // The readers check for a stale lease.
+}
+
+// findRootLeader returns the node that accepts a call for the leader of the root's shard.
+func (f *fixture) findRootLeader() (leader localcluster.Node, isFound bool) {
+	control := f.clients[0].Control
+	request := &leasepb.ReleaseRequest{Group: uint32(control.Map().GetShard(base.RootInode.Slot()))}
+	for _, node := range f.ListNodes(localcluster.RoleMeta) {
+		if _, err := leasepb.Release.Call(f.t.Context(), control.Endpoint().Pool, node.Address, request); err == nil {
+			return node, true
+		}
+	}
+	return leader, false
 }
 
 func (f *fixture) createPopularDirectory(client *fsclient.Client) base.Inode {

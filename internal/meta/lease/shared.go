@@ -34,17 +34,15 @@ type sharedKeys struct {
 	// A shared holder has a lease on each grant up to its grantSequence.
 	grants       map[Key]*leasepb.Grant
 	lastSequence uint64
-	// withdrawn has the hashes that are not in grants but must stay logged, and
-	// the times at which their leases have run out.
-	withdrawn map[uint64]time.Time
-	// inherited is the part of withdrawn whose holders only earlier terms knew.
+	// inherited has the hashes that earlier terms logged, and the times at which
+	// their leases have run out.
 	inherited map[uint64]time.Time
 }
 
 func newSharedKeys() sharedKeys {
 	return sharedKeys{
 		nominated: make(map[Key]leasepb.Value), grants: make(map[Key]*leasepb.Grant),
-		withdrawn: make(map[uint64]time.Time), inherited: make(map[uint64]time.Time),
+		inherited: make(map[uint64]time.Time),
 	}
 }
 
@@ -72,7 +70,7 @@ func (t *Table) nominateLocked(session base.SessionID, key Key, value leasepb.Va
 		return false
 	}
 	shared.nominated[key] = value
-	watch.Notify(t.nomination)
+	watch.Notify(t.roundSignal)
 	return true
 }
 
@@ -80,10 +78,14 @@ func (t *Table) nominateLocked(session base.SessionID, key Key, value leasepb.Va
 // ctx ends. logRecord must return nil only when its argument has replaced the
 // record that the next leader passes to ObserveTerm.
 func (t *Table) ShareKeys(ctx context.Context, term uint64, logRecord func(context.Context, Record) error) {
-	for waitUntil(ctx, time.Now().Add(t.sharedDuration), t.nomination) == nil {
+	for interval := t.sharedDuration; waitUntil(ctx, time.Now().Add(interval), t.roundSignal) == nil; {
 		keys, record, err := t.planRound(term)
 		if err != nil {
 			return
+		}
+		// Acknowledged recalls shorten the expiries.
+		if interval = t.sharedDuration; len(record.Expiries) > 0 {
+			interval = t.duration / 2
 		}
 		if logRecord(ctx, record) == nil {
 			t.grantNominated(term, keys)
@@ -112,21 +114,41 @@ func (t *Table) planRound(term uint64) (keys []Key, record Record, err error) {
 	keys = slices.Collect(maps.Keys(shared.nominated))
 	if len(keys) > 0 {
 		// Another round follows, because this one may fail or leave some of keys.
-		watch.Notify(t.nomination)
+		watch.Notify(t.roundSignal)
 	}
 	keys = keys[:min(len(keys), maxSharedKeys-len(shared.grants))]
 
-	maps.DeleteFunc(shared.withdrawn, func(_ uint64, expiry time.Time) bool { return now.After(expiry) })
-	hashes := slices.Collect(maps.Keys(shared.withdrawn))
+	expiries := t.listExpiriesLocked(now)
+	hashes := slices.Collect(maps.Keys(expiries))
 	for _, key := range slices.AppendSeq(slices.Clip(keys), maps.Keys(shared.grants)) {
-		hashes = append(hashes, hashKey(key))
+		hash := hashKey(key)
+		hashes = append(hashes, hash)
+		delete(expiries, hash)
 	}
 	slices.Sort(hashes)
-	record = Record{Duration: t.duration, SharedKeyHashes: slices.Compact(hashes)}
+	record = Record{Duration: t.duration, SharedKeyHashes: slices.Compact(hashes), Expiries: expiries}
 	if !now.After(t.mu.inheritedExpiry) {
 		record.Duration = t.mu.inheritedDuration
 	}
 	return keys, record, nil
+}
+
+// listExpiriesLocked returns, by key hash, when the inherited shared leases and those
+// with an unacknowledged recall have run out. It omits times before now.
+func (t *Table) listExpiriesLocked(now time.Time) map[uint64]time.Time {
+	expiries := maps.Clone(t.mu.shared.inherited)
+	for _, h := range t.mu.holders {
+		if !h.isShared {
+			continue
+		}
+		for _, l := range h.recalled {
+			if hash := hashKey(l.key); l.deadline.After(expiries[hash]) {
+				expiries[hash] = l.deadline
+			}
+		}
+	}
+	maps.DeleteFunc(expiries, func(_ uint64, expiry time.Time) bool { return now.After(expiry) })
+	return expiries
 }
 
 // evictLocked withdraws count arbitrary keys. One that is still popular is
@@ -172,10 +194,7 @@ func (t *Table) withdrawLocked(key Key) {
 		return
 	}
 	delete(shared.grants, key)
-	// An inherited lease on key may last longer than this term's.
-	if hash, expiry := hashKey(key), time.Now().Add(t.sharedDuration); expiry.After(shared.withdrawn[hash]) {
-		shared.withdrawn[hash] = expiry
-	}
+	watch.Notify(t.roundSignal)
 	for _, h := range t.mu.holders {
 		if h.grantSequence >= grant.Sequence {
 			h.recall(t.addLeaseLocked(h, key))

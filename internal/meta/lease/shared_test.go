@@ -170,7 +170,7 @@ func TestN5NewLeaderOutwaitsSharedLeasesOfLoggedKeysOnly(t *testing.T) {
 		f.electLeader(DefaultDuration)
 		// The second leader logs another key, and must keep the first one's.
 		require.True(f, f.readKey(AttributesKey(42), testValue, 2*minSharingClients))
-		synctest.Wait()
+		time.Sleep(2 * minRoundInterval)
 		require.Len(f, f.loggedRecord.Load().SharedKeyHashes, 2)
 		f.electLeader(DefaultDuration)
 
@@ -180,8 +180,51 @@ func TestN5NewLeaderOutwaitsSharedLeasesOfLoggedKeysOnly(t *testing.T) {
 		release()
 		require.Equal(f, DefaultDuration, time.Since(start))
 		f.measureRevocation(otherSession)
-		require.Equal(f, sharedDuration, time.Since(start))
+		require.Equal(f, sharedDuration-2*minRoundInterval, time.Since(start))
 	})
+}
+
+func TestN5SuccessiveLeadersShareOneWait(t *testing.T) {
+	runWithSharing(t, func(f *sharingFixture) {
+		f.shareTestKey()
+		for range 3 {
+			f.electLeader(DefaultDuration)
+			time.Sleep(sharedDuration / 4)
+		}
+		require.Equal(f, sharedDuration/4, f.measureRevocation(otherSession))
+	})
+}
+
+func TestN5KeyThatIsGrantedAgainRestartsTheWaitUnlessItsRecallIsAcknowledged(t *testing.T) {
+	const termLength = 2 * DefaultDuration
+	for name, test := range map[string]struct {
+		isRecalled, isAcknowledged bool
+		expected                   time.Duration
+	}{
+		"granted":      {false, false, sharedDuration},
+		"recalled":     {true, false, sharedDuration - termLength/2},
+		"acknowledged": {true, true, sharedDuration - termLength},
+	} {
+		runWithSharing(t, func(f *sharingFixture) {
+			f.shareTestKey()
+			f.electLeader(DefaultDuration)
+			time.Sleep(termLength / 2)
+			f.request.GrantSequence = 0
+			f.renewShared()
+			f.shareTestKey()
+			if test.isRecalled {
+				_, _, err := f.table.beginRevocation(f.term, otherSession, []Key{testKey})
+				require.NoError(f, err)
+				require.Len(f, f.renewShared().Recalls, 1)
+			}
+			if test.isAcknowledged {
+				f.table.acknowledgeRecalls(f.request.Holder, f.request.AcknowledgedSequence)
+			}
+			time.Sleep(termLength / 2)
+			f.electLeader(DefaultDuration)
+			require.Equal(f, test.expected, f.measureRevocation(otherSession), name)
+		})
+	}
 }
 
 func TestN5LongerDurationStaysLoggedUntilItsLeasesRunOut(t *testing.T) {
@@ -191,9 +234,9 @@ func TestN5LongerDurationStaysLoggedUntilItsLeasesRunOut(t *testing.T) {
 			f.electLeader(duration)
 			time.Sleep(sharedDuration / 2)
 			f.electLeader(duration)
-			require.Equal(f, sharedDuration, f.measureRevocation(otherSession))
-			time.Sleep(2 * minRoundInterval)
-			require.Equal(f, Record{Duration: duration}, *f.loggedRecord.Load())
+			require.Equal(f, sharedDuration/2, f.measureRevocation(otherSession))
+			time.Sleep(sharedDuration/2 + 2*minRoundInterval)
+			require.Equal(f, Record{Duration: duration, Expiries: map[uint64]time.Time{}}, *f.loggedRecord.Load())
 		})
 	}
 }

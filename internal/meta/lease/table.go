@@ -12,7 +12,8 @@
 //     receives each renewal. A new leader therefore waits one duration, and
 //     then knows every short lease.
 //   - A key's hash is in the shard's log for as long as a shared lease on it may
-//     exist. A new leader waits the longer duration for those keys only.
+//     exist. A new leader waits the longer duration for those keys only, or
+//     until the logged expiry of a key that its predecessor was not granting.
 //   - The log has the longest duration of any lease that may exist, so the nodes'
 //     durations may differ and may change at a restart.
 //   - A mutation of a leased key is proposed only after every holder has
@@ -21,6 +22,7 @@
 package lease
 
 import (
+	"cmp"
 	"context"
 	"hash/maphash"
 	"sync"
@@ -30,6 +32,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
 	"github.com/vulcan-fs/vulcan/internal/proto/leasepb"
+	"github.com/vulcan-fs/vulcan/internal/watch"
 )
 
 // DefaultDuration bounds how long a dead client or a leader change delays a
@@ -63,8 +66,8 @@ type Table struct {
 	duration       time.Duration
 	sharedDuration time.Duration
 	seed           maphash.Seed
-	// nomination wakes ShareKeys.
-	nomination chan struct{}
+	// roundSignal wakes ShareKeys.
+	roundSignal chan struct{}
 	// releaseCount is written under mu and orders tickets against revocations.
 	releaseCount atomic.Uint64
 
@@ -98,7 +101,7 @@ type stripe struct {
 
 // NewTable returns an empty table. A duration of 0 disables leases.
 func NewTable(duration time.Duration) *Table {
-	table := &Table{duration: duration, sharedDuration: sharedDurationFactor * duration, seed: maphash.MakeSeed(), nomination: make(chan struct{}, 1)}
+	table := &Table{duration: duration, sharedDuration: sharedDurationFactor * duration, seed: maphash.MakeSeed(), roundSignal: make(chan struct{}, 1)}
 	table.mu.shared = newSharedKeys()
 	table.mu.holders = make(map[uint64]*holder)
 	table.mu.leases = make(map[Key]map[*holder]*lease)
@@ -112,6 +115,9 @@ type Record struct {
 	Duration time.Duration
 	// SharedKeyHashes is sorted.
 	SharedKeyHashes []uint64
+	// Expiries has those of SharedKeyHashes that are not granted until another record
+	// is logged, and the times at which their leases have run out.
+	Expiries map[uint64]time.Time
 }
 
 // ObserveTerm starts the wait for the previous leaders' leases. Call it before
@@ -127,7 +133,10 @@ func (t *Table) ObserveTerm(term uint64, record Record) {
 	expiry := now.Add(sharedDurationFactor * duration)
 	t.mu.predecessorDeadline, t.mu.inheritedDuration, t.mu.inheritedExpiry = now.Add(duration), duration, expiry
 	for _, hash := range record.SharedKeyHashes {
-		t.mu.shared.inherited[hash], t.mu.shared.withdrawn[hash] = expiry, expiry
+		t.mu.shared.inherited[hash] = cmp.Or(record.Expiries[hash], expiry)
+	}
+	if len(record.SharedKeyHashes) > 0 {
+		watch.Notify(t.roundSignal)
 	}
 }
 

@@ -87,6 +87,7 @@ func (e *execution) execute(command *shardpb.Command) error {
 	case *shardpb.Command_SetQuota:
 		return e.setQuota(action.SetQuota)
 	case *shardpb.Command_SetLeases:
+		e.result.SetLeases = action.SetLeases
 		return e.updateShard(func(shard *shardpb.ShardRecord) {
 			shard.SharedKeyHashes, shard.LeaseDurationNs = action.SetLeases.SharedKeyHashes, action.SetLeases.LeaseDurationNs
 		})

@@ -105,6 +105,8 @@ type Result struct {
 	Mutate   *namespacepb.MutateResponse
 	Prepare  *shardpb.PrepareResponse
 	Reclaim  *namespacepb.ReclaimResponse
+	// SetLeases is the command, if it is one.
+	SetLeases *shardpb.SetLeases
 }
 
 // EncodeCommand returns the log entry for command, to be executed at timeNs.

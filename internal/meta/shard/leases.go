@@ -5,8 +5,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/vulcan-fs/vulcan/internal/base"
 	"github.com/vulcan-fs/vulcan/internal/meta/lease"
+	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
 	"github.com/vulcan-fs/vulcan/internal/proto/leasepb"
 	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
@@ -19,17 +22,57 @@ func (l *leader) grantAttributes(ticket lease.Ticket, state *namespacepb.InodeSt
 	return l.leases.Grant(ticket, lease.AttributesKey(base.Inode(state.Attributes.Inode)), leasepb.Value{State: state})
 }
 
-func (r *replica) getLeaseRecord() lease.Record {
-	shard := r.GetShardRecord()
-	return lease.Record{Duration: time.Duration(shard.GetLeaseDurationNs()), SharedKeyHashes: shard.GetSharedKeyHashes()}
+// leaseExpiries has the remaining times of the last SetLeases command on this node's
+// clock. They count from when it was applied, so they never end too early.
+type leaseExpiries struct {
+	term   uint64
+	byHash map[uint64]time.Time
+}
+
+// Load implements multiraft.StateMachine.
+func (r *replica) Load(reader pebble.Reader) error {
+	r.leaseExpiries.Store(nil)
+	return r.Machine.Load(reader)
+}
+
+// Apply implements multiraft.StateMachine.
+func (r *replica) Apply(batch *pebble.Batch, index uint64, encoded []byte) (any, error) {
+	result, err := r.Machine.Apply(batch, index, encoded)
+	if err != nil {
+		return nil, err
+	}
+	if command := result.(*namespace.Result).SetLeases; command != nil {
+		expiries, now := &leaseExpiries{term: command.Term, byHash: make(map[uint64]time.Time)}, time.Now()
+		for hash, remaining := range command.RemainingNs {
+			expiries.byHash[hash] = now.Add(time.Duration(remaining))
+		}
+		r.leaseExpiries.Store(expiries)
+	}
+	return result, nil
+}
+
+func (l *leader) getLeaseRecord() lease.Record {
+	shard := l.GetShardRecord()
+	record := lease.Record{Duration: time.Duration(shard.GetLeaseDurationNs()), SharedKeyHashes: shard.GetSharedKeyHashes()}
+	// The leader of a term in between may have granted the keys again (N5).
+	if expiries := l.leaseExpiries.Load(); expiries != nil && expiries.term+1 >= l.term {
+		record.Expiries = expiries.byHash
+	}
+	return record
 }
 
 // logLeaseRecord makes record what the next leader gets from getLeaseRecord.
 func (l *leader) logLeaseRecord(ctx context.Context, record lease.Record) error {
-	if logged := l.getLeaseRecord(); logged.Duration == record.Duration && slices.Equal(logged.SharedKeyHashes, record.SharedKeyHashes) {
+	logged := l.getLeaseRecord()
+	if logged.Duration == record.Duration && slices.Equal(logged.SharedKeyHashes, record.SharedKeyHashes) && len(logged.Expiries)+len(record.Expiries) == 0 {
 		return nil
 	}
-	setLeases := &shardpb.SetLeases{SharedKeyHashes: record.SharedKeyHashes, LeaseDurationNs: int64(record.Duration)}
+	setLeases := &shardpb.SetLeases{
+		SharedKeyHashes: record.SharedKeyHashes, LeaseDurationNs: int64(record.Duration), Term: l.term, RemainingNs: make(map[uint64]int64),
+	}
+	for hash, expiry := range record.Expiries {
+		setLeases.RemainingNs[hash] = int64(time.Until(expiry))
+	}
 	_, err := l.execute(ctx, &shardpb.Command{Action: &shardpb.Command_SetLeases{SetLeases: setLeases}})
 	return err
 }

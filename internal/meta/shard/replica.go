@@ -30,6 +30,8 @@ type replica struct {
 	service *Service
 	group   *multiraft.Group
 	leases  *lease.Table
+	// leaseExpiries is nil unless a SetLeases command was applied since Load.
+	leaseExpiries atomic.Pointer[leaseExpiries]
 	// leader is not nil while this node leads the initialized shard.
 	leader atomic.Pointer[leader]
 }
@@ -45,8 +47,8 @@ type leader struct {
 
 // Lead implements multiraft.Leader.
 func (r *replica) Lead(ctx context.Context, term uint64) {
-	r.leases.ObserveTerm(term, r.getLeaseRecord())
 	l := &leader{replica: r, term: term}
+	r.leases.ObserveTerm(term, l.getLeaseRecord())
 	runtime := systemRuntime{clock: r.service.options.Endpoint.Clock}
 	l.driver = txn.NewDriver(txn.Options{
 		Group: r.group.GetID(), Machine: r.Machine, Database: r.group.GetDB(), Log: l, Peers: r.service.peers, Runtime: runtime,

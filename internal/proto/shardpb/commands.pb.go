@@ -551,8 +551,14 @@ type SetLeases struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	SharedKeyHashes []uint64               `protobuf:"fixed64,1,rep,packed,name=shared_key_hashes,json=sharedKeyHashes,proto3" json:"shared_key_hashes,omitempty"`
 	LeaseDurationNs int64                  `protobuf:"varint,2,opt,name=lease_duration_ns,json=leaseDurationNs,proto3" json:"lease_duration_ns,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The remaining fields are not stored. They are valid only for the leader of
+	// term + 1, because a leader of release 0.2.0 grants logged keys without an entry.
+	Term uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	// For each of shared_key_hashes that is not granted: the time until its leases
+	// have run out.
+	RemainingNs   map[uint64]int64 `protobuf:"bytes,4,rep,name=remaining_ns,json=remainingNs,proto3" json:"remaining_ns,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetLeases) Reset() {
@@ -597,6 +603,20 @@ func (x *SetLeases) GetLeaseDurationNs() int64 {
 		return x.LeaseDurationNs
 	}
 	return 0
+}
+
+func (x *SetLeases) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *SetLeases) GetRemainingNs() map[uint64]int64 {
+	if x != nil {
+		return x.RemainingNs
+	}
+	return nil
 }
 
 type ForgetDecisions struct {
@@ -1226,10 +1246,15 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\x0f_directory_slot\"\x80\x01\n" +
 	"\x06Decide\x12;\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x19.vulcan.shard.TransactionR\vtransaction\x129\n" +
-	"\bprepared\x18\x02 \x01(\v2\x1d.vulcan.shard.PrepareResponseR\bprepared\"c\n" +
+	"\bprepared\x18\x02 \x01(\v2\x1d.vulcan.shard.PrepareResponseR\bprepared\"\x84\x02\n" +
 	"\tSetLeases\x12*\n" +
 	"\x11shared_key_hashes\x18\x01 \x03(\x06R\x0fsharedKeyHashes\x12*\n" +
-	"\x11lease_duration_ns\x18\x02 \x01(\x03R\x0fleaseDurationNs\"P\n" +
+	"\x11lease_duration_ns\x18\x02 \x01(\x03R\x0fleaseDurationNs\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12K\n" +
+	"\fremaining_ns\x18\x04 \x03(\v2(.vulcan.shard.SetLeases.RemainingNsEntryR\vremainingNs\x1a>\n" +
+	"\x10RemainingNsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"P\n" +
 	"\x0fForgetDecisions\x12=\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x19.vulcan.shard.TransactionR\ftransactions\"\xdb\x03\n" +
 	"\x0ePrepareRequest\x12\x14\n" +
@@ -1292,7 +1317,7 @@ func file_shardpb_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_shardpb_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_shardpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_shardpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_shardpb_commands_proto_goTypes = []any{
 	(PrepareRequest_Mode)(0),                // 0: vulcan.shard.PrepareRequest.Mode
 	(*Command)(nil),                         // 1: vulcan.shard.Command
@@ -1310,58 +1335,60 @@ var file_shardpb_commands_proto_goTypes = []any{
 	(*ReadAncestorsRequest)(nil),            // 13: vulcan.shard.ReadAncestorsRequest
 	(*Ancestor)(nil),                        // 14: vulcan.shard.Ancestor
 	(*ReadAncestorsResponse)(nil),           // 15: vulcan.shard.ReadAncestorsResponse
-	(*Transaction)(nil),                     // 16: vulcan.shard.Transaction
-	(*namespacepb.AdvanceEpochRequest)(nil), // 17: vulcan.namespace.AdvanceEpochRequest
-	(*namespacepb.EndSessionsRequest)(nil),  // 18: vulcan.namespace.EndSessionsRequest
-	(*namespacepb.ReclaimRequest)(nil),      // 19: vulcan.namespace.ReclaimRequest
-	(*namespacepb.SetQuotaRequest)(nil),     // 20: vulcan.namespace.SetQuotaRequest
-	(*namespacepb.MutateRequest)(nil),       // 21: vulcan.namespace.MutateRequest
-	(*PreparedStep)(nil),                    // 22: vulcan.shard.PreparedStep
-	(*IntentID)(nil),                        // 23: vulcan.shard.IntentID
-	(*Staging)(nil),                         // 24: vulcan.shard.Staging
-	(*Step)(nil),                            // 25: vulcan.shard.Step
-	(*namespacepb.Caller)(nil),              // 26: vulcan.namespace.Caller
-	(*namespacepb.Entry)(nil),               // 27: vulcan.namespace.Entry
-	(*Decision)(nil),                        // 28: vulcan.shard.Decision
+	nil,                                     // 16: vulcan.shard.SetLeases.RemainingNsEntry
+	(*Transaction)(nil),                     // 17: vulcan.shard.Transaction
+	(*namespacepb.AdvanceEpochRequest)(nil), // 18: vulcan.namespace.AdvanceEpochRequest
+	(*namespacepb.EndSessionsRequest)(nil),  // 19: vulcan.namespace.EndSessionsRequest
+	(*namespacepb.ReclaimRequest)(nil),      // 20: vulcan.namespace.ReclaimRequest
+	(*namespacepb.SetQuotaRequest)(nil),     // 21: vulcan.namespace.SetQuotaRequest
+	(*namespacepb.MutateRequest)(nil),       // 22: vulcan.namespace.MutateRequest
+	(*PreparedStep)(nil),                    // 23: vulcan.shard.PreparedStep
+	(*IntentID)(nil),                        // 24: vulcan.shard.IntentID
+	(*Staging)(nil),                         // 25: vulcan.shard.Staging
+	(*Step)(nil),                            // 26: vulcan.shard.Step
+	(*namespacepb.Caller)(nil),              // 27: vulcan.namespace.Caller
+	(*namespacepb.Entry)(nil),               // 28: vulcan.namespace.Entry
+	(*Decision)(nil),                        // 29: vulcan.shard.Decision
 }
 var file_shardpb_commands_proto_depIdxs = []int32{
 	2,  // 0: vulcan.shard.Command.initialize:type_name -> vulcan.shard.Initialize
 	3,  // 1: vulcan.shard.Command.mutation:type_name -> vulcan.shard.Mutation
 	7,  // 2: vulcan.shard.Command.prepare:type_name -> vulcan.shard.PrepareRequest
 	9,  // 3: vulcan.shard.Command.resolve:type_name -> vulcan.shard.ResolveRequest
-	16, // 4: vulcan.shard.Command.abort:type_name -> vulcan.shard.Transaction
+	17, // 4: vulcan.shard.Command.abort:type_name -> vulcan.shard.Transaction
 	6,  // 5: vulcan.shard.Command.forget:type_name -> vulcan.shard.ForgetDecisions
-	17, // 6: vulcan.shard.Command.advance_epoch:type_name -> vulcan.namespace.AdvanceEpochRequest
-	18, // 7: vulcan.shard.Command.end_sessions:type_name -> vulcan.namespace.EndSessionsRequest
-	19, // 8: vulcan.shard.Command.reclaim:type_name -> vulcan.namespace.ReclaimRequest
-	20, // 9: vulcan.shard.Command.set_quota:type_name -> vulcan.namespace.SetQuotaRequest
+	18, // 6: vulcan.shard.Command.advance_epoch:type_name -> vulcan.namespace.AdvanceEpochRequest
+	19, // 7: vulcan.shard.Command.end_sessions:type_name -> vulcan.namespace.EndSessionsRequest
+	20, // 8: vulcan.shard.Command.reclaim:type_name -> vulcan.namespace.ReclaimRequest
+	21, // 9: vulcan.shard.Command.set_quota:type_name -> vulcan.namespace.SetQuotaRequest
 	5,  // 10: vulcan.shard.Command.set_leases:type_name -> vulcan.shard.SetLeases
 	4,  // 11: vulcan.shard.Command.decide:type_name -> vulcan.shard.Decide
-	21, // 12: vulcan.shard.Mutation.request:type_name -> vulcan.namespace.MutateRequest
-	16, // 13: vulcan.shard.Mutation.transaction:type_name -> vulcan.shard.Transaction
-	22, // 14: vulcan.shard.Mutation.prepared:type_name -> vulcan.shard.PreparedStep
-	23, // 15: vulcan.shard.Mutation.intents:type_name -> vulcan.shard.IntentID
-	24, // 16: vulcan.shard.Mutation.staging:type_name -> vulcan.shard.Staging
-	16, // 17: vulcan.shard.Decide.transaction:type_name -> vulcan.shard.Transaction
+	22, // 12: vulcan.shard.Mutation.request:type_name -> vulcan.namespace.MutateRequest
+	17, // 13: vulcan.shard.Mutation.transaction:type_name -> vulcan.shard.Transaction
+	23, // 14: vulcan.shard.Mutation.prepared:type_name -> vulcan.shard.PreparedStep
+	24, // 15: vulcan.shard.Mutation.intents:type_name -> vulcan.shard.IntentID
+	25, // 16: vulcan.shard.Mutation.staging:type_name -> vulcan.shard.Staging
+	17, // 17: vulcan.shard.Decide.transaction:type_name -> vulcan.shard.Transaction
 	8,  // 18: vulcan.shard.Decide.prepared:type_name -> vulcan.shard.PrepareResponse
-	16, // 19: vulcan.shard.ForgetDecisions.transactions:type_name -> vulcan.shard.Transaction
-	16, // 20: vulcan.shard.PrepareRequest.transaction:type_name -> vulcan.shard.Transaction
-	25, // 21: vulcan.shard.PrepareRequest.steps:type_name -> vulcan.shard.Step
-	26, // 22: vulcan.shard.PrepareRequest.caller:type_name -> vulcan.namespace.Caller
-	0,  // 23: vulcan.shard.PrepareRequest.mode:type_name -> vulcan.shard.PrepareRequest.Mode
-	8,  // 24: vulcan.shard.PrepareRequest.predicted:type_name -> vulcan.shard.PrepareResponse
-	22, // 25: vulcan.shard.PrepareResponse.steps:type_name -> vulcan.shard.PreparedStep
-	27, // 26: vulcan.shard.PrepareResponse.actual_entry:type_name -> vulcan.namespace.Entry
-	28, // 27: vulcan.shard.ResolveRequest.decisions:type_name -> vulcan.shard.Decision
-	16, // 28: vulcan.shard.GetDecisionRequest.transaction:type_name -> vulcan.shard.Transaction
-	28, // 29: vulcan.shard.GetDecisionResponse.decision:type_name -> vulcan.shard.Decision
-	16, // 30: vulcan.shard.ReadAncestorsRequest.transaction:type_name -> vulcan.shard.Transaction
-	14, // 31: vulcan.shard.ReadAncestorsResponse.ancestors:type_name -> vulcan.shard.Ancestor
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	16, // 19: vulcan.shard.SetLeases.remaining_ns:type_name -> vulcan.shard.SetLeases.RemainingNsEntry
+	17, // 20: vulcan.shard.ForgetDecisions.transactions:type_name -> vulcan.shard.Transaction
+	17, // 21: vulcan.shard.PrepareRequest.transaction:type_name -> vulcan.shard.Transaction
+	26, // 22: vulcan.shard.PrepareRequest.steps:type_name -> vulcan.shard.Step
+	27, // 23: vulcan.shard.PrepareRequest.caller:type_name -> vulcan.namespace.Caller
+	0,  // 24: vulcan.shard.PrepareRequest.mode:type_name -> vulcan.shard.PrepareRequest.Mode
+	8,  // 25: vulcan.shard.PrepareRequest.predicted:type_name -> vulcan.shard.PrepareResponse
+	23, // 26: vulcan.shard.PrepareResponse.steps:type_name -> vulcan.shard.PreparedStep
+	28, // 27: vulcan.shard.PrepareResponse.actual_entry:type_name -> vulcan.namespace.Entry
+	29, // 28: vulcan.shard.ResolveRequest.decisions:type_name -> vulcan.shard.Decision
+	17, // 29: vulcan.shard.GetDecisionRequest.transaction:type_name -> vulcan.shard.Transaction
+	29, // 30: vulcan.shard.GetDecisionResponse.decision:type_name -> vulcan.shard.Decision
+	17, // 31: vulcan.shard.ReadAncestorsRequest.transaction:type_name -> vulcan.shard.Transaction
+	14, // 32: vulcan.shard.ReadAncestorsResponse.ancestors:type_name -> vulcan.shard.Ancestor
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_shardpb_commands_proto_init() }
@@ -1391,7 +1418,7 @@ func file_shardpb_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shardpb_commands_proto_rawDesc), len(file_shardpb_commands_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
