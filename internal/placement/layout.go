@@ -63,6 +63,37 @@ func mixBits(value uint64) uint64 {
 	return value ^ value>>31
 }
 
+// getDraw returns a value that is uniform in (0, 1).
+func (m *member) getDraw(group Group) float64 {
+	return (float64(int64(mixBits(m.seed+uint64(group))>>12)) + 0.5) / (1 << 52)
+}
+
+func (m *member) computeScore(draw float64) float64 {
+	return m.weight / -math.Log(1-draw)
+}
+
+// isOutranked reports whether CopyCount members of target's failure domain, or of
+// distinct other ones, have higher scores. target then does not own group, and for
+// most groups a few members show that.
+func (l *layout) isOutranked(target *member, group Group) bool {
+	score := target.computeScore(target.getDraw(group))
+	sameDomainCount, otherDomains := 0, make([]int, 0, CopyCount)
+	for index := range l.members {
+		other := &l.members[index]
+		switch {
+		case other.computeScore(other.getDraw(group)) <= score:
+		case other.domain == target.domain:
+			sameDomainCount++
+		case !slices.Contains(otherDomains, other.domain):
+			otherDomains = append(otherDomains, other.domain)
+		}
+		if max(sameDomainCount, len(otherDomains)) == CopyCount {
+			return true
+		}
+	}
+	return false
+}
+
 // getCandidates returns the first count candidates of group. It selects them
 // in rounds, each of which takes at most one node per failure domain.
 func (l *layout) getCandidates(group Group, count int) []*Node {
@@ -82,13 +113,12 @@ func (l *layout) appendRound(candidates []*Node, group Group, count int) []*Node
 	threshold := 0.0
 	for index := range l.members {
 		current := &l.members[index]
-		// The score is weight / -ln(1-draw), with draw uniform in (0, 1). As
-		// -ln(1-draw) >= draw, most nodes are rejected without the logarithm.
-		draw := (float64(int64(mixBits(current.seed+uint64(group))>>12)) + 0.5) / (1 << 52)
+		// As -ln(1-draw) >= draw, most nodes are rejected without the logarithm.
+		draw := current.getDraw(group)
 		if current.weight <= threshold*draw || slices.Contains(candidates, current.node) {
 			continue
 		}
-		best = insertMember(best, scoredMember{current, current.weight / -math.Log(1-draw)})
+		best = insertMember(best, scoredMember{current, current.computeScore(draw)})
 		if len(best) >= count {
 			best = best[:count]
 			threshold = best[count-1].score

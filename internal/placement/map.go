@@ -176,6 +176,22 @@ func (m *Map) GetOwners(group Group) []*Node {
 	return m.history[0].getLayout().getCandidates(group, CopyCount)
 }
 
+// ListOwnedGroups returns the groups that the storage node id owns, in ascending order.
+func (m *Map) ListOwnedGroups(id base.NodeID) (groups []Group) {
+	current := m.history[0].getLayout()
+	index := slices.IndexFunc(current.members, func(candidate member) bool { return candidate.node.ID == id })
+	if index < 0 {
+		return nil
+	}
+	target := &current.members[index]
+	for group := range Group(GroupCount) {
+		if !current.isOutranked(target, group) && slices.Contains(m.GetOwners(group), target.node) {
+			groups = append(groups, group)
+		}
+	}
+	return groups
+}
+
 // GetHolders returns every node that may hold a saved block of group (B3): the
 // current candidates, then the other candidates of each map since the cluster
 // was last clean.

@@ -167,3 +167,18 @@ func BenchmarkGetCandidates(b *testing.B) {
 		})
 	}
 }
+
+func TestListOwnedGroupsAgreesWithGetOwners(t *testing.T) {
+	for _, domainCount := range []int{0, 1, 2, 3, 7} {
+		clusterMap := placementtest.NewMap(t, placementtest.SetWeight(placementtest.SetWeight(newRecord(20, domainCount), 1, 0), 2, 5))
+		expected := make(map[base.NodeID][]placement.Group)
+		for group := range placement.Group(placement.GroupCount) {
+			for _, owner := range clusterMap.GetOwners(group) {
+				expected[owner.ID] = append(expected[owner.ID], group)
+			}
+		}
+		for _, node := range clusterMap.GetStorageNodes() {
+			require.Equal(t, expected[node.ID], clusterMap.ListOwnedGroups(node.ID))
+		}
+	}
+}

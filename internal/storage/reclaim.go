@@ -32,7 +32,7 @@ type sweepReport struct {
 
 // runSweeps sweeps each GC cycle that the node learns of, until ctx ends.
 func (node *Node) runSweeps(ctx context.Context, member *membership) {
-	// Listing the owned groups takes a tenth of a second on a large cluster.
+	// Listing the owned groups takes milliseconds on a large cluster.
 	var ownedGroups []placement.Group
 	var ownedVersion base.MapVersion
 	for {
@@ -40,7 +40,7 @@ func (node *Node) runSweeps(ctx context.Context, member *membership) {
 		var retry <-chan time.Time
 		if cycle != nil {
 			if clusterMap := node.control.Map(); clusterMap.RepairVersion() != ownedVersion {
-				ownedGroups, ownedVersion = member.repairer.ListOwnedGroups(clusterMap), clusterMap.RepairVersion()
+				ownedGroups, ownedVersion = clusterMap.ListOwnedGroups(member.registration.NodeID()), clusterMap.RepairVersion()
 			}
 			if err := node.sweepCycle(ctx, member, cycle, ownedGroups); err != nil && ctx.Err() == nil {
 				node.options.Logger.Warn("sweep failed", "cycle", cycle.Epoch, "error", err)

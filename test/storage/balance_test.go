@@ -12,7 +12,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/testcluster"
 )
 
-// The four small nodes have half of the capacity, and hashing gives them 57% of the copies.
+// The four small nodes have half of the capacity, and hashing gives them 55% of the copies.
 func TestFillingClusterMovesBlocksOffOverloadedNodes(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{MetaCount: 1, StorageCount: 6, Configure: func(node localcluster.Node, file *config.File) {
 		if file.Storage.Capacity.Bytes = 32 << 20; node.Name >= "storage4" {

@@ -284,14 +284,3 @@ func (repairer *Repairer) ObserveWrite(group placement.Group) {
 		watch.Notify(repairer.handOverSignal)
 	}
 }
-
-// ListOwnedGroups returns the groups that this node owns, in ascending order.
-func (repairer *Repairer) ListOwnedGroups(clusterMap *placement.Map) []placement.Group {
-	var groups []placement.Group
-	for group := range placement.Group(placement.GroupCount) {
-		if repairer.isOwner(clusterMap, group) {
-			groups = append(groups, group)
-		}
-	}
-	return groups
-}
