@@ -57,14 +57,8 @@ func readCall(thread int) (call Call, isRunning bool) {
 	if !hasExecUpdateLock() || !HasOwnProcFileSystem() {
 		return Call{}, false
 	}
-	// The os package would double the system calls of this function.
-	descriptor, err := unix.Open("/proc/"+strconv.Itoa(thread)+"/syscall", unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return Call{}, false
-	}
-	defer unix.Close(descriptor)
 	var buffer [maxLineBytes]byte
-	length, err := unix.Read(descriptor, buffer[:])
+	length, err := readProcFile(thread, buffer[:])
 	if err != nil {
 		return Call{}, false
 	}
