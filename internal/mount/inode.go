@@ -30,6 +30,8 @@ type inode struct {
 	lockingCopy *workingCopy
 	// sqliteRole comes from the name under which the inode was last looked up.
 	sqliteRole sqliteRole
+	// sqliteDatabase is set for an sqliteIndex.
+	sqliteDatabase *sqliteDatabase
 	// sharedWriterNode serves all read-write opens if sqliteRole is set.
 	sharedWriterNode *node
 	// locks is written with both lockMu and mu held.

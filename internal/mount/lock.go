@@ -111,6 +111,7 @@ func (fs *fileSystem) setLock(ctx context.Context, input *fuse.LkIn, beginWait f
 		saveErr = fs.saveLockedWrites(ctx, h, owner)
 	}
 	if lock.Type == namespacepb.LockType_LOCK_TYPE_UNLOCK {
+		saveErr = cmp.Or(saveErr, fs.saveSQLiteCheckpoint(ctx, i, lock))
 		i.lockMu.Lock()
 		defer i.lockMu.Unlock()
 		return cmp.Or(saveErr, fs.unlock(ctx, i, owner, lock))
@@ -128,6 +129,9 @@ func (fs *fileSystem) setLock(ctx context.Context, input *fuse.LkIn, beginWait f
 			i.recordLock(h, owner, lock)
 			i.lockMu.Unlock()
 		}
+	}
+	if err == nil {
+		err = fs.confirmSQLiteLock(ctx, i, threadID(input.Pid), owner, lock)
 	}
 	if err != nil {
 		return err

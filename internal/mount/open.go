@@ -97,7 +97,7 @@ func (fs *fileSystem) Create(_ <-chan struct{}, input *fuse.CreateIn, name strin
 	}
 
 	i := fs.lockInode(result.ToState())
-	i.sqliteRole = getSQLiteRole(name)
+	i.setSQLiteRole(position{parent, name})
 	n := fs.selectNode(i, i.getNodeRequest(input.Flags))
 	n.lookupCount++ // Keeps n until fillEntry adds the kernel's reference.
 	i.mu.Unlock()

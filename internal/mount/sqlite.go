@@ -20,14 +20,17 @@ const (
 	sqliteIndex
 )
 
-func getSQLiteRole(name string) sqliteRole {
+// setSQLiteRole records that the inode was found at a position. The caller holds mu.
+func (i *inode) setSQLiteRole(at position) {
+	i.sqliteDatabase = nil
 	switch {
-	case strings.HasSuffix(name, "-wal"):
-		return sqliteLog
-	case strings.HasSuffix(name, "-shm"):
-		return sqliteIndex
+	case strings.HasSuffix(at.name, "-wal"):
+		i.sqliteRole = sqliteLog
+	case strings.HasSuffix(at.name, "-shm"):
+		i.sqliteRole = sqliteIndex
+		i.sqliteDatabase = &sqliteDatabase{directory: at.parent.inode.number, name: strings.TrimSuffix(at.name, "-shm")}
 	default:
-		return sqliteNone
+		i.sqliteRole = sqliteNone
 	}
 }
 

@@ -1,6 +1,7 @@
 package posix
 
 import (
+	"bufio"
 	"fmt"
 	"io"
 	"os"
@@ -30,6 +31,7 @@ func TestLocks(t *testing.T) {
 		testSignalInterruptsLockWait,
 		testSQLiteCounterFromTwoMounts,
 		testSQLiteWALOnOneMountOnly,
+		testReadOnlySQLiteWALConnectionMixesNoTransactions,
 	)
 }
 
@@ -235,28 +237,61 @@ func testSQLiteCounterFromTwoMounts(t *testing.T, f fixture) {
 func testSQLiteWALOnOneMountOnly(t *testing.T, f fixture) {
 	requirePrograms(t, "sqlite3")
 	runShell(t, f.a, `sqlite3 db "PRAGMA journal_mode = WAL; $1"`, sqliteSchema)
-	connection := exec.Command("sqlite3", f.a+"/db")
-	input, err := connection.StdinPipe()
-	require.NoError(t, err)
-	output, err := connection.StdoutPipe()
-	require.NoError(t, err)
-	require.NoError(t, connection.Start())
-	defer input.Close()
-	readCounter := func() (count int) {
-		_, err := io.WriteString(input, "SELECT n FROM counter;\n")
-		require.NoError(t, err)
-		_, err = fmt.Fscanln(output, &count)
-		require.NoError(t, err)
-		return count
-	}
-	require.Equal(t, 0, readCounter())
+	runQuery, disconnect := connectSQLite(t, f.a+"/db")
+	readCounter := func() string { return runQuery("SELECT n FROM counter") }
+	require.Equal(t, "0", readCounter())
 	runSQLiteWriters(t, f.a, f.a, f.a)
-	require.Equal(t, 60, readCounter())
+	require.Equal(t, "60", readCounter())
 
 	refusal, err := exec.Command("sqlite3", f.b+"/db", "UPDATE counter SET n = -1").CombinedOutput()
 	require.Error(t, err, "a second mount must be refused: %s", refusal)
 
-	require.NoError(t, input.Close())
-	require.NoError(t, connection.Wait())
+	disconnect()
 	require.Equal(t, "60\nok\n", runShell(t, f.b, sqliteCheck))
+}
+
+// connectSQLite starts sqlite3. runQuery returns one line of its output or errors.
+func connectSQLite(t *testing.T, arguments ...string) (runQuery func(string) string, disconnect func()) {
+	connection := exec.CommandContext(t.Context(), "sqlite3", arguments...)
+	input, err := connection.StdinPipe()
+	require.NoError(t, err)
+	output, err := connection.StdoutPipe()
+	require.NoError(t, err)
+	connection.Stderr = connection.Stdout
+	require.NoError(t, connection.Start())
+	lines := bufio.NewScanner(output)
+	runQuery = func(statements string) string {
+		_, err := io.WriteString(input, statements+";\n")
+		require.NoError(t, err)
+		require.True(t, lines.Scan(), "sqlite3 exited during %q", statements)
+		return lines.Text()
+	}
+	return runQuery, func() {
+		require.NoError(t, input.Close())
+		require.NoError(t, connection.Wait())
+	}
+}
+
+func testReadOnlySQLiteWALConnectionMixesNoTransactions(t *testing.T, f fixture) {
+	const query, checkpoint = "SELECT * FROM a, b", "PRAGMA wal_checkpoint(TRUNCATE)"
+	requirePrograms(t, "sqlite3")
+	runShell(t, f.a, `sqlite3 db 'PRAGMA journal_mode = WAL; CREATE TABLE a AS SELECT 0 n; CREATE TABLE b AS SELECT 0 n'`)
+	write, _ := connectSQLite(t, f.a+"/db")
+	read, disconnectReader := connectSQLite(t, "-readonly", f.a+"/db")
+	require.Equal(t, "0|0", read(query))
+	require.Equal(t, "1|0", write("PRAGMA synchronous = OFF; UPDATE a SET n = 1;"+query))
+	write(checkpoint)
+	require.Equal(t, "1|1", write("UPDATE b SET n = 1;"+query))
+	require.Equal(t, "1|1", read(query))
+
+	disconnectReader()
+	waitUntil(t, "a checkpoint succeeds", func() bool { return write(checkpoint) == "0|0|0" })
+	require.Equal(t, "1|1\n", runShell(t, f.a, `sqlite3 -readonly db "$1"`, query))
+
+	// This connection has opened the database but holds no lock when the other mount writes.
+	runShell(t, f.a, "cp db copy")
+	read, _ = connectSQLite(t, "-readonly", f.a+"/copy")
+	require.Equal(t, "0", read("PRAGMA busy_timeout"))
+	runShell(t, f.b, `sqlite3 copy 'UPDATE a SET n = 2'`)
+	require.Contains(t, read(query), "error")
 }
