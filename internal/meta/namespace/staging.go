@@ -1,8 +1,6 @@
 package namespace
 
 import (
-	"cmp"
-
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/vulcan-fs/vulcan/internal/fserr"
@@ -91,14 +89,19 @@ func (e *execution) fencePrediction(generation uint64) error {
 	return e.endGeneration(generation)
 }
 
-// StagedView is the database and what its leader knew of its staged renames, at
+// StagedView is the database and what its leader knew of its staged mutations, at
 // one instant. A listing that has one need not wait for their intents, of which a
 // directory that many jobs publish into always has some.
 type StagedView struct {
 	Snapshot pebble.Reader
-	// NewEntries has the destination's new entry for each rename that had taken
-	// effect, and nil for each that had not yet.
-	NewEntries map[shardpb.TransactionID]*namespacepb.Entry
+	Changes  map[shardpb.TransactionID]StagedChange
+}
+
+// StagedChange is the effect of a staged mutation on its one entry in the decider's shard.
+type StagedChange struct {
+	HasTakenEffect bool
+	// NewEntry is nil for a removal.
+	NewEntry *namespacepb.Entry
 }
 
 // WithStagedView returns a reader whose ReadDirectory lists the entries of view.
@@ -110,8 +113,10 @@ func (r Reader) WithStagedView(view StagedView) Reader {
 // resolveEntry returns the target of a name, nil if it is absent, or a blocker.
 func (view StagedView) resolveEntry(stored *shardpb.EntryRecord) (entry *namespacepb.Entry, blocker *shardpb.Transaction) {
 	if stored.Intent != nil {
-		if newEntry, isKnown := view.NewEntries[stored.Intent.GetID()]; isKnown {
-			return cmp.Or(newEntry, stored.Entry), nil
+		if change, isKnown := view.Changes[stored.Intent.GetID()]; change.HasTakenEffect {
+			return change.NewEntry, nil
+		} else if isKnown {
+			return stored.Entry, nil
 		}
 	}
 	return stored.Entry, stored.Intent

@@ -4,8 +4,8 @@
 // The leader of the shard that a mutation is sent to is its coordinator and its
 // decider. It asks the state machine which steps belong to other shards, places
 // intents for them there, and proposes the mutation: that one log entry commits
-// the transaction and applies the decider's own part. The rename of a file logs
-// both parts in parallel instead, and its commit afterwards. The invariants:
+// the transaction and applies the decider's own part. A removal or a file's rename
+// logs both parts in parallel instead, and its commit afterwards. The invariants:
 //
 //   - An intent is committed only if a decision in the decider's log lists it.
 //   - An intent is aborted only if its transaction can never commit: its
@@ -29,7 +29,6 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
 )
 
@@ -90,8 +89,8 @@ type Driver struct {
 		// those that it has recently aborted. It lets an inquiry be answered
 		// without logging an abort.
 		attempts map[shardpb.TransactionID]attemptState
-		// stagedEntries is namespace.StagedView.NewEntries for the active attempts.
-		stagedEntries map[shardpb.TransactionID]*namespacepb.Entry
+		// stagedChanges is namespace.StagedView.Changes for the active attempts.
+		stagedChanges map[shardpb.TransactionID]namespace.StagedChange
 	}
 
 	// seenBefore belongs to Recover: the intents and decisions of its last pass.
@@ -112,7 +111,7 @@ const (
 func NewDriver(options Options) *Driver {
 	driver := &Driver{options: options}
 	driver.mu.attempts = make(map[shardpb.TransactionID]attemptState)
-	driver.mu.stagedEntries = make(map[shardpb.TransactionID]*namespacepb.Entry)
+	driver.mu.stagedChanges = make(map[shardpb.TransactionID]namespace.StagedChange)
 	return driver
 }
 
@@ -125,7 +124,7 @@ func (d *Driver) getAttemptState(transaction *shardpb.Transaction) attemptState 
 func (d *Driver) setAttemptState(transaction *shardpb.Transaction, state attemptState) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	delete(d.mu.stagedEntries, transaction.GetID())
+	delete(d.mu.stagedChanges, transaction.GetID())
 	if state == attemptUnknown {
 		delete(d.mu.attempts, transaction.GetID())
 	} else {

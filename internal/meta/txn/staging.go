@@ -12,9 +12,9 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
 )
 
-// The kernel holds one lock per mount during a rename across directories, so such
-// a rename of a file is staged: both shards log their intents in parallel, and the
-// call returns after the latency of one commit. The decider's Decide entry follows.
+// A removal or a file's rename that spans two shards is staged: both shards log their
+// intents in parallel, and the call returns after the latency of one commit. The
+// decider's Decide entry follows.
 //
 //   - The coordinator answers only when both shards have applied their intents.
 //     It alone may abort a transaction that has both, and only if it has not answered.
@@ -23,15 +23,17 @@ import (
 //   - Neither part waits for another transaction. If one is refused, the mutation
 //     starts over as a sequential transaction, which also chooses any error.
 
-// canStage reports whether result lacks only the source entry of a file's rename.
+// canStage reports whether result lacks only the source entry of a file's rename,
+// or the inode of a removal.
 func (c *coordinator) canStage(result *namespace.Result) bool {
-	rename := c.request.GetRename()
-	if rename == nil || rename.Exchange || c.isSequential || c.mutation.Transaction != nil ||
-		result.ExpectsRefusal || len(result.MissingSteps) != 1 {
+	if c.isSequential || c.mutation.Transaction != nil || result.ExpectsRefusal || len(result.MissingSteps) != 1 {
 		return false
 	}
-	source := result.MissingSteps[0].GetReplaceEntry()
-	return source != nil && !source.OldEntry.IsDirectory()
+	if rename := c.request.GetRename(); rename != nil {
+		source := result.MissingSteps[0].GetReplaceEntry()
+		return !rename.Exchange && source != nil && !source.OldEntry.IsDirectory()
+	}
+	return c.request.GetRemove() != nil
 }
 
 // runStaged returns the result of a staged attempt, or errSequential.
@@ -50,7 +52,7 @@ func (c *coordinator) runStaged(ctx context.Context, steps []*shardpb.Step, comm
 	var prepared *shardpb.PrepareResponse
 	var prepareErr error
 	c.participants = append(c.participants, base.GroupID(request.Group))
-	c.setStagedEntry(request.Transaction, nil)
+	c.setStagedChange(request.Transaction, namespace.StagedChange{})
 	c.options.Runtime.RunConcurrently(
 		func() { prepared, prepareErr = c.options.Peers.Prepare(ctx, request) },
 		func() { staged, err = c.proposeCommit(ctx, command) },
@@ -61,7 +63,11 @@ func (c *coordinator) runStaged(ctx context.Context, steps []*shardpb.Step, comm
 	case staged.Staging == nil:
 		return nil, errSequential
 	case prepareErr == nil && prepared.Index != 0:
-		c.setStagedEntry(request.Transaction, staged.Mutate.Entry)
+		change := namespace.StagedChange{HasTakenEffect: true}
+		if c.request.GetRename() != nil {
+			change.NewEntry = staged.Mutate.Entry
+		}
+		c.setStagedChange(request.Transaction, change)
 		c.stagedCommit = &shardpb.Decide{Transaction: c.mutation.Transaction, Prepared: prepared}
 		staged.Mutate.SourceDirectory = prepared.GetFirstAttributes()
 		return staged, nil
@@ -96,11 +102,25 @@ func (c *coordinator) predictSteps(ctx context.Context, steps []*shardpb.Step) (
 		return nil, errSequential
 	}
 	step := predicted.Steps[0].Step
-	c.setSourceHint(step.GetReplaceEntry().OldEntry)
-	c.mutation.Prepared = predicted.Steps
+	if source := step.GetReplaceEntry(); source != nil {
+		c.setSourceHint(source.OldEntry)
+		c.mutation.Prepared = predicted.Steps
+	} else {
+		// The predicted state of the inode precedes the removal, so the stored result must not have it.
+		c.mutation.Prepared = []*shardpb.PreparedStep{{Step: step}}
+	}
 	c.mutation.Staging = &shardpb.Staging{Participant: request.Group, Generation: predicted.Generation}
 	request.Mode, request.Steps, request.Predicted = shardpb.PrepareRequest_MODE_STAGE, []*shardpb.Step{step}, predicted
 	return request, nil
+}
+
+// completeResponse moves the inode of a staged removal to State. Decide stores the
+// attributes of any participant's step as SourceDirectory.
+func (c *coordinator) completeResponse(response *namespacepb.MutateResponse) *namespacepb.MutateResponse {
+	if attributes := response.GetSourceDirectory(); attributes != nil && c.request.GetRemove() != nil {
+		response.State, response.SourceDirectory = &namespacepb.InodeState{Attributes: attributes}, nil
+	}
+	return response
 }
 
 func newDecideCommand(decide *shardpb.Decide) *shardpb.Command {
@@ -125,24 +145,24 @@ func (d *Driver) recoverStaged(ctx context.Context, transaction *shardpb.Transac
 	return d.options.Log.Propose(ctx, newDecideCommand(&shardpb.Decide{Transaction: transaction, Prepared: prepared}))
 }
 
-// setStagedEntry with an entry is the instant at which a staged rename takes effect.
-func (d *Driver) setStagedEntry(transaction *shardpb.Transaction, newEntry *namespacepb.Entry) {
+// setStagedChange with HasTakenEffect is the linearization point of a staged mutation.
+func (d *Driver) setStagedChange(transaction *shardpb.Transaction, change namespace.StagedChange) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.mu.stagedEntries[transaction.GetID()] = newEntry
+	d.mu.stagedChanges[transaction.GetID()] = change
 }
 
-// openStagedView returns a nil snapshot unless blocker is a staged rename of this driver.
+// openStagedView returns a nil snapshot unless blocker is a staged mutation of this driver.
 func (d *Driver) openStagedView(blocker *shardpb.Transaction) (view namespace.StagedView) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if _, isStaged := d.mu.stagedEntries[blocker.GetID()]; isStaged {
-		view = namespace.StagedView{Snapshot: d.options.Database.NewSnapshot(), NewEntries: maps.Clone(d.mu.stagedEntries)}
+	if _, isStaged := d.mu.stagedChanges[blocker.GetID()]; isStaged {
+		view = namespace.StagedView{Snapshot: d.options.Database.NewSnapshot(), Changes: maps.Clone(d.mu.stagedChanges)}
 	}
 	return view
 }
 
-// readPastStaged calls read, and again with a view if a staged rename blocks it.
+// readPastStaged calls read, and again with a view if a staged mutation blocks it.
 func readPastStaged[Response any](
 	ctx context.Context, d *Driver, reader namespace.Reader, read func(namespace.Reader) (*Response, error),
 ) (*Response, error) {
@@ -159,12 +179,12 @@ func readPastStaged[Response any](
 	if response, err = read(reader.WithStagedView(view)); err != nil {
 		return nil, err
 	}
-	// A deposed leader's rename may have taken effect after changes that its database lacks.
+	// A deposed leader's mutation may have taken effect after changes that its database lacks.
 	return response, d.options.Log.ReadIndex(ctx)
 }
 
-// ListDeleted serves the call of that name. A staged rename returns before its
-// Decide entry records the entry that it replaced, so the read waits for those.
+// ListDeleted serves the call of that name. A staged mutation returns before its
+// Decide entry records the entry that it deleted, so the read waits for those.
 func (d *Driver) ListDeleted(ctx context.Context, request *namespacepb.ListDeletedRequest) (*namespacepb.ListDeletedResponse, error) {
 	if err := d.options.Log.ReadIndex(ctx); err != nil {
 		return nil, err

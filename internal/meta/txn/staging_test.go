@@ -135,10 +135,16 @@ func TestCancelDoesNotHideAStagedRename(t *testing.T) {
 	f.requireFileIn(f.destination)
 }
 
-func TestListingDoesNotWaitForAStagedRename(t *testing.T) {
+func TestListingDoesNotWaitForAStagedMutation(t *testing.T) {
 	f := newFixture(t)
+	f.listDuringStaging(t, f.newRename(), 0, 1)
+	f.listDuringStaging(t, f.newUnlink(), 1, 0)
+}
+
+// listDuringStaging lists destination before and after the staged operation takes effect.
+func (f *fixture) listDuringStaging(t *testing.T, operation any, entryCountBefore, entryCountAfter int) {
 	requireEntryCount := func(expected int) {
-		// The rename is suspended, so a read that waited for it would never end.
+		// The operation is suspended, so a read that waited for it would never end.
 		listing, err := f.ReadDirectory(&namespacepb.ReadDirectoryRequest{Directory: f.destination})
 		require.NoError(t, err)
 		require.Len(t, listing.Entries, expected)
@@ -150,15 +156,15 @@ func TestListingDoesNotWaitForAStagedRename(t *testing.T) {
 			for len(f.Shards[2].Machine.ListIntents()) == 0 {
 				f.Yield()
 			}
-			requireEntryCount(0)
+			requireEntryCount(entryCountBefore)
 			listingCount++
 		case isDecide(command):
-			requireEntryCount(1)
+			requireEntryCount(entryCountAfter)
 			listingCount++
 		}
 		return nil
 	}
-	f.Go(func() { f.Mutate(f.newRename()) })
+	f.Go(func() { f.Mutate(operation) })
 	f.Run()
 	require.Equal(t, 2, listingCount)
 }
@@ -172,4 +178,41 @@ func TestDeletedEntriesIncludeTheTargetOfAStagedRename(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, deleted.Entries, 1)
 	require.Equal(t, replaced, deleted.Entries[0].Entry.Inode)
+}
+
+// newUnlink spans two shards after newRename.
+func (f *fixture) newUnlink() *namespacepb.Remove {
+	return &namespacepb.Remove{Directory: f.destination, Name: []byte("file")}
+}
+
+func TestStagedUnlinkThatReturnedIsCommittedByRecovery(t *testing.T) {
+	f := newFixture(t)
+	f.Mutate(f.newRename())
+	request := f.NewRequest(f.newUnlink())
+	_, err := f.sendWithoutCommands(request, isDecide)
+	require.NoError(t, err)
+	for _, shard := range f.Shards {
+		shard.ChangeLeader()
+	}
+	attributes := f.GetAttributes(f.file)
+	require.Zero(t, attributes.LinkCount)
+	response, err := f.Send(request, nil)
+	require.NoError(t, err)
+	require.True(t, attributes.EqualVT(response.State.Attributes))
+	_, err = f.Lookup(f.destination, "file")
+	require.ErrorIs(t, err, syscall.ENOENT)
+	f.CheckStructure()
+}
+
+func TestEntryThatFollowsThePredictionPreventsRmdir(t *testing.T) {
+	f := newFixture(t)
+	creator, linkCount := f.NewClient(), f.GetAttributes(root).LinkCount
+	f.BeforePropose = func(*namespacetest.Shard, *shardpb.Command) error {
+		f.BeforePropose = nil
+		creator.CreateFile(f.destination, "late")
+		return nil
+	}
+	require.ErrorIs(t, f.TryMutate(&namespacepb.Remove{Directory: root, Name: []byte("destination"), IsDirectory: true}), syscall.ENOTEMPTY)
+	require.Equal(t, linkCount, f.GetAttributes(root).LinkCount)
+	f.CheckStructure()
 }
