@@ -60,7 +60,7 @@ fail one after another, but changes the log's format. It was not built, and `doc
 The limit: `pwritev2` with `RWF_APPEND` on an open without `O_APPEND` undid another mount's append in 60 of 60 tries. The mount
 gets an ordinary write. `docs/posix.md` now says so.
 
-Within the promises, but slow:
+Within the promises, but slow ([shared-leases.md](shared-leases.md#successive-leaders) and [control-plane.md](control-plane.md#starved-timers) have the later changes):
 
 - Under successive faults, a change of a shared directory still took up to 29 s. The mount's other renames between directories wait for it.
 - Every new control leader restarts the expiry timers. In one run a killed mount's session lasted 200 s, and GC deleted nothing meanwhile.

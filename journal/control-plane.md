@@ -44,3 +44,12 @@ paused or cut off, a client's session takes up to 6.5 s to reach the successor, 
 - With a down timeout of 5 s, storage nodes on 87 machines with saturated links went down and up about 20 times in one
   `hotfile` run, each time a map version for every client. The map now waits 15 s, and only the status uses 5 s. The
   run was not repeated for this entry.
+
+## Starved timers
+
+A new leader restarts the timers of sessions (30 s) and of silent storage nodes (1 min), but returned its role to the preferred leader after
+12 s. With that node paused for 3 s of every 6 s, a dead session with a timeout of 20 s was still live after 100 s. The control group now
+keeps its leader, and the session expired within 24 s (`TestG4SessionExpiresWhileOneNodeKeepsPausing`).
+
+A longer minimum term would have to follow two configurable timeouts. The cost of keeping the leader is that one node may lead one group more
+than planned. Leaders that each fail within 30 s still postpone expiry, as G4 requires.

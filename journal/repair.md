@@ -36,3 +36,17 @@ directory, and `vulcan status` was healthy 1.6, 1.8 and 2.1 s later.
 Hand-overs first started 0.5 s after a put went past an owner. On an overloaded machine a wave of 800 jobs made 150 to
 700 of them, and in one 5 s profile of a node their rereads took 8% of its CPU time. Such a block has three copies
 already, so a busy node now waits up to a minute. The gain of that was not measured separately.
+
+## Full owners
+
+Release 0.2.0 looked only at a block's owners, which had two effects.
+
+- **A misleading count.** `status` called a copy missing when a put had gone past a down or full owner, although the block had three. With
+  2 of 12 nodes killed before 2,000 files were saved, it reported up to 810 missing copies while `fsck` found three of every block.
+- **No repair.** When a node went out and the block's new owner was full, the block stayed at two copies
+  ([placement.md](placement.md#balancing) has the figures). No node reported the map as clean either.
+
+A pass now asks the other holders before it counts a block as degraded, and gives a full owner's copy to the next candidate. The first run
+then reported only the two down nodes. Offers return the free space, so a full owner no longer fetches blocks only to refuse them.
+
+B4 is unchanged: a fallback's copy never justifies a drop. A drain therefore waits for a full owner.

@@ -73,7 +73,8 @@ Its waves had 12 jobs per mount, and 8 at full size. They ran at 139,000, 488,00
 
 A `peak --scale 0.0625` of 10 s without failures achieved 98% of its metadata load and 88 to 89% of its writes and reads: the last 8 MiB
 files take a second more, which counts. While the two storage machines were down and not yet replaced, `vulcan status` reported about
-170 missing copies; it reported none after the repair, and their origin was not examined.
+170 missing copies; it reported none after the repair. A local repetition gave such a count for blocks that had three
+copies ([repair.md](repair.md#full-owners)).
 
 ## 60 storage nodes and 254 mounts on one machine
 

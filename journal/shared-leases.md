@@ -58,3 +58,24 @@ of 0.1.0. The shard now logs the longest duration in use. It also found that a f
 report corruption; such a read now goes to the leader.
 
 Not measured: a shard with more than 1,024 popular directories, where evictions could cost about 10,000 renewals a second.
+
+## Successive leaders
+
+Each new leader waited the whole 8 s again. With the current leader paused for 2 s of every 4 s, a rename failed after 60 s. A leader now logs
+the remaining time of each logged key that it is not granting, and each replica counts that from when it applies the entry. The rename then took
+9.5 to 9.8 s in nine runs (`TestN5SharedDirectoryMovesWhileLeadersKeepFailing`), against 8.8 s after a single pause.
+
+A leader of 0.2.0 can grant a logged key again without an entry. The times are therefore valid only in the next term, and are not stored, since a
+replica of 0.2.0 would keep an unknown field that it does not update.
+
+A review of the 12 s minimum term (e9c3422) found it safe: it delays no drain and no election. It covered only one unstable node, and only a
+`meta.lease_duration` below 1.5 s. It stays, because every transfer starts a wait.
+
+One failure of a leader or holder, or one transfer, still costs 8 s. These options were not built:
+
+| Option | Obstacle |
+| --- | --- |
+| Recall all shared keys before a planned transfer | All clients would read the top directories from the leader until its successor grants them, which is the overload above |
+| Log the holders, and end the wait when all have reached the new leader | A log entry before each client's first grant, and one silent client of 2,540 still costs 8 s |
+| Shared leases under 3 s | Three times the renewals; leases of 4 s already collapsed in `peak`, before they were shared |
+| Let the mount's other renames proceed | The kernel holds one mutex per file system during a rename between directories |
