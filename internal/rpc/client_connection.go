@@ -18,8 +18,9 @@ type clientConnection struct {
 
 	// userCount is the number of callers that have acquired the connection.
 	userCount atomic.Int32
-	// wasUsed, guarded by the pool's mutex, is cleared by each idle sweep.
-	wasUsed bool
+	// unusedTime grows with each sweep, until a caller acquires the connection.
+	// The pool's mutex guards it.
+	unusedTime time.Duration
 
 	mu struct {
 		sync.Mutex
@@ -63,17 +64,6 @@ func (c *clientConnection) isEstablished() bool {
 
 func (c *clientConnection) release() {
 	c.userCount.Add(-1)
-}
-
-// closeIfIdle closes the connection if nobody acquired it since the previous
-// call. The caller holds the pool's mutex.
-func (c *clientConnection) closeIfIdle() bool {
-	isIdle := !c.wasUsed && c.userCount.Load() == 0 && c.isEstablished()
-	c.wasUsed = false
-	if isIdle {
-		c.close()
-	}
-	return isIdle
 }
 
 // call sends a request and returns its response or error frame.

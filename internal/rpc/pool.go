@@ -16,8 +16,6 @@ const (
 	dialTimeout = 3 * time.Second
 	// redialDelay is how long calls share the error of a failed dial.
 	redialDelay = 50 * time.Millisecond
-	// idleTimeout is the period of the sweep that closes unused connections.
-	idleTimeout = time.Minute
 	// A further bulk connection opens when each has busyCallCount calls in
 	// flight, because one connection decrypts on one core.
 	maxBulkConnections = 4
@@ -49,7 +47,7 @@ func newPool(endpoint *Endpoint) *Pool {
 	pool := &Pool{endpoint: endpoint, sessions: tls.NewLRUClientSessionCache(tlsSessionCount)}
 	pool.ctx, pool.cancel = context.WithCancel(context.Background())
 	pool.mu.connections = make(map[route][]*clientConnection)
-	go pool.closeIdleConnections()
+	go pool.runSweeps()
 	return pool
 }
 
@@ -111,7 +109,7 @@ func (p *Pool) chooseConnection(route route) *clientConnection {
 		p.addConnectionLocked(route)
 	}
 	chosen.userCount.Add(1)
-	chosen.wasUsed = true
+	chosen.unusedTime = 0
 	return chosen
 }
 
@@ -155,7 +153,7 @@ func (p *Pool) runConnection(route route, c *clientConnection) {
 }
 
 func (p *Pool) dial(address string) (*connection, error) {
-	dialer := net.Dialer{Timeout: dialTimeout}
+	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: -1} // newSocket sets the keepalive.
 	tcpConnection, err := dialer.DialContext(p.ctx, "tcp", address)
 	if err != nil {
 		return nil, err
@@ -175,22 +173,6 @@ func (p *Pool) deleteConnectionsLocked(route route, shouldDelete func(*clientCon
 	p.mu.connections[route] = slices.DeleteFunc(p.mu.connections[route], shouldDelete)
 	if len(p.mu.connections[route]) == 0 {
 		delete(p.mu.connections, route)
-	}
-}
-
-func (p *Pool) closeIdleConnections() {
-	ticks := time.Tick(idleTimeout)
-	for {
-		select {
-		case <-p.ctx.Done():
-			return
-		case <-ticks:
-		}
-		p.mu.Lock()
-		for route := range p.mu.connections {
-			p.deleteConnectionsLocked(route, (*clientConnection).closeIfIdle)
-		}
-		p.mu.Unlock()
 	}
 }
 

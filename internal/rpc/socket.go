@@ -21,6 +21,10 @@ const (
 	// unacknowledgedTimeout closes a connection whose peer accepts no data.
 	// Without it, retransmission back-off outlasts a partition by minutes.
 	unacknowledgedTimeout = 10 * time.Second
+	// keepAliveDelay is the idle time before a TCP keepalive probe. With Go's default
+	// of 15 s, the idle connections of a large cluster send as many packets as its
+	// calls (journal/scale.md). Pool.sweepConnections covers those with calls.
+	keepAliveDelay = 3 * time.Minute
 )
 
 // socket is the TCP connection beneath TLS. crypto/tls makes one system call
@@ -63,7 +67,8 @@ func newSocket(connection *net.TCPConn) (*socket, error) {
 	err = raw.Control(func(descriptor uintptr) {
 		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unacknowledgedTimeout.Milliseconds()))
 	})
-	return &socket{Conn: connection, raw: raw, isHandshaking: true}, errors.Join(err, optionErr)
+	keepAliveErr := connection.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: keepAliveDelay})
+	return &socket{Conn: connection, raw: raw, isHandshaking: true}, errors.Join(err, optionErr, keepAliveErr)
 }
 
 func (s *socket) Read(destination []byte) (int, error) {
