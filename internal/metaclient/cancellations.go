@@ -2,7 +2,6 @@ package metaclient
 
 import (
 	"context"
-	"slices"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
@@ -27,31 +26,18 @@ func (c *Client) cancelMutation(request *namespacepb.MutateRequest) {
 	inode := request.GetRoutingInode()
 	pending := &cancellation{shard: c.getShard(inode), sourceDirectory: base.Inode(request.GetRename().GetSourceDirectory())}
 	cancel := &namespacepb.MutateRequest{Id: request.Id, Operation: &namespacepb.MutateRequest_Cancel{Cancel: &namespacepb.Cancel{Inode: uint64(inode)}}}
-	c.cancellations.Update(func(all []*cancellation) []*cancellation { return append(all, pending) })
-	go func() {
-		defer c.cancellations.Update(func(all []*cancellation) []*cancellation {
-			return slices.DeleteFunc(slices.Clone(all), func(other *cancellation) bool { return other == pending })
-		})
-		for c.ctx.Err() == nil {
-			// Any refusal is sufficient: a later sequence or the session's end also excludes request.
-			if _, err := leaderclient.Call(c.ctx, c.router, pending.shard, namespacepb.Mutate, cancel); !fserr.Is(err, fserr.Unavailable) {
-				return
-			}
-		}
-	}()
+	c.cancellations.startCall(c.ctx, pending, func() error {
+		// Any refusal is sufficient: a later sequence or the session's end also excludes request.
+		_, err := leaderclient.Call(c.ctx, c.router, pending.shard, namespacepb.Mutate, cancel)
+		return err
+	})
 }
 
 // waitForCancellations returns when no failed mutation can change inode's shard
 // or, if it is a directory, its entries.
 func (c *Client) waitForCancellations(ctx context.Context, inode base.Inode) error {
-	if len(c.cancellations.Load()) == 0 {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, c.router.Timeout())
-	defer cancel()
-	shard := c.getShard(inode)
-	_, err := c.cancellations.WaitUntil(ctx, func(pending []*cancellation) bool {
-		return !slices.ContainsFunc(pending, func(other *cancellation) bool { return other.shard == shard || other.sourceDirectory == inode })
+	err := c.cancellations.waitForCalls(ctx, c.router.Timeout(), func(other *cancellation) bool {
+		return other.shard == c.getShard(inode) || other.sourceDirectory == inode
 	})
 	if err != nil {
 		return fserr.New(fserr.Unavailable, "an earlier mutation that may concern inode %d is not cancelled yet: %v", inode, err)

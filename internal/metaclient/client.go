@@ -12,6 +12,7 @@ package metaclient
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -23,7 +24,6 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/proto/leasepb"
 	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
-	"github.com/vulcan-fs/vulcan/internal/watch"
 )
 
 // Session is the part of controlclient.Session that a Client uses.
@@ -52,10 +52,12 @@ type Client struct {
 	channels     *channelPool
 	busyShards   busyShards
 
-	queuedUnlocks watch.Value[[]queuedUnlock]
+	queuedUnlocks retryList[queuedUnlock]
+	// queuedUnlockMutex limits the queued unlocks to one mutation channel.
+	queuedUnlockMutex sync.Mutex
 	// cancellations has at most MaxChannels elements per shard, because no mutation
 	// starts on a shard that has one.
-	cancellations watch.Value[[]*cancellation]
+	cancellations retryList[cancellation]
 
 	// ctx ends the background calls at Close.
 	ctx    context.Context
@@ -75,7 +77,7 @@ func New(options Options) *Client {
 		Buckets: prometheus.ExponentialBuckets(100e-6, 3, 12),
 	}, []string{"kind"})
 	ctx, cancel := context.WithCancel(context.Background())
-	client := &Client{
+	return &Client{
 		router:          options.Router,
 		getSlotShard:    options.GetShard,
 		session:         options.Session,
@@ -90,8 +92,6 @@ func New(options Options) *Client {
 			Help: "Directory reads that a lease answered without a call.",
 		}),
 	}
-	go client.repeatUnlocks(ctx)
-	return client
 }
 
 // SetLeaseReleaseHook is leasecache.Cache.SetReleaseHook.

@@ -21,10 +21,12 @@ const maxDanglingReads = 4
 // lease cache; see State.LeaseRemaining.
 func (c *Client) Lookup(ctx context.Context, caller *namespacepb.Caller, directory base.Inode, name string) (State, error) {
 	key := leasepb.Key{Directory: directory, Name: name}
-	subdirectory, state := c.lookupCached(caller, key)
-	if subdirectory == 0 && c.leases.WaitForSharedLease(ctx, c.getShard(directory), key) {
+	var subdirectory base.Inode
+	var state State
+	c.readLeased(ctx, key, func() bool {
 		subdirectory, state = c.lookupCached(caller, key)
-	}
+		return subdirectory != 0
+	})
 	if state.IsCached() {
 		return state, nil
 	}
@@ -36,6 +38,12 @@ func (c *Client) Lookup(ctx context.Context, caller *namespacepb.Caller, directo
 		subdirectory = 0
 		return entry, State{}, nil
 	})
+}
+
+// readLeased calls readCache, which reports whether key is leased. After a miss it
+// waits for a renewal that may deliver key, if there is one, and calls it again.
+func (c *Client) readLeased(ctx context.Context, key leasepb.Key, readCache func() bool) bool {
+	return readCache() || c.leases.WaitForSharedLease(ctx, c.getShard(key.Directory), key) && readCache()
 }
 
 // resolveEntry completes readEntry with the inode's state if that is on another
@@ -126,12 +134,12 @@ func isShortLeaseUseful(isGranted bool, hints *namespacepb.ReadHints) bool {
 // GetDirectoryPermissions returns a state of directory whose mode, uid and gid
 // are current. It takes a lease, so that later calls need no round trip.
 func (c *Client) GetDirectoryPermissions(ctx context.Context, directory base.Inode) (State, error) {
-	getCached := func() State { return c.getCachedDirectory(new(c.leases.NewView()), directory) }
-	state := getCached()
-	if !state.IsCached() && c.leases.WaitForSharedLease(ctx, c.getShard(directory), leasepb.Key{Directory: directory}) {
-		state = getCached()
-	}
-	if state.IsCached() {
+	var state State
+	isLeased := c.readLeased(ctx, leasepb.Key{Directory: directory}, func() bool {
+		state = c.getCachedDirectory(new(c.leases.NewView()), directory)
+		return state.IsCached()
+	})
+	if isLeased {
 		c.leaseHitCount.Inc()
 		return state, nil
 	}
