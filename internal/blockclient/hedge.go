@@ -25,6 +25,8 @@ const (
 	// An attempt is late after lateFactor times the typical latency plus lateMargin.
 	lateFactor = 3
 	lateMargin = 15 * time.Millisecond
+	// probeDelay is the least age at which one late attempt starts probes of its node.
+	probeDelay = 250 * time.Millisecond
 	// An early hedge costs one token, and one more per bytesPerHedgeToken.
 	hedgeTokensPerSecond = 20
 	hedgeTokenBurst      = 64
@@ -115,8 +117,8 @@ func (q *quorum) hedgeLateAttempts(now time.Time) {
 
 // isStalled reports whether a late attempt is hedged regardless of the budgets.
 func (q *quorum) isStalled(running *attempt, now time.Time) bool {
-	return !q.client.prober.isResponsive(running.node.Address) || q.tracker.isHung(running.node.ID, now) ||
-		running.observedAge >= q.getStalledDelay()
+	return !q.client.prober.isResponsive(running.node.Address, running.observedAge >= probeDelay) ||
+		q.tracker.isHung(running.node.ID, now) || running.observedAge >= q.getStalledDelay()
 }
 
 func (q *quorum) getStalledDelay() time.Duration {

@@ -107,6 +107,22 @@ func TestEarlyAcknowledgementDoesNotMakeTypicalOnesLate(t *testing.T) {
 	require.Greater(t, q.getLateDelay(), median)
 }
 
+func TestOneBrieflyLateAttemptStartsNoProbe(t *testing.T) {
+	cluster := newFakeCluster(t, placement.CopyCount, longTimeout)
+	tracker, prober, node := cluster.client.gets, cluster.client.prober, cluster.Map().GetStorageNode(1)
+	q := &quorum{operation: operation{tracker: tracker}, client: cluster.client}
+	countProbesAtAge := func(age time.Duration) int {
+		q.isStalled(&attempt{node: node, observedAge: age}, time.Now())
+		tracker.sortByHealth(cluster.Map().GetOwners(0))
+		prober.mu.Lock()
+		defer prober.mu.Unlock()
+		return len(prober.probes)
+	}
+	tracker.recordFailure(node.ID, time.Now(), time.Now())
+	require.Zero(t, countProbesAtAge(recheckInterval))
+	require.Equal(t, 1, countProbesAtAge(probeDelay))
+}
+
 // Nodes that are behind with their handshakes all look paused.
 func TestGetAsksOnlyTheOwnersWhileAllAreSilent(t *testing.T) {
 	cluster := newFakeCluster(t, 10, minStalledDelay-time.Second)

@@ -46,13 +46,14 @@ func (p probe) isExpired(now time.Time) bool {
 }
 
 // isResponsive reports, without blocking, whether the last probe of address has
-// not failed. It starts a probe unless there is a recent one.
-func (p *prober) isResponsive(address string) bool {
+// not failed. If it has, or with isSuspect, it starts a probe unless there is a
+// recent one. A probe needs its own connection, so it often costs a handshake.
+func (p *prober) isResponsive(address string, isSuspect bool) bool {
 	now := time.Now()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	last := p.probes[address]
-	if last.isExpired(now) {
+	if (isSuspect || last.hasFailed) && last.isExpired(now) {
 		if len(p.probes) >= maxProbedAddressCount {
 			maps.DeleteFunc(p.probes, func(_ string, other probe) bool { return other.isExpired(now) })
 		}
@@ -98,7 +99,7 @@ func (p *prober) watchServer(ctx context.Context, address string, timeout time.D
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	go func() {
 		for delay := firstProbeDelay; ctxtime.Sleep(ctx, delay); delay = recheckInterval {
-			if !p.isResponsive(address) {
+			if !p.isResponsive(address, true) {
 				cancel()
 			}
 		}

@@ -165,7 +165,7 @@ func (t *nodeTracker) getHealthRankLocked(node *placement.Node, now time.Time) i
 	switch state := t.getStateLocked(node.ID); {
 	case node.Down:
 		return 2
-	case state.failureCount > 0 && !t.prober.isResponsive(node.Address):
+	case state.failureCount > 0 && !t.prober.isResponsive(node.Address, state.failureCount >= failureThreshold):
 		// Probes, not calls, find out when a paused node is back.
 		return 2
 	case now.Before(state.avoidUntil) || now.Before(state.hungUntil):
