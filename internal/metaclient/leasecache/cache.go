@@ -179,7 +179,7 @@ func (c *Cache) BeginMutation(group base.GroupID, key leasepb.Key) {
 	c.mu.Lock()
 	c.getStripeLocked(key).mutationCount++
 	if shard := c.mu.shards[registrationID{group, shortLeases}]; shard != nil {
-		delete(shard.values, key)
+		shard.dropKey(key)
 	}
 	c.mu.Unlock()
 	c.runReleaseHook(key)

@@ -170,6 +170,17 @@ func TestIdleClientReleasesItsHolder(t *testing.T) {
 	require.Zero(t, f.cache.BeginRead(testGroup).Holder)
 }
 
+func TestRemovedDirectoryForfeitsItsCredits(t *testing.T) {
+	cache := New(nil, func() base.SessionID { return clientSession })
+	shard := &shardLeases{kind: shortLeases, values: map[leasepb.Key]leasepb.Value{testKey: testValue}}
+	shard.credits.Store(maxCredits)
+	cache.mu.shards[registrationID{testGroup, shortLeases}] = shard
+	cache.BeginMutation(testGroup, leasepb.Key{Directory: base.RootInode, Name: "file"})
+	require.EqualValues(t, maxCredits, shard.credits.Load())
+	cache.BeginMutation(testGroup, testKey)
+	require.EqualValues(t, creditsAfterDrop, shard.credits.Load())
+}
+
 func TestInfrequentReadsStartNoRenewals(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cache := New(nil, func() base.SessionID { return clientSession })

@@ -24,6 +24,9 @@ const (
 	demandWindow   = time.Second
 	initialCredits = 4
 	maxCredits     = 16
+	// A shard keeps creditsAfterDrop when a short lease is dropped. Most often a
+	// job's directory is gone, and so are the hits that earned the credits.
+	creditsAfterDrop = 2
 )
 
 const (
@@ -53,6 +56,7 @@ type registrationID struct {
 
 // shardLeases holds the leases of one kind from one shard. One goroutine renews them.
 type shardLeases struct {
+	kind leaseKind
 	// session is the session whose mutations do not wait for this holder, or 0.
 	session base.SessionID
 	stop    context.CancelFunc
@@ -71,6 +75,14 @@ func (s *shardLeases) addCredit() {
 	if s.credits.Load() < maxCredits {
 		s.credits.Add(1)
 	}
+}
+
+// dropKey requires Cache.mu.
+func (s *shardLeases) dropKey(key leasepb.Key) {
+	if _, isFound := s.values[key]; isFound && s.kind == shortLeases {
+		s.credits.Store(min(s.credits.Load(), creditsAfterDrop))
+	}
+	delete(s.values, key)
 }
 
 // readDemand is the number of directory reads in a window that ends at windowEnd.
@@ -97,7 +109,7 @@ func (c *Cache) startRenewalsLocked(id registrationID) {
 		return
 	}
 	ctx, stop := context.WithCancel(c.ctx)
-	shard := &shardLeases{session: c.getSession(), stop: stop, values: make(map[leasepb.Key]leasepb.Value), renewed: make(chan struct{})}
+	shard := &shardLeases{kind: id.kind, session: c.getSession(), stop: stop, values: make(map[leasepb.Key]leasepb.Value), renewed: make(chan struct{})}
 	if id.kind == sharedLeases || shard.session <= c.mu.abandonedSession {
 		shard.session = 0
 	}
@@ -142,7 +154,7 @@ func (c *Cache) renewWhileUsed(ctx context.Context, id registrationID, shard *sh
 		for _, grant := range response.Grants {
 			request.GrantSequence = grant.Sequence
 		}
-		if len(response.Grants) > 0 {
+		if len(response.Grants) > 0 || len(response.Recalls) > 0 {
 			// The leader chose the time of this renewal, so it shows no disuse.
 			shard.addCredit()
 		}
@@ -185,7 +197,7 @@ func (c *Cache) applyRenewal(shard *shardLeases, response *leasepb.RenewResponse
 	}
 	for _, recall := range response.Recalls {
 		key := recall.GetKey()
-		delete(shard.values, key)
+		shard.dropKey(key)
 		c.invalidateLocked(key)
 	}
 	for _, grant := range response.Grants {
