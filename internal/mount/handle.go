@@ -81,6 +81,7 @@ func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status 
 	defer fs.metrics.recordRequest(input.Opcode, time.Now())
 	ctx, n := fs.beginRequest(&input.InHeader)
 	h := fs.fileHandles.get(input.Fh)
+	defer fs.invalidateMovedBytes(n.inode)
 	h.isFlushed.Store(true)
 	owner := lockOwner{id: input.LockOwner}
 	err := fs.saveLockedWrites(ctx, h, owner)
@@ -95,6 +96,7 @@ func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status 
 func (fs *fileSystem) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status {
 	defer fs.metrics.recordRequest(input.Opcode, time.Now())
 	ctx, n := fs.beginRequest(&input.InHeader)
+	defer fs.invalidateMovedBytes(n.inode)
 	if h := fs.fileHandles.get(input.Fh); h.isOnWriterNode {
 		return fs.toStatus(h.save(ctx))
 	}

@@ -147,6 +147,7 @@ func (fs *fileSystem) saveLockedWrites(ctx context.Context, h *fileHandle, owner
 	if held == nil || i.isSQLiteIndex() {
 		return nil
 	}
+	defer fs.invalidateMovedBytes(i)
 	for _, handle := range slices.Compact([]*fileHandle{held.handle, h}) {
 		if handle.isWritable {
 			// This makes the kernel write back the dirty pages of shared mappings.

@@ -256,8 +256,9 @@ func (fs *fileSystem) openWriterNode(ctx context.Context, h *fileHandle, request
 	}
 	h.isOnWriterNode = true
 	// Direct I/O halves the cost of a write, and no cached page can outlive a
-	// change of the base version. Old kernels refuse to map such a file.
-	if n != i.sharedWriterNode && (fs.canMapDirectIO || request.flags&syscall.O_ACCMODE == syscall.O_WRONLY) {
+	// change of the base version. Old kernels refuse to map such a file, but would
+	// cache an append at an offset that another writer has taken.
+	if n != i.sharedWriterNode && (fs.canMapDirectIO || request.flags&syscall.O_ACCMODE == syscall.O_WRONLY || request.flags&syscall.O_APPEND != 0) {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
 	return nil

@@ -44,6 +44,9 @@ type workingCopy struct {
 	lockSession base.SessionID
 	// isOnlyTruncated is set while the only change is the O_TRUNC of the open.
 	isOnlyTruncated bool
+	// hasMovedBytes is set from a save that put the appended bytes after those of
+	// another writer until the nodes' pages are invalidated.
+	hasMovedBytes bool
 	// failure is the error of a failed save, which every later save repeats (F3).
 	failure error
 }
@@ -246,8 +249,9 @@ func (fs *fileSystem) editWorkingCopy(ctx context.Context, header *fuse.InHeader
 	}
 	var otherNodes []*node
 	// The kernel's own writeback has no thread. It may be what an invalidation
-	// waits for, so it must not start another.
-	if len(w.nodes) > 1 && header.Pid != 0 {
+	// waits for, so it must not start another. Neither must a cached write, which keeps
+	// its page locked. The other nodes are then invalidated when they take a lock.
+	if len(w.nodes) > 1 && header.Pid != 0 && fs.canMapDirectIO {
 		otherNodes = removeElement(slices.Clone(w.nodes), n)
 	}
 	i.mu.Unlock()
@@ -310,8 +314,24 @@ func (w *workingCopy) save(ctx context.Context) error {
 	w.base = metaclient.State{InodeState: saved.State, Epoch: saved.Version.Epoch}
 	i.observe(w.base)
 	// An append lands after the saves of other writers, if there were any.
+	w.hasMovedBytes = w.hasMovedBytes || !previous.HasPositionalChange && saved.Version.ID != previous.Base.ID+1
 	if preview != nil && saved.Version.Size == previous.Size && saved.Version.ID == previous.Base.ID+1 {
 		preview.savedVersion = saved.Version.ID
 	}
 	return nil
+}
+
+// invalidateMovedBytes follows a save. RELEASE must not call it.
+func (fs *fileSystem) invalidateMovedBytes(i *inode) {
+	var nodes []*node
+	i.mu.Lock()
+	for _, w := range i.copies {
+		if w.hasMovedBytes {
+			nodes, w.hasMovedBytes = append(nodes, w.nodes...), false
+		}
+	}
+	i.mu.Unlock()
+	for _, n := range nodes {
+		fs.invalidatePages(n, 0, 0)
+	}
 }

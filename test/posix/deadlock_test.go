@@ -86,6 +86,28 @@ func TestBurstOfClosesOfAGrowingFileDoesNotDeadlock(t *testing.T) {
 	requireNoDeadlock(t, f, &group)
 }
 
+// Before Linux 6.6 these descriptors use the page cache, and each write keeps its
+// own copy of the page locked.
+func TestLockedWritesToOnePageDoNotDeadlock(t *testing.T) {
+	requireRoot(t)
+	f := newFixture(t, startCluster(t))
+	var group errgroup.Group
+	files := make(map[int64]*os.File)
+	for offset := range int64(4) {
+		files[offset] = openFile(t, f.a+"/file", os.O_RDWR|os.O_CREATE)
+	}
+	for offset, file := range files {
+		group.Go(func() error {
+			err := setRangeLock(file, unix.F_OFD_SETLK, unix.F_WRLCK, offset, 1)
+			for count := 0; count < 5000 && err == nil; count++ {
+				_, err = file.WriteAt([]byte{1}, offset)
+			}
+			return err
+		})
+	}
+	requireNoDeadlock(t, f, &group)
+}
+
 // readLastByte calls fstat, and then reads the last byte readCount times.
 func readLastByte(descriptor, readCount int) error {
 	var status unix.Stat_t

@@ -280,7 +280,7 @@ func testReadOnlySQLiteWALConnectionMixesNoTransactions(t *testing.T, f fixture)
 	read, disconnectReader := connectSQLite(t, "-readonly", f.a+"/db")
 	require.Equal(t, "0|0", read(query))
 	require.Equal(t, "1|0", write("PRAGMA synchronous = OFF; UPDATE a SET n = 1;"+query))
-	write(checkpoint)
+	require.Equal(t, "1|-1|-1", write(checkpoint), "expected a busy checkpoint")
 	require.Equal(t, "1|1", write("UPDATE b SET n = 1;"+query))
 	require.Equal(t, "1|1", read(query))
 

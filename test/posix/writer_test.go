@@ -35,6 +35,7 @@ func TestWriters(t *testing.T) {
 		testAppendsInTurnLoseNothing,
 		testConcurrentAppendsLoseNothing,
 		testAppendsAfterTruncatingOpensLoseNothing,
+		testAppenderReadsItsBytesWhereTheyWereSaved,
 		testAppendFlagsOfOneWrite,
 		testSynchronousWriteSaves,
 		testFsyncThroughReaderSavesWhatItShows,
@@ -274,6 +275,19 @@ func testAppendsAfterTruncatingOpensLoseNothing(t *testing.T, f fixture) {
 	require.NoError(t, first.Close())
 	require.NoError(t, second.Close())
 	require.Equal(t, "first,second", loadFile(t, a))
+}
+
+func testAppenderReadsItsBytesWhereTheyWereSaved(t *testing.T, f fixture) {
+	a, b := f.getPaths("log")
+	file := openFile(t, a, os.O_RDWR|os.O_CREATE|os.O_APPEND)
+	writeString(t, file, "own")
+	mapping := mapFile(t, file, 9, unix.PROT_READ)
+	require.Equal(t, "own", string(mapping[:3]))
+	appendToFile(t, b, "other,")
+	require.NoError(t, file.Sync())
+	require.Equal(t, "other,own", readWholeFile(t, file))
+	require.EqualValues(t, 9, statFile(t, file).Size)
+	require.Equal(t, "other,own", string(mapping))
 }
 
 func testAppendFlagsOfOneWrite(t *testing.T, f fixture) {
