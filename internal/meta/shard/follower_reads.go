@@ -2,7 +2,6 @@ package shard
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
@@ -13,34 +12,6 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 )
-
-// A follower's read takes one more round trip than the leader's. So clients use
-// followers only while a leader is busy: it has hundreds of clients, and serves
-// rateSampleReads reads within busySampleTime, or 4,096 a second.
-const (
-	rateSampleReads = 512
-	busySampleTime  = 125 * time.Millisecond
-)
-
-// readRate tells whether a leader is busy. It reads the clock once per sample.
-type readRate struct {
-	readCount   atomic.Uint64
-	sampleStart atomic.Pointer[time.Time]
-	isBusy      atomic.Bool
-}
-
-// makeHints counts a read, and returns the hints for its response or nil.
-func (l *leader) makeHints(isShared bool) *namespacepb.ReadHints {
-	rate := &l.readRate
-	if rate.readCount.Add(1)%rateSampleReads == 0 {
-		start := rate.sampleStart.Swap(new(time.Now()))
-		rate.isBusy.Store(start != nil && time.Since(*start) < busySampleTime && l.leases.HasManyClients())
-	}
-	if isBusy := rate.isBusy.Load(); isBusy || isShared {
-		return &namespacepb.ReadHints{IsShared: isShared, IsLeaderBusy: isBusy}
-	}
-	return nil
-}
 
 // followerRead reads from a follower's state. needsLeader means that the client
 // requests a lease on the result, and the leader must grant it or count the reader.
@@ -94,34 +65,26 @@ func readOnFollower[Request, Response any](
 	return response, needsLeader || namespace.IsIntentError(err) || fserr.Is(err, fserr.Corrupt), err
 }
 
-func (r *replica) lookupOnFollower(request *namespacepb.LookupRequest) (*namespacepb.LookupResponse, bool, error) {
+func (r *replica) lookupOnFollower(request *namespacepb.LookupRequest) (_ *namespacepb.LookupResponse, needsLeader bool, _ error) {
 	response, err := r.NewReader(r.group.GetDB()).Lookup(request)
 	if err != nil || request.Options.Session == 0 || !response.Entry.IsDirectory() {
 		return response, false, err
 	}
-	response.Hints = r.makeSharingHint(lease.EntryKey(base.Inode(request.Directory), request.Name))
-	return response, response.Hints == nil, nil
+	response.Hints, needsLeader = r.checkSharedLease(lease.EntryKey(base.Inode(request.Directory), request.Name))
+	return response, needsLeader, nil
 }
 
-func (r *replica) getInodeOnFollower(request *namespacepb.GetInodeRequest) (*namespacepb.GetInodeResponse, bool, error) {
+func (r *replica) getInodeOnFollower(request *namespacepb.GetInodeRequest) (_ *namespacepb.GetInodeResponse, needsLeader bool, _ error) {
 	state, err := r.NewReader(r.group.GetDB()).GetInode(base.Inode(request.Inode))
 	response := &namespacepb.GetInodeResponse{State: state}
 	if err != nil || request.Options.Session == 0 || !state.Attributes.IsDirectory() {
 		return response, false, err
 	}
-	response.Hints = r.makeSharingHint(lease.AttributesKey(base.Inode(request.Inode)))
-	return response, response.Hints == nil, nil
+	response.Hints, needsLeader = r.checkSharedLease(lease.AttributesKey(base.Inode(request.Inode)))
+	return response, needsLeader, nil
 }
 
 func (r *replica) readDirectoryOnFollower(request *namespacepb.ReadDirectoryRequest) (*namespacepb.ReadDirectoryResponse, bool, error) {
 	response, err := r.NewReader(r.group.GetDB()).ReadDirectory(request)
 	return response, false, err
-}
-
-// makeSharingHint returns nil unless the leader has logged key as shared.
-func (r *replica) makeSharingHint(key lease.Key) *namespacepb.ReadHints {
-	if !lease.IsKeyLogged(r.GetShardRecord().GetSharedKeyHashes(), key) {
-		return nil
-	}
-	return &namespacepb.ReadHints{IsShared: true}
 }

@@ -31,8 +31,8 @@ func (l *leader) lookup(ctx context.Context, request *namespacepb.LookupRequest)
 		}
 		return response, err
 	})
-	if hints := l.makeHints(isShared); err == nil {
-		response.Hints = hints
+	if isBusy := l.countRead(); err == nil {
+		response.Hints = makeHints(isShared, isBusy)
 	}
 	return response, err
 }
@@ -42,7 +42,7 @@ func (l *leader) getInode(ctx context.Context, request *namespacepb.GetInodeRequ
 		ticket := l.leases.BeginRead(l.term, base.SessionID(request.Options.GetSession()), request.LeaseHolder)
 		state, err := reader.GetInode(base.Inode(request.Inode))
 		attributes := l.grantAttributes(ticket, state)
-		return &namespacepb.GetInodeResponse{State: state, AttributesLeased: attributes.IsLeased, Hints: l.makeHints(attributes.IsShared)}, err
+		return &namespacepb.GetInodeResponse{State: state, AttributesLeased: attributes.IsLeased, Hints: makeHints(attributes.IsShared, l.countRead())}, err
 	})
 }
 
@@ -55,7 +55,7 @@ func (l *leader) readDirectory(ctx context.Context, request *namespacepb.ReadDir
 			err = nil
 		}
 		if err == nil {
-			response.Hints = l.makeHints(false)
+			response.Hints = makeHints(false, l.countRead())
 		}
 		return response, err
 	})

@@ -1,0 +1,49 @@
+package shard
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/meta/lease"
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+)
+
+// A follower's read takes one more round trip than the leader's. So clients use
+// followers only while a leader is busy: it has hundreds of clients, and serves
+// rateSampleReads reads within busySampleTime, or 4,096 a second.
+const (
+	rateSampleReads = 512
+	busySampleTime  = 125 * time.Millisecond
+)
+
+// readRate tells whether a leader is busy. It reads the clock once per sample.
+type readRate struct {
+	readCount   atomic.Uint64
+	sampleStart atomic.Pointer[time.Time]
+	isBusy      atomic.Bool
+}
+
+// makeHints returns nil if neither hint is set.
+func makeHints(isShared, isLeaderBusy bool) *namespacepb.ReadHints {
+	if !isShared && !isLeaderBusy {
+		return nil
+	}
+	return &namespacepb.ReadHints{IsShared: isShared, IsLeaderBusy: isLeaderBusy}
+}
+
+// countRead counts a read, and reports whether the leader is busy.
+func (l *leader) countRead() (isBusy bool) {
+	rate := &l.readRate
+	if rate.readCount.Add(1)%rateSampleReads == 0 {
+		start := rate.sampleStart.Swap(new(time.Now()))
+		rate.isBusy.Store(start != nil && time.Since(*start) < busySampleTime && l.leases.HasManyClients())
+	}
+	return rate.isBusy.Load()
+}
+
+// checkSharedLease returns a follower's hints for a client that requests a lease on
+// key. Only the leader can grant one that it has not logged as shared.
+func (r *replica) checkSharedLease(key lease.Key) (hints *namespacepb.ReadHints, needsLeader bool) {
+	isShared := lease.IsKeyLogged(r.GetShardRecord().GetSharedKeyHashes(), key)
+	return makeHints(isShared, false), !isShared
+}
