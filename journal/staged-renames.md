@@ -60,5 +60,5 @@ only 0.33 ms of that; most is wake-ups, about 0.25 ms per hop between processes.
 - Letting recovery abort a staged transaction, as a check of the tests, was first caught at seed 1,841 of
   `TestNamespaceIsLinearizable`, far beyond the default 150. `staging_test.go` scripts each such race.
 
-Not staged: directory renames, which need a walk of the ancestors after their intent, and mkdir, rmdir and link, which hold
-no lock per mount.
+Not staged: directory renames, which need a walk of the ancestors after their intent, and mkdir and link, which hold
+no lock per mount. Unlink and rmdir were staged later ([metadata-cpu.md](metadata-cpu.md)).

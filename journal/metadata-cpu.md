@@ -1,0 +1,61 @@
+# CPU of the metadata nodes in the wave
+
+## Problem
+
+At 0.2.0 the three metadata nodes used 21% of the wave's CPU. A job makes 80 reads and 30 mutations, and cost them:
+
+| Per job | Count | Minimum without batching |
+| --- | --- | --- |
+| Log entries, each applied three times | 35 | 30 |
+| Synced log appends | 11 | |
+| Envelopes between the nodes | 114: 44 with only entries, 46 with only read rounds, 13 with only acknowledgements or heartbeats, 11 mixed | 280 |
+| Socket writes; reads; context switches | 230; 305; 260 | |
+| Allocations | 15,400, with 1.1 MB. No site has more than 6% | |
+
+The profile is flat: the runtime's scheduler 14%, socket writes 13%, allocation and collection 13%, Raft rounds 10%, Pebble's
+memtables 10%, socket reads 6%. A commit index already waits for the next append or tick.
+
+A read round takes 0.84 ms: 0.10 before it starts, 0.28 for each of its two hops, 0.14 in the two executors, and 0.03 waiting for
+an apply. So neither reads that skip the apply nor fewer goroutines can gain much.
+
+## Method
+
+All figures are from the shared 32-core machine, at a raised priority. Where possible, variants were switched every 0.3 s within one
+wave, about 17 times each. Three identical variants differed by up to 9% in rate, and by 2 to 7% in CPU per mutation. **No change below
+raised the wave's rate beyond that noise.**
+
+## Kept
+
+| Change | Measure | Before | After |
+| --- | --- | --- | --- |
+| An envelope with only entries waits while both nodes are writing their logs | Socket writes per mutation, three waves | 7.95, 7.84, 7.97 | 7.05, 7.14, 6.60 |
+| | The nodes' CPU per mutation, µs | 975, 1,060, 961 | 926, 1,101, 923 |
+| | Mean mutation, ms | 5.15, 6.60, 5.08 | 5.10, 5.96, 5.54 |
+| Lookups use the name filter | Share of database reads and the filter in the nodes' profile | 4.0% | 2.6% |
+| Unlink and rmdir across shards are [staged](staged-renames.md) | One unlink, p50 over that of a create in the same run | 1.67, 1.65, 1.67 | 1.34, 1.35, 1.35 |
+| | The same for rmdir | 1.79, 1.83, 1.85 | 1.58, 1.54, 1.64 |
+| | `ops` `unlink`, thousand calls/s | 10.3, 10.2, 7.8 | 11.1, 10.6, 11.2 |
+| | `ops` `rmdir` | 12.8, 9.0, 10.8 | 13.7, 14.7, 12.7 |
+
+The `ops` runs with staging also had the filter and the coalesced batches below. A staged removal costs one more log entry, after the call.
+Its `Decide` entry stores the inode's attributes in the field of a rename's source directory, because replicas of 0.2.0 must apply it alike.
+
+Delaying envelopes for the sender's log alone saved 2 to 9% more writes, but a leader could no longer commit promptly without its own disk.
+
+## Tried and dropped
+
+| Variant | Result |
+| --- | --- |
+| Nice -10 for the metadata nodes | Lookups took 1.09 and 0.91 ms instead of 1.61 and 1.65. But batches shrank, the nodes used 20 to 26% more CPU, and the wave made 169 and 182 jobs/s against 195 and 187. Within one wave it gained 6% |
+| A scheduler slice of 300 µs | No change in latency |
+| The timer slack for the monitor thread only | 7% more CPU in the wave. Renames across shards were 8% faster, and 64 concurrent creates 3% slower |
+| `GOMAXPROCS` 4 and 2 instead of 10 | 15% and 24% less CPU per mutation, but the wave was 7% and 18% slower |
+| Read queries also wait, for the peer's previous confirmation | 7 to 11% fewer writes, the same CPU, and lookups 3 to 15% slower |
+| Only one follower's entries are delayed | Half of the saving in writes |
+| An apply batch is sorted, and only the last write of each key is committed | The commit took 6.7% of the profile instead of 5.4%, and creates in one directory were 0 to 5% slower. The repeated keys were probably the cheap ones, already in the processor's cache |
+
+The wrong guess was that a read's latency limits the wave. It is mostly the wait for a core, and priority only moves that wait to other processes.
+
+Not built: a staged rename without its prediction. That call is 0.6 ms of the mutation's 6.5 ms in a wave. The client's hint has neither
+the source shard's generation nor the directory's mode and project. With one caller on each of 8 mounts a rename takes 4.5 ms, of which
+the mutation has 1.7 ms on the server, and a mutation within one shard 1.0 ms. So a faster transaction cannot raise `rename_across_directories` by more than a fifth.
