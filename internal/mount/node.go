@@ -49,6 +49,8 @@ type node struct {
 	isPrivate bool
 	// hasCachedPages is set once the kernel may have pages of content.
 	hasCachedPages bool
+	// hasCachedWrites is set once a writer node has a handle without direct I/O.
+	hasCachedWrites bool
 	// isSizeUnsent is set when a notification has voided the reply that carried
 	// the size of content. The next GETATTR repeats that size.
 	isSizeUnsent bool

@@ -29,6 +29,8 @@ type openRequest struct {
 	isNodeCurrent bool
 	// isRetry is set if the kernel will not repeat the open again.
 	isRetry bool
+	// isSQLiteDatabase is the result of opensLargeSQLiteDatabase.
+	isSQLiteDatabase bool
 }
 
 func (r *openRequest) isWritable() bool {
@@ -140,6 +142,7 @@ func (fs *fileSystem) openNode(ctx context.Context, n *node, request *openReques
 			return fs.toStatus(err)
 		}
 	}
+	request.isSQLiteDatabase = fs.opensLargeSQLiteDatabase(ctx, n.inode, request.flags)
 	h := &fileHandle{node: n, isWritable: request.isWritable(), hasTruncateFlag: request.flags&syscall.O_TRUNC != 0, opener: thread}
 	n.lockContent()
 	var err error
@@ -258,7 +261,10 @@ func (fs *fileSystem) openWriterNode(ctx context.Context, h *fileHandle, request
 	// Direct I/O halves the cost of a write, and no cached page can outlive a
 	// change of the base version. Old kernels refuse to map such a file, but would
 	// cache an append at an offset that another writer has taken.
-	if n != i.sharedWriterNode && (fs.canMapDirectIO || request.flags&syscall.O_ACCMODE == syscall.O_WRONLY || request.flags&syscall.O_APPEND != 0) {
+	needsCacheForMapping := !fs.canMapDirectIO && request.flags&syscall.O_ACCMODE != syscall.O_WRONLY && request.flags&syscall.O_APPEND == 0
+	if n == i.sharedWriterNode || request.isSQLiteDatabase || needsCacheForMapping {
+		n.hasCachedWrites = true
+	} else {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
 	return nil

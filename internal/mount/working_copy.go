@@ -77,7 +77,7 @@ func (fs *fileSystem) attachNewWorkingCopy(ctx context.Context, n *node, request
 	}
 	i.copies = append(i.copies, w)
 	n.attachWorkingCopy(w)
-	n.content, n.isPrivate, n.hasCachedPages = content{}, true, false
+	n.content, n.isPrivate, n.hasCachedPages, n.hasCachedWrites = content{}, true, false, false
 	if !request.isCreator && !request.isTruncating() {
 		fs.invalidateAttributes(n)
 	}
@@ -251,7 +251,7 @@ func (fs *fileSystem) editWorkingCopy(ctx context.Context, header *fuse.InHeader
 	// The kernel's own writeback has no thread. It may be what an invalidation
 	// waits for, so it must not start another. Neither must a cached write, which keeps
 	// its page locked. The other nodes are then invalidated when they take a lock.
-	if len(w.nodes) > 1 && header.Pid != 0 && fs.canMapDirectIO {
+	if len(w.nodes) > 1 && header.Pid != 0 && !n.hasCachedWrites {
 		otherNodes = removeElement(slices.Clone(w.nodes), n)
 	}
 	i.mu.Unlock()

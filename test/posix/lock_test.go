@@ -30,6 +30,7 @@ func TestLocks(t *testing.T) {
 		testDisjointRangesOnOneMountKeepAllWrites,
 		testSignalInterruptsLockWait,
 		testSQLiteCounterFromTwoMounts,
+		testSQLiteRereadsPagesFromThePageCache,
 		testSQLiteWALOnOneMountOnly,
 		testReadOnlySQLiteWALConnectionMixesNoTransactions,
 	)
@@ -223,7 +224,8 @@ func runSQLiteWriters(t *testing.T, directories ...string) {
 }
 
 const (
-	sqliteSchema = "CREATE TABLE counter (n); INSERT INTO counter VALUES (0); CREATE TABLE filler (data);"
+	// The filler makes the database large enough to use the page cache.
+	sqliteSchema = "CREATE TABLE counter (n); INSERT INTO counter VALUES (0); CREATE TABLE filler AS SELECT zeroblob(1100000) data;"
 	sqliteCheck  = `sqlite3 db 'SELECT n FROM counter; PRAGMA integrity_check'`
 )
 
@@ -232,6 +234,22 @@ func testSQLiteCounterFromTwoMounts(t *testing.T, f fixture) {
 	runShell(t, f.a, `sqlite3 db "$1"`, sqliteSchema)
 	runSQLiteWriters(t, f.a, f.a, f.b, f.b)
 	require.Equal(t, "80\nok\n", runShell(t, f.b, sqliteCheck))
+
+	// A connection with cached pages outlasts the shrinking, and later ones use direct I/O.
+	runQuery, disconnect := connectSQLite(t, f.a+"/db")
+	defer disconnect()
+	require.Equal(t, "ok", runQuery("PRAGMA integrity_check"))
+	runShell(t, f.b, `sqlite3 db 'DELETE FROM filler; VACUUM'`)
+	runSQLiteWriters(t, f.a, f.a, f.b, f.b)
+	require.Equal(t, "160|ok", runQuery("SELECT * FROM counter, pragma_integrity_check"))
+}
+
+func testSQLiteRereadsPagesFromThePageCache(t *testing.T, f fixture) {
+	requirePrograms(t, "sqlite3")
+	runShell(t, f.a, `sqlite3 db 'CREATE TABLE t AS SELECT random() key, zeroblob(100) FROM generate_series(1, 20000); CREATE INDEX i ON t (key)'`)
+	initialCount := f.countRequests(t, 1, "read")
+	require.Equal(t, "ok\n", runShell(t, f.b, `sqlite3 db 'PRAGMA cache_size = 10; PRAGMA integrity_check'`))
+	require.Less(t, f.countRequests(t, 1, "read")-initialCount, 5000)
 }
 
 func testSQLiteWALOnOneMountOnly(t *testing.T, f fixture) {
