@@ -100,8 +100,8 @@ func (fs *fileSystem) checkSQLiteReaders(ctx context.Context, index *inode, thre
 	return nil
 }
 
-// saveSQLiteCheckpoint precedes an unlock. Other connections read a checkpoint's
-// pages without locking the database again, and SQLite does not always sync them.
+// saveSQLiteCheckpoint precedes an unlock. SQLite does not sync the database after
+// every checkpoint, but the next read-only open needs its pages.
 func (fs *fileSystem) saveSQLiteCheckpoint(ctx context.Context, index *inode, unlock *namespacepb.Lock) error {
 	if !isCheckpointLock(unlock) {
 		return nil
@@ -112,14 +112,9 @@ func (fs *fileSystem) saveSQLiteCheckpoint(ctx context.Context, index *inode, un
 	}
 	database.mu.Lock()
 	w := database.lockingCopy
-	if w == nil {
-		database.mu.Unlock()
-		return nil
-	}
-	nodes := slices.Clone(w.nodes)
 	database.mu.Unlock()
-	for _, n := range nodes {
-		fs.invalidatePages(n, 0, 0)
+	if w == nil {
+		return nil
 	}
 	return w.save(ctx)
 }

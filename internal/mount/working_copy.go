@@ -26,6 +26,8 @@ type workingCopy struct {
 
 	// mu serializes edits, saves and changes of the base version.
 	mu sync.Mutex
+	// invalidationMu is held by a cached write while it invalidates other nodes.
+	invalidationMu sync.Mutex
 
 	// inode.mu guards the remaining fields.
 
@@ -249,14 +251,22 @@ func (fs *fileSystem) editWorkingCopy(ctx context.Context, header *fuse.InHeader
 	}
 	var otherNodes []*node
 	// The kernel's own writeback has no thread. It may be what an invalidation
-	// waits for, so it must not start another. Neither must a cached write, which keeps
-	// its page locked. The other nodes are then invalidated when they take a lock.
-	if len(w.nodes) > 1 && header.Pid != 0 && !n.hasCachedWrites {
+	// waits for, so it must not start another.
+	if len(w.nodes) > 1 && header.Pid != 0 {
 		otherNodes = removeElement(slices.Clone(w.nodes), n)
 	}
+	isCached := n.hasCachedWrites
 	i.mu.Unlock()
 	w.mu.Unlock()
 
+	// A cached write keeps its page locked, so two that invalidate could wait for each
+	// other. The other nodes see the second write once they take a lock.
+	if isCached {
+		if !w.invalidationMu.TryLock() {
+			return err
+		}
+		defer w.invalidationMu.Unlock()
+	}
 	for _, other := range otherNodes {
 		fs.invalidatePages(other, editedFrom, 0)
 	}
