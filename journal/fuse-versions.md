@@ -64,7 +64,7 @@ One read of that file took 11 µs on a loaded machine. Every LOOKUP of a regular
 
 Two calls give equal lines if one call site repeats an open with the same flags and path buffer. For a stale result, the first
 would have to fail in the kernel after its LOOKUP, as `open("file/")` does, and the second to reopen that file through a
-descriptor within 50 ms.
+descriptor within 50 ms. A test did that, so the mount now compares the paths too: [kernel-races.md](kernel-races.md).
 
 ## Where the design was incomplete
 

@@ -80,6 +80,8 @@ Each test fails without its fix, except the one for old kernels, which checks on
 
 ### Remaining risks
 
+The first and the last were later reproduced and fixed: [kernel-races.md](kernel-races.md).
+
 - `updateContent` still invalidates pages while it holds `inode.mu`. If RELEASE requests of that inode filled all 256 background
   slots while a READ waited for one, the mount would deadlock. Bursts of 1,000 and 2,500 closes did not produce that in six runs.
 - The kernel gives a system call no identity beyond its registers. An unused early read can still answer a repetition with the

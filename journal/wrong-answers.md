@@ -62,7 +62,7 @@ The wave has no such rename.
 | A lock on a directory excludes on one mount only | `flock` and `lockf` of a directory sent no SETLK on Linux 7.3 |
 | `..` and `getcwd` follow a remotely moved directory's old path | The kernel asks nothing. It would move the dentry if a lookup of the new path returned the same node, but only then, and that gave `ESTALE` in 1 to 3% of calls ([fuse-versions.md](fuse-versions.md)) |
 | A read-only descriptor keeps its version when it takes a lock. A counter that is read through it and written through another loses updates, and a read-only SQLite connection stays at its open | F1: the descriptor may have read the old version, from a page cache that it shares with other readers |
-| Bytes that are written to a mapping after `close` can be missing from an open just after the process exits (1 of 30 tries) | RELEASE is asynchronous, and saving at each writeback would publish parts |
+| Bytes that are written to a mapping after `close` can be missing from an open just after the process exits (1 of 30 tries) | RELEASE is asynchronous, and saving at each writeback would publish parts. Since fixed for the same mount: [kernel-races.md](kernel-races.md) |
 
 ## Use as a user
 
