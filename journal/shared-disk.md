@@ -90,8 +90,22 @@ Eight streams beat `fio`, so it understates the disk. Against them one stream ha
 
 By medians, repair with collection keeps 95% of the rate at 1.07 times the p99, and the slow node costs nothing. That is weak evidence:
 over half of the runs, healthy ones too, have a p99 above 1.6 s and last 2 to 4 s longer, with about the same median job time. The cause
-is unknown. Five waves on another machine, with the disk sampled twice a second, showed no such tail. The best runs with a fault have
+is [below](#the-stalls). The best runs with a fault have
 96% (slow) and 91% (repair) of the best healthy rate.
 
 The collection in `wave-repair` is the costly kind. In a separate wave with the same command it swept 2.4 GB, and the nodes read 3.4 GB to
 compact down to 4% of garbage.
+
+## The stalls
+
+The disk's and the CPU's counters were sampled five times a second during 24 waves of 0.2.0 at scale 1, on an idle machine. A wave with its
+set-up writes 14.9 GB within 15 s. In 16 of the waves the virtual disk fell from about 900 to about 480 MB/s, each time after 13.1 to 13.9 GB,
+with a flush in progress throughout and the cores a third busy. That looks like the host's limit on dirty pages, which the guest cannot see.
+
+| Waves | Jobs/s | p99, s |
+| --- | --- | --- |
+| 8 without the slowdown | 177 to 192 | 1.1 to 1.4 |
+| 16 with it | 124 to 169 | 1.7 to 2.7 |
+
+Three copies of the workload's own bytes are about 14.5 GB, so the system has nothing to remove. A slower file system writes the same bytes
+over a longer time and may never reach the limit.
