@@ -19,6 +19,7 @@ tests and fixes, and nobody else has reviewed them. Times are from a shared, loa
 | A reader's first read after a lock missed appended bytes | The lock extends the node | `LockShowsAppendsToAReader` |
 | An append that was saved after another's stayed at its old offset in a mapping, followed by zeros | The save invalidates the pages | `AppenderReadsItsBytesWhereTheyWereSaved` |
 | A read-only SQLite connection in WAL mode mixed transactions after a checkpoint | Checkpoints are refused while it is open | `ReadOnlySQLiteWALConnectionMixesNoTransactions` |
+| LMDB lost transactions even in one process, because it writes one file through two opens | Its files share a writer node, like SQLite's log | `LMDBOnOneMountOnly` |
 | Go API: a downgrade did not save, and two upgrades deadlocked | As in the mount | `TestF6DowngradeSaves`, `TestF6TwoUpgradesDoNotDeadlock` |
 | Go API: `CopyRange` within a file accepted overlaps, and its loop copied its own output | `EINVAL`, and no loop | `TestCopyRangeWithinOneFile` |
 
@@ -39,7 +40,7 @@ tests and fixes, and nobody else has reviewed them. Times are from a shared, loa
 | Behaviour | Why |
 | --- | --- |
 | A read-only descriptor keeps a rewritten version when it takes a lock | F1 forbids the move. An exception for descriptors that have not read would work only sometimes: `fuse_cache_read_iter` sends no request for pages that another reader has cached. Failing the lock would break `flock FILE COMMAND` where the command rewrites the file |
-| LMDB loses transactions, even in one process | It writes one file through two opens, and F2 gives each its own copy |
+| An LMDB database with `MDB_NOSUBDIR` and an unusual name loses transactions | The name is the only signal before the file has a header. Every `-lock` suffix would confine ordinary lock files to one mount |
 | Another mount can miss mapped writes just after the process exits | `fuse_vma_close` sends only WRITEs, which look like periodic writeback, and `fuse_file_put` does not wait for RELEASE |
 | Two opens with equal registers and equal paths count as one for 50 ms | A call has no identity. The first must fail in the kernel after its LOOKUP, and the same path must then lead to a bind mount or descriptor of that file |
 | Small reads of other read-write descriptors cost a request each | By the source, a cached read checks the size only at the end of the file, so a base version that shrinks could show zeros. Kernels before 6.6 need the cache for `mmap`, and have that risk. It was not reproduced |

@@ -28,11 +28,11 @@ type inode struct {
 	copies []*workingCopy
 	// lockingCopy is the working copy that all handles with fcntl locks use.
 	lockingCopy *workingCopy
-	// sqliteRole comes from the name under which the inode was last looked up.
-	sqliteRole sqliteRole
-	// sqliteDatabase is set for an sqliteIndex.
+	// sharedRole comes from the name under which the inode was last looked up.
+	sharedRole sharedRole
+	// sqliteDatabase is set for the index of an SQLite log.
 	sqliteDatabase *sqliteDatabase
-	// sharedWriterNode serves all read-write opens if sqliteRole is set.
+	// sharedWriterNode serves all read-write opens if sharedRole is set.
 	sharedWriterNode *node
 	// locks is written with both lockMu and mu held.
 	locks map[lockOwner]*heldLock

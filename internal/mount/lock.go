@@ -27,7 +27,7 @@ type lockOwner struct {
 	id    uint64
 }
 
-// mountOwner owns the lock that keeps other mounts off an SQLite index.
+// mountOwner owns the lock that keeps other mounts off a sharedMemory file.
 var mountOwner = lockOwner{class: namespacepb.LockClass_LOCK_CLASS_MOUNT}
 
 // heldLock records that an owner may hold locks. The shard has the exact ranges.
@@ -144,7 +144,7 @@ func (fs *fileSystem) setLock(ctx context.Context, input *fuse.LkIn, beginWait f
 func (fs *fileSystem) saveLockedWrites(ctx context.Context, h *fileHandle, owner lockOwner) (err error) {
 	i := h.node.inode
 	held := i.getHeldLock(owner)
-	if held == nil || i.isSQLiteIndex() {
+	if held == nil || i.isSharedMemory() {
 		return nil
 	}
 	defer fs.invalidateMovedBytes(i)
@@ -164,10 +164,10 @@ func (fs *fileSystem) tryLock(ctx context.Context, h *fileHandle, owner lockOwne
 	i := h.node.inode
 	i.lockMu.Lock()
 	defer i.lockMu.Unlock()
-	if i.isSQLiteIndex() && i.getHeldLock(mountOwner) == nil {
+	if i.isSharedMemory() && i.getHeldLock(mountOwner) == nil {
 		mountLock := mountOwner.newLock(namespacepb.LockType_LOCK_TYPE_EXCLUSIVE)
 		if _, err := fs.client.Meta.SetLock(ctx, i.number, mountLock); errors.Is(err, syscall.EAGAIN) {
-			fs.options.Logger.Warn("refused a lock: another mount uses this SQLite database in WAL mode", "inode", i.number)
+			fs.options.Logger.Warn("refused a lock: another mount uses this LMDB database, or SQLite database in WAL mode", "inode", i.number)
 			return metaclient.Result{}, syscall.ENOLCK
 		} else if err != nil {
 			return metaclient.Result{}, err
@@ -260,7 +260,7 @@ func (fs *fileSystem) refreshLockedFile(ctx context.Context, h *fileHandle, owne
 	i.mu.Unlock()
 	for _, other := range nodes {
 		// Writeback from another node's mapping has not invalidated n.
-		if isChanged || other == n && !i.isSQLiteIndex() {
+		if isChanged || other == n && !i.isSharedMemory() {
 			fs.invalidatePages(other, 0, 0)
 		}
 	}
@@ -298,10 +298,10 @@ func (fs *fileSystem) joinLockingCopy(ctx context.Context, n *node) error {
 	return nil
 }
 
-func (i *inode) isSQLiteIndex() bool {
+func (i *inode) isSharedMemory() bool {
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	return i.sqliteRole == sqliteIndex
+	return i.sharedRole == sharedMemory
 }
 
 func (i *inode) getHeldLock(owner lockOwner) *heldLock {

@@ -69,7 +69,7 @@ func (fs *fileSystem) replyWithEntry(
 	if tracked.lookupPosition != at {
 		tracked.earlierNode = tracked.lookupNode
 	}
-	i.setSQLiteRole(at)
+	i.setSharedRole(at)
 	n := fs.selectNode(i, tracked.request)
 	// If both lookups of a rename give one node, the kernel reports success and
 	// sends no RENAME. But another mount may have moved the file between them.

@@ -99,7 +99,7 @@ func (fs *fileSystem) Create(_ <-chan struct{}, input *fuse.CreateIn, name strin
 	}
 
 	i := fs.lockInode(result.ToState())
-	i.setSQLiteRole(position{parent, name})
+	i.setSharedRole(position{parent, name})
 	n := fs.selectNode(i, i.getNodeRequest(input.Flags))
 	n.lookupCount++ // Keeps n until fillEntry adds the kernel's reference.
 	i.mu.Unlock()
@@ -158,6 +158,7 @@ func (fs *fileSystem) openNode(ctx context.Context, n *node, request *openReques
 		n.replyThread = 0
 	}
 	nextRequest := n.inode.getNodeRequest(request.flags)
+	isShared := h.isOnWriterNode && n == n.inode.sharedWriterNode
 	fs.unlockContent(n)
 
 	// ESTALE from filedata means that the node's version was reclaimed.
@@ -174,12 +175,14 @@ func (fs *fileSystem) openNode(ctx context.Context, n *node, request *openReques
 	out.Fh = fs.lastID.Add(1)
 	fs.fileHandles.add(out.Fh, h)
 	if request.isTruncating() {
-		if err := fs.truncateAtOpen(ctx, request, h); err != nil {
-			fs.releaseHandle(ctx, out.Fh)
-			return fs.toStatus(err)
-		}
+		err = fs.truncateAtOpen(ctx, request, h)
+	} else if isShared {
+		err = fs.refreshSharedNode(ctx, n)
 	}
-	return fuse.OK
+	if err != nil {
+		fs.releaseHandle(ctx, out.Fh)
+	}
+	return fs.toStatus(err)
 }
 
 func (fs *fileSystem) truncateAtOpen(ctx context.Context, request *openRequest, h *fileHandle) error {

@@ -33,6 +33,7 @@ func TestLocks(t *testing.T) {
 		testSQLiteRereadsPagesFromThePageCache,
 		testSQLiteWALOnOneMountOnly,
 		testReadOnlySQLiteWALConnectionMixesNoTransactions,
+		testLMDBOnOneMountOnly,
 	)
 }
 
@@ -312,4 +313,22 @@ func testReadOnlySQLiteWALConnectionMixesNoTransactions(t *testing.T, f fixture)
 	require.Equal(t, "0", read("PRAGMA busy_timeout"))
 	runShell(t, f.b, `sqlite3 copy 'UPDATE a SET n = 2'`)
 	require.Contains(t, read(query), "error")
+}
+
+func testLMDBOnOneMountOnly(t *testing.T, f fixture) {
+	const load = `load() { seq "$1" $(($1 + 599)) | mdb_load -T "${@:2}"; }; `
+	requirePrograms(t, "mdb_load", "mdb_stat")
+	runShell(t, f.a, "mkdir directory")
+	for dataPath, arguments := range map[string][]string{"directory/data.mdb": {"directory"}, "x.mdb": {"-n", "x.mdb"}, "x.lmdb": {"-n", "x.lmdb"}} {
+		runShell(t, f.a, load+`load 1000 "$@"`, arguments...)
+		openFile(t, f.a+"/"+dataPath, os.O_RDWR) // LMDB lets children inherit this descriptor.
+		runShell(t, f.a, load+`load 2000 "$@" & load 3000 "$@"; wait $!`, arguments...)
+		runShell(t, f.b, load+`load 4000 "$@"`, arguments...)
+		runShell(t, f.a, load+`load 5000 "$@"`, arguments...)
+		require.Contains(t, runShell(t, f.b, `mdb_stat "$@"`, arguments...), "Entries: 1500\n")
+	}
+
+	// Each user of a database holds this lock.
+	require.NoError(t, setRangeLock(openFile(t, f.a+"/directory/lock.mdb", os.O_RDWR), unix.F_SETLK, unix.F_RDLCK, 0, 1))
+	require.Contains(t, runShell(t, f.b, `! mdb_load -T directory 2>&1`), "No locks available")
 }
