@@ -111,7 +111,7 @@ func (node *Node) adoptIdentity(clusterID uint64, id uint32) bool {
 	if node.identity.ClusterId == clusterID && node.identity.Node == id {
 		return true
 	}
-	for range node.iterateReplicas {
+	if node.hasReplicas() {
 		return false
 	}
 	// A founder first learns whether the Founding names its disk.

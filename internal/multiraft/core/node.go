@@ -189,5 +189,9 @@ func (node *Node) iterateReplicas(yield func(*replica) bool) {
 	}
 }
 
+func (node *Node) hasReplicas() bool {
+	return slices.ContainsFunc(node.sortedGroups, func(g *group) bool { return g.replica != nil })
+}
+
 // generateID returns a random number other than 0.
 func (node *Node) generateID() uint64 { return node.options.Random.Uint64() | 1 }

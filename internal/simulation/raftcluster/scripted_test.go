@@ -125,6 +125,48 @@ func TestN6BlockLevelRollbackIsSeenByAPeer(t *testing.T) {
 	})
 }
 
+// Only node 2 knows that the disk of node 1 went back in time. It reports that after
+// node 1 has created replicas and restarted, when the groups need their votes.
+func TestN6LateRollbackReportSparesNewReplicas(t *testing.T) {
+	runScript(t, func(s *script) {
+		node := s.nodes[1]
+		blockPeer := func(peer *Node) (unblock func()) {
+			outgoing, incoming := s.Network.Block(node.address, peer.address), s.Network.Block(peer.address, node.address)
+			return func() { outgoing(); incoming() }
+		}
+		runBriefly := func() {
+			node.start()
+			s.Sleep(300 * time.Millisecond)
+			node.crash()
+		}
+		node.crash()
+		for s.Sleep(3 * time.Second); s.FindLeader(1).Node != s.nodes[0]; s.Sleep(3 * time.Second) {
+			s.nodes[2].crash()
+			s.nodes[2].start()
+		}
+		unblock := blockPeer(s.nodes[0])
+		node.disk = newDisk(s.World, vfs.NewCrashableMem())
+		runBriefly()
+		oldFiles := node.disk.cloneDurableFiles()
+		for range 50 { // Each start adds a log record.
+			runBriefly()
+		}
+		node.disk.MemFS = oldFiles
+		unblock()
+		unblock = blockPeer(s.nodes[2])
+		node.start()
+		s.CheckConvergence()
+		s.Sleep(time.Second)
+
+		s.nodes[0].crash()
+		node.crash()
+		unblock()
+		node.start()
+		s.Requiref(s.WaitUntil(10*time.Second, func() bool { return s.FindLeader(0) != nil }), "two intact replicas elected no leader")
+		s.nodes[0].start()
+	})
+}
+
 func TestN6IntactMajorityRestartsUnaided(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.commit(0)
