@@ -39,6 +39,7 @@ All were groups that stayed without a leader, or replicas that stayed unverified
 | 1 of 5,000 | A copy was verified and served for 5 s. Then a node that was not its peer reported the rollback, and it deleted all replicas, one of them in a group that was down to two voters. | A replica that all of its peers verified is kept. |
 | 1 of 10,000 | A removed replica deleted itself before the slow disks of two others had the commit of its removal. Then the power failed, and the third lost its disk. | A removed replica is told 2 s after the change. That narrows the window; it does not close it. |
 | 1 of 2,000, after 0.2.0 | An old disk without replicas was invited by a leader that did not know its later history. The new replica became a voter, and its node restarted. Another peer then reported the rollback, and the intact replica was deleted while the third was being replaced. | A node without replicas takes a new disk id in the record that creates one. |
+| 1 of 10,000, after 0.2.0 | Two founders had left the cluster and been emptied. The third lost its disk, and refused invitations until a founder of that cluster answered. The three then founded a second, empty cluster. | A founder accepts at once the invitation of a node that is not one. |
 
 Two more failures among the first 822 were the simulator's: it destroyed a second disk before the first was verified.
 `Status.IsSettled` had claimed otherwise, so that was fixed too. For the same reason `vulcan status` now uses each
@@ -51,6 +52,7 @@ group never regained a majority. The rule now applies only to a peer with a high
 
 ## Remaining limits
 
+- If all founders run with empty directories before a leader invites one of them, they found a new cluster with another id.
 - A node forgets at a restart which replicas are newer than a rollback. If it kept an old replica while it created another, and no peer
   reports the rollback until after a restart, it replaces both.
 - A second disk lost while the first is being replaced is a lost majority. There is no tool that forces a group back

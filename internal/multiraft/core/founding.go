@@ -107,15 +107,18 @@ func (node *Node) joinFounding(clusterID uint64, founding *multiraftpb.Founding)
 
 // adoptIdentity makes this node the invited member if it can be, and reports
 // whether it is.
-func (node *Node) adoptIdentity(clusterID uint64, id uint32) bool {
+func (node *Node) adoptIdentity(invitation *multiraftpb.Envelope, id uint32) bool {
+	clusterID := invitation.ClusterId
 	if node.identity.ClusterId == clusterID && node.identity.Node == id {
 		return true
 	}
 	if node.hasReplicas() {
 		return false
 	}
-	// A founder first learns whether the Founding names its disk.
-	if clusterID == 0 || node.isAwaitingFounding() && !node.hasReplyFromCluster(clusterID) {
+	// A founder first learns whether the Founding names its disk. If a later node
+	// leads, the cluster may have no other founder left to ask.
+	isFromFounder := slices.Contains(node.options.Founders, invitation.Address)
+	if clusterID == 0 || node.isAwaitingFounding() && isFromFounder && !node.hasReplyFromCluster(clusterID) {
 		return false
 	}
 	node.options.Logger.Info("joined the cluster", "node", id)

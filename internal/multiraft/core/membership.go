@@ -210,7 +210,7 @@ func (r *replica) receiveAnnouncement(address string, id uint64) {
 }
 
 func (node *Node) acceptInvitation(envelope *multiraftpb.Envelope, notice *multiraftpb.Notice) {
-	if !node.adoptIdentity(envelope.ClusterId, notice.Node) {
+	if !node.adoptIdentity(envelope, notice.Node) {
 		return
 	}
 	g := node.getOrCreateGroup(base.GroupID(notice.Group))

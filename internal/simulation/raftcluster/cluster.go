@@ -77,13 +77,18 @@ func New(w *world.World, options Options) *Cluster {
 	}
 	c.plans = multirafttest.PlanGroups(founderCount, options.GroupCount, world.DrawElement(w, 3, founderCount))
 	for index := range nodeCount {
-		node := &Node{cluster: c, id: base.NodeID(index + 1), address: fmt.Sprintf("meta%d", index+1), disk: newDisk(w, vfs.NewCrashableMem())}
-		c.nodes, c.nodesByAddress[node.address] = append(c.nodes, node), node
-		if index < founderCount {
+		if node := c.addNode(); index < founderCount {
 			c.founders = append(c.founders, node.address)
 		}
 	}
 	return c
+}
+
+func (c *Cluster) addNode() *Node {
+	id := base.NodeID(len(c.nodes) + 1)
+	node := &Node{cluster: c, id: id, address: fmt.Sprintf("meta%d", id), disk: newDisk(c.world, vfs.NewCrashableMem())}
+	c.nodes, c.nodesByAddress[node.address] = append(c.nodes, node), node
+	return node
 }
 
 // Start starts every node.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base"
 	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/multiraft/core"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/statestore"
 	"github.com/vulcan-fs/vulcan/internal/simulation/world"
 )
@@ -164,6 +165,28 @@ func TestN6LateRollbackReportSparesNewReplicas(t *testing.T) {
 		node.start()
 		s.Requiref(s.WaitUntil(10*time.Second, func() bool { return s.FindLeader(0) != nil }), "two intact replicas elected no leader")
 		s.nodes[0].start()
+	})
+}
+
+func TestN6EmptiedFounderRejoinsWithoutTheOtherFounders(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.addNode().start()
+		s.addNode().start()
+		var members []core.Member
+		for _, node := range s.nodes[2:] {
+			members = append(members, core.Member{Node: node.id, Address: node.address})
+		}
+		leader := s.FindLeader(0)
+		leader.runRequest(func(w waiter) { leader.host.core.SetMembers(0, 1, members, w) })
+		s.Sleep(10 * time.Second)
+		for _, founder := range s.nodes[:3] {
+			founder.crash()
+		}
+		s.nodes[2].disk = newDisk(s.World, vfs.NewCrashableMem())
+		s.nodes[2].start()
+		s.Requiref(s.WaitUntil(10*time.Second, func() bool { return s.findSettledReplicas(0) != nil }), "node 2 did not rejoin group 0")
+		s.nodes[0].start()
+		s.nodes[1].start()
 	})
 }
 
