@@ -220,6 +220,22 @@ func TestGetsSpreadOverTheOwners(t *testing.T) {
 	}
 }
 
+func TestGetPrefersAConnectedOwnerAtEqualLoad(t *testing.T) {
+	cluster := newFakeCluster(t, 3, longTimeout)
+	tracker, owners := cluster.client.gets, cluster.Map().GetOwners(0)
+	connected := owners[1]
+	_, whole := makeBlock(1, 100)
+	_, err := cluster.client.fetchFromNode(t.Context(), connected, whole, false)
+	fserrtest.RequireKind(t, err, fserr.NotFound)
+	for range 20 {
+		tracker.sortByLoad(owners, whole.BlockLength)
+		require.Same(t, connected, owners[0])
+	}
+	tracker.beginAttempt(connected.ID, time.Now())
+	tracker.sortByLoad(owners, whole.BlockLength)
+	require.NotSame(t, connected, owners[0])
+}
+
 func TestCancellationEndsACall(t *testing.T) {
 	cluster := newFakeCluster(t, 3, time.Hour)
 	ctx, cancel := context.WithCancel(t.Context())

@@ -186,7 +186,8 @@ func (t *nodeTracker) sortByHealth(nodes []*placement.Node) []*placement.Node {
 	return nodes
 }
 
-// sortByLoad orders a block's owners by health, then by load, and then at random.
+// sortByLoad orders a block's owners by health, then by load, then connected ones
+// first, and then at random.
 func (t *nodeTracker) sortByLoad(owners []*placement.Node, blockLength int) {
 	if len(owners) == 0 {
 		return
@@ -196,7 +197,7 @@ func (t *nodeTracker) sortByLoad(owners []*placement.Node, blockLength int) {
 	now := time.Now()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	getLoad := func(node *placement.Node) int {
+	getCost := func(node *placement.Node) int {
 		state := t.getStateLocked(node.ID)
 		load := state.inFlightCount
 		if now.Sub(state.reportTime) <= loadLifetime {
@@ -205,9 +206,12 @@ func (t *nodeTracker) sortByLoad(owners []*placement.Node, blockLength int) {
 		if node == first && blockLength > block.GroupSize {
 			load -= firstOwnerBias
 		}
-		return load
+		if t.prober.pool.IsBulkConnected(node.Address) {
+			return 2 * load
+		}
+		return 2*load + 1
 	}
 	slices.SortStableFunc(owners, func(a, b *placement.Node) int {
-		return cmp.Or(t.getHealthRankLocked(a, now)-t.getHealthRankLocked(b, now), getLoad(a)-getLoad(b))
+		return cmp.Or(t.getHealthRankLocked(a, now)-t.getHealthRankLocked(b, now), getCost(a)-getCost(b))
 	})
 }

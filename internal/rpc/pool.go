@@ -123,16 +123,26 @@ func (p *Pool) addConnectionLocked(route route) []*clientConnection {
 // WaitForBulkDial reports whether bulk calls to address are waiting for a dial,
 // and if so waits for its result. It starts no dial.
 func (p *Pool) WaitForBulkDial(ctx context.Context, address string) (wasDialing bool, err error) {
-	p.mu.Lock()
-	var first *clientConnection
-	if connections := p.mu.connections[route{address, laneBulk}]; len(connections) > 0 {
-		first = connections[0]
-	}
-	p.mu.Unlock()
+	first := p.getFirstBulkConnection(address)
 	if first == nil || first.isEstablished() {
 		return false, nil
 	}
 	return true, first.waitUntilDialed(ctx)
+}
+
+// IsBulkConnected reports whether a bulk call to address would need no handshake.
+func (p *Pool) IsBulkConnected(address string) bool {
+	first := p.getFirstBulkConnection(address)
+	return first != nil && first.isEstablished()
+}
+
+func (p *Pool) getFirstBulkConnection(address string) *clientConnection {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if connections := p.mu.connections[route{address, laneBulk}]; len(connections) > 0 {
+		return connections[0]
+	}
+	return nil
 }
 
 // runConnection dials, and then reads responses until the connection fails.

@@ -22,8 +22,8 @@ const (
 	// Without it, retransmission back-off outlasts a partition by minutes.
 	unacknowledgedTimeout = 10 * time.Second
 	// keepAliveDelay is the idle time before a TCP keepalive probe. With Go's default
-	// of 15 s, the idle connections of a large cluster send as many packets as its
-	// calls (journal/scale.md). Pool.sweepConnections covers those with calls.
+	// of 15 s, a client's connections to 600 nodes carry 160 packets a second while
+	// idle (journal/scale.md). Pool.sweepConnections covers those with calls.
 	keepAliveDelay = 3 * time.Minute
 )
 
