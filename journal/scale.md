@@ -76,6 +76,46 @@ files take a second more, which counts. While the two storage machines were down
 170 missing copies; it reported none after the repair. A local repetition gave such a count for blocks that had three
 copies ([repair.md](repair.md#full-owners)).
 
+## After 0.2.0: why a job costs more in a large cluster
+
+The full size was not run again. On one shared machine, 30 mounts ran 16 jobs each, two at a time. A test build delayed each answer
+by 10 ms, so that jobs were slow, and shared leases from 8 clients on. Each figure is from one run; counts repeat well, CPU times do not.
+
+| 0.2.0, per job | 30 storage nodes | 600 storage nodes |
+| --- | --: | --: |
+| CPU of the mounts | 93 ms | 131 ms |
+| New connections | 0.3 | 28 |
+| TCP segments of all processes | 1,140 | 1,699 |
+
+With 30 metadata nodes instead of 3, a mount made the same number of calls for jobs of the same length.
+
+13. **Handshakes** were 19% of the mounts' samples with 600 nodes. A job makes about 40 attempts on storage nodes, so 16 jobs never
+    leave the cold start. The key exchange was 5% and the server's certificate 4%, so cheaper cryptography was not tried. Resumption across
+    nodes needs a shared ticket key, with which one node could pose as another. A relay for small blocks was not built: a mount that
+    moves large blocks connects to every node anyway.
+14. **Costs that go by time, not by work,** and so grow per job when anything else slows the jobs. The Go runtime's monitor thread was 23% of a
+    mount's CPU, because a blocked FUSE reader keeps it polling for 10 ms after each request. The others are lease renewals, TCP keepalives
+    and the workload's own polling.
+15. **Listing a node's groups** was 75% of the storage nodes' samples in the first GC cycle after a map change. Commit 8ebbc6e shortens it.
+
+| Change | Its own gain |
+| --- | --- |
+| A timer slack of 5 ms for a mount's monitor thread | Its CPU per job fell from 21.5 to 3.9 ms, its wake-ups from 1,343 to 211, and the mounts' CPU from 93 to 82 ms. 20 ms gave 84 ms |
+| A dropped short lease leaves its shard 2 credits, not up to 16 | With 120 shards and jobs of 8 s, 56 renewals per job instead of 73, and no more reads |
+| A get prefers a connected owner at equal load | With 200 nodes and 6 jobs per mount, 11.7 new connections per job instead of 13.7 |
+| Keepalives after 3 minutes, not 15 s; a connection with a waiting call is pinged | 200 idle nodes and 10 mounts sent 1,619 segments a second instead of 2,274 |
+| A node's connection stays for 30 idle minutes, not 1 to 2. A probe needs two late attempts or 250 ms | Not separated. On separate machines, 23.5 new connections per job instead of 24.5 in a short wave, and 9.3 instead of 10.8 in a long one |
+| No gain: renewals start after 3 reads instead of 6 | 4 reads fewer and 3 renewals more per job. Not kept |
+
+The slack needs `CAP_SYS_NICE`; without it a mount keeps 500 µs. In 17 alternating runs of `bench ops` on a busy machine, the median rates with it
+were between 8% lower (`open`, `stat_absent`) and 5% higher (`create`). The later probe can add 0.2 s to a lone call that meets a paused node.
+
+[docs/scale.md](../docs/scale.md#all-nodes-with-a-tenth-of-the-mounts) compares 0.2.0 with 12b0511 on separate machines. That commit has
+unrelated changes too, and lacks the preference for connected owners. The guess was that less client CPU would raise the share of linear
+scaling. It did not: the small cluster gained as much, and the large one then waited for metadata calls. Packing six metadata nodes on a machine
+put all their traffic through one network thread, so that layout does not predict the full size. Still open are the first handshakes, and
+the software tree's shard of item 11.
+
 ## 60 storage nodes and 254 mounts on one machine
 
 One run on 32 cores, with 3 metadata nodes (commit e63309f). `cluster up` took 2.1 s. Resident memory, median and maximum:
