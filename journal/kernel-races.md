@@ -27,6 +27,10 @@ tests and fixes, and nobody else has reviewed them. Times are from a shared, loa
 | --- | --- | --- |
 | `/proc/TID/syscall` stays open; one inspection, now with the path | 7.5; 7.5; 8.0 µs | 5.1; 5.4; 5.7 µs |
 | Page cache for large SQLite databases; `integrity_check` of 13 MB (0.4 s on the local disk) | 29.4 s, one run | 1.10; 0.95; 0.98 s |
+| All changes of the mount before LMDB's; wave, jobs per second, alternately | 161; 188; 199 | 150; 196; 195 |
+
+Recording each LOOKUP for the rename check takes 0.2 µs. Without that record, the paths alone could take a source for the
+destination, and give a false `ENOENT`.
 
 ## Wrong guesses
 

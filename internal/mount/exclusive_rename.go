@@ -44,6 +44,10 @@ func (fs *fileSystem) isRenameSourceInDoubt(ctx context.Context, thread threadID
 	if path.Base(sourcePath) != source.name || !found.isDestination(sourcePath, destinationPath) {
 		return false
 	}
+	// An absent name would make the kernel drop its directory there, with any mounts.
+	if fs.positions.get(found.position) != nil {
+		return false
+	}
 	if source.inode == found.inode {
 		return true
 	}

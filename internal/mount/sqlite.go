@@ -36,7 +36,8 @@ func (fs *fileSystem) opensLargeSQLiteDatabase(ctx context.Context, i *inode, fl
 		return false
 	}
 	defer reader.Close()
-	header := make([]byte, len(sqliteHeader))
-	_, err = reader.ReadAt(ctx, header, 0)
-	return err == nil && string(header) == sqliteHeader
+	// A read at offset 0 would prefetch the whole first chunk.
+	header := make([]byte, len(sqliteHeader)-1)
+	_, err = reader.ReadAt(ctx, header, 1)
+	return err == nil && string(header) == sqliteHeader[1:]
 }

@@ -172,6 +172,9 @@ func testRenameFlags(t *testing.T, f fixture) {
 	require.NoError(t, unix.Renameat2(unix.AT_FDCWD, first, unix.AT_FDCWD, second, unix.RENAME_EXCHANGE))
 	require.Equal(t, "21", runShell(t, f.b, "cat first directory/second"))
 	require.Equal(t, "21", runShell(t, f.a, "cat first directory/second"))
+
+	// mv first tries RENAME_NOREPLACE onto the directory, which must keep its dentry.
+	require.Equal(t, f.a+"/directory\n", runShell(t, f.a, `cd directory; mv "$0/first" "$0/directory"; readlink /proc/self/cwd`))
 }
 
 func testDirectoryCannotMoveIntoItself(t *testing.T, f fixture) {
