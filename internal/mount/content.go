@@ -89,7 +89,7 @@ func (fs *fileSystem) unlockContent(n *node) {
 }
 
 // updateContent moves a version node to the inode's current content if F1
-// allows it, and reports whether the node is current. It needs lockContent.
+// allows it, and reports whether the node is current. The caller has called lockContent.
 func (fs *fileSystem) updateContent(ctx context.Context, n *node) bool {
 	next := n.inode.getContent()
 	switch {

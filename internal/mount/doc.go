@@ -26,6 +26,18 @@
 // directories, under the rules of package entrycache. Mutations and saves ignore
 // FUSE interrupts (F3).
 //
+// # Special cases
+//
+// Each has its own file, and the request handlers reach it through these functions:
+//
+//   - database_files.go: the users of an SQLite log or an LMDB database share one
+//     writer node (setSharedRole, needsSharedWriterNode, refreshSharedNode,
+//     isSharedMemory, acquireMountLock).
+//   - sqlite_checkpoint.go: a read-only connection blocks checkpoints
+//     (confirmSQLiteLock, saveSQLiteCheckpoint).
+//   - sqlite_cache.go: a large database uses the page cache (opensLargeSQLiteDatabase).
+//   - exclusive_rename.go: RENAME_NOREPLACE in a race (shouldHideRenameDestination).
+//
 // # Kernel notifications
 //
 // An inode notification makes the kernel discard the attributes in every reply

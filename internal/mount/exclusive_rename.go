@@ -22,21 +22,26 @@ func newFoundEntry(at position, state metaclient.State) foundEntry {
 	return foundEntry{at, state.GetInode(), state.Attributes.GetCtimeNs()}
 }
 
-// isRenameSourceInDoubt records found, and reports whether it is the destination
-// of a RENAME_NOREPLACE whose source may have gone since its own LOOKUP.
-//
-// The kernel gives EEXIST by itself if it finds both names, even if they never
-// existed at once. If the destination is reported absent, it sends RENAME, and the
-// shards decide.
-func (fs *fileSystem) isRenameSourceInDoubt(ctx context.Context, thread threadID, call systemcall.Call, found foundEntry) bool {
+// recordFoundEntry returns the last entry that thread found at another position,
+// which is the source if found is the destination of a rename.
+func (fs *fileSystem) recordFoundEntry(thread threadID, found foundEntry) foundEntry {
 	tracked := fs.threads.get(thread)
 	if tracked.lastEntry.position != found.position {
 		tracked.earlierEntry = tracked.lastEntry
 	}
 	tracked.lastEntry, tracked.entryTime = found, time.Now()
 	fs.threads.set(thread, tracked)
+	return tracked.earlierEntry
+}
 
-	source := tracked.earlierEntry
+// shouldHideRenameDestination records found, and reports whether it is the destination
+// of a RENAME_NOREPLACE whose source may have been removed since its own LOOKUP.
+//
+// The kernel gives EEXIST by itself if it finds both names, even if they never
+// existed at once. If the destination is reported absent, it sends RENAME, and the
+// shards decide.
+func (fs *fileSystem) shouldHideRenameDestination(ctx context.Context, thread threadID, call systemcall.Call, found foundEntry) bool {
+	source := fs.recordFoundEntry(thread, found)
 	if source.inode == found.inode && call == (systemcall.Call{}) {
 		call = systemcall.Wait(int(thread))
 	}

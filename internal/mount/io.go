@@ -47,13 +47,6 @@ func (fs *fileSystem) readFile(ctx context.Context, h *fileHandle, read func(dat
 	return read(w.writer)
 }
 
-// editFile runs edit, which changes no byte below offset, on h's working copy.
-func (fs *fileSystem) editFile(ctx context.Context, header *fuse.InHeader, h *fileHandle, offset int64, edit func(*workingCopy) error) error {
-	w := h.node.acquireWorkingCopy()
-	defer w.release(ctx)
-	return fs.editWorkingCopy(ctx, header, h.node, w, offset, func() error { return edit(w) })
-}
-
 // Read serves read, read-ahead and page faults.
 func (fs *fileSystem) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	defer fs.metrics.recordRequest(input.Opcode, time.Now())

@@ -40,7 +40,7 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 		fs.waitForReleases(ctx, state.GetInode())
 		call = systemcall.Read(int(header.Pid))
 	}
-	if fs.isRenameSourceInDoubt(ctx, threadID(header.Pid), call, newFoundEntry(at, state)) {
+	if fs.shouldHideRenameDestination(ctx, threadID(header.Pid), call, newFoundEntry(at, state)) {
 		return fuse.ENOENT
 	}
 	fs.replyWithEntry(threadID(header.Pid), call, caller, at, state, out)

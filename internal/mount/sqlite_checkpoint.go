@@ -52,23 +52,18 @@ func (fs *fileSystem) findSQLiteDatabase(ctx context.Context, index *inode) (*in
 	return fs.inodes.get(base.Inode(database.number.Load())), nil
 }
 
-func isCheckpointLock(lock *namespacepb.Lock) bool {
+func isSQLiteCheckpointLock(lock *namespacepb.Lock) bool {
 	return lock.Start == sqliteCheckpointByte && lock.End == lock.Start
+}
+
+func isSQLiteReadLock(lock *namespacepb.Lock) bool {
+	return lock.Type == namespacepb.LockType_LOCK_TYPE_SHARED && lock.Start >= sqliteFirstReadByte && lock.End <= sqliteLastReadByte
 }
 
 // confirmSQLiteLock releases a lock that owner has just taken, and fails, if the
 // lock would let a read-only connection mix transactions.
 func (fs *fileSystem) confirmSQLiteLock(ctx context.Context, index *inode, thread threadID, owner lockOwner, lock *namespacepb.Lock) error {
-	isReadLock := lock.Type == namespacepb.LockType_LOCK_TYPE_SHARED && lock.Start >= sqliteFirstReadByte && lock.End <= sqliteLastReadByte
-	if !isReadLock && !isCheckpointLock(lock) {
-		return nil
-	}
-	database, err := fs.findSQLiteDatabase(ctx, index)
-	if readers := database.listVersionHandles(); len(readers) > 0 {
-		if err = syscall.EAGAIN; isReadLock {
-			err = fs.checkSQLiteReaders(ctx, index, thread, readers)
-		}
-	}
+	err := fs.checkSQLiteLock(ctx, index, thread, lock)
 	if err == nil {
 		return nil
 	}
@@ -77,6 +72,21 @@ func (fs *fileSystem) confirmSQLiteLock(ctx context.Context, index *inode, threa
 	index.lockMu.Lock()
 	defer index.lockMu.Unlock()
 	return cmp.Or(fs.unlock(ctx, index, owner, unlock), err)
+}
+
+func (fs *fileSystem) checkSQLiteLock(ctx context.Context, index *inode, thread threadID, lock *namespacepb.Lock) error {
+	if !isSQLiteReadLock(lock) && !isSQLiteCheckpointLock(lock) {
+		return nil
+	}
+	database, err := fs.findSQLiteDatabase(ctx, index)
+	if database == nil {
+		return err
+	}
+	readers := database.listVersionHandles()
+	if len(readers) > 0 && isSQLiteCheckpointLock(lock) {
+		return syscall.EAGAIN
+	}
+	return fs.checkSQLiteReaders(ctx, index, thread, readers)
 }
 
 // checkSQLiteReaders fails if the thread's process has a read-only handle that
@@ -103,7 +113,7 @@ func (fs *fileSystem) checkSQLiteReaders(ctx context.Context, index *inode, thre
 // saveSQLiteCheckpoint precedes an unlock. SQLite does not sync the database after
 // every checkpoint, but the next read-only open needs its pages.
 func (fs *fileSystem) saveSQLiteCheckpoint(ctx context.Context, index *inode, unlock *namespacepb.Lock) error {
-	if !isCheckpointLock(unlock) {
+	if !isSQLiteCheckpointLock(unlock) {
 		return nil
 	}
 	database, err := fs.findSQLiteDatabase(ctx, index)
@@ -119,11 +129,8 @@ func (fs *fileSystem) saveSQLiteCheckpoint(ctx context.Context, index *inode, un
 	return w.save(ctx)
 }
 
-// listVersionHandles returns the handles of the version nodes. i may be nil.
+// listVersionHandles returns the handles of the version nodes.
 func (i *inode) listVersionHandles() (handles []*fileHandle) {
-	if i == nil {
-		return nil
-	}
 	i.mu.Lock()
 	defer i.mu.Unlock()
 	for _, n := range i.nodes {

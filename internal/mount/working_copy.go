@@ -2,12 +2,9 @@ package mount
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"syscall"
 	"time"
-
-	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
 	"github.com/vulcan-fs/vulcan/internal/filedata"
@@ -215,133 +212,4 @@ func (w *workingCopy) rebase(ctx context.Context) (bool, error) {
 	defer w.inode.mu.Unlock()
 	w.base, w.status = newest, w.writer.GetStatus()
 	return true, nil
-}
-
-// appendOffset is the offset of an edit that only adds bytes at the end.
-const appendOffset = namespacepb.MaxFileSize
-
-// editWorkingCopy runs edit, which changes no byte below offset, on behalf of a
-// request to n.
-func (fs *fileSystem) editWorkingCopy(ctx context.Context, header *fuse.InHeader, n *node, w *workingCopy, offset int64, edit func() error) error {
-	i := w.inode
-	w.mu.Lock()
-	if err := w.followNewestVersion(ctx, !w.skipsRemoteCheck); err != nil {
-		w.mu.Unlock()
-		return err
-	}
-	// A preview that begins during an overwrite may or may not contain it, so
-	// the overwrite ends the preview both before and after.
-	isOverwrite := offset < w.writer.GetStatus().Size
-	if isOverwrite {
-		i.mu.Lock()
-		w.preview = nil
-		i.mu.Unlock()
-	}
-	err := edit()
-
-	i.mu.Lock()
-	if isOverwrite {
-		w.preview = nil
-	}
-	editedFrom := min(offset, w.status.Size)
-	w.status, w.pending.mtime, w.isOnlyTruncated = w.writer.GetStatus(), nil, false
-	mode := i.newest.Attributes.Mode
-	if w.pending.mode == nil && mode != removeSetIDBits(mode) && !fs.isRoot(header) && header.Pid != 0 {
-		w.pending.mode = new(removeSetIDBits(mode) &^ syscall.S_IFMT)
-	}
-	var otherNodes []*node
-	// The kernel's own writeback has no thread. It may be what an invalidation
-	// waits for, so it must not start another.
-	if len(w.nodes) > 1 && header.Pid != 0 {
-		otherNodes = removeElement(slices.Clone(w.nodes), n)
-	}
-	isCached := n.hasCachedWrites
-	i.mu.Unlock()
-	w.mu.Unlock()
-
-	// A cached write keeps its page locked, so two that invalidate could wait for each
-	// other. The other nodes see the second write once they take a lock.
-	if isCached {
-		if !w.invalidationMu.TryLock() {
-			return err
-		}
-		defer w.invalidationMu.Unlock()
-	}
-	for _, other := range otherNodes {
-		fs.invalidatePages(other, editedFrom, 0)
-	}
-	return err
-}
-
-// isTruncationSuperseded reports whether the file was saved after an open that
-// truncated it and did nothing else. That save must stand (F2): STAR opens its
-// output twice, writes through the second handle, and closes the first at exit.
-func (w *workingCopy) isTruncationSuperseded(ctx context.Context) (bool, error) {
-	i := w.inode
-	i.mu.Lock()
-	isOnlyTruncated := w.isOnlyTruncated
-	i.mu.Unlock()
-	if !isOnlyTruncated {
-		return false, nil
-	}
-	if err := i.refresh(ctx); err != nil {
-		return false, err
-	}
-	i.mu.Lock()
-	defer i.mu.Unlock()
-	return i.newest.Version.GetNumber() > w.status.Base.ID, nil
-}
-
-// save commits the unsaved changes, if any.
-func (w *workingCopy) save(ctx context.Context) error {
-	i := w.inode
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if isSuperseded, err := w.isTruncationSuperseded(ctx); isSuperseded || err != nil {
-		return err
-	}
-	i.mu.Lock()
-	if !w.status.Dirty || w.failure != nil {
-		defer i.mu.Unlock()
-		return w.failure
-	}
-	options := filedata.SaveOptions{
-		Changes: &namespacepb.AttributeChanges{Mode: w.pending.mode, AtimeNs: w.pending.atime, MtimeNs: w.pending.mtime},
-		Session: w.lockSession,
-	}
-	i.mu.Unlock()
-
-	saved, err := w.writer.Save(ctx, options)
-
-	i.mu.Lock()
-	defer i.mu.Unlock()
-	previous, preview := w.status, w.preview
-	w.status, w.preview, w.pending, w.isOnlyTruncated = w.writer.GetStatus(), nil, pendingAttributes{}, false
-	if err != nil {
-		w.failure = err
-		return err
-	}
-	w.base = metaclient.State{InodeState: saved.State, Epoch: saved.Version.Epoch}
-	i.observe(w.base)
-	// An append lands after the saves of other writers, if there were any.
-	w.hasMovedBytes = w.hasMovedBytes || !previous.HasPositionalChange && saved.Version.ID != previous.Base.ID+1
-	if preview != nil && saved.Version.Size == previous.Size && saved.Version.ID == previous.Base.ID+1 {
-		preview.savedVersion = saved.Version.ID
-	}
-	return nil
-}
-
-// invalidateMovedBytes follows a save. RELEASE must not call it.
-func (fs *fileSystem) invalidateMovedBytes(i *inode) {
-	var nodes []*node
-	i.mu.Lock()
-	for _, w := range i.copies {
-		if w.hasMovedBytes {
-			nodes, w.hasMovedBytes = append(nodes, w.nodes...), false
-		}
-	}
-	i.mu.Unlock()
-	for _, n := range nodes {
-		fs.invalidatePages(n, 0, 0)
-	}
 }

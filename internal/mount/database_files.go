@@ -2,8 +2,11 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"syscall"
+
+	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
 )
 
 // sharedRole marks the files through which the users of an embedded database
@@ -58,7 +61,8 @@ func (i *inode) setSharedRole(at position) {
 // sharedWriterNode. LMDB commits through a second, synchronous open. The caller holds mu.
 func (i *inode) needsSharedWriterNode(flags uint32) bool {
 	access := flags & (syscall.O_ACCMODE | syscall.O_TRUNC)
-	return i.sharedRole != sharedNone && (access == syscall.O_RDWR || access == syscall.O_WRONLY && flags&(syscall.O_DSYNC|syscall.O_APPEND) == syscall.O_DSYNC)
+	isSynchronousOverwrite := access == syscall.O_WRONLY && flags&(syscall.O_DSYNC|syscall.O_APPEND) == syscall.O_DSYNC
+	return i.sharedRole != sharedNone && (access == syscall.O_RDWR || isSynchronousOverwrite)
 }
 
 // refreshSharedNode shows a new handle of n what other mounts have saved since
@@ -71,6 +75,33 @@ func (fs *fileSystem) refreshSharedNode(ctx context.Context, n *node) error {
 	w.mu.Unlock()
 	if isChanged {
 		fs.invalidatePages(n, 0, 0)
+	}
+	return err
+}
+
+func (i *inode) isSharedMemory() bool {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	return i.sharedRole == sharedMemory
+}
+
+// mountOwner owns the lock that keeps other mounts off a sharedMemory file.
+var mountOwner = lockOwner{class: namespacepb.LockClass_LOCK_CLASS_MOUNT}
+
+// acquireMountLock precedes each lock call. It fails with ENOLCK if i is a
+// sharedMemory file on which another mount has locks. The caller holds i.lockMu.
+func (fs *fileSystem) acquireMountLock(ctx context.Context, i *inode) error {
+	if !i.isSharedMemory() || i.getHeldLock(mountOwner) != nil {
+		return nil
+	}
+	mountLock := mountOwner.newLock(namespacepb.LockType_LOCK_TYPE_EXCLUSIVE)
+	_, err := fs.client.Meta.SetLock(ctx, i.number, mountLock)
+	if errors.Is(err, syscall.EAGAIN) {
+		fs.options.Logger.Warn("refused a lock: another mount uses this LMDB database, or SQLite database in WAL mode", "inode", i.number)
+		return syscall.ENOLCK
+	}
+	if err == nil {
+		i.recordLock(nil, mountOwner, mountLock)
 	}
 	return err
 }
