@@ -20,6 +20,7 @@ tests and fixes, and nobody else has reviewed them. Times are from a shared, loa
 | An append that was saved after another's stayed at its old offset in a mapping, followed by zeros | The save invalidates the pages | `AppenderReadsItsBytesWhereTheyWereSaved` |
 | A read-only SQLite connection in WAL mode mixed transactions after a checkpoint | Checkpoints are refused while it is open | `ReadOnlySQLiteWALConnectionMixesNoTransactions` |
 | LMDB lost transactions even in one process, because it writes one file through two opens | Its files share a writer node, like SQLite's log | `LMDBOnOneMountOnly` |
+| Found later, on 2 cores: the wait for a RELEASE, and the check of SQLite's readers, used a handle after its RELEASE. The mount crashed, or could save half of the next writer's file | A request checks that another handle is still open | `TestF3ReleasedHandleSavesNothing`, `TestReleasedHandleIsNoStaleSQLiteReader` |
 | Go API: a downgrade did not save, and two upgrades deadlocked | As in the mount | `TestF6DowngradeSaves`, `TestF6TwoUpgradesDoNotDeadlock` |
 | Go API: `CopyRange` within a file accepted overlaps, and its loop copied its own output | `EINVAL`, and no loop | `TestCopyRangeWithinOneFile` |
 

@@ -36,6 +36,12 @@ type fileHandle struct {
 	writers []writerIdentity
 }
 
+// isOpen is false after RELEASE, from which on the node may belong to another writer.
+// A request must check it for any handle but its own. The caller holds inode.mu.
+func (h *fileHandle) isOpen() bool {
+	return slices.Contains(h.node.handles, h)
+}
+
 // writerIdentity identifies a process. The zero value is an unknown process.
 type writerIdentity struct {
 	thread threadID

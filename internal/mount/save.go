@@ -52,7 +52,7 @@ func (h *fileHandle) needsSave() bool {
 	}
 	h.node.inode.mu.Lock()
 	defer h.node.inode.mu.Unlock()
-	return h.node.workingCopy.status.Dirty || h.node.workingCopy.failure != nil
+	return h.isOpen() && (h.node.workingCopy.status.Dirty || h.node.workingCopy.failure != nil)
 }
 
 func (h *fileHandle) save(ctx context.Context) error {
@@ -63,12 +63,24 @@ func (h *fileHandle) save(ctx context.Context) error {
 	h.writers = nil
 	h.mu.Unlock()
 	h.writebackCount.Store(0)
-	w := h.node.acquireWorkingCopy()
+	w := h.acquireWorkingCopy()
 	if w == nil {
 		return nil // The caller is another handle's request, and RELEASE has saved h.
 	}
 	defer w.release(ctx)
 	return w.save(ctx)
+}
+
+// acquireWorkingCopy returns a reference to the working copy of a handle on a
+// writer node, or nil after its RELEASE.
+func (h *fileHandle) acquireWorkingCopy() *workingCopy {
+	h.node.inode.mu.Lock()
+	defer h.node.inode.mu.Unlock()
+	if !h.isOpen() {
+		return nil
+	}
+	h.node.workingCopy.referenceCount++
+	return h.node.workingCopy
 }
 
 // save commits the unsaved changes, if any.

@@ -104,10 +104,16 @@ func (fs *fileSystem) checkSQLiteReaders(ctx context.Context, index *inode, thre
 	database := readers[0].node.inode
 	database.mu.Lock()
 	defer database.mu.Unlock()
-	if slices.ContainsFunc(readers, func(h *fileHandle) bool { return !h.node.content.equals(database.getContent()) }) {
+	if slices.ContainsFunc(readers, (*fileHandle).hasStaleContent) {
 		return syscall.ESTALE
 	}
 	return nil
+}
+
+// hasStaleContent reports whether h is open and a new reader would see other bytes.
+// The caller holds inode.mu.
+func (h *fileHandle) hasStaleContent() bool {
+	return h.isOpen() && !h.node.content.equals(h.node.inode.getContent())
 }
 
 // saveSQLiteCheckpoint precedes an unlock. SQLite does not sync the database after
