@@ -7,7 +7,6 @@ import (
 	"io"
 	"io/fs"
 	"strings"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -128,7 +127,7 @@ func (o *clusterOptions) newProcessListCommand() *cobra.Command {
 				return err
 			}
 			return o.printResult(processes, func(w io.Writer) {
-				table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+				table := newTableWriter(w)
 				fmt.Fprintln(table, "NAME\tPID\tADDRESS\tMETRICS\tMOUNT")
 				for _, p := range processes {
 					fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\n", p.Name, p.PID, p.Address, p.MetricsAddress, p.MountPath)

@@ -1,19 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"context"
-	"fmt"
-	"io"
-	"strconv"
-	"strings"
-	"unicode"
-	"unicode/utf8"
+	"time"
 
-	"github.com/dustin/go-humanize"
-	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/vulcan-fs/vulcan/client"
+	"github.com/vulcan-fs/vulcan/internal/controlclient"
 )
 
 // clientCommand is the body of a command that works on the cluster's files.
@@ -31,21 +26,22 @@ func (o *globalOptions) withClient(run clientCommand) func(*cobra.Command, []str
 	}
 }
 
-func (o *globalOptions) printCopyResult(verb string, result client.CopyResult) error {
-	return o.printResult(result, func(output io.Writer) {
-		fmt.Fprintf(output, "%s %s\n", verb, formatTreeSize(result.FileCount, result.DirectoryCount, result.Bytes))
-	})
-}
+// adminTimeout is how long an administration command waits for a leader, unless
+// the configuration sets client.timeout.
+const adminTimeout = 15 * time.Second
 
-func formatTreeSize(fileCount, directoryCount, byteCount int64) string {
-	return fmt.Sprintf("%s and %s (%s)", english.Plural(int(fileCount), "file", ""),
-		english.Plural(int(directoryCount), "directory", "directories"), humanize.IBytes(uint64(byteCount)))
-}
-
-// formatPath quotes a path that would not print as itself on one line.
-func formatPath(path string) string {
-	if !utf8.ValidString(path) || strings.ContainsFunc(path, unicode.IsControl) {
-		return strconv.Quote(path)
+// useControlClient calls run with a client of the configured cluster's control group.
+func (o *globalOptions) useControlClient(run func(*controlclient.Client) error) error {
+	file, err := o.loadConfig()
+	if err != nil {
+		return err
 	}
-	return path
+	endpoint, err := file.NewEndpoint()
+	if err != nil {
+		return err
+	}
+	defer endpoint.Close()
+	return run(controlclient.New(controlclient.Options{
+		MetaAddresses: file.MetaAddresses, Endpoint: endpoint, Timeout: cmp.Or(file.Client.Timeout.Duration, adminTimeout),
+	}))
 }

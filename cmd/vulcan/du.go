@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"text/tabwriter"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -45,7 +44,7 @@ The cluster stores three copies of each block.`,
 }
 
 func writeUsages(output io.Writer, usages []pathUsage) {
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	table := newTableWriter(output)
 	defer table.Flush()
 	fmt.Fprintln(table, "LOGICAL\tALLOCATED\tDEDUPLICATED\tFILES\tDIRECTORIES\tPATH")
 	for _, usage := range usages {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -35,7 +34,7 @@ may have been deleted. A version that a later one only appended to is not listed
 }
 
 func writeRevisions(output io.Writer, revisions []client.Revision) {
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	table := newTableWriter(output)
 	defer table.Flush()
 	fmt.Fprintln(table, "REVISION\tMODE\tSIZE\tMODIFIED\tSTATUS")
 	for _, revision := range revisions {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"strings"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -35,7 +34,7 @@ func newInfoCommand(global *globalOptions) *cobra.Command {
 }
 
 func writeLayout(output io.Writer, layout *client.Layout) {
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	table := newTableWriter(output)
 	defer table.Flush()
 	fmt.Fprintf(table, "inode\t%d\n", layout.Inode)
 	fmt.Fprintf(table, "shard\t%d, on %s\n", layout.Shard, strings.Join(layout.ShardReplicas, ", "))

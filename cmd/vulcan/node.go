@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"strings"
-	"text/tabwriter"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -74,7 +73,7 @@ func newNodeRows(role string, nodes []*controlpb.NodeStatus) []nodeRow {
 }
 
 func writeNodeRows(w io.Writer, rows []nodeRow) {
-	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	table := newTableWriter(w)
 	defer table.Flush()
 	fmt.Fprintln(table, "NAME\tROLE\tADDRESS\tDOMAIN\tSTATE\tUP\tLOAD")
 	for _, row := range rows {

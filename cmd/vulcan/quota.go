@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"text/tabwriter"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -79,7 +78,7 @@ func writeQuotas(output io.Writer, quotas []client.Quota) {
 		}
 		return format(limit)
 	}
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	table := newTableWriter(output)
 	defer table.Flush()
 	fmt.Fprintln(table, "BYTES\tLIMIT\tFILES\tLIMIT\tDIRECTORY")
 	for _, quota := range quotas {

@@ -1,12 +1,8 @@
 package main
 
 import (
-	"bufio"
 	"cmp"
 	"context"
-	"encoding/json"
-	"io"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -103,15 +99,4 @@ func (o *globalOptions) withConfig(run func(context.Context, *config.File) error
 		}
 		return run(command.Context(), file)
 	}
-}
-
-// printResult writes result to stdout: as JSON with --json, and otherwise
-// through writeText.
-func (o *globalOptions) printResult(result any, writeText func(io.Writer)) error {
-	if o.json {
-		return json.NewEncoder(os.Stdout).Encode(result)
-	}
-	output := bufio.NewWriter(os.Stdout)
-	writeText(output)
-	return output.Flush()
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"strings"
-	"text/tabwriter"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -41,7 +40,7 @@ func newTopCommand(options *globalOptions) *cobra.Command {
 }
 
 func writeActivity(w io.Writer, activity client.Activity) {
-	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	table := newTableWriter(w)
 	writeLoads := func(heading string, loads []client.Load) {
 		fmt.Fprintf(table, "CALLS/S\tBYTES/S\t%s\n", heading)
 		for _, load := range loads {

@@ -197,7 +197,7 @@ func (t *nodeTracker) sortByLoad(owners []*placement.Node, blockLength int) {
 	now := time.Now()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	getCost := func(node *placement.Node) int {
+	getLoad := func(node *placement.Node) int {
 		state := t.getStateLocked(node.ID)
 		load := state.inFlightCount
 		if now.Sub(state.reportTime) <= loadLifetime {
@@ -206,12 +206,15 @@ func (t *nodeTracker) sortByLoad(owners []*placement.Node, blockLength int) {
 		if node == first && blockLength > block.GroupSize {
 			load -= firstOwnerBias
 		}
+		return load
+	}
+	countHandshakes := func(node *placement.Node) int {
 		if t.prober.pool.IsBulkConnected(node.Address) {
-			return 2 * load
+			return 0
 		}
-		return 2*load + 1
+		return 1
 	}
 	slices.SortStableFunc(owners, func(a, b *placement.Node) int {
-		return cmp.Or(t.getHealthRankLocked(a, now)-t.getHealthRankLocked(b, now), getCost(a)-getCost(b))
+		return cmp.Or(t.getHealthRankLocked(a, now)-t.getHealthRankLocked(b, now), getLoad(a)-getLoad(b), countHandshakes(a)-countHandshakes(b))
 	})
 }

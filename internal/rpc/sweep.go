@@ -36,25 +36,28 @@ func (p *Pool) sweepConnections() {
 	defer p.mu.Unlock()
 	for route, connections := range p.mu.connections {
 		first := connections[0]
-		p.deleteConnectionsLocked(route, func(c *clientConnection) (isClosed bool) {
-			if c.unusedTime += sweepInterval; c.unusedTime <= sweepInterval || !c.isEstablished() {
-				return false
-			}
-			if c.userCount.Load() > 0 {
-				go c.sendPing(p.ctx)
-				return false
-			}
-			timeout := idleTimeout
-			if c == first && c.peer.Role&(pki.RoleStorage|pki.RoleMeta) != 0 {
-				timeout = nodeIdleTimeout
-			}
-			if c.unusedTime <= timeout {
-				return false
-			}
-			c.close()
-			return true
-		})
+		p.deleteConnectionsLocked(route, func(c *clientConnection) bool { return p.sweepConnectionLocked(c, c == first) })
 	}
+}
+
+func (p *Pool) sweepConnectionLocked(c *clientConnection, isFirstOfRoute bool) (isClosed bool) {
+	c.unusedTime += sweepInterval
+	if c.unusedTime <= sweepInterval || !c.isEstablished() {
+		return false
+	}
+	if c.userCount.Load() > 0 {
+		go c.sendPing(p.ctx)
+		return false
+	}
+	timeout := idleTimeout
+	if isFirstOfRoute && c.peer.Role&(pki.RoleStorage|pki.RoleMeta) != 0 {
+		timeout = nodeIdleTimeout
+	}
+	if c.unusedTime <= timeout {
+		return false
+	}
+	c.close()
+	return true
 }
 
 // sendPing cancels call 0, which never exists. The server ignores that, but TCP

@@ -6,6 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/client"
+	"github.com/vulcan-fs/vulcan/internal/config"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
 )
 
 // Connect returns a Go API client with its own session, which acts as root and
@@ -16,4 +18,16 @@ func (c *Cluster) Connect(t testing.TB) *client.Client {
 	require.NoError(t, err)
 	t.Cleanup(func() { connected.Close() })
 	return connected.WithUser(client.User{})
+}
+
+// NewAdminEndpoint returns the administrator's configuration, and an endpoint with
+// its credentials that closes when t ends.
+func (c *Cluster) NewAdminEndpoint(t testing.TB) (*config.File, *rpc.Endpoint) {
+	t.Helper()
+	file, err := config.Load(c.GetAdminConfigPath())
+	require.NoError(t, err)
+	endpoint, err := file.NewEndpoint()
+	require.NoError(t, err)
+	t.Cleanup(endpoint.Close)
+	return file, endpoint
 }

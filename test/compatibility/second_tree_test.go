@@ -10,7 +10,6 @@ import (
 
 	"github.com/vulcan-fs/vulcan/client"
 	"github.com/vulcan-fs/vulcan/internal/block"
-	"github.com/vulcan-fs/vulcan/internal/config"
 	"github.com/vulcan-fs/vulcan/internal/fsclient"
 	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/testcluster"
@@ -65,11 +64,7 @@ func getShard(t *testing.T, cluster *client.Client, path string) uint32 {
 // File, that many extents would take 64 GiB.
 func commitLongAppend(t *testing.T, cluster *testcluster.Cluster, inode uint64) {
 	ctx := t.Context()
-	file, err := config.Load(cluster.GetAdminConfigPath())
-	require.NoError(t, err)
-	endpoint, err := file.NewEndpoint()
-	require.NoError(t, err)
-	defer endpoint.Close()
+	file, endpoint := cluster.NewAdminEndpoint(t)
 	core, err := fsclient.New(ctx, fsclient.NewOptions(file, endpoint))
 	require.NoError(t, err)
 	defer core.Close()

@@ -56,13 +56,9 @@ func testSaveSucceedsIfItsBlocksRemain(t *testing.T, f fixture) {
 func testSaveFailsIfItsBlocksWereSwept(t *testing.T, f fixture) {
 	// A `vulcan gc run` child would hang while it closes its copies of the
 	// paused mount's descriptors.
-	file, err := config.Load(f.GetAdminConfigPath())
-	require.NoError(t, err)
-	endpoint, err := file.NewEndpoint()
-	require.NoError(t, err)
-	defer endpoint.Close()
+	file, endpoint := f.NewAdminEndpoint(t)
 	control := controlclient.New(controlclient.Options{MetaAddresses: file.MetaAddresses, Endpoint: endpoint})
-	err = writeAcrossExpiry(t, f, makeRandomContent(5*mebibyte), func() {
+	err := writeAcrossExpiry(t, f, makeRandomContent(5*mebibyte), func() {
 		_, err := control.CollectGarbage(t.Context(), nil, func(controlclient.Collection) {})
 		require.NoError(t, err)
 	})

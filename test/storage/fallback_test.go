@@ -34,11 +34,7 @@ func TestCopiesOnFallbackCandidatesAreNotReportedAsMissing(t *testing.T) {
 
 // addFilesByOwner saves count files of 200 kB that node owns, or does not own.
 func (f *fixture) addFilesByOwner(count int, node localcluster.Node, isOwned bool) {
-	file, err := config.Load(f.GetAdminConfigPath())
-	require.NoError(f.t, err)
-	endpoint, err := file.NewEndpoint()
-	require.NoError(f.t, err)
-	defer endpoint.Close()
+	file, endpoint := f.NewAdminEndpoint(f.t)
 	clusterMap, err := controlclient.New(controlclient.Options{MetaAddresses: file.MetaAddresses, Endpoint: endpoint}).RefreshMap(f.t.Context())
 	require.NoError(f.t, err)
 	for seed := 0; count > 0; seed++ {

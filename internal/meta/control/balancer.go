@@ -27,7 +27,8 @@ func (l *leader) runBalancer() {
 		version := current.clusterMap.RepairVersion
 		if version == previousVersion && version != balancedVersion && slices.ContainsFunc(current.storage, needsBalancing) {
 			err := l.balanceWeights(current.clusterMap)
-			if l.logFailure("balance the storage nodes", err); err == nil {
+			l.logFailure("balance the storage nodes", err)
+			if err == nil {
 				balancedVersion = version
 			}
 		}

@@ -48,9 +48,9 @@ func (repairer *Repairer) runAudits(ctx context.Context) {
 			}
 		}
 		if len(missing) > 0 && repairer.isFull() {
-			repairer.missingCount.Store(0) // The holders count those that are degraded.
+			repairer.requestedCount.Store(0) // The holders count those that are degraded.
 		} else {
-			repairer.missingCount.Store(int64(len(missing)))
+			repairer.requestedCount.Store(int64(len(missing)))
 		}
 	}
 }

@@ -60,6 +60,6 @@ func (pass *pass) isRedundant(task *task, candidate *placement.Node) bool {
 // isWaitingForSpace reports whether only full owners keep a block from being
 // finished. It has all its copies, and readers find this one without an older map (B3).
 func (pass *pass) isWaitingForSpace(task *task) bool {
-	return task.isCandidate && task.isLacking() && task.countCopies() >= placement.CopyCount &&
+	return task.isCandidate && task.isMissingOnOwner() && task.countCopies() >= placement.CopyCount &&
 		!slices.ContainsFunc(task.owners, func(owner replica) bool { return !owner.isStored && !pass.lacksSpace(task, owner) })
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/placement"
 	"github.com/vulcan-fs/vulcan/internal/proto/storagepb"
 )
 
@@ -16,6 +17,13 @@ const (
 	compareTimeout = 10 * time.Second
 	confirmTimeout = 2 * time.Minute
 )
+
+// recipient is a node to which blocks are offered. isFallback is set if it is
+// not their owner.
+type recipient struct {
+	*placement.Node
+	isFallback bool
+}
 
 // assignment is one offered block and the replica that records the answer.
 type assignment struct {

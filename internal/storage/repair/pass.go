@@ -53,71 +53,6 @@ type roundResult struct {
 	pendingCount int
 }
 
-// recipient is a node to which blocks are offered. isFallback is set if it is
-// not their owner.
-type recipient struct {
-	*placement.Node
-	isFallback bool
-}
-
-// replica is what a round knows about one node's copy of a block.
-type replica struct {
-	recipient
-	// isStored is set if the node is known to have the block and its stamp.
-	isStored bool
-	// isConfirmed is set if it has also reread or just fetched its copy.
-	isConfirmed bool
-}
-
-// task is the state of one block in one round.
-type task struct {
-	blockstore.Info
-	owners []replica
-	// fallbacks are the remaining holders, listed only for a block that would
-	// otherwise count as degraded. This node's isStored is never set there.
-	fallbacks []replica
-	// isSurplus is set if this node is not an owner.
-	isSurplus bool
-	// isCandidate is set if this node is a candidate under the map of the pass.
-	isCandidate bool
-	// isDropped is set once the surplus copy is deleted.
-	isDropped bool
-}
-
-func countStored(replicas []replica) (count int) {
-	for _, current := range replicas {
-		if current.isStored {
-			count++
-		}
-	}
-	return count
-}
-
-func (task *task) countCopies() int {
-	count := countStored(task.owners) + countStored(task.fallbacks)
-	if task.isSurplus && !task.Corrupt {
-		count++
-	}
-	return count
-}
-
-func (task *task) isLacking() bool {
-	return countStored(task.owners) < len(task.owners)
-}
-
-func (task *task) isFinished() bool {
-	return !task.isLacking() && (!task.isSurplus || task.isDropped)
-}
-
-func newTask(info blockstore.Info, candidates []*placement.Node, nodeID base.NodeID) *task {
-	rank := slices.IndexFunc(candidates, func(candidate *placement.Node) bool { return candidate.ID == nodeID })
-	owners := make([]replica, min(len(candidates), placement.CopyCount))
-	for index := range owners {
-		owners[index].Node = candidates[index]
-	}
-	return &task{Info: info, owners: owners, isSurplus: rank < 0 || rank >= len(owners), isCandidate: rank >= 0}
-}
-
 func newPass(repairer *Repairer, clusterMap *placement.Map) *pass {
 	return &pass{Repairer: repairer, clusterMap: clusterMap, failed: make(map[recipient]bool), availableBytes: make(map[base.NodeID]uint64)}
 }
@@ -258,7 +193,7 @@ func (pass *pass) queryOwners(ctx context.Context, tasks []*task, confirm bool) 
 			switch owner := &task.owners[index]; {
 			case pass.isSelf(owner.Node) && !confirm:
 				owner.isStored = !task.Corrupt
-			case confirm && pass.lacksSpace(task, *owner):
+			case confirm && pass.lacksSpace(task, *owner): // Left to addFallbackCopies.
 			case !owner.isStored || mustReread:
 				offers.addOffer(task, owner)
 			}

@@ -110,9 +110,9 @@ type Repairer struct {
 	plannedMap *placement.Map
 
 	// missing holds the marks that the last audit found absent.
-	missing                     watch.Value[[]placement.Mark]
-	cleanVersion                atomic.Uint64
-	degradedCount, missingCount atomic.Int64
+	missing                       watch.Value[[]placement.Mark]
+	cleanVersion                  atomic.Uint64
+	degradedCount, requestedCount atomic.Int64
 
 	// fetches merges the fetches of a block that several holders offer at once.
 	fetches    singleflight.Group
@@ -145,7 +145,7 @@ func (repairer *Repairer) GetStatus() Status {
 	return Status{
 		CleanVersion:   base.MapVersion(repairer.cleanVersion.Load()),
 		DegradedCount:  repairer.degradedCount.Load(),
-		RequestedCount: repairer.missingCount.Load(),
+		RequestedCount: repairer.requestedCount.Load(),
 	}
 }
 
