@@ -110,7 +110,28 @@ With 30 metadata nodes instead of 3, a mount made the same number of calls for j
 The slack needs `CAP_SYS_NICE`; without it a mount keeps 500 µs. In 17 alternating runs of `bench ops` on a busy machine, the median rates with it
 were between 8% lower (`open`, `stat_absent`) and 5% higher (`create`). The later probe can add 0.2 s to a lone call that meets a paused node.
 
-[docs/scale.md](../docs/scale.md#all-nodes-with-a-tenth-of-the-mounts) compares 0.2.0 with 12b0511 on separate machines. That commit has
+0.2.0 and 12b0511 then ran alternately in the two layouts of [docs/scale.md](../docs/scale.md#all-nodes-with-a-tenth-of-the-mounts):
+
+| 16 jobs per mount: three runs, or their median | Small, 0.2.0 | Small, 12b0511 | Large, 0.2.0 | Large, 12b0511 |
+| --- | --: | --: | --: | --: |
+| Thousand jobs per hour | 253, 276, 275 | 289, 305, 314 | 326, 251, 259 | 287, 368, 302 |
+| Share of linear scaling per mount | 100% | 100% | 47% | 49% |
+| p99 job time | 5.2 s | 4.9 s | 9.6 s | 7.0 s |
+| CPU per job of the client machines | 232 ms | 206 ms | 376 ms | 301 ms |
+| Of that, the mounts | 131 ms | 109 ms | 224 ms | 168 ms |
+| New connections per job | 0.6 | 0.4 | 24.5 | 23.5 |
+| Lease renewals per job, with the set-up's | 45 | 30 | 69 | 40 |
+
+| 48 jobs per mount: one run | Small, 0.2.0 | Small, 12b0511 | Large, 0.2.0 | Large, 12b0511 |
+| --- | --: | --: | --: | --: |
+| Thousand jobs per hour | 282 | 299 | 325 | 340 |
+| Jobs per second in the best 15 s, from the count of mutations | 97 | 110 | 150 | 151 |
+| Their share of linear scaling | 100% | 100% | 77% | 69% |
+| CPU per job of the mounts in those 15 s | 122 ms | 98 ms | 147 ms | 123 ms |
+
+With 3 metadata nodes, 6 storage nodes and 8 mounts on a machine each, one default wave gave 304,000 and 387,000 jobs an hour.
+
+12b0511 has
 unrelated changes too, and lacks the preference for connected owners. The guess was that less client CPU would raise the share of linear
 scaling. It did not: the small cluster gained as much, and the large one then waited for metadata calls. Packing six metadata nodes on a machine
 put all their traffic through one network thread, so that layout does not predict the full size. Still open are the first handshakes, and
