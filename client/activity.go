@@ -39,7 +39,7 @@ func (c *Client) SampleActivity(ctx context.Context, duration time.Duration, lim
 	if err != nil {
 		return Activity{}, convertError(err)
 	}
-	convert := func(counters []*nodepb.Counter, getName func(key []byte) string) []Load {
+	convertCounters := func(counters []*nodepb.Counter, getName func(key []byte) string) []Load {
 		loads := make([]Load, len(counters))
 		for index, counter := range counters {
 			seconds := duration.Seconds()
@@ -48,15 +48,15 @@ func (c *Client) SampleActivity(ctx context.Context, duration time.Duration, lim
 		return loads
 	}
 	return Activity{
-		Clients: convert(sample.Clients, func(key []byte) string { return string(key) }),
-		Directories: convert(sample.Directories, func(key []byte) string {
+		Clients: convertCounters(sample.Clients, func(key []byte) string { return string(key) }),
+		Directories: convertCounters(sample.Directories, func(key []byte) string {
 			directory := base.Inode(binary.BigEndian.Uint64(key))
 			if path, err := c.findDirectoryPath(ctx, directory); err == nil {
 				return path
 			}
 			return fmt.Sprintf("inode %d", directory)
 		}),
-		Blocks:          convert(sample.Blocks, hex.EncodeToString),
+		Blocks:          convertCounters(sample.Blocks, hex.EncodeToString),
 		SilentAddresses: silentAddresses,
 	}, nil
 }

@@ -27,8 +27,8 @@ const (
 // A working copy without unsaved changes moves to the newest version. If the
 // client's session expires, the lock is lost and the working copy cannot be saved.
 //
-// A conversion to LockShared saves like Sync. As in flock(2), a conversion that has
-// to wait first unlocks, so two of them do not deadlock.
+// A conversion to LockShared saves like Sync. As in flock(2), a conversion
+// unlocks before it waits, so two of them do not deadlock.
 func (f *File) Lock(mode LockMode) error {
 	if f.hasLock() {
 		if err := f.TryLock(mode); !errors.Is(err, syscall.EAGAIN) {

@@ -49,7 +49,7 @@ func newRevokeCommand(options *globalOptions) *cobra.Command {
 	var isConfirmed bool
 	command := &cobra.Command{
 		Use:   "revoke NAME",
-		Short: "Refuse the certificates of a node, client, administrator or token for good",
+		Short: "Refuse the certificates of a node, client, administrator or token permanently",
 		Long: `Make every process refuse all certificates with the given name, on established
 connections too. This cannot be undone: the machine must join under a new name.
 Without --yes, the command only reports what it would revoke.`,
@@ -84,6 +84,6 @@ func writeRevocation(w io.Writer, name string, isNode, isRevoked bool) {
 	if isRevoked {
 		fmt.Fprintf(w, "The certificates of %q are revoked.\n", name)
 	} else {
-		fmt.Fprintf(w, "Nothing was changed. Pass --yes to revoke the certificates of %q for good.\n", name)
+		fmt.Fprintf(w, "Nothing was changed. Pass --yes to revoke the certificates of %q permanently.\n", name)
 	}
 }

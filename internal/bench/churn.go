@@ -122,7 +122,7 @@ func (u *uploader) changeFile(p *phase) error {
 	pause := time.Duration(u.random.Int64N(1 + int64(min(maxUploadPause, u.duration/10))))
 	previous, exists := u.saved[path]
 	if exists {
-		// The previous version is as old as it gets, so garbage collection has had time to damage it.
+		// The previous version is at its greatest age, so garbage collection has had time to damage it.
 		if err := u.verifySaved(previous, 1); err != nil {
 			return err
 		}

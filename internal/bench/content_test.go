@@ -8,14 +8,14 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func generate(seed, key uint64, size int) []byte {
+func generateContent(seed, key uint64, size int) []byte {
 	data := make([]byte, size)
 	content{table: newContentTable(seed), key: key}.fill(data, 0)
 	return data
 }
 
 func TestContentIsIndependentOfCallBoundaries(t *testing.T) {
-	whole := generate(1, 2, 5*contentPageSize)
+	whole := generateContent(1, 2, 5*contentPageSize)
 	c := content{table: newContentTable(1), key: 2}
 	part := make([]byte, 9000)
 	c.fill(part, 4001)
@@ -30,7 +30,7 @@ func TestContentIsIndependentOfCallBoundaries(t *testing.T) {
 }
 
 func TestContentIsIncompressibleAndDistinct(t *testing.T) {
-	data := bytes.Join([][]byte{generate(1, 1, mebibyte), generate(1, 2, mebibyte), generate(2, 1, mebibyte)}, nil)
+	data := bytes.Join([][]byte{generateContent(1, 1, mebibyte), generateContent(1, 2, mebibyte), generateContent(2, 1, mebibyte)}, nil)
 	pages := map[string]bool{}
 	for offset := 0; offset < len(data); offset += contentPageSize {
 		pages[string(data[offset:offset+contentPageSize])] = true
@@ -47,7 +47,7 @@ func TestContentIsIncompressibleAndDistinct(t *testing.T) {
 }
 
 func BenchmarkVerify(b *testing.B) {
-	data := generate(1, 2, transferSize)
+	data := generateContent(1, 2, transferSize)
 	c := content{table: newContentTable(1), key: 2}
 	b.SetBytes(transferSize)
 	for b.Loop() {

@@ -234,7 +234,7 @@ func TestDiskCacheEvictsTheLeastRecentlyUsedBlock(t *testing.T) {
 	require.NoFileExists(t, disk.getPath(source.ranges[1].Hash))
 }
 
-func TestLoanOutlivesEviction(t *testing.T) {
+func TestBorrowedBytesOutliveEviction(t *testing.T) {
 	source := newFakeSource(4)
 	cache := newTestCache(t, source, 1)
 	part := source.getRange(0, 100, 500_000)

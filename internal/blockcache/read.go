@@ -20,10 +20,10 @@ type BorrowedBytes struct {
 	owner *fragment
 }
 
-// Release gives up the reference to the bytes. It must be called exactly once.
-func (l BorrowedBytes) Release() {
-	if l.owner != nil {
-		l.owner.release()
+// Release drops the reference to the bytes. It must be called exactly once.
+func (b BorrowedBytes) Release() {
+	if b.owner != nil {
+		b.owner.release()
 	}
 }
 

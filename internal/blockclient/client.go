@@ -8,7 +8,7 @@
 //     a refreshed map has denied having a good copy (B3).
 //
 // All three run as a quorum call (quorum.go), which goes on to the next
-// candidate when a node fails or is slow, and gives up after Options.Timeout.
+// candidate when a node fails or is slow, and fails after Options.Timeout.
 package blockclient
 
 import (
@@ -89,7 +89,7 @@ func New(options Options) *Client {
 }
 
 // Put makes data, whose hash is hash, durable on three nodes with a stamp of at
-// least epoch. It fails with the kind NoSpace if too few candidates have room,
+// least epoch. It fails with the kind NoSpace if too few candidates have space,
 // and does not reference data after it returns.
 func (c *Client) Put(ctx context.Context, hash block.Hash, data []byte, epoch base.Epoch) error {
 	_, err := c.runQuorum(ctx, operation{

@@ -57,7 +57,7 @@ func (n *fakeNode) runFault(ctx context.Context) error {
 	return nil
 }
 
-// pause stops the node from answering anything. A fault alone spares probes.
+// pause stops the node from answering anything. A fault alone does not affect probes.
 func (n *fakeNode) pause() {
 	n.setFault(pauseForever)
 	n.isPaused.Store(true)

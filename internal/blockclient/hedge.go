@@ -81,7 +81,7 @@ func (b *hedgeBudget) takeHedge(byteCount int, now time.Time) bool {
 
 func (q *quorum) getLateDelay() time.Duration { return lateFactor*q.typicalLatency + lateMargin }
 
-// getHedgeTime returns when the attempt next needs attention.
+// getHedgeTime returns when the attempt must next be checked for a hedge.
 func (q *quorum) getHedgeTime(running *attempt) time.Time {
 	if lateTime := running.startTime.Add(q.getLateDelay()); lateTime.After(running.recheckTime) {
 		return lateTime
@@ -134,9 +134,9 @@ func (q *quorum) countHedgedAttempts() (count int) {
 	return count
 }
 
-// takeHedgeToken reports whether a budget pays for the hedge of a late attempt.
+// takeHedgeToken reports whether a budget allows the hedge of a late attempt.
 func (q *quorum) takeHedgeToken(running *attempt, now time.Time) bool {
-	// A single pass would give up on a node that is merely late, and its caller
+	// A single pass would exclude a node that is merely late, and its caller
 	// would then transfer the whole block.
 	if !running.isLate && !q.isSinglePass && q.client.hedgeBudget.takeHedge(q.byteCount, now) {
 		return true
@@ -148,7 +148,7 @@ func (q *quorum) takeHedgeToken(running *attempt, now time.Time) bool {
 	return q.hasTrialToken
 }
 
-// recordHungNodes judges the attempts that are still in flight when the last
+// recordHungNodes classifies the attempts that are still in flight when the last
 // required success arrives with the given latency.
 func (q *quorum) recordHungNodes(latency time.Duration, now time.Time) {
 	for _, running := range q.inFlight {

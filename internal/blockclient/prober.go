@@ -18,8 +18,8 @@ const (
 	probeTimeout  = 500 * time.Millisecond
 	// recheckInterval is how often a slow call asks whether its server responds.
 	recheckInterval = 50 * time.Millisecond
-	// firstProbeDelay spares a watched call the probe, and its connection, unless
-	// it outlasts the longest wait of storagepb.FindSource.
+	// firstProbeDelay avoids the probe, and its connection, unless the watched call
+	// outlasts the longest wait of storagepb.FindSource.
 	firstProbeDelay = 1250 * time.Millisecond
 	// Above maxProbedAddressCount, the prober forgets the expired results.
 	maxProbedAddressCount = 256

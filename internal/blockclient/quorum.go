@@ -29,7 +29,7 @@ type operation struct {
 	hash          block.Hash
 	byteCount     int
 	requiredCount int
-	// isSinglePass makes the call fail as soon as it runs out of nodes.
+	// isSinglePass makes the call fail as soon as its candidates are exhausted.
 	isSinglePass bool
 	tracker      *nodeTracker
 	// isRedirected, if not nil, reports whether an attempt is following a
@@ -51,7 +51,7 @@ type attempt struct {
 	// observedAge is the age without the time for which this process was starved
 	// of CPU: each recheck adds recheckInterval, however late it runs.
 	observedAge time.Duration
-	// isHedged is set once another node may be tried in this one's stead.
+	// isHedged is set once another node may be tried instead of this one.
 	isHedged bool
 	// data and err are set before the attempt is sent to quorum.results.
 	data []byte
@@ -85,7 +85,7 @@ type quorum struct {
 	refusalCount     int
 	refusedPassCount int
 	backoff          time.Duration
-	// nextPassTime is zero while the current pass has not run out of nodes.
+	// nextPassTime is zero while the current pass has not exhausted its candidates.
 	nextPassTime time.Time
 	lastRefusal  error
 	lastFailure  error
@@ -271,7 +271,7 @@ func (q *quorum) recordResult(finished *attempt) {
 	q.typicalLatency = max(latency, q.tracker.recordLatency(q.byteCount, latency))
 	if len(q.succeeded) == 0 {
 		for _, running := range q.inFlight {
-			running.isLate = running.isHedged // Judge the others against this latency.
+			running.isLate = running.isHedged // Compare the others with this latency.
 		}
 	}
 	// A write may be acknowledged after a pass with a newer map has begun.

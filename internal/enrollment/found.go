@@ -35,7 +35,7 @@ func CreateAdministrator(directory string, file config.File) (*pki.Authority, st
 
 // FoundCluster creates an authority, an administrator and one subdirectory of
 // files per founding metadata node. Those nodes cannot join by token, because
-// nobody serves yet.
+// no process serves yet.
 func FoundCluster(directory string, metaAddresses []string) (Founding, error) {
 	if len(metaAddresses) == 0 {
 		return Founding{}, errors.New("no metadata address is given")

@@ -111,7 +111,7 @@ func (s *session) eraseDisks() error {
 	)
 }
 
-// rollBackDisks lets nodes acknowledge writes for a while, and then makes them forget.
+// rollBackDisks lets nodes acknowledge writes for a while, and then restores their earlier disks.
 func (s *session) rollBackDisks() error {
 	targets := s.chooseFaultTargets()
 	return runSteps(

@@ -39,7 +39,7 @@ func (s *session) runMinority() error {
 		}),
 		func() error { return s.CutLinks(minority, testbed.Exclude(s.Meta, minority)) },
 		func() error {
-			// Right after the cut, the former leader still believes that it leads.
+			// Right after the cut, the former leader has not stepped down yet.
 			var group errgroup.Group
 			group.Go(forEachDirectory(0, checkRefusals))
 			group.Go(forEachDirectory(1, func(directory string) error { return os.WriteFile(directory+"/file", []byte("new"), 0o644) }))

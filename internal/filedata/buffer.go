@@ -189,7 +189,7 @@ func (w *Writer) packExtentsLocked(source *blockSource, extents []extent) {
 }
 
 // uploadBlock stores a sealed block, adds it to the protection of version, and
-// hands its memory to the cache.
+// transfers its memory to the cache.
 func (w *Writer) uploadBlock(source *blockSource, data []byte, allocatedBytes int, version *openVersion) {
 	store := w.store
 	store.uploadSlots <- struct{}{}

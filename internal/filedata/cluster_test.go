@@ -79,15 +79,15 @@ func newFakeCluster() *fakeCluster {
 	}
 }
 
-// inspect returns the result of get with the cluster locked.
-func inspect[T any](c *fakeCluster, get func() T) T {
+// readUnderLock returns the result of get with the cluster locked.
+func readUnderLock[T any](c *fakeCluster, get func() T) T {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return get()
 }
 
 func (c *fakeCluster) getCounters() fakeCounters {
-	return inspect(c, func() fakeCounters { return c.counters })
+	return readUnderLock(c, func() fakeCounters { return c.counters })
 }
 
 func (p *fakePin) Epoch() base.Epoch { return p.epoch }
@@ -99,17 +99,19 @@ func (p *fakePin) Release() {
 }
 
 func (c *fakeCluster) ID() base.SessionID {
-	return inspect(c, func() base.SessionID { return c.sessionID })
+	return readUnderLock(c, func() base.SessionID { return c.sessionID })
 }
 
-func (c *fakeCluster) Epoch() base.Epoch { return inspect(c, func() base.Epoch { return c.epoch }) }
+func (c *fakeCluster) Epoch() base.Epoch {
+	return readUnderLock(c, func() base.Epoch { return c.epoch })
+}
 
 func (c *fakeCluster) pinLatestEpoch() epochPin {
-	return inspect(c, func() epochPin { return c.pinLocked(c.epoch) })
+	return readUnderLock(c, func() epochPin { return c.pinLocked(c.epoch) })
 }
 
 func (c *fakeCluster) pinEpoch(epoch base.Epoch) epochPin {
-	return inspect(c, func() epochPin { return c.pinLocked(epoch) })
+	return readUnderLock(c, func() epochPin { return c.pinLocked(epoch) })
 }
 
 func (c *fakeCluster) pinLocked(epoch base.Epoch) epochPin {

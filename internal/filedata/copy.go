@@ -28,7 +28,7 @@ func (w *Writer) CopyRange(ctx context.Context, source Source, sourceOffset, off
 		if err != nil {
 			return copied, err
 		}
-		// A copy within one file must not chase the end that it extends.
+		// A copy within one file stops at the size that the file had at its start.
 		length = min(length, taken.size-sourceOffset)
 		if source == Source(w) && max(offset-sourceOffset, sourceOffset-offset) < length {
 			err = fserr.FromErrno(syscall.EINVAL)

@@ -127,7 +127,7 @@ func (r *readAhead) setCountedLocked(store *Store, isCounted bool) {
 	r.isCounted = isCounted
 }
 
-// stop gives up the handle's share of the cache.
+// stop releases the handle's share of the cache.
 func (r *readAhead) stop(store *Store) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

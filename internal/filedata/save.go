@@ -163,7 +163,7 @@ func (p *commitPlan) commitAppend(ctx context.Context) (*namespacepb.InodeState,
 }
 
 // storeDraft puts the first of extents, at offsets relative to origin, into a
-// version that nobody else sees, until the remaining ones fit one commit. first
+// version that no other client sees, until the remaining ones fit one commit. first
 // describes the draft's base and size.
 func (p *commitPlan) storeDraft(
 	ctx context.Context, first *namespacepb.Commit, extents []extent, origin int64,

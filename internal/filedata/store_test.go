@@ -108,5 +108,5 @@ func (s *testStore) requireSaved(inode uint64, expected []byte) {
 func (s *testStore) recordHolds() { s.updateHolds(time.Now().Add(minHoldAge)) }
 
 func (s *testStore) countExtents(inode uint64) int {
-	return inspect(s.cluster, func() int { return len(s.cluster.files[inode].newest.extents) })
+	return readUnderLock(s.cluster, func() int { return len(s.cluster.files[inode].newest.extents) })
 }

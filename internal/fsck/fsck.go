@@ -1,7 +1,7 @@
 // Package fsck checks a running cluster: the structure of the namespace, and
 // that each block of each file's newest version has three good copies.
 //
-// It changes nothing and stops nobody. Its scans are not snapshots, so a change
+// It changes nothing and blocks no client. Its scans are not snapshots, so a change
 // in progress can look like damage; a finding is reported only if it persists
 // unchanged over several checks.
 package fsck

@@ -41,7 +41,7 @@ type Options struct {
 	// WriteBufferBytes bounds the bytes that are written but not yet uploaded.
 	WriteBufferBytes int64
 	// DiskCacheDirectory, if set, keeps up to DiskCacheBytes of fetched blocks
-	// across restarts. It spares the cluster repeated reads of references larger
+	// across restarts. It avoids repeated fetches of references larger
 	// than memory, and is off by default because it needs a fast local disk and
 	// slows cold reads (journal/block-cache.md).
 	DiskCacheDirectory string

@@ -51,7 +51,7 @@ func (n *Node) sendHeartbeat(ctx context.Context) error {
 		WaitNanoseconds: int64(heartbeatWait),
 	})
 	if fserr.Is(err, fserr.Invalid) {
-		// A removed node still needs the map, to hand over the groups that it leads.
+		// A removed node still needs the map, to transfer the leadership of its groups.
 		_, refreshErr := n.client.RefreshMap(ctx)
 		return errors.Join(err, refreshErr)
 	} else if err != nil {

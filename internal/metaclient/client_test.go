@@ -21,7 +21,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/rpctest"
 )
 
-// fakeSession starts at id 1, and is replaced as soon as somebody waits for that.
+// fakeSession starts at id 1, and is replaced as soon as a caller waits for that.
 type fakeSession struct {
 	replacementCount atomic.Uint64
 }

@@ -80,8 +80,8 @@ func (fs *fileSystem) grantEntryTimeout(ctx context.Context, ticket entrycache.T
 	return fs.entries.Grant(ticket, key, min(leaseRemaining, parent.LeaseRemaining))
 }
 
-// expireEntry fails with ESTALE if that spares a rename or rmdir of the entry at
-// a position the wait for the kernel's timeout. The kernel repeats a call only
+// expireEntry fails with ESTALE if that lets a rename or rmdir of the entry at
+// a position skip the wait for the kernel's timeout. The kernel repeats a call only
 // once, so the repetition waits even if the entry has a new grant by then.
 func (fs *fileSystem) expireEntry(header *fuse.InHeader, at position, previous threadState) error {
 	n := fs.positions.get(at)

@@ -14,7 +14,7 @@ import (
 )
 
 // An election can delay the kernel's second attempt until other threads have
-// earned a new grant. A second ESTALE would reach the program.
+// received a new grant. A second ESTALE would reach the program.
 func TestRepeatedRenameIsNotRefusedAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const renamer, walker = 1, 2

@@ -39,8 +39,8 @@ func areSeparateProcesses(first, second threadID) bool {
 	if first == second || first == 0 || second == 0 || !systemcall.HasOwnProcFileSystem() {
 		return false
 	}
-	exists := func(process, thread threadID) bool {
+	hasThread := func(process, thread threadID) bool {
 		return unix.Access(fmt.Sprintf("/proc/%d/task/%d", process, thread), unix.F_OK) == nil
 	}
-	return !exists(first, second) && exists(first, first) && exists(second, second)
+	return !hasThread(first, second) && hasThread(first, first) && hasThread(second, second)
 }

@@ -90,7 +90,7 @@ func (n *node) attachWorkingCopy(w *workingCopy) {
 }
 
 // detachWorkingCopy converts a writer node to a version node of the working
-// copy's base, which spares the next LOOKUP a change of node id. It passes the
+// copy's base, so that the next LOOKUP keeps the node id. It passes the
 // node's reference, if any, to the caller, who holds inode.mu.
 func (n *node) detachWorkingCopy() *workingCopy {
 	w := n.workingCopy

@@ -45,7 +45,7 @@ func countOwnedGroups(clusterMap *placement.Map) map[base.NodeID]int {
 	return counts
 }
 
-// A change of these lists would strand the blocks of every existing cluster.
+// A change of these lists would make the blocks of every existing cluster unreachable.
 func TestPlacementFunctionIsStable(t *testing.T) {
 	clusterMap := placementtest.NewMap(t, newRecord(600, 40))
 	require.Equal(t, placement.Group(0x048d), placement.GetGroup([32]byte{0x12, 0x34}))

@@ -91,7 +91,7 @@ func (c *connection) writeFrame(ctx context.Context, h header, message Message, 
 		}
 	}
 
-	if len(payload) == 0 && c.isBusy() && c.socket.getRoomSignal() == nil {
+	if len(payload) == 0 && c.isBusy() && c.socket.getSpaceSignal() == nil {
 		if isAdded, isFirst := c.addToBatch(buffer); isFirst {
 			return c.writeBatch()
 		} else if isAdded {
@@ -99,7 +99,7 @@ func (c *connection) writeFrame(ctx context.Context, h header, message Message, 
 		}
 	}
 	c.writeMutex.Lock()
-	for c.socket.getRoomSignal() != nil {
+	for c.socket.getSpaceSignal() != nil {
 		c.writeMutex.Unlock()
 		if err := c.socket.waitForQueueSpace(ctx); err != nil {
 			return err

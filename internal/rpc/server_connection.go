@@ -228,7 +228,7 @@ func (call *serverCall) run() {
 	}
 	bufpool.Put(payload)
 	if err != nil {
-		// This fails only if the caller has given up or the connection is lost.
+		// This fails only if the caller has cancelled or the connection is lost.
 		_ = c.writeError(call.ctx, h.callID, err)
 	}
 	c.mu.Lock()

@@ -52,9 +52,9 @@ type socket struct {
 		// queuedBytes counts chunks and the batch that is being written.
 		queuedBytes int
 		isFlushing  bool
-		// roomAvailable, if not nil, is closed when the queue shrinks.
-		roomAvailable chan struct{}
-		err           error
+		// spaceAvailable, if not nil, is closed when the queue shrinks.
+		spaceAvailable chan struct{}
+		err            error
 	}
 }
 
@@ -183,30 +183,30 @@ func (s *socket) finishBatch(batch [][]byte, err error) [][]byte {
 		s.mu.err, s.mu.queuedBytes, next = err, 0, nil
 	}
 	s.mu.isFlushing = next != nil
-	if s.mu.roomAvailable != nil {
-		close(s.mu.roomAvailable)
-		s.mu.roomAvailable = nil
+	if s.mu.spaceAvailable != nil {
+		close(s.mu.spaceAvailable)
+		s.mu.spaceAvailable = nil
 	}
 	return next
 }
 
-// getRoomSignal returns nil if the send queue is below its limit, and
+// getSpaceSignal returns nil if the send queue is below its limit, and
 // otherwise a channel that is closed when the queue shrinks.
-func (s *socket) getRoomSignal() <-chan struct{} {
+func (s *socket) getSpaceSignal() <-chan struct{} {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.mu.queuedBytes < sendQueueLimitBytes {
 		return nil
 	}
-	if s.mu.roomAvailable == nil {
-		s.mu.roomAvailable = make(chan struct{})
+	if s.mu.spaceAvailable == nil {
+		s.mu.spaceAvailable = make(chan struct{})
 	}
-	return s.mu.roomAvailable
+	return s.mu.spaceAvailable
 }
 
 // waitForQueueSpace blocks until the send queue is below its limit.
 func (s *socket) waitForQueueSpace(ctx context.Context) error {
-	for signal := s.getRoomSignal(); signal != nil; signal = s.getRoomSignal() {
+	for signal := s.getSpaceSignal(); signal != nil; signal = s.getSpaceSignal() {
 		select {
 		case <-signal:
 		case <-ctx.Done():

@@ -145,7 +145,7 @@ func Start(options Options) (*Node, error) {
 	return node, nil
 }
 
-// Done returns a channel that closes when the node is closed, or fails for good.
+// Done returns a channel that closes when the node is closed, or fails permanently.
 func (node *Node) Done() <-chan struct{} { return node.done }
 
 // Err returns the failure that stopped the node. It is valid once Done is closed.

@@ -27,7 +27,7 @@ func TestScenarios(t *testing.T) {
 		"power loss loses nothing saved":         "random --faults power-loss --duration 5s",
 		"minority refuses opens and writes":      "minority",
 		"corruption is detected and repaired":    "corruption",
-		"garbage collection spares live blocks":  "churn --duration 12s --scale 0.5",
+		"garbage collection keeps live blocks":   "churn --duration 12s --scale 0.5",
 		"wave survives two storage nodes killed": "wave-kill --scale 0.1",
 	} {
 		t.Run(name, func(t *testing.T) {

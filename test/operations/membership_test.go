@@ -61,7 +61,7 @@ func TestMetadataNodesAreAddedDrainedAndReplacedUnderLoad(t *testing.T) {
 	f.requireHealthy()
 	require.Equal(t, 13, f.listNodes()["meta4"].Replicas)
 
-	// A node that is removed while it runs hands over the groups that it leads.
+	// A node that is removed while it runs transfers the leadership of its groups.
 	f.growCluster(6, 3)
 	f.RequireCommand("node", "remove", "meta3", "--force")
 	f.requireHealthy()

@@ -22,7 +22,7 @@ func TestCopiesOnFallbackCandidatesAreNotReportedAsMissing(t *testing.T) {
 	require.NoError(t, f.KillNodes(f.nodes[:2]))
 	f.addFiles(40)
 	require.GreaterOrEqual(t, int(sumMetric(t, "vulcan_storage_blocks", f.nodes[2:]...)), 3*len(f.files))
-	// An idle node starts a pass within 2 s of a put that went past an owner.
+	// An idle node starts a pass within 2 s of a put that skipped an owner.
 	for start := time.Now(); time.Since(start) < 4*time.Second; time.Sleep(pollInterval) {
 		require.NotContains(t, f.RunCommand("status").Stdout, "missing")
 	}

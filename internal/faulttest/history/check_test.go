@@ -84,17 +84,17 @@ func TestCheckDecidesHistories(t *testing.T) {
 
 func TestCausalityNarrowsClockError(t *testing.T) {
 	// The second recorder's clock is 40 ms behind.
-	at := func(fileIndex int, kind Kind, value uint64, milliseconds int64) Operation {
+	makeOperation := func(fileIndex int, kind Kind, value uint64, milliseconds int64) Operation {
 		start := (1000 + milliseconds - 40*int64(fileIndex)) * int64(time.Millisecond)
 		return Operation{fileIndex: fileIndex, Kind: kind, Value: value, Start: start, End: start + int64(time.Millisecond)}
 	}
-	operations := []Operation{at(0, Write, 5, 0), at(1, Read, 5, 2), at(1, Write, 6, 100), at(0, Read, 6, 102), at(0, Write, 7, 200)}
+	operations := []Operation{makeOperation(0, Write, 5, 0), makeOperation(1, Read, 5, 2), makeOperation(1, Write, 6, 100), makeOperation(0, Read, 6, 102), makeOperation(0, Write, 7, 200)}
 	require.Error(t, checkSequence(ClassOverwritten, 0, operations...).Err())
 	result := checkSequence(ClassOverwritten, time.Second, operations...)
 	require.NoError(t, result.Err())
 	require.Equal(t, 3*time.Millisecond+driftAllowance, result.ClockUncertainty)
 
-	staleRead := at(1, Read, 6, 210)
+	staleRead := makeOperation(1, Read, 6, 210)
 	require.Error(t, checkSequence(ClassOverwritten, time.Second, append(operations, staleRead)...).Err())
 }
 

@@ -16,7 +16,7 @@ type treeDirectory struct {
 	path          string
 }
 
-// prepareTree builds a tree aside, from directories of several shards, and publishes it
+// prepareTree builds a temporary tree, from directories of several shards, and publishes it
 // unless another worker has.
 func (w *worker) prepareTree() error {
 	if _, err := w.stat(w.getPath(0)); err == nil {

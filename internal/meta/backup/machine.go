@@ -2,7 +2,7 @@
 // restore the copy into a new one. It wraps each shard's state machine and
 // treats its keys as opaque.
 //
-// The copy is a consistent cut that stops nobody. Every leader is told a future
+// The copy is a consistent cut that blocks no client. Every leader is told a future
 // hybrid logical time, and takes a snapshot before it applies anything with a
 // later clock. Every message carries the clock, so whatever depends on a command
 // after one shard's cut is after the cut on its own shard.

@@ -52,7 +52,7 @@ func (t *Table) HasManyClients() bool {
 	return t.countClientsLocked() >= minSharingClients
 }
 
-// countClientsLocked includes the holders, because their leases spare them reads.
+// countClientsLocked includes the holders, because their leases replace their reads.
 func (t *Table) countClientsLocked() int {
 	t.mu.readers.advanceWindow(t.sharedDuration)
 	return max(len(t.mu.readers.sessions), len(t.mu.holders))

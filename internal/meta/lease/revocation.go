@@ -9,7 +9,7 @@ import (
 
 // Revoke stops grants of keys, and returns when no client can still use a
 // lease on them. It does not wait for the leases of the requester's session,
-// whose client drops those keys before it sends a mutation; 0 exempts nobody.
+// whose client drops those keys before it sends a mutation; 0 exempts no session.
 //
 // The caller proposes its mutation in term, and calls release exactly once,
 // when the mutation has been applied or can no longer commit in that term.

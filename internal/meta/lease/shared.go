@@ -35,7 +35,7 @@ type sharedKeys struct {
 	grants       map[Key]*leasepb.Grant
 	lastSequence uint64
 	// inherited has the hashes that earlier terms logged, and the times at which
-	// their leases have run out.
+	// their leases have expired.
 	inherited map[uint64]time.Time
 }
 
@@ -134,7 +134,7 @@ func (t *Table) planRound(term uint64) (keys []Key, record Record, err error) {
 }
 
 // listExpiriesLocked returns, by key hash, when the inherited shared leases and those
-// with an unacknowledged recall have run out. It omits times before now.
+// with an unacknowledged recall have expired. It omits times before now.
 func (t *Table) listExpiriesLocked(now time.Time) map[uint64]time.Time {
 	expiries := maps.Clone(t.mu.shared.inherited)
 	for _, h := range t.mu.holders {

@@ -17,7 +17,7 @@
 //   - The log has the longest duration of any lease that may exist, so the nodes'
 //     durations may differ and may change at a restart.
 //   - A mutation of a leased key is proposed only after every holder has
-//     acknowledged the recall or its lease has run out.
+//     acknowledged the recall or its lease has expired.
 //   - A key is granted only if no revocation of it overlapped the read.
 package lease
 
@@ -74,10 +74,10 @@ type Table struct {
 	mu struct {
 		sync.Mutex
 		term uint64
-		// predecessorDeadline is when the short leases of all earlier terms have run out.
+		// predecessorDeadline is when the short leases of all earlier terms have expired.
 		predecessorDeadline time.Time
 		// inheritedDuration is the logged duration at the start of the term. It must
-		// stay logged until inheritedExpiry, when its shared leases have run out too.
+		// stay logged until inheritedExpiry, when its shared leases have expired too.
 		inheritedDuration time.Duration
 		inheritedExpiry   time.Time
 		nextSweep         time.Time
@@ -116,7 +116,7 @@ type Record struct {
 	// SharedKeyHashes is sorted.
 	SharedKeyHashes []uint64
 	// Expiries has those of SharedKeyHashes that are not granted until another record
-	// is logged, and the times at which their leases have run out.
+	// is logged, and the times at which their leases have expired.
 	Expiries map[uint64]time.Time
 }
 

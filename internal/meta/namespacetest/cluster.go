@@ -32,7 +32,7 @@ type Cluster struct {
 	Database *pebble.DB
 	Shards   []*Shard
 
-	// FaultProbability is the chance that a proposal or a call between shards is
+	// FaultProbability is the probability that a proposal or a call between shards is
 	// lost, delayed past its failure, or loses its response.
 	FaultProbability float64
 	// BeforePropose, if set, can fail a proposal before it has any effect.

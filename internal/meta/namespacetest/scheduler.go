@@ -18,7 +18,7 @@ type scheduler struct {
 type task struct {
 	resume func() (struct{}, bool)
 	yield  func(struct{}) bool
-	// skipCount is the number of turns that the task still sits out.
+	// skipCount is the number of turns that the task still skips.
 	skipCount int
 }
 

@@ -76,7 +76,7 @@ func TestFollowerAnswersOnlyWithMajorityAndPermission(t *testing.T) {
 func TestFollowerGetsLeaseFromLeader(t *testing.T) {
 	c := startCluster(t, shard.PlacementLocal, time.Minute)
 	c.create(root, "directory", syscall.S_IFDIR)
-	renewed, err := call(c, root, leasepb.Renew, &leasepb.RenewRequest{Group: uint32(getGroup(root))})
+	renewed, err := callShard(c, root, leasepb.Renew, &leasepb.RenewRequest{Group: uint32(getGroup(root))})
 	require.NoError(t, err)
 	var lookups errgroup.Group
 	for index := range nodeCount {

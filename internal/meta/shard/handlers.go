@@ -38,8 +38,8 @@ func routeByGroup[Request any](getGroup func(*Request) uint32) route[Request] {
 	return func(_ *Service, request *Request) base.GroupID { return base.GroupID(getGroup(request)) }
 }
 
-// register serves method on leaders, and records its latency under the label name.
-func register[Request, Response any](
+// registerHandler serves method on leaders, and records its latency under the label name.
+func registerHandler[Request, Response any](
 	s *Service, name string, method *rpc.Method[Request, Response], getGroup route[Request], handle handler[Request, Response],
 ) {
 	method.Handle(s.options.Endpoint.Server, bindToLeader(s, name, getGroup, handle))
@@ -70,29 +70,29 @@ func serveRead[Request, Response any](read func(namespace.Reader, *Request) (*Re
 }
 
 func (s *Service) registerClientMethods() {
-	register(s, "mutate", namespacepb.Mutate,
+	registerHandler(s, "mutate", namespacepb.Mutate,
 		routeByInode(func(request *namespacepb.MutateRequest) uint64 { return uint64(request.GetRoutingInode()) }), (*leader).mutate)
 	registerVoterRead(s, "lookup", namespacepb.Lookup,
 		routeByInode((*namespacepb.LookupRequest).GetDirectory), (*leader).lookup, (*replica).lookupOnFollower)
 	registerVoterRead(s, "get_inode", namespacepb.GetInode,
 		routeByInode((*namespacepb.GetInodeRequest).GetInode), (*leader).getInode, (*replica).getInodeOnFollower)
-	register(s, "get_inodes", namespacepb.GetInodes, routeByInode(getFirstInode), serveRead(namespace.Reader.GetInodes))
+	registerHandler(s, "get_inodes", namespacepb.GetInodes, routeByInode(getFirstInode), serveRead(namespace.Reader.GetInodes))
 	registerVoterRead(s, "read_directory", namespacepb.ReadDirectory,
 		routeByInode((*namespacepb.ReadDirectoryRequest).GetDirectory), (*leader).readDirectory, (*replica).readDirectoryOnFollower)
-	register(s, "read_extents", namespacepb.ReadExtents,
+	registerHandler(s, "read_extents", namespacepb.ReadExtents,
 		routeByInode((*namespacepb.ReadExtentsRequest).GetInode), serveRead(namespace.Reader.ReadExtents))
-	register(s, "get_xattr", namespacepb.GetXattr,
+	registerHandler(s, "get_xattr", namespacepb.GetXattr,
 		routeByInode((*namespacepb.GetXattrRequest).GetInode), serveRead(namespace.Reader.GetXattr))
-	register(s, "list_xattrs", namespacepb.ListXattrs,
+	registerHandler(s, "list_xattrs", namespacepb.ListXattrs,
 		routeByInode((*namespacepb.ListXattrsRequest).GetInode), serveRead(namespace.Reader.ListXattrs))
-	register(s, "test_lock", namespacepb.TestLock, routeByInode((*namespacepb.TestLockRequest).GetInode), (*leader).testLock)
-	register(s, "list_versions", namespacepb.ListVersions,
+	registerHandler(s, "test_lock", namespacepb.TestLock, routeByInode((*namespacepb.TestLockRequest).GetInode), (*leader).testLock)
+	registerHandler(s, "list_versions", namespacepb.ListVersions,
 		routeByInode((*namespacepb.ListVersionsRequest).GetInode), serveRead(namespace.Reader.ListVersions))
-	register(s, "list_deleted", namespacepb.ListDeleted, routeByInode((*namespacepb.ListDeletedRequest).GetDirectory), (*leader).listDeleted)
-	register(s, "get_usage", namespacepb.GetUsage,
+	registerHandler(s, "list_deleted", namespacepb.ListDeleted, routeByInode((*namespacepb.ListDeletedRequest).GetDirectory), (*leader).listDeleted)
+	registerHandler(s, "get_usage", namespacepb.GetUsage,
 		routeByGroup((*namespacepb.GetUsageRequest).GetGroup), serveRead(namespace.Reader.GetUsage))
-	register(s, "renew_leases", leasepb.Renew, routeByGroup((*leasepb.RenewRequest).GetGroup), (*leader).renewLeases)
-	register(s, "release_leases", leasepb.Release, routeByGroup((*leasepb.ReleaseRequest).GetGroup), (*leader).releaseLeases)
+	registerHandler(s, "renew_leases", leasepb.Renew, routeByGroup((*leasepb.RenewRequest).GetGroup), (*leader).renewLeases)
+	registerHandler(s, "release_leases", leasepb.Release, routeByGroup((*leasepb.ReleaseRequest).GetGroup), (*leader).releaseLeases)
 }
 
 func getFirstInode(request *namespacepb.GetInodesRequest) uint64 {
@@ -103,21 +103,21 @@ func getFirstInode(request *namespacepb.GetInodesRequest) uint64 {
 }
 
 func (s *Service) registerAdminMethods() {
-	register(s, "advance_epoch", namespacepb.AdvanceEpoch, routeByGroup((*namespacepb.AdvanceEpochRequest).GetGroup), (*leader).advanceEpoch)
-	register(s, "end_sessions", namespacepb.EndSessions, routeByGroup((*namespacepb.EndSessionsRequest).GetGroup), (*leader).endSessions)
-	register(s, "reclaim", namespacepb.Reclaim, routeByGroup((*namespacepb.ReclaimRequest).GetGroup), (*leader).reclaim)
-	register(s, "set_quota", namespacepb.SetQuota, routeByGroup((*namespacepb.SetQuotaRequest).GetGroup), (*leader).setQuota)
-	register(s, "scan_inodes", namespacepb.ScanInodes,
+	registerHandler(s, "advance_epoch", namespacepb.AdvanceEpoch, routeByGroup((*namespacepb.AdvanceEpochRequest).GetGroup), (*leader).advanceEpoch)
+	registerHandler(s, "end_sessions", namespacepb.EndSessions, routeByGroup((*namespacepb.EndSessionsRequest).GetGroup), (*leader).endSessions)
+	registerHandler(s, "reclaim", namespacepb.Reclaim, routeByGroup((*namespacepb.ReclaimRequest).GetGroup), (*leader).reclaim)
+	registerHandler(s, "set_quota", namespacepb.SetQuota, routeByGroup((*namespacepb.SetQuotaRequest).GetGroup), (*leader).setQuota)
+	registerHandler(s, "scan_inodes", namespacepb.ScanInodes,
 		routeByGroup((*namespacepb.ScanInodesRequest).GetGroup), serveRead(namespace.Reader.ScanInodes))
-	register(s, "scan_entries", namespacepb.ScanEntries,
+	registerHandler(s, "scan_entries", namespacepb.ScanEntries,
 		routeByGroup((*namespacepb.ScanEntriesRequest).GetGroup), serveRead(namespace.Reader.ScanEntries))
 }
 
 func (s *Service) registerPeerMethods() {
-	register(s, "prepare", shardpb.Prepare, routeByGroup((*shardpb.PrepareRequest).GetGroup), (*leader).prepare)
-	register(s, "resolve", shardpb.Resolve, routeByGroup((*shardpb.ResolveRequest).GetGroup), (*leader).resolve)
-	register(s, "get_decision", shardpb.GetDecision,
+	registerHandler(s, "prepare", shardpb.Prepare, routeByGroup((*shardpb.PrepareRequest).GetGroup), (*leader).prepare)
+	registerHandler(s, "resolve", shardpb.Resolve, routeByGroup((*shardpb.ResolveRequest).GetGroup), (*leader).resolve)
+	registerHandler(s, "get_decision", shardpb.GetDecision,
 		routeByGroup(func(request *shardpb.GetDecisionRequest) uint32 { return request.Transaction.GetDecider() }), (*leader).getDecision)
-	register(s, "read_ancestors", shardpb.ReadAncestors,
+	registerHandler(s, "read_ancestors", shardpb.ReadAncestors,
 		routeByInode((*shardpb.ReadAncestorsRequest).GetDirectory), (*leader).readAncestors)
 }

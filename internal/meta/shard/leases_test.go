@@ -29,16 +29,16 @@ func (c *cluster) restartWithLeaseDuration(leaseDuration time.Duration) {
 func TestN5RestartWithShorterDurationOutwaitsEarlierLeases(t *testing.T) {
 	c := startCluster(t, shard.PlacementLocal, time.Hour)
 	c.create(root, "leased", syscall.S_IFDIR)
-	renewed, err := call(c, root, leasepb.Renew, &leasepb.RenewRequest{Group: uint32(getGroup(root))})
+	renewed, err := callShard(c, root, leasepb.Renew, &leasepb.RenewRequest{Group: uint32(getGroup(root))})
 	require.NoError(t, err)
 	lookup := &namespacepb.LookupRequest{Directory: root, Name: []byte("leased"), LeaseHolder: renewed.Holder}
-	found, err := call(c, root, namespacepb.Lookup, lookup)
+	found, err := callShard(c, root, namespacepb.Lookup, lookup)
 	require.NoError(t, err)
 	require.True(t, found.EntryLeased)
 
 	for _, leaseDuration := range []time.Duration{10 * time.Millisecond, -1} {
 		c.restartWithLeaseDuration(leaseDuration)
-		_, err = call(c, root, namespacepb.Lookup, lookup)
+		_, err = callShard(c, root, namespacepb.Lookup, lookup)
 		require.NoError(t, err)
 		request := namespacetest.WrapOperation(namespacetest.NewRename(root, "leased", root, "renamed"))
 		request.Id = &namespacepb.MutationID{Session: c.lastSession.Add(1), Sequence: 1}
@@ -56,14 +56,14 @@ func TestN5CrossShardMoveOutwaitsSilentSharedHolder(t *testing.T) {
 	c.create(root, "shared", syscall.S_IFDIR)
 	for isShared := false; !isShared; {
 		options := &namespacepb.ReadOptions{Session: c.lastSession.Add(1)}
-		found, err := call(c, root, namespacepb.Lookup, &namespacepb.LookupRequest{Directory: root, Name: []byte("shared"), Options: options})
+		found, err := callShard(c, root, namespacepb.Lookup, &namespacepb.LookupRequest{Directory: root, Name: []byte("shared"), Options: options})
 		require.NoError(t, err)
 		isShared = found.Hints.GetIsShared()
 	}
 	var expiry time.Time
 	for renew := (&leasepb.RenewRequest{Group: uint32(getGroup(root)), IsShared: true}); expiry.IsZero(); {
 		sendTime := time.Now()
-		renewed, err := call(c, root, leasepb.Renew, renew)
+		renewed, err := callShard(c, root, leasepb.Renew, renew)
 		require.NoError(t, err)
 		renew.Holder = renewed.Holder
 		for _, grant := range renewed.Grants {

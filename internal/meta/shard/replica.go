@@ -95,7 +95,7 @@ func (l *leader) initialize(ctx context.Context) error {
 
 // Propose implements txn.Log. It ignores the end of ctx, and returns when the
 // command is applied or the term is over: a revocation must last until then,
-// and a caller that gives up must not leave its transaction in doubt.
+// and a caller that cancels must not leave its transaction in doubt.
 func (l *leader) Propose(ctx context.Context, command *shardpb.Command) (*namespace.Result, error) {
 	encoded, err := namespace.EncodeCommand(command, l.service.options.Endpoint.Clock.Now())
 	if err != nil {

@@ -80,7 +80,7 @@ func startCluster(t *testing.T, placement shard.Placement, leaseDuration time.Du
 	return c
 }
 
-func call[Request, Response any](c *cluster, inode uint64, method *rpc.Method[Request, Response], request *Request) (*Response, error) {
+func callShard[Request, Response any](c *cluster, inode uint64, method *rpc.Method[Request, Response], request *Request) (*Response, error) {
 	return leaderclient.Call(c.t.Context(), c.router, getGroup(inode), method, request)
 }
 
@@ -88,7 +88,7 @@ func call[Request, Response any](c *cluster, inode uint64, method *rpc.Method[Re
 func (c *cluster) tryMutate(operation any) (*namespacepb.MutateResponse, error) {
 	request := namespacetest.WrapOperation(operation)
 	request.Id = &namespacepb.MutationID{Session: c.lastSession.Add(1), Sequence: 1}
-	return call(c, uint64(request.GetRoutingInode()), namespacepb.Mutate, request)
+	return callShard(c, uint64(request.GetRoutingInode()), namespacepb.Mutate, request)
 }
 
 func (c *cluster) create(directory uint64, name string, fileType uint32) uint64 {
@@ -130,7 +130,7 @@ func TestCrossShardRenamesSurviveLeaderFailure(t *testing.T) {
 	<-isRunning
 	c.StopNode(c.WaitForLeaderIndex(getGroup(root)))
 	require.NoError(t, workers.Wait())
-	listing, err := call(c, directories[1], namespacepb.ReadDirectory, &namespacepb.ReadDirectoryRequest{Directory: directories[1]})
+	listing, err := callShard(c, directories[1], namespacepb.ReadDirectory, &namespacepb.ReadDirectoryRequest{Directory: directories[1]})
 	require.NoError(t, err)
 	require.Empty(t, listing.Entries)
 }
@@ -152,11 +152,11 @@ func TestRenameOfDirectoryRecallsLeaseOnSourceShard(t *testing.T) {
 	destination := c.makeRemoteDirectory()
 	c.create(root, "leased", syscall.S_IFDIR)
 	renew := &leasepb.RenewRequest{Group: uint32(getGroup(root)), Session: 1 << 32}
-	renewed, err := call(c, root, leasepb.Renew, renew)
+	renewed, err := callShard(c, root, leasepb.Renew, renew)
 	require.NoError(t, err)
 	renew.Holder = renewed.Holder
 	lookup := &namespacepb.LookupRequest{Directory: root, Name: []byte("leased"), LeaseHolder: renew.Holder}
-	found, err := call(c, root, namespacepb.Lookup, lookup)
+	found, err := callShard(c, root, namespacepb.Lookup, lookup)
 	require.NoError(t, err)
 	require.True(t, found.EntryLeased)
 
@@ -166,12 +166,12 @@ func TestRenameOfDirectoryRecallsLeaseOnSourceShard(t *testing.T) {
 		return err
 	})
 	for len(renewed.Recalls) == 0 {
-		renewed, err = call(c, root, leasepb.Renew, renew)
+		renewed, err = callShard(c, root, leasepb.Renew, renew)
 		require.NoError(t, err)
 		require.Equal(t, renew.Holder, renewed.Holder)
 	}
 	require.Equal(t, "leased", string(renewed.Recalls[0].Name))
-	found, err = call(c, root, namespacepb.Lookup, lookup)
+	found, err = callShard(c, root, namespacepb.Lookup, lookup)
 	require.False(t, found.GetEntryLeased(), "lookup error: %v", err)
 	require.NoError(t, rename.Wait())
 }
@@ -214,19 +214,19 @@ func TestLockWaitEndsWithUnlock(t *testing.T) {
 	setLock := func(sequence uint64, lockType namespacepb.LockType) {
 		request := namespacetest.WrapOperation(&namespacepb.SetLock{Inode: file, Lock: &namespacepb.Lock{Type: lockType}})
 		request.Id = &namespacepb.MutationID{Session: 1 << 32, Sequence: sequence}
-		_, err := call(c, file, namespacepb.Mutate, request)
+		_, err := callShard(c, file, namespacepb.Mutate, request)
 		require.NoError(t, err)
 	}
 	setLock(1, namespacepb.LockType_LOCK_TYPE_EXCLUSIVE)
 	test := &namespacepb.TestLockRequest{Inode: file, Lock: &namespacepb.Lock{Type: namespacepb.LockType_LOCK_TYPE_SHARED}, WaitMs: 10}
-	response, err := call(c, file, namespacepb.TestLock, test)
+	response, err := callShard(c, file, namespacepb.TestLock, test)
 	require.NoError(t, err)
 	require.EqualValues(t, 1<<32, response.Conflict.GetSession())
 
 	var waiter errgroup.Group
 	waiter.Go(func() (err error) {
 		test.WaitMs = 10_000
-		response, err = call(c, file, namespacepb.TestLock, test)
+		response, err = callShard(c, file, namespacepb.TestLock, test)
 		return err
 	})
 	setLock(2, namespacepb.LockType_LOCK_TYPE_UNLOCK)

@@ -97,7 +97,7 @@ func (c *Cache) NewView() View {
 // Get returns the value of key and the remaining time of its lease, which is 0
 // if there is no valid lease.
 func (v *View) Get(group base.GroupID, key leasepb.Key) (leasepb.Value, time.Duration) {
-	// A shared lease comes first, so that the short one earns no credit.
+	// A shared lease comes first, so that the short one gets no credit.
 	if value, remaining := v.getLease(registrationID{group, sharedLeases}, key); remaining > 0 {
 		return value, remaining
 	}

@@ -170,7 +170,7 @@ func TestIdleClientReleasesItsHolder(t *testing.T) {
 	require.Zero(t, f.cache.BeginRead(testGroup).Holder)
 }
 
-func TestRemovedDirectoryForfeitsItsCredits(t *testing.T) {
+func TestRemovedDirectoryLowersTheCredits(t *testing.T) {
 	cache := New(nil, func() base.SessionID { return clientSession })
 	shard := &shardLeases{kind: shortLeases, values: map[leasepb.Key]leasepb.Value{testKey: testValue}}
 	shard.credits.Store(maxCredits)

@@ -15,7 +15,7 @@ import (
 )
 
 // A renewal costs a leader about as much as a read, so a shard's leases are kept
-// only while they pay for themselves: each hit earns a credit, and each renewal
+// only while they save calls: each hit adds a credit, and each renewal
 // spends one. Otherwise the renewals of thousands of lightly loaded clients
 // would exceed the cluster's other calls (journal/directory-leases.md).
 const (
@@ -25,7 +25,7 @@ const (
 	initialCredits = 4
 	maxCredits     = 16
 	// A shard keeps creditsAfterDrop when a short lease is dropped. Most often a
-	// job's directory is gone, and so are the hits that earned the credits.
+	// job's directory is gone, and so are the hits that added the credits.
 	creditsAfterDrop = 2
 )
 

@@ -5,7 +5,7 @@
 // mode (N5). The invariants:
 //
 //   - A grant's timeout ends before those leases do.
-//   - The client gives up a lease only after the grants under it have ended.
+//   - The client releases a lease only after the grants under it have ended.
 //     The mount waits for that instead of sending an entry notification, which
 //     would block on the parent's lock, detach mounts and break getcwd.
 //   - The kernel starts a timeout when the thread processes the reply, which a
@@ -191,7 +191,7 @@ func (c *Cache) confirmLocked(thread Thread, g *grant) {
 	c.unconfirmedCount.Add(-1)
 }
 
-// Release returns when the lease on key may be given up: when each grant under
+// Release returns when the lease on key may end: when each grant under
 // it has ended or is overdue. The lease must already be out of the client's
 // cache. A key without a name stands for all entries of its directory, and the
 // zero key for all leases.

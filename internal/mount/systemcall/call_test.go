@@ -12,13 +12,13 @@ import (
 )
 
 func TestAmbiguousCallIsUnknown(t *testing.T) {
-	parse := func(number, flags, programCounter int) Call {
+	parseCall := func(number, flags, programCounter int) Call {
 		return parseLine(1, fmt.Appendf(nil, "%d 0xffffff9c 0x5000 %#x 0x0 0x0 0x0 0x7ffc0000 %#x\n", number, flags, programCounter))
 	}
-	require.NotZero(t, parse(unix.SYS_OPENAT, 0, 0x4000))
-	require.Equal(t, parse(unix.SYS_OPENAT, 0, 0x4000), parse(unix.SYS_OPENAT, 0, 0x4000))
-	require.NotEqual(t, parse(unix.SYS_OPENAT, 0, 0x4000), parse(unix.SYS_OPENAT, unix.O_PATH, 0x4000))
-	require.Zero(t, parse(unix.SYS_OPENAT, 0, 0))
+	require.NotZero(t, parseCall(unix.SYS_OPENAT, 0, 0x4000))
+	require.Equal(t, parseCall(unix.SYS_OPENAT, 0, 0x4000), parseCall(unix.SYS_OPENAT, 0, 0x4000))
+	require.NotEqual(t, parseCall(unix.SYS_OPENAT, 0, 0x4000), parseCall(unix.SYS_OPENAT, unix.O_PATH, 0x4000))
+	require.Zero(t, parseCall(unix.SYS_OPENAT, 0, 0))
 	require.Zero(t, parseLine(1, []byte("running\n")))
 	require.Zero(t, parseLine(1, []byte("-1 0x7ffc0000 0x4000\n")))
 	require.False(t, Read(0).IsOpenInProgress())
@@ -28,7 +28,7 @@ func TestAmbiguousCallIsUnknown(t *testing.T) {
 func TestOnlyAnOpenWithFlagsInRegistersIsIdentified(t *testing.T) {
 	path := t.TempDir() + strings.Repeat("/.", chunkBytes) + "/fifo"
 	require.NoError(t, unix.Mkfifo(path, 0o600))
-	inspect := func(number uint64, open func() (int, error)) (call Call) {
+	inspectOpen := func(number uint64, open func() (int, error)) (call Call) {
 		threads, descriptors := make(chan int), make(chan int)
 		go func() {
 			runtime.LockOSThread()
@@ -46,6 +46,6 @@ func TestOnlyAnOpenWithFlagsInRegistersIsIdentified(t *testing.T) {
 		require.False(t, call.IsOpenInProgress())
 		return call
 	}
-	require.Equal(t, path, inspect(unix.SYS_OPENAT, func() (int, error) { return unix.Open(path, unix.O_RDONLY, 0) }).path)
-	require.Empty(t, inspect(unix.SYS_OPENAT2, func() (int, error) { return unix.Openat2(unix.AT_FDCWD, path, new(unix.OpenHow)) }).path)
+	require.Equal(t, path, inspectOpen(unix.SYS_OPENAT, func() (int, error) { return unix.Open(path, unix.O_RDONLY, 0) }).path)
+	require.Empty(t, inspectOpen(unix.SYS_OPENAT2, func() (int, error) { return unix.Openat2(unix.AT_FDCWD, path, new(unix.OpenHow)) }).path)
 }

@@ -121,7 +121,7 @@ func (x *ClusterMap) CheckUnused() error {
 }
 
 // GetIncarnation identifies one life of the metadata. It changes when the
-// metadata nodes found a cluster anew, and when they restore a backup.
+// metadata nodes found a new cluster, and when they restore a backup.
 func (x *ClusterMap) GetIncarnation() string {
 	return x.GetClusterId() + x.GetReplacedClusterId()
 }

@@ -48,7 +48,7 @@ type batch struct {
 // Each caller joins the open batch. The caller that opened it leads it: it
 // waits for the previous batch, closes its own, writes, syncs and updates the
 // index. So the next batch fills while one is on its way to the disk, an idle
-// appender adds no delay, and there is no timer and no goroutine hand-off.
+// appender adds no delay, and there is no timer and no goroutine handoff.
 type appender struct {
 	files        *segmentFiles
 	index        *index

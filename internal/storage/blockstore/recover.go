@@ -47,7 +47,7 @@ func (store *Store) load() error {
 	return nil
 }
 
-// isDamage reports whether a rebuild could cure a failure of recoverIndex. A
+// isDamage reports whether a rebuild could fix a failure of recoverIndex. A
 // full disk or a lack of descriptors is no reason to discard an index.
 func isDamage(err error) bool {
 	if errno, ok := errors.AsType[syscall.Errno](err); ok {

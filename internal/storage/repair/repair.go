@@ -1,5 +1,5 @@
 // Package repair keeps each block on the three owners of its placement group.
-// One mechanism serves lost and corrupt copies, writes that went past an owner,
+// One mechanism serves lost and corrupt copies, writes that skipped an owner,
 // rebalancing and draining: a node offers its blocks of a dirty group to the
 // group's owners, which fetch what they lack, and then drops its surplus copies.
 // The next candidate takes the copy of a full owner until that has space.
@@ -12,7 +12,7 @@
 //   - A surplus copy is dropped only after three owners with the node's own map
 //     version confirmed a durable, reread copy with a stamp at least as high,
 //     and only if neither that version nor the stamp has changed since (B4).
-//   - Repair carries stamps and never invents one.
+//   - Repair copies stamps and never generates one.
 //   - The node reports a map version as clean only when every block that it had
 //     under that map is on its owners, is garbage, or has three copies and waits
 //     on a candidate for a full owner. Readers may then stop trying the
@@ -46,10 +46,10 @@ import (
 const (
 	// batchDelay collects dirty groups into one pass.
 	batchDelay = 500 * time.Millisecond
-	// maxHandOverDelay is how long a busy node keeps the blocks that it took in
-	// place of an owner. They have three copies already, and puts go past
+	// maxHandoffDelay is how long a busy node keeps the blocks that it took in
+	// place of an owner. They have three copies already, and puts skip
 	// owners mostly when the cluster is overloaded.
-	maxHandOverDelay = time.Minute
+	maxHandoffDelay = time.Minute
 	// A pass that leaves work is retried after a delay between these.
 	minRetryDelay = 250 * time.Millisecond
 	maxRetryDelay = 10 * time.Second
@@ -87,7 +87,7 @@ type Options struct {
 // Status is the outcome of the passes so far.
 type Status struct {
 	// CleanVersion is the latest map under which a pass left no work, except for
-	// hand-overs to full owners, or 0.
+	// handoffs to full owners, or 0.
 	CleanVersion base.MapVersion
 	// DegradedCount is the number of the node's blocks known to have too few good copies.
 	DegradedCount int64
@@ -104,7 +104,7 @@ type Repairer struct {
 	// dirty holds the groups that the next pass compares.
 	dirty map[placement.Group]struct{}
 	// Each signal holds a value after an addition to dirty.
-	dirtySignal, handOverSignal chan struct{}
+	dirtySignal, handoffSignal chan struct{}
 	// plannedMap is the last map whose changes are in dirty; nil makes every
 	// group dirty. Only the pass loop accesses it.
 	plannedMap *placement.Map
@@ -128,15 +128,15 @@ func New(options Options) *Repairer {
 		return promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{Name: "vulcan_storage_repair_" + name, Help: help})
 	}
 	return &Repairer{
-		warnings:       rate.Sometimes{Interval: warningInterval},
-		options:        options,
-		dirty:          make(map[placement.Group]struct{}),
-		dirtySignal:    make(chan struct{}, 1),
-		handOverSignal: make(chan struct{}, 1),
-		fetchSlots:     make(chan struct{}, fetchConcurrency),
-		fetchedBlocks:  newCounter("fetched_blocks_total", "Blocks that repair copied to this node."),
-		fetchedBytes:   newCounter("fetched_bytes_total", "Bytes that repair copied to this node."),
-		droppedBlocks:  newCounter("dropped_blocks_total", "Surplus copies dropped after their owners confirmed them."),
+		warnings:      rate.Sometimes{Interval: warningInterval},
+		options:       options,
+		dirty:         make(map[placement.Group]struct{}),
+		dirtySignal:   make(chan struct{}, 1),
+		handoffSignal: make(chan struct{}, 1),
+		fetchSlots:    make(chan struct{}, fetchConcurrency),
+		fetchedBlocks: newCounter("fetched_blocks_total", "Blocks that repair copied to this node."),
+		fetchedBytes:  newCounter("fetched_bytes_total", "Bytes that repair copied to this node."),
+		droppedBlocks: newCounter("dropped_blocks_total", "Surplus copies dropped after their owners confirmed them."),
 	}
 }
 
@@ -176,7 +176,7 @@ func (repairer *Repairer) Run(ctx context.Context) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	workers.Go(func() { repairer.runAudits(ctx) })
-	workers.Go(func() { repairer.scheduleHandOvers(ctx) })
+	workers.Go(func() { repairer.scheduleHandoffs(ctx) })
 
 	fullPass := time.NewTicker(fullPassInterval)
 	defer fullPass.Stop()
@@ -206,14 +206,14 @@ func (repairer *Repairer) Run(ctx context.Context) {
 	}
 }
 
-// scheduleHandOvers requests a pass for the writes that ObserveWrite noted.
-func (repairer *Repairer) scheduleHandOvers(ctx context.Context) {
+// scheduleHandoffs requests a pass for the writes that ObserveWrite noted.
+func (repairer *Repairer) scheduleHandoffs(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-repairer.handOverSignal:
-			repairer.options.Throttle.WaitUntilIdle(ctx, maxHandOverDelay)
+		case <-repairer.handoffSignal:
+			repairer.options.Throttle.WaitUntilIdle(ctx, maxHandoffDelay)
 			watch.Notify(repairer.dirtySignal)
 		}
 	}
@@ -237,7 +237,7 @@ func (repairer *Repairer) runPass(ctx context.Context, clusterMap *placement.Map
 
 // planGroups makes dirty the stored groups that differ between plannedMap and
 // clusterMap. Any candidate counts, not only an owner: it may have held the
-// third copy of a block whose put went past an owner.
+// third copy of a block whose put skipped an owner.
 func (repairer *Repairer) planGroups(clusterMap *placement.Map) error {
 	previous := repairer.plannedMap
 	if previous != nil && previous.RepairVersion() == clusterMap.RepairVersion() {
@@ -276,11 +276,11 @@ func (repairer *Repairer) isSelf(node *placement.Node) bool {
 	return node.ID == repairer.options.NodeID
 }
 
-// ObserveWrite must follow each put and stamp. It schedules the hand-over of a
+// ObserveWrite must follow each put and stamp. It schedules the handoff of a
 // block that this node took in place of an owner.
 func (repairer *Repairer) ObserveWrite(group placement.Group) {
 	if !repairer.isOwner(repairer.getMap(), group) {
 		repairer.addDirty([]placement.Group{group})
-		watch.Notify(repairer.handOverSignal)
+		watch.Notify(repairer.handoffSignal)
 	}
 }
