@@ -11,7 +11,7 @@ tests and fixes, and nobody else has reviewed them. Times are from a shared, loa
 | Fault | Fix | Test |
 | --- | --- | --- |
 | A page invalidation under `inode.mu` waited for a READ behind 256 RELEASE requests, and the mount hung | It follows the unlock, under a lock of the node that no background request takes | `TestBurstOfClosesOfAGrowingFileDoesNotDeadlock` |
-| On the path for kernels before 6.6, two writes to one page under byte-range locks hung | Only one cached write at a time invalidates other nodes | `TestLockedWritesToOnePageDoNotDeadlock`, with `canMapDirectIO` forced off. No old kernel was run |
+| On the path for kernels before 6.6, two writes to one page under byte-range locks hung | Only one cached write at a time invalidates other nodes | `TestLockedWritesToOnePageDoNotDeadlock`, on an SQLite file, which takes the same path. No old kernel was run |
 | A reopen after a failed open with the same registers was stale | The path is compared too | `ReopenAfterIdenticalFailedOpenRevalidates` |
 | The loser of a `RENAME_NOREPLACE` got the kernel's `EEXIST` | If the source is in doubt, the destination is reported absent and the shards decide | `LoserOfExclusiveRenameFindsNoSource` |
 | An open just after `munmap` missed the mapped writes | LOOKUP waits for the RELEASE | `OpenAfterUnmapSeesMappedWrites` |

@@ -86,15 +86,17 @@ func TestBurstOfClosesOfAGrowingFileDoesNotDeadlock(t *testing.T) {
 	requireNoDeadlock(t, f, &group)
 }
 
-// Before Linux 6.6 these descriptors use the page cache, and each write keeps its
-// own copy of the page locked.
+// The descriptors of a large SQLite database use the page cache, as do all read-write
+// ones before Linux 6.6. Each write then keeps its own copy of the page locked.
 func TestLockedWritesToOnePageDoNotDeadlock(t *testing.T) {
 	requireRoot(t)
 	f := newFixture(t, startCluster(t))
+	saveFile(t, f.a+"/file", "SQLite format 3\x00")
+	require.NoError(t, os.Truncate(f.a+"/file", 1<<20))
 	var group errgroup.Group
 	files := make(map[int64]*os.File)
 	for offset := range int64(4) {
-		files[offset] = openFile(t, f.a+"/file", os.O_RDWR|os.O_CREATE)
+		files[offset] = openFile(t, f.a+"/file", os.O_RDWR)
 	}
 	for offset, file := range files {
 		group.Go(func() error {
