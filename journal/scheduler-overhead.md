@@ -61,3 +61,18 @@ starting them and growing their stacks is 8% of a mount's samples.
 | Pinning each node to a few cores | 709 and 665 against 665 and 647. Not kept: a lone stream would lose the other cores |
 | The large timer slack for `sysmon` only | The guess was that the 3 µs sleep of a thread that steals work had become 500 µs. No gain: 666 and 612 |
 | All nodes in one session, and so in one scheduling group | 633 in the round above, with 12% more CPU in the mounts |
+
+## A longer slack for the monitor thread
+
+Mounts give `sysmon` alone a slack of 5 ms, which matters when they are lightly loaded ([scale.md](scale.md), item 14). Under full load it
+changes nothing. A wave of 1,500 jobs and `bench ops` on an idle 32-core machine, three alternating rounds after two with a busy host:
+
+| Build | Jobs/s | CPU of the machine, s | `stat`/s, thousands |
+| --- | --- | --- | --- |
+| 0.2.0 | 196, 200, 192 | 212, 210, 212 | 36.4, 35.9, 36.7 |
+| 15b07aa | 197, 194, 197 | 212, 208, 209 | 35.9, 35.0, 36.2 |
+| The same without that slack | 194, 201, 201 | 214, 202, 206 | 36.5, 35.8, 34.6 |
+| The same with that slack in all nodes | 196, 202, 207 | 201, 199, 199 | 35.4, 36.2, 38.1 |
+
+The last row saves 4% of the CPU, and was not kept. Storage and metadata nodes have no spare processors, so on a small machine two
+fsyncs could hold them all until the monitor wakes. That cost was not measured.
