@@ -40,9 +40,11 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fus
 	}
 	n.lockContent()
 	defer fs.unlockContent(n)
-	if n.isSizeUnsent {
+	switch {
+	case n.workingCopy != nil: // A concurrent WRITE may void the reply, so isSizeUnsent stays.
+	case n.isSizeUnsent:
 		n.isSizeUnsent = false
-	} else if n.inode.isRegular() && n.workingCopy == nil {
+	case n.inode.isRegular():
 		fs.updateContent(ctx, n)
 	}
 	n.fillAttributeReply(threadID(input.Pid), out)

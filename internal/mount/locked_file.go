@@ -91,6 +91,7 @@ func (fs *fileSystem) joinLockingCopy(ctx context.Context, n *node) error {
 	previous := n.workingCopy
 	previous.nodes = removeElement(previous.nodes, n)
 	n.attachWorkingCopy(i.lockingCopy)
+	i.lockingCopy.markSizeUnsent()
 	i.mu.Unlock()
 	previous.release(ctx)
 	fs.invalidatePages(n, 0, 0)

@@ -52,7 +52,7 @@ type node struct {
 	// hasCachedWrites is set once a writer node has a handle without direct I/O.
 	hasCachedWrites bool
 	// isSizeUnsent is set when a notification has voided the reply that carried
-	// the size of content. The next GETATTR repeats that size.
+	// the size of content, or by markSizeUnsent. A version node's next GETATTR repeats that size.
 	isSizeUnsent bool
 
 	// contentMu is held by each request that may change content or tell the kernel

@@ -110,12 +110,16 @@ func (w *workingCopy) save(ctx context.Context) error {
 	w.status, w.preview, w.pending, w.isOnlyTruncated = w.writer.GetStatus(), nil, pendingAttributes{}, false
 	if err != nil {
 		w.failure = err
+		w.markSizeUnsent()
 		return err
 	}
 	w.base = metaclient.State{InodeState: saved.State, Epoch: saved.Version.Epoch}
 	i.observe(w.base)
 	// An append lands after the saves of other writers, if there were any.
-	w.hasMovedBytes = w.hasMovedBytes || !previous.HasPositionalChange && saved.Version.ID != previous.Base.ID+1
+	if !previous.HasPositionalChange && saved.Version.ID != previous.Base.ID+1 {
+		w.hasMovedBytes = true
+		w.markSizeUnsent()
+	}
 	if preview != nil && saved.Version.Size == previous.Size && saved.Version.ID == previous.Base.ID+1 {
 		preview.savedVersion = saved.Version.ID
 	}

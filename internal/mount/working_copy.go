@@ -97,9 +97,17 @@ func (n *node) detachWorkingCopy() *workingCopy {
 	if w != nil {
 		w.nodes = removeElement(w.nodes, n)
 		n.workingCopy, n.content = nil, newSavedContent(w.base)
-		n.isPrivate = n == n.inode.sharedWriterNode
+		n.isPrivate = n == n.inode.sharedWriterNode || n.isSizeUnsent
 	}
 	return w
+}
+
+// markSizeUnsent follows a change of the size that the kernel did not request. The
+// caller holds inode.mu.
+func (w *workingCopy) markSizeUnsent() {
+	for _, n := range w.nodes {
+		n.isSizeUnsent = true
+	}
 }
 
 // acquireWorkingCopy returns a reference to the node's working copy, or nil.
@@ -211,5 +219,6 @@ func (w *workingCopy) rebase(ctx context.Context) (bool, error) {
 	w.inode.mu.Lock()
 	defer w.inode.mu.Unlock()
 	w.base, w.status = newest, w.writer.GetStatus()
+	w.markSizeUnsent()
 	return true, nil
 }

@@ -3,6 +3,7 @@ package posix
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -28,6 +29,7 @@ func TestReaders(t *testing.T) {
 		testReopenedDescriptorRevalidates,
 		testReopenJustAfterLookupRevalidates,
 		testReopenAfterIdenticalFailedOpenRevalidates,
+		testOpenAfterMovedAppendSeesSavedSize,
 		testOpenByNameReadsMetadataOnce,
 		testBindMountedFileRevalidates,
 		testBindMountedFileRevalidatesAfterStatByName,
@@ -231,6 +233,26 @@ func testReopenAfterIdenticalFailedOpenRevalidates(t *testing.T, f fixture) {
 			require.Equal(t, "new", readWholeFile(t, reader), "round %d", round)
 			require.NoError(t, reader.Close())
 		}
+	}
+}
+
+// The kernel's size of the appender's node omits the other mount's bytes. The reopen
+// reaches that node without new attributes, as does a LOOKUP that races with the close.
+func testOpenAfterMovedAppendSeesSavedSize(t *testing.T, f fixture) {
+	for round := range 20 {
+		a, b := f.getPaths(fmt.Sprint("log", round))
+		appender := openFile(t, a, os.O_WRONLY|os.O_CREATE|os.O_APPEND)
+		reference := openFile(t, fmt.Sprint("/proc/self/fd/", appender.Fd()), unix.O_PATH)
+		writeString(t, appender, "own,")
+		appendToFile(t, b, "other,")
+		require.NoError(t, appender.Close())
+		require.Equal(t, "other,own,", loadFile(t, b))
+
+		reader := openFile(t, fmt.Sprint("/proc/self/fd/", reference.Fd()), os.O_RDONLY)
+		appendToFile(t, b, "later")
+		size, err := reader.Seek(0, io.SeekEnd)
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, int(size), len("other,own,"), "round %d", round)
 	}
 }
 
