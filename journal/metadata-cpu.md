@@ -28,10 +28,6 @@ raised the wave's rate beyond that noise.**
 
 | Change | Measure | Before | After |
 | --- | --- | --- | --- |
-| An envelope with only entries waits while both nodes are writing their logs | Socket writes per mutation, three waves | 7.95, 7.84, 7.97 | 7.05, 7.14, 6.60 |
-| | The nodes' CPU per mutation, µs | 975, 1,060, 961 | 926, 1,101, 923 |
-| | Mean mutation, ms | 5.15, 6.60, 5.08 | 5.10, 5.96, 5.54 |
-| Lookups use the name filter | Share of database reads and the filter in the nodes' profile | 4.0% | 2.6% |
 | Unlink and rmdir across shards are [staged](staged-renames.md) | One unlink, p50 over that of a create in the same run | 1.67, 1.65, 1.67 | 1.34, 1.35, 1.35 |
 | | The same for rmdir | 1.79, 1.83, 1.85 | 1.58, 1.54, 1.64 |
 | | `ops` `unlink`, thousand calls/s | 10.3, 10.2, 7.8 | 11.1, 10.6, 11.2 |
@@ -39,6 +35,18 @@ raised the wave's rate beyond that noise.**
 
 The `ops` runs with staging also had the filter and the coalesced batches below. A staged removal costs one more log entry, after the call.
 Its `Decide` entry stores the inode's attributes in the field of a rename's source directory, because replicas of 0.2.0 must apply it alike.
+
+## Reverted
+
+| Change | Measure | Before | After |
+| --- | --- | --- | --- |
+| An envelope with only entries waits while both nodes are writing their logs (99b0919) | Socket writes per mutation, three waves | 7.95, 7.84, 7.97 | 7.05, 7.14, 6.60 |
+| | The nodes' CPU per mutation, µs | 975, 1,060, 961 | 926, 1,101, 923 |
+| | Mean mutation, ms | 5.15, 6.60, 5.08 | 5.10, 5.96, 5.54 |
+| Lookups use the name filter (ec88aad) | Share of database reads and the filter in the nodes' profile | 4.0% | 2.6% |
+
+The delay saved socket writes but no CPU. The filter saved 0.3% of the wave's CPU, and let a read see a removal before the database did,
+which complicates the argument for N2. A review found no fault in either.
 
 Delaying envelopes for the sender's log alone saved 2 to 9% more writes, but a leader could no longer commit promptly without its own disk.
 

@@ -237,6 +237,13 @@ func (e *execution) getEntry(directory base.Inode, name []byte) (*namespacepb.En
 	return stored.GetEntry(), checkIntent(stored.GetIntent())
 }
 
+func (e *execution) readEntryRecord(entryKey key) (*shardpb.EntryRecord, error) {
+	if !e.isPreview() && e.machine.names.isAbsent(entryKey) {
+		return nil, nil
+	}
+	return readCachedRecord[shardpb.EntryRecord](e.Reader, entryKey)
+}
+
 // copyState returns a state that later commands do not modify.
 func (e *execution) copyState(inode *shardpb.InodeRecord) *namespacepb.InodeState {
 	state := makeState(inode, shortPageExtents)

@@ -53,11 +53,11 @@ type Machine struct {
 
 	// records is nil from Load, whose reader may be an uncommitted batch, until ObserveCommit.
 	records atomic.Pointer[recordCache]
-	names   *nameFilter
 
 	// These write-through caches belong to Load and Apply.
 	inodes    cache[base.Inode, *shardpb.InodeRecord]
 	sequences cache[channelID, uint64]
+	names     nameFilter
 	slots     map[base.Slot]*shardpb.SlotRecord
 
 	entryChanges entryChanges
@@ -77,7 +77,6 @@ func NewMachine(group base.GroupID) *Machine {
 	return &Machine{
 		keyspace:  keyspace{prefix: statestore.GetKeyPrefix(group)},
 		group:     group,
-		names:     newNameFilter(),
 		inodes:    cache[base.Inode, *shardpb.InodeRecord]{capacity: cachedInodeCount},
 		sequences: cache[channelID, uint64]{capacity: cachedChannelCount},
 	}
@@ -128,7 +127,7 @@ func (m *Machine) Load(reader pebble.Reader) error {
 	}
 	m.shard.Store(shard)
 	m.records.Store(nil)
-	m.names.forgetDirectories()
+	m.names = newNameFilter()
 	m.inodes.removeAll()
 	m.sequences.removeAll()
 	m.slots = make(map[base.Slot]*shardpb.SlotRecord)

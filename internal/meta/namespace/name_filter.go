@@ -2,7 +2,6 @@ package namespace
 
 import (
 	"hash/maphash"
-	"sync"
 
 	"github.com/vulcan-fs/vulcan/internal/base"
 )
@@ -15,24 +14,18 @@ const (
 )
 
 // nameFilter proves that a name is absent without a database read, which is
-// half the cost of a create and of the lookup before it. It is a Bloom filter of all
-// names in the directories that it tracks: those that it has seen empty and that have
-// stayed in use. When it is full, it starts over and tracks nothing.
-//
-// It may show a removal before the database does. That is linearizable (N2): the
-// command is committed in the log, so every later read waits until it is applied.
+// half the cost of applying a create. It is a Bloom filter of all names in the
+// directories that it tracks: those that it has seen empty and that have stayed
+// in use. When it is full, it starts over and tracks nothing. It belongs to Apply.
 type nameFilter struct {
-	seed maphash.Seed
-
-	// mu guards the fields below.
-	mu        sync.Mutex
+	seed      maphash.Seed
 	words     []uint64
 	nameCount int
 	tracked   cache[base.Inode, struct{}]
 }
 
-func newNameFilter() *nameFilter {
-	return &nameFilter{seed: maphash.MakeSeed(), tracked: cache[base.Inode, struct{}]{capacity: filteredDirectoryCount}}
+func newNameFilter() nameFilter {
+	return nameFilter{seed: maphash.MakeSeed(), tracked: cache[base.Inode, struct{}]{capacity: filteredDirectoryCount}}
 }
 
 func (f *nameFilter) getBits(entryKey key) (word *uint64, mask uint64) {
@@ -42,8 +35,6 @@ func (f *nameFilter) getBits(entryKey key) (word *uint64, mask uint64) {
 
 // isAbsent may return false for an absent entry, but never true for a present one.
 func (f *nameFilter) isAbsent(entryKey key) bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
 	if _, isTracked := f.tracked.get(entryKey.getInode()); !isTracked {
 		return false
 	}
@@ -51,16 +42,8 @@ func (f *nameFilter) isAbsent(entryKey key) bool {
 	return *word&mask != mask
 }
 
-func (f *nameFilter) forgetDirectories() {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.tracked.removeAll()
-}
-
 // add must be called for every new entry. isFirst means that its directory was empty.
 func (f *nameFilter) add(entryKey key, isFirst bool) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
 	if f.words == nil || f.nameCount == maxFilteredNames {
 		f.words, f.nameCount = make([]uint64, nameFilterWords), 0
 		f.tracked.removeAll()

@@ -34,7 +34,6 @@ type Reader struct {
 	keyspace
 	database pebble.Reader
 	records  *atomic.Pointer[recordCache]
-	names    *nameFilter
 	shard    *shardpb.ShardRecord
 	// settledInode is set by IgnoreIntentsOf.
 	settledInode base.Inode
@@ -45,7 +44,7 @@ type Reader struct {
 // NewReader returns a reader of the shard's state. database is the live database,
 // not a snapshot.
 func (m *Machine) NewReader(database pebble.Reader) Reader {
-	return Reader{keyspace: m.keyspace, database: database, records: &m.records, names: m.names, shard: m.shard.Load()}
+	return Reader{keyspace: m.keyspace, database: database, records: &m.records, shard: m.shard.Load()}
 }
 
 // PendingInodeError reports transactions that may have changed an inode's link
@@ -240,7 +239,7 @@ func (r Reader) Lookup(request *namespacepb.LookupRequest) (*namespacepb.LookupR
 
 // readEntry returns the target of a name, ENOENT or ENOTDIR.
 func (r Reader) readEntry(directory base.Inode, name []byte) (*namespacepb.Entry, error) {
-	stored, err := r.readEntryRecord(r.makeEntryKey(directory, name))
+	stored, err := readCachedRecord[shardpb.EntryRecord](r, r.makeEntryKey(directory, name))
 	if err != nil {
 		return nil, err
 	}
@@ -251,13 +250,6 @@ func (r Reader) readEntry(directory base.Inode, name []byte) (*namespacepb.Entry
 		return nil, err
 	}
 	return nil, fserr.FromErrno(syscall.ENOENT)
-}
-
-func (r Reader) readEntryRecord(entryKey key) (*shardpb.EntryRecord, error) {
-	if r.names.isAbsent(entryKey) {
-		return nil, nil
-	}
-	return readCachedRecord[shardpb.EntryRecord](r, entryKey)
 }
 
 func (r Reader) readDirectory(number base.Inode, caller *namespacepb.Caller, access namespacepb.Access) (*shardpb.InodeRecord, error) {

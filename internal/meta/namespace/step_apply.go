@@ -119,7 +119,7 @@ func (e *execution) beginReplaceEntry(directory *shardpb.InodeRecord, replace *s
 	}
 	entryKey := e.makeEntryKey(getNumber(directory), replace.Name)
 	if replace.OldEntry == nil {
-		e.names.add(entryKey, directory.EntryCount == 0)
+		e.machine.names.add(entryKey, directory.EntryCount == 0)
 		directory.EntryCount++
 	}
 	if intent != nil {

@@ -22,7 +22,7 @@ func NewNode(
 	}
 	node := &Node{
 		options: options, environment: environment, tickCount: 1, groups: map[base.GroupID]*group{},
-		peers: newPeerTable(logState.Peers), outbox: outbox{unacknowledged: map[string]bool{}}, latencies: latencyTable{},
+		peers: newPeerTable(logState.Peers), latencies: latencyTable{},
 	}
 	node.writer.durableSequence = logState.Sequence
 	node.startBoot(logState)

@@ -178,7 +178,6 @@ func (r *replica) receiveMessage(address string, message *multiraftpb.Message) {
 			return
 		}
 	case raftpb.MsgHeartbeatResp, raftpb.MsgAppResp:
-		delete(r.node.outbox.unacknowledged, address)
 		if r.leadership != nil {
 			r.leadership.recordResponse(message.From, r.node.tickCount)
 		}

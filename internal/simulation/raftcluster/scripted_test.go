@@ -3,7 +3,6 @@ package raftcluster
 import (
 	"context"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -272,41 +271,6 @@ func TestPausesAndSlowDisksStartNoElection(t *testing.T) {
 		}
 		s.Requiref(s.Counters["became the leader"] == electionCount, "a leader changed")
 	})
-}
-
-// The second proposal is delayed until the first one's log append or round trip
-// ends. Each limit is exceeded if it waits for the slower of the two, or for a tick.
-func TestDelayedEntriesWaitForNeitherSlowDiskNorSlowLink(t *testing.T) {
-	for name, test := range map[string]struct{ leaderLatency, followerLatency, linkDelay, limit time.Duration }{
-		"slow disk": {time.Second, 5 * time.Millisecond, 0, 20 * time.Millisecond},
-		"slow link": {5 * time.Millisecond, time.Millisecond, 10 * time.Millisecond, 32 * time.Millisecond},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runScript(t, func(s *script) {
-				leader := s.FindLeader(0)
-				for _, node := range s.nodes {
-					node.host.drawLogLatency = func() time.Duration { return test.followerLatency }
-				}
-				leader.Node.host.drawLogLatency = func() time.Duration { return test.leaderLatency }
-				s.Network.QueueingDelay, s.maxRoundDuration = test.linkDelay, 0
-				var durations []time.Duration
-				for range 21 {
-					s.Sleep(200 * time.Millisecond)
-					start := s.Now()
-					s.RunAll(2, func(index int) {
-						s.Sleep(time.Duration(index) * 3 * time.Millisecond)
-						_, err := leader.Propose(context.Background(), []byte("command"))
-						world.Check(err)
-					})
-					durations = append(durations, s.Now()-start)
-				}
-				// The network reorders some appends, which must then be sent again.
-				slices.Sort(durations)
-				median := durations[len(durations)/2]
-				s.Requiref(median <= test.limit, "two commits took a median of %v, expected at most %v", median, test.limit)
-			})
-		})
-	}
 }
 
 func TestLeaderCommitsWithoutItsOwnDisk(t *testing.T) {
