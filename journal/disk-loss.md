@@ -38,7 +38,7 @@ All were groups that stayed without a leader, or replicas that stayed unverified
 | 5 of about 2,400 | "Copied" was a property of the node. One stale replica of a group that had moved away kept it so. | It is logged per replica, and any replica can tell a stale one that it was removed. |
 | 1 of 5,000 | A copy was verified and served for 5 s. Then a node that was not its peer reported the rollback, and it deleted all replicas, one of them in a group that was down to two voters. | A replica that all of its peers verified is kept. |
 | 1 of 10,000 | A removed replica deleted itself before the slow disks of two others had the commit of its removal. Then the power failed, and the third lost its disk. | A removed replica is told 2 s after the change. That narrows the window; it does not close it. |
-| 1 of 2,000, after 0.2.0 | An old disk without replicas was invited by a leader that did not know its later history. The new replica became a voter, and its node restarted. Another peer then reported the rollback, and the intact replica was deleted while the third was being replaced. | A node without replicas takes a new disk id in the record that creates one. |
+| 1 of 2,000, after 0.2.0 | An old disk without replicas was invited by a leader that did not know its later history. The new replica became a voter, and its node restarted. Another peer then reported the rollback, and the intact replica was deleted while the third was being replaced. | Creation ids, below. |
 | 1 of 10,000, after 0.2.0 | Two founders had left the cluster and been emptied. The third lost its disk, and refused invitations until a founder of that cluster answered. The three then founded a second, empty cluster. | A founder accepts at once the invitation of a node that is not one. |
 
 Two more failures among the first 822 were the simulator's: it destroyed a second disk before the first was verified.
@@ -50,11 +50,23 @@ majorities of the current one. A peer that knows an unknown voter no longer coun
 was too strict at first: in 1 of 10,000 seeds the peers were behind the copy, knew a voter that it had removed, and the
 group never regained a majority. The rule now applies only to a peer with a higher commit index.
 
+## Late reports
+
+A peer can report a rollback after the node has created replicas and restarted. Deleting those leaves a group down for good if it is
+replacing another voter. So each start that creates a replica adds a creation id to all later envelopes of the disk, and peers track the log's
+length under each id. A report spares the replicas whose ids the peer has not seen with a longer log.
+
+| Rejected | Why | Test |
+| --- | --- | --- |
+| A new disk id with a node's first replica (a0abfb4) | A node that had kept an old replica still deleted the new one | `TestN6LateRollbackReportDeletesOnlyOlderReplicas` |
+| Sparing replicas by their age | The new disk id would hide a second rollback from the other peers | `TestN6LateRollbackReportHidesNoLaterRollback` |
+| Sending only the ids of existing replicas | A rollback revived a deleted replica that the reporter had never seen | `TestN6RollbackRevivesNoDeletedReplica` |
+
 ## Remaining limits
 
 - If all founders run with empty directories before a leader invites one of them, they found a new cluster with another id.
-- A node forgets at a restart which replicas are newer than a rollback. If it kept an old replica while it created another, and no peer
-  reports the rollback until after a restart, it replaces both.
+  They cannot tell that from a first start. The old cluster loses only their replicas, and takes them back once they are emptied again.
+- After 16 starts that created replicas, new ones share the last creation id, so a late report can replace them too.
 - A second disk lost while the first is being replaced is a lost majority. There is no tool that forces a group back
   from one replica; the way out is a backup.
 - A log that is damaged before its last record stops the node with an error. An operator must empty the directory.

@@ -101,7 +101,7 @@ func (node *Node) joinFounding(clusterID uint64, founding *multiraftpb.Founding)
 			addChange(encodeChange(raftpb.ConfChangeAddNode, makeReplicaID(base.NodeID(member.Node), 0), []byte(member.Address)))
 		}
 		addChange(encodeMembershipChange(planned.Membership))
-		node.getOrCreateGroup(base.GroupID(planned.Group)).createReplica(makeReplicaID(base.NodeID(id), 0), entries)
+		node.getOrCreateGroup(base.GroupID(planned.Group)).createReplica(makeReplicaID(base.NodeID(id), 0), 0, entries)
 	}
 }
 

@@ -109,12 +109,12 @@ func (g *group) scheduleKeyDeletion() {
 }
 
 // createReplica starts a replica with the given log, which is committed.
-func (g *group) createReplica(id uint64, entries []*multiraftpb.Entry) {
+func (g *group) createReplica(id, creationID uint64, entries []*multiraftpb.Entry) {
 	log := new(memoryLog)
 	log.appendEntries(entries)
 	last := log.getLast()
 	g.replica = newReplica(g, id, hardState{term: last.term, commit: last.index}, log, statestore.AppliedState{})
-	g.replica.isVerified, g.replica.isTrusted, g.isRemoved = true, true, false
+	g.replica.isVerified, g.replica.isTrusted, g.replica.creationID, g.isRemoved = true, true, creationID, false
 	g.replica.logUpdate(entries, true)
 	g.scheduleKeyDeletion()
 }

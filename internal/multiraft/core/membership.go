@@ -219,12 +219,8 @@ func (node *Node) acceptInvitation(envelope *multiraftpb.Envelope, notice *multi
 		r.logger.Warn("replacing a replica that its former peers did not verify")
 		g.deleteReplica(false)
 	}
-	if !node.hasReplicas() {
-		// isTrusted ends at a restart, and a peer may report an earlier rollback after that.
-		node.retireDisk()
-	}
 	if g.replica == nil {
-		g.createReplica(makeReplicaID(node.GetID(), uint32(node.generateID())), nil)
+		g.createReplica(makeReplicaID(node.GetID(), uint32(node.generateID())), node.addCreationID(), nil)
 		g.replica.recordContact(raft.None, envelope.Address)
 		g.replica.logger.Info("created a replica on invitation")
 	}

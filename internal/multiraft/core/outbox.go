@@ -68,6 +68,7 @@ func MergeEnvelopes(earlier, later *multiraftpb.Envelope) bool {
 		return false
 	}
 	earlier.Sequence, earlier.Tick, earlier.EchoTick = later.Sequence, later.Tick, later.EchoTick
+	earlier.CreationIds = later.CreationIds
 	earlier.Messages, earlier.Notices = append(earlier.Messages, later.Messages...), append(earlier.Notices, later.Notices...)
 	earlier.ReadQueries = append(earlier.ReadQueries, later.ReadQueries...)
 	earlier.ReadConfirmations = append(earlier.ReadConfirmations, later.ReadConfirmations...)
@@ -77,5 +78,6 @@ func MergeEnvelopes(earlier, later *multiraftpb.Envelope) bool {
 func (node *Node) addSenderFields(envelope *multiraftpb.Envelope) *multiraftpb.Envelope {
 	envelope.ClusterId, envelope.DiskId, envelope.Address = node.identity.ClusterId, node.identity.DiskId, node.options.Address
 	envelope.BootId, envelope.BootSequence, envelope.Sequence = node.boot.id, node.boot.sequence, node.writer.durableSequence
+	envelope.StartId, envelope.CreationIds = node.boot.startID, node.identity.CreationIds
 	return envelope
 }

@@ -10,43 +10,65 @@ import (
 // maxPeerDiskCount bounds the disks that a node remembers.
 const maxPeerDiskCount = 4096
 
-// peerTable remembers how far the log of each peer's disk has come. Changes are
-// written with the next log record, and never cause one.
+// peerTable remembers how far the log of each peer has come, under its disk id and
+// under each of its creation ids. Changes are written with the next log record,
+// and never cause one.
 type peerTable struct {
 	disks   map[uint64]*peerDisk
 	changed []uint64
 }
 
 type peerDisk struct {
-	bootID, sequence uint64
-	contactTick      uint64
-	isChanged        bool
+	bootID, sequence  uint64
+	contactTick       uint64
+	coversCreationIDs bool
+	isChanged         bool
 }
 
 func newPeerTable(logged map[uint64]*multiraftpb.PeerProgress) peerTable {
 	table := peerTable{disks: map[uint64]*peerDisk{}}
 	for id, progress := range logged {
-		table.disks[id] = &peerDisk{bootID: progress.BootId, sequence: progress.Sequence}
+		table.disks[id] = &peerDisk{bootID: progress.BootId, sequence: progress.Sequence, coversCreationIDs: progress.CoversCreationIds}
 	}
 	return table
 }
 
-// recordEnvelope reports false if the sender started with a shorter log than it
-// had reported before.
-func (t *peerTable) recordEnvelope(envelope *multiraftpb.Envelope, tickCount uint64) bool {
-	disk := t.disks[envelope.DiskId]
+// recordEnvelope returns a refusal if the sender started with a shorter log than it
+// had reported before, and otherwise nil.
+func (t *peerTable) recordEnvelope(envelope *multiraftpb.Envelope, tickCount uint64) *multiraftpb.ProbeReply {
+	var rolledBackIDs []uint64
+	if !t.recordProgress(envelope.DiskId, envelope.BootId, envelope, tickCount) {
+		if rolledBackIDs = []uint64{envelope.DiskId}; !t.disks[envelope.DiskId].coversCreationIDs {
+			rolledBackIDs = append(rolledBackIDs, envelope.CreationIds...)
+		}
+	}
+	for _, id := range envelope.CreationIds {
+		if !t.recordProgress(id, envelope.StartId, envelope, tickCount) {
+			rolledBackIDs = append(rolledBackIDs, id)
+		}
+	}
+	if rolledBackIDs == nil {
+		return nil
+	}
+	intactIDs := slices.DeleteFunc(slices.Clone(envelope.CreationIds), func(id uint64) bool { return slices.Contains(rolledBackIDs, id) })
+	return &multiraftpb.ProbeReply{BootId: envelope.BootId, IsRolledBack: true, IntactCreationIds: intactIDs}
+}
+
+// recordProgress reports false if another boot had a longer log under id than bootID found.
+func (t *peerTable) recordProgress(id, bootID uint64, envelope *multiraftpb.Envelope, tickCount uint64) bool {
+	disk := t.disks[id]
 	if disk == nil {
 		t.evictIfFull()
 		disk = new(peerDisk)
-		t.disks[envelope.DiskId] = disk
+		t.disks[id] = disk
 	}
-	if envelope.BootId != disk.bootID && envelope.BootSequence < disk.sequence {
+	if bootID != disk.bootID && envelope.BootSequence < disk.sequence {
 		return false
 	}
 	disk.contactTick = tickCount
 	if envelope.Sequence > disk.sequence {
-		disk.bootID, disk.sequence = envelope.BootId, envelope.Sequence
-		t.markChanged(envelope.DiskId)
+		disk.bootID, disk.sequence, disk.coversCreationIDs = bootID, envelope.Sequence, envelope.StartId != 0
+		t.markChanged(id)
 	}
 	return true
 }
@@ -76,7 +98,7 @@ func (t *peerTable) takeChanges() (changes []*multiraftpb.PeerProgress) {
 	for _, id := range t.changed {
 		if disk := t.disks[id]; disk != nil {
 			disk.isChanged = false
-			changes = append(changes, &multiraftpb.PeerProgress{DiskId: id, BootId: disk.bootID, Sequence: disk.sequence})
+			changes = append(changes, &multiraftpb.PeerProgress{DiskId: id, BootId: disk.bootID, Sequence: disk.sequence, CoversCreationIds: disk.coversCreationIDs})
 		}
 	}
 	t.changed = t.changed[:0]

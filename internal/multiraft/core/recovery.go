@@ -66,6 +66,7 @@ func (node *Node) recoverGroup(logged *multiraftpb.ReplicaUpdate, applied states
 	}
 	g.replica = newReplica(g, logged.ReplicaId, state, log, applied)
 	g.replica.applier.isDue, g.replica.isCopied = true, logged.IsCopied || node.boot.isCopied
+	g.replica.creationID = logged.CreationId
 	if isDiscarded {
 		g.replica.logUpdate(nil, true)
 	}

@@ -79,6 +79,8 @@ type replica struct {
 	// isTrusted is true if a later report that the disk was out of date cannot
 	// concern this replica: it is new, or its floor covers all of its peers.
 	isTrusted bool
+	// creationID lets peers show the same after a restart. It is 0 for a founding replica.
+	creationID uint64
 	// firstProbeTick and probeTick are the first and last tick with probes.
 	firstProbeTick, probeTick uint64
 }
@@ -249,7 +251,7 @@ func (r *replica) updateRole(state *raft.SoftState) {
 func (r *replica) logUpdate(entries []*multiraftpb.Entry, discardsLog bool) {
 	r.node.writer.addUpdate(&multiraftpb.ReplicaUpdate{
 		Group: uint32(r.group.id), ReplicaId: r.id, Entries: entries, DiscardsLog: discardsLog, IsCopied: r.isCopied,
-		Term: r.hardState.term, Vote: r.hardState.vote, Commit: r.hardState.commit,
+		Term: r.hardState.term, Vote: r.hardState.vote, Commit: r.hardState.commit, CreationId: r.creationID,
 	})
 }
 

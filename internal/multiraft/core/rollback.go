@@ -14,18 +14,25 @@ import (
 //
 //  1. Every envelope carries the length of the sender's log, now and at its
 //     start. A peer that has seen a longer log refuses the sender, which then
-//     deletes its replicas and is invited back under new ids.
+//     deletes its replicas and is invited back under new ids. It keeps a replica
+//     whose creation id the peer has not seen with a longer log: that replica is
+//     newer than the rollback, however late the report comes.
 //  2. After a start, a replica is silent until its peers have answered a probe,
 //     or for verificationTicks.
 //  3. In a copied directory there is no timeout: the replica waits for enough
 //     voters to intersect every majority. Their memory of this disk may lag
 //     their own logs, so it also obeys a voteFloor made from those logs.
 
-const verificationTicks = electionTicks
+const (
+	verificationTicks = electionTicks
+	// maxCreationIDCount bounds each envelope. Further replicas share the last id.
+	maxCreationIDCount = 16
+)
 
 // bootState is what a node knows about its own disk since it started.
 type bootState struct {
-	id uint64
+	// id changes with the disk id, and startID does not.
+	id, startID uint64
 	// sequence is the last log record that the start found.
 	sequence uint64
 	// identitySequence is the log record with the current identity.
@@ -57,7 +64,7 @@ func (floor *voteFloor) admitsMessage(message *multiraftpb.Message) bool {
 
 func (node *Node) startBoot(logState *raftlog.State) {
 	node.boot = bootState{id: node.generateID(), sequence: logState.Sequence, replies: map[string]*multiraftpb.Envelope{}}
-	node.identity = logState.Identity
+	node.boot.startID, node.identity = node.boot.id, logState.Identity
 	node.boot.isCopied = node.identity.GetFingerprint() != node.options.Fingerprint
 	if node.identity == nil || node.identity.ClusterId == 0 && node.boot.isCopied {
 		node.identity = &multiraftpb.Identity{DiskId: node.generateID()}
@@ -102,11 +109,12 @@ func (node *Node) admitEnvelope(envelope *multiraftpb.Envelope) bool {
 	if envelope.ClusterId != node.identity.ClusterId && envelope.ClusterId != 0 && node.identity.ClusterId != 0 {
 		return false
 	}
-	if node.peers.recordEnvelope(envelope, node.tickCount) {
+	refusal := node.peers.recordEnvelope(envelope, node.tickCount)
+	if refusal == nil {
 		return true
 	}
 	if !envelope.ProbeReply.GetIsRolledBack() {
-		node.outbox.getItem(envelope.Address).envelope.ProbeReply = &multiraftpb.ProbeReply{BootId: envelope.BootId, IsRolledBack: true}
+		node.outbox.getItem(envelope.Address).envelope.ProbeReply = refusal
 	}
 	return false
 }
@@ -134,7 +142,7 @@ func (node *Node) answerProbe(envelope *multiraftpb.Envelope) {
 func (node *Node) receiveProbeReply(envelope *multiraftpb.Envelope) {
 	if envelope.ProbeReply.IsRolledBack {
 		node.options.Logger.Warn("the data directory is out of date; rejoining with new replicas", "peer", envelope.Address)
-		node.retireDisk()
+		node.retireDisk(envelope.ProbeReply.IntactCreationIds)
 		return
 	}
 	node.boot.replies[envelope.Address] = envelope
@@ -149,15 +157,41 @@ func (node *Node) receiveProbeReply(envelope *multiraftpb.Envelope) {
 }
 
 // retireDisk deletes every replica that may have lost part of its past, and takes
-// a disk id that peers accept.
-func (node *Node) retireDisk() {
+// a disk id that peers accept. Other peers can still report one of intactCreationIDs.
+func (node *Node) retireDisk(intactCreationIDs []uint64) {
+	var keptIDs []uint64
 	for r := range node.iterateReplicas {
-		if !r.isTrusted {
+		switch {
+		case slices.Contains(intactCreationIDs, r.creationID):
+			keptIDs = append(keptIDs, r.creationID)
+		case r.isTrusted:
+			r.creationID, keptIDs = node.boot.startID, append(keptIDs, node.boot.startID)
+			r.logUpdate(nil, false)
+		default:
 			r.group.deleteReplica(false)
 		}
 	}
 	node.boot.id = node.generateID()
-	node.updateIdentity(func(identity *multiraftpb.Identity) { identity.DiskId = node.generateID() })
+	slices.Sort(keptIDs)
+	node.updateIdentity(func(identity *multiraftpb.Identity) {
+		identity.DiskId, identity.CreationIds = node.generateID(), slices.Compact(keptIDs)
+	})
+}
+
+// addCreationID returns the creation id for a replica of the next log record.
+func (node *Node) addCreationID() uint64 {
+	ids := node.identity.CreationIds
+	switch {
+	case slices.Contains(ids, node.boot.startID):
+	case len(ids) >= maxCreationIDCount:
+		return ids[len(ids)-1]
+	default:
+		// An id that a crash undoes is harmless, so envelopes need not wait as for updateIdentity.
+		node.identity = node.identity.CloneVT()
+		node.identity.CreationIds = append(node.identity.CreationIds, node.boot.startID)
+		node.writer.getPendingRecord().Identity = node.identity
+	}
+	return node.boot.startID
 }
 
 // checkAcknowledgedIndex deletes the replica, and reports false, if a heartbeat

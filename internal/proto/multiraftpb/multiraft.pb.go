@@ -431,8 +431,11 @@ type Identity struct {
 	// Random. It changes when the directory is found to be out of date.
 	DiskId uint64 `protobuf:"fixed64,3,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	// The marker file's inode number and ctime at the last start.
-	Fingerprint   string    `protobuf:"bytes,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	Founding      *Founding `protobuf:"bytes,5,opt,name=founding,proto3" json:"founding,omitempty"`
+	Fingerprint string    `protobuf:"bytes,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Founding    *Founding `protobuf:"bytes,5,opt,name=founding,proto3" json:"founding,omitempty"`
+	// The start_id of each start that created a replica on invitation. None is removed
+	// while disk_id stays.
+	CreationIds   []uint64 `protobuf:"fixed64,6,rep,packed,name=creation_ids,json=creationIds,proto3" json:"creation_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -502,14 +505,24 @@ func (x *Identity) GetFounding() *Founding {
 	return nil
 }
 
-// PeerProgress is the highest log sequence number that a disk has reported.
+func (x *Identity) GetCreationIds() []uint64 {
+	if x != nil {
+		return x.CreationIds
+	}
+	return nil
+}
+
+// PeerProgress is the highest log sequence number that a disk has reported. disk_id
+// may also be one of its creation_ids.
 type PeerProgress struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	DiskId        uint64                 `protobuf:"fixed64,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
-	BootId        uint64                 `protobuf:"fixed64,2,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	DiskId   uint64                 `protobuf:"fixed64,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	BootId   uint64                 `protobuf:"fixed64,2,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	Sequence uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The creation_ids of that envelope were recorded too. Release 0.2.0 ignores them.
+	CoversCreationIds bool `protobuf:"varint,4,opt,name=covers_creation_ids,json=coversCreationIds,proto3" json:"covers_creation_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PeerProgress) Reset() {
@@ -563,6 +576,13 @@ func (x *PeerProgress) GetSequence() uint64 {
 	return 0
 }
 
+func (x *PeerProgress) GetCoversCreationIds() bool {
+	if x != nil {
+		return x.CoversCreationIds
+	}
+	return false
+}
+
 // ReplicaUpdate changes the durable state of this node's replica of a group.
 type ReplicaUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -580,7 +600,9 @@ type ReplicaUpdate struct {
 	IsRemoved bool `protobuf:"varint,8,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
 	// The replica was found in a copied directory, and may still lack entries or
 	// votes of its past.
-	IsCopied      bool `protobuf:"varint,9,opt,name=is_copied,json=isCopied,proto3" json:"is_copied,omitempty"`
+	IsCopied bool `protobuf:"varint,9,opt,name=is_copied,json=isCopied,proto3" json:"is_copied,omitempty"`
+	// One of Identity.creation_ids, or 0.
+	CreationId    uint64 `protobuf:"fixed64,10,opt,name=creation_id,json=creationId,proto3" json:"creation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -676,6 +698,13 @@ func (x *ReplicaUpdate) GetIsCopied() bool {
 		return x.IsCopied
 	}
 	return false
+}
+
+func (x *ReplicaUpdate) GetCreationId() uint64 {
+	if x != nil {
+		return x.CreationId
+	}
+	return 0
 }
 
 // LogRecord is one atomic write to the shared log.
@@ -1056,12 +1085,14 @@ func (x *ReplicaPosition) GetCommit() uint64 {
 type ProbeReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The boot that is answered.
-	BootId        uint64             `protobuf:"fixed64,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
-	IsRolledBack  bool               `protobuf:"varint,2,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
-	Founding      *Founding          `protobuf:"bytes,3,opt,name=founding,proto3" json:"founding,omitempty"`
-	Positions     []*ReplicaPosition `protobuf:"bytes,4,rep,name=positions,proto3" json:"positions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BootId       uint64             `protobuf:"fixed64,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	IsRolledBack bool               `protobuf:"varint,2,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
+	Founding     *Founding          `protobuf:"bytes,3,opt,name=founding,proto3" json:"founding,omitempty"`
+	Positions    []*ReplicaPosition `protobuf:"bytes,4,rep,name=positions,proto3" json:"positions,omitempty"`
+	// With is_rolled_back: those of creation_ids that were not seen with a longer log.
+	IntactCreationIds []uint64 `protobuf:"fixed64,5,rep,packed,name=intact_creation_ids,json=intactCreationIds,proto3" json:"intact_creation_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ProbeReply) Reset() {
@@ -1118,6 +1149,13 @@ func (x *ProbeReply) GetFounding() *Founding {
 func (x *ProbeReply) GetPositions() []*ReplicaPosition {
 	if x != nil {
 		return x.Positions
+	}
+	return nil
+}
+
+func (x *ProbeReply) GetIntactCreationIds() []uint64 {
+	if x != nil {
+		return x.IntactCreationIds
 	}
 	return nil
 }
@@ -1215,12 +1253,15 @@ type Envelope struct {
 	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Address   string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	DiskId    uint64                 `protobuf:"fixed64,3,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
-	// Random for each start of the process.
-	BootId uint64 `protobuf:"fixed64,4,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	// Random for each start of the process. boot_id also changes with disk_id.
+	BootId  uint64 `protobuf:"fixed64,4,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	StartId uint64 `protobuf:"fixed64,15,opt,name=start_id,json=startId,proto3" json:"start_id,omitempty"`
 	// The sequence number of the last log record found at that start.
 	BootSequence uint64 `protobuf:"varint,5,opt,name=boot_sequence,json=bootSequence,proto3" json:"boot_sequence,omitempty"`
 	// The sequence number of the last durable log record.
 	Sequence uint64 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// Those of Identity.
+	CreationIds []uint64 `protobuf:"fixed64,16,rep,packed,name=creation_ids,json=creationIds,proto3" json:"creation_ids,omitempty"`
 	// The sender's count of ticks, and the one that it has just seen from the receiver, or 0.
 	Tick     uint64     `protobuf:"varint,13,opt,name=tick,proto3" json:"tick,omitempty"`
 	EchoTick uint64     `protobuf:"varint,14,opt,name=echo_tick,json=echoTick,proto3" json:"echo_tick,omitempty"`
@@ -1293,6 +1334,13 @@ func (x *Envelope) GetBootId() uint64 {
 	return 0
 }
 
+func (x *Envelope) GetStartId() uint64 {
+	if x != nil {
+		return x.StartId
+	}
+	return 0
+}
+
 func (x *Envelope) GetBootSequence() uint64 {
 	if x != nil {
 		return x.BootSequence
@@ -1305,6 +1353,13 @@ func (x *Envelope) GetSequence() uint64 {
 		return x.Sequence
 	}
 	return 0
+}
+
+func (x *Envelope) GetCreationIds() []uint64 {
+	if x != nil {
+		return x.CreationIds
+	}
+	return nil
 }
 
 func (x *Envelope) GetTick() uint64 {
@@ -1564,18 +1619,20 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x127\n" +
 	"\n" +
 	"membership\x18\x02 \x01(\v2\x17.multiraftpb.MembershipR\n" +
-	"membership\"\xab\x01\n" +
+	"membership\"\xce\x01\n" +
 	"\bIdentity\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x17\n" +
 	"\adisk_id\x18\x03 \x01(\x06R\x06diskId\x12 \n" +
 	"\vfingerprint\x18\x04 \x01(\tR\vfingerprint\x121\n" +
-	"\bfounding\x18\x05 \x01(\v2\x15.multiraftpb.FoundingR\bfounding\"\\\n" +
+	"\bfounding\x18\x05 \x01(\v2\x15.multiraftpb.FoundingR\bfounding\x12!\n" +
+	"\fcreation_ids\x18\x06 \x03(\x06R\vcreationIds\"\x8c\x01\n" +
 	"\fPeerProgress\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\x91\x02\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12.\n" +
+	"\x13covers_creation_ids\x18\x04 \x01(\bR\x11coversCreationIds\"\xb2\x02\n" +
 	"\rReplicaUpdate\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -1587,7 +1644,10 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"\aentries\x18\a \x03(\v2\x12.multiraftpb.EntryR\aentries\x12\x1d\n" +
 	"\n" +
 	"is_removed\x18\b \x01(\bR\tisRemoved\x12\x1b\n" +
-	"\tis_copied\x18\t \x01(\bR\bisCopied\"\xa5\x01\n" +
+	"\tis_copied\x18\t \x01(\bR\bisCopied\x12\x1f\n" +
+	"\vcreation_id\x18\n" +
+	" \x01(\x06R\n" +
+	"creationId\"\xa5\x01\n" +
 	"\tLogRecord\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.multiraftpb.IdentityR\bidentity\x124\n" +
 	"\aupdates\x18\x02 \x03(\v2\x1a.multiraftpb.ReplicaUpdateR\aupdates\x12/\n" +
@@ -1628,28 +1688,31 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"\blog_term\x18\x04 \x01(\x04R\alogTerm\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x1b\n" +
 	"\tvoter_ids\x18\x06 \x03(\x04R\bvoterIds\x12\x16\n" +
-	"\x06commit\x18\a \x01(\x04R\x06commit\"\xba\x01\n" +
+	"\x06commit\x18\a \x01(\x04R\x06commit\"\xea\x01\n" +
 	"\n" +
 	"ProbeReply\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12$\n" +
 	"\x0eis_rolled_back\x18\x02 \x01(\bR\fisRolledBack\x121\n" +
 	"\bfounding\x18\x03 \x01(\v2\x15.multiraftpb.FoundingR\bfounding\x12:\n" +
-	"\tpositions\x18\x04 \x03(\v2\x1c.multiraftpb.ReplicaPositionR\tpositions\"\x8c\x01\n" +
+	"\tpositions\x18\x04 \x03(\v2\x1c.multiraftpb.ReplicaPositionR\tpositions\x12.\n" +
+	"\x13intact_creation_ids\x18\x05 \x03(\x06R\x11intactCreationIds\"\x8c\x01\n" +
 	"\tReadRound\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\x06R\x04from\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x19\n" +
 	"\bround_id\x18\x05 \x01(\x06R\aroundId\x12\x16\n" +
-	"\x06commit\x18\x06 \x01(\x04R\x06commit\"\x9f\x04\n" +
+	"\x06commit\x18\x06 \x01(\x04R\x06commit\"\xdd\x04\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x17\n" +
 	"\adisk_id\x18\x03 \x01(\x06R\x06diskId\x12\x17\n" +
-	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\x12#\n" +
+	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\x12\x19\n" +
+	"\bstart_id\x18\x0f \x01(\x06R\astartId\x12#\n" +
 	"\rboot_sequence\x18\x05 \x01(\x04R\fbootSequence\x12\x1a\n" +
-	"\bsequence\x18\x06 \x01(\x04R\bsequence\x12\x12\n" +
+	"\bsequence\x18\x06 \x01(\x04R\bsequence\x12!\n" +
+	"\fcreation_ids\x18\x10 \x03(\x06R\vcreationIds\x12\x12\n" +
 	"\x04tick\x18\r \x01(\x04R\x04tick\x12\x1b\n" +
 	"\techo_tick\x18\x0e \x01(\x04R\bechoTick\x120\n" +
 	"\bmessages\x18\a \x03(\v2\x14.multiraftpb.MessageR\bmessages\x12-\n" +

@@ -185,6 +185,11 @@ func (m *Identity) CloneVT() *Identity {
 	r.DiskId = m.DiskId
 	r.Fingerprint = m.Fingerprint
 	r.Founding = m.Founding.CloneVT()
+	if rhs := m.CreationIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.CreationIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -204,6 +209,7 @@ func (m *PeerProgress) CloneVT() *PeerProgress {
 	r.DiskId = m.DiskId
 	r.BootId = m.BootId
 	r.Sequence = m.Sequence
+	r.CoversCreationIds = m.CoversCreationIds
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -228,6 +234,7 @@ func (m *ReplicaUpdate) CloneVT() *ReplicaUpdate {
 	r.DiscardsLog = m.DiscardsLog
 	r.IsRemoved = m.IsRemoved
 	r.IsCopied = m.IsCopied
+	r.CreationId = m.CreationId
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*Entry, len(rhs))
 		for k, v := range rhs {
@@ -379,6 +386,11 @@ func (m *ProbeReply) CloneVT() *ProbeReply {
 		}
 		r.Positions = tmpContainer
 	}
+	if rhs := m.IntactCreationIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.IntactCreationIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -421,12 +433,18 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.Address = m.Address
 	r.DiskId = m.DiskId
 	r.BootId = m.BootId
+	r.StartId = m.StartId
 	r.BootSequence = m.BootSequence
 	r.Sequence = m.Sequence
 	r.Tick = m.Tick
 	r.EchoTick = m.EchoTick
 	r.IsProbe = m.IsProbe
 	r.ProbeReply = m.ProbeReply.CloneVT()
+	if rhs := m.CreationIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.CreationIds = tmpContainer
+	}
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([]*Message, len(rhs))
 		for k, v := range rhs {
@@ -735,6 +753,15 @@ func (this *Identity) EqualVT(that *Identity) bool {
 	if !this.Founding.EqualVT(that.Founding) {
 		return false
 	}
+	if len(this.CreationIds) != len(that.CreationIds) {
+		return false
+	}
+	for i, vx := range this.CreationIds {
+		vy := that.CreationIds[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -758,6 +785,9 @@ func (this *PeerProgress) EqualVT(that *PeerProgress) bool {
 		return false
 	}
 	if this.Sequence != that.Sequence {
+		return false
+	}
+	if this.CoversCreationIds != that.CoversCreationIds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -815,6 +845,9 @@ func (this *ReplicaUpdate) EqualVT(that *ReplicaUpdate) bool {
 		return false
 	}
 	if this.IsCopied != that.IsCopied {
+		return false
+	}
+	if this.CreationId != that.CreationId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1055,6 +1088,15 @@ func (this *ProbeReply) EqualVT(that *ProbeReply) bool {
 			}
 		}
 	}
+	if len(this.IntactCreationIds) != len(that.IntactCreationIds) {
+		return false
+	}
+	for i, vx := range this.IntactCreationIds {
+		vy := that.IntactCreationIds[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1202,6 +1244,18 @@ func (this *Envelope) EqualVT(that *Envelope) bool {
 	}
 	if this.EchoTick != that.EchoTick {
 		return false
+	}
+	if this.StartId != that.StartId {
+		return false
+	}
+	if len(this.CreationIds) != len(that.CreationIds) {
+		return false
+	}
+	for i, vx := range this.CreationIds {
+		vy := that.CreationIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1652,6 +1706,15 @@ func (m *Identity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.CreationIds) > 0 {
+		for iNdEx := len(m.CreationIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CreationIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CreationIds)*8))
+		i--
+		dAtA[i] = 0x32
+	}
 	if m.Founding != nil {
 		size, err := m.Founding.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1719,6 +1782,16 @@ func (m *PeerProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CoversCreationIds {
+		i--
+		if m.CoversCreationIds {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Sequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sequence))
 		i--
@@ -1768,6 +1841,12 @@ func (m *ReplicaUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CreationId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CreationId))
+		i--
+		dAtA[i] = 0x51
 	}
 	if m.IsCopied {
 		i--
@@ -2189,6 +2268,15 @@ func (m *ProbeReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.IntactCreationIds) > 0 {
+		for iNdEx := len(m.IntactCreationIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.IntactCreationIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IntactCreationIds)*8))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if len(m.Positions) > 0 {
 		for iNdEx := len(m.Positions) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Positions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2325,6 +2413,23 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.CreationIds) > 0 {
+		for iNdEx := len(m.CreationIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CreationIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CreationIds)*8))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x82
+	}
+	if m.StartId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StartId))
+		i--
+		dAtA[i] = 0x79
 	}
 	if m.EchoTick != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoTick))
@@ -2707,6 +2812,9 @@ func (m *Identity) SizeVT() (n int) {
 		l = m.Founding.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.CreationIds) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.CreationIds)*8)) + len(m.CreationIds)*8
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2725,6 +2833,9 @@ func (m *PeerProgress) SizeVT() (n int) {
 	}
 	if m.Sequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sequence))
+	}
+	if m.CoversCreationIds {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2765,6 +2876,9 @@ func (m *ReplicaUpdate) SizeVT() (n int) {
 	}
 	if m.IsCopied {
 		n += 2
+	}
+	if m.CreationId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2931,6 +3045,9 @@ func (m *ProbeReply) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.IntactCreationIds) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.IntactCreationIds)*8)) + len(m.IntactCreationIds)*8
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3024,6 +3141,12 @@ func (m *Envelope) SizeVT() (n int) {
 	}
 	if m.EchoTick != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EchoTick))
+	}
+	if m.StartId != 0 {
+		n += 9
+	}
+	if len(m.CreationIds) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.CreationIds)*8)) + len(m.CreationIds)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4036,6 +4159,58 @@ func (m *Identity) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.CreationIds = append(m.CreationIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.CreationIds) == 0 {
+					m.CreationIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.CreationIds = append(m.CreationIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreationIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4126,6 +4301,26 @@ func (m *PeerProgress) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CoversCreationIds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CoversCreationIds = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4366,6 +4561,16 @@ func (m *ReplicaUpdate) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsCopied = bool(v != 0)
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreationId", wireType)
+			}
+			m.CreationId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CreationId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5388,6 +5593,58 @@ func (m *ProbeReply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.IntactCreationIds = append(m.IntactCreationIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.IntactCreationIds) == 0 {
+					m.IntactCreationIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.IntactCreationIds = append(m.IntactCreationIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field IntactCreationIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5906,6 +6163,68 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 15:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartId", wireType)
+			}
+			m.StartId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StartId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 16:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.CreationIds = append(m.CreationIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.CreationIds) == 0 {
+					m.CreationIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.CreationIds = append(m.CreationIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreationIds", wireType)
 			}
 		default:
 			iNdEx = preIndex

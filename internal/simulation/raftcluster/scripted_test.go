@@ -125,35 +125,47 @@ func TestN6BlockLevelRollbackIsSeenByAPeer(t *testing.T) {
 	})
 }
 
+func (s *script) disconnectNodes(a, b *Node) (unblock func()) {
+	outgoing, incoming := s.Network.Block(a.address, b.address), s.Network.Block(b.address, a.address)
+	return func() { outgoing(); incoming() }
+}
+
+func (s *script) runBriefly(node *Node) {
+	node.start()
+	s.Sleep(300 * time.Millisecond)
+	node.crash()
+}
+
+func (s *script) setMembers(group base.GroupID, version uint64, nodes ...*Node) {
+	var members []core.Member
+	for _, node := range nodes {
+		members = append(members, core.Member{Node: node.id, Address: node.address})
+	}
+	leader := s.FindLeader(group)
+	leader.runRequest(func(w waiter) { leader.host.core.SetMembers(group, version, members, w) })
+	s.Sleep(10 * time.Second)
+}
+
 // Only node 2 knows that the disk of node 1 went back in time. It reports that after
 // node 1 has created replicas and restarted, when the groups need their votes.
 func TestN6LateRollbackReportSparesNewReplicas(t *testing.T) {
 	runScript(t, func(s *script) {
 		node := s.nodes[1]
-		blockPeer := func(peer *Node) (unblock func()) {
-			outgoing, incoming := s.Network.Block(node.address, peer.address), s.Network.Block(peer.address, node.address)
-			return func() { outgoing(); incoming() }
-		}
-		runBriefly := func() {
-			node.start()
-			s.Sleep(300 * time.Millisecond)
-			node.crash()
-		}
 		node.crash()
 		for s.Sleep(3 * time.Second); s.FindLeader(1).Node != s.nodes[0]; s.Sleep(3 * time.Second) {
 			s.nodes[2].crash()
 			s.nodes[2].start()
 		}
-		unblock := blockPeer(s.nodes[0])
+		unblock := s.disconnectNodes(node, s.nodes[0])
 		node.disk = newDisk(s.World, vfs.NewCrashableMem())
-		runBriefly()
+		s.runBriefly(node)
 		oldFiles := node.disk.cloneDurableFiles()
 		for range 50 { // Each start adds a log record.
-			runBriefly()
+			s.runBriefly(node)
 		}
 		node.disk.MemFS = oldFiles
 		unblock()
-		unblock = blockPeer(s.nodes[2])
+		unblock = s.disconnectNodes(node, s.nodes[2])
 		node.start()
 		s.CheckConvergence()
 		s.Sleep(time.Second)
@@ -167,17 +179,101 @@ func TestN6LateRollbackReportSparesNewReplicas(t *testing.T) {
 	})
 }
 
+// createReplicaAfterRollback rolls the disk of node 1 back, which only node 3 can tell
+// and does not until unblock. Node 1 keeps its replica of group 1, and gets a new one of group 0.
+func (s *script) createReplicaAfterRollback() (unblock func()) {
+	node, reporter := s.nodes[1], s.addNode()
+	reporter.start()
+	s.setMembers(0, 1, s.nodes[0], s.nodes[2])
+	s.setMembers(1, 1, s.nodes[0], node, reporter)
+	node.crash()
+	oldFiles := node.disk.cloneDurableFiles()
+	unblockFirst, unblockSecond := s.disconnectNodes(node, s.nodes[0]), s.disconnectNodes(node, s.nodes[2])
+	for range 100 { // Each start adds a log record.
+		s.runBriefly(node)
+	}
+	node.disk.MemFS = oldFiles
+	unblockFirst()
+	unblockSecond()
+	unblock = s.disconnectNodes(node, reporter)
+	node.start()
+	s.setMembers(0, 2, s.nodes[:3]...)
+	return unblock
+}
+
+// Group 0 loses the disk of node 2, and would never recover if node 1 deleted its replica too.
+func TestN6LateRollbackReportDeletesOnlyOlderReplicas(t *testing.T) {
+	runScript(t, func(s *script) {
+		unblock := s.createReplicaAfterRollback()
+		creationCount := s.Counters["created a replica on invitation"]
+		s.nodes[1].crash()
+		s.nodes[2].crash()
+		s.nodes[2].disk = newDisk(s.World, vfs.NewCrashableMem())
+		unblock()
+		s.nodes[1].start()
+		s.commit(0)
+		s.Sleep(3 * time.Second)
+		s.Requiref(s.Counters["created a replica on invitation"] == creationCount+1, "the old replica of group 1 was not replaced")
+		s.nodes[2].start()
+	})
+}
+
+// The first report gives node 1 a new disk id, which must not hide the second rollback.
+func TestN6LateRollbackReportHidesNoLaterRollback(t *testing.T) {
+	runScript(t, func(s *script) {
+		node, unblock := s.nodes[1], s.createReplicaAfterRollback()
+		s.nodes[2].crash()
+		oldFiles := node.disk.cloneDurableFiles()
+		for range 5 {
+			s.commit(0)
+		}
+		s.nodes[0].crash()
+		node.crash()
+		node.disk.MemFS = oldFiles
+		unblock()
+		node.start()
+		s.Sleep(3 * time.Second)
+		s.runBriefly(s.nodes[0])
+		s.nodes[2].start()
+		s.requireNoLeader()
+		s.nodes[0].start()
+	})
+}
+
+// Node 3 first meets node 1 after its replica of group 0 was deleted. That
+// replica is nevertheless older than the rollback.
+func TestN6RollbackRevivesNoDeletedReplica(t *testing.T) {
+	runScript(t, func(s *script) {
+		node := s.nodes[1]
+		s.setMembers(0, 1, s.nodes[0], s.nodes[2])
+		node.crash()
+		node.start()
+		s.setMembers(0, 2, s.nodes[:3]...)
+		oldFiles := node.disk.cloneDurableFiles()
+		s.setMembers(0, 3, s.nodes[0], s.nodes[2])
+		node.crash()
+		node.start()
+		s.addNode().start()
+		s.Sleep(3 * time.Second)
+		s.setMembers(1, 1, s.nodes[3], node, s.nodes[0])
+		s.Sleep(10 * time.Second)
+		s.Requiref(s.FindLeader(1).Node == s.nodes[3], "node 3 does not lead group 1, so node 1 would send it nothing")
+		node.crash()
+
+		node.disk.MemFS = oldFiles
+		defer s.disconnectNodes(node, s.nodes[0])()
+		defer s.disconnectNodes(node, s.nodes[2])()
+		node.start()
+		s.Sleep(3 * time.Second)
+		s.Requiref(!node.host.replicas[0].status.HasReplica, "the deleted replica of group 0 was kept")
+	})
+}
+
 func TestN6EmptiedFounderRejoinsWithoutTheOtherFounders(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.addNode().start()
 		s.addNode().start()
-		var members []core.Member
-		for _, node := range s.nodes[2:] {
-			members = append(members, core.Member{Node: node.id, Address: node.address})
-		}
-		leader := s.FindLeader(0)
-		leader.runRequest(func(w waiter) { leader.host.core.SetMembers(0, 1, members, w) })
-		s.Sleep(10 * time.Second)
+		s.setMembers(0, 1, s.nodes[2:]...)
 		for _, founder := range s.nodes[:3] {
 			founder.crash()
 		}
