@@ -46,7 +46,7 @@ func (fs *fileSystem) shouldHideRenameDestination(ctx context.Context, thread th
 		call = systemcall.Wait(int(thread))
 	}
 	sourcePath, destinationPath := call.ReadExclusiveRenamePaths()
-	if path.Base(sourcePath) != source.name || !found.isDestination(sourcePath, destinationPath) {
+	if path.Base(sourcePath) != source.name || !found.isDestination(source.position, sourcePath, destinationPath) {
 		return false
 	}
 	// An absent name would make the kernel drop its directory there, with any mounts.
@@ -61,13 +61,19 @@ func (fs *fileSystem) shouldHideRenameDestination(ctx context.Context, thread th
 }
 
 // isDestination reports whether the position's name, alone or after that of its
-// parent, ends destinationPath and occurs nowhere else in the two paths.
-func (at position) isDestination(sourcePath, destinationPath string) bool {
+// parent, ends destinationPath and occurs nowhere else in the two paths. The
+// second form also needs the parent of source in sourcePath, because a path can
+// call a directory by another name, such as that of the mount point.
+func (at position) isDestination(source position, sourcePath, destinationPath string) bool {
 	paths := "/" + sourcePath + "//" + destinationPath + "/"
 	isOnlyAtEnd := func(components string) bool {
 		_, rest, isFound := strings.Cut(paths, "/"+components+"/")
 		return isFound && strings.Trim(rest, "/") == ""
 	}
-	parent := at.parent.position.Load()
-	return isOnlyAtEnd(at.name) || parent != nil && isOnlyAtEnd(parent.name+"/"+at.name)
+	if isOnlyAtEnd(at.name) {
+		return true
+	}
+	parent, sourceParent := at.parent.position.Load(), source.parent.position.Load()
+	return parent != nil && sourceParent != nil && isOnlyAtEnd(parent.name+"/"+at.name) &&
+		strings.HasSuffix(path.Join("/", sourcePath), "/"+sourceParent.name+"/"+source.name)
 }

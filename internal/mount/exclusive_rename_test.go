@@ -7,12 +7,14 @@ import (
 )
 
 func TestOnlyTheLastComponentIsTheDestination(t *testing.T) {
-	parent := new(node)
+	parent, sourceParent := new(node), new(node)
+	sourceParent.position.Store(&position{name: "queue"})
 	parent.position.Store(&position{name: "done"})
 	for paths, expected := range map[[2]string]bool{
 		{"task.tmp", "task"}:               true,
 		{"queue/task", "done/task/"}:       true,
-		{"task", "../done/task"}:           true,
+		{"queue/task", "../done/task"}:     true,
+		{"alias/task", "../done/task"}:     false,
 		{"task", "task"}:                   false,
 		{"done/task", "queue/task"}:        false,
 		{"a/done/task", "b/done/task"}:     false,
@@ -20,6 +22,6 @@ func TestOnlyTheLastComponentIsTheDestination(t *testing.T) {
 		{"file", "done/task/done/task"}:    false,
 		{"done//task", "other/done2/task"}: false,
 	} {
-		require.Equal(t, expected, position{parent, "task"}.isDestination(paths[0], paths[1]), "%q", paths)
+		require.Equal(t, expected, position{parent, "task"}.isDestination(position{sourceParent, "task"}, paths[0], paths[1]), "%q", paths)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -22,6 +23,7 @@ func TestNamespace(t *testing.T) {
 		testReplacedNameNeverDisappears,
 		testOnlyOneRenameClaimsAFile,
 		testLoserOfExclusiveRenameFindsNoSource,
+		testRepeatedExclusiveRenameFindsItsSource,
 		testMovedDirectoriesNeverGiveESTALE,
 		testWorkingDirectorySurvivesRenames,
 		testStatOfDirectoryIsCurrent,
@@ -113,6 +115,7 @@ func testOnlyOneRenameClaimsAFile(t *testing.T, f fixture) {
 // The source and the destination never exist at once, so EEXIST is wrong.
 func testLoserOfExclusiveRenameFindsNoSource(t *testing.T, f fixture) {
 	runShell(t, f.a, "mkdir queue claimed")
+	queues := []*os.File{openFile(t, f.a+"/queue", os.O_RDONLY), openFile(t, f.b+"/queue", os.O_RDONLY)}
 	for round := range 300 {
 		source, destination := fmt.Sprint("/queue/task", round), fmt.Sprint("/claimed/task", round)
 		if round%2 == 0 {
@@ -128,12 +131,36 @@ func testLoserOfExclusiveRenameFindsNoSource(t *testing.T, f fixture) {
 		}
 		results := make(chan error)
 		for index, directory := range []string{f.a, f.b} {
+			descriptor, sourcePath := unix.AT_FDCWD, directory+source
+			if round%4 == 3 {
+				descriptor, sourcePath = int(queues[index].Fd()), filepath.Base(source)
+			}
 			go func() {
 				time.Sleep(time.Duration(index*round) * 10 * time.Microsecond)
-				results <- unix.Renameat2(unix.AT_FDCWD, directory+source, unix.AT_FDCWD, directory+destination, unix.RENAME_NOREPLACE)
+				results <- unix.Renameat2(descriptor, sourcePath, unix.AT_FDCWD, directory+destination, unix.RENAME_NOREPLACE)
 			}()
 		}
 		require.ElementsMatch(t, []error{nil, unix.ENOENT}, []error{<-results, <-results}, "round %d", round)
+	}
+}
+
+// The source's directory has the name of the mount point, and the destination's
+// path needs no LOOKUP, so the source's LOOKUP resembles that of the destination.
+func testRepeatedExclusiveRenameFindsItsSource(t *testing.T, f fixture) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	sourceDirectory := filepath.Join(f.a, filepath.Base(f.Mounts[0]))
+	require.NoError(t, os.Mkdir(sourceDirectory, 0o755))
+	descriptor := int(openFile(t, sourceDirectory, os.O_RDONLY).Fd())
+	renameSource := func() error {
+		return unix.Renameat2(descriptor, "result", unix.AT_FDCWD, f.Mounts[0]+"/result", unix.RENAME_NOREPLACE)
+	}
+	saveFile(t, f.Mounts[1]+"/result", "")
+	for range 10 {
+		saveFile(t, sourceDirectory+"/result", "")
+		require.ErrorIs(t, renameSource(), unix.EEXIST)
+		require.NoError(t, os.Remove(f.Mounts[1]+"/result"))
+		require.NoError(t, renameSource())
 	}
 }
 

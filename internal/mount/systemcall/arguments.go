@@ -2,6 +2,10 @@ package systemcall
 
 import (
 	"bytes"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -23,12 +27,29 @@ func (c Call) GetWriteFlags() uint64 {
 }
 
 // ReadExclusiveRenamePaths returns the paths of a renameat2 with RENAME_NOREPLACE,
-// and empty strings for any other call.
+// and empty strings for any other call. A single name follows that of its directory.
 func (c Call) ReadExclusiveRenamePaths() (source, destination string) {
 	if c.number != unix.SYS_RENAMEAT2 || c.registers[4]&unix.RENAME_NOREPLACE == 0 {
 		return "", ""
 	}
-	return c.readPath(1), c.readPath(3)
+	return c.readPathWithParent(0), c.readPathWithParent(2)
+}
+
+// readPathWithParent returns the path that follows a directory descriptor in the arguments.
+func (c Call) readPathWithParent(descriptorIndex int) string {
+	path := c.readPath(descriptorIndex + 1)
+	if path == "" || strings.Contains(filepath.Clean(path), "/") {
+		return path
+	}
+	link := "/cwd"
+	if descriptor := int(int32(c.registers[descriptorIndex])); descriptor != unix.AT_FDCWD {
+		link = "/fd/" + strconv.Itoa(descriptor)
+	}
+	directory, err := os.Readlink("/proc/" + strconv.Itoa(c.thread) + link)
+	if err != nil {
+		return path
+	}
+	return filepath.Base(directory) + "/" + strings.TrimPrefix(path, "./")
 }
 
 // readPath returns the string to which an argument points, or "" if it is unreadable.
