@@ -1,20 +1,23 @@
 package daemon
 
 import (
+	"errors"
 	"os"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
 
 // While a goroutine runs, the monitor is the only thread that stays in nanosleep.
-func TestFindMonitorThreadReturnsThePollingThread(t *testing.T) {
+func TestListThreadsIdentifiesTheMonitor(t *testing.T) {
 	const expectedSampleCount = 200
-	threadID, err := findMonitorThread()
+	threadID, _, err := listThreads()
 	require.NoError(t, err)
 	deadline := time.Now().Add(time.Minute)
 	for sleepingCount := 0; sleepingCount < expectedSampleCount; sleepingCount++ {
@@ -25,4 +28,32 @@ func TestFindMonitorThreadReturnsThePollingThread(t *testing.T) {
 			require.True(t, time.Now().Before(deadline), "thread %s is in system call %q, expected nanosleep", threadID, call)
 		}
 	}
+}
+
+// The monitor starts a thread when it takes a processor from a blocked system call.
+func TestThreadsThatTheMonitorStartsLoseItsTimerSlack(t *testing.T) {
+	err := raiseMonitorTimerSlack(t.Context())
+	if errors.Is(err, os.ErrPermission) {
+		t.Skip("setting another thread's timer slack needs CAP_SYS_NICE")
+	}
+	require.NoError(t, err)
+	var sleepers sync.WaitGroup
+	for range 200 {
+		sleepers.Go(func() { _ = unix.Nanosleep(&unix.Timespec{Nsec: 500e6}, nil) })
+	}
+	sleepers.Wait()
+	monitorID, otherIDs, err := listThreads()
+	require.NoError(t, err)
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		requireTimerSlack(c, monitorID, monitorTimerSlack)
+		for _, id := range otherIDs {
+			requireTimerSlack(c, id, timerSlack)
+		}
+	}, 10*threadCheckInterval, threadCheckInterval/10)
+}
+
+func requireTimerSlack(t require.TestingT, threadID string, expected time.Duration) {
+	slack, err := os.ReadFile("/proc/" + threadID + "/timerslack_ns")
+	require.NoError(t, err)
+	require.Equal(t, strconv.FormatInt(expected.Nanoseconds(), 10)+"\n", string(slack), "thread %s", threadID)
 }
