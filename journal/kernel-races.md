@@ -4,7 +4,7 @@
 
 The journal of 0.2.0 listed races that had only been reasoned. Each was reproduced, and 33 habits of pipelines, compared with a
 local disk, found more. Every test below failed without its fix. Kernel facts are from the source of Linux 6.12. A model wrote the
-tests and fixes, and nobody else has reviewed them. Times are from a shared, loaded machine.
+tests and fixes, and another [reviewed](library-review.md) them. Times are from a shared, loaded machine.
 
 ## Fixed
 

@@ -89,3 +89,32 @@ The first and the last were later reproduced and fixed: [kernel-races.md](kernel
   the first reached. No test has produced that. Early reads were removed for this reason ([early-reads.md](early-reads.md)).
 - The two names of a rename are read at different instants. If another thread renames the same source to the same destination
   between them, `RENAME_NOREPLACE` fails with `EEXIST` instead of `ENOENT`. Without early reads that needs two mounts.
+
+## Third review: the changes after 987b4f2
+
+A third model that wrote none of the code read the changes up to 15b07aa. It relied on the known contracts of the libraries and the
+kernel, and opened none of their source. It found no loss of saved data. Each test fails without its fix.
+
+### Faults
+
+| Fault | Resolution | Test |
+| --- | --- | --- |
+| A late report of a rollback deleted a newer replica, and its group stayed down for good after one more lost disk | Creation ids: [disk-loss.md](disk-loss.md) | `TestN6LateRollbackReportDeletesOnlyOlderReplicas` |
+| A `RENAME_NOREPLACE` that was repeated after `EEXIST` gave a false `ENOENT` if the source's directory had the name of the mount point | Both parents must match their paths. A single name is completed from `/proc` | `RepeatedExclusiveRenameFindsItsSource` |
+| Go's monitor thread starts worker threads, and they inherit its timer slack. In a wave, 1 to 6 per mount had 5 ms instead of 0.5 ms | The mount resets new threads within a second. The effect on latency was not measured | `TestThreadsThatTheMonitorStartsLoseItsTimerSlack` |
+
+### Checked without a finding
+
+| Subject | Why it holds |
+| --- | --- |
+| Staged unlink and rmdir | Applying their entries is unchanged since 0.2.0. A leader of 0.2.0 that recovers one omits the inode's state, which no caller of `Remove` needs. A lookup waits at the intent, so no lease is granted between the answer and the commit. Mixed releases were not run |
+| One wait for shared leases | A key leaves the logged expiries before it is granted again. Expiries count from the apply, and only in the next term |
+| Full owners (B3, B4) | A holder that is no candidate stays unclean, so older maps stay in use. A drop still needs three owners |
+| Balanced weights | They enter the weight history that 0.2.0 already follows |
+| Page invalidations | READ, WRITE and RELEASE take neither `contentMu` nor, blocking, `invalidationMu` |
+| A path in a mapping of the mount | The mount holds no lock while it reads the path. 11,082 opens did not hang while one thread evicted that page and another unmapped dirty pages |
+
+### Remaining risk
+
+If such a page is evicted just before the mount reads it, the mount waits for a READ that it serves itself. Killed at that instant, it could
+stay until its FUSE connection is aborted. That was not reproduced.
