@@ -54,13 +54,16 @@ group never regained a majority. The rule now applies only to a peer with a high
 
 A peer can report a rollback after the node has created replicas and restarted. Deleting those leaves a group down for good if it is
 replacing another voter. So each start that creates a replica adds a creation id to all later envelopes of the disk, and peers track the log's
-length under each id. A report spares the replicas whose ids the peer has not seen with a longer log.
+length under each id. A report spares the replicas whose ids are newer than every id that the peer has seen with a longer log. The node then
+keeps its disk id, and tells its peers how many of its ids are retired.
 
 | Rejected | Why | Test |
 | --- | --- | --- |
 | A new disk id with a node's first replica (a0abfb4) | A node that had kept an old replica still deleted the new one | `TestN6LateRollbackReportDeletesOnlyOlderReplicas` |
 | Sparing replicas by their age | The new disk id would hide a second rollback from the other peers | `TestN6LateRollbackReportHidesNoLaterRollback` |
 | Sending only the ids of existing replicas | A rollback revived a deleted replica that the reporter had never seen | `TestN6RollbackRevivesNoDeletedReplica` |
+| A new disk id after sparing a replica (450dde4) | It hid a second rollback from a peer of 0.2.0, and the replica elected a leader that lacked commits | `TestN6LateRollbackReportHidesNothingFromAnOlderRelease` |
+| Dropping the reported ids (450dde4) | A second restore revived a deleted replica that the next reporter had never seen | `TestN6SecondRestoreRevivesNoReportedReplica` |
 
 ## Remaining limits
 

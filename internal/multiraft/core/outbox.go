@@ -63,6 +63,7 @@ func (node *Node) sendEnvelopes() {
 // into earlier. It changes nothing and reports false if they must stay apart.
 func MergeEnvelopes(earlier, later *multiraftpb.Envelope) bool {
 	if later.IsProbe || later.ProbeReply != nil || later.BootId != earlier.BootId || later.ClusterId != earlier.ClusterId ||
+		later.RetiredIdCount != earlier.RetiredIdCount ||
 		len(earlier.Messages)+len(earlier.ReadQueries)+len(earlier.ReadConfirmations) >= maxMergedMessageCount ||
 		earlier.SizeVT()+later.SizeVT() > envelopeTargetBytes {
 		return false
@@ -78,6 +79,6 @@ func MergeEnvelopes(earlier, later *multiraftpb.Envelope) bool {
 func (node *Node) addSenderFields(envelope *multiraftpb.Envelope) *multiraftpb.Envelope {
 	envelope.ClusterId, envelope.DiskId, envelope.Address = node.identity.ClusterId, node.identity.DiskId, node.options.Address
 	envelope.BootId, envelope.BootSequence, envelope.Sequence = node.boot.id, node.boot.sequence, node.writer.durableSequence
-	envelope.StartId, envelope.CreationIds = node.boot.startID, node.identity.CreationIds
+	envelope.StartId, envelope.CreationIds, envelope.RetiredIdCount = node.boot.startID, node.identity.CreationIds, node.identity.RetiredIdCount
 	return envelope
 }

@@ -34,24 +34,24 @@ func newPeerTable(logged map[uint64]*multiraftpb.PeerProgress) peerTable {
 }
 
 // recordEnvelope returns a refusal if the sender started with a shorter log than it
-// had reported before, and otherwise nil.
+// had reported before under an id that it has not retired, and otherwise nil.
 func (t *peerTable) recordEnvelope(envelope *multiraftpb.Envelope, tickCount uint64) *multiraftpb.ProbeReply {
-	var rolledBackIDs []uint64
+	// The rollback of one id implies that of all older ids. The disk id is the oldest.
+	var rolledBackIDCount int
 	if !t.recordProgress(envelope.DiskId, envelope.BootId, envelope, tickCount) {
-		if rolledBackIDs = []uint64{envelope.DiskId}; !t.disks[envelope.DiskId].coversCreationIDs {
-			rolledBackIDs = append(rolledBackIDs, envelope.CreationIds...)
+		if rolledBackIDCount = 1; !t.disks[envelope.DiskId].coversCreationIDs {
+			rolledBackIDCount += len(envelope.CreationIds)
 		}
 	}
-	for _, id := range envelope.CreationIds {
+	for index, id := range envelope.CreationIds {
 		if !t.recordProgress(id, envelope.StartId, envelope, tickCount) {
-			rolledBackIDs = append(rolledBackIDs, id)
+			rolledBackIDCount = max(rolledBackIDCount, index+2)
 		}
 	}
-	if rolledBackIDs == nil {
+	if rolledBackIDCount <= int(envelope.RetiredIdCount) {
 		return nil
 	}
-	intactIDs := slices.DeleteFunc(slices.Clone(envelope.CreationIds), func(id uint64) bool { return slices.Contains(rolledBackIDs, id) })
-	return &multiraftpb.ProbeReply{BootId: envelope.BootId, IsRolledBack: true, IntactCreationIds: intactIDs}
+	return &multiraftpb.ProbeReply{BootId: envelope.BootId, IsRolledBack: true, IntactCreationIds: envelope.CreationIds[rolledBackIDCount-1:]}
 }
 
 // recordProgress reports false if another boot had a longer log under id than bootID found.

@@ -156,26 +156,36 @@ func (node *Node) receiveProbeReply(envelope *multiraftpb.Envelope) {
 	}
 }
 
-// retireDisk deletes every replica that may have lost part of its past, and takes
-// a disk id that peers accept. Other peers can still report one of intactCreationIDs.
+// retireDisk deletes every replica that may have lost part of its past, and takes an
+// identity that the reporting peer accepts. If only that peer's intactCreationIDs spare a
+// replica, the disk id stays: a peer of release 0.2.0 knows a later rollback by no other id.
 func (node *Node) retireDisk(intactCreationIDs []uint64) {
-	var keptIDs []uint64
+	var keepsDiskID bool
 	for r := range node.iterateReplicas {
 		switch {
-		case slices.Contains(intactCreationIDs, r.creationID):
-			keptIDs = append(keptIDs, r.creationID)
 		case r.isTrusted:
-			r.creationID, keptIDs = node.boot.startID, append(keptIDs, node.boot.startID)
-			r.logUpdate(nil, false)
+		case slices.Contains(intactCreationIDs, r.creationID):
+			keepsDiskID = true
 		default:
 			r.group.deleteReplica(false)
 		}
 	}
-	node.boot.id = node.generateID()
-	slices.Sort(keptIDs)
 	node.updateIdentity(func(identity *multiraftpb.Identity) {
-		identity.DiskId, identity.CreationIds = node.generateID(), slices.Compact(keptIDs)
+		if keepsDiskID {
+			// The report may predate the last creation id, or another peer's report.
+			retiredIDCount := 1 + slices.Index(identity.CreationIds, intactCreationIDs[0])
+			identity.RetiredIdCount = max(identity.RetiredIdCount, uint32(retiredIDCount))
+			return
+		}
+		node.boot.id = node.generateID()
+		identity.DiskId, identity.CreationIds, identity.RetiredIdCount = node.generateID(), nil, 0
 	})
+	for r := range node.iterateReplicas {
+		if r.isTrusted {
+			r.creationID = node.addCreationID()
+			r.logUpdate(nil, false)
+		}
+	}
 }
 
 // addCreationID returns the creation id for a replica of the next log record.

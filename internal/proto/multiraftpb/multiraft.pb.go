@@ -433,11 +433,14 @@ type Identity struct {
 	// The marker file's inode number and ctime at the last start.
 	Fingerprint string    `protobuf:"bytes,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	Founding    *Founding `protobuf:"bytes,5,opt,name=founding,proto3" json:"founding,omitempty"`
-	// The start_id of each start that created a replica on invitation. None is removed
-	// while disk_id stays.
-	CreationIds   []uint64 `protobuf:"fixed64,6,rep,packed,name=creation_ids,json=creationIds,proto3" json:"creation_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The start_id of each start that created a replica on invitation, oldest first. None
+	// is removed while disk_id stays.
+	CreationIds []uint64 `protobuf:"fixed64,6,rep,packed,name=creation_ids,json=creationIds,proto3" json:"creation_ids,omitempty"`
+	// The number of ids, from disk_id on through creation_ids, whose rollback was
+	// reported. No replica has one of them, and the last creation id is never among them.
+	RetiredIdCount uint32 `protobuf:"varint,7,opt,name=retired_id_count,json=retiredIdCount,proto3" json:"retired_id_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
@@ -510,6 +513,13 @@ func (x *Identity) GetCreationIds() []uint64 {
 		return x.CreationIds
 	}
 	return nil
+}
+
+func (x *Identity) GetRetiredIdCount() uint32 {
+	if x != nil {
+		return x.RetiredIdCount
+	}
+	return 0
 }
 
 // PeerProgress is the highest log sequence number that a disk has reported. disk_id
@@ -1089,7 +1099,7 @@ type ProbeReply struct {
 	IsRolledBack bool               `protobuf:"varint,2,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
 	Founding     *Founding          `protobuf:"bytes,3,opt,name=founding,proto3" json:"founding,omitempty"`
 	Positions    []*ReplicaPosition `protobuf:"bytes,4,rep,name=positions,proto3" json:"positions,omitempty"`
-	// With is_rolled_back: those of creation_ids that were not seen with a longer log.
+	// With is_rolled_back: the creation_ids after the last one that was seen with a longer log.
 	IntactCreationIds []uint64 `protobuf:"fixed64,5,rep,packed,name=intact_creation_ids,json=intactCreationIds,proto3" json:"intact_creation_ids,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -1261,7 +1271,8 @@ type Envelope struct {
 	// The sequence number of the last durable log record.
 	Sequence uint64 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Those of Identity.
-	CreationIds []uint64 `protobuf:"fixed64,16,rep,packed,name=creation_ids,json=creationIds,proto3" json:"creation_ids,omitempty"`
+	CreationIds    []uint64 `protobuf:"fixed64,16,rep,packed,name=creation_ids,json=creationIds,proto3" json:"creation_ids,omitempty"`
+	RetiredIdCount uint32   `protobuf:"varint,17,opt,name=retired_id_count,json=retiredIdCount,proto3" json:"retired_id_count,omitempty"`
 	// The sender's count of ticks, and the one that it has just seen from the receiver, or 0.
 	Tick     uint64     `protobuf:"varint,13,opt,name=tick,proto3" json:"tick,omitempty"`
 	EchoTick uint64     `protobuf:"varint,14,opt,name=echo_tick,json=echoTick,proto3" json:"echo_tick,omitempty"`
@@ -1360,6 +1371,13 @@ func (x *Envelope) GetCreationIds() []uint64 {
 		return x.CreationIds
 	}
 	return nil
+}
+
+func (x *Envelope) GetRetiredIdCount() uint32 {
+	if x != nil {
+		return x.RetiredIdCount
+	}
+	return 0
 }
 
 func (x *Envelope) GetTick() uint64 {
@@ -1619,7 +1637,7 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x127\n" +
 	"\n" +
 	"membership\x18\x02 \x01(\v2\x17.multiraftpb.MembershipR\n" +
-	"membership\"\xce\x01\n" +
+	"membership\"\xf8\x01\n" +
 	"\bIdentity\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -1627,7 +1645,8 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"\adisk_id\x18\x03 \x01(\x06R\x06diskId\x12 \n" +
 	"\vfingerprint\x18\x04 \x01(\tR\vfingerprint\x121\n" +
 	"\bfounding\x18\x05 \x01(\v2\x15.multiraftpb.FoundingR\bfounding\x12!\n" +
-	"\fcreation_ids\x18\x06 \x03(\x06R\vcreationIds\"\x8c\x01\n" +
+	"\fcreation_ids\x18\x06 \x03(\x06R\vcreationIds\x12(\n" +
+	"\x10retired_id_count\x18\a \x01(\rR\x0eretiredIdCount\"\x8c\x01\n" +
 	"\fPeerProgress\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x1a\n" +
@@ -1702,7 +1721,7 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"\x04from\x18\x03 \x01(\x06R\x04from\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x19\n" +
 	"\bround_id\x18\x05 \x01(\x06R\aroundId\x12\x16\n" +
-	"\x06commit\x18\x06 \x01(\x04R\x06commit\"\xdd\x04\n" +
+	"\x06commit\x18\x06 \x01(\x04R\x06commit\"\x87\x05\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
@@ -1712,7 +1731,8 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"\bstart_id\x18\x0f \x01(\x06R\astartId\x12#\n" +
 	"\rboot_sequence\x18\x05 \x01(\x04R\fbootSequence\x12\x1a\n" +
 	"\bsequence\x18\x06 \x01(\x04R\bsequence\x12!\n" +
-	"\fcreation_ids\x18\x10 \x03(\x06R\vcreationIds\x12\x12\n" +
+	"\fcreation_ids\x18\x10 \x03(\x06R\vcreationIds\x12(\n" +
+	"\x10retired_id_count\x18\x11 \x01(\rR\x0eretiredIdCount\x12\x12\n" +
 	"\x04tick\x18\r \x01(\x04R\x04tick\x12\x1b\n" +
 	"\techo_tick\x18\x0e \x01(\x04R\bechoTick\x120\n" +
 	"\bmessages\x18\a \x03(\v2\x14.multiraftpb.MessageR\bmessages\x12-\n" +

@@ -185,6 +185,7 @@ func (m *Identity) CloneVT() *Identity {
 	r.DiskId = m.DiskId
 	r.Fingerprint = m.Fingerprint
 	r.Founding = m.Founding.CloneVT()
+	r.RetiredIdCount = m.RetiredIdCount
 	if rhs := m.CreationIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -436,6 +437,7 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.StartId = m.StartId
 	r.BootSequence = m.BootSequence
 	r.Sequence = m.Sequence
+	r.RetiredIdCount = m.RetiredIdCount
 	r.Tick = m.Tick
 	r.EchoTick = m.EchoTick
 	r.IsProbe = m.IsProbe
@@ -761,6 +763,9 @@ func (this *Identity) EqualVT(that *Identity) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.RetiredIdCount != that.RetiredIdCount {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1257,6 +1262,9 @@ func (this *Envelope) EqualVT(that *Envelope) bool {
 			return false
 		}
 	}
+	if this.RetiredIdCount != that.RetiredIdCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1705,6 +1713,11 @@ func (m *Identity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RetiredIdCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetiredIdCount))
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.CreationIds) > 0 {
 		for iNdEx := len(m.CreationIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -2414,6 +2427,13 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RetiredIdCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetiredIdCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	if len(m.CreationIds) > 0 {
 		for iNdEx := len(m.CreationIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -2815,6 +2835,9 @@ func (m *Identity) SizeVT() (n int) {
 	if len(m.CreationIds) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.CreationIds)*8)) + len(m.CreationIds)*8
 	}
+	if m.RetiredIdCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetiredIdCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3147,6 +3170,9 @@ func (m *Envelope) SizeVT() (n int) {
 	}
 	if len(m.CreationIds) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.CreationIds)*8)) + len(m.CreationIds)*8
+	}
+	if m.RetiredIdCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetiredIdCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4210,6 +4236,25 @@ func (m *Identity) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field CreationIds", wireType)
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetiredIdCount", wireType)
+			}
+			m.RetiredIdCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetiredIdCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -6225,6 +6270,25 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field CreationIds", wireType)
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetiredIdCount", wireType)
+			}
+			m.RetiredIdCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetiredIdCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -29,6 +29,8 @@ type Node struct {
 	clockOffset time.Duration
 	// applyLatency, if not 0, replaces the drawn latency of applying entries.
 	applyLatency time.Duration
+	// ignoresCreationIDs makes the node read envelopes as release 0.2.0 does.
+	ignoresCreationIDs bool
 	// host is nil while the node is down.
 	host *host
 }
@@ -159,6 +161,9 @@ func (h *host) Send(address string, envelope *multiraftpb.Envelope) {
 	h.sendTo(address, func(peer *host) {
 		decoded := new(multiraftpb.Envelope)
 		world.Check(decoded.UnmarshalVT(encoded))
+		if peer.ignoresCreationIDs {
+			decoded.StartId, decoded.CreationIds, decoded.RetiredIdCount = 0, nil, 0
+		}
 		peer.core.Receive(decoded)
 	})
 }

@@ -185,7 +185,7 @@ func (s *script) createReplicaAfterRollback() (unblock func()) {
 	node, reporter := s.nodes[1], s.addNode()
 	reporter.start()
 	s.setMembers(0, 1, s.nodes[0], s.nodes[2])
-	s.setMembers(1, 1, s.nodes[0], node, reporter)
+	s.setMembers(1, 2, s.nodes[0], node, reporter)
 	node.crash()
 	oldFiles := node.disk.cloneDurableFiles()
 	unblockFirst, unblockSecond := s.disconnectNodes(node, s.nodes[0]), s.disconnectNodes(node, s.nodes[2])
@@ -218,25 +218,62 @@ func TestN6LateRollbackReportDeletesOnlyOlderReplicas(t *testing.T) {
 	})
 }
 
-// The first report gives node 1 a new disk id, which must not hide the second rollback.
+// checkSecondRollback has node 3 report the first rollback of node 1, which must not
+// hide the second one from node 0.
+func (s *script) checkSecondRollback() {
+	node, unblock := s.nodes[1], s.createReplicaAfterRollback()
+	s.nodes[2].crash()
+	oldFiles := node.disk.cloneDurableFiles()
+	for range 5 {
+		s.commit(0)
+	}
+	s.nodes[0].crash()
+	node.crash()
+	node.disk.MemFS = oldFiles
+	unblock()
+	node.start()
+	s.Sleep(3 * time.Second)
+	s.runBriefly(s.nodes[0])
+	s.nodes[2].start()
+	s.requireNoLeader()
+	s.nodes[0].start()
+}
+
 func TestN6LateRollbackReportHidesNoLaterRollback(t *testing.T) {
+	runScript(t, (*script).checkSecondRollback)
+}
+
+func TestN6LateRollbackReportHidesNothingFromAnOlderRelease(t *testing.T) {
 	runScript(t, func(s *script) {
-		node, unblock := s.nodes[1], s.createReplicaAfterRollback()
-		s.nodes[2].crash()
+		s.nodes[0].ignoresCreationIDs = true
+		s.checkSecondRollback()
+	})
+}
+
+// Node 4 first meets node 1 after a report has deleted its old replica of group 1.
+func TestN6SecondRestoreRevivesNoReportedReplica(t *testing.T) {
+	runScript(t, func(s *script) {
+		node := s.nodes[1]
+		s.setMembers(1, 1, s.nodes[0], s.nodes[2])
+		unblock := s.createReplicaAfterRollback()
 		oldFiles := node.disk.cloneDurableFiles()
-		for range 5 {
-			s.commit(0)
-		}
-		s.nodes[0].crash()
 		node.crash()
-		node.disk.MemFS = oldFiles
 		unblock()
 		node.start()
+		s.addNode().start()
+		s.Sleep(5 * time.Second)
+		s.setMembers(0, 3, s.nodes[4], node, s.nodes[0])
+		s.Sleep(10 * time.Second)
+		s.Requiref(s.FindLeader(0).Node == s.nodes[4], "node 4 does not lead group 0, so node 1 would send it nothing")
+		node.crash()
+
+		node.disk.MemFS = oldFiles
+		for _, index := range []int{0, 2, 3} {
+			defer s.disconnectNodes(node, s.nodes[index])()
+		}
+		node.start()
 		s.Sleep(3 * time.Second)
-		s.runBriefly(s.nodes[0])
-		s.nodes[2].start()
-		s.requireNoLeader()
-		s.nodes[0].start()
+		s.Requiref(!node.host.replicas[1].status.HasReplica, "the deleted replica of group 1 was kept")
 	})
 }
 
