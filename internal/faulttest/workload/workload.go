@@ -90,6 +90,16 @@ func (r *recorder) getTopDirectory(index uint64) string {
 	return fmt.Sprintf("faulttest-%s-%d", r.options.RunName, index%topDirectoryCount)
 }
 
+func (r *recorder) makeTopDirectories() error {
+	for index := range uint64(topDirectoryCount) {
+		err := os.Mkdir(filepath.Join(r.options.Mounts[0], r.getTopDirectory(index)), 0o755)
+		if err != nil && !errors.Is(err, os.ErrExist) {
+			return err
+		}
+	}
+	return nil
+}
+
 // Record runs the load until ctx ends and every call has returned. The mounts must work at
 // the start; afterwards they may fail and come back.
 func Record(ctx context.Context, options Options, writer *history.Writer) error {
@@ -106,11 +116,8 @@ func Record(ctx context.Context, options Options, writer *history.Writer) error 
 			return fmt.Errorf("unknown class %q: expected one of %v", class, slices.Sorted(maps.Keys(behaviors)))
 		}
 	}
-	for index := range uint64(topDirectoryCount) {
-		err := os.Mkdir(filepath.Join(options.Mounts[0], r.getTopDirectory(index)), 0o755)
-		if err != nil && !errors.Is(err, os.ErrExist) {
-			return err
-		}
+	if err := r.makeTopDirectories(); err != nil {
+		return err
 	}
 	var group sync.WaitGroup
 	for _, mount := range options.Mounts {

@@ -14,17 +14,25 @@ import (
 
 // recordAndCheck runs the load on two clients of a local directory, calls damage, and audits.
 func recordAndCheck(t *testing.T, damage func(directory string), classes ...history.Class) *history.Result {
+	return checkLocalDirectory(t, func(options Options, writer *history.Writer) {
+		options.Classes = classes
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		require.NoError(t, Record(ctx, options, writer))
+		damage(options.Mounts[0])
+	})
+}
+
+// checkLocalDirectory checks the history that record writes, and its audit.
+func checkLocalDirectory(t *testing.T, record func(Options, *history.Writer)) *history.Result {
 	t.Parallel()
 	directory, path := t.TempDir(), filepath.Join(t.TempDir(), "history")
-	options := Options{Mounts: []string{directory, directory}, RunName: "test", Classes: classes}
+	options := Options{Mounts: []string{directory, directory}, RunName: "test"}
 	writer, err := history.NewWriter(path)
 	require.NoError(t, err)
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-	defer cancel()
-	require.NoError(t, Record(ctx, options, writer))
+	record(options, writer)
 	require.NoError(t, writer.Close())
 
-	damage(directory)
 	recorded, err := history.Load(path)
 	require.NoError(t, err)
 	writer, err = history.NewWriter(path + ".audit")
@@ -46,7 +54,27 @@ func TestLocalDirectoryKeepsPromisesThatItShares(t *testing.T) {
 }
 
 func TestLocalDirectoryViolatesWholeVersions(t *testing.T) {
-	require.NotEmpty(t, recordAndCheck(t, func(string) {}, history.ClassOverwritten).Violations)
+	result := checkLocalDirectory(t, func(options Options, writer *history.Writer) {
+		r, err := newRecorder(t.Context(), options, writer)
+		require.NoError(t, err)
+		require.NoError(t, r.makeTopDirectories())
+		reader, other := r.newWorker(options.Mounts[0]), r.newWorker(options.Mounts[1])
+		overwritten := behaviors[history.ClassOverwritten]
+		for _, w := range []*worker{reader, other} {
+			w.object = history.Object{Class: history.ClassOverwritten, ID: 1}
+			require.NoError(t, w.openRoot())
+			t.Cleanup(w.closeRoot)
+			require.NoError(t, overwritten.prepare(w))
+		}
+		// A third of the steps write, so the probability that none does is below 1e-11.
+		reader.readVersion(func() {
+			for range 64 {
+				overwritten.step(other)
+			}
+		})
+	})
+	require.Len(t, result.Violations, 1)
+	require.Contains(t, result.Violations[0].Detail, "differs from its version")
 }
 
 func TestAuditFindsLostData(t *testing.T) {
