@@ -1,6 +1,82 @@
 # Independent audits of the promises
 
-Each release had its own auditor, recorder and checker: [0.2.0](#release-020) and [0.1.0](#release-010).
+Each release had its own auditor, recorder and checker: [0.3.0](#release-030), [0.2.0](#release-020) and [0.1.0](#release-010).
+
+## Release 0.3.0
+
+A model that wrote none of the system found one violation, and wrote its fix and test. At e21bdf4, 5.9 million recorded
+operations had no violation.
+
+### Method
+
+The recorder, checker and fault driver are new, and not in the repository. Three mounts and two or three Go API sessions write.
+About 300 more sessions read, except in the runs marked *few sessions*.
+
+- Eight kinds of register have one writer each: a file that is overwritten, or replaced; a file that is created, renamed, linked
+  and unlinked across shards; a directory that is created, filled, emptied and removed, fast and slow; a directory that is moved,
+  exchanged or given a new owner. Some readers make only calls that a lease answers, so they keep reading while cut off.
+- All writers contend for four names and for one directory's `rmdir`, and a search looks for a linearization. They share two logs
+  and two locked counters, and save files, duplicates of deleted ones among them.
+- GC pauses 500 ms between cycles, with no retention. Every run ends with a power loss of all servers, `fsck` and final reads. On one
+  machine, those run with two storage nodes and a metadata minority down.
+- The checker found all 23 violations planted in a passing history. With a server that skipped the wait for inherited shared leases,
+  it reported 539 stale reads. It also found the known false `EEXIST` of 0.2.0's mounts, which the upgrade runs then excluded.
+
+### Changes to the promises
+
+The lists for 0.2.0 and 0.1.0 still apply. These are new, or have a new implementation.
+
+| Promise | Checked by | Violations |
+| --- | --- | --- |
+| A staged `unlink` or `rmdir` is linearizable, also in listings, link counts and backups | Registers and contended names; `fsck` of 8 restored backups taken under load | None |
+| Leases are never stale when successive leaders share one wait, or renewals end early | Two cut-off clients while two to four metadata nodes fail in turn | None |
+| An open sees every saved append; so does a reader that takes a lock; `RWF_APPEND` loses nothing | The logs | 1 |
+| Lock conversions save and do not deadlock; a reopen sees the last save | Counters; reads of `/proc/self/fd/N` | None |
+| The loser of a `RENAME_NOREPLACE` gets `ENOENT` | Contended names; six processes that claim 1,200 names | None |
+| An open after `munmap` sees the mapped writes; a read-only SQLite connection mixes no transactions | Scripts, without faults | None |
+| Repair restores three copies past full owners, with nodes over 60% full | Two full disks of eight, then empty and old disks | None |
+| An unstable control leader restarts the timers once | A killed mount's lock ended within 36 s, with a session timeout of 30 s | None |
+| A late report of a rollback costs no majority | Old and empty disks, with restarts while cut off from one peer | None |
+| A rolling upgrade from 0.2.0 fails no call, except on a mount that restarts | Faults at one and two upgraded metadata nodes, and at three storage nodes | None |
+
+Not checked: LMDB, `RWF_NOAPPEND`, `CopyRange`, kernels before 6.6, a founder's return without other founders, two rollbacks during one
+recovery, and the evenness of balanced weights. Not repeated: corruption, quotas, `ENOSPC`, history, clones and drains. A minority's
+refusal was checked only as the absence of stale answers. Old disks were file copies, which a node recognizes, and not disk images.
+
+### Violation
+
+With no fault, a reader reached the end of a log at 48 lines, although line 50 had been saved before its open. A closed appender's node
+was reused for readers while the kernel's size omitted other mounts' bytes, and notifications can void the replies that correct it.
+LOOKUP no longer returns such a node, and its next GETATTR repeats the size. `OpenAfterMovedAppendSeesSavedSize` fails without that.
+It reaches the node by a reopen. The open by name failed once, and 21,000 tries of a script did not repeat it, so that its cause is
+the same is an inference.
+
+Within the promises, but slow: under successive failures of leaders, a change of a shared directory took up to 26 s, and 39 s in
+the upgrade run, on an overloaded machine. On separate machines it took 12.6 s.
+
+Three reports were the audit's own errors. A `stat` can see a link count that is newer than its lookup. An old disk was copied without a
+sync before a power loss, and the node refused the damaged log. Two early runs on separate machines read eight registers that
+had not been created, which were then excluded. Four early local runs with the first two errors are not counted below.
+
+### Runs
+
+One overloaded machine has a network namespace per process and an ext4 image per server. The separate machines are 3 metadata,
+6 storage and 3 client machines. *Tolerated* and *severe* are as for 0.2.0.
+
+| Code | Machines | Faults | Operations | Result |
+| --- | --- | --- | --: | --- |
+| 15b07aa | One | None | 31,584 | The violation |
+| 6531520 to f6f2c4f | One | 21 runs of the kinds below; also `entry_cache` and a 1 s client timeout | 10,462,305 | Pass |
+| 0b0a2d2 with the fix; c2f9074 | Separate | Upgrade of the servers, with faults; severe | 440,513; 493,850 | Pass |
+| e21bdf4 | One | 39 tolerated | 1,023,114 | Pass, no failed call |
+| e21bdf4 | One | 30, mostly severe; 2 s client timeout | 417,127 | Pass, 36,289 failed calls |
+| e21bdf4 | One | 9 series of failing metadata nodes, with cut-off lease holders | 399,101 | Pass, no failed call |
+| e21bdf4 | One | Upgrade from 0.2.0, with 33 tolerated | 915,364 | Pass, 192 failed calls at the mounts' restarts |
+| e21bdf4 | One | Few sessions: 16 old or empty disks; 11 tolerated, with 5 metadata nodes and `spread` | 522,711; 277,525 | Pass, no failed call |
+| e21bdf4 | One | Few sessions: full disks and 10 tolerated; backups | 238,982; 47,696 | Pass, no failed call |
+| e21bdf4 | One | Few sessions: a paused control leader and a killed mount | 82,492 | Pass, 137 failed calls on that mount |
+| e21bdf4 | Separate | Tolerated | 1,474,522 | Pass, no failed call |
+| e21bdf4 | Separate | A minority with clients; two power losses of all servers; 3 s client timeout | 526,086 | Pass, 3,457 failed calls |
 
 ## Release 0.2.0
 
