@@ -118,3 +118,29 @@ kernel, and opened none of their source. It found no loss of saved data. Each te
 
 If such a page is evicted just before the mount reads it, the mount waits for a READ that it serves itself. Killed at that instant, it could
 stay until its FUSE connection is aborted. That was not reproduced.
+
+## Fourth review: the same changes against the sources
+
+A fourth model that wrote none of the code opened the functions below in Linux 6.12.124, Go 1.26.8, go-fuse 2.12.1, Pebble 2.1.7 and
+etcd raft 3.7.0. It also found two faults in the creation ids: [disk-loss.md](disk-loss.md).
+
+One assumption was wrong: **`munmap` does not wait for its WRITE requests**, because `fuse_writepages_send` ends the writeback once the
+pages are copied. Under QEMU with that kernel, 1 of 180 rounds of `OpenAfterUnmapSeesLargeWriteback` read the previous version. LOOKUP now
+waits for running writebacks (`TestLookupWaitsForARunningWriteback`). Then 180 rounds passed, which is too few to confirm the fix. A WRITE
+whose handler has not started by the end of the LOOKUP's round trip is still missed.
+
+| Assumption | Opened | Result |
+| --- | --- | --- |
+| An open `/proc/TID/syscall` is current at offset 0, checks the permission, and ends with its thread | `seq_read_iter`, `proc_single_show`, `proc_pid_syscall`, `lock_trace` | Holds |
+| Reading a path needs only the caller's exec and mmap locks | `mm_access`, `process_vm_rw_single_vec` | Holds for a resident page |
+| A rename looks up its source first, and gives `EEXIST` by itself | `do_renameat2`, `lookup_dcache`, `fuse_dentry_revalidate` | Holds |
+| The append flags are the sixth argument, and WRITE lacks them | `pwritev2`, `kiocb_set_rw_flags`, `fuse_write_flags` | Holds |
+| A notification voids replies in flight, waits for pages and writes dirty ones | `fuse_reverse_inval_inode`, `fuse_change_attributes_i`, `invalidate_inode_pages2_range`, `fuse_launder_folio` | Holds |
+| A cached write keeps its page locked | `fuse_fill_write_pages` | Only a partial page that is not up to date, so the mount is conservative |
+| RELEASE is a background request that follows the writebacks | `fuse_file_put`, `fuse_writepage_free` | Holds |
+| Threads are listed by age, the monitor is the second, and slack is inherited | `next_tid`, `kernel/fork.c`, `timerslack_ns_write`, `runtime.main` | Holds |
+| `ThreadCreateProfile` changes with each new thread | `threadCreateProfileInternal` | It counts live threads. The mount ends none |
+| Keepalive closes a dead idle connection, and a ping one with calls | `tcp_keepalive_timer`, `SetKeepAliveConfig`, `newTCPConn` | Holds. With `TCP_USER_TIMEOUT` one lost probe closes it, after 195 s, which costs a new handshake |
+| A blocked handler other than FORGET leaves a reader | go-fuse's `readRequest`, `loop` | Holds |
+| A snapshot has every visible batch | Pebble's `NewSnapshot` | Holds |
+| A heartbeat's commit index is at most the acknowledged index | raft's `sendHeartbeat`, `commitTo` | Holds |

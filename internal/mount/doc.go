@@ -48,6 +48,6 @@
 //
 // # Lock order
 //
-// inode.lockMu, then workingCopy.mu or node.contentMu, then inode.mu, then
-// node.readerMu.
+// inode.lockMu or fileHandle.writebackMu, then workingCopy.mu or node.contentMu, then
+// inode.mu, then node.readerMu.
 package mount

@@ -25,6 +25,8 @@ type fileHandle struct {
 	// writebackCount counts the writes of mapped pages since the last save, or the
 	// last wait for a RELEASE that did not come.
 	writebackCount atomic.Int64
+	// writebackMu is read-locked during each of those writes.
+	writebackMu sync.RWMutex
 
 	// reader is set if the node is a version node that shows a saved version.
 	// Each handle has its own, so that read-ahead sees one access pattern.

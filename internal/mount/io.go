@@ -92,6 +92,8 @@ func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte)
 	if input.WriteFlags&fuse.WRITE_CACHE != 0 {
 		// Writeback runs in a kernel thread, or in whichever process closes.
 		input.Pid = 0
+		h.writebackMu.RLock()
+		defer h.writebackMu.RUnlock()
 		h.writebackCount.Add(1)
 	} else if h.isAppend(input) {
 		offset = appendOffset

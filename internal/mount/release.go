@@ -59,21 +59,29 @@ func (fs *fileSystem) waitForReleases(ctx context.Context, number base.Inode) {
 	if i == nil {
 		return
 	}
-	var dirtyHandles []*fileHandle
+	var handles []*fileHandle
 	i.mu.Lock()
 	for _, w := range i.copies {
 		for _, n := range w.nodes {
-			if w.status.Dirty && n != i.sharedWriterNode {
-				dirtyHandles = append(dirtyHandles, n.handles...)
+			if n != i.sharedWriterNode {
+				handles = append(handles, n.handles...)
 			}
 		}
 	}
 	i.mu.Unlock()
-	for _, h := range dirtyHandles {
-		if h.waitForRelease() && h.needsSave() {
+	for _, h := range handles {
+		if h.isFlushed.Load() && h.needsSaveAfterWriteback() && h.waitForRelease() && h.needsSave() {
 			_ = h.save(ctx) // The writer logs a failure, which leaves the previous version.
 		}
 	}
+}
+
+// needsSaveAfterWriteback first waits for the running writes of mapped pages. Kernels
+// that write back from temporary pages, as Linux 6.12 does, return from munmap before them.
+func (h *fileHandle) needsSaveAfterWriteback() bool {
+	h.writebackMu.Lock()
+	defer h.writebackMu.Unlock()
+	return h.needsSave()
 }
 
 // waitForRelease waits for a RELEASE that may be queued, and reports whether it

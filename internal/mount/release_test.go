@@ -3,6 +3,7 @@ package mount
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -25,6 +26,26 @@ func TestF3ReleasedHandleSavesNothing(t *testing.T) {
 	require.False(t, released.needsSave())
 	require.True(t, next.needsSave())
 	require.ErrorIs(t, next.save(t.Context()), failure)
+}
+
+func TestLookupWaitsForARunningWriteback(t *testing.T) {
+	fs, h := new(fileSystem), newReleasedHandle()
+	n, i := h.node, h.node.inode
+	fs.inodes.add(i.number, i)
+	n.handles = append(n.handles, h)
+	i.copies = append(i.copies, &workingCopy{inode: i})
+	n.attachWorkingCopy(i.copies[0])
+	h.isFlushed.Store(true)
+
+	h.writebackMu.RLock()
+	done := make(chan struct{}, 1)
+	go func() {
+		fs.waitForReleases(t.Context(), i.number)
+		done <- struct{}{}
+	}()
+	require.Never(t, func() bool { return len(done) > 0 }, 200*time.Millisecond, time.Millisecond)
+	h.writebackMu.RUnlock()
+	<-done
 }
 
 func TestReleasedHandleIsNoStaleSQLiteReader(t *testing.T) {

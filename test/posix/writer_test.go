@@ -31,6 +31,7 @@ func TestWriters(t *testing.T) {
 		testTruncationAloneNeverOverwritesALaterSave,
 		testSharedMappingIsSaved,
 		testOpenAfterUnmapSeesMappedWrites,
+		testOpenAfterUnmapSeesLargeWriteback,
 		testSignalsAbortNothing,
 		testAppendsInTurnLoseNothing,
 		testConcurrentAppendsLoseNothing,
@@ -202,6 +203,23 @@ func testOpenAfterUnmapSeesMappedWrites(t *testing.T, f fixture) {
 		copy(mapping, expected)
 		require.NoError(t, unix.Munmap(mapping))
 		require.Equal(t, expected, loadFile(t, a))
+	}
+}
+
+// Linux 6.12 returns from munmap before the WRITE requests, and a LOOKUP can pass a large one.
+func testOpenAfterUnmapSeesLargeWriteback(t *testing.T, f fixture) {
+	a, _ := f.getPaths("file")
+	saveFile(t, a, string(make([]byte, 1<<20)))
+	for round := range byte(30) {
+		file := openFile(t, a, os.O_RDWR)
+		mapping, err := unix.Mmap(int(file.Fd()), 0, 1<<20, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+		require.NoError(t, err)
+		require.NoError(t, file.Close())
+		for offset := 0; offset < len(mapping); offset += os.Getpagesize() {
+			mapping[offset] = round + 1
+		}
+		require.NoError(t, unix.Munmap(mapping))
+		require.Equal(t, round+1, loadFile(t, a)[0])
 	}
 }
 
