@@ -6,6 +6,61 @@ end. It has two known wrong answers in renames ([fault-testing.md](fault-testing
 A gain counts as shown only if the ranges of the three runs do not overlap. "Wait" is the time for which the guest's 32 virtual CPUs
 together waited for the host during a run. No run was discarded.
 
+## Commit 6082b9f, the baseline and the peers
+
+Three rounds of all five systems, with the later commit's benchmark binary. No job failed and no answer was wrong. Steal time is the
+guest's own count of the wait, over a system's wave and `ops` together.
+
+| Wave | Thousand jobs per hour | p99, s | Steal time, s |
+| --- | --- | --- | --- |
+| Baseline | 391; 485; 364 | 3.0; 1.9; 4.2 | 25; 30; 27 |
+| 6082b9f | 487; 507; 422 | 1.5; 2.6; 2.8 | 75; 7; 33 |
+| CephFS | 143; 138; 127 | 8.4; 10.1; 9.5 | 89; 66; 66 |
+| MooseFS, changelog synced | 83; 114; 112 | 10.0; 5.4; 6.8 | 173; 51; 6 |
+| MooseFS, changelog not synced | 237; 342; 330 | 3.7; 2.6; 2.8 | 257; 59; 77 |
+
+**A gain in the wave's rate over the baseline is not shown.** The later commit was faster in each round, by 24%, 4% and 16%, but the
+ranges overlap. Without a busy host and the [disk's slowdown](shared-disk.md#the-stalls), code of the same speed runs about 700,000 jobs
+an hour ([scheduler-overhead.md](scheduler-overhead.md#a-longer-slack-for-the-monitor-thread)); the baseline has no such run.
+
+One more round ran on a newer processor with Linux 7.3, in the hope of a quiet host, and was not repeated because that was busy too.
+In thousand jobs per hour, with the steal time: baseline 451 (108 s), commit 6245c1b 715 (16 s), CephFS 116 (158 s), MooseFS 87 (207 s)
+synced and 249 (217 s) not. While that machine had been quiet, 0.2.0 ran waves at 766 to 980, a stream of 256 MiB at 1.8 GB/s, and
+240,000 metadata operations a second; the last two are single runs.
+
+| `ops --scale 0.25`, rounds 1 to 3 | Baseline | 6082b9f | Ratio of the medians |
+| --- | --: | --: | --- |
+| `create` | 4,520; 4,684; 4,869 | 4,420; 5,187; 4,766 | 1.02 |
+| `create_shared_directory` | 2,238; 2,417; 2,340 | 2,287; 2,712; 2,264 | 0.98 |
+| `stat` | 26,216; 28,292; 26,495 | 26,660; 25,481; 21,277 | 0.96 |
+| `stat_absent` | 26,482; 25,269; 29,267 | 33,192; 29,855; 27,284 | 1.13 |
+| `open` | 21,429; 25,902; 21,039 | 19,350; 25,089; 25,425 | 1.17 |
+| `open_read` | 14,272; 14,277; 14,266 | 17,758; 16,882; 16,571 | 1.18, shown |
+| `readdir` | 7,811; 5,644; 8,063 | 5,969; 8,116; 5,598 | 0.76 |
+| `ls_l` | 821; 862; 849 | 975; 973; 764 | 1.15 |
+| `rename` | 7,935; 7,865; 8,949 | 8,677; 9,984; 7,702 | 1.09 |
+| `rename_across_directories` | 1,285; 1,362; 1,411 | 1,744; 1,917; 1,719 | 1.28, shown |
+| `mkdir` | 9,398; 9,604; 10,405 | 10,003; 11,154; 10,571 | 1.10 |
+| `rmdir` | 8,296; 8,471; 8,789 | 7,624; 9,732; 9,300 | 1.10 |
+| `unlink` | 7,213; 7,509; 7,068 | 6,344; 8,268; 8,385 | 1.15 |
+| `rm_rf` | 337; 346; 323 | 345; 397; 353 | 1.05 |
+| `write_1m_one_stream` | 188; 676; 339 | 793; 693; 645 | 2.04 |
+| `read_1m_one_stream` | 746; 779; 843 | 919; 1,095; 957 | 1.23, shown |
+| `write_1m` | 144; 617; 137 | 734; 685; 664 | 4.76, shown |
+| `read_1m` | 1,497; 2,297; 1,945 | 3,490; 3,584; 3,493 | 1.80, shown |
+| `random_read_64k` | 81; 424; 224 | 544; 627; 637 | 2.80, shown |
+| `random_mmap_64k` | 140; 367; 272 | 412; 474; 375 | 1.51, shown |
+| `random_write_1m` | 120; 498; 373 | 631; 614; 537 | 1.65, shown |
+| `write_4k` | 99; 221; 221 | 234; 267; 248 | 1.12, shown |
+| `read_4k` | 1,273; 1,100; 1,206 | 1,444; 1,781; 1,642 | 1.36, shown |
+| `random_read_4k` | 52; 58; 57 | 76; 82; 70 | 1.34, shown |
+| `random_write_4k` | 73; 142; 141 | 172; 164; 169 | 1.20, shown |
+
+The baseline's writes were several times slower in rounds 1 and 3 than in round 2, so the ratios of the data phases overstate the gains.
+
+Commit e6fa8b7 ran the faults and hot spots; each median and range in [docs/performance.md](../docs/performance.md) is its three runs. The waits were
+74, 227 and 70 s for the four fault scenarios, and 35, 18 and 8 s for the rest.
+
 ## Commit 7e8c0f5 and release 0.1.0
 
 Three alternating rounds on a new machine of the same kind, with the later commit's benchmark binary. No job or scenario failed and no

@@ -94,3 +94,9 @@ Random faults after the last fix above, 5 minutes per run, 4 mounts, pinned to 8
 discarded the acknowledgements of nodes that a newer map no longer listed, but only those that had arrived before the refresh. One that
 arrived later still counted, so a save could return with its third copy on a node that was no longer a candidate. Late acknowledgements
 now get the same check, and the test forces both orders. The fault runs above predate this fix.
+
+## A test of the checker that depended on timing
+
+`TestLocalDirectoryViolatesWholeVersions` failed once, on an overloaded machine: it ran a random load on a local directory for 2 s and
+expected a violation, and there was none. It involves no Vulcan node. It now overwrites the file in the middle of a read and expects exactly
+that violation. A second model, which had not written it, judged it at least as strict.
