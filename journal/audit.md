@@ -78,6 +78,10 @@ One overloaded machine has a network namespace per process and an ext4 image per
 | e21bdf4 | Separate | Tolerated | 1,474,522 | Pass, no failed call |
 | e21bdf4 | Separate | A minority with clients; two power losses of all servers; 3 s client timeout | 526,086 | Pass, 3,457 failed calls |
 
+One fix of the mount followed, so the run with tolerated faults was repeated on one machine at 448d854: 717,340 operations and 19 faults,
+with no violation and no failed call. On 6 cores of a busy machine, the slowest directory change took 14.8 s and the slowest save 10.5 s.
+Neither was examined.
+
 ## Release 0.2.0
 
 A model that wrote none of the system found two violations, both fixed, and one limit that the docs did not state. The same
