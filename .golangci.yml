@@ -19,62 +19,53 @@ linters:
     depguard:
       # The layers are those of the table in docs/architecture.md.
       rules:
-        foundation:
-          files: ["**/internal/{base,block,bufpool,config,ctxtime,durablefile,forkjoin,fserr,heapgoal,hlc,pki,placement,proto,rpc,version,watch}/**", "!$test"]
+        base:
+          files: ["**/internal/base/**", "!$test"]
           deny:
-            - { pkg: github.com/vulcan-fs/vulcan/internal/activity, desc: a higher layer }
-            - { pkg: github.com/vulcan-fs/vulcan/internal/blockcache, desc: a higher layer }
-            - { pkg: github.com/vulcan-fs/vulcan/internal/blockclient, desc: a higher layer }
-            - { pkg: github.com/vulcan-fs/vulcan/internal/controlclient, desc: a higher layer }
-            - { pkg: github.com/vulcan-fs/vulcan/internal/leaderclient, desc: a higher layer }
-            - { pkg: github.com/vulcan-fs/vulcan/internal/multiraft, desc: a higher layer }
+            - { pkg: github.com/vulcan-fs/vulcan/internal/rpc, desc: a higher layer }
+        foundation:
+          files: ["**/internal/{base,rpc}/**", "!$test"]
+          deny:
+            - { pkg: github.com/vulcan-fs/vulcan/internal/cluster, desc: a higher layer }
         multiraft:
           files: ["**/internal/multiraft/**"]
           deny:
-            - { pkg: github.com/vulcan-fs/vulcan/internal/proto/namespacepb, desc: Raft knows nothing about files }
-            - { pkg: github.com/vulcan-fs/vulcan/internal/proto/shardpb, desc: Raft knows nothing about files }
-            - { pkg: github.com/vulcan-fs/vulcan/internal/meta, desc: a higher layer }
-        mount:
-          files: ["**/internal/mount/**"]
+            - { pkg: github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb, desc: Raft knows nothing about files }
+            - { pkg: github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb, desc: Raft knows nothing about files }
+            - { pkg: github.com/vulcan-fs/vulcan/internal/meta, desc: Raft knows nothing about files }
+        without-fuse:
+          files: ["**/internal/fsclient/**", "${base-path}/client/**", "!**/internal/fsclient/fuse/**"]
           deny:
-            - { pkg: github.com/vulcan-fs/vulcan/internal/daemon, desc: a higher layer }
-            - { pkg: github.com/vulcan-fs/vulcan/internal/enrollment, desc: a higher layer }
+            - { pkg: github.com/vulcan-fs/vulcan/internal/fsclient/fuse, desc: only the mount knows FUSE }
+            - { pkg: github.com/hanwen/go-fuse, desc: only the mount knows FUSE }
         # Each remaining rule lists the packages that may import one layer.
         metadata-node:
-          files: [$all, "!$test", "!${base-path}/cmd/**", "!**/internal/{daemon,meta,multiraft,simulation}/**"]
+          files: [$all, "!$test", "!${base-path}/cmd/**", "!**/internal/{daemon,meta,multiraft,testing}/**"]
           deny:
-            - { pkg: github.com/vulcan-fs/vulcan/internal/meta$, desc: use RPC }
-            - { pkg: github.com/vulcan-fs/vulcan/internal/meta/, desc: use RPC }
+            - { pkg: github.com/vulcan-fs/vulcan/internal/meta, desc: use RPC }
             - { pkg: github.com/vulcan-fs/vulcan/internal/multiraft, desc: use RPC }
         storage-node:
-          files: [$all, "!$test", "!${base-path}/cmd/**", "!**/internal/{daemon,simulation,storage}/**"]
+          files: [$all, "!$test", "!${base-path}/cmd/**", "!**/internal/{daemon,storage,testing}/**"]
           deny:
             - { pkg: github.com/vulcan-fs/vulcan/internal/storage, desc: use RPC }
         client:
-          files: [$all, "!$test", "!${base-path}/cmd/**", "!${base-path}/client/**", "!**/internal/{daemon,filedata,fsclient,localcluster,metaclient,mount}/**"]
+          files: [$all, "!$test", "!${base-path}/cmd/**", "!${base-path}/client/**", "!**/internal/{daemon,fsclient,tools,testing}/**"]
           deny:
-            - { pkg: github.com/vulcan-fs/vulcan/internal/filedata, desc: a higher layer }
             - { pkg: github.com/vulcan-fs/vulcan/internal/fsclient, desc: a higher layer }
-            - { pkg: github.com/vulcan-fs/vulcan/internal/metaclient, desc: a higher layer }
-        interfaces-and-processes:
-          files: [$all, "!$test", "!${base-path}/cmd/**", "!**/internal/{daemon,mount,backupfile,bench,faulttest,fsck,localcluster,simulation,testcluster,transfer,warmup}/**"]
+        api-and-processes:
+          files: [$all, "!$test", "!${base-path}/cmd/**", "!**/internal/{daemon,tools,testing}/**"]
           deny:
             - { pkg: github.com/vulcan-fs/vulcan/client, desc: a higher layer }
-            - { pkg: github.com/vulcan-fs/vulcan/internal/daemon, desc: a higher layer }
-            - { pkg: github.com/vulcan-fs/vulcan/internal/enrollment, desc: a higher layer }
-            - { pkg: github.com/vulcan-fs/vulcan/internal/mount, desc: a higher layer }
+            - { pkg: github.com/vulcan-fs/vulcan/internal/daemon$, desc: a higher layer }
+            - { pkg: github.com/vulcan-fs/vulcan/internal/daemon/enrollment, desc: a higher layer }
         tools:
-          files: [$all, "!$test", "!${base-path}/cmd/**", "!**/internal/{backupfile,bench,faulttest,fsck,localcluster,simulation,testcluster,transfer,warmup}/**"]
+          files: [$all, "!$test", "!${base-path}/cmd/**", "!**/internal/{tools,testing}/**"]
           deny:
-            - { pkg: github.com/vulcan-fs/vulcan/internal/backupfile, desc: a higher layer }
-            - { pkg: github.com/vulcan-fs/vulcan/internal/bench, desc: a higher layer }
-            - { pkg: github.com/vulcan-fs/vulcan/internal/faulttest, desc: a higher layer }
-            - { pkg: github.com/vulcan-fs/vulcan/internal/fsck, desc: a higher layer }
-            - { pkg: github.com/vulcan-fs/vulcan/internal/localcluster, desc: a higher layer }
-            - { pkg: github.com/vulcan-fs/vulcan/internal/simulation, desc: a higher layer }
-            - { pkg: github.com/vulcan-fs/vulcan/internal/testcluster, desc: a higher layer }
-            - { pkg: github.com/vulcan-fs/vulcan/internal/transfer, desc: a higher layer }
-            - { pkg: github.com/vulcan-fs/vulcan/internal/warmup, desc: a higher layer }
+            - { pkg: github.com/vulcan-fs/vulcan/internal/tools, desc: a higher layer }
+        testing:
+          files: [$all, "!$test", "!${base-path}/cmd/vulcan-faulttest/**", "!**/internal/testing/**"]
+          deny:
+            - { pkg: github.com/vulcan-fs/vulcan/internal/testing, desc: not part of the product }
   exclusions:
     presets: [std-error-handling]
 

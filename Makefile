@@ -35,10 +35,10 @@ $(GOLANGCI_LINT):
 deb: build
 	packaging/build-deb bin/vulcan dist
 
-# Needs protoc (Debian: protobuf-compiler). Imports are relative to internal/proto.
+# Needs protoc (Debian: protobuf-compiler). Imports are relative to internal/rpc/proto.
 proto:
-	protoc -I internal/proto \
+	protoc -I internal/rpc/proto \
 		--plugin=protoc-gen-go="$$(go tool -n protoc-gen-go)" --go_out=module=$(MODULE):. \
 		--plugin=protoc-gen-go-vtproto="$$(go tool -n protoc-gen-go-vtproto)" \
 		--go-vtproto_out=module=$(MODULE),features=marshal+unmarshal+size+clone+equal:. \
-		internal/proto/*/*.proto
+		internal/rpc/proto/*/*.proto

@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/vulcan-fs/vulcan/internal/activity"
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
-	"github.com/vulcan-fs/vulcan/internal/proto/nodepb"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/activity"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/nodepb"
 )
 
 // Activity lists what kept the cluster busiest during an interval, by
@@ -50,7 +50,7 @@ func (c *Client) SampleActivity(ctx context.Context, duration time.Duration, lim
 	return Activity{
 		Clients: convertCounters(sample.Clients, func(key []byte) string { return string(key) }),
 		Directories: convertCounters(sample.Directories, func(key []byte) string {
-			directory := base.Inode(binary.BigEndian.Uint64(key))
+			directory := ids.Inode(binary.BigEndian.Uint64(key))
 			if path, err := c.findDirectoryPath(ctx, directory); err == nil {
 				return path
 			}

@@ -6,7 +6,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 // Stat describes the file at path.

@@ -9,9 +9,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/metaclient"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 // CopyResult counts what a Clone or Restore wrote.
@@ -181,7 +181,7 @@ func (t *treeCopy) copyContents(ctx context.Context, source *File, destination t
 	return file.Close()
 }
 
-func (t *treeCopy) copyAttributes(ctx context.Context, source metaclient.State, destination base.Inode) error {
+func (t *treeCopy) copyAttributes(ctx context.Context, source metaclient.State, destination ids.Inode) error {
 	if err := t.copyXattrs(ctx, source, destination); err != nil {
 		return err
 	}
@@ -200,7 +200,7 @@ func (t *treeCopy) copyAttributes(ctx context.Context, source metaclient.State, 
 	return err
 }
 
-func (t *treeCopy) copyXattrs(ctx context.Context, source metaclient.State, destination base.Inode) error {
+func (t *treeCopy) copyXattrs(ctx context.Context, source metaclient.State, destination ids.Inode) error {
 	if source.Attributes.XattrCount == 0 {
 		return nil
 	}

@@ -7,10 +7,10 @@ import (
 	"path"
 	"syscall"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/forkjoin"
-	"github.com/vulcan-fs/vulcan/internal/metaclient"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/base/forkjoin"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 // ReadDir returns all entries of a directory, sorted by name. Their Info makes
@@ -43,7 +43,7 @@ func (n treeNode) getChild(name string) treeNode {
 type directoryReader struct {
 	client    *Client
 	path      string
-	directory base.Inode
+	directory ids.Inode
 	afterName []byte
 	isAtEnd   bool
 	// isSearchable is the user's execute permission as of the latest page.

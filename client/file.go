@@ -9,9 +9,9 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/filedata"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 // File is an open file or directory. It keeps working after the file is renamed
@@ -20,7 +20,7 @@ type File struct {
 	ctx         context.Context
 	client      *Client
 	path        string
-	inode       base.Inode
+	inode       ids.Inode
 	access      namespacepb.Access
 	isAppending bool
 	lockOwner   uint64
@@ -45,7 +45,7 @@ type File struct {
 		// it stands for the newest version (F2).
 		isFollowing bool
 		// lockSession holds the file's lock, or is 0.
-		lockSession base.SessionID
+		lockSession ids.SessionID
 		// mayHoldLock is set if a lock call timed out, and may have taken the lock.
 		mayHoldLock bool
 	}
@@ -84,7 +84,7 @@ func (f *File) beginAccess(access namespacepb.Access) error {
 }
 
 // rebaseLocked moves a working copy without unsaved changes to a newer version.
-func (f *File) rebaseLocked(newest *namespacepb.InodeState, epoch base.Epoch) error {
+func (f *File) rebaseLocked(newest *namespacepb.InodeState, epoch ids.Epoch) error {
 	isRebased, err := f.writer.Rebase(f.ctx, filedata.NewVersion(newest, epoch))
 	if err != nil {
 		return err

@@ -6,7 +6,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 // Attributes is what the Sys method of this package's fs.FileInfo values returns.

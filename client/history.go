@@ -11,10 +11,10 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/forkjoin"
-	"github.com/vulcan-fs/vulcan/internal/metaclient"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/base/forkjoin"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 // ErrNoRevision means that the history of a path lacks the requested revision.
@@ -177,7 +177,7 @@ func (c *Client) forEachDeletedEntry(ctx context.Context, entry entryName, visit
 // has ended or the user may not see it.
 func (c *Client) loadDeletedNode(ctx context.Context, node treeNode, deleted *namespacepb.DeletedEntry) (_ treeNode, isRetained bool, err error) {
 	node.isDeleted = true
-	node.state, err = c.meta.GetState(ctx, base.Inode(deleted.Entry.GetInode()))
+	node.state, err = c.meta.GetState(ctx, ids.Inode(deleted.Entry.GetInode()))
 	if errors.Is(err, syscall.ESTALE) {
 		return treeNode{}, false, nil
 	}

@@ -9,12 +9,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/block"
-	"github.com/vulcan-fs/vulcan/internal/forkjoin"
-	"github.com/vulcan-fs/vulcan/internal/placement"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
-	"github.com/vulcan-fs/vulcan/internal/proto/storagepb"
+	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/forkjoin"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
 )
 
 // replicaCheckTimeout is how long Inspect waits for one storage node.
@@ -59,7 +59,7 @@ func (c *Client) Inspect(ctx context.Context, path string) (*Layout, error) {
 		return nil, wrapPathError("inspect", path, err)
 	}
 	info, clusterMap := newFileInfo(path, state.Attributes), c.core.Control.Map()
-	shard := clusterMap.GetShard(base.Inode(state.Attributes.Inode).Slot())
+	shard := clusterMap.GetShard(ids.Inode(state.Attributes.Inode).Slot())
 	layout := &Layout{
 		Attributes:       *info.Sys().(*Attributes),
 		Mode:             info.Mode(),

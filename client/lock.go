@@ -6,10 +6,10 @@ import (
 	"io/fs"
 	"syscall"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
-	"github.com/vulcan-fs/vulcan/internal/metaclient"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 // LockMode is the kind of an advisory lock on a whole file.
@@ -64,7 +64,7 @@ func (f *File) newLock(lockType namespacepb.LockType) *namespacepb.Lock {
 	return &namespacepb.Lock{Owner: f.lockOwner, Type: lockType, Class: namespacepb.LockClass_LOCK_CLASS_FLOCK}
 }
 
-func (f *File) acquireLock(mode LockMode, setLock func(context.Context, base.Inode, *namespacepb.Lock) (metaclient.Result, error)) error {
+func (f *File) acquireLock(mode LockMode, setLock func(context.Context, ids.Inode, *namespacepb.Lock) (metaclient.Result, error)) error {
 	if f.isClosed.Load() {
 		return fs.ErrClosed
 	}

@@ -3,7 +3,7 @@ package client_test
 import (
 	"testing"
 
-	"github.com/vulcan-fs/vulcan/internal/testcluster"
+	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
 )
 
 // The examples run against a real cluster. The other tests are in test/goapi and test/model.

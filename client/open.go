@@ -8,9 +8,9 @@ import (
 	"os"
 	"syscall"
 
-	"github.com/vulcan-fs/vulcan/internal/filedata"
-	"github.com/vulcan-fs/vulcan/internal/metaclient"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 // maxOpenAttempts bounds the retries of an open whose version was replaced and

@@ -7,7 +7,7 @@ import (
 	"errors"
 	"syscall"
 
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 // temporaryPrefix begins the name of a file or tree that is being built.

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/leaderclient"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 // ErrNoQuota means that a directory is not the root of a project.
@@ -62,8 +62,8 @@ func (c *Client) removeQuota(ctx context.Context, path string) error {
 		return ErrNoQuota
 	}
 	var parentProject uint64
-	if root.state.GetInode() != base.RootInode {
-		parent, err := c.meta.GetState(ctx, base.Inode(root.state.Parent))
+	if root.state.GetInode() != ids.RootInode {
+		parent, err := c.meta.GetState(ctx, ids.Inode(root.state.Parent))
 		if err != nil {
 			return err
 		}
@@ -119,8 +119,8 @@ func (c *Client) changeProject(ctx context.Context, root treeNode, project uint6
 }
 
 // getRootShard returns the shard whose limits are authoritative.
-func (c *Client) getRootShard() base.GroupID {
-	return c.core.Control.Map().GetShard(base.RootInode.Slot())
+func (c *Client) getRootShard() ids.GroupID {
+	return c.core.Control.Map().GetShard(ids.RootInode.Slot())
 }
 
 // ListQuotas returns every project that has a limit, sorted by path.
@@ -144,7 +144,7 @@ func (c *Client) ListQuotas(ctx context.Context) ([]Quota, error) {
 	listed := []Quota{}
 	for _, quota := range quotas {
 		// The cluster deletes the limit of a removed directory in the background.
-		state, err := c.meta.GetState(ctx, base.Inode(quota.Inode))
+		state, err := c.meta.GetState(ctx, ids.Inode(quota.Inode))
 		if errors.Is(err, syscall.ESTALE) || err == nil && state.Attributes.LinkCount == 0 {
 			continue
 		}
@@ -162,15 +162,15 @@ func (c *Client) ListQuotas(ctx context.Context) ([]Quota, error) {
 }
 
 // findDirectoryPath searches each ancestor of directory for its name.
-func (c *Client) findDirectoryPath(ctx context.Context, directory base.Inode) (string, error) {
-	if directory == base.RootInode {
+func (c *Client) findDirectoryPath(ctx context.Context, directory ids.Inode) (string, error) {
+	if directory == ids.RootInode {
 		return "/", nil
 	}
 	state, err := c.meta.GetState(ctx, directory)
 	if err != nil {
 		return "", err
 	}
-	for reader := (&directoryReader{client: c, directory: base.Inode(state.Parent)}); !reader.isAtEnd; {
+	for reader := (&directoryReader{client: c, directory: ids.Inode(state.Parent)}); !reader.isAtEnd; {
 		siblings, err := reader.readPage(ctx, 0)
 		if err != nil {
 			return "", err

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/metaclient"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 // maxSymlinkCount is the number of symbolic links that Linux follows in a path.
@@ -26,7 +26,7 @@ const (
 
 // entryName identifies a directory entry, which need not exist.
 type entryName struct {
-	directory base.Inode
+	directory ids.Inode
 	name      string
 }
 
@@ -41,7 +41,7 @@ type pathWalk struct {
 	// lookup resolves the components before the last.
 	lookup func(context.Context, entryName) (metaclient.State, error)
 	// directories leads from the root to the current directory.
-	directories []base.Inode
+	directories []ids.Inode
 	// components holds what remains of the path. It is never empty.
 	components   []string
 	symlinkCount int
@@ -51,7 +51,7 @@ func (c *Client) newPathWalk(path string) *pathWalk {
 	return &pathWalk{
 		client:      c,
 		lookup:      c.lookupEntry,
-		directories: append(make([]base.Inode, 0, 8), base.RootInode),
+		directories: append(make([]ids.Inode, 0, 8), ids.RootInode),
 		components:  splitPath(path),
 	}
 }
@@ -70,7 +70,7 @@ func (c *Client) lookupEntry(ctx context.Context, entry entryName) (metaclient.S
 	return c.meta.Lookup(ctx, c.caller, entry.directory, entry.name)
 }
 
-func (w *pathWalk) getDirectory() base.Inode {
+func (w *pathWalk) getDirectory() ids.Inode {
 	return w.directories[len(w.directories)-1]
 }
 

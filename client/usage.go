@@ -6,8 +6,8 @@ import (
 	"sync"
 	"syscall"
 
-	"github.com/vulcan-fs/vulcan/internal/metaclient"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 // Usage is the size of a tree. A file with several hard links counts once.

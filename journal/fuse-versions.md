@@ -9,7 +9,7 @@ its users reported reads cut short by a cached size and opens of a deleted inode
 TernFS needs eBPF to recognize the last close. Vulcan can do neither: write-then-rename must be
 visible at once, and a mount must work without privileges.
 
-**Decision.** One node id per version, and a private node id per writer (`internal/mount/doc.go`).
+**Decision.** One node id per version, and a private node id per writer (`internal/fsclient/fuse/doc.go`).
 
 ## Getting a private node
 

@@ -8,7 +8,7 @@ in rounds of one node per failure domain.
 
 ## Measurements
 
-`go test ./internal/placement -v -run FivePercent -bench GetCandidates`, 32 vCPUs shared with other load.
+`go test ./internal/cluster/placement -v -run FivePercent -bench GetCandidates`, 32 vCPUs shared with other load.
 
 | Nodes | 6 | 60 | 600 | 2,000 |
 | --- | --- | --- | --- | --- |

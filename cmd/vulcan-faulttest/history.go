@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vulcan-fs/vulcan/internal/faulttest"
-	"github.com/vulcan-fs/vulcan/internal/faulttest/history"
-	"github.com/vulcan-fs/vulcan/internal/faulttest/workload"
+	"github.com/vulcan-fs/vulcan/internal/testing/faulttest"
+	"github.com/vulcan-fs/vulcan/internal/testing/faulttest/history"
+	"github.com/vulcan-fs/vulcan/internal/testing/faulttest/workload"
 )
 
 func addRecorderFlags(command *cobra.Command, options *workload.Options, outputPath *string) {

@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vulcan-fs/vulcan/internal/faulttest"
-	"github.com/vulcan-fs/vulcan/internal/faulttest/testbed"
+	"github.com/vulcan-fs/vulcan/internal/testing/faulttest"
+	"github.com/vulcan-fs/vulcan/internal/testing/faulttest/testbed"
 )
 
 func newRunCommand() *cobra.Command {

@@ -9,9 +9,9 @@ import (
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
-	"github.com/vulcan-fs/vulcan/internal/backupfile"
-	"github.com/vulcan-fs/vulcan/internal/controlclient"
-	"github.com/vulcan-fs/vulcan/internal/durablefile"
+	"github.com/vulcan-fs/vulcan/internal/base/durablefile"
+	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
+	"github.com/vulcan-fs/vulcan/internal/tools/backupfile"
 )
 
 func init() { registerCommand(groupAdmin, newBackupCommand) }

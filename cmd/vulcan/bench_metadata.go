@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vulcan-fs/vulcan/client"
-	"github.com/vulcan-fs/vulcan/internal/bench"
+	"github.com/vulcan-fs/vulcan/internal/tools/bench"
 )
 
 func newBenchMetadataCommand(global *globalOptions) *cobra.Command {

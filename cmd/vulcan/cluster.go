@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vulcan-fs/vulcan/internal/localcluster"
-	"github.com/vulcan-fs/vulcan/internal/mount"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse"
+	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
 
 func init() { registerCommand(groupLocal, newClusterCommand) }
@@ -92,7 +92,7 @@ adds nodes. The last line of stdout is the comma-separated mount paths.`,
 				return err
 			}
 			mountPaths := cluster.ListMountPaths(nodes)
-			if err := mount.CheckSupport(); err != nil && len(mountPaths) > 0 {
+			if err := fuse.CheckSupport(); err != nil && len(mountPaths) > 0 {
 				return err
 			}
 			ctx, cancel := context.WithTimeout(command.Context(), timeout)

@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vulcan-fs/vulcan/internal/bench"
-	"github.com/vulcan-fs/vulcan/internal/localcluster"
-	"github.com/vulcan-fs/vulcan/internal/mount"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse"
+	"github.com/vulcan-fs/vulcan/internal/tools/bench"
+	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
 
 const (
@@ -31,7 +31,7 @@ func newDemoCommand(options *globalOptions) *cobra.Command {
 		Long:  "Start a cluster under $TMPDIR, run verified pipeline jobs through its mounts,\nprint the result and delete the cluster. It needs FUSE and 4 GB of disk.",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if err := mount.CheckSupport(); err != nil {
+			if err := fuse.CheckSupport(); err != nil {
 				return err
 			}
 			fmt.Fprintf(os.Stderr, "Starting %d metadata nodes, %d storage nodes and %d mounts for a wave of %d jobs.\n",

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vulcan-fs/vulcan/internal/enrollment"
+	"github.com/vulcan-fs/vulcan/internal/daemon/enrollment"
 )
 
 func init() { registerCommand(groupAdmin, newInitCommand) }

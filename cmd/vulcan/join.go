@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vulcan-fs/vulcan/internal/config"
-	"github.com/vulcan-fs/vulcan/internal/enrollment"
+	"github.com/vulcan-fs/vulcan/internal/daemon/config"
+	"github.com/vulcan-fs/vulcan/internal/daemon/enrollment"
 )
 
 // defaultConfigDirectory is where the systemd units look for their configuration.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vulcan-fs/vulcan/internal/config"
 	"github.com/vulcan-fs/vulcan/internal/daemon"
+	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 )
 
 func init() { registerCommand(groupNodes, newMountCommand) }

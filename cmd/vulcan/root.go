@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vulcan-fs/vulcan/internal/config"
-	"github.com/vulcan-fs/vulcan/internal/version"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
+	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 )
 
 // The groups of commands in the help text.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vulcan-fs/vulcan/internal/enrollment"
-	"github.com/vulcan-fs/vulcan/internal/pki"
+	"github.com/vulcan-fs/vulcan/internal/daemon/enrollment"
+	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 )
 
 func init() { registerCommand(groupAdmin, newTokenCommand) }

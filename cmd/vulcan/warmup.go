@@ -8,7 +8,7 @@ import (
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
-	"github.com/vulcan-fs/vulcan/internal/warmup"
+	"github.com/vulcan-fs/vulcan/internal/tools/warmup"
 )
 
 func init() {

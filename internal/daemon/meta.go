@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/vulcan-fs/vulcan/internal/config"
-	"github.com/vulcan-fs/vulcan/internal/enrollment"
+	"github.com/vulcan-fs/vulcan/internal/daemon/config"
+	"github.com/vulcan-fs/vulcan/internal/daemon/enrollment"
 	"github.com/vulcan-fs/vulcan/internal/meta"
 	"github.com/vulcan-fs/vulcan/internal/meta/shard"
-	"github.com/vulcan-fs/vulcan/internal/pki"
+	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 )
 
 // RunMeta runs a metadata node until ctx ends or the node fails.

@@ -11,8 +11,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/vulcan-fs/vulcan/internal/pki"
-	"github.com/vulcan-fs/vulcan/internal/version"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
+	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/vulcan-fs/vulcan/internal/ctxtime"
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 )
 
 // monitorTimerSlack is the timer slack of the Go runtime's monitor thread in a

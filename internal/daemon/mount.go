@@ -7,11 +7,11 @@ import (
 	"io/fs"
 	"os"
 
-	"github.com/vulcan-fs/vulcan/internal/config"
+	"github.com/vulcan-fs/vulcan/internal/base/heapgoal"
+	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/fsclient"
-	"github.com/vulcan-fs/vulcan/internal/heapgoal"
-	"github.com/vulcan-fs/vulcan/internal/mount"
-	"github.com/vulcan-fs/vulcan/internal/pki"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse"
+	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 )
 
 // RunMount serves a mount until it is unmounted. It calls onMounted once the
@@ -44,7 +44,7 @@ func RunMount(ctx context.Context, file *config.File, onMounted func()) error {
 			return err
 		}
 		defer client.Close()
-		server, err := mount.Start(client, mount.Options{
+		server, err := fuse.Start(client, fuse.Options{
 			Path:              file.Mount.Path,
 			Subdirectory:      file.Mount.Subdirectory,
 			ReadOnly:          file.Mount.ReadOnly,

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"net"
 
-	"github.com/vulcan-fs/vulcan/internal/config"
+	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 )
 
 // listenForPeers binds the address at which a mount serves hot blocks to other

@@ -15,13 +15,13 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/vulcan-fs/vulcan/internal/activity"
-	"github.com/vulcan-fs/vulcan/internal/config"
-	"github.com/vulcan-fs/vulcan/internal/enrollment"
-	"github.com/vulcan-fs/vulcan/internal/pki"
-	"github.com/vulcan-fs/vulcan/internal/proto/nodepb"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
+	"github.com/vulcan-fs/vulcan/internal/cluster/activity"
+	"github.com/vulcan-fs/vulcan/internal/daemon/config"
+	"github.com/vulcan-fs/vulcan/internal/daemon/enrollment"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
-	"github.com/vulcan-fs/vulcan/internal/version"
+	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/nodepb"
 )
 
 // process holds the resources that every role needs.

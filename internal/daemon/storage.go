@@ -3,8 +3,8 @@ package daemon
 import (
 	"context"
 
-	"github.com/vulcan-fs/vulcan/internal/config"
-	"github.com/vulcan-fs/vulcan/internal/pki"
+	"github.com/vulcan-fs/vulcan/internal/daemon/config"
+	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 	"github.com/vulcan-fs/vulcan/internal/storage"
 )
 

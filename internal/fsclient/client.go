@@ -12,14 +12,14 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/blockcache"
-	"github.com/vulcan-fs/vulcan/internal/blockclient"
-	"github.com/vulcan-fs/vulcan/internal/controlclient"
-	"github.com/vulcan-fs/vulcan/internal/filedata"
-	"github.com/vulcan-fs/vulcan/internal/hlc"
-	"github.com/vulcan-fs/vulcan/internal/leaderclient"
-	"github.com/vulcan-fs/vulcan/internal/metaclient"
+	"github.com/vulcan-fs/vulcan/internal/base/hlc"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/blockcache"
+	"github.com/vulcan-fs/vulcan/internal/cluster/blockclient"
+	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
+	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 )
 
@@ -84,7 +84,7 @@ func New(ctx context.Context, options Options) (*Client, error) {
 	client := &Client{Control: control, Session: session, Clock: options.Endpoint.Clock, Logger: options.Logger}
 	client.Meta = metaclient.New(metaclient.Options{
 		Router:     control.Router(),
-		GetShard:   func(slot base.Slot) base.GroupID { return control.Map().GetShard(slot) },
+		GetShard:   func(slot ids.Slot) ids.GroupID { return control.Map().GetShard(slot) },
 		Session:    session,
 		Registerer: options.Registerer,
 	})

@@ -1,7 +1,7 @@
 package fsclient
 
 import (
-	"github.com/vulcan-fs/vulcan/internal/config"
+	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 )
 

@@ -1,9 +1,9 @@
 package fsclient
 
 import (
-	"github.com/vulcan-fs/vulcan/internal/blockcache"
-	"github.com/vulcan-fs/vulcan/internal/blockclient"
-	"github.com/vulcan-fs/vulcan/internal/filedata"
+	"github.com/vulcan-fs/vulcan/internal/cluster/blockcache"
+	"github.com/vulcan-fs/vulcan/internal/cluster/blockclient"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
 )
 
 // openDataPath stacks the file store on the memory cache, the optional disk

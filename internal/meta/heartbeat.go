@@ -6,12 +6,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/controlclient"
-	"github.com/vulcan-fs/vulcan/internal/ctxtime"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
-	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
 const (
@@ -60,13 +60,13 @@ func (n *Node) sendHeartbeat(ctx context.Context) error {
 	return n.client.ApplyMap(response.Map)
 }
 
-func (n *Node) listSettledGroups() (ids []uint32) {
+func (n *Node) listSettledGroups() (groups []uint32) {
 	for _, group := range n.host.ListGroups() {
 		if group.GetStatus().IsSettled {
-			ids = append(ids, uint32(group.GetID()))
+			groups = append(groups, uint32(group.GetID()))
 		}
 	}
-	return ids
+	return groups
 }
 
 func (n *Node) buildGroupReports() []*controlpb.GroupReport {
@@ -99,13 +99,13 @@ func (n *Node) updateMembers(ctx context.Context) error {
 	layout := current.Record().Metadata
 	var err error
 	for id, plan := range layout.Groups {
-		group := n.host.GetGroup(base.GroupID(id))
+		group := n.host.GetGroup(ids.GroupID(id))
 		if group == nil || !group.GetStatus().IsLeader {
 			continue
 		}
 		members := make([]multiraft.Member, len(plan.NodeIds))
 		for index, node := range plan.NodeIds {
-			members[index] = multiraft.Member{Node: base.NodeID(node), Address: layout.FindNode(node).GetAddress()}
+			members[index] = multiraft.Member{Node: ids.NodeID(node), Address: layout.FindNode(node).GetAddress()}
 		}
 		if status := group.GetStatus(); status.MembersVersion < layout.ChangedVersion && !slices.Equal(status.Members, members) {
 			err = errors.Join(err, group.SetMembers(ctx, layout.ChangedVersion, members))

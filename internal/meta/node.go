@@ -14,18 +14,18 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/block"
-	"github.com/vulcan-fs/vulcan/internal/controlclient"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/meta/backup"
 	"github.com/vulcan-fs/vulcan/internal/meta/control"
 	"github.com/vulcan-fs/vulcan/internal/meta/gc"
 	"github.com/vulcan-fs/vulcan/internal/meta/shard"
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
-	"github.com/vulcan-fs/vulcan/internal/placement"
-	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
 const shardsPerFounder = 4
@@ -113,7 +113,7 @@ func Start(options Options) (*Node, error) {
 		Founders: options.MetaAddresses, FoundingGroups: listGroupPlans(layout), NewStateMachine: n.newStateMachine,
 		Logger: options.Logger, Registerer: options.Registerer, TickInterval: options.TickInterval, CacheBytes: options.CacheBytes,
 		// Every new control leader restarts the timers of dead sessions and storage nodes (G4).
-		StickyGroups: []base.GroupID{base.ControlGroup},
+		StickyGroups: []ids.GroupID{ids.ControlGroup},
 	})
 	if err != nil {
 		n.shards.Close()
@@ -152,8 +152,8 @@ func planFoundingLayout(options Options) (*controlpb.MetadataLayout, error) {
 	switch {
 	case founderCount == 0:
 		return nil, fmt.Errorf("metadata node %q has no metadata addresses", options.Name)
-	case shardCount < 1 || shardCount > base.SlotCount:
-		return nil, fmt.Errorf("shard count is %d, expected 1 to %d", shardCount, base.SlotCount)
+	case shardCount < 1 || shardCount > ids.SlotCount:
+		return nil, fmt.Errorf("shard count is %d, expected 1 to %d", shardCount, ids.SlotCount)
 	case replicaCount != 3 && replicaCount != 5:
 		return nil, fmt.Errorf("replica count is %d, expected 3 or 5", replicaCount)
 	}
@@ -163,22 +163,22 @@ func planFoundingLayout(options Options) (*controlpb.MetadataLayout, error) {
 func listGroupPlans(layout *controlpb.MetadataLayout) []multiraft.GroupPlan {
 	plans := make([]multiraft.GroupPlan, len(layout.Groups))
 	for id, group := range layout.Groups {
-		plans[id].Group = base.GroupID(id)
+		plans[id].Group = ids.GroupID(id)
 		for _, node := range group.NodeIds {
-			plans[id].Nodes = append(plans[id].Nodes, base.NodeID(node))
+			plans[id].Nodes = append(plans[id].Nodes, ids.NodeID(node))
 		}
 	}
 	return plans
 }
 
 func (n *Node) newStateMachine(group *multiraft.Group) multiraft.StateMachine {
-	if group.GetID() == base.ControlGroup {
+	if group.GetID() == ids.ControlGroup {
 		return n.control.NewStateMachine(group)
 	}
 	return n.backups.WrapShard(group, n.shards.NewStateMachine(group))
 }
 
-func (n *Node) checkLeader(id base.GroupID) error {
+func (n *Node) checkLeader(id ids.GroupID) error {
 	var status multiraft.Status
 	if group := n.host.GetGroup(id); group != nil {
 		status = group.GetStatus()
@@ -189,7 +189,7 @@ func (n *Node) checkLeader(id base.GroupID) error {
 	return nil
 }
 
-func (n *Node) scanMarks(ctx context.Context, id base.GroupID, horizon base.Epoch, add func(placement.Mark) error) error {
+func (n *Node) scanMarks(ctx context.Context, id ids.GroupID, horizon ids.Epoch, add func(placement.Mark) error) error {
 	if err := n.shards.ScanMarks(ctx, id, horizon, func(hash block.Hash) error { return add(placement.GetMark(hash)) }); err != nil {
 		return err
 	}
@@ -201,14 +201,14 @@ type shardRouter struct {
 	client *controlclient.Client
 }
 
-func (r shardRouter) GetSlotGroup(slot base.Slot) base.GroupID {
+func (r shardRouter) GetSlotGroup(slot ids.Slot) ids.GroupID {
 	if current := r.client.Map(); current != nil {
 		return current.GetShard(slot)
 	}
 	return 0
 }
 
-func (r shardRouter) GetReplicaAddresses(group base.GroupID) []string {
+func (r shardRouter) GetReplicaAddresses(group ids.GroupID) []string {
 	if current := r.client.Map(); current != nil {
 		return current.GetReplicaAddresses(group)
 	}

@@ -14,16 +14,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/controlclient"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
-	"github.com/vulcan-fs/vulcan/internal/fserr/fserrtest"
-	"github.com/vulcan-fs/vulcan/internal/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr/fserrtest"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
+	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
 	"github.com/vulcan-fs/vulcan/internal/meta"
-	"github.com/vulcan-fs/vulcan/internal/pki"
-	"github.com/vulcan-fs/vulcan/internal/proto/backuppb"
-	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/backuppb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/rpctest"
 )
 
@@ -83,27 +83,27 @@ func (c *cluster) openSession(client *controlclient.Client) *controlclient.Sessi
 	return session
 }
 
-func (c *cluster) createFile(session base.SessionID, name string) error {
+func (c *cluster) createFile(session ids.SessionID, name string) error {
 	c.sequence++
 	_, err := leaderclient.Call(c.t.Context(), c.admin.Router(), 1, namespacepb.Mutate, &namespacepb.MutateRequest{
 		Id: &namespacepb.MutationID{Session: uint64(session), Sequence: c.sequence},
 		Operation: &namespacepb.MutateRequest_Create{Create: &namespacepb.Create{
-			Directory: uint64(base.RootInode), Name: []byte(name), Mode: syscall.S_IFREG | 0o644,
+			Directory: uint64(ids.RootInode), Name: []byte(name), Mode: syscall.S_IFREG | 0o644,
 		}},
 	})
 	return err
 }
 
-func (c *cluster) requireSessionEndsOnShard(session base.SessionID) {
+func (c *cluster) requireSessionEndsOnShard(session ids.SessionID) {
 	require.Eventually(c.t, func() bool { return fserr.Is(c.createFile(session, "file"), fserr.SessionExpired) }, waitTimeout, waitInterval)
 }
 
 // waitForCycle returns a complete GC cycle whose epoch is above epoch.
-func (c *cluster) waitForCycle(epoch base.Epoch) (cycle *controlpb.GCCycle) {
+func (c *cluster) waitForCycle(epoch ids.Epoch) (cycle *controlpb.GCCycle) {
 	require.Eventually(c.t, func() bool {
 		status, _ := c.admin.GetStatus(c.t.Context())
 		cycle = status.GetCycle()
-		return base.Epoch(cycle.GetEpoch()) > epoch
+		return ids.Epoch(cycle.GetEpoch()) > epoch
 	}, waitTimeout, waitInterval)
 	return cycle
 }
@@ -139,8 +139,8 @@ func TestG4PinHoldsHorizonAcrossFailover(t *testing.T) {
 	pin := c.openSession(c.admin).Pin()
 	cycle := c.waitForCycle(pin.Epoch())
 	c.stopNode[0]()
-	cycle = c.waitForCycle(base.Epoch(cycle.Epoch) + 1)
-	require.LessOrEqual(t, base.Epoch(cycle.Horizon), pin.Epoch())
+	cycle = c.waitForCycle(ids.Epoch(cycle.Epoch) + 1)
+	require.LessOrEqual(t, ids.Epoch(cycle.Horizon), pin.Epoch())
 
 	pin.Release()
 	_, err := c.admin.CollectGarbage(t.Context(), nil, func(controlclient.Collection) {})
@@ -150,7 +150,7 @@ func TestG4PinHoldsHorizonAcrossFailover(t *testing.T) {
 
 func TestNodeWithoutControlReplicaRedirects(t *testing.T) {
 	c := startClusterOfSize(t, 4, meta.Options{})
-	replicas := c.admin.Map().GetReplicaAddresses(base.ControlGroup)
+	replicas := c.admin.Map().GetReplicaAddresses(ids.ControlGroup)
 	other := c.addresses[slices.IndexFunc(c.addresses, func(address string) bool { return !slices.Contains(replicas, address) })]
 	caller, _ := c.network.NewEndpoint(pki.RoleAdmin)
 	require.Eventually(t, func() bool {

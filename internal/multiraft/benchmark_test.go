@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/multirafttest"
 )
@@ -59,7 +59,7 @@ func startBenchmarkCluster(b *testing.B, machine multiraft.StateMachine) *multir
 func runBenchmarks(b *testing.B, call func(context.Context, *multiraft.Group) error) {
 	cluster := startBenchmarkCluster(b, nopMachine{})
 	var leaders []*multiraft.Group
-	for group := range base.GroupID(groupCount) {
+	for group := range ids.GroupID(groupCount) {
 		leaders = append(leaders, cluster.WaitForLeader(group))
 	}
 	for _, callerCount := range []int{1, 16, 128, 1024} {

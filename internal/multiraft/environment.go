@@ -4,10 +4,10 @@ import (
 	"maps"
 	"time"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/core"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/statestore"
-	"github.com/vulcan-fs/vulcan/internal/proto/multiraftpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 )
 
 // environment is the core.Environment of a Host. Its methods run in the executor.
@@ -75,7 +75,7 @@ func (e *environment) SendSnapshot(transfer *core.SnapshotTransfer) {
 	})
 }
 
-func (e *environment) PublishStatus(id base.GroupID, status Status) {
+func (e *environment) PublishStatus(id ids.GroupID, status Status) {
 	host := (*Host)(e)
 	group := host.GetGroup(id)
 	if group == nil {

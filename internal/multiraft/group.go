@@ -7,7 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/core"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/statestore"
 )
@@ -18,7 +18,7 @@ import (
 // is the leader's address if that is known.
 type Group struct {
 	host    *Host
-	id      base.GroupID
+	id      ids.GroupID
 	machine StateMachine
 	status  atomic.Pointer[Status]
 	jobs    chan *statestore.Job
@@ -29,7 +29,7 @@ type Group struct {
 	leadMutex sync.Mutex
 }
 
-func newGroup(host *Host, id base.GroupID) *Group {
+func newGroup(host *Host, id ids.GroupID) *Group {
 	group := &Group{host: host, id: id, jobs: make(chan *statestore.Job, 1), cancelLead: func() {}}
 	group.status.Store(new(Status))
 	group.machine = host.options.NewStateMachine(group)
@@ -79,7 +79,7 @@ func (group *Group) setStatus(status Status) {
 }
 
 // GetID returns the id of the group.
-func (group *Group) GetID() base.GroupID { return group.id }
+func (group *Group) GetID() ids.GroupID { return group.id }
 
 // GetDB returns the database of all groups, for reading only.
 func (group *Group) GetDB() *pebble.DB { return group.host.GetDB() }

@@ -21,13 +21,13 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/core"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/raftlog"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/statestore"
-	"github.com/vulcan-fs/vulcan/internal/proto/multiraftpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 )
 
 // ErrClosed is the result of Host.Err after Close.
@@ -56,7 +56,7 @@ type Host struct {
 
 	nodeID atomic.Uint32
 	// groups is replaced, never modified.
-	groups     atomic.Pointer[map[base.GroupID]*Group]
+	groups     atomic.Pointer[map[ids.GroupID]*Group]
 	logAppends chan logAppend
 	snapshots  snapshotService
 }
@@ -71,7 +71,7 @@ func Open(endpoint *rpc.Endpoint, options Options) (*Host, error) {
 		senders:    map[string]*sender{},
 		logAppends: make(chan logAppend, 1),
 	}
-	host.groups.Store(&map[base.GroupID]*Group{})
+	host.groups.Store(&map[ids.GroupID]*Group{})
 	if err := host.recoverNode(); err != nil {
 		return nil, errors.Join(err, host.closeFiles())
 	}
@@ -213,14 +213,14 @@ func (host *Host) Done() <-chan struct{} { return host.ctx.Done() }
 func (host *Host) Err() error { return context.Cause(host.ctx) }
 
 // GetNodeID returns this node's id, or 0 until it has founded or joined a cluster.
-func (host *Host) GetNodeID() base.NodeID { return base.NodeID(host.nodeID.Load()) }
+func (host *Host) GetNodeID() ids.NodeID { return ids.NodeID(host.nodeID.Load()) }
 
 // GetDB returns the database of all groups, for reading only.
 func (host *Host) GetDB() *pebble.DB { return host.store.GetDB() }
 
 // GetGroup returns the handle of a group, or nil if this node has had no
 // replica of it since Open. A handle stays valid until Close.
-func (host *Host) GetGroup(id base.GroupID) *Group { return (*host.groups.Load())[id] }
+func (host *Host) GetGroup(id ids.GroupID) *Group { return (*host.groups.Load())[id] }
 
 // ListGroups returns every handle, in order of id.
 func (host *Host) ListGroups() []*Group {

@@ -18,9 +18,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
-	"github.com/vulcan-fs/vulcan/internal/fserr/fserrtest"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr/fserrtest"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/multirafttest"
 )
@@ -35,7 +35,7 @@ func newListMachine(_ int, group *multiraft.Group) multiraft.StateMachine {
 	return &listMachine{group: group}
 }
 
-func countCommands(reader pebble.Reader, group base.GroupID) (count uint64, err error) {
+func countCommands(reader pebble.Reader, group ids.GroupID) (count uint64, err error) {
 	prefix := multiraft.GetKeyPrefix(group)
 	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: append(prefix, 0xff)})
 	if err != nil {
@@ -107,7 +107,7 @@ func TestConcurrentProposalsGetTheirOwnResults(t *testing.T) {
 	c := startCluster(t, multirafttest.Options{NodeCount: 3, GroupCount: 4})
 	var workers sync.WaitGroup
 	for worker := range 32 {
-		leader := c.WaitForLeader(base.GroupID(worker % 4))
+		leader := c.WaitForLeader(ids.GroupID(worker % 4))
 		workers.Go(func() {
 			for i := range 30 {
 				command := fmt.Appendf(nil, "%d-%d", worker, i)
@@ -268,7 +268,7 @@ func TestGroupMovesToNewNodes(t *testing.T) {
 	c := startCluster(t, multirafttest.Options{NodeCount: 3})
 	c.appendCommands(40, 4<<10)
 	members := []multiraft.Member{{Node: 3, Address: c.Nodes[2].Address}}
-	for _, id := range []base.NodeID{70, 71} {
+	for _, id := range []ids.NodeID{70, 71} {
 		index := c.AddNode()
 		c.StartNode(index)
 		members = append(members, multiraft.Member{Node: id, Address: c.Nodes[index].Address})
@@ -278,7 +278,7 @@ func TestGroupMovesToNewNodes(t *testing.T) {
 		return !c.Nodes[0].Host.GetGroup(0).GetStatus().HasReplica && !c.Nodes[1].Host.GetGroup(0).GetStatus().HasReplica
 	})
 	c.waitUntil("an outdated SetMembers failed", func() bool { return c.WaitForLeader(0).SetMembers(t.Context(), 4, members[:1]) == nil })
-	require.ElementsMatch(t, []base.NodeID{3, 70, 71}, c.WaitForLeader(0).GetStatus().Voters)
+	require.ElementsMatch(t, []ids.NodeID{3, 70, 71}, c.WaitForLeader(0).GetStatus().Voters)
 	require.Equal(t, members, c.WaitForLeader(0).GetStatus().Members)
 	c.waitForVoter(4)
 	require.EqualValues(t, 71, c.Nodes[4].Host.GetNodeID())

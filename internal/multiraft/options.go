@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/core"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/statestore"
 )
@@ -32,7 +32,7 @@ type Leader interface {
 
 // GetKeyPrefix returns the prefix of every key of the group's state machine.
 // The result has no spare capacity, so append copies it.
-func GetKeyPrefix(group base.GroupID) []byte {
+func GetKeyPrefix(group ids.GroupID) []byte {
 	return statestore.GetKeyPrefix(group)
 }
 
@@ -64,7 +64,7 @@ type Options struct {
 	FoundingGroups []GroupPlan
 	// StickyGroups keep their leader for as long as it works and is a member. Other
 	// groups return the leadership to their preferred leader.
-	StickyGroups []base.GroupID
+	StickyGroups []ids.GroupID
 	// NewStateMachine is called at most once per group, when this node first
 	// has a replica of it, possibly before Open returns. It must not block or
 	// call Propose or ReadIndex.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"sync"
 
-	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/core"
 )
 

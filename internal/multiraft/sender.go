@@ -7,9 +7,9 @@ import (
 	"sync"
 	"syscall"
 
-	"github.com/vulcan-fs/vulcan/internal/ctxtime"
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/core"
-	"github.com/vulcan-fs/vulcan/internal/proto/multiraftpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 )
 
 // sendQueueLength bounds the envelopes that wait for one peer. Raft's flow

@@ -7,11 +7,11 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/core"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/statestore"
-	"github.com/vulcan-fs/vulcan/internal/proto/multiraftpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 )
 
 const (
@@ -30,7 +30,7 @@ type snapshotService struct {
 
 	// closeMutex is held for reading during each receivePage.
 	closeMutex sync.RWMutex
-	// incoming maps a base.GroupID to its *incomingSnapshot. A new transfer
+	// incoming maps a ids.GroupID to its *incomingSnapshot. A new transfer
 	// replaces an abandoned one.
 	incoming sync.Map
 }
@@ -110,7 +110,7 @@ func (s *snapshotService) receivePage(
 
 // checkPage starts a transfer with its first page, and refuses any page but the next.
 func (incoming *incomingSnapshot) checkPage(
-	store *statestore.Store, group base.GroupID, state statestore.AppliedState, page *multiraftpb.SnapshotPage,
+	store *statestore.Store, group ids.GroupID, state statestore.AppliedState, page *multiraftpb.SnapshotPage,
 ) (err error) {
 	if page.PageIndex == 0 {
 		incoming.discard()

@@ -4,7 +4,7 @@ import (
 	"runtime"
 	"sync"
 
-	"github.com/vulcan-fs/vulcan/internal/bufpool"
+	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
 )
 
 const (

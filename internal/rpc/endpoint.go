@@ -14,8 +14,8 @@ import (
 	"crypto/tls"
 	"sync/atomic"
 
-	"github.com/vulcan-fs/vulcan/internal/hlc"
-	"github.com/vulcan-fs/vulcan/internal/pki"
+	"github.com/vulcan-fs/vulcan/internal/base/hlc"
+	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 )
 
 // protocolName is the version of the wire format, negotiated by ALPN.

@@ -3,8 +3,8 @@ package rpc
 import (
 	"context"
 
-	"github.com/vulcan-fs/vulcan/internal/fserr"
-	"github.com/vulcan-fs/vulcan/internal/pki"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 )
 
 // MethodID identifies a method on the wire.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/vulcan-fs/vulcan/internal/pki"
+	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vulcan-fs/vulcan/internal/pki"
+	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 )
 
 func TestSweepKeepsOneConnectionPerNodeLonger(t *testing.T) {

@@ -5,11 +5,11 @@ import (
 	"errors"
 	"time"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/ctxtime"
-	"github.com/vulcan-fs/vulcan/internal/placement"
-	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
-	"github.com/vulcan-fs/vulcan/internal/watch"
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/watch"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
 const (
@@ -34,7 +34,7 @@ type sweepReport struct {
 func (node *Node) runSweeps(ctx context.Context, member *membership) {
 	// Listing the owned groups takes milliseconds on a large cluster.
 	var ownedGroups []placement.Group
-	var ownedVersion base.MapVersion
+	var ownedVersion ids.MapVersion
 	for {
 		cycle, nextCycle := member.registration.WatchCycle()
 		var retry <-chan time.Time

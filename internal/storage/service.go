@@ -4,11 +4,11 @@ import (
 	"context"
 	"time"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/block"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
-	"github.com/vulcan-fs/vulcan/internal/placement"
-	"github.com/vulcan-fs/vulcan/internal/proto/storagepb"
+	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
 	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
 	"github.com/vulcan-fs/vulcan/internal/storage/repair"
 )
@@ -51,9 +51,9 @@ func (node *Node) handlePut(ctx context.Context, request *storagepb.PutRequest, 
 	if err != nil {
 		return nil, nil, err
 	}
-	var stamp base.Epoch
+	var stamp ids.Epoch
 	err = node.runWrite(ctx, request, []block.Hash{hash}, func() (err error) {
-		stamp, err = node.store.Put(hash, data, base.Epoch(request.Epoch), node.getCacheHint(hash))
+		stamp, err = node.store.Put(hash, data, ids.Epoch(request.Epoch), node.getCacheHint(hash))
 		return err
 	})
 	if err != nil {
@@ -87,7 +87,7 @@ func (node *Node) handleStamp(ctx context.Context, request *storagepb.StampReque
 		}
 		blocks := make([]blockstore.Info, len(hashes))
 		for position, hash := range hashes {
-			blocks[position] = blockstore.Info{Hash: hash, Stamp: base.Epoch(request.Epoch)}
+			blocks[position] = blockstore.Info{Hash: hash, Stamp: ids.Epoch(request.Epoch)}
 		}
 		stamped, err = node.store.RaiseStamps(blocks)
 		return err
@@ -116,7 +116,7 @@ func (node *Node) runWrite(ctx context.Context, request writeRequest, hashes []b
 	if err := storagepb.CheckNodeID(request.GetNodeId(), member.registration.NodeID()); err != nil {
 		return err
 	}
-	callerVersion := base.MapVersion(request.GetMapVersion())
+	callerVersion := ids.MapVersion(request.GetMapVersion())
 	if err := node.checkMapVersion(callerVersion, hashes); err != nil {
 		return err
 	}
@@ -143,7 +143,7 @@ func (node *Node) waitForMembership(ctx context.Context) (*membership, error) {
 	return member, nil
 }
 
-func (node *Node) checkMapVersion(callerVersion base.MapVersion, hashes []block.Hash) error {
+func (node *Node) checkMapVersion(callerVersion ids.MapVersion, hashes []block.Hash) error {
 	clusterMap := node.control.Map()
 	for _, hash := range hashes {
 		if group := placement.GetGroup(hash); clusterMap.IsStale(group, callerVersion) {

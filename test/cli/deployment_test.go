@@ -12,9 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vulcan-fs/vulcan/internal/config"
-	"github.com/vulcan-fs/vulcan/internal/mount"
-	"github.com/vulcan-fs/vulcan/internal/testcluster"
+	"github.com/vulcan-fs/vulcan/internal/daemon/config"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse"
+	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
 )
 
 // deployment follows docs/deployment.md, with one directory per machine.
@@ -78,7 +78,7 @@ func (d *deployment) mountWithHelper(configPath, options string) string {
 	helper := exec.Command("../../packaging/mount.vulcan", filepath.Join(d.directory, configPath), mountPath, "-n", "-o", options)
 	helper.Env = append(os.Environ(), "PATH="+filepath.Dir(d.executable)+":"+os.Getenv("PATH"))
 	require.NoError(d.t, helper.Run())
-	d.t.Cleanup(func() { require.NoError(d.t, mount.Detach(mountPath)) })
+	d.t.Cleanup(func() { require.NoError(d.t, fuse.Detach(mountPath)) })
 	return mountPath
 }
 

@@ -7,9 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/vulcan-fs/vulcan/internal/bench"
-	"github.com/vulcan-fs/vulcan/internal/localcluster"
-	"github.com/vulcan-fs/vulcan/internal/testcluster"
+	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
+	"github.com/vulcan-fs/vulcan/internal/tools/bench"
+	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
 
 func TestRollingRestartFailsNoJob(t *testing.T) {

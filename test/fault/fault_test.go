@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vulcan-fs/vulcan/internal/faulttest/testbed"
-	"github.com/vulcan-fs/vulcan/internal/testcluster"
+	"github.com/vulcan-fs/vulcan/internal/testing/faulttest/testbed"
+	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
 )
 
 func TestScenarios(t *testing.T) {

@@ -10,10 +10,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/block"
+	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/fsclient"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 // The files are /run<r>/sample<s>/<name>. Each has two blocks and 7.5 MB, the
@@ -35,7 +35,7 @@ func getFileName(fileIndex int) string {
 	return fmt.Sprintf("S%08x_L%03d_R1_001.trimmed.fq.gz", uint32(fileIndex)*2654435761, fileIndex%filesPerSample)
 }
 
-func buildExtents(fileIndex int, stamp base.Epoch) []*namespacepb.Extent {
+func buildExtents(fileIndex int, stamp ids.Epoch) []*namespacepb.Extent {
 	var extents []*namespacepb.Extent
 	for offset := uint64(0); offset < fileBytes; offset += block.MaxSize {
 		hash, length := block.Sum(fmt.Append(nil, fileIndex, offset)), min(block.MaxSize, fileBytes-offset)
@@ -69,7 +69,7 @@ func forEachIndex(ctx context.Context, clients []*fsclient.Client, start, end in
 // loadSample creates the directory of a sample, and creates and commits its files.
 func loadSample(ctx context.Context, client *fsclient.Client, sampleIndex int) error {
 	run, sample := getSampleNames(sampleIndex)
-	directory := uint64(base.RootInode)
+	directory := uint64(ids.RootInode)
 	for _, name := range []string{run, sample} {
 		result, err := client.Meta.Create(ctx, nil, &namespacepb.Create{Directory: directory, Name: []byte(name), Mode: syscall.S_IFDIR | 0o755, OpenExisting: true})
 		if err != nil {
@@ -97,7 +97,7 @@ func loadSample(ctx context.Context, client *fsclient.Client, sampleIndex int) e
 func verifyRandomFile(ctx context.Context, client *fsclient.Client, fileCount int) error {
 	fileIndex := rand.IntN(fileCount)
 	run, sample := getSampleNames(fileIndex / filesPerSample)
-	inode, version := base.RootInode, new(namespacepb.Version)
+	inode, version := ids.RootInode, new(namespacepb.Version)
 	for _, name := range []string{run, sample, getFileName(fileIndex)} {
 		state, err := client.Meta.Lookup(ctx, nil, inode, name)
 		if err != nil {

@@ -11,8 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vulcan-fs/vulcan/internal/backupfile"
-	"github.com/vulcan-fs/vulcan/internal/localcluster"
+	"github.com/vulcan-fs/vulcan/internal/tools/backupfile"
+	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
 
 // directoryCount top-level directories span several shards.

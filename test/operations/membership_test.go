@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vulcan-fs/vulcan/internal/fsck"
-	"github.com/vulcan-fs/vulcan/internal/localcluster"
+	"github.com/vulcan-fs/vulcan/internal/tools/fsck"
+	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
 
 func TestStorageNodesAreAddedDrainedAndRemovedUnderLoad(t *testing.T) {

@@ -18,8 +18,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/vulcan-fs/vulcan/internal/localcluster"
-	"github.com/vulcan-fs/vulcan/internal/testcluster"
+	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
+	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
 
 const (

@@ -17,16 +17,16 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/config"
-	"github.com/vulcan-fs/vulcan/internal/controlclient"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
+	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/fsclient"
-	"github.com/vulcan-fs/vulcan/internal/leaderclient"
-	"github.com/vulcan-fs/vulcan/internal/localcluster"
-	"github.com/vulcan-fs/vulcan/internal/placement"
-	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
-	"github.com/vulcan-fs/vulcan/internal/testcluster"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
+	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
 
 var (
@@ -42,7 +42,7 @@ type fixture struct {
 	*testcluster.Cluster
 	t        *testing.T
 	clients  []*fsclient.Client
-	sessions []base.SessionID
+	sessions []ids.SessionID
 }
 
 func TestControlPlaneAtScale(t *testing.T) {
@@ -96,7 +96,7 @@ func (f *fixture) runParallel(count, limit int, step func(ctx context.Context, i
 func (f *fixture) connectClients(count int) {
 	file, err := config.Load(f.GetAdminConfigPath())
 	require.NoError(f.t, err)
-	f.clients, f.sessions = make([]*fsclient.Client, count), make([]base.SessionID, count)
+	f.clients, f.sessions = make([]*fsclient.Client, count), make([]ids.SessionID, count)
 	f.runParallel(count, count, func(ctx context.Context, index int) error {
 		endpoint, err := file.NewEndpoint()
 		if err != nil {
@@ -145,8 +145,8 @@ func (f *fixture) waitUntilReconnected() {
 		control := f.clients[index].Control
 		clusterMap, err := control.RefreshMap(ctx)
 		if err == nil {
-			request := &namespacepb.GetInodeRequest{Inode: uint64(base.RootInode)}
-			_, err = leaderclient.Call(ctx, control.Router(), clusterMap.GetShard(base.RootInode.Slot()), namespacepb.GetInode, request)
+			request := &namespacepb.GetInodeRequest{Inode: uint64(ids.RootInode)}
+			_, err = leaderclient.Call(ctx, control.Router(), clusterMap.GetShard(ids.RootInode.Slot()), namespacepb.GetInode, request)
 		}
 		return err
 	})

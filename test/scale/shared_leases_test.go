@@ -13,14 +13,14 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/ctxtime"
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/fsclient"
-	"github.com/vulcan-fs/vulcan/internal/localcluster"
 	"github.com/vulcan-fs/vulcan/internal/meta/lease"
-	"github.com/vulcan-fs/vulcan/internal/proto/leasepb"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
-	"github.com/vulcan-fs/vulcan/internal/testcluster"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
+	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
 
 const (
@@ -33,7 +33,7 @@ const (
 // sharingFixture has clients that keep resolving popularName.
 type sharingFixture struct {
 	*fixture
-	directory base.Inode
+	directory ids.Inode
 	lastMoved atomic.Uint64
 }
 
@@ -51,8 +51,8 @@ func startSharingFixture(t *testing.T) *sharingFixture {
 
 func (f *sharingFixture) moveDirectory() {
 	_, err := f.clients[0].Meta.Rename(f.t.Context(), nil, &namespacepb.Rename{
-		SourceDirectory: uint64(base.RootInode), SourceName: []byte(popularName),
-		DestinationDirectory: uint64(base.RootInode), DestinationName: fmt.Append(nil, f.directory),
+		SourceDirectory: uint64(ids.RootInode), SourceName: []byte(popularName),
+		DestinationDirectory: uint64(ids.RootInode), DestinationName: fmt.Append(nil, f.directory),
 	})
 	require.NoError(f.t, err)
 	f.lastMoved.Store(uint64(f.directory))
@@ -101,7 +101,7 @@ func TestN5SharedDirectoryMovesWhileLeadersKeepFailing(t *testing.T) {
 // findRootLeader returns the node that accepts a call for the leader of the root's shard.
 func (f *fixture) findRootLeader() (leader localcluster.Node, isFound bool) {
 	control := f.clients[0].Control
-	request := &leasepb.ReleaseRequest{Group: uint32(control.Map().GetShard(base.RootInode.Slot()))}
+	request := &leasepb.ReleaseRequest{Group: uint32(control.Map().GetShard(ids.RootInode.Slot()))}
 	for _, node := range f.ListNodes(localcluster.RoleMeta) {
 		if _, err := leasepb.Release.Call(f.t.Context(), control.Endpoint().Pool, node.Address, request); err == nil {
 			return node, true
@@ -110,18 +110,18 @@ func (f *fixture) findRootLeader() (leader localcluster.Node, isFound bool) {
 	return leader, false
 }
 
-func (f *fixture) createPopularDirectory(client *fsclient.Client) base.Inode {
-	create := &namespacepb.Create{Directory: uint64(base.RootInode), Name: []byte(popularName), Mode: syscall.S_IFDIR | 0o755}
+func (f *fixture) createPopularDirectory(client *fsclient.Client) ids.Inode {
+	create := &namespacepb.Create{Directory: uint64(ids.RootInode), Name: []byte(popularName), Mode: syscall.S_IFDIR | 0o755}
 	result, err := client.Meta.Create(f.t.Context(), nil, create)
 	require.NoError(f.t, err)
-	return base.Inode(result.Entry.Inode)
+	return ids.Inode(result.Entry.Inode)
 }
 
 // waitUntilShared waits until the last client resolves popularName to directory
 // under a lease that is longer than a short one.
-func (f *fixture) waitUntilShared(directory base.Inode) {
+func (f *fixture) waitUntilShared(directory ids.Inode) {
 	require.Eventually(f.t, func() bool {
-		state, err := f.clients[len(f.clients)-1].Meta.Lookup(f.t.Context(), nil, base.RootInode, popularName)
+		state, err := f.clients[len(f.clients)-1].Meta.Lookup(f.t.Context(), nil, ids.RootInode, popularName)
 		return err == nil && state.GetInode() == directory && state.LeaseRemaining > lease.DefaultDuration
 	}, time.Minute, lookupInterval)
 }
@@ -129,8 +129,8 @@ func (f *fixture) waitUntilShared(directory base.Inode) {
 // checkLookups fails if popularName resolves to a directory that was moved before the lookup.
 func checkLookups(ctx context.Context, client *fsclient.Client, lastMoved *atomic.Uint64) error {
 	for ctxtime.Sleep(ctx, lookupInterval) {
-		moved := base.Inode(lastMoved.Load())
-		state, err := client.Meta.Lookup(ctx, nil, base.RootInode, popularName)
+		moved := ids.Inode(lastMoved.Load())
+		state, err := client.Meta.Lookup(ctx, nil, ids.RootInode, popularName)
 		if err != nil && !errors.Is(err, syscall.ENOENT) && ctx.Err() == nil {
 			return err
 		}

@@ -6,10 +6,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vulcan-fs/vulcan/internal/config"
-	"github.com/vulcan-fs/vulcan/internal/localcluster"
+	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/storage/storagetest"
-	"github.com/vulcan-fs/vulcan/internal/testcluster"
+	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
+	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
 
 // The four small nodes have half of the capacity, and hashing gives them 55% of the copies.

@@ -8,11 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vulcan-fs/vulcan/internal/config"
-	"github.com/vulcan-fs/vulcan/internal/controlclient"
-	"github.com/vulcan-fs/vulcan/internal/localcluster"
-	"github.com/vulcan-fs/vulcan/internal/placement"
+	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/storage/storagetest"
+	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
 
 func TestCopiesOnFallbackCandidatesAreNotReportedAsMissing(t *testing.T) {

@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vulcan-fs/vulcan/internal/config"
-	"github.com/vulcan-fs/vulcan/internal/localcluster"
+	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/storage/storagetest"
+	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
 
 func TestEmptyOldAndDamagedDisksAreRefilled(t *testing.T) {

@@ -6,13 +6,13 @@ import (
 	"sync"
 	"time"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/meta/shard"
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
-	"github.com/vulcan-fs/vulcan/internal/placement"
-	"github.com/vulcan-fs/vulcan/internal/proto/backuppb"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/backuppb"
 )
 
 const holdWait = 2 * time.Second
@@ -29,7 +29,7 @@ type Options struct {
 // Service serves the backup methods of one metadata node.
 type Service struct {
 	options Options
-	// machines maps a base.GroupID to its *machine.
+	// machines maps a ids.GroupID to its *machine.
 	machines sync.Map
 
 	// ctx ends every capture.
@@ -65,7 +65,7 @@ func (s *Service) Close() {
 }
 
 func (s *Service) getMachine(shardID uint32) (*machine, error) {
-	if found, ok := s.machines.Load(base.GroupID(shardID)); ok {
+	if found, ok := s.machines.Load(ids.GroupID(shardID)); ok {
 		return found.(*machine), nil
 	}
 	return nil, fserr.New(fserr.NotLeader, "this node has no replica of shard %d", shardID)
@@ -95,7 +95,7 @@ func (m *machine) scanTable(term uint64, tag byte, visit func(key, value []byte)
 // ScanHeldMarks visits the marks of a shard's backups. A GC cycle calls it after
 // it has taken its own snapshot. A backup with an earlier cut is then logged,
 // has failed with its term, or is running on this node and is waited for.
-func (s *Service) ScanHeldMarks(ctx context.Context, shardID base.GroupID, visit func(placement.Mark) error) error {
+func (s *Service) ScanHeldMarks(ctx context.Context, shardID ids.GroupID, visit func(placement.Mark) error) error {
 	m, term, err := s.confirmLeadership(ctx, uint32(shardID))
 	if err != nil {
 		return err

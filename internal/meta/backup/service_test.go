@@ -8,14 +8,14 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
-	"github.com/vulcan-fs/vulcan/internal/fserr/fserrtest"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr/fserrtest"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/meta/shard"
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/multirafttest"
-	"github.com/vulcan-fs/vulcan/internal/placement"
-	"github.com/vulcan-fs/vulcan/internal/proto/backuppb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/backuppb"
 )
 
 // emptyShard is a namespace that gets no commands.
@@ -59,7 +59,7 @@ func TestG2MarkScanThatOutlastsItsReplicaFails(t *testing.T) {
 	var others []multiraft.Member
 	for index, node := range cluster.Nodes {
 		if index != leaderIndex {
-			others = append(others, multiraft.Member{Node: base.NodeID(index + 1), Address: node.Address})
+			others = append(others, multiraft.Member{Node: ids.NodeID(index + 1), Address: node.Address})
 		}
 	}
 

@@ -15,8 +15,8 @@ package blocklist
 import (
 	"slices"
 
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
-	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
 // An edit rewrites one leaf, and one reference count per child on its path.

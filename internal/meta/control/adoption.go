@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
-	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
 // adoptionMargin covers the epochs, sessions and map versions that the lost
@@ -29,11 +29,11 @@ func (l *leader) adoptCluster(ctx context.Context, request *controlpb.AdoptClust
 		return nil, err
 	}
 	floor := max(uint64(time.Now().UnixMilli()), max(request.Epoch, request.Map.Version)+adoptionMargin)
-	err := l.shards.ForEach(ctx, func(ctx context.Context, shard base.GroupID) error {
-		if err := l.shards.endSessions(ctx, shard, nil, base.SessionID(floor)); err != nil {
+	err := l.shards.ForEach(ctx, func(ctx context.Context, shard ids.GroupID) error {
+		if err := l.shards.endSessions(ctx, shard, nil, ids.SessionID(floor)); err != nil {
 			return err
 		}
-		return l.shards.AdvanceEpoch(ctx, shard, base.Epoch(floor), 0)
+		return l.shards.AdvanceEpoch(ctx, shard, ids.Epoch(floor), 0)
 	})
 	if err == nil {
 		_, err = l.propose(ctx, &controlpb.Command{Operation: &controlpb.Command_AdoptCluster{AdoptCluster: &controlpb.Adoption{Map: request.Map, Floor: floor}}})

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/ctxtime"
-	"github.com/vulcan-fs/vulcan/internal/placement"
-	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
 const (
@@ -58,7 +58,7 @@ func (l *leader) balanceWeights(record *controlpb.ClusterMap) error {
 	})
 }
 
-func (e *mapEditor) setBalancedWeights(weights map[base.NodeID]uint64) {
+func (e *mapEditor) setBalancedWeights(weights map[ids.NodeID]uint64) {
 	for id, weight := range weights {
 		if weight != placement.GetActiveWeight(e.next.StorageNodes[id-1]) {
 			node := e.editStorageNode(uint32(id))

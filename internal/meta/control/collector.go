@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/ctxtime"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/meta/gc"
-	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
 const (
@@ -27,19 +27,19 @@ const (
 )
 
 // GetEpoch implements gc.Control.
-func (l *leader) GetEpoch() base.Epoch { return l.state.view.Load().epoch }
+func (l *leader) GetEpoch() ids.Epoch { return l.state.view.Load().epoch }
 
 // RaiseEpoch implements gc.Control.
-func (l *leader) RaiseEpoch(ctx context.Context, epoch base.Epoch) error {
+func (l *leader) RaiseEpoch(ctx context.Context, epoch ids.Epoch) error {
 	_, err := l.propose(ctx, &controlpb.Command{Operation: &controlpb.Command_RaiseEpoch{RaiseEpoch: uint64(epoch)}})
 	return err
 }
 
 // RaiseHorizon implements gc.Control.
-func (l *leader) RaiseHorizon(ctx context.Context) (base.Epoch, error) {
-	var horizon base.Epoch
+func (l *leader) RaiseHorizon(ctx context.Context) (ids.Epoch, error) {
+	var horizon ids.Epoch
 	waitUntil(ctx, horizonWait, func() bool {
-		var holder base.SessionID
+		var holder ids.SessionID
 		horizon, holder = l.computeHorizon()
 		return holder == 0
 	})
@@ -47,7 +47,7 @@ func (l *leader) RaiseHorizon(ctx context.Context) (base.Epoch, error) {
 	return horizon, err
 }
 
-func (l *leader) computeHorizon() (horizon base.Epoch, holder base.SessionID) {
+func (l *leader) computeHorizon() (horizon ids.Epoch, holder ids.SessionID) {
 	// The epoch is read before the sessions, so that a session which the list
 	// lacks was opened at this epoch or a later one.
 	current := l.state.view.Load()

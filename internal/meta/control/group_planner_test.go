@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
 func newLayout(founderCount, addedCount int) *controlpb.MetadataLayout {

@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
-	"github.com/vulcan-fs/vulcan/internal/fserr"
-	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
 func (l *leader) receiveMetadataHeartbeat(ctx context.Context, request *controlpb.MetadataHeartbeatRequest) (*controlpb.GetMapResponse, error) {

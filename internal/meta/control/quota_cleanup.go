@@ -5,9 +5,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/ctxtime"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 const quotaCleanupInterval = 10 * time.Second
@@ -21,7 +21,7 @@ func (l *leader) runQuotaCleanup() {
 }
 
 func (l *leader) deleteOrphanedQuotas() error {
-	rootShard := l.shards.client.Map().GetShard(base.RootInode.Slot())
+	rootShard := l.shards.client.Map().GetShard(ids.RootInode.Slot())
 	usage, err := l.shards.getUsage(l.ctx, rootShard)
 	if err != nil {
 		return err
@@ -30,7 +30,7 @@ func (l *leader) deleteOrphanedQuotas() error {
 		if quota.Limit.SizeVT() == 0 {
 			continue
 		}
-		directory, err := l.shards.getAttributes(l.ctx, base.Inode(quota.Project))
+		directory, err := l.shards.getAttributes(l.ctx, ids.Inode(quota.Project))
 		if errors.Is(err, syscall.ESTALE) || err == nil && directory.GetLinkCount() == 0 {
 			err = l.shards.setQuota(l.ctx, &namespacepb.SetQuotaRequest{Group: uint32(rootShard), Quota: &namespacepb.Quota{Project: quota.Project}})
 		}

@@ -19,12 +19,12 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/controlclient"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
-	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
 const (
@@ -148,7 +148,7 @@ func (s *Service) newRedirect() error {
 	// A node without a replica never learns the leader. Unless it names a replica,
 	// a caller has to try every other metadata node of a large cluster first.
 	if clusterMap := s.options.Client.Map(); redirect.Redirect == "" && clusterMap != nil {
-		if replicas := clusterMap.GetReplicaAddresses(base.ControlGroup); !slices.Contains(replicas, s.options.Address) {
+		if replicas := clusterMap.GetReplicaAddresses(ids.ControlGroup); !slices.Contains(replicas, s.options.Address) {
 			redirect.Redirect = replicas[rand.IntN(len(replicas))]
 		}
 	}

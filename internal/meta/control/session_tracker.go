@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 )
 
 // A session that keeps renewing is expired if it holds the horizon back by more
@@ -21,24 +21,24 @@ const (
 type sessionTracker struct {
 	// mu guards reports and its values.
 	mu      sync.Mutex
-	reports map[base.SessionID]*sessionReport
+	reports map[ids.SessionID]*sessionReport
 }
 
 type sessionReport struct {
 	// oldestEpoch is 0 until the session reports to this leader.
-	oldestEpoch base.Epoch
+	oldestEpoch ids.Epoch
 	renewedAt   time.Duration
 	// currentAt is the last time at which the lag was at most maxEpochLag.
 	currentAt time.Duration
 }
 
 func newSessionTracker() *sessionTracker {
-	return &sessionTracker{reports: make(map[base.SessionID]*sessionReport)}
+	return &sessionTracker{reports: make(map[ids.SessionID]*sessionReport)}
 }
 
 // getReportLocked returns the report of a session, whose timers start now if it
 // has none yet.
-func (t *sessionTracker) getReportLocked(id base.SessionID, now time.Duration) *sessionReport {
+func (t *sessionTracker) getReportLocked(id ids.SessionID, now time.Duration) *sessionReport {
 	report := t.reports[id]
 	if report == nil {
 		report = &sessionReport{renewedAt: now, currentAt: now}
@@ -47,7 +47,7 @@ func (t *sessionTracker) getReportLocked(id base.SessionID, now time.Duration) *
 	return report
 }
 
-func (t *sessionTracker) recordRenewal(id base.SessionID, oldestEpoch base.Epoch, now time.Duration) {
+func (t *sessionTracker) recordRenewal(id ids.SessionID, oldestEpoch ids.Epoch, now time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	report := t.getReportLocked(id, now)
@@ -55,16 +55,16 @@ func (t *sessionTracker) recordRenewal(id base.SessionID, oldestEpoch base.Epoch
 	report.renewedAt = now
 }
 
-func (t *sessionTracker) forgetSessions(ids []uint64) {
+func (t *sessionTracker) forgetSessions(sessions []uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for _, id := range ids {
-		delete(t.reports, base.SessionID(id))
+	for _, id := range sessions {
+		delete(t.reports, ids.SessionID(id))
 	}
 }
 
 // findExpired returns the sessions of live that are silent or lag, ascending.
-func (t *sessionTracker) findExpired(live []base.SessionID, epoch base.Epoch, now, timeout time.Duration) []uint64 {
+func (t *sessionTracker) findExpired(live []ids.SessionID, epoch ids.Epoch, now, timeout time.Duration) []uint64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	var expired []uint64
@@ -84,7 +84,7 @@ func (t *sessionTracker) findExpired(live []base.SessionID, epoch base.Epoch, no
 // computeHorizon returns the lowest epoch of the live sessions, and a session
 // that has it if it is below epoch. A session that has not reported to this
 // leader counts as loggedHorizon (G4).
-func (t *sessionTracker) computeHorizon(live []base.SessionID, epoch, loggedHorizon base.Epoch) (horizon base.Epoch, holder base.SessionID) {
+func (t *sessionTracker) computeHorizon(live []ids.SessionID, epoch, loggedHorizon ids.Epoch) (horizon ids.Epoch, holder ids.SessionID) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	horizon = epoch

@@ -4,11 +4,11 @@ import (
 	"context"
 	"time"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/ctxtime"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
-	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
-	"github.com/vulcan-fs/vulcan/internal/watch"
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/watch"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
 const (
@@ -48,7 +48,7 @@ func (l *leader) renewSession(ctx context.Context, request *controlpb.RenewSessi
 	if err := l.checkIncarnation(ctx, request.Incarnation); err != nil {
 		return nil, err
 	}
-	id := base.SessionID(request.SessionId)
+	id := ids.SessionID(request.SessionId)
 	if _, isLive := l.state.getLiveSessionName(id); !isLive {
 		// A deposed leader does not know the sessions of its successor.
 		if err := l.confirmLeadership(ctx); err != nil {
@@ -56,7 +56,7 @@ func (l *leader) renewSession(ctx context.Context, request *controlpb.RenewSessi
 		}
 		return nil, fserr.New(fserr.SessionExpired, "session %d has ended", id)
 	}
-	l.sessions.recordRenewal(id, base.Epoch(request.OldestEpoch), l.getElapsed())
+	l.sessions.recordRenewal(id, ids.Epoch(request.OldestEpoch), l.getElapsed())
 	current, err := l.waitForView(ctx, request.WaitNanoseconds, func(current view) bool {
 		return uint64(current.epoch) > request.KnownEpoch || current.clusterMap.GetVersion() > request.KnownMapVersion
 	})
@@ -73,9 +73,9 @@ func (l *leader) closeSession(ctx context.Context, request *controlpb.CloseSessi
 	return &controlpb.CloseSessionResponse{}, l.endSessions(ctx, []uint64{request.SessionId})
 }
 
-func (l *leader) endSessions(ctx context.Context, ids []uint64) error {
+func (l *leader) endSessions(ctx context.Context, sessions []uint64) error {
 	defer watch.Notify(l.sessionEnded)
-	_, err := l.propose(ctx, &controlpb.Command{Operation: &controlpb.Command_EndSessions{EndSessions: &controlpb.SessionList{Ids: ids}}})
+	_, err := l.propose(ctx, &controlpb.Command{Operation: &controlpb.Command_EndSessions{EndSessions: &controlpb.SessionList{Ids: sessions}}})
 	return err
 }
 
@@ -85,7 +85,7 @@ func (l *leader) expireSessions() error {
 		return nil
 	}
 	for _, id := range expired {
-		name, _ := l.state.getLiveSessionName(base.SessionID(id))
+		name, _ := l.state.getLiveSessionName(ids.SessionID(id))
 		l.logger.Warn("expiring a session", "session", id, "name", name)
 	}
 	l.metrics.expiredSessions.Add(float64(len(expired)))
@@ -107,10 +107,10 @@ func (l *leader) runSessionEnds() {
 	}
 }
 
-func (l *leader) propagateSessionEnds(ended []uint64, endedBelow base.SessionID) error {
+func (l *leader) propagateSessionEnds(ended []uint64, endedBelow ids.SessionID) error {
 	ctx, cancel := context.WithTimeout(l.ctx, sessionEndTimeout)
 	defer cancel()
-	err := l.shards.ForEach(ctx, func(ctx context.Context, shard base.GroupID) error {
+	err := l.shards.ForEach(ctx, func(ctx context.Context, shard ids.GroupID) error {
 		return l.shards.endSessions(ctx, shard, ended, endedBelow)
 	})
 	if err != nil {

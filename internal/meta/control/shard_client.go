@@ -4,11 +4,11 @@ import (
 	"context"
 	"time"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/controlclient"
-	"github.com/vulcan-fs/vulcan/internal/leaderclient"
-	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
+	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 const (
@@ -23,23 +23,23 @@ type shardClient struct {
 
 func (c *shardClient) Count() int { return len(c.client.Map().GetShards()) }
 
-func (c *shardClient) ForEach(ctx context.Context, step func(context.Context, base.GroupID) error) error {
+func (c *shardClient) ForEach(ctx context.Context, step func(context.Context, ids.GroupID) error) error {
 	return c.client.ForEachShard(ctx, step)
 }
 
-func (c *shardClient) AdvanceEpoch(ctx context.Context, shard base.GroupID, epoch, fence base.Epoch) error {
+func (c *shardClient) AdvanceEpoch(ctx context.Context, shard ids.GroupID, epoch, fence ids.Epoch) error {
 	request := &namespacepb.AdvanceEpochRequest{Group: uint32(shard), Epoch: uint64(epoch), Fence: uint64(fence)}
 	_, err := leaderclient.Call(ctx, c.client.Router(), shard, namespacepb.AdvanceEpoch, request)
 	return err
 }
 
-func (c *shardClient) Reclaim(ctx context.Context, shard base.GroupID, retention time.Duration) (bool, error) {
+func (c *shardClient) Reclaim(ctx context.Context, shard ids.GroupID, retention time.Duration) (bool, error) {
 	request := &namespacepb.ReclaimRequest{Group: uint32(shard), RetentionNs: int64(retention)}
 	response, err := leaderclient.Call(ctx, c.client.Router(), shard, namespacepb.Reclaim, request)
 	return response.GetMore(), err
 }
 
-func (c *shardClient) BuildMarks(ctx context.Context, shard base.GroupID, epoch, horizon base.Epoch) (*controlpb.ShardMarks, error) {
+func (c *shardClient) BuildMarks(ctx context.Context, shard ids.GroupID, epoch, horizon ids.Epoch) (*controlpb.ShardMarks, error) {
 	request := &controlpb.BuildMarksRequest{
 		CycleEpoch: uint64(epoch), ShardId: uint32(shard), Horizon: uint64(horizon), WaitNanoseconds: int64(buildMarksWait),
 	}
@@ -55,29 +55,29 @@ func (c *shardClient) BuildMarks(ctx context.Context, shard base.GroupID, epoch,
 func (c *shardClient) probeMarks(ctx context.Context, cycle *controlpb.GCCycle) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	return c.ForEach(ctx, func(ctx context.Context, shard base.GroupID) error {
+	return c.ForEach(ctx, func(ctx context.Context, shard ids.GroupID) error {
 		marks := cycle.Shards[shard-1]
 		_, _, err := controlpb.GetMarks.Call(ctx, c.client.Endpoint().Pool, marks.Address, &controlpb.GetMarksRequest{SetId: marks.SetId}, nil)
 		return err
 	})
 }
 
-func (c *shardClient) endSessions(ctx context.Context, shard base.GroupID, ids []uint64, endedBelow base.SessionID) error {
-	request := &namespacepb.EndSessionsRequest{Group: uint32(shard), Sessions: ids, EndedBelow: uint64(endedBelow)}
+func (c *shardClient) endSessions(ctx context.Context, shard ids.GroupID, sessions []uint64, endedBelow ids.SessionID) error {
+	request := &namespacepb.EndSessionsRequest{Group: uint32(shard), Sessions: sessions, EndedBelow: uint64(endedBelow)}
 	_, err := leaderclient.Call(ctx, c.client.Router(), shard, namespacepb.EndSessions, request)
 	return err
 }
 
-func (c *shardClient) getUsage(ctx context.Context, shard base.GroupID) (*namespacepb.GetUsageResponse, error) {
+func (c *shardClient) getUsage(ctx context.Context, shard ids.GroupID) (*namespacepb.GetUsageResponse, error) {
 	return leaderclient.Call(ctx, c.client.Router(), shard, namespacepb.GetUsage, &namespacepb.GetUsageRequest{Group: uint32(shard)})
 }
 
 func (c *shardClient) setQuota(ctx context.Context, request *namespacepb.SetQuotaRequest) error {
-	_, err := leaderclient.Call(ctx, c.client.Router(), base.GroupID(request.Group), namespacepb.SetQuota, request)
+	_, err := leaderclient.Call(ctx, c.client.Router(), ids.GroupID(request.Group), namespacepb.SetQuota, request)
 	return err
 }
 
-func (c *shardClient) getAttributes(ctx context.Context, inode base.Inode) (*namespacepb.Attributes, error) {
+func (c *shardClient) getAttributes(ctx context.Context, inode ids.Inode) (*namespacepb.Attributes, error) {
 	request := &namespacepb.GetInodeRequest{Inode: uint64(inode)}
 	response, err := leaderclient.Call(ctx, c.client.Router(), c.client.Map().GetShard(inode.Slot()), namespacepb.GetInode, request)
 	return response.GetState().GetAttributes(), err

@@ -9,12 +9,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/watch"
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
-	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
-	"github.com/vulcan-fs/vulcan/internal/watch"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
 const (
@@ -33,8 +33,8 @@ const (
 type view struct {
 	// clusterMap is nil until the first leader has logged one.
 	clusterMap *controlpb.ClusterMap
-	epoch      base.Epoch
-	horizon    base.Epoch
+	epoch      ids.Epoch
+	horizon    ids.Epoch
 	cycle      *controlpb.GCCycle
 }
 
@@ -48,14 +48,14 @@ type state struct {
 
 	// mu guards the remaining fields.
 	mu            sync.RWMutex
-	lastSessionID base.SessionID
+	lastSessionID ids.SessionID
 	adoptionEpoch uint64
-	sessions      map[base.SessionID]*controlpb.SessionRecord
-	nonces        map[uint64]base.SessionID
+	sessions      map[ids.SessionID]*controlpb.SessionRecord
+	nonces        map[uint64]ids.SessionID
 }
 
 func makeKey(tag byte) []byte {
-	return append(multiraft.GetKeyPrefix(base.ControlGroup), tag)
+	return append(multiraft.GetKeyPrefix(ids.ControlGroup), tag)
 }
 
 func makeSessionKey(id uint64) []byte {
@@ -93,8 +93,8 @@ func scanRecords[Record any, Pointer interface {
 func (s *state) Load(reader pebble.Reader) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.sessions, s.nonces = make(map[base.SessionID]*controlpb.SessionRecord), make(map[uint64]base.SessionID)
-	counters := &controlpb.Counters{FormatVersion: stateFormatVersion, Epoch: uint64(base.FirstEpoch)}
+	s.sessions, s.nonces = make(map[ids.SessionID]*controlpb.SessionRecord), make(map[uint64]ids.SessionID)
+	counters := &controlpb.Counters{FormatVersion: stateFormatVersion, Epoch: uint64(ids.FirstEpoch)}
 	var clusterMap *controlpb.ClusterMap
 	err := errors.Join(
 		scanRecords(reader, countersTag, func(record *controlpb.Counters) { counters = record }),
@@ -107,9 +107,9 @@ func (s *state) Load(reader pebble.Reader) error {
 	if counters.FormatVersion != stateFormatVersion {
 		return fmt.Errorf("control state has format version %d, expected %d", counters.FormatVersion, stateFormatVersion)
 	}
-	s.lastSessionID, s.adoptionEpoch = base.SessionID(counters.LastSessionId), counters.AdoptionEpoch
+	s.lastSessionID, s.adoptionEpoch = ids.SessionID(counters.LastSessionId), counters.AdoptionEpoch
 	s.observeMap(clusterMap)
-	s.view.Store(view{clusterMap, base.Epoch(counters.Epoch), base.Epoch(counters.Horizon), counters.Cycle})
+	s.view.Store(view{clusterMap, ids.Epoch(counters.Epoch), ids.Epoch(counters.Horizon), counters.Cycle})
 	return nil
 }
 
@@ -135,9 +135,9 @@ func (s *state) Apply(batch *pebble.Batch, index uint64, encoded []byte) (any, e
 	case *controlpb.Command_ForgetSessions:
 		return nil, s.forgetSessions(batch, operation.ForgetSessions.Ids)
 	case *controlpb.Command_RaiseEpoch:
-		next.epoch = max(next.epoch, base.Epoch(operation.RaiseEpoch))
+		next.epoch = max(next.epoch, ids.Epoch(operation.RaiseEpoch))
 	case *controlpb.Command_RaiseHorizon:
-		next.horizon = max(next.horizon, min(base.Epoch(operation.RaiseHorizon), next.epoch))
+		next.horizon = max(next.horizon, min(ids.Epoch(operation.RaiseHorizon), next.epoch))
 	case *controlpb.Command_CompleteCycle:
 		if operation.CompleteCycle.Epoch > max(next.cycle.GetEpoch(), s.adoptionEpoch) {
 			next.cycle = operation.CompleteCycle
@@ -181,8 +181,8 @@ func (s *state) adoptCluster(batch *pebble.Batch, adoption *controlpb.Adoption) 
 		return refusal, nil
 	}
 	// The marks of the new cluster's earlier cycles would make every block garbage.
-	next := view{clusterMap: buildAdoptedMap(current.clusterMap, adoption), epoch: base.Epoch(adoption.Floor), horizon: current.horizon}
-	s.lastSessionID, s.adoptionEpoch = base.SessionID(adoption.Floor-1), adoption.Floor
+	next := view{clusterMap: buildAdoptedMap(current.clusterMap, adoption), epoch: ids.Epoch(adoption.Floor), horizon: current.horizon}
+	s.lastSessionID, s.adoptionEpoch = ids.SessionID(adoption.Floor-1), adoption.Floor
 	clear(s.sessions)
 	clear(s.nonces)
 	s.observeMap(next.clusterMap)
@@ -193,8 +193,8 @@ func (s *state) adoptCluster(batch *pebble.Batch, adoption *controlpb.Adoption) 
 }
 
 func (s *state) addSession(record *controlpb.SessionRecord) {
-	s.sessions[base.SessionID(record.Id)] = record
-	s.nonces[record.Nonce] = base.SessionID(record.Id)
+	s.sessions[ids.SessionID(record.Id)] = record
+	s.nonces[record.Nonce] = ids.SessionID(record.Id)
 }
 
 func (s *state) openSession(batch *pebble.Batch, request *controlpb.OpenSessionRequest) (any, error) {
@@ -212,9 +212,9 @@ func (s *state) openSession(batch *pebble.Batch, request *controlpb.OpenSessionR
 	return &controlpb.OpenSessionResponse{SessionId: record.Id, Epoch: epoch}, err
 }
 
-func (s *state) endSessions(batch *pebble.Batch, ids []uint64) error {
-	for _, id := range ids {
-		if record := s.sessions[base.SessionID(id)]; record != nil {
+func (s *state) endSessions(batch *pebble.Batch, sessions []uint64) error {
+	for _, id := range sessions {
+		if record := s.sessions[ids.SessionID(id)]; record != nil {
 			record.IsEnded = true
 			if err := writeRecord(batch, makeSessionKey(id), record); err != nil {
 				return err
@@ -224,10 +224,10 @@ func (s *state) endSessions(batch *pebble.Batch, ids []uint64) error {
 	return nil
 }
 
-func (s *state) forgetSessions(batch *pebble.Batch, ids []uint64) error {
-	for _, id := range ids {
-		if record := s.sessions[base.SessionID(id)]; record.GetIsEnded() {
-			delete(s.sessions, base.SessionID(id))
+func (s *state) forgetSessions(batch *pebble.Batch, sessions []uint64) error {
+	for _, id := range sessions {
+		if record := s.sessions[ids.SessionID(id)]; record.GetIsEnded() {
+			delete(s.sessions, ids.SessionID(id))
 			delete(s.nonces, record.Nonce)
 			if err := batch.Delete(makeSessionKey(id), nil); err != nil {
 				return err
@@ -238,17 +238,17 @@ func (s *state) forgetSessions(batch *pebble.Batch, ids []uint64) error {
 }
 
 // getLiveSessionName returns the name of a session, and whether it is live.
-func (s *state) getLiveSessionName(id base.SessionID) (string, bool) {
+func (s *state) getLiveSessionName(id ids.SessionID) (string, bool) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	record := s.sessions[id]
 	return record.GetName(), record != nil && !record.IsEnded
 }
 
-func (s *state) listLiveSessions() []base.SessionID {
+func (s *state) listLiveSessions() []ids.SessionID {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	live := make([]base.SessionID, 0, len(s.sessions))
+	live := make([]ids.SessionID, 0, len(s.sessions))
 	for id, record := range s.sessions {
 		if !record.IsEnded {
 			live = append(live, id)
@@ -260,7 +260,7 @@ func (s *state) listLiveSessions() []base.SessionID {
 // listEndedSessions returns the sessions whose end some shard may not have
 // logged, in ascending order, and an id below which all shards have logged the
 // end of every session.
-func (s *state) listEndedSessions() (ended []uint64, forgottenBelow base.SessionID) {
+func (s *state) listEndedSessions() (ended []uint64, forgottenBelow ids.SessionID) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	forgottenBelow = s.lastSessionID + 1

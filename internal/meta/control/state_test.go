@@ -8,9 +8,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/placement/placementtest"
-	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement/placementtest"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
 // stateFixture reloads its state from the database after every command.
@@ -53,13 +53,13 @@ func TestSessionIsOpenedOnceAndItsIDNeverReused(t *testing.T) {
 
 	list := &controlpb.SessionList{Ids: []uint64{2}}
 	fixture.applyCommand(&controlpb.Command{Operation: &controlpb.Command_EndSessions{EndSessions: list}})
-	require.Equal(t, []base.SessionID{1}, fixture.listLiveSessions())
+	require.Equal(t, []ids.SessionID{1}, fixture.listLiveSessions())
 	ended, forgottenBelow := fixture.listEndedSessions()
 	require.Equal(t, list.Ids, ended)
 	require.EqualValues(t, 1, forgottenBelow)
 
 	fixture.applyCommand(&controlpb.Command{Operation: &controlpb.Command_ForgetSessions{ForgetSessions: &controlpb.SessionList{Ids: []uint64{1, 2}}}})
-	require.Equal(t, []base.SessionID{1}, fixture.listLiveSessions())
+	require.Equal(t, []ids.SessionID{1}, fixture.listLiveSessions())
 	require.EqualValues(t, 3, fixture.openSession(30))
 }
 
@@ -94,7 +94,7 @@ func TestUnknownStateFormatIsRefusedByName(t *testing.T) {
 }
 
 func TestG4UnreportedSessionCountsAsLoggedHorizon(t *testing.T) {
-	tracker, live := newSessionTracker(), []base.SessionID{1, 2}
+	tracker, live := newSessionTracker(), []ids.SessionID{1, 2}
 	tracker.recordRenewal(1, 9, 0)
 	horizon, holder := tracker.computeHorizon(live, 10, 4)
 	require.EqualValues(t, 4, horizon)
@@ -107,14 +107,14 @@ func TestG4UnreportedSessionCountsAsLoggedHorizon(t *testing.T) {
 }
 
 func TestG4TimerStartsWhenLeaderFirstSeesSession(t *testing.T) {
-	tracker, live := newSessionTracker(), []base.SessionID{1, 2}
+	tracker, live := newSessionTracker(), []ids.SessionID{1, 2}
 	require.Empty(t, tracker.findExpired(live, 1, time.Hour, time.Minute))
 	tracker.recordRenewal(2, 1, time.Hour+time.Minute)
 	require.Equal(t, []uint64{1}, tracker.findExpired(live, 1, time.Hour+2*time.Minute, time.Minute))
 }
 
 func TestG4LaggingSessionExpires(t *testing.T) {
-	tracker, live := newSessionTracker(), []base.SessionID{1}
+	tracker, live := newSessionTracker(), []ids.SessionID{1}
 	for _, now := range []time.Duration{0, maxLagTime} {
 		tracker.recordRenewal(1, 1, now)
 		require.Empty(t, tracker.findExpired(live, 2+maxEpochLag, now, time.Minute))

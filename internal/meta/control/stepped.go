@@ -3,8 +3,8 @@ package control
 import (
 	"time"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
 // SteppedState is the control group's state machine without its service, for a
@@ -17,20 +17,20 @@ func NewSteppedState() SteppedState {
 }
 
 // GetEpoch returns the epoch that sessions learn.
-func (s SteppedState) GetEpoch() base.Epoch { return s.view.Load().epoch }
+func (s SteppedState) GetEpoch() ids.Epoch { return s.view.Load().epoch }
 
 // GetCycle returns the last completed GC cycle, or nil.
 func (s SteppedState) GetCycle() *controlpb.GCCycle { return s.view.Load().cycle }
 
 // IsSessionLive reports whether a session is open and has not ended.
-func (s SteppedState) IsSessionLive(id base.SessionID) bool {
+func (s SteppedState) IsSessionLive(id ids.SessionID) bool {
 	_, isLive := s.getLiveSessionName(id)
 	return isLive
 }
 
 // ListEndedSessions returns the sessions whose end some shard may not have
 // logged, and an id below which all shards have logged every end.
-func (s SteppedState) ListEndedSessions() (ended []uint64, forgottenBelow base.SessionID) {
+func (s SteppedState) ListEndedSessions() (ended []uint64, forgottenBelow ids.SessionID) {
 	return s.listEndedSessions()
 }
 
@@ -43,7 +43,7 @@ func (s SteppedState) BeginTerm() SteppedLeader {
 }
 
 // RecordRenewal records a session's report at the leader's time now.
-func (l SteppedLeader) RecordRenewal(id base.SessionID, oldestEpoch base.Epoch, now time.Duration) {
+func (l SteppedLeader) RecordRenewal(id ids.SessionID, oldestEpoch ids.Epoch, now time.Duration) {
 	l.leader.sessions.recordRenewal(id, oldestEpoch, now)
 }
 
@@ -53,7 +53,7 @@ func (l SteppedLeader) FindExpiredSessions(now, timeout time.Duration) []uint64 
 }
 
 // ComputeHorizon returns the lowest epoch of any live session (G4).
-func (l SteppedLeader) ComputeHorizon() base.Epoch {
+func (l SteppedLeader) ComputeHorizon() ids.Epoch {
 	horizon, _ := l.leader.computeHorizon()
 	return horizon
 }

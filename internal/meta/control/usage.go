@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/ctxtime"
-	"github.com/vulcan-fs/vulcan/internal/placement"
-	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 const (
@@ -86,7 +86,7 @@ func (l *leader) aggregateUsage() error {
 	ctx, cancel := context.WithTimeout(l.ctx, usageTimeout)
 	defer cancel()
 	reports := make([]*namespacepb.GetUsageResponse, l.shards.Count())
-	err := l.shards.ForEach(ctx, func(ctx context.Context, shard base.GroupID) (err error) {
+	err := l.shards.ForEach(ctx, func(ctx context.Context, shard ids.GroupID) (err error) {
 		reports[shard-1], err = l.shards.getUsage(ctx, shard)
 		return err
 	})
@@ -99,8 +99,8 @@ func (l *leader) aggregateUsage() error {
 	}
 	l.inodeCount.Store(inodeCount)
 
-	updates := planQuotaUpdates(reports, l.shards.client.Map().GetShard(base.RootInode.Slot()))
-	return l.shards.ForEach(ctx, func(ctx context.Context, shard base.GroupID) error {
+	updates := planQuotaUpdates(reports, l.shards.client.Map().GetShard(ids.RootInode.Slot()))
+	return l.shards.ForEach(ctx, func(ctx context.Context, shard ids.GroupID) error {
 		for _, update := range updates[shard-1] {
 			if err := l.shards.setQuota(ctx, update); err != nil {
 				return err
@@ -113,7 +113,7 @@ func (l *leader) aggregateUsage() error {
 // planQuotaUpdates returns the requests that bring each shard's quotas up to
 // date. Both slices are indexed by shard id minus 1. rootShard has the limits
 // that administrators set.
-func planQuotaUpdates(reports []*namespacepb.GetUsageResponse, rootShard base.GroupID) [][]*namespacepb.SetQuotaRequest {
+func planQuotaUpdates(reports []*namespacepb.GetUsageResponse, rootShard ids.GroupID) [][]*namespacepb.SetQuotaRequest {
 	// stored[project][shard-1] is the quota as that shard has it, or nil.
 	stored := make(map[uint64][]*namespacepb.Quota)
 	for index, report := range reports {
@@ -132,7 +132,7 @@ func planQuotaUpdates(reports []*namespacepb.GetUsageResponse, rootShard base.Gr
 			total.Inodes += quota.GetLocalUsage().GetInodes()
 		}
 		for index, quota := range quotas {
-			shard := base.GroupID(index + 1)
+			shard := ids.GroupID(index + 1)
 			remote := &namespacepb.Usage{
 				Bytes: total.Bytes - quota.GetLocalUsage().GetBytes(), Inodes: total.Inodes - quota.GetLocalUsage().GetInodes(),
 			}

@@ -13,19 +13,19 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
 // Control is the control group as a cycle uses it.
 type Control interface {
 	// GetEpoch returns the epoch that sessions learn.
-	GetEpoch() base.Epoch
+	GetEpoch() ids.Epoch
 	// RaiseEpoch logs epoch, after which sessions learn it.
-	RaiseEpoch(ctx context.Context, epoch base.Epoch) error
+	RaiseEpoch(ctx context.Context, epoch ids.Epoch) error
 	// RaiseHorizon logs and returns the lowest epoch of any live session (G4).
 	// It may wait a bounded time for the sessions to reach the current epoch.
-	RaiseHorizon(ctx context.Context) (base.Epoch, error)
+	RaiseHorizon(ctx context.Context) (ids.Epoch, error)
 }
 
 // Shards is the set of all shards as a cycle uses it.
@@ -34,14 +34,14 @@ type Shards interface {
 	Count() int
 	// ForEach calls step for every shard, possibly concurrently. It returns nil
 	// only if every call did.
-	ForEach(ctx context.Context, step func(context.Context, base.GroupID) error) error
+	ForEach(ctx context.Context, step func(context.Context, ids.GroupID) error) error
 	// AdvanceEpoch logs that the shard's epoch and fence are at least these.
-	AdvanceEpoch(ctx context.Context, shard base.GroupID, epoch, fence base.Epoch) error
+	AdvanceEpoch(ctx context.Context, shard ids.GroupID, epoch, fence ids.Epoch) error
 	// Reclaim logs the deletion of some of the versions that retired below the
 	// fence, and reports whether more remain (G3).
-	Reclaim(ctx context.Context, shard base.GroupID, retention time.Duration) (more bool, err error)
+	Reclaim(ctx context.Context, shard ids.GroupID, retention time.Duration) (more bool, err error)
 	// BuildMarks lists the hashes in a snapshot whose fence is at least horizon.
-	BuildMarks(ctx context.Context, shard base.GroupID, epoch, horizon base.Epoch) (*controlpb.ShardMarks, error)
+	BuildMarks(ctx context.Context, shard ids.GroupID, epoch, horizon ids.Epoch) (*controlpb.ShardMarks, error)
 }
 
 // RunCycle advances the epoch, fences every shard and builds the marks. It
@@ -50,7 +50,7 @@ func RunCycle(ctx context.Context, control Control, shards Shards, retention tim
 	// Shards learn the epoch first. A version that a session opens under this
 	// epoch therefore retires at this epoch or a later one.
 	epoch := control.GetEpoch() + 1
-	err := shards.ForEach(ctx, func(ctx context.Context, shard base.GroupID) error {
+	err := shards.ForEach(ctx, func(ctx context.Context, shard ids.GroupID) error {
 		return shards.AdvanceEpoch(ctx, shard, epoch, 0)
 	})
 	if err != nil {
@@ -65,7 +65,7 @@ func RunCycle(ctx context.Context, control Control, shards Shards, retention tim
 	}
 
 	marks := make([]*controlpb.ShardMarks, shards.Count())
-	err = shards.ForEach(ctx, func(ctx context.Context, shard base.GroupID) (err error) {
+	err = shards.ForEach(ctx, func(ctx context.Context, shard ids.GroupID) (err error) {
 		marks[shard-1], err = markShard(ctx, shards, shard, epoch, horizon, retention)
 		return err
 	})
@@ -78,7 +78,7 @@ func RunCycle(ctx context.Context, control Control, shards Shards, retention tim
 // markShard fences, reclaims and marks one shard. Shards need no barrier between
 // these steps, because a commit reuses only hashes of its own shard (G1).
 func markShard(
-	ctx context.Context, shards Shards, shard base.GroupID, epoch, horizon base.Epoch, retention time.Duration,
+	ctx context.Context, shards Shards, shard ids.GroupID, epoch, horizon ids.Epoch, retention time.Duration,
 ) (*controlpb.ShardMarks, error) {
 	err := shards.AdvanceEpoch(ctx, shard, epoch, horizon)
 	for more := true; more && err == nil; {

@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
 var errInjected = errors.New("injected failure")
@@ -29,32 +29,32 @@ func (c *recordingCluster) recordStep(format string, arguments ...any) error {
 	return nil
 }
 
-func (c *recordingCluster) GetEpoch() base.Epoch { return 7 }
+func (c *recordingCluster) GetEpoch() ids.Epoch { return 7 }
 
-func (c *recordingCluster) RaiseEpoch(_ context.Context, epoch base.Epoch) error {
+func (c *recordingCluster) RaiseEpoch(_ context.Context, epoch ids.Epoch) error {
 	return c.recordStep("sessions: epoch %d", epoch)
 }
 
-func (c *recordingCluster) RaiseHorizon(context.Context) (base.Epoch, error) {
+func (c *recordingCluster) RaiseHorizon(context.Context) (ids.Epoch, error) {
 	return 5, c.recordStep("horizon")
 }
 
 func (c *recordingCluster) Count() int { return 2 }
 
-func (c *recordingCluster) ForEach(ctx context.Context, step func(context.Context, base.GroupID) error) error {
+func (c *recordingCluster) ForEach(ctx context.Context, step func(context.Context, ids.GroupID) error) error {
 	return errors.Join(step(ctx, 1), step(ctx, 2))
 }
 
-func (c *recordingCluster) AdvanceEpoch(_ context.Context, shard base.GroupID, epoch, fence base.Epoch) error {
+func (c *recordingCluster) AdvanceEpoch(_ context.Context, shard ids.GroupID, epoch, fence ids.Epoch) error {
 	return c.recordStep("%d: epoch %d, fence %d", shard, epoch, fence)
 }
 
-func (c *recordingCluster) Reclaim(_ context.Context, shard base.GroupID, _ time.Duration) (bool, error) {
+func (c *recordingCluster) Reclaim(_ context.Context, shard ids.GroupID, _ time.Duration) (bool, error) {
 	isFirstCall := c.steps[len(c.steps)-1] != fmt.Sprintf("%d: reclaim", shard)
 	return shard == 1 && isFirstCall, c.recordStep("%d: reclaim", shard)
 }
 
-func (c *recordingCluster) BuildMarks(_ context.Context, shard base.GroupID, _, horizon base.Epoch) (*controlpb.ShardMarks, error) {
+func (c *recordingCluster) BuildMarks(_ context.Context, shard ids.GroupID, _, horizon ids.Epoch) (*controlpb.ShardMarks, error) {
 	return &controlpb.ShardMarks{ShardId: uint32(shard)}, c.recordStep("%d: mark at %d", shard, horizon)
 }
 

@@ -8,12 +8,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/bufpool"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
-	"github.com/vulcan-fs/vulcan/internal/placement"
-	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
 const (
@@ -31,10 +31,10 @@ type MarkServiceOptions struct {
 	// Directory holds temporary files. Marks do not survive a restart.
 	Directory string
 	// CheckLeader returns fserr.NotLeader unless this node leads shard.
-	CheckLeader func(shard base.GroupID) error
+	CheckLeader func(shard ids.GroupID) error
 	// Scan calls add for every hash in one snapshot of shard whose fence is at
 	// least horizon. It returns nil only if the scan was complete.
-	Scan func(ctx context.Context, shard base.GroupID, horizon base.Epoch, add func(placement.Mark) error) error
+	Scan func(ctx context.Context, shard ids.GroupID, horizon ids.Epoch, add func(placement.Mark) error) error
 }
 
 // MarkService builds the marks of a metadata node's shards and serves them to
@@ -52,8 +52,8 @@ type MarkService struct {
 // markSet is the result of one scan.
 type markSet struct {
 	id     uint64
-	shard  base.GroupID
-	epoch  base.Epoch
+	shard  ids.GroupID
+	epoch  ids.Epoch
 	cancel context.CancelFunc
 	// done closes when either marks or err is set.
 	done  chan struct{}
@@ -81,7 +81,7 @@ func (s *MarkService) Close() {
 }
 
 func (s *MarkService) buildMarks(ctx context.Context, request *controlpb.BuildMarksRequest) (*controlpb.BuildMarksResponse, error) {
-	set, err := s.findOrStartSet(base.GroupID(request.ShardId), base.Epoch(request.CycleEpoch), base.Epoch(request.Horizon))
+	set, err := s.findOrStartSet(ids.GroupID(request.ShardId), ids.Epoch(request.CycleEpoch), ids.Epoch(request.Horizon))
 	if err != nil {
 		return nil, err
 	}
@@ -103,10 +103,10 @@ func (s *MarkService) buildMarks(ctx context.Context, request *controlpb.BuildMa
 	}}, nil
 }
 
-func (s *MarkService) findOrStartSet(shard base.GroupID, epoch, horizon base.Epoch) (*markSet, error) {
+func (s *MarkService) findOrStartSet(shard ids.GroupID, epoch, horizon ids.Epoch) (*markSet, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	epochs := []base.Epoch{epoch}
+	epochs := []ids.Epoch{epoch}
 	for _, set := range s.sets {
 		if set.shard == shard && set.epoch == epoch {
 			return set, nil
@@ -129,7 +129,7 @@ func (s *MarkService) findOrStartSet(shard base.GroupID, epoch, horizon base.Epo
 }
 
 // runSet builds set, and keeps its file open until the set is discarded.
-func (s *MarkService) runSet(ctx context.Context, set *markSet, horizon base.Epoch) {
+func (s *MarkService) runSet(ctx context.Context, set *markSet, horizon ids.Epoch) {
 	s.scanSlots <- struct{}{}
 	set.marks, set.err = sortMarks(s.options.Directory, defaultRunLength, func(add func(placement.Mark) error) error {
 		return s.options.Scan(ctx, set.shard, horizon, add)

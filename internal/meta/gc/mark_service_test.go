@@ -9,14 +9,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/controlclient"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
-	"github.com/vulcan-fs/vulcan/internal/fserr/fserrtest"
-	"github.com/vulcan-fs/vulcan/internal/pki"
-	"github.com/vulcan-fs/vulcan/internal/placement"
-	"github.com/vulcan-fs/vulcan/internal/placement/placementtest"
-	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr/fserrtest"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement/placementtest"
+	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/rpctest"
 )
 
@@ -79,8 +79,8 @@ func newMarkFixture(t *testing.T, markCount int) *markFixture {
 	fixture := &markFixture{markCount: markCount}
 	var err error
 	fixture.service, err = NewMarkService(endpoint.Server, MarkServiceOptions{
-		Address: address, Directory: t.TempDir(), CheckLeader: func(base.GroupID) error { return nil },
-		Scan: func(_ context.Context, shard base.GroupID, _ base.Epoch, add func(placement.Mark) error) error {
+		Address: address, Directory: t.TempDir(), CheckLeader: func(ids.GroupID) error { return nil },
+		Scan: func(_ context.Context, shard ids.GroupID, _ ids.Epoch, add func(placement.Mark) error) error {
 			if err := generateMarks(uint64(shard), markCount)(add); err != nil {
 				return err
 			}

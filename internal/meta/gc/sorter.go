@@ -7,8 +7,8 @@ import (
 	"os"
 	"slices"
 
-	"github.com/vulcan-fs/vulcan/internal/fserr"
-	"github.com/vulcan-fs/vulcan/internal/placement"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 )
 
 const (

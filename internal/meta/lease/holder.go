@@ -6,17 +6,17 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
-	"github.com/vulcan-fs/vulcan/internal/proto/leasepb"
-	"github.com/vulcan-fs/vulcan/internal/watch"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/watch"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
 )
 
 // holder is one client's registration on one shard in one term. All of its
 // leases are renewed together. Table.mu guards the mutable fields.
 type holder struct {
 	id      uint64
-	session base.SessionID
+	session ids.SessionID
 	// isShared holders have leases on the shared keys, and on no others.
 	isShared bool
 	duration time.Duration
@@ -155,7 +155,7 @@ func (t *Table) extendHolder(term uint64, request *leasepb.RenewRequest) (*holde
 		}
 		h = &holder{
 			id:       rand.Uint64() | 1,
-			session:  base.SessionID(request.Session),
+			session:  ids.SessionID(request.Session),
 			isShared: request.IsShared,
 			duration: t.duration,
 			wake:     make(chan struct{}, 1),

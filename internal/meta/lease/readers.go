@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"time"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 )
 
 const (
@@ -22,7 +22,7 @@ const (
 type readerCounts struct {
 	windowEnd time.Time
 	// sessions stops growing at minSharingClients.
-	sessions map[base.SessionID]struct{}
+	sessions map[ids.SessionID]struct{}
 	// keys has one bit for each reader's hash, so a count may be too low.
 	keys map[Key]uint64
 }
@@ -30,12 +30,12 @@ type readerCounts struct {
 // advanceWindow starts a window of the given length if the current one has ended.
 func (r *readerCounts) advanceWindow(length time.Duration) {
 	if now := time.Now(); !now.Before(r.windowEnd) {
-		*r = readerCounts{windowEnd: now.Add(length), sessions: make(map[base.SessionID]struct{}), keys: make(map[Key]uint64)}
+		*r = readerCounts{windowEnd: now.Add(length), sessions: make(map[ids.SessionID]struct{}), keys: make(map[Key]uint64)}
 	}
 }
 
 // addKeyReader returns the number of readers of key.
-func (r *readerCounts) addKeyReader(seed maphash.Seed, key Key, session base.SessionID) int {
+func (r *readerCounts) addKeyReader(seed maphash.Seed, key Key, session ids.SessionID) int {
 	readers, isCounted := r.keys[key]
 	if !isCounted && len(r.keys) >= maxCountedKeys {
 		return 0

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vulcan-fs/vulcan/internal/proto/leasepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
 )
 
 func TestSlowRenewalsDoNotLetLeasesLapse(t *testing.T) {

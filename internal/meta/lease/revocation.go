@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 )
 
 // Revoke stops grants of keys, and returns when no client can still use a
@@ -13,7 +13,7 @@ import (
 //
 // The caller proposes its mutation in term, and calls release exactly once,
 // when the mutation has been applied or can no longer commit in that term.
-func (t *Table) Revoke(ctx context.Context, term uint64, requester base.SessionID, keys ...Key) (release func(), err error) {
+func (t *Table) Revoke(ctx context.Context, term uint64, requester ids.SessionID, keys ...Key) (release func(), err error) {
 	awaited, predecessorDeadline, err := t.beginRevocation(term, requester, keys)
 	if err != nil {
 		return nil, err
@@ -26,7 +26,7 @@ func (t *Table) Revoke(ctx context.Context, term uint64, requester base.SessionI
 	return release, nil
 }
 
-func (t *Table) beginRevocation(term uint64, requester base.SessionID, keys []Key) (awaited []*lease, predecessorDeadline time.Time, err error) {
+func (t *Table) beginRevocation(term uint64, requester ids.SessionID, keys []Key) (awaited []*lease, predecessorDeadline time.Time, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if err := t.checkTermLocked(term); err != nil {

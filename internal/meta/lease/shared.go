@@ -9,10 +9,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/ctxtime"
-	"github.com/vulcan-fs/vulcan/internal/proto/leasepb"
-	"github.com/vulcan-fs/vulcan/internal/watch"
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/watch"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
 )
 
 const (
@@ -56,7 +56,7 @@ func hashKey(key Key) uint64 {
 
 // nominateLocked counts a reader of key, and nominates the key if enough clients
 // read it. It reports whether the key is granted or nominated.
-func (t *Table) nominateLocked(session base.SessionID, key Key, value leasepb.Value) bool {
+func (t *Table) nominateLocked(session ids.SessionID, key Key, value leasepb.Value) bool {
 	shared := &t.mu.shared
 	if _, isNominated := shared.nominated[key]; isNominated || shared.grants[key] != nil {
 		return true

@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/proto/leasepb"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
 )
 
 const sharedDuration = sharedDurationFactor * DefaultDuration
@@ -70,7 +70,7 @@ func (f *sharingFixture) renewShared() *leasepb.RenewResponse {
 // readKey reads key as clientCount clients, and returns whether it was shared for the last.
 func (f *sharingFixture) readKey(key Key, value leasepb.Value, clientCount int) (isShared bool) {
 	for index := range clientCount {
-		isShared = f.table.Grant(f.table.BeginRead(f.term, base.SessionID(index+1), 0), key, value).IsShared
+		isShared = f.table.Grant(f.table.BeginRead(f.term, ids.SessionID(index+1), 0), key, value).IsShared
 	}
 	return isShared
 }
@@ -258,7 +258,7 @@ func TestN5WithdrawnKeyStaysLoggedUntilItsLeasesRunOut(t *testing.T) {
 func TestFullShardReplacesSharedKeys(t *testing.T) {
 	runWithSharing(t, func(f *sharingFixture) {
 		for index := range maxSharedKeys {
-			require.True(f, f.readKey(EntryKey(base.RootInode, fmt.Append(nil, index)), testValue, 2*minSharingClients))
+			require.True(f, f.readKey(EntryKey(ids.RootInode, fmt.Append(nil, index)), testValue, 2*minSharingClients))
 		}
 		time.Sleep(2 * minRoundInterval)
 		require.Len(f, f.renewShared().Grants, maxSharedKeys)
@@ -276,7 +276,7 @@ func TestFullShardGrantsEveryNominatedKeyWithoutFurtherReads(t *testing.T) {
 			if index == maxSharedKeys {
 				time.Sleep(2 * minRoundInterval)
 			}
-			require.True(f, f.readKey(EntryKey(base.RootInode, fmt.Append(nil, index)), testValue, 2*minSharingClients))
+			require.True(f, f.readKey(EntryKey(ids.RootInode, fmt.Append(nil, index)), testValue, 2*minSharingClients))
 		}
 		time.Sleep((roundCount + 1) * minRoundInterval)
 		grants := f.renewShared().Grants

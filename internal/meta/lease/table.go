@@ -29,10 +29,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
-	"github.com/vulcan-fs/vulcan/internal/proto/leasepb"
-	"github.com/vulcan-fs/vulcan/internal/watch"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/watch"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
 )
 
 // DefaultDuration bounds how long a dead client or a leader change delays a
@@ -50,12 +50,12 @@ const (
 type Key = leasepb.Key
 
 // EntryKey returns the key of the entry name in parent.
-func EntryKey(parent base.Inode, name []byte) Key {
+func EntryKey(parent ids.Inode, name []byte) Key {
 	return Key{Directory: parent, Name: string(name)}
 }
 
 // AttributesKey returns the key of the mode and owner of directory.
-func AttributesKey(directory base.Inode) Key {
+func AttributesKey(directory ids.Inode) Key {
 	return Key{Directory: directory}
 }
 
@@ -168,14 +168,14 @@ func (t *Table) getStripeLocked(key Key) *stripe {
 type Ticket struct {
 	term         uint64
 	releaseCount uint64
-	session      base.SessionID
+	session      ids.SessionID
 	holderID     uint64
 }
 
 // BeginRead returns the ticket for Grant. Call it before reading the state
 // machine, for a read that is linearizable in term. session and holderID are the
 // client's, and each may be 0.
-func (t *Table) BeginRead(term uint64, session base.SessionID, holderID uint64) Ticket {
+func (t *Table) BeginRead(term uint64, session ids.SessionID, holderID uint64) Ticket {
 	return Ticket{term: term, releaseCount: t.releaseCount.Load(), session: session, holderID: holderID}
 }
 

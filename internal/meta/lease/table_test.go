@@ -9,19 +9,19 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
-	"github.com/vulcan-fs/vulcan/internal/fserr/fserrtest"
-	"github.com/vulcan-fs/vulcan/internal/proto/leasepb"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr/fserrtest"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
 )
 
 const (
-	holderSession base.SessionID = 7
-	otherSession  base.SessionID = 8
+	holderSession ids.SessionID = 7
+	otherSession  ids.SessionID = 8
 )
 
 var (
-	testKey   = EntryKey(base.RootInode, []byte("work"))
+	testKey   = EntryKey(ids.RootInode, []byte("work"))
 	testValue = leasepb.Value{Subdirectory: 42}
 )
 
@@ -56,7 +56,7 @@ func (f *fixture) grant(key Key) bool {
 }
 
 // measureRevocation returns how long a revocation of testKey waited.
-func (f *fixture) measureRevocation(requester base.SessionID) time.Duration {
+func (f *fixture) measureRevocation(requester ids.SessionID) time.Duration {
 	start := time.Now()
 	release, err := f.table.Revoke(f.Context(), f.term, requester, testKey)
 	require.NoError(f, err)
@@ -66,7 +66,7 @@ func (f *fixture) measureRevocation(requester base.SessionID) time.Duration {
 
 func TestRevokeOfUnleasedKeyDoesNotWait(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
-		require.True(f, f.grant(AttributesKey(base.RootInode)))
+		require.True(f, f.grant(AttributesKey(ids.RootInode)))
 		require.Zero(f, f.measureRevocation(otherSession))
 	})
 }
@@ -79,7 +79,7 @@ func TestRevokeReturnsAtAcknowledgement(t *testing.T) {
 
 		recalls := f.renew(0).Recalls
 		require.Len(f, recalls, 1)
-		require.Equal(f, testKey, EntryKey(base.Inode(recalls[0].Directory), recalls[0].Name))
+		require.Equal(f, testKey, EntryKey(ids.Inode(recalls[0].Directory), recalls[0].Name))
 		time.Sleep(time.Millisecond)
 		require.Empty(f, f.renew(recalls[0].Sequence).Recalls)
 		require.Equal(f, time.Millisecond, <-waited)
@@ -136,7 +136,7 @@ func TestN5NewLeaderOutwaitsPredecessor(t *testing.T) {
 		staleHolder := f.holder
 		f.holder = f.renew(0).Holder
 		require.NotEqual(f, staleHolder, f.holder)
-		require.False(f, f.table.Grant(f.table.BeginRead(f.term-1, 0, f.holder), AttributesKey(base.RootInode), testValue).IsLeased)
+		require.False(f, f.table.Grant(f.table.BeginRead(f.term-1, 0, f.holder), AttributesKey(ids.RootInode), testValue).IsLeased)
 	})
 }
 
@@ -170,7 +170,7 @@ func TestReleasedHolderIsNotAwaited(t *testing.T) {
 func TestFullHolderIsEvictedByRecall(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		for index := range maxLeasesPerHolder {
-			require.True(f, f.grant(EntryKey(base.RootInode, fmt.Append(nil, index))))
+			require.True(f, f.grant(EntryKey(ids.RootInode, fmt.Append(nil, index))))
 		}
 		require.False(f, f.grant(testKey))
 		recalls := f.renew(0).Recalls

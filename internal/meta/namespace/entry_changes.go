@@ -4,8 +4,8 @@ import (
 	"hash/crc32"
 	"sync/atomic"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 const entryCounterCount = 1024
@@ -20,7 +20,7 @@ type entryChanges struct {
 }
 
 func getCounterIndex(directory uint64, name []byte) uint32 {
-	return crc32.Update(uint32(directory/base.SlotCount), crc32.IEEETable, name) % entryCounterCount
+	return crc32.Update(uint32(directory/ids.SlotCount), crc32.IEEETable, name) % entryCounterCount
 }
 
 func (c *entryChanges) recordChange(directory uint64, name []byte) {

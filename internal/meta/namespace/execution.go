@@ -8,10 +8,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
-	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
 // The ways in which a command stops without a result. All leave the state unchanged.
@@ -32,7 +32,7 @@ type execution struct {
 	now   int64
 
 	caller      *namespacepb.Caller
-	session     base.SessionID
+	session     ids.SessionID
 	transaction *shardpb.Transaction
 	plan        plan
 	// keepsTimestamps is set while steps that will be aborted are prepared.
@@ -42,14 +42,14 @@ type execution struct {
 	entries []loadedEntry
 	// flush writes these.
 	dirtyInodes []*shardpb.InodeRecord
-	dirtySlots  []base.Slot
+	dirtySlots  []ids.Slot
 	retired     [queueCount][]*shardpb.RetiredItem
 
 	result Result
 }
 
 type loadedEntry struct {
-	directory base.Inode
+	directory ids.Inode
 	name      []byte
 	record    *shardpb.EntryRecord
 }
@@ -136,10 +136,10 @@ func (e *execution) initialize(initialize *shardpb.Initialize) error {
 	if e.shard != nil {
 		return nil
 	}
-	e.shard = &shardpb.ShardRecord{FormatVersion: formatVersion, SlotBitmap: initialize.SlotBitmap, Epoch: uint64(base.FirstEpoch)}
-	if e.IsLocal(base.RootInode) {
-		root := &shardpb.CreateInode{Mode: syscall.S_IFDIR | 0o755, Parent: uint64(base.RootInode)}
-		if err := e.insertInode(base.RootInode, root); err != nil {
+	e.shard = &shardpb.ShardRecord{FormatVersion: formatVersion, SlotBitmap: initialize.SlotBitmap, Epoch: uint64(ids.FirstEpoch)}
+	if e.IsLocal(ids.RootInode) {
+		root := &shardpb.CreateInode{Mode: syscall.S_IFDIR | 0o755, Parent: uint64(ids.RootInode)}
+		if err := e.insertInode(ids.RootInode, root); err != nil {
 			return err
 		}
 	}
@@ -155,7 +155,7 @@ func (e *execution) updateShard(update func(shard *shardpb.ShardRecord)) error {
 
 // getInode returns the one copy of an inode that commands modify. After a
 // change, pass it to markDirty or touch.
-func (e *execution) getInode(number base.Inode) (*shardpb.InodeRecord, error) {
+func (e *execution) getInode(number ids.Inode) (*shardpb.InodeRecord, error) {
 	if e.isPreview() {
 		return e.ReadInode(number)
 	}
@@ -195,7 +195,7 @@ func (e *execution) deleteInode(inode *shardpb.InodeRecord) error {
 	return e.deleteCachedRecord(e.makeInodeKey(tableInode, getNumber(inode)))
 }
 
-func (e *execution) getSlot(slot base.Slot) (*shardpb.SlotRecord, error) {
+func (e *execution) getSlot(slot ids.Slot) (*shardpb.SlotRecord, error) {
 	if !e.isPreview() && e.machine.slots[slot] != nil {
 		return e.machine.slots[slot], nil
 	}
@@ -213,7 +213,7 @@ func (e *execution) getSlot(slot base.Slot) (*shardpb.SlotRecord, error) {
 }
 
 // getSlotForUpdate is getSlot for a caller that modifies the record.
-func (e *execution) getSlotForUpdate(slot base.Slot) (*shardpb.SlotRecord, error) {
+func (e *execution) getSlotForUpdate(slot ids.Slot) (*shardpb.SlotRecord, error) {
 	if !slices.Contains(e.dirtySlots, slot) {
 		e.dirtySlots = append(e.dirtySlots, slot)
 	}
@@ -221,7 +221,7 @@ func (e *execution) getSlotForUpdate(slot base.Slot) (*shardpb.SlotRecord, error
 }
 
 // getEntry returns the target of a name before the command's changes, or nil.
-func (e *execution) getEntry(directory base.Inode, name []byte) (*namespacepb.Entry, error) {
+func (e *execution) getEntry(directory ids.Inode, name []byte) (*namespacepb.Entry, error) {
 	index := slices.IndexFunc(e.entries, func(loaded loadedEntry) bool {
 		return loaded.directory == directory && slices.Equal(loaded.name, name)
 	})
@@ -251,6 +251,6 @@ func (e *execution) copyState(inode *shardpb.InodeRecord) *namespacepb.InodeStat
 	return state
 }
 
-func getNumber(inode *shardpb.InodeRecord) base.Inode {
-	return base.Inode(inode.Attributes.Inode)
+func getNumber(inode *shardpb.InodeRecord) ids.Inode {
+	return ids.Inode(inode.Attributes.Inode)
 }

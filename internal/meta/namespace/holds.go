@@ -3,12 +3,12 @@ package namespace
 import (
 	"slices"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
-	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
-func (e *execution) makeHoldKey(inode base.Inode, holdID uint64) key {
+func (e *execution) makeHoldKey(inode ids.Inode, holdID uint64) key {
 	return e.makeInodeKey(tableHold, inode).addNumber(uint64(e.session)).addNumber(holdID)
 }
 
@@ -18,7 +18,7 @@ func (e *execution) isBlockHeld(holdKey key, hash []byte) (bool, error) {
 }
 
 func (e *execution) updateHold(update *namespacepb.UpdateHold) error {
-	holdKey := e.makeHoldKey(base.Inode(update.Inode), update.HoldId)
+	holdKey := e.makeHoldKey(ids.Inode(update.Inode), update.HoldId)
 	ownedKey := e.makeOwnedKey(e.session, holdKey)
 	_, exists, err := readValue(e.batch, holdKey)
 	if err != nil || (update.Release && !exists) {
@@ -30,7 +30,7 @@ func (e *execution) updateHold(update *namespacepb.UpdateHold) error {
 		}
 		return e.deleteHold(holdKey)
 	}
-	inode, err := e.getInode(base.Inode(update.Inode))
+	inode, err := e.getInode(ids.Inode(update.Inode))
 	if err != nil {
 		return err
 	}

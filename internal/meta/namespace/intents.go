@@ -4,9 +4,9 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
-	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
 // prepare checks a participant's steps and places their intents (N3).
@@ -96,7 +96,7 @@ func (e *execution) resolve(decision *shardpb.Decision) error {
 	id := decision.Transaction.GetID()
 	for _, intent := range e.machine.mu.intents[id] {
 		isCommitted := slices.ContainsFunc(decision.Committed, func(committed *shardpb.IntentID) bool {
-			return base.GroupID(committed.Group) == e.machine.group && committed.Index == intent.Index
+			return ids.GroupID(committed.Group) == e.machine.group && committed.Index == intent.Index
 		})
 		if err := e.finishIntent(intent, isCommitted); err != nil {
 			return err
@@ -114,7 +114,7 @@ func (e *execution) finishIntent(intent *shardpb.IntentRecord, isCommitted bool)
 			// It left no intent on its inode, which may have been reclaimed since.
 			continue
 		}
-		inode, err := e.getInode(base.Inode(prepared.State.Attributes.Inode))
+		inode, err := e.getInode(ids.Inode(prepared.State.Attributes.Inode))
 		if err != nil {
 			return err
 		}

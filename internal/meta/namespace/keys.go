@@ -5,9 +5,9 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/statestore"
-	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
 // table is the byte that follows the group's prefix in a key. The values are
@@ -67,28 +67,28 @@ func (space keyspace) makeKey(t table) key {
 }
 
 // makeInodeKey puts the slot first, so that a slot is one range of each table.
-func (space keyspace) makeInodeKey(t table, inode base.Inode) key {
+func (space keyspace) makeInodeKey(t table, inode ids.Inode) key {
 	return space.makeKey(t).addNumber(bits.RotateLeft64(uint64(inode), slotShift))
 }
 
-func (space keyspace) makeEntryKey(directory base.Inode, name []byte) key {
+func (space keyspace) makeEntryKey(directory ids.Inode, name []byte) key {
 	return space.makeInodeKey(tableEntry, directory).addBytes(name...)
 }
 
-func (space keyspace) makeDeletedEntryKey(directory base.Inode, name []byte, index uint64) key {
+func (space keyspace) makeDeletedEntryKey(directory ids.Inode, name []byte, index uint64) key {
 	return space.makeInodeKey(tableDeletedEntry, directory).addBytes(name...).addBytes(0).addNumber(index)
 }
 
-func (space keyspace) makeVersionKey(inode base.Inode, version uint64) key {
+func (space keyspace) makeVersionKey(inode ids.Inode, version uint64) key {
 	return space.makeInodeKey(tableVersion, inode).addNumber(version)
 }
 
-func (space keyspace) makeSessionKey(session base.SessionID) key {
+func (space keyspace) makeSessionKey(session ids.SessionID) key {
 	return space.makeKey(tableSession).addNumber(uint64(session))
 }
 
 // makeOwnedKey returns the key that lists owned among the session's holds and locks.
-func (space keyspace) makeOwnedKey(session base.SessionID, owned key) key {
+func (space keyspace) makeOwnedKey(session ids.SessionID, owned key) key {
 	return space.makeSessionKey(session).addBytes(sessionRowOwned).addBytes(owned[len(space.prefix):]...)
 }
 
@@ -116,8 +116,8 @@ func (k key) getNumber(offset int) uint64 {
 }
 
 // getInode is the inverse of makeInodeKey.
-func (k key) getInode() base.Inode {
-	return base.Inode(bits.RotateLeft64(k.getNumber(tableKeyLength), -slotShift))
+func (k key) getInode() ids.Inode {
+	return ids.Inode(bits.RotateLeft64(k.getNumber(tableKeyLength), -slotShift))
 }
 
 // keyRange is the keys in [start, end).

@@ -7,17 +7,17 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
-	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
 var heldLockTypes = [...]namespacepb.LockType{namespacepb.LockType_LOCK_TYPE_EXCLUSIVE, namespacepb.LockType_LOCK_TYPE_SHARED}
 
 // makeLockPrefix groups holders by type, so that taking a shared lock never
 // reads the other shared locks of a hot file.
-func (space keyspace) makeLockPrefix(inode base.Inode, class namespacepb.LockClass, lockType namespacepb.LockType) key {
+func (space keyspace) makeLockPrefix(inode ids.Inode, class namespacepb.LockClass, lockType namespacepb.LockType) key {
 	return space.makeInodeKey(tableLock, inode).addBytes(byte(class), byte(lockType))
 }
 
@@ -29,7 +29,7 @@ func getLockRange(lock *namespacepb.Lock) *shardpb.LockRange {
 }
 
 // FindLockConflict returns a lock of another owner that excludes lock, or nil.
-func (r Reader) FindLockConflict(inode base.Inode, lock *namespacepb.Lock) (*namespacepb.Lock, error) {
+func (r Reader) FindLockConflict(inode ids.Inode, lock *namespacepb.Lock) (*namespacepb.Lock, error) {
 	var conflict *namespacepb.Lock
 	requested := getLockRange(lock)
 	for _, heldType := range heldLockTypes {
@@ -56,7 +56,7 @@ func (r Reader) FindLockConflict(inode base.Inode, lock *namespacepb.Lock) (*nam
 	return nil, nil
 }
 
-func (e *execution) setLock(inode base.Inode, lock *namespacepb.Lock) error {
+func (e *execution) setLock(inode ids.Inode, lock *namespacepb.Lock) error {
 	lock.Session = uint64(e.session)
 	conflict, err := e.FindLockConflict(inode, lock)
 	if err != nil {

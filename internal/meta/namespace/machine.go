@@ -27,11 +27,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/statestore"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
-	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
 // formatVersion is the version of the stored records and of the commands.
@@ -46,7 +46,7 @@ const (
 // one at a time; the other methods are safe for concurrent use.
 type Machine struct {
 	keyspace
-	group base.GroupID
+	group ids.GroupID
 
 	// shard is replaced, never modified. It is nil until the shard is initialized.
 	shard atomic.Pointer[shardpb.ShardRecord]
@@ -55,10 +55,10 @@ type Machine struct {
 	records atomic.Pointer[recordCache]
 
 	// These write-through caches belong to Load and Apply.
-	inodes    cache[base.Inode, *shardpb.InodeRecord]
+	inodes    cache[ids.Inode, *shardpb.InodeRecord]
 	sequences cache[channelID, uint64]
 	names     nameFilter
-	slots     map[base.Slot]*shardpb.SlotRecord
+	slots     map[ids.Slot]*shardpb.SlotRecord
 
 	entryChanges entryChanges
 
@@ -73,11 +73,11 @@ type Machine struct {
 }
 
 // NewMachine returns the state machine of a group. Call Load before Apply.
-func NewMachine(group base.GroupID) *Machine {
+func NewMachine(group ids.GroupID) *Machine {
 	return &Machine{
 		keyspace:  keyspace{prefix: statestore.GetKeyPrefix(group)},
 		group:     group,
-		inodes:    cache[base.Inode, *shardpb.InodeRecord]{capacity: cachedInodeCount},
+		inodes:    cache[ids.Inode, *shardpb.InodeRecord]{capacity: cachedInodeCount},
 		sequences: cache[channelID, uint64]{capacity: cachedChannelCount},
 	}
 }
@@ -130,7 +130,7 @@ func (m *Machine) Load(reader pebble.Reader) error {
 	m.names = newNameFilter()
 	m.inodes.removeAll()
 	m.sequences.removeAll()
-	m.slots = make(map[base.Slot]*shardpb.SlotRecord)
+	m.slots = make(map[ids.Slot]*shardpb.SlotRecord)
 
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -3,7 +3,7 @@ package namespace
 import (
 	"hash/maphash"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 )
 
 const (
@@ -21,11 +21,11 @@ type nameFilter struct {
 	seed      maphash.Seed
 	words     []uint64
 	nameCount int
-	tracked   cache[base.Inode, struct{}]
+	tracked   cache[ids.Inode, struct{}]
 }
 
 func newNameFilter() nameFilter {
-	return nameFilter{seed: maphash.MakeSeed(), tracked: cache[base.Inode, struct{}]{capacity: filteredDirectoryCount}}
+	return nameFilter{seed: maphash.MakeSeed(), tracked: cache[ids.Inode, struct{}]{capacity: filteredDirectoryCount}}
 }
 
 func (f *nameFilter) getBits(entryKey key) (word *uint64, mask uint64) {

@@ -5,10 +5,10 @@ import (
 	"math"
 	"syscall"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
-	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
 // unknownFile stands for a rename's source until its shard has named it. A plan
@@ -18,11 +18,11 @@ var unknownFile = &namespacepb.Entry{Inode: math.MaxUint64, Type: syscall.S_IFRE
 // findEntry returns a live directory that the caller may search, and the target
 // of a name in it or nil.
 func (e *execution) findEntry(number uint64, name []byte) (*shardpb.InodeRecord, *namespacepb.Entry, error) {
-	directory, err := e.getInode(base.Inode(number))
+	directory, err := e.getInode(ids.Inode(number))
 	if err := checkDirectory(directory, err, e.caller, namespacepb.AccessExecute); err != nil {
 		return nil, nil, err
 	}
-	entry, err := e.getEntry(base.Inode(number), name)
+	entry, err := e.getEntry(ids.Inode(number), name)
 	return directory, entry, err
 }
 
@@ -141,7 +141,7 @@ func (e *execution) rename(rename *namespacepb.Rename) (*namespacepb.MutateRespo
 	switch {
 	case err != nil:
 		return nil, err
-	case e.plan.mutation.ExcludesDirectories && (target.IsDirectory() || (source.IsDirectory() && e.IsLocal(base.Inode(rename.SourceDirectory)))):
+	case e.plan.mutation.ExcludesDirectories && (target.IsDirectory() || (source.IsDirectory() && e.IsLocal(ids.Inode(rename.SourceDirectory)))):
 		return nil, errAffectsDirectory
 	case target != nil && rename.NoReplace:
 		return nil, fserr.FromErrno(syscall.EEXIST)
@@ -165,7 +165,7 @@ func (e *execution) rename(rename *namespacepb.Rename) (*namespacepb.MutateRespo
 	if err != nil {
 		return nil, err
 	}
-	if moved := base.Inode(source.Inode); rename.TouchesSource && e.IsLocal(moved) && !e.IsLocal(base.Inode(rename.SourceDirectory)) {
+	if moved := ids.Inode(source.Inode); rename.TouchesSource && e.IsLocal(moved) && !e.IsLocal(ids.Inode(rename.SourceDirectory)) {
 		inode, err := e.getInode(moved)
 		if err != nil {
 			return nil, err
@@ -191,7 +191,7 @@ func (e *execution) planRenameSource(
 	rename *namespacepb.Rename, target *namespacepb.Entry,
 ) (source *namespacepb.Entry, directory *namespacepb.Attributes, err error) {
 	source = rename.SourceHint
-	if e.IsLocal(base.Inode(rename.SourceDirectory)) {
+	if e.IsLocal(ids.Inode(rename.SourceDirectory)) {
 		if _, source, err = e.findEntry(rename.SourceDirectory, rename.SourceName); err != nil {
 			return nil, nil, err
 		}

@@ -5,19 +5,19 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
-	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
 // pageReader implements blocklist.PageReader.
 type pageReader struct {
 	keyspace
 	database pebble.Reader
-	inode    base.Inode
+	inode    ids.Inode
 }
 
-func (r Reader) newPageReader(inode base.Inode) pageReader {
+func (r Reader) newPageReader(inode ids.Inode) pageReader {
 	return pageReader{keyspace: r.keyspace, database: r.database, inode: inode}
 }
 

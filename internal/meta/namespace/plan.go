@@ -4,10 +4,10 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
-	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
 // plan collects the steps of a create, link, remove or rename. An operation is
@@ -54,12 +54,12 @@ func (e *execution) addStep(step *shardpb.Step) (*namespacepb.Attributes, error)
 // reports whether all are on this shard. If not, the move needs an intent, and
 // the coordinator walks them.
 func (e *execution) checkMoveLocally(move *shardpb.MoveDirectory) (isComplete bool, err error) {
-	ancestor := base.Inode(move.NewParent)
+	ancestor := ids.Inode(move.NewParent)
 	for range MaxDirectoryDepth {
 		switch {
-		case ancestor == base.Inode(move.Directory):
+		case ancestor == ids.Inode(move.Directory):
 			return false, fserr.FromErrno(syscall.EINVAL)
-		case ancestor == base.RootInode:
+		case ancestor == ids.RootInode:
 			return true, nil
 		case !e.IsLocal(ancestor):
 			return false, nil
@@ -71,7 +71,7 @@ func (e *execution) checkMoveLocally(move *shardpb.MoveDirectory) (isComplete bo
 		if directory.MoveIntent != nil && !e.isOwnIntent(directory.MoveIntent) {
 			return false, checkIntent(directory.MoveIntent)
 		}
-		ancestor = base.Inode(directory.Parent)
+		ancestor = ids.Inode(directory.Parent)
 	}
 	return false, fserr.FromErrno(syscall.ELOOP)
 }
@@ -117,13 +117,13 @@ func (e *execution) getPlannedState(number uint64) (*namespacepb.InodeState, err
 	if number == 0 {
 		return nil, nil
 	}
-	if !e.IsLocal(base.Inode(number)) {
+	if !e.IsLocal(ids.Inode(number)) {
 		return findPreparedState(e.plan.mutation.Prepared, number), nil
 	}
 	if state := findPreparedState(e.plan.staged, number); state != nil {
 		return state, nil
 	}
-	inode, err := e.getInode(base.Inode(number))
+	inode, err := e.getInode(ids.Inode(number))
 	if err != nil {
 		return nil, err
 	}

@@ -10,11 +10,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/meta/blocklist"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
-	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
 const (
@@ -36,7 +36,7 @@ type Reader struct {
 	records  *atomic.Pointer[recordCache]
 	shard    *shardpb.ShardRecord
 	// settledInode is set by IgnoreIntentsOf.
-	settledInode base.Inode
+	settledInode ids.Inode
 	// staged is set by WithStagedView.
 	staged StagedView
 }
@@ -51,7 +51,7 @@ func (m *Machine) NewReader(database pebble.Reader) Reader {
 // count or parent. The read may ignore such intents once these are resolved:
 // any others were placed after it began. A stream of them thus cannot starve it.
 type PendingInodeError struct {
-	Inode        base.Inode
+	Inode        ids.Inode
 	Transactions []*shardpb.Transaction
 }
 
@@ -60,7 +60,7 @@ func (e *PendingInodeError) Error() string {
 }
 
 // IgnoreIntentsOf returns a reader that gives no PendingInodeError for inode.
-func (r Reader) IgnoreIntentsOf(inode base.Inode) Reader {
+func (r Reader) IgnoreIntentsOf(inode ids.Inode) Reader {
 	r.settledInode = inode
 	return r
 }
@@ -84,12 +84,12 @@ func (r Reader) checkInodeIntents(inode *shardpb.InodeRecord) error {
 }
 
 // IsLocal reports whether this shard stores the inode's slot.
-func (r Reader) IsLocal(inode base.Inode) bool {
+func (r Reader) IsLocal(inode ids.Inode) bool {
 	return r.shard.OwnsSlot(inode.Slot())
 }
 
 // ReadInode returns an inode's record, or ESTALE.
-func (r Reader) ReadInode(number base.Inode) (*shardpb.InodeRecord, error) {
+func (r Reader) ReadInode(number ids.Inode) (*shardpb.InodeRecord, error) {
 	inode, err := readCachedRecord[shardpb.InodeRecord](r, r.makeInodeKey(tableInode, number))
 	if err == nil && inode == nil {
 		return nil, fserr.FromErrno(syscall.ESTALE)
@@ -149,7 +149,7 @@ func getEndOffset(extents []*namespacepb.Extent, hasMore bool, size uint64) uint
 }
 
 // GetInode returns the state of an inode with the first page of its block list.
-func (r Reader) GetInode(number base.Inode) (*namespacepb.InodeState, error) {
+func (r Reader) GetInode(number ids.Inode) (*namespacepb.InodeState, error) {
 	inode, err := r.ReadInode(number)
 	if err != nil {
 		return nil, err
@@ -174,7 +174,7 @@ func (r Reader) GetInode(number base.Inode) (*namespacepb.InodeState, error) {
 
 // findListedState returns the state of an inode for a listing, or nil if it was
 // reclaimed or has an intent. The client then asks for it alone, and only that call waits.
-func (r Reader) findListedState(number base.Inode, extentLimit int) (*namespacepb.InodeState, error) {
+func (r Reader) findListedState(number ids.Inode, extentLimit int) (*namespacepb.InodeState, error) {
 	inode, err := r.ReadInode(number)
 	if isReclaimed(err) || (err == nil && len(listInodeIntents(inode)) > 0) {
 		return nil, nil
@@ -192,7 +192,7 @@ func (r Reader) GetInodes(request *namespacepb.GetInodesRequest) (*namespacepb.G
 	}
 	response := &namespacepb.GetInodesResponse{}
 	for _, number := range request.Inodes {
-		state, err := r.findListedState(base.Inode(number), 0)
+		state, err := r.findListedState(ids.Inode(number), 0)
 		if err != nil {
 			return nil, err
 		}
@@ -209,20 +209,20 @@ func (r Reader) Lookup(request *namespacepb.LookupRequest) (*namespacepb.LookupR
 		return nil, err
 	}
 	if !request.Caller.IsPrivileged() {
-		if _, err := r.readDirectory(base.Inode(request.Directory), request.Caller, namespacepb.AccessExecute); err != nil {
+		if _, err := r.readDirectory(ids.Inode(request.Directory), request.Caller, namespacepb.AccessExecute); err != nil {
 			return nil, err
 		}
 	}
 	var unlinked *namespacepb.Entry
 	for {
-		entry, err := r.readEntry(base.Inode(request.Directory), request.Name)
+		entry, err := r.readEntry(ids.Inode(request.Directory), request.Name)
 		if err != nil {
 			return nil, err
 		}
-		if !r.IsLocal(base.Inode(entry.Inode)) {
+		if !r.IsLocal(ids.Inode(entry.Inode)) {
 			return &namespacepb.LookupResponse{Entry: entry}, nil
 		}
-		state, err := r.GetInode(base.Inode(entry.Inode))
+		state, err := r.GetInode(ids.Inode(entry.Inode))
 		if err != nil && !isReclaimed(err) {
 			return nil, err
 		}
@@ -238,7 +238,7 @@ func (r Reader) Lookup(request *namespacepb.LookupRequest) (*namespacepb.LookupR
 }
 
 // readEntry returns the target of a name, ENOENT or ENOTDIR.
-func (r Reader) readEntry(directory base.Inode, name []byte) (*namespacepb.Entry, error) {
+func (r Reader) readEntry(directory ids.Inode, name []byte) (*namespacepb.Entry, error) {
 	stored, err := readCachedRecord[shardpb.EntryRecord](r, r.makeEntryKey(directory, name))
 	if err != nil {
 		return nil, err
@@ -252,7 +252,7 @@ func (r Reader) readEntry(directory base.Inode, name []byte) (*namespacepb.Entry
 	return nil, fserr.FromErrno(syscall.ENOENT)
 }
 
-func (r Reader) readDirectory(number base.Inode, caller *namespacepb.Caller, access namespacepb.Access) (*shardpb.InodeRecord, error) {
+func (r Reader) readDirectory(number ids.Inode, caller *namespacepb.Caller, access namespacepb.Access) (*shardpb.InodeRecord, error) {
 	directory, err := r.ReadInode(number)
 	return directory, checkDirectory(directory, err, caller, access)
 }
@@ -261,7 +261,7 @@ func (r Reader) readDirectory(number base.Inode, caller *namespacepb.Caller, acc
 // instant. If the page meets an intent after its first entry, it returns both
 // the entries before the intent and a BlockedError.
 func (r Reader) ReadDirectory(request *namespacepb.ReadDirectoryRequest) (*namespacepb.ReadDirectoryResponse, error) {
-	number := base.Inode(request.Directory)
+	number := ids.Inode(request.Directory)
 	response := &namespacepb.ReadDirectoryResponse{End: true}
 	limit := clampLimit(request.Limit, namespacepb.MaxPageEntries)
 	var blocker *shardpb.Transaction
@@ -299,7 +299,7 @@ func (r Reader) ReadDirectory(request *namespacepb.ReadDirectoryRequest) (*names
 
 func (r Reader) addStates(entries []*namespacepb.DirectoryEntry) (err error) {
 	for _, entry := range entries {
-		if number := base.Inode(entry.Entry.Inode); r.IsLocal(number) {
+		if number := ids.Inode(entry.Entry.Inode); r.IsLocal(number) {
 			if entry.State, err = r.findListedState(number, shortPageExtents); err != nil {
 				return err
 			}
@@ -317,7 +317,7 @@ func clampLimit(limit uint32, maxLimit int) int {
 
 // ReadExtents implements the call of that name.
 func (r Reader) ReadExtents(request *namespacepb.ReadExtentsRequest) (*namespacepb.ReadExtentsResponse, error) {
-	inode, err := r.ReadInode(base.Inode(request.Inode))
+	inode, err := r.ReadInode(ids.Inode(request.Inode))
 	if err != nil {
 		return nil, err
 	}
@@ -333,7 +333,7 @@ func (r Reader) ReadExtents(request *namespacepb.ReadExtentsRequest) (*namespace
 
 // GetXattr implements the call of that name.
 func (r Reader) GetXattr(request *namespacepb.GetXattrRequest) (*namespacepb.GetXattrResponse, error) {
-	inode, err := r.ReadInode(base.Inode(request.Inode))
+	inode, err := r.ReadInode(ids.Inode(request.Inode))
 	if err != nil {
 		return nil, err
 	}
@@ -349,7 +349,7 @@ func (r Reader) GetXattr(request *namespacepb.GetXattrRequest) (*namespacepb.Get
 
 // ListXattrs implements the call of that name.
 func (r Reader) ListXattrs(request *namespacepb.ListXattrsRequest) (*namespacepb.ListXattrsResponse, error) {
-	number := base.Inode(request.Inode)
+	number := ids.Inode(request.Inode)
 	if _, err := r.ReadInode(number); err != nil {
 		return nil, err
 	}
@@ -364,8 +364,8 @@ func (r Reader) ListXattrs(request *namespacepb.ListXattrsRequest) (*namespacepb
 // intents of other transactions.
 func (r Reader) ReadAncestors(request *shardpb.ReadAncestorsRequest) (*shardpb.ReadAncestorsResponse, error) {
 	response := &shardpb.ReadAncestorsResponse{}
-	number := base.Inode(request.Directory)
-	for number != base.RootInode && r.IsLocal(number) && len(response.Ancestors) < namespacepb.MaxPageEntries {
+	number := ids.Inode(request.Directory)
+	for number != ids.RootInode && r.IsLocal(number) && len(response.Ancestors) < namespacepb.MaxPageEntries {
 		directory, err := r.readDirectory(number, nil, 0)
 		if errors.Is(err, syscall.ENOENT) {
 			return &shardpb.ReadAncestorsResponse{MustYield: true}, nil
@@ -381,7 +381,7 @@ func (r Reader) ReadAncestors(request *shardpb.ReadAncestorsRequest) (*shardpb.R
 			}
 			return nil, checkIntent(intent)
 		}
-		number = base.Inode(directory.Parent)
+		number = ids.Inode(directory.Parent)
 	}
 	return response, nil
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 )
 
 // Each batch first writes garbage to two keys and then its own number. Some
@@ -56,7 +56,7 @@ func TestCachedReadsNeverSeePartOfBatch(t *testing.T) {
 
 func TestNameFilterNeverHidesName(t *testing.T) {
 	filter, space := newNameFilter(), keyspace{prefix: make([]byte, tableKeyLength-1)}
-	makeKey := func(directory base.Inode, index int) key {
+	makeKey := func(directory ids.Inode, index int) key {
 		return space.makeEntryKey(directory, fmt.Append(nil, index))
 	}
 	filter.add(makeKey(1, 0), true)

@@ -1,10 +1,10 @@
 package namespace
 
 import (
-	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/meta/blocklist"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
-	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
 // queue names a FIFO of retired items. Its records are keyed by log index, so
@@ -33,7 +33,7 @@ func (e *execution) retireInode(inode *shardpb.InodeRecord) {
 	e.retired[queueHistory] = append(e.retired[queueHistory], &shardpb.RetiredItem{Inode: inode.Attributes.Inode})
 }
 
-func (e *execution) retireEntry(directory base.Inode, name []byte, entry *namespacepb.Entry) error {
+func (e *execution) retireEntry(directory ids.Inode, name []byte, entry *namespacepb.Entry) error {
 	e.retired[queueHistory] = append(e.retired[queueHistory], &shardpb.RetiredItem{Inode: uint64(directory), Name: name, Index: e.index})
 	return writeRecord(e.batch, e.makeDeletedEntryKey(directory, name, e.index), &namespacepb.DeletedEntry{Entry: entry, DeletedNs: e.now})
 }
@@ -115,9 +115,9 @@ func (e *execution) reclaimQueue(q queue, head uint64, retentionNs int64) (uint6
 
 func (e *execution) reclaimItem(item *shardpb.RetiredItem) (isInUse bool, err error) {
 	if len(item.Name) > 0 {
-		return false, e.batch.Delete(e.makeDeletedEntryKey(base.Inode(item.Inode), item.Name, item.Index), nil)
+		return false, e.batch.Delete(e.makeDeletedEntryKey(ids.Inode(item.Inode), item.Name, item.Index), nil)
 	}
-	inode, err := e.getInode(base.Inode(item.Inode))
+	inode, err := e.getInode(ids.Inode(item.Inode))
 	switch {
 	case err != nil:
 		return false, err

@@ -6,11 +6,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/block"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
-	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
 // scanPage visits up to MaxPageEntries records whose keys are prefix and a
@@ -52,7 +52,7 @@ func (r Reader) ScanEntries(request *namespacepb.ScanEntriesRequest) (response *
 
 // ListVersions implements the call of that name.
 func (r Reader) ListVersions(request *namespacepb.ListVersionsRequest) (*namespacepb.ListVersionsResponse, error) {
-	number := base.Inode(request.Inode)
+	number := ids.Inode(request.Inode)
 	if _, err := r.ReadInode(number); err != nil {
 		return nil, err
 	}
@@ -75,7 +75,7 @@ func (r Reader) ListVersions(request *namespacepb.ListVersionsRequest) (*namespa
 
 // ListDeleted implements the call of that name.
 func (r Reader) ListDeleted(request *namespacepb.ListDeletedRequest) (*namespacepb.ListDeletedResponse, error) {
-	directory, err := r.ReadInode(base.Inode(request.Directory))
+	directory, err := r.ReadInode(ids.Inode(request.Directory))
 	if err != nil {
 		return nil, err
 	}
@@ -100,12 +100,12 @@ func (r Reader) ListDeleted(request *namespacepb.ListDeletedRequest) (*namespace
 // ScanMarks visits every hash in the shard's versions, pages and holds, with no
 // filter (G3) and with duplicates. It fails with the kind Unavailable unless the
 // snapshot was taken after the fence reached minimumFence.
-func (m *Machine) ScanMarks(snapshot *pebble.Snapshot, minimumFence base.Epoch, visit func(hash block.Hash) error) error {
+func (m *Machine) ScanMarks(snapshot *pebble.Snapshot, minimumFence ids.Epoch, visit func(hash block.Hash) error) error {
 	shard, err := readRecord[shardpb.ShardRecord](snapshot, m.makeKey(tableShard))
 	if err != nil {
 		return err
 	}
-	if shard == nil || base.Epoch(shard.Fence) < minimumFence {
+	if shard == nil || ids.Epoch(shard.Fence) < minimumFence {
 		return fserr.New(fserr.Unavailable, "this replica of shard %d has fence %d, below %d", m.group, shard.GetFence(), minimumFence)
 	}
 	visitPage := func(_ key, page *shardpb.Page) error {

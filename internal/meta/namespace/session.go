@@ -6,25 +6,25 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
-	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
 type channelID struct {
-	session base.SessionID
+	session ids.SessionID
 	channel uint32
 }
 
 func makeChannelID(id *namespacepb.MutationID) channelID {
-	return channelID{session: base.SessionID(id.GetSession()), channel: id.GetChannel()}
+	return channelID{session: ids.SessionID(id.GetSession()), channel: id.GetChannel()}
 }
 
 // mutate executes a mutation once, and stores its result for retries (N1).
 func (e *execution) mutate(mutation *shardpb.Mutation) error {
 	request := mutation.Request
-	e.caller, e.session = request.Caller, base.SessionID(request.Id.GetSession())
+	e.caller, e.session = request.Caller, ids.SessionID(request.Id.GetSession())
 	e.transaction = mutation.Transaction
 	e.plan.mutation = mutation
 
@@ -160,7 +160,7 @@ func (e *execution) dispatchOperation(request *namespacepb.MutateRequest) (*name
 func (e *execution) endSessions(request *namespacepb.EndSessionsRequest) error {
 	e.machine.sequences.removeAll()
 	if previous := e.shard.EndedBelow; request.EndedBelow > previous {
-		ended := keyRange{start: e.makeSessionKey(base.SessionID(previous)), end: e.makeSessionKey(base.SessionID(request.EndedBelow))}
+		ended := keyRange{start: e.makeSessionKey(ids.SessionID(previous)), end: e.makeSessionKey(ids.SessionID(request.EndedBelow))}
 		if err := e.deleteSessionRows(ended); err != nil {
 			return err
 		}
@@ -172,7 +172,7 @@ func (e *execution) endSessions(request *namespacepb.EndSessionsRequest) error {
 		if session < e.shard.EndedBelow {
 			continue
 		}
-		sessionKey := e.makeSessionKey(base.SessionID(session))
+		sessionKey := e.makeSessionKey(ids.SessionID(session))
 		if err := e.deleteSessionRows(sessionKey.getPrefixRange()); err != nil {
 			return err
 		}

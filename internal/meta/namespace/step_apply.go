@@ -3,9 +3,9 @@ package namespace
 import (
 	"slices"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
-	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
 // beginStep makes the changes of a checked step that precede its transaction's
@@ -77,19 +77,19 @@ func (e *execution) predictState(step *shardpb.Step, inode *shardpb.InodeRecord)
 }
 
 func (e *execution) allocateInode(create *shardpb.CreateInode) (*shardpb.InodeRecord, error) {
-	slot, err := e.getSlotForUpdate(base.Slot(create.Slot))
+	slot, err := e.getSlotForUpdate(ids.Slot(create.Slot))
 	if err != nil {
 		return nil, err
 	}
 	slot.LastCounter++
-	number := base.MakeInode(base.Slot(create.Slot), slot.LastCounter)
+	number := ids.MakeInode(ids.Slot(create.Slot), slot.LastCounter)
 	if err := e.insertInode(number, create); err != nil {
 		return nil, err
 	}
 	return e.getInode(number)
 }
 
-func (e *execution) insertInode(number base.Inode, create *shardpb.CreateInode) error {
+func (e *execution) insertInode(number ids.Inode, create *shardpb.CreateInode) error {
 	inode := &shardpb.InodeRecord{
 		Attributes: &namespacepb.Attributes{
 			Inode: uint64(number), Mode: create.Mode, Uid: create.Uid, Gid: create.Gid, Device: create.Device, LinkCount: 1,
@@ -110,7 +110,7 @@ func (e *execution) beginReplaceEntry(directory *shardpb.InodeRecord, replace *s
 	if !e.keepsTimestamps {
 		directory.Attributes.MtimeNs = directory.Attributes.CtimeNs
 	}
-	if moved := base.Inode(replace.OldEntry.GetInode()); moved != 0 && !replace.IsDeletion && e.IsLocal(moved) {
+	if moved := ids.Inode(replace.OldEntry.GetInode()); moved != 0 && !replace.IsDeletion && e.IsLocal(moved) {
 		inode, err := e.getInode(moved)
 		if err != nil {
 			return err

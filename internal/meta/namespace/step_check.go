@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"syscall"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
-	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
 // entryMismatchError reports that a coordinator's hint of an entry was wrong.
@@ -59,11 +59,11 @@ func (e *execution) checkCreateInode(create *shardpb.CreateInode) (*namespacepb.
 	if err := e.checkQuota(create.Project, 0, 1); err != nil {
 		return nil, err
 	}
-	slot, err := e.getSlot(base.Slot(create.Slot))
+	slot, err := e.getSlot(ids.Slot(create.Slot))
 	if err != nil {
 		return nil, err
 	}
-	return &namespacepb.Attributes{Inode: uint64(base.MakeInode(base.Slot(create.Slot), slot.LastCounter+1))}, nil
+	return &namespacepb.Attributes{Inode: uint64(ids.MakeInode(ids.Slot(create.Slot), slot.LastCounter+1))}, nil
 }
 
 func (e *execution) checkReplaceEntry(directory *shardpb.InodeRecord, replace *shardpb.ReplaceEntry) error {

@@ -11,13 +11,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/block"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
-	"github.com/vulcan-fs/vulcan/internal/fserr/fserrtest"
+	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr/fserrtest"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespacetest"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
-	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
 const appendMode = namespacepb.CommitMode_COMMIT_MODE_APPEND
@@ -97,7 +97,7 @@ func (f *file) tryListMarks(minimumFence uint64) ([]string, error) {
 	snapshot := f.Database.NewSnapshot()
 	defer snapshot.Close()
 	marks := make(map[string]bool)
-	err := f.shard.Machine.ScanMarks(snapshot, base.Epoch(minimumFence), func(hash block.Hash) error {
+	err := f.shard.Machine.ScanMarks(snapshot, ids.Epoch(minimumFence), func(hash block.Hash) error {
 		marks[strings.TrimRight(string(hash[:]), "\x00")] = true
 		return nil
 	})

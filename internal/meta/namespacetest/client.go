@@ -7,20 +7,20 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
 	"github.com/vulcan-fs/vulcan/internal/meta/txn"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 // Root is the root directory, in the type that messages use.
-const Root = uint64(base.RootInode)
+const Root = uint64(ids.RootInode)
 
 // Client is a session that sends one call at a time.
 type Client struct {
 	*Cluster
-	Session base.SessionID
+	Session ids.SessionID
 	Caller  *namespacepb.Caller
 
 	lastSequence uint64
@@ -126,7 +126,7 @@ func (c *Client) CreateFile(directory uint64, name string) uint64 {
 // Read performs a linearizable read on the shard of inode.
 func Read[Request, Response any](c *Cluster, inode uint64, read func(namespace.Reader, *Request) (*Response, error), request *Request) (*Response, error) {
 	return retryUntilDefinite(func() (*Response, error) {
-		return txn.Read(context.Background(), c.GetShard(base.Inode(inode)).Driver, func(reader namespace.Reader) (*Response, error) {
+		return txn.Read(context.Background(), c.GetShard(ids.Inode(inode)).Driver, func(reader namespace.Reader) (*Response, error) {
 			return read(reader, request)
 		})
 	})
@@ -141,7 +141,7 @@ func (c *Client) Lookup(directory uint64, name string) (*namespacepb.Entry, erro
 // GetInode returns the state of an inode.
 func (c *Cluster) GetInode(inode uint64) (*namespacepb.InodeState, error) {
 	return Read(c, inode, func(reader namespace.Reader, _ *struct{}) (*namespacepb.InodeState, error) {
-		return reader.GetInode(base.Inode(inode))
+		return reader.GetInode(ids.Inode(inode))
 	}, nil)
 }
 

@@ -14,11 +14,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
 	"github.com/vulcan-fs/vulcan/internal/meta/txn"
-	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
 // maxTurns turns a deadlock or livelock into a failure.
@@ -42,12 +42,12 @@ type Cluster struct {
 
 	scheduler   scheduler
 	now         int64
-	lastSession base.SessionID
+	lastSession ids.SessionID
 }
 
 // Shard is one shard with its current leader.
 type Shard struct {
-	Group   base.GroupID
+	Group   ids.GroupID
 	Machine *namespace.Machine
 	Driver  *txn.Driver
 	// Index is the number of log entries applied.
@@ -69,10 +69,10 @@ func NewCluster(t testing.TB, shardCount int, seed uint64) *Cluster {
 	c := &Cluster{T: t, Random: rand.New(rand.NewPCG(seed, 0)), Database: database}
 	c.scheduler.random = c.Random
 	for index := range shardCount {
-		shard := &Shard{Group: base.GroupID(index + 1), cluster: c}
+		shard := &Shard{Group: ids.GroupID(index + 1), cluster: c}
 		shard.Machine = namespace.NewMachine(shard.Group)
 		shard.ChangeLeader()
-		bitmap := shardpb.MakeSlotBitmap(func(slot base.Slot) bool { return int(slot)%shardCount == index })
+		bitmap := shardpb.MakeSlotBitmap(func(slot ids.Slot) bool { return int(slot)%shardCount == index })
 		shard.Apply(&shardpb.Command{Action: &shardpb.Command_Initialize{Initialize: &shardpb.Initialize{SlotBitmap: bitmap}}})
 		c.Shards = append(c.Shards, shard)
 	}
@@ -80,7 +80,7 @@ func NewCluster(t testing.TB, shardCount int, seed uint64) *Cluster {
 }
 
 // GetShard returns the shard of an inode.
-func (c *Cluster) GetShard(inode base.Inode) *Shard {
+func (c *Cluster) GetShard(inode ids.Inode) *Shard {
 	return c.Shards[int(inode.Slot())%len(c.Shards)]
 }
 
@@ -149,7 +149,7 @@ func (c *Cluster) Recover() {
 	// can be so new that it needs further passes.
 	for _, shard := range c.Shards {
 		for _, decision := range shard.Machine.ListDecisions() {
-			isOwn := func(intent *shardpb.IntentID) bool { return base.GroupID(intent.Group) == shard.Group }
+			isOwn := func(intent *shardpb.IntentID) bool { return ids.GroupID(intent.Group) == shard.Group }
 			require.True(c.T, slices.ContainsFunc(decision.Committed, isOwn), "decision %v outlasted two passes", decision)
 		}
 	}
@@ -268,8 +268,8 @@ func callPeer[Request, Response any](
 	return callUnreliably(c, call)
 }
 
-func (p peers) GetSlotGroup(slot base.Slot) base.GroupID {
-	return p.GetShard(base.MakeInode(slot, 1)).Group
+func (p peers) GetSlotGroup(slot ids.Slot) ids.GroupID {
+	return p.GetShard(ids.MakeInode(slot, 1)).Group
 }
 
 func (p peers) Prepare(_ context.Context, request *shardpb.PrepareRequest) (*shardpb.PrepareResponse, error) {
@@ -280,7 +280,7 @@ func (p peers) Resolve(_ context.Context, request *shardpb.ResolveRequest) (*sha
 	return callPeer(p.Cluster, p.Shards[request.Group-1], (*txn.Driver).Resolve, request)
 }
 
-func (p peers) ResolveLater(group base.GroupID, decision *shardpb.Decision) {
+func (p peers) ResolveLater(group ids.GroupID, decision *shardpb.Decision) {
 	if !p.DropsDecisions {
 		p.Go(func() {
 			_, _ = p.Resolve(context.Background(), &shardpb.ResolveRequest{Group: uint32(group), Decisions: []*shardpb.Decision{decision}})
@@ -293,5 +293,5 @@ func (p peers) GetDecision(_ context.Context, request *shardpb.GetDecisionReques
 }
 
 func (p peers) ReadAncestors(_ context.Context, request *shardpb.ReadAncestorsRequest) (*shardpb.ReadAncestorsResponse, error) {
-	return callPeer(p.Cluster, p.GetShard(base.Inode(request.Directory)), (*txn.Driver).ReadAncestors, request)
+	return callPeer(p.Cluster, p.GetShard(ids.Inode(request.Directory)), (*txn.Driver).ReadAncestors, request)
 }

@@ -3,14 +3,14 @@ package shard
 import (
 	"context"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 // LookupAfterDelay serves a lookup on the leader, and calls delay between ReadIndex and the read.
 func (s *Service) LookupAfterDelay(ctx context.Context, request *namespacepb.LookupRequest, delay func()) error {
-	l, err := s.getLeader(s.getInodeGroup(base.Inode(request.Directory)))
+	l, err := s.getLeader(s.getInodeGroup(ids.Inode(request.Directory)))
 	if err != nil {
 		return err
 	}

@@ -4,13 +4,13 @@ import (
 	"context"
 	"time"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
-	"github.com/vulcan-fs/vulcan/internal/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
 	"github.com/vulcan-fs/vulcan/internal/meta/lease"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 // followerRead reads from a follower's state. needsLeader means that the client
@@ -70,17 +70,17 @@ func (r *replica) lookupOnFollower(request *namespacepb.LookupRequest) (_ *names
 	if err != nil || request.Options.Session == 0 || !response.Entry.IsDirectory() {
 		return response, false, err
 	}
-	response.Hints, needsLeader = r.checkSharedLease(lease.EntryKey(base.Inode(request.Directory), request.Name))
+	response.Hints, needsLeader = r.checkSharedLease(lease.EntryKey(ids.Inode(request.Directory), request.Name))
 	return response, needsLeader, nil
 }
 
 func (r *replica) getInodeOnFollower(request *namespacepb.GetInodeRequest) (_ *namespacepb.GetInodeResponse, needsLeader bool, _ error) {
-	state, err := r.NewReader(r.group.GetDB()).GetInode(base.Inode(request.Inode))
+	state, err := r.NewReader(r.group.GetDB()).GetInode(ids.Inode(request.Inode))
 	response := &namespacepb.GetInodeResponse{State: state}
 	if err != nil || request.Options.Session == 0 || !state.Attributes.IsDirectory() {
 		return response, false, err
 	}
-	response.Hints, needsLeader = r.checkSharedLease(lease.AttributesKey(base.Inode(request.Inode)))
+	response.Hints, needsLeader = r.checkSharedLease(lease.AttributesKey(ids.Inode(request.Inode)))
 	return response, needsLeader, nil
 }
 

@@ -4,14 +4,14 @@ import (
 	"context"
 	"time"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
 	"github.com/vulcan-fs/vulcan/internal/meta/txn"
-	"github.com/vulcan-fs/vulcan/internal/proto/leasepb"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
-	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
 // handler serves a call on the leader of its shard.
@@ -28,14 +28,14 @@ func (handle handler[Request, Response]) serve(ctx context.Context, l *leader, r
 }
 
 // route returns the shard that serves a request.
-type route[Request any] func(s *Service, request *Request) base.GroupID
+type route[Request any] func(s *Service, request *Request) ids.GroupID
 
 func routeByInode[Request any](getInode func(*Request) uint64) route[Request] {
-	return func(s *Service, request *Request) base.GroupID { return s.getInodeGroup(base.Inode(getInode(request))) }
+	return func(s *Service, request *Request) ids.GroupID { return s.getInodeGroup(ids.Inode(getInode(request))) }
 }
 
 func routeByGroup[Request any](getGroup func(*Request) uint32) route[Request] {
-	return func(_ *Service, request *Request) base.GroupID { return base.GroupID(getGroup(request)) }
+	return func(_ *Service, request *Request) ids.GroupID { return ids.GroupID(getGroup(request)) }
 }
 
 // registerHandler serves method on leaders, and records its latency under the label name.
@@ -97,7 +97,7 @@ func (s *Service) registerClientMethods() {
 
 func getFirstInode(request *namespacepb.GetInodesRequest) uint64 {
 	if len(request.Inodes) == 0 {
-		return uint64(base.RootInode)
+		return uint64(ids.RootInode)
 	}
 	return request.Inodes[0]
 }

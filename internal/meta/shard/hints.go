@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/meta/lease"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 // A follower's read takes one more round trip than the leader's. So clients use

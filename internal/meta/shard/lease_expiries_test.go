@@ -8,9 +8,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
-	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
 func TestN5LoggedExpiriesEndAtAnUnknownTermOrRecord(t *testing.T) {
@@ -29,7 +29,7 @@ func TestN5LoggedExpiriesEndAtAnUnknownTermOrRecord(t *testing.T) {
 		require.NoError(t, err)
 	}
 	getExpiry := func(term uint64) time.Time { return (&leader{replica: r, term: term}).getLeaseRecord().Expiries[hash] }
-	bitmap := shardpb.MakeSlotBitmap(func(base.Slot) bool { return true })
+	bitmap := shardpb.MakeSlotBitmap(func(ids.Slot) bool { return true })
 	applyCommand(&shardpb.Command{Action: &shardpb.Command_Initialize{Initialize: &shardpb.Initialize{SlotBitmap: bitmap}}})
 
 	for name, invalidate := range map[string]func(){

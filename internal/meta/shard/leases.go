@@ -7,19 +7,19 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/meta/lease"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
-	"github.com/vulcan-fs/vulcan/internal/proto/leasepb"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
-	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
 func (l *leader) grantAttributes(ticket lease.Ticket, state *namespacepb.InodeState) lease.Outcome {
 	if !state.GetAttributes().IsDirectory() {
 		return lease.Outcome{}
 	}
-	return l.leases.Grant(ticket, lease.AttributesKey(base.Inode(state.Attributes.Inode)), leasepb.Value{State: state})
+	return l.leases.Grant(ticket, lease.AttributesKey(ids.Inode(state.Attributes.Inode)), leasepb.Value{State: state})
 }
 
 // leaseExpiries has the remaining times of the last SetLeases command on this node's

@@ -5,10 +5,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
 	"github.com/vulcan-fs/vulcan/internal/meta/txn"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 const (
@@ -27,7 +27,7 @@ type lockSignals struct {
 }
 
 // subscribe returns a channel that the next change of the inode's locks closes.
-func (s *lockSignals) subscribe(inode base.Inode) <-chan struct{} {
+func (s *lockSignals) subscribe(inode ids.Inode) <-chan struct{} {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	channel := &s.channels[inode%lockSignalCount]
@@ -37,7 +37,7 @@ func (s *lockSignals) subscribe(inode base.Inode) <-chan struct{} {
 	return *channel
 }
 
-func (s *lockSignals) notify(inode base.Inode) {
+func (s *lockSignals) notify(inode ids.Inode) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if channel := &s.channels[inode%lockSignalCount]; *channel != nil {
@@ -47,7 +47,7 @@ func (s *lockSignals) notify(inode base.Inode) {
 }
 
 func (s *lockSignals) notifyAll() {
-	for inode := range base.Inode(lockSignalCount) {
+	for inode := range ids.Inode(lockSignalCount) {
 		s.notify(inode)
 	}
 }
@@ -56,7 +56,7 @@ func (l *leader) testLock(ctx context.Context, request *namespacepb.TestLockRequ
 	if err := namespace.ValidateLock(request.Lock); err != nil {
 		return nil, err
 	}
-	inode := base.Inode(request.Inode)
+	inode := ids.Inode(request.Inode)
 	deadline := time.Now().Add(min(time.Duration(request.WaitMs)*time.Millisecond, maxLockWait))
 	for {
 		changed := l.lockSignals.subscribe(inode)

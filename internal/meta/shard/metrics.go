@@ -4,7 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
 type metrics struct {

@@ -4,13 +4,13 @@ import (
 	"context"
 	"errors"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/meta/lease"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
 	"github.com/vulcan-fs/vulcan/internal/meta/txn"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
-	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
 func (l *leader) mutate(ctx context.Context, request *namespacepb.MutateRequest) (*namespacepb.MutateResponse, error) {
@@ -24,7 +24,7 @@ func (l *leader) mutate(ctx context.Context, request *namespacepb.MutateRequest)
 		}
 	}
 	if keys := l.listRevokedKeys(request); len(keys) > 0 {
-		release, err := l.leases.Revoke(ctx, l.term, base.SessionID(request.Id.Session), keys...)
+		release, err := l.leases.Revoke(ctx, l.term, ids.SessionID(request.Id.Session), keys...)
 		if err != nil {
 			return nil, err
 		}
@@ -42,17 +42,17 @@ func (l *leader) listRevokedKeys(request *namespacepb.MutateRequest) []lease.Key
 	switch operation := request.Operation.(type) {
 	case *namespacepb.MutateRequest_Rename:
 		rename := operation.Rename
-		keys := []lease.Key{lease.EntryKey(base.Inode(rename.DestinationDirectory), rename.DestinationName)}
-		if source := base.Inode(rename.SourceDirectory); l.GetShardRecord().OwnsSlot(source.Slot()) {
+		keys := []lease.Key{lease.EntryKey(ids.Inode(rename.DestinationDirectory), rename.DestinationName)}
+		if source := ids.Inode(rename.SourceDirectory); l.GetShardRecord().OwnsSlot(source.Slot()) {
 			keys = append(keys, lease.EntryKey(source, rename.SourceName))
 		}
 		return keys
 	case *namespacepb.MutateRequest_Remove:
 		if remove := operation.Remove; remove.IsDirectory {
-			return []lease.Key{lease.EntryKey(base.Inode(remove.Directory), remove.Name)}
+			return []lease.Key{lease.EntryKey(ids.Inode(remove.Directory), remove.Name)}
 		}
 	case *namespacepb.MutateRequest_SetAttributes:
-		inode, changes := base.Inode(operation.SetAttributes.Inode), operation.SetAttributes.Changes
+		inode, changes := ids.Inode(operation.SetAttributes.Inode), operation.SetAttributes.Changes
 		if (changes.Mode != nil || changes.Uid != nil || changes.Gid != nil) && l.mayBeDirectory(inode) {
 			return []lease.Key{lease.AttributesKey(inode)}
 		}
@@ -61,7 +61,7 @@ func (l *leader) listRevokedKeys(request *namespacepb.MutateRequest) []lease.Key
 }
 
 // mayBeDirectory needs no ReadIndex, because the type of an inode never changes.
-func (l *leader) mayBeDirectory(number base.Inode) bool {
+func (l *leader) mayBeDirectory(number ids.Inode) bool {
 	inode, err := l.NewReader(l.group.GetDB()).ReadInode(number)
 	return err != nil || inode.Attributes.IsDirectory()
 }
@@ -73,7 +73,7 @@ func (l *leader) prepare(ctx context.Context, request *shardpb.PrepareRequest) (
 	for _, step := range request.Steps {
 		// The step fails unless the entry is its old_entry, and only a directory's is leased.
 		if replace := step.GetReplaceEntry(); replace.GetOldEntry().IsDirectory() {
-			release, err := l.leases.Revoke(ctx, l.term, base.SessionID(request.Session), lease.EntryKey(step.GetInode(), replace.Name))
+			release, err := l.leases.Revoke(ctx, l.term, ids.SessionID(request.Session), lease.EntryKey(step.GetInode(), replace.Name))
 			if err != nil {
 				return nil, err
 			}

@@ -5,12 +5,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
-	"github.com/vulcan-fs/vulcan/internal/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
 	"github.com/vulcan-fs/vulcan/internal/meta/txn"
-	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
 // peerTimeout outlasts an election and the wait for the old leader's leases. It
@@ -30,7 +30,7 @@ type peers struct {
 	mu struct {
 		sync.Mutex
 		// unsent has an entry, possibly empty, for each shard with a running sender.
-		unsent map[base.GroupID][]*shardpb.Decision
+		unsent map[ids.GroupID][]*shardpb.Decision
 	}
 }
 
@@ -39,7 +39,7 @@ func newPeers(service *Service) *peers {
 		Pool: service.options.Endpoint.Pool, GetReplicas: service.options.Router.GetReplicaAddresses, Timeout: peerTimeout,
 	})}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
-	p.mu.unsent = make(map[base.GroupID][]*shardpb.Decision)
+	p.mu.unsent = make(map[ids.GroupID][]*shardpb.Decision)
 	return p
 }
 
@@ -52,7 +52,7 @@ func (p *peers) close() {
 
 // callLeader calls the leader of group, without RPC if it is on this node.
 func callLeader[Request, Response any](
-	ctx context.Context, p *peers, group base.GroupID, method *rpc.Method[Request, Response], handle handler[Request, Response], request *Request,
+	ctx context.Context, p *peers, group ids.GroupID, method *rpc.Method[Request, Response], handle handler[Request, Response], request *Request,
 ) (*Response, error) {
 	if l, err := p.service.getLeader(group); err == nil {
 		if response, err := handle.serve(ctx, l, request); !fserr.Is(err, fserr.NotLeader) && !fserr.Is(err, fserr.Unavailable) {
@@ -62,30 +62,30 @@ func callLeader[Request, Response any](
 	return leaderclient.Call(ctx, p.router, group, method, request)
 }
 
-func (p *peers) GetSlotGroup(slot base.Slot) base.GroupID {
-	return p.service.getInodeGroup(base.MakeInode(slot, 1))
+func (p *peers) GetSlotGroup(slot ids.Slot) ids.GroupID {
+	return p.service.getInodeGroup(ids.MakeInode(slot, 1))
 }
 
 func (p *peers) Prepare(ctx context.Context, request *shardpb.PrepareRequest) (*shardpb.PrepareResponse, error) {
-	return callLeader(ctx, p, base.GroupID(request.Group), shardpb.Prepare, (*leader).prepare, request)
+	return callLeader(ctx, p, ids.GroupID(request.Group), shardpb.Prepare, (*leader).prepare, request)
 }
 
 func (p *peers) Resolve(ctx context.Context, request *shardpb.ResolveRequest) (*shardpb.ResolveResponse, error) {
-	return callLeader(ctx, p, base.GroupID(request.Group), shardpb.Resolve, (*leader).resolve, request)
+	return callLeader(ctx, p, ids.GroupID(request.Group), shardpb.Resolve, (*leader).resolve, request)
 }
 
 func (p *peers) GetDecision(ctx context.Context, request *shardpb.GetDecisionRequest) (*shardpb.GetDecisionResponse, error) {
 	p.service.metrics.intentInquiries.Inc()
-	return callLeader(ctx, p, base.GroupID(request.Transaction.Decider), shardpb.GetDecision, (*leader).getDecision, request)
+	return callLeader(ctx, p, ids.GroupID(request.Transaction.Decider), shardpb.GetDecision, (*leader).getDecision, request)
 }
 
 func (p *peers) ReadAncestors(ctx context.Context, request *shardpb.ReadAncestorsRequest) (*shardpb.ReadAncestorsResponse, error) {
-	group := p.service.getInodeGroup(base.Inode(request.Directory))
+	group := p.service.getInodeGroup(ids.Inode(request.Directory))
 	return callLeader(ctx, p, group, shardpb.ReadAncestors, (*leader).readAncestors, request)
 }
 
 // ResolveLater keeps one call in flight per shard, so decisions batch under load.
-func (p *peers) ResolveLater(group base.GroupID, decision *shardpb.Decision) {
+func (p *peers) ResolveLater(group ids.GroupID, decision *shardpb.Decision) {
 	p.service.metrics.countDecision(decision)
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -99,7 +99,7 @@ func (p *peers) ResolveLater(group base.GroupID, decision *shardpb.Decision) {
 	}
 }
 
-func (p *peers) sendDecisions(group base.GroupID) {
+func (p *peers) sendDecisions(group ids.GroupID) {
 	for decisions := p.takeUnsent(group); len(decisions) > 0; decisions = p.takeUnsent(group) {
 		if _, err := p.Resolve(p.ctx, &shardpb.ResolveRequest{Group: uint32(group), Decisions: decisions}); err != nil {
 			p.service.options.Logger.Debug("left decisions to recovery", "shard", group, "count", len(decisions), "error", err)
@@ -108,7 +108,7 @@ func (p *peers) sendDecisions(group base.GroupID) {
 }
 
 // takeUnsent ends the group's sender if it returns nothing.
-func (p *peers) takeUnsent(group base.GroupID) []*shardpb.Decision {
+func (p *peers) takeUnsent(group ids.GroupID) []*shardpb.Decision {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	decisions := p.mu.unsent[group]

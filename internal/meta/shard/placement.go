@@ -7,8 +7,8 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 // Placement is a policy for the slot of a new directory. A directory in its
@@ -49,13 +49,13 @@ const (
 
 // chooseDirectorySlot returns nil unless create makes a directory that should spread.
 func (l *leader) chooseDirectorySlot(create *namespacepb.Create) *uint32 {
-	if create.GetMode()&syscall.S_IFMT != syscall.S_IFDIR || !l.shouldSpread(base.Inode(create.Directory)) {
+	if create.GetMode()&syscall.S_IFMT != syscall.S_IFDIR || !l.shouldSpread(ids.Inode(create.Directory)) {
 		return nil
 	}
-	return new(rand.Uint32N(base.SlotCount))
+	return new(rand.Uint32N(ids.SlotCount))
 }
 
-func (l *leader) shouldSpread(parent base.Inode) bool {
+func (l *leader) shouldSpread(parent ids.Inode) bool {
 	if policy := l.service.options.Placement; policy != PlacementAdaptive {
 		return policy == PlacementSpread
 	}

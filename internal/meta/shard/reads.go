@@ -4,13 +4,13 @@ import (
 	"context"
 	"errors"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/meta/lease"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
 	"github.com/vulcan-fs/vulcan/internal/meta/txn"
-	"github.com/vulcan-fs/vulcan/internal/proto/leasepb"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
-	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
 // maxWholePageAttempts is how often a listing starts over to get a page without
@@ -21,11 +21,11 @@ const maxWholePageAttempts = 16
 func (l *leader) lookup(ctx context.Context, request *namespacepb.LookupRequest) (*namespacepb.LookupResponse, error) {
 	var isShared bool
 	response, err := txn.Read(ctx, l.driver, func(reader namespace.Reader) (*namespacepb.LookupResponse, error) {
-		ticket := l.leases.BeginRead(l.term, base.SessionID(request.Options.GetSession()), request.LeaseHolder)
+		ticket := l.leases.BeginRead(l.term, ids.SessionID(request.Options.GetSession()), request.LeaseHolder)
 		response, err := reader.Lookup(request)
 		if err == nil && response.Entry.IsDirectory() {
-			key := lease.EntryKey(base.Inode(request.Directory), request.Name)
-			entry := l.leases.Grant(ticket, key, leasepb.Value{Subdirectory: base.Inode(response.Entry.Inode)})
+			key := lease.EntryKey(ids.Inode(request.Directory), request.Name)
+			entry := l.leases.Grant(ticket, key, leasepb.Value{Subdirectory: ids.Inode(response.Entry.Inode)})
 			attributes := l.grantAttributes(ticket, response.State)
 			response.EntryLeased, response.AttributesLeased, isShared = entry.IsLeased, attributes.IsLeased, entry.IsShared
 		}
@@ -39,8 +39,8 @@ func (l *leader) lookup(ctx context.Context, request *namespacepb.LookupRequest)
 
 func (l *leader) getInode(ctx context.Context, request *namespacepb.GetInodeRequest) (*namespacepb.GetInodeResponse, error) {
 	return txn.Read(ctx, l.driver, func(reader namespace.Reader) (*namespacepb.GetInodeResponse, error) {
-		ticket := l.leases.BeginRead(l.term, base.SessionID(request.Options.GetSession()), request.LeaseHolder)
-		state, err := reader.GetInode(base.Inode(request.Inode))
+		ticket := l.leases.BeginRead(l.term, ids.SessionID(request.Options.GetSession()), request.LeaseHolder)
+		state, err := reader.GetInode(ids.Inode(request.Inode))
 		attributes := l.grantAttributes(ticket, state)
 		return &namespacepb.GetInodeResponse{State: state, AttributesLeased: attributes.IsLeased, Hints: makeHints(attributes.IsShared, l.countRead())}, err
 	})

@@ -8,13 +8,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
-	"github.com/vulcan-fs/vulcan/internal/fserr/fserrtest"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr/fserrtest"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
 	"github.com/vulcan-fs/vulcan/internal/meta/shard"
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 func TestN2ReadThatOutlastsItsReplicaFails(t *testing.T) {
@@ -25,13 +25,13 @@ func TestN2ReadThatOutlastsItsReplicaFails(t *testing.T) {
 	var others []multiraft.Member
 	for index, node := range c.Nodes {
 		if index != leaderIndex {
-			others = append(others, multiraft.Member{Node: base.NodeID(index + 1), Address: node.Address})
+			others = append(others, multiraft.Member{Node: ids.NodeID(index + 1), Address: node.Address})
 		}
 	}
 	removeReplica := func() {
 		require.NoError(t, group.SetMembers(t.Context(), 2, others))
 		require.Eventually(t, func() bool {
-			_, err := namespace.NewMachine(group.GetID()).NewReader(group.GetDB()).ReadInode(base.RootInode)
+			_, err := namespace.NewMachine(group.GetID()).NewReader(group.GetDB()).ReadInode(ids.RootInode)
 			return errors.Is(err, syscall.ESTALE)
 		}, time.Minute, 10*time.Millisecond)
 	}

@@ -6,15 +6,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/block"
-	"github.com/vulcan-fs/vulcan/internal/ctxtime"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/meta/lease"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
 	"github.com/vulcan-fs/vulcan/internal/meta/txn"
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
-	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
 const (
@@ -85,10 +85,10 @@ func (l *leader) beginTerm(ctx context.Context) error {
 // initialize logs the shard's slots, so that applying commands needs no cluster map.
 func (l *leader) initialize(ctx context.Context) error {
 	router := l.service.options.Router
-	if router.GetSlotGroup(base.RootInode.Slot()) == base.ControlGroup {
+	if router.GetSlotGroup(ids.RootInode.Slot()) == ids.ControlGroup {
 		return fserr.New(fserr.Unavailable, "the cluster map is not known")
 	}
-	bitmap := shardpb.MakeSlotBitmap(func(slot base.Slot) bool { return router.GetSlotGroup(slot) == l.group.GetID() })
+	bitmap := shardpb.MakeSlotBitmap(func(slot ids.Slot) bool { return router.GetSlotGroup(slot) == l.group.GetID() })
 	_, err := l.Propose(ctx, &shardpb.Command{Action: &shardpb.Command_Initialize{Initialize: &shardpb.Initialize{SlotBitmap: bitmap}}})
 	return err
 }
@@ -126,7 +126,7 @@ func (l *leader) ReadIndex(ctx context.Context) error {
 	return err
 }
 
-func (r *replica) scanMarks(ctx context.Context, minimumFence base.Epoch, visit func(hash block.Hash) error) error {
+func (r *replica) scanMarks(ctx context.Context, minimumFence ids.Epoch, visit func(hash block.Hash) error) error {
 	for deadline := time.Now().Add(maxFenceWait); ; {
 		isStarted := false
 		snapshot := r.group.GetDB().NewSnapshot()

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/vulcan-fs/vulcan/internal/ctxtime"
-	"github.com/vulcan-fs/vulcan/internal/hlc"
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
+	"github.com/vulcan-fs/vulcan/internal/base/hlc"
 )
 
 // systemRuntime implements txn.Runtime.

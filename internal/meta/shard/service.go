@@ -18,9 +18,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/block"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/meta/lease"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
@@ -31,9 +31,9 @@ import (
 type Router interface {
 	// GetSlotGroup returns the shard of a slot, or 0 while the cluster map is
 	// unknown. A result other than 0 never changes.
-	GetSlotGroup(slot base.Slot) base.GroupID
+	GetSlotGroup(slot ids.Slot) ids.GroupID
 	// GetReplicaAddresses returns the addresses of a group's replicas.
-	GetReplicaAddresses(group base.GroupID) []string
+	GetReplicaAddresses(group ids.GroupID) []string
 }
 
 // Options configures a Service.
@@ -55,7 +55,7 @@ type Service struct {
 	options Options
 	metrics *metrics
 	peers   *peers
-	// replicas maps a base.GroupID to its *replica. Entries are never removed.
+	// replicas maps a ids.GroupID to its *replica. Entries are never removed.
 	replicas sync.Map
 }
 
@@ -78,7 +78,7 @@ type StateMachine interface {
 	multiraft.Leader
 	multiraft.CommitObserver
 	// ScanMarks visits every block hash in snapshot.
-	ScanMarks(snapshot *pebble.Snapshot, minimumFence base.Epoch, visit func(block.Hash) error) error
+	ScanMarks(snapshot *pebble.Snapshot, minimumFence ids.Epoch, visit func(block.Hash) error) error
 }
 
 // NewStateMachine returns the state machine of a shard's replica on this node.
@@ -99,7 +99,7 @@ func (s *Service) Close() {
 	s.peers.close()
 }
 
-func (s *Service) getReplica(group base.GroupID) (*replica, error) {
+func (s *Service) getReplica(group ids.GroupID) (*replica, error) {
 	if r, found := s.replicas.Load(group); found {
 		return r.(*replica), nil
 	}
@@ -107,7 +107,7 @@ func (s *Service) getReplica(group base.GroupID) (*replica, error) {
 }
 
 // getLeader fails with the kind NotLeader unless this node leads the shard.
-func (s *Service) getLeader(group base.GroupID) (*leader, error) {
+func (s *Service) getLeader(group ids.GroupID) (*leader, error) {
 	r, err := s.getReplica(group)
 	if err != nil {
 		return nil, err
@@ -120,14 +120,14 @@ func (s *Service) getLeader(group base.GroupID) (*leader, error) {
 
 // getInodeGroup returns the shard of an inode. A restarted node finds its own
 // shards without the cluster map, so they serve while the control group is down.
-func (s *Service) getInodeGroup(inode base.Inode) base.GroupID {
+func (s *Service) getInodeGroup(inode ids.Inode) ids.GroupID {
 	group := s.options.Router.GetSlotGroup(inode.Slot())
-	if group == base.ControlGroup {
+	if group == ids.ControlGroup {
 		s.replicas.Range(func(id, r any) bool {
 			if r.(*replica).GetShardRecord().OwnsSlot(inode.Slot()) {
-				group = id.(base.GroupID)
+				group = id.(ids.GroupID)
 			}
-			return group == base.ControlGroup
+			return group == ids.ControlGroup
 		})
 	}
 	return group
@@ -137,7 +137,7 @@ func (s *Service) getInodeGroup(inode base.Inode) base.GroupID {
 // shard, taken after its fence reached minimumFence. A hash may be visited more
 // than once. The replica need not lead; if it lags, ScanMarks waits briefly and
 // then fails with the kind Unavailable. After any error the marks are incomplete.
-func (s *Service) ScanMarks(ctx context.Context, group base.GroupID, minimumFence base.Epoch, visit func(hash block.Hash) error) error {
+func (s *Service) ScanMarks(ctx context.Context, group ids.GroupID, minimumFence ids.Epoch, visit func(hash block.Hash) error) error {
 	r, err := s.getReplica(group)
 	if err != nil {
 		return err

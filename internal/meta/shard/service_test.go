@@ -11,17 +11,17 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/block"
-	"github.com/vulcan-fs/vulcan/internal/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespacetest"
 	"github.com/vulcan-fs/vulcan/internal/meta/shard"
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/multirafttest"
-	"github.com/vulcan-fs/vulcan/internal/pki"
-	"github.com/vulcan-fs/vulcan/internal/proto/leasepb"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 const (
@@ -35,16 +35,16 @@ type staticRouter struct {
 	addresses []string
 }
 
-func (staticRouter) GetSlotGroup(slot base.Slot) base.GroupID {
-	return base.GroupID(slot%shardCount + 1)
+func (staticRouter) GetSlotGroup(slot ids.Slot) ids.GroupID {
+	return ids.GroupID(slot%shardCount + 1)
 }
 
-func (r staticRouter) GetReplicaAddresses(base.GroupID) []string {
+func (r staticRouter) GetReplicaAddresses(ids.GroupID) []string {
 	return r.addresses
 }
 
-func getGroup(inode uint64) base.GroupID {
-	return staticRouter{}.GetSlotGroup(base.Inode(inode).Slot())
+func getGroup(inode uint64) ids.GroupID {
+	return staticRouter{}.GetSlotGroup(ids.Inode(inode).Slot())
 }
 
 type cluster struct {
@@ -257,10 +257,10 @@ func TestEveryReplicaListsMarksAfterItsFence(t *testing.T) {
 func TestAdaptivePlacementSpreadsOnlyShallowAndWideDirectories(t *testing.T) {
 	c := startCluster(t, shard.PlacementAdaptive, -1)
 	parent := c.create(c.create(root, "a", syscall.S_IFDIR), "b", syscall.S_IFDIR)
-	groups := make(map[base.GroupID]bool)
+	groups := make(map[ids.GroupID]bool)
 	for index := range 64 {
 		if groups[getGroup(c.create(parent, fmt.Sprint(index), syscall.S_IFDIR))] = true; index < 16 {
-			require.Equal(t, map[base.GroupID]bool{getGroup(parent): true}, groups)
+			require.Equal(t, map[ids.GroupID]bool{getGroup(parent): true}, groups)
 		}
 	}
 	require.Len(t, groups, shardCount)

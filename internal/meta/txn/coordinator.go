@@ -6,11 +6,11 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
-	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
 // The ways in which an attempt ends without a result.
@@ -34,7 +34,7 @@ type coordinator struct {
 	// The current attempt.
 	mutation *shardpb.Mutation
 	// participants has the shard of each Prepare call, in order.
-	participants []base.GroupID
+	participants []ids.GroupID
 	// entryChangeCount is Machine.CountEntryChanges from before the first steps were planned.
 	entryChangeCount uint32
 	// isInDoubt is set if a proposal that could commit has an unknown outcome.
@@ -174,7 +174,7 @@ func (c *coordinator) beginTransaction() {
 // newPrepareRequest returns the request for those of steps that share a shard with the first.
 func (c *coordinator) newPrepareRequest(steps []*shardpb.Step) (*shardpb.PrepareRequest, error) {
 	group := c.options.Peers.GetSlotGroup(steps[0].GetSlot())
-	if group == base.ControlGroup {
+	if group == ids.ControlGroup {
 		return nil, fserr.New(fserr.Unavailable, "the shard of slot %d is not known yet", steps[0].GetSlot())
 	}
 	steps = slices.DeleteFunc(steps, func(step *shardpb.Step) bool { return c.options.Peers.GetSlotGroup(step.GetSlot()) != group })
@@ -194,7 +194,7 @@ func (c *coordinator) prepareSteps(ctx context.Context, steps []*shardpb.Step, e
 		return err
 	}
 	request.ExpectsRefusal = expectsRefusal
-	c.participants = append(c.participants, base.GroupID(request.Group))
+	c.participants = append(c.participants, ids.GroupID(request.Group))
 	response, err := c.options.Peers.Prepare(ctx, request)
 	switch {
 	case err != nil:
@@ -272,7 +272,7 @@ func (c *coordinator) checkMove(ctx context.Context, prepared *shardpb.PreparedS
 // walkAncestors follows parent pointers from the move's destination. errno is 0
 // if it reached the root.
 func (c *coordinator) walkAncestors(ctx context.Context, move *shardpb.MoveDirectory) (path []*shardpb.Ancestor, errno syscall.Errno, err error) {
-	for next := move.NewParent; base.Inode(next) != base.RootInode; {
+	for next := move.NewParent; ids.Inode(next) != ids.RootInode; {
 		if len(path) >= namespace.MaxDirectoryDepth {
 			return path, syscall.ELOOP, nil
 		}

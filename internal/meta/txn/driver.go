@@ -27,9 +27,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
-	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
 // Log is the Raft log of the driver's own shard.
@@ -46,11 +46,11 @@ type Log interface {
 // may be executed more than once, and also after it has failed.
 type Peers interface {
 	// GetSlotGroup returns the shard of a slot, or 0 if that is not known yet.
-	GetSlotGroup(slot base.Slot) base.GroupID
+	GetSlotGroup(slot ids.Slot) ids.GroupID
 	Prepare(ctx context.Context, request *shardpb.PrepareRequest) (*shardpb.PrepareResponse, error)
 	Resolve(ctx context.Context, request *shardpb.ResolveRequest) (*shardpb.ResolveResponse, error)
 	// ResolveLater sends a decision without waiting, and may drop it.
-	ResolveLater(group base.GroupID, decision *shardpb.Decision)
+	ResolveLater(group ids.GroupID, decision *shardpb.Decision)
 	GetDecision(ctx context.Context, request *shardpb.GetDecisionRequest) (*shardpb.GetDecisionResponse, error)
 	ReadAncestors(ctx context.Context, request *shardpb.ReadAncestorsRequest) (*shardpb.ReadAncestorsResponse, error)
 }
@@ -70,7 +70,7 @@ type Runtime interface {
 
 // Options configures a Driver.
 type Options struct {
-	Group base.GroupID
+	Group ids.GroupID
 	// Machine is initialized, and applies Log to Database.
 	Machine  *namespace.Machine
 	Database *pebble.DB

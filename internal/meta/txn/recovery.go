@@ -6,8 +6,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
 // MaxBatchDecisions bounds the decisions in one call or command.
@@ -28,7 +28,7 @@ func (d *Driver) Recover(ctx context.Context) error {
 	intents := slices.DeleteFunc(d.options.Machine.ListIntents(), isNew)
 	decisions := slices.DeleteFunc(d.options.Machine.ListDecisions(), func(decision *shardpb.Decision) bool { return isNew(decision.Transaction) })
 
-	pass := &recoveryPass{Driver: d, failures: make(map[base.GroupID]error)}
+	pass := &recoveryPass{Driver: d, failures: make(map[ids.GroupID]error)}
 	var err error
 	for batch := range slices.Chunk(intents, MaxBatchDecisions) {
 		err = errors.Join(err, pass.resolveIntents(ctx, batch))
@@ -58,13 +58,13 @@ func (d *Driver) expireAbortedAttempts() {
 type recoveryPass struct {
 	*Driver
 	// failures has the last result of each shard. One that failed is not called again.
-	failures map[base.GroupID]error
+	failures map[ids.GroupID]error
 }
 
 func (p *recoveryPass) resolveIntents(ctx context.Context, transactions []*shardpb.Transaction) error {
 	var decisions []*shardpb.Decision
 	for _, transaction := range transactions {
-		decider := base.GroupID(transaction.Decider)
+		decider := ids.GroupID(transaction.Decider)
 		if p.failures[decider] != nil {
 			continue
 		}
@@ -80,10 +80,10 @@ func (p *recoveryPass) resolveIntents(ctx context.Context, transactions []*shard
 }
 
 func (p *recoveryPass) retireDecisions(ctx context.Context, decisions []*shardpb.Decision) error {
-	decisionsByGroup := make(map[base.GroupID][]*shardpb.Decision)
+	decisionsByGroup := make(map[ids.GroupID][]*shardpb.Decision)
 	for _, decision := range decisions {
 		for _, intent := range decision.Committed {
-			decisionsByGroup[base.GroupID(intent.Group)] = append(decisionsByGroup[base.GroupID(intent.Group)], decision)
+			decisionsByGroup[ids.GroupID(intent.Group)] = append(decisionsByGroup[ids.GroupID(intent.Group)], decision)
 		}
 	}
 	for _, group := range slices.Sorted(maps.Keys(decisionsByGroup)) {
@@ -93,7 +93,7 @@ func (p *recoveryPass) retireDecisions(ctx context.Context, decisions []*shardpb
 	}
 	forget := &shardpb.ForgetDecisions{}
 	for _, decision := range decisions {
-		if !slices.ContainsFunc(decision.Committed, func(intent *shardpb.IntentID) bool { return p.failures[base.GroupID(intent.Group)] != nil }) {
+		if !slices.ContainsFunc(decision.Committed, func(intent *shardpb.IntentID) bool { return p.failures[ids.GroupID(intent.Group)] != nil }) {
 			forget.Transactions = append(forget.Transactions, decision.Transaction)
 		}
 	}

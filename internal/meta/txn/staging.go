@@ -6,10 +6,10 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
-	"github.com/vulcan-fs/vulcan/internal/proto/namespacepb"
-	"github.com/vulcan-fs/vulcan/internal/proto/shardpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
 // A removal or a file's rename that spans two shards is staged: both shards log their
@@ -51,7 +51,7 @@ func (c *coordinator) runStaged(ctx context.Context, steps []*shardpb.Step, comm
 	var staged *namespace.Result
 	var prepared *shardpb.PrepareResponse
 	var prepareErr error
-	c.participants = append(c.participants, base.GroupID(request.Group))
+	c.participants = append(c.participants, ids.GroupID(request.Group))
 	c.setStagedChange(request.Transaction, namespace.StagedChange{})
 	c.options.Runtime.RunConcurrently(
 		func() { prepared, prepareErr = c.options.Peers.Prepare(ctx, request) },
@@ -190,7 +190,7 @@ func (d *Driver) ListDeleted(ctx context.Context, request *namespacepb.ListDelet
 		return nil, err
 	}
 	undecided := slices.DeleteFunc(d.options.Machine.ListIntents(), func(transaction *shardpb.Transaction) bool {
-		return base.GroupID(transaction.Decider) != d.options.Group
+		return ids.GroupID(transaction.Decider) != d.options.Group
 	})
 	if err := d.waitForAll(ctx, undecided, new(d.newBackoff())); err != nil {
 		return nil, err

@@ -7,8 +7,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/proto/multiraftpb"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 )
 
 // A configuration changes by one replica per entry. The context of the
@@ -92,7 +92,7 @@ func findReplica(configuration *multiraftpb.Configuration, id uint64) *multiraft
 }
 
 // findReplicaOnNode returns the node's learner or voter, or nil.
-func findReplicaOnNode(configuration *multiraftpb.Configuration, node base.NodeID, isLearner bool) *multiraftpb.Replica {
+func findReplicaOnNode(configuration *multiraftpb.Configuration, node ids.NodeID, isLearner bool) *multiraftpb.Replica {
 	for _, peer := range configuration.Replicas {
 		if getNodeOf(peer.Id) == node && peer.IsLearner == isLearner {
 			return peer
@@ -102,9 +102,9 @@ func findReplicaOnNode(configuration *multiraftpb.Configuration, node base.NodeI
 }
 
 // findMember returns the member with the given node id, or nil.
-func findMember(configuration *multiraftpb.Configuration, node base.NodeID) *multiraftpb.Member {
+func findMember(configuration *multiraftpb.Configuration, node ids.NodeID) *multiraftpb.Member {
 	for _, member := range configuration.GetMembership().GetMembers() {
-		if base.NodeID(member.Node) == node {
+		if ids.NodeID(member.Node) == node {
 			return member
 		}
 	}

@@ -6,8 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/proto/multiraftpb"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 )
 
 // The raft library's types have pointer fields and only reflective encoding.
@@ -41,7 +41,7 @@ func encodeEntries(entries []*raftpb.Entry) []*multiraftpb.Entry {
 	return encoded
 }
 
-func encodeMessage(group base.GroupID, message *raftpb.Message) *multiraftpb.Message {
+func encodeMessage(group ids.GroupID, message *raftpb.Message) *multiraftpb.Message {
 	return &multiraftpb.Message{
 		Group: uint32(group), Type: int32(message.GetType()), To: message.GetTo(), From: message.GetFrom(),
 		Term: message.GetTerm(), LogTerm: message.GetLogTerm(), Index: message.GetIndex(), Commit: message.GetCommit(),

@@ -3,8 +3,8 @@ package core
 import (
 	"go.etcd.io/raft/v3"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/proto/multiraftpb"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 )
 
 const (
@@ -94,7 +94,7 @@ func (r *replica) tickElectionTimer() {
 func (r *replica) isFirstCandidate() bool {
 	members := r.configuration.GetMembership().GetMembers()
 	return !r.election.hasKnownLeader && r.role != raft.StateCandidate && r.election.failureCount == 0 &&
-		r.election.elapsedTicks%2 == 1 && len(members) > 0 && base.NodeID(members[0].Node) == getNodeOf(r.id)
+		r.election.elapsedTicks%2 == 1 && len(members) > 0 && ids.NodeID(members[0].Node) == getNodeOf(r.id)
 }
 
 // outranksPreCandidate breaks the tie of two pre-votes that crossed, which would

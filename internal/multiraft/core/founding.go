@@ -6,8 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/proto/multiraftpb"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 )
 
 // A founder without a cluster probes the others. When all of them have answered
@@ -98,10 +98,10 @@ func (node *Node) joinFounding(clusterID uint64, founding *multiraftpb.Founding)
 			entries = append(entries, &multiraftpb.Entry{Term: 1, Index: uint64(len(entries) + 1), Type: int32(raftpb.EntryConfChange), Data: data})
 		}
 		for _, member := range members {
-			addChange(encodeChange(raftpb.ConfChangeAddNode, makeReplicaID(base.NodeID(member.Node), 0), []byte(member.Address)))
+			addChange(encodeChange(raftpb.ConfChangeAddNode, makeReplicaID(ids.NodeID(member.Node), 0), []byte(member.Address)))
 		}
 		addChange(encodeMembershipChange(planned.Membership))
-		node.getOrCreateGroup(base.GroupID(planned.Group)).createReplica(makeReplicaID(base.NodeID(id), 0), 0, entries)
+		node.getOrCreateGroup(ids.GroupID(planned.Group)).createReplica(makeReplicaID(ids.NodeID(id), 0), 0, entries)
 	}
 }
 

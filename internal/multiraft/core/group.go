@@ -1,9 +1,9 @@
 package core
 
 import (
-	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/statestore"
-	"github.com/vulcan-fs/vulcan/internal/proto/multiraftpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 )
 
 // readerGraceTicks is how long the keys of a group outlive this node's
@@ -13,7 +13,7 @@ const readerGraceTicks = 100
 // group owns the keys of one group on this node, across successive replicas.
 type group struct {
 	node *Node
-	id   base.GroupID
+	id   ids.GroupID
 	// replica is nil if this node has none.
 	replica *replica
 	isDirty bool

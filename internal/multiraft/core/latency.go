@@ -3,7 +3,7 @@ package core
 import (
 	"maps"
 
-	"github.com/vulcan-fs/vulcan/internal/proto/multiraftpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 )
 
 // On a saturated link a round trip can outlast the election timeout, and a leader

@@ -8,7 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 )
 
 const (
@@ -41,7 +41,7 @@ type leadership struct {
 	// previousCommit is the commit index at the previous tick.
 	previousCommit uint64
 	// announcements has the last announced replica id of each member.
-	announcements map[base.NodeID]uint64
+	announcements map[ids.NodeID]uint64
 	transfer      leaderTransfer
 }
 
@@ -74,7 +74,7 @@ func (r *replica) isServing() bool {
 
 func (r *replica) beginLeadership() {
 	r.logger.Info("became the leader", "term", r.hardState.term)
-	r.leadership = &leadership{term: r.hardState.term, startTick: r.node.tickCount, announcements: map[base.NodeID]uint64{}}
+	r.leadership = &leadership{term: r.hardState.term, startTick: r.node.tickCount, announcements: map[ids.NodeID]uint64{}}
 	r.updateFollowers()
 }
 
@@ -217,7 +217,7 @@ func (r *replica) chooseSuccessor() uint64 {
 	}
 	for _, member := range members {
 		for _, f := range r.leadership.followers {
-			if getNodeOf(f.id) == base.NodeID(member.Node) && !f.isLearner && f.caughtUpTicks >= stableTicks {
+			if getNodeOf(f.id) == ids.NodeID(member.Node) && !f.isLearner && f.caughtUpTicks >= stableTicks {
 				return f.id
 			}
 		}

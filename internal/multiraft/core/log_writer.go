@@ -3,7 +3,7 @@ package core
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/vulcan-fs/vulcan/internal/proto/multiraftpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
-	"github.com/vulcan-fs/vulcan/internal/proto/multiraftpb"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 )
 
 // A leader invites each member that has no active replica. The member creates
@@ -30,7 +30,7 @@ const (
 
 // SetMembers logs the desired members of a group, unless version is not above
 // the logged one.
-func (node *Node) SetMembers(group base.GroupID, version uint64, members []Member, waiter Waiter) {
+func (node *Node) SetMembers(group ids.GroupID, version uint64, members []Member, waiter Waiter) {
 	membership, err := makeMembership(version, members)
 	if err != nil {
 		waiter.Complete(nil, 0, err)
@@ -73,7 +73,7 @@ func (l *leadership) queueChange(data []byte, waiter Waiter) {
 
 func (r *replica) canChangeConfiguration() bool { return r.leadership.changeIndex <= r.applied.index }
 
-func (r *replica) hasActiveReplicaOn(node base.NodeID) bool {
+func (r *replica) hasActiveReplicaOn(node ids.NodeID) bool {
 	return node == getNodeOf(r.id) || slices.ContainsFunc(r.leadership.followers, func(f *follower) bool {
 		return getNodeOf(f.id) == node && f.isActive(r.node.tickCount)
 	})
@@ -84,7 +84,7 @@ func (r *replica) inviteMembers() {
 		return
 	}
 	for _, member := range r.configuration.Membership.Members {
-		if !r.hasActiveReplicaOn(base.NodeID(member.Node)) {
+		if !r.hasActiveReplicaOn(ids.NodeID(member.Node)) {
 			r.node.outbox.addNotice(member.Address, &multiraftpb.Notice{Kind: multiraftpb.Notice_KIND_INVITATION, Group: uint32(r.group.id), Node: member.Node})
 		}
 	}
@@ -110,7 +110,7 @@ func (r *replica) reconcileConfiguration() bool {
 
 // planAddition returns the next change that gives member a voter, or nil.
 func (r *replica) planAddition(member *multiraftpb.Member) []byte {
-	l, node := r.leadership, base.NodeID(member.Node)
+	l, node := r.leadership, ids.NodeID(member.Node)
 	learner, voter := findReplicaOnNode(r.configuration, node, true), findReplicaOnNode(r.configuration, node, false)
 	announcedID := l.announcements[node]
 	if announcedID == 0 || findReplica(r.configuration, announcedID) != nil || r.hasActiveReplicaOn(node) {
@@ -142,7 +142,7 @@ func (r *replica) planAddition(member *multiraftpb.Member) []byte {
 // A leader that is not on a member transfers its leadership instead.
 func (r *replica) planRemoval() []byte {
 	allMembersVote := !slices.ContainsFunc(r.configuration.Membership.Members, func(member *multiraftpb.Member) bool {
-		return findReplicaOnNode(r.configuration, base.NodeID(member.Node), false) == nil
+		return findReplicaOnNode(r.configuration, ids.NodeID(member.Node), false) == nil
 	})
 	for _, removed := range r.leadership.followers {
 		if findMember(r.configuration, getNodeOf(removed.id)) != nil {
@@ -180,7 +180,7 @@ func (r *replica) announceToPeers() {
 }
 
 func (node *Node) receiveNotice(envelope *multiraftpb.Envelope, notice *multiraftpb.Notice) {
-	r := node.getReplica(base.GroupID(notice.Group))
+	r := node.getReplica(ids.GroupID(notice.Group))
 	switch {
 	case notice.Kind == multiraftpb.Notice_KIND_INVITATION:
 		node.acceptInvitation(envelope, notice)
@@ -213,7 +213,7 @@ func (node *Node) acceptInvitation(envelope *multiraftpb.Envelope, notice *multi
 	if !node.adoptIdentity(envelope, notice.Node) {
 		return
 	}
-	g := node.getOrCreateGroup(base.GroupID(notice.Group))
+	g := node.getOrCreateGroup(ids.GroupID(notice.Group))
 	// An intact replica is unverified too while it replays its log, and must stay.
 	if r := g.replica; r != nil && r.isCopied && !r.isVerified && node.tickCount > maxUnverifiedTicks {
 		r.logger.Warn("replacing a replica that its former peers did not verify")

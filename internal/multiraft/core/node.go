@@ -19,9 +19,9 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/statestore"
-	"github.com/vulcan-fs/vulcan/internal/proto/multiraftpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 )
 
 // Environment performs the node's I/O. Its methods must not block or call the
@@ -43,7 +43,7 @@ type Environment interface {
 	SendSnapshot(transfer *SnapshotTransfer)
 	// PublishStatus reports the first or a changed status of a group. It
 	// precedes the group's first job.
-	PublishStatus(group base.GroupID, status Status)
+	PublishStatus(group ids.GroupID, status Status)
 }
 
 // Options configures a Node.
@@ -52,7 +52,7 @@ type Options struct {
 	Founders       []string
 	FoundingGroups []GroupPlan
 	// StickyGroups do not return their leadership to the preferred leader.
-	StickyGroups []base.GroupID
+	StickyGroups []ids.GroupID
 	// Fingerprint changes when the data directory is copied.
 	Fingerprint string
 	// SegmentBytes is the size at which the log switches segments.
@@ -69,7 +69,7 @@ type Node struct {
 	identity  *multiraftpb.Identity
 	tickCount uint64
 
-	groups map[base.GroupID]*group
+	groups map[ids.GroupID]*group
 	// sortedGroups has the values of groups in order of id.
 	sortedGroups []*group
 	// dirtyGroups may have output.
@@ -151,10 +151,10 @@ func (node *Node) Close() {
 }
 
 // GetID returns the node's id, or 0 until it has founded or joined a cluster.
-func (node *Node) GetID() base.NodeID { return base.NodeID(node.identity.Node) }
+func (node *Node) GetID() ids.NodeID { return ids.NodeID(node.identity.Node) }
 
 // getReplica returns this node's replica of a group, or nil.
-func (node *Node) getReplica(id base.GroupID) *replica {
+func (node *Node) getReplica(id ids.GroupID) *replica {
 	if group := node.groups[id]; group != nil {
 		return group.replica
 	}
@@ -163,18 +163,18 @@ func (node *Node) getReplica(id base.GroupID) *replica {
 
 // getAddressee returns the replica with the given id, if it can process a message.
 func (node *Node) getAddressee(group uint32, id uint64) *replica {
-	replica := node.getReplica(base.GroupID(group))
+	replica := node.getReplica(ids.GroupID(group))
 	if replica == nil || replica.id != id || !replica.isParticipating() {
 		return nil
 	}
 	return replica
 }
 
-func (node *Node) getOrCreateGroup(id base.GroupID) *group {
+func (node *Node) getOrCreateGroup(id ids.GroupID) *group {
 	if node.groups[id] == nil {
 		created := &group{node: node, id: id}
 		node.groups[id] = created
-		index, _ := slices.BinarySearchFunc(node.sortedGroups, id, func(g *group, id base.GroupID) int { return int(g.id) - int(id) })
+		index, _ := slices.BinarySearchFunc(node.sortedGroups, id, func(g *group, id ids.GroupID) int { return int(g.id) - int(id) })
 		node.sortedGroups = slices.Insert(node.sortedGroups, index, created)
 	}
 	return node.groups[id]

@@ -1,6 +1,6 @@
 package core
 
-import "github.com/vulcan-fs/vulcan/internal/proto/multiraftpb"
+import "github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 
 // envelopeTargetBytes is the size from which an envelope takes no more
 // messages. With one more message it stays within the RPC limit.

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/vulcan-fs/vulcan/internal/proto/multiraftpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 )
 
 // maxPeerDiskCount bounds the disks that a node remembers.

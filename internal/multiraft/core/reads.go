@@ -3,9 +3,9 @@ package core
 import (
 	"slices"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
-	"github.com/vulcan-fs/vulcan/internal/proto/multiraftpb"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 )
 
 // N2: a linearizable read on any voter takes one round trip and no clock.
@@ -57,14 +57,14 @@ type readRound struct {
 
 // ReadIndex completes waiter when this node has applied every command that is
 // committed now, and a majority has confirmed that it leads.
-func (node *Node) ReadIndex(group base.GroupID, waiter Waiter) {
+func (node *Node) ReadIndex(group ids.GroupID, waiter Waiter) {
 	if r := node.getLeader(group, waiter); r != nil {
 		r.queueRead(waiter)
 	}
 }
 
 // ReadIndexOnVoter is ReadIndex for a leader or a follower.
-func (node *Node) ReadIndexOnVoter(group base.GroupID, waiter Waiter) {
+func (node *Node) ReadIndexOnVoter(group ids.GroupID, waiter Waiter) {
 	if r := node.getReplica(group); r != nil && r.isParticipating() && !r.isCopied && r.leaderID != 0 && r.isVoter(r.id) {
 		r.queueRead(waiter)
 	} else {

@@ -4,24 +4,24 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/raftlog"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/statestore"
-	"github.com/vulcan-fs/vulcan/internal/proto/multiraftpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 )
 
 // NewNode recovers a node from its log and from its database, which
 // readAppliedState reads during this call only.
 func NewNode(
 	options Options, environment Environment, logState *raftlog.State,
-	readAppliedState func(base.GroupID) (statestore.AppliedState, error),
+	readAppliedState func(ids.GroupID) (statestore.AppliedState, error),
 ) (*Node, error) {
 	if err := validateFounders(options); err != nil {
 		return nil, err
 	}
 	node := &Node{
-		options: options, environment: environment, tickCount: 1, groups: map[base.GroupID]*group{},
+		options: options, environment: environment, tickCount: 1, groups: map[ids.GroupID]*group{},
 		peers: newPeerTable(logState.Peers), latencies: latencyTable{},
 	}
 	node.writer.durableSequence = logState.Sequence
@@ -43,13 +43,13 @@ func NewNode(
 func (node *Node) recoverGroup(logged *multiraftpb.ReplicaUpdate, applied statestore.AppliedState) error {
 	if logged.ReplicaId == 0 {
 		if logged.IsRemoved && applied.ReplicaID != 0 {
-			g := node.getOrCreateGroup(base.GroupID(logged.Group))
+			g := node.getOrCreateGroup(ids.GroupID(logged.Group))
 			g.isRemoved = true
 			g.scheduleKeyDeletion()
 		}
 		return nil
 	}
-	g := node.getOrCreateGroup(base.GroupID(logged.Group))
+	g := node.getOrCreateGroup(ids.GroupID(logged.Group))
 	if applied.ReplicaID != logged.ReplicaId {
 		applied = statestore.AppliedState{}
 		g.scheduleKeyDeletion()

@@ -3,8 +3,8 @@ package core
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 )
 
 const (
@@ -26,7 +26,7 @@ type proposal struct {
 
 // Propose replicates and applies command. If term is not 0, the command enters
 // the log only in that term.
-func (node *Node) Propose(group base.GroupID, term uint64, command []byte, waiter Waiter) {
+func (node *Node) Propose(group ids.GroupID, term uint64, command []byte, waiter Waiter) {
 	if len(command) == 0 || len(command) > MaxCommandBytes {
 		waiter.Complete(nil, 0, fserr.New(fserr.Invalid, "the command has %d bytes, expected 1 to %d", len(command), MaxCommandBytes))
 		return
@@ -48,7 +48,7 @@ func (node *Node) Propose(group base.GroupID, term uint64, command []byte, waite
 }
 
 // getLeader returns the replica if it leads. Otherwise it fails waiter.
-func (node *Node) getLeader(group base.GroupID, waiter Waiter) *replica {
+func (node *Node) getLeader(group ids.GroupID, waiter Waiter) *replica {
 	r := node.getReplica(group)
 	switch {
 	case r == nil:

@@ -5,9 +5,9 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/raftlog"
-	"github.com/vulcan-fs/vulcan/internal/proto/multiraftpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 )
 
 // N6: a replica whose disk went back in time must not vote under its old id.
@@ -268,7 +268,7 @@ func (r *replica) verify() {
 func (r *replica) findWitnessPosition(reply *multiraftpb.ProbeReply, peerID uint64) *multiraftpb.ReplicaPosition {
 	isUnknown := func(id uint64) bool { return findReplica(r.configuration, id) == nil }
 	for _, reported := range reply.GetPositions() {
-		if base.GroupID(reported.Group) == r.group.id && reported.ReplicaId == peerID &&
+		if ids.GroupID(reported.Group) == r.group.id && reported.ReplicaId == peerID &&
 			(reported.Commit <= r.hardState.commit || !slices.ContainsFunc(reported.VoterIds, isUnknown)) {
 			return reported
 		}

@@ -6,15 +6,15 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/statestore"
-	"github.com/vulcan-fs/vulcan/internal/proto/multiraftpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 )
 
 // SnapshotTransfer is a request to stream a group's keys to a follower.
 type SnapshotTransfer struct {
-	Group   base.GroupID
+	Group   ids.GroupID
 	Address string
 
 	id       uint64
@@ -34,14 +34,14 @@ func (transfer *SnapshotTransfer) CreateFirstPage(state statestore.AppliedState)
 }
 
 // ParseSnapshotPage returns the state that the receiver of page stages.
-func ParseSnapshotPage(page *multiraftpb.SnapshotPage) (base.GroupID, statestore.AppliedState, error) {
+func ParseSnapshotPage(page *multiraftpb.SnapshotPage) (ids.GroupID, statestore.AppliedState, error) {
 	messages := page.GetEnvelope().GetMessages()
 	if len(messages) != 1 || raftpb.MessageType(messages[0].Type) != raftpb.MsgSnap || page.Configuration.GetMembership() == nil {
 		return 0, statestore.AppliedState{}, fserr.New(fserr.Invalid, "page %d of a snapshot lacks its message or configuration", page.PageIndex)
 	}
 	message := messages[0]
 	state := statestore.AppliedState{ReplicaID: message.To, Index: message.Index, Term: message.LogTerm, Configuration: page.Configuration}
-	return base.GroupID(message.Group), state, nil
+	return ids.GroupID(message.Group), state, nil
 }
 
 func (r *replica) startSnapshotTransfer(message *raftpb.Message) {

@@ -3,21 +3,21 @@ package core
 import (
 	"slices"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/proto/multiraftpb"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 )
 
 // Member is a node that hosts a replica of a group.
 type Member struct {
-	Node    base.NodeID
+	Node    ids.NodeID
 	Address string
 }
 
 // GroupPlan lists the founders that host a group at first. Nodes[0] is the
 // preferred leader.
 type GroupPlan struct {
-	Group base.GroupID
-	Nodes []base.NodeID
+	Group ids.GroupID
+	Nodes []ids.NodeID
 }
 
 // Status is a node's view of a group.
@@ -35,7 +35,7 @@ type Status struct {
 	Members        []Member
 	MembersVersion uint64
 	// Voters are the nodes that vote now.
-	Voters []base.NodeID
+	Voters []ids.NodeID
 	// IsSettled is true if exactly the Members vote, this replica among them, and
 	// it neither replays its log nor is a copy that awaits verification.
 	IsSettled bool
@@ -60,11 +60,11 @@ func (p position) isBefore(other position) bool {
 	return p.term < other.term || p.term == other.term && p.index < other.index
 }
 
-func makeReplicaID(node base.NodeID, incarnation uint32) uint64 {
+func makeReplicaID(node ids.NodeID, incarnation uint32) uint64 {
 	return uint64(node)<<32 | uint64(incarnation)
 }
 
-func getNodeOf(replicaID uint64) base.NodeID { return base.NodeID(replicaID >> 32) }
+func getNodeOf(replicaID uint64) ids.NodeID { return ids.NodeID(replicaID >> 32) }
 
 // statusKey has the inputs of a Status, in comparable form.
 type statusKey struct {
@@ -97,8 +97,8 @@ func (r *replica) getStatus() Status {
 	status.IsSettled = r.isVerified && !r.isCopied &&
 		findReplica(r.configuration, r.id) != nil && len(r.configuration.Replicas) == len(membership.GetMembers())
 	for _, member := range membership.GetMembers() {
-		status.Members = append(status.Members, Member{base.NodeID(member.Node), member.Address})
-		status.IsSettled = status.IsSettled && slices.Contains(status.Voters, base.NodeID(member.Node))
+		status.Members = append(status.Members, Member{ids.NodeID(member.Node), member.Address})
+		status.IsSettled = status.IsSettled && slices.Contains(status.Voters, ids.NodeID(member.Node))
 	}
 	return status
 }

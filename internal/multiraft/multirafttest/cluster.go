@@ -10,10 +10,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
-	"github.com/vulcan-fs/vulcan/internal/pki"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 	"github.com/vulcan-fs/vulcan/internal/rpc/rpctest"
 )
 
@@ -64,7 +64,7 @@ func Start(t testing.TB, options Options) *Cluster {
 		cluster.StartNode(index)
 	}
 	for group := range options.GroupCount {
-		cluster.WaitForLeader(base.GroupID(group))
+		cluster.WaitForLeader(ids.GroupID(group))
 	}
 	return cluster
 }
@@ -114,12 +114,12 @@ func (c *Cluster) StopNode(index int) {
 }
 
 // WaitForLeader returns the group's handle on the running node that leads it.
-func (c *Cluster) WaitForLeader(group base.GroupID) *multiraft.Group {
+func (c *Cluster) WaitForLeader(group ids.GroupID) *multiraft.Group {
 	return c.Nodes[c.WaitForLeaderIndex(group)].Host.GetGroup(group)
 }
 
 // WaitForLeaderIndex returns the index of the running node that leads the group.
-func (c *Cluster) WaitForLeaderIndex(group base.GroupID) (leaderIndex int) {
+func (c *Cluster) WaitForLeaderIndex(group ids.GroupID) (leaderIndex int) {
 	require.Eventually(c.t, func() bool {
 		var leaderTerm uint64
 		for index, node := range c.Nodes {
@@ -140,9 +140,9 @@ func (c *Cluster) WaitForLeaderIndex(group base.GroupID) (leaderIndex int) {
 func PlanGroups(founderCount, groupCount, replicaCount int) []multiraft.GroupPlan {
 	plans := make([]multiraft.GroupPlan, groupCount)
 	for group := range plans {
-		plans[group].Group = base.GroupID(group)
+		plans[group].Group = ids.GroupID(group)
 		for replica := range min(replicaCount, founderCount) {
-			plans[group].Nodes = append(plans[group].Nodes, base.NodeID((group+replica)%founderCount+1))
+			plans[group].Nodes = append(plans[group].Nodes, ids.NodeID((group+replica)%founderCount+1))
 		}
 	}
 	return plans

@@ -1,8 +1,8 @@
 package raftlog
 
 import (
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/proto/multiraftpb"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 )
 
 // State is the sum of the log's records.
@@ -12,7 +12,7 @@ type State struct {
 	// Identity is nil for an empty log.
 	Identity *multiraftpb.Identity
 	// Replicas has each group's last update, with all of its remaining entries.
-	Replicas map[base.GroupID]*multiraftpb.ReplicaUpdate
+	Replicas map[ids.GroupID]*multiraftpb.ReplicaUpdate
 	// Peers is keyed by disk id.
 	Peers map[uint64]*multiraftpb.PeerProgress
 }
@@ -20,7 +20,7 @@ type State struct {
 func replaySegments(previous, current *parsedSegment) (*State, error) {
 	state := &State{
 		Sequence: current.getLastSequence(),
-		Replicas: map[base.GroupID]*multiraftpb.ReplicaUpdate{},
+		Replicas: map[ids.GroupID]*multiraftpb.ReplicaUpdate{},
 		Peers:    map[uint64]*multiraftpb.PeerProgress{},
 	}
 	if trailing := max(previous.trailingSequence, current.trailingSequence); trailing > state.Sequence {
@@ -56,7 +56,7 @@ func (state *State) addRecord(record *multiraftpb.LogRecord) error {
 				return newCorruptionError("group %d has entry %d where %d is expected", update.Group, entry.Index, expected)
 			}
 		}
-		group := base.GroupID(update.Group)
+		group := ids.GroupID(update.Group)
 		if last := state.Replicas[group]; last != nil && last.ReplicaId == update.ReplicaId && !update.DiscardsLog {
 			update.Entries = mergeEntries(last.Entries, update.Entries)
 		}

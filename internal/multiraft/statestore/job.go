@@ -6,7 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 )
 
 // JobKind selects what a Job does.
@@ -34,7 +34,7 @@ type Command struct {
 // Job is one atomic change of a group's keys.
 type Job struct {
 	Kind     JobKind
-	Group    base.GroupID
+	Group    ids.GroupID
 	Commands []Command
 	// State.Configuration is nil if the configuration does not change.
 	State    AppliedState

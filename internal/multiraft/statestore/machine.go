@@ -5,7 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 )
 
 // StateMachine is the replicated state of one group. It keeps all durable state
@@ -48,11 +48,11 @@ const KeyPrefixLength = 5
 
 // GetKeyPrefix returns the prefix of every key of the group's state machine.
 // The result has no spare capacity, so append copies it.
-func GetKeyPrefix(group base.GroupID) []byte {
+func GetKeyPrefix(group ids.GroupID) []byte {
 	return makeKey(group, machineTag)
 }
 
-func makeKey(group base.GroupID, tag byte) []byte {
+func makeKey(group ids.GroupID, tag byte) []byte {
 	key := make([]byte, KeyPrefixLength)
 	binary.BigEndian.PutUint32(key, uint32(group))
 	key[KeyPrefixLength-1] = tag

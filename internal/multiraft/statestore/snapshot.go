@@ -11,8 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 )
 
 // SnapshotReader reads the keys of one group as of one applied index.
@@ -22,7 +22,7 @@ type SnapshotReader struct {
 }
 
 // OpenSnapshot returns a reader of the group's current keys.
-func (store *Store) OpenSnapshot(group base.GroupID) (*SnapshotReader, error) {
+func (store *Store) OpenSnapshot(group ids.GroupID) (*SnapshotReader, error) {
 	iterator, err := store.newGroupIterator(group)
 	if err != nil {
 		return nil, err
@@ -70,7 +70,7 @@ type StagedSnapshot struct {
 	State AppliedState
 
 	store *Store
-	group base.GroupID
+	group ids.GroupID
 	paths []string
 	// writer is the open table, which starts at startKey, or nil.
 	writer       *sstable.Writer
@@ -80,7 +80,7 @@ type StagedSnapshot struct {
 
 // StageSnapshot starts to receive the keys that state describes. The caller
 // ends it with Discard, or with Finish and a JobInstall.
-func (store *Store) StageSnapshot(group base.GroupID, state AppliedState) (*StagedSnapshot, error) {
+func (store *Store) StageSnapshot(group ids.GroupID, state AppliedState) (*StagedSnapshot, error) {
 	staged := &StagedSnapshot{State: state, store: store, group: group}
 	err := staged.openTable(makeKey(group, appliedStateTag))
 	if err == nil {

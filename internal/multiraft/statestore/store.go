@@ -22,9 +22,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
-	"github.com/vulcan-fs/vulcan/internal/proto/multiraftpb"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 )
 
 const positionBytes = 24
@@ -104,7 +104,7 @@ func (store *Store) Flush() error { return store.db.Flush() }
 func (store *Store) Close() error { return store.db.Close() }
 
 // ReadAppliedState returns the applied state of a group that has no running job.
-func (store *Store) ReadAppliedState(group base.GroupID) (AppliedState, error) {
+func (store *Store) ReadAppliedState(group ids.GroupID) (AppliedState, error) {
 	iterator, err := store.newGroupIterator(group)
 	if err != nil {
 		return AppliedState{}, err
@@ -113,12 +113,12 @@ func (store *Store) ReadAppliedState(group base.GroupID) (AppliedState, error) {
 	return state, errors.Join(err, iterator.Close())
 }
 
-func (store *Store) newGroupIterator(group base.GroupID) (*pebble.Iterator, error) {
+func (store *Store) newGroupIterator(group ids.GroupID) (*pebble.Iterator, error) {
 	return store.db.NewIter(&pebble.IterOptions{LowerBound: makeKey(group, appliedStateTag), UpperBound: makeKey(group, endTag)})
 }
 
 // readAppliedState reads the first two keys of a group.
-func readAppliedState(iterator *pebble.Iterator, group base.GroupID) (AppliedState, error) {
+func readAppliedState(iterator *pebble.Iterator, group ids.GroupID) (AppliedState, error) {
 	if !iterator.First() {
 		return AppliedState{}, iterator.Error()
 	}
@@ -139,7 +139,7 @@ func readAppliedState(iterator *pebble.Iterator, group base.GroupID) (AppliedSta
 }
 
 // writeAppliedState writes state in key order. It omits a nil Configuration.
-func writeAppliedState(set func(key, value []byte) error, group base.GroupID, state AppliedState) error {
+func writeAppliedState(set func(key, value []byte) error, group ids.GroupID, state AppliedState) error {
 	key := makeKey(group, appliedStateTag)
 	position := make([]byte, positionBytes)
 	binary.BigEndian.PutUint64(position, state.ReplicaID)

@@ -10,18 +10,18 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
-	"github.com/vulcan-fs/vulcan/internal/proto/multiraftpb"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 )
 
 // setMachine stores each command as a key.
-type setMachine base.GroupID
+type setMachine ids.GroupID
 
 func (setMachine) Load(pebble.Reader) error { return nil }
 
 func (m setMachine) Apply(batch *pebble.Batch, _ uint64, command []byte) (any, error) {
-	return nil, batch.Set(append(GetKeyPrefix(base.GroupID(m)), command...), command, nil)
+	return nil, batch.Set(append(GetKeyPrefix(ids.GroupID(m)), command...), command, nil)
 }
 
 func newTestOptions(files vfs.FS) Options {
@@ -36,7 +36,7 @@ func openTestStore(t *testing.T, files vfs.FS) *Store {
 	return store
 }
 
-func addKeys(t *testing.T, store *Store, group base.GroupID, keys ...string) {
+func addKeys(t *testing.T, store *Store, group ids.GroupID, keys ...string) {
 	job := &Job{Group: group, State: AppliedState{ReplicaID: 1, Index: uint64(len(keys)), Term: 1, Configuration: new(multiraftpb.Configuration)}}
 	for _, key := range keys {
 		job.Commands = append(job.Commands, Command{Data: []byte(key)})
@@ -44,7 +44,7 @@ func addKeys(t *testing.T, store *Store, group base.GroupID, keys ...string) {
 	require.NoError(t, store.RunJob(job, setMachine(group)))
 }
 
-func listKeys(t *testing.T, reader pebble.Reader, group base.GroupID) (keys []string) {
+func listKeys(t *testing.T, reader pebble.Reader, group ids.GroupID) (keys []string) {
 	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: GetKeyPrefix(group), UpperBound: makeKey(group, endTag)})
 	require.NoError(t, err)
 	for iterator.First(); iterator.Valid(); iterator.Next() {

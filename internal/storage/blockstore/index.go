@@ -15,8 +15,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/block"
+	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 )
 
 // The keys of the index. Values are sequences of unsigned varints.
@@ -41,7 +41,7 @@ var errMalformedValue = errors.New("malformed index value")
 type entry struct {
 	location
 	length  int
-	stamp   base.Epoch
+	stamp   ids.Epoch
 	corrupt bool
 }
 
@@ -68,7 +68,7 @@ type index struct {
 	// total is the sum of segments.
 	total segmentState
 	// highestStamp is at least the stamp of every record that the index covers.
-	highestStamp base.Epoch
+	highestStamp ids.Epoch
 	// isDirty is set if an update followed the start of the last checkpoint.
 	isDirty bool
 }
@@ -104,7 +104,7 @@ func openIndex(fileSystem vfs.FS, path string, logger *slog.Logger, onDamage fun
 	if err := errors.Join(err, index.loadSegments()); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
-	index.highestStamp = base.Epoch(highestStamp[0])
+	index.highestStamp = ids.Epoch(highestStamp[0])
 	return index, nil
 }
 
@@ -154,7 +154,7 @@ func (index *index) getSegment(id segmentID) segmentState {
 	return index.segments[id]
 }
 
-func (index *index) getHighestStamp() base.Epoch {
+func (index *index) getHighestStamp() ids.Epoch {
 	index.mu.Lock()
 	defer index.mu.Unlock()
 	return index.highestStamp
@@ -257,7 +257,7 @@ func (fields *entryFields) toEntry() entry {
 	return entry{
 		location: location{segmentID(fields[0]), int64(fields[1])},
 		length:   int(fields[2]),
-		stamp:    base.Epoch(fields[3]),
+		stamp:    ids.Epoch(fields[3]),
 		corrupt:  fields[4] != 0,
 	}
 }

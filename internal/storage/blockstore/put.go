@@ -5,11 +5,11 @@ import (
 	"errors"
 	"syscall"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/block"
-	"github.com/vulcan-fs/vulcan/internal/bufpool"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
-	"github.com/vulcan-fs/vulcan/internal/watch"
+	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/watch"
 )
 
 // The largest blocks of the small and the medium appenders. Readers take a block
@@ -71,7 +71,7 @@ func selectAppender(blockLength int, hint CacheHint) appenderID {
 // Put verifies data against hash, stores it and raises the block's stamp. On
 // success the store has a verified copy, and the copy and the returned stamp
 // are durable (B1). Errors have the kind Invalid, Corrupt, NoSpace or Unavailable.
-func (store *Store) Put(hash block.Hash, data []byte, stamp base.Epoch, hint CacheHint) (base.Epoch, error) {
+func (store *Store) Put(hash block.Hash, data []byte, stamp ids.Epoch, hint CacheHint) (ids.Epoch, error) {
 	if len(data) == 0 || len(data) > block.MaxSize {
 		return 0, fserr.New(fserr.Invalid, "block %s has %d bytes, expected 1 to %d", hash, len(data), block.MaxSize)
 	}
@@ -99,7 +99,7 @@ func (store *Store) Put(hash block.Hash, data []byte, stamp base.Epoch, hint Cac
 }
 
 // reuseCopy raises the stamp of the stored copy if it is equal to offered.
-func (store *Store) reuseCopy(offered *record) (stamp base.Epoch, isReused bool, err error) {
+func (store *Store) reuseCopy(offered *record) (stamp ids.Epoch, isReused bool, err error) {
 	existing, body, readErr := store.readBlock(offered.hash, store.readBody)
 	if readErr != nil {
 		return 0, false, nil // An absent or unreadable copy is replaced.

@@ -9,8 +9,8 @@ import (
 	"io"
 	"syscall"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/block"
+	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 )
 
 // A segment is a segment header followed by records. Integers are little-endian.
@@ -47,7 +47,7 @@ type location struct {
 type recordHeader struct {
 	hash   block.Hash
 	length int
-	stamp  base.Epoch
+	stamp  ids.Epoch
 }
 
 // getRecordSize returns the size of the record of a block of blockLength bytes.
@@ -102,7 +102,7 @@ func decodeRecordHeader(encoded []byte, at location) (header recordHeader, ok bo
 	return recordHeader{
 		hash:   block.Hash(encoded[16:]),
 		length: int(length),
-		stamp:  base.Epoch(binary.LittleEndian.Uint64(encoded[8:])),
+		stamp:  ids.Epoch(binary.LittleEndian.Uint64(encoded[8:])),
 	}, true
 }
 

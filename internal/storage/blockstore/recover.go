@@ -15,11 +15,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 	"golang.org/x/sys/unix"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/block"
-	"github.com/vulcan-fs/vulcan/internal/bufpool"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
-	"github.com/vulcan-fs/vulcan/internal/watch"
+	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/watch"
 )
 
 const (
@@ -130,7 +130,7 @@ func (store *Store) recoverIndex() (err error) {
 	lastID := slices.Max(slices.AppendSeq(slices.AppendSeq([]segmentID{0}, maps.Keys(sizes)), maps.Keys(indexed)))
 	store.files.lastID.Store(uint64(lastID))
 
-	replay := &replay{store: store, isRebuild: !isComplete, earlyStamps: make(map[block.Hash]base.Epoch)}
+	replay := &replay{store: store, isRebuild: !isComplete, earlyStamps: make(map[block.Hash]ids.Epoch)}
 	if err := errors.Join(replay.replaySegments(indexed, sizes), store.markTruncatedBlocks(indexed, sizes)); err != nil {
 		return err
 	}
@@ -154,7 +154,7 @@ func (store *Store) loadStampFloor() error {
 		return nil
 	}
 	floor, err := strconv.ParseUint(text, 10, 64)
-	store.stampFloor = base.Epoch(floor)
+	store.stampFloor = ids.Epoch(floor)
 	return err
 }
 
@@ -197,7 +197,7 @@ type replay struct {
 	// takes a day, so a rebuild verifies a record only to let it replace another.
 	isRebuild bool
 	// earlyStamps holds the stamp records that preceded their block's record.
-	earlyStamps map[block.Hash]base.Epoch
+	earlyStamps map[block.Hash]ids.Epoch
 	pending     []*record
 	recordCount int
 }

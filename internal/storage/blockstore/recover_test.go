@@ -24,20 +24,20 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/block"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
-	"github.com/vulcan-fs/vulcan/internal/fserr/fserrtest"
+	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr/fserrtest"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/storage/storagetest"
 )
 
 // acknowledgements records the stamp that each block must at least have.
 type acknowledgements struct {
 	mu     sync.Mutex
-	stamps map[int]base.Epoch
+	stamps map[int]ids.Epoch
 }
 
-func (acknowledged *acknowledgements) set(position int, stamp base.Epoch) {
+func (acknowledged *acknowledgements) set(position int, stamp ids.Epoch) {
 	acknowledged.mu.Lock()
 	defer acknowledged.mu.Unlock()
 	if stamp == 0 {
@@ -49,7 +49,7 @@ func (acknowledged *acknowledgements) set(position int, stamp base.Epoch) {
 
 // runRandomOperation applies one operation to the block at position, which no
 // other goroutine uses.
-func runRandomOperation(store *testStore, random *rand.Rand, acknowledged *acknowledgements, position int, target storagetest.Block, stamp base.Epoch) error {
+func runRandomOperation(store *testStore, random *rand.Rand, acknowledged *acknowledgements, position int, target storagetest.Block, stamp ids.Epoch) error {
 	switch choice := random.IntN(20); {
 	case choice < 10:
 		_, err := store.Put(target.Hash, target.Data, stamp, random.IntN(2) == 0)
@@ -80,7 +80,7 @@ func TestCrashKeepsEveryAcknowledgedWrite(t *testing.T) {
 	for position := range blocks {
 		blocks[position] = storagetest.MakeBlock(position, []int{30, 9000, 70_000, 100}[position%4]+position)
 	}
-	acknowledged := &acknowledgements{stamps: make(map[int]base.Epoch)}
+	acknowledged := &acknowledgements{stamps: make(map[int]ids.Epoch)}
 	disk := vfs.NewCrashableMem()
 	var clock atomic.Uint64
 	for generation := range uint64(40) {
@@ -93,7 +93,7 @@ func TestCrashKeepsEveryAcknowledgedWrite(t *testing.T) {
 			// on the old disk, so what they acknowledge later is discarded.
 			var remainingCount atomic.Int64
 			var crashed *vfs.MemFS
-			var stampsAtCrash map[int]base.Epoch
+			var stampsAtCrash map[int]ids.Epoch
 			running := disk
 			crash := func() {
 				acknowledged.mu.Lock()
@@ -117,7 +117,7 @@ func TestCrashKeepsEveryAcknowledgedWrite(t *testing.T) {
 					random := rand.New(rand.NewPCG(generation, uint64(worker+1)))
 					for remainingCount.Load() > 0 {
 						position := worker*blocksPerWorker + random.IntN(blocksPerWorker)
-						assert.NoError(t, runRandomOperation(store, random, acknowledged, position, blocks[position], base.Epoch(clock.Add(1))))
+						assert.NoError(t, runRandomOperation(store, random, acknowledged, position, blocks[position], ids.Epoch(clock.Add(1))))
 					}
 				})
 			}

@@ -28,9 +28,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/block"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 )
 
 const (
@@ -59,7 +59,7 @@ type Options struct {
 type Info struct {
 	Hash   block.Hash
 	Length int
-	Stamp  base.Epoch
+	Stamp  ids.Epoch
 	// Corrupt is set while the latest verification of the copy has failed.
 	Corrupt bool
 }
@@ -85,7 +85,7 @@ type Store struct {
 	compacting sync.Mutex
 	// stampFloor is the value of stampFloorMarker: at least every stamp in a
 	// segment that has been removed.
-	stampFloor base.Epoch
+	stampFloor ids.Epoch
 
 	// pendingBytes counts admitted records that are not yet in the index.
 	pendingBytes atomic.Int64

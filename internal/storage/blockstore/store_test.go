@@ -10,11 +10,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/block"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
-	"github.com/vulcan-fs/vulcan/internal/fserr/fserrtest"
-	"github.com/vulcan-fs/vulcan/internal/placement"
+	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr/fserrtest"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/storage/storagetest"
 )
 
@@ -48,7 +48,7 @@ func (store *testStore) reopen(change func()) {
 	require.NoError(store.t, err)
 }
 
-func (store *testStore) putBlocks(stamp base.Epoch, blocks ...storagetest.Block) {
+func (store *testStore) putBlocks(stamp ids.Epoch, blocks ...storagetest.Block) {
 	store.t.Helper()
 	for _, written := range blocks {
 		_, err := store.Put(written.Hash, written.Data, stamp, written.Hash[0]%2 == 0)
@@ -71,7 +71,7 @@ func (store *testStore) compactFully() {
 	require.NoError(store.t, store.Compact(store.t.Context(), 0, skipPacing))
 }
 
-func (store *testStore) requireBlocks(minStamp base.Epoch, blocks ...storagetest.Block) {
+func (store *testStore) requireBlocks(minStamp ids.Epoch, blocks ...storagetest.Block) {
 	store.t.Helper()
 	for _, expected := range blocks {
 		info, err := store.Verify(expected.Hash)
@@ -140,7 +140,7 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 func TestDedupPutRaisesTheStampWithoutASecondCopy(t *testing.T) {
 	store := openStore(t, Options{FS: vfs.NewMem()})
 	written := storagetest.MakeBlock(1, 100_000)
-	for _, step := range [][2]base.Epoch{{5, 5}, {9, 9}, {7, 9}} {
+	for _, step := range [][2]ids.Epoch{{5, 5}, {9, 9}, {7, 9}} {
 		stamp, err := store.Put(written.Hash, written.Data, step[0], BypassCache)
 		require.NoError(t, err)
 		require.Equal(t, step[1], stamp)
@@ -202,7 +202,7 @@ func TestVerifyReportsCorruptionOnceAndClearsATransientOne(t *testing.T) {
 func TestPutIsAtomicAgainstDeletion(t *testing.T) {
 	store := openStore(t, Options{FS: vfs.NewMem(), SegmentBytes: 4096})
 	written := storagetest.MakeBlock(1, 500)
-	for horizon := base.Epoch(1); horizon < 500; horizon++ {
+	for horizon := ids.Epoch(1); horizon < 500; horizon++ {
 		var sweeper sync.WaitGroup
 		sweeper.Go(func() {
 			_, err := store.Delete([]block.Hash{written.Hash}, func(info Info) bool { return info.Stamp < horizon })
@@ -257,7 +257,7 @@ func TestCompactionFreesSpaceUnderConcurrentReads(t *testing.T) {
 	})
 	for round := range 5 {
 		garbage := blocks[20+20*round:][:20]
-		store.putBlocks(base.Epoch(2+round), kept...) // Stamp records are garbage in the segments too.
+		store.putBlocks(ids.Epoch(2+round), kept...) // Stamp records are garbage in the segments too.
 		store.deleteBlocks(garbage...)
 		store.compactFully()
 	}

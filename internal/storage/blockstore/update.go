@@ -3,8 +3,8 @@ package blockstore
 import (
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/block"
+	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 )
 
 // indexUpdate is an atomic change of the index that reads its own writes.
@@ -13,7 +13,7 @@ type indexUpdate struct {
 	batch *pebble.Batch
 	// segments holds the new state of each changed segment.
 	segments     map[segmentID]segmentState
-	highestStamp base.Epoch
+	highestStamp ids.Epoch
 }
 
 // update runs change under the index's lock and, unless it fails, applies its

@@ -25,8 +25,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/vulcan-fs/vulcan/internal/block"
-	"github.com/vulcan-fs/vulcan/internal/placement"
+	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/vulcan-fs/vulcan/internal/placement"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 )
 
 // findFallbackCopies asks the holders that are not owners for the blocks that

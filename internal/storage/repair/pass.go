@@ -11,10 +11,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/block"
-	"github.com/vulcan-fs/vulcan/internal/placement"
-	"github.com/vulcan-fs/vulcan/internal/proto/storagepb"
+	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
 	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
 )
 
@@ -39,7 +39,7 @@ type pass struct {
 	// failed recipients are not asked again in this pass.
 	failed map[recipient]bool
 	// availableBytes has the free space that each node reported last.
-	availableBytes map[base.NodeID]uint64
+	availableBytes map[ids.NodeID]uint64
 	round          roundResult
 }
 
@@ -54,7 +54,7 @@ type roundResult struct {
 }
 
 func newPass(repairer *Repairer, clusterMap *placement.Map) *pass {
-	return &pass{Repairer: repairer, clusterMap: clusterMap, failed: make(map[recipient]bool), availableBytes: make(map[base.NodeID]uint64)}
+	return &pass{Repairer: repairer, clusterMap: clusterMap, failed: make(map[recipient]bool), availableBytes: make(map[ids.NodeID]uint64)}
 }
 
 // run returns the groups that still have work, and whether the node is clean. It

@@ -8,11 +8,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/bufpool"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
-	"github.com/vulcan-fs/vulcan/internal/placement"
-	"github.com/vulcan-fs/vulcan/internal/proto/storagepb"
+	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
 	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
 )
 
@@ -31,7 +31,7 @@ func (repairer *Repairer) HandleOffer(ctx context.Context, request *storagepb.Of
 	}
 	var stored []bool
 	if request.Confirm {
-		stored, err = repairer.confirmCopies(ctx, clusterMap, clusterMap.GetStorageNode(base.NodeID(request.SourceId)), offered)
+		stored, err = repairer.confirmCopies(ctx, clusterMap, clusterMap.GetStorageNode(ids.NodeID(request.SourceId)), offered)
 	} else {
 		stored, err = repairer.options.Store.RaiseStamps(offered)
 	}
@@ -90,11 +90,11 @@ func (repairer *Repairer) checkOffer(ctx context.Context, request *storagepb.Off
 	if err := storagepb.CheckNodeID(request.NodeId, repairer.options.NodeID); err != nil {
 		return nil, nil, err
 	}
-	clusterMap, err := repairer.options.Maps.WaitForMap(ctx, base.MapVersion(request.MapVersion))
+	clusterMap, err := repairer.options.Maps.WaitForMap(ctx, ids.MapVersion(request.MapVersion))
 	if err != nil {
 		return nil, nil, err
 	}
-	if clusterMap.Version() != base.MapVersion(request.MapVersion) {
+	if clusterMap.Version() != ids.MapVersion(request.MapVersion) {
 		return nil, nil, newVersionMismatch(request, clusterMap)
 	}
 	offered := make([]blockstore.Info, len(hashes))
@@ -104,7 +104,7 @@ func (repairer *Repairer) checkOffer(ctx context.Context, request *storagepb.Off
 		if !isChecked && !request.IsFallback && !repairer.isOwner(clusterMap, group) {
 			return nil, nil, fserr.New(fserr.Invalid, "node %d does not own group %d in map %d", request.NodeId, group, request.MapVersion)
 		}
-		offered[position] = blockstore.Info{Hash: hash, Stamp: base.Epoch(request.Stamps[position])}
+		offered[position] = blockstore.Info{Hash: hash, Stamp: ids.Epoch(request.Stamps[position])}
 	}
 	return offered, clusterMap, nil
 }

@@ -33,14 +33,14 @@ import (
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/block"
-	"github.com/vulcan-fs/vulcan/internal/ctxtime"
-	"github.com/vulcan-fs/vulcan/internal/placement"
+	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/watch"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
 	"github.com/vulcan-fs/vulcan/internal/storage/throttle"
-	"github.com/vulcan-fs/vulcan/internal/watch"
 )
 
 const (
@@ -64,12 +64,12 @@ type MapSource interface {
 	// WatchMap returns the map and a channel that closes when it changes.
 	WatchMap() (*placement.Map, <-chan struct{})
 	// WaitForMap returns a map with at least the given version.
-	WaitForMap(ctx context.Context, version base.MapVersion) (*placement.Map, error)
+	WaitForMap(ctx context.Context, version ids.MapVersion) (*placement.Map, error)
 }
 
 // Options configures a Repairer. Only Registerer may be nil.
 type Options struct {
-	NodeID   base.NodeID
+	NodeID   ids.NodeID
 	Store    *blockstore.Store
 	Maps     MapSource
 	Pool     *rpc.Pool
@@ -88,7 +88,7 @@ type Options struct {
 type Status struct {
 	// CleanVersion is the latest map under which a pass left no work, except for
 	// handoffs to full owners, or 0.
-	CleanVersion base.MapVersion
+	CleanVersion ids.MapVersion
 	// DegradedCount is the number of the node's blocks known to have too few good copies.
 	DegradedCount int64
 	// RequestedCount is the number of referenced blocks that the node owns, lacks
@@ -143,7 +143,7 @@ func New(options Options) *Repairer {
 // GetStatus returns the current status.
 func (repairer *Repairer) GetStatus() Status {
 	return Status{
-		CleanVersion:   base.MapVersion(repairer.cleanVersion.Load()),
+		CleanVersion:   ids.MapVersion(repairer.cleanVersion.Load()),
 		DegradedCount:  repairer.degradedCount.Load(),
 		RequestedCount: repairer.requestedCount.Load(),
 	}

@@ -15,21 +15,21 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/block"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
-	"github.com/vulcan-fs/vulcan/internal/fserr/fserrtest"
-	"github.com/vulcan-fs/vulcan/internal/pki"
-	"github.com/vulcan-fs/vulcan/internal/placement"
-	"github.com/vulcan-fs/vulcan/internal/placement/placementtest"
-	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
-	"github.com/vulcan-fs/vulcan/internal/proto/storagepb"
+	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr/fserrtest"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/watch"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement/placementtest"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/rpctest"
 	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
 	"github.com/vulcan-fs/vulcan/internal/storage/storagetest"
 	"github.com/vulcan-fs/vulcan/internal/storage/throttle"
-	"github.com/vulcan-fs/vulcan/internal/watch"
 )
 
 const (
@@ -55,7 +55,7 @@ func (node *testNode) WatchMap() (*placement.Map, <-chan struct{}) { return node
 
 // WaitForMap returns the node's map even if it is older, like a node that is
 // cut off from the control group.
-func (node *testNode) WaitForMap(context.Context, base.MapVersion) (*placement.Map, error) {
+func (node *testNode) WaitForMap(context.Context, ids.MapVersion) (*placement.Map, error) {
 	return node.clusterMap.Load(), nil
 }
 
@@ -70,13 +70,13 @@ func newTestCluster(t *testing.T, nodeCount int) *testCluster {
 	var addresses []string
 	for position := range nodeCount {
 		endpoint, address := network.NewEndpoint(pki.RoleStorage)
-		cluster.nodes, addresses = append(cluster.nodes, newTestNode(t, base.NodeID(position+1), endpoint)), append(addresses, address)
+		cluster.nodes, addresses = append(cluster.nodes, newTestNode(t, ids.NodeID(position+1), endpoint)), append(addresses, address)
 	}
 	cluster.setMap(placementtest.NewRecord(addresses...), cluster.nodes...)
 	return cluster
 }
 
-func newTestNode(t *testing.T, id base.NodeID, endpoint *rpc.Endpoint) *testNode {
+func newTestNode(t *testing.T, id ids.NodeID, endpoint *rpc.Endpoint) *testNode {
 	node := &testNode{t: t, endpoint: endpoint, disk: vfs.NewMem()}
 	var err error
 	node.store, err = blockstore.Open(blockstore.Options{Directory: dataDirectory, CapacityBytes: capacityBytes, FS: errorfs.Wrap(node.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
@@ -117,7 +117,7 @@ func (cluster *testCluster) getCandidates(target storagetest.Block) (nodes []*te
 	return nodes
 }
 
-func putCopies(target storagetest.Block, stamp base.Epoch, nodes ...*testNode) {
+func putCopies(target storagetest.Block, stamp ids.Epoch, nodes ...*testNode) {
 	for _, node := range nodes {
 		_, err := node.store.Put(target.Hash, target.Data, stamp, blockstore.BypassCache)
 		assert.NoError(node.t, err)
@@ -129,7 +129,7 @@ func (node *testNode) runOnePass() (isFinished bool) {
 }
 
 // requireCopies checks that exactly the given nodes have a good copy with stamp.
-func (cluster *testCluster) requireCopies(target storagetest.Block, stamp base.Epoch, expected ...*testNode) {
+func (cluster *testCluster) requireCopies(target storagetest.Block, stamp ids.Epoch, expected ...*testNode) {
 	cluster.t.Helper()
 	for _, node := range cluster.nodes {
 		if info, err := node.store.Verify(target.Hash); slices.Contains(expected, node) {

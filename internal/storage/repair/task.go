@@ -3,8 +3,8 @@ package repair
 import (
 	"slices"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/placement"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
 )
 
@@ -32,7 +32,7 @@ type task struct {
 	isDropped bool
 }
 
-func newTask(info blockstore.Info, candidates []*placement.Node, nodeID base.NodeID) *task {
+func newTask(info blockstore.Info, candidates []*placement.Node, nodeID ids.NodeID) *task {
 	rank := slices.IndexFunc(candidates, func(candidate *placement.Node) bool { return candidate.ID == nodeID })
 	owners := make([]replica, min(len(candidates), placement.CopyCount))
 	for index := range owners {

@@ -11,10 +11,10 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/block"
-	"github.com/vulcan-fs/vulcan/internal/placement"
-	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
 )
 
@@ -64,7 +64,7 @@ func (sweeper Sweeper) Sweep(ctx context.Context, cycle *controlpb.GCCycle, owne
 	// never reach the last groups.
 	rand.Shuffle(len(batches), func(left, right int) { batches[left], batches[right] = batches[right], batches[left] })
 
-	current := sweep{store: sweeper.Store, horizon: base.Epoch(cycle.Horizon), ownedGroups: ownedGroups}
+	current := sweep{store: sweeper.Store, horizon: ids.Epoch(cycle.Horizon), ownedGroups: ownedGroups}
 	for _, batch := range batches {
 		marks, err := sweeper.Marks.FetchMarks(ctx, cycle, batch)
 		if err == nil {
@@ -80,7 +80,7 @@ func (sweeper Sweeper) Sweep(ctx context.Context, cycle *controlpb.GCCycle, owne
 // FindGarbage returns those of blocks that a sweep of cycle deletes. blocks must be in
 // hash order.
 func (sweeper Sweeper) FindGarbage(ctx context.Context, cycle *controlpb.GCCycle, blocks []blockstore.Info) (map[block.Hash]bool, error) {
-	horizon := base.Epoch(cycle.GetHorizon())
+	horizon := ids.Epoch(cycle.GetHorizon())
 	var groups []placement.Group
 	for _, info := range blocks {
 		if info.Stamp < horizon {
@@ -106,7 +106,7 @@ func (sweeper Sweeper) FindGarbage(ctx context.Context, cycle *controlpb.GCCycle
 // sweep is the state of one call of Sweep.
 type sweep struct {
 	store       *blockstore.Store
-	horizon     base.Epoch
+	horizon     ids.Epoch
 	ownedGroups []placement.Group
 	result      Result
 }

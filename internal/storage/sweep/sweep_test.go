@@ -8,11 +8,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vulcan-fs/vulcan/internal/base"
-	"github.com/vulcan-fs/vulcan/internal/block"
-	"github.com/vulcan-fs/vulcan/internal/fserr"
-	"github.com/vulcan-fs/vulcan/internal/placement"
-	"github.com/vulcan-fs/vulcan/internal/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
 	"github.com/vulcan-fs/vulcan/internal/storage/storagetest"
 )
@@ -53,7 +53,7 @@ func (fixture *fixture) FetchMarks(_ context.Context, _ *controlpb.GCCycle, grou
 	return slices.Sorted(slices.Values(marks)), nil
 }
 
-func (fixture *fixture) putBlocks(stamp base.Epoch, blocks ...storagetest.Block) {
+func (fixture *fixture) putBlocks(stamp ids.Epoch, blocks ...storagetest.Block) {
 	for _, written := range blocks {
 		_, err := fixture.Store.Put(written.Hash, written.Data, stamp, blockstore.BypassCache)
 		require.NoError(fixture.t, err)

@@ -1,0 +1,101 @@
+package activity
+
+import (
+	"context"
+	"encoding/binary"
+	"sync"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/nodepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
+)
+
+const (
+	// MaxDuration is the longest interval of one sample.
+	MaxDuration = time.Minute
+	// reportedKeyCount is the length of each list that a node reports.
+	reportedKeyCount = 1000
+)
+
+// sampler counts a server's calls into the tables of every running sample.
+type sampler struct {
+	server *rpc.Server
+
+	mutex   sync.Mutex
+	samples map[*counterTables]bool
+}
+
+// Serve makes server answer nodepb.SampleActivity.
+func Serve(server *rpc.Server) {
+	s := &sampler{server: server, samples: make(map[*counterTables]bool)}
+	nodepb.SampleActivity.Handle(server, s.sampleActivity)
+}
+
+func (s *sampler) sampleActivity(ctx context.Context, request *nodepb.SampleActivityRequest) (*nodepb.Activity, error) {
+	duration := time.Duration(request.DurationNanoseconds)
+	if err := checkDuration(duration); err != nil {
+		return nil, err
+	}
+	sample := newTables()
+	s.setRunning(&sample, true)
+	ctxtime.Sleep(ctx, duration)
+	s.setRunning(&sample, false)
+	return sample.listBusiest(reportedKeyCount), ctx.Err()
+}
+
+func checkDuration(duration time.Duration) error {
+	if duration <= 0 || duration > MaxDuration {
+		return fserr.New(fserr.Invalid, "sample duration %s is not between 0 and %s", duration, MaxDuration)
+	}
+	return nil
+}
+
+func (s *sampler) setRunning(sample *counterTables, isRunning bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if isRunning {
+		s.samples[sample] = true
+		s.server.SetObserver(new(rpc.Observer(s.countCall)))
+	} else if delete(s.samples, sample); len(s.samples) == 0 {
+		s.server.SetObserver(nil)
+	}
+}
+
+func (s *sampler) countCall(caller pki.Principal, request rpc.Message, payloadBytes int) {
+	if caller.Role&(pki.RoleClient|pki.RoleAdmin) == 0 {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for sample := range s.samples {
+		sample.clients.add([]byte(caller.Name), 1, uint64(payloadBytes))
+		if directory := getDirectory(request); directory != 0 {
+			sample.directories.add(binary.BigEndian.AppendUint64(nil, directory), 1, 0)
+		}
+		if get, isGet := request.(*storagepb.GetRequest); isGet {
+			sample.blocks.add(get.Hash, 1, uint64(payloadBytes))
+		}
+	}
+}
+
+// getDirectory returns the directory whose entries request reads or changes, or 0.
+func getDirectory(request rpc.Message) uint64 {
+	switch request := request.(type) {
+	case *namespacepb.LookupRequest:
+		return request.Directory
+	case *namespacepb.ReadDirectoryRequest:
+		return request.Directory
+	case *namespacepb.MutateRequest:
+		switch request.Operation.(type) {
+		case *namespacepb.MutateRequest_Create, *namespacepb.MutateRequest_Link,
+			*namespacepb.MutateRequest_Remove, *namespacepb.MutateRequest_Rename:
+			return uint64(request.GetRoutingInode())
+		}
+	}
+	return 0
+}

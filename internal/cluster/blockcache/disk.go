@@ -1,0 +1,260 @@
+package blockcache
+
+import (
+	"cmp"
+	"container/list"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
+)
+
+const (
+	// diskFormatName is the subdirectory for this layout of the cache.
+	diskFormatName           = "blocks-v1"
+	temporaryPrefix          = "incomplete-"
+	defaultDiskCapacityBytes = 16 << 30
+	// minDiskEntryBytes is the least that a file counts against the capacity,
+	// which bounds the index in memory to 0.3% of it.
+	minDiskEntryBytes = 64 << 10
+)
+
+// DiskOptions configures a Disk.
+type DiskOptions struct {
+	// Directory is created if necessary. One process uses it at a time.
+	Directory string
+	// CapacityBytes bounds the cached files. The default is 16 GiB.
+	CapacityBytes int64
+	Logger        *slog.Logger
+	Registerer    prometheus.Registerer
+}
+
+// Disk is a Source that keeps the whole blocks of another in local files, each
+// a block followed by its hash tree. It verifies every read (B2), so it needs
+// no fsync: a torn or damaged file is a miss.
+type Disk struct {
+	source   Source
+	options  DiskOptions
+	root     *os.File
+	hitBytes prometheus.Counter
+	errors   prometheus.Counter
+
+	// mu also covers renames and removals, so that entries matches the files.
+	mu struct {
+		sync.Mutex
+		entries map[block.Hash]*list.Element
+		// recency lists diskEntry values, most recently used first.
+		recency     list.List
+		cachedBytes int64
+	}
+}
+
+type diskEntry struct {
+	hash      block.Hash
+	byteCount int64
+}
+
+// OpenDisk returns a cache over source with the blocks that the directory has.
+func OpenDisk(source Source, options DiskOptions) (*Disk, error) {
+	options.CapacityBytes = cmp.Or(options.CapacityBytes, defaultDiskCapacityBytes)
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	root, err := lockDirectory(filepath.Join(options.Directory, diskFormatName))
+	if err != nil {
+		return nil, fmt.Errorf("open cache directory %q: %w", options.Directory, err)
+	}
+	factory := promauto.With(options.Registerer)
+	d := &Disk{
+		source:  source,
+		options: options,
+		root:    root,
+		hitBytes: factory.NewCounter(prometheus.CounterOpts{
+			Name: "vulcan_client_disk_cache_hit_bytes_total", Help: "Bytes read from the disk block cache.",
+		}),
+		errors: factory.NewCounter(prometheus.CounterOpts{
+			Name: "vulcan_client_disk_cache_errors_total", Help: "Cache files that were damaged or could not be written.",
+		}),
+	}
+	d.mu.entries = make(map[block.Hash]*list.Element)
+	if err := d.loadIndex(); err != nil {
+		root.Close()
+		return nil, fmt.Errorf("scan cache directory %q: %w", options.Directory, err)
+	}
+	return d, nil
+}
+
+// lockDirectory creates path for the owner alone, since it holds every user's data.
+func lockDirectory(path string) (*os.File, error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, err
+	}
+	directory, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		directory.Close()
+		return nil, fmt.Errorf("another process uses it: %w", err)
+	}
+	return directory, nil
+}
+
+// loadIndex lists the files, oldest first, and deletes incomplete ones.
+func (d *Disk) loadIndex() error {
+	var files []fs.FileInfo
+	err := filepath.WalkDir(d.root.Name(), func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() {
+			return err
+		}
+		if strings.HasPrefix(entry.Name(), temporaryPrefix) {
+			return os.Remove(path)
+		}
+		info, err := entry.Info()
+		files = append(files, info)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	slices.SortFunc(files, func(a, b fs.FileInfo) int { return a.ModTime().Compare(b.ModTime()) })
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, file := range files {
+		if hash, err := block.ParseHash(file.Name()); err == nil {
+			d.admitLocked(hash, file.Size())
+		}
+	}
+	return nil
+}
+
+// Close unlocks the directory. No Get may be in progress.
+func (d *Disk) Close() error { return d.root.Close() }
+
+func (d *Disk) getPath(hash block.Hash) string {
+	name := hash.String()
+	return filepath.Join(d.root.Name(), name[:2], name)
+}
+
+// Get implements Source. A failure of the local disk only costs a fetch.
+func (d *Disk) Get(ctx context.Context, part block.Range) ([]byte, error) {
+	if d.touchEntry(part.Hash) {
+		data, err := d.readFile(part)
+		if err == nil {
+			d.hitBytes.Add(float64(len(data)))
+			return data, nil
+		}
+		if !errors.Is(err, fs.ErrNotExist) {
+			d.reportError(part.Hash, err)
+		}
+		d.mu.Lock()
+		d.removeLocked(part.Hash)
+		d.mu.Unlock()
+	}
+	data, err := d.source.Get(ctx, part)
+	if err == nil && part.Length == part.BlockLength {
+		if err := d.writeFile(part.Hash, data); err != nil {
+			d.reportError(part.Hash, err)
+		}
+	}
+	return data, err
+}
+
+func (d *Disk) reportError(hash block.Hash, err error) {
+	d.errors.Inc()
+	d.options.Logger.Warn("disk cache failed for a block", "block", hash, "error", err)
+}
+
+func (d *Disk) touchEntry(hash block.Hash) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	element := d.mu.entries[hash]
+	if element != nil {
+		d.mu.recency.MoveToFront(element)
+	}
+	return element != nil
+}
+
+func (d *Disk) readFile(part block.Range) (data []byte, err error) {
+	file, err := os.Open(d.getPath(part.Hash))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	payload := bufpool.Get(block.PayloadSize(part.BlockLength, part.Length))
+	if _, err = file.ReadAt(payload[:part.Length], int64(part.Offset)); err == nil {
+		_, err = file.ReadAt(payload[part.Length:], int64(part.BlockLength))
+	}
+	if err == nil {
+		data, err = block.VerifyPayload(part.Hash, part.BlockLength, part.Offset, part.Length, payload)
+	}
+	if err != nil {
+		bufpool.Put(payload)
+	}
+	return data, err
+}
+
+func (d *Disk) writeFile(hash block.Hash, data []byte) (err error) {
+	tree := make([]byte, block.TreeSize(len(data)))
+	block.BuildTree(tree, data)
+	path := d.getPath(hash)
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(filepath.Dir(path), temporaryPrefix)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if err != nil {
+			_ = os.Remove(file.Name()) // The next start deletes it otherwise.
+		}
+	}()
+	_, dataErr := file.Write(data)
+	_, treeErr := file.Write(tree)
+	if err := errors.Join(dataErr, treeErr, file.Close()); err != nil {
+		return err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	d.admitLocked(hash, int64(len(data)+len(tree)))
+	return nil
+}
+
+// admitLocked indexes a file, and evicts down to the capacity.
+func (d *Disk) admitLocked(hash block.Hash, fileSize int64) {
+	if d.mu.entries[hash] != nil {
+		return
+	}
+	entry := diskEntry{hash: hash, byteCount: max(fileSize, minDiskEntryBytes)}
+	d.mu.entries[hash] = d.mu.recency.PushFront(entry)
+	for d.mu.cachedBytes += entry.byteCount; d.mu.cachedBytes > d.options.CapacityBytes; {
+		d.removeLocked(d.mu.recency.Back().Value.(diskEntry).hash)
+	}
+}
+
+func (d *Disk) removeLocked(hash block.Hash) {
+	element := d.mu.entries[hash]
+	if element == nil {
+		return
+	}
+	delete(d.mu.entries, hash)
+	d.mu.cachedBytes -= d.mu.recency.Remove(element).(diskEntry).byteCount
+	if err := os.Remove(d.getPath(hash)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		d.reportError(hash, err)
+	}
+}

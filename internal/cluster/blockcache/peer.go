@@ -1,0 +1,74 @@
+package blockcache
+
+import (
+	"context"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
+)
+
+// peerLoadTimeout covers the time between a fetch's report to the owner and its
+// arrival in the cache. A longer wait is for a new fetch of an evicted block.
+const peerLoadTimeout = time.Second
+
+// ServePeers answers the readers that storage nodes redirect to this cache. It
+// never starts a fetch for a peer.
+func (c *Cache) ServePeers(server *rpc.Server) {
+	storagepb.HandleProbes(server)
+	storagepb.GetCached.Handle(server, func(ctx context.Context, request *storagepb.GetCachedRequest, _ []byte) (*storagepb.GetCachedResponse, []byte, error) {
+		whole, err := request.GetRange()
+		if err != nil {
+			return nil, nil, err
+		}
+		found := c.acquireFragment(whole)
+		if found == nil {
+			return nil, nil, fserr.New(fserr.NotFound, "block %s is not cached", whole.Hash)
+		}
+		ctx, cancel := context.WithTimeout(ctx, peerLoadTimeout)
+		defer cancel()
+		data, err := found.copyAndRelease(ctx, whole)
+		c.peerBytes.Add(float64(len(data)))
+		return &storagepb.GetCachedResponse{}, data, err
+	})
+}
+
+// copyFromWholeBlock returns part in a bufpool buffer. It replaces the fragments
+// of the block with one fetch of the whole, which peers can serve and which this
+// cache can serve to them. The old fragments stay valid for their readers.
+func (c *Cache) copyFromWholeBlock(part block.Range) ([]byte, error) {
+	whole := part.GetWhole()
+	c.mu.Lock()
+	if fragments := c.mu.blocks[whole.Hash]; len(fragments) > 0 && fragments[0].Range != whole {
+		delete(c.mu.blocks, whole.Hash)
+	}
+	var found *fragment
+	c.coverLocked(whole, func(covering *fragment) { found = covering })
+	found.referenceCount.Add(1)
+	c.mu.Unlock()
+	return found.copyAndRelease(c.ctx, part)
+}
+
+// copyAndRelease returns part of a whole block in a bufpool buffer.
+func (f *fragment) copyAndRelease(ctx context.Context, part block.Range) ([]byte, error) {
+	defer f.release()
+	if err := f.waitUntilLoaded(ctx); err != nil {
+		return nil, err
+	}
+	return append(bufpool.Get(part.Length)[:0], f.data[part.Offset:part.End()]...), nil
+}
+
+// acquireFragment returns a reference to the fragment that is exactly whole, or nil.
+func (c *Cache) acquireFragment(whole block.Range) *fragment {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	fragments := c.mu.blocks[whole.Hash]
+	if len(fragments) == 0 || fragments[0].Range != whole {
+		return nil
+	}
+	fragments[0].referenceCount.Add(1)
+	return fragments[0]
+}

@@ -1,0 +1,224 @@
+// Package blockclient stores blocks on storage nodes and fetches them back.
+//
+// Invariants:
+//   - Put and Stamp succeed only with acknowledgements from three distinct
+//     nodes, in distinct failure domains where the cluster has three (B1).
+//   - Get returns only bytes that it verified against the block's hash (B2).
+//   - A block is reported missing only after every node that may hold it under
+//     a refreshed map has denied having a good copy (B3).
+//
+// All three run as a quorum call (quorum.go), which goes on to the next
+// candidate when a node fails or is slow, and fails after Options.Timeout.
+package blockclient
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
+)
+
+const (
+	defaultTimeout = time.Minute
+	reportTimeout  = 200 * time.Millisecond
+)
+
+// MapSource supplies the cluster map.
+type MapSource interface {
+	// Map returns the newest known map without blocking.
+	Map() *placement.Map
+	// RefreshMap returns a map with every change made before the call.
+	RefreshMap(ctx context.Context) (*placement.Map, error)
+}
+
+// Options configures a Client. Pool and Maps are required.
+type Options struct {
+	Pool *rpc.Pool
+	Maps MapSource
+	// Timeout bounds each call with all its retries. The default is 60 s.
+	Timeout time.Duration
+	// PeerAddress is where this process serves the whole blocks that it gets, or "".
+	PeerAddress string
+	// RefusesRedirects is for a cache node, which is itself the target of redirects.
+	RefusesRedirects bool
+	Logger           *slog.Logger
+	Registerer       prometheus.Registerer
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	options     Options
+	metrics     *metrics
+	hedgeBudget *hedgeBudget
+	// trialBudget bounds the hedges that test whether a node is hung.
+	trialBudget *rate.Limiter
+	// A node can be fit for one kind of call and not for another: a full disk
+	// still serves gets.
+	puts, stamps, gets *nodeTracker
+	prober             *prober
+}
+
+// New returns a client. It has no background work and needs no Close.
+func New(options Options) *Client {
+	options.Timeout = cmp.Or(options.Timeout, defaultTimeout)
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	prober := &prober{pool: options.Pool, probes: make(map[string]probe)}
+	return &Client{
+		options:     options,
+		metrics:     newMetrics(options.Registerer),
+		hedgeBudget: &hedgeBudget{tokens: rate.NewLimiter(hedgeTokensPerSecond, hedgeTokenBurst)},
+		trialBudget: rate.NewLimiter(trialsPerSecond, trialBurst),
+		prober:      prober,
+		puts:        newNodeTracker(prober),
+		stamps:      newNodeTracker(prober),
+		gets:        newNodeTracker(prober),
+	}
+}
+
+// Put makes data, whose hash is hash, durable on three nodes with a stamp of at
+// least epoch. It fails with the kind NoSpace if too few candidates have space,
+// and does not reference data after it returns.
+func (c *Client) Put(ctx context.Context, hash block.Hash, data []byte, epoch ids.Epoch) error {
+	_, err := c.runQuorum(ctx, operation{
+		name:          "put",
+		hash:          hash,
+		byteCount:     len(data),
+		requiredCount: placement.CopyCount,
+		tracker:       c.puts,
+		listNodes: func(clusterMap *placement.Map) []*placement.Node {
+			return c.puts.sortByHealth(clusterMap.GetCandidates(placement.GetGroup(hash)))
+		},
+		call: func(ctx context.Context, version ids.MapVersion, node *placement.Node) ([]byte, error) {
+			request := &storagepb.PutRequest{Hash: hash[:], Epoch: uint64(epoch), MapVersion: uint64(version), NodeId: uint32(node.ID)}
+			_, _, err := storagepb.Put.Call(ctx, c.options.Pool, node.Address, request, data)
+			return nil, err
+		},
+	})
+	if err == nil {
+		c.metrics.putBytes.Add(float64(len(data)))
+	}
+	return err
+}
+
+// Stamp gives an existing block of blockLength bytes the guarantee of a Put
+// with epoch. It transfers the bytes only if fewer than three candidates have
+// them, and fails like Get if the block no longer exists.
+func (c *Client) Stamp(ctx context.Context, hash block.Hash, blockLength int, epoch ids.Epoch) error {
+	_, err := c.runQuorum(ctx, operation{
+		name:          "stamp",
+		hash:          hash,
+		byteCount:     blockLength,
+		requiredCount: placement.CopyCount,
+		isSinglePass:  true,
+		tracker:       c.stamps,
+		listNodes: func(clusterMap *placement.Map) []*placement.Node {
+			return c.stamps.sortByHealth(clusterMap.GetCandidates(placement.GetGroup(hash)))
+		},
+		call: func(ctx context.Context, version ids.MapVersion, node *placement.Node) ([]byte, error) {
+			request := &storagepb.StampRequest{Hashes: hash[:], Epoch: uint64(epoch), MapVersion: uint64(version), NodeId: uint32(node.ID)}
+			response, err := storagepb.Stamp.Call(ctx, c.options.Pool, node.Address, request)
+			if err == nil && !slices.Equal(response.Stamped, []bool{true}) {
+				err = fserr.New(fserr.NotFound, "node %s has no copy", node.Name)
+			}
+			return nil, err
+		},
+	})
+	if err == nil {
+		return nil
+	}
+	data, err := c.Get(ctx, block.Range{Hash: hash, BlockLength: blockLength, Length: blockLength})
+	if err != nil {
+		return err
+	}
+	defer bufpool.Put(data)
+	return c.Put(ctx, hash, data, epoch)
+}
+
+// Get returns the verified bytes of part, which must satisfy block.CheckRange,
+// in a bufpool buffer that the caller owns. It fails with the kind NotFound or
+// Corrupt if no good copy exists, and with block.ErrHot for part of a hot block.
+func (c *Client) Get(ctx context.Context, part block.Range) ([]byte, error) {
+	if err := block.CheckRange(part.Offset, part.Length, part.BlockLength); err != nil {
+		return nil, err
+	}
+	redirected := newRedirectedGet(c, part)
+	data, err := c.runQuorum(ctx, operation{
+		name:          "get",
+		hash:          part.Hash,
+		byteCount:     part.Length,
+		requiredCount: 1,
+		tracker:       c.gets,
+		isRedirected:  redirected.isActive,
+		listNodes: func(clusterMap *placement.Map) []*placement.Node {
+			holders := clusterMap.GetHolders(placement.GetGroup(part.Hash))
+			ownerCount := min(len(holders), placement.CopyCount)
+			c.gets.sortByLoad(holders[:ownerCount], part.BlockLength)
+			c.gets.sortByHealth(holders[ownerCount:])
+			return holders
+		},
+		call: func(ctx context.Context, _ ids.MapVersion, node *placement.Node) ([]byte, error) {
+			growStack(0)
+			data, err := c.fetchFromNode(ctx, node, part, !c.options.RefusesRedirects)
+			switch {
+			case !errors.Is(err, block.ErrHot):
+				return data, err
+			case part.Length < part.BlockLength:
+				return nil, nil // It is an answer, so no other node is asked.
+			default:
+				return redirected.fetchBlock(ctx, node)
+			}
+		},
+	})
+	if err == nil && data == nil {
+		return nil, block.ErrHot
+	}
+	return data, err
+}
+
+// fetchFromNode gets part from one node and verifies it. With acceptsRedirect it
+// may fail with block.ErrHot.
+func (c *Client) fetchFromNode(ctx context.Context, node *placement.Node, part block.Range, acceptsRedirect bool) ([]byte, error) {
+	request := &storagepb.GetRequest{Hash: part.Hash[:], Offset: uint32(part.Offset), Length: uint32(part.Length)}
+	if acceptsRedirect {
+		request.BlockLength = uint32(part.BlockLength)
+	}
+	response, payload, err := storagepb.Get.Call(ctx, c.options.Pool, node.Address, request, nil)
+	if err != nil {
+		return nil, err
+	}
+	c.gets.recordLoad(node.ID, int(response.Load))
+	if acceptsRedirect && response.IsHot {
+		return nil, block.ErrHot
+	}
+	c.metrics.fetchedBytes.Add(float64(len(payload)))
+	data, err := block.VerifyPayload(part.Hash, part.BlockLength, part.Offset, part.Length, payload)
+	if err != nil {
+		bufpool.Put(payload)
+		c.reportCorruptCopy(ctx, node, part.Hash)
+	}
+	return data, err
+}
+
+// reportCorruptCopy asks node to verify and replace its copy. A lost report
+// only delays the repair until the next read or scrub.
+func (c *Client) reportCorruptCopy(ctx context.Context, node *placement.Node, hash block.Hash) {
+	c.metrics.corruptCopies.Inc()
+	// The report must outlive a hedge that finds a good copy.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reportTimeout)
+	defer cancel()
+	_, err := storagepb.ReportCorrupt.Call(ctx, c.options.Pool, node.Address, &storagepb.ReportCorruptRequest{Hash: hash[:]})
+	c.options.Logger.Warn("replica failed verification", "block", hash, "node", node.Name, "report_error", err)
+}

@@ -1,0 +1,159 @@
+package blockclient
+
+import (
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+)
+
+// A hedge tries a further node while a slow attempt stays in flight. It helps
+// if one node is slow, and adds load if all are, so an attempt is hedged only
+//   - when it becomes late, if Client.hedgeBudget allows;
+//   - when its node fails a probe, or is known to be hung;
+//   - after trialDelay, if Client.trialBudget allows. A trial that succeeds
+//     quickly shows that the node is hung, although it answers probes;
+//   - after stalledFactor times the typical latency, and minStalledDelay.
+//
+// With maxFailedNodeCount hedged attempts in flight only the last rule applies:
+// so many silent nodes point at overload, of them or of the client.
+const (
+	maxFailedNodeCount = placement.CopyCount - 1
+
+	// An attempt is late after lateFactor times the typical latency plus lateMargin.
+	lateFactor = 3
+	lateMargin = 15 * time.Millisecond
+	// probeDelay is the least age at which one late attempt starts probes of its node.
+	probeDelay = 250 * time.Millisecond
+	// An early hedge costs one token, and one more per bytesPerHedgeToken.
+	hedgeTokensPerSecond = 20
+	hedgeTokenBurst      = 64
+	bytesPerHedgeToken   = 256 << 10
+	// At most one call in callsPerHedge is hedged early, after a burst of hedgeBurst.
+	callsPerHedge = 10
+	hedgeBurst    = 4
+
+	// trialDelay lets a get pass two hung nodes in turn within 3 s.
+	trialDelay      = 1100 * time.Millisecond
+	trialsPerSecond = 1
+	trialBurst      = 4
+	// A node is hung, for hungLifetime, if an attempt on it is older than
+	// trialDelay and than hungFactor times the latency of its replacement.
+	hungFactor   = 4
+	hungLifetime = 2 * time.Second
+
+	stalledFactor   = 8
+	minStalledDelay = 4 * time.Second
+	// unacknowledgedDelay is the least age at which a write is hedged before any
+	// node has acknowledged it. That points at the client or at general overload.
+	unacknowledgedDelay = 10 * time.Second
+)
+
+// hedgeBudget keeps early hedges from multiplying the load on a cluster that is
+// slow because it is overloaded. The token bucket bounds a busy client. The ratio
+// bounds thousands of clients that each make too few calls to empty theirs.
+type hedgeBudget struct {
+	tokens *rate.Limiter
+
+	mu sync.Mutex
+	// chargedCallCount rises by callsPerHedge with each hedge, and falls by 1 with each call.
+	chargedCallCount int
+}
+
+func (b *hedgeBudget) recordCall() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.chargedCallCount = max(b.chargedCallCount-1, 0)
+}
+
+// takeHedge reports whether a call of byteCount bytes may be hedged, and if so charges it.
+func (b *hedgeBudget) takeHedge(byteCount int, now time.Time) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.chargedCallCount > (hedgeBurst-1)*callsPerHedge || !b.tokens.AllowN(now, 1+byteCount/bytesPerHedgeToken) {
+		return false
+	}
+	b.chargedCallCount += callsPerHedge
+	return true
+}
+
+func (q *quorum) getLateDelay() time.Duration { return lateFactor*q.typicalLatency + lateMargin }
+
+// getHedgeTime returns when the attempt must next be checked for a hedge.
+func (q *quorum) getHedgeTime(running *attempt) time.Time {
+	if lateTime := running.startTime.Add(q.getLateDelay()); lateTime.After(running.recheckTime) {
+		return lateTime
+	}
+	return running.recheckTime
+}
+
+func (q *quorum) hedgeLateAttempts(now time.Time) {
+	for _, running := range q.inFlight {
+		if running.isHedged || now.Before(q.getHedgeTime(running)) {
+			continue
+		}
+		running.recheckTime = now.Add(recheckInterval)
+		running.observedAge = max(running.observedAge+recheckInterval, q.getLateDelay())
+		isUnacknowledged := q.requiredCount > 1 && len(q.succeeded) == 0
+		if isUnacknowledged && running.observedAge < unacknowledgedDelay || q.isRedirected != nil && q.isRedirected() {
+			continue
+		}
+		if q.countHedgedAttempts() >= maxFailedNodeCount && running.observedAge < q.getStalledDelay() {
+			continue
+		}
+		isStalled, isOutlier := q.isStalled(running, now), !running.isLate
+		if isOutlier || isStalled {
+			q.tracker.recordFailure(running.node.ID, running.startTime, now)
+		}
+		running.isHedged = isStalled || q.takeHedgeToken(running, now)
+		running.isLate = true
+		if running.isHedged {
+			q.client.metrics.hedges.WithLabelValues(q.name).Inc()
+		}
+	}
+}
+
+// isStalled reports whether a late attempt is hedged regardless of the budgets.
+func (q *quorum) isStalled(running *attempt, now time.Time) bool {
+	return !q.client.prober.isResponsive(running.node.Address, running.observedAge >= probeDelay) ||
+		q.tracker.isHung(running.node.ID, now) || running.observedAge >= q.getStalledDelay()
+}
+
+func (q *quorum) getStalledDelay() time.Duration {
+	return max(stalledFactor*q.typicalLatency, minStalledDelay)
+}
+
+func (q *quorum) countHedgedAttempts() (count int) {
+	for _, running := range q.inFlight {
+		if running.isHedged {
+			count++
+		}
+	}
+	return count
+}
+
+// takeHedgeToken reports whether a budget allows the hedge of a late attempt.
+func (q *quorum) takeHedgeToken(running *attempt, now time.Time) bool {
+	// A single pass would exclude a node that is merely late, and its caller
+	// would then transfer the whole block.
+	if !running.isLate && !q.isSinglePass && q.client.hedgeBudget.takeHedge(q.byteCount, now) {
+		return true
+	}
+	if running.observedAge < trialDelay {
+		return false
+	}
+	q.hasTrialToken = q.hasTrialToken || q.client.trialBudget.AllowN(now, 1)
+	return q.hasTrialToken
+}
+
+// recordHungNodes classifies the attempts that are still in flight when the last
+// required success arrives with the given latency.
+func (q *quorum) recordHungNodes(latency time.Duration, now time.Time) {
+	for _, running := range q.inFlight {
+		if running.observedAge >= max(trialDelay, hungFactor*latency) {
+			q.tracker.recordHang(running.node.ID, now)
+		}
+	}
+}

@@ -1,0 +1,316 @@
+package blockclient
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+)
+
+const (
+	minBackoff     = 10 * time.Millisecond
+	maxBackoff     = 500 * time.Millisecond
+	refreshTimeout = time.Second
+	// refusedPassLimit is the number of consecutive passes that must be
+	// refused before a call fails. One is not enough: repair can move a block
+	// from a node that the pass has yet to try to one that it has tried.
+	refusedPassLimit = 3
+)
+
+// operation describes a call that must succeed on requiredCount nodes.
+type operation struct {
+	name          string
+	hash          block.Hash
+	byteCount     int
+	requiredCount int
+	// isSinglePass makes the call fail as soon as its candidates are exhausted.
+	isSinglePass bool
+	tracker      *nodeTracker
+	// isRedirected, if not nil, reports whether an attempt is following a
+	// redirect. It watches its source itself, so none is hedged meanwhile.
+	isRedirected func() bool
+	// listNodes returns the candidates in order of preference.
+	listNodes func(*placement.Map) []*placement.Node
+	// call makes one attempt, and may return a bufpool buffer.
+	call func(context.Context, ids.MapVersion, *placement.Node) ([]byte, error)
+}
+
+type attempt struct {
+	mapVersion ids.MapVersion
+	node       *placement.Node
+	startTime  time.Time
+	isLate     bool
+	// recheckTime is the earliest time at which to reconsider a hedge.
+	recheckTime time.Time
+	// observedAge is the age without the time for which this process was starved
+	// of CPU: each recheck adds recheckInterval, however late it runs.
+	observedAge time.Duration
+	// isHedged is set once another node may be tried instead of this one.
+	isHedged bool
+	// data and err are set before the attempt is sent to quorum.results.
+	data []byte
+	err  error
+}
+
+// quorum is the state of one operation, owned by the calling goroutine.
+//
+// It makes passes over the candidate list, with a backoff and a map refresh
+// between them. A slow attempt is never abandoned before the operation ends: it
+// stays in flight, across passes too, while further nodes are tried.
+type quorum struct {
+	operation
+	client     *Client
+	clusterMap *placement.Map
+	results    chan *attempt
+
+	// A node is in at most one of untried, inFlight and succeeded.
+	untried   []*placement.Node
+	inFlight  []*attempt
+	succeeded []*placement.Node
+	data      []byte
+	// typicalLatency is the median, or that of the latest success if it is higher.
+	// The first success alone would make the others late whenever queues differ.
+	typicalLatency time.Duration
+	// hasTrialToken lets the operation hedge each attempt that reaches trialDelay.
+	hasTrialToken bool
+
+	// candidateCount and refusalCount describe the current pass.
+	candidateCount   int
+	refusalCount     int
+	refusedPassCount int
+	backoff          time.Duration
+	// nextPassTime is zero while the current pass has not exhausted its candidates.
+	nextPassTime time.Time
+	lastRefusal  error
+	lastFailure  error
+}
+
+// runQuorum runs op and returns the data of its last success. No attempt is in
+// flight when it returns.
+func (c *Client) runQuorum(ctx context.Context, op operation) ([]byte, error) {
+	startTime := time.Now()
+	q := &quorum{
+		operation:      op,
+		client:         c,
+		results:        make(chan *attempt, op.requiredCount),
+		typicalLatency: op.tracker.getMedianLatency(op.byteCount),
+	}
+	c.hedgeBudget.recordCall()
+	q.beginPass(c.options.Maps.Map())
+	ctx, cancel := context.WithCancel(ctx)
+	err := q.waitForSuccess(ctx, startTime.Add(c.options.Timeout))
+	cancel()
+	for range q.inFlight {
+		bufpool.Put((<-q.results).data)
+	}
+	c.metrics.callSeconds.WithLabelValues(op.name).Observe(time.Since(startTime).Seconds())
+	return q.data, err
+}
+
+func (q *quorum) waitForSuccess(ctx context.Context, deadline time.Time) error {
+	timer := time.NewTimer(q.client.options.Timeout)
+	defer timer.Stop()
+	for len(q.succeeded) < q.requiredCount {
+		now := time.Now()
+		if !now.Before(deadline) {
+			return q.describeFailure(fserr.Unavailable, q.lastFailure)
+		}
+		// A result that waits for a descheduled client is not its node's delay.
+		if len(q.results) == 0 {
+			q.hedgeLateAttempts(now)
+		}
+		if !q.startAttempts(ctx, now) {
+			if err := q.continueAfterPass(ctx, now); err != nil {
+				return err
+			}
+		}
+		timer.Reset(time.Until(q.getNextEventTime(deadline)))
+		select {
+		case finished := <-q.results:
+			q.recordResult(finished)
+		case <-timer.C:
+			runtime.Gosched() // A timer bypasses the run queue in which results wait.
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// beginPass lists the candidates of clusterMap that are neither in flight nor done.
+func (q *quorum) beginPass(clusterMap *placement.Map) {
+	q.clusterMap = clusterMap
+	candidates := q.listNodes(clusterMap)
+	q.candidateCount, q.refusalCount, q.nextPassTime = len(candidates), 0, time.Time{}
+	q.succeeded = slices.DeleteFunc(q.succeeded, func(done *placement.Node) bool { return isAcknowledgementStale(done, candidates) })
+	q.untried = slices.DeleteFunc(candidates, func(node *placement.Node) bool {
+		return q.conflictsWithSuccess(node) ||
+			slices.ContainsFunc(q.inFlight, func(a *attempt) bool { return a.node.ID == node.ID })
+	})
+}
+
+// isAcknowledgementStale reports whether acknowledger has since left candidates, or
+// has restarted, possibly with an empty disk.
+func isAcknowledgementStale(acknowledger *placement.Node, candidates []*placement.Node) bool {
+	return !slices.ContainsFunc(candidates, func(node *placement.Node) bool {
+		return node.ID == acknowledger.ID && node.RegisteredVersion == acknowledger.RegisteredVersion
+	})
+}
+
+// areRedundant reports whether successes on both nodes would count as one (B1).
+func (q *quorum) areRedundant(a, b *placement.Node) bool {
+	return a.ID == b.ID || q.requiredCount > 1 && a.SharesDomain(b) && q.clusterMap.DomainCount() >= q.requiredCount
+}
+
+func (q *quorum) conflictsWithSuccess(node *placement.Node) bool {
+	return slices.ContainsFunc(q.succeeded, func(done *placement.Node) bool { return q.areRedundant(node, done) })
+}
+
+// startAttempts starts attempts until enough are expected to succeed. It
+// returns false if the pass has no suitable node left.
+func (q *quorum) startAttempts(ctx context.Context, now time.Time) bool {
+	expected := append(make([]*placement.Node, 0, placement.CopyCount), q.succeeded...)
+	addsCopy := func(node *placement.Node) bool {
+		return !slices.ContainsFunc(expected, func(other *placement.Node) bool { return q.areRedundant(node, other) })
+	}
+	for _, running := range q.inFlight {
+		if !running.isHedged && addsCopy(running.node) {
+			expected = append(expected, running.node)
+		}
+	}
+	for len(expected) < q.requiredCount {
+		index := slices.IndexFunc(q.untried, addsCopy)
+		if index < 0 {
+			return false
+		}
+		expected = append(expected, q.untried[index])
+		q.startAttempt(ctx, q.untried[index], now)
+		q.untried = slices.Delete(q.untried, index, index+1)
+	}
+	q.nextPassTime = time.Time{}
+	return true
+}
+
+func (q *quorum) startAttempt(ctx context.Context, node *placement.Node, now time.Time) {
+	version := q.clusterMap.Version()
+	started := &attempt{node: node, mapVersion: version, startTime: now}
+	q.inFlight = append(q.inFlight, started)
+	q.tracker.beginAttempt(node.ID, now)
+	go func() {
+		started.data, started.err = q.call(ctx, version, node)
+		q.tracker.endAttempt(node.ID)
+		q.results <- started
+	}()
+}
+
+// continueAfterPass fails the operation, schedules the next pass or begins it.
+func (q *quorum) continueAfterPass(ctx context.Context, now time.Time) error {
+	switch {
+	case q.isSinglePass:
+		return q.describeFailure(fserr.Unavailable, q.lastFailure)
+	case q.nextPassTime.IsZero():
+		q.backoff = min(max(2*q.backoff, minBackoff), maxBackoff)
+		if q.countHedgedAttempts() > maxFailedNodeCount {
+			q.backoff = minStalledDelay // The others have just refused, and retries add to the overload.
+		}
+		q.nextPassTime = now.Add(q.backoff)
+		return nil
+	case now.Before(q.nextPassTime):
+		return nil
+	}
+	refreshContext, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	// Without a fresh map the next pass uses the old one, and no refusal is final.
+	_, refreshErr := q.client.options.Maps.RefreshMap(refreshContext)
+	clusterMap := q.client.options.Maps.Map()
+	isRefused := q.refusalCount > 0 && q.candidateCount-q.refusalCount < q.requiredCount
+	if isRefused && refreshErr == nil && clusterMap.Version() == q.clusterMap.Version() {
+		if q.refusedPassCount++; q.refusedPassCount == refusedPassLimit {
+			return q.describeFailure(fserr.Classify(q.lastRefusal).Kind, q.lastRefusal)
+		}
+	} else {
+		q.refusedPassCount = 0
+	}
+	q.beginPass(clusterMap)
+	if now = time.Now(); !q.startAttempts(ctx, now) {
+		return q.continueAfterPass(ctx, now)
+	}
+	return nil
+}
+
+func (q *quorum) getNextEventTime(deadline time.Time) time.Time {
+	next := deadline
+	if !q.nextPassTime.IsZero() && q.nextPassTime.Before(next) {
+		next = q.nextPassTime
+	}
+	for _, running := range q.inFlight {
+		if hedgeTime := q.getHedgeTime(running); !running.isHedged && hedgeTime.Before(next) {
+			next = hedgeTime
+		}
+	}
+	return next
+}
+
+func (q *quorum) recordResult(finished *attempt) {
+	q.inFlight = slices.DeleteFunc(q.inFlight, func(a *attempt) bool { return a == finished })
+	now := time.Now()
+	if finished.err != nil {
+		q.recordError(finished, now)
+		return
+	}
+	latency := now.Sub(finished.startTime)
+	if !finished.isLate {
+		q.tracker.recordRecovery(finished.node.ID)
+	}
+	q.typicalLatency = max(latency, q.tracker.recordLatency(q.byteCount, latency))
+	if len(q.succeeded) == 0 {
+		for _, running := range q.inFlight {
+			running.isLate = running.isHedged // Compare the others with this latency.
+		}
+	}
+	// A write may be acknowledged after a pass with a newer map has begun.
+	isOutdated := q.requiredCount > 1 && finished.mapVersion != q.clusterMap.Version() && isAcknowledgementStale(finished.node, q.listNodes(q.clusterMap))
+	if !isOutdated && !q.conflictsWithSuccess(finished.node) {
+		q.succeeded = append(q.succeeded, finished.node)
+	}
+	q.data = finished.data
+	if len(q.succeeded) == q.requiredCount {
+		q.recordHungNodes(latency, now)
+	}
+}
+
+// recordError classifies a failed attempt. A refusal is a definite answer that
+// a retry on the same node is not expected to change.
+func (q *quorum) recordError(finished *attempt, now time.Time) {
+	q.client.metrics.failedAttempts.WithLabelValues(q.name).Inc()
+	kind := fserr.Classify(finished.err).Kind
+	switch kind {
+	case fserr.NotFound, fserr.Corrupt, fserr.NoSpace, fserr.Invalid, fserr.Denied:
+		q.refusalCount++
+		if kind != fserr.NotFound || q.lastRefusal == nil {
+			q.lastRefusal = finished.err
+		}
+	case fserr.StaleMap:
+		q.untried = nil // The rest of the list is stale too.
+		q.lastFailure = finished.err
+	default:
+		q.lastFailure = finished.err
+	}
+	if kind != fserr.NotFound && kind != fserr.Corrupt && kind != fserr.StaleMap {
+		q.tracker.recordFailure(finished.node.ID, finished.startTime, now)
+	}
+}
+
+func (q *quorum) describeFailure(kind fserr.Kind, cause error) error {
+	if fserr.Is(q.lastRefusal, fserr.NoSpace) {
+		kind, cause = fserr.NoSpace, q.lastRefusal
+	}
+	return fserr.New(kind, "%s of block %s succeeded on %d of %d candidate nodes, expected %d; last error: %v",
+		q.name, q.hash, len(q.succeeded), q.candidateCount, q.requiredCount, cause)
+}

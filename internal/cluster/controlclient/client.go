@@ -1,0 +1,216 @@
+// Package controlclient is a process's link to the control group: a cache of
+// the cluster map, a client's session with its epoch pins, a storage node's
+// heartbeats, and the download of GC marks.
+//
+// The control group is off the data path: Map, Pin and Epoch never wait for
+// it. Renewals and heartbeats are long polls whose replies carry map deltas, so
+// a change reaches every process in one round trip, however rarely an idle
+// process calls.
+package controlclient
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/watch"
+	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+)
+
+// pollWait is how long the leader may hold a long poll.
+const pollWait = time.Second
+
+// Options configures a Client.
+type Options struct {
+	// MetaAddresses are metadata nodes to ask until the map names others.
+	MetaAddresses []string
+	// Endpoint makes the calls, and is told the revoked names of each map.
+	Endpoint *rpc.Endpoint
+	// Timeout bounds each call to a leader. 0 means leaderclient.DefaultTimeout.
+	Timeout time.Duration
+	Logger  *slog.Logger
+	// InitialMap is a map that the process stored earlier, or nil.
+	InitialMap *placement.Map
+}
+
+// Client calls the control group and caches the cluster map. It is safe for
+// concurrent use. It has no goroutine: a Session or a Registration keeps
+// the map current.
+type Client struct {
+	seedAddresses []string
+	endpoint      *rpc.Endpoint
+	router        *leaderclient.Router
+	logger        *slog.Logger
+
+	clusterMap watch.Value[*placement.Map]
+	// applyMu serializes the updates of clusterMap.
+	applyMu sync.Mutex
+
+	// refreshSlot admits one RefreshMap call at a time and guards
+	// completedRefresh, the number of the last refresh that succeeded.
+	refreshSlot      chan struct{}
+	startedRefresh   atomic.Uint64
+	completedRefresh uint64
+}
+
+// New returns a client. It makes no call.
+func New(options Options) *Client {
+	client := &Client{
+		seedAddresses: options.MetaAddresses,
+		endpoint:      options.Endpoint,
+		logger:        cmp.Or(options.Logger, slog.Default()),
+		refreshSlot:   make(chan struct{}, 1),
+	}
+	client.router = leaderclient.New(leaderclient.Options{
+		Pool:            options.Endpoint.Pool,
+		GetReplicas:     client.listReplicas,
+		RefreshReplicas: client.refreshReplicas,
+		Timeout:         options.Timeout,
+	})
+	if options.InitialMap != nil {
+		client.installMap(options.InitialMap)
+	}
+	return client
+}
+
+// Endpoint returns the endpoint through which the client calls.
+func (c *Client) Endpoint() *rpc.Endpoint { return c.endpoint }
+
+// Router returns a router to the leaders of all groups of the cached map.
+func (c *Client) Router() *leaderclient.Router { return c.router }
+
+// Map returns the cached map without blocking. It is nil until OpenSession,
+// RegisterStorage, WaitForMap or RefreshMap has succeeded.
+func (c *Client) Map() *placement.Map { return c.clusterMap.Load() }
+
+// WatchMap returns the cached map and a channel that closes when it changes.
+func (c *Client) WatchMap() (*placement.Map, <-chan struct{}) { return c.clusterMap.Watch() }
+
+func (c *Client) getMapVersion() uint64 {
+	if current := c.Map(); current != nil {
+		return uint64(current.Version())
+	}
+	return 0
+}
+
+// ApplyMap merges a delta or a complete map into the cache. It ignores nil and
+// versions that are not newer.
+func (c *Client) ApplyMap(update *controlpb.ClusterMap) error {
+	if update == nil {
+		return nil
+	}
+	c.applyMu.Lock()
+	defer c.applyMu.Unlock()
+	current := c.Map()
+	next, err := cmp.Or(current, new(placement.Map)).Apply(update)
+	if err == nil && next != current {
+		c.installMap(next)
+	}
+	return err
+}
+
+func (c *Client) installMap(next *placement.Map) {
+	c.endpoint.SetRevokedNames(next.Record().RevokedNames)
+	c.clusterMap.Store(next)
+}
+
+// WaitForMap returns a map with at least the given version, which any metadata
+// node can supply. With version 0 it returns the first map available.
+func (c *Client) WaitForMap(ctx context.Context, version ids.MapVersion) (*placement.Map, error) {
+	for c.getMapVersion() < max(uint64(version), 1) {
+		if err := c.fetchMap(ctx, false, pollWait); err != nil {
+			return nil, err
+		}
+	}
+	return c.Map(), nil
+}
+
+// RefreshMap returns a map that contains every change made before the call.
+// It needs a control leader. Concurrent calls share a fetch.
+func (c *Client) RefreshMap(ctx context.Context) (*placement.Map, error) {
+	startedBefore := c.startedRefresh.Load()
+	select {
+	case c.refreshSlot <- struct{}{}:
+		defer func() { <-c.refreshSlot }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	if c.completedRefresh <= startedBefore {
+		number := c.startedRefresh.Add(1)
+		if err := c.fetchMap(ctx, true, 0); err != nil {
+			return nil, err
+		}
+		c.completedRefresh = number
+	}
+	return c.Map(), nil
+}
+
+func (c *Client) fetchMap(ctx context.Context, linearizable bool, wait time.Duration) error {
+	response, err := Poll(ctx, c, controlpb.GetMap, &controlpb.GetMapRequest{
+		KnownVersion: c.getMapVersion(), Linearizable: linearizable, WaitNanoseconds: int64(wait),
+	})
+	if err != nil {
+		return err
+	}
+	return c.ApplyMap(response.Map)
+}
+
+// GetUsage returns the statfs figures, as of the last heartbeats.
+func (c *Client) GetUsage(ctx context.Context) (*controlpb.Usage, error) {
+	return Call(ctx, c, controlpb.GetUsage, &controlpb.GetUsageRequest{})
+}
+
+// Call calls a method of the control leader. It follows redirects and retries
+// transient failures until the client's timeout.
+func Call[Request, Response any](ctx context.Context, c *Client, method *rpc.Method[Request, Response], request *Request) (*Response, error) {
+	return leaderclient.Call(ctx, c.router, ids.ControlGroup, method, request)
+}
+
+// Poll is Call for a long poll.
+func Poll[Request, Response any, RequestPointer interface {
+	*Request
+	GetWaitNanoseconds() int64
+}](ctx context.Context, c *Client, method *rpc.Method[Request, Response], request RequestPointer) (*Response, error) {
+	return leaderclient.CallLongPoll(ctx, c.router, ids.ControlGroup, method, request, time.Duration(request.GetWaitNanoseconds()))
+}
+
+// listReplicas returns the addresses of the replicas of group. For the control
+// group the seeds follow, as they redirect when the cached map is obsolete.
+func (c *Client) listReplicas(group ids.GroupID) []string {
+	var addresses []string
+	if current := c.Map(); current != nil {
+		addresses = current.GetReplicaAddresses(group)
+	}
+	if group == ids.ControlGroup {
+		for _, address := range c.seedAddresses {
+			if !slices.Contains(addresses, address) {
+				addresses = append(addresses, address)
+			}
+		}
+	}
+	return addresses
+}
+
+func (c *Client) refreshReplicas(ctx context.Context) {
+	if err := c.fetchMap(ctx, false, 0); err != nil {
+		c.logger.Debug("cluster map refresh failed", "error", err)
+	}
+}
+
+// pauseAfterFailure logs the failure of a background call, if it failed, and
+// delays the next one.
+func (c *Client) pauseAfterFailure(ctx context.Context, operation string, err error) {
+	if err != nil && ctx.Err() == nil {
+		c.logger.Warn("control call failed", "operation", operation, "error", err)
+		ctxtime.Sleep(ctx, pollWait)
+	}
+}

@@ -1,0 +1,112 @@
+package controlclient
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/watch"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+)
+
+// Registration is a storage node's membership of the cluster. It sends
+// heartbeats, keeps the client's map current and learns of GC cycles. It is
+// safe for concurrent use.
+type Registration struct {
+	client      *Client
+	nodeID      ids.NodeID
+	address     string
+	incarnation string
+	getReport   func() *controlpb.StorageReport
+	cycle       watch.Value[*controlpb.GCCycle]
+	// cancelPoll abandons the heartbeat in flight.
+	cancelPoll atomic.Pointer[context.CancelFunc]
+
+	cancel context.CancelFunc
+	done   chan struct{}
+}
+
+// RegisterStorage announces a storage process and starts its heartbeats, each
+// of which calls getReport. It waits for a control leader until ctx ends. It
+// fails with fserr.Invalid if the node was removed or its disk belongs to
+// another cluster.
+func (c *Client) RegisterStorage(
+	ctx context.Context, request *controlpb.RegisterStorageRequest, getReport func() *controlpb.StorageReport,
+) (*Registration, error) {
+	response, err := Call(ctx, c, controlpb.RegisterStorage, request)
+	for fserr.Is(err, fserr.Unavailable) && ctx.Err() == nil {
+		c.pauseAfterFailure(ctx, "register the storage node", err)
+		response, err = Call(ctx, c, controlpb.RegisterStorage, request)
+	}
+	if err == nil {
+		err = c.ApplyMap(response.Map)
+	}
+	if err != nil {
+		return nil, err
+	}
+	registration := &Registration{
+		client:      c,
+		nodeID:      ids.NodeID(response.NodeId),
+		address:     request.Address,
+		incarnation: response.Map.GetIncarnation(),
+		getReport:   getReport,
+		done:        make(chan struct{}),
+	}
+	ctx, registration.cancel = context.WithCancel(context.WithoutCancel(ctx))
+	go registration.runHeartbeats(ctx)
+	return registration, nil
+}
+
+// NodeID returns the id of the storage node.
+func (r *Registration) NodeID() ids.NodeID { return r.nodeID }
+
+// WatchCycle returns the latest GC cycle with complete marks, or nil, and a
+// channel that closes when a later one arrives.
+func (r *Registration) WatchCycle() (*controlpb.GCCycle, <-chan struct{}) { return r.cycle.Watch() }
+
+// SendReport makes the next heartbeat leave at once, for example after a sweep
+// or a repair pass. It does not block.
+func (r *Registration) SendReport() {
+	if cancel := r.cancelPoll.Load(); cancel != nil {
+		(*cancel)()
+	}
+}
+
+// Close stops the heartbeats.
+func (r *Registration) Close() {
+	r.cancel()
+	<-r.done
+}
+
+func (r *Registration) runHeartbeats(ctx context.Context) {
+	defer close(r.done)
+	for ctx.Err() == nil {
+		pollCtx, cancel := context.WithCancel(ctx)
+		r.cancelPoll.Store(&cancel)
+		r.client.pauseAfterFailure(pollCtx, "send a heartbeat", r.sendHeartbeat(pollCtx))
+		cancel()
+	}
+}
+
+func (r *Registration) sendHeartbeat(ctx context.Context) error {
+	response, err := Poll(ctx, r.client, controlpb.Heartbeat, &controlpb.HeartbeatRequest{
+		NodeId:          uint32(r.nodeID),
+		Address:         r.address,
+		Incarnation:     r.incarnation,
+		Report:          r.getReport(),
+		KnownMapVersion: r.client.getMapVersion(),
+		KnownCycleEpoch: r.cycle.Load().GetEpoch(),
+		WaitNanoseconds: int64(pollWait),
+	})
+	if err != nil {
+		return err
+	}
+	if err := r.client.ApplyMap(response.Map); err != nil {
+		return err
+	}
+	if response.Cycle != nil {
+		r.cycle.Store(response.Cycle)
+	}
+	return nil
+}

@@ -1,0 +1,53 @@
+package leaderclient
+
+import (
+	"slices"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+)
+
+// A client asks one replica per interval whether a group has a new leader,
+// however many of its calls wait. Otherwise thousands of clients would saturate
+// the replicas during an election, or because the leader is overloaded already
+// (journal/shared-leases.md). The interval grows with the wait.
+const (
+	minProbeInterval     = 50 * time.Millisecond
+	maxProbeInterval     = 500 * time.Millisecond
+	probeIntervalDivisor = 16
+)
+
+// search is one call's state in the search for a group's leader.
+type search struct {
+	group ids.GroupID
+	// pending are the nodes that have not answered an earlier attempt.
+	pending []string
+	start   time.Time
+	// previous is the node of the latest attempt, which ended at previousEnd.
+	previous    string
+	previousEnd time.Time
+}
+
+// chooseProbe returns the node that s should ask now, or "" if it should wait.
+func (r *Router) chooseProbe(s *search) string {
+	if slices.ContainsFunc(s.pending, r.isAnswering) {
+		return ""
+	}
+	group := r.getGroup(s.group)
+	if leader := group.leader.Load(); leader != nil && leader.time.After(s.previousEnd) && !slices.Contains(s.pending, leader.address) {
+		return leader.address
+	}
+	now, next := time.Now(), group.nextProbe.Load()
+	interval := min(max(now.Sub(s.start)/probeIntervalDivisor, minProbeInterval), maxProbeInterval)
+	if next != nil && now.Before(*next) || !group.nextProbe.CompareAndSwap(next, new(now.Add(interval))) {
+		return ""
+	}
+	// The calls take turns, so that together they ask every replica.
+	return r.chooseReplica(s.group, int(group.probeCount.Add(1)), s.pending)
+}
+
+// isAnswering reports whether a node is merely slow: it has answered another call.
+func (r *Router) isAnswering(address string) bool {
+	latest := r.getNode(address).latestAnswer.Load()
+	return latest != nil && time.Since(latest.time) < hedgeDelay
+}

@@ -1,0 +1,128 @@
+// Package config reads and writes the TOML file that configures a process.
+// docs/configuration.md describes the keys.
+package config
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/vulcan-fs/vulcan/internal/base/durablefile"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
+)
+
+// EnvironmentVariable names the configuration file if no path is given.
+const EnvironmentVariable = "VULCAN_CONFIG"
+
+// File is a configuration file. A zero value selects the default. A relative
+// path is relative to the file's directory.
+type File struct {
+	MetaAddresses   []string `toml:"meta_addresses"`
+	CredentialsFile string   `toml:"credentials_file"`
+	// AuthorityFile lets a metadata node issue certificates, and an
+	// administrator create join tokens.
+	AuthorityFile string `toml:"authority_file,omitempty"`
+
+	// Address is where other processes reach this one.
+	Address string `toml:"address,omitempty"`
+	// ListenAddress defaults to Address.
+	ListenAddress  string     `toml:"listen_address,omitempty"`
+	DataDirectory  string     `toml:"data_directory,omitempty"`
+	FailureDomain  string     `toml:"failure_domain,omitempty"`
+	MetricsAddress string     `toml:"metrics_address,omitempty"`
+	LogLevel       slog.Level `toml:"log_level,omitempty"`
+
+	Meta    Meta    `toml:"meta,omitempty"`
+	Storage Storage `toml:"storage,omitempty"`
+	Client  Client  `toml:"client,omitempty"`
+	Mount   Mount   `toml:"mount,omitempty"`
+}
+
+// Load reads and validates the file at path, or at $VULCAN_CONFIG if path is
+// empty. The paths in the result are absolute.
+func Load(path string) (*File, error) {
+	if path == "" {
+		if path = os.Getenv(EnvironmentVariable); path == "" {
+			return nil, fmt.Errorf("no configuration file: pass --config FILE or set %s", EnvironmentVariable)
+		}
+	}
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return nil, err
+	}
+	contents, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read configuration: %w", err)
+	}
+	file, err := parseFile(contents)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	for _, field := range file.listPathFields() {
+		if *field != "" && !filepath.IsAbs(*field) {
+			*field = filepath.Join(filepath.Dir(path), *field)
+		}
+	}
+	return file, nil
+}
+
+func (f *File) listPathFields() []*string {
+	return []*string{&f.CredentialsFile, &f.AuthorityFile, &f.DataDirectory, &f.Mount.Path, &f.Client.DiskCacheDirectory}
+}
+
+// Validate checks the keys that every role shares.
+func (f *File) Validate() error {
+	if len(f.MetaAddresses) == 0 {
+		return errors.New("meta_addresses is missing or empty")
+	}
+	if f.CredentialsFile == "" {
+		return errors.New("credentials_file is missing")
+	}
+	var problems []error
+	for _, address := range f.MetaAddresses {
+		problems = append(problems, CheckAddress("meta_addresses", address))
+	}
+	for _, optional := range [][2]string{{"address", f.Address}, {"listen_address", f.ListenAddress}, {"metrics_address", f.MetricsAddress}} {
+		if key, address := optional[0], optional[1]; address != "" {
+			problems = append(problems, CheckAddress(key, address))
+		}
+	}
+	return errors.Join(problems...)
+}
+
+// CheckAddress returns an error that names key unless address is HOST:PORT.
+func CheckAddress(key, address string) error {
+	_, port, err := net.SplitHostPort(address)
+	if err == nil {
+		_, err = net.LookupPort("tcp", port)
+	}
+	if err != nil || port == "" {
+		return fmt.Errorf("%s has %q, expected HOST:PORT", key, address)
+	}
+	return nil
+}
+
+// Save writes the file to path atomically.
+func (f *File) Save(path string) error {
+	contents, err := toml.Marshal(f)
+	if err != nil {
+		return fmt.Errorf("encode %s: %w", path, err)
+	}
+	return durablefile.Write(path, contents, 0o644)
+}
+
+// NewEndpoint loads the credentials and returns an endpoint that presents them.
+// The name of the process is Endpoint.Identity.Name.
+func (f *File) NewEndpoint() (*rpc.Endpoint, error) {
+	identity, err := pki.LoadIdentity(f.CredentialsFile)
+	if err != nil {
+		return nil, err
+	}
+	return rpc.NewEndpoint(identity), nil
+}

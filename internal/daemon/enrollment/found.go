@@ -1,0 +1,71 @@
+package enrollment
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"path/filepath"
+	"slices"
+
+	"github.com/vulcan-fs/vulcan/internal/daemon/config"
+	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
+)
+
+// Founding lists the configuration files of a new cluster.
+type Founding struct {
+	AdminConfig string `json:"admin_config"`
+	// MetaConfigs[i] belongs to the i-th metadata address.
+	MetaConfigs []string `json:"meta_configs"`
+}
+
+// CreateAdministrator creates the authority of a new cluster, and saves it with
+// admin.toml in directory.
+func CreateAdministrator(directory string, file config.File) (*pki.Authority, string, error) {
+	authority, err := pki.NewAuthority()
+	if err != nil {
+		return nil, "", err
+	}
+	administrator, err := NewMember(authority, pki.Principal{Name: "admin", Role: pki.RoleAdmin}, file)
+	if err != nil {
+		return nil, "", err
+	}
+	configPath, err := administrator.Save(directory, "admin")
+	return authority, configPath, err
+}
+
+// FoundCluster creates an authority, an administrator and one subdirectory of
+// files per founding metadata node. Those nodes cannot join by token, because
+// no process serves yet.
+func FoundCluster(directory string, metaAddresses []string) (Founding, error) {
+	if len(metaAddresses) == 0 {
+		return Founding{}, errors.New("no metadata address is given")
+	}
+	for index, address := range metaAddresses {
+		if err := config.CheckAddress("the metadata address list", address); err != nil {
+			return Founding{}, err
+		}
+		if slices.Contains(metaAddresses[:index], address) {
+			return Founding{}, fmt.Errorf("metadata address %s is given twice", address)
+		}
+	}
+	authority, adminConfig, err := CreateAdministrator(directory, config.File{MetaAddresses: metaAddresses})
+	if err != nil {
+		return Founding{}, err
+	}
+	founding := Founding{AdminConfig: adminConfig}
+	for index, address := range metaAddresses {
+		name := fmt.Sprintf("meta%d", index)
+		host, _, _ := net.SplitHostPort(address)
+		file := applyDefaults(config.File{MetaAddresses: metaAddresses, Address: address}, pki.RoleMeta, host)
+		member, err := NewMember(authority, pki.Principal{Name: name, Role: pki.RoleMeta}, file)
+		if err != nil {
+			return Founding{}, err
+		}
+		configPath, err := member.Save(filepath.Join(directory, name), "meta")
+		if err != nil {
+			return Founding{}, err
+		}
+		founding.MetaConfigs = append(founding.MetaConfigs, configPath)
+	}
+	return founding, nil
+}

@@ -1,0 +1,51 @@
+package enrollment
+
+import (
+	"context"
+	"crypto/x509"
+	"log/slog"
+
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/nodepb"
+)
+
+// ServeCertificates makes a metadata node certify the keys of joining and
+// renewing members.
+func ServeCertificates(endpoint *rpc.Endpoint, authority *pki.Authority, logger *slog.Logger) {
+	nodepb.Certify.Handle(endpoint.Server, func(ctx context.Context, request *nodepb.CertifyRequest) (*nodepb.CertifyResponse, error) {
+		caller := rpc.GetPeer(ctx)
+		if endpoint.IsRevoked(request.Name) {
+			return nil, fserr.New(fserr.Denied, "the name %q is revoked; choose another", request.Name)
+		}
+		response, err := certifyKey(authority, caller, request)
+		if err == nil {
+			logger.Info("certificate issued", "name", request.Name, "caller", caller.Name)
+		}
+		return response, err
+	})
+}
+
+func certifyKey(authority *pki.Authority, caller pki.Principal, request *nodepb.CertifyRequest) (*nodepb.CertifyResponse, error) {
+	holder := caller
+	if caller.Role == pki.RoleToken {
+		holder = pki.Principal{Name: request.Name, Role: caller.GrantedRole}
+	}
+	if holder.Name != request.Name {
+		return nil, fserr.New(fserr.Denied, "%q cannot renew the certificate of %q", caller.Name, request.Name)
+	}
+	publicKey, err := x509.ParsePKIXPublicKey(request.PublicKey)
+	if err != nil {
+		return nil, fserr.New(fserr.Invalid, "public_key: %v", err)
+	}
+	certificate, err := authority.CertifyKey(holder, publicKey, pki.CertificateLifetime)
+	if err != nil {
+		return nil, fserr.New(fserr.Invalid, "%v", err)
+	}
+	response := &nodepb.CertifyResponse{Certificate: certificate.Raw}
+	if caller.GrantedRole == pki.RoleMeta {
+		response.Authority, err = authority.EncodePEM()
+	}
+	return response, err
+}

@@ -1,0 +1,86 @@
+package enrollment
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"github.com/vulcan-fs/vulcan/internal/daemon/config"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
+)
+
+// roleDefaults lets one machine run one node of each role without conflicts.
+var roleDefaults = map[pki.Role]struct {
+	// stem names the configuration file and the data directory.
+	stem string
+	port int
+}{
+	pki.RoleMeta:    {"meta", 7400},
+	pki.RoleStorage: {"storage", 7401},
+	pki.RoleClient:  {"mount", 7402},
+	pki.RoleAdmin:   {stem: "admin"},
+}
+
+const (
+	defaultDataRoot  = "/var/lib/vulcan"
+	defaultMountPath = "/mnt/vulcan"
+	// metricsPortOffset separates a role's default metrics port from its port.
+	metricsPortOffset = 10
+)
+
+// applyDefaults fills the keys that a process of the given role on host needs.
+func applyDefaults(file config.File, role pki.Role, host string) config.File {
+	defaults := roleDefaults[role]
+	if role == pki.RoleAdmin {
+		return file
+	}
+	file.MetricsAddress = cmp.Or(file.MetricsAddress, "127.0.0.1:"+strconv.Itoa(defaults.port+metricsPortOffset))
+	if role == pki.RoleClient {
+		file.Mount.Path = cmp.Or(file.Mount.Path, defaultMountPath)
+		// A mount's only listener is the one for other mounts.
+		file.Mount.PeerAddress, file.Address = file.Address, ""
+		return file
+	}
+	file.Address = cmp.Or(file.Address, net.JoinHostPort(host, strconv.Itoa(defaults.port)))
+	// Debian resolves a machine's own name to a loopback address, so a node
+	// that is addressed by name listens on every interface.
+	if addressHost, port, _ := net.SplitHostPort(file.Address); net.ParseIP(addressHost) == nil {
+		file.ListenAddress = ":" + port
+	}
+	file.DataDirectory = cmp.Or(file.DataDirectory, filepath.Join(defaultDataRoot, defaults.stem))
+	file.FailureDomain = cmp.Or(file.FailureDomain, host)
+	return file
+}
+
+// Join exchanges token for credentials, saves them with a configuration in
+// directory, and returns the configuration's path. The private key never leaves
+// this machine. name and the empty keys of file default to values derived from
+// the host name.
+func Join(ctx context.Context, token *Token, directory, name string, file config.File) (string, error) {
+	host, err := os.Hostname()
+	if err != nil {
+		return "", err
+	}
+	role := token.Identity.GrantedRole
+	stem := roleDefaults[role].stem
+	file.MetaAddresses = token.MetaAddresses
+	member := &Member{Config: applyDefaults(file, role, host)}
+
+	endpoint := rpc.NewEndpoint(token.Identity)
+	defer endpoint.Close()
+	identity, response, err := requestIdentity(ctx, endpoint, token.MetaAddresses, cmp.Or(name, host+"-"+stem))
+	if err != nil {
+		return "", err
+	}
+	member.Identity = identity
+	if role == pki.RoleMeta {
+		if member.Authority, err = pki.DecodeAuthority(response.Authority); err != nil {
+			return "", err
+		}
+	}
+	return member.Save(directory, stem)
+}

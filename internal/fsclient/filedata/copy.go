@@ -1,0 +1,119 @@
+package filedata
+
+import (
+	"context"
+	"syscall"
+
+	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+)
+
+// CopyRange copies up to length bytes from sourceOffset of source to offset,
+// and returns the count, which is short only at the end of source. It shares
+// blocks instead of transferring them, and holes remain holes. If source is w,
+// ranges that overlap give EINVAL.
+func (w *Writer) CopyRange(ctx context.Context, source Source, sourceOffset, offset, length int64) (int64, error) {
+	if err := checkRange(offset, 0); err != nil {
+		return 0, err
+	}
+	w.operationMu.Lock()
+	defer w.operationMu.Unlock()
+	if err := w.getError(); err != nil {
+		return 0, err
+	}
+	var copied int64
+	for copied < length {
+		taken, err := source.takeLayout(layoutRequest{offset: sourceOffset + copied, length: length - copied})
+		if err != nil {
+			return copied, err
+		}
+		// A copy within one file stops at the size that the file had at its start.
+		length = min(length, taken.size-sourceOffset)
+		if source == Source(w) && max(offset-sourceOffset, sourceOffset-offset) < length {
+			err = fserr.FromErrno(syscall.EINVAL)
+		} else {
+			err = w.copyLayout(ctx, source, &taken, offset-sourceOffset)
+		}
+		taken.release()
+		if err != nil {
+			return copied, err
+		}
+		copied += taken.end - taken.start
+	}
+	return copied, nil
+}
+
+// isWorthSharing excludes small slices, each of which would cost a stamp and
+// could keep a large block alive.
+func isWorthSharing(e extent) bool {
+	return !e.isInMemory && (e.length >= block.GroupSize || e.length == int64(e.source.length))
+}
+
+// copyLayout copies a prefix of taken to its offsets plus shift, and sets
+// taken.end to the end of that prefix.
+func (w *Writer) copyLayout(ctx context.Context, source Source, taken *layout, shift int64) error {
+	extents, err := taken.listExtents(ctx)
+	if err != nil || taken.start == taken.end {
+		return err
+	}
+	if err := checkRange(taken.start+shift, taken.end-taken.start); err != nil {
+		return err
+	}
+	shared, err := w.stampSharedBlocks(ctx, extents)
+	if err != nil {
+		return err
+	}
+	position := taken.start
+	for _, next := range append(extents, extent{offset: taken.end}) {
+		if next.offset > position {
+			if err := w.insertExtent(extent{offset: position + shift, length: next.offset - position}); err != nil {
+				return err
+			}
+		}
+		position = next.end()
+		switch {
+		case next.length == 0:
+		case isWorthSharing(next):
+			next.offset, next.source = next.offset+shift, shared[next.source.hash]
+			err = w.insertExtent(next)
+		default:
+			err = w.copyBytes(ctx, source, next, shift)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// stampSharedBlocks protects the blocks that a copy of extents shares as if
+// this writer had uploaded them (G1).
+func (w *Writer) stampSharedBlocks(ctx context.Context, extents []extent) (map[block.Hash]*blockSource, error) {
+	shared := make(map[block.Hash]*blockSource)
+	var sources []*blockSource
+	for _, next := range extents {
+		if isWorthSharing(next) && shared[next.source.hash] == nil {
+			source := &blockSource{hash: next.source.hash, length: next.source.length}
+			shared[source.hash], sources = source, append(sources, source)
+		}
+	}
+	pin := w.store.session.pinLatestEpoch()
+	if err := w.store.stampBlocks(ctx, sources, pin.Epoch(), false); err != nil {
+		pin.Release()
+		return nil, err
+	}
+	// operationMu keeps the base from changing.
+	w.content.base.protection.addBlocks(pin, sources...)
+	return shared, nil
+}
+
+func (w *Writer) copyBytes(ctx context.Context, source Source, copied extent, shift int64) error {
+	data := bufpool.Get(int(copied.length))
+	defer bufpool.Put(data)
+	count, err := w.store.readRange(ctx, source, data, copied.offset)
+	if err != nil {
+		return err
+	}
+	return w.writeRange(ctx, data[:count], copied.offset+shift, changePositional)
+}

@@ -1,0 +1,234 @@
+package filedata
+
+import (
+	"context"
+	"slices"
+
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// maxRestampCount bounds how often one mutation's blocks are stamped again.
+// Each repetition means that the session was replaced or lost its hold.
+const maxRestampCount = 3
+
+// SaveOptions is the state that travels with a commit.
+type SaveOptions struct {
+	// Changes may be nil. Unless it sets the mtime, that is the time of the
+	// last write, so that mtime order does not depend on upload speed.
+	Changes *namespacepb.AttributeChanges
+	// Session, if not 0, is the only session that may commit: the one that
+	// holds the handle's locks (F6).
+	Session ids.SessionID
+}
+
+// SaveResult is the result of a commit.
+type SaveResult struct {
+	Version Version
+	State   *namespacepb.InodeState
+}
+
+// Save uploads the remaining bytes and commits a version. It returns nil, nil
+// if the working copy is clean. The writer remains usable, as a clean copy of
+// the saved version.
+func (w *Writer) Save(ctx context.Context, options SaveOptions) (*SaveResult, error) {
+	w.operationMu.Lock()
+	defer w.operationMu.Unlock()
+	if err := w.getError(); err != nil || !w.GetStatus().Dirty {
+		return nil, err
+	}
+	w.compactChunks(ctx)
+	if err := w.flushBuffers(ctx); err != nil {
+		return nil, err
+	}
+
+	// The pin covers the new version and any draft from their creation.
+	pin := w.store.session.pinLatestEpoch()
+	plan := w.planCommit(options)
+	state, err := plan.run(ctx)
+
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if err != nil {
+		pin.Release()
+		w.failLocked(err)
+		return nil, w.err
+	}
+	w.store.metrics.commits.Inc()
+	saved := NewVersion(state, pin.Epoch())
+	// Another client's append moves this writer's bytes to higher offsets.
+	keepsBytes := !plan.isAppend || saved.Extends(w.version) && saved.Size == w.content.size
+	w.resetLocked(plan.base.openSuccessor(saved, pin), keepsBytes)
+	return &SaveResult{Version: saved, State: state}, nil
+}
+
+// flushBuffers returns when every block of the overlay is stored.
+func (w *Writer) flushBuffers(ctx context.Context) error {
+	w.mu.Lock()
+	w.sealAllBuffersLocked()
+	w.mu.Unlock()
+	if _, err := w.uploadingBytes.WaitUntil(ctx, func(count int64) bool { return count == 0 }); err != nil {
+		return err
+	}
+	return w.getError()
+}
+
+// commitPlan is a flushed working copy in the form that commits need.
+type commitPlan struct {
+	base     *openVersion
+	options  SaveOptions
+	isAppend bool
+	// preservesBase is set if the extents below base.Size change no byte.
+	preservesBase  bool
+	keepSize, size int64
+	extents        []extent
+}
+
+func (w *Writer) planCommit(options SaveOptions) *commitPlan {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	changes := options.Changes.CloneVT()
+	if changes == nil {
+		changes = new(namespacepb.AttributeChanges)
+	}
+	if changes.MtimeNs == nil && !changes.MtimeNow {
+		changes.MtimeNs = new(w.changes.modifyTime)
+	}
+	options.Changes = changes
+	return &commitPlan{
+		base:          w.content.base,
+		options:       options,
+		isAppend:      !w.changes.hasPositionalChange,
+		preservesBase: !w.changes.overwritesBase,
+		keepSize:      w.content.keepSize,
+		size:          w.content.size,
+		extents:       w.content.overlay.listExtents(0, w.content.size),
+	}
+}
+
+func (p *commitPlan) run(ctx context.Context) (*namespacepb.InodeState, error) {
+	if p.isAppend {
+		return p.commitAppend(ctx)
+	}
+	return p.commitReplacement(ctx)
+}
+
+// commitReplacement publishes one whole version.
+func (p *commitPlan) commitReplacement(ctx context.Context) (*namespacepb.InodeState, error) {
+	commit := &namespacepb.Commit{Mode: namespacepb.CommitMode_COMMIT_MODE_REPLACE, Size: uint64(p.size), PreservesBase: p.preservesBase}
+	// A file that was truncated to 0 does not depend on its base at all.
+	if p.keepSize > 0 || p.base.Size == 0 {
+		commit.BaseVersion = p.base.ID
+	} else {
+		commit.PreservesBase = false
+	}
+	if p.keepSize < p.base.Size {
+		commit.KeepSize = new(uint64(p.keepSize))
+	}
+	remaining := p.extents
+	if len(remaining) > namespacepb.MaxCommitExtents {
+		var draft uint64
+		var err error
+		if draft, remaining, err = p.storeDraft(ctx, commit, remaining, 0); err != nil {
+			return nil, err
+		}
+		commit = &namespacepb.Commit{Mode: commit.Mode, Size: commit.Size, BaseVersion: draft}
+	}
+	return p.sendCommit(ctx, commit, remaining, func() { commit.Extents = encodeExtents(remaining, 0) })
+}
+
+// commitAppend adds the bytes past the base to the newest version, in one piece.
+func (p *commitPlan) commitAppend(ctx context.Context) (*namespacepb.InodeState, error) {
+	origin := p.base.Size
+	var merged, appended []extent
+	for _, next := range p.extents {
+		if next.offset < origin {
+			merged = append(merged, next.clip(0, origin))
+		}
+		if next.end() > origin {
+			appended = append(appended, next.clip(origin, next.end()))
+		}
+	}
+	commit := &namespacepb.Commit{Mode: namespacepb.CommitMode_COMMIT_MODE_APPEND, BaseVersion: p.base.ID, Size: uint64(p.size - origin)}
+	if len(appended) > namespacepb.MaxCommitExtents {
+		var err error
+		if commit.AppendedDraft, appended, err = p.storeDraft(ctx, &namespacepb.Commit{Size: commit.Size}, appended, origin); err != nil {
+			return nil, err
+		}
+	}
+	return p.sendCommit(ctx, commit, slices.Concat(merged, appended), func() {
+		commit.MergedExtents, commit.Extents = encodeExtents(merged, 0), encodeExtents(appended, origin)
+	})
+}
+
+// storeDraft puts the first of extents, at offsets relative to origin, into a
+// version that no other client sees, until the remaining ones fit one commit. first
+// describes the draft's base and size.
+func (p *commitPlan) storeDraft(
+	ctx context.Context, first *namespacepb.Commit, extents []extent, origin int64,
+) (draft uint64, remaining []extent, err error) {
+	for commit := first; len(extents) > namespacepb.MaxCommitExtents; extents = extents[namespacepb.MaxCommitExtents:] {
+		batch := extents[:namespacepb.MaxCommitExtents]
+		commit.Draft = true
+		state, err := p.sendCommit(ctx, commit, batch, func() { commit.Extents = encodeExtents(batch, origin) })
+		if err != nil {
+			return 0, nil, err
+		}
+		draft = state.GetVersion().GetNumber()
+		commit = &namespacepb.Commit{Size: commit.Size, BaseVersion: draft}
+	}
+	return draft, extents, nil
+}
+
+func encodeExtents(extents []extent, origin int64) []*namespacepb.Extent {
+	encoded := make([]*namespacepb.Extent, len(extents))
+	for index, next := range extents {
+		encoded[index] = next.encode(origin)
+	}
+	return encoded
+}
+
+// sendCommit calls encode, which sets the extents of commit with their current
+// stamps, and sends it. If the shard's fence has passed them, as after a session
+// expiry, it stamps the blocks again and repeats (G5).
+func (p *commitPlan) sendCommit(ctx context.Context, commit *namespacepb.Commit, extents []extent, encode func()) (*namespacepb.InodeState, error) {
+	store := p.base.store
+	commit.Inode, commit.HoldId = uint64(p.base.Inode), p.base.protection.holdID
+	if !commit.Draft {
+		commit.Changes = p.options.Changes
+	}
+	for restampCount := 0; ; restampCount++ {
+		encode()
+		response, err := store.mutate(ctx, p.options.Session, &namespacepb.MutateRequest{Operation: &namespacepb.MutateRequest_Commit{Commit: commit}})
+		if !fserr.Is(err, fserr.Fenced) || restampCount == maxRestampCount {
+			return response.GetState(), describeLostVersion(err, p.base.Version)
+		}
+		pin := store.session.pinLatestEpoch()
+		defer pin.Release() // At most maxRestampCount accumulate.
+		if err := store.stampBlocks(ctx, listSources(extents), pin.Epoch(), false); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// listSources returns the distinct blocks of extents.
+func listSources(extents []extent) []*blockSource {
+	var sources []*blockSource
+	isListed := map[*blockSource]bool{nil: true}
+	for _, next := range extents {
+		if !isListed[next.source] {
+			isListed[next.source] = true
+			sources = append(sources, next.source)
+		}
+	}
+	return sources
+}
+
+// mutate sends request, under the given session unless that is 0.
+func (s *Store) mutate(ctx context.Context, session ids.SessionID, request *namespacepb.MutateRequest) (*namespacepb.MutateResponse, error) {
+	if session != 0 {
+		request.Id = &namespacepb.MutationID{Session: uint64(session)}
+	}
+	return s.options.Metadata.Mutate(ctx, request)
+}

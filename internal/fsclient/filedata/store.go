@@ -1,0 +1,136 @@
+// Package filedata turns file versions into bytes, and bytes into versions.
+//
+// A Reader reads one version. A Writer is a working copy: a base version under
+// an overlay of changed ranges. It uploads blocks as they fill, and Save
+// commits the overlay alone, so a commit costs only what changed.
+//
+// Invariants:
+//   - The bytes that a Reader has been able to see never change (F1, F5).
+//   - A commit names only blocks that three nodes acknowledged, each with the
+//     stamp of that put (B1, G1).
+//   - From before a lookup or put is sent until its handle closes, the version
+//     or block is covered by an epoch pin or by a hold on its shard.
+//   - Write buffers never exceed Options.WriteBufferBytes, whatever the number
+//     of writers and the order of their writes.
+//   - After a failed upload or commit, a Writer never commits again (F3).
+package filedata
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/hlc"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/blockcache"
+	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+const (
+	defaultWriteBufferBytes = 256 << 20
+	// maxUploadCount bounds the puts in flight.
+	maxUploadCount = 256
+)
+
+// Metadata calls the namespace shards. Its methods return in bounded time.
+type Metadata interface {
+	// Mutate applies request once (N1). If request.Id names a session, the
+	// mutation runs under that session or fails with the kind SessionExpired.
+	Mutate(ctx context.Context, request *namespacepb.MutateRequest) (*namespacepb.MutateResponse, error)
+	ReadExtents(ctx context.Context, request *namespacepb.ReadExtentsRequest) (*namespacepb.ReadExtentsResponse, error)
+}
+
+// Blocks makes blocks durable, as blockclient.Client does.
+type Blocks interface {
+	Put(ctx context.Context, hash block.Hash, data []byte, epoch ids.Epoch) error
+	Stamp(ctx context.Context, hash block.Hash, blockLength int, epoch ids.Epoch) error
+}
+
+// Options configures a Store. The fields up to Clock are required.
+type Options struct {
+	Metadata Metadata
+	Session  *controlclient.Session
+	Blocks   Blocks
+	Cache    *blockcache.Cache
+	Clock    *hlc.Clock
+	// WriteBufferBytes bounds the bytes that all writers have not uploaded yet.
+	// The default is 256 MiB, and the minimum 32 MiB.
+	WriteBufferBytes int64
+	Logger           *slog.Logger
+	Registerer       prometheus.Registerer
+}
+
+// Store opens the readers and writers of one client and bounds their memory.
+type Store struct {
+	options     Options
+	session     session
+	metrics     *metrics
+	buffers     *bufferBudget
+	uploadSlots chan struct{}
+	holds       holdTable
+	// streamCount is the number of handles that are reading ahead.
+	streamCount atomic.Int64
+
+	// ctx ends at Close. Uploads and holds run under it.
+	ctx          context.Context
+	cancel       context.CancelFunc
+	holdsStopped chan struct{}
+}
+
+// NewStore returns a store, which the caller closes.
+func NewStore(options Options) *Store {
+	return newStore(options, controlSession{options.Session})
+}
+
+func newStore(options Options, session session) *Store {
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	s := &Store{
+		options:      options,
+		session:      session,
+		buffers:      newBufferBudget(cmp.Or(options.WriteBufferBytes, defaultWriteBufferBytes)),
+		uploadSlots:  make(chan struct{}, maxUploadCount),
+		holds:        holdTable{protections: make(map[*protection]struct{})},
+		holdsStopped: make(chan struct{}),
+	}
+	s.metrics = newMetrics(options.Registerer, s.buffers)
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	go s.maintainHolds()
+	return s
+}
+
+// Close aborts the uploads in flight. Remaining holds end with the session.
+func (s *Store) Close() {
+	s.cancel()
+	<-s.holdsStopped
+}
+
+// session is the part of controlclient.Session that the store uses.
+type session interface {
+	ID() ids.SessionID
+	Epoch() ids.Epoch
+	pinLatestEpoch() epochPin
+	// pinEpoch returns nil if epoch can no longer be pinned.
+	pinEpoch(epoch ids.Epoch) epochPin
+}
+
+// epochPin keeps the GC horizon at or below an epoch until it is released.
+type epochPin interface {
+	Epoch() ids.Epoch
+	Release()
+}
+
+type controlSession struct{ *controlclient.Session }
+
+func (s controlSession) pinLatestEpoch() epochPin { return s.Pin() }
+
+func (s controlSession) pinEpoch(epoch ids.Epoch) epochPin {
+	if pin, ok := s.PinAt(epoch); ok {
+		return pin
+	}
+	return nil
+}

@@ -1,0 +1,96 @@
+package fuse
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// directoryHandle is a cursor over a listing. It holds one page, and resumes
+// after the page's last name, so an entry that exists throughout the listing
+// appears exactly once. An offset is the count of entries before a position.
+type directoryHandle struct {
+	mu sync.Mutex
+	// page holds the entries from pageOffset. It is nil before the first read.
+	page       []*namespacepb.DirectoryEntry
+	pageOffset uint64
+	isLastPage bool
+}
+
+// OpenDir opens a directory.
+func (fs *fileSystem) OpenDir(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	defer fs.metrics.recordRequest(input.Opcode, time.Now())
+	ctx, n, err := fs.beginPathRequest(&input.InHeader)
+	if err != nil {
+		return fs.toStatus(err)
+	}
+	if err := fs.checkDirectoryAccess(ctx, &input.InHeader, n.inode, namespacepb.AccessRead); err != nil {
+		return fs.toStatus(err)
+	}
+	out.Fh = fs.lastID.Add(1)
+	fs.directoryHandles.add(out.Fh, &directoryHandle{})
+	return fuse.OK
+}
+
+// ReleaseDir closes a directory.
+func (fs *fileSystem) ReleaseDir(input *fuse.ReleaseIn) {
+	defer fs.metrics.recordRequest(input.Opcode, time.Now())
+	fs.directoryHandles.remove(input.Fh)
+}
+
+// ReadDir returns entries from input.Offset. Offset 0 starts a fresh listing.
+func (fs *fileSystem) ReadDir(_ <-chan struct{}, input *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	defer fs.metrics.recordRequest(input.Opcode, time.Now())
+	ctx, n := fs.beginRequest(&input.InHeader)
+	h := fs.directoryHandles.get(input.Fh)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if input.Offset == 0 || input.Offset < h.pageOffset {
+		h.page, h.pageOffset, h.isLastPage = nil, 0, false
+	}
+	for input.Offset >= h.pageOffset+uint64(len(h.page)) {
+		if h.isLastPage {
+			return fuse.OK
+		}
+		if err := fs.readNextPage(ctx, n.inode, h); err != nil {
+			return fs.toStatus(err)
+		}
+	}
+	for _, entry := range h.page[input.Offset-h.pageOffset:] {
+		if !out.AddDirEntry(fuse.DirEntry{Name: string(entry.Name), Ino: entry.Entry.Inode, Mode: entry.Entry.Type}) {
+			break
+		}
+	}
+	return fuse.OK
+}
+
+func (fs *fileSystem) readNextPage(ctx context.Context, directory *inode, h *directoryHandle) error {
+	request := &namespacepb.ReadDirectoryRequest{Directory: uint64(directory.number)}
+	if h.page != nil {
+		request.AfterName = h.page[len(h.page)-1].Name
+	}
+	response, err := fs.client.Meta.ReadDirectory(ctx, request)
+	if errors.Is(err, syscall.ESTALE) {
+		// POSIX gives ENOENT for a removed directory, which libc treats as the end.
+		return syscall.ENOENT
+	}
+	if err != nil {
+		return err
+	}
+	var dotEntries []*namespacepb.DirectoryEntry
+	if h.page == nil {
+		dotEntries = []*namespacepb.DirectoryEntry{
+			{Name: []byte("."), Entry: &namespacepb.Entry{Inode: uint64(directory.number), Type: syscall.S_IFDIR}},
+			{Name: []byte(".."), Entry: &namespacepb.Entry{Inode: response.Directory.GetParent(), Type: syscall.S_IFDIR}},
+		}
+	}
+	h.pageOffset += uint64(len(h.page))
+	h.page, h.isLastPage = append(dotEntries, response.Entries...), response.End
+	return nil
+}

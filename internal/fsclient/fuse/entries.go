@@ -1,0 +1,172 @@
+package fuse
+
+import (
+	"cmp"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/systemcall"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// Mkdir creates a directory.
+func (fs *fileSystem) Mkdir(_ <-chan struct{}, input *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
+	return fs.createInode(&input.InHeader, name, &namespacepb.Create{Mode: syscall.S_IFDIR | input.Mode}, out)
+}
+
+// Mknod creates a FIFO, a socket, a device or an empty regular file.
+func (fs *fileSystem) Mknod(_ <-chan struct{}, input *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
+	if fileType := input.Mode & syscall.S_IFMT; (fileType == syscall.S_IFCHR || fileType == syscall.S_IFBLK) && !fs.isRoot(&input.InHeader) {
+		return fuse.EPERM
+	}
+	return fs.createInode(&input.InHeader, name, &namespacepb.Create{Mode: input.Mode, Device: input.Rdev}, out)
+}
+
+// Symlink creates a symbolic link.
+func (fs *fileSystem) Symlink(_ <-chan struct{}, header *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
+	return fs.createInode(header, name, &namespacepb.Create{Mode: syscall.S_IFLNK | 0o777, SymlinkTarget: []byte(target)}, out)
+}
+
+func (fs *fileSystem) createInode(header *fuse.InHeader, name string, create *namespacepb.Create, out *fuse.EntryOut) fuse.Status {
+	defer fs.metrics.recordRequest(header.Opcode, time.Now())
+	ctx, parent := fs.beginRequest(header)
+	create.Directory, create.Name = uint64(parent.inode.number), []byte(name)
+	caller := fs.getCaller(header)
+	result, err := fs.client.Meta.Create(ctx, caller, create)
+	if err != nil {
+		return fs.toStatus(err)
+	}
+	fs.replyWithEntry(threadID(header.Pid), systemcall.Call{}, caller, position{parent, name}, result.ToState(), out)
+	return fuse.OK
+}
+
+// Readlink returns the target of a symbolic link, which never changes.
+func (fs *fileSystem) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte, fuse.Status) {
+	defer fs.metrics.recordRequest(header.Opcode, time.Now())
+	_, n := fs.beginRequest(header)
+	n.inode.mu.Lock()
+	defer n.inode.mu.Unlock()
+	return n.inode.newest.SymlinkTarget, fuse.OK
+}
+
+// Link adds a name for an inode.
+func (fs *fileSystem) Link(_ <-chan struct{}, input *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
+	defer fs.metrics.recordRequest(input.Opcode, time.Now())
+	ctx, parent := fs.beginRequest(&input.InHeader)
+	fs.finishPathWalk(threadID(input.Pid), requestVersionNode)
+	n := fs.nodes.get(nodeID(input.Oldnodeid))
+	// The kernel's protected_hardlinks check passes without default_permissions.
+	if caller, attributes := fs.getCaller(&input.InHeader), n.loadAttributes(); !mayLink(caller, attributes) {
+		return fuse.EPERM
+	}
+	result, err := fs.client.Meta.Link(ctx, fs.getCaller(&input.InHeader), &namespacepb.Link{
+		Directory: uint64(parent.inode.number),
+		Name:      []byte(name),
+		Entry:     &namespacepb.Entry{Inode: uint64(n.inode.number), Type: n.inode.fileType},
+	})
+	if err != nil {
+		return fs.toStatus(err)
+	}
+	n.lockContent()
+	defer fs.unlockContent(n)
+	n.inode.observe(result.ToState())
+	fs.fillEntry(n, threadID(input.Pid), time.Now(), out)
+	return fuse.OK
+}
+
+// mayLink refuses a hard link to another user's file that the caller cannot
+// read. Pipelines link read-only inputs, so it does not demand write access.
+func mayLink(caller *namespacepb.Caller, attributes *namespacepb.Attributes) bool {
+	return caller.Uid == attributes.Uid || caller.HasAccess(attributes, namespacepb.AccessRead)
+}
+
+// Unlink removes a name of a file.
+func (fs *fileSystem) Unlink(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	return fs.removeEntry(header, name, false)
+}
+
+// Rmdir removes an empty directory.
+func (fs *fileSystem) Rmdir(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	return fs.removeEntry(header, name, true)
+}
+
+func (fs *fileSystem) removeEntry(header *fuse.InHeader, name string, isDirectory bool) fuse.Status {
+	defer fs.metrics.recordRequest(header.Opcode, time.Now())
+	ctx, parent, err := fs.beginPathRequest(header)
+	previous := fs.finishPathWalk(threadID(header.Pid), requestVersionNode)
+	if err := cmp.Or(err, fs.expireEntry(header, position{parent, name}, previous)); err != nil {
+		return fs.toStatus(err)
+	}
+	remove := &namespacepb.Remove{Directory: uint64(parent.inode.number), Name: []byte(name), IsDirectory: isDirectory}
+	result, err := fs.client.Meta.Remove(ctx, fs.getCaller(header), remove)
+	if err == nil {
+		fs.recordEntryChange(result.Entry)
+	}
+	return fs.toStatus(err)
+}
+
+// Rename serves rename and renameat2.
+func (fs *fileSystem) Rename(_ <-chan struct{}, input *fuse.RenameIn, sourceName, destinationName string) fuse.Status {
+	header := &input.InHeader
+	defer fs.metrics.recordRequest(header.Opcode, time.Now())
+	ctx, sourceParent, err := fs.beginPathRequest(header)
+	source, destination := position{sourceParent, sourceName}, position{fs.nodes.get(nodeID(input.Newdir)), destinationName}
+	previous := fs.finishPathWalk(threadID(input.Pid), requestVersionNode)
+	if input.Flags&^(unix.RENAME_NOREPLACE|unix.RENAME_EXCHANGE) != 0 {
+		return fuse.EINVAL
+	}
+	if err := cmp.Or(err, fs.expireEntry(header, source, previous)); err != nil {
+		return fs.toStatus(err)
+	}
+	isExchange := input.Flags&unix.RENAME_EXCHANGE != 0
+	result, err := fs.client.Meta.Rename(ctx, fs.getCaller(header), &namespacepb.Rename{
+		SourceDirectory:      uint64(source.parent.inode.number),
+		SourceName:           []byte(sourceName),
+		DestinationDirectory: uint64(destination.parent.inode.number),
+		DestinationName:      []byte(destinationName),
+		NoReplace:            input.Flags&unix.RENAME_NOREPLACE != 0,
+		Exchange:             isExchange,
+		SourceHint:           fs.guessSourceEntry(source, previous),
+	})
+	if err == nil {
+		fs.mirrorRename(source, destination, isExchange)
+		fs.recordEntryChange(result.Replaced)
+	}
+	return fs.toStatus(err)
+}
+
+// guessSourceEntry returns what the rename's own lookup found at source, or nil.
+// It saves a round trip between shards under the kernel's rename lock.
+func (fs *fileSystem) guessSourceEntry(source position, previous threadState) *namespacepb.Entry {
+	n := fs.nodes.get(previous.lookupNode)
+	if previous.lookupPosition != source {
+		n = cmp.Or(fs.positions.get(source), fs.nodes.get(previous.earlierNode))
+	}
+	if n == nil {
+		return nil
+	}
+	return &namespacepb.Entry{Inode: uint64(n.inode.number), Type: n.inode.fileType}
+}
+
+// recordEntryChange makes the next fstat of an open file read its link count. The
+// kernel does so only for the node that the path walk found.
+func (fs *fileSystem) recordEntryChange(entry *namespacepb.Entry) {
+	i := fs.inodes.get(ids.Inode(entry.GetInode()))
+	if i == nil {
+		return
+	}
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	for _, w := range i.copies {
+		w.refreshTime = time.Time{}
+	}
+	for _, n := range i.nodes {
+		if len(n.handles) > 0 && n.workingCopy == nil {
+			fs.invalidateAttributes(n)
+		}
+	}
+}

@@ -1,0 +1,79 @@
+package fuse
+
+import (
+	"context"
+	"path"
+	"strings"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/systemcall"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
+)
+
+// foundEntry is the result of a LOOKUP.
+type foundEntry struct {
+	position
+	inode ids.Inode
+	ctime int64
+}
+
+func newFoundEntry(at position, state metaclient.State) foundEntry {
+	return foundEntry{at, state.GetInode(), state.Attributes.GetCtimeNs()}
+}
+
+// recordFoundEntry returns the last entry that thread found at another position,
+// which is the source if found is the destination of a rename.
+func (fs *fileSystem) recordFoundEntry(thread threadID, found foundEntry) foundEntry {
+	tracked := fs.threads.get(thread)
+	if tracked.lastEntry.position != found.position {
+		tracked.earlierEntry = tracked.lastEntry
+	}
+	tracked.lastEntry, tracked.entryTime = found, time.Now()
+	fs.threads.set(thread, tracked)
+	return tracked.earlierEntry
+}
+
+// shouldHideRenameDestination records found, and reports whether it is the destination
+// of a RENAME_NOREPLACE whose source may have been removed since its own LOOKUP.
+//
+// The kernel gives EEXIST by itself if it finds both names, even if they never
+// existed at once. If the destination is reported absent, it sends RENAME, and the
+// shards decide.
+func (fs *fileSystem) shouldHideRenameDestination(ctx context.Context, thread threadID, call systemcall.Call, found foundEntry) bool {
+	source := fs.recordFoundEntry(thread, found)
+	if source.inode == found.inode && call == (systemcall.Call{}) {
+		call = systemcall.Wait(int(thread))
+	}
+	sourcePath, destinationPath := call.ReadExclusiveRenamePaths()
+	if path.Base(sourcePath) != source.name || !found.isDestination(source.position, sourcePath, destinationPath) {
+		return false
+	}
+	// An absent name would make the kernel drop its directory there, with any mounts.
+	if fs.positions.get(found.position) != nil {
+		return false
+	}
+	if source.inode == found.inode {
+		return true
+	}
+	state, err := fs.client.Meta.Lookup(ctx, nil, source.parent.inode.number, source.name)
+	return err != nil || newFoundEntry(source.position, state) != source
+}
+
+// isDestination reports whether the position's name, alone or after that of its
+// parent, ends destinationPath and occurs nowhere else in the two paths. The
+// second form also needs the parent of source in sourcePath, because a path can
+// call a directory by another name, such as that of the mount point.
+func (at position) isDestination(source position, sourcePath, destinationPath string) bool {
+	paths := "/" + sourcePath + "//" + destinationPath + "/"
+	isOnlyAtEnd := func(components string) bool {
+		_, rest, isFound := strings.Cut(paths, "/"+components+"/")
+		return isFound && strings.Trim(rest, "/") == ""
+	}
+	if isOnlyAtEnd(at.name) {
+		return true
+	}
+	parent, sourceParent := at.parent.position.Load(), source.parent.position.Load()
+	return parent != nil && sourceParent != nil && isOnlyAtEnd(parent.name+"/"+at.name) &&
+		strings.HasSuffix(path.Join("/", sourcePath), "/"+sourceParent.name+"/"+source.name)
+}

@@ -1,0 +1,129 @@
+package fuse
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/fsclient"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/entrycache"
+)
+
+const maintenanceInterval = 2 * time.Second
+
+// fileSystem implements fuse.RawFileSystem.
+type fileSystem struct {
+	// RawFileSystem answers the requests that have no method here with ENOSYS.
+	fuse.RawFileSystem
+
+	client  *fsclient.Client
+	options Options
+	metrics *metrics
+	entries *entrycache.Cache
+
+	// kernel and canMapDirectIO are set by Init, before the first request.
+	kernel         *fuse.Server
+	canMapDirectIO bool
+
+	// lastID supplies node ids and handle ids, which are never reused.
+	lastID           atomic.Uint64
+	inodes           table[ids.Inode, *inode]
+	nodes            table[nodeID, *node]
+	positions        table[position, *node]
+	fileHandles      table[uint64, *fileHandle]
+	directoryHandles table[uint64, *directoryHandle]
+	threads          threadTable
+	// releasingCount is the number of handles that have left fileHandles and may
+	// still be saving.
+	releasingCount atomic.Int64
+}
+
+func newFileSystem(ctx context.Context, client *fsclient.Client, options Options) (*fileSystem, error) {
+	entries, err := newEntryCache()
+	if err != nil {
+		return nil, err
+	}
+	client.Meta.SetLeaseReleaseHook(entries.Release)
+	fs := &fileSystem{RawFileSystem: fuse.NewDefaultRawFileSystem(), client: client, options: options, entries: entries}
+	state, err := client.Meta.GetDirectoryPermissions(ctx, ids.RootInode)
+	if err != nil {
+		return nil, fmt.Errorf("read the root directory: %w", err)
+	}
+	for name := range strings.FieldsFuncSeq(options.Subdirectory, func(r rune) bool { return r == '/' }) {
+		state, err = client.Meta.Lookup(ctx, nil, state.GetInode(), name)
+		if err == nil && !state.IsDirectory() {
+			err = syscall.ENOTDIR
+		}
+		if err != nil {
+			return nil, fmt.Errorf("subdirectory %q: %w", options.Subdirectory, err)
+		}
+	}
+	// The first node gets the id FUSE_ROOT_ID, and the kernel never forgets it.
+	root := fs.lockInode(state)
+	fs.addNode(root).lookupCount++
+	root.mu.Unlock()
+	fs.metrics = newMetrics(options.Registerer, fs)
+	return fs, nil
+}
+
+func (fs *fileSystem) String() string {
+	return "vulcan"
+}
+
+// Init records what the kernel supports.
+func (fs *fileSystem) Init(server *fuse.Server) {
+	fs.kernel = server
+	fs.canMapDirectIO = server.KernelSettings().Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
+}
+
+// OnUnmount releases the handles whose RELEASE the kernel dropped at unmount.
+func (fs *fileSystem) OnUnmount() {
+	for id := range fs.fileHandles.All {
+		fs.releaseHandle(context.Background(), id)
+	}
+}
+
+// hasOpenFiles reports whether a file or directory is open or being released.
+func (fs *fileSystem) hasOpenFiles() bool {
+	return fs.fileHandles.size.Load() > 0 || fs.directoryHandles.size.Load() > 0 || fs.releasingCount.Load() > 0
+}
+
+// beginRequest returns the context and the node of a request. The context
+// is never cancelled: a signal must not abort a mutation, and the client bounds
+// the duration of every call.
+func (fs *fileSystem) beginRequest(header *fuse.InHeader) (context.Context, *node) {
+	return context.Background(), fs.nodes.get(nodeID(header.NodeId))
+}
+
+// toStatus converts err for the kernel, and logs it if the errno loses its cause.
+func (fs *fileSystem) toStatus(err error) fuse.Status {
+	errno := fserr.ToErrno(err)
+	if errno == syscall.EIO {
+		fs.metrics.ioErrorCount.Inc()
+		fs.options.Logger.Error("request failed with EIO", "error", err)
+	}
+	return fuse.Status(errno)
+}
+
+// runMaintenance bounds the memory of the tables until stopped is closed.
+func (fs *fileSystem) runMaintenance(stopped <-chan struct{}) {
+	ticker := time.NewTicker(maintenanceInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-stopped:
+			return
+		case <-ticker.C:
+			fs.threads.removeIdle(time.Now())
+			fs.entries.Sweep()
+			fs.pruneNodes()
+		}
+	}
+}

@@ -1,0 +1,69 @@
+package fuse
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/fsclient"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
+	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/rpctest"
+)
+
+// constantSession never expires.
+type constantSession struct{ metaclient.Session }
+
+func (constantSession) ID() ids.SessionID { return 1 }
+func (constantSession) Epoch() ids.Epoch  { return 1 }
+
+// The shard refuses the first attempt, and grants the waiter's without answering.
+func TestCloseEndsLockOfWaitThatTimedOut(t *testing.T) {
+	network := rpctest.NewNetwork(t)
+	shard, address := network.NewEndpoint(pki.RoleMeta)
+	var hasRefused, isHeld atomic.Bool
+	namespacepb.Mutate.Handle(shard.Server, func(_ context.Context, request *namespacepb.MutateRequest) (*namespacepb.MutateResponse, error) {
+		switch lock := request.GetSetLock().GetLock(); {
+		case lock == nil:
+		case lock.Type == namespacepb.LockType_LOCK_TYPE_UNLOCK:
+			isHeld.Store(false)
+		case !hasRefused.Swap(true):
+			return nil, fserr.FromErrno(syscall.EAGAIN)
+		default:
+			isHeld.Store(true)
+			return nil, fserr.New(fserr.Unavailable, "the response was lost")
+		}
+		return &namespacepb.MutateResponse{}, nil
+	})
+	meta := metaclient.New(metaclient.Options{
+		Router: leaderclient.New(leaderclient.Options{
+			Pool:        network.NewIdleEndpoint(pki.Principal{Name: "client", Role: pki.RoleClient}).Pool,
+			GetReplicas: func(ids.GroupID) []string { return []string{address} },
+			Timeout:     2 * time.Second,
+		}),
+		GetShard: func(ids.Slot) ids.GroupID { return 1 },
+		Session:  constantSession{},
+	})
+	defer meta.Close()
+	fs := &fileSystem{client: &fsclient.Client{Meta: meta}, options: Options{Logger: slog.New(slog.DiscardHandler)}}
+	fs.metrics = newMetrics(nil, fs)
+	const handleID, owner, setlkwOpcode, flushOpcode = 1, 7, 33, 25
+	h := fs.fileHandles.add(handleID, &fileHandle{node: fs.addNode(&inode{number: 2})})
+	header := fuse.InHeader{NodeId: uint64(h.node.id), Opcode: setlkwOpcode}
+
+	require.Equal(t, fuse.EIO, fs.SetLkw(nil, &fuse.LkIn{InHeader: header, Fh: handleID, Owner: owner, Lk: fuse.FileLock{Typ: syscall.F_WRLCK}}))
+	require.True(t, isHeld.Load())
+	header.Opcode = flushOpcode
+	require.Equal(t, fuse.OK, fs.Flush(nil, &fuse.FlushIn{InHeader: header, Fh: handleID, LockOwner: owner}))
+	require.False(t, isHeld.Load())
+}

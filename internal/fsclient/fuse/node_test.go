@@ -1,0 +1,27 @@
+package fuse
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestForgetDoesNotWaitForTheInodeLock(t *testing.T) {
+	fs, i := new(fileSystem), new(inode)
+	i.mu.Lock()
+	n := fs.addNode(i)
+	n.lookupCount = 2
+	forgotten := make(chan struct{})
+	go func() {
+		defer close(forgotten)
+		fs.Forget(uint64(n.id), 2)
+	}()
+	select {
+	case <-forgotten:
+	case <-time.After(time.Minute):
+		require.Fail(t, "Forget waits for inode.mu")
+	}
+	i.mu.Unlock()
+	require.Eventually(t, func() bool { return fs.nodes.get(n.id) == nil }, time.Minute, time.Millisecond)
+}

@@ -1,0 +1,38 @@
+package fuse
+
+import (
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/entrycache"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
+)
+
+// An election can delay the kernel's second attempt until other threads have
+// received a new grant. A second ESTALE would reach the program.
+func TestRepeatedRenameIsNotRefusedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const renamer, walker = 1, 2
+		start := time.Now()
+		fs := &fileSystem{entries: entrycache.New(entrycache.Clocks{ReadLeaseClock: func() time.Duration { return time.Since(start) }})}
+		at, directory := position{name: "directory"}, new(node)
+		fs.positions.replace(at, directory)
+		attemptRename := func() error {
+			for timeout := time.Duration(0); timeout == 0; {
+				time.Sleep(10 * time.Millisecond)
+				if ticket, isEligible := fs.entries.BeginLookup(&directory.entry, walker); isEligible {
+					timeout = fs.entries.Grant(ticket, leasepb.Key{Directory: 1, Name: at.name}, time.Second)
+				}
+			}
+			fs.entries.Confirm(walker)
+			return fs.expireEntry(&fuse.InHeader{Caller: fuse.Caller{Pid: renamer}}, at, fs.finishPathWalk(renamer, requestVersionNode))
+		}
+		require.ErrorIs(t, attemptRename(), syscall.ESTALE)
+		require.NoError(t, attemptRename())
+	})
+}

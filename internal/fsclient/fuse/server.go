@@ -1,0 +1,277 @@
+package fuse
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/fsclient"
+)
+
+const (
+	fuseDevice        = "/dev/fuse"
+	fusermountProgram = "fusermount3"
+
+	maxRequestBytes = 1 << 20
+	// maxBackgroundRequests bounds the read-ahead, writeback and RELEASE
+	// requests in flight.
+	maxBackgroundRequests = 256
+	// waitingReaderCount bounds the goroutines that wait for a request, but not
+	// those that serve one. It is the least that go-fuse allows.
+	waitingReaderCount = 3
+
+	drainPollInterval = 100 * time.Millisecond
+)
+
+// Options configures a mount.
+type Options struct {
+	// Path is the mount point, an existing directory.
+	Path string
+	// Subdirectory is the directory of the namespace that appears at Path.
+	// The default is the root.
+	Subdirectory string
+	ReadOnly     bool
+	// RootSquash gives root the permissions of user and group 65534.
+	RootSquash bool
+	// AllowOther lets all users access a mount that a user other than root
+	// made. It needs user_allow_other in /etc/fuse.conf. Root's mounts always do.
+	AllowOther bool
+	// AllowSetID and AllowDevices remove the nosuid and nodev mount flags.
+	AllowSetID   bool
+	AllowDevices bool
+	// EntryCache lets the kernel cache the entries of busy directories, which
+	// saves 15% of the wave's CPU. It is off because a pause of the daemon can
+	// then leave O_PATH and readlink stale for 250 ms; see journal/fuse-requests.md.
+	// Turn it on where directories that are in use are never moved.
+	EntryCache bool
+	// KernelPermissions makes the kernel check modes too, which also enforces
+	// those of FIFOs, sockets and devices. It is off because each path component
+	// then costs a round trip; see journal/fuse-requests.md. Turn it on where
+	// users share directories that have such files.
+	KernelPermissions bool
+	// ReadAheadBytes, if not 0, replaces the kernel's read-ahead of 128 KiB, and
+	// needs root. 4 MiB doubles the rate of one cold stream. It is off because a
+	// page fault then reads that much too; see journal/block-cache.md. Set it on
+	// machines that stream files and do not map them.
+	ReadAheadBytes int64
+	// TraceRequests logs every FUSE request and reply.
+	TraceRequests bool
+
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Server serves one mount.
+type Server struct {
+	path string
+	fs   *fileSystem
+	// detached is closed by Unmount, and stopped when the kernel ends the connection.
+	detached chan struct{}
+	stopped  chan struct{}
+}
+
+// Start mounts the client's namespace and returns once the mount serves requests.
+// It first removes a mount that a killed process left at options.Path.
+func Start(client *fsclient.Client, options Options) (*Server, error) {
+	if options.Logger == nil {
+		options.Logger = slog.Default()
+	}
+	path, err := filepath.Abs(options.Path)
+	if err != nil {
+		return nil, fmt.Errorf("resolve mount point %q: %w", options.Path, err)
+	}
+	if err := CheckSupport(); err != nil {
+		return nil, err
+	}
+	if err := prepareMountPoint(path); err != nil {
+		return nil, err
+	}
+	fs, err := newFileSystem(context.Background(), client, options)
+	if err != nil {
+		return nil, err
+	}
+	fuseServer, err := newFUSEServer(fs, path, options)
+	if err != nil {
+		return nil, fmt.Errorf("mount at %q: %w", path, err)
+	}
+	server := &Server{path: path, fs: fs, detached: make(chan struct{}), stopped: make(chan struct{})}
+	go fs.runMaintenance(server.stopped)
+	go func() {
+		defer close(server.stopped)
+		fuseServer.Serve()
+	}()
+	if err := fuseServer.WaitMount(); err != nil {
+		return nil, errors.Join(fmt.Errorf("wait for the mount at %q: %w", path, err), server.Unmount())
+	}
+	if options.ReadAheadBytes != 0 {
+		if err := setReadAhead(path, options.ReadAheadBytes); err != nil {
+			return nil, errors.Join(fmt.Errorf("set the read-ahead of %q to %d bytes: %w", path, options.ReadAheadBytes, err), server.Unmount())
+		}
+	}
+	return server, nil
+}
+
+// newFUSEServer mounts fs, and adds a processor to the Go runtime for each of
+// go-fuse's readers.
+//
+// A reader keeps its processor while it waits for a request, until the runtime's
+// monitor thread takes it away. go-fuse allows one reader more than the GOMAXPROCS
+// that it sees here, so by default they can hold all processors, and the responses
+// of other nodes wait (journal/scheduler-overhead.md).
+func newFUSEServer(fs *fileSystem, path string, options Options) (*fuse.Server, error) {
+	processorCount := runtime.GOMAXPROCS(waitingReaderCount - 1)
+	defer runtime.GOMAXPROCS(processorCount + waitingReaderCount)
+	return fuse.NewServer(fs, path, buildMountOptions(options))
+}
+
+// setReadAhead uses sysfs, because the FUSE protocol can only lower the value.
+func setReadAhead(path string, byteCount int64) error {
+	var status unix.Stat_t
+	if err := unix.Stat(path, &status); err != nil {
+		return err
+	}
+	setting := fmt.Sprintf("/sys/class/bdi/%d:%d/read_ahead_kb", unix.Major(status.Dev), unix.Minor(status.Dev))
+	return os.WriteFile(setting, fmt.Append(nil, byteCount>>10), 0)
+}
+
+// Wait returns when the file system has been unmounted and its last file is closed.
+// After Unmount it does not wait for copies of the mount in other mount
+// namespaces, which give ENOTCONN once the process has exited.
+func (s *Server) Wait() {
+	select {
+	case <-s.stopped:
+		return
+	case <-s.detached:
+	}
+	ticker := time.NewTicker(drainPollInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-s.stopped:
+			return
+		case <-ticker.C:
+			if !s.fs.hasOpenFiles() {
+				return
+			}
+		}
+	}
+}
+
+// Unmount detaches the mount point. Open files keep working until they are
+// closed, which Wait reports. It must be called at most once.
+func (s *Server) Unmount() error {
+	select {
+	case <-s.stopped:
+		return nil
+	default:
+	}
+	defer close(s.detached)
+	return Detach(s.path)
+}
+
+// Detach removes the mount at path from the directory tree, even if it is busy
+// or its process has died.
+func Detach(path string) error {
+	if os.Geteuid() == 0 {
+		if err := unix.Unmount(path, unix.MNT_DETACH); err != nil {
+			return fmt.Errorf("unmount %q: %w", path, err)
+		}
+		return nil
+	}
+	if output, err := exec.Command(fusermountProgram, "-u", "-z", path).CombinedOutput(); err != nil {
+		return fmt.Errorf("unmount %q: %w: %s", path, err, strings.TrimSpace(string(output)))
+	}
+	return nil
+}
+
+// CheckSupport returns an error that says what to install if this process
+// cannot mount a FUSE file system.
+func CheckSupport() error {
+	return checkSupport(fuseDevice, os.Geteuid() == 0)
+}
+
+func checkSupport(device string, isRoot bool) error {
+	if _, err := os.Stat(device); err != nil {
+		return fmt.Errorf("FUSE is not available: install the fuse3 package and run 'modprobe fuse', "+
+			"or start the container with '--device /dev/fuse --cap-add SYS_ADMIN': %w", err)
+	}
+	if isRoot {
+		return nil
+	}
+	if _, err := exec.LookPath(fusermountProgram); err != nil {
+		return fmt.Errorf("a user other than root needs %s to mount: install the fuse3 package: %w", fusermountProgram, err)
+	}
+	return nil
+}
+
+func prepareMountPoint(path string) error {
+	info, err := os.Stat(path)
+	if errors.Is(err, syscall.ENOTCONN) {
+		if err := Detach(path); err != nil {
+			return err
+		}
+		info, err = os.Stat(path)
+	}
+	if err != nil {
+		return fmt.Errorf("mount point: %w", err)
+	}
+	if !info.IsDir() {
+		return fmt.Errorf("mount point %q is not a directory", path)
+	}
+	return nil
+}
+
+func buildMountOptions(options Options) *fuse.MountOptions {
+	isRoot := os.Geteuid() == 0
+	var flags []string
+	if options.ReadOnly {
+		flags = append(flags, "ro")
+	}
+	if options.KernelPermissions {
+		flags = append(flags, "default_permissions")
+	}
+	if options.AllowSetID {
+		flags = append(flags, "suid")
+	}
+	if options.AllowDevices {
+		flags = append(flags, "dev")
+	}
+	return &fuse.MountOptions{
+		Name:              "vulcan",
+		FsName:            "vulcan",
+		Options:           flags,
+		DirectMountStrict: isRoot,
+		AllowOther:        isRoot || options.AllowOther,
+		MaxWrite:          maxRequestBytes,
+		MaxBackground:     maxBackgroundRequests,
+		// Locks that the kernel keeps would not exclude across node ids.
+		EnableLocks:          true,
+		EnableSymlinkCaching: true,
+		// A node's bytes never change, so the kernel need not compare mtimes.
+		ExplicitDataCacheControl: true,
+		// Every stat sends its own LOOKUP (N2), so attributes in a listing
+		// would save no request. See journal/fuse-requests.md.
+		DisableReadDirPlus: true,
+		// A 1 MiB reply exceeds the pipe size limit.
+		DisableSplice: true,
+		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2 |
+			fuse.CAP_DIRECT_IO_ALLOW_MMAP,
+		// By default go-fuse answers EIO and continues, with the handler's locks
+		// held or with a half-edited working copy that a close would save.
+		PanicHandler: func(value any) fuse.Status { panic(value) },
+		Debug:        options.TraceRequests,
+		Logger:       slog.NewLogLogger(options.Logger.Handler(), slog.LevelInfo),
+	}
+}

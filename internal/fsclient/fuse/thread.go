@@ -1,0 +1,116 @@
+package fuse
+
+import (
+	"sync"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/systemcall"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+const (
+	threadShardCount = 64
+	// maxLookupAge bounds the time between the LOOKUP and the next request of one
+	// system call. A slower call reads the inode's state again.
+	maxLookupAge = 50 * time.Millisecond
+	// threadIdleTimeout exceeds the longest path walk, so that a thread's
+	// retry request survives until its OPEN.
+	threadIdleTimeout = 5 * time.Minute
+	// maxThreadsPerShard is the size above which a shard also drops the
+	// threads that have no retry in progress.
+	maxThreadsPerShard = 1024
+)
+
+// threadID is the kernel's id of the thread that caused a request. It is 0 for
+// a thread outside the daemon's PID namespace, and for the kernel's own writes.
+type threadID uint32
+
+// nodeRequest is the kind of node that a thread's next LOOKUP must return.
+type nodeRequest uint8
+
+const (
+	// requestVersionNode is the node that all readers of the version share.
+	requestVersionNode nodeRequest = iota
+	// requestPrivateNode is a new node that no other thread can reach.
+	requestPrivateNode
+	// requestSharedWriterNode is the inode's sharedWriterNode.
+	requestSharedWriterNode
+)
+
+// threadState connects the requests of one system call. FUSE does not say why
+// a LOOKUP was sent, nor whether an OPEN followed one.
+type threadState struct {
+	// lookupNode is the last node other than a directory that the thread looked
+	// up, or 0 if the thread has since sent the request that ends a path walk.
+	lookupNode     nodeID
+	lookupPosition position
+	lookupTime     time.Time
+	// lookupCall tells an open by name from a stat that is followed by an open of
+	// /proc/self/fd/N or of a bind mount, which must see any save in between.
+	lookupCall systemcall.Call
+	// earlierNode is the last lookupNode with another position.
+	earlierNode nodeID
+	// lastEntry is what the thread's last LOOKUP found, of any type, at entryTime.
+	// earlierEntry is the last one with another position.
+	lastEntry, earlierEntry foundEntry
+	entryTime               time.Time
+	// request is set when an OPEN, RENAME or RMDIR is answered with ESTALE, which
+	// makes the kernel repeat the path walk and the request once.
+	request nodeRequest
+	// caller caches the supplementary groups that were read at callerTime.
+	caller     *namespacepb.Caller
+	callerTime time.Time
+}
+
+// threadTable holds the state of recently active threads.
+type threadTable struct {
+	shards [threadShardCount]struct {
+		mu      sync.Mutex
+		threads map[threadID]threadState
+	}
+}
+
+func (t *threadTable) get(id threadID) threadState {
+	shard := &t.shards[id%threadShardCount]
+	shard.mu.Lock()
+	defer shard.mu.Unlock()
+	return shard.threads[id]
+}
+
+// set needs no read-modify-write lock, because a thread has one request in flight.
+func (t *threadTable) set(id threadID, state threadState) {
+	shard := &t.shards[id%threadShardCount]
+	shard.mu.Lock()
+	defer shard.mu.Unlock()
+	if shard.threads == nil {
+		shard.threads = make(map[threadID]threadState)
+	}
+	shard.threads[id] = state
+}
+
+// removeIdle drops the state of threads that have probably exited.
+func (t *threadTable) removeIdle(now time.Time) {
+	for index := range t.shards {
+		shard := &t.shards[index]
+		shard.mu.Lock()
+		isFull := len(shard.threads) > maxThreadsPerShard
+		for id, state := range shard.threads {
+			idleTime := min(now.Sub(state.lookupTime), now.Sub(state.entryTime), now.Sub(state.callerTime))
+			if idleTime > threadIdleTimeout || isFull && !state.isRetry() && idleTime > time.Second {
+				delete(shard.threads, id)
+			}
+		}
+		shard.mu.Unlock()
+	}
+}
+
+// isRetry reports whether the kernel is repeating the thread's system call.
+func (state threadState) isRetry() bool {
+	return state.request != requestVersionNode
+}
+
+// hasJustLookedUp reports whether the thread's last LOOKUP returned n, recently
+// enough to be part of its current system call.
+func (state threadState) hasJustLookedUp(n *node) bool {
+	return state.lookupNode == n.id && time.Since(state.lookupTime) < maxLookupAge
+}

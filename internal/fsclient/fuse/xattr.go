@@ -1,0 +1,88 @@
+package fuse
+
+import (
+	"strings"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// userXattrPrefix is the only supported xattr namespace. The others get ENOTSUP
+// without an RPC, after which ls stops asking for ACLs and security labels.
+const userXattrPrefix = "user."
+
+// GetXAttr reads an extended attribute.
+func (fs *fileSystem) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name string, buffer []byte) (uint32, fuse.Status) {
+	defer fs.metrics.recordRequest(header.Opcode, time.Now())
+	ctx, n, err := fs.beginPathRequest(header)
+	if err != nil {
+		return 0, fs.toStatus(err)
+	}
+	if !strings.HasPrefix(name, userXattrPrefix) {
+		return 0, fuse.ENOTSUP
+	}
+	value, err := fs.client.Meta.GetXattr(ctx, fs.getCaller(header), n.inode.number, name)
+	if err != nil {
+		return 0, fs.toStatus(err)
+	}
+	return copyXattrReply(buffer, value)
+}
+
+// ListXAttr lists the names of the extended attributes.
+func (fs *fileSystem) ListXAttr(_ <-chan struct{}, header *fuse.InHeader, buffer []byte) (uint32, fuse.Status) {
+	defer fs.metrics.recordRequest(header.Opcode, time.Now())
+	ctx, n, err := fs.beginPathRequest(header)
+	if err != nil {
+		return 0, fs.toStatus(err)
+	}
+	names, err := fs.client.Meta.ListXattrs(ctx, n.inode.number)
+	if err != nil {
+		return 0, fs.toStatus(err)
+	}
+	var list []byte
+	for _, name := range names {
+		list = append(append(list, name...), 0)
+	}
+	return copyXattrReply(buffer, list)
+}
+
+func copyXattrReply(buffer, reply []byte) (uint32, fuse.Status) {
+	if copy(buffer, reply) < len(reply) {
+		return uint32(len(reply)), fuse.ERANGE
+	}
+	return uint32(len(reply)), fuse.OK
+}
+
+// SetXAttr writes an extended attribute.
+func (fs *fileSystem) SetXAttr(_ <-chan struct{}, input *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
+	return fs.changeXattr(&input.InHeader, name, &namespacepb.SetXattr{
+		Value:      value,
+		MustCreate: input.Flags&unix.XATTR_CREATE != 0,
+		MustExist:  input.Flags&unix.XATTR_REPLACE != 0,
+	})
+}
+
+// RemoveXAttr removes an extended attribute.
+func (fs *fileSystem) RemoveXAttr(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	return fs.changeXattr(header, name, &namespacepb.SetXattr{Remove: true})
+}
+
+func (fs *fileSystem) changeXattr(header *fuse.InHeader, name string, change *namespacepb.SetXattr) fuse.Status {
+	defer fs.metrics.recordRequest(header.Opcode, time.Now())
+	ctx, n, err := fs.beginPathRequest(header)
+	if err != nil {
+		return fs.toStatus(err)
+	}
+	if !strings.HasPrefix(name, userXattrPrefix) {
+		return fuse.ENOTSUP
+	}
+	change.Inode, change.Name = uint64(n.inode.number), []byte(name)
+	result, err := fs.client.Meta.SetXattr(ctx, fs.getCaller(header), change)
+	if err == nil {
+		fs.observeState(result.ToState())
+	}
+	return fs.toStatus(err)
+}

@@ -1,0 +1,46 @@
+package metaclient
+
+import (
+	"context"
+
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// A mutation that fails with Unavailable may still be in a socket buffer or in a
+// coordinator, and could undo a later call. So the client sends a Cancel under its
+// identity. The shard stores the result of whichever arrives first (N1), and the
+// client's later calls wait for that.
+
+// cancellation is a Cancel without a definite result.
+type cancellation struct {
+	shard ids.GroupID
+	// sourceDirectory is that of a rename, or 0. It may be on another shard.
+	sourceDirectory ids.Inode
+}
+
+// cancelMutation cancels request in the background, until the client closes.
+func (c *Client) cancelMutation(request *namespacepb.MutateRequest) {
+	inode := request.GetRoutingInode()
+	pending := &cancellation{shard: c.getShard(inode), sourceDirectory: ids.Inode(request.GetRename().GetSourceDirectory())}
+	cancel := &namespacepb.MutateRequest{Id: request.Id, Operation: &namespacepb.MutateRequest_Cancel{Cancel: &namespacepb.Cancel{Inode: uint64(inode)}}}
+	c.cancellations.startCall(c.ctx, pending, func() error {
+		// Any refusal is sufficient: a later sequence or the session's end also excludes request.
+		_, err := leaderclient.Call(c.ctx, c.router, pending.shard, namespacepb.Mutate, cancel)
+		return err
+	})
+}
+
+// waitForCancellations returns when no failed mutation can change inode's shard
+// or, if it is a directory, its entries.
+func (c *Client) waitForCancellations(ctx context.Context, inode ids.Inode) error {
+	err := c.cancellations.waitForCalls(ctx, c.router.Timeout(), func(other *cancellation) bool {
+		return other.shard == c.getShard(inode) || other.sourceDirectory == inode
+	})
+	if err != nil {
+		return fserr.New(fserr.Unavailable, "an earlier mutation that may concern inode %d is not cancelled yet: %v", inode, err)
+	}
+	return nil
+}

@@ -1,0 +1,54 @@
+package metaclient
+
+import (
+	"context"
+	"sync"
+
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// channelPool issues the identities of mutations (N1). A shard stores one result
+// per channel, so the pool reuses the most recently freed channel first.
+type channelPool struct {
+	// permits has one element per channel in use.
+	permits chan struct{}
+
+	mu struct {
+		sync.Mutex
+		freeChannels []uint32
+		channelCount uint32
+		lastSequence uint64
+	}
+}
+
+func newChannelPool(capacity int) *channelPool {
+	return &channelPool{permits: make(chan struct{}, capacity)}
+}
+
+// acquireID returns an identity without a session, on a channel that no other
+// mutation is using. It waits while all channels are in use.
+func (p *channelPool) acquireID(ctx context.Context) (*namespacepb.MutationID, error) {
+	select {
+	case p.permits <- struct{}{}:
+	case <-ctx.Done():
+		return nil, fserr.New(fserr.Unavailable, "wait for one of %d mutation channels: %v", cap(p.permits), ctx.Err())
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.mu.lastSequence++
+	id := &namespacepb.MutationID{Sequence: p.mu.lastSequence, Channel: p.mu.channelCount}
+	if last := len(p.mu.freeChannels) - 1; last >= 0 {
+		id.Channel, p.mu.freeChannels = p.mu.freeChannels[last], p.mu.freeChannels[:last]
+	} else {
+		p.mu.channelCount++
+	}
+	return id, nil
+}
+
+func (p *channelPool) releaseID(id *namespacepb.MutationID) {
+	p.mu.Lock()
+	p.mu.freeChannels = append(p.mu.freeChannels, id.Channel)
+	p.mu.Unlock()
+	<-p.permits
+}

@@ -1,0 +1,155 @@
+// Package metaclient calls the namespace shards by inode. It routes each call
+// to its shard's leader, or a read to any voter while that leader is busy. It makes
+// mutations take effect once (N1), completes reads that span two shards (N2), and
+// caches directories under leases (N5).
+//
+// An error of the kind fserr.Unavailable means that no leader answered within
+// the router's timeout or the caller's context; a mutation may then take effect,
+// but not after the client's next call to that shard. Every other error is definite.
+//
+// Results may share memory with the cache, and must not be modified.
+package metaclient
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/leasecache"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// Session is the part of controlclient.Session that a Client uses.
+type Session interface {
+	ID() ids.SessionID
+	Epoch() ids.Epoch
+	WaitForReplacement(ctx context.Context, expired ids.SessionID) (ids.SessionID, error)
+}
+
+// Options configures a Client.
+type Options struct {
+	Router *leaderclient.Router
+	// GetShard returns the shard that stores a slot. It must not block.
+	GetShard func(ids.Slot) ids.GroupID
+	Session  Session
+	// Registerer may be nil.
+	Registerer prometheus.Registerer
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	router       *leaderclient.Router
+	getSlotShard func(ids.Slot) ids.GroupID
+	session      Session
+	leases       *leasecache.Cache
+	channels     *channelPool
+	busyShards   busyShards
+
+	queuedUnlocks retryList[queuedUnlock]
+	// queuedUnlockMutex limits the queued unlocks to one mutation channel.
+	queuedUnlockMutex sync.Mutex
+	// cancellations has at most MaxChannels elements per shard, because no mutation
+	// starts on a shard that has one.
+	cancellations retryList[cancellation]
+
+	// ctx ends the background calls at Close.
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	readSeconds     prometheus.Observer
+	mutationSeconds prometheus.Observer
+	leaseHitCount   prometheus.Counter
+}
+
+// New returns a client. It makes no call.
+func New(options Options) *Client {
+	metrics := promauto.With(options.Registerer)
+	callSeconds := metrics.NewHistogramVec(prometheus.HistogramOpts{
+		Name:    "vulcan_client_metadata_call_seconds",
+		Help:    "Duration of calls to namespace shards, retries included.",
+		Buckets: prometheus.ExponentialBuckets(100e-6, 3, 12),
+	}, []string{"kind"})
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Client{
+		router:          options.Router,
+		getSlotShard:    options.GetShard,
+		session:         options.Session,
+		leases:          leasecache.New(options.Router, options.Session.ID),
+		channels:        newChannelPool(namespacepb.MaxChannels),
+		ctx:             ctx,
+		cancel:          cancel,
+		readSeconds:     callSeconds.WithLabelValues("read"),
+		mutationSeconds: callSeconds.WithLabelValues("mutation"),
+		leaseHitCount: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "vulcan_client_directory_lease_hits_total",
+			Help: "Directory reads that a lease answered without a call.",
+		}),
+	}
+}
+
+// SetLeaseReleaseHook is leasecache.Cache.SetReleaseHook.
+func (c *Client) SetLeaseReleaseHook(hook func(leasepb.Key)) {
+	c.leases.SetReleaseHook(hook)
+}
+
+// Close returns the client's leases, so that no other client waits for them.
+func (c *Client) Close() {
+	c.cancel()
+	c.leases.Close()
+}
+
+// State is an inode as of one read or mutation.
+type State struct {
+	*namespacepb.InodeState
+	// Epoch is the session's epoch from before the call. A pin at it keeps the
+	// version from garbage collection.
+	Epoch ids.Epoch
+	// LeaseRemaining is positive if the state is a directory from the lease
+	// cache. Then only its inode number, mode, uid and gid are current; the
+	// times, link count and parent may be old.
+	LeaseRemaining time.Duration
+	// IsEntryLeased is set by Lookup if LeaseRemaining also covers the entry. A
+	// directory on another shard can be cached while its entry has no lease.
+	IsEntryLeased bool
+}
+
+// GetInode returns the inode number.
+func (s State) GetInode() ids.Inode {
+	return ids.Inode(s.GetAttributes().GetInode())
+}
+
+// IsDirectory reports whether the inode is a directory.
+func (s State) IsDirectory() bool {
+	return s.GetAttributes().IsDirectory()
+}
+
+// IsCached reports whether the state came from the lease cache.
+func (s State) IsCached() bool {
+	return s.LeaseRemaining > 0
+}
+
+func (c *Client) getShard(inode ids.Inode) ids.GroupID {
+	return c.getSlotShard(inode.Slot())
+}
+
+// callShard sends a read to the leader of the inode's shard.
+func callShard[Request, Response any](
+	ctx context.Context, c *Client, inode ids.Inode, method *rpc.Method[Request, Response], request *Request,
+) (*Response, error) {
+	defer c.observeRead(time.Now())
+	if err := c.waitForCancellations(ctx, inode); err != nil {
+		return nil, err
+	}
+	return leaderclient.Call(ctx, c.router, c.getShard(inode), method, request)
+}
+
+func (c *Client) observeRead(start time.Time) {
+	c.readSeconds.Observe(time.Since(start).Seconds())
+}

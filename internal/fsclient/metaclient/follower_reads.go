@@ -1,0 +1,60 @@
+package metaclient
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// busyHintDuration is how long reads go to all replicas after a leader's hint.
+const busyHintDuration = 5 * time.Second
+
+// busyShards remembers the shards whose leaders asked for follower reads.
+type busyShards struct {
+	// deadlines maps a ids.GroupID to a time.Time.
+	deadlines sync.Map
+}
+
+func (b *busyShards) add(group ids.GroupID) {
+	b.deadlines.Store(group, time.Now().Add(busyHintDuration))
+}
+
+func (b *busyShards) contains(group ids.GroupID) bool {
+	deadline, isFound := b.deadlines.Load(group)
+	return isFound && time.Now().Before(deadline.(time.Time))
+}
+
+type hintedResponse[Response any] interface {
+	*Response
+	GetHints() *namespacepb.ReadHints
+}
+
+// callVoter is callShard for a read that goes to any replica while the leader is
+// busy. It sets the request's options, which must not be nil, and follows the
+// response's hints.
+func callVoter[Request, Response any, Read namespacepb.VoterRead[Request], Hinted hintedResponse[Response]](
+	ctx context.Context, c *Client, inode ids.Inode, method *rpc.Method[Request, Response], request *Request,
+) (*Response, error) {
+	group, options, call := c.getShard(inode), Read(request).GetOptions(), leaderclient.Call[Request, Response]
+	if options.AllowsFollower = c.busyShards.contains(group); options.AllowsFollower {
+		call = leaderclient.CallAnyVoter
+	}
+	defer c.observeRead(time.Now())
+	if err := c.waitForCancellations(ctx, inode); err != nil {
+		return nil, err
+	}
+	response, err := call(ctx, c.router, group, method, request)
+	hints := Hinted(response).GetHints()
+	if hints.GetIsLeaderBusy() {
+		c.busyShards.add(group)
+	}
+	if hints.GetIsShared() {
+		c.leases.AcquireSharedLeases(group)
+	}
+	return response, err
+}

@@ -1,0 +1,76 @@
+package metaclient
+
+import (
+	"context"
+	"errors"
+	"syscall"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// lockPollWait bounds how long a lock waiter stays on a leader that has failed.
+const lockPollWait = time.Second
+
+// SetLock takes, converts or releases a lock, and fails with EAGAIN on a
+// conflict. The lock lasts as long as Result.Session, and the result has the
+// newest version of the file (F6).
+//
+// The cancellation of ctx is ignored, because it could leave a lock that the
+// caller does not know of. A lock that fails with Unavailable may be held, so the
+// caller must unlock it. An unlock that fails so is repeated in the background.
+func (c *Client) SetLock(ctx context.Context, inode ids.Inode, lock *namespacepb.Lock) (Result, error) {
+	ctx = context.WithoutCancel(ctx)
+	isUnlock := lock.Type == namespacepb.LockType_LOCK_TYPE_UNLOCK
+	if !isUnlock {
+		if err := c.waitForQueuedUnlocks(ctx, inode, lock); err != nil {
+			return Result{}, err
+		}
+	}
+	result, err := c.sendLock(ctx, inode, lock)
+	if isUnlock && fserr.Is(err, fserr.Unavailable) {
+		c.queueUnlock(queuedUnlock{inode, lock})
+	}
+	return result, err
+}
+
+func (c *Client) sendLock(ctx context.Context, inode ids.Inode, lock *namespacepb.Lock) (Result, error) {
+	operation := &namespacepb.MutateRequest_SetLock{SetLock: &namespacepb.SetLock{Inode: uint64(inode), Lock: lock}}
+	return c.mutate(ctx, &namespacepb.MutateRequest{Operation: operation})
+}
+
+// WaitLock is SetLock that waits for conflicting locks to end. If ctx ends
+// first, it fails with EINTR and has not taken the lock.
+func (c *Client) WaitLock(ctx context.Context, inode ids.Inode, lock *namespacepb.Lock) (Result, error) {
+	for {
+		result, err := c.SetLock(ctx, inode, lock)
+		if !errors.Is(err, syscall.EAGAIN) {
+			return result, err
+		}
+		for hasConflict := true; hasConflict; {
+			conflict, err := c.testLock(ctx, inode, lock, lockPollWait)
+			if ctx.Err() != nil {
+				return Result{}, syscall.EINTR
+			}
+			if err != nil {
+				return Result{}, err
+			}
+			hasConflict = conflict != nil
+		}
+	}
+}
+
+// GetConflictingLock returns a lock that conflicts with lock, or nil (F_GETLK).
+func (c *Client) GetConflictingLock(ctx context.Context, inode ids.Inode, lock *namespacepb.Lock) (*namespacepb.Lock, error) {
+	return c.testLock(ctx, inode, lock, 0)
+}
+
+func (c *Client) testLock(ctx context.Context, inode ids.Inode, lock *namespacepb.Lock, wait time.Duration) (*namespacepb.Lock, error) {
+	request := &namespacepb.TestLockRequest{Inode: uint64(inode), Lock: lock.CloneVT(), WaitMs: uint32(wait.Milliseconds())}
+	request.Lock.Session = uint64(c.session.ID())
+	response, err := leaderclient.CallLongPoll(ctx, c.router, c.getShard(inode), namespacepb.TestLock, request, wait)
+	return response.GetConflict(), err
+}

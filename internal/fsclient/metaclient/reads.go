@@ -1,0 +1,123 @@
+package metaclient
+
+import (
+	"context"
+	"errors"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// maxParallelShardReads bounds the second hop of one listing page.
+const maxParallelShardReads = 16
+
+// ReadExtents calls namespacepb.ReadExtents.
+func (c *Client) ReadExtents(ctx context.Context, request *namespacepb.ReadExtentsRequest) (*namespacepb.ReadExtentsResponse, error) {
+	return callShard(ctx, c, ids.Inode(request.Inode), namespacepb.ReadExtents, request)
+}
+
+// GetXattr returns the value of an extended attribute, or ENODATA.
+func (c *Client) GetXattr(ctx context.Context, caller *namespacepb.Caller, inode ids.Inode, name string) ([]byte, error) {
+	response, err := callShard(ctx, c, inode, namespacepb.GetXattr, &namespacepb.GetXattrRequest{Inode: uint64(inode), Name: []byte(name), Caller: caller})
+	return response.GetValue(), err
+}
+
+// ListXattrs returns the names of the extended attributes of inode.
+func (c *Client) ListXattrs(ctx context.Context, inode ids.Inode) ([][]byte, error) {
+	response, err := callShard(ctx, c, inode, namespacepb.ListXattrs, &namespacepb.ListXattrsRequest{Inode: uint64(inode)})
+	return response.GetNames(), err
+}
+
+// ListVersions returns the retained, replaced versions of a file, oldest first.
+func (c *Client) ListVersions(ctx context.Context, inode ids.Inode) ([]*namespacepb.RetainedVersion, error) {
+	var versions []*namespacepb.RetainedVersion
+	for request := (&namespacepb.ListVersionsRequest{Inode: uint64(inode)}); ; {
+		response, err := callShard(ctx, c, inode, namespacepb.ListVersions, request)
+		if err != nil {
+			return nil, err
+		}
+		versions = append(versions, response.Versions...)
+		if response.End || len(response.Versions) == 0 {
+			return versions, nil
+		}
+		request.AfterVersion = versions[len(versions)-1].Number
+	}
+}
+
+// ListDeleted calls namespacepb.ListDeleted.
+func (c *Client) ListDeleted(ctx context.Context, request *namespacepb.ListDeletedRequest) (*namespacepb.ListDeletedResponse, error) {
+	return callShard(ctx, c, ids.Inode(request.Directory), namespacepb.ListDeleted, request)
+}
+
+// DirectoryPage is one linearizable page of a listing.
+type DirectoryPage struct {
+	*namespacepb.ReadDirectoryResponse
+	// Epoch is like State.Epoch, for all states of the page.
+	Epoch ids.Epoch
+}
+
+// ReadDirectory returns one page of a listing. With WithStates it also fetches
+// the states that are on other shards. An entry has no state only if its inode
+// was deleted after the page was read. It overwrites request.Options.
+func (c *Client) ReadDirectory(ctx context.Context, request *namespacepb.ReadDirectoryRequest) (DirectoryPage, error) {
+	epoch := c.session.Epoch()
+	request.Options = new(namespacepb.ReadOptions)
+	response, err := callVoter(ctx, c, ids.Inode(request.Directory), namespacepb.ReadDirectory, request)
+	if err == nil && request.WithStates {
+		err = c.fetchRemoteStates(ctx, response.Entries)
+	}
+	if err != nil {
+		return DirectoryPage{}, err
+	}
+	return DirectoryPage{ReadDirectoryResponse: response, Epoch: epoch}, nil
+}
+
+func (c *Client) fetchRemoteStates(ctx context.Context, entries []*namespacepb.DirectoryEntry) error {
+	entriesByShard := make(map[ids.GroupID][]*namespacepb.DirectoryEntry)
+	for _, entry := range entries {
+		if entry.State == nil {
+			shard := c.getShard(ids.Inode(entry.Entry.GetInode()))
+			entriesByShard[shard] = append(entriesByShard[shard], entry)
+		}
+	}
+	var fetches errgroup.Group
+	fetches.SetLimit(maxParallelShardReads)
+	for _, shardEntries := range entriesByShard {
+		fetches.Go(func() error { return c.fetchShardStates(ctx, shardEntries) })
+	}
+	return fetches.Wait()
+}
+
+// fetchShardStates fills in the states of entries whose inodes share a shard.
+func (c *Client) fetchShardStates(ctx context.Context, entries []*namespacepb.DirectoryEntry) error {
+	request := &namespacepb.GetInodesRequest{Inodes: make([]uint64, len(entries))}
+	for index, entry := range entries {
+		request.Inodes[index] = entry.Entry.GetInode()
+	}
+	response, err := callShard(ctx, c, ids.Inode(request.Inodes[0]), namespacepb.GetInodes, request)
+	if err != nil {
+		return err
+	}
+	states := make(map[uint64]*namespacepb.InodeState, len(response.States))
+	for _, state := range response.States {
+		states[state.Attributes.GetInode()] = state
+	}
+	for _, entry := range entries {
+		state := states[entry.Entry.GetInode()]
+		if state == nil {
+			// Only a read of a single inode waits for the transactions that change it.
+			single, err := c.GetState(ctx, ids.Inode(entry.Entry.GetInode()))
+			if err != nil && !errors.Is(err, syscall.ESTALE) {
+				return err
+			}
+			state = single.InodeState
+		}
+		if state.GetAttributes().GetLinkCount() > 0 {
+			entry.State = state
+		}
+	}
+	return nil
+}

@@ -1,0 +1,40 @@
+// Package controlpb defines the cluster map and the RPC methods of the control
+// group and the garbage collector. Package controlclient calls them.
+package controlpb
+
+import (
+	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
+)
+
+const (
+	clientRoles = pki.RoleClient | pki.RoleAdmin
+	allRoles    = pki.RoleClient | pki.RoleAdmin | pki.RoleStorage | pki.RoleMeta
+)
+
+// Methods of the control leader. Other metadata nodes answer NotLeader, except
+// to a GetMap that is not linearizable. All are idempotent.
+var (
+	GetMap          = rpc.NewMethod[GetMapRequest, GetMapResponse](400, "control.GetMap", allRoles)
+	OpenSession     = rpc.NewMethod[OpenSessionRequest, OpenSessionResponse](401, "control.OpenSession", clientRoles)
+	RenewSession    = rpc.NewMethod[RenewSessionRequest, RenewSessionResponse](402, "control.RenewSession", clientRoles)
+	CloseSession    = rpc.NewMethod[CloseSessionRequest, CloseSessionResponse](403, "control.CloseSession", clientRoles)
+	RegisterStorage = rpc.NewMethod[RegisterStorageRequest, RegisterStorageResponse](404, "control.RegisterStorage", pki.RoleStorage)
+	Heartbeat       = rpc.NewMethod[HeartbeatRequest, HeartbeatResponse](405, "control.Heartbeat", pki.RoleStorage)
+	GetUsage        = rpc.NewMethod[GetUsageRequest, Usage](406, "control.GetUsage", clientRoles)
+
+	MetadataHeartbeat = rpc.NewMethod[MetadataHeartbeatRequest, GetMapResponse](407, "control.MetadataHeartbeat", pki.RoleMeta)
+
+	GetStatus    = rpc.NewMethod[GetStatusRequest, Status](420, "control.GetStatus", clientRoles)
+	SetNodeState = rpc.NewMethod[SetNodeStateRequest, SetNodeStateResponse](421, "control.SetNodeState", pki.RoleAdmin)
+	RevokeName   = rpc.NewMethod[RevokeNameRequest, RevokeNameResponse](422, "control.RevokeName", pki.RoleAdmin)
+	RunGC        = rpc.NewMethod[RunGCRequest, RunGCResponse](423, "control.RunGC", pki.RoleAdmin)
+	AdoptCluster = rpc.NewMethod[AdoptClusterRequest, AdoptClusterResponse](424, "control.AdoptCluster", pki.RoleAdmin)
+)
+
+// BuildMarks is served by the leader of a shard.
+var BuildMarks = rpc.NewMethod[BuildMarksRequest, BuildMarksResponse](601, "gc.BuildMarks", pki.RoleMeta)
+
+// GetMarks is served by the metadata node that ShardMarks names. It answers
+// NotFound once the node has discarded the cycle's marks.
+var GetMarks = rpc.NewBulkMethod[GetMarksRequest, GetMarksResponse](600, "gc.GetMarks", pki.RoleStorage|pki.RoleMeta)

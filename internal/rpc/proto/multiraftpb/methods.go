@@ -1,0 +1,14 @@
+// Package multiraftpb defines the messages and log records of multiraft.
+package multiraftpb
+
+import (
+	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
+)
+
+// The methods that metadata nodes call on each other. Release 0.1.0, whose nodes must
+// not join these groups, uses the ids 100 and 101.
+var (
+	Deliver          = rpc.NewOneWayMethod[Envelope](102, "multiraft.Deliver", pki.RoleMeta)
+	SendSnapshotPage = rpc.NewBulkMethod[SnapshotPage, SnapshotPageResponse](103, "multiraft.SendSnapshotPage", pki.RoleMeta).ServedBy(pki.RoleMeta)
+)

@@ -1,0 +1,46 @@
+// Package namespacepb defines the messages and methods of the namespace shards.
+// The .proto files state the semantics of each call.
+package namespacepb
+
+import (
+	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
+)
+
+const (
+	clientRoles  = pki.RoleClient | pki.RoleAdmin | pki.RoleMeta
+	controlRoles = pki.RoleAdmin | pki.RoleMeta
+)
+
+// Calls of clients. A replica that is not the leader answers NotLeader, unless
+// the request is a VoterRead that allows a follower.
+var (
+	Mutate        = rpc.NewMethod[MutateRequest, MutateResponse](200, "namespace.Mutate", clientRoles)
+	Lookup        = rpc.NewMethod[LookupRequest, LookupResponse](201, "namespace.Lookup", clientRoles)
+	GetInode      = rpc.NewMethod[GetInodeRequest, GetInodeResponse](202, "namespace.GetInode", clientRoles)
+	GetInodes     = rpc.NewMethod[GetInodesRequest, GetInodesResponse](203, "namespace.GetInodes", clientRoles)
+	ReadDirectory = rpc.NewMethod[ReadDirectoryRequest, ReadDirectoryResponse](204, "namespace.ReadDirectory", clientRoles)
+	ReadExtents   = rpc.NewMethod[ReadExtentsRequest, ReadExtentsResponse](205, "namespace.ReadExtents", clientRoles)
+	GetXattr      = rpc.NewMethod[GetXattrRequest, GetXattrResponse](206, "namespace.GetXattr", clientRoles)
+	ListXattrs    = rpc.NewMethod[ListXattrsRequest, ListXattrsResponse](207, "namespace.ListXattrs", clientRoles)
+	TestLock      = rpc.NewMethod[TestLockRequest, TestLockResponse](208, "namespace.TestLock", clientRoles)
+	ListVersions  = rpc.NewMethod[ListVersionsRequest, ListVersionsResponse](209, "namespace.ListVersions", clientRoles)
+	ListDeleted   = rpc.NewMethod[ListDeletedRequest, ListDeletedResponse](210, "namespace.ListDeleted", clientRoles)
+	GetUsage      = rpc.NewMethod[GetUsageRequest, GetUsageResponse](211, "namespace.GetUsage", clientRoles)
+)
+
+// Calls of the control plane and of administrators.
+var (
+	AdvanceEpoch = rpc.NewMethod[AdvanceEpochRequest, AdvanceEpochResponse](230, "namespace.AdvanceEpoch", pki.RoleMeta)
+	EndSessions  = rpc.NewMethod[EndSessionsRequest, EndSessionsResponse](231, "namespace.EndSessions", pki.RoleMeta)
+	Reclaim      = rpc.NewMethod[ReclaimRequest, ReclaimResponse](232, "namespace.Reclaim", pki.RoleMeta)
+	ScanInodes   = rpc.NewMethod[ScanInodesRequest, ScanInodesResponse](233, "namespace.ScanInodes", controlRoles)
+	ScanEntries  = rpc.NewMethod[ScanEntriesRequest, ScanEntriesResponse](234, "namespace.ScanEntries", controlRoles)
+	SetQuota     = rpc.NewMethod[SetQuotaRequest, SetQuotaResponse](235, "namespace.SetQuota", controlRoles)
+)
+
+// VoterRead is a request that a follower may answer.
+type VoterRead[Request any] interface {
+	*Request
+	GetOptions() *ReadOptions
+}

@@ -1,0 +1,15 @@
+// Package shardpb defines what namespace shards store, log and send each other.
+package shardpb
+
+import (
+	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
+)
+
+// Calls between the leaders of shards.
+var (
+	Prepare       = rpc.NewMethod[PrepareRequest, PrepareResponse](260, "shard.Prepare", pki.RoleMeta)
+	Resolve       = rpc.NewMethod[ResolveRequest, ResolveResponse](261, "shard.Resolve", pki.RoleMeta)
+	GetDecision   = rpc.NewMethod[GetDecisionRequest, GetDecisionResponse](262, "shard.GetDecision", pki.RoleMeta)
+	ReadAncestors = rpc.NewMethod[ReadAncestorsRequest, ReadAncestorsResponse](263, "shard.ReadAncestors", pki.RoleMeta)
+)

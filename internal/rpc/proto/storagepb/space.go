@@ -1,0 +1,16 @@
+package storagepb
+
+import "github.com/vulcan-fs/vulcan/internal/base/block"
+
+// recordOverheadBytes exceeds what a store adds to the length of a block.
+const recordOverheadBytes = 16 << 10
+
+// HasSpace reports whether a node with availableBytes can store a block of blockLength bytes.
+func HasSpace(availableBytes uint64, blockLength int) bool {
+	return availableBytes >= uint64(blockLength+recordOverheadBytes)
+}
+
+// IsFull reports whether a node with availableBytes may refuse a block.
+func IsFull(availableBytes uint64) bool {
+	return !HasSpace(availableBytes, block.MaxSize)
+}

@@ -1,0 +1,211 @@
+package faulttest
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/testing/faulttest/testbed"
+)
+
+const (
+	powerLoss = "power-loss"
+	// toleratedFaults selects every fault that is tolerated.
+	toleratedFaults = "tolerated"
+)
+
+// fault is one way to break the cluster. After inject, the caller waits, and then heals the
+// network, resumes paused nodes and starts stopped ones.
+type fault struct {
+	inject func(*session) error
+	// isTolerated means that no call may fail. Under any fault, no answer may be wrong.
+	isTolerated bool
+	// losesCopies means that repair must finish before the next fault.
+	losesCopies bool
+}
+
+var faults = map[string]fault{
+	"kill":       {isTolerated: true, inject: func(s *session) error { return s.Kill(s.chooseFaultTargets()) }},
+	"pause":      {isTolerated: true, inject: func(s *session) error { return s.Pause(s.chooseFaultTargets()) }},
+	"partition":  {isTolerated: true, inject: func(s *session) error { return s.Partition(s.chooseFaultTargets()) }},
+	"one-way":    {isTolerated: true, inject: (*session).partitionOneWay},
+	"depose":     {isTolerated: true, inject: (*session).cutMetadataLinks},
+	"drain":      {isTolerated: true, inject: (*session).drainAndResume},
+	"empty-disk": {isTolerated: true, losesCopies: true, inject: (*session).eraseDisks},
+	"old-disk":   {isTolerated: true, losesCopies: true, inject: (*session).rollBackDisks},
+	"bit-flip":   {isTolerated: true, losesCopies: true, inject: (*session).flipBits},
+	"truncation": {isTolerated: true, losesCopies: true, inject: (*session).truncateFiles},
+
+	"kill-all":        {inject: func(s *session) error { return s.Kill(s.Nodes) }},
+	"kill-mount":      {inject: func(s *session) error { return s.Kill(s.chooseNodes(s.Mounts, 1)) }},
+	"pause-mount":     {inject: (*session).pauseMountPastSession},
+	"partition-mount": {inject: (*session).partitionMountWithMinority},
+	"stale-majority":  {losesCopies: true, inject: (*session).formStaleMajority},
+	"restart-storm":   {inject: (*session).restartRepeatedly},
+	"lose-majority":   {inject: (*session).pauseMajority},
+	powerLoss:         {inject: (*session).cutAllPower},
+}
+
+// ListFaults returns the names for Options.Faults.
+func ListFaults() []string {
+	return append(slices.Sorted(maps.Keys(faults)), toleratedFaults)
+}
+
+func checkFaultNames(names []string) error {
+	for _, name := range names {
+		if !slices.Contains(ListFaults(), name) {
+			return fmt.Errorf("unknown fault %q: expected one of %v", name, ListFaults())
+		}
+	}
+	return nil
+}
+
+// selectFaults expands Options.Faults.
+func selectFaults(names []string) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(faults)), func(name string) bool {
+		isSelected := slices.Contains(names, name) ||
+			(faults[name].isTolerated && slices.Contains(names, toleratedFaults)) ||
+			(len(names) == 0 && name != powerLoss)
+		return !isSelected
+	})
+}
+
+func (s *session) sleepUpTo(limit time.Duration) error {
+	return testbed.Sleep(s.ctx, time.Duration(s.random.Int64N(int64(limit))))
+}
+
+func (s *session) partitionOneWay() error {
+	targets := s.chooseFaultTargets()
+	if s.random.IntN(2) == 0 {
+		return s.DropPackets(targets, testbed.Exclude(s.Nodes, targets))
+	}
+	return s.DropPackets(testbed.Exclude(s.Nodes, targets), targets)
+}
+
+// cutMetadataLinks leaves a deposed leader within reach of every client, so that it would
+// serve stale reads if it could.
+func (s *session) cutMetadataLinks() error {
+	minority := s.chooseMinority()
+	return s.CutLinks(minority, testbed.Exclude(s.Meta, minority))
+}
+
+// drainAndResume kills nodes while blocks move off a storage node, and then cancels the drain.
+func (s *session) drainAndResume() error {
+	drained := s.chooseNodes(s.Storage, 1)[0]
+	return runSteps(
+		func() error { return s.RunCommand(s.ctx, "node", "drain", drained.Name) },
+		func() error { return s.sleepUpTo(2 * time.Second) },
+		func() error { return s.Kill(s.chooseFaultTargets()) },
+		func() error { return s.sleepUpTo(2 * time.Second) },
+		func() error { return s.RunCommand(s.ctx, "node", "resume", drained.Name) },
+	)
+}
+
+func (s *session) eraseDisks() error {
+	targets := s.chooseFaultTargets()
+	return runSteps(
+		func() error { return s.Kill(targets) },
+		func() error { return s.EraseDisks(targets) },
+	)
+}
+
+// rollBackDisks lets nodes acknowledge writes for a while, and then restores their earlier disks.
+func (s *session) rollBackDisks() error {
+	targets := s.chooseFaultTargets()
+	return runSteps(
+		func() error { return s.Kill(targets) },
+		func() error { return s.CopyDisks(targets) },
+		func() error { return s.StartStoppedNodes(s.ctx) },
+		func() error { return s.WaitUntilSucceeds(s.ctx, "status") },
+		func() error { return s.sleepUpTo(3 * time.Second) },
+		func() error { return s.Kill(targets) },
+		func() error { return s.RestoreDisks(targets) },
+	)
+}
+
+func (s *session) flipBits() error {
+	return s.FlipBits(append(s.chooseNodes(s.Storage, 2), s.Mounts...), s.random)
+}
+
+// truncateFiles damages one running and one stopped storage node, and all disk caches.
+func (s *session) truncateFiles() error {
+	targets := s.chooseNodes(s.Storage, 2)
+	return runSteps(
+		func() error { return s.Kill(targets[:1]) },
+		func() error { return s.TruncateFiles(append(targets, s.Mounts...), s.random) },
+	)
+}
+
+func (s *session) pauseMountPastSession() error {
+	return runSteps(
+		func() error { return s.Pause(s.chooseNodes(s.Mounts, 1)) },
+		func() error { return testbed.Sleep(s.ctx, sessionTimeout) },
+	)
+}
+
+func (s *session) partitionMountWithMinority() error {
+	return runSteps(
+		func() error { return s.Partition(append(s.chooseMinority(), s.chooseNodes(s.Mounts, 1)...)) },
+		func() error { return s.sleepUpTo(callTimeout) },
+	)
+}
+
+func (s *session) pauseMajority() error {
+	return runSteps(
+		func() error { return s.Pause(s.chooseNodes(s.Meta, len(s.Meta)/2+1)) },
+		func() error { return s.sleepUpTo(callTimeout) },
+	)
+}
+
+func (s *session) cutAllPower() error {
+	return runSteps(
+		func() error { return s.CutPower(s.ListServers()) },
+		func() error { return s.Kill(s.Mounts) },
+	)
+}
+
+// formStaleMajority lets two metadata nodes commit without the third. Then one of the two
+// stays down and the other returns with an old or empty disk. It and the third are a
+// majority that lacks those commits, and must not elect a leader (N6).
+func (s *session) formStaleMajority() error {
+	nodes := s.chooseNodes(s.Meta, 3)
+	lagging, rolledBack, committers := nodes[:1], nodes[1:2], nodes[1:]
+	keepsOldDisk := s.random.IntN(2) == 0
+	return runSteps(
+		func() error { return s.Kill(rolledBack) },
+		func() error { return s.CopyDisks(rolledBack) },
+		func() error { return s.StartStoppedNodes(s.ctx) },
+		func() error { return s.WaitUntilSucceeds(s.ctx, "status") },
+		func() error { return s.Partition(lagging) },
+		func() error { return testbed.Sleep(s.ctx, 4*time.Second) },
+		func() error { return s.Kill(committers) },
+		func() error { return s.RestoreDisks(rolledBack) },
+		func() error {
+			if keepsOldDisk {
+				return nil
+			}
+			return s.EraseDisks(rolledBack)
+		},
+		s.Heal,
+		func() error { return s.StartNode(rolledBack[0]) },
+		func() error { return testbed.Sleep(s.ctx, 4*time.Second) },
+	)
+}
+
+// restartRepeatedly kills servers during their recovery and during elections.
+func (s *session) restartRepeatedly() error {
+	for range 12 {
+		targets := append(s.chooseMinority(), s.chooseNodes(s.Storage, 1)...)
+		err := runSteps(
+			func() error { return s.Kill(targets) },
+			func() error { return errors.Join(s.StartNode(targets[0]), s.StartNode(targets[1])) },
+			func() error { return s.sleepUpTo(time.Second) },
+		)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

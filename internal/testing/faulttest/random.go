@@ -1,0 +1,128 @@
+package faulttest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/testing/faulttest/testbed"
+	"github.com/vulcan-fs/vulcan/internal/testing/faulttest/workload"
+)
+
+// DefaultRunName is the workload's run name on a testbed.
+const DefaultRunName = "run"
+
+// runRandomFaults records the workload under one random fault after another, audits the
+// final state through restarted mounts, and checks the history.
+func (s *session) runRandomFaults() error {
+	recordPath, auditPath := filepath.Join(s.Directory, "record.history"), filepath.Join(s.Directory, "audit.history")
+	stopRecorder, err := s.startRecorder(recordPath)
+	if err != nil {
+		return err
+	}
+	names := selectFaults(s.options.Faults)
+	faultErr := s.injectFaults(names)
+	// The history up to a failure to recover may explain it, so it is checked either way.
+	faultErr = errors.Join(faultErr, s.Heal(), s.Resume(), stopRecorder())
+	paths := []string{recordPath}
+	if faultErr == nil {
+		faultErr = runSteps(s.restartMounts, func() error {
+			paths = append(paths, auditPath)
+			return AuditHistories(s.ctx, workload.Options{Mounts: s.MountPaths, RunName: DefaultRunName}, paths[:1], auditPath)
+		})
+	}
+	result, err := CheckHistories(paths, 0, s.options.Output)
+	if err = errors.Join(faultErr, err); err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(names, func(name string) bool { return !faults[name].isTolerated }) {
+		if len(result.FailureCounts) > 0 {
+			return fmt.Errorf("calls failed under tolerated faults: %v", result.FailureCounts)
+		}
+		err = s.checkStall(result.Slowest.LongestCall)
+	}
+	return errors.Join(err, s.waitUntilRepaired())
+}
+
+// startRecorder runs the workload in another process. In this one, every child process
+// would inherit and close the workload's descriptors, and block on a paused mount.
+func (s *session) startRecorder(path string) (stop func() error, err error) {
+	executable, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(s.ctx)
+	command := exec.CommandContext(ctx, executable, "record", "--mounts", strings.Join(s.MountPaths, ","),
+		"--classes", strings.Join(s.options.Classes, ","), "--objects", fmt.Sprint(len(s.Mounts)/4), "--output", path)
+	command.Stderr = os.Stderr
+	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
+	if err := command.Start(); err != nil {
+		cancel()
+		return nil, err
+	}
+	return func() error {
+		cancel()
+		exited := make(chan error, 1)
+		go func() { exited <- command.Wait() }()
+		select {
+		case err := <-exited:
+			if !command.ProcessState.Success() {
+				return fmt.Errorf("the recorder failed: %w", err)
+			}
+			return nil
+		case <-time.After(testbed.RecoveryTimeout):
+			return errors.Join(fmt.Errorf("a call of the recorder has not returned after %v", testbed.RecoveryTimeout), s.dumpStacks())
+		}
+	}, nil
+}
+
+// dumpStacks ends the mounts with a stack dump in their logs.
+func (s *session) dumpStacks() (err error) {
+	for _, node := range s.Mounts {
+		err = errors.Join(err, s.SignalNode(node, syscall.SIGQUIT))
+	}
+	return errors.Join(err, testbed.Sleep(s.ctx, time.Second))
+}
+
+// injectFaults injects every fault once, in random order, before it repeats one.
+func (s *session) injectFaults(names []string) error {
+	deadline := time.Now().Add(s.options.Duration)
+	for {
+		for _, index := range s.random.Perm(len(names)) {
+			if err := s.injectFault(names[index]); err != nil {
+				return fmt.Errorf("fault %s: %w", names[index], err)
+			}
+			if time.Now().After(deadline) {
+				return nil
+			}
+		}
+	}
+}
+
+func (s *session) injectFault(name string) error {
+	pause := func() error {
+		return errors.Join(testbed.Sleep(s.ctx, time.Second), s.sleepUpTo(3*time.Second))
+	}
+	return runSteps(
+		pause,
+		func() error { return faults[name].inject(s) },
+		pause,
+		s.CheckNodes,
+		s.Heal,
+		s.Resume,
+		func() error { return s.StartStoppedNodes(s.ctx) },
+		func() error {
+			if faults[name].losesCopies {
+				return s.waitUntilRepaired()
+			}
+			return nil
+		},
+	)
+}

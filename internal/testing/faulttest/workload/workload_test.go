@@ -1,0 +1,108 @@
+package workload
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/testing/faulttest/history"
+)
+
+// recordAndCheck runs the load on two clients of a local directory, calls damage, and audits.
+func recordAndCheck(t *testing.T, damage func(directory string), classes ...history.Class) *history.Result {
+	return checkLocalDirectory(t, func(options Options, writer *history.Writer) {
+		options.Classes = classes
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		require.NoError(t, Record(ctx, options, writer))
+		damage(options.Mounts[0])
+	})
+}
+
+// checkLocalDirectory checks the history that record writes, and its audit.
+func checkLocalDirectory(t *testing.T, record func(Options, *history.Writer)) *history.Result {
+	t.Parallel()
+	directory, path := t.TempDir(), filepath.Join(t.TempDir(), "history")
+	options := Options{Mounts: []string{directory, directory}, RunName: "test"}
+	writer, err := history.NewWriter(path)
+	require.NoError(t, err)
+	record(options, writer)
+	require.NoError(t, writer.Close())
+
+	recorded, err := history.Load(path)
+	require.NoError(t, err)
+	writer, err = history.NewWriter(path + ".audit")
+	require.NoError(t, err)
+	require.NoError(t, Audit(t.Context(), options, recorded, writer))
+	require.NoError(t, writer.Close())
+	recorded, err = history.Load(path, path+".audit")
+	require.NoError(t, err)
+	return history.Check(recorded, 0)
+}
+
+func TestLocalDirectoryKeepsPromisesThatItShares(t *testing.T) {
+	classes := []history.Class{history.ClassFiles, history.ClassTree, history.ClassReplaced,
+		history.ClassSaved, history.ClassLog, history.ClassCounter}
+	result := recordAndCheck(t, func(string) {}, classes...)
+	require.Empty(t, result.Violations)
+	require.Empty(t, result.FailureCounts)
+	require.Len(t, result.AnswerCounts, len(classes))
+}
+
+func TestLocalDirectoryViolatesWholeVersions(t *testing.T) {
+	result := checkLocalDirectory(t, func(options Options, writer *history.Writer) {
+		r, err := newRecorder(t.Context(), options, writer)
+		require.NoError(t, err)
+		require.NoError(t, r.makeTopDirectories())
+		reader, other := r.newWorker(options.Mounts[0]), r.newWorker(options.Mounts[1])
+		overwritten := behaviors[history.ClassOverwritten]
+		for _, w := range []*worker{reader, other} {
+			w.object = history.Object{Class: history.ClassOverwritten, ID: 1}
+			require.NoError(t, w.openRoot())
+			t.Cleanup(w.closeRoot)
+			require.NoError(t, overwritten.prepare(w))
+		}
+		// A third of the steps write, so the probability that none does is below 1e-11.
+		reader.readVersion(func() {
+			for range 64 {
+				overwritten.step(other)
+			}
+		})
+	})
+	require.Len(t, result.Violations, 1)
+	require.Contains(t, result.Violations[0].Detail, "differs from its version")
+}
+
+func TestAuditFindsLostData(t *testing.T) {
+	classes := []history.Class{history.ClassSaved, history.ClassLog, history.ClassCounter}
+	result := recordAndCheck(t, func(directory string) {
+		paths, err := filepath.Glob(filepath.Join(directory, "*", "*"))
+		require.NoError(t, err)
+		for _, path := range paths {
+			require.NoError(t, os.Truncate(path, 0))
+		}
+	}, classes...)
+	violated := map[history.Class]bool{}
+	for _, violation := range result.Violations {
+		violated[violation.Object.Class] = true
+	}
+	require.Len(t, violated, len(classes))
+}
+
+func TestIdentifyContentRejectsMixedVersions(t *testing.T) {
+	first, second := newValue(9001), newValue(9001)
+	data := generateContent(first)
+	value, err := identifyContent(data)
+	require.NoError(t, err)
+	require.Equal(t, first, value)
+
+	_, err = identifyContent(data[:4096])
+	require.ErrorContains(t, err, "has 4096 bytes")
+	copy(data[4096:], generateContent(second)[4096:])
+	_, err = identifyContent(data)
+	require.ErrorContains(t, err, "differs from its version")
+}

@@ -1,0 +1,126 @@
+package simulation
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/meta/control"
+	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
+	"github.com/vulcan-fs/vulcan/internal/meta/namespacetest"
+	"github.com/vulcan-fs/vulcan/internal/multiraft/statestore"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/testing/simulation/raftcluster"
+	"github.com/vulcan-fs/vulcan/internal/testing/simulation/world"
+)
+
+// The first client only reads, so it stays with a deposed leader that answers.
+const namespaceClientCount = 5
+
+// namespaceScenario runs conflicting creates, links, removals, renames and reads
+// across shards. It checks that their history is linearizable (N1 to N4), that
+// every transaction ends, and that the result is a consistent tree.
+type namespaceScenario struct {
+	*metadata
+	workload    *namespacetest.Workload
+	activeCount int
+	isEnding    bool
+}
+
+func runNamespaceScenario(w *world.World) error {
+	s := &namespaceScenario{workload: namespacetest.NewWorkload(w.Random), activeCount: namespaceClientCount}
+	s.metadata = newMetadata(w, 2+w.Random.IntN(2), func(*raftcluster.Replica) statestore.StateMachine { return control.NewSteppedState() })
+	defer s.Close()
+	if err := w.Run(timeLimit, s.run); err != nil {
+		return err
+	}
+	return s.workload.CheckHistory()
+}
+
+func (s *namespaceScenario) run() {
+	w := s.world
+	s.Start()
+	for index := range namespaceClientCount {
+		client := &namespaceClient{metadata: s.metadata, session: uint64(index + 1)}
+		runOperation := s.workload.RunOperation
+		if index == 0 {
+			runOperation = s.workload.RunLookup
+		}
+		w.NewProcess(fmt.Sprint("client", index)).Go(func() { s.runClient(client, runOperation) })
+	}
+	s.InjectFaults(faultPeriod)
+	s.isEnding = true
+	w.Requiref(w.WaitUntil(time.Minute, func() bool { return s.activeCount == 0 }), "a client's call did not end")
+	// Delayed copies of requests may still start transactions.
+	w.Sleep(time.Second)
+	s.CheckConvergence()
+	var shards []namespace.Reader
+	w.Requiref(w.WaitUntil(time.Minute, func() bool {
+		shards = s.findIdleShards()
+		return len(shards) == s.shardCount
+	}), "a transaction was not resolved")
+	namespacetest.CheckStructure(testingT{w}, shards)
+}
+
+// runClient sends bursts that start together with those of the other clients.
+func (s *namespaceScenario) runClient(client *namespaceClient, runOperation func(namespacetest.Caller) error) {
+	const burstInterval = 400 * time.Millisecond
+	w := s.world
+	for !s.isEnding {
+		w.Sleep(burstInterval - w.Now()%burstInterval + w.DrawDuration(0, 20*time.Millisecond))
+		for range w.Random.IntN(8) {
+			err := runOperation(client)
+			w.Tracef("session %d: %v", client.session, err)
+			w.Counters[fmt.Sprintf("namespace operation, successful=%t", err == nil)]++
+		}
+	}
+	s.activeCount--
+}
+
+// findIdleShards returns readers of the shards that have a leader, and neither
+// an intent nor a decision.
+func (s *namespaceScenario) findIdleShards() (shards []namespace.Reader) {
+	for index := range s.shardCount {
+		if leader := s.FindLeader(ids.GroupID(index + 1)); leader != nil {
+			if machine := leader.Machine.(*shardReplica); len(machine.ListIntents())+len(machine.ListDecisions()) == 0 {
+				shards = append(shards, machine.NewReader(leader.GetDB()))
+			}
+		}
+	}
+	return shards
+}
+
+// testingT reports the failures of testify's assertions as violations.
+type testingT struct{ world *world.World }
+
+func (t testingT) Errorf(format string, arguments ...any) {
+	t.world.Requiref(false, format, arguments...)
+}
+
+func (t testingT) FailNow() { t.world.Sleep(timeLimit) }
+
+// namespaceClient implements namespacetest.Caller.
+type namespaceClient struct {
+	*metadata
+	session, lastSequence uint64
+}
+
+func (c *namespaceClient) Lookup(directory uint64, name string) (*namespacepb.Entry, error) {
+	response, err := readShard(c.metadata, directory, namespace.Reader.Lookup, &namespacepb.LookupRequest{Directory: directory, Name: []byte(name)})
+	return response.GetEntry(), err
+}
+
+func (c *namespaceClient) ReadDirectory(request *namespacepb.ReadDirectoryRequest) (*namespacepb.ReadDirectoryResponse, error) {
+	return readShard(c.metadata, request.Directory, namespace.Reader.ReadDirectory, request)
+}
+
+func (c *namespaceClient) NewRequest(operation any) *namespacepb.MutateRequest {
+	c.lastSequence++
+	request := namespacetest.WrapOperation(operation)
+	request.Id = &namespacepb.MutationID{Session: c.session, Sequence: c.lastSequence}
+	return request
+}
+
+func (c *namespaceClient) Send(request *namespacepb.MutateRequest, directorySlot *uint32) (*namespacepb.MutateResponse, error) {
+	return c.mutate(request, directorySlot)
+}

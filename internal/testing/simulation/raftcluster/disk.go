@@ -1,0 +1,52 @@
+package raftcluster
+
+import (
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vulcan-fs/vulcan/internal/testing/simulation/world"
+)
+
+const sectorBytes = 64
+
+// disk is a data directory that loses unsynced writes in a crash.
+type disk struct {
+	*vfs.MemFS
+	world       *world.World
+	fingerprint string
+	// isTearing makes a write to the Raft log reach only some of its sectors.
+	isTearing bool
+}
+
+func newDisk(w *world.World, files *vfs.MemFS) *disk {
+	return &disk{MemFS: files, world: w, fingerprint: fmt.Sprint(w.Random.Uint64())}
+}
+
+func (d *disk) cloneDurableFiles() *vfs.MemFS { return d.CrashClone(vfs.CrashCloneCfg{}) }
+
+// OpenReadWrite is how the Raft log, and nothing else, opens its files.
+func (d *disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.MemFS.OpenReadWrite(name, category, options...)
+	return &tearingFile{file, d}, err
+}
+
+type tearingFile struct {
+	vfs.File
+	disk *disk
+}
+
+func (f *tearingFile) WriteAt(data []byte, offset int64) (int, error) {
+	if !f.disk.isTearing {
+		return f.File.WriteAt(data, offset)
+	}
+	probability := world.DrawElement(f.disk.world, 0, 0.5, 0.9, 1)
+	for start := 0; start < len(data); start += sectorBytes {
+		if f.disk.world.DrawChance(probability) {
+			if _, err := f.File.WriteAt(data[start:min(start+sectorBytes, len(data))], offset+int64(start)); err != nil {
+				return 0, err
+			}
+		}
+	}
+	return len(data), f.Sync()
+}

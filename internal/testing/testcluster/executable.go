@@ -1,0 +1,86 @@
+package testcluster
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/daemon/config"
+)
+
+// BuildExecutable returns the path of a vulcan binary built from this checkout,
+// with the race detector if the test has it.
+func BuildExecutable(t testing.TB) string {
+	t.Helper()
+	path, err := buildOnce()
+	require.NoError(t, err)
+	return path
+}
+
+var buildOnce = sync.OnceValues(func() (string, error) {
+	output, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}").Output()
+	if err != nil {
+		return "", fmt.Errorf("find the module root: %w", err)
+	}
+	moduleRoot := strings.TrimSpace(string(output))
+	buildInfo, _ := debug.ReadBuildInfo()
+	raceFlag := fmt.Sprintf("race=%t", slices.Contains(buildInfo.Settings, debug.BuildSetting{Key: "-race", Value: "true"}))
+	directory := filepath.Join(moduleRoot, "bin", "test-"+raceFlag)
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return "", err
+	}
+	// Test packages run in parallel. One links the binary; the others find it current.
+	lock, err := os.Open(directory)
+	if err != nil {
+		return "", err
+	}
+	defer lock.Close()
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
+		return "", err
+	}
+	path := filepath.Join(directory, "vulcan")
+	build := exec.Command("go", "build", "-"+raceFlag, "-o", path, "./cmd/vulcan")
+	build.Dir = moduleRoot
+	if output, err := build.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build %s: %w\n%s", path, err, output)
+	}
+	return path, nil
+})
+
+// Result is the outcome of a command.
+type Result struct {
+	Stdout, Stderr string
+	ExitCode       int
+}
+
+// RunCommand runs vulcan with the administrator's configuration.
+func (c *Cluster) RunCommand(arguments ...string) Result {
+	c.t.Helper()
+	command := exec.CommandContext(c.t.Context(), c.Executable, arguments...)
+	command.Env = append(os.Environ(), config.EnvironmentVariable+"="+c.GetAdminConfigPath())
+	var stdout, stderr bytes.Buffer
+	command.Stdout, command.Stderr = &stdout, &stderr
+	if err := command.Run(); !errors.As(err, new(*exec.ExitError)) {
+		require.NoError(c.t, err)
+	}
+	return Result{Stdout: stdout.String(), Stderr: stderr.String(), ExitCode: command.ProcessState.ExitCode()}
+}
+
+// RequireCommand is RunCommand for a command that must succeed. It returns stdout.
+func (c *Cluster) RequireCommand(arguments ...string) string {
+	c.t.Helper()
+	result := c.RunCommand(arguments...)
+	require.Zero(c.t, result.ExitCode, "vulcan %s:\n%s%s", strings.Join(arguments, " "), result.Stdout, result.Stderr)
+	return result.Stdout
+}

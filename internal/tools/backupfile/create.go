@@ -1,0 +1,127 @@
+package backupfile
+
+import (
+	"compress/gzip"
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
+	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/backuppb"
+)
+
+const (
+	// The cut lies this far ahead, so that every leader learns of it in time.
+	// The delay doubles with each attempt.
+	firstCutDelay   = 300 * time.Millisecond
+	maxAttemptCount = 5
+	callTimeout     = time.Minute
+	releaseTimeout  = 10 * time.Second
+)
+
+// cut is a backup whose snapshots are taken and whose blocks are held.
+type cut struct {
+	backup *backuppb.Backup
+	// The slices are indexed by shard id minus 1.
+	addresses    []string
+	indexOffsets []uint64
+}
+
+// Create writes a consistent copy of the running cluster's metadata to output,
+// and holds its blocks until Release. After an error it releases them itself.
+func Create(ctx context.Context, client *controlclient.Client, output io.Writer) (Summary, error) {
+	if _, err := client.RefreshMap(ctx); err != nil {
+		return Summary{}, err
+	}
+	for attempt := 0; ; attempt++ {
+		current, err := takeCut(ctx, client, firstCutDelay<<attempt)
+		canRetry := fserr.Is(err, fserr.Conflict) || fserr.Is(err, fserr.Unavailable)
+		if err == nil {
+			if err = current.writeFile(ctx, client, output); err == nil {
+				return newSummary(current.backup), nil
+			}
+		}
+		releaseCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
+		releaseErr := releaseBackup(releaseCtx, client, current.backup.Id)
+		cancel()
+		if !canRetry || releaseErr != nil || ctx.Err() != nil || attempt == maxAttemptCount-1 {
+			return Summary{}, errors.Join(err, releaseErr)
+		}
+	}
+}
+
+// takeCut returns a cut also with an error, so that the caller can release it.
+func takeCut(ctx context.Context, client *controlclient.Client, delay time.Duration) (*cut, error) {
+	clock, shardCount := client.Endpoint().Clock, len(client.Map().GetShards())
+	current := &cut{
+		backup:    &backuppb.Backup{Id: rand.Uint64(), TimeNanoseconds: clock.Now() + int64(delay)},
+		addresses: make([]string, shardCount), indexOffsets: make([]uint64, shardCount),
+	}
+	cutTime := time.After(delay)
+	err := client.ForEachShard(ctx, func(ctx context.Context, shard ids.GroupID) error {
+		request := &backuppb.PrepareRequest{ShardId: uint32(shard), Backup: current.backup}
+		response, err := leaderclient.Call(ctx, client.Router(), shard, backuppb.Prepare, request)
+		current.addresses[shard-1] = response.GetAddress()
+		return err
+	})
+	if err != nil {
+		return current, err
+	}
+	// Waiting keeps the cluster's clocks from jumping ahead of the wall time.
+	<-cutTime
+	clock.Observe(current.backup.TimeNanoseconds + 1)
+	return current, client.ForEachShard(ctx, func(ctx context.Context, shard ids.GroupID) error {
+		for {
+			callCtx, cancel := context.WithTimeout(ctx, callTimeout)
+			request := &backuppb.HoldRequest{ShardId: uint32(shard), BackupId: current.backup.Id}
+			response, err := backuppb.Hold.Call(callCtx, client.Endpoint().Pool, current.addresses[shard-1], request)
+			cancel()
+			if err != nil || response.IsDone {
+				current.indexOffsets[shard-1] = response.GetIndexOffset()
+				return err
+			}
+		}
+	})
+}
+
+func (c *cut) writeFile(ctx context.Context, client *controlclient.Client, output io.Writer) error {
+	// Both are read after the cut, so they cover every block and epoch in it.
+	status, statusErr := client.GetStatus(ctx)
+	clusterMap, mapErr := client.RefreshMap(ctx)
+	compressor, err := gzip.NewWriterLevel(output, gzip.BestSpeed)
+	if err := errors.Join(statusErr, mapErr, err); err != nil {
+		return err
+	}
+	file := &fileWriter{compressor: compressor}
+	err = file.writeMessage(&backuppb.FileHeader{
+		FormatVersion: formatVersion, Backup: c.backup, Map: clusterMap.Record(), Epoch: status.Epoch, IndexOffset: slices.Max(c.indexOffsets),
+	})
+	if err != nil {
+		return err
+	}
+	err = client.ForEachShard(ctx, func(ctx context.Context, shard ids.GroupID) error {
+		for afterKey := []byte(nil); ; {
+			callCtx, cancel := context.WithTimeout(ctx, callTimeout)
+			request := &backuppb.ReadRequest{ShardId: uint32(shard), BackupId: c.backup.Id, AfterKey: afterKey}
+			page, _, err := backuppb.Read.Call(callCtx, client.Endpoint().Pool, c.addresses[shard-1], request, nil)
+			cancel()
+			if err == nil {
+				err = file.writeMessage(page)
+			}
+			if err != nil || len(page.Keys) == 0 {
+				return err
+			}
+			afterKey = page.Keys[len(page.Keys)-1]
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return compressor.Close()
+}

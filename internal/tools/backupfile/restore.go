@@ -1,0 +1,88 @@
+package backupfile
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
+	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/backuppb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+)
+
+// indexOffsetStep exceeds any log index that a shard reaches.
+const indexOffsetStep = 1 << 48
+
+// Verify reads a whole backup file and checks that it is complete and intact.
+func Verify(input io.Reader) (Summary, error) {
+	file, err := openFile(input)
+	if err != nil {
+		return Summary{}, err
+	}
+	return newSummary(file.header.Backup), file.readPages(func(*backuppb.Page) error { return nil })
+}
+
+// restorer sends the steps of one attempt. Calls for one shard do not overlap.
+type restorer struct {
+	client *controlclient.Client
+	id     uint64
+	// sequences is indexed by shard id minus 1.
+	sequences []uint64
+}
+
+// Restore loads a backup into a newly founded cluster that has never had a
+// storage node. Only its last step gives the cluster the backup's identity and
+// so admits the storage nodes; after an error before that, it can be repeated.
+func Restore(ctx context.Context, client *controlclient.Client, input io.Reader) (Summary, error) {
+	file, err := openFile(input)
+	if err != nil {
+		return Summary{}, err
+	}
+	if err := checkDestination(ctx, client, file); err != nil {
+		return Summary{}, err
+	}
+	r := &restorer{client: client, id: rand.Uint64(), sequences: make([]uint64, file.getShardCount())}
+	err = r.sendToAllShards(ctx, &backuppb.RestoreStep{Action: &backuppb.RestoreStep_Clear{Clear: file.header.IndexOffset + indexOffsetStep}})
+	if err == nil {
+		err = file.readPages(func(page *backuppb.Page) error {
+			return r.sendStep(ctx, ids.GroupID(page.ShardId), &backuppb.RestoreStep{Action: &backuppb.RestoreStep_Write{Write: page}})
+		})
+	}
+	if err == nil {
+		err = r.sendToAllShards(ctx, &backuppb.RestoreStep{Action: &backuppb.RestoreStep_Load{Load: true}})
+	}
+	if err == nil {
+		err = r.sendToAllShards(ctx, &backuppb.RestoreStep{Action: &backuppb.RestoreStep_Activate{Activate: true}})
+	}
+	if err == nil {
+		_, err = controlclient.Call(ctx, client, controlpb.AdoptCluster, &controlpb.AdoptClusterRequest{Map: file.header.Map, Epoch: file.header.Epoch})
+	}
+	return newSummary(file.header.Backup), err
+}
+
+func checkDestination(ctx context.Context, client *controlclient.Client, file *fileReader) error {
+	clusterMap, err := client.RefreshMap(ctx)
+	if err != nil {
+		return err
+	}
+	if shardCount := len(clusterMap.GetShards()); shardCount != file.getShardCount() {
+		return fmt.Errorf("the cluster has %d shards; found it with meta.shard_count = %d, as in the backup", shardCount, file.getShardCount())
+	}
+	return clusterMap.Record().CheckUnused()
+}
+
+func (r *restorer) sendStep(ctx context.Context, shard ids.GroupID, step *backuppb.RestoreStep) error {
+	step.ShardId, step.RestoreId, step.Sequence = uint32(shard), r.id, r.sequences[shard-1]
+	r.sequences[shard-1]++
+	_, err := leaderclient.Call(ctx, r.client.Router(), shard, backuppb.Restore, step)
+	return err
+}
+
+func (r *restorer) sendToAllShards(ctx context.Context, step *backuppb.RestoreStep) error {
+	return r.client.ForEachShard(ctx, func(ctx context.Context, shard ids.GroupID) error {
+		return r.sendStep(ctx, shard, step.CloneVT())
+	})
+}

@@ -1,0 +1,240 @@
+package fsck
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
+)
+
+const (
+	batchBlockCount = 1 << 16
+	// A call that rereads blocks names at most verifyCallBlockCount of them.
+	verifyCallBlockCount = 64
+	nodeConcurrency      = 256
+	callTimeout          = 20 * time.Second
+)
+
+// blockChecker counts the copies of the blocks of files, in batches.
+type blockChecker struct {
+	source *clusterSource
+	client *controlclient.Client
+	verify bool
+
+	batch        map[block.Hash]*checkedBlock
+	checkedCount uint64
+	damaged      map[ids.Inode]*fileDamage
+
+	// mu guards unreachable and checkedBlock.copyCount while nodes are asked.
+	mu          sync.Mutex
+	unreachable map[ids.NodeID]string
+}
+
+type checkedBlock struct {
+	hash      block.Hash
+	length    uint32
+	files     []ids.Inode
+	copyCount int
+}
+
+// fileDamage summarizes the blocks of one file that lack a copy.
+type fileDamage struct {
+	blockCount int
+	worst      *checkedBlock
+}
+
+func newBlockChecker(source *clusterSource, client *controlclient.Client, verify bool) *blockChecker {
+	return &blockChecker{
+		source: source, client: client, verify: verify,
+		batch: make(map[block.Hash]*checkedBlock), damaged: make(map[ids.Inode]*fileDamage), unreachable: make(map[ids.NodeID]string),
+	}
+}
+
+// isReclaimed reports whether err means that an inode or a version was deleted
+// after the scan saw it.
+func isReclaimed(err error) bool {
+	return errors.Is(err, syscall.ESTALE) || fserr.Is(err, fserr.NotFound)
+}
+
+// addFile adds the blocks of an inode's newest version to the batch.
+func (c *blockChecker) addFile(ctx context.Context, state *namespacepb.InodeState) error {
+	inode, version := ids.Inode(state.Attributes.Inode), state.Version
+	for extents, endOffset := version.GetExtents(), version.GetEndOffset(); ; {
+		for _, extent := range extents {
+			if err := c.addBlock(ctx, inode, extent); err != nil {
+				return err
+			}
+		}
+		if endOffset >= version.GetSize() {
+			return nil
+		}
+		page, err := c.source.readExtents(ctx, inode, version.Number, endOffset)
+		if isReclaimed(err) {
+			// confirmDamage checks the version that replaced this one.
+			c.damaged[inode] = &fileDamage{}
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("read the block list of inode %d: %w", inode, err)
+		}
+		extents, endOffset = page.Extents, page.EndOffset
+	}
+}
+
+func (c *blockChecker) addBlock(ctx context.Context, inode ids.Inode, extent *namespacepb.Extent) error {
+	if len(extent.Hash) != len(block.Hash{}) {
+		return fserr.New(fserr.Corrupt, "inode %d has a hash of %d bytes at offset %d", inode, len(extent.Hash), extent.Offset)
+	}
+	hash := block.Hash(extent.Hash)
+	added := c.batch[hash]
+	if added == nil {
+		added = &checkedBlock{hash: hash, length: extent.BlockLength}
+		c.batch[hash] = added
+	}
+	if len(added.files) == 0 || added.files[len(added.files)-1] != inode {
+		added.files = append(added.files, inode)
+	}
+	if len(c.batch) >= batchBlockCount {
+		return c.checkBatch(ctx)
+	}
+	return nil
+}
+
+// checkBatch asks the owners, and the other holders (B3) for the blocks that the
+// owners lack. It records the damage and empties the batch.
+func (c *blockChecker) checkBatch(ctx context.Context) error {
+	clusterMap, err := c.client.RefreshMap(ctx)
+	if err != nil {
+		return err
+	}
+	pending := slices.Collect(maps.Values(c.batch))
+	getOtherHolders := func(group placement.Group) []*placement.Node {
+		return clusterMap.GetHolders(group)[len(clusterMap.GetOwners(group)):]
+	}
+	for _, getNodes := range []func(placement.Group) []*placement.Node{clusterMap.GetOwners, getOtherHolders} {
+		if err := c.countCopies(ctx, pending, getNodes); err != nil {
+			return err
+		}
+		pending = slices.DeleteFunc(pending, func(checked *checkedBlock) bool { return checked.copyCount >= placement.CopyCount })
+	}
+	for _, checked := range pending {
+		for _, inode := range checked.files {
+			if c.damaged[inode] == nil {
+				c.damaged[inode] = &fileDamage{}
+			}
+			file := c.damaged[inode]
+			if file.blockCount++; file.worst == nil || checked.copyCount < file.worst.copyCount {
+				file.worst = checked
+			}
+		}
+	}
+	c.checkedCount += uint64(len(c.batch))
+	clear(c.batch)
+	return nil
+}
+
+func (c *blockChecker) countCopies(ctx context.Context, blocks []*checkedBlock, getNodes func(placement.Group) []*placement.Node) error {
+	blocksByNode := make(map[*placement.Node][]*checkedBlock)
+	for _, checked := range blocks {
+		for _, node := range getNodes(placement.GetGroup(checked.hash)) {
+			if c.unreachable[node.ID] == "" {
+				blocksByNode[node] = append(blocksByNode[node], checked)
+			}
+		}
+	}
+	var calls errgroup.Group
+	calls.SetLimit(nodeConcurrency)
+	for node, nodeBlocks := range blocksByNode {
+		calls.Go(func() error {
+			if err := c.queryNode(ctx, node, nodeBlocks); err != nil {
+				c.mu.Lock()
+				defer c.mu.Unlock()
+				c.unreachable[node.ID] = fmt.Sprintf("%s (%v)", node.Name, err)
+			}
+			return ctx.Err()
+		})
+	}
+	return calls.Wait()
+}
+
+func (c *blockChecker) queryNode(ctx context.Context, node *placement.Node, blocks []*checkedBlock) error {
+	callBlockCount := storagepb.MaxBatchCount
+	if c.verify {
+		callBlockCount = verifyCallBlockCount
+	}
+	for chunk := range slices.Chunk(blocks, callBlockCount) {
+		request := &storagepb.CheckRequest{Verify: c.verify}
+		for _, checked := range chunk {
+			request.Hashes = append(request.Hashes, checked.hash[:]...)
+		}
+		callCtx, cancel := context.WithTimeout(ctx, callTimeout)
+		response, err := storagepb.Check.Call(callCtx, c.client.Endpoint().Pool, node.Address, request)
+		cancel()
+		if err != nil {
+			return err
+		}
+		if len(response.Replicas) != len(chunk) {
+			return fmt.Errorf("received %d replica states, expected %d", len(response.Replicas), len(chunk))
+		}
+		c.mu.Lock()
+		for index, replica := range response.Replicas {
+			if replica.State == storagepb.ReplicaState_REPLICA_STATE_PRESENT && replica.Length == chunk[index].length {
+				chunk[index].copyCount++
+			}
+		}
+		c.mu.Unlock()
+	}
+	return nil
+}
+
+// confirmDamage checks the damaged files again, as they are now: a file may have
+// been replaced and collected, or repair may have moved a copy between two calls.
+func (c *blockChecker) confirmDamage(ctx context.Context) ([]Problem, error) {
+	for round := 0; round < confirmationCount && len(c.damaged) > 0; round++ {
+		time.Sleep(confirmationDelay)
+		suspects := slices.Sorted(maps.Keys(c.damaged))
+		clear(c.damaged)
+		for _, inode := range suspects {
+			state, err := c.source.getInode(ctx, inode)
+			if err == nil && state.GetAttributes().GetLinkCount() > 0 {
+				err = c.addFile(ctx, state)
+			}
+			if err != nil && !isReclaimed(err) {
+				return nil, err
+			}
+		}
+		if err := c.checkBatch(ctx); err != nil {
+			return nil, err
+		}
+	}
+	var problems []Problem
+	for inode, file := range c.damaged {
+		problems = append(problems, file.describe(inode))
+	}
+	return problems, nil
+}
+
+func (d *fileDamage) describe(inode ids.Inode) Problem {
+	if d.worst == nil {
+		return Problem{Kind: KindStructure, Inode: inode, Description: "the block list of the newest version is missing"}
+	}
+	problem := Problem{Kind: KindDegraded, Inode: inode, Description: fmt.Sprintf(
+		"%d blocks have fewer than %d good copies; block %s has %d", d.blockCount, placement.CopyCount, d.worst.hash, d.worst.copyCount)}
+	if d.worst.copyCount == 0 {
+		problem.Kind = KindLost
+	}
+	return problem
+}

@@ -1,0 +1,194 @@
+// Package transfer lists the trees of a cluster and copies files between it and
+// the local file system, without a mount.
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/client"
+	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
+	"github.com/vulcan-fs/vulcan/internal/base/forkjoin"
+)
+
+const copyBufferBytes = 1 << 20
+
+// Options configures a copy.
+type Options struct {
+	// Recursive permits directories as sources.
+	Recursive bool
+	// Parallelism is the number of files copied at once.
+	Parallelism int
+	// Progress, if set, is written the bytes that are copied, concurrently.
+	Progress io.Writer
+}
+
+// Put copies local sources into the cluster. Like cp, it copies into destination
+// if that is a directory, and otherwise the only source to destination itself.
+// It keeps permission bits, modification times and the symbolic links in trees,
+// merges directories, and replaces each file as a whole.
+func Put(ctx context.Context, cluster *client.Client, sources []string, destination string, options Options) (client.CopyResult, error) {
+	return copyPaths(ctx, localVolume{}, clusterVolume{cluster}, sources, destination, options)
+}
+
+// Get is Put in the other direction.
+func Get(ctx context.Context, cluster *client.Client, sources []string, destination string, options Options) (client.CopyResult, error) {
+	return copyPaths(ctx, clusterVolume{cluster}, localVolume{}, sources, destination, options)
+}
+
+// PutStream saves everything that source yields as one version of destination.
+func PutStream(ctx context.Context, cluster *client.Client, source io.Reader, destination string) (client.CopyResult, error) {
+	byteCount, err := clusterVolume{cluster}.SaveFile(ctx, destination, source, 0o644)
+	return client.CopyResult{FileCount: 1, Bytes: byteCount}, err
+}
+
+// GetStream writes one version of source to destination.
+func GetStream(ctx context.Context, cluster *client.Client, source string, destination io.Writer) error {
+	file, err := cluster.Open(ctx, source)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	_, err = copyStream(destination, file)
+	return err
+}
+
+func copyStream(destination io.Writer, source io.Reader) (int64, error) {
+	buffer := bufpool.Get(copyBufferBytes)
+	defer bufpool.Put(buffer)
+	// The wrappers hide os.File's ReadFrom and WriteTo, which ignore the buffer.
+	return io.CopyBuffer(struct{ io.Writer }{destination}, struct{ io.Reader }{source}, buffer)
+}
+
+type copier struct {
+	from, to volume
+	options  Options
+	pool     *forkjoin.Pool
+
+	fileCount, directoryCount, byteCount atomic.Int64
+}
+
+func copyPaths(ctx context.Context, from, to volume, sources []string, destination string, options Options) (client.CopyResult, error) {
+	destinationInfo, err := to.Stat(ctx, destination)
+	isIntoDirectory := err == nil && destinationInfo.IsDir()
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return client.CopyResult{}, err
+	}
+	if len(sources) > 1 && !isIntoDirectory {
+		return client.CopyResult{}, fmt.Errorf("%d sources need a directory as the destination, and %q is not one", len(sources), destination)
+	}
+	c := &copier{from: from, to: to, options: options, pool: forkjoin.NewPool(options.Parallelism)}
+	err = c.pool.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
+		sourcesByTarget := make(map[string]string)
+		for _, source := range sources {
+			info, err := from.Stat(ctx, source)
+			if err != nil {
+				return err
+			}
+			target := destination
+			if name := path.Base(source); isIntoDirectory && name != ".." {
+				target = path.Join(destination, name)
+			}
+			if other, isTaken := sourcesByTarget[target]; isTaken && !info.IsDir() {
+				return fmt.Errorf("the sources %q and %q would both be copied to %q", other, source, target)
+			}
+			sourcesByTarget[target] = source
+			group.Go(func() error { return c.copyEntry(ctx, source, target, info) })
+		}
+		return nil
+	})
+	return client.CopyResult{FileCount: c.fileCount.Load(), DirectoryCount: c.directoryCount.Load(), Bytes: c.byteCount.Load()}, err
+}
+
+func (c *copier) copyEntry(ctx context.Context, source, destination string, info fs.FileInfo) error {
+	switch info.Mode().Type() {
+	case 0:
+		return c.copyFile(ctx, source, destination, info)
+	case fs.ModeDir:
+		return c.copyDirectory(ctx, source, destination, info)
+	case fs.ModeSymlink:
+		return c.copySymlink(ctx, source, destination)
+	default:
+		return fmt.Errorf("%q has the mode %s: only files, directories and symbolic links can be copied", source, info.Mode())
+	}
+}
+
+func (c *copier) copyFile(ctx context.Context, source, destination string, info fs.FileInfo) error {
+	file, err := c.from.OpenStream(ctx, source)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	var contents io.Reader = file
+	if c.options.Progress != nil {
+		contents = io.TeeReader(file, c.options.Progress)
+	}
+	byteCount, err := c.to.SaveFile(ctx, destination, contents, info.Mode().Perm())
+	if err != nil {
+		return err
+	}
+	c.fileCount.Add(1)
+	c.byteCount.Add(byteCount)
+	return c.to.Chtimes(ctx, destination, time.Time{}, info.ModTime())
+}
+
+func (c *copier) copySymlink(ctx context.Context, source, destination string) error {
+	target, err := c.from.Readlink(ctx, source)
+	if err != nil {
+		return err
+	}
+	if err = c.to.Symlink(ctx, target, destination); errors.Is(err, fs.ErrExist) {
+		if err = c.to.Unlink(ctx, destination); err == nil {
+			err = c.to.Symlink(ctx, target, destination)
+		}
+	}
+	c.fileCount.Add(1)
+	return err
+}
+
+func (c *copier) copyDirectory(ctx context.Context, source, destination string, info fs.FileInfo) error {
+	if !c.options.Recursive {
+		return fmt.Errorf("%q: %w (use --recursive)", source, syscall.EISDIR)
+	}
+	entries, err := c.from.ReadDir(ctx, source)
+	if err != nil {
+		return err
+	}
+	// A read-only directory gets its mode after its entries. The other bits are
+	// set at once, because a repetition of a failed copy keeps the modes that it finds.
+	err = c.to.Mkdir(ctx, destination, info.Mode().Perm()|0o700)
+	isCreated := err == nil
+	if !isCreated && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	c.directoryCount.Add(1)
+	if err := c.copyChildren(ctx, source, destination, entries); err != nil || !isCreated {
+		return err
+	}
+	if err := c.to.Chtimes(ctx, destination, time.Time{}, info.ModTime()); err != nil {
+		return err
+	}
+	return c.to.Chmod(ctx, destination, info.Mode().Perm())
+}
+
+func (c *copier) copyChildren(ctx context.Context, source, destination string, entries []fs.DirEntry) error {
+	return c.pool.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
+		for _, entry := range entries {
+			group.Go(func() error {
+				info, err := entry.Info()
+				if err != nil {
+					return err
+				}
+				return c.copyEntry(ctx, source+"/"+entry.Name(), destination+"/"+entry.Name(), info)
+			})
+		}
+		return nil
+	})
+}
