@@ -14,6 +14,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/hlc"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/cluster/blockcache"
 	"github.com/vulcan-fs/vulcan/internal/cluster/blockclient"
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
@@ -80,6 +81,9 @@ func New(ctx context.Context, options Options) (*Client, error) {
 	session, err := control.OpenSession(ctx, cmp.Or(options.Name, options.Endpoint.Identity.Name))
 	if err != nil {
 		return nil, fmt.Errorf("open a session at %v: %w", options.MetaAddresses, err)
+	}
+	if err := control.WaitForClusterVersion(ctx, version.NewestFormat, options.Timeout); err != nil {
+		return nil, errors.Join(err, session.Close())
 	}
 	client := &Client{Control: control, Session: session, Clock: options.Endpoint.Clock, Logger: options.Logger}
 	client.Meta = metaclient.New(metaclient.Options{

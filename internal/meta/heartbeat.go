@@ -9,6 +9,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
@@ -47,6 +48,7 @@ func (n *Node) sendHeartbeat(ctx context.Context) error {
 		FailureDomain:   n.options.FailureDomain,
 		Groups:          n.buildGroupReports(),
 		SettledGroupIds: n.listSettledGroups(),
+		NewestFormat:    uint32(version.NewestFormat),
 		KnownMapVersion: uint64(current.Version()),
 		WaitNanoseconds: int64(heartbeatWait),
 	})

@@ -17,6 +17,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/meta/backup"
@@ -199,6 +200,11 @@ func (n *Node) scanMarks(ctx context.Context, id ids.GroupID, horizon ids.Epoch,
 // shardRouter implements shard.Router with the cached cluster map.
 type shardRouter struct {
 	client *controlclient.Client
+}
+
+// GetClusterVersion is called only once the map is known.
+func (r shardRouter) GetClusterVersion() version.Format {
+	return r.client.Map().Record().GetClusterVersion()
 }
 
 func (r shardRouter) GetSlotGroup(slot ids.Slot) ids.GroupID {

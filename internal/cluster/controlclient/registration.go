@@ -6,6 +6,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/base/watch"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
@@ -28,12 +29,14 @@ type Registration struct {
 }
 
 // RegisterStorage announces a storage process and starts its heartbeats, each
-// of which calls getReport. It waits for a control leader until ctx ends. It
+// of which calls getReport for a new message.
+// It waits for a control leader until ctx ends. It
 // fails with fserr.Invalid if the node was removed or its disk belongs to
 // another cluster.
 func (c *Client) RegisterStorage(
 	ctx context.Context, request *controlpb.RegisterStorageRequest, getReport func() *controlpb.StorageReport,
 ) (*Registration, error) {
+	request.NewestFormat = uint32(version.NewestFormat)
 	response, err := Call(ctx, c, controlpb.RegisterStorage, request)
 	for fserr.Is(err, fserr.Unavailable) && ctx.Err() == nil {
 		c.pauseAfterFailure(ctx, "register the storage node", err)
@@ -90,11 +93,13 @@ func (r *Registration) runHeartbeats(ctx context.Context) {
 }
 
 func (r *Registration) sendHeartbeat(ctx context.Context) error {
+	report := r.getReport()
+	report.NewestFormat = uint32(version.NewestFormat)
 	response, err := Poll(ctx, r.client, controlpb.Heartbeat, &controlpb.HeartbeatRequest{
 		NodeId:          uint32(r.nodeID),
 		Address:         r.address,
 		Incarnation:     r.incarnation,
-		Report:          r.getReport(),
+		Report:          report,
 		KnownMapVersion: r.client.getMapVersion(),
 		KnownCycleEpoch: r.cycle.Load().GetEpoch(),
 		WaitNanoseconds: int64(pollWait),

@@ -28,6 +28,10 @@ func (l *leader) adoptCluster(ctx context.Context, request *controlpb.AdoptClust
 	} else if err := current.CheckUnused(); err != nil {
 		return nil, err
 	}
+	// The restored shards have the format of the backup, which may be older.
+	if err := l.shards.raiseFormat(ctx, l.getMap().GetClusterVersion()); err != nil {
+		return nil, err
+	}
 	floor := max(uint64(time.Now().UnixMilli()), max(request.Epoch, request.Map.Version)+adoptionMargin)
 	err := l.shards.ForEach(ctx, func(ctx context.Context, shard ids.GroupID) error {
 		if err := l.shards.endSessions(ctx, shard, nil, ids.SessionID(floor)); err != nil {
@@ -45,7 +49,7 @@ func (l *leader) adoptCluster(ctx context.Context, request *controlpb.AdoptClust
 // the current one.
 func buildAdoptedMap(current *controlpb.ClusterMap, adoption *controlpb.Adoption) *controlpb.ClusterMap {
 	adopted := adoption.Map.CloneVT()
-	adopted.ReplacedClusterId = current.ClusterId
+	adopted.ReplacedClusterId, adopted.ClusterFormat = current.ClusterId, current.ClusterFormat
 	adopted.Version, adopted.RepairVersion, adopted.BaseVersion = adoption.Floor, adoption.Floor, 0
 	adopted.Metadata = current.Metadata.CloneVT()
 	adopted.Metadata.ChangedVersion = adoption.Floor

@@ -10,6 +10,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
@@ -70,16 +71,26 @@ func (s *Service) Lead(ctx context.Context, term uint64) {
 	s.leader.Store(l)
 	defer s.leader.Store(nil)
 	var loops sync.WaitGroup
-	for _, loop := range []func(){l.runTicks, l.runMapEdits, l.runSessionEnds, l.runCollector, l.runUsageAggregation, l.runQuotaCleanup, l.runBalancer} {
+	for _, loop := range []func(){
+		l.runTicks,
+		l.runMapEdits,
+		l.runSessionEnds,
+		l.runCollector,
+		l.runUsageAggregation,
+		l.runQuotaCleanup,
+		l.runBalancer,
+		l.runUpgrade,
+	} {
 		loops.Go(loop)
 	}
 	loops.Wait()
 }
 
 func (l *leader) foundCluster(layout *controlpb.MetadataLayout) error {
-	_, err := l.propose(l.ctx, &controlpb.Command{Operation: &controlpb.Command_UpdateMap{UpdateMap: &controlpb.ClusterMap{
-		FormatVersion: controlpb.MapFormatVersion, ClusterId: rand.Text(), Version: 1, Metadata: layout,
-	}}})
+	_, err := l.propose(l.ctx, makeMapCommand(nil, &controlpb.ClusterMap{
+		FormatVersion: controlpb.MapFormatVersion, ClusterFormat: uint32(version.NewestFormat),
+		ClusterId: rand.Text(), Version: 1, Metadata: layout,
+	}))
 	return err
 }
 

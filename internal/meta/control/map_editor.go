@@ -105,7 +105,7 @@ func (l *leader) commitEdits(batch []pendingEdit) (isChanged bool) {
 			results[index] = edit.apply(editor)
 		}
 		if isChanged = editor.isChanged; isChanged {
-			_, err = l.propose(l.ctx, &controlpb.Command{Operation: &controlpb.Command_UpdateMap{UpdateMap: editor.next.GetDelta(current.Version)}})
+			_, err = l.propose(l.ctx, makeMapCommand(current, editor.next.GetDelta(current.Version)))
 		}
 	}
 	for index, edit := range batch {

@@ -9,6 +9,9 @@ import (
 )
 
 func (l *leader) receiveMetadataHeartbeat(ctx context.Context, request *controlpb.MetadataHeartbeatRequest) (*controlpb.GetMapResponse, error) {
+	if err := checkNewestFormat(l.getMap(), request.Name, request.NewestFormat); err != nil {
+		return nil, err
+	}
 	node := findMetadataNode(l.getMap().GetMetadata(), request.Address)
 	if !isRegisteredAs(node, request) {
 		err := l.editMap(ctx, func(editor *mapEditor) (err error) {

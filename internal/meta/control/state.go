@@ -11,16 +11,14 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/base/watch"
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
-const (
-	stateFormatVersion = 1
-	maxSessionCount    = 100_000
-)
+const maxSessionCount = 100_000
 
 // The byte that follows the group's prefix in a key.
 const (
@@ -94,7 +92,7 @@ func (s *state) Load(reader pebble.Reader) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.sessions, s.nonces = make(map[ids.SessionID]*controlpb.SessionRecord), make(map[uint64]ids.SessionID)
-	counters := &controlpb.Counters{FormatVersion: stateFormatVersion, Epoch: uint64(ids.FirstEpoch)}
+	counters := &controlpb.Counters{FormatVersion: uint32(version.Format1), Epoch: uint64(ids.FirstEpoch)}
 	var clusterMap *controlpb.ClusterMap
 	err := errors.Join(
 		scanRecords(reader, countersTag, func(record *controlpb.Counters) { counters = record }),
@@ -104,8 +102,8 @@ func (s *state) Load(reader pebble.Reader) error {
 	if err != nil {
 		return err
 	}
-	if counters.FormatVersion != stateFormatVersion {
-		return fmt.Errorf("control state has format version %d, expected %d", counters.FormatVersion, stateFormatVersion)
+	if !version.Format(counters.FormatVersion).IsSupported() {
+		return fmt.Errorf("control state has format version %d, expected 1 to %d", counters.FormatVersion, version.NewestFormat)
 	}
 	s.lastSessionID, s.adoptionEpoch = ids.SessionID(counters.LastSessionId), counters.AdoptionEpoch
 	s.observeMap(clusterMap)
@@ -126,6 +124,8 @@ func (s *state) Apply(batch *pebble.Batch, index uint64, encoded []byte) (any, e
 	switch operation := command.Operation.(type) {
 	case *controlpb.Command_UpdateMap:
 		return s.updateMap(batch, operation.UpdateMap)
+	case *controlpb.Command_RaiseClusterVersion:
+		return s.raiseClusterVersion(batch, operation.RaiseClusterVersion)
 	case *controlpb.Command_OpenSession:
 		return s.openSession(batch, operation.OpenSession)
 	case *controlpb.Command_AdoptCluster:
@@ -152,7 +152,7 @@ func (s *state) Apply(batch *pebble.Batch, index uint64, encoded []byte) (any, e
 func (s *state) writeCounters(batch *pebble.Batch) error {
 	current := s.view.Load()
 	return writeRecord(batch, makeKey(countersTag), &controlpb.Counters{
-		FormatVersion: stateFormatVersion,
+		FormatVersion: uint32(current.clusterMap.GetClusterVersion()),
 		LastSessionId: uint64(s.lastSessionID),
 		Epoch:         uint64(current.epoch),
 		Horizon:       uint64(current.horizon),
@@ -163,8 +163,8 @@ func (s *state) writeCounters(batch *pebble.Batch) error {
 
 func (s *state) updateMap(batch *pebble.Batch, delta *controlpb.ClusterMap) (any, error) {
 	next := s.view.Load()
-	if version := next.clusterMap.GetVersion(); delta.BaseVersion != version {
-		return fserr.New(fserr.Unavailable, "map update has base version %d, but the map has version %d", delta.BaseVersion, version), nil
+	if current := next.clusterMap.GetVersion(); delta.BaseVersion != current {
+		return fserr.New(fserr.Unavailable, "map update has base version %d, but the map has version %d", delta.BaseVersion, current), nil
 	}
 	var refusal error
 	if next.clusterMap, refusal = next.clusterMap.ApplyDelta(delta); refusal != nil {
@@ -173,6 +173,14 @@ func (s *state) updateMap(batch *pebble.Batch, delta *controlpb.ClusterMap) (any
 	s.observeMap(next.clusterMap)
 	s.view.Store(next)
 	return nil, writeRecord(batch, makeKey(mapTag), next.clusterMap)
+}
+
+func (s *state) raiseClusterVersion(batch *pebble.Batch, delta *controlpb.ClusterMap) (any, error) {
+	if format := delta.GetClusterVersion(); !format.IsSupported() {
+		return nil, fmt.Errorf("the cluster version is %d, and this program supports 1 to %d", format, version.NewestFormat)
+	}
+	refusal, err := s.updateMap(batch, delta)
+	return refusal, errors.Join(err, s.writeCounters(batch))
 }
 
 func (s *state) adoptCluster(batch *pebble.Batch, adoption *controlpb.Adoption) (any, error) {

@@ -40,6 +40,7 @@ func (l *leader) buildStatus() *controlpb.Status {
 	var problems problemList
 	problems.checkMetadata(current)
 	problems.checkStorage(current)
+	l.checkClusterVersion(&problems, current.clusterMap)
 	problems.checkDrains(slices.Concat(status.MetadataNodes, status.StorageNodes))
 	if current.isSpaceLow() {
 		problems.addWarning("space is low, so replaced and deleted versions are not retained", "delete files or add storage nodes")

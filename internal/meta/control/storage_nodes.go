@@ -25,6 +25,9 @@ func (l *leader) registerStorage(ctx context.Context, request *controlpb.Registe
 	if err := checkIdentity(request.Name, request.Address, request.FailureDomain); err != nil {
 		return nil, err
 	}
+	if err := checkNewestFormat(l.getMap(), request.Name, request.NewestFormat); err != nil {
+		return nil, err
+	}
 	var id uint32
 	err := l.editMap(ctx, func(editor *mapEditor) (err error) {
 		if id, err = editor.registerStorage(request); err == nil {
@@ -80,8 +83,9 @@ func checkRegistration(clusterMap *controlpb.ClusterMap, request *controlpb.Hear
 		return fserr.New(fserr.Invalid, "storage node %q was removed; stop its process", node.Name)
 	case node.Address != request.Address:
 		return fserr.New(fserr.Invalid, "storage node %q is registered at %s, not at %s", node.Name, node.Address, request.Address)
+	default:
+		return checkNewestFormat(clusterMap, node.Name, request.Report.GetNewestFormat())
 	}
-	return nil
 }
 
 // registerStorage adds a storage node, or records the restart of a known one.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
@@ -86,6 +87,8 @@ func (e *execution) execute(command *shardpb.Command) error {
 		return e.reclaim(action.Reclaim)
 	case *shardpb.Command_SetQuota:
 		return e.setQuota(action.SetQuota)
+	case *shardpb.Command_RaiseFormat:
+		return e.raiseFormat(version.Format(action.RaiseFormat))
 	case *shardpb.Command_SetLeases:
 		e.result.SetLeases = action.SetLeases
 		return e.updateShard(func(shard *shardpb.ShardRecord) {
@@ -136,7 +139,11 @@ func (e *execution) initialize(initialize *shardpb.Initialize) error {
 	if e.shard != nil {
 		return nil
 	}
-	e.shard = &shardpb.ShardRecord{FormatVersion: formatVersion, SlotBitmap: initialize.SlotBitmap, Epoch: uint64(ids.FirstEpoch)}
+	e.shard = &shardpb.ShardRecord{
+		FormatVersion: uint32(version.DecodeFormat(initialize.FormatVersion)),
+		SlotBitmap:    initialize.SlotBitmap,
+		Epoch:         uint64(ids.FirstEpoch),
+	}
 	if e.IsLocal(ids.RootInode) {
 		root := &shardpb.CreateInode{Mode: syscall.S_IFDIR | 0o755, Parent: uint64(ids.RootInode)}
 		if err := e.insertInode(ids.RootInode, root); err != nil {

@@ -29,13 +29,11 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/statestore"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
-
-// formatVersion is the version of the stored records and of the commands.
-const formatVersion = 1
 
 const (
 	cachedInodeCount   = 2048
@@ -109,21 +107,15 @@ type Result struct {
 	SetLeases *shardpb.SetLeases
 }
 
-// EncodeCommand returns the log entry for command, to be executed at timeNs.
-func EncodeCommand(command *shardpb.Command, timeNs int64) ([]byte, error) {
-	command.FormatVersion, command.TimeNs = formatVersion, timeNs
-	return command.MarshalVT()
-}
-
 // Load implements statestore.StateMachine.
 func (m *Machine) Load(reader pebble.Reader) error {
 	shard, err := readRecord[shardpb.ShardRecord](reader, m.makeKey(tableShard))
 	if err != nil {
 		return err
 	}
-	if shard != nil && shard.FormatVersion != formatVersion {
-		return fmt.Errorf("shard %d has namespace format version %d, and this program supports version %d",
-			m.group, shard.FormatVersion, formatVersion)
+	if shard != nil && !version.Format(shard.FormatVersion).IsSupported() {
+		return fmt.Errorf("shard %d has namespace format version %d, and this program supports versions 1 to %d",
+			m.group, shard.FormatVersion, version.NewestFormat)
 	}
 	m.shard.Store(shard)
 	m.records.Store(nil)
@@ -155,9 +147,9 @@ func (m *Machine) Apply(batch *pebble.Batch, index uint64, encoded []byte) (any,
 	if err := command.UnmarshalVT(encoded); err != nil {
 		return nil, fmt.Errorf("decode command %d of shard %d: %w", index, m.group, err)
 	}
-	if command.FormatVersion != formatVersion {
-		return nil, fmt.Errorf("command %d of shard %d has format version %d, and this program supports version %d",
-			index, m.group, command.FormatVersion, formatVersion)
+	if !version.Format(command.FormatVersion).IsSupported() {
+		return nil, fmt.Errorf("command %d of shard %d has format version %d, and this program supports versions 1 to %d",
+			index, m.group, command.FormatVersion, version.NewestFormat)
 	}
 	e := &execution{Reader: m.NewReader(batch), machine: m, batch: batch, index: index, now: command.TimeNs}
 	err := e.recordOutcome(e.execute(command))

@@ -16,6 +16,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
 	"github.com/vulcan-fs/vulcan/internal/meta/txn"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
@@ -61,8 +62,20 @@ type silentLogger struct{ pebble.Logger }
 
 func (silentLogger) Infof(string, ...any) {}
 
-// NewCluster returns initialized shards.
+// NewCluster returns initialized shards of the newest format.
 func NewCluster(t testing.TB, shardCount int, seed uint64) *Cluster {
+	return NewClusterWithFormat(t, shardCount, seed, version.NewestFormat)
+}
+
+// RaiseFormat makes every shard log the newest format.
+func (c *Cluster) RaiseFormat() {
+	for _, shard := range c.Shards {
+		shard.Apply(&shardpb.Command{Action: &shardpb.Command_RaiseFormat{RaiseFormat: uint32(version.NewestFormat)}})
+	}
+}
+
+// NewClusterWithFormat returns shards that were initialized with format.
+func NewClusterWithFormat(t testing.TB, shardCount int, seed uint64, format version.Format) *Cluster {
 	database, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), DisableWAL: true, Logger: silentLogger{pebble.DefaultLogger}})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, database.Close()) })
@@ -73,7 +86,7 @@ func NewCluster(t testing.TB, shardCount int, seed uint64) *Cluster {
 		shard.Machine = namespace.NewMachine(shard.Group)
 		shard.ChangeLeader()
 		bitmap := shardpb.MakeSlotBitmap(func(slot ids.Slot) bool { return int(slot)%shardCount == index })
-		shard.Apply(&shardpb.Command{Action: &shardpb.Command_Initialize{Initialize: &shardpb.Initialize{SlotBitmap: bitmap}}})
+		shard.Apply(shardpb.MakeInitialize(bitmap, format))
 		c.Shards = append(c.Shards, shard)
 	}
 	return c
@@ -185,7 +198,7 @@ func (s *Shard) ChangeLeader() {
 // Apply appends a command to the shard's log and applies it.
 func (s *Shard) Apply(command *shardpb.Command) *namespace.Result {
 	c := s.cluster
-	encoded, err := namespace.EncodeCommand(command, c.Now())
+	encoded, err := s.Machine.EncodeCommand(command, c.Now())
 	require.NoError(c.T, err)
 	batch := c.Database.NewIndexedBatch()
 	defer batch.Close()

@@ -104,6 +104,8 @@ func getFirstInode(request *namespacepb.GetInodesRequest) uint64 {
 
 func (s *Service) registerAdminMethods() {
 	registerHandler(s, "advance_epoch", namespacepb.AdvanceEpoch, routeByGroup((*namespacepb.AdvanceEpochRequest).GetGroup), (*leader).advanceEpoch)
+	registerHandler(s, "raise_format", namespacepb.RaiseFormat,
+		routeByGroup((*namespacepb.RaiseFormatRequest).GetGroup), (*leader).raiseFormat)
 	registerHandler(s, "end_sessions", namespacepb.EndSessions, routeByGroup((*namespacepb.EndSessionsRequest).GetGroup), (*leader).endSessions)
 	registerHandler(s, "reclaim", namespacepb.Reclaim, routeByGroup((*namespacepb.ReclaimRequest).GetGroup), (*leader).reclaim)
 	registerHandler(s, "set_quota", namespacepb.SetQuota, routeByGroup((*namespacepb.SetQuotaRequest).GetGroup), (*leader).setQuota)

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
@@ -23,14 +24,14 @@ func TestN5LoggedExpiriesEndAtAnUnknownTermOrRecord(t *testing.T) {
 	r := &replica{Machine: namespace.NewMachine(1)}
 	require.NoError(t, r.Load(batch))
 	applyCommand := func(command *shardpb.Command) {
-		encoded, err := namespace.EncodeCommand(command, 1)
+		encoded, err := r.EncodeCommand(command, 1)
 		require.NoError(t, err)
 		_, err = r.Apply(batch, 1, encoded)
 		require.NoError(t, err)
 	}
 	getExpiry := func(term uint64) time.Time { return (&leader{replica: r, term: term}).getLeaseRecord().Expiries[hash] }
 	bitmap := shardpb.MakeSlotBitmap(func(ids.Slot) bool { return true })
-	applyCommand(&shardpb.Command{Action: &shardpb.Command_Initialize{Initialize: &shardpb.Initialize{SlotBitmap: bitmap}}})
+	applyCommand(shardpb.MakeInitialize(bitmap, version.NewestFormat))
 
 	for name, invalidate := range map[string]func(){
 		"snapshot": func() { require.NoError(t, r.Load(batch)) },

@@ -89,7 +89,7 @@ func (l *leader) initialize(ctx context.Context) error {
 		return fserr.New(fserr.Unavailable, "the cluster map is not known")
 	}
 	bitmap := shardpb.MakeSlotBitmap(func(slot ids.Slot) bool { return router.GetSlotGroup(slot) == l.group.GetID() })
-	_, err := l.Propose(ctx, &shardpb.Command{Action: &shardpb.Command_Initialize{Initialize: &shardpb.Initialize{SlotBitmap: bitmap}}})
+	_, err := l.Propose(ctx, shardpb.MakeInitialize(bitmap, router.GetClusterVersion()))
 	return err
 }
 
@@ -97,7 +97,7 @@ func (l *leader) initialize(ctx context.Context) error {
 // command is applied or the term is over: a revocation must last until then,
 // and a caller that cancels must not leave its transaction in doubt.
 func (l *leader) Propose(ctx context.Context, command *shardpb.Command) (*namespace.Result, error) {
-	encoded, err := namespace.EncodeCommand(command, l.service.options.Endpoint.Clock.Now())
+	encoded, err := l.EncodeCommand(command, l.service.options.Endpoint.Clock.Now())
 	if err != nil {
 		return nil, err
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/meta/lease"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
@@ -32,6 +33,8 @@ type Router interface {
 	// GetSlotGroup returns the shard of a slot, or 0 while the cluster map is
 	// unknown. A result other than 0 never changes.
 	GetSlotGroup(slot ids.Slot) ids.GroupID
+	// GetClusterVersion returns the format with which a new shard starts.
+	GetClusterVersion() version.Format
 	// GetReplicaAddresses returns the addresses of a group's replicas.
 	GetReplicaAddresses(group ids.GroupID) []string
 }
@@ -55,7 +58,7 @@ type Service struct {
 	options Options
 	metrics *metrics
 	peers   *peers
-	// replicas maps a ids.GroupID to its *replica. Entries are never removed.
+	// replicas maps an ids.GroupID to its *replica. Entries are never removed.
 	replicas sync.Map
 }
 

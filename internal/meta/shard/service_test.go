@@ -13,6 +13,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespacetest"
 	"github.com/vulcan-fs/vulcan/internal/meta/shard"
@@ -34,6 +35,8 @@ const (
 type staticRouter struct {
 	addresses []string
 }
+
+func (staticRouter) GetClusterVersion() version.Format { return version.NewestFormat }
 
 func (staticRouter) GetSlotGroup(slot ids.Slot) ids.GroupID {
 	return ids.GroupID(slot%shardCount + 1)

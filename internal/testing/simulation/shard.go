@@ -8,6 +8,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
 	"github.com/vulcan-fs/vulcan/internal/meta/txn"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/statestore"
@@ -79,7 +80,7 @@ func (s *shardReplica) Lead(ctx context.Context, term uint64) {
 	l.driver = txn.NewDriver(txn.Options{Group: group, Machine: s.Machine, Database: s.replica.GetDB(), Log: l, Peers: s.metadata, Runtime: l})
 	if s.GetShardRecord() == nil {
 		bitmap := shardpb.MakeSlotBitmap(func(slot ids.Slot) bool { return s.metadata.GetSlotGroup(slot) == group })
-		if _, err := l.Propose(ctx, &shardpb.Command{Action: &shardpb.Command_Initialize{Initialize: &shardpb.Initialize{SlotBitmap: bitmap}}}); err != nil {
+		if _, err := l.Propose(ctx, shardpb.MakeInitialize(bitmap, version.NewestFormat)); err != nil {
 			return
 		}
 	}
@@ -90,7 +91,7 @@ func (s *shardReplica) Lead(ctx context.Context, term uint64) {
 }
 
 func (l *shardLeader) Propose(ctx context.Context, command *shardpb.Command) (*namespace.Result, error) {
-	encoded, err := namespace.EncodeCommand(command, l.Now())
+	encoded, err := l.EncodeCommand(command, l.Now())
 	world.Check(err)
 	result, err := l.replica.ProposeInTerm(ctx, l.term, encoded)
 	if err != nil {

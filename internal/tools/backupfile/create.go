@@ -100,7 +100,8 @@ func (c *cut) writeFile(ctx context.Context, client *controlclient.Client, outpu
 	}
 	file := &fileWriter{compressor: compressor}
 	err = file.writeMessage(&backuppb.FileHeader{
-		FormatVersion: formatVersion, Backup: c.backup, Map: clusterMap.Record(), Epoch: status.Epoch, IndexOffset: slices.Max(c.indexOffsets),
+		FormatVersion: uint32(clusterMap.Record().GetClusterVersion()),
+		Backup:        c.backup, Map: clusterMap.Record(), Epoch: status.Epoch, IndexOffset: slices.Max(c.indexOffsets),
 	})
 	if err != nil {
 		return err

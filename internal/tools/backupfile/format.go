@@ -18,10 +18,9 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/backuppb"
 )
-
-const formatVersion = 1
 
 // fileWriter is safe for concurrent use.
 type fileWriter struct {
@@ -50,8 +49,8 @@ func openFile(input io.Reader) (*fileReader, error) {
 	if err := protodelim.UnmarshalFrom(file.input, file.header); err != nil {
 		return nil, fmt.Errorf("read the header of the backup: %w", err)
 	}
-	if file.header.FormatVersion != formatVersion {
-		return nil, fmt.Errorf("the backup has format version %d, expected %d", file.header.FormatVersion, formatVersion)
+	if !version.Format(file.header.FormatVersion).IsSupported() {
+		return nil, fmt.Errorf("the backup has format version %d, expected 1 to %d", file.header.FormatVersion, version.NewestFormat)
 	}
 	if file.getShardCount() < 1 {
 		return nil, errors.New("the header of the backup lists no shard")

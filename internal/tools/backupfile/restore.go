@@ -71,6 +71,10 @@ func checkDestination(ctx context.Context, client *controlclient.Client, file *f
 	if shardCount := len(clusterMap.GetShards()); shardCount != file.getShardCount() {
 		return fmt.Errorf("the cluster has %d shards; found it with meta.shard_count = %d, as in the backup", shardCount, file.getShardCount())
 	}
+	if actual := clusterMap.Record().GetClusterVersion(); uint32(actual) < file.header.FormatVersion {
+		return fmt.Errorf("the cluster version is %d, and the backup needs %d; upgrade the metadata nodes",
+			actual, file.header.FormatVersion)
+	}
 	return clusterMap.Record().CheckUnused()
 }
 

@@ -489,7 +489,9 @@ type RegisterStorageRequest struct {
 	FailureDomain string                 `protobuf:"bytes,3,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
 	CapacityBytes uint64                 `protobuf:"varint,4,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
 	// The cluster whose blocks are on the node's disk. Empty for an empty disk.
-	ClusterId     string `protobuf:"bytes,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId string `protobuf:"bytes,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The highest format version that the process supports. Absent for version 1.
+	NewestFormat  uint32 `protobuf:"varint,6,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -557,6 +559,13 @@ func (x *RegisterStorageRequest) GetClusterId() string {
 		return x.ClusterId
 	}
 	return ""
+}
+
+func (x *RegisterStorageRequest) GetNewestFormat() uint32 {
+	if x != nil {
+		return x.NewestFormat
+	}
+	return 0
 }
 
 type RegisterStorageResponse struct {
@@ -638,8 +647,10 @@ type StorageReport struct {
 	ServedBytes uint64 `protobuf:"varint,11,opt,name=served_bytes,json=servedBytes,proto3" json:"served_bytes,omitempty"`
 	// Referenced blocks that the node owns, lacks and has space for.
 	RequestedBlockCount uint64 `protobuf:"varint,12,opt,name=requested_block_count,json=requestedBlockCount,proto3" json:"requested_block_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The highest format version that the process supports. Absent for version 1.
+	NewestFormat  uint32 `protobuf:"varint,13,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StorageReport) Reset() {
@@ -752,6 +763,13 @@ func (x *StorageReport) GetServedBytes() uint64 {
 func (x *StorageReport) GetRequestedBlockCount() uint64 {
 	if x != nil {
 		return x.RequestedBlockCount
+	}
+	return 0
+}
+
+func (x *StorageReport) GetNewestFormat() uint32 {
+	if x != nil {
+		return x.NewestFormat
 	}
 	return 0
 }
@@ -919,8 +937,10 @@ type MetadataHeartbeatRequest struct {
 	WaitNanoseconds int64          `protobuf:"varint,7,opt,name=wait_nanoseconds,json=waitNanoseconds,proto3" json:"wait_nanoseconds,omitempty"`
 	// The groups in which the node's own replica is a verified voter.
 	SettledGroupIds []uint32 `protobuf:"varint,8,rep,packed,name=settled_group_ids,json=settledGroupIds,proto3" json:"settled_group_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The highest format version that the process supports. Absent for version 1.
+	NewestFormat  uint32 `protobuf:"varint,9,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MetadataHeartbeatRequest) Reset() {
@@ -1007,6 +1027,13 @@ func (x *MetadataHeartbeatRequest) GetSettledGroupIds() []uint32 {
 		return x.SettledGroupIds
 	}
 	return nil
+}
+
+func (x *MetadataHeartbeatRequest) GetNewestFormat() uint32 {
+	if x != nil {
+		return x.NewestFormat
+	}
+	return 0
 }
 
 // GroupReport is a leader's view of its Raft group.
@@ -1238,17 +1265,18 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\tR\vincarnation\"\x16\n" +
-	"\x14CloseSessionResponse\"\xb3\x01\n" +
+	"\x14CloseSessionResponse\"\xd8\x01\n" +
 	"\x16RegisterStorageRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
 	"\x0efailure_domain\x18\x03 \x01(\tR\rfailureDomain\x12%\n" +
 	"\x0ecapacity_bytes\x18\x04 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x05 \x01(\tR\tclusterId\"`\n" +
+	"cluster_id\x18\x05 \x01(\tR\tclusterId\x12#\n" +
+	"\rnewest_format\x18\x06 \x01(\rR\fnewestFormat\"`\n" +
 	"\x17RegisterStorageResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12,\n" +
-	"\x03map\x18\x02 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\"\xd5\x03\n" +
+	"\x03map\x18\x02 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\"\xfa\x03\n" +
 	"\rStorageReport\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
 	"\n" +
@@ -1266,7 +1294,8 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\aproblem\x18\n" +
 	" \x01(\tR\aproblem\x12!\n" +
 	"\fserved_bytes\x18\v \x01(\x04R\vservedBytes\x122\n" +
-	"\x15requested_block_count\x18\f \x01(\x04R\x13requestedBlockCount\"\xa1\x02\n" +
+	"\x15requested_block_count\x18\f \x01(\x04R\x13requestedBlockCount\x12#\n" +
+	"\rnewest_format\x18\r \x01(\rR\fnewestFormat\"\xa1\x02\n" +
 	"\x10HeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x125\n" +
 	"\x06report\x18\x02 \x01(\v2\x1d.vulcan.control.StorageReportR\x06report\x12*\n" +
@@ -1277,7 +1306,7 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\vincarnation\x18\a \x01(\tR\vincarnation\"p\n" +
 	"\x11HeartbeatResponse\x12,\n" +
 	"\x03map\x18\x01 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\x12-\n" +
-	"\x05cycle\x18\x02 \x01(\v2\x17.vulcan.control.GCCycleR\x05cycle\"\xc0\x02\n" +
+	"\x05cycle\x18\x02 \x01(\v2\x17.vulcan.control.GCCycleR\x05cycle\"\xe5\x02\n" +
 	"\x18MetadataHeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1286,7 +1315,8 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\x06groups\x18\x05 \x03(\v2\x1b.vulcan.control.GroupReportR\x06groups\x12*\n" +
 	"\x11known_map_version\x18\x06 \x01(\x04R\x0fknownMapVersion\x12)\n" +
 	"\x10wait_nanoseconds\x18\a \x01(\x03R\x0fwaitNanoseconds\x12*\n" +
-	"\x11settled_group_ids\x18\b \x03(\rR\x0fsettledGroupIds\"\xb4\x01\n" +
+	"\x11settled_group_ids\x18\b \x03(\rR\x0fsettledGroupIds\x12#\n" +
+	"\rnewest_format\x18\t \x01(\rR\fnewestFormat\"\xb4\x01\n" +
 	"\vGroupReport\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +

@@ -178,6 +178,7 @@ func (m *RegisterStorageRequest) CloneVT() *RegisterStorageRequest {
 	r.FailureDomain = m.FailureDomain
 	r.CapacityBytes = m.CapacityBytes
 	r.ClusterId = m.ClusterId
+	r.NewestFormat = m.NewestFormat
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -224,6 +225,7 @@ func (m *StorageReport) CloneVT() *StorageReport {
 	r.Problem = m.Problem
 	r.ServedBytes = m.ServedBytes
 	r.RequestedBlockCount = m.RequestedBlockCount
+	r.NewestFormat = m.NewestFormat
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -287,6 +289,7 @@ func (m *MetadataHeartbeatRequest) CloneVT() *MetadataHeartbeatRequest {
 	r.FailureDomain = m.FailureDomain
 	r.KnownMapVersion = m.KnownMapVersion
 	r.WaitNanoseconds = m.WaitNanoseconds
+	r.NewestFormat = m.NewestFormat
 	if rhs := m.Groups; rhs != nil {
 		tmpContainer := make([]*GroupReport, len(rhs))
 		for k, v := range rhs {
@@ -585,6 +588,9 @@ func (this *RegisterStorageRequest) EqualVT(that *RegisterStorageRequest) bool {
 	if this.ClusterId != that.ClusterId {
 		return false
 	}
+	if this.NewestFormat != that.NewestFormat {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -657,6 +663,9 @@ func (this *StorageReport) EqualVT(that *StorageReport) bool {
 		return false
 	}
 	if this.RequestedBlockCount != that.RequestedBlockCount {
+		return false
+	}
+	if this.NewestFormat != that.NewestFormat {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -777,6 +786,9 @@ func (this *MetadataHeartbeatRequest) EqualVT(that *MetadataHeartbeatRequest) bo
 		if vx != vy {
 			return false
 		}
+	}
+	if this.NewestFormat != that.NewestFormat {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1296,6 +1308,11 @@ func (m *RegisterStorageRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NewestFormat != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewestFormat))
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.ClusterId) > 0 {
 		i -= len(m.ClusterId)
 		copy(dAtA[i:], m.ClusterId)
@@ -1409,6 +1426,11 @@ func (m *StorageReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NewestFormat != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewestFormat))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.RequestedBlockCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestedBlockCount))
@@ -1634,6 +1656,11 @@ func (m *MetadataHeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, err
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NewestFormat != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewestFormat))
+		i--
+		dAtA[i] = 0x48
 	}
 	if len(m.SettledGroupIds) > 0 {
 		var pksize2 int
@@ -2061,6 +2088,9 @@ func (m *RegisterStorageRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.NewestFormat != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NewestFormat))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2124,6 +2154,9 @@ func (m *StorageReport) SizeVT() (n int) {
 	}
 	if m.RequestedBlockCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestedBlockCount))
+	}
+	if m.NewestFormat != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NewestFormat))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2220,6 +2253,9 @@ func (m *MetadataHeartbeatRequest) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.NewestFormat != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NewestFormat))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3335,6 +3371,25 @@ func (m *RegisterStorageRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ClusterId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewestFormat", wireType)
+			}
+			m.NewestFormat = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NewestFormat |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3729,6 +3784,25 @@ func (m *StorageReport) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RequestedBlockCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewestFormat", wireType)
+			}
+			m.NewestFormat = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NewestFormat |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4396,6 +4470,25 @@ func (m *MetadataHeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SettledGroupIds", wireType)
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewestFormat", wireType)
+			}
+			m.NewestFormat = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NewestFormat |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -5,6 +5,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
 )
 
 // MapFormatVersion is the format_version of the maps that this release reads
@@ -41,9 +42,9 @@ func (x *MetadataLayout) FindNode(id uint32) *MetadataNode {
 }
 
 // GetWeightAt returns the change that is in effect at a map version, or nil.
-func (x *StorageNode) GetWeightAt(version uint64) *WeightChange {
+func (x *StorageNode) GetWeightAt(mapVersion uint64) *WeightChange {
 	for _, change := range slices.Backward(x.Weights) {
-		if change.Version <= version {
+		if change.Version <= mapVersion {
 			return change
 		}
 	}
@@ -69,6 +70,11 @@ func (x *ClusterMap) GetDelta(knownVersion uint64) *ClusterMap {
 	return delta
 }
 
+// GetClusterVersion returns the format that all servers and all shards use.
+func (x *ClusterMap) GetClusterVersion() version.Format {
+	return version.DecodeFormat(x.GetClusterFormat())
+}
+
 // CopyHeader returns a complete map that equals x but has no nodes.
 func (x *ClusterMap) CopyHeader() *ClusterMap {
 	return &ClusterMap{
@@ -78,6 +84,7 @@ func (x *ClusterMap) CopyHeader() *ClusterMap {
 		CleanVersion:      x.CleanVersion,
 		RepairVersion:     x.RepairVersion,
 		ReplacedClusterId: x.ReplacedClusterId,
+		ClusterFormat:     x.ClusterFormat,
 		RevokedNames:      x.RevokedNames,
 	}
 }

@@ -94,8 +94,10 @@ type ClusterMap struct {
 	RevokedNames []string `protobuf:"bytes,9,rep,name=revoked_names,json=revokedNames,proto3" json:"revoked_names,omitempty"`
 	// In a restored cluster: the id that it had before it adopted cluster_id.
 	ReplacedClusterId string `protobuf:"bytes,10,opt,name=replaced_cluster_id,json=replacedClusterId,proto3" json:"replaced_cluster_id,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The cluster version, which every shard has logged. Absent for version 1.
+	ClusterFormat uint32 `protobuf:"varint,11,opt,name=cluster_format,json=clusterFormat,proto3" json:"cluster_format,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterMap) Reset() {
@@ -196,6 +198,13 @@ func (x *ClusterMap) GetReplacedClusterId() string {
 		return x.ReplacedClusterId
 	}
 	return ""
+}
+
+func (x *ClusterMap) GetClusterFormat() uint32 {
+	if x != nil {
+		return x.ClusterFormat
+	}
+	return 0
 }
 
 // MetadataLayout assigns slots to shards and Raft groups to metadata nodes.
@@ -603,7 +612,7 @@ var File_controlpb_map_proto protoreflect.FileDescriptor
 
 const file_controlpb_map_proto_rawDesc = "" +
 	"\n" +
-	"\x13controlpb/map.proto\x12\x0evulcan.control\"\xae\x03\n" +
+	"\x13controlpb/map.proto\x12\x0evulcan.control\"\xd5\x03\n" +
 	"\n" +
 	"ClusterMap\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
@@ -617,7 +626,8 @@ const file_controlpb_map_proto_rawDesc = "" +
 	"\x0erepair_version\x18\b \x01(\x04R\rrepairVersion\x12#\n" +
 	"\rrevoked_names\x18\t \x03(\tR\frevokedNames\x12.\n" +
 	"\x13replaced_cluster_id\x18\n" +
-	" \x01(\tR\x11replacedClusterId\"\xe6\x01\n" +
+	" \x01(\tR\x11replacedClusterId\x12%\n" +
+	"\x0ecluster_format\x18\v \x01(\rR\rclusterFormat\"\xe6\x01\n" +
 	"\x0eMetadataLayout\x12'\n" +
 	"\x0fchanged_version\x18\x01 \x01(\x04R\x0echangedVersion\x122\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1c.vulcan.control.MetadataNodeR\x05nodes\x121\n" +

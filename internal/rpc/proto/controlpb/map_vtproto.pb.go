@@ -32,6 +32,7 @@ func (m *ClusterMap) CloneVT() *ClusterMap {
 	r.CleanVersion = m.CleanVersion
 	r.RepairVersion = m.RepairVersion
 	r.ReplacedClusterId = m.ReplacedClusterId
+	r.ClusterFormat = m.ClusterFormat
 	if rhs := m.StorageNodes; rhs != nil {
 		tmpContainer := make([]*StorageNode, len(rhs))
 		for k, v := range rhs {
@@ -241,6 +242,9 @@ func (this *ClusterMap) EqualVT(that *ClusterMap) bool {
 		}
 	}
 	if this.ReplacedClusterId != that.ReplacedClusterId {
+		return false
+	}
+	if this.ClusterFormat != that.ClusterFormat {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -494,6 +498,11 @@ func (m *ClusterMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClusterFormat != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterFormat))
+		i--
+		dAtA[i] = 0x58
 	}
 	if len(m.ReplacedClusterId) > 0 {
 		i -= len(m.ReplacedClusterId)
@@ -983,6 +992,9 @@ func (m *ClusterMap) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ClusterFormat != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterFormat))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1429,6 +1441,25 @@ func (m *ClusterMap) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReplacedClusterId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterFormat", wireType)
+			}
+			m.ClusterFormat = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClusterFormat |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

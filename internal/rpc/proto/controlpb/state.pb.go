@@ -35,6 +35,7 @@ type Command struct {
 	//	*Command_RaiseHorizon
 	//	*Command_CompleteCycle
 	//	*Command_AdoptCluster
+	//	*Command_RaiseClusterVersion
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -149,6 +150,15 @@ func (x *Command) GetAdoptCluster() *Adoption {
 	return nil
 }
 
+func (x *Command) GetRaiseClusterVersion() *ClusterMap {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RaiseClusterVersion); ok {
+			return x.RaiseClusterVersion
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -188,6 +198,12 @@ type Command_AdoptCluster struct {
 	AdoptCluster *Adoption `protobuf:"bytes,8,opt,name=adopt_cluster,json=adoptCluster,proto3,oneof"`
 }
 
+type Command_RaiseClusterVersion struct {
+	// An update_map that raises cluster_format. A program that lacks that version
+	// stops here, where update_map would let it drop the fields that it does not know.
+	RaiseClusterVersion *ClusterMap `protobuf:"bytes,9,opt,name=raise_cluster_version,json=raiseClusterVersion,proto3,oneof"`
+}
+
 func (*Command_UpdateMap) isCommand_Operation() {}
 
 func (*Command_OpenSession) isCommand_Operation() {}
@@ -203,6 +219,8 @@ func (*Command_RaiseHorizon) isCommand_Operation() {}
 func (*Command_CompleteCycle) isCommand_Operation() {}
 
 func (*Command_AdoptCluster) isCommand_Operation() {}
+
+func (*Command_RaiseClusterVersion) isCommand_Operation() {}
 
 // Adoption gives a new cluster the identity and the storage nodes of a backup.
 type Adoption struct {
@@ -304,9 +322,10 @@ func (x *SessionList) GetIds() []uint64 {
 
 // Counters is the state other than the map and the sessions.
 type Counters struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	LastSessionId uint64                 `protobuf:"varint,2,opt,name=last_session_id,json=lastSessionId,proto3" json:"last_session_id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cluster version.
+	FormatVersion uint32 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	LastSessionId uint64 `protobuf:"varint,2,opt,name=last_session_id,json=lastSessionId,proto3" json:"last_session_id,omitempty"`
 	// horizon <= epoch <= the epoch of every shard.
 	Epoch   uint64   `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Horizon uint64   `protobuf:"varint,4,opt,name=horizon,proto3" json:"horizon,omitempty"`
@@ -461,7 +480,7 @@ var File_controlpb_state_proto protoreflect.FileDescriptor
 
 const file_controlpb_state_proto_rawDesc = "" +
 	"\n" +
-	"\x15controlpb/state.proto\x12\x0evulcan.control\x1a\x17controlpb/control.proto\x1a\x12controlpb/gc.proto\x1a\x13controlpb/map.proto\"\xf3\x03\n" +
+	"\x15controlpb/state.proto\x12\x0evulcan.control\x1a\x17controlpb/control.proto\x1a\x12controlpb/gc.proto\x1a\x13controlpb/map.proto\"\xc5\x04\n" +
 	"\aCommand\x12;\n" +
 	"\n" +
 	"update_map\x18\x01 \x01(\v2\x1a.vulcan.control.ClusterMapH\x00R\tupdateMap\x12G\n" +
@@ -472,7 +491,8 @@ const file_controlpb_state_proto_rawDesc = "" +
 	"raiseEpoch\x12%\n" +
 	"\rraise_horizon\x18\x06 \x01(\x04H\x00R\fraiseHorizon\x12@\n" +
 	"\x0ecomplete_cycle\x18\a \x01(\v2\x17.vulcan.control.GCCycleH\x00R\rcompleteCycle\x12?\n" +
-	"\radopt_cluster\x18\b \x01(\v2\x18.vulcan.control.AdoptionH\x00R\fadoptClusterB\v\n" +
+	"\radopt_cluster\x18\b \x01(\v2\x18.vulcan.control.AdoptionH\x00R\fadoptCluster\x12P\n" +
+	"\x15raise_cluster_version\x18\t \x01(\v2\x1a.vulcan.control.ClusterMapH\x00R\x13raiseClusterVersionB\v\n" +
 	"\toperation\"N\n" +
 	"\bAdoption\x12,\n" +
 	"\x03map\x18\x01 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\x12\x14\n" +
@@ -522,13 +542,14 @@ var file_controlpb_state_proto_depIdxs = []int32{
 	2, // 3: vulcan.control.Command.forget_sessions:type_name -> vulcan.control.SessionList
 	7, // 4: vulcan.control.Command.complete_cycle:type_name -> vulcan.control.GCCycle
 	1, // 5: vulcan.control.Command.adopt_cluster:type_name -> vulcan.control.Adoption
-	5, // 6: vulcan.control.Adoption.map:type_name -> vulcan.control.ClusterMap
-	7, // 7: vulcan.control.Counters.cycle:type_name -> vulcan.control.GCCycle
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	5, // 6: vulcan.control.Command.raise_cluster_version:type_name -> vulcan.control.ClusterMap
+	5, // 7: vulcan.control.Adoption.map:type_name -> vulcan.control.ClusterMap
+	7, // 8: vulcan.control.Counters.cycle:type_name -> vulcan.control.GCCycle
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_state_proto_init() }
@@ -548,6 +569,7 @@ func file_controlpb_state_proto_init() {
 		(*Command_RaiseHorizon)(nil),
 		(*Command_CompleteCycle)(nil),
 		(*Command_AdoptCluster)(nil),
+		(*Command_RaiseClusterVersion)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -111,6 +111,15 @@ func (m *Command_AdoptCluster) CloneVT() isCommand_Operation {
 	return r
 }
 
+func (m *Command_RaiseClusterVersion) CloneVT() isCommand_Operation {
+	if m == nil {
+		return (*Command_RaiseClusterVersion)(nil)
+	}
+	r := new(Command_RaiseClusterVersion)
+	r.RaiseClusterVersion = m.RaiseClusterVersion.CloneVT()
+	return r
+}
+
 func (m *Adoption) CloneVT() *Adoption {
 	if m == nil {
 		return (*Adoption)(nil)
@@ -396,6 +405,31 @@ func (this *Command_AdoptCluster) EqualVT(thatIface isCommand_Operation) bool {
 		}
 		if q == nil {
 			q = &Adoption{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Command_RaiseClusterVersion) EqualVT(thatIface isCommand_Operation) bool {
+	that, ok := thatIface.(*Command_RaiseClusterVersion)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.RaiseClusterVersion, that.RaiseClusterVersion; p != q {
+		if p == nil {
+			p = &ClusterMap{}
+		}
+		if q == nil {
+			q = &ClusterMap{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -690,6 +724,25 @@ func (m *Command_AdoptCluster) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x42
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_RaiseClusterVersion) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_RaiseClusterVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.RaiseClusterVersion != nil {
+		size, err := m.RaiseClusterVersion.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4a
 	}
 	return len(dAtA) - i, nil
 }
@@ -1022,6 +1075,18 @@ func (m *Command_AdoptCluster) SizeVT() (n int) {
 	_ = l
 	if m.AdoptCluster != nil {
 		l = m.AdoptCluster.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Command_RaiseClusterVersion) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.RaiseClusterVersion != nil {
+		l = m.RaiseClusterVersion.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -1425,6 +1490,47 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Operation = &Command_AdoptCluster{AdoptCluster: v}
+			}
+			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RaiseClusterVersion", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*Command_RaiseClusterVersion); ok {
+				if err := oneof.RaiseClusterVersion.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &ClusterMap{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Command_RaiseClusterVersion{RaiseClusterVersion: v}
 			}
 			iNdEx = postIndex
 		default:

@@ -24,6 +24,96 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// RaiseFormat makes the shard log a format version, which never decreases. Every
+// metadata node must support it.
+type RaiseFormatRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	FormatVersion uint32                 `protobuf:"varint,2,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaiseFormatRequest) Reset() {
+	*x = RaiseFormatRequest{}
+	mi := &file_namespacepb_admin_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaiseFormatRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaiseFormatRequest) ProtoMessage() {}
+
+func (x *RaiseFormatRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_admin_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaiseFormatRequest.ProtoReflect.Descriptor instead.
+func (*RaiseFormatRequest) Descriptor() ([]byte, []int) {
+	return file_namespacepb_admin_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *RaiseFormatRequest) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *RaiseFormatRequest) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+type RaiseFormatResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaiseFormatResponse) Reset() {
+	*x = RaiseFormatResponse{}
+	mi := &file_namespacepb_admin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaiseFormatResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaiseFormatResponse) ProtoMessage() {}
+
+func (x *RaiseFormatResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_admin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaiseFormatResponse.ProtoReflect.Descriptor instead.
+func (*RaiseFormatResponse) Descriptor() ([]byte, []int) {
+	return file_namespacepb_admin_proto_rawDescGZIP(), []int{1}
+}
+
 // AdvanceEpoch raises the shard's epoch and fence; neither ever decreases.
 // Replaced versions and unlinked inodes retire at the shard's epoch, so raise it
 // on every shard before any session learns it. The fence is a cycle's horizon.
@@ -38,7 +128,7 @@ type AdvanceEpochRequest struct {
 
 func (x *AdvanceEpochRequest) Reset() {
 	*x = AdvanceEpochRequest{}
-	mi := &file_namespacepb_admin_proto_msgTypes[0]
+	mi := &file_namespacepb_admin_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -50,7 +140,7 @@ func (x *AdvanceEpochRequest) String() string {
 func (*AdvanceEpochRequest) ProtoMessage() {}
 
 func (x *AdvanceEpochRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_admin_proto_msgTypes[0]
+	mi := &file_namespacepb_admin_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -63,7 +153,7 @@ func (x *AdvanceEpochRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceEpochRequest.ProtoReflect.Descriptor instead.
 func (*AdvanceEpochRequest) Descriptor() ([]byte, []int) {
-	return file_namespacepb_admin_proto_rawDescGZIP(), []int{0}
+	return file_namespacepb_admin_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *AdvanceEpochRequest) GetGroup() uint32 {
@@ -97,7 +187,7 @@ type AdvanceEpochResponse struct {
 
 func (x *AdvanceEpochResponse) Reset() {
 	*x = AdvanceEpochResponse{}
-	mi := &file_namespacepb_admin_proto_msgTypes[1]
+	mi := &file_namespacepb_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -109,7 +199,7 @@ func (x *AdvanceEpochResponse) String() string {
 func (*AdvanceEpochResponse) ProtoMessage() {}
 
 func (x *AdvanceEpochResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_admin_proto_msgTypes[1]
+	mi := &file_namespacepb_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -122,7 +212,7 @@ func (x *AdvanceEpochResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceEpochResponse.ProtoReflect.Descriptor instead.
 func (*AdvanceEpochResponse) Descriptor() ([]byte, []int) {
-	return file_namespacepb_admin_proto_rawDescGZIP(), []int{1}
+	return file_namespacepb_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AdvanceEpochResponse) GetEpoch() uint64 {
@@ -154,7 +244,7 @@ type EndSessionsRequest struct {
 
 func (x *EndSessionsRequest) Reset() {
 	*x = EndSessionsRequest{}
-	mi := &file_namespacepb_admin_proto_msgTypes[2]
+	mi := &file_namespacepb_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -166,7 +256,7 @@ func (x *EndSessionsRequest) String() string {
 func (*EndSessionsRequest) ProtoMessage() {}
 
 func (x *EndSessionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_admin_proto_msgTypes[2]
+	mi := &file_namespacepb_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -179,7 +269,7 @@ func (x *EndSessionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndSessionsRequest.ProtoReflect.Descriptor instead.
 func (*EndSessionsRequest) Descriptor() ([]byte, []int) {
-	return file_namespacepb_admin_proto_rawDescGZIP(), []int{2}
+	return file_namespacepb_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *EndSessionsRequest) GetGroup() uint32 {
@@ -211,7 +301,7 @@ type EndSessionsResponse struct {
 
 func (x *EndSessionsResponse) Reset() {
 	*x = EndSessionsResponse{}
-	mi := &file_namespacepb_admin_proto_msgTypes[3]
+	mi := &file_namespacepb_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -223,7 +313,7 @@ func (x *EndSessionsResponse) String() string {
 func (*EndSessionsResponse) ProtoMessage() {}
 
 func (x *EndSessionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_admin_proto_msgTypes[3]
+	mi := &file_namespacepb_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -236,7 +326,7 @@ func (x *EndSessionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndSessionsResponse.ProtoReflect.Descriptor instead.
 func (*EndSessionsResponse) Descriptor() ([]byte, []int) {
-	return file_namespacepb_admin_proto_rawDescGZIP(), []int{3}
+	return file_namespacepb_admin_proto_rawDescGZIP(), []int{5}
 }
 
 // Reclaim deletes a bounded number of the versions, inodes and deleted entries
@@ -253,7 +343,7 @@ type ReclaimRequest struct {
 
 func (x *ReclaimRequest) Reset() {
 	*x = ReclaimRequest{}
-	mi := &file_namespacepb_admin_proto_msgTypes[4]
+	mi := &file_namespacepb_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -265,7 +355,7 @@ func (x *ReclaimRequest) String() string {
 func (*ReclaimRequest) ProtoMessage() {}
 
 func (x *ReclaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_admin_proto_msgTypes[4]
+	mi := &file_namespacepb_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -278,7 +368,7 @@ func (x *ReclaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReclaimRequest.ProtoReflect.Descriptor instead.
 func (*ReclaimRequest) Descriptor() ([]byte, []int) {
-	return file_namespacepb_admin_proto_rawDescGZIP(), []int{4}
+	return file_namespacepb_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReclaimRequest) GetGroup() uint32 {
@@ -305,7 +395,7 @@ type ReclaimResponse struct {
 
 func (x *ReclaimResponse) Reset() {
 	*x = ReclaimResponse{}
-	mi := &file_namespacepb_admin_proto_msgTypes[5]
+	mi := &file_namespacepb_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -317,7 +407,7 @@ func (x *ReclaimResponse) String() string {
 func (*ReclaimResponse) ProtoMessage() {}
 
 func (x *ReclaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_admin_proto_msgTypes[5]
+	mi := &file_namespacepb_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -330,7 +420,7 @@ func (x *ReclaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReclaimResponse.ProtoReflect.Descriptor instead.
 func (*ReclaimResponse) Descriptor() ([]byte, []int) {
-	return file_namespacepb_admin_proto_rawDescGZIP(), []int{5}
+	return file_namespacepb_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReclaimResponse) GetReclaimedCount() uint64 {
@@ -359,7 +449,7 @@ type ScanInodesRequest struct {
 
 func (x *ScanInodesRequest) Reset() {
 	*x = ScanInodesRequest{}
-	mi := &file_namespacepb_admin_proto_msgTypes[6]
+	mi := &file_namespacepb_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -371,7 +461,7 @@ func (x *ScanInodesRequest) String() string {
 func (*ScanInodesRequest) ProtoMessage() {}
 
 func (x *ScanInodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_admin_proto_msgTypes[6]
+	mi := &file_namespacepb_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -384,7 +474,7 @@ func (x *ScanInodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanInodesRequest.ProtoReflect.Descriptor instead.
 func (*ScanInodesRequest) Descriptor() ([]byte, []int) {
-	return file_namespacepb_admin_proto_rawDescGZIP(), []int{6}
+	return file_namespacepb_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ScanInodesRequest) GetGroup() uint32 {
@@ -414,7 +504,7 @@ type ScannedInode struct {
 
 func (x *ScannedInode) Reset() {
 	*x = ScannedInode{}
-	mi := &file_namespacepb_admin_proto_msgTypes[7]
+	mi := &file_namespacepb_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +516,7 @@ func (x *ScannedInode) String() string {
 func (*ScannedInode) ProtoMessage() {}
 
 func (x *ScannedInode) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_admin_proto_msgTypes[7]
+	mi := &file_namespacepb_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +529,7 @@ func (x *ScannedInode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScannedInode.ProtoReflect.Descriptor instead.
 func (*ScannedInode) Descriptor() ([]byte, []int) {
-	return file_namespacepb_admin_proto_rawDescGZIP(), []int{7}
+	return file_namespacepb_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ScannedInode) GetState() *InodeState {
@@ -474,7 +564,7 @@ type ScanInodesResponse struct {
 
 func (x *ScanInodesResponse) Reset() {
 	*x = ScanInodesResponse{}
-	mi := &file_namespacepb_admin_proto_msgTypes[8]
+	mi := &file_namespacepb_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +576,7 @@ func (x *ScanInodesResponse) String() string {
 func (*ScanInodesResponse) ProtoMessage() {}
 
 func (x *ScanInodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_admin_proto_msgTypes[8]
+	mi := &file_namespacepb_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +589,7 @@ func (x *ScanInodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanInodesResponse.ProtoReflect.Descriptor instead.
 func (*ScanInodesResponse) Descriptor() ([]byte, []int) {
-	return file_namespacepb_admin_proto_rawDescGZIP(), []int{8}
+	return file_namespacepb_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ScanInodesResponse) GetInodes() []*ScannedInode {
@@ -527,7 +617,7 @@ type ScanEntriesRequest struct {
 
 func (x *ScanEntriesRequest) Reset() {
 	*x = ScanEntriesRequest{}
-	mi := &file_namespacepb_admin_proto_msgTypes[9]
+	mi := &file_namespacepb_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +629,7 @@ func (x *ScanEntriesRequest) String() string {
 func (*ScanEntriesRequest) ProtoMessage() {}
 
 func (x *ScanEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_admin_proto_msgTypes[9]
+	mi := &file_namespacepb_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +642,7 @@ func (x *ScanEntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanEntriesRequest.ProtoReflect.Descriptor instead.
 func (*ScanEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_namespacepb_admin_proto_rawDescGZIP(), []int{9}
+	return file_namespacepb_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ScanEntriesRequest) GetGroup() uint32 {
@@ -582,7 +672,7 @@ type ScannedEntry struct {
 
 func (x *ScannedEntry) Reset() {
 	*x = ScannedEntry{}
-	mi := &file_namespacepb_admin_proto_msgTypes[10]
+	mi := &file_namespacepb_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +684,7 @@ func (x *ScannedEntry) String() string {
 func (*ScannedEntry) ProtoMessage() {}
 
 func (x *ScannedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_admin_proto_msgTypes[10]
+	mi := &file_namespacepb_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +697,7 @@ func (x *ScannedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScannedEntry.ProtoReflect.Descriptor instead.
 func (*ScannedEntry) Descriptor() ([]byte, []int) {
-	return file_namespacepb_admin_proto_rawDescGZIP(), []int{10}
+	return file_namespacepb_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ScannedEntry) GetDirectory() uint64 {
@@ -649,7 +739,7 @@ type ScanEntriesResponse struct {
 
 func (x *ScanEntriesResponse) Reset() {
 	*x = ScanEntriesResponse{}
-	mi := &file_namespacepb_admin_proto_msgTypes[11]
+	mi := &file_namespacepb_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +751,7 @@ func (x *ScanEntriesResponse) String() string {
 func (*ScanEntriesResponse) ProtoMessage() {}
 
 func (x *ScanEntriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_admin_proto_msgTypes[11]
+	mi := &file_namespacepb_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +764,7 @@ func (x *ScanEntriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanEntriesResponse.ProtoReflect.Descriptor instead.
 func (*ScanEntriesResponse) Descriptor() ([]byte, []int) {
-	return file_namespacepb_admin_proto_rawDescGZIP(), []int{11}
+	return file_namespacepb_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ScanEntriesResponse) GetEntries() []*ScannedEntry {
@@ -708,7 +798,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_namespacepb_admin_proto_msgTypes[12]
+	mi := &file_namespacepb_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +810,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_admin_proto_msgTypes[12]
+	mi := &file_namespacepb_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +823,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_namespacepb_admin_proto_rawDescGZIP(), []int{12}
+	return file_namespacepb_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Quota) GetProject() uint64 {
@@ -780,7 +870,7 @@ type SetQuotaRequest struct {
 
 func (x *SetQuotaRequest) Reset() {
 	*x = SetQuotaRequest{}
-	mi := &file_namespacepb_admin_proto_msgTypes[13]
+	mi := &file_namespacepb_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +882,7 @@ func (x *SetQuotaRequest) String() string {
 func (*SetQuotaRequest) ProtoMessage() {}
 
 func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_admin_proto_msgTypes[13]
+	mi := &file_namespacepb_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +895,7 @@ func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotaRequest.ProtoReflect.Descriptor instead.
 func (*SetQuotaRequest) Descriptor() ([]byte, []int) {
-	return file_namespacepb_admin_proto_rawDescGZIP(), []int{13}
+	return file_namespacepb_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetQuotaRequest) GetGroup() uint32 {
@@ -844,7 +934,7 @@ type SetQuotaResponse struct {
 
 func (x *SetQuotaResponse) Reset() {
 	*x = SetQuotaResponse{}
-	mi := &file_namespacepb_admin_proto_msgTypes[14]
+	mi := &file_namespacepb_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +946,7 @@ func (x *SetQuotaResponse) String() string {
 func (*SetQuotaResponse) ProtoMessage() {}
 
 func (x *SetQuotaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_admin_proto_msgTypes[14]
+	mi := &file_namespacepb_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +959,7 @@ func (x *SetQuotaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotaResponse.ProtoReflect.Descriptor instead.
 func (*SetQuotaResponse) Descriptor() ([]byte, []int) {
-	return file_namespacepb_admin_proto_rawDescGZIP(), []int{14}
+	return file_namespacepb_admin_proto_rawDescGZIP(), []int{16}
 }
 
 // GetUsage returns a shard's counters.
@@ -882,7 +972,7 @@ type GetUsageRequest struct {
 
 func (x *GetUsageRequest) Reset() {
 	*x = GetUsageRequest{}
-	mi := &file_namespacepb_admin_proto_msgTypes[15]
+	mi := &file_namespacepb_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +984,7 @@ func (x *GetUsageRequest) String() string {
 func (*GetUsageRequest) ProtoMessage() {}
 
 func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_admin_proto_msgTypes[15]
+	mi := &file_namespacepb_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +997,7 @@ func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetUsageRequest) Descriptor() ([]byte, []int) {
-	return file_namespacepb_admin_proto_rawDescGZIP(), []int{15}
+	return file_namespacepb_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetUsageRequest) GetGroup() uint32 {
@@ -929,7 +1019,7 @@ type GetUsageResponse struct {
 
 func (x *GetUsageResponse) Reset() {
 	*x = GetUsageResponse{}
-	mi := &file_namespacepb_admin_proto_msgTypes[16]
+	mi := &file_namespacepb_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +1031,7 @@ func (x *GetUsageResponse) String() string {
 func (*GetUsageResponse) ProtoMessage() {}
 
 func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_admin_proto_msgTypes[16]
+	mi := &file_namespacepb_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1044,7 @@ func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageResponse.ProtoReflect.Descriptor instead.
 func (*GetUsageResponse) Descriptor() ([]byte, []int) {
-	return file_namespacepb_admin_proto_rawDescGZIP(), []int{16}
+	return file_namespacepb_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetUsageResponse) GetTotal() *Usage {
@@ -975,7 +1065,11 @@ var File_namespacepb_admin_proto protoreflect.FileDescriptor
 
 const file_namespacepb_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x17namespacepb/admin.proto\x12\x10vulcan.namespace\x1a\x17namespacepb/types.proto\"W\n" +
+	"\x17namespacepb/admin.proto\x12\x10vulcan.namespace\x1a\x17namespacepb/types.proto\"Q\n" +
+	"\x12RaiseFormatRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12%\n" +
+	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\"\x15\n" +
+	"\x13RaiseFormatResponse\"W\n" +
 	"\x13AdvanceEpochRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -1050,40 +1144,42 @@ func file_namespacepb_admin_proto_rawDescGZIP() []byte {
 	return file_namespacepb_admin_proto_rawDescData
 }
 
-var file_namespacepb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_namespacepb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_namespacepb_admin_proto_goTypes = []any{
-	(*AdvanceEpochRequest)(nil),  // 0: vulcan.namespace.AdvanceEpochRequest
-	(*AdvanceEpochResponse)(nil), // 1: vulcan.namespace.AdvanceEpochResponse
-	(*EndSessionsRequest)(nil),   // 2: vulcan.namespace.EndSessionsRequest
-	(*EndSessionsResponse)(nil),  // 3: vulcan.namespace.EndSessionsResponse
-	(*ReclaimRequest)(nil),       // 4: vulcan.namespace.ReclaimRequest
-	(*ReclaimResponse)(nil),      // 5: vulcan.namespace.ReclaimResponse
-	(*ScanInodesRequest)(nil),    // 6: vulcan.namespace.ScanInodesRequest
-	(*ScannedInode)(nil),         // 7: vulcan.namespace.ScannedInode
-	(*ScanInodesResponse)(nil),   // 8: vulcan.namespace.ScanInodesResponse
-	(*ScanEntriesRequest)(nil),   // 9: vulcan.namespace.ScanEntriesRequest
-	(*ScannedEntry)(nil),         // 10: vulcan.namespace.ScannedEntry
-	(*ScanEntriesResponse)(nil),  // 11: vulcan.namespace.ScanEntriesResponse
-	(*Quota)(nil),                // 12: vulcan.namespace.Quota
-	(*SetQuotaRequest)(nil),      // 13: vulcan.namespace.SetQuotaRequest
-	(*SetQuotaResponse)(nil),     // 14: vulcan.namespace.SetQuotaResponse
-	(*GetUsageRequest)(nil),      // 15: vulcan.namespace.GetUsageRequest
-	(*GetUsageResponse)(nil),     // 16: vulcan.namespace.GetUsageResponse
-	(*InodeState)(nil),           // 17: vulcan.namespace.InodeState
-	(*Entry)(nil),                // 18: vulcan.namespace.Entry
-	(*Usage)(nil),                // 19: vulcan.namespace.Usage
+	(*RaiseFormatRequest)(nil),   // 0: vulcan.namespace.RaiseFormatRequest
+	(*RaiseFormatResponse)(nil),  // 1: vulcan.namespace.RaiseFormatResponse
+	(*AdvanceEpochRequest)(nil),  // 2: vulcan.namespace.AdvanceEpochRequest
+	(*AdvanceEpochResponse)(nil), // 3: vulcan.namespace.AdvanceEpochResponse
+	(*EndSessionsRequest)(nil),   // 4: vulcan.namespace.EndSessionsRequest
+	(*EndSessionsResponse)(nil),  // 5: vulcan.namespace.EndSessionsResponse
+	(*ReclaimRequest)(nil),       // 6: vulcan.namespace.ReclaimRequest
+	(*ReclaimResponse)(nil),      // 7: vulcan.namespace.ReclaimResponse
+	(*ScanInodesRequest)(nil),    // 8: vulcan.namespace.ScanInodesRequest
+	(*ScannedInode)(nil),         // 9: vulcan.namespace.ScannedInode
+	(*ScanInodesResponse)(nil),   // 10: vulcan.namespace.ScanInodesResponse
+	(*ScanEntriesRequest)(nil),   // 11: vulcan.namespace.ScanEntriesRequest
+	(*ScannedEntry)(nil),         // 12: vulcan.namespace.ScannedEntry
+	(*ScanEntriesResponse)(nil),  // 13: vulcan.namespace.ScanEntriesResponse
+	(*Quota)(nil),                // 14: vulcan.namespace.Quota
+	(*SetQuotaRequest)(nil),      // 15: vulcan.namespace.SetQuotaRequest
+	(*SetQuotaResponse)(nil),     // 16: vulcan.namespace.SetQuotaResponse
+	(*GetUsageRequest)(nil),      // 17: vulcan.namespace.GetUsageRequest
+	(*GetUsageResponse)(nil),     // 18: vulcan.namespace.GetUsageResponse
+	(*InodeState)(nil),           // 19: vulcan.namespace.InodeState
+	(*Entry)(nil),                // 20: vulcan.namespace.Entry
+	(*Usage)(nil),                // 21: vulcan.namespace.Usage
 }
 var file_namespacepb_admin_proto_depIdxs = []int32{
-	17, // 0: vulcan.namespace.ScannedInode.state:type_name -> vulcan.namespace.InodeState
-	7,  // 1: vulcan.namespace.ScanInodesResponse.inodes:type_name -> vulcan.namespace.ScannedInode
-	18, // 2: vulcan.namespace.ScannedEntry.entry:type_name -> vulcan.namespace.Entry
-	10, // 3: vulcan.namespace.ScanEntriesResponse.entries:type_name -> vulcan.namespace.ScannedEntry
-	19, // 4: vulcan.namespace.Quota.limit:type_name -> vulcan.namespace.Usage
-	19, // 5: vulcan.namespace.Quota.remote_usage:type_name -> vulcan.namespace.Usage
-	19, // 6: vulcan.namespace.Quota.local_usage:type_name -> vulcan.namespace.Usage
-	12, // 7: vulcan.namespace.SetQuotaRequest.quota:type_name -> vulcan.namespace.Quota
-	19, // 8: vulcan.namespace.GetUsageResponse.total:type_name -> vulcan.namespace.Usage
-	12, // 9: vulcan.namespace.GetUsageResponse.quotas:type_name -> vulcan.namespace.Quota
+	19, // 0: vulcan.namespace.ScannedInode.state:type_name -> vulcan.namespace.InodeState
+	9,  // 1: vulcan.namespace.ScanInodesResponse.inodes:type_name -> vulcan.namespace.ScannedInode
+	20, // 2: vulcan.namespace.ScannedEntry.entry:type_name -> vulcan.namespace.Entry
+	12, // 3: vulcan.namespace.ScanEntriesResponse.entries:type_name -> vulcan.namespace.ScannedEntry
+	21, // 4: vulcan.namespace.Quota.limit:type_name -> vulcan.namespace.Usage
+	21, // 5: vulcan.namespace.Quota.remote_usage:type_name -> vulcan.namespace.Usage
+	21, // 6: vulcan.namespace.Quota.local_usage:type_name -> vulcan.namespace.Usage
+	14, // 7: vulcan.namespace.SetQuotaRequest.quota:type_name -> vulcan.namespace.Quota
+	21, // 8: vulcan.namespace.GetUsageResponse.total:type_name -> vulcan.namespace.Usage
+	14, // 9: vulcan.namespace.GetUsageResponse.quotas:type_name -> vulcan.namespace.Quota
 	10, // [10:10] is the sub-list for method output_type
 	10, // [10:10] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
@@ -1103,7 +1199,7 @@ func file_namespacepb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_admin_proto_rawDesc), len(file_namespacepb_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

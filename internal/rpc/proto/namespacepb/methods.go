@@ -36,6 +36,7 @@ var (
 	Reclaim      = rpc.NewMethod[ReclaimRequest, ReclaimResponse](232, "namespace.Reclaim", pki.RoleMeta)
 	ScanInodes   = rpc.NewMethod[ScanInodesRequest, ScanInodesResponse](233, "namespace.ScanInodes", controlRoles)
 	ScanEntries  = rpc.NewMethod[ScanEntriesRequest, ScanEntriesResponse](234, "namespace.ScanEntries", controlRoles)
+	RaiseFormat  = rpc.NewMethod[RaiseFormatRequest, RaiseFormatResponse](229, "namespace.RaiseFormat", pki.RoleMeta)
 	SetQuota     = rpc.NewMethod[SetQuotaRequest, SetQuotaResponse](235, "namespace.SetQuota", controlRoles)
 )
 

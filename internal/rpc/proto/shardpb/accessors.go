@@ -6,6 +6,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -91,4 +92,10 @@ func (failure *Failure) ToError() error {
 // GetFirstAttributes returns the attributes of the first step's inode or directory.
 func (r *PrepareResponse) GetFirstAttributes() *namespacepb.Attributes {
 	return r.Steps[0].GetState().GetAttributes()
+}
+
+// MakeInitialize returns the first command of a shard.
+func MakeInitialize(slotBitmap []byte, format version.Format) *Command {
+	initialize := &Initialize{SlotBitmap: slotBitmap, FormatVersion: uint32(format)}
+	return &Command{Action: &Command_Initialize{Initialize: initialize}}
 }

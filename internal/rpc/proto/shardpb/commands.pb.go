@@ -80,8 +80,9 @@ func (PrepareRequest_Mode) EnumDescriptor() ([]byte, []int) {
 }
 
 type Command struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A program that does not support this version stops. It selects no behaviour.
+	FormatVersion uint32 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// The proposer's hybrid logical clock.
 	TimeNs int64 `protobuf:"fixed64,2,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
 	// Types that are valid to be assigned to Action:
@@ -97,6 +98,7 @@ type Command struct {
 	//	*Command_Reclaim
 	//	*Command_SetQuota
 	//	*Command_SetLeases
+	//	*Command_RaiseFormat
 	//	*Command_Decide
 	Action        isCommand_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
@@ -253,6 +255,15 @@ func (x *Command) GetSetLeases() *SetLeases {
 	return nil
 }
 
+func (x *Command) GetRaiseFormat() uint32 {
+	if x != nil {
+		if x, ok := x.Action.(*Command_RaiseFormat); ok {
+			return x.RaiseFormat
+		}
+	}
+	return 0
+}
+
 func (x *Command) GetDecide() *Decide {
 	if x != nil {
 		if x, ok := x.Action.(*Command_Decide); ok {
@@ -311,6 +322,11 @@ type Command_SetLeases struct {
 	SetLeases *SetLeases `protobuf:"bytes,13,opt,name=set_leases,json=setLeases,proto3,oneof"`
 }
 
+type Command_RaiseFormat struct {
+	// Raises ShardRecord.format_version.
+	RaiseFormat uint32 `protobuf:"varint,14,opt,name=raise_format,json=raiseFormat,proto3,oneof"`
+}
+
 type Command_Decide struct {
 	Decide *Decide `protobuf:"bytes,20,opt,name=decide,proto3,oneof"`
 }
@@ -337,13 +353,17 @@ func (*Command_SetQuota) isCommand_Action() {}
 
 func (*Command_SetLeases) isCommand_Action() {}
 
+func (*Command_RaiseFormat) isCommand_Action() {}
+
 func (*Command_Decide) isCommand_Action() {}
 
 // Initialize gives a new shard its slots, and creates the root directory on the
 // shard of its slot. Only the first one has an effect.
 type Initialize struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SlotBitmap    []byte                 `protobuf:"bytes,1,opt,name=slot_bitmap,json=slotBitmap,proto3" json:"slot_bitmap,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	SlotBitmap []byte                 `protobuf:"bytes,1,opt,name=slot_bitmap,json=slotBitmap,proto3" json:"slot_bitmap,omitempty"`
+	// Absent for version 1.
+	FormatVersion uint32 `protobuf:"varint,2,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -383,6 +403,13 @@ func (x *Initialize) GetSlotBitmap() []byte {
 		return x.SlotBitmap
 	}
 	return nil
+}
+
+func (x *Initialize) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
 }
 
 // Mutation is a client's request with what its coordinator has gathered.
@@ -1209,7 +1236,7 @@ var File_shardpb_commands_proto protoreflect.FileDescriptor
 
 const file_shardpb_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x16shardpb/commands.proto\x12\fvulcan.shard\x1a\x17namespacepb/admin.proto\x1a\x1bnamespacepb/mutations.proto\x1a\x17namespacepb/types.proto\x1a\x15shardpb/records.proto\"\xa8\x06\n" +
+	"\x16shardpb/commands.proto\x12\fvulcan.shard\x1a\x17namespacepb/admin.proto\x1a\x1bnamespacepb/mutations.proto\x1a\x17namespacepb/types.proto\x1a\x15shardpb/records.proto\"\xcd\x06\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x10R\x06timeNs\x12:\n" +
@@ -1227,13 +1254,15 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\areclaim\x18\v \x01(\v2 .vulcan.namespace.ReclaimRequestH\x00R\areclaim\x12@\n" +
 	"\tset_quota\x18\f \x01(\v2!.vulcan.namespace.SetQuotaRequestH\x00R\bsetQuota\x128\n" +
 	"\n" +
-	"set_leases\x18\r \x01(\v2\x17.vulcan.shard.SetLeasesH\x00R\tsetLeases\x12.\n" +
+	"set_leases\x18\r \x01(\v2\x17.vulcan.shard.SetLeasesH\x00R\tsetLeases\x12#\n" +
+	"\fraise_format\x18\x0e \x01(\rH\x00R\vraiseFormat\x12.\n" +
 	"\x06decide\x18\x14 \x01(\v2\x14.vulcan.shard.DecideH\x00R\x06decideB\b\n" +
-	"\x06action\"-\n" +
+	"\x06action\"T\n" +
 	"\n" +
 	"Initialize\x12\x1f\n" +
 	"\vslot_bitmap\x18\x01 \x01(\fR\n" +
-	"slotBitmap\"\xb8\x03\n" +
+	"slotBitmap\x12%\n" +
+	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\"\xb8\x03\n" +
 	"\bMutation\x129\n" +
 	"\arequest\x18\x01 \x01(\v2\x1f.vulcan.namespace.MutateRequestR\arequest\x12*\n" +
 	"\x0edirectory_slot\x18\x02 \x01(\rH\x00R\rdirectorySlot\x88\x01\x01\x121\n" +
@@ -1409,6 +1438,7 @@ func file_shardpb_commands_proto_init() {
 		(*Command_Reclaim)(nil),
 		(*Command_SetQuota)(nil),
 		(*Command_SetLeases)(nil),
+		(*Command_RaiseFormat)(nil),
 		(*Command_Decide)(nil),
 	}
 	file_shardpb_commands_proto_msgTypes[2].OneofWrappers = []any{}

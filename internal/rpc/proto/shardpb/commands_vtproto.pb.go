@@ -141,6 +141,15 @@ func (m *Command_SetLeases) CloneVT() isCommand_Action {
 	return r
 }
 
+func (m *Command_RaiseFormat) CloneVT() isCommand_Action {
+	if m == nil {
+		return (*Command_RaiseFormat)(nil)
+	}
+	r := new(Command_RaiseFormat)
+	r.RaiseFormat = m.RaiseFormat
+	return r
+}
+
 func (m *Command_Decide) CloneVT() isCommand_Action {
 	if m == nil {
 		return (*Command_Decide)(nil)
@@ -155,6 +164,7 @@ func (m *Initialize) CloneVT() *Initialize {
 		return (*Initialize)(nil)
 	}
 	r := new(Initialize)
+	r.FormatVersion = m.FormatVersion
 	if rhs := m.SlotBitmap; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -781,6 +791,23 @@ func (this *Command_SetLeases) EqualVT(thatIface isCommand_Action) bool {
 	return true
 }
 
+func (this *Command_RaiseFormat) EqualVT(thatIface isCommand_Action) bool {
+	that, ok := thatIface.(*Command_RaiseFormat)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.RaiseFormat != that.RaiseFormat {
+		return false
+	}
+	return true
+}
+
 func (this *Command_Decide) EqualVT(thatIface isCommand_Action) bool {
 	that, ok := thatIface.(*Command_Decide)
 	if !ok {
@@ -813,6 +840,9 @@ func (this *Initialize) EqualVT(that *Initialize) bool {
 		return false
 	}
 	if string(this.SlotBitmap) != string(that.SlotBitmap) {
+		return false
+	}
+	if this.FormatVersion != that.FormatVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1528,6 +1558,18 @@ func (m *Command_SetLeases) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Command_RaiseFormat) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_RaiseFormat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RaiseFormat))
+	i--
+	dAtA[i] = 0x70
+	return len(dAtA) - i, nil
+}
 func (m *Command_Decide) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -1578,6 +1620,11 @@ func (m *Initialize) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FormatVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormatVersion))
+		i--
+		dAtA[i] = 0x10
 	}
 	if len(m.SlotBitmap) > 0 {
 		i -= len(m.SlotBitmap)
@@ -2518,6 +2565,15 @@ func (m *Command_SetLeases) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_RaiseFormat) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 1 + protohelpers.SizeOfVarint(uint64(m.RaiseFormat))
+	return n
+}
 func (m *Command_Decide) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2539,6 +2595,9 @@ func (m *Initialize) SizeVT() (n int) {
 	l = len(m.SlotBitmap)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FormatVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FormatVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3341,6 +3400,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Action = &Command_SetLeases{SetLeases: v}
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RaiseFormat", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Action = &Command_RaiseFormat{RaiseFormat: v}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Decide", wireType)
@@ -3467,6 +3546,25 @@ func (m *Initialize) UnmarshalVT(dAtA []byte) error {
 				m.SlotBitmap = []byte{}
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormatVersion", wireType)
+			}
+			m.FormatVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FormatVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

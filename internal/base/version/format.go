@@ -1,0 +1,20 @@
+package version
+
+// Format is a version of the stored records, the log entries and the calls
+// between servers. The cluster version is the Format that a cluster uses.
+type Format uint32
+
+const (
+	// Format1 is the format of releases 0.1.0 to 0.3.0.
+	Format1 Format = 1
+	// Format2 is the format of release 0.4.0.
+	Format2 Format = 2
+	// NewestFormat is the highest format that this build supports.
+	NewestFormat = Format2
+)
+
+// DecodeFormat converts a protobuf field that is absent in Format1.
+func DecodeFormat(field uint32) Format { return max(Format(field), Format1) }
+
+// IsSupported reports whether this build can read data of format f.
+func (f Format) IsSupported() bool { return Format1 <= f && f <= NewestFormat }

@@ -1,0 +1,96 @@
+package control
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
+	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// runUpgrade raises the cluster version once every server supports the newest
+// format. The shards log it before the map does, so a process that reads a
+// version in the map can rely on it at every shard.
+func (l *leader) runUpgrade() {
+	for l.getMap().GetClusterVersion() < version.NewestFormat && ctxtime.Sleep(l.ctx, tickInterval) {
+		if len(l.nodes.listOutdatedNodes(l.getMap())) == 0 {
+			l.logFailure("raise the cluster version", l.raiseClusterVersion(version.NewestFormat))
+		}
+	}
+}
+
+func (l *leader) raiseClusterVersion(format version.Format) error {
+	if err := l.shards.raiseFormat(l.ctx, format); err != nil {
+		return err
+	}
+	err := l.editMap(l.ctx, func(editor *mapEditor) error {
+		editor.next.ClusterFormat, editor.isChanged = uint32(format), true
+		return nil
+	})
+	if err == nil {
+		l.logger.Info("raised the cluster version", "version", format)
+	}
+	return err
+}
+
+// raiseFormat returns once every shard has logged format.
+func (c *shardClient) raiseFormat(ctx context.Context, format version.Format) error {
+	return c.ForEach(ctx, func(ctx context.Context, shard ids.GroupID) error {
+		request := &namespacepb.RaiseFormatRequest{Group: uint32(shard), FormatVersion: uint32(format)}
+		_, err := leaderclient.Call(ctx, c.client.Router(), shard, namespacepb.RaiseFormat, request)
+		return err
+	})
+}
+
+// makeMapCommand returns the log entry that applies delta to the map current.
+func makeMapCommand(current, delta *controlpb.ClusterMap) *controlpb.Command {
+	if delta.GetClusterVersion() > current.GetClusterVersion() {
+		return &controlpb.Command{Operation: &controlpb.Command_RaiseClusterVersion{RaiseClusterVersion: delta}}
+	}
+	return &controlpb.Command{Operation: &controlpb.Command_UpdateMap{UpdateMap: delta}}
+}
+
+// listOutdatedNodes returns the servers whose last heartbeat to this leader, if
+// any, lacks the newest format. Storage nodes that are out do not count, since a
+// large cluster always has some; checkNewestFormat refuses them if they return
+// with an old release.
+func (t *nodeTracker) listOutdatedNodes(clusterMap *controlpb.ClusterMap) (names []string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	isOutdated := func(field uint32) bool { return version.DecodeFormat(field) < version.NewestFormat }
+	for _, node := range clusterMap.GetMetadata().GetNodes() {
+		if node.State != stateRemoved && isOutdated(t.metadata[node.Id].report.GetNewestFormat()) {
+			names = append(names, node.Name)
+		}
+	}
+	for _, node := range clusterMap.GetStorageNodes() {
+		if isExpected(node) && isOutdated(t.storage[node.Id].report.GetNewestFormat()) {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+// checkNewestFormat refuses a server whose release is too old for the cluster.
+func checkNewestFormat(clusterMap *controlpb.ClusterMap, name string, field uint32) error {
+	if newest := version.DecodeFormat(field); newest < clusterMap.GetClusterVersion() {
+		return fserr.New(fserr.Invalid,
+			"node %q supports format version %d, but the cluster version is %d; upgrade it and keep its data directory",
+			name, newest, clusterMap.GetClusterVersion())
+	}
+	return nil
+}
+
+func (l *leader) checkClusterVersion(problems *problemList, clusterMap *controlpb.ClusterMap) {
+	if clusterMap.GetClusterVersion() < version.NewestFormat {
+		subject := fmt.Sprintf("the cluster version stays %d until these nodes report version %d",
+			clusterMap.GetClusterVersion(), version.NewestFormat)
+		reportNames(problems.addWarning, subject, l.nodes.listOutdatedNodes(clusterMap),
+			"upgrade and restart them one at a time, and then the mounts")
+	}
+}

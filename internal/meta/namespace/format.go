@@ -1,0 +1,36 @@
+package namespace
+
+import (
+	"github.com/vulcan-fs/vulcan/internal/base/version"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
+)
+
+// GetFormat returns the format version that the shard has logged. It is Format1
+// until the shard is initialized.
+func (m *Machine) GetFormat() version.Format {
+	return version.DecodeFormat(m.shard.Load().GetFormatVersion())
+}
+
+// EncodeCommand returns the log entry for command, to be executed at timeNs. The
+// entry carries the shard's format version, or the higher one that the command
+// introduces, so that a program without that version stops before applying it.
+func (m *Machine) EncodeCommand(command *shardpb.Command, timeNs int64) ([]byte, error) {
+	command.FormatVersion = max(uint32(m.GetFormat()), command.GetRaiseFormat(), command.GetInitialize().GetFormatVersion())
+	command.TimeNs = timeNs
+	return command.MarshalVT()
+}
+
+// isAtLeast reports whether the shard has logged format. Every difference in
+// behaviour between formats depends on this, and never on the cluster map or on
+// the entry's own version, so that all replicas switch at the same log index.
+func (r Reader) isAtLeast(format version.Format) bool {
+	return version.Format(r.shard.GetFormatVersion()) >= format
+}
+
+// raiseFormat makes the commands after this one behave as format specifies.
+func (e *execution) raiseFormat(format version.Format) error {
+	if e.isAtLeast(format) {
+		return nil
+	}
+	return e.updateShard(func(shard *shardpb.ShardRecord) { shard.FormatVersion = uint32(format) })
+}
