@@ -85,6 +85,7 @@ func (x *ClusterMap) CopyHeader() *ClusterMap {
 		RepairVersion:     x.RepairVersion,
 		ReplacedClusterId: x.ReplacedClusterId,
 		ClusterFormat:     x.ClusterFormat,
+		IsFull:            x.IsFull,
 		RevokedNames:      x.RevokedNames,
 	}
 }

@@ -96,6 +96,9 @@ type ClusterMap struct {
 	ReplacedClusterId string `protobuf:"bytes,10,opt,name=replaced_cluster_id,json=replacedClusterId,proto3" json:"replaced_cluster_id,omitempty"`
 	// The cluster version, which every shard has logged. Absent for version 1.
 	ClusterFormat uint32 `protobuf:"varint,11,opt,name=cluster_format,json=clusterFormat,proto3" json:"cluster_format,omitempty"`
+	// Only the reserve for bytes that clients have accepted is left on the storage
+	// nodes, so clients refuse further writes with ENOSPC.
+	IsFull        bool `protobuf:"varint,12,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -205,6 +208,13 @@ func (x *ClusterMap) GetClusterFormat() uint32 {
 		return x.ClusterFormat
 	}
 	return 0
+}
+
+func (x *ClusterMap) GetIsFull() bool {
+	if x != nil {
+		return x.IsFull
+	}
+	return false
 }
 
 // MetadataLayout assigns slots to shards and Raft groups to metadata nodes.
@@ -612,7 +622,7 @@ var File_controlpb_map_proto protoreflect.FileDescriptor
 
 const file_controlpb_map_proto_rawDesc = "" +
 	"\n" +
-	"\x13controlpb/map.proto\x12\x0evulcan.control\"\xd5\x03\n" +
+	"\x13controlpb/map.proto\x12\x0evulcan.control\"\xee\x03\n" +
 	"\n" +
 	"ClusterMap\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
@@ -627,7 +637,8 @@ const file_controlpb_map_proto_rawDesc = "" +
 	"\rrevoked_names\x18\t \x03(\tR\frevokedNames\x12.\n" +
 	"\x13replaced_cluster_id\x18\n" +
 	" \x01(\tR\x11replacedClusterId\x12%\n" +
-	"\x0ecluster_format\x18\v \x01(\rR\rclusterFormat\"\xe6\x01\n" +
+	"\x0ecluster_format\x18\v \x01(\rR\rclusterFormat\x12\x17\n" +
+	"\ais_full\x18\f \x01(\bR\x06isFull\"\xe6\x01\n" +
 	"\x0eMetadataLayout\x12'\n" +
 	"\x0fchanged_version\x18\x01 \x01(\x04R\x0echangedVersion\x122\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1c.vulcan.control.MetadataNodeR\x05nodes\x121\n" +

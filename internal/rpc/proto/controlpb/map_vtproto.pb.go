@@ -33,6 +33,7 @@ func (m *ClusterMap) CloneVT() *ClusterMap {
 	r.RepairVersion = m.RepairVersion
 	r.ReplacedClusterId = m.ReplacedClusterId
 	r.ClusterFormat = m.ClusterFormat
+	r.IsFull = m.IsFull
 	if rhs := m.StorageNodes; rhs != nil {
 		tmpContainer := make([]*StorageNode, len(rhs))
 		for k, v := range rhs {
@@ -245,6 +246,9 @@ func (this *ClusterMap) EqualVT(that *ClusterMap) bool {
 		return false
 	}
 	if this.ClusterFormat != that.ClusterFormat {
+		return false
+	}
+	if this.IsFull != that.IsFull {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -498,6 +502,16 @@ func (m *ClusterMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsFull {
+		i--
+		if m.IsFull {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.ClusterFormat != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterFormat))
@@ -995,6 +1009,9 @@ func (m *ClusterMap) SizeVT() (n int) {
 	if m.ClusterFormat != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterFormat))
 	}
+	if m.IsFull {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1460,6 +1477,26 @@ func (m *ClusterMap) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFull = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -788,10 +788,12 @@ type Quota struct {
 	Project uint64                 `protobuf:"varint,1,opt,name=project,proto3" json:"project,omitempty"`
 	// A field of 0 is unlimited.
 	Limit *Usage `protobuf:"bytes,2,opt,name=limit,proto3" json:"limit,omitempty"`
-	// The usage on all other shards, as last reported.
+	// The usage and the reservations on all other shards, as last reported.
 	RemoteUsage *Usage `protobuf:"bytes,3,opt,name=remote_usage,json=remoteUsage,proto3" json:"remote_usage,omitempty"`
 	// The usage on this shard. Ignored in SetQuota.
-	LocalUsage    *Usage `protobuf:"bytes,4,opt,name=local_usage,json=localUsage,proto3" json:"local_usage,omitempty"`
+	LocalUsage *Usage `protobuf:"bytes,4,opt,name=local_usage,json=localUsage,proto3" json:"local_usage,omitempty"`
+	// Only in GetUsage: what this shard's leader has reserved for unsaved bytes.
+	ReservedBytes int64 `protobuf:"varint,5,opt,name=reserved_bytes,json=reservedBytes,proto3" json:"reserved_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -854,6 +856,13 @@ func (x *Quota) GetLocalUsage() *Usage {
 	return nil
 }
 
+func (x *Quota) GetReservedBytes() int64 {
+	if x != nil {
+		return x.ReservedBytes
+	}
+	return 0
+}
+
 // SetQuota stores a quota on one shard. Administrators send it to the shard of
 // the root directory, whose leader distributes limits and usage to the others.
 type SetQuotaRequest struct {
@@ -863,7 +872,12 @@ type SetQuotaRequest struct {
 	// Leaves the stored remote_usage as it is.
 	KeepRemoteUsage bool `protobuf:"varint,3,opt,name=keep_remote_usage,json=keepRemoteUsage,proto3" json:"keep_remote_usage,omitempty"`
 	// Leaves the stored limit as it is.
-	KeepLimit     bool `protobuf:"varint,4,opt,name=keep_limit,json=keepLimit,proto3" json:"keep_limit,omitempty"`
+	KeepLimit bool `protobuf:"varint,4,opt,name=keep_limit,json=keepLimit,proto3" json:"keep_limit,omitempty"`
+	// Each leaves one field of the stored limit as it is.
+	KeepByteLimit  bool `protobuf:"varint,5,opt,name=keep_byte_limit,json=keepByteLimit,proto3" json:"keep_byte_limit,omitempty"`
+	KeepInodeLimit bool `protobuf:"varint,6,opt,name=keep_inode_limit,json=keepInodeLimit,proto3" json:"keep_inode_limit,omitempty"`
+	// If present, the call stores this instead of a quota.
+	ProjectChange *ProjectChange `protobuf:"bytes,7,opt,name=project_change,json=projectChange,proto3" json:"project_change,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -926,6 +940,27 @@ func (x *SetQuotaRequest) GetKeepLimit() bool {
 	return false
 }
 
+func (x *SetQuotaRequest) GetKeepByteLimit() bool {
+	if x != nil {
+		return x.KeepByteLimit
+	}
+	return false
+}
+
+func (x *SetQuotaRequest) GetKeepInodeLimit() bool {
+	if x != nil {
+		return x.KeepInodeLimit
+	}
+	return false
+}
+
+func (x *SetQuotaRequest) GetProjectChange() *ProjectChange {
+	if x != nil {
+		return x.ProjectChange
+	}
+	return nil
+}
+
 type SetQuotaResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -964,8 +999,10 @@ func (*SetQuotaResponse) Descriptor() ([]byte, []int) {
 
 // GetUsage returns a shard's counters.
 type GetUsageRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	// If not 0, the response has exactly this project's quota, and no total.
+	Project       uint64 `protobuf:"varint,2,opt,name=project,proto3" json:"project,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1003,6 +1040,13 @@ func (*GetUsageRequest) Descriptor() ([]byte, []int) {
 func (x *GetUsageRequest) GetGroup() uint32 {
 	if x != nil {
 		return x.Group
+	}
+	return 0
+}
+
+func (x *GetUsageRequest) GetProject() uint64 {
+	if x != nil {
+		return x.Project
 	}
 	return 0
 }
@@ -1065,7 +1109,7 @@ var File_namespacepb_admin_proto protoreflect.FileDescriptor
 
 const file_namespacepb_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x17namespacepb/admin.proto\x12\x10vulcan.namespace\x1a\x17namespacepb/types.proto\"Q\n" +
+	"\x17namespacepb/admin.proto\x12\x10vulcan.namespace\x1a\x17namespacepb/quota.proto\x1a\x17namespacepb/types.proto\"Q\n" +
 	"\x12RaiseFormatRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12%\n" +
 	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\"\x15\n" +
@@ -1112,22 +1156,27 @@ const file_namespacepb_admin_proto_rawDesc = "" +
 	"has_intent\x18\x04 \x01(\bR\thasIntent\"g\n" +
 	"\x13ScanEntriesResponse\x128\n" +
 	"\aentries\x18\x01 \x03(\v2\x1e.vulcan.namespace.ScannedEntryR\aentries\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\xc6\x01\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\xed\x01\n" +
 	"\x05Quota\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\x04R\aproject\x12-\n" +
 	"\x05limit\x18\x02 \x01(\v2\x17.vulcan.namespace.UsageR\x05limit\x12:\n" +
 	"\fremote_usage\x18\x03 \x01(\v2\x17.vulcan.namespace.UsageR\vremoteUsage\x128\n" +
 	"\vlocal_usage\x18\x04 \x01(\v2\x17.vulcan.namespace.UsageR\n" +
-	"localUsage\"\xa1\x01\n" +
+	"localUsage\x12%\n" +
+	"\x0ereserved_bytes\x18\x05 \x01(\x03R\rreservedBytes\"\xbb\x02\n" +
 	"\x0fSetQuotaRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12-\n" +
 	"\x05quota\x18\x02 \x01(\v2\x17.vulcan.namespace.QuotaR\x05quota\x12*\n" +
 	"\x11keep_remote_usage\x18\x03 \x01(\bR\x0fkeepRemoteUsage\x12\x1d\n" +
 	"\n" +
-	"keep_limit\x18\x04 \x01(\bR\tkeepLimit\"\x12\n" +
-	"\x10SetQuotaResponse\"'\n" +
+	"keep_limit\x18\x04 \x01(\bR\tkeepLimit\x12&\n" +
+	"\x0fkeep_byte_limit\x18\x05 \x01(\bR\rkeepByteLimit\x12(\n" +
+	"\x10keep_inode_limit\x18\x06 \x01(\bR\x0ekeepInodeLimit\x12F\n" +
+	"\x0eproject_change\x18\a \x01(\v2\x1f.vulcan.namespace.ProjectChangeR\rprojectChange\"\x12\n" +
+	"\x10SetQuotaResponse\"A\n" +
 	"\x0fGetUsageRequest\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\rR\x05group\"r\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
+	"\aproject\x18\x02 \x01(\x04R\aproject\"r\n" +
 	"\x10GetUsageResponse\x12-\n" +
 	"\x05total\x18\x01 \x01(\v2\x17.vulcan.namespace.UsageR\x05total\x12/\n" +
 	"\x06quotas\x18\x02 \x03(\v2\x17.vulcan.namespace.QuotaR\x06quotasB<Z:github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepbb\x06proto3"
@@ -1168,6 +1217,7 @@ var file_namespacepb_admin_proto_goTypes = []any{
 	(*InodeState)(nil),           // 19: vulcan.namespace.InodeState
 	(*Entry)(nil),                // 20: vulcan.namespace.Entry
 	(*Usage)(nil),                // 21: vulcan.namespace.Usage
+	(*ProjectChange)(nil),        // 22: vulcan.namespace.ProjectChange
 }
 var file_namespacepb_admin_proto_depIdxs = []int32{
 	19, // 0: vulcan.namespace.ScannedInode.state:type_name -> vulcan.namespace.InodeState
@@ -1178,13 +1228,14 @@ var file_namespacepb_admin_proto_depIdxs = []int32{
 	21, // 5: vulcan.namespace.Quota.remote_usage:type_name -> vulcan.namespace.Usage
 	21, // 6: vulcan.namespace.Quota.local_usage:type_name -> vulcan.namespace.Usage
 	14, // 7: vulcan.namespace.SetQuotaRequest.quota:type_name -> vulcan.namespace.Quota
-	21, // 8: vulcan.namespace.GetUsageResponse.total:type_name -> vulcan.namespace.Usage
-	14, // 9: vulcan.namespace.GetUsageResponse.quotas:type_name -> vulcan.namespace.Quota
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	22, // 8: vulcan.namespace.SetQuotaRequest.project_change:type_name -> vulcan.namespace.ProjectChange
+	21, // 9: vulcan.namespace.GetUsageResponse.total:type_name -> vulcan.namespace.Usage
+	14, // 10: vulcan.namespace.GetUsageResponse.quotas:type_name -> vulcan.namespace.Quota
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_admin_proto_init() }
@@ -1192,6 +1243,7 @@ func file_namespacepb_admin_proto_init() {
 	if File_namespacepb_admin_proto != nil {
 		return
 	}
+	file_namespacepb_quota_proto_init()
 	file_namespacepb_types_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

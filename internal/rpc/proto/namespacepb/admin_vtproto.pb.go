@@ -317,6 +317,7 @@ func (m *Quota) CloneVT() *Quota {
 	r.Limit = m.Limit.CloneVT()
 	r.RemoteUsage = m.RemoteUsage.CloneVT()
 	r.LocalUsage = m.LocalUsage.CloneVT()
+	r.ReservedBytes = m.ReservedBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -337,6 +338,9 @@ func (m *SetQuotaRequest) CloneVT() *SetQuotaRequest {
 	r.Quota = m.Quota.CloneVT()
 	r.KeepRemoteUsage = m.KeepRemoteUsage
 	r.KeepLimit = m.KeepLimit
+	r.KeepByteLimit = m.KeepByteLimit
+	r.KeepInodeLimit = m.KeepInodeLimit
+	r.ProjectChange = m.ProjectChange.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -370,6 +374,7 @@ func (m *GetUsageRequest) CloneVT() *GetUsageRequest {
 	}
 	r := new(GetUsageRequest)
 	r.Group = m.Group
+	r.Project = m.Project
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -768,6 +773,9 @@ func (this *Quota) EqualVT(that *Quota) bool {
 	if !this.LocalUsage.EqualVT(that.LocalUsage) {
 		return false
 	}
+	if this.ReservedBytes != that.ReservedBytes {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -794,6 +802,15 @@ func (this *SetQuotaRequest) EqualVT(that *SetQuotaRequest) bool {
 		return false
 	}
 	if this.KeepLimit != that.KeepLimit {
+		return false
+	}
+	if this.KeepByteLimit != that.KeepByteLimit {
+		return false
+	}
+	if this.KeepInodeLimit != that.KeepInodeLimit {
+		return false
+	}
+	if !this.ProjectChange.EqualVT(that.ProjectChange) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -829,6 +846,9 @@ func (this *GetUsageRequest) EqualVT(that *GetUsageRequest) bool {
 		return false
 	}
 	if this.Group != that.Group {
+		return false
+	}
+	if this.Project != that.Project {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1578,6 +1598,11 @@ func (m *Quota) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReservedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReservedBytes))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.LocalUsage != nil {
 		size, err := m.LocalUsage.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1645,6 +1670,36 @@ func (m *SetQuotaRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ProjectChange != nil {
+		size, err := m.ProjectChange.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3a
+	}
+	if m.KeepInodeLimit {
+		i--
+		if m.KeepInodeLimit {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.KeepByteLimit {
+		i--
+		if m.KeepByteLimit {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.KeepLimit {
 		i--
@@ -1746,6 +1801,11 @@ func (m *GetUsageRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Project != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Project))
+		i--
+		dAtA[i] = 0x10
 	}
 	if m.Group != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Group))
@@ -2075,6 +2135,9 @@ func (m *Quota) SizeVT() (n int) {
 		l = m.LocalUsage.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ReservedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReservedBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2098,6 +2161,16 @@ func (m *SetQuotaRequest) SizeVT() (n int) {
 	if m.KeepLimit {
 		n += 2
 	}
+	if m.KeepByteLimit {
+		n += 2
+	}
+	if m.KeepInodeLimit {
+		n += 2
+	}
+	if m.ProjectChange != nil {
+		l = m.ProjectChange.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2120,6 +2193,9 @@ func (m *GetUsageRequest) SizeVT() (n int) {
 	_ = l
 	if m.Group != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Group))
+	}
+	if m.Project != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Project))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3765,6 +3841,25 @@ func (m *Quota) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservedBytes", wireType)
+			}
+			m.ReservedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReservedBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3911,6 +4006,82 @@ func (m *SetQuotaRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KeepLimit = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepByteLimit", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepByteLimit = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepInodeLimit", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepInodeLimit = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProjectChange", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ProjectChange == nil {
+				m.ProjectChange = &ProjectChange{}
+			}
+			if err := m.ProjectChange.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4028,6 +4199,25 @@ func (m *GetUsageRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Group |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Project", wireType)
+			}
+			m.Project = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Project |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -821,6 +821,9 @@ type Commit struct {
 	// Append only: a draft of at most size bytes. Its extents are appended too,
 	// and extents overwrite them. The cost does not depend on its length.
 	AppendedDraft uint64 `protobuf:"varint,12,opt,name=appended_draft,json=appendedDraft,proto3" json:"appended_draft,omitempty"`
+	// If not 0, the client accepted the bytes under a grant or a reservation, so no
+	// quota refuses them. Publishing a version of a linked file ends the reservation.
+	ReservationId uint64 `protobuf:"fixed64,13,opt,name=reservation_id,json=reservationId,proto3" json:"reservation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -939,6 +942,13 @@ func (x *Commit) GetAppendedDraft() uint64 {
 	return 0
 }
 
+func (x *Commit) GetReservationId() uint64 {
+	if x != nil {
+		return x.ReservationId
+	}
+	return 0
+}
+
 // UpdateHold creates, changes or releases a hold of the session, which keeps the
 // inode, some versions and some uploaded blocks from garbage collection. It fails
 // as a whole with Fenced if a new block's stamp is below the fence, NotFound if a
@@ -956,7 +966,9 @@ type UpdateHold struct {
 	// At most MaxCommitExtents.
 	AddBlocks []*StampedBlock `protobuf:"bytes,5,rep,name=add_blocks,json=addBlocks,proto3" json:"add_blocks,omitempty"`
 	// Deletes the hold, if it exists. The other fields are ignored.
-	Release       bool `protobuf:"varint,6,opt,name=release,proto3" json:"release,omitempty"`
+	Release bool `protobuf:"varint,6,opt,name=release,proto3" json:"release,omitempty"`
+	// Hashes that leave the hold, before add_blocks. At most MaxCommitExtents.
+	RemoveBlocks  [][]byte `protobuf:"bytes,7,rep,name=remove_blocks,json=removeBlocks,proto3" json:"remove_blocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1031,6 +1043,13 @@ func (x *UpdateHold) GetRelease() bool {
 		return x.Release
 	}
 	return false
+}
+
+func (x *UpdateHold) GetRemoveBlocks() [][]byte {
+	if x != nil {
+		return x.RemoveBlocks
+	}
+	return nil
 }
 
 type StampedBlock struct {
@@ -1332,7 +1351,7 @@ const file_namespacepb_mutations_proto_rawDesc = "" +
 	"\x0etouches_source\x18\b \x01(\bR\rtouchesSource\"c\n" +
 	"\rSetAttributes\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12<\n" +
-	"\achanges\x18\x02 \x01(\v2\".vulcan.namespace.AttributeChangesR\achanges\"\xe7\x03\n" +
+	"\achanges\x18\x02 \x01(\v2\".vulcan.namespace.AttributeChangesR\achanges\"\x8e\x04\n" +
 	"\x06Commit\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x120\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x1c.vulcan.namespace.CommitModeR\x04mode\x12!\n" +
@@ -1346,9 +1365,10 @@ const file_namespacepb_mutations_proto_rawDesc = "" +
 	"\ahold_id\x18\n" +
 	" \x01(\x04R\x06holdId\x12\x14\n" +
 	"\x05draft\x18\v \x01(\bR\x05draft\x12%\n" +
-	"\x0eappended_draft\x18\f \x01(\x04R\rappendedDraftB\f\n" +
+	"\x0eappended_draft\x18\f \x01(\x04R\rappendedDraft\x12%\n" +
+	"\x0ereservation_id\x18\r \x01(\x06R\rreservationIdB\f\n" +
 	"\n" +
-	"_keep_size\"\xd3\x01\n" +
+	"_keep_size\"\xf8\x01\n" +
 	"\n" +
 	"UpdateHold\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x17\n" +
@@ -1357,7 +1377,8 @@ const file_namespacepb_mutations_proto_rawDesc = "" +
 	"\fclear_blocks\x18\x04 \x01(\bR\vclearBlocks\x12=\n" +
 	"\n" +
 	"add_blocks\x18\x05 \x03(\v2\x1e.vulcan.namespace.StampedBlockR\taddBlocks\x12\x18\n" +
-	"\arelease\x18\x06 \x01(\bR\arelease\"8\n" +
+	"\arelease\x18\x06 \x01(\bR\arelease\x12#\n" +
+	"\rremove_blocks\x18\a \x03(\fR\fremoveBlocks\"8\n" +
 	"\fStampedBlock\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x04R\x05stamp\"\xa2\x01\n" +

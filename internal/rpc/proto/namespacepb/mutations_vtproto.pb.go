@@ -5,6 +5,7 @@
 package namespacepb
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -295,6 +296,7 @@ func (m *Commit) CloneVT() *Commit {
 	r.HoldId = m.HoldId
 	r.Draft = m.Draft
 	r.AppendedDraft = m.AppendedDraft
+	r.ReservationId = m.ReservationId
 	if rhs := m.KeepSize; rhs != nil {
 		tmpVal := *rhs
 		r.KeepSize = &tmpVal
@@ -344,6 +346,15 @@ func (m *UpdateHold) CloneVT() *UpdateHold {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.AddBlocks = tmpContainer
+	}
+	if rhs := m.RemoveBlocks; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.RemoveBlocks = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -980,6 +991,9 @@ func (this *Commit) EqualVT(that *Commit) bool {
 	if this.AppendedDraft != that.AppendedDraft {
 		return false
 	}
+	if this.ReservationId != that.ReservationId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1033,6 +1047,15 @@ func (this *UpdateHold) EqualVT(that *UpdateHold) bool {
 	}
 	if this.Release != that.Release {
 		return false
+	}
+	if len(this.RemoveBlocks) != len(that.RemoveBlocks) {
+		return false
+	}
+	for i, vx := range this.RemoveBlocks {
+		vy := that.RemoveBlocks[i]
+		if string(vx) != string(vy) {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1853,6 +1876,12 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReservationId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReservationId))
+		i--
+		dAtA[i] = 0x69
+	}
 	if m.AppendedDraft != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppendedDraft))
 		i--
@@ -1974,6 +2003,15 @@ func (m *UpdateHold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RemoveBlocks) > 0 {
+		for iNdEx := len(m.RemoveBlocks) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RemoveBlocks[iNdEx])
+			copy(dAtA[i:], m.RemoveBlocks[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RemoveBlocks[iNdEx])))
+			i--
+			dAtA[i] = 0x3a
+		}
 	}
 	if m.Release {
 		i--
@@ -2605,6 +2643,9 @@ func (m *Commit) SizeVT() (n int) {
 	if m.AppendedDraft != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AppendedDraft))
 	}
+	if m.ReservationId != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2639,6 +2680,12 @@ func (m *UpdateHold) SizeVT() (n int) {
 	}
 	if m.Release {
 		n += 2
+	}
+	if len(m.RemoveBlocks) > 0 {
+		for _, b := range m.RemoveBlocks {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4667,6 +4714,16 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservationId", wireType)
+			}
+			m.ReservationId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReservationId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4906,6 +4963,38 @@ func (m *UpdateHold) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Release = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemoveBlocks", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RemoveBlocks = append(m.RemoveBlocks, make([]byte, postIndex-iNdEx))
+			copy(m.RemoveBlocks[len(m.RemoveBlocks)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

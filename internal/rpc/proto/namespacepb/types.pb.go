@@ -458,9 +458,12 @@ type InodeState struct {
 	// Symbolic links only.
 	SymlinkTarget []byte `protobuf:"bytes,3,opt,name=symlink_target,json=symlinkTarget,proto3" json:"symlink_target,omitempty"`
 	// Directories only: the parent. The root is its own parent.
-	Parent        uint64 `protobuf:"varint,4,opt,name=parent,proto3" json:"parent,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Parent uint64 `protobuf:"varint,4,opt,name=parent,proto3" json:"parent,omitempty"`
+	// Regular files in a project only: the bytes by which a working copy of this
+	// version may grow before it calls Reserve.
+	GrowthGrantBytes int64 `protobuf:"varint,5,opt,name=growth_grant_bytes,json=growthGrantBytes,proto3" json:"growth_grant_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *InodeState) Reset() {
@@ -517,6 +520,13 @@ func (x *InodeState) GetSymlinkTarget() []byte {
 func (x *InodeState) GetParent() uint64 {
 	if x != nil {
 		return x.Parent
+	}
+	return 0
+}
+
+func (x *InodeState) GetGrowthGrantBytes() int64 {
+	if x != nil {
+		return x.GrowthGrantBytes
 	}
 	return 0
 }
@@ -1005,7 +1015,7 @@ const file_namespacepb_types_proto_rawDesc = "" +
 	"\fextends_from\x18\x03 \x01(\x04R\vextendsFrom\x122\n" +
 	"\aextents\x18\x04 \x03(\v2\x18.vulcan.namespace.ExtentR\aextents\x12\x1d\n" +
 	"\n" +
-	"end_offset\x18\x05 \x01(\x04R\tendOffset\"\xbe\x01\n" +
+	"end_offset\x18\x05 \x01(\x04R\tendOffset\"\xec\x01\n" +
 	"\n" +
 	"InodeState\x12<\n" +
 	"\n" +
@@ -1013,7 +1023,8 @@ const file_namespacepb_types_proto_rawDesc = "" +
 	"attributes\x123\n" +
 	"\aversion\x18\x02 \x01(\v2\x19.vulcan.namespace.VersionR\aversion\x12%\n" +
 	"\x0esymlink_target\x18\x03 \x01(\fR\rsymlinkTarget\x12\x16\n" +
-	"\x06parent\x18\x04 \x01(\x04R\x06parent\"1\n" +
+	"\x06parent\x18\x04 \x01(\x04R\x06parent\x12,\n" +
+	"\x12growth_grant_bytes\x18\x05 \x01(\x03R\x10growthGrantBytes\"1\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\"q\n" +

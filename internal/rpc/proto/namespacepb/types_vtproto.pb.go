@@ -110,6 +110,7 @@ func (m *InodeState) CloneVT() *InodeState {
 	r.Attributes = m.Attributes.CloneVT()
 	r.Version = m.Version.CloneVT()
 	r.Parent = m.Parent
+	r.GrowthGrantBytes = m.GrowthGrantBytes
 	if rhs := m.SymlinkTarget; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -420,6 +421,9 @@ func (this *InodeState) EqualVT(that *InodeState) bool {
 		return false
 	}
 	if this.Parent != that.Parent {
+		return false
+	}
+	if this.GrowthGrantBytes != that.GrowthGrantBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -872,6 +876,11 @@ func (m *InodeState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GrowthGrantBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GrowthGrantBytes))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Parent != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Parent))
@@ -1394,6 +1403,9 @@ func (m *InodeState) SizeVT() (n int) {
 	}
 	if m.Parent != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Parent))
+	}
+	if m.GrowthGrantBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GrowthGrantBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2303,6 +2315,25 @@ func (m *InodeState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Parent |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrowthGrantBytes", wireType)
+			}
+			m.GrowthGrantBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GrowthGrantBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

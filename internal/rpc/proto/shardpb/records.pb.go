@@ -43,7 +43,8 @@ type ShardRecord struct {
 	// The hashes of the keys on which a client may hold a shared lease.
 	SharedKeyHashes []uint64 `protobuf:"fixed64,9,rep,packed,name=shared_key_hashes,json=sharedKeyHashes,proto3" json:"shared_key_hashes,omitempty"`
 	// The longest duration of a short lease that a client may hold.
-	LeaseDurationNs int64 `protobuf:"varint,10,opt,name=lease_duration_ns,json=leaseDurationNs,proto3" json:"lease_duration_ns,omitempty"`
+	LeaseDurationNs int64                        `protobuf:"varint,10,opt,name=lease_duration_ns,json=leaseDurationNs,proto3" json:"lease_duration_ns,omitempty"`
+	ProjectChanges  []*namespacepb.ProjectChange `protobuf:"bytes,11,rep,name=project_changes,json=projectChanges,proto3" json:"project_changes,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -148,6 +149,13 @@ func (x *ShardRecord) GetLeaseDurationNs() int64 {
 	return 0
 }
 
+func (x *ShardRecord) GetProjectChanges() []*namespacepb.ProjectChange {
+	if x != nil {
+		return x.ProjectChanges
+	}
+	return nil
+}
+
 type SlotRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The counter of the last inode number allocated in the slot.
@@ -234,8 +242,13 @@ type InodeRecord struct {
 	// The distance from the root at creation: a hint for placement.
 	Depth uint32 `protobuf:"varint,13,opt,name=depth,proto3" json:"depth,omitempty"`
 	// At most one of these is set.
-	MoveIntent    *Transaction `protobuf:"bytes,14,opt,name=move_intent,json=moveIntent,proto3" json:"move_intent,omitempty"`
-	RemoveIntent  *Transaction `protobuf:"bytes,15,opt,name=remove_intent,json=removeIntent,proto3" json:"remove_intent,omitempty"`
+	MoveIntent   *Transaction `protobuf:"bytes,14,opt,name=move_intent,json=moveIntent,proto3" json:"move_intent,omitempty"`
+	RemoveIntent *Transaction `protobuf:"bytes,15,opt,name=remove_intent,json=removeIntent,proto3" json:"remove_intent,omitempty"`
+	// The bytes of the names and values of the extended attributes. It is 0 if none
+	// has changed since format version 1, which did not count them.
+	XattrBytes int64 `protobuf:"varint,16,opt,name=xattr_bytes,json=xattrBytes,proto3" json:"xattr_bytes,omitempty"`
+	// What an unlinked inode counts against its project while a hold keeps it.
+	OrphanBytes   int64 `protobuf:"varint,17,opt,name=orphan_bytes,json=orphanBytes,proto3" json:"orphan_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -373,6 +386,20 @@ func (x *InodeRecord) GetRemoveIntent() *Transaction {
 		return x.RemoveIntent
 	}
 	return nil
+}
+
+func (x *InodeRecord) GetXattrBytes() int64 {
+	if x != nil {
+		return x.XattrBytes
+	}
+	return 0
+}
+
+func (x *InodeRecord) GetOrphanBytes() int64 {
+	if x != nil {
+		return x.OrphanBytes
+	}
+	return 0
 }
 
 type VersionRecord struct {
@@ -1863,7 +1890,7 @@ var File_shardpb_records_proto protoreflect.FileDescriptor
 
 const file_shardpb_records_proto_rawDesc = "" +
 	"\n" +
-	"\x15shardpb/records.proto\x12\fvulcan.shard\x1a\x1bnamespacepb/mutations.proto\x1a\x17namespacepb/types.proto\"\xfa\x02\n" +
+	"\x15shardpb/records.proto\x12\fvulcan.shard\x1a\x1bnamespacepb/mutations.proto\x1a\x17namespacepb/quota.proto\x1a\x17namespacepb/types.proto\"\xc4\x03\n" +
 	"\vShardRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vslot_bitmap\x18\x02 \x01(\fR\n" +
@@ -1879,14 +1906,15 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\x12history_queue_head\x18\b \x01(\x04R\x10historyQueueHead\x12*\n" +
 	"\x11shared_key_hashes\x18\t \x03(\x06R\x0fsharedKeyHashes\x12*\n" +
 	"\x11lease_duration_ns\x18\n" +
-	" \x01(\x03R\x0fleaseDurationNs\"o\n" +
+	" \x01(\x03R\x0fleaseDurationNs\x12H\n" +
+	"\x0fproject_changes\x18\v \x03(\v2\x1f.vulcan.namespace.ProjectChangeR\x0eprojectChanges\"o\n" +
 	"\n" +
 	"SlotRecord\x12!\n" +
 	"\flast_counter\x18\x01 \x01(\x04R\vlastCounter\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18\x02 \x01(\x03R\tusedBytes\x12\x1f\n" +
 	"\vused_inodes\x18\x03 \x01(\x03R\n" +
-	"usedInodes\"\xa4\x05\n" +
+	"usedInodes\"\xe8\x05\n" +
 	"\vInodeRecord\x12<\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x1c.vulcan.namespace.AttributesR\n" +
@@ -1909,7 +1937,10 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\x05depth\x18\r \x01(\rR\x05depth\x12:\n" +
 	"\vmove_intent\x18\x0e \x01(\v2\x19.vulcan.shard.TransactionR\n" +
 	"moveIntent\x12>\n" +
-	"\rremove_intent\x18\x0f \x01(\v2\x19.vulcan.shard.TransactionR\fremoveIntent\"\xfe\x01\n" +
+	"\rremove_intent\x18\x0f \x01(\v2\x19.vulcan.shard.TransactionR\fremoveIntent\x12\x1f\n" +
+	"\vxattr_bytes\x18\x10 \x01(\x03R\n" +
+	"xattrBytes\x12!\n" +
+	"\forphan_bytes\x18\x11 \x01(\x03R\vorphanBytes\"\xfe\x01\n" +
 	"\rVersionRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12!\n" +
@@ -2061,50 +2092,52 @@ var file_shardpb_records_proto_goTypes = []any{
 	(*Staging)(nil),                    // 21: vulcan.shard.Staging
 	(*IntentID)(nil),                   // 22: vulcan.shard.IntentID
 	(*Decision)(nil),                   // 23: vulcan.shard.Decision
-	(*namespacepb.Attributes)(nil),     // 24: vulcan.namespace.Attributes
-	(*namespacepb.Extent)(nil),         // 25: vulcan.namespace.Extent
-	(*namespacepb.Entry)(nil),          // 26: vulcan.namespace.Entry
-	(*namespacepb.MutateResponse)(nil), // 27: vulcan.namespace.MutateResponse
-	(*namespacepb.InodeState)(nil),     // 28: vulcan.namespace.InodeState
-	(*namespacepb.MutationID)(nil),     // 29: vulcan.namespace.MutationID
+	(*namespacepb.ProjectChange)(nil),  // 24: vulcan.namespace.ProjectChange
+	(*namespacepb.Attributes)(nil),     // 25: vulcan.namespace.Attributes
+	(*namespacepb.Extent)(nil),         // 26: vulcan.namespace.Extent
+	(*namespacepb.Entry)(nil),          // 27: vulcan.namespace.Entry
+	(*namespacepb.MutateResponse)(nil), // 28: vulcan.namespace.MutateResponse
+	(*namespacepb.InodeState)(nil),     // 29: vulcan.namespace.InodeState
+	(*namespacepb.MutationID)(nil),     // 30: vulcan.namespace.MutationID
 }
 var file_shardpb_records_proto_depIdxs = []int32{
-	24, // 0: vulcan.shard.InodeRecord.attributes:type_name -> vulcan.namespace.Attributes
-	14, // 1: vulcan.shard.InodeRecord.unlink_intents:type_name -> vulcan.shard.Transaction
-	14, // 2: vulcan.shard.InodeRecord.link_intents:type_name -> vulcan.shard.Transaction
-	3,  // 3: vulcan.shard.InodeRecord.newest:type_name -> vulcan.shard.VersionRecord
-	14, // 4: vulcan.shard.InodeRecord.move_intent:type_name -> vulcan.shard.Transaction
-	14, // 5: vulcan.shard.InodeRecord.remove_intent:type_name -> vulcan.shard.Transaction
-	4,  // 6: vulcan.shard.VersionRecord.root:type_name -> vulcan.shard.Page
-	25, // 7: vulcan.shard.Page.extents:type_name -> vulcan.namespace.Extent
-	5,  // 8: vulcan.shard.Page.children:type_name -> vulcan.shard.PageReference
-	26, // 9: vulcan.shard.EntryRecord.entry:type_name -> vulcan.namespace.Entry
-	14, // 10: vulcan.shard.EntryRecord.intent:type_name -> vulcan.shard.Transaction
-	27, // 11: vulcan.shard.ChannelRecord.response:type_name -> vulcan.namespace.MutateResponse
-	8,  // 12: vulcan.shard.ChannelRecord.failure:type_name -> vulcan.shard.Failure
-	14, // 13: vulcan.shard.ChannelRecord.intent:type_name -> vulcan.shard.Transaction
-	11, // 14: vulcan.shard.LockRecord.ranges:type_name -> vulcan.shard.LockRange
-	13, // 15: vulcan.shard.RetirementRecord.items:type_name -> vulcan.shard.RetiredItem
-	16, // 16: vulcan.shard.Step.replace_entry:type_name -> vulcan.shard.ReplaceEntry
-	17, // 17: vulcan.shard.Step.create_inode:type_name -> vulcan.shard.CreateInode
-	26, // 18: vulcan.shard.Step.add_link:type_name -> vulcan.namespace.Entry
-	18, // 19: vulcan.shard.Step.move_directory:type_name -> vulcan.shard.MoveDirectory
-	26, // 20: vulcan.shard.ReplaceEntry.old_entry:type_name -> vulcan.namespace.Entry
-	26, // 21: vulcan.shard.ReplaceEntry.new_entry:type_name -> vulcan.namespace.Entry
-	15, // 22: vulcan.shard.PreparedStep.step:type_name -> vulcan.shard.Step
-	28, // 23: vulcan.shard.PreparedStep.state:type_name -> vulcan.namespace.InodeState
-	8,  // 24: vulcan.shard.PreparedStep.failure:type_name -> vulcan.shard.Failure
-	14, // 25: vulcan.shard.IntentRecord.transaction:type_name -> vulcan.shard.Transaction
-	19, // 26: vulcan.shard.IntentRecord.steps:type_name -> vulcan.shard.PreparedStep
-	21, // 27: vulcan.shard.IntentRecord.staging:type_name -> vulcan.shard.Staging
-	29, // 28: vulcan.shard.IntentRecord.mutation:type_name -> vulcan.namespace.MutationID
-	14, // 29: vulcan.shard.Decision.transaction:type_name -> vulcan.shard.Transaction
-	22, // 30: vulcan.shard.Decision.committed:type_name -> vulcan.shard.IntentID
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	24, // 0: vulcan.shard.ShardRecord.project_changes:type_name -> vulcan.namespace.ProjectChange
+	25, // 1: vulcan.shard.InodeRecord.attributes:type_name -> vulcan.namespace.Attributes
+	14, // 2: vulcan.shard.InodeRecord.unlink_intents:type_name -> vulcan.shard.Transaction
+	14, // 3: vulcan.shard.InodeRecord.link_intents:type_name -> vulcan.shard.Transaction
+	3,  // 4: vulcan.shard.InodeRecord.newest:type_name -> vulcan.shard.VersionRecord
+	14, // 5: vulcan.shard.InodeRecord.move_intent:type_name -> vulcan.shard.Transaction
+	14, // 6: vulcan.shard.InodeRecord.remove_intent:type_name -> vulcan.shard.Transaction
+	4,  // 7: vulcan.shard.VersionRecord.root:type_name -> vulcan.shard.Page
+	26, // 8: vulcan.shard.Page.extents:type_name -> vulcan.namespace.Extent
+	5,  // 9: vulcan.shard.Page.children:type_name -> vulcan.shard.PageReference
+	27, // 10: vulcan.shard.EntryRecord.entry:type_name -> vulcan.namespace.Entry
+	14, // 11: vulcan.shard.EntryRecord.intent:type_name -> vulcan.shard.Transaction
+	28, // 12: vulcan.shard.ChannelRecord.response:type_name -> vulcan.namespace.MutateResponse
+	8,  // 13: vulcan.shard.ChannelRecord.failure:type_name -> vulcan.shard.Failure
+	14, // 14: vulcan.shard.ChannelRecord.intent:type_name -> vulcan.shard.Transaction
+	11, // 15: vulcan.shard.LockRecord.ranges:type_name -> vulcan.shard.LockRange
+	13, // 16: vulcan.shard.RetirementRecord.items:type_name -> vulcan.shard.RetiredItem
+	16, // 17: vulcan.shard.Step.replace_entry:type_name -> vulcan.shard.ReplaceEntry
+	17, // 18: vulcan.shard.Step.create_inode:type_name -> vulcan.shard.CreateInode
+	27, // 19: vulcan.shard.Step.add_link:type_name -> vulcan.namespace.Entry
+	18, // 20: vulcan.shard.Step.move_directory:type_name -> vulcan.shard.MoveDirectory
+	27, // 21: vulcan.shard.ReplaceEntry.old_entry:type_name -> vulcan.namespace.Entry
+	27, // 22: vulcan.shard.ReplaceEntry.new_entry:type_name -> vulcan.namespace.Entry
+	15, // 23: vulcan.shard.PreparedStep.step:type_name -> vulcan.shard.Step
+	29, // 24: vulcan.shard.PreparedStep.state:type_name -> vulcan.namespace.InodeState
+	8,  // 25: vulcan.shard.PreparedStep.failure:type_name -> vulcan.shard.Failure
+	14, // 26: vulcan.shard.IntentRecord.transaction:type_name -> vulcan.shard.Transaction
+	19, // 27: vulcan.shard.IntentRecord.steps:type_name -> vulcan.shard.PreparedStep
+	21, // 28: vulcan.shard.IntentRecord.staging:type_name -> vulcan.shard.Staging
+	30, // 29: vulcan.shard.IntentRecord.mutation:type_name -> vulcan.namespace.MutationID
+	14, // 30: vulcan.shard.Decision.transaction:type_name -> vulcan.shard.Transaction
+	22, // 31: vulcan.shard.Decision.committed:type_name -> vulcan.shard.IntentID
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_shardpb_records_proto_init() }

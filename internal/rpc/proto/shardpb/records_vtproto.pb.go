@@ -44,6 +44,13 @@ func (m *ShardRecord) CloneVT() *ShardRecord {
 		copy(tmpContainer, rhs)
 		r.SharedKeyHashes = tmpContainer
 	}
+	if rhs := m.ProjectChanges; rhs != nil {
+		tmpContainer := make([]*namespacepb.ProjectChange, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.ProjectChanges = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -91,6 +98,8 @@ func (m *InodeRecord) CloneVT() *InodeRecord {
 	r.Depth = m.Depth
 	r.MoveIntent = m.MoveIntent.CloneVT()
 	r.RemoveIntent = m.RemoveIntent.CloneVT()
+	r.XattrBytes = m.XattrBytes
+	r.OrphanBytes = m.OrphanBytes
 	if rhs := m.UnlinkIntents; rhs != nil {
 		tmpContainer := make([]*Transaction, len(rhs))
 		for k, v := range rhs {
@@ -690,6 +699,23 @@ func (this *ShardRecord) EqualVT(that *ShardRecord) bool {
 	if this.LeaseDurationNs != that.LeaseDurationNs {
 		return false
 	}
+	if len(this.ProjectChanges) != len(that.ProjectChanges) {
+		return false
+	}
+	for i, vx := range this.ProjectChanges {
+		vy := that.ProjectChanges[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &namespacepb.ProjectChange{}
+			}
+			if q == nil {
+				q = &namespacepb.ProjectChange{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -802,6 +828,12 @@ func (this *InodeRecord) EqualVT(that *InodeRecord) bool {
 		return false
 	}
 	if !this.RemoveIntent.EqualVT(that.RemoveIntent) {
+		return false
+	}
+	if this.XattrBytes != that.XattrBytes {
+		return false
+	}
+	if this.OrphanBytes != that.OrphanBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1641,6 +1673,18 @@ func (m *ShardRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ProjectChanges) > 0 {
+		for iNdEx := len(m.ProjectChanges) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ProjectChanges[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x5a
+		}
+	}
 	if m.LeaseDurationNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaseDurationNs))
 		i--
@@ -1777,6 +1821,20 @@ func (m *InodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OrphanBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OrphanBytes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.XattrBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.XattrBytes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.RemoveIntent != nil {
 		size, err := m.RemoveIntent.MarshalToSizedBufferVT(dAtA[:i])
@@ -3243,6 +3301,12 @@ func (m *ShardRecord) SizeVT() (n int) {
 	if m.LeaseDurationNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaseDurationNs))
 	}
+	if len(m.ProjectChanges) > 0 {
+		for _, e := range m.ProjectChanges {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3327,6 +3391,12 @@ func (m *InodeRecord) SizeVT() (n int) {
 	if m.RemoveIntent != nil {
 		l = m.RemoveIntent.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.XattrBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.XattrBytes))
+	}
+	if m.OrphanBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OrphanBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4138,6 +4208,40 @@ func (m *ShardRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProjectChanges", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ProjectChanges = append(m.ProjectChanges, &namespacepb.ProjectChange{})
+			if err := m.ProjectChanges[len(m.ProjectChanges)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4695,6 +4799,44 @@ func (m *InodeRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field XattrBytes", wireType)
+			}
+			m.XattrBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.XattrBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OrphanBytes", wireType)
+			}
+			m.OrphanBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OrphanBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
