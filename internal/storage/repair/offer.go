@@ -119,9 +119,7 @@ func (pass *pass) offer(ctx context.Context, target recipient, assigned []assign
 	if len(response.Stored) != len(assigned) {
 		return fserr.New(fserr.Invalid, "offer of %d blocks got %d answers", len(assigned), len(response.Stored))
 	}
-	if response.AvailableBytes != nil {
-		pass.recordAvailableBytes(target, *response.AvailableBytes)
-	}
+	pass.recordAvailableBytes(target, response.AvailableBytes)
 	for position, offered := range assigned {
 		offered.replica.isStored = response.Stored[position]
 		offered.replica.isConfirmed = response.Stored[position] && confirm

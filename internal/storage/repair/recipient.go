@@ -49,7 +49,7 @@ func (repairer *Repairer) HandleOffer(ctx context.Context, request *storagepb.Of
 		return nil, err
 	}
 	usage, err := repairer.options.Store.GetUsage()
-	return &storagepb.OfferResponse{Stored: stored, AvailableBytes: new(uint64(usage.AvailableBytes))}, err
+	return &storagepb.OfferResponse{Stored: stored, AvailableBytes: uint64(usage.AvailableBytes)}, err
 }
 
 // confirmCopies reports for each block whether the store has a copy that was

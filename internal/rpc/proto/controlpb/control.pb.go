@@ -491,7 +491,13 @@ type RegisterStorageRequest struct {
 	// The cluster whose blocks are on the node's disk. Empty for an empty disk.
 	ClusterId string `protobuf:"bytes,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The highest format version that the process supports. Absent for version 1.
-	NewestFormat  uint32 `protobuf:"varint,6,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
+	NewestFormat uint32 `protobuf:"varint,6,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
+	// Random, chosen when the data directory is first used. Release 0.3.0 omits it and the next two fields.
+	DiskId string `protobuf:"bytes,7,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	// The absolute path of the data directory, without symbolic links.
+	DataDirectory string `protobuf:"bytes,8,opt,name=data_directory,json=dataDirectory,proto3" json:"data_directory,omitempty"`
+	// Where the file system of data_directory is mounted.
+	MountPoint    string `protobuf:"bytes,9,opt,name=mount_point,json=mountPoint,proto3" json:"mount_point,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -566,6 +572,27 @@ func (x *RegisterStorageRequest) GetNewestFormat() uint32 {
 		return x.NewestFormat
 	}
 	return 0
+}
+
+func (x *RegisterStorageRequest) GetDiskId() string {
+	if x != nil {
+		return x.DiskId
+	}
+	return ""
+}
+
+func (x *RegisterStorageRequest) GetDataDirectory() string {
+	if x != nil {
+		return x.DataDirectory
+	}
+	return ""
+}
+
+func (x *RegisterStorageRequest) GetMountPoint() string {
+	if x != nil {
+		return x.MountPoint
+	}
+	return ""
 }
 
 type RegisterStorageResponse struct {
@@ -648,9 +675,19 @@ type StorageReport struct {
 	// Referenced blocks that the node owns, lacks and has space for.
 	RequestedBlockCount uint64 `protobuf:"varint,12,opt,name=requested_block_count,json=requestedBlockCount,proto3" json:"requested_block_count,omitempty"`
 	// The highest format version that the process supports. Absent for version 1.
-	NewestFormat  uint32 `protobuf:"varint,13,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NewestFormat uint32 `protobuf:"varint,13,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
+	// Why the probes of the disk fail or do not return. Usually empty.
+	DiskFault string `protobuf:"bytes,14,opt,name=disk_fault,json=diskFault,proto3" json:"disk_fault,omitempty"`
+	// The median duration of the latest probes of the disk.
+	DiskLatencyNanoseconds int64 `protobuf:"varint,15,opt,name=disk_latency_nanoseconds,json=diskLatencyNanoseconds,proto3" json:"disk_latency_nanoseconds,omitempty"`
+	// The node's latest test transfers to its probe peers.
+	Transfers []*TransferReport `protobuf:"bytes,16,rep,name=transfers,proto3" json:"transfers,omitempty"`
+	// The recent rate at which the node wrote and served blocks.
+	LoadBytesPerSecond uint64 `protobuf:"varint,17,opt,name=load_bytes_per_second,json=loadBytesPerSecond,proto3" json:"load_bytes_per_second,omitempty"`
+	// The map_version of the last GC cycle whose absent blocks requested_block_count counts completely.
+	AuditedVersion uint64 `protobuf:"varint,18,opt,name=audited_version,json=auditedVersion,proto3" json:"audited_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StorageReport) Reset() {
@@ -774,6 +811,104 @@ func (x *StorageReport) GetNewestFormat() uint32 {
 	return 0
 }
 
+func (x *StorageReport) GetDiskFault() string {
+	if x != nil {
+		return x.DiskFault
+	}
+	return ""
+}
+
+func (x *StorageReport) GetDiskLatencyNanoseconds() int64 {
+	if x != nil {
+		return x.DiskLatencyNanoseconds
+	}
+	return 0
+}
+
+func (x *StorageReport) GetTransfers() []*TransferReport {
+	if x != nil {
+		return x.Transfers
+	}
+	return nil
+}
+
+func (x *StorageReport) GetLoadBytesPerSecond() uint64 {
+	if x != nil {
+		return x.LoadBytesPerSecond
+	}
+	return 0
+}
+
+func (x *StorageReport) GetAuditedVersion() uint64 {
+	if x != nil {
+		return x.AuditedVersion
+	}
+	return 0
+}
+
+// TransferReport summarizes the latest test transfers from one storage node to another.
+type TransferReport struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	PeerId uint32                 `protobuf:"varint,1,opt,name=peer_id,json=peerId,proto3" json:"peer_id,omitempty"`
+	// The median duration, in which a failure counts as the timeout.
+	LatencyNanoseconds int64 `protobuf:"varint,2,opt,name=latency_nanoseconds,json=latencyNanoseconds,proto3" json:"latency_nanoseconds,omitempty"`
+	// Most of the transfers failed.
+	HasFailed     bool `protobuf:"varint,3,opt,name=has_failed,json=hasFailed,proto3" json:"has_failed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TransferReport) Reset() {
+	*x = TransferReport{}
+	mi := &file_controlpb_control_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TransferReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TransferReport) ProtoMessage() {}
+
+func (x *TransferReport) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_control_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TransferReport.ProtoReflect.Descriptor instead.
+func (*TransferReport) Descriptor() ([]byte, []int) {
+	return file_controlpb_control_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *TransferReport) GetPeerId() uint32 {
+	if x != nil {
+		return x.PeerId
+	}
+	return 0
+}
+
+func (x *TransferReport) GetLatencyNanoseconds() int64 {
+	if x != nil {
+		return x.LatencyNanoseconds
+	}
+	return 0
+}
+
+func (x *TransferReport) GetHasFailed() bool {
+	if x != nil {
+		return x.HasFailed
+	}
+	return false
+}
+
 // HeartbeatRequest is a long poll: the leader answers when it has a newer map
 // or GC cycle, or after wait_nanoseconds.
 type HeartbeatRequest struct {
@@ -792,7 +927,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_controlpb_control_proto_msgTypes[11]
+	mi := &file_controlpb_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +939,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[11]
+	mi := &file_controlpb_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +952,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{11}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HeartbeatRequest) GetNodeId() uint32 {
@@ -881,7 +1016,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_controlpb_control_proto_msgTypes[12]
+	mi := &file_controlpb_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +1028,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[12]
+	mi := &file_controlpb_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +1041,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{12}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HeartbeatResponse) GetMap() *ClusterMap {
@@ -945,7 +1080,7 @@ type MetadataHeartbeatRequest struct {
 
 func (x *MetadataHeartbeatRequest) Reset() {
 	*x = MetadataHeartbeatRequest{}
-	mi := &file_controlpb_control_proto_msgTypes[13]
+	mi := &file_controlpb_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +1092,7 @@ func (x *MetadataHeartbeatRequest) String() string {
 func (*MetadataHeartbeatRequest) ProtoMessage() {}
 
 func (x *MetadataHeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[13]
+	mi := &file_controlpb_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +1105,7 @@ func (x *MetadataHeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataHeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*MetadataHeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{13}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MetadataHeartbeatRequest) GetNodeId() uint32 {
@@ -1053,7 +1188,7 @@ type GroupReport struct {
 
 func (x *GroupReport) Reset() {
 	*x = GroupReport{}
-	mi := &file_controlpb_control_proto_msgTypes[14]
+	mi := &file_controlpb_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1200,7 @@ func (x *GroupReport) String() string {
 func (*GroupReport) ProtoMessage() {}
 
 func (x *GroupReport) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[14]
+	mi := &file_controlpb_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1213,7 @@ func (x *GroupReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupReport.ProtoReflect.Descriptor instead.
 func (*GroupReport) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{14}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GroupReport) GetGroupId() uint32 {
@@ -1131,7 +1266,7 @@ type GetUsageRequest struct {
 
 func (x *GetUsageRequest) Reset() {
 	*x = GetUsageRequest{}
-	mi := &file_controlpb_control_proto_msgTypes[15]
+	mi := &file_controlpb_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1278,7 @@ func (x *GetUsageRequest) String() string {
 func (*GetUsageRequest) ProtoMessage() {}
 
 func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[15]
+	mi := &file_controlpb_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1291,7 @@ func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetUsageRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{15}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{16}
 }
 
 // Usage holds the statfs figures. Bytes are logical: raw bytes divided by the
@@ -1173,7 +1308,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_controlpb_control_proto_msgTypes[16]
+	mi := &file_controlpb_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1320,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[16]
+	mi := &file_controlpb_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1333,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{16}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Usage) GetCapacityBytes() uint64 {
@@ -1265,7 +1400,7 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\tR\vincarnation\"\x16\n" +
-	"\x14CloseSessionResponse\"\xd8\x01\n" +
+	"\x14CloseSessionResponse\"\xb9\x02\n" +
 	"\x16RegisterStorageRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
@@ -1273,10 +1408,14 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\x0ecapacity_bytes\x18\x04 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x05 \x01(\tR\tclusterId\x12#\n" +
-	"\rnewest_format\x18\x06 \x01(\rR\fnewestFormat\"`\n" +
+	"\rnewest_format\x18\x06 \x01(\rR\fnewestFormat\x12\x17\n" +
+	"\adisk_id\x18\a \x01(\tR\x06diskId\x12%\n" +
+	"\x0edata_directory\x18\b \x01(\tR\rdataDirectory\x12\x1f\n" +
+	"\vmount_point\x18\t \x01(\tR\n" +
+	"mountPoint\"`\n" +
 	"\x17RegisterStorageResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12,\n" +
-	"\x03map\x18\x02 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\"\xfa\x03\n" +
+	"\x03map\x18\x02 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\"\xed\x05\n" +
 	"\rStorageReport\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
 	"\n" +
@@ -1295,7 +1434,18 @@ const file_controlpb_control_proto_rawDesc = "" +
 	" \x01(\tR\aproblem\x12!\n" +
 	"\fserved_bytes\x18\v \x01(\x04R\vservedBytes\x122\n" +
 	"\x15requested_block_count\x18\f \x01(\x04R\x13requestedBlockCount\x12#\n" +
-	"\rnewest_format\x18\r \x01(\rR\fnewestFormat\"\xa1\x02\n" +
+	"\rnewest_format\x18\r \x01(\rR\fnewestFormat\x12\x1d\n" +
+	"\n" +
+	"disk_fault\x18\x0e \x01(\tR\tdiskFault\x128\n" +
+	"\x18disk_latency_nanoseconds\x18\x0f \x01(\x03R\x16diskLatencyNanoseconds\x12<\n" +
+	"\ttransfers\x18\x10 \x03(\v2\x1e.vulcan.control.TransferReportR\ttransfers\x121\n" +
+	"\x15load_bytes_per_second\x18\x11 \x01(\x04R\x12loadBytesPerSecond\x12'\n" +
+	"\x0faudited_version\x18\x12 \x01(\x04R\x0eauditedVersion\"y\n" +
+	"\x0eTransferReport\x12\x17\n" +
+	"\apeer_id\x18\x01 \x01(\rR\x06peerId\x12/\n" +
+	"\x13latency_nanoseconds\x18\x02 \x01(\x03R\x12latencyNanoseconds\x12\x1d\n" +
+	"\n" +
+	"has_failed\x18\x03 \x01(\bR\thasFailed\"\xa1\x02\n" +
 	"\x10HeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x125\n" +
 	"\x06report\x18\x02 \x01(\v2\x1d.vulcan.control.StorageReportR\x06report\x12*\n" +
@@ -1347,7 +1497,7 @@ func file_controlpb_control_proto_rawDescGZIP() []byte {
 	return file_controlpb_control_proto_rawDescData
 }
 
-var file_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_controlpb_control_proto_goTypes = []any{
 	(*GetMapRequest)(nil),            // 0: vulcan.control.GetMapRequest
 	(*GetMapResponse)(nil),           // 1: vulcan.control.GetMapResponse
@@ -1360,28 +1510,30 @@ var file_controlpb_control_proto_goTypes = []any{
 	(*RegisterStorageRequest)(nil),   // 8: vulcan.control.RegisterStorageRequest
 	(*RegisterStorageResponse)(nil),  // 9: vulcan.control.RegisterStorageResponse
 	(*StorageReport)(nil),            // 10: vulcan.control.StorageReport
-	(*HeartbeatRequest)(nil),         // 11: vulcan.control.HeartbeatRequest
-	(*HeartbeatResponse)(nil),        // 12: vulcan.control.HeartbeatResponse
-	(*MetadataHeartbeatRequest)(nil), // 13: vulcan.control.MetadataHeartbeatRequest
-	(*GroupReport)(nil),              // 14: vulcan.control.GroupReport
-	(*GetUsageRequest)(nil),          // 15: vulcan.control.GetUsageRequest
-	(*Usage)(nil),                    // 16: vulcan.control.Usage
-	(*ClusterMap)(nil),               // 17: vulcan.control.ClusterMap
-	(*GCCycle)(nil),                  // 18: vulcan.control.GCCycle
+	(*TransferReport)(nil),           // 11: vulcan.control.TransferReport
+	(*HeartbeatRequest)(nil),         // 12: vulcan.control.HeartbeatRequest
+	(*HeartbeatResponse)(nil),        // 13: vulcan.control.HeartbeatResponse
+	(*MetadataHeartbeatRequest)(nil), // 14: vulcan.control.MetadataHeartbeatRequest
+	(*GroupReport)(nil),              // 15: vulcan.control.GroupReport
+	(*GetUsageRequest)(nil),          // 16: vulcan.control.GetUsageRequest
+	(*Usage)(nil),                    // 17: vulcan.control.Usage
+	(*ClusterMap)(nil),               // 18: vulcan.control.ClusterMap
+	(*GCCycle)(nil),                  // 19: vulcan.control.GCCycle
 }
 var file_controlpb_control_proto_depIdxs = []int32{
-	17, // 0: vulcan.control.GetMapResponse.map:type_name -> vulcan.control.ClusterMap
-	17, // 1: vulcan.control.RenewSessionResponse.map:type_name -> vulcan.control.ClusterMap
-	17, // 2: vulcan.control.RegisterStorageResponse.map:type_name -> vulcan.control.ClusterMap
-	10, // 3: vulcan.control.HeartbeatRequest.report:type_name -> vulcan.control.StorageReport
-	17, // 4: vulcan.control.HeartbeatResponse.map:type_name -> vulcan.control.ClusterMap
-	18, // 5: vulcan.control.HeartbeatResponse.cycle:type_name -> vulcan.control.GCCycle
-	14, // 6: vulcan.control.MetadataHeartbeatRequest.groups:type_name -> vulcan.control.GroupReport
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	18, // 0: vulcan.control.GetMapResponse.map:type_name -> vulcan.control.ClusterMap
+	18, // 1: vulcan.control.RenewSessionResponse.map:type_name -> vulcan.control.ClusterMap
+	18, // 2: vulcan.control.RegisterStorageResponse.map:type_name -> vulcan.control.ClusterMap
+	11, // 3: vulcan.control.StorageReport.transfers:type_name -> vulcan.control.TransferReport
+	10, // 4: vulcan.control.HeartbeatRequest.report:type_name -> vulcan.control.StorageReport
+	18, // 5: vulcan.control.HeartbeatResponse.map:type_name -> vulcan.control.ClusterMap
+	19, // 6: vulcan.control.HeartbeatResponse.cycle:type_name -> vulcan.control.GCCycle
+	15, // 7: vulcan.control.MetadataHeartbeatRequest.groups:type_name -> vulcan.control.GroupReport
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_control_proto_init() }
@@ -1397,7 +1549,7 @@ func file_controlpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controlpb_control_proto_rawDesc), len(file_controlpb_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -179,6 +179,9 @@ func (m *RegisterStorageRequest) CloneVT() *RegisterStorageRequest {
 	r.CapacityBytes = m.CapacityBytes
 	r.ClusterId = m.ClusterId
 	r.NewestFormat = m.NewestFormat
+	r.DiskId = m.DiskId
+	r.DataDirectory = m.DataDirectory
+	r.MountPoint = m.MountPoint
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -226,6 +229,17 @@ func (m *StorageReport) CloneVT() *StorageReport {
 	r.ServedBytes = m.ServedBytes
 	r.RequestedBlockCount = m.RequestedBlockCount
 	r.NewestFormat = m.NewestFormat
+	r.DiskFault = m.DiskFault
+	r.DiskLatencyNanoseconds = m.DiskLatencyNanoseconds
+	r.LoadBytesPerSecond = m.LoadBytesPerSecond
+	r.AuditedVersion = m.AuditedVersion
+	if rhs := m.Transfers; rhs != nil {
+		tmpContainer := make([]*TransferReport, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Transfers = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -234,6 +248,25 @@ func (m *StorageReport) CloneVT() *StorageReport {
 }
 
 func (m *StorageReport) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *TransferReport) CloneVT() *TransferReport {
+	if m == nil {
+		return (*TransferReport)(nil)
+	}
+	r := new(TransferReport)
+	r.PeerId = m.PeerId
+	r.LatencyNanoseconds = m.LatencyNanoseconds
+	r.HasFailed = m.HasFailed
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *TransferReport) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -591,6 +624,15 @@ func (this *RegisterStorageRequest) EqualVT(that *RegisterStorageRequest) bool {
 	if this.NewestFormat != that.NewestFormat {
 		return false
 	}
+	if this.DiskId != that.DiskId {
+		return false
+	}
+	if this.DataDirectory != that.DataDirectory {
+		return false
+	}
+	if this.MountPoint != that.MountPoint {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -668,11 +710,65 @@ func (this *StorageReport) EqualVT(that *StorageReport) bool {
 	if this.NewestFormat != that.NewestFormat {
 		return false
 	}
+	if this.DiskFault != that.DiskFault {
+		return false
+	}
+	if this.DiskLatencyNanoseconds != that.DiskLatencyNanoseconds {
+		return false
+	}
+	if len(this.Transfers) != len(that.Transfers) {
+		return false
+	}
+	for i, vx := range this.Transfers {
+		vy := that.Transfers[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &TransferReport{}
+			}
+			if q == nil {
+				q = &TransferReport{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.LoadBytesPerSecond != that.LoadBytesPerSecond {
+		return false
+	}
+	if this.AuditedVersion != that.AuditedVersion {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *StorageReport) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*StorageReport)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *TransferReport) EqualVT(that *TransferReport) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.PeerId != that.PeerId {
+		return false
+	}
+	if this.LatencyNanoseconds != that.LatencyNanoseconds {
+		return false
+	}
+	if this.HasFailed != that.HasFailed {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *TransferReport) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*TransferReport)
 	if !ok {
 		return false
 	}
@@ -1308,6 +1404,27 @@ func (m *RegisterStorageRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.MountPoint) > 0 {
+		i -= len(m.MountPoint)
+		copy(dAtA[i:], m.MountPoint)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MountPoint)))
+		i--
+		dAtA[i] = 0x4a
+	}
+	if len(m.DataDirectory) > 0 {
+		i -= len(m.DataDirectory)
+		copy(dAtA[i:], m.DataDirectory)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DataDirectory)))
+		i--
+		dAtA[i] = 0x42
+	}
+	if len(m.DiskId) > 0 {
+		i -= len(m.DiskId)
+		copy(dAtA[i:], m.DiskId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DiskId)))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if m.NewestFormat != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewestFormat))
 		i--
@@ -1427,6 +1544,46 @@ func (m *StorageReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AuditedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AuditedVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.LoadBytesPerSecond != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LoadBytesPerSecond))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
+	if len(m.Transfers) > 0 {
+		for iNdEx := len(m.Transfers) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Transfers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0x82
+		}
+	}
+	if m.DiskLatencyNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskLatencyNanoseconds))
+		i--
+		dAtA[i] = 0x78
+	}
+	if len(m.DiskFault) > 0 {
+		i -= len(m.DiskFault)
+		copy(dAtA[i:], m.DiskFault)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DiskFault)))
+		i--
+		dAtA[i] = 0x72
+	}
 	if m.NewestFormat != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewestFormat))
 		i--
@@ -1491,6 +1648,59 @@ func (m *StorageReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.CapacityBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CapacityBytes))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *TransferReport) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *TransferReport) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *TransferReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasFailed {
+		i--
+		if m.HasFailed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.LatencyNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatencyNanoseconds))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.PeerId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeerId))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -2091,6 +2301,18 @@ func (m *RegisterStorageRequest) SizeVT() (n int) {
 	if m.NewestFormat != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NewestFormat))
 	}
+	l = len(m.DiskId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.DataDirectory)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.MountPoint)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2157,6 +2379,44 @@ func (m *StorageReport) SizeVT() (n int) {
 	}
 	if m.NewestFormat != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NewestFormat))
+	}
+	l = len(m.DiskFault)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DiskLatencyNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskLatencyNanoseconds))
+	}
+	if len(m.Transfers) > 0 {
+		for _, e := range m.Transfers {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.LoadBytesPerSecond != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LoadBytesPerSecond))
+	}
+	if m.AuditedVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AuditedVersion))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *TransferReport) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.PeerId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PeerId))
+	}
+	if m.LatencyNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LatencyNanoseconds))
+	}
+	if m.HasFailed {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3390,6 +3650,102 @@ func (m *RegisterStorageRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DiskId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DataDirectory", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DataDirectory = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MountPoint", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MountPoint = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3807,6 +4163,238 @@ func (m *StorageReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskFault", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DiskFault = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskLatencyNanoseconds", wireType)
+			}
+			m.DiskLatencyNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskLatencyNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Transfers", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Transfers = append(m.Transfers, &TransferReport{})
+			if err := m.Transfers[len(m.Transfers)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoadBytesPerSecond", wireType)
+			}
+			m.LoadBytesPerSecond = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LoadBytesPerSecond |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuditedVersion", wireType)
+			}
+			m.AuditedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AuditedVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *TransferReport) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: TransferReport: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: TransferReport: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeerId", wireType)
+			}
+			m.PeerId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeerId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatencyNanoseconds", wireType)
+			}
+			m.LatencyNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatencyNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasFailed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasFailed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -35,7 +35,9 @@ type GCCycle struct {
 	RetentionNanoseconds int64 `protobuf:"varint,4,opt,name=retention_nanoseconds,json=retentionNanoseconds,proto3" json:"retention_nanoseconds,omitempty"`
 	DurationNanoseconds  int64 `protobuf:"varint,5,opt,name=duration_nanoseconds,json=durationNanoseconds,proto3" json:"duration_nanoseconds,omitempty"`
 	// An operator asked for the cycle, so busy storage nodes compact fully too.
-	IsRequested   bool `protobuf:"varint,6,opt,name=is_requested,json=isRequested,proto3" json:"is_requested,omitempty"`
+	IsRequested bool `protobuf:"varint,6,opt,name=is_requested,json=isRequested,proto3" json:"is_requested,omitempty"`
+	// The version of the cluster map when the cycle began.
+	MapVersion    uint64 `protobuf:"varint,7,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -110,6 +112,13 @@ func (x *GCCycle) GetIsRequested() bool {
 		return x.IsRequested
 	}
 	return false
+}
+
+func (x *GCCycle) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
 }
 
 // ShardMarks locates the marks of one shard in one cycle.
@@ -412,14 +421,16 @@ var File_controlpb_gc_proto protoreflect.FileDescriptor
 
 const file_controlpb_gc_proto_rawDesc = "" +
 	"\n" +
-	"\x12controlpb/gc.proto\x12\x0evulcan.control\"\xf8\x01\n" +
+	"\x12controlpb/gc.proto\x12\x0evulcan.control\"\x99\x02\n" +
 	"\aGCCycle\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\x122\n" +
 	"\x06shards\x18\x03 \x03(\v2\x1a.vulcan.control.ShardMarksR\x06shards\x123\n" +
 	"\x15retention_nanoseconds\x18\x04 \x01(\x03R\x14retentionNanoseconds\x121\n" +
 	"\x14duration_nanoseconds\x18\x05 \x01(\x03R\x13durationNanoseconds\x12!\n" +
-	"\fis_requested\x18\x06 \x01(\bR\visRequested\"w\n" +
+	"\fis_requested\x18\x06 \x01(\bR\visRequested\x12\x1f\n" +
+	"\vmap_version\x18\a \x01(\x04R\n" +
+	"mapVersion\"w\n" +
 	"\n" +
 	"ShardMarks\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x18\n" +

@@ -30,6 +30,7 @@ func (m *GCCycle) CloneVT() *GCCycle {
 	r.RetentionNanoseconds = m.RetentionNanoseconds
 	r.DurationNanoseconds = m.DurationNanoseconds
 	r.IsRequested = m.IsRequested
+	r.MapVersion = m.MapVersion
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]*ShardMarks, len(rhs))
 		for k, v := range rhs {
@@ -181,6 +182,9 @@ func (this *GCCycle) EqualVT(that *GCCycle) bool {
 		return false
 	}
 	if this.IsRequested != that.IsRequested {
+		return false
+	}
+	if this.MapVersion != that.MapVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -347,6 +351,11 @@ func (m *GCCycle) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MapVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MapVersion))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.IsRequested {
 		i--
@@ -674,6 +683,9 @@ func (m *GCCycle) SizeVT() (n int) {
 	if m.IsRequested {
 		n += 2
 	}
+	if m.MapVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MapVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -932,6 +944,25 @@ func (m *GCCycle) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRequested = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MapVersion", wireType)
+			}
+			m.MapVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MapVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

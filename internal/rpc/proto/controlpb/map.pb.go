@@ -428,7 +428,7 @@ type StorageNode struct {
 	FailureDomain string    `protobuf:"bytes,4,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
 	State         NodeState `protobuf:"varint,5,opt,name=state,proto3,enum=vulcan.control.NodeState" json:"state,omitempty"`
 	CapacityBytes uint64    `protobuf:"varint,6,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
-	// The node's heartbeats have stopped. This does not affect placement.
+	// The node's heartbeats have stopped, or it has an impairment. This does not affect placement.
 	Down bool `protobuf:"varint,7,opt,name=down,proto3" json:"down,omitempty"`
 	// The node was down for so long that its weight is 0 until it returns.
 	Out bool `protobuf:"varint,8,opt,name=out,proto3" json:"out,omitempty"`
@@ -439,8 +439,19 @@ type StorageNode struct {
 	ChangedVersion    uint64 `protobuf:"varint,11,opt,name=changed_version,json=changedVersion,proto3" json:"changed_version,omitempty"`
 	// The weight while the node is active and not out. 0 selects its capacity in MiB.
 	BalancedWeight uint64 `protobuf:"varint,12,opt,name=balanced_weight,json=balancedWeight,proto3" json:"balanced_weight,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Why the node counts as down although it sends heartbeats. Usually empty.
+	Impairment string `protobuf:"bytes,13,opt,name=impairment,proto3" json:"impairment,omitempty"`
+	// The node would be out, but the others lack the space for its blocks. Repair
+	// meanwhile copies only the blocks that have one copy left.
+	IsOutDeferred bool `protobuf:"varint,14,opt,name=is_out_deferred,json=isOutDeferred,proto3" json:"is_out_deferred,omitempty"`
+	// The node is out, and an audit has since found every referenced block on other nodes.
+	IsEvacuated bool `protobuf:"varint,15,opt,name=is_evacuated,json=isEvacuated,proto3" json:"is_evacuated,omitempty"`
+	// From the node's last RegisterStorageRequest.
+	DiskId string `protobuf:"bytes,16,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	// From the same request.
+	MountPoint    string `protobuf:"bytes,17,opt,name=mount_point,json=mountPoint,proto3" json:"mount_point,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StorageNode) Reset() {
@@ -557,6 +568,41 @@ func (x *StorageNode) GetBalancedWeight() uint64 {
 	return 0
 }
 
+func (x *StorageNode) GetImpairment() string {
+	if x != nil {
+		return x.Impairment
+	}
+	return ""
+}
+
+func (x *StorageNode) GetIsOutDeferred() bool {
+	if x != nil {
+		return x.IsOutDeferred
+	}
+	return false
+}
+
+func (x *StorageNode) GetIsEvacuated() bool {
+	if x != nil {
+		return x.IsEvacuated
+	}
+	return false
+}
+
+func (x *StorageNode) GetDiskId() string {
+	if x != nil {
+		return x.DiskId
+	}
+	return ""
+}
+
+func (x *StorageNode) GetMountPoint() string {
+	if x != nil {
+		return x.MountPoint
+	}
+	return ""
+}
+
 // WeightChange gives a storage node's placement inputs from a map version on.
 type WeightChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -653,7 +699,7 @@ const file_controlpb_map_proto_rawDesc = "" +
 	"\x0efailure_domain\x18\x04 \x01(\tR\rfailureDomain\x12/\n" +
 	"\x05state\x18\x05 \x01(\x0e2\x19.vulcan.control.NodeStateR\x05state\"&\n" +
 	"\tRaftGroup\x12\x19\n" +
-	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\"\xa9\x03\n" +
+	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\"\xce\x04\n" +
 	"\vStorageNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -667,7 +713,15 @@ const file_controlpb_map_proto_rawDesc = "" +
 	"\x12registered_version\x18\n" +
 	" \x01(\x04R\x11registeredVersion\x12'\n" +
 	"\x0fchanged_version\x18\v \x01(\x04R\x0echangedVersion\x12'\n" +
-	"\x0fbalanced_weight\x18\f \x01(\x04R\x0ebalancedWeight\"g\n" +
+	"\x0fbalanced_weight\x18\f \x01(\x04R\x0ebalancedWeight\x12\x1e\n" +
+	"\n" +
+	"impairment\x18\r \x01(\tR\n" +
+	"impairment\x12&\n" +
+	"\x0fis_out_deferred\x18\x0e \x01(\bR\risOutDeferred\x12!\n" +
+	"\fis_evacuated\x18\x0f \x01(\bR\visEvacuated\x12\x17\n" +
+	"\adisk_id\x18\x10 \x01(\tR\x06diskId\x12\x1f\n" +
+	"\vmount_point\x18\x11 \x01(\tR\n" +
+	"mountPoint\"g\n" +
 	"\fWeightChange\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x04R\x06weight\x12%\n" +

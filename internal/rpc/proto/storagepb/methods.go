@@ -64,9 +64,12 @@ func HandleProbes(server *rpc.Server) {
 // The calls of repair.
 var (
 	// Offer compares blocks with a holder, which raises its stamps to the
-	// caller's. It fails with StaleMap unless both have the same map version (B4).
+	// caller's. It fails with StaleMap if a block's candidates have changed since the caller's map (B4).
 	Offer = rpc.NewMethod[OfferRequest, OfferResponse](510, "storage.Offer", pki.RoleStorage)
 
 	// RequestRepair asks a node to offer its blocks of some groups to their owners.
 	RequestRepair = rpc.NewMethod[RequestRepairRequest, RequestRepairResponse](511, "storage.RequestRepair", pki.RoleStorage)
 )
+
+// Echo returns its payload. Storage nodes test with it that blocks pass between them.
+var Echo = rpc.NewBulkMethod[EchoRequest, EchoResponse](512, "storage.Echo", pki.RoleStorage)

@@ -126,8 +126,8 @@ type OfferResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Per hash: whether the node has a durable copy with a stamp at least as high.
 	Stored []bool `protobuf:"varint,1,rep,packed,name=stored,proto3" json:"stored,omitempty"`
-	// The bytes that puts can still use. Release 0.2.0 omits it.
-	AvailableBytes *uint64 `protobuf:"varint,2,opt,name=available_bytes,json=availableBytes,proto3,oneof" json:"available_bytes,omitempty"`
+	// The bytes that puts can still use.
+	AvailableBytes uint64 `protobuf:"varint,2,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -170,8 +170,8 @@ func (x *OfferResponse) GetStored() []bool {
 }
 
 func (x *OfferResponse) GetAvailableBytes() uint64 {
-	if x != nil && x.AvailableBytes != nil {
-		return *x.AvailableBytes
+	if x != nil {
+		return x.AvailableBytes
 	}
 	return 0
 }
@@ -257,6 +257,89 @@ func (*RequestRepairResponse) Descriptor() ([]byte, []int) {
 	return file_storagepb_repair_proto_rawDescGZIP(), []int{3}
 }
 
+// The payload is arbitrary.
+type EchoRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node that the caller means to reach.
+	NodeId        uint32 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EchoRequest) Reset() {
+	*x = EchoRequest{}
+	mi := &file_storagepb_repair_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EchoRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EchoRequest) ProtoMessage() {}
+
+func (x *EchoRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_storagepb_repair_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EchoRequest.ProtoReflect.Descriptor instead.
+func (*EchoRequest) Descriptor() ([]byte, []int) {
+	return file_storagepb_repair_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *EchoRequest) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+// The payload is that of the request.
+type EchoResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EchoResponse) Reset() {
+	*x = EchoResponse{}
+	mi := &file_storagepb_repair_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EchoResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EchoResponse) ProtoMessage() {}
+
+func (x *EchoResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_storagepb_repair_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EchoResponse.ProtoReflect.Descriptor instead.
+func (*EchoResponse) Descriptor() ([]byte, []int) {
+	return file_storagepb_repair_proto_rawDescGZIP(), []int{5}
+}
+
 var File_storagepb_repair_proto protoreflect.FileDescriptor
 
 const file_storagepb_repair_proto_rawDesc = "" +
@@ -271,14 +354,16 @@ const file_storagepb_repair_proto_rawDesc = "" +
 	"\x06stamps\x18\x05 \x03(\x04R\x06stamps\x12\x18\n" +
 	"\aconfirm\x18\x06 \x01(\bR\aconfirm\x12\x1f\n" +
 	"\vis_fallback\x18\a \x01(\bR\n" +
-	"isFallback\"i\n" +
+	"isFallback\"P\n" +
 	"\rOfferResponse\x12\x16\n" +
-	"\x06stored\x18\x01 \x03(\bR\x06stored\x12,\n" +
-	"\x0favailable_bytes\x18\x02 \x01(\x04H\x00R\x0eavailableBytes\x88\x01\x01B\x12\n" +
-	"\x10_available_bytes\".\n" +
+	"\x06stored\x18\x01 \x03(\bR\x06stored\x12'\n" +
+	"\x0favailable_bytes\x18\x02 \x01(\x04R\x0eavailableBytes\".\n" +
 	"\x14RequestRepairRequest\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\"\x17\n" +
-	"\x15RequestRepairResponseB:Z8github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepbb\x06proto3"
+	"\x15RequestRepairResponse\"&\n" +
+	"\vEchoRequest\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"\x0e\n" +
+	"\fEchoResponseB:Z8github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepbb\x06proto3"
 
 var (
 	file_storagepb_repair_proto_rawDescOnce sync.Once
@@ -292,12 +377,14 @@ func file_storagepb_repair_proto_rawDescGZIP() []byte {
 	return file_storagepb_repair_proto_rawDescData
 }
 
-var file_storagepb_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_storagepb_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_storagepb_repair_proto_goTypes = []any{
 	(*OfferRequest)(nil),          // 0: vulcan.storage.OfferRequest
 	(*OfferResponse)(nil),         // 1: vulcan.storage.OfferResponse
 	(*RequestRepairRequest)(nil),  // 2: vulcan.storage.RequestRepairRequest
 	(*RequestRepairResponse)(nil), // 3: vulcan.storage.RequestRepairResponse
+	(*EchoRequest)(nil),           // 4: vulcan.storage.EchoRequest
+	(*EchoResponse)(nil),          // 5: vulcan.storage.EchoResponse
 }
 var file_storagepb_repair_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -312,14 +399,13 @@ func file_storagepb_repair_proto_init() {
 	if File_storagepb_repair_proto != nil {
 		return
 	}
-	file_storagepb_repair_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_storagepb_repair_proto_rawDesc), len(file_storagepb_repair_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
