@@ -329,8 +329,14 @@ type MutateResponse struct {
 	Existed bool `protobuf:"varint,6,opt,name=existed,proto3" json:"existed,omitempty"`
 	// Rename without exchange: the replaced inode after the change.
 	ReplacedAttributes *Attributes `protobuf:"bytes,7,opt,name=replaced_attributes,json=replacedAttributes,proto3" json:"replaced_attributes,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Commit: the number of the version that was the newest before it.
+	PreviousVersion uint64 `protobuf:"varint,8,opt,name=previous_version,json=previousVersion,proto3" json:"previous_version,omitempty"`
+	// Commit with is_locked_range: the edits were applied to previous_version.
+	IsMerged bool `protobuf:"varint,9,opt,name=is_merged,json=isMerged,proto3" json:"is_merged,omitempty"`
+	// Commit: it kept bytes of an older base, so the changes of previous_version are lost.
+	DiscardsSave  bool `protobuf:"varint,10,opt,name=discards_save,json=discardsSave,proto3" json:"discards_save,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MutateResponse) Reset() {
@@ -410,6 +416,27 @@ func (x *MutateResponse) GetReplacedAttributes() *Attributes {
 		return x.ReplacedAttributes
 	}
 	return nil
+}
+
+func (x *MutateResponse) GetPreviousVersion() uint64 {
+	if x != nil {
+		return x.PreviousVersion
+	}
+	return 0
+}
+
+func (x *MutateResponse) GetIsMerged() bool {
+	if x != nil {
+		return x.IsMerged
+	}
+	return false
+}
+
+func (x *MutateResponse) GetDiscardsSave() bool {
+	if x != nil {
+		return x.DiscardsSave
+	}
+	return false
 }
 
 // Create makes a regular file, directory, symbolic link, FIFO, socket or device.
@@ -824,6 +851,15 @@ type Commit struct {
 	// If not 0, the client accepted the bytes under a grant or a reservation, so no
 	// quota refuses them. Publishing a version of a linked file ends the reservation.
 	ReservationId uint64 `protobuf:"fixed64,13,opt,name=reservation_id,json=reservationId,proto3" json:"reservation_id,omitempty"`
+	// Replace only: exclusive byte-range locks cover the extents and everything from
+	// keep_size on. If every version after base_version came from such a commit, the
+	// edits apply to the newest version, which shrinks only if keep_size is present.
+	IsLockedRange bool `protobuf:"varint,14,opt,name=is_locked_range,json=isLockedRange,proto3" json:"is_locked_range,omitempty"`
+	// If present, the commit fails with EAGAIN unless this version is the newest.
+	ExpectedVersion *uint64 `protobuf:"varint,15,opt,name=expected_version,json=expectedVersion,proto3,oneof" json:"expected_version,omitempty"`
+	// If not 0, the new ctime, or the previous ctime plus 1 if that is later. A client
+	// sends the ctime that fstat has already reported for these changes.
+	CtimeNs       int64 `protobuf:"fixed64,16,opt,name=ctime_ns,json=ctimeNs,proto3" json:"ctime_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -945,6 +981,27 @@ func (x *Commit) GetAppendedDraft() uint64 {
 func (x *Commit) GetReservationId() uint64 {
 	if x != nil {
 		return x.ReservationId
+	}
+	return 0
+}
+
+func (x *Commit) GetIsLockedRange() bool {
+	if x != nil {
+		return x.IsLockedRange
+	}
+	return false
+}
+
+func (x *Commit) GetExpectedVersion() uint64 {
+	if x != nil && x.ExpectedVersion != nil {
+		return *x.ExpectedVersion
+	}
+	return 0
+}
+
+func (x *Commit) GetCtimeNs() int64 {
+	if x != nil {
+		return x.CtimeNs
 	}
 	return 0
 }
@@ -1313,7 +1370,7 @@ const file_namespacepb_mutations_proto_rawDesc = "" +
 	" \x01(\v2\x1a.vulcan.namespace.SetXattrH\x00R\bsetXattr\x126\n" +
 	"\bset_lock\x18\v \x01(\v2\x19.vulcan.namespace.SetLockH\x00R\asetLock\x122\n" +
 	"\x06cancel\x18\f \x01(\v2\x18.vulcan.namespace.CancelH\x00R\x06cancelB\v\n" +
-	"\toperation\"\x96\x03\n" +
+	"\toperation\"\x83\x04\n" +
 	"\x0eMutateResponse\x122\n" +
 	"\x05state\x18\x01 \x01(\v2\x1c.vulcan.namespace.InodeStateR\x05state\x12-\n" +
 	"\x05entry\x18\x02 \x01(\v2\x17.vulcan.namespace.EntryR\x05entry\x12:\n" +
@@ -1321,7 +1378,11 @@ const file_namespacepb_mutations_proto_rawDesc = "" +
 	"\x10source_directory\x18\x04 \x01(\v2\x1c.vulcan.namespace.AttributesR\x0fsourceDirectory\x123\n" +
 	"\breplaced\x18\x05 \x01(\v2\x17.vulcan.namespace.EntryR\breplaced\x12\x18\n" +
 	"\aexisted\x18\x06 \x01(\bR\aexisted\x12M\n" +
-	"\x13replaced_attributes\x18\a \x01(\v2\x1c.vulcan.namespace.AttributesR\x12replacedAttributes\"\xb2\x01\n" +
+	"\x13replaced_attributes\x18\a \x01(\v2\x1c.vulcan.namespace.AttributesR\x12replacedAttributes\x12)\n" +
+	"\x10previous_version\x18\b \x01(\x04R\x0fpreviousVersion\x12\x1b\n" +
+	"\tis_merged\x18\t \x01(\bR\bisMerged\x12#\n" +
+	"\rdiscards_save\x18\n" +
+	" \x01(\bR\fdiscardsSave\"\xb2\x01\n" +
 	"\x06Create\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x12\n" +
@@ -1351,7 +1412,7 @@ const file_namespacepb_mutations_proto_rawDesc = "" +
 	"\x0etouches_source\x18\b \x01(\bR\rtouchesSource\"c\n" +
 	"\rSetAttributes\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12<\n" +
-	"\achanges\x18\x02 \x01(\v2\".vulcan.namespace.AttributeChangesR\achanges\"\x8e\x04\n" +
+	"\achanges\x18\x02 \x01(\v2\".vulcan.namespace.AttributeChangesR\achanges\"\x96\x05\n" +
 	"\x06Commit\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x120\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x1c.vulcan.namespace.CommitModeR\x04mode\x12!\n" +
@@ -1366,9 +1427,13 @@ const file_namespacepb_mutations_proto_rawDesc = "" +
 	" \x01(\x04R\x06holdId\x12\x14\n" +
 	"\x05draft\x18\v \x01(\bR\x05draft\x12%\n" +
 	"\x0eappended_draft\x18\f \x01(\x04R\rappendedDraft\x12%\n" +
-	"\x0ereservation_id\x18\r \x01(\x06R\rreservationIdB\f\n" +
+	"\x0ereservation_id\x18\r \x01(\x06R\rreservationId\x12&\n" +
+	"\x0fis_locked_range\x18\x0e \x01(\bR\risLockedRange\x12.\n" +
+	"\x10expected_version\x18\x0f \x01(\x04H\x01R\x0fexpectedVersion\x88\x01\x01\x12\x19\n" +
+	"\bctime_ns\x18\x10 \x01(\x10R\actimeNsB\f\n" +
 	"\n" +
-	"_keep_size\"\xf8\x01\n" +
+	"_keep_sizeB\x13\n" +
+	"\x11_expected_version\"\xf8\x01\n" +
 	"\n" +
 	"UpdateHold\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x17\n" +

@@ -145,6 +145,9 @@ func (m *MutateResponse) CloneVT() *MutateResponse {
 	r.Replaced = m.Replaced.CloneVT()
 	r.Existed = m.Existed
 	r.ReplacedAttributes = m.ReplacedAttributes.CloneVT()
+	r.PreviousVersion = m.PreviousVersion
+	r.IsMerged = m.IsMerged
+	r.DiscardsSave = m.DiscardsSave
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -297,6 +300,8 @@ func (m *Commit) CloneVT() *Commit {
 	r.Draft = m.Draft
 	r.AppendedDraft = m.AppendedDraft
 	r.ReservationId = m.ReservationId
+	r.IsLockedRange = m.IsLockedRange
+	r.CtimeNs = m.CtimeNs
 	if rhs := m.KeepSize; rhs != nil {
 		tmpVal := *rhs
 		r.KeepSize = &tmpVal
@@ -314,6 +319,10 @@ func (m *Commit) CloneVT() *Commit {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.MergedExtents = tmpContainer
+	}
+	if rhs := m.ExpectedVersion; rhs != nil {
+		tmpVal := *rhs
+		r.ExpectedVersion = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -765,6 +774,15 @@ func (this *MutateResponse) EqualVT(that *MutateResponse) bool {
 	if !this.ReplacedAttributes.EqualVT(that.ReplacedAttributes) {
 		return false
 	}
+	if this.PreviousVersion != that.PreviousVersion {
+		return false
+	}
+	if this.IsMerged != that.IsMerged {
+		return false
+	}
+	if this.DiscardsSave != that.DiscardsSave {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -992,6 +1010,15 @@ func (this *Commit) EqualVT(that *Commit) bool {
 		return false
 	}
 	if this.ReservationId != that.ReservationId {
+		return false
+	}
+	if this.IsLockedRange != that.IsLockedRange {
+		return false
+	}
+	if p, q := this.ExpectedVersion, that.ExpectedVersion; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.CtimeNs != that.CtimeNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1446,6 +1473,31 @@ func (m *MutateResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DiscardsSave {
+		i--
+		if m.DiscardsSave {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.IsMerged {
+		i--
+		if m.IsMerged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.PreviousVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousVersion))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.ReplacedAttributes != nil {
 		size, err := m.ReplacedAttributes.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1875,6 +1927,29 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CtimeNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CtimeNs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x81
+	}
+	if m.ExpectedVersion != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ExpectedVersion))
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.IsLockedRange {
+		i--
+		if m.IsLockedRange {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.ReservationId != 0 {
 		i -= 8
@@ -2465,6 +2540,15 @@ func (m *MutateResponse) SizeVT() (n int) {
 		l = m.ReplacedAttributes.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.PreviousVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreviousVersion))
+	}
+	if m.IsMerged {
+		n += 2
+	}
+	if m.DiscardsSave {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2645,6 +2729,15 @@ func (m *Commit) SizeVT() (n int) {
 	}
 	if m.ReservationId != 0 {
 		n += 9
+	}
+	if m.IsLockedRange {
+		n += 2
+	}
+	if m.ExpectedVersion != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ExpectedVersion))
+	}
+	if m.CtimeNs != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3566,6 +3659,65 @@ func (m *MutateResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousVersion", wireType)
+			}
+			m.PreviousVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreviousVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsMerged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsMerged = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiscardsSave", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DiscardsSave = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4723,6 +4875,56 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ReservationId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLockedRange", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLockedRange = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExpectedVersion = &v
+		case 16:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CtimeNs", wireType)
+			}
+			m.CtimeNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CtimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

@@ -1212,11 +1212,13 @@ func (x *ListVersionsRequest) GetAfterVersion() uint64 {
 }
 
 type RetainedVersion struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Size          uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
-	MtimeNs       int64                  `protobuf:"fixed64,3,opt,name=mtime_ns,json=mtimeNs,proto3" json:"mtime_ns,omitempty"`
-	ReplacedNs    int64                  `protobuf:"fixed64,4,opt,name=replaced_ns,json=replacedNs,proto3" json:"replaced_ns,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Number     uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Size       uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	MtimeNs    int64                  `protobuf:"fixed64,3,opt,name=mtime_ns,json=mtimeNs,proto3" json:"mtime_ns,omitempty"`
+	ReplacedNs int64                  `protobuf:"fixed64,4,opt,name=replaced_ns,json=replacedNs,proto3" json:"replaced_ns,omitempty"`
+	// A partial update of an older version replaced this one.
+	IsDiscarded   bool `protobuf:"varint,5,opt,name=is_discarded,json=isDiscarded,proto3" json:"is_discarded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1277,6 +1279,13 @@ func (x *RetainedVersion) GetReplacedNs() int64 {
 		return x.ReplacedNs
 	}
 	return 0
+}
+
+func (x *RetainedVersion) GetIsDiscarded() bool {
+	if x != nil {
+		return x.IsDiscarded
+	}
+	return false
 }
 
 type ListVersionsResponse struct {
@@ -1597,13 +1606,14 @@ const file_namespacepb_reads_proto_rawDesc = "" +
 	"\bconflict\x18\x01 \x01(\v2\x16.vulcan.namespace.LockR\bconflict\"P\n" +
 	"\x13ListVersionsRequest\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12#\n" +
-	"\rafter_version\x18\x02 \x01(\x04R\fafterVersion\"y\n" +
+	"\rafter_version\x18\x02 \x01(\x04R\fafterVersion\"\x9c\x01\n" +
 	"\x0fRetainedVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x19\n" +
 	"\bmtime_ns\x18\x03 \x01(\x10R\amtimeNs\x12\x1f\n" +
 	"\vreplaced_ns\x18\x04 \x01(\x10R\n" +
-	"replacedNs\"g\n" +
+	"replacedNs\x12!\n" +
+	"\fis_discarded\x18\x05 \x01(\bR\visDiscarded\"g\n" +
 	"\x14ListVersionsResponse\x12=\n" +
 	"\bversions\x18\x01 \x03(\v2!.vulcan.namespace.RetainedVersionR\bversions\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\bR\x03end\"\x90\x01\n" +

@@ -453,6 +453,7 @@ func (m *RetainedVersion) CloneVT() *RetainedVersion {
 	r.Size = m.Size
 	r.MtimeNs = m.MtimeNs
 	r.ReplacedNs = m.ReplacedNs
+	r.IsDiscarded = m.IsDiscarded
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1119,6 +1120,9 @@ func (this *RetainedVersion) EqualVT(that *RetainedVersion) bool {
 		return false
 	}
 	if this.ReplacedNs != that.ReplacedNs {
+		return false
+	}
+	if this.IsDiscarded != that.IsDiscarded {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2391,6 +2395,16 @@ func (m *RetainedVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsDiscarded {
+		i--
+		if m.IsDiscarded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.ReplacedNs != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReplacedNs))
@@ -3058,6 +3072,9 @@ func (m *RetainedVersion) SizeVT() (n int) {
 	}
 	if m.ReplacedNs != 0 {
 		n += 9
+	}
+	if m.IsDiscarded {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5768,6 +5785,26 @@ func (m *RetainedVersion) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReplacedNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiscarded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiscarded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

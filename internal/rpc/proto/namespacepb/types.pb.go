@@ -149,9 +149,11 @@ type Attributes struct {
 	// The directory whose quota the inode counts against, or 0. Inherited at create.
 	Project uint64 `protobuf:"varint,12,opt,name=project,proto3" json:"project,omitempty"`
 	// When 0, the inode has no extended attributes.
-	XattrCount    uint32 `protobuf:"varint,13,opt,name=xattr_count,json=xattrCount,proto3" json:"xattr_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	XattrCount uint32 `protobuf:"varint,13,opt,name=xattr_count,json=xattrCount,proto3" json:"xattr_count,omitempty"`
+	// Set by the first exclusive lock, which does not change ctime_ns.
+	WasLockedExclusively bool `protobuf:"varint,14,opt,name=was_locked_exclusively,json=wasLockedExclusively,proto3" json:"was_locked_exclusively,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Attributes) Reset() {
@@ -273,6 +275,13 @@ func (x *Attributes) GetXattrCount() uint32 {
 		return x.XattrCount
 	}
 	return 0
+}
+
+func (x *Attributes) GetWasLockedExclusively() bool {
+	if x != nil {
+		return x.WasLockedExclusively
+	}
+	return false
 }
 
 // Extent maps the file range [offset, offset+length) to the range
@@ -983,7 +992,7 @@ var File_namespacepb_types_proto protoreflect.FileDescriptor
 
 const file_namespacepb_types_proto_rawDesc = "" +
 	"\n" +
-	"\x17namespacepb/types.proto\x12\x10vulcan.namespace\"\xda\x02\n" +
+	"\x17namespacepb/types.proto\x12\x10vulcan.namespace\"\x90\x03\n" +
 	"\n" +
 	"Attributes\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x12\n" +
@@ -1001,7 +1010,8 @@ const file_namespacepb_types_proto_rawDesc = "" +
 	"\x0fallocated_bytes\x18\v \x01(\x04R\x0eallocatedBytes\x12\x18\n" +
 	"\aproject\x18\f \x01(\x04R\aproject\x12\x1f\n" +
 	"\vxattr_count\x18\r \x01(\rR\n" +
-	"xattrCount\"\xa8\x01\n" +
+	"xattrCount\x124\n" +
+	"\x16was_locked_exclusively\x18\x0e \x01(\bR\x14wasLockedExclusively\"\xa8\x01\n" +
 	"\x06Extent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x04R\x06length\x12\x12\n" +

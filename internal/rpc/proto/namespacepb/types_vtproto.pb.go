@@ -38,6 +38,7 @@ func (m *Attributes) CloneVT() *Attributes {
 	r.AllocatedBytes = m.AllocatedBytes
 	r.Project = m.Project
 	r.XattrCount = m.XattrCount
+	r.WasLockedExclusively = m.WasLockedExclusively
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -314,6 +315,9 @@ func (this *Attributes) EqualVT(that *Attributes) bool {
 		return false
 	}
 	if this.XattrCount != that.XattrCount {
+		return false
+	}
+	if this.WasLockedExclusively != that.WasLockedExclusively {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -645,6 +649,16 @@ func (m *Attributes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WasLockedExclusively {
+		i--
+		if m.WasLockedExclusively {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.XattrCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.XattrCount))
@@ -1322,6 +1336,9 @@ func (m *Attributes) SizeVT() (n int) {
 	if m.XattrCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.XattrCount))
 	}
+	if m.WasLockedExclusively {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1802,6 +1819,26 @@ func (m *Attributes) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasLockedExclusively", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasLockedExclusively = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

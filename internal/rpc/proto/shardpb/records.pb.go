@@ -413,7 +413,12 @@ type VersionRecord struct {
 	MtimeNs    int64 `protobuf:"fixed64,5,opt,name=mtime_ns,json=mtimeNs,proto3" json:"mtime_ns,omitempty"`
 	ReplacedNs int64 `protobuf:"fixed64,6,opt,name=replaced_ns,json=replacedNs,proto3" json:"replaced_ns,omitempty"`
 	// Drafts only: the published version that is a prefix of the draft, if any.
-	DraftExtends  *uint64 `protobuf:"varint,7,opt,name=draft_extends,json=draftExtends,proto3,oneof" json:"draft_extends,omitempty"`
+	DraftExtends *uint64 `protobuf:"varint,7,opt,name=draft_extends,json=draftExtends,proto3,oneof" json:"draft_extends,omitempty"`
+	// Every published version in (number - locked_range_depth, number] came from applying
+	// a commit with is_locked_range to its predecessor.
+	LockedRangeDepth uint64 `protobuf:"varint,8,opt,name=locked_range_depth,json=lockedRangeDepth,proto3" json:"locked_range_depth,omitempty"`
+	// Set when a partial update of an older version replaces this one.
+	IsDiscarded   bool `protobuf:"varint,9,opt,name=is_discarded,json=isDiscarded,proto3" json:"is_discarded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -495,6 +500,20 @@ func (x *VersionRecord) GetDraftExtends() uint64 {
 		return *x.DraftExtends
 	}
 	return 0
+}
+
+func (x *VersionRecord) GetLockedRangeDepth() uint64 {
+	if x != nil {
+		return x.LockedRangeDepth
+	}
+	return 0
+}
+
+func (x *VersionRecord) GetIsDiscarded() bool {
+	if x != nil {
+		return x.IsDiscarded
+	}
+	return false
 }
 
 // Page is an immutable node of a block list. A leaf has no children, and an
@@ -1940,7 +1959,7 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\rremove_intent\x18\x0f \x01(\v2\x19.vulcan.shard.TransactionR\fremoveIntent\x12\x1f\n" +
 	"\vxattr_bytes\x18\x10 \x01(\x03R\n" +
 	"xattrBytes\x12!\n" +
-	"\forphan_bytes\x18\x11 \x01(\x03R\vorphanBytes\"\xfe\x01\n" +
+	"\forphan_bytes\x18\x11 \x01(\x03R\vorphanBytes\"\xcf\x02\n" +
 	"\rVersionRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12!\n" +
@@ -1949,7 +1968,9 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\bmtime_ns\x18\x05 \x01(\x10R\amtimeNs\x12\x1f\n" +
 	"\vreplaced_ns\x18\x06 \x01(\x10R\n" +
 	"replacedNs\x12(\n" +
-	"\rdraft_extends\x18\a \x01(\x04H\x00R\fdraftExtends\x88\x01\x01B\x10\n" +
+	"\rdraft_extends\x18\a \x01(\x04H\x00R\fdraftExtends\x88\x01\x01\x12,\n" +
+	"\x12locked_range_depth\x18\b \x01(\x04R\x10lockedRangeDepth\x12!\n" +
+	"\fis_discarded\x18\t \x01(\bR\visDiscardedB\x10\n" +
 	"\x0e_draft_extends\"s\n" +
 	"\x04Page\x122\n" +
 	"\aextents\x18\x01 \x03(\v2\x18.vulcan.namespace.ExtentR\aextents\x127\n" +

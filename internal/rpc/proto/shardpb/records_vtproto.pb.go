@@ -141,6 +141,8 @@ func (m *VersionRecord) CloneVT() *VersionRecord {
 	r.Root = m.Root.CloneVT()
 	r.MtimeNs = m.MtimeNs
 	r.ReplacedNs = m.ReplacedNs
+	r.LockedRangeDepth = m.LockedRangeDepth
+	r.IsDiscarded = m.IsDiscarded
 	if rhs := m.DraftExtends; rhs != nil {
 		tmpVal := *rhs
 		r.DraftExtends = &tmpVal
@@ -871,6 +873,12 @@ func (this *VersionRecord) EqualVT(that *VersionRecord) bool {
 		return false
 	}
 	if p, q := this.DraftExtends, that.DraftExtends; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.LockedRangeDepth != that.LockedRangeDepth {
+		return false
+	}
+	if this.IsDiscarded != that.IsDiscarded {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1979,6 +1987,21 @@ func (m *VersionRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDiscarded {
+		i--
+		if m.IsDiscarded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.LockedRangeDepth != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LockedRangeDepth))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.DraftExtends != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.DraftExtends))
@@ -3429,6 +3452,12 @@ func (m *VersionRecord) SizeVT() (n int) {
 	}
 	if m.DraftExtends != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.DraftExtends))
+	}
+	if m.LockedRangeDepth != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LockedRangeDepth))
+	}
+	if m.IsDiscarded {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5021,6 +5050,45 @@ func (m *VersionRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DraftExtends = &v
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockedRangeDepth", wireType)
+			}
+			m.LockedRangeDepth = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LockedRangeDepth |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiscarded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiscarded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
