@@ -33,18 +33,17 @@ func newRunCommand() *cobra.Command {
 				}
 				return err
 			}
-			executable, lookErr := exec.LookPath(options.Executable)
-			executable, err := filepath.Abs(executable)
-			if err = errors.Join(lookErr, err); err != nil {
+			err := errors.Join(resolveExecutable(&options.Executable), resolveExecutable(&options.OldExecutable))
+			if err != nil {
 				return err
 			}
-			options.Executable = executable
 			return faulttest.Run(command.Context(), arguments[0], options)
 		},
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.Directory, "dir", "", "new `directory` for the cluster and the histories")
 	flags.StringVar(&options.Executable, "vulcan", "vulcan", "`path` of the binary under test")
+	flags.StringVar(&options.OldExecutable, "old-vulcan", "", "upgrade: `path` of the earlier release's binary")
 	flags.IntVar(&options.MetaCount, "meta", 3, "number of metadata nodes")
 	flags.IntVar(&options.StorageCount, "storage", 6, "number of storage nodes")
 	flags.IntVar(&options.MountCount, "mounts", 4, "number of mounts")
@@ -57,4 +56,16 @@ func newRunCommand() *cobra.Command {
 	flags.DurationVar(&options.MaxStall, "max-stall", 0, "wave, random with tolerated faults: fail if a call takes longer")
 	_ = command.MarkFlagRequired("dir") // The flag exists.
 	return command
+}
+
+// resolveExecutable replaces a program's name, unless it is empty, with its absolute path.
+func resolveExecutable(name *string) error {
+	if *name == "" {
+		return nil
+	}
+	path, err := exec.LookPath(*name)
+	if err == nil {
+		*name, err = filepath.Abs(path)
+	}
+	return err
 }

@@ -5,9 +5,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/watch"
 )
+
+// backgroundRetryInterval separates the attempts of a call, which fails at once if the connection pool is closed.
+const backgroundRetryInterval = 100 * time.Millisecond
 
 // retryList repeats calls in the background, and lets later calls wait for those
 // that they must follow. A Key describes one call. The zero value is ready.
@@ -26,10 +30,8 @@ func (l *retryList[Key]) startCall(ctx context.Context, key *Key, call func() er
 		defer l.pending.Update(func(keys []*Key) []*Key {
 			return slices.DeleteFunc(slices.Clone(keys), func(other *Key) bool { return other == key })
 		})
-		for ctx.Err() == nil {
-			if !fserr.Is(call(), fserr.Unavailable) {
-				return
-			}
+		for ctx.Err() == nil && fserr.Is(call(), fserr.Unavailable) {
+			ctxtime.Sleep(ctx, backgroundRetryInterval)
 		}
 	}()
 }

@@ -1,9 +1,12 @@
 package namespace
 
 import (
+	"slices"
+
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
@@ -66,12 +69,27 @@ func (e *execution) settleStagedResult(intent *shardpb.IntentRecord, prepared *s
 		return err
 	}
 	if prepared.GetIndex() != 0 {
-		stored.Intent, stored.Response.SourceDirectory = nil, prepared.GetFirstAttributes()
+		// A removal is the only staged mutation that leaves the decider's entry absent.
+		isRemoval := !slices.ContainsFunc(intent.Steps, func(step *shardpb.PreparedStep) bool {
+			return step.Step.GetReplaceEntry().GetNewEntry() != nil
+		})
+		stored.Intent = nil
+		CompleteStagedResponse(stored.Response, prepared, isRemoval && e.isAtLeast(version.Format2))
 	} else {
 		superseded := fserr.New(fserr.Conflict, "the mutation was superseded by sequence %d", stored.Sequence)
 		stored = &shardpb.ChannelRecord{Sequence: stored.Sequence - 1, Failure: shardpb.NewFailure(superseded)}
 	}
 	return writeRecord(e.batch, e.makeChannelKey(channel), stored)
+}
+
+// CompleteStagedResponse adds what the participant changed to the decider's response: the inode of a
+// removal, or the source directory of a rename.
+func CompleteStagedResponse(response *namespacepb.MutateResponse, prepared *shardpb.PrepareResponse, isRemoval bool) {
+	if attributes := prepared.GetFirstAttributes(); !isRemoval {
+		response.SourceDirectory = attributes
+	} else if attributes != nil {
+		response.State = &namespacepb.InodeState{Attributes: attributes}
+	}
 }
 
 // isAsPredicted reports whether the decider's plan would have been the same with

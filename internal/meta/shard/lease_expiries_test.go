@@ -35,7 +35,7 @@ func TestN5LoggedExpiriesEndAtAnUnknownTermOrRecord(t *testing.T) {
 
 	for name, invalidate := range map[string]func(){
 		"snapshot": func() { require.NoError(t, r.Load(batch)) },
-		"record of release 0.2.0": func() {
+		"entry without expiries": func() {
 			applyCommand(&shardpb.Command{Action: &shardpb.Command_SetLeases{SetLeases: &shardpb.SetLeases{SharedKeyHashes: []uint64{hash}}}})
 		},
 	} {

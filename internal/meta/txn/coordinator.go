@@ -71,7 +71,7 @@ func (c *coordinator) run(ctx context.Context) (*namespacepb.MutateResponse, err
 		}
 		switch {
 		case err == nil:
-			return c.completeResponse(result.Mutate), result.Err
+			return result.Mutate, result.Err
 		case errors.Is(err, errYielded):
 			err = c.backoff.wait(ctx)
 		case errors.Is(err, errNewHint), errors.Is(err, errSequential):

@@ -69,7 +69,7 @@ func (c *coordinator) runStaged(ctx context.Context, steps []*shardpb.Step, comm
 		}
 		c.setStagedChange(request.Transaction, change)
 		c.stagedCommit = &shardpb.Decide{Transaction: c.mutation.Transaction, Prepared: prepared}
-		staged.Mutate.SourceDirectory = prepared.GetFirstAttributes()
+		namespace.CompleteStagedResponse(staged.Mutate, prepared, c.request.GetRemove() != nil)
 		return staged, nil
 	}
 	aborted, err := c.proposeCommit(ctx, newDecideCommand(&shardpb.Decide{Transaction: c.mutation.Transaction}))
@@ -112,15 +112,6 @@ func (c *coordinator) predictSteps(ctx context.Context, steps []*shardpb.Step) (
 	c.mutation.Staging = &shardpb.Staging{Participant: request.Group, Generation: predicted.Generation}
 	request.Mode, request.Steps, request.Predicted = shardpb.PrepareRequest_MODE_STAGE, []*shardpb.Step{step}, predicted
 	return request, nil
-}
-
-// completeResponse moves the inode of a staged removal to State. Decide stores the
-// attributes of any participant's step as SourceDirectory.
-func (c *coordinator) completeResponse(response *namespacepb.MutateResponse) *namespacepb.MutateResponse {
-	if attributes := response.GetSourceDirectory(); attributes != nil && c.request.GetRemove() != nil {
-		response.State, response.SourceDirectory = &namespacepb.InodeState{Attributes: attributes}, nil
-	}
-	return response
 }
 
 func newDecideCommand(decide *shardpb.Decide) *shardpb.Command {

@@ -8,7 +8,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 )
 
-// Release 0.2.0 may have seen a creation id with the longer log, without recording it.
+// A stored record without covers_creation_ids may omit a creation id that came with the longer log.
 func TestN6ProgressWithoutCreationIDsSparesNoReplica(t *testing.T) {
 	for coversCreationIDs, expected := range map[bool][]uint64{false: {}, true: {7}} {
 		peers := newPeerTable(map[uint64]*multiraftpb.PeerProgress{1: {BootId: 2, Sequence: 100, CoversCreationIds: coversCreationIDs}})

@@ -19,16 +19,22 @@ import (
 // DefaultRunName is the workload's run name on a testbed.
 const DefaultRunName = "run"
 
-// runRandomFaults records the workload under one random fault after another, audits the
-// final state through restarted mounts, and checks the history.
+// runRandomFaults checks the workload under one random fault after another.
 func (s *session) runRandomFaults() error {
+	names := selectFaults(s.options.Faults)
+	isTolerated := !slices.ContainsFunc(names, func(name string) bool { return !faults[name].isTolerated })
+	return s.checkWorkloadDuring(func() error { return s.injectFaults(names) }, isTolerated)
+}
+
+// checkWorkloadDuring records the workload while disturb runs, audits the final state through
+// restarted mounts, and checks the history. If isTolerated is set, no call may fail.
+func (s *session) checkWorkloadDuring(disturb func() error, isTolerated bool) error {
 	recordPath, auditPath := filepath.Join(s.Directory, "record.history"), filepath.Join(s.Directory, "audit.history")
 	stopRecorder, err := s.startRecorder(recordPath)
 	if err != nil {
 		return err
 	}
-	names := selectFaults(s.options.Faults)
-	faultErr := s.injectFaults(names)
+	faultErr := disturb()
 	// The history up to a failure to recover may explain it, so it is checked either way.
 	faultErr = errors.Join(faultErr, s.Heal(), s.Resume(), stopRecorder())
 	paths := []string{recordPath}
@@ -42,7 +48,7 @@ func (s *session) runRandomFaults() error {
 	if err = errors.Join(faultErr, err); err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(names, func(name string) bool { return !faults[name].isTolerated }) {
+	if isTolerated {
 		if len(result.FailureCounts) > 0 {
 			return fmt.Errorf("calls failed under tolerated faults: %v", result.FailureCounts)
 		}

@@ -38,6 +38,8 @@ type Options struct {
 	// Executable is the vulcan binary.
 	Executable                          string
 	MetaCount, StorageCount, MountCount int
+	// OldExecutable is the binary of an earlier release. If it is set, the cluster starts with it.
+	OldExecutable string
 	// Seed determines the faults, but not their timing against the load.
 	Seed uint64
 	// Duration is the time under load of random and churn.
@@ -72,6 +74,7 @@ var scenarios = map[string]scenario{
 	"minority":       {(*session).runMinority, shortenTimers},
 	"corruption":     {(*session).runCorruption, shortenTimers},
 	"churn":          {(*session).runChurn, shortenTimers},
+	"upgrade":        {(*session).runUpgrade, shortenTimers},
 	"wave-healthy":   {run: newWaveScenario(func(*session, []testbed.Node) error { return nil })},
 	"wave-kill":      {run: newWaveScenario((*session).Kill)},
 	"wave-pause":     {run: newWaveScenario((*session).Pause)},
@@ -117,7 +120,7 @@ func Run(ctx context.Context, name string, options Options) error {
 	options.Seed = cmp.Or(options.Seed, 1+rand.Uint64N(1e9))
 	fmt.Fprintf(options.Output, "scenario %s, seed %d, in %s\n", name, options.Seed, options.Directory)
 	bed, err := testbed.Start(ctx, testbed.Options{
-		Directory: options.Directory, Executable: options.Executable,
+		Directory: options.Directory, Executable: cmp.Or(options.OldExecutable, options.Executable),
 		MetaCount: options.MetaCount, StorageCount: options.StorageCount, MountCount: options.MountCount,
 		Configure:    selected.configure,
 		UseLoopDisks: slices.Contains(options.Faults, powerLoss),

@@ -1,0 +1,29 @@
+package control
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/base/version"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+)
+
+func TestUpgradeWaitsForEveryStorageNodeThatIsIn(t *testing.T) {
+	fixture := newMapFixture(t, 3)
+	nodes := fixture.leader.nodes
+	nodes.storage[1] = received[*controlpb.StorageReport]{
+		report: &controlpb.StorageReport{NewestFormat: uint32(version.NewestFormat)},
+	}
+	fixture.current.Metadata = nil
+	require.Equal(t, []string{"storage2", "storage3"}, nodes.listOutdatedNodes(fixture.current))
+	fixture.current.StorageNodes[2].State = stateRemoved
+	require.Equal(t, []string{"storage2"}, nodes.listOutdatedNodes(fixture.current))
+}
+
+func TestUpgradedClusterRefusesAnOldServer(t *testing.T) {
+	upgraded := &controlpb.ClusterMap{ClusterFormat: uint32(version.Format2)}
+	require.NoError(t, checkNewestFormat(new(controlpb.ClusterMap), "storage1", 0))
+	require.NoError(t, checkNewestFormat(upgraded, "storage1", uint32(version.Format2)))
+	require.ErrorContains(t, checkNewestFormat(upgraded, "storage1", 0), "keep its data directory")
+}
