@@ -5,6 +5,7 @@ package controlpb
 import (
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/nodepb"
 )
 
 const (
@@ -24,6 +25,9 @@ var (
 	GetUsage        = rpc.NewMethod[GetUsageRequest, Usage](406, "control.GetUsage", clientRoles)
 
 	MetadataHeartbeat = rpc.NewMethod[MetadataHeartbeatRequest, GetMapResponse](407, "control.MetadataHeartbeat", pki.RoleMeta)
+
+	ReportClock   = rpc.NewMethod[ReportClockRequest, nodepb.ClockReading](415, "control.ReportClock", allRoles)
+	RelayRenewals = rpc.NewMethod[RelayRenewalsRequest, RelayRenewalsResponse](416, "control.RelayRenewals", pki.RoleMeta)
 
 	GetStatus    = rpc.NewMethod[GetStatusRequest, Status](420, "control.GetStatus", clientRoles)
 	SetNodeState = rpc.NewMethod[SetNodeStateRequest, SetNodeStateResponse](421, "control.SetNodeState", pki.RoleAdmin)

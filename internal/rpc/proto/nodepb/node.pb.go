@@ -389,6 +389,96 @@ func (x *Counter) GetPayloadBytes() uint64 {
 	return 0
 }
 
+type ReadClockRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadClockRequest) Reset() {
+	*x = ReadClockRequest{}
+	mi := &file_nodepb_node_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadClockRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadClockRequest) ProtoMessage() {}
+
+func (x *ReadClockRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_nodepb_node_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadClockRequest.ProtoReflect.Descriptor instead.
+func (*ReadClockRequest) Descriptor() ([]byte, []int) {
+	return file_nodepb_node_proto_rawDescGZIP(), []int{7}
+}
+
+// ClockReading is a server's time at one instant, in nanoseconds since the Unix epoch.
+type ClockReading struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	WallTimeNanoseconds int64                  `protobuf:"fixed64,1,opt,name=wall_time_nanoseconds,json=wallTimeNanoseconds,proto3" json:"wall_time_nanoseconds,omitempty"`
+	// 0 until the server has learned the cluster time.
+	ClusterTimeNanoseconds int64 `protobuf:"fixed64,2,opt,name=cluster_time_nanoseconds,json=clusterTimeNanoseconds,proto3" json:"cluster_time_nanoseconds,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
+}
+
+func (x *ClockReading) Reset() {
+	*x = ClockReading{}
+	mi := &file_nodepb_node_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockReading) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockReading) ProtoMessage() {}
+
+func (x *ClockReading) ProtoReflect() protoreflect.Message {
+	mi := &file_nodepb_node_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockReading.ProtoReflect.Descriptor instead.
+func (*ClockReading) Descriptor() ([]byte, []int) {
+	return file_nodepb_node_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ClockReading) GetWallTimeNanoseconds() int64 {
+	if x != nil {
+		return x.WallTimeNanoseconds
+	}
+	return 0
+}
+
+func (x *ClockReading) GetClusterTimeNanoseconds() int64 {
+	if x != nil {
+		return x.ClusterTimeNanoseconds
+	}
+	return 0
+}
+
 var File_nodepb_node_proto protoreflect.FileDescriptor
 
 const file_nodepb_node_proto_rawDesc = "" +
@@ -415,7 +505,11 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
 	"call_count\x18\x02 \x01(\x04R\tcallCount\x12#\n" +
-	"\rpayload_bytes\x18\x03 \x01(\x04R\fpayloadBytesB7Z5github.com/vulcan-fs/vulcan/internal/rpc/proto/nodepbb\x06proto3"
+	"\rpayload_bytes\x18\x03 \x01(\x04R\fpayloadBytes\"\x12\n" +
+	"\x10ReadClockRequest\"|\n" +
+	"\fClockReading\x122\n" +
+	"\x15wall_time_nanoseconds\x18\x01 \x01(\x10R\x13wallTimeNanoseconds\x128\n" +
+	"\x18cluster_time_nanoseconds\x18\x02 \x01(\x10R\x16clusterTimeNanosecondsB7Z5github.com/vulcan-fs/vulcan/internal/rpc/proto/nodepbb\x06proto3"
 
 var (
 	file_nodepb_node_proto_rawDescOnce sync.Once
@@ -429,7 +523,7 @@ func file_nodepb_node_proto_rawDescGZIP() []byte {
 	return file_nodepb_node_proto_rawDescData
 }
 
-var file_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_nodepb_node_proto_goTypes = []any{
 	(*PingRequest)(nil),           // 0: vulcan.node.PingRequest
 	(*PingResponse)(nil),          // 1: vulcan.node.PingResponse
@@ -438,6 +532,8 @@ var file_nodepb_node_proto_goTypes = []any{
 	(*SampleActivityRequest)(nil), // 4: vulcan.node.SampleActivityRequest
 	(*Activity)(nil),              // 5: vulcan.node.Activity
 	(*Counter)(nil),               // 6: vulcan.node.Counter
+	(*ReadClockRequest)(nil),      // 7: vulcan.node.ReadClockRequest
+	(*ClockReading)(nil),          // 8: vulcan.node.ClockReading
 }
 var file_nodepb_node_proto_depIdxs = []int32{
 	6, // 0: vulcan.node.Activity.clients:type_name -> vulcan.node.Counter
@@ -461,7 +557,7 @@ func file_nodepb_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_nodepb_node_proto_rawDesc), len(file_nodepb_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -45,8 +45,10 @@ type ShardRecord struct {
 	// The longest duration of a short lease that a client may hold.
 	LeaseDurationNs int64                        `protobuf:"varint,10,opt,name=lease_duration_ns,json=leaseDurationNs,proto3" json:"lease_duration_ns,omitempty"`
 	ProjectChanges  []*namespacepb.ProjectChange `protobuf:"bytes,11,rep,name=project_changes,json=projectChanges,proto3" json:"project_changes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The time at which the shard left format 1, or 0 once RepairTimes has completed.
+	TimeRepairStartNs int64 `protobuf:"fixed64,30,opt,name=time_repair_start_ns,json=timeRepairStartNs,proto3" json:"time_repair_start_ns,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ShardRecord) Reset() {
@@ -154,6 +156,13 @@ func (x *ShardRecord) GetProjectChanges() []*namespacepb.ProjectChange {
 		return x.ProjectChanges
 	}
 	return nil
+}
+
+func (x *ShardRecord) GetTimeRepairStartNs() int64 {
+	if x != nil {
+		return x.TimeRepairStartNs
+	}
+	return 0
 }
 
 type SlotRecord struct {
@@ -1909,7 +1918,7 @@ var File_shardpb_records_proto protoreflect.FileDescriptor
 
 const file_shardpb_records_proto_rawDesc = "" +
 	"\n" +
-	"\x15shardpb/records.proto\x12\fvulcan.shard\x1a\x1bnamespacepb/mutations.proto\x1a\x17namespacepb/quota.proto\x1a\x17namespacepb/types.proto\"\xc4\x03\n" +
+	"\x15shardpb/records.proto\x12\fvulcan.shard\x1a\x1bnamespacepb/mutations.proto\x1a\x17namespacepb/quota.proto\x1a\x17namespacepb/types.proto\"\xf5\x03\n" +
 	"\vShardRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vslot_bitmap\x18\x02 \x01(\fR\n" +
@@ -1926,7 +1935,8 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\x11shared_key_hashes\x18\t \x03(\x06R\x0fsharedKeyHashes\x12*\n" +
 	"\x11lease_duration_ns\x18\n" +
 	" \x01(\x03R\x0fleaseDurationNs\x12H\n" +
-	"\x0fproject_changes\x18\v \x03(\v2\x1f.vulcan.namespace.ProjectChangeR\x0eprojectChanges\"o\n" +
+	"\x0fproject_changes\x18\v \x03(\v2\x1f.vulcan.namespace.ProjectChangeR\x0eprojectChanges\x12/\n" +
+	"\x14time_repair_start_ns\x18\x1e \x01(\x10R\x11timeRepairStartNs\"o\n" +
 	"\n" +
 	"SlotRecord\x12!\n" +
 	"\flast_counter\x18\x01 \x01(\x04R\vlastCounter\x12\x1d\n" +

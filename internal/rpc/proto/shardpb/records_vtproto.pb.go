@@ -34,6 +34,7 @@ func (m *ShardRecord) CloneVT() *ShardRecord {
 	r.TransientQueueHead = m.TransientQueueHead
 	r.HistoryQueueHead = m.HistoryQueueHead
 	r.LeaseDurationNs = m.LeaseDurationNs
+	r.TimeRepairStartNs = m.TimeRepairStartNs
 	if rhs := m.SlotBitmap; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -717,6 +718,9 @@ func (this *ShardRecord) EqualVT(that *ShardRecord) bool {
 				return false
 			}
 		}
+	}
+	if this.TimeRepairStartNs != that.TimeRepairStartNs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1680,6 +1684,14 @@ func (m *ShardRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TimeRepairStartNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TimeRepairStartNs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf1
 	}
 	if len(m.ProjectChanges) > 0 {
 		for iNdEx := len(m.ProjectChanges) - 1; iNdEx >= 0; iNdEx-- {
@@ -3330,6 +3342,9 @@ func (m *ShardRecord) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.TimeRepairStartNs != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4271,6 +4286,16 @@ func (m *ShardRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeRepairStartNs", wireType)
+			}
+			m.TimeRepairStartNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TimeRepairStartNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
