@@ -15,6 +15,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/vulcan-fs/vulcan/internal/base/loglimit"
 	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/cluster/activity"
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
@@ -48,7 +49,7 @@ func runProcess(ctx context.Context, file *config.File, roles pki.Role, run func
 	if identity := endpoint.Identity; identity.Role&roles == 0 {
 		return fmt.Errorf("credentials_file %s has the role %s, expected %s", file.CredentialsFile, identity.Role, roles)
 	}
-	logger := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: file.LogLevel})).With("process", endpoint.Identity.Name)
+	logger := newLogger(file).With("process", endpoint.Identity.Name)
 	slog.SetDefault(logger)
 	p := &process{file: file, endpoint: endpoint, logger: logger, registry: newRegistry(endpoint.Identity)}
 
@@ -63,6 +64,15 @@ func runProcess(ctx context.Context, file *config.File, roles pki.Role, run func
 	logger.Info("starting", "version", version.Release, "metrics_address", metricsListener.Addr().String())
 	defer logger.Info("stopped")
 	return run(p)
+}
+
+// newLogger limits the rate of records, unless the configuration asks for a complete trace.
+func newLogger(file *config.File) *slog.Logger {
+	handler := slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: file.LogLevel})
+	if file.LogLevel <= slog.LevelDebug || file.Mount.TraceRequests {
+		return slog.New(handler)
+	}
+	return slog.New(loglimit.NewHandler(handler))
 }
 
 // listen binds the node's address. Connections wait until serve is called.
