@@ -477,8 +477,12 @@ func (*SetNodeStateResponse) Descriptor() ([]byte, []int) {
 
 // RevokeNameRequest makes every process refuse the certificates of a name.
 type RevokeNameRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Fails with NotFound unless the cluster has seen a certificate with the name.
+	MustBeKnown bool `protobuf:"varint,2,opt,name=must_be_known,json=mustBeKnown,proto3" json:"must_be_known,omitempty"`
+	// Only checks the request.
+	IsDryRun      bool `protobuf:"varint,3,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -518,6 +522,20 @@ func (x *RevokeNameRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *RevokeNameRequest) GetMustBeKnown() bool {
+	if x != nil {
+		return x.MustBeKnown
+	}
+	return false
+}
+
+func (x *RevokeNameRequest) GetIsDryRun() bool {
+	if x != nil {
+		return x.IsDryRun
+	}
+	return false
 }
 
 type RevokeNameResponse struct {
@@ -796,6 +814,80 @@ func (*AdoptClusterResponse) Descriptor() ([]byte, []int) {
 	return file_controlpb_admin_proto_rawDescGZIP(), []int{11}
 }
 
+// AllowBootstrapRequest lets initial members that have lost their data create the
+// cluster into which a backup is restored. It lasts until their processes end.
+type AllowBootstrapRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AllowBootstrapRequest) Reset() {
+	*x = AllowBootstrapRequest{}
+	mi := &file_controlpb_admin_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AllowBootstrapRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AllowBootstrapRequest) ProtoMessage() {}
+
+func (x *AllowBootstrapRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_admin_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AllowBootstrapRequest.ProtoReflect.Descriptor instead.
+func (*AllowBootstrapRequest) Descriptor() ([]byte, []int) {
+	return file_controlpb_admin_proto_rawDescGZIP(), []int{12}
+}
+
+type AllowBootstrapResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AllowBootstrapResponse) Reset() {
+	*x = AllowBootstrapResponse{}
+	mi := &file_controlpb_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AllowBootstrapResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AllowBootstrapResponse) ProtoMessage() {}
+
+func (x *AllowBootstrapResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AllowBootstrapResponse.ProtoReflect.Descriptor instead.
+func (*AllowBootstrapResponse) Descriptor() ([]byte, []int) {
+	return file_controlpb_admin_proto_rawDescGZIP(), []int{13}
+}
+
 var File_controlpb_admin_proto protoreflect.FileDescriptor
 
 const file_controlpb_admin_proto_rawDesc = "" +
@@ -842,9 +934,12 @@ const file_controlpb_admin_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x19.vulcan.control.NodeStateR\x05state\x12\x14\n" +
 	"\x05force\x18\x03 \x01(\bR\x05force\"\x16\n" +
-	"\x14SetNodeStateResponse\"'\n" +
+	"\x14SetNodeStateResponse\"i\n" +
 	"\x11RevokeNameRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x14\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
+	"\rmust_be_known\x18\x02 \x01(\bR\vmustBeKnown\x12\x1c\n" +
+	"\n" +
+	"is_dry_run\x18\x03 \x01(\bR\bisDryRun\"\x14\n" +
 	"\x12RevokeNameResponse\"\xc8\x01\n" +
 	"\fRunGCRequest\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\x04R\ahorizon\x128\n" +
@@ -865,7 +960,9 @@ const file_controlpb_admin_proto_rawDesc = "" +
 	"\x13AdoptClusterRequest\x12,\n" +
 	"\x03map\x18\x01 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x16\n" +
-	"\x14AdoptClusterResponseB:Z8github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpbb\x06proto3"
+	"\x14AdoptClusterResponse\"\x17\n" +
+	"\x15AllowBootstrapRequest\"\x18\n" +
+	"\x16AllowBootstrapResponseB:Z8github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpbb\x06proto3"
 
 var (
 	file_controlpb_admin_proto_rawDescOnce sync.Once
@@ -879,36 +976,38 @@ func file_controlpb_admin_proto_rawDescGZIP() []byte {
 	return file_controlpb_admin_proto_rawDescData
 }
 
-var file_controlpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_controlpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_controlpb_admin_proto_goTypes = []any{
-	(*GetStatusRequest)(nil),     // 0: vulcan.control.GetStatusRequest
-	(*Status)(nil),               // 1: vulcan.control.Status
-	(*Problem)(nil),              // 2: vulcan.control.Problem
-	(*NodeStatus)(nil),           // 3: vulcan.control.NodeStatus
-	(*SetNodeStateRequest)(nil),  // 4: vulcan.control.SetNodeStateRequest
-	(*SetNodeStateResponse)(nil), // 5: vulcan.control.SetNodeStateResponse
-	(*RevokeNameRequest)(nil),    // 6: vulcan.control.RevokeNameRequest
-	(*RevokeNameResponse)(nil),   // 7: vulcan.control.RevokeNameResponse
-	(*RunGCRequest)(nil),         // 8: vulcan.control.RunGCRequest
-	(*RunGCResponse)(nil),        // 9: vulcan.control.RunGCResponse
-	(*AdoptClusterRequest)(nil),  // 10: vulcan.control.AdoptClusterRequest
-	(*AdoptClusterResponse)(nil), // 11: vulcan.control.AdoptClusterResponse
-	(*Usage)(nil),                // 12: vulcan.control.Usage
-	(*GCCycle)(nil),              // 13: vulcan.control.GCCycle
-	(NodeState)(0),               // 14: vulcan.control.NodeState
-	(*StorageReport)(nil),        // 15: vulcan.control.StorageReport
-	(*ClusterMap)(nil),           // 16: vulcan.control.ClusterMap
+	(*GetStatusRequest)(nil),       // 0: vulcan.control.GetStatusRequest
+	(*Status)(nil),                 // 1: vulcan.control.Status
+	(*Problem)(nil),                // 2: vulcan.control.Problem
+	(*NodeStatus)(nil),             // 3: vulcan.control.NodeStatus
+	(*SetNodeStateRequest)(nil),    // 4: vulcan.control.SetNodeStateRequest
+	(*SetNodeStateResponse)(nil),   // 5: vulcan.control.SetNodeStateResponse
+	(*RevokeNameRequest)(nil),      // 6: vulcan.control.RevokeNameRequest
+	(*RevokeNameResponse)(nil),     // 7: vulcan.control.RevokeNameResponse
+	(*RunGCRequest)(nil),           // 8: vulcan.control.RunGCRequest
+	(*RunGCResponse)(nil),          // 9: vulcan.control.RunGCResponse
+	(*AdoptClusterRequest)(nil),    // 10: vulcan.control.AdoptClusterRequest
+	(*AdoptClusterResponse)(nil),   // 11: vulcan.control.AdoptClusterResponse
+	(*AllowBootstrapRequest)(nil),  // 12: vulcan.control.AllowBootstrapRequest
+	(*AllowBootstrapResponse)(nil), // 13: vulcan.control.AllowBootstrapResponse
+	(*Usage)(nil),                  // 14: vulcan.control.Usage
+	(*GCCycle)(nil),                // 15: vulcan.control.GCCycle
+	(NodeState)(0),                 // 16: vulcan.control.NodeState
+	(*StorageReport)(nil),          // 17: vulcan.control.StorageReport
+	(*ClusterMap)(nil),             // 18: vulcan.control.ClusterMap
 }
 var file_controlpb_admin_proto_depIdxs = []int32{
 	2,  // 0: vulcan.control.Status.problems:type_name -> vulcan.control.Problem
 	3,  // 1: vulcan.control.Status.metadata_nodes:type_name -> vulcan.control.NodeStatus
 	3,  // 2: vulcan.control.Status.storage_nodes:type_name -> vulcan.control.NodeStatus
-	12, // 3: vulcan.control.Status.usage:type_name -> vulcan.control.Usage
-	13, // 4: vulcan.control.Status.cycle:type_name -> vulcan.control.GCCycle
-	14, // 5: vulcan.control.NodeStatus.state:type_name -> vulcan.control.NodeState
-	15, // 6: vulcan.control.NodeStatus.report:type_name -> vulcan.control.StorageReport
-	14, // 7: vulcan.control.SetNodeStateRequest.state:type_name -> vulcan.control.NodeState
-	16, // 8: vulcan.control.AdoptClusterRequest.map:type_name -> vulcan.control.ClusterMap
+	14, // 3: vulcan.control.Status.usage:type_name -> vulcan.control.Usage
+	15, // 4: vulcan.control.Status.cycle:type_name -> vulcan.control.GCCycle
+	16, // 5: vulcan.control.NodeStatus.state:type_name -> vulcan.control.NodeState
+	17, // 6: vulcan.control.NodeStatus.report:type_name -> vulcan.control.StorageReport
+	16, // 7: vulcan.control.SetNodeStateRequest.state:type_name -> vulcan.control.NodeState
+	18, // 8: vulcan.control.AdoptClusterRequest.map:type_name -> vulcan.control.ClusterMap
 	9,  // [9:9] is the sub-list for method output_type
 	9,  // [9:9] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
@@ -931,7 +1030,7 @@ func file_controlpb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controlpb_admin_proto_rawDesc), len(file_controlpb_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -497,7 +497,9 @@ type RegisterStorageRequest struct {
 	// The absolute path of the data directory, without symbolic links.
 	DataDirectory string `protobuf:"bytes,8,opt,name=data_directory,json=dataDirectory,proto3" json:"data_directory,omitempty"`
 	// Where the file system of data_directory is mounted.
-	MountPoint    string `protobuf:"bytes,9,opt,name=mount_point,json=mountPoint,proto3" json:"mount_point,omitempty"`
+	MountPoint string `protobuf:"bytes,9,opt,name=mount_point,json=mountPoint,proto3" json:"mount_point,omitempty"`
+	// The revocations in the node's stored map. A restored cluster may lack some.
+	RevokedNames  []string `protobuf:"bytes,10,rep,name=revoked_names,json=revokedNames,proto3" json:"revoked_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -593,6 +595,13 @@ func (x *RegisterStorageRequest) GetMountPoint() string {
 		return x.MountPoint
 	}
 	return ""
+}
+
+func (x *RegisterStorageRequest) GetRevokedNames() []string {
+	if x != nil {
+		return x.RevokedNames
+	}
+	return nil
 }
 
 type RegisterStorageResponse struct {
@@ -1073,7 +1082,11 @@ type MetadataHeartbeatRequest struct {
 	// The groups in which the node's own replica is a verified voter.
 	SettledGroupIds []uint32 `protobuf:"varint,8,rep,packed,name=settled_group_ids,json=settledGroupIds,proto3" json:"settled_group_ids,omitempty"`
 	// The highest format version that the process supports. Absent for version 1.
-	NewestFormat  uint32 `protobuf:"varint,9,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
+	NewestFormat uint32 `protobuf:"varint,9,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
+	// Absent in release 0.3.0.
+	Disk *MetadataDiskReport `protobuf:"bytes,10,opt,name=disk,proto3" json:"disk,omitempty"`
+	// The revocations that the node remembers and the map lacks, as after a restore.
+	RevokedNames  []string `protobuf:"bytes,11,rep,name=revoked_names,json=revokedNames,proto3" json:"revoked_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1171,6 +1184,110 @@ func (x *MetadataHeartbeatRequest) GetNewestFormat() uint32 {
 	return 0
 }
 
+func (x *MetadataHeartbeatRequest) GetDisk() *MetadataDiskReport {
+	if x != nil {
+		return x.Disk
+	}
+	return nil
+}
+
+func (x *MetadataHeartbeatRequest) GetRevokedNames() []string {
+	if x != nil {
+		return x.RevokedNames
+	}
+	return nil
+}
+
+// MetadataDiskReport is the condition of a metadata node's disk.
+type MetadataDiskReport struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	AvailableBytes uint64                 `protobuf:"varint,1,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
+	// The disk will soon be full.
+	IsLow bool `protobuf:"varint,2,opt,name=is_low,json=isLow,proto3" json:"is_low,omitempty"`
+	// Only the reserve for deleting is left.
+	IsFull bool `protobuf:"varint,3,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
+	// A write is overdue.
+	IsStalled bool `protobuf:"varint,4,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`
+	// The paths of the damaged Raft directories that the node has renamed.
+	DamagedDirectories []string `protobuf:"bytes,5,rep,name=damaged_directories,json=damagedDirectories,proto3" json:"damaged_directories,omitempty"`
+	// Why the node cannot write its membership file. Usually empty.
+	MembershipFileError string `protobuf:"bytes,6,opt,name=membership_file_error,json=membershipFileError,proto3" json:"membership_file_error,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *MetadataDiskReport) Reset() {
+	*x = MetadataDiskReport{}
+	mi := &file_controlpb_control_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MetadataDiskReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MetadataDiskReport) ProtoMessage() {}
+
+func (x *MetadataDiskReport) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_control_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MetadataDiskReport.ProtoReflect.Descriptor instead.
+func (*MetadataDiskReport) Descriptor() ([]byte, []int) {
+	return file_controlpb_control_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *MetadataDiskReport) GetAvailableBytes() uint64 {
+	if x != nil {
+		return x.AvailableBytes
+	}
+	return 0
+}
+
+func (x *MetadataDiskReport) GetIsLow() bool {
+	if x != nil {
+		return x.IsLow
+	}
+	return false
+}
+
+func (x *MetadataDiskReport) GetIsFull() bool {
+	if x != nil {
+		return x.IsFull
+	}
+	return false
+}
+
+func (x *MetadataDiskReport) GetIsStalled() bool {
+	if x != nil {
+		return x.IsStalled
+	}
+	return false
+}
+
+func (x *MetadataDiskReport) GetDamagedDirectories() []string {
+	if x != nil {
+		return x.DamagedDirectories
+	}
+	return nil
+}
+
+func (x *MetadataDiskReport) GetMembershipFileError() string {
+	if x != nil {
+		return x.MembershipFileError
+	}
+	return ""
+}
+
 // GroupReport is a leader's view of its Raft group.
 type GroupReport struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1188,7 +1305,7 @@ type GroupReport struct {
 
 func (x *GroupReport) Reset() {
 	*x = GroupReport{}
-	mi := &file_controlpb_control_proto_msgTypes[15]
+	mi := &file_controlpb_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1317,7 @@ func (x *GroupReport) String() string {
 func (*GroupReport) ProtoMessage() {}
 
 func (x *GroupReport) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[15]
+	mi := &file_controlpb_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1330,7 @@ func (x *GroupReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupReport.ProtoReflect.Descriptor instead.
 func (*GroupReport) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{15}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GroupReport) GetGroupId() uint32 {
@@ -1266,7 +1383,7 @@ type GetUsageRequest struct {
 
 func (x *GetUsageRequest) Reset() {
 	*x = GetUsageRequest{}
-	mi := &file_controlpb_control_proto_msgTypes[16]
+	mi := &file_controlpb_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1395,7 @@ func (x *GetUsageRequest) String() string {
 func (*GetUsageRequest) ProtoMessage() {}
 
 func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[16]
+	mi := &file_controlpb_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1408,7 @@ func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetUsageRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{16}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{17}
 }
 
 // Usage holds the statfs figures. Bytes are logical: raw bytes divided by the
@@ -1308,7 +1425,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_controlpb_control_proto_msgTypes[17]
+	mi := &file_controlpb_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1437,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[17]
+	mi := &file_controlpb_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1450,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{17}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Usage) GetCapacityBytes() uint64 {
@@ -1362,6 +1479,87 @@ func (x *Usage) GetInodeCount() uint64 {
 		return x.InodeCount
 	}
 	return 0
+}
+
+// RecordNamesRequest lists names for which certificates exist.
+type RecordNamesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordNamesRequest) Reset() {
+	*x = RecordNamesRequest{}
+	mi := &file_controlpb_control_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordNamesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordNamesRequest) ProtoMessage() {}
+
+func (x *RecordNamesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_control_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordNamesRequest.ProtoReflect.Descriptor instead.
+func (*RecordNamesRequest) Descriptor() ([]byte, []int) {
+	return file_controlpb_control_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *RecordNamesRequest) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+type RecordNamesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordNamesResponse) Reset() {
+	*x = RecordNamesResponse{}
+	mi := &file_controlpb_control_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordNamesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordNamesResponse) ProtoMessage() {}
+
+func (x *RecordNamesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_control_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordNamesResponse.ProtoReflect.Descriptor instead.
+func (*RecordNamesResponse) Descriptor() ([]byte, []int) {
+	return file_controlpb_control_proto_rawDescGZIP(), []int{20}
 }
 
 var File_controlpb_control_proto protoreflect.FileDescriptor
@@ -1400,7 +1598,7 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\tR\vincarnation\"\x16\n" +
-	"\x14CloseSessionResponse\"\xb9\x02\n" +
+	"\x14CloseSessionResponse\"\xde\x02\n" +
 	"\x16RegisterStorageRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
@@ -1412,7 +1610,9 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\adisk_id\x18\a \x01(\tR\x06diskId\x12%\n" +
 	"\x0edata_directory\x18\b \x01(\tR\rdataDirectory\x12\x1f\n" +
 	"\vmount_point\x18\t \x01(\tR\n" +
-	"mountPoint\"`\n" +
+	"mountPoint\x12#\n" +
+	"\rrevoked_names\x18\n" +
+	" \x03(\tR\frevokedNames\"`\n" +
 	"\x17RegisterStorageResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12,\n" +
 	"\x03map\x18\x02 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\"\xed\x05\n" +
@@ -1456,7 +1656,7 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\vincarnation\x18\a \x01(\tR\vincarnation\"p\n" +
 	"\x11HeartbeatResponse\x12,\n" +
 	"\x03map\x18\x01 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\x12-\n" +
-	"\x05cycle\x18\x02 \x01(\v2\x17.vulcan.control.GCCycleR\x05cycle\"\xe5\x02\n" +
+	"\x05cycle\x18\x02 \x01(\v2\x17.vulcan.control.GCCycleR\x05cycle\"\xc2\x03\n" +
 	"\x18MetadataHeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1466,7 +1666,18 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\x11known_map_version\x18\x06 \x01(\x04R\x0fknownMapVersion\x12)\n" +
 	"\x10wait_nanoseconds\x18\a \x01(\x03R\x0fwaitNanoseconds\x12*\n" +
 	"\x11settled_group_ids\x18\b \x03(\rR\x0fsettledGroupIds\x12#\n" +
-	"\rnewest_format\x18\t \x01(\rR\fnewestFormat\"\xb4\x01\n" +
+	"\rnewest_format\x18\t \x01(\rR\fnewestFormat\x126\n" +
+	"\x04disk\x18\n" +
+	" \x01(\v2\".vulcan.control.MetadataDiskReportR\x04disk\x12#\n" +
+	"\rrevoked_names\x18\v \x03(\tR\frevokedNames\"\xf1\x01\n" +
+	"\x12MetadataDiskReport\x12'\n" +
+	"\x0favailable_bytes\x18\x01 \x01(\x04R\x0eavailableBytes\x12\x15\n" +
+	"\x06is_low\x18\x02 \x01(\bR\x05isLow\x12\x17\n" +
+	"\ais_full\x18\x03 \x01(\bR\x06isFull\x12\x1d\n" +
+	"\n" +
+	"is_stalled\x18\x04 \x01(\bR\tisStalled\x12/\n" +
+	"\x13damaged_directories\x18\x05 \x03(\tR\x12damagedDirectories\x122\n" +
+	"\x15membership_file_error\x18\x06 \x01(\tR\x13membershipFileError\"\xb4\x01\n" +
 	"\vGroupReport\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1483,7 +1694,10 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"used_bytes\x18\x02 \x01(\x04R\tusedBytes\x12'\n" +
 	"\x0favailable_bytes\x18\x03 \x01(\x04R\x0eavailableBytes\x12\x1f\n" +
 	"\vinode_count\x18\x04 \x01(\x04R\n" +
-	"inodeCountB:Z8github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpbb\x06proto3"
+	"inodeCount\"*\n" +
+	"\x12RecordNamesRequest\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"\x15\n" +
+	"\x13RecordNamesResponseB:Z8github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpbb\x06proto3"
 
 var (
 	file_controlpb_control_proto_rawDescOnce sync.Once
@@ -1497,7 +1711,7 @@ func file_controlpb_control_proto_rawDescGZIP() []byte {
 	return file_controlpb_control_proto_rawDescData
 }
 
-var file_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_controlpb_control_proto_goTypes = []any{
 	(*GetMapRequest)(nil),            // 0: vulcan.control.GetMapRequest
 	(*GetMapResponse)(nil),           // 1: vulcan.control.GetMapResponse
@@ -1514,26 +1728,30 @@ var file_controlpb_control_proto_goTypes = []any{
 	(*HeartbeatRequest)(nil),         // 12: vulcan.control.HeartbeatRequest
 	(*HeartbeatResponse)(nil),        // 13: vulcan.control.HeartbeatResponse
 	(*MetadataHeartbeatRequest)(nil), // 14: vulcan.control.MetadataHeartbeatRequest
-	(*GroupReport)(nil),              // 15: vulcan.control.GroupReport
-	(*GetUsageRequest)(nil),          // 16: vulcan.control.GetUsageRequest
-	(*Usage)(nil),                    // 17: vulcan.control.Usage
-	(*ClusterMap)(nil),               // 18: vulcan.control.ClusterMap
-	(*GCCycle)(nil),                  // 19: vulcan.control.GCCycle
+	(*MetadataDiskReport)(nil),       // 15: vulcan.control.MetadataDiskReport
+	(*GroupReport)(nil),              // 16: vulcan.control.GroupReport
+	(*GetUsageRequest)(nil),          // 17: vulcan.control.GetUsageRequest
+	(*Usage)(nil),                    // 18: vulcan.control.Usage
+	(*RecordNamesRequest)(nil),       // 19: vulcan.control.RecordNamesRequest
+	(*RecordNamesResponse)(nil),      // 20: vulcan.control.RecordNamesResponse
+	(*ClusterMap)(nil),               // 21: vulcan.control.ClusterMap
+	(*GCCycle)(nil),                  // 22: vulcan.control.GCCycle
 }
 var file_controlpb_control_proto_depIdxs = []int32{
-	18, // 0: vulcan.control.GetMapResponse.map:type_name -> vulcan.control.ClusterMap
-	18, // 1: vulcan.control.RenewSessionResponse.map:type_name -> vulcan.control.ClusterMap
-	18, // 2: vulcan.control.RegisterStorageResponse.map:type_name -> vulcan.control.ClusterMap
+	21, // 0: vulcan.control.GetMapResponse.map:type_name -> vulcan.control.ClusterMap
+	21, // 1: vulcan.control.RenewSessionResponse.map:type_name -> vulcan.control.ClusterMap
+	21, // 2: vulcan.control.RegisterStorageResponse.map:type_name -> vulcan.control.ClusterMap
 	11, // 3: vulcan.control.StorageReport.transfers:type_name -> vulcan.control.TransferReport
 	10, // 4: vulcan.control.HeartbeatRequest.report:type_name -> vulcan.control.StorageReport
-	18, // 5: vulcan.control.HeartbeatResponse.map:type_name -> vulcan.control.ClusterMap
-	19, // 6: vulcan.control.HeartbeatResponse.cycle:type_name -> vulcan.control.GCCycle
-	15, // 7: vulcan.control.MetadataHeartbeatRequest.groups:type_name -> vulcan.control.GroupReport
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	21, // 5: vulcan.control.HeartbeatResponse.map:type_name -> vulcan.control.ClusterMap
+	22, // 6: vulcan.control.HeartbeatResponse.cycle:type_name -> vulcan.control.GCCycle
+	16, // 7: vulcan.control.MetadataHeartbeatRequest.groups:type_name -> vulcan.control.GroupReport
+	15, // 8: vulcan.control.MetadataHeartbeatRequest.disk:type_name -> vulcan.control.MetadataDiskReport
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_control_proto_init() }
@@ -1549,7 +1767,7 @@ func file_controlpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controlpb_control_proto_rawDesc), len(file_controlpb_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -36,6 +36,7 @@ type Command struct {
 	//	*Command_CompleteCycle
 	//	*Command_AdoptCluster
 	//	*Command_RaiseClusterVersion
+	//	*Command_RecordNames
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -159,6 +160,15 @@ func (x *Command) GetRaiseClusterVersion() *ClusterMap {
 	return nil
 }
 
+func (x *Command) GetRecordNames() *RecordNamesRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RecordNames); ok {
+			return x.RecordNames
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -204,6 +214,11 @@ type Command_RaiseClusterVersion struct {
 	RaiseClusterVersion *ClusterMap `protobuf:"bytes,9,opt,name=raise_cluster_version,json=raiseClusterVersion,proto3,oneof"`
 }
 
+type Command_RecordNames struct {
+	// From cluster version 2.
+	RecordNames *RecordNamesRequest `protobuf:"bytes,10,opt,name=record_names,json=recordNames,proto3,oneof"`
+}
+
 func (*Command_UpdateMap) isCommand_Operation() {}
 
 func (*Command_OpenSession) isCommand_Operation() {}
@@ -221,6 +236,8 @@ func (*Command_CompleteCycle) isCommand_Operation() {}
 func (*Command_AdoptCluster) isCommand_Operation() {}
 
 func (*Command_RaiseClusterVersion) isCommand_Operation() {}
+
+func (*Command_RecordNames) isCommand_Operation() {}
 
 // Adoption gives a new cluster the identity and the storage nodes of a backup.
 type Adoption struct {
@@ -480,7 +497,7 @@ var File_controlpb_state_proto protoreflect.FileDescriptor
 
 const file_controlpb_state_proto_rawDesc = "" +
 	"\n" +
-	"\x15controlpb/state.proto\x12\x0evulcan.control\x1a\x17controlpb/control.proto\x1a\x12controlpb/gc.proto\x1a\x13controlpb/map.proto\"\xc5\x04\n" +
+	"\x15controlpb/state.proto\x12\x0evulcan.control\x1a\x17controlpb/control.proto\x1a\x12controlpb/gc.proto\x1a\x13controlpb/map.proto\"\x8e\x05\n" +
 	"\aCommand\x12;\n" +
 	"\n" +
 	"update_map\x18\x01 \x01(\v2\x1a.vulcan.control.ClusterMapH\x00R\tupdateMap\x12G\n" +
@@ -492,7 +509,9 @@ const file_controlpb_state_proto_rawDesc = "" +
 	"\rraise_horizon\x18\x06 \x01(\x04H\x00R\fraiseHorizon\x12@\n" +
 	"\x0ecomplete_cycle\x18\a \x01(\v2\x17.vulcan.control.GCCycleH\x00R\rcompleteCycle\x12?\n" +
 	"\radopt_cluster\x18\b \x01(\v2\x18.vulcan.control.AdoptionH\x00R\fadoptCluster\x12P\n" +
-	"\x15raise_cluster_version\x18\t \x01(\v2\x1a.vulcan.control.ClusterMapH\x00R\x13raiseClusterVersionB\v\n" +
+	"\x15raise_cluster_version\x18\t \x01(\v2\x1a.vulcan.control.ClusterMapH\x00R\x13raiseClusterVersion\x12G\n" +
+	"\frecord_names\x18\n" +
+	" \x01(\v2\".vulcan.control.RecordNamesRequestH\x00R\vrecordNamesB\v\n" +
 	"\toperation\"N\n" +
 	"\bAdoption\x12,\n" +
 	"\x03map\x18\x01 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\x12\x14\n" +
@@ -534,22 +553,24 @@ var file_controlpb_state_proto_goTypes = []any{
 	(*ClusterMap)(nil),         // 5: vulcan.control.ClusterMap
 	(*OpenSessionRequest)(nil), // 6: vulcan.control.OpenSessionRequest
 	(*GCCycle)(nil),            // 7: vulcan.control.GCCycle
+	(*RecordNamesRequest)(nil), // 8: vulcan.control.RecordNamesRequest
 }
 var file_controlpb_state_proto_depIdxs = []int32{
-	5, // 0: vulcan.control.Command.update_map:type_name -> vulcan.control.ClusterMap
-	6, // 1: vulcan.control.Command.open_session:type_name -> vulcan.control.OpenSessionRequest
-	2, // 2: vulcan.control.Command.end_sessions:type_name -> vulcan.control.SessionList
-	2, // 3: vulcan.control.Command.forget_sessions:type_name -> vulcan.control.SessionList
-	7, // 4: vulcan.control.Command.complete_cycle:type_name -> vulcan.control.GCCycle
-	1, // 5: vulcan.control.Command.adopt_cluster:type_name -> vulcan.control.Adoption
-	5, // 6: vulcan.control.Command.raise_cluster_version:type_name -> vulcan.control.ClusterMap
-	5, // 7: vulcan.control.Adoption.map:type_name -> vulcan.control.ClusterMap
-	7, // 8: vulcan.control.Counters.cycle:type_name -> vulcan.control.GCCycle
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	5,  // 0: vulcan.control.Command.update_map:type_name -> vulcan.control.ClusterMap
+	6,  // 1: vulcan.control.Command.open_session:type_name -> vulcan.control.OpenSessionRequest
+	2,  // 2: vulcan.control.Command.end_sessions:type_name -> vulcan.control.SessionList
+	2,  // 3: vulcan.control.Command.forget_sessions:type_name -> vulcan.control.SessionList
+	7,  // 4: vulcan.control.Command.complete_cycle:type_name -> vulcan.control.GCCycle
+	1,  // 5: vulcan.control.Command.adopt_cluster:type_name -> vulcan.control.Adoption
+	5,  // 6: vulcan.control.Command.raise_cluster_version:type_name -> vulcan.control.ClusterMap
+	8,  // 7: vulcan.control.Command.record_names:type_name -> vulcan.control.RecordNamesRequest
+	5,  // 8: vulcan.control.Adoption.map:type_name -> vulcan.control.ClusterMap
+	7,  // 9: vulcan.control.Counters.cycle:type_name -> vulcan.control.GCCycle
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_state_proto_init() }
@@ -570,6 +591,7 @@ func file_controlpb_state_proto_init() {
 		(*Command_CompleteCycle)(nil),
 		(*Command_AdoptCluster)(nil),
 		(*Command_RaiseClusterVersion)(nil),
+		(*Command_RecordNames)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

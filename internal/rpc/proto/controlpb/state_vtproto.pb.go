@@ -120,6 +120,15 @@ func (m *Command_RaiseClusterVersion) CloneVT() isCommand_Operation {
 	return r
 }
 
+func (m *Command_RecordNames) CloneVT() isCommand_Operation {
+	if m == nil {
+		return (*Command_RecordNames)(nil)
+	}
+	r := new(Command_RecordNames)
+	r.RecordNames = m.RecordNames.CloneVT()
+	return r
+}
+
 func (m *Adoption) CloneVT() *Adoption {
 	if m == nil {
 		return (*Adoption)(nil)
@@ -438,6 +447,31 @@ func (this *Command_RaiseClusterVersion) EqualVT(thatIface isCommand_Operation) 
 	return true
 }
 
+func (this *Command_RecordNames) EqualVT(thatIface isCommand_Operation) bool {
+	that, ok := thatIface.(*Command_RecordNames)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.RecordNames, that.RecordNames; p != q {
+		if p == nil {
+			p = &RecordNamesRequest{}
+		}
+		if q == nil {
+			q = &RecordNamesRequest{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Adoption) EqualVT(that *Adoption) bool {
 	if this == that {
 		return true
@@ -743,6 +777,25 @@ func (m *Command_RaiseClusterVersion) MarshalToSizedBufferVT(dAtA []byte) (int, 
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x4a
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_RecordNames) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_RecordNames) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.RecordNames != nil {
+		size, err := m.RecordNames.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x52
 	}
 	return len(dAtA) - i, nil
 }
@@ -1087,6 +1140,18 @@ func (m *Command_RaiseClusterVersion) SizeVT() (n int) {
 	_ = l
 	if m.RaiseClusterVersion != nil {
 		l = m.RaiseClusterVersion.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Command_RecordNames) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.RecordNames != nil {
+		l = m.RecordNames.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -1531,6 +1596,47 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Operation = &Command_RaiseClusterVersion{RaiseClusterVersion: v}
+			}
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordNames", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*Command_RecordNames); ok {
+				if err := oneof.RecordNames.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &RecordNamesRequest{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Command_RecordNames{RecordNames: v}
 			}
 			iNdEx = postIndex
 		default:

@@ -1274,8 +1274,14 @@ type Envelope struct {
 	CreationIds    []uint64 `protobuf:"fixed64,16,rep,packed,name=creation_ids,json=creationIds,proto3" json:"creation_ids,omitempty"`
 	RetiredIdCount uint32   `protobuf:"varint,17,opt,name=retired_id_count,json=retiredIdCount,proto3" json:"retired_id_count,omitempty"`
 	// The sender's count of ticks, and the one that it has just seen from the receiver, or 0.
-	Tick     uint64     `protobuf:"varint,13,opt,name=tick,proto3" json:"tick,omitempty"`
-	EchoTick uint64     `protobuf:"varint,14,opt,name=echo_tick,json=echoTick,proto3" json:"echo_tick,omitempty"`
+	Tick     uint64 `protobuf:"varint,13,opt,name=tick,proto3" json:"tick,omitempty"`
+	EchoTick uint64 `protobuf:"varint,14,opt,name=echo_tick,json=echoTick,proto3" json:"echo_tick,omitempty"`
+	// The sender's node id, or 0 if it has none. Release 0.3.0 omits it and the next two fields.
+	Node uint32 `protobuf:"varint,18,opt,name=node,proto3" json:"node,omitempty"`
+	// A write to the sender's disk is overdue.
+	IsStalled bool `protobuf:"varint,19,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`
+	// The sender's disk has only its reserve left.
+	IsFull   bool       `protobuf:"varint,20,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
 	Messages []*Message `protobuf:"bytes,7,rep,name=messages,proto3" json:"messages,omitempty"`
 	Notices  []*Notice  `protobuf:"bytes,8,rep,name=notices,proto3" json:"notices,omitempty"`
 	// Requests a ProbeReply.
@@ -1392,6 +1398,27 @@ func (x *Envelope) GetEchoTick() uint64 {
 		return x.EchoTick
 	}
 	return 0
+}
+
+func (x *Envelope) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *Envelope) GetIsStalled() bool {
+	if x != nil {
+		return x.IsStalled
+	}
+	return false
+}
+
+func (x *Envelope) GetIsFull() bool {
+	if x != nil {
+		return x.IsFull
+	}
+	return false
 }
 
 func (x *Envelope) GetMessages() []*Message {
@@ -1721,7 +1748,7 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"\x04from\x18\x03 \x01(\x06R\x04from\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x19\n" +
 	"\bround_id\x18\x05 \x01(\x06R\aroundId\x12\x16\n" +
-	"\x06commit\x18\x06 \x01(\x04R\x06commit\"\x87\x05\n" +
+	"\x06commit\x18\x06 \x01(\x04R\x06commit\"\xd3\x05\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
@@ -1734,7 +1761,11 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"\fcreation_ids\x18\x10 \x03(\x06R\vcreationIds\x12(\n" +
 	"\x10retired_id_count\x18\x11 \x01(\rR\x0eretiredIdCount\x12\x12\n" +
 	"\x04tick\x18\r \x01(\x04R\x04tick\x12\x1b\n" +
-	"\techo_tick\x18\x0e \x01(\x04R\bechoTick\x120\n" +
+	"\techo_tick\x18\x0e \x01(\x04R\bechoTick\x12\x12\n" +
+	"\x04node\x18\x12 \x01(\rR\x04node\x12\x1d\n" +
+	"\n" +
+	"is_stalled\x18\x13 \x01(\bR\tisStalled\x12\x17\n" +
+	"\ais_full\x18\x14 \x01(\bR\x06isFull\x120\n" +
 	"\bmessages\x18\a \x03(\v2\x14.multiraftpb.MessageR\bmessages\x12-\n" +
 	"\anotices\x18\b \x03(\v2\x13.multiraftpb.NoticeR\anotices\x12\x19\n" +
 	"\bis_probe\x18\t \x01(\bR\aisProbe\x128\n" +

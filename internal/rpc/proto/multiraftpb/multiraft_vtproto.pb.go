@@ -440,6 +440,9 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.RetiredIdCount = m.RetiredIdCount
 	r.Tick = m.Tick
 	r.EchoTick = m.EchoTick
+	r.Node = m.Node
+	r.IsStalled = m.IsStalled
+	r.IsFull = m.IsFull
 	r.IsProbe = m.IsProbe
 	r.ProbeReply = m.ProbeReply.CloneVT()
 	if rhs := m.CreationIds; rhs != nil {
@@ -1263,6 +1266,15 @@ func (this *Envelope) EqualVT(that *Envelope) bool {
 		}
 	}
 	if this.RetiredIdCount != that.RetiredIdCount {
+		return false
+	}
+	if this.Node != that.Node {
+		return false
+	}
+	if this.IsStalled != that.IsStalled {
+		return false
+	}
+	if this.IsFull != that.IsFull {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2427,6 +2439,37 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsFull {
+		i--
+		if m.IsFull {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.IsStalled {
+		i--
+		if m.IsStalled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.Node != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Node))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.RetiredIdCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetiredIdCount))
 		i--
@@ -3173,6 +3216,15 @@ func (m *Envelope) SizeVT() (n int) {
 	}
 	if m.RetiredIdCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetiredIdCount))
+	}
+	if m.Node != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Node))
+	}
+	if m.IsStalled {
+		n += 3
+	}
+	if m.IsFull {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6290,6 +6342,65 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Node", wireType)
+			}
+			m.Node = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Node |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStalled = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFull = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
