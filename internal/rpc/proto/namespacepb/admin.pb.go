@@ -336,7 +336,11 @@ type ReclaimRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	// How long history is kept. 0 keeps none.
-	RetentionNs   int64 `protobuf:"varint,2,opt,name=retention_ns,json=retentionNs,proto3" json:"retention_ns,omitempty"`
+	RetentionNs int64 `protobuf:"varint,2,opt,name=retention_ns,json=retentionNs,proto3" json:"retention_ns,omitempty"`
+	// Format 2: advances the shard's retention clock.
+	Uptime *LeaderUptime `protobuf:"bytes,3,opt,name=uptime,proto3" json:"uptime,omitempty"`
+	// Format 2: if set, the call does only this.
+	Trim          *HistoryTrim `protobuf:"bytes,4,opt,name=trim,proto3" json:"trim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -385,12 +389,28 @@ func (x *ReclaimRequest) GetRetentionNs() int64 {
 	return 0
 }
 
+func (x *ReclaimRequest) GetUptime() *LeaderUptime {
+	if x != nil {
+		return x.Uptime
+	}
+	return nil
+}
+
+func (x *ReclaimRequest) GetTrim() *HistoryTrim {
+	if x != nil {
+		return x.Trim
+	}
+	return nil
+}
+
 type ReclaimResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	ReclaimedCount uint64                 `protobuf:"varint,1,opt,name=reclaimed_count,json=reclaimedCount,proto3" json:"reclaimed_count,omitempty"`
 	More           bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The state of the project after a trim.
+	History       *ProjectHistory `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReclaimResponse) Reset() {
@@ -435,6 +455,13 @@ func (x *ReclaimResponse) GetMore() bool {
 		return x.More
 	}
 	return false
+}
+
+func (x *ReclaimResponse) GetHistory() *ProjectHistory {
+	if x != nil {
+		return x.History
+	}
+	return nil
 }
 
 // ScanInodes pages through every inode of a shard, unlinked ones included.
@@ -794,6 +821,9 @@ type Quota struct {
 	LocalUsage *Usage `protobuf:"bytes,4,opt,name=local_usage,json=localUsage,proto3" json:"local_usage,omitempty"`
 	// Only in GetUsage: what this shard's leader has reserved for unsaved bytes.
 	ReservedBytes int64 `protobuf:"varint,5,opt,name=reserved_bytes,json=reservedBytes,proto3" json:"reserved_bytes,omitempty"`
+	// The limit of a project whose directory is removed but can still be restored.
+	// Only the shard of the root directory has it.
+	FormerLimit   *Usage `protobuf:"bytes,15,opt,name=former_limit,json=formerLimit,proto3" json:"former_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -861,6 +891,13 @@ func (x *Quota) GetReservedBytes() int64 {
 		return x.ReservedBytes
 	}
 	return 0
+}
+
+func (x *Quota) GetFormerLimit() *Usage {
+	if x != nil {
+		return x.FormerLimit
+	}
+	return nil
 }
 
 // SetQuota stores a quota on one shard. Administrators send it to the shard of
@@ -1109,7 +1146,7 @@ var File_namespacepb_admin_proto protoreflect.FileDescriptor
 
 const file_namespacepb_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x17namespacepb/admin.proto\x12\x10vulcan.namespace\x1a\x17namespacepb/quota.proto\x1a\x17namespacepb/types.proto\"Q\n" +
+	"\x17namespacepb/admin.proto\x12\x10vulcan.namespace\x1a\x17namespacepb/quota.proto\x1a\x19namespacepb/history.proto\x1a\x17namespacepb/types.proto\"Q\n" +
 	"\x12RaiseFormatRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12%\n" +
 	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\"\x15\n" +
@@ -1126,13 +1163,16 @@ const file_namespacepb_admin_proto_rawDesc = "" +
 	"\bsessions\x18\x02 \x03(\x04R\bsessions\x12\x1f\n" +
 	"\vended_below\x18\x03 \x01(\x04R\n" +
 	"endedBelow\"\x15\n" +
-	"\x13EndSessionsResponse\"I\n" +
+	"\x13EndSessionsResponse\"\xb4\x01\n" +
 	"\x0eReclaimRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12!\n" +
-	"\fretention_ns\x18\x02 \x01(\x03R\vretentionNs\"N\n" +
+	"\fretention_ns\x18\x02 \x01(\x03R\vretentionNs\x126\n" +
+	"\x06uptime\x18\x03 \x01(\v2\x1e.vulcan.namespace.LeaderUptimeR\x06uptime\x121\n" +
+	"\x04trim\x18\x04 \x01(\v2\x1d.vulcan.namespace.HistoryTrimR\x04trim\"\x8a\x01\n" +
 	"\x0fReclaimResponse\x12'\n" +
 	"\x0freclaimed_count\x18\x01 \x01(\x04R\x0ereclaimedCount\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"A\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\x12:\n" +
+	"\ahistory\x18\x03 \x01(\v2 .vulcan.namespace.ProjectHistoryR\ahistory\"A\n" +
 	"\x11ScanInodesRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\x82\x01\n" +
@@ -1156,14 +1196,15 @@ const file_namespacepb_admin_proto_rawDesc = "" +
 	"has_intent\x18\x04 \x01(\bR\thasIntent\"g\n" +
 	"\x13ScanEntriesResponse\x128\n" +
 	"\aentries\x18\x01 \x03(\v2\x1e.vulcan.namespace.ScannedEntryR\aentries\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\xed\x01\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\xa9\x02\n" +
 	"\x05Quota\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\x04R\aproject\x12-\n" +
 	"\x05limit\x18\x02 \x01(\v2\x17.vulcan.namespace.UsageR\x05limit\x12:\n" +
 	"\fremote_usage\x18\x03 \x01(\v2\x17.vulcan.namespace.UsageR\vremoteUsage\x128\n" +
 	"\vlocal_usage\x18\x04 \x01(\v2\x17.vulcan.namespace.UsageR\n" +
 	"localUsage\x12%\n" +
-	"\x0ereserved_bytes\x18\x05 \x01(\x03R\rreservedBytes\"\xbb\x02\n" +
+	"\x0ereserved_bytes\x18\x05 \x01(\x03R\rreservedBytes\x12:\n" +
+	"\fformer_limit\x18\x0f \x01(\v2\x17.vulcan.namespace.UsageR\vformerLimit\"\xbb\x02\n" +
 	"\x0fSetQuotaRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12-\n" +
 	"\x05quota\x18\x02 \x01(\v2\x17.vulcan.namespace.QuotaR\x05quota\x12*\n" +
@@ -1214,28 +1255,35 @@ var file_namespacepb_admin_proto_goTypes = []any{
 	(*SetQuotaResponse)(nil),     // 16: vulcan.namespace.SetQuotaResponse
 	(*GetUsageRequest)(nil),      // 17: vulcan.namespace.GetUsageRequest
 	(*GetUsageResponse)(nil),     // 18: vulcan.namespace.GetUsageResponse
-	(*InodeState)(nil),           // 19: vulcan.namespace.InodeState
-	(*Entry)(nil),                // 20: vulcan.namespace.Entry
-	(*Usage)(nil),                // 21: vulcan.namespace.Usage
-	(*ProjectChange)(nil),        // 22: vulcan.namespace.ProjectChange
+	(*LeaderUptime)(nil),         // 19: vulcan.namespace.LeaderUptime
+	(*HistoryTrim)(nil),          // 20: vulcan.namespace.HistoryTrim
+	(*ProjectHistory)(nil),       // 21: vulcan.namespace.ProjectHistory
+	(*InodeState)(nil),           // 22: vulcan.namespace.InodeState
+	(*Entry)(nil),                // 23: vulcan.namespace.Entry
+	(*Usage)(nil),                // 24: vulcan.namespace.Usage
+	(*ProjectChange)(nil),        // 25: vulcan.namespace.ProjectChange
 }
 var file_namespacepb_admin_proto_depIdxs = []int32{
-	19, // 0: vulcan.namespace.ScannedInode.state:type_name -> vulcan.namespace.InodeState
-	9,  // 1: vulcan.namespace.ScanInodesResponse.inodes:type_name -> vulcan.namespace.ScannedInode
-	20, // 2: vulcan.namespace.ScannedEntry.entry:type_name -> vulcan.namespace.Entry
-	12, // 3: vulcan.namespace.ScanEntriesResponse.entries:type_name -> vulcan.namespace.ScannedEntry
-	21, // 4: vulcan.namespace.Quota.limit:type_name -> vulcan.namespace.Usage
-	21, // 5: vulcan.namespace.Quota.remote_usage:type_name -> vulcan.namespace.Usage
-	21, // 6: vulcan.namespace.Quota.local_usage:type_name -> vulcan.namespace.Usage
-	14, // 7: vulcan.namespace.SetQuotaRequest.quota:type_name -> vulcan.namespace.Quota
-	22, // 8: vulcan.namespace.SetQuotaRequest.project_change:type_name -> vulcan.namespace.ProjectChange
-	21, // 9: vulcan.namespace.GetUsageResponse.total:type_name -> vulcan.namespace.Usage
-	14, // 10: vulcan.namespace.GetUsageResponse.quotas:type_name -> vulcan.namespace.Quota
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	19, // 0: vulcan.namespace.ReclaimRequest.uptime:type_name -> vulcan.namespace.LeaderUptime
+	20, // 1: vulcan.namespace.ReclaimRequest.trim:type_name -> vulcan.namespace.HistoryTrim
+	21, // 2: vulcan.namespace.ReclaimResponse.history:type_name -> vulcan.namespace.ProjectHistory
+	22, // 3: vulcan.namespace.ScannedInode.state:type_name -> vulcan.namespace.InodeState
+	9,  // 4: vulcan.namespace.ScanInodesResponse.inodes:type_name -> vulcan.namespace.ScannedInode
+	23, // 5: vulcan.namespace.ScannedEntry.entry:type_name -> vulcan.namespace.Entry
+	12, // 6: vulcan.namespace.ScanEntriesResponse.entries:type_name -> vulcan.namespace.ScannedEntry
+	24, // 7: vulcan.namespace.Quota.limit:type_name -> vulcan.namespace.Usage
+	24, // 8: vulcan.namespace.Quota.remote_usage:type_name -> vulcan.namespace.Usage
+	24, // 9: vulcan.namespace.Quota.local_usage:type_name -> vulcan.namespace.Usage
+	24, // 10: vulcan.namespace.Quota.former_limit:type_name -> vulcan.namespace.Usage
+	14, // 11: vulcan.namespace.SetQuotaRequest.quota:type_name -> vulcan.namespace.Quota
+	25, // 12: vulcan.namespace.SetQuotaRequest.project_change:type_name -> vulcan.namespace.ProjectChange
+	24, // 13: vulcan.namespace.GetUsageResponse.total:type_name -> vulcan.namespace.Usage
+	14, // 14: vulcan.namespace.GetUsageResponse.quotas:type_name -> vulcan.namespace.Quota
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_admin_proto_init() }
@@ -1244,6 +1292,7 @@ func file_namespacepb_admin_proto_init() {
 		return
 	}
 	file_namespacepb_quota_proto_init()
+	file_namespacepb_history_proto_init()
 	file_namespacepb_types_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

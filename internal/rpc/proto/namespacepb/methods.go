@@ -29,6 +29,16 @@ var (
 	GetUsage      = rpc.NewMethod[GetUsageRequest, GetUsageResponse](211, "namespace.GetUsage", clientRoles)
 )
 
+// Calls that read history.
+var (
+	ListNameSpans = rpc.NewMethod[ListNameSpansRequest, ListNameSpansResponse](
+		220, "namespace.ListNameSpans", clientRoles)
+	GetPastInode = rpc.NewMethod[GetPastInodeRequest, GetPastInodeResponse](
+		221, "namespace.GetPastInode", clientRoles)
+	ListProjectHistories = rpc.NewMethod[ListProjectHistoriesRequest, ListProjectHistoriesResponse](
+		222, "namespace.ListProjectHistories", controlRoles)
+)
+
 // Calls of the control plane and of administrators.
 var (
 	AdvanceEpoch = rpc.NewMethod[AdvanceEpochRequest, AdvanceEpochResponse](230, "namespace.AdvanceEpoch", pki.RoleMeta)

@@ -597,7 +597,9 @@ type Remove struct {
 	Directory uint64                 `protobuf:"varint,1,opt,name=directory,proto3" json:"directory,omitempty"`
 	Name      []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// rmdir.
-	IsDirectory   bool `protobuf:"varint,3,opt,name=is_directory,json=isDirectory,proto3" json:"is_directory,omitempty"`
+	IsDirectory bool `protobuf:"varint,3,opt,name=is_directory,json=isDirectory,proto3" json:"is_directory,omitempty"`
+	// Optional.
+	Remover       *Remover `protobuf:"bytes,15,opt,name=remover,proto3" json:"remover,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -651,6 +653,13 @@ func (x *Remove) GetIsDirectory() bool {
 		return x.IsDirectory
 	}
 	return false
+}
+
+func (x *Remove) GetRemover() *Remover {
+	if x != nil {
+		return x.Remover
+	}
+	return nil
 }
 
 // Rename is renameat2. It gives EXDEV between directories of different projects.
@@ -1354,7 +1363,7 @@ var File_namespacepb_mutations_proto protoreflect.FileDescriptor
 
 const file_namespacepb_mutations_proto_rawDesc = "" +
 	"\n" +
-	"\x1bnamespacepb/mutations.proto\x12\x10vulcan.namespace\x1a\x17namespacepb/types.proto\"\xac\x05\n" +
+	"\x1bnamespacepb/mutations.proto\x12\x10vulcan.namespace\x1a\x19namespacepb/history.proto\x1a\x17namespacepb/types.proto\"\xac\x05\n" +
 	"\rMutateRequest\x12,\n" +
 	"\x02id\x18\x01 \x01(\v2\x1c.vulcan.namespace.MutationIDR\x02id\x120\n" +
 	"\x06caller\x18\x02 \x01(\v2\x18.vulcan.namespace.CallerR\x06caller\x122\n" +
@@ -1393,11 +1402,12 @@ const file_namespacepb_mutations_proto_rawDesc = "" +
 	"\x04Link\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12-\n" +
-	"\x05entry\x18\x03 \x01(\v2\x17.vulcan.namespace.EntryR\x05entry\"]\n" +
+	"\x05entry\x18\x03 \x01(\v2\x17.vulcan.namespace.EntryR\x05entry\"\x92\x01\n" +
 	"\x06Remove\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12!\n" +
-	"\fis_directory\x18\x03 \x01(\bR\visDirectory\"\xd0\x02\n" +
+	"\fis_directory\x18\x03 \x01(\bR\visDirectory\x123\n" +
+	"\aremover\x18\x0f \x01(\v2\x19.vulcan.namespace.RemoverR\aremover\"\xd0\x02\n" +
 	"\x06Rename\x12)\n" +
 	"\x10source_directory\x18\x01 \x01(\x04R\x0fsourceDirectory\x12\x1f\n" +
 	"\vsource_name\x18\x02 \x01(\fR\n" +
@@ -1501,9 +1511,10 @@ var file_namespacepb_mutations_proto_goTypes = []any{
 	(*InodeState)(nil),       // 16: vulcan.namespace.InodeState
 	(*Entry)(nil),            // 17: vulcan.namespace.Entry
 	(*Attributes)(nil),       // 18: vulcan.namespace.Attributes
-	(*AttributeChanges)(nil), // 19: vulcan.namespace.AttributeChanges
-	(*Extent)(nil),           // 20: vulcan.namespace.Extent
-	(*Lock)(nil),             // 21: vulcan.namespace.Lock
+	(*Remover)(nil),          // 19: vulcan.namespace.Remover
+	(*AttributeChanges)(nil), // 20: vulcan.namespace.AttributeChanges
+	(*Extent)(nil),           // 21: vulcan.namespace.Extent
+	(*Lock)(nil),             // 22: vulcan.namespace.Lock
 }
 var file_namespacepb_mutations_proto_depIdxs = []int32{
 	14, // 0: vulcan.namespace.MutateRequest.id:type_name -> vulcan.namespace.MutationID
@@ -1525,19 +1536,20 @@ var file_namespacepb_mutations_proto_depIdxs = []int32{
 	17, // 16: vulcan.namespace.MutateResponse.replaced:type_name -> vulcan.namespace.Entry
 	18, // 17: vulcan.namespace.MutateResponse.replaced_attributes:type_name -> vulcan.namespace.Attributes
 	17, // 18: vulcan.namespace.Link.entry:type_name -> vulcan.namespace.Entry
-	17, // 19: vulcan.namespace.Rename.source_hint:type_name -> vulcan.namespace.Entry
-	19, // 20: vulcan.namespace.SetAttributes.changes:type_name -> vulcan.namespace.AttributeChanges
-	0,  // 21: vulcan.namespace.Commit.mode:type_name -> vulcan.namespace.CommitMode
-	20, // 22: vulcan.namespace.Commit.extents:type_name -> vulcan.namespace.Extent
-	20, // 23: vulcan.namespace.Commit.merged_extents:type_name -> vulcan.namespace.Extent
-	19, // 24: vulcan.namespace.Commit.changes:type_name -> vulcan.namespace.AttributeChanges
-	10, // 25: vulcan.namespace.UpdateHold.add_blocks:type_name -> vulcan.namespace.StampedBlock
-	21, // 26: vulcan.namespace.SetLock.lock:type_name -> vulcan.namespace.Lock
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	19, // 19: vulcan.namespace.Remove.remover:type_name -> vulcan.namespace.Remover
+	17, // 20: vulcan.namespace.Rename.source_hint:type_name -> vulcan.namespace.Entry
+	20, // 21: vulcan.namespace.SetAttributes.changes:type_name -> vulcan.namespace.AttributeChanges
+	0,  // 22: vulcan.namespace.Commit.mode:type_name -> vulcan.namespace.CommitMode
+	21, // 23: vulcan.namespace.Commit.extents:type_name -> vulcan.namespace.Extent
+	21, // 24: vulcan.namespace.Commit.merged_extents:type_name -> vulcan.namespace.Extent
+	20, // 25: vulcan.namespace.Commit.changes:type_name -> vulcan.namespace.AttributeChanges
+	10, // 26: vulcan.namespace.UpdateHold.add_blocks:type_name -> vulcan.namespace.StampedBlock
+	22, // 27: vulcan.namespace.SetLock.lock:type_name -> vulcan.namespace.Lock
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_mutations_proto_init() }
@@ -1545,6 +1557,7 @@ func file_namespacepb_mutations_proto_init() {
 	if File_namespacepb_mutations_proto != nil {
 		return
 	}
+	file_namespacepb_history_proto_init()
 	file_namespacepb_types_proto_init()
 	file_namespacepb_mutations_proto_msgTypes[0].OneofWrappers = []any{
 		(*MutateRequest_Create)(nil),

@@ -219,6 +219,7 @@ func (m *Remove) CloneVT() *Remove {
 	r := new(Remove)
 	r.Directory = m.Directory
 	r.IsDirectory = m.IsDirectory
+	r.Remover = m.Remover.CloneVT()
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -865,6 +866,9 @@ func (this *Remove) EqualVT(that *Remove) bool {
 		return false
 	}
 	if this.IsDirectory != that.IsDirectory {
+		return false
+	}
+	if !this.Remover.EqualVT(that.Remover) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1727,6 +1731,16 @@ func (m *Remove) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Remover != nil {
+		size, err := m.Remover.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7a
 	}
 	if m.IsDirectory {
 		i--
@@ -2619,6 +2633,10 @@ func (m *Remove) SizeVT() (n int) {
 	}
 	if m.IsDirectory {
 		n += 2
+	}
+	if m.Remover != nil {
+		l = m.Remover.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4178,6 +4196,42 @@ func (m *Remove) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDirectory = bool(v != 0)
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Remover", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Remover == nil {
+				m.Remover = &Remover{}
+			}
+			if err := m.Remover.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

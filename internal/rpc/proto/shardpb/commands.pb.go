@@ -816,7 +816,9 @@ type PrepareResponse struct {
 	// The transaction met one of higher priority, or a prediction failed, so it must abort.
 	MustYield bool `protobuf:"varint,4,opt,name=must_yield,json=mustYield,proto3" json:"must_yield,omitempty"`
 	// In a prediction: the participant's generation.
-	Generation    uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Format 2: when the intents were placed.
+	TimeNs        int64 `protobuf:"fixed64,15,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -882,6 +884,13 @@ func (x *PrepareResponse) GetMustYield() bool {
 func (x *PrepareResponse) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *PrepareResponse) GetTimeNs() int64 {
+	if x != nil {
+		return x.TimeNs
 	}
 	return 0
 }
@@ -1302,7 +1311,7 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\n" +
 	"MODE_STAGE\x10\x02\x12\x0e\n" +
 	"\n" +
-	"MODE_FENCE\x10\x03\"\xd4\x01\n" +
+	"MODE_FENCE\x10\x03\"\xed\x01\n" +
 	"\x0fPrepareResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x120\n" +
 	"\x05steps\x18\x02 \x03(\v2\x1a.vulcan.shard.PreparedStepR\x05steps\x12:\n" +
@@ -1311,7 +1320,8 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"must_yield\x18\x04 \x01(\bR\tmustYield\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x05 \x01(\x04R\n" +
-	"generation\"\\\n" +
+	"generation\x12\x17\n" +
+	"\atime_ns\x18\x0f \x01(\x10R\x06timeNs\"\\\n" +
 	"\x0eResolveRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x124\n" +
 	"\tdecisions\x18\x02 \x03(\v2\x16.vulcan.shard.DecisionR\tdecisions\"\x11\n" +

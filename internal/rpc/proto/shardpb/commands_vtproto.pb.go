@@ -331,6 +331,7 @@ func (m *PrepareResponse) CloneVT() *PrepareResponse {
 	r.ActualEntry = m.ActualEntry.CloneVT()
 	r.MustYield = m.MustYield
 	r.Generation = m.Generation
+	r.TimeNs = m.TimeNs
 	if rhs := m.Steps; rhs != nil {
 		tmpContainer := make([]*PreparedStep, len(rhs))
 		for k, v := range rhs {
@@ -1111,6 +1112,9 @@ func (this *PrepareResponse) EqualVT(that *PrepareResponse) bool {
 		return false
 	}
 	if this.Generation != that.Generation {
+		return false
+	}
+	if this.TimeNs != that.TimeNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2049,6 +2053,12 @@ func (m *PrepareResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TimeNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TimeNs))
+		i--
+		dAtA[i] = 0x79
+	}
 	if m.Generation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
 		i--
@@ -2774,6 +2784,9 @@ func (m *PrepareResponse) SizeVT() (n int) {
 	}
 	if m.Generation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Generation))
+	}
+	if m.TimeNs != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4759,6 +4772,16 @@ func (m *PrepareResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeNs", wireType)
+			}
+			m.TimeNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -47,8 +47,13 @@ type ShardRecord struct {
 	ProjectChanges  []*namespacepb.ProjectChange `protobuf:"bytes,11,rep,name=project_changes,json=projectChanges,proto3" json:"project_changes,omitempty"`
 	// The time at which the shard left format 1, or 0 once RepairTimes has completed.
 	TimeRepairStartNs int64 `protobuf:"fixed64,30,opt,name=time_repair_start_ns,json=timeRepairStartNs,proto3" json:"time_repair_start_ns,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// When the shard left format 1. 0 if it never had that format.
+	UpgradedNs int64 `protobuf:"fixed64,40,opt,name=upgraded_ns,json=upgradedNs,proto3" json:"upgraded_ns,omitempty"`
+	// The sum of the control leaders' uptimes, by which history ages, and the last one added.
+	RetentionClockNs int64                     `protobuf:"varint,41,opt,name=retention_clock_ns,json=retentionClockNs,proto3" json:"retention_clock_ns,omitempty"`
+	LastUptime       *namespacepb.LeaderUptime `protobuf:"bytes,42,opt,name=last_uptime,json=lastUptime,proto3" json:"last_uptime,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ShardRecord) Reset() {
@@ -165,6 +170,27 @@ func (x *ShardRecord) GetTimeRepairStartNs() int64 {
 	return 0
 }
 
+func (x *ShardRecord) GetUpgradedNs() int64 {
+	if x != nil {
+		return x.UpgradedNs
+	}
+	return 0
+}
+
+func (x *ShardRecord) GetRetentionClockNs() int64 {
+	if x != nil {
+		return x.RetentionClockNs
+	}
+	return 0
+}
+
+func (x *ShardRecord) GetLastUptime() *namespacepb.LeaderUptime {
+	if x != nil {
+		return x.LastUptime
+	}
+	return nil
+}
+
 type SlotRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The counter of the last inode number allocated in the slot.
@@ -257,9 +283,15 @@ type InodeRecord struct {
 	// has changed since format version 1, which did not count them.
 	XattrBytes int64 `protobuf:"varint,16,opt,name=xattr_bytes,json=xattrBytes,proto3" json:"xattr_bytes,omitempty"`
 	// What an unlinked inode counts against its project while a hold keeps it.
-	OrphanBytes   int64 `protobuf:"varint,17,opt,name=orphan_bytes,json=orphanBytes,proto3" json:"orphan_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OrphanBytes int64 `protobuf:"varint,17,opt,name=orphan_bytes,json=orphanBytes,proto3" json:"orphan_bytes,omitempty"`
+	// The latest end of any reclaimed version, attributes or former entry of the inode.
+	CompleteSinceNs int64 `protobuf:"fixed64,40,opt,name=complete_since_ns,json=completeSinceNs,proto3" json:"complete_since_ns,omitempty"`
+	// When the first version of a file was published. Before that it was empty.
+	FirstSavedNs int64 `protobuf:"fixed64,41,opt,name=first_saved_ns,json=firstSavedNs,proto3" json:"first_saved_ns,omitempty"`
+	// The file is unlinked, and has been overwritten since. History ignores its further changes.
+	IsOverwrittenAfterUnlink bool `protobuf:"varint,42,opt,name=is_overwritten_after_unlink,json=isOverwrittenAfterUnlink,proto3" json:"is_overwritten_after_unlink,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *InodeRecord) Reset() {
@@ -411,6 +443,27 @@ func (x *InodeRecord) GetOrphanBytes() int64 {
 	return 0
 }
 
+func (x *InodeRecord) GetCompleteSinceNs() int64 {
+	if x != nil {
+		return x.CompleteSinceNs
+	}
+	return 0
+}
+
+func (x *InodeRecord) GetFirstSavedNs() int64 {
+	if x != nil {
+		return x.FirstSavedNs
+	}
+	return 0
+}
+
+func (x *InodeRecord) GetIsOverwrittenAfterUnlink() bool {
+	if x != nil {
+		return x.IsOverwrittenAfterUnlink
+	}
+	return false
+}
+
 type VersionRecord struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Number      uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -427,9 +480,11 @@ type VersionRecord struct {
 	// a commit with is_locked_range to its predecessor.
 	LockedRangeDepth uint64 `protobuf:"varint,8,opt,name=locked_range_depth,json=lockedRangeDepth,proto3" json:"locked_range_depth,omitempty"`
 	// Set when a partial update of an older version replaces this one.
-	IsDiscarded   bool `protobuf:"varint,9,opt,name=is_discarded,json=isDiscarded,proto3" json:"is_discarded,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDiscarded bool `protobuf:"varint,9,opt,name=is_discarded,json=isDiscarded,proto3" json:"is_discarded,omitempty"`
+	// replaced_ns was set under format 2.
+	IsReplacedAfterUpgrade bool `protobuf:"varint,15,opt,name=is_replaced_after_upgrade,json=isReplacedAfterUpgrade,proto3" json:"is_replaced_after_upgrade,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *VersionRecord) Reset() {
@@ -521,6 +576,13 @@ func (x *VersionRecord) GetLockedRangeDepth() uint64 {
 func (x *VersionRecord) GetIsDiscarded() bool {
 	if x != nil {
 		return x.IsDiscarded
+	}
+	return false
+}
+
+func (x *VersionRecord) GetIsReplacedAfterUpgrade() bool {
+	if x != nil {
+		return x.IsReplacedAfterUpgrade
 	}
 	return false
 }
@@ -662,7 +724,9 @@ type EntryRecord struct {
 	// Absent only with an intent.
 	Entry *namespacepb.Entry `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
 	// This transaction creates, removes or replaces the entry if it commits.
-	Intent        *Transaction `protobuf:"bytes,2,opt,name=intent,proto3" json:"intent,omitempty"`
+	Intent *Transaction `protobuf:"bytes,2,opt,name=intent,proto3" json:"intent,omitempty"`
+	// When the name began to refer to entry. 0 under format 1.
+	LinkedNs      int64 `protobuf:"fixed64,15,opt,name=linked_ns,json=linkedNs,proto3" json:"linked_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -709,6 +773,13 @@ func (x *EntryRecord) GetIntent() *Transaction {
 		return x.Intent
 	}
 	return nil
+}
+
+func (x *EntryRecord) GetLinkedNs() int64 {
+	if x != nil {
+		return x.LinkedNs
+	}
+	return 0
 }
 
 // ChannelRecord is the result of the last mutation on a session's channel.
@@ -1063,7 +1134,15 @@ type RetiredItem struct {
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Name    []byte `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	// The log index at which the entry was deleted.
-	Index         uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	Index uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	// The remaining fields are set under format 2.
+	// The item is the attributes that the inode had before the log entry `index`.
+	IsAttributes bool   `protobuf:"varint,11,opt,name=is_attributes,json=isAttributes,proto3" json:"is_attributes,omitempty"`
+	Project      uint64 `protobuf:"varint,12,opt,name=project,proto3" json:"project,omitempty"`
+	// An estimate of the bytes that reclaiming the item frees.
+	HistoryBytes int64 `protobuf:"varint,13,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"`
+	// When the item stopped being current.
+	EndNs         int64 `protobuf:"fixed64,14,opt,name=end_ns,json=endNs,proto3" json:"end_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1126,6 +1205,98 @@ func (x *RetiredItem) GetIndex() uint64 {
 	return 0
 }
 
+func (x *RetiredItem) GetIsAttributes() bool {
+	if x != nil {
+		return x.IsAttributes
+	}
+	return false
+}
+
+func (x *RetiredItem) GetProject() uint64 {
+	if x != nil {
+		return x.Project
+	}
+	return 0
+}
+
+func (x *RetiredItem) GetHistoryBytes() int64 {
+	if x != nil {
+		return x.HistoryBytes
+	}
+	return 0
+}
+
+func (x *RetiredItem) GetEndNs() int64 {
+	if x != nil {
+		return x.EndNs
+	}
+	return 0
+}
+
+// HistoryBatch holds the items of one project that one Reclaim command took from
+// the history queue, oldest first.
+type HistoryBatch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The epoch at which the first item retired.
+	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The shard's retention clock at that command.
+	ClockNs       int64          `protobuf:"varint,2,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
+	Items         []*RetiredItem `protobuf:"bytes,3,rep,name=items,proto3" json:"items,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryBatch) Reset() {
+	*x = HistoryBatch{}
+	mi := &file_shardpb_records_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryBatch) ProtoMessage() {}
+
+func (x *HistoryBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_records_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryBatch.ProtoReflect.Descriptor instead.
+func (*HistoryBatch) Descriptor() ([]byte, []int) {
+	return file_shardpb_records_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *HistoryBatch) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *HistoryBatch) GetClockNs() int64 {
+	if x != nil {
+		return x.ClockNs
+	}
+	return 0
+}
+
+func (x *HistoryBatch) GetItems() []*RetiredItem {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
 // Transaction identifies one attempt at an operation that spans shards.
 type Transaction struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1141,7 +1312,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_shardpb_records_proto_msgTypes[14]
+	mi := &file_shardpb_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1324,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[14]
+	mi := &file_shardpb_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1337,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{14}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Transaction) GetDecider() uint32 {
@@ -1216,7 +1387,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_shardpb_records_proto_msgTypes[15]
+	mi := &file_shardpb_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1228,7 +1399,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[15]
+	mi := &file_shardpb_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1241,7 +1412,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{15}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Step) GetAction() isStep_Action {
@@ -1379,7 +1550,7 @@ type ReplaceEntry struct {
 
 func (x *ReplaceEntry) Reset() {
 	*x = ReplaceEntry{}
-	mi := &file_shardpb_records_proto_msgTypes[16]
+	mi := &file_shardpb_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1562,7 @@ func (x *ReplaceEntry) String() string {
 func (*ReplaceEntry) ProtoMessage() {}
 
 func (x *ReplaceEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[16]
+	mi := &file_shardpb_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1575,7 @@ func (x *ReplaceEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceEntry.ProtoReflect.Descriptor instead.
 func (*ReplaceEntry) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{16}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReplaceEntry) GetDirectory() uint64 {
@@ -1459,7 +1630,7 @@ type CreateInode struct {
 
 func (x *CreateInode) Reset() {
 	*x = CreateInode{}
-	mi := &file_shardpb_records_proto_msgTypes[17]
+	mi := &file_shardpb_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1642,7 @@ func (x *CreateInode) String() string {
 func (*CreateInode) ProtoMessage() {}
 
 func (x *CreateInode) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[17]
+	mi := &file_shardpb_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1655,7 @@ func (x *CreateInode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateInode.ProtoReflect.Descriptor instead.
 func (*CreateInode) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{17}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CreateInode) GetSlot() uint32 {
@@ -1560,7 +1731,7 @@ type MoveDirectory struct {
 
 func (x *MoveDirectory) Reset() {
 	*x = MoveDirectory{}
-	mi := &file_shardpb_records_proto_msgTypes[18]
+	mi := &file_shardpb_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1743,7 @@ func (x *MoveDirectory) String() string {
 func (*MoveDirectory) ProtoMessage() {}
 
 func (x *MoveDirectory) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[18]
+	mi := &file_shardpb_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1756,7 @@ func (x *MoveDirectory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveDirectory.ProtoReflect.Descriptor instead.
 func (*MoveDirectory) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{18}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MoveDirectory) GetDirectory() uint64 {
@@ -1616,7 +1787,7 @@ type PreparedStep struct {
 
 func (x *PreparedStep) Reset() {
 	*x = PreparedStep{}
-	mi := &file_shardpb_records_proto_msgTypes[19]
+	mi := &file_shardpb_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1799,7 @@ func (x *PreparedStep) String() string {
 func (*PreparedStep) ProtoMessage() {}
 
 func (x *PreparedStep) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[19]
+	mi := &file_shardpb_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1812,7 @@ func (x *PreparedStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedStep.ProtoReflect.Descriptor instead.
 func (*PreparedStep) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{19}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PreparedStep) GetStep() *Step {
@@ -1674,15 +1845,17 @@ type IntentRecord struct {
 	Index uint64          `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	Steps []*PreparedStep `protobuf:"bytes,4,rep,name=steps,proto3" json:"steps,omitempty"`
 	// These are set if the steps are the decider's part of a staged transaction.
-	Staging       *Staging                `protobuf:"bytes,5,opt,name=staging,proto3" json:"staging,omitempty"`
-	Mutation      *namespacepb.MutationID `protobuf:"bytes,6,opt,name=mutation,proto3" json:"mutation,omitempty"`
+	Staging  *Staging                `protobuf:"bytes,5,opt,name=staging,proto3" json:"staging,omitempty"`
+	Mutation *namespacepb.MutationID `protobuf:"bytes,6,opt,name=mutation,proto3" json:"mutation,omitempty"`
+	// Format 2: when the intents were placed.
+	TimeNs        int64 `protobuf:"fixed64,15,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IntentRecord) Reset() {
 	*x = IntentRecord{}
-	mi := &file_shardpb_records_proto_msgTypes[20]
+	mi := &file_shardpb_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1694,7 +1867,7 @@ func (x *IntentRecord) String() string {
 func (*IntentRecord) ProtoMessage() {}
 
 func (x *IntentRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[20]
+	mi := &file_shardpb_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1707,7 +1880,7 @@ func (x *IntentRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentRecord.ProtoReflect.Descriptor instead.
 func (*IntentRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{20}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *IntentRecord) GetTransaction() *Transaction {
@@ -1752,6 +1925,13 @@ func (x *IntentRecord) GetMutation() *namespacepb.MutationID {
 	return nil
 }
 
+func (x *IntentRecord) GetTimeNs() int64 {
+	if x != nil {
+		return x.TimeNs
+	}
+	return 0
+}
+
 // Staging names the one participant of a transaction whose parts are logged in parallel.
 type Staging struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1764,7 +1944,7 @@ type Staging struct {
 
 func (x *Staging) Reset() {
 	*x = Staging{}
-	mi := &file_shardpb_records_proto_msgTypes[21]
+	mi := &file_shardpb_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1776,7 +1956,7 @@ func (x *Staging) String() string {
 func (*Staging) ProtoMessage() {}
 
 func (x *Staging) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[21]
+	mi := &file_shardpb_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1789,7 +1969,7 @@ func (x *Staging) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staging.ProtoReflect.Descriptor instead.
 func (*Staging) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{21}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Staging) GetParticipant() uint32 {
@@ -1818,7 +1998,7 @@ type IntentID struct {
 
 func (x *IntentID) Reset() {
 	*x = IntentID{}
-	mi := &file_shardpb_records_proto_msgTypes[22]
+	mi := &file_shardpb_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1830,7 +2010,7 @@ func (x *IntentID) String() string {
 func (*IntentID) ProtoMessage() {}
 
 func (x *IntentID) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[22]
+	mi := &file_shardpb_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1843,7 +2023,7 @@ func (x *IntentID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentID.ProtoReflect.Descriptor instead.
 func (*IntentID) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{22}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *IntentID) GetGroup() uint32 {
@@ -1863,16 +2043,18 @@ func (x *IntentID) GetIndex() uint64 {
 // Decision commits the listed intents of a transaction and aborts all its others.
 // The decider stores it, if it lists any, until every participant has applied it.
 type Decision struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Transaction   *Transaction           `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	Committed     []*IntentID            `protobuf:"bytes,2,rep,name=committed,proto3" json:"committed,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Transaction *Transaction           `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Committed   []*IntentID            `protobuf:"bytes,2,rep,name=committed,proto3" json:"committed,omitempty"`
+	// Format 2: the instant of a commit in the history of every participant.
+	TimeNs        int64 `protobuf:"fixed64,15,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_shardpb_records_proto_msgTypes[23]
+	mi := &file_shardpb_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +2066,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[23]
+	mi := &file_shardpb_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +2079,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{23}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Decision) GetTransaction() *Transaction {
@@ -1914,11 +2096,18 @@ func (x *Decision) GetCommitted() []*IntentID {
 	return nil
 }
 
+func (x *Decision) GetTimeNs() int64 {
+	if x != nil {
+		return x.TimeNs
+	}
+	return 0
+}
+
 var File_shardpb_records_proto protoreflect.FileDescriptor
 
 const file_shardpb_records_proto_rawDesc = "" +
 	"\n" +
-	"\x15shardpb/records.proto\x12\fvulcan.shard\x1a\x1bnamespacepb/mutations.proto\x1a\x17namespacepb/quota.proto\x1a\x17namespacepb/types.proto\"\xf5\x03\n" +
+	"\x15shardpb/records.proto\x12\fvulcan.shard\x1a\x19namespacepb/history.proto\x1a\x1bnamespacepb/mutations.proto\x1a\x17namespacepb/quota.proto\x1a\x17namespacepb/types.proto\"\x85\x05\n" +
 	"\vShardRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vslot_bitmap\x18\x02 \x01(\fR\n" +
@@ -1936,14 +2125,19 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\x11lease_duration_ns\x18\n" +
 	" \x01(\x03R\x0fleaseDurationNs\x12H\n" +
 	"\x0fproject_changes\x18\v \x03(\v2\x1f.vulcan.namespace.ProjectChangeR\x0eprojectChanges\x12/\n" +
-	"\x14time_repair_start_ns\x18\x1e \x01(\x10R\x11timeRepairStartNs\"o\n" +
+	"\x14time_repair_start_ns\x18\x1e \x01(\x10R\x11timeRepairStartNs\x12\x1f\n" +
+	"\vupgraded_ns\x18( \x01(\x10R\n" +
+	"upgradedNs\x12,\n" +
+	"\x12retention_clock_ns\x18) \x01(\x03R\x10retentionClockNs\x12?\n" +
+	"\vlast_uptime\x18* \x01(\v2\x1e.vulcan.namespace.LeaderUptimeR\n" +
+	"lastUptime\"o\n" +
 	"\n" +
 	"SlotRecord\x12!\n" +
 	"\flast_counter\x18\x01 \x01(\x04R\vlastCounter\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18\x02 \x01(\x03R\tusedBytes\x12\x1f\n" +
 	"\vused_inodes\x18\x03 \x01(\x03R\n" +
-	"usedInodes\"\xe8\x05\n" +
+	"usedInodes\"\xf9\x06\n" +
 	"\vInodeRecord\x12<\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x1c.vulcan.namespace.AttributesR\n" +
@@ -1969,7 +2163,10 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\rremove_intent\x18\x0f \x01(\v2\x19.vulcan.shard.TransactionR\fremoveIntent\x12\x1f\n" +
 	"\vxattr_bytes\x18\x10 \x01(\x03R\n" +
 	"xattrBytes\x12!\n" +
-	"\forphan_bytes\x18\x11 \x01(\x03R\vorphanBytes\"\xcf\x02\n" +
+	"\forphan_bytes\x18\x11 \x01(\x03R\vorphanBytes\x12*\n" +
+	"\x11complete_since_ns\x18( \x01(\x10R\x0fcompleteSinceNs\x12$\n" +
+	"\x0efirst_saved_ns\x18) \x01(\x10R\ffirstSavedNs\x12=\n" +
+	"\x1bis_overwritten_after_unlink\x18* \x01(\bR\x18isOverwrittenAfterUnlink\"\x8a\x03\n" +
 	"\rVersionRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12!\n" +
@@ -1980,7 +2177,8 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"replacedNs\x12(\n" +
 	"\rdraft_extends\x18\a \x01(\x04H\x00R\fdraftExtends\x88\x01\x01\x12,\n" +
 	"\x12locked_range_depth\x18\b \x01(\x04R\x10lockedRangeDepth\x12!\n" +
-	"\fis_discarded\x18\t \x01(\bR\visDiscardedB\x10\n" +
+	"\fis_discarded\x18\t \x01(\bR\visDiscarded\x129\n" +
+	"\x19is_replaced_after_upgrade\x18\x0f \x01(\bR\x16isReplacedAfterUpgradeB\x10\n" +
 	"\x0e_draft_extends\"s\n" +
 	"\x04Page\x122\n" +
 	"\aextents\x18\x01 \x03(\v2\x18.vulcan.namespace.ExtentR\aextents\x127\n" +
@@ -1991,10 +2189,11 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\n" +
 	"end_offset\x18\x03 \x01(\x04R\tendOffset\x12'\n" +
 	"\x0fallocated_bytes\x18\x04 \x01(\x04R\x0eallocatedBytes\x12\x14\n" +
-	"\x05shift\x18\x05 \x01(\x04R\x05shift\"o\n" +
+	"\x05shift\x18\x05 \x01(\x04R\x05shift\"\x8c\x01\n" +
 	"\vEntryRecord\x12-\n" +
 	"\x05entry\x18\x01 \x01(\v2\x17.vulcan.namespace.EntryR\x05entry\x121\n" +
-	"\x06intent\x18\x02 \x01(\v2\x19.vulcan.shard.TransactionR\x06intent\"\xcd\x01\n" +
+	"\x06intent\x18\x02 \x01(\v2\x19.vulcan.shard.TransactionR\x06intent\x12\x1b\n" +
+	"\tlinked_ns\x18\x0f \x01(\x10R\blinkedNs\"\xcd\x01\n" +
 	"\rChannelRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12<\n" +
 	"\bresponse\x18\x02 \x01(\v2 .vulcan.namespace.MutateResponseR\bresponse\x12/\n" +
@@ -2017,12 +2216,20 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\x10RetirementRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x10R\x06timeNs\x12/\n" +
-	"\x05items\x18\x03 \x03(\v2\x19.vulcan.shard.RetiredItemR\x05items\"g\n" +
+	"\x05items\x18\x03 \x03(\v2\x19.vulcan.shard.RetiredItemR\x05items\"\xe2\x01\n" +
 	"\vRetiredItem\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\fR\x04name\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\x04R\x05index\"x\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\x12#\n" +
+	"\ris_attributes\x18\v \x01(\bR\fisAttributes\x12\x18\n" +
+	"\aproject\x18\f \x01(\x04R\aproject\x12#\n" +
+	"\rhistory_bytes\x18\r \x01(\x03R\fhistoryBytes\x12\x15\n" +
+	"\x06end_ns\x18\x0e \x01(\x10R\x05endNs\"p\n" +
+	"\fHistoryBatch\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
+	"\bclock_ns\x18\x02 \x01(\x03R\aclockNs\x12/\n" +
+	"\x05items\x18\x03 \x03(\v2\x19.vulcan.shard.RetiredItemR\x05items\"x\n" +
 	"\vTransaction\x12\x18\n" +
 	"\adecider\x18\x01 \x01(\rR\adecider\x12\x1e\n" +
 	"\n" +
@@ -2065,14 +2272,15 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\fPreparedStep\x12&\n" +
 	"\x04step\x18\x01 \x01(\v2\x12.vulcan.shard.StepR\x04step\x122\n" +
 	"\x05state\x18\x02 \x01(\v2\x1c.vulcan.namespace.InodeStateR\x05state\x12/\n" +
-	"\afailure\x18\x03 \x01(\v2\x15.vulcan.shard.FailureR\afailure\"\x94\x02\n" +
+	"\afailure\x18\x03 \x01(\v2\x15.vulcan.shard.FailureR\afailure\"\xad\x02\n" +
 	"\fIntentRecord\x12;\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x19.vulcan.shard.TransactionR\vtransaction\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x120\n" +
 	"\x05steps\x18\x04 \x03(\v2\x1a.vulcan.shard.PreparedStepR\x05steps\x12/\n" +
 	"\astaging\x18\x05 \x01(\v2\x15.vulcan.shard.StagingR\astaging\x128\n" +
-	"\bmutation\x18\x06 \x01(\v2\x1c.vulcan.namespace.MutationIDR\bmutation\"K\n" +
+	"\bmutation\x18\x06 \x01(\v2\x1c.vulcan.namespace.MutationIDR\bmutation\x12\x17\n" +
+	"\atime_ns\x18\x0f \x01(\x10R\x06timeNs\"K\n" +
 	"\aStaging\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x1e\n" +
 	"\n" +
@@ -2080,10 +2288,11 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"generation\"6\n" +
 	"\bIntentID\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"}\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x96\x01\n" +
 	"\bDecision\x12;\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x19.vulcan.shard.TransactionR\vtransaction\x124\n" +
-	"\tcommitted\x18\x02 \x03(\v2\x16.vulcan.shard.IntentIDR\tcommittedB8Z6github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpbb\x06proto3"
+	"\tcommitted\x18\x02 \x03(\v2\x16.vulcan.shard.IntentIDR\tcommitted\x12\x17\n" +
+	"\atime_ns\x18\x0f \x01(\x10R\x06timeNsB8Z6github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpbb\x06proto3"
 
 var (
 	file_shardpb_records_proto_rawDescOnce sync.Once
@@ -2097,7 +2306,7 @@ func file_shardpb_records_proto_rawDescGZIP() []byte {
 	return file_shardpb_records_proto_rawDescData
 }
 
-var file_shardpb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_shardpb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_shardpb_records_proto_goTypes = []any{
 	(*ShardRecord)(nil),                // 0: vulcan.shard.ShardRecord
 	(*SlotRecord)(nil),                 // 1: vulcan.shard.SlotRecord
@@ -2113,62 +2322,66 @@ var file_shardpb_records_proto_goTypes = []any{
 	(*LockRange)(nil),                  // 11: vulcan.shard.LockRange
 	(*RetirementRecord)(nil),           // 12: vulcan.shard.RetirementRecord
 	(*RetiredItem)(nil),                // 13: vulcan.shard.RetiredItem
-	(*Transaction)(nil),                // 14: vulcan.shard.Transaction
-	(*Step)(nil),                       // 15: vulcan.shard.Step
-	(*ReplaceEntry)(nil),               // 16: vulcan.shard.ReplaceEntry
-	(*CreateInode)(nil),                // 17: vulcan.shard.CreateInode
-	(*MoveDirectory)(nil),              // 18: vulcan.shard.MoveDirectory
-	(*PreparedStep)(nil),               // 19: vulcan.shard.PreparedStep
-	(*IntentRecord)(nil),               // 20: vulcan.shard.IntentRecord
-	(*Staging)(nil),                    // 21: vulcan.shard.Staging
-	(*IntentID)(nil),                   // 22: vulcan.shard.IntentID
-	(*Decision)(nil),                   // 23: vulcan.shard.Decision
-	(*namespacepb.ProjectChange)(nil),  // 24: vulcan.namespace.ProjectChange
-	(*namespacepb.Attributes)(nil),     // 25: vulcan.namespace.Attributes
-	(*namespacepb.Extent)(nil),         // 26: vulcan.namespace.Extent
-	(*namespacepb.Entry)(nil),          // 27: vulcan.namespace.Entry
-	(*namespacepb.MutateResponse)(nil), // 28: vulcan.namespace.MutateResponse
-	(*namespacepb.InodeState)(nil),     // 29: vulcan.namespace.InodeState
-	(*namespacepb.MutationID)(nil),     // 30: vulcan.namespace.MutationID
+	(*HistoryBatch)(nil),               // 14: vulcan.shard.HistoryBatch
+	(*Transaction)(nil),                // 15: vulcan.shard.Transaction
+	(*Step)(nil),                       // 16: vulcan.shard.Step
+	(*ReplaceEntry)(nil),               // 17: vulcan.shard.ReplaceEntry
+	(*CreateInode)(nil),                // 18: vulcan.shard.CreateInode
+	(*MoveDirectory)(nil),              // 19: vulcan.shard.MoveDirectory
+	(*PreparedStep)(nil),               // 20: vulcan.shard.PreparedStep
+	(*IntentRecord)(nil),               // 21: vulcan.shard.IntentRecord
+	(*Staging)(nil),                    // 22: vulcan.shard.Staging
+	(*IntentID)(nil),                   // 23: vulcan.shard.IntentID
+	(*Decision)(nil),                   // 24: vulcan.shard.Decision
+	(*namespacepb.ProjectChange)(nil),  // 25: vulcan.namespace.ProjectChange
+	(*namespacepb.LeaderUptime)(nil),   // 26: vulcan.namespace.LeaderUptime
+	(*namespacepb.Attributes)(nil),     // 27: vulcan.namespace.Attributes
+	(*namespacepb.Extent)(nil),         // 28: vulcan.namespace.Extent
+	(*namespacepb.Entry)(nil),          // 29: vulcan.namespace.Entry
+	(*namespacepb.MutateResponse)(nil), // 30: vulcan.namespace.MutateResponse
+	(*namespacepb.InodeState)(nil),     // 31: vulcan.namespace.InodeState
+	(*namespacepb.MutationID)(nil),     // 32: vulcan.namespace.MutationID
 }
 var file_shardpb_records_proto_depIdxs = []int32{
-	24, // 0: vulcan.shard.ShardRecord.project_changes:type_name -> vulcan.namespace.ProjectChange
-	25, // 1: vulcan.shard.InodeRecord.attributes:type_name -> vulcan.namespace.Attributes
-	14, // 2: vulcan.shard.InodeRecord.unlink_intents:type_name -> vulcan.shard.Transaction
-	14, // 3: vulcan.shard.InodeRecord.link_intents:type_name -> vulcan.shard.Transaction
-	3,  // 4: vulcan.shard.InodeRecord.newest:type_name -> vulcan.shard.VersionRecord
-	14, // 5: vulcan.shard.InodeRecord.move_intent:type_name -> vulcan.shard.Transaction
-	14, // 6: vulcan.shard.InodeRecord.remove_intent:type_name -> vulcan.shard.Transaction
-	4,  // 7: vulcan.shard.VersionRecord.root:type_name -> vulcan.shard.Page
-	26, // 8: vulcan.shard.Page.extents:type_name -> vulcan.namespace.Extent
-	5,  // 9: vulcan.shard.Page.children:type_name -> vulcan.shard.PageReference
-	27, // 10: vulcan.shard.EntryRecord.entry:type_name -> vulcan.namespace.Entry
-	14, // 11: vulcan.shard.EntryRecord.intent:type_name -> vulcan.shard.Transaction
-	28, // 12: vulcan.shard.ChannelRecord.response:type_name -> vulcan.namespace.MutateResponse
-	8,  // 13: vulcan.shard.ChannelRecord.failure:type_name -> vulcan.shard.Failure
-	14, // 14: vulcan.shard.ChannelRecord.intent:type_name -> vulcan.shard.Transaction
-	11, // 15: vulcan.shard.LockRecord.ranges:type_name -> vulcan.shard.LockRange
-	13, // 16: vulcan.shard.RetirementRecord.items:type_name -> vulcan.shard.RetiredItem
-	16, // 17: vulcan.shard.Step.replace_entry:type_name -> vulcan.shard.ReplaceEntry
-	17, // 18: vulcan.shard.Step.create_inode:type_name -> vulcan.shard.CreateInode
-	27, // 19: vulcan.shard.Step.add_link:type_name -> vulcan.namespace.Entry
-	18, // 20: vulcan.shard.Step.move_directory:type_name -> vulcan.shard.MoveDirectory
-	27, // 21: vulcan.shard.ReplaceEntry.old_entry:type_name -> vulcan.namespace.Entry
-	27, // 22: vulcan.shard.ReplaceEntry.new_entry:type_name -> vulcan.namespace.Entry
-	15, // 23: vulcan.shard.PreparedStep.step:type_name -> vulcan.shard.Step
-	29, // 24: vulcan.shard.PreparedStep.state:type_name -> vulcan.namespace.InodeState
-	8,  // 25: vulcan.shard.PreparedStep.failure:type_name -> vulcan.shard.Failure
-	14, // 26: vulcan.shard.IntentRecord.transaction:type_name -> vulcan.shard.Transaction
-	19, // 27: vulcan.shard.IntentRecord.steps:type_name -> vulcan.shard.PreparedStep
-	21, // 28: vulcan.shard.IntentRecord.staging:type_name -> vulcan.shard.Staging
-	30, // 29: vulcan.shard.IntentRecord.mutation:type_name -> vulcan.namespace.MutationID
-	14, // 30: vulcan.shard.Decision.transaction:type_name -> vulcan.shard.Transaction
-	22, // 31: vulcan.shard.Decision.committed:type_name -> vulcan.shard.IntentID
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	25, // 0: vulcan.shard.ShardRecord.project_changes:type_name -> vulcan.namespace.ProjectChange
+	26, // 1: vulcan.shard.ShardRecord.last_uptime:type_name -> vulcan.namespace.LeaderUptime
+	27, // 2: vulcan.shard.InodeRecord.attributes:type_name -> vulcan.namespace.Attributes
+	15, // 3: vulcan.shard.InodeRecord.unlink_intents:type_name -> vulcan.shard.Transaction
+	15, // 4: vulcan.shard.InodeRecord.link_intents:type_name -> vulcan.shard.Transaction
+	3,  // 5: vulcan.shard.InodeRecord.newest:type_name -> vulcan.shard.VersionRecord
+	15, // 6: vulcan.shard.InodeRecord.move_intent:type_name -> vulcan.shard.Transaction
+	15, // 7: vulcan.shard.InodeRecord.remove_intent:type_name -> vulcan.shard.Transaction
+	4,  // 8: vulcan.shard.VersionRecord.root:type_name -> vulcan.shard.Page
+	28, // 9: vulcan.shard.Page.extents:type_name -> vulcan.namespace.Extent
+	5,  // 10: vulcan.shard.Page.children:type_name -> vulcan.shard.PageReference
+	29, // 11: vulcan.shard.EntryRecord.entry:type_name -> vulcan.namespace.Entry
+	15, // 12: vulcan.shard.EntryRecord.intent:type_name -> vulcan.shard.Transaction
+	30, // 13: vulcan.shard.ChannelRecord.response:type_name -> vulcan.namespace.MutateResponse
+	8,  // 14: vulcan.shard.ChannelRecord.failure:type_name -> vulcan.shard.Failure
+	15, // 15: vulcan.shard.ChannelRecord.intent:type_name -> vulcan.shard.Transaction
+	11, // 16: vulcan.shard.LockRecord.ranges:type_name -> vulcan.shard.LockRange
+	13, // 17: vulcan.shard.RetirementRecord.items:type_name -> vulcan.shard.RetiredItem
+	13, // 18: vulcan.shard.HistoryBatch.items:type_name -> vulcan.shard.RetiredItem
+	17, // 19: vulcan.shard.Step.replace_entry:type_name -> vulcan.shard.ReplaceEntry
+	18, // 20: vulcan.shard.Step.create_inode:type_name -> vulcan.shard.CreateInode
+	29, // 21: vulcan.shard.Step.add_link:type_name -> vulcan.namespace.Entry
+	19, // 22: vulcan.shard.Step.move_directory:type_name -> vulcan.shard.MoveDirectory
+	29, // 23: vulcan.shard.ReplaceEntry.old_entry:type_name -> vulcan.namespace.Entry
+	29, // 24: vulcan.shard.ReplaceEntry.new_entry:type_name -> vulcan.namespace.Entry
+	16, // 25: vulcan.shard.PreparedStep.step:type_name -> vulcan.shard.Step
+	31, // 26: vulcan.shard.PreparedStep.state:type_name -> vulcan.namespace.InodeState
+	8,  // 27: vulcan.shard.PreparedStep.failure:type_name -> vulcan.shard.Failure
+	15, // 28: vulcan.shard.IntentRecord.transaction:type_name -> vulcan.shard.Transaction
+	20, // 29: vulcan.shard.IntentRecord.steps:type_name -> vulcan.shard.PreparedStep
+	22, // 30: vulcan.shard.IntentRecord.staging:type_name -> vulcan.shard.Staging
+	32, // 31: vulcan.shard.IntentRecord.mutation:type_name -> vulcan.namespace.MutationID
+	15, // 32: vulcan.shard.Decision.transaction:type_name -> vulcan.shard.Transaction
+	23, // 33: vulcan.shard.Decision.committed:type_name -> vulcan.shard.IntentID
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_shardpb_records_proto_init() }
@@ -2177,7 +2390,7 @@ func file_shardpb_records_proto_init() {
 		return
 	}
 	file_shardpb_records_proto_msgTypes[3].OneofWrappers = []any{}
-	file_shardpb_records_proto_msgTypes[15].OneofWrappers = []any{
+	file_shardpb_records_proto_msgTypes[16].OneofWrappers = []any{
 		(*Step_ReplaceEntry)(nil),
 		(*Step_CreateInode)(nil),
 		(*Step_AddLink)(nil),
@@ -2192,7 +2405,7 @@ func file_shardpb_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shardpb_records_proto_rawDesc), len(file_shardpb_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

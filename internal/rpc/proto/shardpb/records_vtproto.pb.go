@@ -35,6 +35,9 @@ func (m *ShardRecord) CloneVT() *ShardRecord {
 	r.HistoryQueueHead = m.HistoryQueueHead
 	r.LeaseDurationNs = m.LeaseDurationNs
 	r.TimeRepairStartNs = m.TimeRepairStartNs
+	r.UpgradedNs = m.UpgradedNs
+	r.RetentionClockNs = m.RetentionClockNs
+	r.LastUptime = m.LastUptime.CloneVT()
 	if rhs := m.SlotBitmap; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -101,6 +104,9 @@ func (m *InodeRecord) CloneVT() *InodeRecord {
 	r.RemoveIntent = m.RemoveIntent.CloneVT()
 	r.XattrBytes = m.XattrBytes
 	r.OrphanBytes = m.OrphanBytes
+	r.CompleteSinceNs = m.CompleteSinceNs
+	r.FirstSavedNs = m.FirstSavedNs
+	r.IsOverwrittenAfterUnlink = m.IsOverwrittenAfterUnlink
 	if rhs := m.UnlinkIntents; rhs != nil {
 		tmpContainer := make([]*Transaction, len(rhs))
 		for k, v := range rhs {
@@ -144,6 +150,7 @@ func (m *VersionRecord) CloneVT() *VersionRecord {
 	r.ReplacedNs = m.ReplacedNs
 	r.LockedRangeDepth = m.LockedRangeDepth
 	r.IsDiscarded = m.IsDiscarded
+	r.IsReplacedAfterUpgrade = m.IsReplacedAfterUpgrade
 	if rhs := m.DraftExtends; rhs != nil {
 		tmpVal := *rhs
 		r.DraftExtends = &tmpVal
@@ -217,6 +224,7 @@ func (m *EntryRecord) CloneVT() *EntryRecord {
 	r := new(EntryRecord)
 	r.Entry = m.Entry.CloneVT()
 	r.Intent = m.Intent.CloneVT()
+	r.LinkedNs = m.LinkedNs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -363,6 +371,10 @@ func (m *RetiredItem) CloneVT() *RetiredItem {
 	r.Inode = m.Inode
 	r.Version = m.Version
 	r.Index = m.Index
+	r.IsAttributes = m.IsAttributes
+	r.Project = m.Project
+	r.HistoryBytes = m.HistoryBytes
+	r.EndNs = m.EndNs
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -376,6 +388,31 @@ func (m *RetiredItem) CloneVT() *RetiredItem {
 }
 
 func (m *RetiredItem) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *HistoryBatch) CloneVT() *HistoryBatch {
+	if m == nil {
+		return (*HistoryBatch)(nil)
+	}
+	r := new(HistoryBatch)
+	r.Epoch = m.Epoch
+	r.ClockNs = m.ClockNs
+	if rhs := m.Items; rhs != nil {
+		tmpContainer := make([]*RetiredItem, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Items = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *HistoryBatch) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -582,6 +619,7 @@ func (m *IntentRecord) CloneVT() *IntentRecord {
 	r.Index = m.Index
 	r.Staging = m.Staging.CloneVT()
 	r.Mutation = m.Mutation.CloneVT()
+	r.TimeNs = m.TimeNs
 	if rhs := m.Steps; rhs != nil {
 		tmpContainer := make([]*PreparedStep, len(rhs))
 		for k, v := range rhs {
@@ -642,6 +680,7 @@ func (m *Decision) CloneVT() *Decision {
 	}
 	r := new(Decision)
 	r.Transaction = m.Transaction.CloneVT()
+	r.TimeNs = m.TimeNs
 	if rhs := m.Committed; rhs != nil {
 		tmpContainer := make([]*IntentID, len(rhs))
 		for k, v := range rhs {
@@ -720,6 +759,15 @@ func (this *ShardRecord) EqualVT(that *ShardRecord) bool {
 		}
 	}
 	if this.TimeRepairStartNs != that.TimeRepairStartNs {
+		return false
+	}
+	if this.UpgradedNs != that.UpgradedNs {
+		return false
+	}
+	if this.RetentionClockNs != that.RetentionClockNs {
+		return false
+	}
+	if !this.LastUptime.EqualVT(that.LastUptime) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -842,6 +890,15 @@ func (this *InodeRecord) EqualVT(that *InodeRecord) bool {
 	if this.OrphanBytes != that.OrphanBytes {
 		return false
 	}
+	if this.CompleteSinceNs != that.CompleteSinceNs {
+		return false
+	}
+	if this.FirstSavedNs != that.FirstSavedNs {
+		return false
+	}
+	if this.IsOverwrittenAfterUnlink != that.IsOverwrittenAfterUnlink {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -883,6 +940,9 @@ func (this *VersionRecord) EqualVT(that *VersionRecord) bool {
 		return false
 	}
 	if this.IsDiscarded != that.IsDiscarded {
+		return false
+	}
+	if this.IsReplacedAfterUpgrade != that.IsReplacedAfterUpgrade {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -986,6 +1046,9 @@ func (this *EntryRecord) EqualVT(that *EntryRecord) bool {
 		return false
 	}
 	if !this.Intent.EqualVT(that.Intent) {
+		return false
+	}
+	if this.LinkedNs != that.LinkedNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1191,11 +1254,62 @@ func (this *RetiredItem) EqualVT(that *RetiredItem) bool {
 	if this.Index != that.Index {
 		return false
 	}
+	if this.IsAttributes != that.IsAttributes {
+		return false
+	}
+	if this.Project != that.Project {
+		return false
+	}
+	if this.HistoryBytes != that.HistoryBytes {
+		return false
+	}
+	if this.EndNs != that.EndNs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *RetiredItem) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*RetiredItem)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *HistoryBatch) EqualVT(that *HistoryBatch) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Epoch != that.Epoch {
+		return false
+	}
+	if this.ClockNs != that.ClockNs {
+		return false
+	}
+	if len(this.Items) != len(that.Items) {
+		return false
+	}
+	for i, vx := range this.Items {
+		vy := that.Items[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &RetiredItem{}
+			}
+			if q == nil {
+				q = &RetiredItem{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *HistoryBatch) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*HistoryBatch)
 	if !ok {
 		return false
 	}
@@ -1565,6 +1679,9 @@ func (this *IntentRecord) EqualVT(that *IntentRecord) bool {
 	if !this.Mutation.EqualVT(that.Mutation) {
 		return false
 	}
+	if this.TimeNs != that.TimeNs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1645,6 +1762,9 @@ func (this *Decision) EqualVT(that *Decision) bool {
 			}
 		}
 	}
+	if this.TimeNs != that.TimeNs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1684,6 +1804,33 @@ func (m *ShardRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastUptime != nil {
+		size, err := m.LastUptime.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd2
+	}
+	if m.RetentionClockNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetentionClockNs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.UpgradedNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UpgradedNs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc1
 	}
 	if m.TimeRepairStartNs != 0 {
 		i -= 8
@@ -1842,6 +1989,34 @@ func (m *InodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsOverwrittenAfterUnlink {
+		i--
+		if m.IsOverwrittenAfterUnlink {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.FirstSavedNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FirstSavedNs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc9
+	}
+	if m.CompleteSinceNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CompleteSinceNs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc1
+	}
 	if m.OrphanBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OrphanBytes))
 		i--
@@ -1999,6 +2174,16 @@ func (m *VersionRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsReplacedAfterUpgrade {
+		i--
+		if m.IsReplacedAfterUpgrade {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.IsDiscarded {
 		i--
@@ -2204,6 +2389,12 @@ func (m *EntryRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LinkedNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LinkedNs))
+		i--
+		dAtA[i] = 0x79
 	}
 	if m.Intent != nil {
 		size, err := m.Intent.MarshalToSizedBufferVT(dAtA[:i])
@@ -2578,6 +2769,32 @@ func (m *RetiredItem) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EndNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.EndNs))
+		i--
+		dAtA[i] = 0x71
+	}
+	if m.HistoryBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryBytes))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.Project != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Project))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.IsAttributes {
+		i--
+		if m.IsAttributes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.Index != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Index))
 		i--
@@ -2597,6 +2814,61 @@ func (m *RetiredItem) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.Inode != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Inode))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *HistoryBatch) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *HistoryBatch) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *HistoryBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Items) > 0 {
+		for iNdEx := len(m.Items) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Items[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
+	if m.ClockNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockNs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Epoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -3103,6 +3375,12 @@ func (m *IntentRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TimeNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TimeNs))
+		i--
+		dAtA[i] = 0x79
+	}
 	if m.Mutation != nil {
 		size, err := m.Mutation.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3274,6 +3552,12 @@ func (m *Decision) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TimeNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TimeNs))
+		i--
+		dAtA[i] = 0x79
+	}
 	if len(m.Committed) > 0 {
 		for iNdEx := len(m.Committed) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Committed[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3344,6 +3628,16 @@ func (m *ShardRecord) SizeVT() (n int) {
 	}
 	if m.TimeRepairStartNs != 0 {
 		n += 10
+	}
+	if m.UpgradedNs != 0 {
+		n += 10
+	}
+	if m.RetentionClockNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetentionClockNs))
+	}
+	if m.LastUptime != nil {
+		l = m.LastUptime.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3436,6 +3730,15 @@ func (m *InodeRecord) SizeVT() (n int) {
 	if m.OrphanBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OrphanBytes))
 	}
+	if m.CompleteSinceNs != 0 {
+		n += 10
+	}
+	if m.FirstSavedNs != 0 {
+		n += 10
+	}
+	if m.IsOverwrittenAfterUnlink {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3472,6 +3775,9 @@ func (m *VersionRecord) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LockedRangeDepth))
 	}
 	if m.IsDiscarded {
+		n += 2
+	}
+	if m.IsReplacedAfterUpgrade {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3538,6 +3844,9 @@ func (m *EntryRecord) SizeVT() (n int) {
 	if m.Intent != nil {
 		l = m.Intent.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LinkedNs != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3680,6 +3989,40 @@ func (m *RetiredItem) SizeVT() (n int) {
 	}
 	if m.Index != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Index))
+	}
+	if m.IsAttributes {
+		n += 2
+	}
+	if m.Project != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Project))
+	}
+	if m.HistoryBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HistoryBytes))
+	}
+	if m.EndNs != 0 {
+		n += 9
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *HistoryBatch) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Epoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
+	}
+	if m.ClockNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClockNs))
+	}
+	if len(m.Items) > 0 {
+		for _, e := range m.Items {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3929,6 +4272,9 @@ func (m *IntentRecord) SizeVT() (n int) {
 		l = m.Mutation.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.TimeNs != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3980,6 +4326,9 @@ func (m *Decision) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.TimeNs != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4296,6 +4645,71 @@ func (m *ShardRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			m.TimeRepairStartNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 40:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UpgradedNs", wireType)
+			}
+			m.UpgradedNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UpgradedNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionClockNs", wireType)
+			}
+			m.RetentionClockNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetentionClockNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 42:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastUptime", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.LastUptime == nil {
+				m.LastUptime = &namespacepb.LeaderUptime{}
+			}
+			if err := m.LastUptime.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4891,6 +5305,46 @@ func (m *InodeRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompleteSinceNs", wireType)
+			}
+			m.CompleteSinceNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CompleteSinceNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 41:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstSavedNs", wireType)
+			}
+			m.FirstSavedNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FirstSavedNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOverwrittenAfterUnlink", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOverwrittenAfterUnlink = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5114,6 +5568,26 @@ func (m *VersionRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDiscarded = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReplacedAfterUpgrade", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReplacedAfterUpgrade = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5502,6 +5976,16 @@ func (m *EntryRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkedNs", wireType)
+			}
+			m.LinkedNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LinkedNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6377,6 +6861,197 @@ func (m *RetiredItem) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAttributes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAttributes = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Project", wireType)
+			}
+			m.Project = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Project |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryBytes", wireType)
+			}
+			m.HistoryBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndNs", wireType)
+			}
+			m.EndNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EndNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *HistoryBatch) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: HistoryBatch: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: HistoryBatch: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
+			}
+			m.Epoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Epoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockNs", wireType)
+			}
+			m.ClockNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Items", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Items = append(m.Items, &RetiredItem{})
+			if err := m.Items[len(m.Items)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7673,6 +8348,16 @@ func (m *IntentRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeNs", wireType)
+			}
+			m.TimeNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7972,6 +8657,16 @@ func (m *Decision) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeNs", wireType)
+			}
+			m.TimeNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
