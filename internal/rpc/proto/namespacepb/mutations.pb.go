@@ -446,12 +446,14 @@ type Create struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Directory uint64                 `protobuf:"varint,1,opt,name=directory,proto3" json:"directory,omitempty"`
 	Name      []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	// Type and permission bits, with the umask applied.
+	// Type and permission bits.
 	Mode          uint32 `protobuf:"varint,3,opt,name=mode,proto3" json:"mode,omitempty"`
 	Device        uint32 `protobuf:"varint,4,opt,name=device,proto3" json:"device,omitempty"`
 	SymlinkTarget []byte `protobuf:"bytes,5,opt,name=symlink_target,json=symlinkTarget,proto3" json:"symlink_target,omitempty"`
 	// O_CREAT without O_EXCL: return an existing entry of any type, not EEXIST.
-	OpenExisting  bool `protobuf:"varint,6,opt,name=open_existing,json=openExisting,proto3" json:"open_existing,omitempty"`
+	OpenExisting bool `protobuf:"varint,6,opt,name=open_existing,json=openExisting,proto3" json:"open_existing,omitempty"`
+	// Removed from mode, unless the directory has a default ACL.
+	Umask         uint32 `protobuf:"varint,7,opt,name=umask,proto3" json:"umask,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -526,6 +528,13 @@ func (x *Create) GetOpenExisting() bool {
 		return x.OpenExisting
 	}
 	return false
+}
+
+func (x *Create) GetUmask() uint32 {
+	if x != nil {
+		return x.Umask
+	}
+	return 0
 }
 
 // Link adds a name for an inode that is not a directory. An unlinked inode gives ENOENT.
@@ -1391,14 +1400,15 @@ const file_namespacepb_mutations_proto_rawDesc = "" +
 	"\x10previous_version\x18\b \x01(\x04R\x0fpreviousVersion\x12\x1b\n" +
 	"\tis_merged\x18\t \x01(\bR\bisMerged\x12#\n" +
 	"\rdiscards_save\x18\n" +
-	" \x01(\bR\fdiscardsSave\"\xb2\x01\n" +
+	" \x01(\bR\fdiscardsSave\"\xc8\x01\n" +
 	"\x06Create\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x12\n" +
 	"\x04mode\x18\x03 \x01(\rR\x04mode\x12\x16\n" +
 	"\x06device\x18\x04 \x01(\rR\x06device\x12%\n" +
 	"\x0esymlink_target\x18\x05 \x01(\fR\rsymlinkTarget\x12#\n" +
-	"\ropen_existing\x18\x06 \x01(\bR\fopenExisting\"g\n" +
+	"\ropen_existing\x18\x06 \x01(\bR\fopenExisting\x12\x14\n" +
+	"\x05umask\x18\a \x01(\rR\x05umask\"g\n" +
 	"\x04Link\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12-\n" +

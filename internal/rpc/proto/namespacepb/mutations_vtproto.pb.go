@@ -168,6 +168,7 @@ func (m *Create) CloneVT() *Create {
 	r.Mode = m.Mode
 	r.Device = m.Device
 	r.OpenExisting = m.OpenExisting
+	r.Umask = m.Umask
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -816,6 +817,9 @@ func (this *Create) EqualVT(that *Create) bool {
 		return false
 	}
 	if this.OpenExisting != that.OpenExisting {
+		return false
+	}
+	if this.Umask != that.Umask {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1604,6 +1608,11 @@ func (m *Create) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Umask != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Umask))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.OpenExisting {
 		i--
@@ -2592,6 +2601,9 @@ func (m *Create) SizeVT() (n int) {
 	}
 	if m.OpenExisting {
 		n += 2
+	}
+	if m.Umask != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Umask))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3932,6 +3944,25 @@ func (m *Create) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OpenExisting = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Umask", wireType)
+			}
+			m.Umask = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Umask |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

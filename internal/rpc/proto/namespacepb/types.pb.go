@@ -152,8 +152,12 @@ type Attributes struct {
 	XattrCount uint32 `protobuf:"varint,13,opt,name=xattr_count,json=xattrCount,proto3" json:"xattr_count,omitempty"`
 	// Set by the first exclusive lock, which does not change ctime_ns.
 	WasLockedExclusively bool `protobuf:"varint,14,opt,name=was_locked_exclusively,json=wasLockedExclusively,proto3" json:"was_locked_exclusively,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// A posix.ACL, or empty. mode overrides its owner, mask and other entries.
+	AccessAcl []byte `protobuf:"bytes,15,opt,name=access_acl,json=accessAcl,proto3" json:"access_acl,omitempty"`
+	// Directories only: the posix.ACL that new entries inherit, or empty.
+	DefaultAcl    []byte `protobuf:"bytes,16,opt,name=default_acl,json=defaultAcl,proto3" json:"default_acl,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Attributes) Reset() {
@@ -282,6 +286,20 @@ func (x *Attributes) GetWasLockedExclusively() bool {
 		return x.WasLockedExclusively
 	}
 	return false
+}
+
+func (x *Attributes) GetAccessAcl() []byte {
+	if x != nil {
+		return x.AccessAcl
+	}
+	return nil
+}
+
+func (x *Attributes) GetDefaultAcl() []byte {
+	if x != nil {
+		return x.DefaultAcl
+	}
+	return nil
 }
 
 // Extent maps the file range [offset, offset+length) to the range
@@ -606,8 +624,12 @@ type Caller struct {
 	// the kernel has checked them. Commit, locks and holds are never checked:
 	// the client checks at open.
 	CheckPermissions bool `protobuf:"varint,4,opt,name=check_permissions,json=checkPermissions,proto3" json:"check_permissions,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A posix.GroupSource: 0 if groups lists the supplementary groups.
+	GroupSource uint32 `protobuf:"varint,5,opt,name=group_source,json=groupSource,proto3" json:"group_source,omitempty"`
+	// Set for a caller that has capabilities in a user namespace.
+	UserNamespace *UserNamespace `protobuf:"bytes,6,opt,name=user_namespace,json=userNamespace,proto3" json:"user_namespace,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Caller) Reset() {
@@ -668,6 +690,82 @@ func (x *Caller) GetCheckPermissions() bool {
 	return false
 }
 
+func (x *Caller) GetGroupSource() uint32 {
+	if x != nil {
+		return x.GroupSource
+	}
+	return 0
+}
+
+func (x *Caller) GetUserNamespace() *UserNamespace {
+	if x != nil {
+		return x.UserNamespace
+	}
+	return nil
+}
+
+// UserNamespace has the fields of posix.UserNamespace.
+type UserNamespace struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Capabilities uint32                 `protobuf:"varint,1,opt,name=capabilities,proto3" json:"capabilities,omitempty"`
+	// Pairs of a first id and a count.
+	UidRanges     []uint32 `protobuf:"varint,2,rep,packed,name=uid_ranges,json=uidRanges,proto3" json:"uid_ranges,omitempty"`
+	GidRanges     []uint32 `protobuf:"varint,3,rep,packed,name=gid_ranges,json=gidRanges,proto3" json:"gid_ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UserNamespace) Reset() {
+	*x = UserNamespace{}
+	mi := &file_namespacepb_types_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UserNamespace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UserNamespace) ProtoMessage() {}
+
+func (x *UserNamespace) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_types_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UserNamespace.ProtoReflect.Descriptor instead.
+func (*UserNamespace) Descriptor() ([]byte, []int) {
+	return file_namespacepb_types_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *UserNamespace) GetCapabilities() uint32 {
+	if x != nil {
+		return x.Capabilities
+	}
+	return 0
+}
+
+func (x *UserNamespace) GetUidRanges() []uint32 {
+	if x != nil {
+		return x.UidRanges
+	}
+	return nil
+}
+
+func (x *UserNamespace) GetGidRanges() []uint32 {
+	if x != nil {
+		return x.GidRanges
+	}
+	return nil
+}
+
 // MutationID makes a mutation take effect once (N1). A channel carries one
 // mutation at a time: take a free channel (lowest or most recently freed, to
 // keep few in use), send with a sequence above any that the channel has used,
@@ -687,7 +785,7 @@ type MutationID struct {
 
 func (x *MutationID) Reset() {
 	*x = MutationID{}
-	mi := &file_namespacepb_types_proto_msgTypes[6]
+	mi := &file_namespacepb_types_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +797,7 @@ func (x *MutationID) String() string {
 func (*MutationID) ProtoMessage() {}
 
 func (x *MutationID) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_types_proto_msgTypes[6]
+	mi := &file_namespacepb_types_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +810,7 @@ func (x *MutationID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MutationID.ProtoReflect.Descriptor instead.
 func (*MutationID) Descriptor() ([]byte, []int) {
-	return file_namespacepb_types_proto_rawDescGZIP(), []int{6}
+	return file_namespacepb_types_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MutationID) GetSession() uint64 {
@@ -749,14 +847,17 @@ type AttributeChanges struct {
 	AtimeNow bool `protobuf:"varint,6,opt,name=atime_now,json=atimeNow,proto3" json:"atime_now,omitempty"`
 	MtimeNow bool `protobuf:"varint,7,opt,name=mtime_now,json=mtimeNow,proto3" json:"mtime_now,omitempty"`
 	// Needs uid 0 when permissions are checked.
-	Project       *uint64 `protobuf:"varint,8,opt,name=project,proto3,oneof" json:"project,omitempty"`
+	Project *uint64 `protobuf:"varint,8,opt,name=project,proto3,oneof" json:"project,omitempty"`
+	// Sets the permission bits too, unless mode is present.
+	AccessAcl     *ACLChange `protobuf:"bytes,9,opt,name=access_acl,json=accessAcl,proto3" json:"access_acl,omitempty"`
+	DefaultAcl    *ACLChange `protobuf:"bytes,10,opt,name=default_acl,json=defaultAcl,proto3" json:"default_acl,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AttributeChanges) Reset() {
 	*x = AttributeChanges{}
-	mi := &file_namespacepb_types_proto_msgTypes[7]
+	mi := &file_namespacepb_types_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +869,7 @@ func (x *AttributeChanges) String() string {
 func (*AttributeChanges) ProtoMessage() {}
 
 func (x *AttributeChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_types_proto_msgTypes[7]
+	mi := &file_namespacepb_types_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +882,7 @@ func (x *AttributeChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttributeChanges.ProtoReflect.Descriptor instead.
 func (*AttributeChanges) Descriptor() ([]byte, []int) {
-	return file_namespacepb_types_proto_rawDescGZIP(), []int{7}
+	return file_namespacepb_types_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AttributeChanges) GetMode() uint32 {
@@ -840,6 +941,66 @@ func (x *AttributeChanges) GetProject() uint64 {
 	return 0
 }
 
+func (x *AttributeChanges) GetAccessAcl() *ACLChange {
+	if x != nil {
+		return x.AccessAcl
+	}
+	return nil
+}
+
+func (x *AttributeChanges) GetDefaultAcl() *ACLChange {
+	if x != nil {
+		return x.DefaultAcl
+	}
+	return nil
+}
+
+// ACLChange replaces an ACL.
+type ACLChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A posix.ACL. Empty removes the ACL.
+	Value         []byte `protobuf:"bytes,1,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ACLChange) Reset() {
+	*x = ACLChange{}
+	mi := &file_namespacepb_types_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ACLChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ACLChange) ProtoMessage() {}
+
+func (x *ACLChange) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_types_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ACLChange.ProtoReflect.Descriptor instead.
+func (*ACLChange) Descriptor() ([]byte, []int) {
+	return file_namespacepb_types_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ACLChange) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
 // Lock is a lock of (session, owner). Locks end with their session (F6).
 type Lock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -858,7 +1019,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_namespacepb_types_proto_msgTypes[8]
+	mi := &file_namespacepb_types_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +1031,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_types_proto_msgTypes[8]
+	mi := &file_namespacepb_types_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +1044,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_namespacepb_types_proto_rawDescGZIP(), []int{8}
+	return file_namespacepb_types_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Lock) GetSession() uint64 {
@@ -946,7 +1107,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_namespacepb_types_proto_msgTypes[9]
+	mi := &file_namespacepb_types_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1119,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_types_proto_msgTypes[9]
+	mi := &file_namespacepb_types_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1132,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_namespacepb_types_proto_rawDescGZIP(), []int{9}
+	return file_namespacepb_types_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Usage) GetBytes() int64 {
@@ -992,7 +1153,7 @@ var File_namespacepb_types_proto protoreflect.FileDescriptor
 
 const file_namespacepb_types_proto_rawDesc = "" +
 	"\n" +
-	"\x17namespacepb/types.proto\x12\x10vulcan.namespace\"\x90\x03\n" +
+	"\x17namespacepb/types.proto\x12\x10vulcan.namespace\"\xd0\x03\n" +
 	"\n" +
 	"Attributes\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x12\n" +
@@ -1011,7 +1172,11 @@ const file_namespacepb_types_proto_rawDesc = "" +
 	"\aproject\x18\f \x01(\x04R\aproject\x12\x1f\n" +
 	"\vxattr_count\x18\r \x01(\rR\n" +
 	"xattrCount\x124\n" +
-	"\x16was_locked_exclusively\x18\x0e \x01(\bR\x14wasLockedExclusively\"\xa8\x01\n" +
+	"\x16was_locked_exclusively\x18\x0e \x01(\bR\x14wasLockedExclusively\x12\x1d\n" +
+	"\n" +
+	"access_acl\x18\x0f \x01(\fR\taccessAcl\x12\x1f\n" +
+	"\vdefault_acl\x18\x10 \x01(\fR\n" +
+	"defaultAcl\"\xa8\x01\n" +
 	"\x06Extent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x04R\x06length\x12\x12\n" +
@@ -1037,17 +1202,25 @@ const file_namespacepb_types_proto_rawDesc = "" +
 	"\x12growth_grant_bytes\x18\x05 \x01(\x03R\x10growthGrantBytes\"1\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x12\n" +
-	"\x04type\x18\x02 \x01(\rR\x04type\"q\n" +
+	"\x04type\x18\x02 \x01(\rR\x04type\"\xdc\x01\n" +
 	"\x06Caller\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x02 \x01(\rR\x03gid\x12\x16\n" +
 	"\x06groups\x18\x03 \x03(\rR\x06groups\x12+\n" +
-	"\x11check_permissions\x18\x04 \x01(\bR\x10checkPermissions\"\\\n" +
+	"\x11check_permissions\x18\x04 \x01(\bR\x10checkPermissions\x12!\n" +
+	"\fgroup_source\x18\x05 \x01(\rR\vgroupSource\x12F\n" +
+	"\x0euser_namespace\x18\x06 \x01(\v2\x1f.vulcan.namespace.UserNamespaceR\ruserNamespace\"q\n" +
+	"\rUserNamespace\x12\"\n" +
+	"\fcapabilities\x18\x01 \x01(\rR\fcapabilities\x12\x1d\n" +
+	"\n" +
+	"uid_ranges\x18\x02 \x03(\rR\tuidRanges\x12\x1d\n" +
+	"\n" +
+	"gid_ranges\x18\x03 \x03(\rR\tgidRanges\"\\\n" +
 	"\n" +
 	"MutationID\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x18\n" +
 	"\achannel\x18\x02 \x01(\rR\achannel\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xb1\x02\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xab\x03\n" +
 	"\x10AttributeChanges\x12\x17\n" +
 	"\x04mode\x18\x01 \x01(\rH\x00R\x04mode\x88\x01\x01\x12\x15\n" +
 	"\x03uid\x18\x02 \x01(\rH\x01R\x03uid\x88\x01\x01\x12\x15\n" +
@@ -1056,14 +1229,21 @@ const file_namespacepb_types_proto_rawDesc = "" +
 	"\bmtime_ns\x18\x05 \x01(\x10H\x04R\amtimeNs\x88\x01\x01\x12\x1b\n" +
 	"\tatime_now\x18\x06 \x01(\bR\batimeNow\x12\x1b\n" +
 	"\tmtime_now\x18\a \x01(\bR\bmtimeNow\x12\x1d\n" +
-	"\aproject\x18\b \x01(\x04H\x05R\aproject\x88\x01\x01B\a\n" +
+	"\aproject\x18\b \x01(\x04H\x05R\aproject\x88\x01\x01\x12:\n" +
+	"\n" +
+	"access_acl\x18\t \x01(\v2\x1b.vulcan.namespace.ACLChangeR\taccessAcl\x12<\n" +
+	"\vdefault_acl\x18\n" +
+	" \x01(\v2\x1b.vulcan.namespace.ACLChangeR\n" +
+	"defaultAclB\a\n" +
 	"\x05_modeB\x06\n" +
 	"\x04_uidB\x06\n" +
 	"\x04_gidB\v\n" +
 	"\t_atime_nsB\v\n" +
 	"\t_mtime_nsB\n" +
 	"\n" +
-	"\b_project\"\xd3\x01\n" +
+	"\b_project\"!\n" +
+	"\tACLChange\x12\x14\n" +
+	"\x05value\x18\x01 \x01(\fR\x05value\"\xd3\x01\n" +
 	"\x04Lock\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x04R\x05owner\x12.\n" +
@@ -1097,7 +1277,7 @@ func file_namespacepb_types_proto_rawDescGZIP() []byte {
 }
 
 var file_namespacepb_types_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_namespacepb_types_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_namespacepb_types_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_namespacepb_types_proto_goTypes = []any{
 	(LockType)(0),            // 0: vulcan.namespace.LockType
 	(LockClass)(0),           // 1: vulcan.namespace.LockClass
@@ -1107,22 +1287,27 @@ var file_namespacepb_types_proto_goTypes = []any{
 	(*InodeState)(nil),       // 5: vulcan.namespace.InodeState
 	(*Entry)(nil),            // 6: vulcan.namespace.Entry
 	(*Caller)(nil),           // 7: vulcan.namespace.Caller
-	(*MutationID)(nil),       // 8: vulcan.namespace.MutationID
-	(*AttributeChanges)(nil), // 9: vulcan.namespace.AttributeChanges
-	(*Lock)(nil),             // 10: vulcan.namespace.Lock
-	(*Usage)(nil),            // 11: vulcan.namespace.Usage
+	(*UserNamespace)(nil),    // 8: vulcan.namespace.UserNamespace
+	(*MutationID)(nil),       // 9: vulcan.namespace.MutationID
+	(*AttributeChanges)(nil), // 10: vulcan.namespace.AttributeChanges
+	(*ACLChange)(nil),        // 11: vulcan.namespace.ACLChange
+	(*Lock)(nil),             // 12: vulcan.namespace.Lock
+	(*Usage)(nil),            // 13: vulcan.namespace.Usage
 }
 var file_namespacepb_types_proto_depIdxs = []int32{
-	3, // 0: vulcan.namespace.Version.extents:type_name -> vulcan.namespace.Extent
-	2, // 1: vulcan.namespace.InodeState.attributes:type_name -> vulcan.namespace.Attributes
-	4, // 2: vulcan.namespace.InodeState.version:type_name -> vulcan.namespace.Version
-	0, // 3: vulcan.namespace.Lock.type:type_name -> vulcan.namespace.LockType
-	1, // 4: vulcan.namespace.Lock.class:type_name -> vulcan.namespace.LockClass
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	3,  // 0: vulcan.namespace.Version.extents:type_name -> vulcan.namespace.Extent
+	2,  // 1: vulcan.namespace.InodeState.attributes:type_name -> vulcan.namespace.Attributes
+	4,  // 2: vulcan.namespace.InodeState.version:type_name -> vulcan.namespace.Version
+	8,  // 3: vulcan.namespace.Caller.user_namespace:type_name -> vulcan.namespace.UserNamespace
+	11, // 4: vulcan.namespace.AttributeChanges.access_acl:type_name -> vulcan.namespace.ACLChange
+	11, // 5: vulcan.namespace.AttributeChanges.default_acl:type_name -> vulcan.namespace.ACLChange
+	0,  // 6: vulcan.namespace.Lock.type:type_name -> vulcan.namespace.LockType
+	1,  // 7: vulcan.namespace.Lock.class:type_name -> vulcan.namespace.LockClass
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_types_proto_init() }
@@ -1130,14 +1315,14 @@ func file_namespacepb_types_proto_init() {
 	if File_namespacepb_types_proto != nil {
 		return
 	}
-	file_namespacepb_types_proto_msgTypes[7].OneofWrappers = []any{}
+	file_namespacepb_types_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_types_proto_rawDesc), len(file_namespacepb_types_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

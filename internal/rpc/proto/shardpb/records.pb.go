@@ -1624,6 +1624,8 @@ type CreateInode struct {
 	SymlinkTarget []byte                 `protobuf:"bytes,7,opt,name=symlink_target,json=symlinkTarget,proto3" json:"symlink_target,omitempty"`
 	Parent        uint64                 `protobuf:"varint,8,opt,name=parent,proto3" json:"parent,omitempty"`
 	Depth         uint32                 `protobuf:"varint,9,opt,name=depth,proto3" json:"depth,omitempty"`
+	AccessAcl     []byte                 `protobuf:"bytes,10,opt,name=access_acl,json=accessAcl,proto3" json:"access_acl,omitempty"`
+	DefaultAcl    []byte                 `protobuf:"bytes,11,opt,name=default_acl,json=defaultAcl,proto3" json:"default_acl,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1719,6 +1721,20 @@ func (x *CreateInode) GetDepth() uint32 {
 		return x.Depth
 	}
 	return 0
+}
+
+func (x *CreateInode) GetAccessAcl() []byte {
+	if x != nil {
+		return x.AccessAcl
+	}
+	return nil
+}
+
+func (x *CreateInode) GetDefaultAcl() []byte {
+	if x != nil {
+		return x.DefaultAcl
+	}
+	return nil
 }
 
 type MoveDirectory struct {
@@ -2254,7 +2270,7 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\told_entry\x18\x03 \x01(\v2\x17.vulcan.namespace.EntryR\boldEntry\x124\n" +
 	"\tnew_entry\x18\x04 \x01(\v2\x17.vulcan.namespace.EntryR\bnewEntry\x12\x1f\n" +
 	"\vis_deletion\x18\x05 \x01(\bR\n" +
-	"isDeletion\"\xe0\x01\n" +
+	"isDeletion\"\xa0\x02\n" +
 	"\vCreateInode\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -2264,7 +2280,12 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\aproject\x18\x06 \x01(\x04R\aproject\x12%\n" +
 	"\x0esymlink_target\x18\a \x01(\fR\rsymlinkTarget\x12\x16\n" +
 	"\x06parent\x18\b \x01(\x04R\x06parent\x12\x14\n" +
-	"\x05depth\x18\t \x01(\rR\x05depth\"L\n" +
+	"\x05depth\x18\t \x01(\rR\x05depth\x12\x1d\n" +
+	"\n" +
+	"access_acl\x18\n" +
+	" \x01(\fR\taccessAcl\x12\x1f\n" +
+	"\vdefault_acl\x18\v \x01(\fR\n" +
+	"defaultAcl\"L\n" +
 	"\rMoveDirectory\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x1d\n" +
 	"\n" +

@@ -561,6 +561,16 @@ func (m *CreateInode) CloneVT() *CreateInode {
 		copy(tmpBytes, rhs)
 		r.SymlinkTarget = tmpBytes
 	}
+	if rhs := m.AccessAcl; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.AccessAcl = tmpBytes
+	}
+	if rhs := m.DefaultAcl; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.DefaultAcl = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1582,6 +1592,12 @@ func (this *CreateInode) EqualVT(that *CreateInode) bool {
 		return false
 	}
 	if this.Depth != that.Depth {
+		return false
+	}
+	if string(this.AccessAcl) != string(that.AccessAcl) {
+		return false
+	}
+	if string(this.DefaultAcl) != string(that.DefaultAcl) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3189,6 +3205,20 @@ func (m *CreateInode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.DefaultAcl) > 0 {
+		i -= len(m.DefaultAcl)
+		copy(dAtA[i:], m.DefaultAcl)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DefaultAcl)))
+		i--
+		dAtA[i] = 0x5a
+	}
+	if len(m.AccessAcl) > 0 {
+		i -= len(m.AccessAcl)
+		copy(dAtA[i:], m.AccessAcl)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AccessAcl)))
+		i--
+		dAtA[i] = 0x52
+	}
 	if m.Depth != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Depth))
 		i--
@@ -4199,6 +4229,14 @@ func (m *CreateInode) SizeVT() (n int) {
 	}
 	if m.Depth != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Depth))
+	}
+	l = len(m.AccessAcl)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.DefaultAcl)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7869,6 +7907,74 @@ func (m *CreateInode) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AccessAcl", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AccessAcl = append(m.AccessAcl[:0], dAtA[iNdEx:postIndex]...)
+			if m.AccessAcl == nil {
+				m.AccessAcl = []byte{}
+			}
+			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DefaultAcl", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DefaultAcl = append(m.DefaultAcl[:0], dAtA[iNdEx:postIndex]...)
+			if m.DefaultAcl == nil {
+				m.DefaultAcl = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
