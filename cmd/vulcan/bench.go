@@ -34,7 +34,9 @@ Workloads:
   hotdir      3,000 jobs publish into one directory (parts: create, rename, directory-rename)
   hotfile     every mount reads one cold reference at the same time
   churn       uploads, rewrites and deletions that race garbage collection
+  publish     all mounts rename over the same names, race to create and read the results
   peak        open loop at production ratios (parts: metadata, write, read)
+  single-caller  tar, du, ls, Python imports, git status and rm, one at a time
 
 With --config, hotfile and churn also report on Vulcan's storage nodes.
 Several machines share a run if each gets the same options, --seed and
@@ -61,8 +63,9 @@ Several machines share a run if each gets the same options, --seed and
 	flags.StringSliceVar(&options.Mounts, "mounts", nil, "comma-separated `paths` of this machine's mounts")
 	flags.Float64Var(&options.Scale, "scale", 1, "factor on job counts, file counts, large file sizes and offered rates")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the data (default random)")
-	flags.IntVar(&options.JobCount, "jobs", 0, "wave, hotdir: job count, independent of --scale")
-	flags.IntVar(&options.JobsPerMount, "jobs-per-mount", 0, "wave, ops: concurrent jobs on each mount (default 16, 8)")
+	flags.IntVar(&options.JobCount, "jobs", 0, "wave, hotdir, publish: job count, independent of --scale")
+	flags.IntVar(&options.JobsPerMount, "jobs-per-mount", 0,
+		"wave, ops, publish: concurrent jobs on each mount (default 16, 8, 8)")
 	flags.IntVar(&options.StorageNodeCount, "storage-nodes", 6, "churn, peak: storage node count that sizes the load")
 	flags.DurationVar(&options.Duration, "duration", 0, "churn, peak: time under load (default 30s, 10s)")
 	flags.DurationVar(&retention, "retention", 0, "churn with --config: as in 'gc run', for the whole cluster (default: its meta.retention)")
@@ -71,6 +74,8 @@ Several machines share a run if each gets the same options, --seed and
 	flags.BoolVar(&showCalls, "calls", false, "also print the latency of each kind of system call")
 	flags.IntVar(&options.WorkerIndex, "worker-index", 0, "this machine's index, from 0")
 	flags.IntVar(&options.WorkerCount, "worker-count", 1, "number of machines that share the run")
+	flags.StringSliceVar(&options.ManagerAddresses, "manager-addresses", nil,
+		"wave: one `HOST:PORT` per machine, to run each job's manager on another machine")
 	_ = command.MarkFlagRequired("mounts") // The flag exists.
 	command.AddCommand(newBenchMetadataCommand(global))
 	return command

@@ -10,7 +10,7 @@
 //   - A file is read through another mount than the one that wrote it, if the
 //     worker has two.
 //   - Workers on different machines communicate only through the file system
-//     under test.
+//     under test, except that they tell a job's manager when to act.
 package bench
 
 import (
@@ -35,10 +35,10 @@ type Options struct {
 	Scale float64
 	// Seed determines the data and the name of the run's directory. The default is random.
 	Seed uint64
-	// JobCount replaces the scaled job count of wave and hotdir, and leaves file sizes alone.
+	// JobCount replaces the scaled job count of wave, hotdir and publish, and leaves file sizes alone.
 	JobCount int
-	// JobsPerMount is the number of concurrent jobs on each mount in wave and ops.
-	// The defaults are 16 and 8.
+	// JobsPerMount is the number of concurrent jobs on each mount in wave, ops and publish.
+	// The defaults are 16, 8 and 8.
 	JobsPerMount int
 	// StorageNodeCount sizes the load of churn and peak. The default is 6.
 	StorageNodeCount int
@@ -50,6 +50,8 @@ type Options struct {
 	KeepFiles bool
 	// WorkerIndex, from 0, identifies this process among the WorkerCount that share the run.
 	WorkerIndex, WorkerCount int
+	// ManagerAddresses has one HOST:PORT for each worker. If it is set, wave runs each job's manager on another worker.
+	ManagerAddresses []string
 	// Progress receives this worker's progress. Calls are never concurrent.
 	Progress func(Progress)
 	// Storage is optional. Only worker 0 uses it.
@@ -72,13 +74,15 @@ type workload struct {
 }
 
 var workloads = map[string]workload{
-	"wave":       {run: runWave},
-	"wave-check": {run: checkWave, checks: "wave"},
-	"ops":        {run: runOps, parts: []string{partNamespace, partLargeIO, partSmallIO}},
-	"hotdir":     {run: runHotDirectory, parts: []string{partCreate, partRename, partDirectoryRename}},
-	"hotfile":    {run: runHotFile},
-	"churn":      {run: runChurn},
-	"peak":       {run: runPeak, parts: []string{partMetadata, partWrite, partRead}},
+	"wave":          {run: runWave},
+	"wave-check":    {run: checkWave, checks: "wave"},
+	"ops":           {run: runOps, parts: []string{partNamespace, partLargeIO, partSmallIO}},
+	"hotdir":        {run: runHotDirectory, parts: []string{partCreate, partRename, partDirectoryRename}},
+	"hotfile":       {run: runHotFile},
+	"publish":       {run: runPublish},
+	"single-caller": {run: runSingleCaller},
+	"churn":         {run: runChurn},
+	"peak":          {run: runPeak, parts: []string{partMetadata, partWrite, partRead}},
 }
 
 // ListWorkloads returns the names that Run accepts.
@@ -126,6 +130,9 @@ func (o *Options) validate(selected workload) error {
 		return fmt.Errorf("worker-index=%d must be at least 0 and below worker-count=%d", o.WorkerIndex, o.WorkerCount)
 	case o.WorkerCount > 1 && o.Seed == 0:
 		return fmt.Errorf("worker-count=%d requires the same nonzero seed on every worker", o.WorkerCount)
+	case len(o.ManagerAddresses) > 0 && (o.WorkerCount < 2 || len(o.ManagerAddresses) != o.WorkerCount):
+		return fmt.Errorf("manager-addresses has %d addresses, expected one for each of at least 2 workers (worker-count=%d)",
+			len(o.ManagerAddresses), o.WorkerCount)
 	case selected.checks != "" && (o.Seed == 0 || o.WorkerCount > 1):
 		return errors.New("a check runs on one worker and requires the seed of the kept run")
 	}

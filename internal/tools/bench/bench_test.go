@@ -81,12 +81,14 @@ func createSibling(suffix string) func(path string) error {
 
 func TestWorkloadsPassOnLocalDirectory(t *testing.T) {
 	expectedCounts := map[string]map[string]int64{
-		"wave":    {"wave": 40},
-		"ops":     {"create": 48, "rm_rf": 24, "write_1m_one_stream": 20, "read_4k": 768},
-		"hotdir":  {"create": 60, "rename_control": 60, "directory-rename": 60},
-		"hotfile": {"one_reader": 1, "all_readers": 3},
-		"churn":   {},
-		"peak":    {"metadata": 4, "write": 1, "read": 1},
+		"wave":          {"wave": 40},
+		"ops":           {"create": 48, "rm_rf": 24, "write_1m_one_stream": 20, "read_4k": 768},
+		"hotdir":        {"create": 60, "rename_control": 60, "directory-rename": 60},
+		"hotfile":       {"one_reader": 1, "all_readers": 3},
+		"churn":         {},
+		"publish":       {"publish": 80},
+		"single-caller": {"tar_x": 1, "warm_linked_import": 1, "git_status": 1, "rm_r": 1},
+		"peak":          {"metadata": 4, "write": 1, "read": 1},
 	}
 	for workload, counts := range expectedCounts {
 		t.Run(workload, func(t *testing.T) {
@@ -121,6 +123,8 @@ func TestWrongAnswersFailRun(t *testing.T) {
 		{"pread", "ops", "random_read_64k", "stream_1m_0", flipEveryPage, "differs from the saved content"},
 		{"mmap", "ops", "random_mmap_64k", "stream_1m_0", flipEveryPage, "differs from the saved content"},
 		{"hot file", "hotfile", "all_readers", "hot.idx", flipLastBit, "differs from the saved content"},
+		{"second claim", "publish", "publish", publishDirectory, createSibling("/claim3"), "19 exclusive creates of 20"},
+		{"lost module", "single-caller", "du", "tree/*/*/module1.py", os.Remove, `printed "59"`},
 		{"churned file", "churn", stageVerify, "0/*", flipLastBit, "differs from the saved content"},
 	}
 	for _, testCase := range cases {

@@ -97,14 +97,18 @@ func (r *recorder) recordCall(name, path string, start time.Time) {
 	}
 }
 
-// recordFailure counts a failed job if err is not nil. A name that is missing or present
-// against expectation is a wrong answer, like wrong bytes.
+// isWrongAnswer is also true for a name that is missing or present against expectation.
+func isWrongAnswer(err error) bool {
+	return errors.Is(err, errWrongAnswer) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrExist)
+}
+
+// recordFailure counts a failed job if err is not nil.
 func (r *recorder) recordFailure(err error) {
 	if err == nil {
 		return
 	}
 	failure := Outcome{FailedJobs: 1, Errors: []string{err.Error()}}
-	if errors.Is(err, errWrongAnswer) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrExist) {
+	if isWrongAnswer(err) {
 		failure.WrongAnswers = 1
 	}
 	r.mu.Lock()

@@ -98,6 +98,7 @@ func (r *runner) getParameters() parameters {
 	return parameters{
 		Scale: o.Scale, JobCount: o.JobCount, JobsPerMount: o.JobsPerMount, StorageNodeCount: o.StorageNodeCount,
 		Duration: o.Duration, Parts: fmt.Sprint(o.Parts), MountsPerWorker: len(o.Mounts), WorkerCount: o.WorkerCount,
+		ManagerAddresses: fmt.Sprint(o.ManagerAddresses),
 	}
 }
 

@@ -36,7 +36,10 @@ type wave struct {
 	references []file
 	jobs       []*job
 
-	published publicationLog
+	published   publicationLog
+	completions completionLog
+	// remoteManagers is nil if each job's manager runs on the job's machine.
+	remoteManagers *managerNetwork
 }
 
 func newWave(r *runner, scale float64, jobCount int) *wave {
@@ -119,8 +122,13 @@ func runWave(r *runner) error {
 	if err := w.createFiles(); err != nil {
 		return err
 	}
-	r.summarize = func(report *Report) {
-		report.Figures["jobs_per_hour"] = 3600 * report.GetPhase("wave").RatePerSecond
+	if len(r.options.ManagerAddresses) > 0 {
+		network, err := startManagerNetwork(w)
+		if err != nil {
+			return err
+		}
+		defer network.close()
+		w.remoteManagers = network
 	}
 	sequencers := w.newSequencers()
 	jobPhase, sequencerPhase, listingPhase :=
@@ -136,7 +144,11 @@ func runWave(r *runner) error {
 			background.Go(func() { r.recorder.recordFailure(w.watchRunDirectory(ctx, listingPhase)) })
 		}
 		return r.forEach("wave", len(w.jobs), cmp.Or(r.options.JobsPerMount, waveJobsPerMount), func(c *client, index int) error {
-			r.recorder.recordFailure(jobPhase.timeOperation(0, func() error { return w.jobs[index].runManager(c) }))
+			err := jobPhase.timeOperation(0, func() error { return w.runJob(w.jobs[index], c) })
+			if err == nil {
+				w.completions.recordCompletion()
+			}
+			r.recorder.recordFailure(err)
 			return nil
 		})
 	}, jobPhase, sequencerPhase, listingPhase)
@@ -148,7 +160,17 @@ func runWave(r *runner) error {
 	for _, s := range sequencers {
 		r.recorder.recordFailure(r.getOtherClient(s.client, 1).verifyFiles(s.saved...))
 	}
-	return w.verifyDirectories()
+	return runSteps(w.gatherRates, w.verifyDirectories)
+}
+
+// gatherRates sets the figures of the report.
+func (w *wave) gatherRates() error {
+	midRunRates, err := gather(w.workers, w.completions.computeMidRunRate())
+	w.summarize = func(report *Report) {
+		report.Figures["jobs_per_hour"] = 3600 * report.GetPhase("wave").RatePerSecond
+		report.Figures["mid_run_jobs_per_hour"] = computeSum(midRunRates)
+	}
+	return err
 }
 
 func (w *wave) countBuckets() int {
@@ -183,6 +205,9 @@ func (w *wave) createFiles() error {
 		func() error { return saveFiles(w.references) },
 		func() error {
 			return w.setUp(len(w.jobs), func(c *client, index int) error {
+				if len(w.options.ManagerAddresses) > 0 { // The previous worker writes a job's input.
+					index = (index + len(w.clients)) % len(w.jobs)
+				}
 				return w.getOtherClient(c, 2).saveFile(w.jobs[index].getInput())
 			})
 		},

@@ -1,11 +1,8 @@
 package bench
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 	"path"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -20,11 +17,9 @@ const (
 	outputSyncSize  = 32 * mebibyte
 	logAppendCount  = 3
 	logLineSize     = 200
-
-	managerPollInterval = 100 * time.Millisecond
 )
 
-// job is one task of a wave, together with its workflow manager's part.
+// job is one task of a wave.
 type job struct {
 	wave                *wave
 	index               int
@@ -82,70 +77,6 @@ func (j *job) addPublishedNames(names listing) {
 	} else {
 		names.addFiles(j.getPublishedFiles()...)
 	}
-}
-
-// runManager is the workflow manager: it prepares the job through another mount, runs it on
-// worker, verifies the outputs and removes the work directory.
-func (j *job) runManager(worker *client) error {
-	manager := j.wave.getOtherClient(worker, 1)
-	directory := j.getWorkDirectory()
-	err := runSteps(
-		func() error { return manager.makeDirectory(directory) },
-		func() error { return manager.writeFile(j.getScript()) },
-		func() error { return manager.makeSymbolicLink("../../../"+j.getInput().path, j.getInputLink().path) },
-	)
-	if err != nil {
-		return err
-	}
-
-	var jobErr error
-	exited := make(chan struct{})
-	go func() {
-		defer close(exited)
-		jobErr = j.execute(worker)
-	}()
-	err = j.waitForExitCode(manager, exited)
-	if err == nil {
-		err = j.verifyResults(manager)
-	}
-	<-exited
-	if jobErr != nil {
-		return jobErr // the cause of any error that the manager saw
-	}
-	if err != nil {
-		return err
-	}
-	return manager.removeVerified(directory, listing{}.addFiles(j.getScript(), j.getInputLink(), j.getLog(), j.getExitCode()))
-}
-
-// waitForExitCode polls for a complete .exitcode. The job's exit triggers a last poll at
-// once, so the interval does not round job times up, and that poll must succeed.
-func (j *job) waitForExitCode(manager *client, exited <-chan struct{}) error {
-	exitCode := j.getExitCode()
-	ticker := time.NewTicker(managerPollInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-exited:
-			return manager.verifySize(exitCode)
-		case <-ticker.C:
-		}
-		size, err := manager.getSize(exitCode.path)
-		if size > 0 || (err != nil && !errors.Is(err, fs.ErrNotExist)) {
-			return err
-		}
-	}
-}
-
-func (j *job) verifyResults(manager *client) error {
-	published := j.getPublishedFiles()
-	if err := manager.verifyFiles(j.getExitCode(), published[0], published[1], j.getLog()); err != nil {
-		return err
-	}
-	if j.publishesDirectory {
-		return manager.verifyListing(path.Dir(published[0].path), listing{}.addFiles(published...))
-	}
-	return nil
 }
 
 func (j *job) execute(c *client) error {

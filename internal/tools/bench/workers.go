@@ -34,7 +34,7 @@ type parameters struct {
 	JobCount, JobsPerMount       int
 	StorageNodeCount             int
 	Duration                     time.Duration
-	Parts                        string
+	Parts, ManagerAddresses      string
 	MountsPerWorker, WorkerCount int
 }
 
@@ -139,6 +139,14 @@ func gather[Message any](g *workerGroup, own Message) ([]Message, error) {
 		group.Go(func() error { return g.receive(formatName(worker), &messages[worker]) })
 	}
 	return messages, group.Wait()
+}
+
+// computeSum adds the numbers that gather returned.
+func computeSum[Number int64 | float64](numbers []Number) (sum Number) {
+	for _, number := range numbers {
+		sum += number
+	}
+	return sum
 }
 
 // broadcast returns worker 0's message on every worker.
