@@ -122,6 +122,7 @@ func (l *leader) reconcileMap(editor *mapEditor) error {
 	current := l.nodes.getHealth(editor.next, l.getElapsed())
 	editor.advanceCleanVersion(current.storage)
 	editor.updateLiveness(current.storage, l.policy, l.logger)
+	editor.updateFullness(current, l.logger)
 	editor.rebalanceGroups(current)
 	return nil
 }

@@ -13,11 +13,11 @@ import (
 )
 
 const (
-	// usageInterval bounds how long a project can write past its quota.
+	// usageInterval is the period at which shards learn the usage on the others.
 	usageInterval = time.Second
 	usageTimeout  = 5 * time.Second
 	// After an election, calls wait this long for the first heartbeats. statfs
-	// prefers a low figure to a stall.
+	// prefers an estimate to a stall.
 	usageReportWait  = 500 * time.Millisecond
 	statusReportWait = 2 * time.Second
 	// Space is low if less than this percentage is available in the cluster, or
@@ -35,10 +35,8 @@ func (l *leader) waitForReports(ctx context.Context, wait time.Duration) health 
 	var current health
 	waitUntil(ctx, wait, func() bool {
 		current = l.getHealth()
-		isMissing := func(storage storageHealth) bool {
-			return isExpected(storage.node) && !storage.node.Down && storage.report == nil
-		}
-		return l.getElapsed() >= wait || !slices.ContainsFunc(current.storage, isMissing) && current.isMetadataReady()
+		return l.getElapsed() >= wait ||
+			!slices.ContainsFunc(current.storage, storageHealth.isReportMissing) && current.isMetadataReady()
 	})
 	return current
 }
@@ -49,11 +47,12 @@ func (l *leader) sumUsage(current health) *controlpb.Usage {
 		if isExpected(storage.node) {
 			usage.UsedBytes += storage.report.GetUsedBytes() / placement.CopyCount
 		}
-		if hasWeight(storage.node) {
-			usage.CapacityBytes += storage.node.CapacityBytes / placement.CopyCount
-			usage.AvailableBytes += storage.report.GetAvailableBytes() / placement.CopyCount
-		}
 	}
+	freeBytes, reserveBytes := current.getFreeSpace()
+	if !l.getMap().GetIsFull() {
+		usage.AvailableBytes = freeBytes - min(freeBytes, reserveBytes)
+	}
+	usage.CapacityBytes = current.sumStorableBytes(func(storage storageHealth) uint64 { return storage.node.CapacityBytes })
 	usage.CapacityBytes = max(usage.CapacityBytes, usage.UsedBytes+usage.AvailableBytes)
 	return usage
 }
@@ -128,13 +127,13 @@ func planQuotaUpdates(reports []*namespacepb.GetUsageResponse, rootShard ids.Gro
 	for project, quotas := range stored {
 		limit, total := quotas[rootShard-1].GetLimit(), &namespacepb.Usage{}
 		for _, quota := range quotas {
-			total.Bytes += quota.GetLocalUsage().GetBytes()
+			total.Bytes += quota.GetChargedBytes()
 			total.Inodes += quota.GetLocalUsage().GetInodes()
 		}
 		for index, quota := range quotas {
 			shard := ids.GroupID(index + 1)
 			remote := &namespacepb.Usage{
-				Bytes: total.Bytes - quota.GetLocalUsage().GetBytes(), Inodes: total.Inodes - quota.GetLocalUsage().GetInodes(),
+				Bytes: total.Bytes - quota.GetChargedBytes(), Inodes: total.Inodes - quota.GetLocalUsage().GetInodes(),
 			}
 			if !isSameUsage(quota.GetLimit(), limit) || isRemoteUsageStale(quota.GetRemoteUsage(), remote, total, limit) {
 				updates[index] = append(updates[index], &namespacepb.SetQuotaRequest{

@@ -53,7 +53,7 @@ func (e *execution) setXattr(inode *shardpb.InodeRecord, set *namespacepb.SetXat
 		return err
 	}
 	xattrKey := e.makeInodeKey(tableXattr, getNumber(inode)).addBytes(set.Name...)
-	_, exists, err := readValue(e.batch, xattrKey)
+	oldValue, exists, err := readValue(e.batch, xattrKey)
 	switch {
 	case err != nil:
 		return err
@@ -63,6 +63,13 @@ func (e *execution) setXattr(inode *shardpb.InodeRecord, set *namespacepb.SetXat
 		return fserr.FromErrno(syscall.ENODATA)
 	case !exists && attributes.XattrCount >= namespacepb.MaxXattrCount:
 		return fserr.FromErrno(syscall.ENOSPC)
+	}
+	oldBytes := 0
+	if exists {
+		oldBytes = len(set.Name) + len(oldValue)
+	}
+	if err := e.chargeXattr(inode, set, oldBytes); err != nil {
+		return err
 	}
 	e.advanceChangeTime(inode)
 	if set.Remove {

@@ -123,6 +123,9 @@ func (e *execution) recordOutcome(err error) error {
 
 func (e *execution) flush() error {
 	for _, inode := range e.dirtyInodes {
+		if err := e.updateOrphanBytes(inode); err != nil {
+			return err
+		}
 		if err := e.writeCachedRecord(e.makeInodeKey(tableInode, getNumber(inode)), inode); err != nil {
 			return err
 		}

@@ -76,6 +76,11 @@ func (e *execution) writeHold(holdKey key, update *namespacepb.UpdateHold) error
 			return err
 		}
 	}
+	for _, hash := range update.RemoveBlocks {
+		if err := e.batch.Delete(blocksKey.addBytes(hash...), nil); err != nil {
+			return err
+		}
+	}
 	for _, added := range update.AddBlocks {
 		if err := e.batch.Set(blocksKey.addBytes(added.Hash...), nil, nil); err != nil {
 			return err

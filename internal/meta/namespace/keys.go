@@ -23,6 +23,7 @@ const (
 	tableInode          table = 'i' // inode
 	tableDecision       table = 'k' // decider, nonce
 	tableLock           table = 'l' // inode, class, type, session, owner
+	tableMove           table = 'm' // root of a project change, inode
 	tableIntent         table = 'n' // decider, nonce, round
 	tablePageReferences table = 'o' // inode, page
 	tablePage           table = 'p' // inode, page

@@ -155,13 +155,19 @@ func (e *execution) rename(rename *namespacepb.Rename) (*namespacepb.MutateRespo
 		return &namespacepb.MutateResponse{
 			Entry: source, Directory: directory.Attributes.CloneVT(), SourceDirectory: sourceDirectory.CloneVT(), Existed: true,
 		}, nil
-	case sourceDirectory != nil && sourceDirectory.Project != directory.Attributes.Project:
+	case sourceDirectory != nil && !e.allowsRename(sourceDirectory.Project, directory.Attributes.Project):
 		return nil, fserr.FromErrno(syscall.EXDEV)
 	}
 	if err := e.planRenameDestination(rename, source, target); err != nil {
 		return nil, err
 	}
 	response, err := e.finishOperation(directory, source)
+	if err == nil {
+		err = e.recordMove(source, sourceDirectory, directory.Attributes)
+	}
+	if err == nil && rename.Exchange {
+		err = e.recordMove(target, directory.Attributes, sourceDirectory)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -6,12 +6,14 @@ import (
 	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
-func (r Reader) readQuota(project uint64) (*namespacepb.Quota, error) {
-	quota, err := readRecord[namespacepb.Quota](r.database, r.makeKey(tableQuota).addNumber(project))
+// ReadQuota returns the quota of project, with its LocalUsage. It never returns nil.
+func (r Reader) ReadQuota(project uint64) (*namespacepb.Quota, error) {
+	quota, err := readCachedRecord[namespacepb.Quota](r, r.makeKey(tableQuota).addNumber(project))
 	if quota == nil {
 		quota = &namespacepb.Quota{Project: project}
 	}
@@ -22,9 +24,9 @@ func (r Reader) readQuota(project uint64) (*namespacepb.Quota, error) {
 func (e *execution) writeQuota(quota *namespacepb.Quota) error {
 	quotaKey := e.makeKey(tableQuota).addNumber(quota.Project)
 	if quota.Limit.SizeVT() == 0 && quota.LocalUsage.SizeVT() == 0 {
-		return e.batch.Delete(quotaKey, nil)
+		return e.deleteCachedRecord(quotaKey)
 	}
-	return writeRecord(e.batch, quotaKey, quota)
+	return e.writeCachedRecord(quotaKey, quota)
 }
 
 // checkQuota refuses growth past a project's limit. It never refuses to shrink.
@@ -32,7 +34,7 @@ func (e *execution) checkQuota(project uint64, addedBytes, addedInodes int64) er
 	if project == 0 || (addedBytes <= 0 && addedInodes <= 0) {
 		return nil
 	}
-	quota, err := e.readQuota(project)
+	quota, err := e.ReadQuota(project)
 	if err != nil {
 		return err
 	}
@@ -42,6 +44,14 @@ func (e *execution) checkQuota(project uint64, addedBytes, addedInodes int64) er
 		return fserr.FromErrno(syscall.EDQUOT)
 	}
 	return nil
+}
+
+// checkCommitQuota never refuses bytes that a client has accepted under a reservation.
+func (e *execution) checkCommitQuota(inode *shardpb.InodeRecord, commit *namespacepb.Commit, addedBytes int64) error {
+	if commit.ReservationId != 0 {
+		return nil
+	}
+	return e.checkQuota(inode.Attributes.Project, addedBytes, 0)
 }
 
 // addUsage updates the counters of the inode's slot and project.
@@ -62,7 +72,7 @@ func (e *execution) addProjectUsage(project uint64, addedBytes, addedInodes int6
 	if project == 0 {
 		return nil
 	}
-	quota, err := e.readQuota(project)
+	quota, err := e.ReadQuota(project)
 	if err != nil {
 		return err
 	}
@@ -74,20 +84,87 @@ func (e *execution) addProjectUsage(project uint64, addedBytes, addedInodes int6
 func (e *execution) setProject(inode *shardpb.InodeRecord, project uint64) error {
 	previous := inode.Attributes.Project
 	inode.Attributes.Project = project
+	byteCount, inodeCount := getLinkedBytes(inode), int64(1)
 	if inode.Attributes.LinkCount == 0 {
+		byteCount, inodeCount = inode.OrphanBytes, 0
+	}
+	return errors.Join(
+		e.addProjectUsage(previous, -byteCount, -inodeCount), e.addProjectUsage(project, byteCount, inodeCount))
+}
+
+// getLinkedBytes returns what an inode adds to the usage while it has a link.
+func getLinkedBytes(inode *shardpb.InodeRecord) int64 {
+	return int64(inode.Attributes.AllocatedBytes) + inode.XattrBytes
+}
+
+// GetCountedContentBytes returns what the content of an inode adds to its project's usage.
+func GetCountedContentBytes(inode *shardpb.InodeRecord) int64 {
+	if inode.Attributes.LinkCount == 0 {
+		return inode.OrphanBytes
+	}
+	return int64(inode.Attributes.AllocatedBytes)
+}
+
+// updateOrphanBytes makes an unlinked file count against its project while a hold
+// keeps it from garbage collection. Without a hold it is history, which yields
+// to new data.
+func (e *execution) updateOrphanBytes(inode *shardpb.InodeRecord) error {
+	var orphanBytes int64
+	if inode.Attributes.LinkCount == 0 && inode.HoldCount > 0 && e.isAtLeast(version.Format2) {
+		orphanBytes = int64(inode.Attributes.AllocatedBytes)
+	}
+	addedBytes := orphanBytes - inode.OrphanBytes
+	if addedBytes == 0 {
 		return nil
 	}
-	allocatedBytes := int64(inode.Attributes.AllocatedBytes)
-	return errors.Join(e.addProjectUsage(previous, -allocatedBytes, -1), e.addProjectUsage(project, allocatedBytes, 1))
+	inode.OrphanBytes = orphanBytes
+	return e.addProjectUsage(inode.Attributes.Project, addedBytes, 0)
+}
+
+// chargeXattr checks and counts the change in usage that set is about to make.
+// oldBytes is the size of the name and the value that it replaces, or 0.
+func (e *execution) chargeXattr(inode *shardpb.InodeRecord, set *namespacepb.SetXattr, oldBytes int) error {
+	if !e.isAtLeast(version.Format2) || inode.Attributes.LinkCount == 0 {
+		return nil
+	}
+	addedBytes := -int64(oldBytes)
+	if !set.Remove {
+		addedBytes += int64(len(set.Name) + len(set.Value))
+	}
+	if err := e.checkQuota(inode.Attributes.Project, addedBytes, 0); err != nil {
+		return err
+	}
+	if inode.XattrBytes == 0 && inode.Attributes.XattrCount > 0 {
+		// Format1 did not count the existing attributes.
+		prefix := e.makeInodeKey(tableXattr, getNumber(inode))
+		err := scanValues(e.batch, prefix.getPrefixRange(), func(xattrKey key, value []byte) error {
+			addedBytes += int64(len(xattrKey) - len(prefix) + len(value))
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	inode.XattrBytes += addedBytes
+	return e.addUsage(inode, addedBytes, 0)
 }
 
 func (e *execution) setQuota(request *namespacepb.SetQuotaRequest) error {
-	quota, err := e.readQuota(request.Quota.GetProject())
+	if request.ProjectChange != nil {
+		return e.setProjectChange(request.ProjectChange)
+	}
+	quota, err := e.ReadQuota(request.Quota.GetProject())
 	if err != nil {
 		return err
 	}
-	if !request.KeepLimit {
+	if stored := quota.Limit; !request.KeepLimit {
 		quota.Limit = request.Quota.GetLimit()
+		if request.KeepByteLimit {
+			quota.Limit = &namespacepb.Usage{Bytes: stored.GetBytes(), Inodes: quota.Limit.GetInodes()}
+		}
+		if request.KeepInodeLimit {
+			quota.Limit = &namespacepb.Usage{Bytes: quota.Limit.GetBytes(), Inodes: stored.GetInodes()}
+		}
 	}
 	if !request.KeepRemoteUsage {
 		quota.RemoteUsage = request.Quota.GetRemoteUsage()

@@ -14,7 +14,7 @@ const recordCacheCells = 1 << 14
 // maxCachedBytes excludes the inodes of files with long block lists.
 const maxCachedBytes = 512
 
-// recordCache is a direct-mapped, write-through cache of entry and inode
+// recordCache is a direct-mapped, write-through cache of entry, inode and quota
 // records, absent ones included. It spares a lookup two searches of the LSM
 // tree, which otherwise take a quarter of a node's CPU.
 //
@@ -33,7 +33,7 @@ type recordCache struct {
 // cachedRecord is immutable, and is stored in a cell at most once.
 type cachedRecord struct {
 	key []byte
-	// value is nil if the key is absent. No entry or inode record is empty.
+	// value is nil if the key is absent. No cached record is empty.
 	value []byte
 }
 
@@ -90,7 +90,7 @@ func (c *recordCache) publishWrites() {
 	c.written = c.written[:0]
 }
 
-// readCachedRecord is readRecord for the tables of entries and inodes.
+// readCachedRecord is readRecord for the tables of entries, inodes and quotas.
 func readCachedRecord[T any, P recordPointer[T]](r Reader, k key) (P, error) {
 	value, err := r.records.Load().read(r.database, k)
 	if value == nil {
@@ -99,7 +99,7 @@ func readCachedRecord[T any, P recordPointer[T]](r Reader, k key) (P, error) {
 	return decodeRecord[T, P](k, value)
 }
 
-// writeCachedRecord is the only way to set an entry or inode. It retains k.
+// writeCachedRecord is the only way to set an entry, inode or quota. It retains k.
 func (e *execution) writeCachedRecord(k key, stored record) error {
 	value := make([]byte, stored.SizeVT())
 	if _, err := stored.MarshalToSizedBufferVT(value); err != nil {
@@ -109,7 +109,7 @@ func (e *execution) writeCachedRecord(k key, stored record) error {
 	return e.batch.Set(k, value, nil)
 }
 
-// deleteCachedRecord is the only way to delete an entry or inode. It retains k.
+// deleteCachedRecord is the only way to delete an entry, inode or quota. It retains k.
 func (e *execution) deleteCachedRecord(k key) error {
 	e.records.Load().recordWrite(k, nil)
 	return e.batch.Delete(k, nil)

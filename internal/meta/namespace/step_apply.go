@@ -189,5 +189,5 @@ func (e *execution) setLinkCount(inode *shardpb.InodeRecord, linkCount uint32) e
 		return nil
 	}
 	e.retireInode(inode)
-	return e.addUsage(inode, -int64(inode.Attributes.AllocatedBytes), -1)
+	return e.addUsage(inode, -getLinkedBytes(inode), -1)
 }

@@ -152,6 +152,7 @@ func validateHold(update *namespacepb.UpdateHold) error {
 		}
 	}
 	return cmp.Or(validateCount("versions", len(update.Versions), namespacepb.MaxHeldVersions),
+		validateCount("remove_blocks", len(update.RemoveBlocks), namespacepb.MaxCommitExtents),
 		validateCount("add_blocks", len(update.AddBlocks), namespacepb.MaxCommitExtents))
 }
 

@@ -67,6 +67,7 @@ func readOnFollower[Request, Response any](
 
 func (r *replica) lookupOnFollower(request *namespacepb.LookupRequest) (_ *namespacepb.LookupResponse, needsLeader bool, _ error) {
 	response, err := r.NewReader(r.group.GetDB()).Lookup(request)
+	r.grantGrowth(response.GetState())
 	if err != nil || request.Options.Session == 0 || !response.Entry.IsDirectory() {
 		return response, false, err
 	}
@@ -76,6 +77,7 @@ func (r *replica) lookupOnFollower(request *namespacepb.LookupRequest) (_ *names
 
 func (r *replica) getInodeOnFollower(request *namespacepb.GetInodeRequest) (_ *namespacepb.GetInodeResponse, needsLeader bool, _ error) {
 	state, err := r.NewReader(r.group.GetDB()).GetInode(ids.Inode(request.Inode))
+	r.grantGrowth(state)
 	response := &namespacepb.GetInodeResponse{State: state}
 	if err != nil || request.Options.Session == 0 || !state.Attributes.IsDirectory() {
 		return response, false, err

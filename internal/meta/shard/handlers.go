@@ -90,7 +90,9 @@ func (s *Service) registerClientMethods() {
 		routeByInode((*namespacepb.ListVersionsRequest).GetInode), serveRead(namespace.Reader.ListVersions))
 	registerHandler(s, "list_deleted", namespacepb.ListDeleted, routeByInode((*namespacepb.ListDeletedRequest).GetDirectory), (*leader).listDeleted)
 	registerHandler(s, "get_usage", namespacepb.GetUsage,
-		routeByGroup((*namespacepb.GetUsageRequest).GetGroup), serveRead(namespace.Reader.GetUsage))
+		routeByGroup((*namespacepb.GetUsageRequest).GetGroup), (*leader).getUsage)
+	registerHandler(s, "reserve", namespacepb.Reserve,
+		routeByInode((*namespacepb.ReserveRequest).GetInode), (*leader).reserve)
 	registerHandler(s, "renew_leases", leasepb.Renew, routeByGroup((*leasepb.RenewRequest).GetGroup), (*leader).renewLeases)
 	registerHandler(s, "release_leases", leasepb.Release, routeByGroup((*leasepb.ReleaseRequest).GetGroup), (*leader).releaseLeases)
 }
@@ -109,6 +111,8 @@ func (s *Service) registerAdminMethods() {
 	registerHandler(s, "end_sessions", namespacepb.EndSessions, routeByGroup((*namespacepb.EndSessionsRequest).GetGroup), (*leader).endSessions)
 	registerHandler(s, "reclaim", namespacepb.Reclaim, routeByGroup((*namespacepb.ReclaimRequest).GetGroup), (*leader).reclaim)
 	registerHandler(s, "set_quota", namespacepb.SetQuota, routeByGroup((*namespacepb.SetQuotaRequest).GetGroup), (*leader).setQuota)
+	registerHandler(s, "list_moves", namespacepb.ListMoves,
+		routeByGroup((*namespacepb.ListMovesRequest).GetGroup), serveRead(namespace.Reader.ListMoves))
 	registerHandler(s, "scan_inodes", namespacepb.ScanInodes,
 		routeByGroup((*namespacepb.ScanInodesRequest).GetGroup), serveRead(namespace.Reader.ScanInodes))
 	registerHandler(s, "scan_entries", namespacepb.ScanEntries,

@@ -31,6 +31,9 @@ func (l *leader) mutate(ctx context.Context, request *namespacepb.MutateRequest)
 		defer release()
 	}
 	response, err := l.driver.Mutate(ctx, request, l.chooseDirectorySlot(request.GetCreate()))
+	if err == nil {
+		l.settleMutation(request, response)
+	}
 	if err == nil && request.GetSetLock() != nil {
 		l.lockSignals.notify(request.GetRoutingInode())
 	}
@@ -115,7 +118,7 @@ func (l *leader) reclaim(ctx context.Context, request *namespacepb.ReclaimReques
 }
 
 func (l *leader) setQuota(ctx context.Context, request *namespacepb.SetQuotaRequest) (*namespacepb.SetQuotaResponse, error) {
-	if request.Quota.GetProject() == 0 {
+	if request.Quota.GetProject() == 0 && request.ProjectChange.GetRoot() == 0 {
 		return nil, fserr.New(fserr.Invalid, "the quota has no project")
 	}
 	_, err := l.execute(ctx, &shardpb.Command{Action: &shardpb.Command_SetQuota{SetQuota: request}})

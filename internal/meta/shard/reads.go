@@ -33,6 +33,7 @@ func (l *leader) lookup(ctx context.Context, request *namespacepb.LookupRequest)
 	})
 	if isBusy := l.countRead(); err == nil {
 		response.Hints = makeHints(isShared, isBusy)
+		l.grantGrowth(response.State)
 	}
 	return response, err
 }
@@ -41,6 +42,7 @@ func (l *leader) getInode(ctx context.Context, request *namespacepb.GetInodeRequ
 	return txn.Read(ctx, l.driver, func(reader namespace.Reader) (*namespacepb.GetInodeResponse, error) {
 		ticket := l.leases.BeginRead(l.term, ids.SessionID(request.Options.GetSession()), request.LeaseHolder)
 		state, err := reader.GetInode(ids.Inode(request.Inode))
+		l.grantGrowth(state)
 		attributes := l.grantAttributes(ticket, state)
 		return &namespacepb.GetInodeResponse{State: state, AttributesLeased: attributes.IsLeased, Hints: makeHints(attributes.IsShared, l.countRead())}, err
 	})

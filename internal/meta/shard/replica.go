@@ -12,6 +12,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/meta/lease"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
+	"github.com/vulcan-fs/vulcan/internal/meta/reservation"
 	"github.com/vulcan-fs/vulcan/internal/meta/txn"
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
@@ -43,6 +44,10 @@ type leader struct {
 	driver      *txn.Driver
 	lockSignals lockSignals
 	readRate    readRate
+
+	reservations reservation.Table
+	// remoteUsageFailure is when another shard last failed to report its usage, or nil.
+	remoteUsageFailure atomic.Pointer[time.Time]
 }
 
 // Lead implements multiraft.Leader.
@@ -66,6 +71,7 @@ func (r *replica) Lead(ctx context.Context, term uint64) {
 	defer sharing.Wait()
 	sharing.Go(func() { r.leases.ShareKeys(ctx, term, l.logLeaseRecord) })
 	for ctxtime.Sleep(ctx, recoveryInterval) {
+		l.reservations.RemoveExpired(time.Now())
 		if err := l.driver.Recover(ctx); err != nil && ctx.Err() == nil {
 			logger.Warn("transaction recovery is incomplete and will be repeated", "error", err)
 		}

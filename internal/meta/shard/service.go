@@ -13,6 +13,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -60,6 +61,8 @@ type Service struct {
 	peers   *peers
 	// replicas maps an ids.GroupID to its *replica. Entries are never removed.
 	replicas sync.Map
+	// shardIDs caches the result of listShards, which never changes.
+	shardIDs atomic.Pointer[[]ids.GroupID]
 }
 
 // NewService registers the namespace, shard and lease methods on the endpoint's server.

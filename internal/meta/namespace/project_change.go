@@ -1,0 +1,77 @@
+package namespace
+
+import (
+	"slices"
+
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
+)
+
+// A client moves a tree to another project inode by inode, while jobs keep
+// renaming inside it. namespacepb.ProjectChange describes the shards' part.
+
+const maxMovesPerPage = 4096
+
+// setProjectChange stores, renews or finishes a change. It also deletes the expired ones.
+func (e *execution) setProjectChange(request *namespacepb.ProjectChange) error {
+	isFinished := request.Phase == namespacepb.ProjectChange_PHASE_FINISHED
+	var changes []*namespacepb.ProjectChange
+	for _, stored := range e.shard.ProjectChanges {
+		isReplaced := stored.Root == request.Root
+		switch {
+		case stored.ExpiryNs < e.now, isReplaced && isFinished:
+			if err := deleteRange(e.batch, e.makeKey(tableMove).addNumber(stored.Root).getPrefixRange()); err != nil {
+				return err
+			}
+		case !isReplaced:
+			changes = append(changes, stored)
+		}
+	}
+	if !isFinished {
+		change := request.CloneVT()
+		change.ExpiryNs = e.now + int64(namespacepb.ProjectChangeLifetime)
+		changes = append(changes, change)
+	}
+	return e.updateShard(func(shard *shardpb.ShardRecord) { shard.ProjectChanges = changes })
+}
+
+// allowsRename reports whether an entry may move between directories of two projects.
+func (e *execution) allowsRename(source, destination uint64) bool {
+	joinsBoth := func(change *namespacepb.ProjectChange) bool {
+		projects := []uint64{change.OldProject, change.NewProject}
+		return change.Phase == namespacepb.ProjectChange_PHASE_WALKING && change.ExpiryNs >= e.now &&
+			slices.Contains(projects, source) && slices.Contains(projects, destination)
+	}
+	return source == destination || slices.ContainsFunc(e.shard.ProjectChanges, joinsBoth)
+}
+
+// recordMove notes, for each change that it concerns, that moved went from the
+// directory source to the directory destination.
+func (e *execution) recordMove(moved *namespacepb.Entry, source, destination *namespacepb.Attributes) error {
+	for _, change := range e.shard.ProjectChanges {
+		isConcerned := change.NewProject == source.GetProject() || change.NewProject == destination.GetProject()
+		if !isConcerned || change.ExpiryNs < e.now {
+			continue
+		}
+		moveKey := e.makeKey(tableMove).addNumber(change.Root).addNumber(moved.Inode)
+		move := &namespacepb.Move{Inode: moved.Inode, DestinationDirectory: destination.GetInode(), TimeNs: e.now}
+		if err := writeRecord(e.batch, moveKey, move); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ListMoves implements the call of that name.
+func (r Reader) ListMoves(request *namespacepb.ListMovesRequest) (*namespacepb.ListMovesResponse, error) {
+	keys := r.makeKey(tableMove).addNumber(request.Root).getPrefixRange()
+	keys.start = keys.start.addNumber(request.FirstInode)
+	response := new(namespacepb.ListMovesResponse)
+	err := scanRecords(r.database, keys, func(_ key, move *namespacepb.Move) error {
+		if response.Moves = append(response.Moves, move); len(response.Moves) == maxMovesPerPage {
+			return errStopScan
+		}
+		return nil
+	})
+	return response, err
+}
