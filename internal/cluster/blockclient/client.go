@@ -2,7 +2,7 @@
 //
 // Invariants:
 //   - Put and Stamp succeed only with acknowledgements from three distinct
-//     nodes, in distinct failure domains where the cluster has three (B1).
+//     nodes, in distinct failure domains where three can be reached (B1).
 //   - Get returns only bytes that it verified against the block's hash (B2).
 //   - A block is reported missing only after every node that may hold it under
 //     a refreshed map has denied having a good copy (B3).

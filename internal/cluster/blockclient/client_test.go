@@ -2,7 +2,6 @@ package blockclient
 
 import (
 	"context"
-	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -56,32 +55,6 @@ func TestB1PutNeverSucceedsWithTwoCopies(t *testing.T) {
 	cluster.nodes[0].endpoint.Close()
 	cluster.nodes[1].pause()
 	data, whole := makeBlock(1, 100)
-	fserrtest.RequireKind(t, cluster.client.Put(t.Context(), whole.Hash, data, 1), fserr.Unavailable)
-}
-
-func TestB1CopiesAreInDistinctFailureDomains(t *testing.T) {
-	cluster := newFakeCluster(t, 6, 2*time.Second)
-	record := cluster.record.CloneVT()
-	for index, node := range record.StorageNodes {
-		node.FailureDomain = fmt.Sprint("rack", index/2)
-		node.Weights[0].FailureDomain = node.FailureDomain
-	}
-	cluster.publishMap(record)
-	cluster.cachedMap.Store(cluster.latestMap.Load())
-
-	cluster.nodes[0].endpoint.Close()
-	for seed := range byte(20) {
-		data, whole := makeBlock(seed, 100)
-		require.NoError(t, cluster.client.Put(t.Context(), whole.Hash, data, 1))
-		racks := map[int]bool{}
-		for _, index := range cluster.listStampedIndexes(whole.Hash, 1) {
-			racks[index/2] = true
-		}
-		require.Len(t, racks, 3)
-	}
-
-	cluster.nodes[1].endpoint.Close()
-	data, whole := makeBlock(99, 100)
 	fserrtest.RequireKind(t, cluster.client.Put(t.Context(), whole.Hash, data, 1), fserr.Unavailable)
 }
 

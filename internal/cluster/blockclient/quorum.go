@@ -80,6 +80,11 @@ type quorum struct {
 	// hasTrialToken lets the operation hedge each attempt that reaches trialDelay.
 	hasTrialToken bool
 
+	// failed holds the nodes on which an attempt has ended without an answer.
+	failed []ids.NodeID
+	// lostDomains holds a node of each failure domain that a write cannot reach.
+	lostDomains []*placement.Node
+
 	// candidateCount and refusalCount describe the current pass.
 	candidateCount   int
 	refusalCount     int
@@ -125,6 +130,7 @@ func (q *quorum) waitForSuccess(ctx context.Context, deadline time.Time) error {
 		if len(q.results) == 0 {
 			q.hedgeLateAttempts(now)
 		}
+		q.findLostDomains(now)
 		if !q.startAttempts(ctx, now) {
 			if err := q.continueAfterPass(ctx, now); err != nil {
 				return err
@@ -150,7 +156,7 @@ func (q *quorum) beginPass(clusterMap *placement.Map) {
 	q.candidateCount, q.refusalCount, q.nextPassTime = len(candidates), 0, time.Time{}
 	q.succeeded = slices.DeleteFunc(q.succeeded, func(done *placement.Node) bool { return isAcknowledgementStale(done, candidates) })
 	q.untried = slices.DeleteFunc(candidates, func(node *placement.Node) bool {
-		return q.conflictsWithSuccess(node) ||
+		return containsNode(q.succeeded, node) ||
 			slices.ContainsFunc(q.inFlight, func(a *attempt) bool { return a.node.ID == node.ID })
 	})
 }
@@ -163,24 +169,13 @@ func isAcknowledgementStale(acknowledger *placement.Node, candidates []*placemen
 	})
 }
 
-// areRedundant reports whether successes on both nodes would count as one (B1).
-func (q *quorum) areRedundant(a, b *placement.Node) bool {
-	return a.ID == b.ID || q.requiredCount > 1 && a.SharesDomain(b) && q.clusterMap.DomainCount() >= q.requiredCount
-}
-
-func (q *quorum) conflictsWithSuccess(node *placement.Node) bool {
-	return slices.ContainsFunc(q.succeeded, func(done *placement.Node) bool { return q.areRedundant(node, done) })
-}
-
 // startAttempts starts attempts until enough are expected to succeed. It
 // returns false if the pass has no suitable node left.
 func (q *quorum) startAttempts(ctx context.Context, now time.Time) bool {
 	expected := append(make([]*placement.Node, 0, placement.CopyCount), q.succeeded...)
-	addsCopy := func(node *placement.Node) bool {
-		return !slices.ContainsFunc(expected, func(other *placement.Node) bool { return q.areRedundant(node, other) })
-	}
+	addsCopy := func(node *placement.Node) bool { return q.addsCopy(node, expected) }
 	for _, running := range q.inFlight {
-		if !running.isHedged && addsCopy(running.node) {
+		if !running.isHedged && !q.isInLostDomain(running.node) && addsCopy(running.node) {
 			expected = append(expected, running.node)
 		}
 	}
@@ -189,7 +184,10 @@ func (q *quorum) startAttempts(ctx context.Context, now time.Time) bool {
 		if index < 0 {
 			return false
 		}
-		expected = append(expected, q.untried[index])
+		// A node of a lost domain is tried in case it is back, but nothing waits for it.
+		if !q.isInLostDomain(q.untried[index]) {
+			expected = append(expected, q.untried[index])
+		}
 		q.startAttempt(ctx, q.untried[index], now)
 		q.untried = slices.Delete(q.untried, index, index+1)
 	}
@@ -276,7 +274,7 @@ func (q *quorum) recordResult(finished *attempt) {
 	}
 	// A write may be acknowledged after a pass with a newer map has begun.
 	isOutdated := q.requiredCount > 1 && finished.mapVersion != q.clusterMap.Version() && isAcknowledgementStale(finished.node, q.listNodes(q.clusterMap))
-	if !isOutdated && !q.conflictsWithSuccess(finished.node) {
+	if !isOutdated && q.addsCopy(finished.node, q.succeeded) {
 		q.succeeded = append(q.succeeded, finished.node)
 	}
 	q.data = finished.data
@@ -301,6 +299,9 @@ func (q *quorum) recordError(finished *attempt, now time.Time) {
 		q.lastFailure = finished.err
 	default:
 		q.lastFailure = finished.err
+	}
+	if kind == fserr.Unavailable && !slices.Contains(q.failed, finished.node.ID) {
+		q.failed = append(q.failed, finished.node.ID)
 	}
 	if kind != fserr.NotFound && kind != fserr.Corrupt && kind != fserr.StaleMap {
 		q.tracker.recordFailure(finished.node.ID, finished.startTime, now)
