@@ -1,6 +1,6 @@
 // Package storage assembles a storage node: the block store, the calls that
-// clients make on it, and the background work of repair, sweeping, compaction
-// and scrubbing.
+// clients make on it, and the background work of repair, sweeping, compaction,
+// scrubbing and probing.
 //
 // A node serves gets as soon as its store is open. It takes puts and confirms
 // copies only after it has registered, which returns the control group's
@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
@@ -27,8 +26,8 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
-	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
+	"github.com/vulcan-fs/vulcan/internal/storage/probe"
 	"github.com/vulcan-fs/vulcan/internal/storage/redirect"
 	"github.com/vulcan-fs/vulcan/internal/storage/repair"
 	"github.com/vulcan-fs/vulcan/internal/storage/scrub"
@@ -39,10 +38,6 @@ import (
 const (
 	defaultBackgroundBytesPerSecond = 64 << 20
 	defaultScrubPeriod              = 7 * 24 * time.Hour
-
-	// clusterMarkerName is the marker file that names the cluster of the blocks.
-	// Another cluster's marks would make all of them garbage.
-	clusterMarkerName = "cluster"
 )
 
 // Options configures a storage node. The zero value of a tunable is its default.
@@ -77,6 +72,8 @@ type Node struct {
 	throttle *throttle.Throttle
 	metrics  *metrics
 
+	diskProber *probe.DiskProber
+
 	hotBlocks   redirect.Tracker
 	readThrough *blockcache.Cache
 
@@ -101,6 +98,7 @@ type membership struct {
 	registration *controlclient.Registration
 	repairer     *repair.Repairer
 	sweeper      sweep.Sweeper
+	peerProber   *probe.PeerProber
 }
 
 // Start opens the node's store, registers its handlers on options.Endpoint and
@@ -130,6 +128,7 @@ func Start(options Options) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	node.diskProber = probe.NewDiskProber(node.store, options.Logger)
 	node.readThrough = node.newReadThroughCache()
 	node.registerGauges()
 	node.registerHandlers()
@@ -170,6 +169,8 @@ func (node *Node) run(ctx context.Context) error {
 	node.options.Logger.Info("storage node registered", "id", registration.NodeID())
 
 	var workers sync.WaitGroup
+	workers.Go(func() { node.diskProber.Run(ctx) })
+	workers.Go(func() { member.peerProber.Run(ctx) })
 	workers.Go(func() { member.repairer.Run(ctx) })
 	workers.Go(func() { node.runSweeps(ctx, member) })
 	workers.Go(func() { node.runCompactions(ctx) })
@@ -185,36 +186,11 @@ func (node *Node) run(ctx context.Context) error {
 	return nil
 }
 
-// register joins the cluster, and binds an unused disk to it.
-func (node *Node) register(ctx context.Context) (*controlclient.Registration, error) {
-	marker, clusterID, err := atomicfs.LocateMarker(node.options.FS, node.options.DataDirectory, clusterMarkerName)
-	if err != nil {
-		return nil, err
-	}
-	defer marker.Close()
-	usage, err := node.store.GetUsage()
-	if err != nil {
-		return nil, err
-	}
-	registration, err := node.control.RegisterStorage(ctx, &controlpb.RegisterStorageRequest{
-		Name:          node.options.Name,
-		Address:       node.options.Address,
-		FailureDomain: node.options.FailureDomain,
-		CapacityBytes: uint64(usage.CapacityBytes),
-		ClusterId:     clusterID,
-	}, node.buildReport)
-	if err == nil && clusterID == "" {
-		if err = marker.Move(node.control.Map().ClusterID()); err != nil {
-			registration.Close()
-		}
-	}
-	return registration, err
-}
-
 func (node *Node) newMembership(registration *controlclient.Registration) *membership {
 	sweeper := sweep.Sweeper{Store: node.store, Marks: node.control}
 	var reported repair.Status
 	member := &membership{registration: registration, sweeper: sweeper}
+	member.peerProber = probe.NewPeerProber(registration.NodeID(), node.control, node.options.Endpoint.Pool)
 	member.repairer = repair.New(repair.Options{
 		NodeID:   registration.NodeID(),
 		Store:    node.store,

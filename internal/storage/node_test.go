@@ -26,6 +26,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/rpctest"
 	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
+	"github.com/vulcan-fs/vulcan/internal/storage/repair"
 	"github.com/vulcan-fs/vulcan/internal/storage/storagetest"
 )
 
@@ -148,7 +149,7 @@ func TestAuditRestoresAMissingBlock(t *testing.T) {
 		waitUntil(t, func() bool { return node.buildReport().CleanVersion == 1 })
 	}
 	lacking := cluster.nodes[0]
-	lacking.member.Load().repairer.SetMissing([]placement.Mark{placement.GetMark(target.Hash)})
+	lacking.member.Load().repairer.SetAudit(repair.Audit{Missing: []placement.Mark{placement.GetMark(target.Hash)}})
 	require.NoError(t, cluster.putTarget(cluster.nodes[1], cluster.nodes[1].id))
 	waitUntil(t, func() bool { return lacking.hasTarget() && lacking.buildReport().RequestedBlockCount == 0 })
 }

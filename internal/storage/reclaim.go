@@ -10,6 +10,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/watch"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/storage/repair"
 )
 
 const (
@@ -66,7 +67,11 @@ func (node *Node) sweepCycle(ctx context.Context, member *membership, cycle *con
 	if err != nil {
 		return err
 	}
-	member.repairer.SetMissing(result.Missing)
+	audit := repair.Audit{Missing: result.Missing}
+	if !result.IsTruncated() {
+		audit.Version = ids.MapVersion(cycle.MapVersion)
+	}
+	member.repairer.SetAudit(audit)
 	if err := node.compactForCycle(ctx, cycle); err != nil {
 		return err
 	}

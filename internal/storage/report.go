@@ -36,6 +36,9 @@ func (node *Node) buildReport() *controlpb.StorageReport {
 		SweptBytes:      lastSweep.byteCount,
 		ServedBytes:     node.metrics.getBytes.Load(),
 	}
+	disk := node.diskProber.GetCondition()
+	report.DiskFault, report.DiskLatencyNanoseconds = disk.Fault, int64(disk.Latency)
+	report.LoadBytesPerSecond = disk.LoadBytesPerSecond
 	if err != nil {
 		report.Problem = err.Error()
 	} else if last := node.lastProblem.Load(); last != nil && time.Since(last.time) < problemLifetime {
@@ -44,7 +47,8 @@ func (node *Node) buildReport() *controlpb.StorageReport {
 	if member := node.member.Load(); member != nil {
 		status := member.repairer.GetStatus()
 		report.CleanVersion, report.DegradedBlockCount = uint64(status.CleanVersion), uint64(status.DegradedCount)
-		report.RequestedBlockCount = uint64(status.RequestedCount)
+		report.RequestedBlockCount, report.AuditedVersion = uint64(status.RequestedCount), uint64(status.AuditedVersion)
+		report.Transfers = member.peerProber.ListReports()
 	}
 	return report
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
@@ -26,6 +27,7 @@ func (node *Node) registerHandlers() {
 	storagepb.ReportTransfer.Handle(server, node.handleReportTransfer)
 	storagepb.GetCached.Handle(server, node.handleGetCached)
 	storagepb.HandleProbes(server)
+	storagepb.Echo.Handle(server, node.handleEcho)
 	storagepb.Check.Handle(server, node.handleCheck)
 	storagepb.ReportCorrupt.Handle(server, node.handleReportCorrupt)
 	storagepb.Offer.Handle(server, bindRepairer(node, (*repair.Repairer).HandleOffer))
@@ -158,6 +160,21 @@ func (node *Node) getMapVersion() uint64 {
 		return uint64(clusterMap.Version())
 	}
 	return 0
+}
+
+func (node *Node) handleEcho(
+	ctx context.Context, request *storagepb.EchoRequest, payload []byte,
+) (*storagepb.EchoResponse, []byte, error) {
+	member, err := node.waitForMembership(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := storagepb.CheckNodeID(request.NodeId, member.registration.NodeID()); err != nil {
+		return nil, nil, err
+	}
+	echoed := bufpool.Get(len(payload))
+	copy(echoed, payload)
+	return &storagepb.EchoResponse{}, echoed, nil
 }
 
 func (node *Node) handleCheck(ctx context.Context, request *storagepb.CheckRequest) (*storagepb.CheckResponse, error) {

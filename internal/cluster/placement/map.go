@@ -16,9 +16,14 @@ type Node struct {
 	Address string
 	// FailureDomain is empty for a node that is a failure domain of its own.
 	FailureDomain string
-	// Down is a hint that the node's heartbeats have stopped: try it last.
-	Down  bool
-	State controlpb.NodeState
+	// Down is a hint that the node's heartbeats have stopped or its probes fail: try it last.
+	Down bool
+	// IsOutDeferred is set if the node has been down for so long that repair must
+	// not count on its copies, although it remains an owner.
+	IsOutDeferred bool
+	// DiskID changes when the node's disk is replaced.
+	DiskID string
+	State  controlpb.NodeState
 	// RegisteredVersion changes whenever the node restarts, possibly with an
 	// empty or old disk.
 	RegisteredVersion ids.MapVersion
@@ -33,6 +38,8 @@ func newNode(record *controlpb.StorageNode) *Node {
 		Address:           record.Address,
 		FailureDomain:     record.FailureDomain,
 		Down:              record.Down,
+		IsOutDeferred:     record.IsOutDeferred,
+		DiskID:            record.DiskId,
 		State:             record.State,
 		RegisteredVersion: ids.MapVersion(record.RegisteredVersion),
 		record:            record,
@@ -136,6 +143,9 @@ func (m *Map) ClusterID() string { return m.record.ClusterId }
 // RepairVersion returns the version of the last change that requires a repair
 // pass: a changed weight, or a storage node that restarted or returned.
 func (m *Map) RepairVersion() ids.MapVersion { return ids.MapVersion(m.record.RepairVersion) }
+
+// LayoutVersion returns the version of the last change to any candidate list.
+func (m *Map) LayoutVersion() ids.MapVersion { return m.history[0].version }
 
 // DomainCount returns the number of failure domains that have a candidate.
 func (m *Map) DomainCount() int { return m.history[0].getLayout().domainCount }

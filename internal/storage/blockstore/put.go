@@ -163,6 +163,7 @@ func (store *Store) appendRecords(target appenderID, records ...*record) error {
 		store.options.Logger.Error("block write failed", "error", err)
 		return fserr.New(fserr.Unavailable, "%v", err)
 	}
+	store.writtenBytes.Add(uint64(max(sumRecordSizes(records), minActivityBytes)))
 	if store.uncheckpointedBytes.Add(sumRecordSizes(records)) >= checkpointBytes {
 		watch.Notify(store.checkpointDue)
 	}

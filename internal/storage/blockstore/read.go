@@ -52,6 +52,9 @@ func (store *Store) Read(hash block.Hash, offset, length int) ([]byte, error) {
 		}
 		return payload, err
 	})
+	if err == nil {
+		store.readBytes.Add(uint64(max(len(payload), minActivityBytes)))
+	}
 	return payload, err
 }
 

@@ -92,6 +92,8 @@ type Store struct {
 	// uncheckpointedBytes counts the records that recovery would replay.
 	uncheckpointedBytes atomic.Int64
 	rebuildCount        atomic.Int64
+	// writtenBytes and readBytes are the fields of Activity.
+	writtenBytes, readBytes atomic.Uint64
 
 	checkpointDue chan struct{}
 	indexDamaged  chan struct{}

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
 )
@@ -20,10 +21,17 @@ const (
 	auditRequestConcurrency = 16
 )
 
-// SetMissing replaces the marks of the referenced blocks that this node owns
-// and lacks. They count as requested until they arrive.
-func (repairer *Repairer) SetMissing(marks []placement.Mark) {
-	repairer.missing.Store(marks)
+// Audit is the result of comparing the node's groups with the marks of a GC cycle.
+type Audit struct {
+	// Missing holds the marks of the referenced blocks that the node owns and lacks.
+	Missing []placement.Mark
+	// Version is the map version at which the cycle began, or 0 if Missing is incomplete.
+	Version ids.MapVersion
+}
+
+// SetAudit replaces the last audit. Its blocks count as requested until they arrive.
+func (repairer *Repairer) SetAudit(audit Audit) {
+	repairer.lastAudit.Store(audit)
 }
 
 // runAudits asks the other holders for the blocks that stay missing. A mark is
@@ -32,26 +40,27 @@ func (repairer *Repairer) runAudits(ctx context.Context) {
 	// A ticker, unlike a timer, fires even if new audits keep arriving.
 	ticker := time.NewTicker(auditCheckInterval)
 	defer ticker.Stop()
-	missing, replaced := repairer.missing.Watch()
+	audit, replaced := repairer.lastAudit.Watch()
 	var lastRequest time.Time
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-replaced:
-			missing, replaced = repairer.missing.Watch()
+			audit, replaced = repairer.lastAudit.Watch()
 		case <-ticker.C:
-			missing = repairer.filterMissing(missing)
-			if len(missing) > 0 && time.Since(lastRequest) >= auditRequestInterval {
+			audit.Missing = repairer.filterMissing(audit.Missing)
+			if len(audit.Missing) > 0 && time.Since(lastRequest) >= auditRequestInterval {
 				lastRequest = time.Now()
-				repairer.requestRepair(ctx, missing)
+				repairer.requestRepair(ctx, audit.Missing)
 			}
 		}
-		if len(missing) > 0 && repairer.isFull() {
+		if len(audit.Missing) > 0 && repairer.isFull() {
 			repairer.requestedCount.Store(0) // The holders count those that are degraded.
 		} else {
-			repairer.requestedCount.Store(int64(len(missing)))
+			repairer.requestedCount.Store(int64(len(audit.Missing)))
 		}
+		repairer.auditedVersion.Store(uint64(audit.Version))
 	}
 }
 

@@ -30,11 +30,13 @@ func (pass *pass) findFallbackCopies(ctx context.Context, tasks []*task) {
 	pass.sendOffers(ctx, offers, false)
 }
 
-// addFallbackCopies restores the degraded blocks that have a full owner on the
-// next candidates, like a put. All holders choose the same ones.
+// addFallbackCopies restores the degraded blocks that have a full or absent owner
+// on the next candidates, like a put. All holders choose the same ones.
 func (pass *pass) addFallbackCopies(ctx context.Context, tasks []*task) {
 	tasks = slices.DeleteFunc(slices.Clone(tasks), func(task *task) bool {
-		return task.fallbacks == nil || !slices.ContainsFunc(task.owners, func(owner replica) bool { return pass.lacksSpace(task, owner) })
+		return task.fallbacks == nil || !slices.ContainsFunc(task.owners, func(owner replica) bool {
+			return owner.IsOutDeferred || pass.lacksSpace(task, owner)
+		})
 	})
 	for index := range pass.clusterMap.CandidateCount() - placement.CopyCount {
 		offers := make(offerBatch)

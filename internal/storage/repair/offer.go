@@ -45,12 +45,11 @@ func (pass *pass) sendOffers(ctx context.Context, offers offerBatch, confirm boo
 	calls.Wait()
 }
 
-// isUnreachable ignores a failed fallback offer for a node's role as an owner,
-// because a node of release 0.2.0 refuses those offers.
 func (pass *pass) isUnreachable(target recipient) bool {
+	node := pass.getMap().GetStorageNode(target.ID)
 	pass.mu.Lock()
 	defer pass.mu.Unlock()
-	return target.Down || pass.failed[target] || pass.failed[recipient{Node: target.Node}]
+	return node.Down || pass.failed[node]
 }
 
 // lacksSpace reports whether target has neither the block of task nor space for it.
@@ -68,6 +67,12 @@ func (pass *pass) recordAvailableBytes(target recipient, availableBytes uint64) 
 }
 
 func (pass *pass) offerAll(ctx context.Context, target recipient, assigned []assignment, confirm bool) {
+	// The node may have restarted at another address since the pass began.
+	target.Node = pass.getMap().GetStorageNode(target.ID)
+	ctx, cancel := pass.cancelOnMap(ctx, func(current *placement.Map) bool {
+		return current.GetStorageNode(target.ID).Down
+	})
+	defer cancel()
 	for len(assigned) > 0 && !pass.isUnreachable(target) {
 		var count, byteCount int
 		for ; count < len(assigned) && (!confirm || byteCount < maxConfirmBytes); count++ {
@@ -81,7 +86,7 @@ func (pass *pass) offerAll(ctx context.Context, target recipient, assigned []ass
 				pass.logWarning("offering blocks failed", "recipient", target.Name, "error", err)
 			}
 			pass.mu.Lock()
-			pass.failed[target] = true
+			pass.failed[target.Node] = true
 			pass.mu.Unlock()
 		}
 		assigned = assigned[count:]

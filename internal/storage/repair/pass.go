@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -23,29 +22,51 @@ const (
 	pageConcurrency = 4
 	// marksTimeout ends the wait for marks; without them, garbage is repaired too.
 	marksTimeout = 3 * time.Second
+	// outageCopyCount is the number of copies that repair keeps while the map waits for owners to return.
+	outageCopyCount = 2
 )
 
-// pass offers the blocks of some groups to their owners under one map.
-//
-// It has a round for each number of copies, so that a block with one copy is
-// not kept waiting by blocks with two, nor those by rebalancing. A round
+// round is a step of a pass. There is one for each number of copies, so that a
+// block with one copy is not kept waiting by blocks with two, nor those by
+// rebalancing.
+type round int
+
+const (
+	oneCopyRound round = iota + 1
+	twoCopiesRound
+	rebalancingRound
+)
+
+// covers reports whether the round repairs a block with copyCount copies.
+func (r round) covers(copyCount int) bool { return r == rebalancingRound || copyCount <= int(r) }
+
+// pass offers the blocks of some groups to their owners under one map. A round
 // compares the unfinished groups again rather than remember millions of blocks.
+//
+// A pass outlasts the maps that only restart a node or mark it down. A map that
+// can take copies away interrupts it, and the next pass resumes each group that
+// the change does not affect in the round that it had reached.
 type pass struct {
 	*Repairer
 	clusterMap *placement.Map
 
 	// mu guards the fields below.
 	mu sync.Mutex
-	// failed recipients are not asked again in this pass.
-	failed map[recipient]bool
+	// failed holds the nodes that are not asked again until their record in the map changes.
+	failed map[*placement.Node]bool
 	// availableBytes has the free space that each node reported last.
 	availableBytes map[ids.NodeID]uint64
-	round          roundResult
+	// results has an entry for each group of the current round.
+	results map[placement.Group]*groupResult
 }
 
-// roundResult is the work that a round left.
-type roundResult struct {
-	unfinished map[placement.Group]struct{}
+// groupResult is the work that a round left in one group.
+type groupResult struct {
+	// The result is complete if isListed is set and both counts are equal.
+	isListed                    bool
+	listedCount, processedCount int
+
+	unfinishedCount int
 	// deferredCount is the number of blocks with too many copies for the round.
 	deferredCount int
 	degradedCount int
@@ -54,114 +75,177 @@ type roundResult struct {
 }
 
 func newPass(repairer *Repairer, clusterMap *placement.Map) *pass {
-	return &pass{Repairer: repairer, clusterMap: clusterMap, failed: make(map[recipient]bool), availableBytes: make(map[ids.NodeID]uint64)}
+	return &pass{
+		Repairer: repairer, clusterMap: clusterMap,
+		failed: make(map[*placement.Node]bool), availableBytes: make(map[ids.NodeID]uint64),
+	}
 }
 
-// run returns the groups that still have work, and whether the node is clean. It
-// stops when the map changes.
-func (pass *pass) run(ctx context.Context, groups []placement.Group) (unfinished []placement.Group, isClean bool) {
-	ctx, cancel := context.WithCancel(ctx)
+// run leaves in groups those that still have work, and reports whether the node is clean.
+func (pass *pass) run(ctx context.Context, groups map[placement.Group]round) (isClean bool) {
+	ctx, cancel := pass.cancelOnMap(ctx, pass.isOutdatedBy)
 	defer cancel()
-	if current, mapChanged := pass.options.Maps.WatchMap(); current != pass.clusterMap {
-		cancel()
-	} else {
-		go func() {
-			defer cancel()
-			select {
-			case <-mapChanged:
-			case <-ctx.Done():
+	isClean = true
+	for current := oneCopyRound; current <= rebalancingRound; current++ {
+		pass.results = make(map[placement.Group]*groupResult)
+		for group, next := range groups {
+			if next == current {
+				pass.results[group] = new(groupResult)
 			}
-		}()
-	}
-	for _, maxCopyCount := range []int{1, 2, math.MaxInt} {
-		pass.round = roundResult{unfinished: make(map[placement.Group]struct{})}
-		if err := pass.runRound(ctx, groups, maxCopyCount); err != nil {
+		}
+		err := pass.runRound(ctx, current)
+		isClean = pass.advanceGroups(groups) && isClean
+		if err != nil {
 			if ctx.Err() == nil {
 				pass.options.Logger.Warn("repair pass failed", "error", err)
 			}
-			return groups, false
-		}
-		pass.degradedCount.Store(int64(pass.round.degradedCount))
-		if groups = slices.Sorted(maps.Keys(pass.round.unfinished)); pass.round.deferredCount == 0 {
-			break
+			return false
 		}
 	}
-	return groups, pass.round.pendingCount == 0
+	return isClean
 }
 
-// runRound repairs the blocks of groups that have at most maxCopyCount copies.
-func (pass *pass) runRound(ctx context.Context, groups []placement.Group, maxCopyCount int) error {
+// isOutdatedBy reports whether current may give the node more urgent work than the pass has.
+func (pass *pass) isOutdatedBy(current *placement.Map) bool {
+	return current.LayoutVersion() != pass.clusterMap.LayoutVersion() ||
+		slices.ContainsFunc(pass.clusterMap.GetStorageNodes(), func(previous *placement.Node) bool {
+			node := current.GetStorageNode(previous.ID)
+			return node.DiskID != previous.DiskID || node.IsOutDeferred != previous.IsOutDeferred
+		})
+}
+
+// cancelOnMap returns a context that ends once the node has a map for which condition holds.
+func (pass *pass) cancelOnMap(ctx context.Context, condition func(*placement.Map) bool) (context.Context, func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		for {
+			current, mapChanged := pass.options.Maps.WatchMap()
+			if condition(current) {
+				return
+			}
+			select {
+			case <-mapChanged:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return ctx, cancel
+}
+
+// advanceGroups applies the complete results of a round to groups. It reports
+// whether those that need no further round are clean.
+func (pass *pass) advanceGroups(groups map[placement.Group]round) (isClean bool) {
+	isClean = true
+	for group, result := range pass.results {
+		if !result.isListed || result.processedCount < result.listedCount {
+			continue
+		}
+		pass.degradedCount.Add(int64(result.degradedCount - pass.degradedCounts[group]))
+		pass.degradedCounts[group] = result.degradedCount
+		switch {
+		case result.unfinishedCount == 0:
+			delete(groups, group)
+			delete(pass.degradedCounts, group)
+		case result.deferredCount > 0:
+			groups[group]++
+		default:
+			groups[group] = oneCopyRound
+			isClean = isClean && result.pendingCount == 0
+		}
+	}
+	return isClean
+}
+
+// runRound repairs the blocks that current covers in the groups of results.
+func (pass *pass) runRound(ctx context.Context, current round) error {
 	var workers errgroup.Group
 	workers.SetLimit(pageConcurrency)
 	var tasks []*task
 	submitTasks := func() {
 		page := tasks
 		tasks = nil
-		workers.Go(func() error { return pass.repairPage(ctx, page, maxCopyCount) })
+		workers.Go(func() error { return pass.repairPage(ctx, page, current) })
 	}
-	for _, group := range groups {
-		candidates := pass.clusterMap.GetCandidates(group)
+	for _, group := range slices.Sorted(maps.Keys(pass.results)) {
+		candidates, result := pass.clusterMap.GetCandidates(group), pass.results[group]
 		for blocks, err := range pass.options.Store.ListPages(group, group, pageSize) {
 			if err != nil || ctx.Err() != nil {
 				return cmp.Or(workers.Wait(), err, ctx.Err())
 			}
+			result.listedCount += len(blocks)
 			for _, info := range blocks {
 				if tasks = append(tasks, newTask(info, candidates, pass.options.NodeID)); len(tasks) == pageSize {
 					submitTasks()
 				}
 			}
 		}
+		result.isListed = true
 	}
 	submitTasks()
 	return cmp.Or(workers.Wait(), ctx.Err())
 }
 
-func (pass *pass) repairPage(ctx context.Context, tasks []*task, maxCopyCount int) error {
-	pass.queryOwners(ctx, tasks, false)
-	tasks = pass.removeGarbage(ctx, slices.DeleteFunc(tasks, (*task).isFinished))
+func (pass *pass) repairPage(ctx context.Context, page []*task, current round) error {
+	pass.queryOwners(ctx, page, false)
+	tasks := pass.removeGarbage(ctx, slices.DeleteFunc(slices.Clone(page), (*task).isFinished))
 	pass.findFallbackCopies(ctx, tasks)
-	selected := slices.DeleteFunc(slices.Clone(tasks), func(task *task) bool { return task.countCopies() > maxCopyCount })
+	var selected []*task
+	for _, task := range tasks {
+		if task.isDeferred = !current.covers(task.countCopies()); !task.isDeferred {
+			selected = append(selected, task)
+		}
+	}
 	pass.queryOwners(ctx, selected, true)
 	pass.addFallbackCopies(ctx, selected)
-	if err := pass.dropSurplus(selected); err != nil {
+	// After an interruption the answers are incomplete, so the page does not count.
+	if err := cmp.Or(pass.dropSurplus(selected), ctx.Err()); err != nil {
 		return err
 	}
-	pass.recordPage(tasks, len(tasks)-len(selected))
+	pass.recordPage(page, slices.DeleteFunc(tasks, (*task).isFinished))
 	return nil
 }
 
-// recordPage adds the work that a page left to the result of the round.
-func (pass *pass) recordPage(tasks []*task, deferredCount int) {
-	tasks = slices.DeleteFunc(tasks, (*task).isFinished)
-	var degradedCount, pendingCount int
-	for _, task := range tasks {
-		if pass.isDegraded(task) {
-			degradedCount++
-		}
-		if !pass.isWaitingForSpace(task) {
-			pendingCount++
-		}
-	}
+// recordPage adds a page, and those of its tasks that are unfinished, to results.
+func (pass *pass) recordPage(page, unfinished []*task) {
+	degraded := slices.DeleteFunc(slices.Clone(unfinished), func(task *task) bool { return !pass.isDegraded(task) })
+	pending := slices.DeleteFunc(slices.Clone(unfinished), pass.isWaitingForSpace)
 	pass.mu.Lock()
 	defer pass.mu.Unlock()
-	pass.round.deferredCount += deferredCount
-	pass.round.degradedCount += degradedCount
-	pass.round.pendingCount += pendingCount
-	for _, task := range tasks {
-		pass.round.unfinished[placement.GetGroup(task.Hash)] = struct{}{}
+	getResult := func(task *task) *groupResult { return pass.results[placement.GetGroup(task.Hash)] }
+	for _, task := range page {
+		getResult(task).processedCount++
+	}
+	for _, task := range unfinished {
+		getResult(task).unfinishedCount++
+		if task.isDeferred {
+			getResult(task).deferredCount++
+		}
+	}
+	for _, task := range degraded {
+		getResult(task).degradedCount++
+	}
+	for _, task := range pending {
+		getResult(task).pendingCount++
 	}
 }
 
 // isDegraded reports whether a block is known to have too few good copies. An
-// unreachable owner is presumed to have one until the map replaces it.
+// unreachable owner is presumed to have one until the map replaces it. While the
+// map defers that, the block needs outageCopyCount copies on the other nodes.
 func (pass *pass) isDegraded(task *task) bool {
-	count := task.countCopies()
+	count, requiredCount := task.countCopies(), len(task.owners)
 	for _, owner := range task.owners {
-		if !owner.isStored && pass.isUnreachable(owner.recipient) {
+		switch {
+		case owner.isStored:
+		case owner.IsOutDeferred:
+			requiredCount = min(requiredCount, outageCopyCount)
+		case pass.isUnreachable(owner.recipient):
 			count++
 		}
 	}
-	return count < len(task.owners)
+	return count < requiredCount
 }
 
 // removeGarbage leaves garbage to the sweep. Otherwise a node that has not
@@ -211,12 +295,24 @@ func (pass *pass) dropSurplus(tasks []*task) error {
 			confirmed[task.Hash] = task
 		}
 	}
+	current := pass.getMap()
+	maps.DeleteFunc(confirmed, func(_ block.Hash, task *task) bool { return pass.isConfirmationVoid(task, current) })
 	dropped, err := pass.options.Store.Delete(slices.Collect(maps.Keys(confirmed)), func(info blockstore.Info) bool {
-		return info.Stamp == confirmed[info.Hash].Stamp && pass.getMap().Version() == pass.clusterMap.Version()
+		return info.Stamp == confirmed[info.Hash].Stamp && pass.getMap() == current
 	})
 	for _, info := range dropped {
 		confirmed[info.Hash].isDropped = true
 	}
 	pass.droppedBlocks.Add(float64(len(dropped)))
 	return err
+}
+
+// isConfirmationVoid reports whether, between the map of the pass and current, the
+// candidates of a block have changed, or an owner has restarted or gone down.
+func (pass *pass) isConfirmationVoid(task *task, current *placement.Map) bool {
+	return current.IsStale(placement.GetGroup(task.Hash), pass.clusterMap.Version()) ||
+		slices.ContainsFunc(task.owners, func(owner replica) bool {
+			node := current.GetStorageNode(owner.ID)
+			return node.Down || !isSameProcess(node, owner.Node)
+		})
 }

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -43,9 +44,7 @@ func (repairer *Repairer) HandleOffer(ctx context.Context, request *storagepb.Of
 			repairer.ObserveWrite(placement.GetGroup(info.Hash))
 		}
 	}
-	if current != clusterMap {
-		return nil, newVersionMismatch(request, current)
-	} else if err != nil {
+	if err = cmp.Or(checkPlacement(request, offered, current), err); err != nil {
 		return nil, err
 	}
 	usage, err := repairer.options.Store.GetUsage()
@@ -77,8 +76,8 @@ func (repairer *Repairer) confirmCopies(ctx context.Context, clusterMap *placeme
 	return stored, err
 }
 
-// checkOffer decodes an offer, and refuses it unless this node has the
-// caller's map version and, unless it is a fallback, owns the blocks under it (B4).
+// checkOffer decodes an offer, and refuses it unless this node places the blocks
+// as the caller does and, unless it is a fallback, owns them (B4).
 func (repairer *Repairer) checkOffer(ctx context.Context, request *storagepb.OfferRequest) ([]blockstore.Info, *placement.Map, error) {
 	hashes, err := storagepb.DecodeBatch(request.Hashes)
 	if err != nil {
@@ -94,23 +93,40 @@ func (repairer *Repairer) checkOffer(ctx context.Context, request *storagepb.Off
 	if err != nil {
 		return nil, nil, err
 	}
-	if clusterMap.Version() != ids.MapVersion(request.MapVersion) {
-		return nil, nil, newVersionMismatch(request, clusterMap)
-	}
 	offered := make([]blockstore.Info, len(hashes))
 	for position, hash := range hashes {
-		group := placement.GetGroup(hash)
-		isChecked := position > 0 && group == placement.GetGroup(hashes[position-1])
-		if !isChecked && !request.IsFallback && !repairer.isOwner(clusterMap, group) {
-			return nil, nil, fserr.New(fserr.Invalid, "node %d does not own group %d in map %d", request.NodeId, group, request.MapVersion)
-		}
 		offered[position] = blockstore.Info{Hash: hash, Stamp: ids.Epoch(request.Stamps[position])}
+	}
+	if err := checkPlacement(request, offered, clusterMap); err != nil {
+		return nil, nil, err
+	}
+	for _, group := range listGroups(offered) {
+		if !request.IsFallback && !repairer.isOwner(clusterMap, group) {
+			return nil, nil, fserr.New(fserr.Invalid, "node %d does not own group %d in map %d",
+				request.NodeId, group, request.MapVersion)
+		}
 	}
 	return offered, clusterMap, nil
 }
 
-func newVersionMismatch(request *storagepb.OfferRequest, current *placement.Map) error {
-	return fserr.New(fserr.StaleMap, "offer has map version %d, the owner has %d", request.MapVersion, current.Version())
+// checkPlacement returns an error unless current is the caller's map, or a later
+// one up to which the candidates of the offered blocks have never changed.
+func checkPlacement(request *storagepb.OfferRequest, offered []blockstore.Info, current *placement.Map) error {
+	version := ids.MapVersion(request.MapVersion)
+	isStale := func(group placement.Group) bool { return current.IsStale(group, version) }
+	if current.Version() < version || slices.ContainsFunc(listGroups(offered), isStale) {
+		return fserr.New(fserr.StaleMap, "offer has map version %d, the owner has %d", version, current.Version())
+	}
+	return nil
+}
+
+// listGroups returns the placement groups of blocks, each once if they are in hash order.
+func listGroups(blocks []blockstore.Info) []placement.Group {
+	groups := make([]placement.Group, len(blocks))
+	for position, info := range blocks {
+		groups[position] = placement.GetGroup(info.Hash)
+	}
+	return slices.Compact(groups)
 }
 
 // ensureCopy succeeds if the store has a copy that was just verified.
@@ -139,8 +155,12 @@ func (repairer *Repairer) fetchBlock(ctx context.Context, clusterMap *placement.
 	holders := slices.DeleteFunc(clusterMap.GetHolders(placement.GetGroup(offered.Hash)), func(holder *placement.Node) bool {
 		return holder == source || holder.Down
 	})
+	sourceIndex := 0
+	if source != nil && source.Down {
+		sourceIndex = len(holders) // An impaired node still makes offers, and may have the last copy.
+	}
 	var failures []error
-	for _, holder := range slices.Insert(holders, 0, source) {
+	for _, holder := range slices.Insert(holders, sourceIndex, source) {
 		if holder == nil || repairer.isSelf(holder) {
 			continue
 		}

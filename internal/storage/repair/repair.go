@@ -9,9 +9,10 @@
 // owner's audit asks for it, and periodically.
 //
 // Invariants:
-//   - A surplus copy is dropped only after three owners with the node's own map
-//     version confirmed a durable, reread copy with a stamp at least as high,
-//     and only if neither that version nor the stamp has changed since (B4).
+//   - A surplus copy is dropped only after three owners confirmed a durable,
+//     reread copy with a stamp at least as high, and only if the stamp has not
+//     changed since. None of the four nodes may know of a change to the group's
+//     candidates after the map of the offer (B4).
 //   - Repair copies stamps and never generates one.
 //   - The node reports a map version as clean only when every block that it had
 //     under that map is on its owners, is garbage, or has three copies and waits
@@ -22,7 +23,6 @@ package repair
 import (
 	"context"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -94,6 +94,9 @@ type Status struct {
 	// RequestedCount is the number of referenced blocks that the node owns, lacks
 	// and has space for. They may have all their copies on other nodes.
 	RequestedCount int64
+	// AuditedVersion is the map version of the last audit whose blocks
+	// RequestedCount counts completely, or 0.
+	AuditedVersion ids.MapVersion
 }
 
 // Repairer runs one node's part of repair.
@@ -101,17 +104,19 @@ type Repairer struct {
 	options Options
 
 	dirtyMu sync.Mutex
-	// dirty holds the groups that the next pass compares.
-	dirty map[placement.Group]struct{}
+	// dirty holds the groups that the next pass compares, each with the round in
+	// which it does so.
+	dirty map[placement.Group]round
 	// Each signal holds a value after an addition to dirty.
 	dirtySignal, handoffSignal chan struct{}
 	// plannedMap is the last map whose changes are in dirty; nil makes every
 	// group dirty. Only the pass loop accesses it.
 	plannedMap *placement.Map
+	// degradedCounts has the terms of degradedCount. Only the pass loop accesses it.
+	degradedCounts map[placement.Group]int
 
-	// missing holds the marks that the last audit found absent.
-	missing                       watch.Value[[]placement.Mark]
-	cleanVersion                  atomic.Uint64
+	lastAudit                     watch.Value[Audit]
+	cleanVersion, auditedVersion  atomic.Uint64
 	degradedCount, requestedCount atomic.Int64
 
 	// fetches merges the fetches of a block that several holders offer at once.
@@ -128,21 +133,24 @@ func New(options Options) *Repairer {
 		return promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{Name: "vulcan_storage_repair_" + name, Help: help})
 	}
 	return &Repairer{
-		warnings:      rate.Sometimes{Interval: warningInterval},
-		options:       options,
-		dirty:         make(map[placement.Group]struct{}),
-		dirtySignal:   make(chan struct{}, 1),
-		handoffSignal: make(chan struct{}, 1),
-		fetchSlots:    make(chan struct{}, fetchConcurrency),
-		fetchedBlocks: newCounter("fetched_blocks_total", "Blocks that repair copied to this node."),
-		fetchedBytes:  newCounter("fetched_bytes_total", "Bytes that repair copied to this node."),
-		droppedBlocks: newCounter("dropped_blocks_total", "Surplus copies dropped after their owners confirmed them."),
+		warnings:       rate.Sometimes{Interval: warningInterval},
+		options:        options,
+		dirty:          make(map[placement.Group]round),
+		degradedCounts: make(map[placement.Group]int),
+		dirtySignal:    make(chan struct{}, 1),
+		handoffSignal:  make(chan struct{}, 1),
+		fetchSlots:     make(chan struct{}, fetchConcurrency),
+		fetchedBlocks:  newCounter("fetched_blocks_total", "Blocks that repair copied to this node."),
+		fetchedBytes:   newCounter("fetched_bytes_total", "Bytes that repair copied to this node."),
+		droppedBlocks:  newCounter("dropped_blocks_total", "Surplus copies dropped after their owners confirmed them."),
 	}
 }
 
 // GetStatus returns the current status.
 func (repairer *Repairer) GetStatus() Status {
 	return Status{
+		// This is read first, so that RequestedCount is from the same audit or a later one.
+		AuditedVersion: ids.MapVersion(repairer.auditedVersion.Load()),
 		CleanVersion:   ids.MapVersion(repairer.cleanVersion.Load()),
 		DegradedCount:  repairer.degradedCount.Load(),
 		RequestedCount: repairer.requestedCount.Load(),
@@ -159,15 +167,27 @@ func (repairer *Repairer) addDirty(groups []placement.Group) {
 	repairer.dirtyMu.Lock()
 	defer repairer.dirtyMu.Unlock()
 	for _, group := range groups {
-		repairer.dirty[group] = struct{}{}
+		repairer.dirty[group] = oneCopyRound
 	}
 }
 
-func (repairer *Repairer) takeDirty() []placement.Group {
+// resumeDirty returns to dirty what a pass left. A group that has become dirty
+// again meanwhile starts over.
+func (repairer *Repairer) resumeDirty(unfinished map[placement.Group]round) {
 	repairer.dirtyMu.Lock()
 	defer repairer.dirtyMu.Unlock()
-	groups := slices.Sorted(maps.Keys(repairer.dirty))
-	clear(repairer.dirty)
+	for group, next := range unfinished {
+		if _, isDirty := repairer.dirty[group]; !isDirty {
+			repairer.dirty[group] = next
+		}
+	}
+}
+
+func (repairer *Repairer) takeDirty() map[placement.Group]round {
+	repairer.dirtyMu.Lock()
+	defer repairer.dirtyMu.Unlock()
+	groups := repairer.dirty
+	repairer.dirty = make(map[placement.Group]round)
 	return groups
 }
 
@@ -226,13 +246,12 @@ func (repairer *Repairer) runPass(ctx context.Context, clusterMap *placement.Map
 		repairer.options.Logger.Warn("listing the placement groups failed", "error", err)
 		return false
 	}
-	current := newPass(repairer, clusterMap)
-	unfinished, isClean := current.run(ctx, repairer.takeDirty())
-	repairer.addDirty(unfinished)
-	if isClean {
+	groups := repairer.takeDirty()
+	if newPass(repairer, clusterMap).run(ctx, groups) {
 		repairer.cleanVersion.Store(uint64(clusterMap.Version()))
 	}
-	return len(unfinished) == 0
+	repairer.resumeDirty(groups)
+	return len(groups) == 0
 }
 
 // planGroups makes dirty the stored groups that differ between plannedMap and
@@ -247,15 +266,22 @@ func (repairer *Repairer) planGroups(clusterMap *placement.Map) error {
 	if err != nil {
 		return err
 	}
-	isSameProcess := func(left, right *placement.Node) bool {
-		return left.ID == right.ID && left.RegisteredVersion == right.RegisteredVersion
-	}
 	repairer.addDirty(slices.DeleteFunc(groups, func(group placement.Group) bool {
-		return previous != nil && repairer.isOwner(clusterMap, group) &&
+		return previous != nil && repairer.isOwner(clusterMap, group) && !hasOneOwnerLeft(clusterMap, group) &&
 			slices.EqualFunc(previous.GetCandidates(group), clusterMap.GetCandidates(group), isSameProcess)
 	}))
 	repairer.plannedMap = clusterMap
 	return nil
+}
+
+func isSameProcess(left, right *placement.Node) bool {
+	return left.ID == right.ID && left.RegisteredVersion == right.RegisteredVersion
+}
+
+// hasOneOwnerLeft reports whether the blocks of group need a fallback copy during an outage.
+func hasOneOwnerLeft(clusterMap *placement.Map, group placement.Group) bool {
+	isAbsent := func(owner *placement.Node) bool { return owner.IsOutDeferred }
+	return len(slices.DeleteFunc(clusterMap.GetOwners(group), isAbsent)) < outageCopyCount
 }
 
 // logWarning drops repeated warnings, since one fault affects many blocks.

@@ -367,5 +367,5 @@ func TestMapChangeDirtiesOnlyTheAffectedGroups(t *testing.T) {
 	require.NotEmpty(t, unaffected)
 	node.plannedMap = before
 	require.NoError(t, node.planGroups(placementtest.NewMap(t, placementtest.SetWeight(before.Record(), 2, 0))))
-	require.Equal(t, slices.Compact(slices.Sorted(slices.Values(affected))), node.takeDirty())
+	require.Equal(t, slices.Compact(slices.Sorted(slices.Values(affected))), slices.Sorted(maps.Keys(node.takeDirty())))
 }

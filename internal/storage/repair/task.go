@@ -28,6 +28,8 @@ type task struct {
 	isSurplus bool
 	// isCandidate is set if this node is a candidate under the map of the pass.
 	isCandidate bool
+	// isDeferred is set if the block has too many copies for the round.
+	isDeferred bool
 	// isDropped is set once the surplus copy is deleted.
 	isDropped bool
 }

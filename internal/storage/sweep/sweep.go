@@ -47,6 +47,9 @@ type Result struct {
 	Missing []placement.Mark
 }
 
+// IsTruncated reports whether the store may lack more blocks than Missing lists.
+func (result Result) IsTruncated() bool { return len(result.Missing) == maxMissingCount }
+
 // Sweep deletes the garbage of cycle and audits ownedGroups, which must be
 // ascending. After an error, the result covers the groups that were swept.
 func (sweeper Sweeper) Sweep(ctx context.Context, cycle *controlpb.GCCycle, ownedGroups []placement.Group) (Result, error) {
