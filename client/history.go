@@ -41,6 +41,8 @@ type Revision struct {
 	ModificationTime time.Time      `json:"modification_time"`
 	// EndTime is when the revision was overwritten or deleted.
 	EndTime time.Time `json:"end_time,omitzero"`
+	// IsDiscarded is set if a writer that had not seen this revision saved a partial update over it.
+	IsDiscarded bool `json:"is_discarded,omitzero"`
 
 	node treeNode
 }
@@ -143,7 +145,9 @@ func newOverwrittenRevision(node treeNode, version *namespacepb.RetainedVersion)
 		Attributes: attributes,
 		Version:    &namespacepb.Version{Number: version.Number, Size: version.Size, ExtendsFrom: version.Number},
 	}
-	return newRevision(node, RevisionOverwritten, version.ReplacedNs)
+	revision := newRevision(node, RevisionOverwritten, version.ReplacedNs)
+	revision.IsDiscarded = version.IsDiscarded
+	return revision
 }
 
 // forEachDeletedEntry visits the deleted entries of a directory by name and then

@@ -42,6 +42,9 @@ func writeRevisions(output io.Writer, revisions []client.Revision) {
 		if !revision.EndTime.IsZero() {
 			status += " " + revision.EndTime.Format(time.DateTime)
 		}
+		if revision.IsDiscarded {
+			status += " (discarded by a concurrent partial update)"
+		}
 		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\n", revision.ID, revision.Mode, revision.Size, revision.ModificationTime.Format(time.DateTime), status)
 	}
 }

@@ -2,7 +2,9 @@ package filedata
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
@@ -13,6 +15,9 @@ import (
 // Each repetition means that the session was replaced or lost its hold.
 const maxRestampCount = 3
 
+// ErrConflict means that a conditional save found a newer version. The changes remain unsaved.
+var ErrConflict = errors.New("the base of a conditional save is not the newest version")
+
 // SaveOptions is the state that travels with a commit.
 type SaveOptions struct {
 	// Changes may be nil. Unless it sets the mtime, that is the time of the
@@ -21,12 +26,29 @@ type SaveOptions struct {
 	// Session, if not 0, is the only session that may commit: the one that
 	// holds the handle's locks (F6).
 	Session ids.SessionID
+	// Caller may be nil. If it is unprivileged, the shard removes the set-id bits.
+	Caller *namespacepb.Caller
+	// ChangeTime, if not 0, is the ctime of the new version.
+	ChangeTime int64
+	// LockedRanges, if not nil, are exclusively locked and cover every change. The shard
+	// then merges the changes with those of other such saves.
+	LockedRanges RangeSet
+	// IsConditional makes a save other than an append fail with ErrConflict unless its
+	// base is the newest version.
+	IsConditional bool
+	// UnsavedTailBytes is the number of final bytes of an append that stay unsaved.
+	UnsavedTailBytes int64
 }
 
 // SaveResult is the result of a commit.
 type SaveResult struct {
 	Version Version
 	State   *namespacepb.InodeState
+	// ParentID is the version to which the changes were applied. If that is not the base
+	// of the working copy, the new version has bytes of other writers.
+	ParentID uint64
+	// DiscardedID, if not 0, is another writer's version that this partial update has undone.
+	DiscardedID uint64
 }
 
 // Save uploads the remaining bytes and commits a version. It returns nil, nil
@@ -38,7 +60,10 @@ func (w *Writer) Save(ctx context.Context, options SaveOptions) (*SaveResult, er
 	if err := w.getError(); err != nil || !w.GetStatus().Dirty {
 		return nil, err
 	}
-	w.compactChunks(ctx)
+	// Compaction adds unchanged bytes to the commit, which a merge would apply too.
+	if options.LockedRanges == nil || options.LockedRanges.Contains(0, w.GetStatus().Size) {
+		w.compactChunks(ctx)
+	}
 	if err := w.flushBuffers(ctx); err != nil {
 		return nil, err
 	}
@@ -47,10 +72,14 @@ func (w *Writer) Save(ctx context.Context, options SaveOptions) (*SaveResult, er
 	pin := w.store.session.pinLatestEpoch()
 	plan := w.planCommit(options)
 	state, err := plan.run(ctx)
+	if errors.Is(err, ErrConflict) {
+		pin.Release()
+		return nil, err
+	}
 
 	w.mu.Lock()
-	defer w.mu.Unlock()
 	if err != nil {
+		defer w.mu.Unlock()
 		pin.Release()
 		w.failLocked(err)
 		return nil, w.err
@@ -58,9 +87,15 @@ func (w *Writer) Save(ctx context.Context, options SaveOptions) (*SaveResult, er
 	w.store.metrics.commits.Inc()
 	saved := NewVersion(state, pin.Epoch())
 	// Another client's append moves this writer's bytes to higher offsets.
-	keepsBytes := !plan.isAppend || saved.Extends(w.version) && saved.Size == w.content.size
-	w.resetLocked(plan.base.openSuccessor(saved, pin), keepsBytes)
-	return &SaveResult{Version: saved, State: state}, nil
+	keepsBytes := plan.parentID == w.version.ID
+	if plan.isAppend {
+		keepsBytes = saved.Extends(w.version) && saved.Size == plan.size
+	}
+	defer plan.base.retain().release()
+	tail := w.resetWithTailLocked(plan.base.openSuccessor(saved, pin), keepsBytes, plan.size)
+	w.mu.Unlock()
+	w.protectTail(ctx, tail)
+	return &SaveResult{Version: saved, State: state, ParentID: plan.parentID, DiscardedID: plan.discardedID}, nil
 }
 
 // flushBuffers returns when every block of the overlay is stored.
@@ -83,6 +118,12 @@ type commitPlan struct {
 	preservesBase  bool
 	keepSize, size int64
 	extents        []extent
+
+	// The remaining fields come from the shard's responses. SaveResult describes the ids.
+	parentID, discardedID uint64
+	isMerged              bool
+	// draftSize exceeds size if the draft was merged into a larger version.
+	draftSize uint64
 }
 
 func (w *Writer) planCommit(options SaveOptions) *commitPlan {
@@ -96,14 +137,15 @@ func (w *Writer) planCommit(options SaveOptions) *commitPlan {
 		changes.MtimeNs = new(w.changes.modifyTime)
 	}
 	options.Changes = changes
+	size := w.content.size - options.UnsavedTailBytes
 	return &commitPlan{
 		base:          w.content.base,
 		options:       options,
 		isAppend:      !w.changes.hasPositionalChange,
 		preservesBase: !w.changes.overwritesBase,
 		keepSize:      w.content.keepSize,
-		size:          w.content.size,
-		extents:       w.content.overlay.listExtents(0, w.content.size),
+		size:          size,
+		extents:       w.content.overlay.listExtents(0, size),
 	}
 }
 
@@ -111,7 +153,28 @@ func (p *commitPlan) run(ctx context.Context) (*namespacepb.InodeState, error) {
 	if p.isAppend {
 		return p.commitAppend(ctx)
 	}
-	return p.commitReplacement(ctx)
+	for {
+		p.parentID, p.discardedID, p.isMerged = p.base.ID, 0, false
+		state, err := p.commitReplacement(ctx)
+		if !errors.Is(err, syscall.EAGAIN) {
+			return state, err
+		}
+		if p.options.IsConditional {
+			return nil, ErrConflict
+		}
+		// Another save came between a merged draft and its publication, so the draft is built again.
+	}
+}
+
+// recordResponse notes what the shard did with commit.
+func (p *commitPlan) recordResponse(commit *namespacepb.Commit, response *namespacepb.MutateResponse) {
+	if response.IsMerged || commit.Mode == namespacepb.CommitMode_COMMIT_MODE_APPEND {
+		p.parentID, p.isMerged = response.PreviousVersion, true
+	}
+	if response.DiscardsSave && !p.isAppend {
+		p.discardedID = response.PreviousVersion
+	}
+	p.draftSize = response.State.GetVersion().GetSize()
 }
 
 // commitReplacement publishes one whole version.
@@ -126,6 +189,10 @@ func (p *commitPlan) commitReplacement(ctx context.Context) (*namespacepb.InodeS
 	if p.keepSize < p.base.Size {
 		commit.KeepSize = new(uint64(p.keepSize))
 	}
+	commit.IsLockedRange = p.options.LockedRanges != nil
+	if p.options.IsConditional {
+		commit.ExpectedVersion = &p.base.ID
+	}
 	remaining := p.extents
 	if len(remaining) > namespacepb.MaxCommitExtents {
 		var draft uint64
@@ -133,7 +200,11 @@ func (p *commitPlan) commitReplacement(ctx context.Context) (*namespacepb.InodeS
 		if draft, remaining, err = p.storeDraft(ctx, commit, remaining, 0); err != nil {
 			return nil, err
 		}
-		commit = &namespacepb.Commit{Mode: commit.Mode, Size: commit.Size, BaseVersion: draft}
+		commit = &namespacepb.Commit{Size: p.draftSize, BaseVersion: draft, ExpectedVersion: commit.ExpectedVersion}
+		// The draft has the bytes of the version into which its first batch was merged.
+		if p.isMerged {
+			commit.IsLockedRange, commit.ExpectedVersion = true, new(p.parentID)
+		}
 	}
 	return p.sendCommit(ctx, commit, remaining, func() { commit.Extents = encodeExtents(remaining, 0) })
 }
@@ -147,7 +218,7 @@ func (p *commitPlan) commitAppend(ctx context.Context) (*namespacepb.InodeState,
 			merged = append(merged, next.clip(0, origin))
 		}
 		if next.end() > origin {
-			appended = append(appended, next.clip(origin, next.end()))
+			appended = append(appended, next.clip(origin, p.size))
 		}
 	}
 	commit := &namespacepb.Commit{Mode: namespacepb.CommitMode_COMMIT_MODE_APPEND, BaseVersion: p.base.ID, Size: uint64(p.size - origin)}
@@ -176,7 +247,7 @@ func (p *commitPlan) storeDraft(
 			return 0, nil, err
 		}
 		draft = state.GetVersion().GetNumber()
-		commit = &namespacepb.Commit{Size: commit.Size, BaseVersion: draft}
+		commit = &namespacepb.Commit{Size: p.draftSize, BaseVersion: draft}
 	}
 	return draft, extents, nil
 }
@@ -196,11 +267,16 @@ func (p *commitPlan) sendCommit(ctx context.Context, commit *namespacepb.Commit,
 	store := p.base.store
 	commit.Inode, commit.HoldId = uint64(p.base.Inode), p.base.protection.holdID
 	if !commit.Draft {
-		commit.Changes = p.options.Changes
+		commit.Changes, commit.CtimeNs = p.options.Changes, p.options.ChangeTime
 	}
 	for restampCount := 0; ; restampCount++ {
 		encode()
-		response, err := store.mutate(ctx, p.options.Session, &namespacepb.MutateRequest{Operation: &namespacepb.MutateRequest_Commit{Commit: commit}})
+		response, err := store.mutate(ctx, p.options.Session, &namespacepb.MutateRequest{
+			Caller: p.options.Caller, Operation: &namespacepb.MutateRequest_Commit{Commit: commit},
+		})
+		if err == nil {
+			p.recordResponse(commit, response)
+		}
 		if !fserr.Is(err, fserr.Fenced) || restampCount == maxRestampCount {
 			return response.GetState(), describeLostVersion(err, p.base.Version)
 		}

@@ -29,6 +29,10 @@ func (e *execution) commit(inode *shardpb.InodeRecord, commit *namespacepb.Commi
 	if err := checkRegularFile(inode); err != nil {
 		return nil, err
 	}
+	previous, previousChangeTime := inode.Newest, inode.Attributes.CtimeNs
+	if commit.ExpectedVersion != nil && *commit.ExpectedVersion != previous.GetNumber() {
+		return nil, fserr.FromErrno(syscall.EAGAIN)
+	}
 	edit, err := e.resolveEdit(inode, commit)
 	if err != nil {
 		return nil, err
@@ -56,14 +60,22 @@ func (e *execution) commit(inode *shardpb.InodeRecord, commit *namespacepb.Commi
 	inode.LastVersion++
 	e.markDirty(inode)
 	version := &shardpb.VersionRecord{Number: inode.LastVersion, Size: edit.size, ExtendsFrom: inode.LastVersion, Root: root}
+	response := e.describeCommit(previous, commit)
 	if commit.Draft {
-		return e.storeDraft(inode, version, edit.extendsNewest)
+		response.State, err = e.storeDraft(inode, version, edit.extendsNewest)
+		return response, err
+	}
+	version.LockedRangeDepth = getLockedRangeDepth(previous, commit, version.Number)
+	if response.DiscardsSave {
+		previous.IsDiscarded = true
 	}
 	if err := e.publishVersion(inode, version, edit.extendsNewest); err != nil {
 		return nil, err
 	}
 	err = e.applyChanges(inode, commit.Changes)
-	return &namespacepb.MutateResponse{State: e.copyState(inode)}, err
+	inode.Attributes.CtimeNs = chooseChangeTime(previousChangeTime, inode.Attributes.CtimeNs, commit.CtimeNs)
+	response.State = e.copyState(inode)
+	return response, err
 }
 
 func checkRegularFile(inode *shardpb.InodeRecord) error {
@@ -87,7 +99,11 @@ func (e *execution) resolveEdit(inode *shardpb.InodeRecord, commit *namespacepb.
 		return resolveAppend(newest, draft, commit), err
 	}
 	edit := versionEdit{base: newest, size: commit.Size, extents: commit.Extents}
-	if commit.Mode == namespacepb.CommitMode_COMMIT_MODE_REPLACE {
+	isMerged := canMergeLockedRange(newest, commit) && commit.BaseVersion != newest.GetNumber()
+	if isMerged && commit.KeepSize == nil {
+		edit.size = max(edit.size, newest.GetSize())
+	}
+	if commit.Mode == namespacepb.CommitMode_COMMIT_MODE_REPLACE && !isMerged {
 		var err error
 		if edit.base, err = e.readVersion(inode, commit.BaseVersion); err != nil {
 			return versionEdit{}, err
@@ -100,7 +116,7 @@ func (e *execution) resolveEdit(inode *shardpb.InodeRecord, commit *namespacepb.
 	baseExtendsNewest := edit.base.GetNumber() == newest.GetNumber() ||
 		(edit.base != nil && edit.base.DraftExtends != nil && *edit.base.DraftExtends == newest.GetNumber())
 	keepsPrefix := edit.keepSize >= newest.GetSize() && (len(edit.extents) == 0 || edit.extents[0].Offset >= newest.GetSize())
-	claimsPrefix := commit.PreservesBase && edit.size >= newest.GetSize()
+	claimsPrefix := commit.PreservesBase && !isMerged && edit.size >= newest.GetSize()
 	edit.extendsNewest = newest.GetSize() == 0 || (baseExtendsNewest && (keepsPrefix || claimsPrefix))
 	return edit, nil
 }
@@ -205,13 +221,15 @@ func getGrowth(inode *shardpb.InodeRecord, root *shardpb.Page) int64 {
 	return int64(blocklist.CountAllocatedBytes(root)) - int64(inode.Attributes.AllocatedBytes)
 }
 
-func (e *execution) storeDraft(inode *shardpb.InodeRecord, draft *shardpb.VersionRecord, extendsNewest bool) (*namespacepb.MutateResponse, error) {
+func (e *execution) storeDraft(
+	inode *shardpb.InodeRecord, draft *shardpb.VersionRecord, extendsNewest bool,
+) (*namespacepb.InodeState, error) {
 	if extendsNewest {
 		draft.DraftExtends = new(inode.Newest.GetNumber())
 	}
 	state := e.copyState(inode)
 	state.Version = makeVersion(draft, shortPageExtents)
-	return &namespacepb.MutateResponse{State: state}, e.retireVersion(inode, draft, queueTransient)
+	return state, e.retireVersion(inode, draft, queueTransient)
 }
 
 func (e *execution) publishVersion(inode *shardpb.InodeRecord, version *shardpb.VersionRecord, extendsNewest bool) error {

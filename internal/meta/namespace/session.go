@@ -150,7 +150,9 @@ func (e *execution) dispatchOperation(request *namespacepb.MutateRequest) (*name
 	case *namespacepb.MutateRequest_SetXattr:
 		err = e.setXattr(inode, operation.SetXattr)
 	case *namespacepb.MutateRequest_SetLock:
-		err = e.setLock(getNumber(inode), operation.SetLock.Lock)
+		if err = e.setLock(getNumber(inode), operation.SetLock.Lock); err == nil {
+			e.recordExclusiveLock(inode, operation.SetLock.Lock)
+		}
 	default:
 		err = fmt.Errorf("unknown operation %T", operation)
 	}

@@ -1,0 +1,124 @@
+package filedata
+
+import (
+	"context"
+	"math"
+	"slices"
+)
+
+// MarkUsed sets Status.Used.
+func (w *Writer) MarkUsed() { w.isUsed.Store(true) }
+
+// ListChangedRanges returns the ranges that a save would change. A truncation of
+// the base changes everything from its size on.
+func (w *Writer) ListChangedRanges() (changed RangeSet) {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	w.content.overlay.visitExtents(0, w.content.size, func(next extent) bool {
+		changed.Add(next.offset, next.end())
+		return true
+	})
+	if w.content.keepSize < w.version.Size {
+		changed.Add(w.content.keepSize, math.MaxInt64)
+	}
+	return changed
+}
+
+// MergeOnto makes newer the base of the unsaved changes. foreign has the ranges that
+// other writers changed between the old base and newer, which an unsaved truncation spares.
+func (w *Writer) MergeOnto(ctx context.Context, newer Version, foreign RangeSet) error {
+	return w.changeBase(ctx, newer, func(opened *openVersion) {
+		c := &w.content
+		size := newer.Size
+		switch {
+		case c.keepSize < c.base.Size:
+			size = max(c.size, min(foreign.GetEnd(), newer.Size))
+			c.punchGaps(foreign, min(size, newer.Size))
+		case c.size > c.base.Size:
+			size = max(size, c.size)
+		default:
+			// If newer is a truncation, only the written bytes extend it.
+			for _, next := range c.overlay.listExtents(size, c.size) {
+				size = max(size, next.end())
+			}
+		}
+		// The old base's protection has the blocks that are already uploaded.
+		opened.inodeHolder = c.base
+		c.base, c.keepSize, c.size = opened, min(newer.Size, size), size
+		w.version, w.changes.overwritesBase = newer, true
+	})
+}
+
+// punchGaps zeroes the bytes of [keepSize, end) that are neither in the overlay nor in spared.
+func (c *content) punchGaps(spared RangeSet, end int64) {
+	occupied := slices.Clone(spared)
+	for _, next := range c.overlay.listExtents(0, c.size) {
+		occupied.Add(next.offset, next.end())
+	}
+	position := c.keepSize
+	for _, next := range append(occupied, Range{end, end}) {
+		if gapEnd := min(next.Start, end); position < gapEnd {
+			c.overlay.insertExtent(extent{offset: position, length: gapEnd - position})
+		}
+		position = max(position, next.End)
+	}
+}
+
+// ResetTo discards the unsaved changes, and makes the writer a clean copy of version.
+func (w *Writer) ResetTo(ctx context.Context, version Version) error {
+	return w.changeBase(ctx, version, func(opened *openVersion) {
+		for _, buffer := range w.buffers {
+			w.discardBufferLocked(buffer)
+		}
+		w.resetLocked(opened, false)
+	})
+}
+
+// changeBase opens version and passes it to install, which runs with mu held and no followers.
+func (w *Writer) changeBase(ctx context.Context, version Version, install func(*openVersion)) error {
+	w.operationMu.Lock()
+	defer w.operationMu.Unlock()
+	opened, err := w.store.openVersionAtEpoch(ctx, version)
+	if err != nil {
+		return err
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.err != nil {
+		opened.release()
+		return w.err
+	}
+	w.detachFollowersLocked()
+	install(opened)
+	return nil
+}
+
+// resetWithTailLocked is resetLocked that keeps the appended bytes from offset on as
+// unsaved changes, at the end of version. It returns their extents.
+func (w *Writer) resetWithTailLocked(version *openVersion, keepsBytes bool, offset int64) []extent {
+	tail, changes := w.content.overlay.listExtents(offset, w.content.size), w.changes
+	w.resetLocked(version, keepsBytes)
+	for index := range tail {
+		next := &tail[index]
+		*next = next.clip(offset, next.end())
+		next.offset += version.Size - offset
+		w.content.overlay.insertExtent(*next)
+		w.content.size, w.changes = next.end(), changes
+	}
+	return tail
+}
+
+// protectTail moves the blocks of tail from the protection of the previous base, which the
+// caller has retained, to that of the current one. The caller holds operationMu.
+func (w *Writer) protectTail(ctx context.Context, tail []extent) {
+	if len(tail) == 0 {
+		return
+	}
+	pin, sources := w.store.session.pinLatestEpoch(), listSources(tail)
+	if err := w.store.stampBlocks(ctx, sources, pin.Epoch(), false); err != nil {
+		// The blocks keep their old stamps, so the shard's fence checks them at the next commit (G1).
+		pin.Release()
+		return
+	}
+	w.content.base.protection.addBlocks(pin, sources...)
+}

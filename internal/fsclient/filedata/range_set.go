@@ -1,0 +1,74 @@
+package filedata
+
+import (
+	"slices"
+	"sort"
+)
+
+// Range is the byte range [Start, End).
+type Range struct{ Start, End int64 }
+
+// RangeSet is a sorted list of ranges that neither overlap nor touch. The zero value is empty.
+type RangeSet []Range
+
+// findTouching returns the bounds of the ranges that overlap or touch [start, end).
+func (s RangeSet) findTouching(start, end int64) (first, limit int) {
+	first = sort.Search(len(s), func(index int) bool { return s[index].End >= start })
+	return first, sort.Search(len(s), func(index int) bool { return s[index].Start > end })
+}
+
+// Add inserts [start, end).
+func (s *RangeSet) Add(start, end int64) {
+	if start >= end {
+		return
+	}
+	first, limit := s.findTouching(start, end)
+	if first < limit {
+		start, end = min(start, (*s)[first].Start), max(end, (*s)[limit-1].End)
+	}
+	*s = slices.Replace(*s, first, limit, Range{start, end})
+}
+
+// AddAll inserts the ranges of other.
+func (s *RangeSet) AddAll(other RangeSet) {
+	for _, next := range other {
+		s.Add(next.Start, next.End)
+	}
+}
+
+// Remove deletes [start, end).
+func (s *RangeSet) Remove(start, end int64) {
+	first, limit := s.findTouching(start, end)
+	if first >= limit {
+		return
+	}
+	var remaining RangeSet
+	remaining.Add((*s)[first].Start, start)
+	remaining.Add(end, (*s)[limit-1].End)
+	*s = slices.Replace(*s, first, limit, remaining...)
+}
+
+// Contains reports whether the set has all of [start, end).
+func (s RangeSet) Contains(start, end int64) bool {
+	first, limit := s.findTouching(start, end)
+	return first < limit && s[first].Start <= start && end <= s[first].End
+}
+
+// GetEnd returns the end of the last range, or 0.
+func (s RangeSet) GetEnd() int64 {
+	if len(s) == 0 {
+		return 0
+	}
+	return s[len(s)-1].End
+}
+
+// Overlaps reports whether a byte is in both sets.
+func (s RangeSet) Overlaps(other RangeSet) bool {
+	if len(s) > len(other) {
+		s, other = other, s
+	}
+	return slices.ContainsFunc(s, func(next Range) bool {
+		first, limit := other.findTouching(next.Start+1, next.End-1)
+		return first < limit
+	})
+}
