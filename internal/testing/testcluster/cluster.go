@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
+	"github.com/vulcan-fs/vulcan/internal/testing/clockoffset"
 	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
 
@@ -61,6 +62,9 @@ func Create(t testing.TB, spec localcluster.Spec) *Cluster {
 	require.NoError(t, err)
 	local.Executable = BuildExecutable(t)
 	cluster := &Cluster{Cluster: local, Mounts: local.ListMountPaths(local.Nodes), t: t}
+	local.GetCommandPrefix = func(node localcluster.Node) []string {
+		return clockoffset.GetCommandPrefix(cluster.getClockOffsetPath(node))
+	}
 	t.Cleanup(func() {
 		require.NoError(t, local.Down(local.Nodes))
 		cluster.checkLogs()

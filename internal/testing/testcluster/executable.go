@@ -17,10 +17,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
+	"github.com/vulcan-fs/vulcan/internal/testing/clockoffset"
 )
 
 // BuildExecutable returns the path of a vulcan binary built from this checkout,
-// with the race detector if the test has it.
+// with an adjustable wall clock, and with the race detector if the test has it.
 func BuildExecutable(t testing.TB) string {
 	t.Helper()
 	path, err := buildOnce()
@@ -50,7 +51,11 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 		return "", err
 	}
 	path := filepath.Join(directory, "vulcan")
-	build := exec.Command("go", "build", "-"+raceFlag, "-o", path, "./cmd/vulcan")
+	overlayFlag, err := clockoffset.WriteOverlay(directory)
+	if err != nil {
+		return "", err
+	}
+	build := exec.Command("go", "build", "-"+raceFlag, overlayFlag, "-o", path, "./cmd/vulcan")
 	build.Dir = moduleRoot
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build %s: %w\n%s", path, err, output)
