@@ -55,6 +55,10 @@ type Host struct {
 	effects roundEffects
 
 	nodeID atomic.Uint32
+	// isRunning is true once the recovery has ended.
+	isRunning  atomic.Bool
+	isStalled  atomic.Bool
+	diskStatus atomic.Pointer[DiskStatus]
 	// groups is replaced, never modified.
 	groups     atomic.Pointer[map[ids.GroupID]*Group]
 	logAppends chan logAppend
@@ -72,16 +76,23 @@ func Open(endpoint *rpc.Endpoint, options Options) (*Host, error) {
 		logAppends: make(chan logAppend, 1),
 	}
 	host.groups.Store(&map[ids.GroupID]*Group{})
-	if err := host.recoverNode(); err != nil {
+	host.diskStatus.Store(new(DiskStatus))
+	host.ctx, host.stop = context.WithCancelCause(context.Background())
+	if err := host.recoverOrReplaceDirectory(); err != nil {
+		host.stop(err)
 		return nil, errors.Join(err, host.closeFiles())
 	}
 	host.metrics = newMetrics(host)
-	host.ctx, host.stop = context.WithCancelCause(context.Background())
+	host.isRunning.Store(true)
+	if err := host.store.Err(); err != nil {
+		host.fail(err)
+	}
 	host.closeOnce = sync.OnceValue(host.close)
 	host.executor.initialize(host.finishRound)
 	host.snapshots.initialize(host)
 	host.workers.Go(host.runLogWriter)
 	host.workers.Go(host.runTicker)
+	host.workers.Go(host.runDiskMonitor)
 	host.workers.Go(host.executor.runHandoffs)
 	host.workers.Go(host.failRequestsAtStop)
 	host.executor.submit(host.node.Tick)
@@ -95,25 +106,35 @@ func Open(endpoint *rpc.Endpoint, options Options) (*Host, error) {
 func (host *Host) recoverNode() (err error) {
 	options := &host.options
 	segmentBytes := options.LogRetentionBytes / 2
+	fileSystem := retryingFS{options.FS, host}
+	if err := fileSystem.MkdirAll(options.Directory, 0o700); err != nil {
+		return err
+	}
 	host.store, err = statestore.Open(statestore.Options{
-		FS: options.FS, Directory: options.Directory, Logger: options.Logger,
+		FS: fileSystem, Directory: options.Directory, Logger: options.Logger,
 		CacheBytes: options.CacheBytes, MemTableBytes: min(max(options.LogRetentionBytes, 1<<20), 64<<20),
+		ReportFailure: func(err error) {
+			if host.isRunning.Load() {
+				host.fail(err)
+			}
+		},
 	})
 	if err != nil {
 		return err
 	}
-	fingerprint, err := readFingerprint(options.FS, options.Directory)
+	fingerprint, err := readFingerprint(fileSystem, options.Directory)
 	if err != nil {
 		return err
 	}
 	var logState *raftlog.State
-	if host.log, logState, err = raftlog.Open(options.FS, options.Directory, segmentBytes); err != nil {
+	if host.log, logState, err = raftlog.Open(fileSystem, options.Directory, segmentBytes); err != nil {
 		return err
 	}
 	host.node, err = core.NewNode(core.Options{
 		Address: options.Address, Founders: options.Founders, FoundingGroups: options.FoundingGroups, StickyGroups: options.StickyGroups,
 		Fingerprint: fingerprint, SegmentBytes: segmentBytes, Logger: options.Logger,
-		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		ForbidsFounding: options.ForbidsFounding,
+		Random:          rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}, (*environment)(host), logState, host.store.ReadAppliedState)
 	return err
 }
@@ -152,6 +173,7 @@ func (host *Host) runTicker() {
 	tick := func() {
 		isQueued.Store(false)
 		host.node.Tick()
+		host.isStalled.Store(host.node.IsStalled())
 	}
 	for {
 		select {
@@ -171,13 +193,6 @@ func (host *Host) failRequestsAtStop() {
 	host.executor.close()
 	host.node.Close()
 	host.effects.perform()
-}
-
-// fail stops the host after a disk error. Nothing that depends on the failed
-// write has been acknowledged, and nothing will be.
-func (host *Host) fail(err error) {
-	host.options.Logger.Error("the Raft host stops after a disk error", "error", err)
-	host.stop(err)
 }
 
 // Close stops the host, waits for every Lead call and closes the database. The
@@ -211,6 +226,9 @@ func (host *Host) Done() <-chan struct{} { return host.ctx.Done() }
 
 // Err returns the reason why Done is closed, or nil.
 func (host *Host) Err() error { return context.Cause(host.ctx) }
+
+// AllowFounding ends the effect of Options.ForbidsFounding.
+func (host *Host) AllowFounding() { host.executor.submit(host.node.AllowFounding) }
 
 // GetNodeID returns this node's id, or 0 until it has founded or joined a cluster.
 func (host *Host) GetNodeID() ids.NodeID { return ids.NodeID(host.nodeID.Load()) }

@@ -32,6 +32,21 @@ func newMetrics(host *Host) *metrics {
 	addGroupGauge("replicas", "Groups with a replica on this node.", func(Status) bool { return true })
 	addGroupGauge("leaders", "Groups that this node leads.", func(status Status) bool { return status.IsLeader })
 	addGroupGauge("leaderless_groups", "Replicas that know no leader.", func(status Status) bool { return status.Leader.Node == 0 })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "disk_available_bytes", Help: "Free space on the disk."},
+		func() float64 { return float64(host.GetDiskStatus().AvailableBytes) })
+	addDiskGauge := func(name, help string, isSet func(DiskStatus) bool) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, func() float64 {
+			if isSet(host.GetDiskStatus()) {
+				return 1
+			}
+			return 0
+		})
+	}
+	addDiskGauge("disk_low", "1 if the disk will soon be full.", func(disk DiskStatus) bool { return disk.IsLow })
+	addDiskGauge("disk_full", "1 if only the reserve is left.", func(disk DiskStatus) bool { return disk.IsFull })
+	addDiskGauge("disk_stalled", "1 if disk I/O is overdue.", func(disk DiskStatus) bool { return disk.IsStalled })
+	addDiskGauge("disk_damaged", "1 if the node keeps a damaged directory.",
+		func(disk DiskStatus) bool { return len(disk.DamagedDirectories) > 0 })
 	return &metrics{
 		logAppendSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: prefix + "log_append_seconds", Help: "Time to write and sync one record of the shared log.",

@@ -62,6 +62,9 @@ type Options struct {
 	// FoundingGroups are the groups that founding creates. The first founder's
 	// value is used.
 	FoundingGroups []GroupPlan
+	// ForbidsFounding says that the node has been in a cluster, whatever Directory
+	// holds. The founders then found no other until AllowFounding.
+	ForbidsFounding bool
 	// StickyGroups keep their leader for as long as it works and is a member. Other
 	// groups return the leadership to their preferred leader.
 	StickyGroups []ids.GroupID

@@ -106,7 +106,7 @@ func (r *replica) outranksPreCandidate(preVote *multiraftpb.Message) bool {
 }
 
 func (r *replica) campaign() {
-	if r.floor.admitsCandidate(r.log.getLast()) {
+	if !r.node.isStalled && r.floor.admitsCandidate(r.log.getLast()) {
 		assertSuccess(r.raft.Campaign())
 	}
 }

@@ -14,6 +14,9 @@ import (
 // the first founder without a cluster, it logs a Founding that names their disks.
 // The others read that in its replies. Only a disk that the Founding names gets
 // founding replicas, so an emptied founder cannot vote under its old ids.
+//
+// Empty directories do not prove that there was no cluster. A founder that knows of
+// one by other means has Options.ForbidsFounding, and one such founder suffices.
 
 func validateFounders(options Options) error {
 	for i, address := range options.Founders {
@@ -45,6 +48,14 @@ func (node *Node) isAwaitingFounding() bool {
 	return node.identity.ClusterId == 0 && slices.Contains(node.options.Founders, node.options.Address)
 }
 
+// AllowFounding ends the effect of Options.ForbidsFounding.
+func (node *Node) AllowFounding() { node.options.ForbidsFounding = false }
+
+// refusesFoundingWith reports whether a reply to probe could lead to a forbidden founding.
+func (node *Node) refusesFoundingWith(probe *multiraftpb.Envelope) bool {
+	return node.options.ForbidsFounding && node.identity.ClusterId == 0 && probe.ClusterId == 0
+}
+
 func (node *Node) tickFounding() {
 	for _, address := range node.options.Founders {
 		node.sendProbe(address)
@@ -69,7 +80,7 @@ func (node *Node) continueFounding() {
 			return
 		}
 	}
-	if options.Address != options.Founders[0] || len(founding.DiskIds) < len(options.Founders) {
+	if options.ForbidsFounding || options.Address != options.Founders[0] || len(founding.DiskIds) < len(options.Founders) {
 		return
 	}
 	for _, plan := range options.FoundingGroups {

@@ -23,6 +23,8 @@ type group struct {
 	// job is the running job or nil, and jobOwner the replica that started it.
 	job      *statestore.Job
 	jobOwner *replica
+	// jobTick is the time at which job started.
+	jobTick uint64
 	// isLoaded is true if the state machine reflects the keys of replica.
 	isLoaded bool
 	// hasStaleKeys is true if the keys must be deleted, which may start at
@@ -49,7 +51,7 @@ func (g *group) processOutputs() {
 	g.publishStatus()
 	if g.job == nil {
 		if g.job = g.createJob(); g.job != nil {
-			g.jobOwner = g.replica
+			g.jobOwner, g.jobTick = g.replica, g.node.tickCount
 			g.node.environment.RunJob(g.job)
 		}
 	}

@@ -72,7 +72,7 @@ func (t latencyTable) deleteExpired(tickCount uint64) {
 func (r *replica) isTimeoutTick() bool {
 	var roundTripTicks uint64
 	for _, peer := range r.configuration.Replicas {
-		if latency := r.node.latencies[peer.Address]; latency != nil && !peer.IsLearner {
+		if latency := r.node.latencies[r.getAddress(peer.Id)]; latency != nil && !peer.IsLearner {
 			roundTripTicks = max(roundTripTicks, latency.roundTripTicks)
 		}
 	}

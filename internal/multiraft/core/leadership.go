@@ -43,6 +43,8 @@ type leadership struct {
 	// announcements has the last announced replica id of each member.
 	announcements map[ids.NodeID]uint64
 	transfer      leaderTransfer
+	// isFull is Status.IsFull.
+	isFull bool
 }
 
 type follower struct {
@@ -76,6 +78,7 @@ func (r *replica) beginLeadership() {
 	r.logger.Info("became the leader", "term", r.hardState.term)
 	r.leadership = &leadership{term: r.hardState.term, startTick: r.node.tickCount, announcements: map[ids.NodeID]uint64{}}
 	r.updateFollowers()
+	r.updateIsFull()
 }
 
 func (r *replica) endLeadership() {
@@ -165,9 +168,13 @@ func (r *replica) tickLeader() {
 		r.step(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
 	}
 	r.processReady()
+	if r.leadership != nil && r.node.isStalled {
+		r.transferFromStalledNode()
+	}
 	if !r.isServing() {
 		return
 	}
+	r.updateIsFull()
 	r.updateCaughtUpTicks()
 	if l.transfer.targetID != 0 {
 		if isTimeoutTick {
@@ -217,7 +224,8 @@ func (r *replica) chooseSuccessor() uint64 {
 	}
 	for _, member := range members {
 		for _, f := range r.leadership.followers {
-			if getNodeOf(f.id) == ids.NodeID(member.Node) && !f.isLearner && f.caughtUpTicks >= stableTicks {
+			if getNodeOf(f.id) == ids.NodeID(member.Node) && !f.isLearner && f.caughtUpTicks >= stableTicks &&
+				!r.node.peerNodes[getNodeOf(f.id)].isStalled {
 				return f.id
 			}
 		}

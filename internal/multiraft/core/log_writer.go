@@ -21,6 +21,8 @@ type logWriter struct {
 	durableSequence uint64
 	// running is being written as durableSequence+1 if it has a record.
 	running, pending logBatch
+	// startTick is the time at which the write of running started.
+	startTick uint64
 	// usedBytes is the durable size of the current segment, and
 	// checkpointBytes that of its last checkpoint.
 	usedBytes, checkpointBytes int64
@@ -110,6 +112,7 @@ func (node *Node) startLogAppend() {
 	}
 	w.pending.record.Peers = node.peers.takeChanges()
 	w.running, w.pending = w.pending, logBatch{continuations: w.running.continuations}
+	w.startTick = node.tickCount
 	node.environment.AppendLog(w.running.record, switchesSegment)
 }
 

@@ -85,7 +85,9 @@ func (r *replica) inviteMembers() {
 	}
 	for _, member := range r.configuration.Membership.Members {
 		if !r.hasActiveReplicaOn(ids.NodeID(member.Node)) {
-			r.node.outbox.addNotice(member.Address, &multiraftpb.Notice{Kind: multiraftpb.Notice_KIND_INVITATION, Group: uint32(r.group.id), Node: member.Node})
+			r.node.outbox.addNotice(r.node.resolveAddress(ids.NodeID(member.Node), member.Address), &multiraftpb.Notice{
+				Kind: multiraftpb.Notice_KIND_INVITATION, Group: uint32(r.group.id), Node: member.Node,
+			})
 		}
 	}
 }
@@ -174,7 +176,7 @@ func (r *replica) announceToPeers() {
 	}
 	for _, peer := range r.configuration.Replicas {
 		if getNodeOf(peer.Id) != getNodeOf(r.id) {
-			r.announceTo(peer.Address)
+			r.announceTo(r.getAddress(peer.Id))
 		}
 	}
 }

@@ -51,6 +51,8 @@ type Options struct {
 	Address        string
 	Founders       []string
 	FoundingGroups []GroupPlan
+	// ForbidsFounding keeps the node from founding a cluster until AllowFounding.
+	ForbidsFounding bool
 	// StickyGroups do not return their leadership to the preferred leader.
 	StickyGroups []ids.GroupID
 	// Fingerprint changes when the data directory is copied.
@@ -80,6 +82,11 @@ type Node struct {
 	boot      bootState
 	peers     peerTable
 	latencies latencyTable
+	peerNodes map[ids.NodeID]peerNode
+
+	// isStalled is true while disk I/O is overdue, and isFull while the disk has only
+	// its reserve left.
+	isStalled, isFull bool
 }
 
 // Tick advances the node's clock by one heartbeat interval. A driver that falls
@@ -87,6 +94,8 @@ type Node struct {
 func (node *Node) Tick() {
 	node.tickCount++
 	node.latencies.deleteExpired(node.tickCount)
+	node.tickPeerNodes()
+	node.tickDiskHealth()
 	if node.isAwaitingFounding() {
 		node.tickFounding()
 	}
@@ -104,7 +113,7 @@ func (node *Node) Receive(envelope *multiraftpb.Envelope) {
 		return
 	}
 	node.latencies.recordEnvelope(envelope, node.tickCount)
-	if envelope.IsProbe {
+	if envelope.IsProbe && !node.refusesFoundingWith(envelope) {
 		node.answerProbe(envelope)
 	}
 	if reply := envelope.ProbeReply; reply != nil && reply.BootId == node.boot.id {

@@ -22,7 +22,7 @@ func NewNode(
 	}
 	node := &Node{
 		options: options, environment: environment, tickCount: 1, groups: map[ids.GroupID]*group{},
-		peers: newPeerTable(logState.Peers), latencies: latencyTable{},
+		peers: newPeerTable(logState.Peers), latencies: latencyTable{}, peerNodes: map[ids.NodeID]peerNode{},
 	}
 	node.writer.durableSequence = logState.Sequence
 	node.startBoot(logState)
@@ -56,8 +56,9 @@ func (node *Node) recoverGroup(logged *multiraftpb.ReplicaUpdate, applied states
 	}
 	log, isDiscarded := recoverMemoryLog(logged.Entries, position{applied.Term, applied.Index})
 	if log == nil || logged.Commit > log.getLast().index {
-		return fserr.New(fserr.Corrupt, "the log of group %d lacks entries between the applied index %d and the commit index %d; "+
-			"empty the data directory to rebuild this node from its peers", g.id, applied.Index, logged.Commit)
+		return fserr.New(fserr.Corrupt,
+			"the log of group %d lacks entries between the applied index %d and the commit index %d",
+			g.id, applied.Index, logged.Commit)
 	}
 	state := hardState{logged.Term, logged.Vote, max(logged.Commit, applied.Index)}
 	if applied.Term > state.term {

@@ -171,6 +171,9 @@ func (r *replica) receiveMessage(address string, message *multiraftpb.Message) {
 		if messageType == raftpb.MsgHeartbeat && !r.checkAcknowledgedIndex(message) {
 			return
 		}
+		if messageType == raftpb.MsgApp && r.node.getAppendTicks() >= appendRefusalTicks {
+			return
+		}
 		if len(message.Entries) > 0 && (r.node.writer.isBacklogged() || r.hardState.commit-r.applied.index > maxUnappliedEntryCount) {
 			return
 		}
@@ -289,6 +292,12 @@ func (r *replica) releaseMessage(message *raftpb.Message) {
 
 // getAddress returns the address of a replica, or "" if it is unknown.
 func (r *replica) getAddress(id uint64) string {
+	if peer, isKnown := r.node.peerNodes[getNodeOf(id)]; isKnown {
+		return peer.address
+	}
+	if id == r.id {
+		return r.node.options.Address
+	}
 	for _, known := range r.contacts {
 		if known.id == id {
 			return known.address

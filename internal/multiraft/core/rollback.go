@@ -109,6 +109,9 @@ func (node *Node) admitEnvelope(envelope *multiraftpb.Envelope) bool {
 	if envelope.ClusterId != node.identity.ClusterId && envelope.ClusterId != 0 && node.identity.ClusterId != 0 {
 		return false
 	}
+	if !node.recordPeerNode(envelope) {
+		return false
+	}
 	refusal := node.peers.recordEnvelope(envelope, node.tickCount)
 	if refusal == nil {
 		return true
@@ -233,7 +236,8 @@ func (r *replica) verify() {
 			continue
 		}
 		peerCount++
-		reply := node.boot.replies[peer.Address]
+		address := r.getAddress(peer.Id)
+		reply := node.boot.replies[address]
 		if reply != nil {
 			replyCount++
 		}
@@ -241,7 +245,7 @@ func (r *replica) verify() {
 			floor.raise(reported)
 			witnessCount, witnessID = witnessCount+1, peer.Id
 		} else if r.probeTick != node.tickCount {
-			node.sendProbe(peer.Address)
+			node.sendProbe(address)
 		}
 	}
 	r.probeTick = node.tickCount

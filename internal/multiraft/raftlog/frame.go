@@ -9,12 +9,14 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 )
 
-// A segment is a header that is written once, followed by frames. Integers are
+// A segment is a header followed by frames. Integers are
 // little-endian.
 //
-//	header: | "VULCANRL" | version (4) | salt (8) | CRC-32C (4) | zeros to 4096 |
+//	header: | "VULCANRL" | version (4) | salt (8) | CRC-32C (4) | zeros to 512 |
+//	        | minimum file size (8) | CRC-32C (4) | zeros to 4096 |
 //	frame:  | salt (8) | CRC-32C (4) | length (4) | sequence (8) | LogRecord |
 //
+// Only the minimum file size ever changes, in a sector of its own.
 // A frame's checksum covers everything after it. The salt is random and never
 // leaves the node, so no command can contain something that parses as a frame.
 const (
@@ -22,6 +24,7 @@ const (
 	formatVersion      = 1
 	segmentHeaderBytes = 4096
 	frameHeaderBytes   = 24
+	sizeFieldOffset    = 512
 )
 
 type salt [8]byte
@@ -32,6 +35,20 @@ func encodeSegmentHeader(salt salt) []byte {
 	header := binary.LittleEndian.AppendUint32([]byte(magic), formatVersion)
 	header = append(header, salt[:]...)
 	return binary.LittleEndian.AppendUint32(header, crc32.Checksum(header, castagnoli))
+}
+
+func encodeSizeField(sizeBytes int64) []byte {
+	field := binary.LittleEndian.AppendUint64(nil, uint64(sizeBytes))
+	return binary.LittleEndian.AppendUint32(field, crc32.Checksum(field, castagnoli))
+}
+
+// decodeSizeField returns 0 if the field is torn, or if release 0.3.0 wrote the header.
+func decodeSizeField(header []byte) int64 {
+	field := header[sizeFieldOffset:]
+	if sizeBytes := int64(binary.LittleEndian.Uint64(field)); bytes.HasPrefix(field, encodeSizeField(sizeBytes)) {
+		return sizeBytes
+	}
+	return 0
 }
 
 func decodeSegmentHeader(data []byte) (salt, error) {

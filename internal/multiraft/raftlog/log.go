@@ -8,6 +8,8 @@
 // Invariants:
 //   - A record is written only when its predecessor is durable, so only the last
 //     record can be torn. Any other damage is reported as corruption.
+//   - A segment's header has a size that covers every acknowledged record, so a
+//     truncated file is not mistaken for a torn record.
 //   - The caller switches segments with a record that restates all live state,
 //     and only when it no longer needs the segment that is then overwritten.
 package raftlog
@@ -50,12 +52,14 @@ type Log struct {
 type segment struct {
 	file vfs.File
 	salt salt
+	// sizeBytes is the minimum size of the file.
+	sizeBytes int64
 }
 
 // Open opens the log in an existing directory and returns its content. If there
 // is no log, it creates one with two segments of segmentBytes each.
 func Open(fileSystem vfs.FS, directory string, segmentBytes int64) (*Log, *State, error) {
-	log := new(Log)
+	log := &Log{segments: [2]segment{{sizeBytes: segmentBytes}, {sizeBytes: segmentBytes}}}
 	state, err := log.open(fileSystem, directory, segmentBytes)
 	if err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("open the Raft log in %s: %w", directory, err), log.Close())
@@ -132,7 +136,10 @@ func (s *segment) open(fileSystem vfs.FS, path string, sizeBytes int64) (*parsed
 	if err != nil {
 		return nil, err
 	}
-	s.salt = parsed.salt
+	s.salt, s.sizeBytes = parsed.salt, cmp.Or(decodeSizeField(data), s.sizeBytes)
+	if info.Size() < s.sizeBytes {
+		return nil, newCorruptionError("the file was truncated from %d to %d bytes", s.sizeBytes, info.Size())
+	}
 	if descriptor := s.file.Fd(); descriptor != vfs.InvalidFd {
 		// A file system that refuses direct I/O works too, with more CPU time.
 		_, _ = unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT)
@@ -159,12 +166,20 @@ func fillSegment(file vfs.File, segmentBytes int64) error {
 			return err
 		}
 	}
-	var salt salt
-	rand.Read(salt[:])
-	if _, err := file.WriteAt(encodeSegmentHeader(salt), 0); err != nil {
+	created := segment{file: file, sizeBytes: segmentBytes}
+	rand.Read(created.salt[:])
+	return created.writeHeader()
+}
+
+// writeHeader makes the header durable.
+func (s *segment) writeHeader() error {
+	header := allocateBlocks(segmentHeaderBytes)[:segmentHeaderBytes]
+	copy(header, encodeSegmentHeader(s.salt))
+	copy(header[sizeFieldOffset:], encodeSizeField(s.sizeBytes))
+	if _, err := s.file.WriteAt(header, 0); err != nil {
 		return err
 	}
-	return file.Sync()
+	return s.file.SyncData()
 }
 
 func syncDirectory(fileSystem vfs.FS, directory string) error {
@@ -208,8 +223,8 @@ func (log *Log) extendBuffer(byteCount int) []byte {
 func (log *Log) writeBuffer() error {
 	blocks := log.buffer[:roundUpToBlock(len(log.buffer))]
 	clear(blocks[len(log.buffer):])
-	file := log.segments[log.currentIndex].file
-	if _, err := file.WriteAt(blocks, log.blockOffset); err != nil {
+	current, endOffset := &log.segments[log.currentIndex], log.blockOffset+int64(len(blocks))
+	if _, err := current.file.WriteAt(blocks, log.blockOffset); err != nil {
 		return err
 	}
 	fullBytes := len(log.buffer) - len(log.buffer)%blockBytes
@@ -218,7 +233,12 @@ func (log *Log) writeBuffer() error {
 		log.buffer = allocateBlocks(0)
 	}
 	log.blockOffset, log.buffer = log.blockOffset+int64(fullBytes), append(log.buffer[:0], partialBlock...)
-	return file.SyncData()
+	if err := current.file.SyncData(); err != nil || endOffset <= current.sizeBytes {
+		return err
+	}
+	// The header follows the growth, so that a crash between the two is no truncation.
+	current.sizeBytes = endOffset
+	return current.writeHeader()
 }
 
 func roundUpToBlock(byteCount int) int { return (byteCount + blockBytes - 1) / blockBytes * blockBytes }
@@ -243,5 +263,5 @@ func (log *Log) Close() (err error) {
 }
 
 func newCorruptionError(format string, arguments ...any) error {
-	return fserr.New(fserr.Corrupt, format+"; empty the data directory to rebuild this node from its peers", arguments...)
+	return fserr.New(fserr.Corrupt, format, arguments...)
 }

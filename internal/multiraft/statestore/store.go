@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -36,6 +37,9 @@ type Options struct {
 	CacheBytes    int64
 	MemTableBytes int64
 	Logger        *slog.Logger
+	// ReportFailure, if not nil, receives the first error after which the database
+	// must not be used. Damage has the kind fserr.Corrupt. It must not call the Store.
+	ReportFailure func(error)
 }
 
 // Store is the database. Its methods are safe for concurrent use, but the jobs
@@ -48,6 +52,12 @@ type Store struct {
 	// stagedFileBytes is the amount of data after which a staged snapshot
 	// continues in a new table, so that later compactions stay small.
 	stagedFileBytes int
+
+	reportFailure func(error)
+	failOnce      sync.Once
+	// failure is set before failed is closed.
+	failure error
+	failed  chan struct{}
 }
 
 // AppliedState describes the keys of a group. It is all zero if there are none.
@@ -61,11 +71,18 @@ type AppliedState struct {
 
 // Open opens or creates the database.
 func Open(options Options) (*Store, error) {
-	store := &Store{options: newPebbleOptions(options), stagingDirectory: options.FS.PathJoin(options.Directory, "staging"), stagedFileBytes: 64 << 20}
-	var err error
+	store := &Store{
+		stagingDirectory: options.FS.PathJoin(options.Directory, "staging"), stagedFileBytes: 64 << 20,
+		reportFailure: options.ReportFailure, failed: make(chan struct{}),
+	}
+	store.options = store.newPebbleOptions(options)
 	// Pebble locks its directory, so it must be open before anything is removed.
-	if store.db, err = pebble.Open(options.FS.PathJoin(options.Directory, "state"), store.options); err != nil {
-		return nil, fmt.Errorf("open the database in %s: %w", options.Directory, err)
+	err := store.runUntilFailure(func() (err error) {
+		store.db, err = pebble.Open(options.FS.PathJoin(options.Directory, "state"), store.options)
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open the database in %s: %w", options.Directory, classifyOpenError(err))
 	}
 	if err := errors.Join(options.FS.RemoveAll(store.stagingDirectory), options.FS.MkdirAll(store.stagingDirectory, 0o700)); err != nil {
 		return nil, errors.Join(err, store.db.Close())
@@ -73,10 +90,11 @@ func Open(options Options) (*Store, error) {
 	return store, nil
 }
 
-func newPebbleOptions(options Options) *pebble.Options {
+func (store *Store) newPebbleOptions(options Options) *pebble.Options {
 	result := &pebble.Options{
 		FS:                          options.FS,
-		Logger:                      pebbleLogger{options.Logger},
+		Logger:                      pebbleLogger{options.Logger, store},
+		EventListener:               store.newEventListener(options.Logger),
 		FormatMajorVersion:          pebble.FormatColumnarBlocks,
 		DisableWAL:                  true,
 		CacheSize:                   options.CacheBytes,
@@ -98,7 +116,21 @@ func newPebbleOptions(options Options) *pebble.Options {
 func (store *Store) GetDB() *pebble.DB { return store.db }
 
 // Flush makes every completed job durable.
-func (store *Store) Flush() error { return store.db.Flush() }
+func (store *Store) Flush() error {
+	flushed, err := store.db.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+		return nil
+	case <-store.failed:
+		return store.failure
+	}
+}
+
+// GetSizeBytes returns the size of the database's files.
+func (store *Store) GetSizeBytes() uint64 { return store.db.Metrics().DiskSpaceUsage() }
 
 // Close closes the database without a flush.
 func (store *Store) Close() error { return store.db.Close() }
@@ -153,18 +185,4 @@ func writeAppliedState(set func(key, value []byte) error, group ids.GroupID, sta
 		return err
 	}
 	return set(append(key, 'c'), configuration)
-}
-
-type pebbleLogger struct{ logger *slog.Logger }
-
-func (l pebbleLogger) Infof(format string, arguments ...any) {
-	l.logger.Debug("pebble: " + fmt.Sprintf(format, arguments...))
-}
-
-func (l pebbleLogger) Errorf(format string, arguments ...any) {
-	l.logger.Error("pebble: " + fmt.Sprintf(format, arguments...))
-}
-
-func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	panic("pebble: " + fmt.Sprintf(format, arguments...))
 }

@@ -17,6 +17,8 @@ type disk struct {
 	fingerprint string
 	// isTearing makes a write to the Raft log reach only some of its sectors.
 	isTearing bool
+	// hasTorn is true after such a write. The power is off, so later writes are lost.
+	hasTorn bool
 }
 
 func newDisk(w *world.World, files *vfs.MemFS) *disk {
@@ -40,7 +42,11 @@ func (f *tearingFile) WriteAt(data []byte, offset int64) (int, error) {
 	if !f.disk.isTearing {
 		return f.File.WriteAt(data, offset)
 	}
+	if f.disk.hasTorn {
+		return len(data), nil
+	}
 	probability := world.DrawElement(f.disk.world, 0, 0.5, 0.9, 1)
+	f.disk.hasTorn = probability < 1
 	for start := 0; start < len(data); start += sectorBytes {
 		if f.disk.world.DrawChance(probability) {
 			if _, err := f.File.WriteAt(data[start:min(start+sectorBytes, len(data))], offset+int64(start)); err != nil {
