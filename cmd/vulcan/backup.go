@@ -86,10 +86,11 @@ func newBackupListCommand(options *globalOptions) *cobra.Command {
 
 func newBackupReleaseCommand(options *globalOptions) *cobra.Command {
 	return &cobra.Command{
-		Use:     "release ID",
-		Short:   "Let garbage collection delete the blocks that only a backup needs",
-		Example: "  vulcan backup list --json | jq -r '.[:-7][].id' | xargs -rn1 vulcan backup release   # keep the last 7",
-		Args:    cobra.ExactArgs(1),
+		Use:   "release ID",
+		Short: "Let garbage collection delete the blocks that only a backup needs",
+		Example: "  # Keep the last 7 complete backups.\n" +
+			"  vulcan backup list --json | jq -r 'map(select(.partial | not))[:-7][].id' | xargs -rn1 vulcan backup release",
+		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return options.useControlClient(func(client *controlclient.Client) error {
 				if err := backupfile.Release(command.Context(), client, arguments[0]); err != nil {

@@ -9,6 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/daemon/enrollment"
@@ -46,21 +48,23 @@ func newRenewCommand(options *globalOptions) *cobra.Command {
 }
 
 func newRevokeCommand(options *globalOptions) *cobra.Command {
-	var isConfirmed bool
+	var isConfirmed, isForced bool
 	command := &cobra.Command{
 		Use:   "revoke NAME",
 		Short: "Refuse the certificates of a node, client, administrator or token permanently",
 		Long: `Make every process refuse all certificates with the given name, on established
 connections too. This cannot be undone: the machine must join under a new name.
-Without --yes, the command only reports what it would revoke.`,
+Without --yes, the command only reports what it would revoke. A name that the cluster
+has never seen is an error, unless --force is given.`,
 		Example: "  vulcan certificate revoke compute17-mount --yes",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			ctx, name := command.Context(), arguments[0]
 			return options.useControlClient(func(client *controlclient.Client) error {
 				status, err := controlclient.Call(ctx, client, controlpb.GetStatus, &controlpb.GetStatusRequest{})
-				if err == nil && isConfirmed {
-					_, err = controlclient.Call(ctx, client, controlpb.RevokeName, &controlpb.RevokeNameRequest{Name: name})
+				if err == nil {
+					request := &controlpb.RevokeNameRequest{Name: name, MustBeKnown: !isForced, IsDryRun: !isConfirmed}
+					err = revokeName(ctx, client, request)
 				}
 				if err != nil {
 					return err
@@ -74,7 +78,20 @@ Without --yes, the command only reports what it would revoke.`,
 		},
 	}
 	command.Flags().BoolVar(&isConfirmed, "yes", false, "revoke instead of reporting")
+	command.Flags().BoolVar(&isForced, "force", false, "accept a name that the cluster has not seen")
 	return command
+}
+
+func revokeName(ctx context.Context, client *controlclient.Client, request *controlpb.RevokeNameRequest) error {
+	clusterMap, err := client.RefreshMap(ctx)
+	// A leader of release 0.3.0 would execute a dry run.
+	if err != nil || request.IsDryRun && clusterMap.Record().GetClusterVersion() < version.Format2 {
+		return err
+	}
+	if _, err = controlclient.Call(ctx, client, controlpb.RevokeName, request); fserr.Is(err, fserr.NotFound) {
+		return fmt.Errorf("%w; check the spelling, or pass --force for a token or certificate that was never used", err)
+	}
+	return err
 }
 
 func writeRevocation(w io.Writer, name string, isNode, isRevoked bool) {

@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
@@ -23,11 +24,11 @@ func RunMeta(ctx context.Context, file *config.File) error {
 		if err != nil {
 			return nil, fmt.Errorf("meta.directory_placement: %w", err)
 		}
-		enrollment.ServeCertificates(p.endpoint, authority, p.logger)
-		return meta.Start(meta.Options{
+		node, err := meta.Start(meta.Options{
 			Name:               p.endpoint.Identity.Name,
 			Address:            file.Address,
 			DataDirectory:      file.DataDirectory,
+			MembershipFile:     strings.TrimSuffix(file.CredentialsFile, ".pem") + ".membership.json",
 			FailureDomain:      file.FailureDomain,
 			MetaAddresses:      file.MetaAddresses,
 			Endpoint:           p.endpoint,
@@ -44,6 +45,11 @@ func RunMeta(ctx context.Context, file *config.File) error {
 			GCInterval:         file.Meta.GCInterval.Duration,
 			Retention:          convertOptionalDuration(file.Meta.Retention),
 		})
+		if err != nil {
+			return nil, err
+		}
+		enrollment.ServeCertificates(p.endpoint, authority, node.RecordNames, p.logger)
+		return node, nil
 	})
 }
 

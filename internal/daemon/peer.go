@@ -1,10 +1,12 @@
 package daemon
 
 import (
+	"context"
 	"fmt"
 	"net"
 
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
 )
 
 // listenForPeers binds the address at which a mount serves hot blocks to other
@@ -16,7 +18,8 @@ func listenForPeers(file *config.File) (net.Listener, error) {
 	var err error
 	for _, metaAddress := range file.MetaAddresses {
 		var route net.Conn
-		if route, err = net.Dial("udp", metaAddress); err == nil { // It selects a route and sends nothing.
+		// Dialing UDP selects a route and sends nothing.
+		if route, err = rpc.Dial(context.Background(), "udp", metaAddress); err == nil {
 			defer route.Close()
 			return net.ListenTCP("tcp", &net.TCPAddr{IP: route.LocalAddr().(*net.UDPAddr).IP})
 		}

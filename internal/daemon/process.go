@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -24,6 +25,9 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/nodepb"
 )
+
+// failedCloseTimeout is how long a node that has failed may take to close.
+const failedCloseTimeout = 3 * time.Second
 
 // process holds the resources that every role needs.
 type process struct {
@@ -121,6 +125,11 @@ func runServer(ctx context.Context, file *config.File, role pki.Role, start func
 		case <-ctx.Done():
 		case <-node.Done():
 			failure = node.Err()
+			// Handlers and Close may wait for the failed disk without end.
+			defer time.AfterFunc(failedCloseTimeout, func() {
+				p.logger.Error("exiting without closing the failed node", "error", failure)
+				os.Exit(1)
+			}).Stop()
 		}
 		p.endpoint.Close()
 		return cmp.Or(failure, node.Close())

@@ -39,7 +39,7 @@ func (n *Node) sendHeartbeat(ctx context.Context) error {
 	// Any node can supply the first map, so shards serve without a control leader.
 	current, err := n.client.WaitForMap(ctx, 0)
 	if err != nil {
-		return err
+		return n.explainMissingCluster(err)
 	}
 	response, err := controlclient.Poll(ctx, n.client, controlpb.MetadataHeartbeat, &controlpb.MetadataHeartbeatRequest{
 		NodeId:          uint32(n.host.GetNodeID()),
@@ -49,6 +49,8 @@ func (n *Node) sendHeartbeat(ctx context.Context) error {
 		Groups:          n.buildGroupReports(),
 		SettledGroupIds: n.listSettledGroups(),
 		NewestFormat:    uint32(version.NewestFormat),
+		Disk:            n.buildDiskReport(),
+		RevokedNames:    n.listUnloggedRevocations(current.Record()),
 		KnownMapVersion: uint64(current.Version()),
 		WaitNanoseconds: int64(heartbeatWait),
 	})
@@ -60,6 +62,22 @@ func (n *Node) sendHeartbeat(ctx context.Context) error {
 		return err
 	}
 	return n.client.ApplyMap(response.Map)
+}
+
+func (n *Node) buildDiskReport() *controlpb.MetadataDiskReport {
+	disk := n.host.GetDiskStatus()
+	membershipFileError, _ := n.membershipFileError.Load().(string)
+	return &controlpb.MetadataDiskReport{
+		AvailableBytes: disk.AvailableBytes, IsLow: disk.IsLow, IsFull: disk.Fullness >= multiraft.Full,
+		IsStalled: disk.IsStalled, DamagedDirectories: disk.DamagedDirectories, MembershipFileError: membershipFileError,
+	}
+}
+
+func (n *Node) listUnloggedRevocations(clusterMap *controlpb.ClusterMap) []string {
+	return slices.DeleteFunc(n.options.Endpoint.ListRevokedNames(), func(name string) bool {
+		_, isLogged := slices.BinarySearch(clusterMap.RevokedNames, name)
+		return isLogged
+	})
 }
 
 func (n *Node) listSettledGroups() (groups []uint32) {

@@ -6,10 +6,13 @@ package meta
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -37,6 +40,9 @@ type Options struct {
 	// Address is the address at which other processes reach this node.
 	Address       string
 	DataDirectory string
+	// MembershipFile lies outside DataDirectory, and records the node's cluster, mount
+	// point and revocations. If it is empty, the node remembers none of them.
+	MembershipFile string
 	// FailureDomain is empty for a node that is a failure domain of its own.
 	FailureDomain string
 	// MetaAddresses are the founding metadata nodes, in the same order on each
@@ -76,6 +82,11 @@ type Node struct {
 	host    *multiraft.Host
 	marks   *gc.MarkService
 
+	// previousClusterID is the one in the membership file at the start.
+	previousClusterID string
+	// membershipFileError holds a string, which is empty unless the last write failed.
+	membershipFileError atomic.Value
+
 	cancel context.CancelFunc
 	loops  sync.WaitGroup
 }
@@ -88,8 +99,17 @@ func Start(options Options) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	stored, err := readMembership(options)
+	if err != nil {
+		return nil, err
+	}
+	mountPoint, err := checkMountPoint(options, stored.MountPoint)
+	if err != nil {
+		return nil, err
+	}
+	options.Endpoint.AddRevokedNames(stored.RevokedNames)
 	server := options.Endpoint.Server
-	n := &Node{options: options}
+	n := &Node{options: options, previousClusterID: stored.ClusterID}
 	n.client = controlclient.New(controlclient.Options{MetaAddresses: options.MetaAddresses, Endpoint: options.Endpoint, Logger: options.Logger})
 	n.marks, err = gc.NewMarkService(server, gc.MarkServiceOptions{
 		Address: options.Address, Directory: filepath.Join(options.DataDirectory, "marks"), CheckLeader: n.checkLeader, Scan: n.scanMarks,
@@ -110,7 +130,7 @@ func Start(options Options) (*Node, error) {
 	})
 	n.backups = backup.NewService(backup.Options{Address: options.Address, Endpoint: options.Endpoint, GetMap: n.client.Map})
 	n.host, err = multiraft.Open(options.Endpoint, multiraft.Options{
-		Directory: filepath.Join(options.DataDirectory, "raft"), Address: options.Address,
+		Directory: getRaftDirectory(options), Address: options.Address, ForbidsFounding: stored.ClusterID != "",
 		Founders: options.MetaAddresses, FoundingGroups: listGroupPlans(layout), NewStateMachine: n.newStateMachine,
 		Logger: options.Logger, Registerer: options.Registerer, TickInterval: options.TickInterval, CacheBytes: options.CacheBytes,
 		// Every new control leader restarts the timers of dead sessions and storage nodes (G4).
@@ -123,7 +143,23 @@ func Start(options Options) (*Node, error) {
 	var ctx context.Context
 	ctx, n.cancel = context.WithCancel(context.Background())
 	n.loops.Go(func() { n.runHeartbeats(ctx) })
+	if options.MembershipFile != "" {
+		n.loops.Go(func() { n.runMembershipWriter(ctx, stored, mountPoint) })
+	}
+	controlpb.AllowBootstrap.Handle(server, n.allowBootstrap)
+	// The files have all names and extended attributes, and a mount point is usually world-readable.
+	if err := os.Chmod(getRaftDirectory(options), 0o700); err != nil {
+		return nil, errors.Join(err, n.Close())
+	}
 	return n, nil
+}
+
+func getRaftDirectory(options Options) string { return filepath.Join(options.DataDirectory, "raft") }
+
+// RecordNames tells the control group that certificates exist for names.
+func (n *Node) RecordNames(ctx context.Context, names ...string) error {
+	_, err := controlclient.Call(ctx, n.client, controlpb.RecordNames, &controlpb.RecordNamesRequest{Names: names})
+	return err
 }
 
 // Close stops the node. The caller closes the endpoint first.

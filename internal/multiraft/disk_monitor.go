@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
+	"github.com/vulcan-fs/vulcan/internal/multiraft/core"
 )
 
 const (
@@ -25,12 +26,22 @@ const (
 	maxWarningMarginBytes = 1 << 30
 )
 
+// Fullness says how much of its reserved space a disk has used.
+type Fullness = core.Fullness
+
+// The levels of Fullness.
+const (
+	NotFull        = core.NotFull
+	Full           = core.Full
+	CriticallyFull = core.CriticallyFull
+)
+
 // DiskStatus is the condition of a host's disk.
 type DiskStatus struct {
 	AvailableBytes uint64
-	// IsFull is true if only the space for deleting and compacting is left. IsLow
-	// becomes true well before that.
-	IsLow, IsFull bool
+	Fullness       Fullness
+	// IsLow becomes true well before the disk is Full.
+	IsLow bool
 	// IsStalled is true while disk I/O is overdue.
 	IsStalled bool
 	// DamagedDirectories are the paths to which starts have renamed the directory.
@@ -66,14 +77,18 @@ func (host *Host) runDiskMonitor() {
 		// A failed disk also fails the probe, which stops the host.
 		if usage, err := host.options.FS.GetDiskUsage(host.options.Directory); err == nil {
 			fullBytes, lowBytes := getSpaceThresholds(usage.TotalBytes, databaseBytes, logBytes)
-			status.AvailableBytes = usage.AvailBytes
-			status.IsFull, status.IsLow = usage.AvailBytes < fullBytes, usage.AvailBytes < lowBytes
-			if !status.IsLow {
+			status.AvailableBytes, status.IsLow, status.Fullness = usage.AvailBytes, usage.AvailBytes < lowBytes, NotFull
+			switch {
+			case usage.AvailBytes < fullBytes/2:
+				status.Fullness = CriticallyFull
+			case usage.AvailBytes < fullBytes:
+				status.Fullness = Full
+			case !status.IsLow && !host.hasReserve.Swap(true):
 				host.allocateReserve()
 			}
 		}
-		if isFull := status.IsFull; host.diskStatus.Swap(new(status)).IsFull != isFull {
-			host.executor.submit(func() { host.node.SetFull(isFull) })
+		if fullness := status.Fullness; host.diskStatus.Swap(new(status)).Fullness != fullness {
+			host.executor.submit(func() { host.node.SetFullness(fullness) })
 		}
 	}
 }
@@ -82,21 +97,14 @@ func (host *Host) getReservePath() string {
 	return host.options.FS.PathJoin(host.options.Directory, reserveFileName)
 }
 
-// allocateReserve creates the reserve file if it is absent.
 func (host *Host) allocateReserve() {
-	fileSystem, path := host.options.FS, host.getReservePath()
-	if _, err := fileSystem.Stat(path); err == nil {
-		return
-	}
-	file, err := fileSystem.Create(path+".tmp", vfs.WriteCategoryUnspecified)
+	file, err := host.options.FS.OpenReadWrite(host.getReservePath(), vfs.WriteCategoryUnspecified)
 	if err == nil {
 		err = errors.Join(file.Preallocate(0, host.options.LogRetentionBytes), file.Close())
 	}
-	if err == nil {
-		err = fileSystem.Rename(path+".tmp", path)
-	}
 	if err != nil && !errors.Is(err, errors.ErrUnsupported) {
 		host.options.Logger.Warn("cannot allocate the reserve file", "error", err)
+		host.hasReserve.Store(false)
 	}
 }
 
@@ -104,6 +112,7 @@ func (host *Host) allocateReserve() {
 func (host *Host) releaseReserve() bool {
 	isReleased := host.options.FS.Remove(host.getReservePath()) == nil
 	if isReleased {
+		host.hasReserve.Store(false)
 		host.options.Logger.Warn("the disk is full; released the reserve file")
 	}
 	return isReleased

@@ -58,6 +58,7 @@ type Host struct {
 	// isRunning is true once the recovery has ended.
 	isRunning  atomic.Bool
 	isStalled  atomic.Bool
+	hasReserve atomic.Bool
 	diskStatus atomic.Pointer[DiskStatus]
 	// groups is replaced, never modified.
 	groups     atomic.Pointer[map[ids.GroupID]*Group]
@@ -107,9 +108,6 @@ func (host *Host) recoverNode() (err error) {
 	options := &host.options
 	segmentBytes := options.LogRetentionBytes / 2
 	fileSystem := retryingFS{options.FS, host}
-	if err := fileSystem.MkdirAll(options.Directory, 0o700); err != nil {
-		return err
-	}
 	host.store, err = statestore.Open(statestore.Options{
 		FS: fileSystem, Directory: options.Directory, Logger: options.Logger,
 		CacheBytes: options.CacheBytes, MemTableBytes: min(max(options.LogRetentionBytes, 1<<20), 64<<20),

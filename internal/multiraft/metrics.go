@@ -43,7 +43,8 @@ func newMetrics(host *Host) *metrics {
 		})
 	}
 	addDiskGauge("disk_low", "1 if the disk will soon be full.", func(disk DiskStatus) bool { return disk.IsLow })
-	addDiskGauge("disk_full", "1 if only the reserve is left.", func(disk DiskStatus) bool { return disk.IsFull })
+	addDiskGauge("disk_full", "1 if only the reserve is left.",
+		func(disk DiskStatus) bool { return disk.Fullness >= Full })
 	addDiskGauge("disk_stalled", "1 if disk I/O is overdue.", func(disk DiskStatus) bool { return disk.IsStalled })
 	addDiskGauge("disk_damaged", "1 if the node keeps a damaged directory.",
 		func(disk DiskStatus) bool { return len(disk.DamagedDirectories) > 0 })

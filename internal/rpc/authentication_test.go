@@ -64,11 +64,11 @@ func TestRevocationAppliesToEstablishedConnections(t *testing.T) {
 	other := f.newEndpoint("client1", pki.RoleClient)
 	require.NoError(t, f.callEcho(f.client))
 
-	f.server.SetRevokedNames([]string{"client0"})
+	f.server.AddRevokedNames([]string{"client0"})
 	fserrtest.RequireKind(t, f.callEcho(f.client), fserr.Denied)
 	require.NoError(t, f.callEcho(other))
 
-	other.SetRevokedNames([]string{"server0"})
+	other.AddRevokedNames([]string{"server0"})
 	require.ErrorContains(t, f.callEcho(other), "revoked")
 }
 

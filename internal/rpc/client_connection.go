@@ -67,7 +67,7 @@ func (c *clientConnection) release() {
 }
 
 // call sends a request and returns its response or error frame.
-func (c *clientConnection) call(ctx context.Context, method MethodID, request Message, payload []byte) (frame, error) {
+func (c *clientConnection) call(ctx context.Context, h header, request Message, payload []byte) (frame, error) {
 	c.callCount.Add(1)
 	defer c.callCount.Add(-1)
 	replies := make(chan frame, 1)
@@ -77,7 +77,7 @@ func (c *clientConnection) call(ctx context.Context, method MethodID, request Me
 		return frame{}, err
 	}
 	c.mu.lastCallID++
-	h := header{kind: frameRequest, method: method, callID: c.mu.lastCallID}
+	h.callID = c.mu.lastCallID
 	c.mu.calls[h.callID] = replies
 	c.mu.Unlock()
 

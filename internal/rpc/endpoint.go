@@ -11,15 +11,24 @@
 package rpc
 
 import (
+	"crypto/sha256"
 	"crypto/tls"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/vulcan-fs/vulcan/internal/base/hlc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 )
 
-// protocolName is the version of the wire format, negotiated by ALPN.
-const protocolName = "vulcan/1"
+// The versions of the wire format, negotiated by ALPN. Release 0.3.0 has only the
+// first, whose frames lack the cluster tag.
+const (
+	protocolName         = "vulcan/2"
+	untaggedProtocolName = "vulcan/1"
+)
 
 // Endpoint is the network identity of one process.
 type Endpoint struct {
@@ -29,28 +38,47 @@ type Endpoint struct {
 	Pool   *Pool
 	Server *Server
 
-	tlsConfig    *tls.Config
-	revokedNames atomic.Pointer[map[string]bool]
+	tlsConfig *tls.Config
+	// clusterTag is a hash of the id given to BindCluster, or 0 before that.
+	clusterTag atomic.Uint64
+	// revokedNames is replaced, never modified. revocationMutex serializes that.
+	revocationMutex sync.Mutex
+	revokedNames    atomic.Pointer[map[string]bool]
 }
 
 // NewEndpoint returns an endpoint that has no connection or listener yet.
 func NewEndpoint(identity *pki.Identity) *Endpoint {
 	e := &Endpoint{Identity: identity, Clock: new(hlc.Clock), tlsConfig: identity.NewTLSConfig()}
-	e.tlsConfig.NextProtos = []string{protocolName}
+	e.tlsConfig.NextProtos = []string{protocolName, untaggedProtocolName}
 	e.tlsConfig.DynamicRecordSizingDisabled = true
-	e.SetRevokedNames(nil)
+	e.revokedNames.Store(&map[string]bool{})
 	e.Pool, e.Server = newPool(e), newServer(e)
 	return e
 }
 
-// SetRevokedNames replaces the names whose certificates the endpoint refuses,
+// BindCluster binds the endpoint to a cluster, unless it is bound already. Certificates
+// cannot tell two clusters of one authority apart, so a bound server refuses every
+// request of a caller that is bound to another.
+func (e *Endpoint) BindCluster(id string) {
+	hash := sha256.Sum256([]byte(id))
+	e.clusterTag.CompareAndSwap(0, binary.LittleEndian.Uint64(hash[:])|1)
+}
+
+// AddRevokedNames makes the endpoint refuse the certificates of names permanently,
 // as caller and as server. It applies to established connections too.
-func (e *Endpoint) SetRevokedNames(names []string) {
-	revokedNames := make(map[string]bool, len(names))
+func (e *Endpoint) AddRevokedNames(names []string) {
+	e.revocationMutex.Lock()
+	defer e.revocationMutex.Unlock()
+	revokedNames := maps.Clone(*e.revokedNames.Load())
 	for _, name := range names {
 		revokedNames[name] = true
 	}
 	e.revokedNames.Store(&revokedNames)
+}
+
+// ListRevokedNames returns the revoked names in ascending order.
+func (e *Endpoint) ListRevokedNames() []string {
+	return slices.Sorted(maps.Keys(*e.revokedNames.Load()))
 }
 
 // IsRevoked reports whether the certificates of name are revoked.

@@ -13,7 +13,9 @@ const (
 	// MaxPayloadBytes limits the payload of a bulk request or response.
 	MaxPayloadBytes = 8 << 20
 
-	headerBytes = 32
+	headerBytes = 40
+	// untaggedHeaderBytes is the size of a header in untaggedProtocolName.
+	untaggedHeaderBytes = 32
 )
 
 type frameKind uint16
@@ -29,8 +31,8 @@ const (
 // header precedes a frame's message, which precedes its payload.
 // Integers are little-endian:
 //
-//	0      2        4              8              12         16        24      32
-//	| kind | method | messageBytes | payloadBytes | timeout  | callID  | clock |
+//	0      2        4              8              12         16        24      32           40
+//	| kind | method | messageBytes | payloadBytes | timeout  | callID  | clock | clusterTag |
 type header struct {
 	kind         frameKind
 	method       MethodID
@@ -40,6 +42,8 @@ type header struct {
 	timeoutMilliseconds uint32
 	callID              uint64
 	clock               int64
+	// clusterTag is that of a request's sender, or 0 if the request is valid in any cluster.
+	clusterTag uint64
 }
 
 func (h *header) encode(buffer []byte) {
@@ -50,6 +54,9 @@ func (h *header) encode(buffer []byte) {
 	binary.LittleEndian.PutUint32(buffer[12:], h.timeoutMilliseconds)
 	binary.LittleEndian.PutUint64(buffer[16:], h.callID)
 	binary.LittleEndian.PutUint64(buffer[24:], uint64(h.clock))
+	if len(buffer) >= headerBytes {
+		binary.LittleEndian.PutUint64(buffer[32:], h.clusterTag)
+	}
 }
 
 func decodeHeader(buffer *[headerBytes]byte) (header, error) {
@@ -61,6 +68,7 @@ func decodeHeader(buffer *[headerBytes]byte) (header, error) {
 		timeoutMilliseconds: binary.LittleEndian.Uint32(buffer[12:]),
 		callID:              binary.LittleEndian.Uint64(buffer[16:]),
 		clock:               int64(binary.LittleEndian.Uint64(buffer[24:])),
+		clusterTag:          binary.LittleEndian.Uint64(buffer[32:]),
 	}
 	if h.kind < frameRequest || h.kind > frameOneWay {
 		return header{}, fserr.New(fserr.Invalid, "unknown frame kind %d", h.kind)

@@ -39,6 +39,16 @@ type descriptor struct {
 	lane    lane
 	callers pki.Role
 	servers pki.Role
+	// isUntagged is true if the handler checks the caller's cluster itself.
+	isUntagged bool
+}
+
+func (d *descriptor) makeHeader(kind frameKind, pool *Pool) header {
+	h := header{kind: kind, method: d.id}
+	if !d.isUntagged {
+		h.clusterTag = pool.endpoint.clusterTag.Load()
+	}
+	return h
 }
 
 func newDescriptor(id MethodID, name string, lane lane, callers pki.Role) descriptor {
@@ -99,6 +109,13 @@ func (m *Method[Request, Response]) ServedBy(servers pki.Role) *Method[Request, 
 	return m
 }
 
+// CheckingClusterItself lets callers from another cluster reach the method's handler,
+// which must refuse them.
+func (m *Method[Request, Response]) CheckingClusterItself() *Method[Request, Response] {
+	m.isUntagged = true
+	return m
+}
+
 // Call is like Method.Call. It does not reference payload after it returns,
 // and the caller owns the returned bufpool buffer.
 func (m *BulkMethod[Request, Response]) Call(
@@ -133,7 +150,7 @@ func NewOneWayMethod[Request any, _ messagePointer[Request]](id MethodID, name s
 func (m *OneWayMethod[Request]) Send(ctx context.Context, pool *Pool, address string, request *Request) error {
 	connection, err := pool.waitForConnection(ctx, address, &m.descriptor)
 	if err == nil {
-		err = connection.writeFrame(ctx, header{kind: frameOneWay, method: m.id}, any(request).(Message), nil)
+		err = connection.writeFrame(ctx, m.makeHeader(frameOneWay, pool), any(request).(Message), nil)
 		connection.release()
 	}
 	return describeFailure(err, &m.descriptor, address)
@@ -155,7 +172,7 @@ func callMethod[Response any](
 	if err != nil {
 		return nil, nil, describeFailure(err, method, address)
 	}
-	reply, err := connection.call(ctx, method.id, request, payload)
+	reply, err := connection.call(ctx, method.makeHeader(frameRequest, pool), request, payload)
 	connection.release()
 	if err != nil {
 		return nil, nil, describeFailure(err, method, address)

@@ -13,7 +13,6 @@ import (
 )
 
 const (
-	dialTimeout = 3 * time.Second
 	// redialDelay is how long calls share the error of a failed dial.
 	redialDelay = 50 * time.Millisecond
 	// A further bulk connection opens when each has busyCallCount calls in
@@ -163,8 +162,7 @@ func (p *Pool) runConnection(route route, c *clientConnection) {
 }
 
 func (p *Pool) dial(address string) (*connection, error) {
-	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: -1} // newSocket sets the keepalive.
-	tcpConnection, err := dialer.DialContext(p.ctx, "tcp", address)
+	tcpConnection, err := Dial(p.ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}

@@ -106,6 +106,11 @@ func (c *serverConnection) findHandler(h header) (*handler, error) {
 	if c.server.endpoint.IsRevoked(c.peer.Name) {
 		return nil, fserr.New(fserr.Denied, "the certificate of %q is revoked", c.peer.Name)
 	}
+	if own := c.server.endpoint.clusterTag.Load(); h.clusterTag != own && h.clusterTag != 0 && own != 0 {
+		// Unavailable, because the caller's own cluster may answer at another address, or later.
+		return nil, fserr.New(fserr.Unavailable, "%q and %q belong to different clusters; "+
+			"after a restore, restart every process", c.peer.Name, c.server.endpoint.Identity.Name)
+	}
 	value, exists := c.server.handlers.Load(h.method)
 	if !exists {
 		return nil, fserr.New(fserr.Invalid, "method id %d is not served here", h.method)

@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
+	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/tools/backupfile"
 	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
@@ -30,6 +32,14 @@ func (f fixture) replaceMetadataNodes() {
 	for _, node := range f.ListNodes(localcluster.RoleMeta) {
 		require.NoError(f.t, f.StartNode(node))
 	}
+	file, err := config.Load(f.GetAdminConfigPath())
+	require.NoError(f.t, err)
+	endpoint, err := file.NewEndpoint()
+	require.NoError(f.t, err)
+	defer endpoint.Close()
+	control := controlclient.New(controlclient.Options{MetaAddresses: file.MetaAddresses, Endpoint: endpoint})
+	_, err = control.BootstrapForRestore(f.t.Context())
+	require.NoError(f.t, err)
 	// The marks of the empty cluster must not reach the storage nodes.
 	f.collectGarbage()
 }

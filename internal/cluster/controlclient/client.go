@@ -112,14 +112,19 @@ func (c *Client) ApplyMap(update *controlpb.ClusterMap) error {
 	defer c.applyMu.Unlock()
 	current := c.Map()
 	next, err := cmp.Or(current, new(placement.Map)).Apply(update)
-	if err == nil && next != current {
+	if err != nil {
+		return err
+	}
+	// A stored map does not bind, because the process may be joining a restored cluster.
+	c.endpoint.BindCluster(next.Record().GetBootstrapID())
+	if next != current {
 		c.installMap(next)
 	}
-	return err
+	return nil
 }
 
 func (c *Client) installMap(next *placement.Map) {
-	c.endpoint.SetRevokedNames(next.Record().RevokedNames)
+	c.endpoint.AddRevokedNames(next.Record().RevokedNames)
 	c.clusterMap.Store(next)
 }
 

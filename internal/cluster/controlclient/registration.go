@@ -37,6 +37,7 @@ func (c *Client) RegisterStorage(
 	ctx context.Context, request *controlpb.RegisterStorageRequest, getReport func() *controlpb.StorageReport,
 ) (*Registration, error) {
 	request.NewestFormat = uint32(version.NewestFormat)
+	request.RevokedNames = c.endpoint.ListRevokedNames()
 	response, err := Call(ctx, c, controlpb.RegisterStorage, request)
 	for fserr.Is(err, fserr.Unavailable) && ctx.Err() == nil {
 		c.pauseAfterFailure(ctx, "register the storage node", err)

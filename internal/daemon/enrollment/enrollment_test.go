@@ -1,6 +1,7 @@
 package enrollment
 
 import (
+	"context"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -28,7 +29,8 @@ type issuerFixture struct {
 func newIssuerFixture(t *testing.T) *issuerFixture {
 	network := rpctest.NewNetwork(t)
 	issuer, address := network.NewEndpoint(pki.RoleMeta)
-	ServeCertificates(issuer, network.Authority, slog.New(slog.DiscardHandler))
+	discardNames := func(context.Context, ...string) error { return nil }
+	ServeCertificates(issuer, network.Authority, discardNames, slog.New(slog.DiscardHandler))
 	closedListener := network.Listen("127.0.0.1:0")
 	require.NoError(t, closedListener.Close())
 	return &issuerFixture{network, t, issuer, []string{closedListener.Addr().String(), address}}
@@ -74,7 +76,7 @@ func TestJoinGrantsOnlyTheRoleOfTheToken(t *testing.T) {
 func TestJoinIsRefused(t *testing.T) {
 	f := newIssuerFixture(t)
 	revokedToken := f.createToken(pki.RoleClient)
-	f.issuer.SetRevokedNames([]string{revokedToken.Identity.Name, "stolen"})
+	f.issuer.AddRevokedNames([]string{revokedToken.Identity.Name, "stolen"})
 	foreignToken := newIssuerFixture(t).createToken(pki.RoleClient)
 	foreignToken.MetaAddresses = f.addresses
 	expiredIdentity, err := f.Authority.IssueIdentityFor(f.createToken(pki.RoleClient).Identity.Principal, -time.Minute)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/x509"
 	"log/slog"
+	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
@@ -11,9 +12,15 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/nodepb"
 )
 
+// recordTimeout is short, because a renewal must not depend on a control leader.
+const recordTimeout = time.Second
+
 // ServeCertificates makes a metadata node certify the keys of joining and
-// renewing members.
-func ServeCertificates(endpoint *rpc.Endpoint, authority *pki.Authority, logger *slog.Logger) {
+// renewing members. It passes the names of holders and tokens to recordNames.
+func ServeCertificates(
+	endpoint *rpc.Endpoint, authority *pki.Authority, recordNames func(context.Context, ...string) error,
+	logger *slog.Logger,
+) {
 	nodepb.Certify.Handle(endpoint.Server, func(ctx context.Context, request *nodepb.CertifyRequest) (*nodepb.CertifyResponse, error) {
 		caller := rpc.GetPeer(ctx)
 		if endpoint.IsRevoked(request.Name) {
@@ -22,6 +29,11 @@ func ServeCertificates(endpoint *rpc.Endpoint, authority *pki.Authority, logger 
 		response, err := certifyKey(authority, caller, request)
 		if err == nil {
 			logger.Info("certificate issued", "name", request.Name, "caller", caller.Name)
+			ctx, cancel := context.WithTimeout(ctx, recordTimeout)
+			defer cancel()
+			if err := recordNames(ctx, request.Name, caller.Name); err != nil {
+				logger.Warn("cannot record the name of a certificate", "name", request.Name, "error", err)
+			}
 		}
 		return response, err
 	})

@@ -32,6 +32,7 @@ func (l *leader) adoptCluster(ctx context.Context, request *controlpb.AdoptClust
 	if err := l.shards.raiseFormat(ctx, l.getMap().GetClusterVersion()); err != nil {
 		return nil, err
 	}
+	request.Map.RevokedNames = mergeNames(request.Map.RevokedNames, l.getMap().RevokedNames)
 	floor := max(uint64(time.Now().UnixMilli()), max(request.Epoch, request.Map.Version)+adoptionMargin)
 	err := l.shards.ForEach(ctx, func(ctx context.Context, shard ids.GroupID) error {
 		if err := l.shards.endSessions(ctx, shard, nil, ids.SessionID(floor)); err != nil {

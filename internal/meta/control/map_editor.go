@@ -7,7 +7,6 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
-	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
@@ -164,20 +163,4 @@ func checkStateChange(request *controlpb.SetNodeStateRequest, state controlpb.No
 		return fserr.New(fserr.Conflict, "node %q still holds data; drain it first, or force the removal", request.Name)
 	}
 	return nil
-}
-
-func (l *leader) revokeName(ctx context.Context, request *controlpb.RevokeNameRequest) (*controlpb.RevokeNameResponse, error) {
-	if err := checkLength("name", request.Name); err != nil {
-		return nil, err
-	}
-	if request.Name == rpc.GetPeer(ctx).Name {
-		return nil, fserr.New(fserr.Invalid, "name %q is the caller's own; revoke it with another administrator's certificate", request.Name)
-	}
-	return &controlpb.RevokeNameResponse{}, l.editMap(ctx, func(editor *mapEditor) error {
-		if index, isRevoked := slices.BinarySearch(editor.next.RevokedNames, request.Name); !isRevoked {
-			editor.next.RevokedNames = slices.Insert(slices.Clone(editor.next.RevokedNames), index, request.Name)
-			editor.isChanged = true
-		}
-		return nil
-	})
 }

@@ -12,8 +12,13 @@ func (l *leader) receiveMetadataHeartbeat(ctx context.Context, request *controlp
 	if err := checkNewestFormat(l.getMap(), request.Name, request.NewestFormat); err != nil {
 		return nil, err
 	}
-	node := findMetadataNode(l.getMap().GetMetadata(), request.Address)
+	node := findMetadataNode(l.getMap().GetMetadata(), request)
 	if !isRegisteredAs(node, request) {
+		if _, mayRun := l.nodes.getMetadataReport(node.GetId(), l.getElapsed()); mayRun &&
+			node != nil && node.Address != request.Address {
+			return nil, fserr.New(fserr.Invalid, "metadata node %q moves to %s only once it has stopped at %s",
+				node.Name, request.Address, node.Address)
+		}
 		err := l.editMap(ctx, func(editor *mapEditor) (err error) {
 			node, err = editor.registerMetadata(request)
 			return err
@@ -24,6 +29,9 @@ func (l *leader) receiveMetadataHeartbeat(ctx context.Context, request *controlp
 		l.logger.Info("metadata node registered", "node", node.Id, "name", node.Name, "address", node.Address)
 	}
 	l.nodes.recordMetadata(node.Id, request, l.getElapsed())
+	if err := l.revokeNames(ctx, request.RevokedNames); err != nil {
+		return nil, err
+	}
 	current, err := l.waitForView(ctx, request.WaitNanoseconds, func(current view) bool {
 		return current.clusterMap.GetVersion() > request.KnownMapVersion
 	})
@@ -33,10 +41,14 @@ func (l *leader) receiveMetadataHeartbeat(ctx context.Context, request *controlp
 	return &controlpb.GetMapResponse{Map: current.clusterMap.GetDelta(request.KnownMapVersion)}, nil
 }
 
-// findMetadataNode returns the node at address that is not removed, or nil.
-func findMetadataNode(layout *controlpb.MetadataLayout, address string) *controlpb.MetadataNode {
+// findMetadataNode returns the sender of a heartbeat, or nil if it is new or removed. The
+// address identifies only a node with an empty disk, which has no id.
+func findMetadataNode(
+	layout *controlpb.MetadataLayout, request *controlpb.MetadataHeartbeatRequest,
+) *controlpb.MetadataNode {
 	for _, node := range layout.GetNodes() {
-		if node.Address == address && node.State != stateRemoved {
+		isSender := node.Id == request.NodeId || request.NodeId == 0 && node.Address == request.Address
+		if isSender && node.State != stateRemoved {
 			return node
 		}
 	}
@@ -45,31 +57,34 @@ func findMetadataNode(layout *controlpb.MetadataLayout, address string) *control
 
 func isRegisteredAs(node *controlpb.MetadataNode, request *controlpb.MetadataHeartbeatRequest) bool {
 	return node != nil && node.Name == request.Name && node.FailureDomain == request.FailureDomain &&
-		(request.NodeId == 0 || request.NodeId == node.Id)
+		node.Address == request.Address
 }
 
-// registerMetadata adds a metadata node, or updates the one at its address.
+// registerMetadata adds a metadata node, or updates its name, address and failure domain.
 func (e *mapEditor) registerMetadata(request *controlpb.MetadataHeartbeatRequest) (*controlpb.MetadataNode, error) {
 	if err := checkIdentity(request.Name, request.Address, request.FailureDomain); err != nil {
 		return nil, err
 	}
-	node := findMetadataNode(e.next.Metadata, request.Address)
-	if request.NodeId != 0 && request.NodeId != node.GetId() {
-		return nil, fserr.New(fserr.Invalid, "metadata node %d was removed or is not at %s; stop it, or empty its data directory to add it as a new node",
-			request.NodeId, request.Address)
+	node := findMetadataNode(e.next.Metadata, request)
+	if request.NodeId != 0 && node == nil {
+		return nil, fserr.New(fserr.Invalid,
+			"metadata node %d was removed; once 'vulcan status' is healthy, stop it, or add it with a new data directory",
+			request.NodeId)
 	}
 	for _, other := range e.next.Metadata.Nodes {
 		if other != node && other.Name == request.Name && other.State != stateRemoved {
-			return nil, fserr.New(fserr.Invalid, "metadata node %q is registered at %s, not at %s", other.Name, other.Address, request.Address)
+			return nil, fserr.New(fserr.Invalid,
+				"metadata node %q is registered at %s; the node at %s needs that node's disk, or another name",
+				other.Name, other.Address, request.Address)
 		}
 	}
 	layout := e.editMetadata()
 	if node == nil {
-		node = &controlpb.MetadataNode{Id: uint32(len(layout.Nodes) + 1), Address: request.Address}
+		node = &controlpb.MetadataNode{Id: uint32(len(layout.Nodes) + 1)}
 		layout.Nodes = append(layout.Nodes, node)
 	}
 	node = layout.FindNode(node.Id)
-	node.Name, node.FailureDomain = request.Name, request.FailureDomain
+	node.Name, node.Address, node.FailureDomain = request.Name, request.Address, request.FailureDomain
 	return node, nil
 }
 
@@ -98,6 +113,12 @@ func (e *mapEditor) setMetadataState(node *controlpb.MetadataNode, request *cont
 	}
 	if request.State == stateRemoved && otherActiveCount == 0 {
 		return fserr.New(fserr.Invalid, "node %q is the last active metadata node", request.Name)
+	}
+	for id, group := range e.next.Metadata.Groups {
+		if request.State == stateRemoved && current.groups[id] == nil && slices.Contains(group.NodeIds, node.Id) {
+			return fserr.New(fserr.Conflict,
+				"group %d has no leader, and node %q may hold its last copy; restart the group's nodes", id, request.Name)
+		}
 	}
 	if err := checkStateChange(request, node.State, current.isMetadataDrained(node.Id), otherActiveCount); err != nil || node.State == request.State {
 		return err

@@ -106,6 +106,7 @@ func NewService(server *rpc.Server, options Options) *Service {
 	controlpb.GetStatus.Handle(server, serveOnLeader(s, (*leader).getStatus))
 	controlpb.SetNodeState.Handle(server, serveOnLeader(s, (*leader).setNodeState))
 	controlpb.RevokeName.Handle(server, serveOnLeader(s, (*leader).revokeName))
+	controlpb.RecordNames.Handle(server, serveOnLeader(s, (*leader).recordNames))
 	controlpb.RunGC.Handle(server, serveOnLeader(s, (*leader).pollCollection))
 	controlpb.AdoptCluster.Handle(server, serveOnLeader(s, (*leader).adoptCluster))
 	return s

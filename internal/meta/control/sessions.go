@@ -8,6 +8,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/base/watch"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
@@ -33,6 +34,9 @@ func (l *leader) openSession(ctx context.Context, request *controlpb.OpenSession
 		return nil, err
 	}
 	if err := checkLength("session name", request.Name); err != nil {
+		return nil, err
+	}
+	if _, err := l.recordNames(ctx, &controlpb.RecordNamesRequest{Names: []string{rpc.GetPeer(ctx).Name}}); err != nil {
 		return nil, err
 	}
 	result, err := l.propose(ctx, &controlpb.Command{Operation: &controlpb.Command_OpenSession{OpenSession: request}})

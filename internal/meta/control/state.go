@@ -24,6 +24,7 @@ const maxSessionCount = 100_000
 const (
 	countersTag = 'c'
 	mapTag      = 'm'
+	nameTag     = 'n'
 	sessionTag  = 's'
 )
 
@@ -130,6 +131,8 @@ func (s *state) Apply(batch *pebble.Batch, index uint64, encoded []byte) (any, e
 		return s.openSession(batch, operation.OpenSession)
 	case *controlpb.Command_AdoptCluster:
 		return s.adoptCluster(batch, operation.AdoptCluster)
+	case *controlpb.Command_RecordNames:
+		return nil, writeNames(batch, operation.RecordNames.Names)
 	case *controlpb.Command_EndSessions:
 		return nil, s.endSessions(batch, operation.EndSessions.Ids)
 	case *controlpb.Command_ForgetSessions:

@@ -39,6 +39,7 @@ func (l *leader) buildStatus() *controlpb.Status {
 	}
 	var problems problemList
 	problems.checkMetadata(current)
+	l.checkMetadataDisks(&problems, current)
 	problems.checkStorage(current)
 	l.checkClusterVersion(&problems, current.clusterMap)
 	problems.checkDrains(slices.Concat(status.MetadataNodes, status.StorageNodes))
@@ -136,7 +137,11 @@ func (p *problemList) checkMetadata(current health) {
 			unsettled = append(unsettled, fmt.Sprint(id))
 		}
 	}
-	reportNames(p.addError, "metadata nodes are down", down, "restart them, or add new nodes and run 'vulcan node remove --force'")
+	downAction := "restart them, or add new nodes and run 'vulcan node remove --force'"
+	if len(leaderless) > 0 {
+		downAction = "restart them with their disks, which may hold the last copy of a group without a leader"
+	}
+	reportNames(p.addError, "metadata nodes are down", down, downAction)
 	reportNames(p.addError, "metadata groups have no leader", leaderless, "restart a majority of their replicas")
 	reportNames(p.addError, "metadata groups are moving or rebuilding a replica", unsettled, "wait")
 	if size := getTargetGroupSize(layout); size < int(layout.GetReplicaCount()) {

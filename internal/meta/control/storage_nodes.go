@@ -28,6 +28,9 @@ func (l *leader) registerStorage(ctx context.Context, request *controlpb.Registe
 	if err := checkNewestFormat(l.getMap(), request.Name, request.NewestFormat); err != nil {
 		return nil, err
 	}
+	if err := l.recoverRevocations(ctx, request); err != nil {
+		return nil, err
+	}
 	var id uint32
 	err := l.editMap(ctx, func(editor *mapEditor) (err error) {
 		if id, err = editor.registerStorage(request); err == nil {

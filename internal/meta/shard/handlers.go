@@ -71,7 +71,8 @@ func serveRead[Request, Response any](read func(namespace.Reader, *Request) (*Re
 
 func (s *Service) registerClientMethods() {
 	registerHandler(s, "mutate", namespacepb.Mutate,
-		routeByInode(func(request *namespacepb.MutateRequest) uint64 { return uint64(request.GetRoutingInode()) }), (*leader).mutate)
+		routeByInode(func(request *namespacepb.MutateRequest) uint64 { return uint64(request.GetRoutingInode()) }),
+		(*leader).mutateWithinSpace)
 	registerVoterRead(s, "lookup", namespacepb.Lookup,
 		routeByInode((*namespacepb.LookupRequest).GetDirectory), (*leader).lookup, (*replica).lookupOnFollower)
 	registerVoterRead(s, "get_inode", namespacepb.GetInode,

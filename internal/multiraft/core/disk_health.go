@@ -1,6 +1,8 @@
 package core
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 )
@@ -27,8 +29,20 @@ func (node *Node) ProbeDisk() {
 	}
 }
 
-// SetFull tells the node whether its disk has only its reserve left.
-func (node *Node) SetFull(isFull bool) { node.isFull = isFull }
+// Fullness says how much of its reserved space a disk has used.
+type Fullness uint32
+
+// The levels of Fullness, in ascending order.
+const (
+	NotFull Fullness = iota
+	// Full means that only the space for finishing work and for deleting is left.
+	Full
+	// CriticallyFull means that only the space for deleting is left.
+	CriticallyFull
+)
+
+// SetFullness tells the node how full its disk is.
+func (node *Node) SetFullness(fullness Fullness) { node.fullness = fullness }
 
 // IsStalled reports whether disk I/O was overdue at the last tick.
 func (node *Node) IsStalled() bool { return node.isStalled }
@@ -56,52 +70,45 @@ func (node *Node) tickDiskHealth() {
 	node.isStalled = isStalled
 }
 
-// hasMajority reports whether isCounted holds for a majority of the voters.
-func (r *replica) hasMajority(isCounted func(replicaID uint64) bool) bool {
-	count := 0
-	for _, peer := range r.configuration.Replicas {
-		if !peer.IsLearner && isCounted(peer.Id) {
-			count++
-		}
+func (r *replica) getFullness() Fullness {
+	if r.leadership == nil {
+		return NotFull
 	}
-	return count > countVoters(r.configuration)/2
+	return r.leadership.fullness
 }
 
-func (r *replica) isFull() bool { return r.leadership != nil && r.leadership.isFull }
-
-// updateIsFull decides whether the group can grow. It can while a majority that
-// responds has space: a full minority then costs no more than a dead one.
-func (r *replica) updateIsFull() {
-	l, hasFullVoter := r.leadership, false
-	hasSpace := r.hasMajority(func(id uint64) bool {
-		peer, isRunning := r.node.peerNodes[getNodeOf(id)]
-		if id == r.id {
-			peer.isFull, isRunning = r.node.isFull, true
+// updateFullness takes the fullness of the emptiest majority of the running voters.
+// A full minority then costs no more than a dead one.
+func (r *replica) updateFullness() {
+	levels := append(make([]Fullness, 0, 8), r.node.fullness)
+	for _, f := range r.leadership.followers {
+		if peer, isRunning := r.node.peerNodes[getNodeOf(f.id)]; isRunning && !f.isLearner {
+			levels = append(levels, peer.fullness)
 		}
-		hasFullVoter = hasFullVoter || peer.isFull
-		return isRunning && !peer.isFull
-	})
-	l.isFull = hasFullVoter && !hasSpace
+	}
+	slices.Sort(levels)
+	r.leadership.fullness = levels[min(countVoters(r.configuration)/2, len(levels)-1)]
 }
 
 // transferFromStalledNode starts a transfer to the working voter with the longest log.
 // Unlike continueTransfer it does not wait for proposals, which may never complete.
 func (r *replica) transferFromStalledNode() {
 	l := r.leadership
-	isWorking := func(id uint64) bool {
-		f := l.findFollower(id)
-		return f != nil && !f.isLearner && f.isActive(r.node.tickCount) && !r.node.peerNodes[getNodeOf(id)].isStalled
-	}
-	if r.raft.BasicStatus().LeadTransferee != raft.None || !r.hasMajority(isWorking) {
-		return
-	}
 	var targetID, targetIndex uint64
+	workingCount := 0
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if isWorking(id) && progress.Match >= targetIndex {
+		f := l.findFollower(id)
+		if f == nil || f.isLearner || !f.isActive(r.node.tickCount) || r.node.peerNodes[getNodeOf(id)].isStalled {
+			return
+		}
+		workingCount++
+		if progress.Match >= targetIndex {
 			targetID, targetIndex = id, progress.Match
 		}
 	})
-	l.transfer = leaderTransfer{targetID: targetID, isStarted: true}
-	r.raft.TransferLeader(targetID)
-	r.processReady()
+	if workingCount > countVoters(r.configuration)/2 && r.raft.BasicStatus().LeadTransferee == raft.None {
+		l.transfer = leaderTransfer{targetID: targetID, isStarted: true}
+		r.raft.TransferLeader(targetID)
+		r.processReady()
+	}
 }

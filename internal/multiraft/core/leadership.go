@@ -43,8 +43,7 @@ type leadership struct {
 	// announcements has the last announced replica id of each member.
 	announcements map[ids.NodeID]uint64
 	transfer      leaderTransfer
-	// isFull is Status.IsFull.
-	isFull bool
+	fullness      Fullness
 }
 
 type follower struct {
@@ -78,7 +77,7 @@ func (r *replica) beginLeadership() {
 	r.logger.Info("became the leader", "term", r.hardState.term)
 	r.leadership = &leadership{term: r.hardState.term, startTick: r.node.tickCount, announcements: map[ids.NodeID]uint64{}}
 	r.updateFollowers()
-	r.updateIsFull()
+	r.updateFullness()
 }
 
 func (r *replica) endLeadership() {
@@ -174,7 +173,7 @@ func (r *replica) tickLeader() {
 	if !r.isServing() {
 		return
 	}
-	r.updateIsFull()
+	r.updateFullness()
 	r.updateCaughtUpTicks()
 	if l.transfer.targetID != 0 {
 		if isTimeoutTick {

@@ -84,9 +84,9 @@ type Node struct {
 	latencies latencyTable
 	peerNodes map[ids.NodeID]peerNode
 
-	// isStalled is true while disk I/O is overdue, and isFull while the disk has only
-	// its reserve left.
-	isStalled, isFull bool
+	// isStalled is true while disk I/O is overdue.
+	isStalled bool
+	fullness  Fullness
 }
 
 // Tick advances the node's clock by one heartbeat interval. A driver that falls

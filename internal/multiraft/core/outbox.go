@@ -69,7 +69,7 @@ func MergeEnvelopes(earlier, later *multiraftpb.Envelope) bool {
 		return false
 	}
 	earlier.Sequence, earlier.Tick, earlier.EchoTick = later.Sequence, later.Tick, later.EchoTick
-	earlier.CreationIds, earlier.IsStalled, earlier.IsFull = later.CreationIds, later.IsStalled, later.IsFull
+	earlier.CreationIds, earlier.IsStalled, earlier.Fullness = later.CreationIds, later.IsStalled, later.Fullness
 	earlier.Messages, earlier.Notices = append(earlier.Messages, later.Messages...), append(earlier.Notices, later.Notices...)
 	earlier.ReadQueries = append(earlier.ReadQueries, later.ReadQueries...)
 	earlier.ReadConfirmations = append(earlier.ReadConfirmations, later.ReadConfirmations...)
@@ -78,7 +78,7 @@ func MergeEnvelopes(earlier, later *multiraftpb.Envelope) bool {
 
 func (node *Node) addSenderFields(envelope *multiraftpb.Envelope) *multiraftpb.Envelope {
 	envelope.ClusterId, envelope.DiskId, envelope.Address = node.identity.ClusterId, node.identity.DiskId, node.options.Address
-	envelope.Node, envelope.IsStalled, envelope.IsFull = node.identity.Node, node.isStalled, node.isFull
+	envelope.Node, envelope.IsStalled, envelope.Fullness = node.identity.Node, node.isStalled, uint32(node.fullness)
 	envelope.BootId, envelope.BootSequence, envelope.Sequence = node.boot.id, node.boot.sequence, node.writer.durableSequence
 	envelope.StartId, envelope.CreationIds, envelope.RetiredIdCount = node.boot.startID, node.identity.CreationIds, node.identity.RetiredIdCount
 	return envelope

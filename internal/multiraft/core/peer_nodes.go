@@ -21,9 +21,10 @@ const (
 
 // peerNode is what a node said about itself in its last envelope.
 type peerNode struct {
-	address           string
-	receiveTick       uint64
-	isStalled, isFull bool
+	address     string
+	receiveTick uint64
+	isStalled   bool
+	fullness    Fullness
 }
 
 // recordPeerNode reports false if the sender has the id of a node that runs elsewhere.
@@ -41,7 +42,7 @@ func (node *Node) recordPeerNode(envelope *multiraftpb.Envelope) bool {
 			"node", id, "running_address", runningAddress, "ignored_address", envelope.Address)
 		return false
 	}
-	node.peerNodes[id] = peerNode{envelope.Address, node.tickCount, envelope.IsStalled, envelope.IsFull}
+	node.peerNodes[id] = peerNode{envelope.Address, node.tickCount, envelope.IsStalled, Fullness(envelope.Fullness)}
 	return true
 }
 

@@ -39,9 +39,9 @@ type Status struct {
 	// IsSettled is true if exactly the Members vote, this replica among them, and
 	// it neither replays its log nor is a copy that awaits verification.
 	IsSettled bool
-	// IsFull is true on a leader if full disks leave no majority with space. The group
-	// should then take only commands that do not enlarge its state.
-	IsFull bool
+	// Fullness, on a leader, is that of the disks which the group needs for a majority.
+	// The caller decides which commands to refuse.
+	Fullness Fullness
 }
 
 // Waiter receives the outcome of a request, once. Complete must not block or
@@ -71,16 +71,19 @@ func getNodeOf(replicaID uint64) ids.NodeID { return ids.NodeID(replicaID >> 32)
 
 // statusKey has the inputs of a Status, in comparable form.
 type statusKey struct {
-	isLeader, isCopied, isVerified, isFull bool
-	term, leaderID                         uint64
-	configuration                          *multiraftpb.Configuration
+	isLeader, isCopied, isVerified bool
+	fullness                       Fullness
+	term, leaderID                 uint64
+	configuration                  *multiraftpb.Configuration
 }
 
 func (r *replica) getStatusKey() statusKey {
 	if r == nil || !r.group.isLoaded {
 		return statusKey{}
 	}
-	return statusKey{r.isServing(), r.isCopied, r.isVerified, r.isFull(), r.hardState.term, r.leaderID, r.configuration}
+	return statusKey{
+		r.isServing(), r.isCopied, r.isVerified, r.getFullness(), r.hardState.term, r.leaderID, r.configuration,
+	}
 }
 
 func (r *replica) getStatus() Status {
@@ -89,7 +92,7 @@ func (r *replica) getStatus() Status {
 	}
 	membership := r.configuration.GetMembership()
 	status := Status{HasReplica: membership != nil, IsLeader: r.isServing(), Term: r.hardState.term, MembersVersion: membership.GetVersion()}
-	status.IsFull = r.isFull()
+	status.Fullness = r.getFullness()
 	if r.leaderID != 0 {
 		status.Leader = Member{getNodeOf(r.leaderID), r.getAddress(r.leaderID)}
 	}

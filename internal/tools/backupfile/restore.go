@@ -64,7 +64,7 @@ func Restore(ctx context.Context, client *controlclient.Client, input io.Reader)
 }
 
 func checkDestination(ctx context.Context, client *controlclient.Client, file *fileReader) error {
-	clusterMap, err := client.RefreshMap(ctx)
+	clusterMap, err := client.BootstrapForRestore(ctx)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package controlpb
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
@@ -123,9 +124,16 @@ func (x *ClusterMap) ApplyDelta(delta *ClusterMap) (*ClusterMap, error) {
 // and so has no saved data that a restore could destroy.
 func (x *ClusterMap) CheckUnused() error {
 	if count := len(x.GetStorageNodes()); count > 0 {
-		return fserr.New(fserr.Conflict, "the cluster has %d storage nodes; a restore needs metadata nodes that were started with empty data directories", count)
+		return fserr.New(fserr.Conflict,
+			"the cluster has %d storage nodes, so its metadata is in use; a restore is only for lost metadata", count)
 	}
 	return nil
+}
+
+// GetBootstrapID returns the id that the metadata nodes chose at their bootstrap. Unlike
+// the cluster id, it tells a restored cluster from the one that wrote the backup.
+func (x *ClusterMap) GetBootstrapID() string {
+	return cmp.Or(x.GetReplacedClusterId(), x.GetClusterId())
 }
 
 // GetIncarnation identifies one life of the metadata. It changes when the

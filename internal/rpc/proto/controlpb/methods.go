@@ -18,12 +18,16 @@ const (
 var (
 	GetMap          = rpc.NewMethod[GetMapRequest, GetMapResponse](400, "control.GetMap", allRoles)
 	OpenSession     = rpc.NewMethod[OpenSessionRequest, OpenSessionResponse](401, "control.OpenSession", clientRoles)
-	RenewSession    = rpc.NewMethod[RenewSessionRequest, RenewSessionResponse](402, "control.RenewSession", clientRoles)
 	CloseSession    = rpc.NewMethod[CloseSessionRequest, CloseSessionResponse](403, "control.CloseSession", clientRoles)
 	RegisterStorage = rpc.NewMethod[RegisterStorageRequest, RegisterStorageResponse](404, "control.RegisterStorage", pki.RoleStorage)
 	Heartbeat       = rpc.NewMethod[HeartbeatRequest, HeartbeatResponse](405, "control.Heartbeat", pki.RoleStorage)
 	GetUsage        = rpc.NewMethod[GetUsageRequest, Usage](406, "control.GetUsage", clientRoles)
 
+	// RenewSession tells a client of replaced metadata to stop.
+	RenewSession = rpc.NewMethod[RenewSessionRequest, RenewSessionResponse](402, "control.RenewSession", clientRoles).
+			CheckingClusterItself()
+
+	RecordNames       = rpc.NewMethod[RecordNamesRequest, RecordNamesResponse](431, "control.RecordNames", pki.RoleMeta)
 	MetadataHeartbeat = rpc.NewMethod[MetadataHeartbeatRequest, GetMapResponse](407, "control.MetadataHeartbeat", pki.RoleMeta)
 
 	ReportClock   = rpc.NewMethod[ReportClockRequest, nodepb.ClockReading](415, "control.ReportClock", allRoles)
@@ -35,6 +39,10 @@ var (
 	RunGC        = rpc.NewMethod[RunGCRequest, RunGCResponse](423, "control.RunGC", pki.RoleAdmin)
 	AdoptCluster = rpc.NewMethod[AdoptClusterRequest, AdoptClusterResponse](424, "control.AdoptCluster", pki.RoleAdmin)
 )
+
+// AllowBootstrap is served by every metadata node. It has no effect on one that has a cluster.
+var AllowBootstrap = rpc.NewMethod[AllowBootstrapRequest, AllowBootstrapResponse](
+	430, "control.AllowBootstrap", pki.RoleAdmin|pki.RoleMeta)
 
 // BuildMarks is served by the leader of a shard.
 var BuildMarks = rpc.NewMethod[BuildMarksRequest, BuildMarksResponse](601, "gc.BuildMarks", pki.RoleMeta)

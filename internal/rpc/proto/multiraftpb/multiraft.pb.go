@@ -1280,8 +1280,8 @@ type Envelope struct {
 	Node uint32 `protobuf:"varint,18,opt,name=node,proto3" json:"node,omitempty"`
 	// A write to the sender's disk is overdue.
 	IsStalled bool `protobuf:"varint,19,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`
-	// The sender's disk has only its reserve left.
-	IsFull   bool       `protobuf:"varint,20,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
+	// The core.Fullness of the sender's disk.
+	Fullness uint32     `protobuf:"varint,20,opt,name=fullness,proto3" json:"fullness,omitempty"`
 	Messages []*Message `protobuf:"bytes,7,rep,name=messages,proto3" json:"messages,omitempty"`
 	Notices  []*Notice  `protobuf:"bytes,8,rep,name=notices,proto3" json:"notices,omitempty"`
 	// Requests a ProbeReply.
@@ -1414,11 +1414,11 @@ func (x *Envelope) GetIsStalled() bool {
 	return false
 }
 
-func (x *Envelope) GetIsFull() bool {
+func (x *Envelope) GetFullness() uint32 {
 	if x != nil {
-		return x.IsFull
+		return x.Fullness
 	}
-	return false
+	return 0
 }
 
 func (x *Envelope) GetMessages() []*Message {
@@ -1748,7 +1748,7 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"\x04from\x18\x03 \x01(\x06R\x04from\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x19\n" +
 	"\bround_id\x18\x05 \x01(\x06R\aroundId\x12\x16\n" +
-	"\x06commit\x18\x06 \x01(\x04R\x06commit\"\xd3\x05\n" +
+	"\x06commit\x18\x06 \x01(\x04R\x06commit\"\xd6\x05\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
@@ -1764,8 +1764,8 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"\techo_tick\x18\x0e \x01(\x04R\bechoTick\x12\x12\n" +
 	"\x04node\x18\x12 \x01(\rR\x04node\x12\x1d\n" +
 	"\n" +
-	"is_stalled\x18\x13 \x01(\bR\tisStalled\x12\x17\n" +
-	"\ais_full\x18\x14 \x01(\bR\x06isFull\x120\n" +
+	"is_stalled\x18\x13 \x01(\bR\tisStalled\x12\x1a\n" +
+	"\bfullness\x18\x14 \x01(\rR\bfullness\x120\n" +
 	"\bmessages\x18\a \x03(\v2\x14.multiraftpb.MessageR\bmessages\x12-\n" +
 	"\anotices\x18\b \x03(\v2\x13.multiraftpb.NoticeR\anotices\x12\x19\n" +
 	"\bis_probe\x18\t \x01(\bR\aisProbe\x128\n" +

@@ -442,7 +442,7 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.EchoTick = m.EchoTick
 	r.Node = m.Node
 	r.IsStalled = m.IsStalled
-	r.IsFull = m.IsFull
+	r.Fullness = m.Fullness
 	r.IsProbe = m.IsProbe
 	r.ProbeReply = m.ProbeReply.CloneVT()
 	if rhs := m.CreationIds; rhs != nil {
@@ -1274,7 +1274,7 @@ func (this *Envelope) EqualVT(that *Envelope) bool {
 	if this.IsStalled != that.IsStalled {
 		return false
 	}
-	if this.IsFull != that.IsFull {
+	if this.Fullness != that.Fullness {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2439,13 +2439,8 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsFull {
-		i--
-		if m.IsFull {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.Fullness != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Fullness))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -3223,8 +3218,8 @@ func (m *Envelope) SizeVT() (n int) {
 	if m.IsStalled {
 		n += 3
 	}
-	if m.IsFull {
-		n += 3
+	if m.Fullness != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Fullness))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6383,9 +6378,9 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 			m.IsStalled = bool(v != 0)
 		case 20:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsFull", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Fullness", wireType)
 			}
-			var v int
+			m.Fullness = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6395,12 +6390,11 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Fullness |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.IsFull = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,102 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+)
+
+// The revocation of a misspelled name would leave the intended certificate valid. So
+// the control group records each name that joins, renews or opens a session.
+
+func (l *leader) revokeName(
+	ctx context.Context, request *controlpb.RevokeNameRequest,
+) (*controlpb.RevokeNameResponse, error) {
+	if err := checkLength("name", request.Name); err != nil {
+		return nil, err
+	}
+	if request.Name == rpc.GetPeer(ctx).Name {
+		return nil, fserr.New(fserr.Invalid,
+			"name %q is the caller's own; revoke it with another administrator's certificate", request.Name)
+	}
+	if request.MustBeKnown && !l.isNameKnown(request.Name) {
+		if err := l.confirmLeadership(ctx); err != nil {
+			return nil, err
+		}
+		return nil, fserr.New(fserr.NotFound, "the cluster has seen no certificate with the name %q", request.Name)
+	}
+	if request.IsDryRun {
+		return &controlpb.RevokeNameResponse{}, nil
+	}
+	return &controlpb.RevokeNameResponse{}, l.revokeNames(ctx, []string{request.Name})
+}
+
+func (l *leader) revokeNames(ctx context.Context, names []string) error {
+	if len(names) == 0 {
+		return nil
+	}
+	return l.editMap(ctx, func(editor *mapEditor) error {
+		if merged := mergeNames(editor.next.RevokedNames, names); len(merged) > len(editor.next.RevokedNames) {
+			editor.next.RevokedNames, editor.isChanged = merged, true
+		}
+		return nil
+	})
+}
+
+// mergeNames returns the sorted union of two lists.
+func mergeNames(first, second []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(first, second))))
+}
+
+// recoverRevocations takes the revocations that followed a backup from a storage node,
+// in case the metadata machines were lost with their membership files. Only a node of
+// the backup has this right, and only until it has registered after the restore.
+func (l *leader) recoverRevocations(ctx context.Context, request *controlpb.RegisterStorageRequest) error {
+	l.state.mu.RLock()
+	restoredVersion := l.state.adoptionEpoch
+	l.state.mu.RUnlock()
+	for _, node := range l.getMap().GetStorageNodes() {
+		if node.Name == rpc.GetPeer(ctx).Name && node.State != stateRemoved && node.RegisteredVersion < restoredVersion {
+			return l.revokeNames(ctx, request.RevokedNames)
+		}
+	}
+	return nil
+}
+
+func makeNameKey(name string) []byte { return append(makeKey(nameTag), name...) }
+
+func (l *leader) isNameKnown(name string) bool {
+	if _, closer, err := l.group.GetDB().Get(makeNameKey(name)); err == nil {
+		closer.Close()
+		return true
+	}
+	current := l.getMap()
+	return slices.Contains(current.RevokedNames, name) ||
+		slices.ContainsFunc(current.Metadata.Nodes, func(node *controlpb.MetadataNode) bool { return node.Name == name }) ||
+		slices.ContainsFunc(current.StorageNodes, func(node *controlpb.StorageNode) bool { return node.Name == name })
+}
+
+func (l *leader) recordNames(
+	ctx context.Context, request *controlpb.RecordNamesRequest,
+) (*controlpb.RecordNamesResponse, error) {
+	var err error
+	unknown := &controlpb.RecordNamesRequest{Names: slices.DeleteFunc(request.Names, l.isNameKnown)}
+	if len(unknown.Names) > 0 && l.getMap().GetClusterVersion() >= version.Format2 {
+		_, err = l.propose(ctx, &controlpb.Command{Operation: &controlpb.Command_RecordNames{RecordNames: unknown}})
+	}
+	return &controlpb.RecordNamesResponse{}, err
+}
+
+func writeNames(batch *pebble.Batch, names []string) (err error) {
+	for _, name := range names {
+		err = errors.Join(err, batch.Set(makeNameKey(name), nil, nil))
+	}
+	return err
+}

@@ -1,0 +1,103 @@
+package meta
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"reflect"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base/durablefile"
+	"github.com/vulcan-fs/vulcan/internal/base/mountpoint"
+)
+
+const membershipRetryInterval = 5 * time.Second
+
+// membership is what a node must still know after its data directory is lost. It is
+// the content of Options.MembershipFile.
+type membership struct {
+	// Authority is the fingerprint of the credentials to which the other fields apply.
+	Authority string `json:"authority"`
+	// ClusterID is empty until the node has been in a cluster.
+	ClusterID string `json:"cluster_id"`
+	// MountPoint is that of the data directory's file system.
+	MountPoint   string   `json:"mount_point"`
+	RevokedNames []string `json:"revoked_names"`
+}
+
+// readMembership returns the zero value if the node has not been in a cluster of its authority.
+func readMembership(options Options) (membership, error) {
+	contents, err := os.ReadFile(options.MembershipFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return membership{}, nil
+	}
+	var stored membership
+	if err == nil {
+		err = json.Unmarshal(contents, &stored)
+	}
+	if err != nil {
+		return membership{}, fmt.Errorf("read the membership file %s: %w", options.MembershipFile, err)
+	}
+	if stored.Authority != options.Endpoint.Identity.GetAuthorityFingerprint() {
+		return membership{}, nil
+	}
+	return stored, nil
+}
+
+// checkMountPoint returns the mount point of the data directory. It fails if the node
+// would start empty on the file system that its disk normally covers.
+func checkMountPoint(options Options, previous string) (string, error) {
+	if err := os.MkdirAll(options.DataDirectory, 0o700); err != nil {
+		return "", fmt.Errorf("data_directory: %w", err)
+	}
+	directory, current, err := mountpoint.Find(options.DataDirectory)
+	if err != nil {
+		return "", err
+	}
+	_, err = os.Stat(getRaftDirectory(options))
+	if errors.Is(err, fs.ErrNotExist) && previous != "" && mountpoint.IsUnmounted(previous, directory, current) {
+		return "", fmt.Errorf("the disk of data_directory %s is not mounted at %s; mount it, or delete the key "+
+			"mount_point from %s to rebuild the node on %s", directory, previous, options.MembershipFile, current)
+	}
+	return current, nil
+}
+
+// runMembershipWriter keeps the membership file current with the cluster map.
+func (n *Node) runMembershipWriter(ctx context.Context, stored membership, mountPoint string) {
+	endpoint := n.options.Endpoint
+	for {
+		clusterMap, changed := n.client.WatchMap()
+		if clusterMap != nil {
+			current := membership{
+				Authority: endpoint.Identity.GetAuthorityFingerprint(), ClusterID: clusterMap.Record().ClusterId,
+				MountPoint: mountPoint, RevokedNames: endpoint.ListRevokedNames(),
+			}
+			if !reflect.DeepEqual(current, stored) && n.writeMembership(current) {
+				stored = current
+			}
+		}
+		select {
+		case <-changed:
+		case <-time.After(membershipRetryInterval):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// writeMembership reports whether it succeeded. Heartbeats carry the error otherwise.
+func (n *Node) writeMembership(current membership) bool {
+	contents, err := json.MarshalIndent(current, "", "  ")
+	if err == nil {
+		err = durablefile.Write(n.options.MembershipFile, contents, 0o600)
+	}
+	if err != nil {
+		n.membershipFileError.Store(err.Error())
+		return false
+	}
+	n.membershipFileError.Store("")
+	return true
+}
