@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/posix"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
@@ -23,7 +24,7 @@ type CopyResult struct {
 }
 
 // Clone copies a file or a tree to destination, which must not exist. The copy
-// shares its blocks with the source, so no data moves. Modes, modification times
+// shares its blocks with the source, so no data moves. Modes, ACLs, modification times
 // and extended attributes are kept, and owners too if the user is root. Hard
 // links become separate files.
 //
@@ -195,6 +196,9 @@ func (t *treeCopy) copyAttributes(ctx context.Context, source metaclient.State, 
 	}
 	if !isSymlink(source) {
 		changes.Mode = &permissions
+		// An empty value removes the ACL that the copy inherited from its directory.
+		changes.AccessAcl = &namespacepb.ACLChange{Value: attributes.AccessAcl}
+		changes.DefaultAcl = &namespacepb.ACLChange{Value: attributes.DefaultAcl}
 	}
 	_, err := t.client.meta.SetAttributes(ctx, t.client.caller, destination, changes)
 	return err
@@ -210,6 +214,9 @@ func (t *treeCopy) copyXattrs(ctx context.Context, source metaclient.State, dest
 		return err
 	}
 	for _, name := range names {
+		if !posix.IsUserXattr(string(name)) {
+			continue
+		}
 		value, err := meta.GetXattr(ctx, caller, source.GetInode(), string(name))
 		if err == nil {
 			_, err = meta.SetXattr(ctx, caller, &namespacepb.SetXattr{Inode: uint64(destination), Name: name, Value: value})

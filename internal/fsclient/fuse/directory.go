@@ -30,6 +30,9 @@ func (fs *fileSystem) OpenDir(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.O
 	if err != nil {
 		return fs.toStatus(err)
 	}
+	if err := fs.refuseNFSExport(&input.InHeader); err != nil {
+		return fs.toStatus(err)
+	}
 	if err := fs.checkDirectoryAccess(ctx, &input.InHeader, n.inode, namespacepb.AccessRead); err != nil {
 		return fs.toStatus(err)
 	}

@@ -15,15 +15,14 @@ import (
 
 // Mkdir creates a directory.
 func (fs *fileSystem) Mkdir(_ <-chan struct{}, input *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
-	return fs.createInode(&input.InHeader, name, &namespacepb.Create{Mode: syscall.S_IFDIR | input.Mode}, out)
+	create := &namespacepb.Create{Mode: syscall.S_IFDIR | input.Mode, Umask: input.Umask}
+	return fs.createInode(&input.InHeader, name, create, out)
 }
 
 // Mknod creates a FIFO, a socket, a device or an empty regular file.
 func (fs *fileSystem) Mknod(_ <-chan struct{}, input *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
-	if fileType := input.Mode & syscall.S_IFMT; (fileType == syscall.S_IFCHR || fileType == syscall.S_IFBLK) && !fs.isRoot(&input.InHeader) {
-		return fuse.EPERM
-	}
-	return fs.createInode(&input.InHeader, name, &namespacepb.Create{Mode: input.Mode, Device: input.Rdev}, out)
+	create := &namespacepb.Create{Mode: input.Mode, Umask: input.Umask, Device: input.Rdev}
+	return fs.createInode(&input.InHeader, name, create, out)
 }
 
 // Symlink creates a symbolic link.
@@ -59,10 +58,6 @@ func (fs *fileSystem) Link(_ <-chan struct{}, input *fuse.LinkIn, name string, o
 	ctx, parent := fs.beginRequest(&input.InHeader)
 	fs.finishPathWalk(threadID(input.Pid), requestVersionNode)
 	n := fs.nodes.get(nodeID(input.Oldnodeid))
-	// The kernel's protected_hardlinks check passes without default_permissions.
-	if caller, attributes := fs.getCaller(&input.InHeader), n.loadAttributes(); !mayLink(caller, attributes) {
-		return fuse.EPERM
-	}
 	result, err := fs.client.Meta.Link(ctx, fs.getCaller(&input.InHeader), &namespacepb.Link{
 		Directory: uint64(parent.inode.number),
 		Name:      []byte(name),
@@ -76,12 +71,6 @@ func (fs *fileSystem) Link(_ <-chan struct{}, input *fuse.LinkIn, name string, o
 	n.inode.observe(result.ToState())
 	fs.fillEntry(n, threadID(input.Pid), time.Now(), out)
 	return fuse.OK
-}
-
-// mayLink refuses a hard link to another user's file that the caller cannot
-// read. Pipelines link read-only inputs, so it does not demand write access.
-func mayLink(caller *namespacepb.Caller, attributes *namespacepb.Attributes) bool {
-	return caller.Uid == attributes.Uid || caller.HasAccess(attributes, namespacepb.AccessRead)
 }
 
 // Unlink removes a name of a file.

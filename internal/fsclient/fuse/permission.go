@@ -8,6 +8,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/vulcan-fs/vulcan/internal/base/posix"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -18,7 +19,7 @@ import (
 const (
 	// anonymousID is the user and group that root becomes under root squash.
 	anonymousID = 65534
-	// groupCacheTimeout is how long a thread's supplementary groups are cached.
+	// groupCacheTimeout is how long a thread's supplementary groups and capabilities are cached.
 	groupCacheTimeout = time.Second
 )
 
@@ -42,14 +43,20 @@ func (fs *fileSystem) getCaller(header *fuse.InHeader) *namespacepb.Caller {
 		return cached
 	}
 	state.callerTime = time.Now()
-	state.caller = &namespacepb.Caller{
-		Uid:              header.Uid,
-		Gid:              header.Gid,
-		Groups:           readSupplementaryGroups(thread),
-		CheckPermissions: true,
+	state.caller = readCaller(thread, header.Uid, header.Gid, fs.getFallbackGroupSource())
+	if fs.options.RootSquash && posix.IDRanges(state.caller.UserNamespace.GetUidRanges()).Contains(0) {
+		state.caller.UserNamespace = nil
 	}
 	fs.threads.set(thread, state)
 	return state.caller
+}
+
+// getFallbackGroupSource returns how to treat a caller whose groups /proc does not show.
+func (fs *fileSystem) getFallbackGroupSource() posix.GroupSource {
+	if fs.options.KernelPermissions {
+		return posix.GroupsCheckedByKernel
+	}
+	return posix.GroupsUnknown
 }
 
 // checkAccess returns EACCES unless attributes grant all of access to the request.
@@ -66,6 +73,14 @@ func (fs *fileSystem) checkDirectoryAccess(ctx context.Context, header *fuse.InH
 	if fs.isRoot(header) {
 		return nil
 	}
+	attributes, err := fs.getDirectoryPermissions(ctx, directory)
+	if err != nil {
+		return err
+	}
+	return fs.checkAccess(header, attributes, access)
+}
+
+func (fs *fileSystem) getDirectoryPermissions(ctx context.Context, directory *inode) (*namespacepb.Attributes, error) {
 	state, err := fs.client.Meta.GetDirectoryPermissions(ctx, directory.number)
 	if errors.Is(err, syscall.ESTALE) {
 		// The directory was removed and reclaimed, and may be a working directory.
@@ -73,10 +88,21 @@ func (fs *fileSystem) checkDirectoryAccess(ctx context.Context, header *fuse.InH
 		state, err = directory.newest, nil
 		directory.mu.Unlock()
 	}
-	if err != nil {
-		return err
+	return state.GetAttributes(), err
+}
+
+// getPermissions returns attributes of n whose mode, owner and ACLs are current. It
+// makes no RPC if a lease or the LOOKUP of the same system call has supplied them.
+func (fs *fileSystem) getPermissions(ctx context.Context, thread threadID, n *node) (*namespacepb.Attributes, error) {
+	if n.inode.isDirectory() {
+		return fs.getDirectoryPermissions(ctx, n.inode)
 	}
-	return fs.checkAccess(header, state.Attributes, access)
+	if !fs.threads.get(thread).hasJustLookedUp(n) {
+		if err := n.inode.refresh(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return n.loadAttributes(), nil
 }
 
 // Access serves access(2) and chdir(2).
@@ -90,12 +116,11 @@ func (fs *fileSystem) Access(_ <-chan struct{}, input *fuse.AccessIn) fuse.Statu
 	if n.inode.isDirectory() {
 		return fs.toStatus(fs.checkDirectoryAccess(ctx, &input.InHeader, n.inode, access))
 	}
-	if !fs.threads.get(threadID(input.Pid)).hasJustLookedUp(n) {
-		if err := n.inode.refresh(ctx); err != nil {
-			return fs.toStatus(err)
-		}
+	attributes, err := fs.getPermissions(ctx, threadID(input.Pid), n)
+	if err != nil {
+		return fs.toStatus(err)
 	}
-	return fs.toStatus(fs.checkAccess(&input.InHeader, n.loadAttributes(), access))
+	return fs.toStatus(fs.checkAccess(&input.InHeader, attributes, access))
 }
 
 // removeSetIDBits returns mode without the privileges that a write by an

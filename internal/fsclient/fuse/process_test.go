@@ -37,13 +37,3 @@ func TestOnlyACertainlyUnrelatedProcessSkipsTheSave(t *testing.T) {
 	h = &fileHandle{opener: dead}
 	require.False(t, h.isUnrelatedProcess(parent, otherOwner), "the opener's process is unknown")
 }
-
-func TestSupplementaryGroupsMatchTheProcess(t *testing.T) {
-	expected, err := os.Getgroups()
-	require.NoError(t, err)
-	actual := []int{}
-	for _, group := range readSupplementaryGroups(threadID(os.Getpid())) {
-		actual = append(actual, int(group))
-	}
-	require.ElementsMatch(t, expected, actual)
-}

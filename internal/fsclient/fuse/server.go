@@ -9,8 +9,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"strings"
-	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -59,7 +57,8 @@ type Options struct {
 	// KernelPermissions makes the kernel check modes too, which also enforces
 	// those of FIFOs, sockets and devices. It is off because each path component
 	// then costs a round trip; see journal/fuse-requests.md. Turn it on where
-	// users share directories that have such files.
+	// users share directories that have such files. Start turns it on where only
+	// the kernel knows the groups of callers.
 	KernelPermissions bool
 	// ReadAheadBytes, if not 0, replaces the kernel's read-ahead of 128 KiB, and
 	// needs root. 4 MiB doubles the rate of one cold stream. It is off because a
@@ -77,13 +76,15 @@ type Options struct {
 type Server struct {
 	path string
 	fs   *fileSystem
+	// coversDeadMount is set if the mount of a killed process remains beneath this one.
+	coversDeadMount bool
 	// detached is closed by Unmount, and stopped when the kernel ends the connection.
 	detached chan struct{}
 	stopped  chan struct{}
 }
 
 // Start mounts the client's namespace and returns once the mount serves requests.
-// It first removes a mount that a killed process left at options.Path.
+// It replaces a mount that a killed process left at options.Path.
 func Start(client *fsclient.Client, options Options) (*Server, error) {
 	if options.Logger == nil {
 		options.Logger = slog.Default()
@@ -95,32 +96,55 @@ func Start(client *fsclient.Client, options Options) (*Server, error) {
 	if err := CheckSupport(); err != nil {
 		return nil, err
 	}
-	if err := prepareMountPoint(path); err != nil {
-		return nil, err
+	hasDeadMount := isDeadMount(path)
+	if !hasDeadMount {
+		if err := checkMountPoint(path); err != nil {
+			return nil, err
+		}
+	}
+	if !options.KernelPermissions && expectsInvisibleCallers(path) {
+		options.KernelPermissions = true
+		options.Logger.Info("kernel_permissions is on, because /proc does not show the groups of all callers; " +
+			"path lookups are faster in the host's PID namespace")
 	}
 	fs, err := newFileSystem(context.Background(), client, options)
 	if err != nil {
 		return nil, err
 	}
-	fuseServer, err := newFUSEServer(fs, path, options)
+	fs.lastID.Store(chooseFirstNodeID())
+	server := &Server{path: path, fs: fs, detached: make(chan struct{}), stopped: make(chan struct{})}
+	if hasDeadMount {
+		err = mountOverDeadMount(path, server.mountAt)
+	} else {
+		err = server.mountAt(path)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("mount at %q: %w", path, err)
 	}
-	server := &Server{path: path, fs: fs, detached: make(chan struct{}), stopped: make(chan struct{})}
-	go fs.runMaintenance(server.stopped)
-	go func() {
-		defer close(server.stopped)
-		fuseServer.Serve()
-	}()
-	if err := fuseServer.WaitMount(); err != nil {
-		return nil, errors.Join(fmt.Errorf("wait for the mount at %q: %w", path, err), server.Unmount())
-	}
+	server.coversDeadMount = hasDeadMount && countVulcanMounts(path) > 1
 	if options.ReadAheadBytes != 0 {
 		if err := setReadAhead(path, options.ReadAheadBytes); err != nil {
 			return nil, errors.Join(fmt.Errorf("set the read-ahead of %q to %d bytes: %w", path, options.ReadAheadBytes, err), server.Unmount())
 		}
 	}
 	return server, nil
+}
+
+// mountAt mounts the file system at directory, and returns once it serves requests.
+func (s *Server) mountAt(directory string) error {
+	fuseServer, err := newFUSEServer(s.fs, directory, s.fs.options)
+	if err != nil {
+		return err
+	}
+	go s.fs.runMaintenance(s.stopped)
+	go func() {
+		defer close(s.stopped)
+		fuseServer.Serve()
+	}()
+	if err := fuseServer.WaitMount(); err != nil {
+		return errors.Join(err, detachTopMount(directory))
+	}
+	return nil
 }
 
 // newFUSEServer mounts fs, and adds a processor to the Go runtime for each of
@@ -152,6 +176,11 @@ func setReadAhead(path string, byteCount int64) error {
 func (s *Server) Wait() {
 	select {
 	case <-s.stopped:
+		if s.coversDeadMount {
+			if err := detachDeadMounts(s.path); err != nil {
+				s.fs.options.Logger.Error("the mount of a killed process remains", "error", err)
+			}
+		}
 		return
 	case <-s.detached:
 	}
@@ -181,21 +210,6 @@ func (s *Server) Unmount() error {
 	return Detach(s.path)
 }
 
-// Detach removes the mount at path from the directory tree, even if it is busy
-// or its process has died.
-func Detach(path string) error {
-	if os.Geteuid() == 0 {
-		if err := unix.Unmount(path, unix.MNT_DETACH); err != nil {
-			return fmt.Errorf("unmount %q: %w", path, err)
-		}
-		return nil
-	}
-	if output, err := exec.Command(fusermountProgram, "-u", "-z", path).CombinedOutput(); err != nil {
-		return fmt.Errorf("unmount %q: %w: %s", path, err, strings.TrimSpace(string(output)))
-	}
-	return nil
-}
-
 // CheckSupport returns an error that says what to install if this process
 // cannot mount a FUSE file system.
 func CheckSupport() error {
@@ -216,23 +230,6 @@ func checkSupport(device string, isRoot bool) error {
 	return nil
 }
 
-func prepareMountPoint(path string) error {
-	info, err := os.Stat(path)
-	if errors.Is(err, syscall.ENOTCONN) {
-		if err := Detach(path); err != nil {
-			return err
-		}
-		info, err = os.Stat(path)
-	}
-	if err != nil {
-		return fmt.Errorf("mount point: %w", err)
-	}
-	if !info.IsDir() {
-		return fmt.Errorf("mount point %q is not a directory", path)
-	}
-	return nil
-}
-
 func buildMountOptions(options Options) *fuse.MountOptions {
 	isRoot := os.Geteuid() == 0
 	var flags []string
@@ -249,8 +246,8 @@ func buildMountOptions(options Options) *fuse.MountOptions {
 		flags = append(flags, "dev")
 	}
 	return &fuse.MountOptions{
-		Name:              "vulcan",
-		FsName:            "vulcan",
+		Name:              fileSystemName,
+		FsName:            fileSystemName,
 		Options:           flags,
 		DirectMountStrict: isRoot,
 		AllowOther:        isRoot || options.AllowOther,
@@ -267,7 +264,9 @@ func buildMountOptions(options Options) *fuse.MountOptions {
 		// A 1 MiB reply exceeds the pipe size limit.
 		DisableSplice: true,
 		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2 |
-			fuse.CAP_DIRECT_IO_ALLOW_MMAP,
+			fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_NO_EXPORT_SUPPORT,
+		// The kernel passes ACLs on in any case. This makes it check them, which implies default_permissions.
+		EnableAcl: options.KernelPermissions,
 		// By default go-fuse answers EIO and continues, with the handler's locks
 		// held or with a half-edited working copy that a close would save.
 		PanicHandler: func(value any) fuse.Status { panic(value) },

@@ -18,9 +18,9 @@ func TestMissingFUSESaysWhatToInstall(t *testing.T) {
 }
 
 func TestMountPointMustBeADirectory(t *testing.T) {
-	require.NoError(t, prepareMountPoint(t.TempDir()))
-	require.ErrorContains(t, prepareMountPoint("server.go"), `"server.go" is not a directory`)
-	require.ErrorContains(t, prepareMountPoint(filepath.Join(t.TempDir(), "absent")), "no such file")
+	require.NoError(t, checkMountPoint(t.TempDir()))
+	require.ErrorContains(t, checkMountPoint("server.go"), `"server.go" is not a directory`)
+	require.ErrorContains(t, checkMountPoint(filepath.Join(t.TempDir(), "absent")), "no such file")
 }
 
 func TestPanicInAHandlerIsNotRecovered(t *testing.T) {

@@ -1,18 +1,15 @@
 package fuse
 
 import (
-	"strings"
+	"context"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/vulcan-fs/vulcan/internal/base/posix"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
-
-// userXattrPrefix is the only supported xattr namespace. The others get ENOTSUP
-// without an RPC, after which ls stops asking for ACLs and security labels.
-const userXattrPrefix = "user."
 
 // GetXAttr reads an extended attribute.
 func (fs *fileSystem) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name string, buffer []byte) (uint32, fuse.Status) {
@@ -21,7 +18,11 @@ func (fs *fileSystem) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name st
 	if err != nil {
 		return 0, fs.toStatus(err)
 	}
-	if !strings.HasPrefix(name, userXattrPrefix) {
+	if posix.IsACLXattr(name) {
+		return fs.getACLXattr(ctx, threadID(header.Pid), n, name, buffer)
+	}
+	// After ENOTSUP, ls stops asking for security labels.
+	if !posix.IsUserXattr(name) {
 		return 0, fuse.ENOTSUP
 	}
 	value, err := fs.client.Meta.GetXattr(ctx, fs.getCaller(header), n.inode.number, name)
@@ -29,6 +30,23 @@ func (fs *fileSystem) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name st
 		return 0, fs.toStatus(err)
 	}
 	return copyXattrReply(buffer, value)
+}
+
+func (fs *fileSystem) getACLXattr(
+	ctx context.Context, thread threadID, n *node, name string, buffer []byte,
+) (uint32, fuse.Status) {
+	attributes, err := fs.getPermissions(ctx, thread, n)
+	if err != nil {
+		return 0, fs.toStatus(err)
+	}
+	if value := attributes.GetACLXattr(name); len(value) > 0 {
+		return copyXattrReply(buffer, value)
+	}
+	return 0, fuse.ENODATA
+}
+
+func isSupportedXattr(name string) bool {
+	return posix.IsUserXattr(name) || posix.IsACLXattr(name)
 }
 
 // ListXAttr lists the names of the extended attributes.
@@ -44,7 +62,9 @@ func (fs *fileSystem) ListXAttr(_ <-chan struct{}, header *fuse.InHeader, buffer
 	}
 	var list []byte
 	for _, name := range names {
-		list = append(append(list, name...), 0)
+		if isSupportedXattr(string(name)) {
+			list = append(append(list, name...), 0)
+		}
 	}
 	return copyXattrReply(buffer, list)
 }
@@ -76,13 +96,16 @@ func (fs *fileSystem) changeXattr(header *fuse.InHeader, name string, change *na
 	if err != nil {
 		return fs.toStatus(err)
 	}
-	if !strings.HasPrefix(name, userXattrPrefix) {
+	if !isSupportedXattr(name) {
 		return fuse.ENOTSUP
 	}
 	change.Inode, change.Name = uint64(n.inode.number), []byte(name)
 	result, err := fs.client.Meta.SetXattr(ctx, fs.getCaller(header), change)
 	if err == nil {
 		fs.observeState(result.ToState())
+		if name == posix.AccessACLXattr {
+			fs.invalidateAttributes(n) // The kernel does not expect a change of the mode.
+		}
 	}
 	return fs.toStatus(err)
 }

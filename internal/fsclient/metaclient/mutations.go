@@ -90,11 +90,6 @@ func (c *Client) SetAttributes(ctx context.Context, caller *namespacepb.Caller, 
 	return c.mutate(ctx, &namespacepb.MutateRequest{Caller: caller, Operation: operation})
 }
 
-// SetXattr sets or removes an extended attribute.
-func (c *Client) SetXattr(ctx context.Context, caller *namespacepb.Caller, setXattr *namespacepb.SetXattr) (Result, error) {
-	return c.mutate(ctx, &namespacepb.MutateRequest{Caller: caller, Operation: &namespacepb.MutateRequest_SetXattr{SetXattr: setXattr}})
-}
-
 // Truncate sets the size of the newest version of a file. The shard does not
 // check permissions for it.
 func (c *Client) Truncate(ctx context.Context, caller *namespacepb.Caller, inode ids.Inode, size uint64) (Result, error) {

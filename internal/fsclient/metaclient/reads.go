@@ -19,18 +19,6 @@ func (c *Client) ReadExtents(ctx context.Context, request *namespacepb.ReadExten
 	return callShard(ctx, c, ids.Inode(request.Inode), namespacepb.ReadExtents, request)
 }
 
-// GetXattr returns the value of an extended attribute, or ENODATA.
-func (c *Client) GetXattr(ctx context.Context, caller *namespacepb.Caller, inode ids.Inode, name string) ([]byte, error) {
-	response, err := callShard(ctx, c, inode, namespacepb.GetXattr, &namespacepb.GetXattrRequest{Inode: uint64(inode), Name: []byte(name), Caller: caller})
-	return response.GetValue(), err
-}
-
-// ListXattrs returns the names of the extended attributes of inode.
-func (c *Client) ListXattrs(ctx context.Context, inode ids.Inode) ([][]byte, error) {
-	response, err := callShard(ctx, c, inode, namespacepb.ListXattrs, &namespacepb.ListXattrsRequest{Inode: uint64(inode)})
-	return response.GetNames(), err
-}
-
 // ListVersions returns the retained, replaced versions of a file, oldest first.
 func (c *Client) ListVersions(ctx context.Context, inode ids.Inode) ([]*namespacepb.RetainedVersion, error) {
 	var versions []*namespacepb.RetainedVersion

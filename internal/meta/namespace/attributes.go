@@ -4,6 +4,7 @@ import (
 	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
@@ -46,10 +47,11 @@ func (e *execution) applyChanges(inode *shardpb.InodeRecord, changes *namespacep
 
 func (e *execution) setXattr(inode *shardpb.InodeRecord, set *namespacepb.SetXattr) error {
 	attributes := inode.Attributes
-	if attributes.IsDirectory() && attributes.Mode&syscall.S_ISVTX != 0 && !e.caller.IsOwner(attributes) {
-		return fserr.FromErrno(syscall.EPERM)
+	// Format1 accepted any name on any inode. Such an attribute can still be read and removed.
+	if err := attributes.CheckNewXattr(set.Name); err != nil && !set.Remove && e.isAtLeast(version.Format2) {
+		return err
 	}
-	if err := e.caller.CheckAccess(attributes, namespacepb.AccessWrite); err != nil {
+	if err := e.caller.CheckXattrChange(attributes); err != nil {
 		return err
 	}
 	xattrKey := e.makeInodeKey(tableXattr, getNumber(inode)).addBytes(set.Name...)

@@ -254,8 +254,6 @@ func (e *execution) publishVersion(inode *shardpb.InodeRecord, version *shardpb.
 	e.advanceChangeTime(inode)
 	attributes.Size, attributes.AllocatedBytes = version.Size, blocklist.CountAllocatedBytes(version.Root)
 	attributes.MtimeNs = attributes.CtimeNs
-	if !e.caller.IsPrivileged() {
-		attributes.ClearSetID()
-	}
+	e.removeSetIDAfterWrite(attributes)
 	return nil
 }

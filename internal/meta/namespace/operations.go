@@ -7,6 +7,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
@@ -63,6 +64,9 @@ func (e *execution) create(create *namespacepb.Create) (*namespacepb.MutateRespo
 	if err := e.caller.CheckAccess(directory.Attributes, namespacepb.AccessWrite); err != nil {
 		return nil, err
 	}
+	if !e.caller.ToCredentials().MayCreate(create.Mode) && e.isAtLeast(version.Format2) {
+		return nil, fserr.FromErrno(syscall.EPERM)
+	}
 	created, err := e.addStep(&shardpb.Step{Action: &shardpb.Step_CreateInode{CreateInode: e.describeNewInode(directory, create)}})
 	if err != nil {
 		return nil, err
@@ -76,20 +80,15 @@ func (e *execution) create(create *namespacepb.Create) (*namespacepb.MutateRespo
 
 func (e *execution) describeNewInode(directory *shardpb.InodeRecord, create *namespacepb.Create) *shardpb.CreateInode {
 	parent := directory.Attributes
+	file := e.caller.DescribeNewFile(parent, create)
 	inode := &shardpb.CreateInode{
-		Slot: uint32(getNumber(directory).Slot()), Mode: create.Mode, Uid: e.caller.GetUid(), Gid: e.caller.GetGid(),
+		Slot: uint32(getNumber(directory).Slot()), Mode: file.Mode, Uid: file.UID, Gid: file.GID, AccessAcl: file.ACL,
 		Device: create.Device, Project: parent.Project, SymlinkTarget: create.SymlinkTarget,
 	}
-	if parent.Mode&syscall.S_ISGID != 0 {
-		inode.Gid = parent.Gid
-	}
 	if create.Mode&syscall.S_IFMT != syscall.S_IFDIR {
-		if inode.Mode&syscall.S_IXGRP != 0 && !e.caller.MayUseGroup(inode.Gid) {
-			inode.Mode &^= syscall.S_ISGID
-		}
 		return inode
 	}
-	inode.Mode |= parent.Mode & syscall.S_ISGID
+	inode.DefaultAcl = parent.DefaultAcl
 	inode.Parent, inode.Depth = parent.Inode, directory.Depth+1
 	if slot := e.plan.mutation.DirectorySlot; slot != nil {
 		inode.Slot = *slot

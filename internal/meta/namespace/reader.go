@@ -12,6 +12,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/posix"
 	"github.com/vulcan-fs/vulcan/internal/meta/blocklist"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
@@ -350,10 +351,16 @@ func (r Reader) GetXattr(request *namespacepb.GetXattrRequest) (*namespacepb.Get
 // ListXattrs implements the call of that name.
 func (r Reader) ListXattrs(request *namespacepb.ListXattrsRequest) (*namespacepb.ListXattrsResponse, error) {
 	number := ids.Inode(request.Inode)
-	if _, err := r.ReadInode(number); err != nil {
+	inode, err := r.ReadInode(number)
+	if err != nil {
 		return nil, err
 	}
 	response := &namespacepb.ListXattrsResponse{}
+	for _, name := range []string{posix.AccessACLXattr, posix.DefaultACLXattr} {
+		if len(inode.Attributes.GetACLXattr(name)) > 0 {
+			response.Names = append(response.Names, []byte(name))
+		}
+	}
 	return response, scanValues(r.database, r.makeInodeKey(tableXattr, number).getPrefixRange(), func(k key, _ []byte) error {
 		response.Names = append(response.Names, slices.Clone(k[inodeKeyLength:]))
 		return nil

@@ -94,6 +94,7 @@ func (e *execution) insertInode(number ids.Inode, create *shardpb.CreateInode) e
 		Attributes: &namespacepb.Attributes{
 			Inode: uint64(number), Mode: create.Mode, Uid: create.Uid, Gid: create.Gid, Device: create.Device, LinkCount: 1,
 			Project: create.Project, Size: uint64(len(create.SymlinkTarget)), AtimeNs: e.now, MtimeNs: e.now, CtimeNs: e.now,
+			AccessAcl: create.AccessAcl, DefaultAcl: create.DefaultAcl,
 		},
 		SymlinkTarget: create.SymlinkTarget, Parent: create.Parent, Depth: create.Depth,
 	}

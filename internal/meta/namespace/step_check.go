@@ -6,6 +6,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
@@ -36,7 +37,7 @@ func (e *execution) checkStep(step *shardpb.Step) (*namespacepb.Attributes, erro
 	case *shardpb.Step_ReplaceEntry:
 		err = e.checkReplaceEntry(inode, action.ReplaceEntry)
 	case *shardpb.Step_AddLink:
-		err = checkAddLink(inode, action.AddLink)
+		err = e.checkAddLink(inode, action.AddLink)
 	case *shardpb.Step_RemoveLink:
 		err = checkRemoveLink(inode)
 	case *shardpb.Step_MoveDirectory:
@@ -89,9 +90,10 @@ func (e *execution) checkReplaceEntry(directory *shardpb.InodeRecord, replace *s
 	return e.caller.CheckAccess(directory.Attributes, namespacepb.AccessWrite)
 }
 
-func checkAddLink(inode *shardpb.InodeRecord, entry *namespacepb.Entry) error {
+func (e *execution) checkAddLink(inode *shardpb.InodeRecord, entry *namespacepb.Entry) error {
 	switch attributes := inode.Attributes; {
-	case attributes.IsDirectory():
+	case attributes.IsDirectory(),
+		!e.caller.ToCredentials().MayLink(attributes.ToFile()) && e.isAtLeast(version.Format2):
 		return fserr.FromErrno(syscall.EPERM)
 	case attributes.GetType() != entry.Type:
 		return fserr.New(fserr.Invalid, "inode %d has type %#o, not %#o", attributes.Inode, attributes.GetType(), entry.Type)

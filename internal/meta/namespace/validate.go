@@ -39,6 +39,7 @@ func ValidateMutation(request *namespacepb.MutateRequest) error {
 		if operation.SetAttributes.Changes == nil {
 			return fserr.New(fserr.Invalid, "set_attributes has no changes")
 		}
+		return operation.SetAttributes.Changes.ValidateACLs()
 	case *namespacepb.MutateRequest_Commit:
 		return validateCommit(operation.Commit)
 	case *namespacepb.MutateRequest_UpdateHold:
@@ -118,6 +119,8 @@ func validateCommit(commit *namespacepb.Commit) error {
 	case commit.Draft && commit.Mode != namespacepb.CommitMode_COMMIT_MODE_REPLACE,
 		(len(commit.MergedExtents) > 0 || commit.AppendedDraft != 0) && commit.Mode != namespacepb.CommitMode_COMMIT_MODE_APPEND:
 		return fserr.New(fserr.Invalid, "commit mode %s excludes draft, merged_extents or appended_draft", commit.Mode)
+	case commit.Changes.GetAccessAcl() != nil, commit.Changes.GetDefaultAcl() != nil:
+		return fserr.New(fserr.Invalid, "a commit cannot change an ACL")
 	case commit.Changes != nil && commit.Changes.Project != nil:
 		return fserr.New(fserr.Invalid, "a commit cannot change the project")
 	}

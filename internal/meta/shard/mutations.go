@@ -56,7 +56,7 @@ func (l *leader) listRevokedKeys(request *namespacepb.MutateRequest) []lease.Key
 		}
 	case *namespacepb.MutateRequest_SetAttributes:
 		inode, changes := ids.Inode(operation.SetAttributes.Inode), operation.SetAttributes.Changes
-		if (changes.Mode != nil || changes.Uid != nil || changes.Gid != nil) && l.mayBeDirectory(inode) {
+		if changes.AffectsPermissions() && l.mayBeDirectory(inode) {
 			return []lease.Key{lease.AttributesKey(inode)}
 		}
 	}

@@ -18,6 +18,18 @@ const chunkBytes = 256
 // file. It omits openat2 and io_uring_enter, whose flags are not in registers.
 var openPathIndexes = map[uint64]int{unix.SYS_OPENAT: 1, unix.SYS_EXECVE: 0}
 
+// GetOpenFlags returns the flags of an open or openat that gives access to the
+// content of an existing file other than a directory.
+func (c Call) GetOpenFlags() (flags int, isOpen bool) {
+	pathIndex, isOpen := openPathIndexes[c.number]
+	if !isOpen || c.number == unix.SYS_EXECVE {
+		return 0, false
+	}
+	const exclusiveCreate = unix.O_CREAT | unix.O_EXCL
+	flags = int(int32(c.registers[pathIndex+1]))
+	return flags, flags&(unix.O_PATH|unix.O_DIRECTORY) == 0 && flags&exclusiveCreate != exclusiveCreate
+}
+
 // GetWriteFlags returns the RWF flags of a pwritev2, and 0 for any other call.
 func (c Call) GetWriteFlags() uint64 {
 	if c.number != unix.SYS_PWRITEV2 {

@@ -1,0 +1,50 @@
+package posix
+
+import (
+	"strings"
+	"syscall"
+)
+
+// The extended attributes through which programs read and write ACLs.
+const (
+	AccessACLXattr  = "system.posix_acl_access"
+	DefaultACLXattr = "system.posix_acl_default"
+)
+
+// IsACLXattr reports whether the extended attribute name is that of an ACL.
+func IsACLXattr(name string) bool {
+	return name == AccessACLXattr || name == DefaultACLXattr
+}
+
+// IsUserXattr reports whether name is in the only namespace that stores arbitrary values.
+func IsUserXattr(name string) bool {
+	return strings.HasPrefix(name, "user.")
+}
+
+// CheckNewXattr returns the errno if no caller may add the extended attribute
+// name, which is not that of an ACL, to file.
+func CheckNewXattr(file File, name string) error {
+	switch {
+	case !IsUserXattr(name):
+		return syscall.ENOTSUP
+	case !file.hasType(syscall.S_IFREG) && !file.hasType(syscall.S_IFDIR):
+		return syscall.EPERM
+	case name == "user.":
+		return syscall.EINVAL
+	default:
+		return nil
+	}
+}
+
+// CheckXattrChange returns the errno if the caller may not set or remove the
+// extended attributes of file, other than its ACLs.
+func (c Credentials) CheckXattrChange(file File) error {
+	switch {
+	case file.hasType(syscall.S_IFDIR) && file.Mode&syscall.S_ISVTX != 0 && !c.IsOwner(file):
+		return syscall.EPERM
+	case !c.HasAccess(file, Write):
+		return syscall.EACCES
+	default:
+		return nil
+	}
+}

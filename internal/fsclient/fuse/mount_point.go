@@ -1,0 +1,163 @@
+package fuse
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+
+	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
+)
+
+// A killed process leaves a dead mount, which fails every call with ENOTCONN. Its
+// successor must not uncover the directory beneath even briefly: jobs would miss
+// their files and save new ones to the local disk. So the successor mounts at a
+// staging directory, and replaceDeadMount then exchanges the two.
+
+const (
+	fileSystemName = "vulcan"
+	// moveMountBeneath is MOVE_MOUNT_BENEATH of Linux 6.5.
+	moveMountBeneath = 0x200
+)
+
+// Detach removes the mount at path from the directory tree, even if it is busy
+// or its process has died, and any dead mount that it covered.
+func Detach(path string) error {
+	if err := detachTopMount(path); err != nil {
+		return err
+	}
+	return detachDeadMounts(path)
+}
+
+func detachDeadMounts(path string) error {
+	for isDeadMount(path) {
+		// Another process may be removing the same mount.
+		if err := detachTopMount(path); err != nil && isDeadMount(path) {
+			return err
+		}
+	}
+	return nil
+}
+
+func detachTopMount(path string) error {
+	if os.Geteuid() == 0 {
+		if err := unix.Unmount(path, unix.MNT_DETACH); err != nil {
+			return fmt.Errorf("unmount %q: %w", path, err)
+		}
+		return nil
+	}
+	if output, err := exec.Command(fusermountProgram, "-u", "-z", path).CombinedOutput(); err != nil {
+		return fmt.Errorf("unmount %q: %w: %s", path, err, strings.TrimSpace(string(output)))
+	}
+	return nil
+}
+
+func isDeadMount(path string) bool {
+	_, err := os.Stat(path)
+	// A request gets ECONNABORTED if the process dies while it is in flight.
+	return errors.Is(err, syscall.ENOTCONN) || errors.Is(err, syscall.ECONNABORTED)
+}
+
+// checkMountPoint checks that path is a directory that no running mount serves.
+func checkMountPoint(path string) error {
+	info, err := os.Stat(path)
+	if err != nil {
+		return fmt.Errorf("mount point: %w", err)
+	}
+	if !info.IsDir() {
+		return fmt.Errorf("mount point %q is not a directory", path)
+	}
+	if countVulcanMounts(path) > 0 {
+		return fmt.Errorf("mount point %q already has a running Vulcan mount", path)
+	}
+	return nil
+}
+
+// resolveMountPoint returns path as the mount table spells it, or unchanged if that
+// is unknown. Unlike filepath.EvalSymlinks it works on a dead mount.
+func resolveMountPoint(path string) string {
+	descriptor, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return path
+	}
+	defer unix.Close(descriptor)
+	if resolved, err := os.Readlink(fmt.Sprintf("/proc/self/fd/%d", descriptor)); err == nil {
+		return resolved
+	}
+	return path
+}
+
+// countVulcanMounts returns the number of Vulcan mounts that are stacked at path, or 0 without a mount table.
+func countVulcanMounts(path string) int {
+	path = resolveMountPoint(path)
+	mounts, _ := mountinfo.GetMounts(func(mount *mountinfo.Info) (isSkipped, isLast bool) {
+		return mount.Mountpoint != path || mount.FSType != "fuse."+fileSystemName, false
+	})
+	return len(mounts)
+}
+
+// findContainingMount returns the mount that will be the parent of a new mount at path.
+func findContainingMount(path string) (*mountinfo.Info, error) {
+	path = resolveMountPoint(path)
+	mounts, err := mountinfo.GetMounts(nil)
+	parent := new(mountinfo.Info)
+	for _, mount := range mounts {
+		isAncestor := strings.HasPrefix(path+"/", strings.TrimSuffix(mount.Mountpoint, "/")+"/")
+		if isAncestor && len(mount.Mountpoint) >= len(parent.Mountpoint) {
+			parent = mount
+		}
+	}
+	return parent, err
+}
+
+// mountOverDeadMount calls mount with a staging directory, and moves the result to
+// path. After a failure the dead mount still covers path.
+func mountOverDeadMount(path string, mount func(directory string) error) error {
+	if os.Geteuid() != 0 {
+		// fusermount3 can neither move a mount nor mount over a dead one.
+		if err := detachDeadMounts(path); err != nil {
+			return err
+		}
+		return mount(path)
+	}
+	stagingPath, err := os.MkdirTemp("", "vulcan-mount")
+	if err != nil {
+		return fmt.Errorf("create a staging directory: %w", err)
+	}
+	defer os.Remove(stagingPath)
+	if err := mount(stagingPath); err != nil {
+		return err
+	}
+	return errors.Join(replaceDeadMount(path, stagingPath, attachBeneath), detachTopMount(stagingPath))
+}
+
+// replaceDeadMount shows the mount at stagingPath at path too. If attach fails, as
+// before Linux 6.5, one dead mount stays beneath until the new one is unmounted.
+func replaceDeadMount(path, stagingPath string, attach func(source, target string) error) error {
+	for range countVulcanMounts(path) - 1 {
+		if err := detachTopMount(path); err != nil {
+			return err
+		}
+	}
+	if attach(stagingPath, path) == nil {
+		return detachTopMount(path)
+	}
+	if err := unix.Mount(stagingPath, path, "", unix.MS_BIND, ""); err != nil {
+		return fmt.Errorf("cover the dead mount at %q: %w", path, err)
+	}
+	return nil
+}
+
+// attachBeneath inserts a copy of the mount at source beneath the top mount at target.
+func attachBeneath(source, target string) error {
+	tree, err := unix.OpenTree(unix.AT_FDCWD, source, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(tree)
+	const flags = unix.MOVE_MOUNT_F_EMPTY_PATH | unix.MOVE_MOUNT_T_SYMLINKS | moveMountBeneath
+	return unix.MoveMount(tree, "", unix.AT_FDCWD, target, flags)
+}
