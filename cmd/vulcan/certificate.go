@@ -14,6 +14,8 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/daemon/enrollment"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
@@ -25,16 +27,19 @@ func init() {
 
 func newRenewCommand(options *globalOptions) *cobra.Command {
 	return &cobra.Command{
-		Use:     "renew",
-		Short:   "Replace the key and certificate of the configuration",
-		Long:    "Replace the configuration's key and certificate with ones that are valid for a\nyear. Running nodes and mounts do this by themselves.",
+		Use:   "renew",
+		Short: "Replace the key and certificate of the configuration",
+		Long: `Replace the configuration's key and certificate with ones that are valid for a
+year. Running nodes and mounts do this by themselves. An expired certificate is
+replaced without the cluster, if the configuration has an authority_file.`,
 		Example: "  vulcan certificate renew --config ~/vulcan/admin.toml",
 		Args:    cobra.NoArgs,
 		RunE: options.withConfig(func(ctx context.Context, file *config.File) error {
-			endpoint, err := file.NewEndpoint()
+			identity, err := pki.LoadIdentity(file.CredentialsFile)
 			if err != nil {
 				return err
 			}
+			endpoint := rpc.NewEndpoint(identity)
 			defer endpoint.Close()
 			if err := enrollment.Renew(ctx, endpoint, file); err != nil {
 				return err

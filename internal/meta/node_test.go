@@ -16,6 +16,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr/fserrtest"
+	"github.com/vulcan-fs/vulcan/internal/base/hlc"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
@@ -178,10 +179,11 @@ func TestBackupExcludesWhatFollowsItsTime(t *testing.T) {
 	ctx, endpoint, session := context.Background(), c.admin.Endpoint(), c.openSession(c.admin).ID()
 	_, err := c.admin.GetStatus(ctx) // It waits for the leader of the shard.
 	require.NoError(t, err)
-	backup := &backuppb.Backup{Id: 1, TimeNanoseconds: endpoint.Clock.Now() + int64(time.Hour)}
+	backup := &backuppb.Backup{Id: 1, TimeNanoseconds: endpoint.Clock.Now() + int64(6*time.Second)}
 	prepared, err := leaderclient.Call(ctx, c.admin.Router(), 1, backuppb.Prepare, &backuppb.PrepareRequest{ShardId: 1, Backup: backup})
 	require.NoError(t, err)
 	require.NoError(t, c.createFile(session, "before-the-cut"))
+	time.Sleep(time.Until(time.Unix(0, backup.TimeNanoseconds)) - hlc.MaxLead*9/10)
 	endpoint.Clock.Observe(backup.TimeNanoseconds + 1)
 	require.NoError(t, c.createFile(session, "after-the-cut"))
 

@@ -18,6 +18,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr/fserrtest"
+	"github.com/vulcan-fs/vulcan/internal/base/hlc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 )
 
@@ -80,12 +81,12 @@ func TestHandlerSeesCallerDeadlineAndCancellation(t *testing.T) {
 
 func TestClockTravelsInBothDirections(t *testing.T) {
 	f := newFixture(t)
-	future := time.Now().Add(time.Hour).UnixNano()
+	future := time.Now().Add(hlc.MaxLead).UnixNano()
 	f.client.Clock.Observe(future)
 	require.NoError(t, f.callEcho(f.client))
 	laggingClient := f.newEndpoint("client1", pki.RoleClient)
 	require.NoError(t, f.callEcho(laggingClient))
-	require.Greater(t, laggingClient.Clock.Now(), future)
+	require.Equal(t, future, laggingClient.Clock.Latest())
 }
 
 func TestOneWayMessagesArriveInOrder(t *testing.T) {

@@ -18,8 +18,10 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/hlc"
+	"github.com/vulcan-fs/vulcan/internal/base/watch"
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 )
 
@@ -37,6 +39,9 @@ type Endpoint struct {
 	Clock  *hlc.Clock
 	Pool   *Pool
 	Server *Server
+	// MetaAddresses holds the addresses of the control group in the process's
+	// latest cluster map, for code that has no map of its own.
+	MetaAddresses watch.Value[[]string]
 
 	tlsConfig *tls.Config
 	// clusterTag is a hash of the id given to BindCluster, or 0 before that.
@@ -50,6 +55,7 @@ type Endpoint struct {
 func NewEndpoint(identity *pki.Identity) *Endpoint {
 	e := &Endpoint{Identity: identity, Clock: new(hlc.Clock), tlsConfig: identity.NewTLSConfig()}
 	e.tlsConfig.NextProtos = []string{protocolName, untaggedProtocolName}
+	e.tlsConfig.Time = func() time.Time { return identity.GetVerificationTime(e.Clock.GetTime()) }
 	e.tlsConfig.DynamicRecordSizingDisabled = true
 	e.revokedNames.Store(&map[string]bool{})
 	e.Pool, e.Server = newPool(e), newServer(e)

@@ -54,7 +54,8 @@ func (s *Server) serveConnection(tcpConnection *net.TCPConn) {
 	}
 	ctx, cancel := context.WithCancel(context.WithValue(s.ctx, peerKey{}, connection.peer))
 	context.AfterFunc(ctx, connection.close)
-	expiry := time.AfterFunc(time.Until(connection.tls.ConnectionState().PeerCertificates[0].NotAfter), cancel)
+	notAfter := connection.tls.ConnectionState().PeerCertificates[0].NotAfter
+	expiry := time.AfterFunc(notAfter.Sub(s.endpoint.Clock.GetTime()), cancel)
 	defer expiry.Stop()
 	c := &serverConnection{connection: connection, server: s, ctx: ctx, callCtx: context.WithoutCancel(ctx), budget: semaphore.NewWeighted(connectionBudgetBytes)}
 	c.mu.cancelByCallID = make(map[uint64]context.CancelFunc)

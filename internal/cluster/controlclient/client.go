@@ -125,6 +125,7 @@ func (c *Client) ApplyMap(update *controlpb.ClusterMap) error {
 
 func (c *Client) installMap(next *placement.Map) {
 	c.endpoint.AddRevokedNames(next.Record().RevokedNames)
+	c.endpoint.MetaAddresses.Store(next.GetReplicaAddresses(ids.ControlGroup))
 	c.clusterMap.Store(next)
 }
 

@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -122,6 +123,10 @@ func (f *File) Save(path string) error {
 func (f *File) NewEndpoint() (*rpc.Endpoint, error) {
 	identity, err := pki.LoadIdentity(f.CredentialsFile)
 	if err != nil {
+		return nil, err
+	}
+	if err := identity.CheckExpiry(time.Now()); err != nil && identity.Role&(pki.RoleMeta|pki.RoleStorage) == 0 {
+		// A server keeps trying instead, since its clock is often corrected soon after a boot.
 		return nil, err
 	}
 	return rpc.NewEndpoint(identity), nil

@@ -26,7 +26,7 @@ func ServeCertificates(
 		if endpoint.IsRevoked(request.Name) {
 			return nil, fserr.New(fserr.Denied, "the name %q is revoked; choose another", request.Name)
 		}
-		response, err := certifyKey(authority, caller, request)
+		response, err := certifyKey(authority, caller, request, endpoint.Clock.GetTime().Add(pki.CertificateLifetime))
 		if err == nil {
 			logger.Info("certificate issued", "name", request.Name, "caller", caller.Name)
 			ctx, cancel := context.WithTimeout(ctx, recordTimeout)
@@ -39,7 +39,9 @@ func ServeCertificates(
 	})
 }
 
-func certifyKey(authority *pki.Authority, caller pki.Principal, request *nodepb.CertifyRequest) (*nodepb.CertifyResponse, error) {
+func certifyKey(
+	authority *pki.Authority, caller pki.Principal, request *nodepb.CertifyRequest, expiry time.Time,
+) (*nodepb.CertifyResponse, error) {
 	holder := caller
 	if caller.Role == pki.RoleToken {
 		holder = pki.Principal{Name: request.Name, Role: caller.GrantedRole}
@@ -51,7 +53,7 @@ func certifyKey(authority *pki.Authority, caller pki.Principal, request *nodepb.
 	if err != nil {
 		return nil, fserr.New(fserr.Invalid, "public_key: %v", err)
 	}
-	certificate, err := authority.CertifyKey(holder, publicKey, pki.CertificateLifetime)
+	certificate, err := authority.CertifyKey(holder, publicKey, expiry)
 	if err != nil {
 		return nil, fserr.New(fserr.Invalid, "%v", err)
 	}

@@ -82,5 +82,12 @@ func Join(ctx context.Context, token *Token, directory, name string, file config
 			return "", err
 		}
 	}
+	if role == pki.RoleAdmin {
+		// The founding administrator who joins again still has the authority's key.
+		existing, err := pki.LoadAuthority(filepath.Join(directory, AuthorityFileName))
+		if err == nil && existing.HasIssued(identity) {
+			member.Authority = existing
+		}
+	}
 	return member.Save(directory, stem)
 }

@@ -1,19 +1,10 @@
 package control
 
 import (
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
-)
-
-// A session that keeps renewing is expired if it holds the horizon back by more
-// than maxEpochLag epochs for maxLagTime. The time is required too, because
-// manual collections advance the epoch every second.
-const (
-	maxEpochLag = 16
-	maxLagTime  = 10 * time.Minute
 )
 
 // sessionTracker holds what live sessions have reported to one leader. Times are
@@ -22,12 +13,17 @@ type sessionTracker struct {
 	// mu guards reports and its values.
 	mu      sync.Mutex
 	reports map[ids.SessionID]*sessionReport
+	// isolatedAt is the last time at which no session and no storage node reached
+	// the leader, and outageAt the last at which many sessions were overdue.
+	isolatedAt, outageAt time.Duration
 }
 
 type sessionReport struct {
 	// oldestEpoch is 0 until the session reports to this leader.
 	oldestEpoch ids.Epoch
 	renewedAt   time.Duration
+	// relayedAt is the time of the last renewal that another metadata node relayed.
+	relayedAt time.Duration
 	// currentAt is the last time at which the lag was at most maxEpochLag.
 	currentAt time.Duration
 }
@@ -55,30 +51,22 @@ func (t *sessionTracker) recordRenewal(id ids.SessionID, oldestEpoch ids.Epoch, 
 	report.renewedAt = now
 }
 
+func (t *sessionTracker) recordRelayedRenewals(sessions []uint64, now time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, id := range sessions {
+		if report := t.reports[ids.SessionID(id)]; report != nil {
+			report.relayedAt = now
+		}
+	}
+}
+
 func (t *sessionTracker) forgetSessions(sessions []uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, id := range sessions {
 		delete(t.reports, ids.SessionID(id))
 	}
-}
-
-// findExpired returns the sessions of live that are silent or lag, ascending.
-func (t *sessionTracker) findExpired(live []ids.SessionID, epoch ids.Epoch, now, timeout time.Duration) []uint64 {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	var expired []uint64
-	for _, id := range live {
-		report := t.getReportLocked(id, now)
-		if report.oldestEpoch+maxEpochLag >= epoch {
-			report.currentAt = now
-		}
-		if now-report.renewedAt > timeout || now-report.currentAt > maxLagTime {
-			expired = append(expired, uint64(id))
-		}
-	}
-	slices.Sort(expired)
-	return expired
 }
 
 // computeHorizon returns the lowest epoch of the live sessions, and a session

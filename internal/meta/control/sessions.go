@@ -20,6 +20,8 @@ const (
 	// sessionEndInterval batches the ends of short-lived sessions, each round of
 	// which costs a log entry on every shard.
 	sessionEndInterval = 100 * time.Millisecond
+	// maxSessionsPerRound bounds the work of one such log entry.
+	maxSessionsPerRound = 512
 )
 
 func checkLength(parameter, value string) error {
@@ -84,7 +86,8 @@ func (l *leader) endSessions(ctx context.Context, sessions []uint64) error {
 }
 
 func (l *leader) expireSessions() error {
-	expired := l.sessions.findExpired(l.state.listLiveSessions(), l.GetEpoch(), l.getElapsed(), l.policy.SessionTimeout)
+	expired := l.sessions.findExpired(l.state.listLiveSessions(), l.GetEpoch(), l.getElapsed(),
+		l.policy.SessionTimeout, l.getHealth().isStorageUnreachable())
 	if len(expired) == 0 {
 		return nil
 	}
@@ -100,6 +103,7 @@ func (l *leader) expireSessions() error {
 func (l *leader) runSessionEnds() {
 	for ctxtime.Sleep(l.ctx, sessionEndInterval) {
 		if ended, endedBelow := l.state.listEndedSessions(); len(ended) > 0 {
+			ended = ended[:min(len(ended), maxSessionsPerRound)]
 			l.logFailure("end sessions on the shards", l.propagateSessionEnds(ended, endedBelow))
 			continue
 		}

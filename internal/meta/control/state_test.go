@@ -108,16 +108,16 @@ func TestG4UnreportedSessionCountsAsLoggedHorizon(t *testing.T) {
 
 func TestG4TimerStartsWhenLeaderFirstSeesSession(t *testing.T) {
 	tracker, live := newSessionTracker(), []ids.SessionID{1, 2}
-	require.Empty(t, tracker.findExpired(live, 1, time.Hour, time.Minute))
-	tracker.recordRenewal(2, 1, time.Hour+time.Minute)
-	require.Equal(t, []uint64{1}, tracker.findExpired(live, 1, time.Hour+2*time.Minute, time.Minute))
+	require.Empty(t, tracker.findExpired(live, 1, time.Hour, time.Minute, false))
+	tracker.recordRenewal(2, 1, time.Hour+2*time.Minute)
+	require.Equal(t, []uint64{1}, tracker.findExpired(live, 1, time.Hour+2*time.Minute, time.Minute, false))
 }
 
 func TestG4LaggingSessionExpires(t *testing.T) {
 	tracker, live := newSessionTracker(), []ids.SessionID{1}
 	for _, now := range []time.Duration{0, maxLagTime} {
 		tracker.recordRenewal(1, 1, now)
-		require.Empty(t, tracker.findExpired(live, 2+maxEpochLag, now, time.Minute))
+		require.Empty(t, tracker.findExpired(live, 2+maxEpochLag, now, time.Minute, false))
 	}
-	require.Equal(t, []uint64{1}, tracker.findExpired(live, 2+maxEpochLag, maxLagTime+time.Second, time.Minute))
+	require.Equal(t, []uint64{1}, tracker.findExpired(live, 2+maxEpochLag, maxLagTime+time.Second, time.Minute, false))
 }

@@ -32,5 +32,10 @@ func (e *execution) raiseFormat(format version.Format) error {
 	if e.isAtLeast(format) {
 		return nil
 	}
-	return e.updateShard(func(shard *shardpb.ShardRecord) { shard.FormatVersion = uint32(format) })
+	return e.updateShard(func(shard *shardpb.ShardRecord) {
+		if version.Format(shard.FormatVersion) < version.Format2 {
+			shard.TimeRepairStartNs = e.now
+		}
+		shard.FormatVersion = uint32(format)
+	})
 }

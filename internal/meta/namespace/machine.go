@@ -103,6 +103,8 @@ type Result struct {
 	Mutate   *namespacepb.MutateResponse
 	Prepare  *shardpb.PrepareResponse
 	Reclaim  *namespacepb.ReclaimResponse
+	// ResumeKey is set if an EndSessions command must be repeated with this key.
+	ResumeKey []byte
 	// SetLeases is the command, if it is one.
 	SetLeases *shardpb.SetLeases
 }

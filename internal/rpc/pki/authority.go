@@ -16,7 +16,7 @@ const (
 	CertificateLifetime = 365 * 24 * time.Hour
 
 	authorityLifetime = 30 * CertificateLifetime
-	// clockSkewAllowance backdates certificates for machines whose clocks lag.
+	// clockSkewAllowance backdates the authority for machines whose clocks lag.
 	clockSkewAllowance = 30 * 24 * time.Hour
 
 	// serverName is the one DNS name in every certificate. It lets crypto/tls
@@ -41,7 +41,10 @@ func NewAuthority() (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	template := newTemplate(pkix.Name{CommonName: "Vulcan cluster " + rand.Text()[:10]}, authorityLifetime)
+	template := &x509.Certificate{
+		Subject:   pkix.Name{CommonName: "Vulcan cluster " + rand.Text()[:10]},
+		NotBefore: time.Now().Add(-clockSkewAllowance), NotAfter: time.Now().Add(authorityLifetime),
+	}
 	template.IsCA = true
 	template.BasicConstraintsValid = true
 	template.MaxPathLenZero = true
@@ -53,13 +56,16 @@ func NewAuthority() (*Authority, error) {
 	return authority, nil
 }
 
-// CertifyKey returns a certificate that binds publicKey to principal.
-func (a *Authority) CertifyKey(principal Principal, publicKey crypto.PublicKey, lifetime time.Duration) (*x509.Certificate, error) {
+// CertifyKey returns a certificate that binds publicKey to principal until expiry.
+// Its validity begins with the authority's, so no clock can make it "not valid yet".
+func (a *Authority) CertifyKey(
+	principal Principal, publicKey crypto.PublicKey, expiry time.Time,
+) (*x509.Certificate, error) {
 	subject, err := principal.getSubject()
 	if err != nil {
 		return nil, err
 	}
-	template := newTemplate(subject, lifetime)
+	template := &x509.Certificate{Subject: subject, NotBefore: a.certificate.NotBefore, NotAfter: expiry}
 	template.DNSNames = []string{serverName}
 	template.KeyUsage = x509.KeyUsageDigitalSignature
 	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth}
@@ -77,16 +83,11 @@ func (a *Authority) IssueIdentityFor(principal Principal, lifetime time.Duration
 	if err != nil {
 		return nil, err
 	}
-	certificate, err := a.CertifyKey(principal, key.Public(), lifetime)
+	certificate, err := a.CertifyKey(principal, key.Public(), time.Now().Add(lifetime))
 	if err != nil {
 		return nil, err
 	}
 	return newIdentity(key, certificate, a.certificate)
-}
-
-func newTemplate(subject pkix.Name, lifetime time.Duration) *x509.Certificate {
-	now := time.Now()
-	return &x509.Certificate{Subject: subject, NotBefore: now.Add(-clockSkewAllowance), NotAfter: now.Add(lifetime)}
 }
 
 func (a *Authority) signCertificate(template *x509.Certificate, publicKey crypto.PublicKey) (*x509.Certificate, error) {
@@ -95,6 +96,11 @@ func (a *Authority) signCertificate(template *x509.Certificate, publicKey crypto
 		return nil, fmt.Errorf("sign the certificate of %q: %w", template.Subject.CommonName, err)
 	}
 	return x509.ParseCertificate(encoded)
+}
+
+// HasIssued reports whether identity belongs to the authority's cluster.
+func (a *Authority) HasIssued(identity *Identity) bool {
+	return a.certificate.Equal(identity.authority)
 }
 
 // Equal reports whether other is the authority of the same cluster.

@@ -46,6 +46,25 @@ func (i *Identity) GetExpiry() time.Time {
 	return i.keyPair.Load().Leaf.NotAfter
 }
 
+// CheckExpiry returns an error if the certificate has expired at the time now.
+func (i *Identity) CheckExpiry(now time.Time) error {
+	if now.After(i.GetExpiry()) {
+		return fmt.Errorf("the certificate of %q expired at %s, and the time is %s; correct the clock if it is wrong, "+
+			"or else run 'vulcan certificate renew' if the configuration has an authority_file, or join again",
+			i.Name, i.GetExpiry().Format(time.RFC3339), now.UTC().Format(time.RFC3339))
+	}
+	return nil
+}
+
+// GetVerificationTime returns the time at which to verify a peer's certificate:
+// now, unless that precedes the holder's own certificate and so must be wrong.
+func (i *Identity) GetVerificationTime(now time.Time) time.Time {
+	if notBefore := i.keyPair.Load().Leaf.NotBefore; now.Before(notBefore) {
+		return notBefore
+	}
+	return now
+}
+
 // NewTLSConfig returns a configuration for either end of a connection. It
 // accepts only peers that the cluster's authority has certified.
 func (i *Identity) NewTLSConfig() *tls.Config {

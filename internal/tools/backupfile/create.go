@@ -11,6 +11,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/clustertime"
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/backuppb"
@@ -37,6 +38,10 @@ type cut struct {
 // and holds its blocks until Release. After an error it releases them itself.
 func Create(ctx context.Context, client *controlclient.Client, output io.Writer) (Summary, error) {
 	if _, err := client.RefreshMap(ctx); err != nil {
+		return Summary{}, err
+	}
+	if err := clustertime.Synchronize(ctx, client); err != nil && !fserr.Is(err, fserr.Invalid) {
+		// A leader of release 0.3.0 answers Invalid, and accepts a cut at any time.
 		return Summary{}, err
 	}
 	for attempt := 0; ; attempt++ {

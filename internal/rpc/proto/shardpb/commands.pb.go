@@ -76,7 +76,7 @@ func (x PrepareRequest_Mode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use PrepareRequest_Mode.Descriptor instead.
 func (PrepareRequest_Mode) EnumDescriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{6, 0}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{7, 0}
 }
 
 type Command struct {
@@ -100,7 +100,11 @@ type Command struct {
 	//	*Command_SetLeases
 	//	*Command_RaiseFormat
 	//	*Command_Decide
-	Action        isCommand_Action `protobuf_oneof:"action"`
+	//	*Command_RepairTimes
+	Action isCommand_Action `protobuf_oneof:"action"`
+	// With end_sessions, from format 2: the key at which the previous entry of the
+	// same request stopped.
+	ResumeKey     []byte `protobuf:"bytes,31,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -273,6 +277,22 @@ func (x *Command) GetDecide() *Decide {
 	return nil
 }
 
+func (x *Command) GetRepairTimes() *RepairTimes {
+	if x != nil {
+		if x, ok := x.Action.(*Command_RepairTimes); ok {
+			return x.RepairTimes
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetResumeKey() []byte {
+	if x != nil {
+		return x.ResumeKey
+	}
+	return nil
+}
+
 type isCommand_Action interface {
 	isCommand_Action()
 }
@@ -331,6 +351,10 @@ type Command_Decide struct {
 	Decide *Decide `protobuf:"bytes,20,opt,name=decide,proto3,oneof"`
 }
 
+type Command_RepairTimes struct {
+	RepairTimes *RepairTimes `protobuf:"bytes,30,opt,name=repair_times,json=repairTimes,proto3,oneof"`
+}
+
 func (*Command_Initialize) isCommand_Action() {}
 
 func (*Command_Mutation) isCommand_Action() {}
@@ -357,6 +381,62 @@ func (*Command_RaiseFormat) isCommand_Action() {}
 
 func (*Command_Decide) isCommand_Action() {}
 
+func (*Command_RepairTimes) isCommand_Action() {}
+
+// RepairTimes lowers the timestamps that a wrong clock wrote in format 1.
+type RepairTimes struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Inodes []uint64               `protobuf:"varint,1,rep,packed,name=inodes,proto3" json:"inodes,omitempty"`
+	// The leader has checked all inodes.
+	IsComplete    bool `protobuf:"varint,2,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepairTimes) Reset() {
+	*x = RepairTimes{}
+	mi := &file_shardpb_commands_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairTimes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairTimes) ProtoMessage() {}
+
+func (x *RepairTimes) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_commands_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairTimes.ProtoReflect.Descriptor instead.
+func (*RepairTimes) Descriptor() ([]byte, []int) {
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RepairTimes) GetInodes() []uint64 {
+	if x != nil {
+		return x.Inodes
+	}
+	return nil
+}
+
+func (x *RepairTimes) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
 // Initialize gives a new shard its slots, and creates the root directory on the
 // shard of its slot. Only the first one has an effect.
 type Initialize struct {
@@ -370,7 +450,7 @@ type Initialize struct {
 
 func (x *Initialize) Reset() {
 	*x = Initialize{}
-	mi := &file_shardpb_commands_proto_msgTypes[1]
+	mi := &file_shardpb_commands_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -382,7 +462,7 @@ func (x *Initialize) String() string {
 func (*Initialize) ProtoMessage() {}
 
 func (x *Initialize) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[1]
+	mi := &file_shardpb_commands_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -395,7 +475,7 @@ func (x *Initialize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Initialize.ProtoReflect.Descriptor instead.
 func (*Initialize) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{1}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Initialize) GetSlotBitmap() []byte {
@@ -435,7 +515,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_shardpb_commands_proto_msgTypes[2]
+	mi := &file_shardpb_commands_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -447,7 +527,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[2]
+	mi := &file_shardpb_commands_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,7 +540,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{2}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Mutation) GetRequest() *namespacepb.MutateRequest {
@@ -531,7 +611,7 @@ type Decide struct {
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_shardpb_commands_proto_msgTypes[3]
+	mi := &file_shardpb_commands_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +623,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[3]
+	mi := &file_shardpb_commands_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +636,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{3}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Decide) GetTransaction() *Transaction {
@@ -590,7 +670,7 @@ type SetLeases struct {
 
 func (x *SetLeases) Reset() {
 	*x = SetLeases{}
-	mi := &file_shardpb_commands_proto_msgTypes[4]
+	mi := &file_shardpb_commands_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +682,7 @@ func (x *SetLeases) String() string {
 func (*SetLeases) ProtoMessage() {}
 
 func (x *SetLeases) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[4]
+	mi := &file_shardpb_commands_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +695,7 @@ func (x *SetLeases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLeases.ProtoReflect.Descriptor instead.
 func (*SetLeases) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{4}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SetLeases) GetSharedKeyHashes() []uint64 {
@@ -655,7 +735,7 @@ type ForgetDecisions struct {
 
 func (x *ForgetDecisions) Reset() {
 	*x = ForgetDecisions{}
-	mi := &file_shardpb_commands_proto_msgTypes[5]
+	mi := &file_shardpb_commands_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +747,7 @@ func (x *ForgetDecisions) String() string {
 func (*ForgetDecisions) ProtoMessage() {}
 
 func (x *ForgetDecisions) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[5]
+	mi := &file_shardpb_commands_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +760,7 @@ func (x *ForgetDecisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetDecisions.ProtoReflect.Descriptor instead.
 func (*ForgetDecisions) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{5}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ForgetDecisions) GetTransactions() []*Transaction {
@@ -714,7 +794,7 @@ type PrepareRequest struct {
 
 func (x *PrepareRequest) Reset() {
 	*x = PrepareRequest{}
-	mi := &file_shardpb_commands_proto_msgTypes[6]
+	mi := &file_shardpb_commands_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +806,7 @@ func (x *PrepareRequest) String() string {
 func (*PrepareRequest) ProtoMessage() {}
 
 func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[6]
+	mi := &file_shardpb_commands_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +819,7 @@ func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareRequest.ProtoReflect.Descriptor instead.
 func (*PrepareRequest) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{6}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PrepareRequest) GetGroup() uint32 {
@@ -825,7 +905,7 @@ type PrepareResponse struct {
 
 func (x *PrepareResponse) Reset() {
 	*x = PrepareResponse{}
-	mi := &file_shardpb_commands_proto_msgTypes[7]
+	mi := &file_shardpb_commands_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +917,7 @@ func (x *PrepareResponse) String() string {
 func (*PrepareResponse) ProtoMessage() {}
 
 func (x *PrepareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[7]
+	mi := &file_shardpb_commands_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +930,7 @@ func (x *PrepareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareResponse.ProtoReflect.Descriptor instead.
 func (*PrepareResponse) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{7}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PrepareResponse) GetIndex() uint64 {
@@ -905,7 +985,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_shardpb_commands_proto_msgTypes[8]
+	mi := &file_shardpb_commands_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +997,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[8]
+	mi := &file_shardpb_commands_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1010,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{8}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ResolveRequest) GetGroup() uint32 {
@@ -955,7 +1035,7 @@ type ResolveResponse struct {
 
 func (x *ResolveResponse) Reset() {
 	*x = ResolveResponse{}
-	mi := &file_shardpb_commands_proto_msgTypes[9]
+	mi := &file_shardpb_commands_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -967,7 +1047,7 @@ func (x *ResolveResponse) String() string {
 func (*ResolveResponse) ProtoMessage() {}
 
 func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[9]
+	mi := &file_shardpb_commands_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -980,7 +1060,7 @@ func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveResponse.ProtoReflect.Descriptor instead.
 func (*ResolveResponse) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{9}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{10}
 }
 
 // GetDecision asks a transaction's decider. If no coordinator is driving the
@@ -994,7 +1074,7 @@ type GetDecisionRequest struct {
 
 func (x *GetDecisionRequest) Reset() {
 	*x = GetDecisionRequest{}
-	mi := &file_shardpb_commands_proto_msgTypes[10]
+	mi := &file_shardpb_commands_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1086,7 @@ func (x *GetDecisionRequest) String() string {
 func (*GetDecisionRequest) ProtoMessage() {}
 
 func (x *GetDecisionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[10]
+	mi := &file_shardpb_commands_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1099,7 @@ func (x *GetDecisionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDecisionRequest.ProtoReflect.Descriptor instead.
 func (*GetDecisionRequest) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{10}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetDecisionRequest) GetTransaction() *Transaction {
@@ -1039,7 +1119,7 @@ type GetDecisionResponse struct {
 
 func (x *GetDecisionResponse) Reset() {
 	*x = GetDecisionResponse{}
-	mi := &file_shardpb_commands_proto_msgTypes[11]
+	mi := &file_shardpb_commands_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1131,7 @@ func (x *GetDecisionResponse) String() string {
 func (*GetDecisionResponse) ProtoMessage() {}
 
 func (x *GetDecisionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[11]
+	mi := &file_shardpb_commands_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1144,7 @@ func (x *GetDecisionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDecisionResponse.ProtoReflect.Descriptor instead.
 func (*GetDecisionResponse) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{11}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetDecisionResponse) GetDecision() *Decision {
@@ -1086,7 +1166,7 @@ type ReadAncestorsRequest struct {
 
 func (x *ReadAncestorsRequest) Reset() {
 	*x = ReadAncestorsRequest{}
-	mi := &file_shardpb_commands_proto_msgTypes[12]
+	mi := &file_shardpb_commands_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1178,7 @@ func (x *ReadAncestorsRequest) String() string {
 func (*ReadAncestorsRequest) ProtoMessage() {}
 
 func (x *ReadAncestorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[12]
+	mi := &file_shardpb_commands_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1191,7 @@ func (x *ReadAncestorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAncestorsRequest.ProtoReflect.Descriptor instead.
 func (*ReadAncestorsRequest) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{12}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadAncestorsRequest) GetDirectory() uint64 {
@@ -1139,7 +1219,7 @@ type Ancestor struct {
 
 func (x *Ancestor) Reset() {
 	*x = Ancestor{}
-	mi := &file_shardpb_commands_proto_msgTypes[13]
+	mi := &file_shardpb_commands_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1231,7 @@ func (x *Ancestor) String() string {
 func (*Ancestor) ProtoMessage() {}
 
 func (x *Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[13]
+	mi := &file_shardpb_commands_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1244,7 @@ func (x *Ancestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
 func (*Ancestor) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{13}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Ancestor) GetDirectory() uint64 {
@@ -1199,7 +1279,7 @@ type ReadAncestorsResponse struct {
 
 func (x *ReadAncestorsResponse) Reset() {
 	*x = ReadAncestorsResponse{}
-	mi := &file_shardpb_commands_proto_msgTypes[14]
+	mi := &file_shardpb_commands_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1291,7 @@ func (x *ReadAncestorsResponse) String() string {
 func (*ReadAncestorsResponse) ProtoMessage() {}
 
 func (x *ReadAncestorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[14]
+	mi := &file_shardpb_commands_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1304,7 @@ func (x *ReadAncestorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAncestorsResponse.ProtoReflect.Descriptor instead.
 func (*ReadAncestorsResponse) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{14}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadAncestorsResponse) GetAncestors() []*Ancestor {
@@ -1245,7 +1325,7 @@ var File_shardpb_commands_proto protoreflect.FileDescriptor
 
 const file_shardpb_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x16shardpb/commands.proto\x12\fvulcan.shard\x1a\x17namespacepb/admin.proto\x1a\x1bnamespacepb/mutations.proto\x1a\x17namespacepb/types.proto\x1a\x15shardpb/records.proto\"\xcd\x06\n" +
+	"\x16shardpb/commands.proto\x12\fvulcan.shard\x1a\x17namespacepb/admin.proto\x1a\x1bnamespacepb/mutations.proto\x1a\x17namespacepb/types.proto\x1a\x15shardpb/records.proto\"\xac\a\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x10R\x06timeNs\x12:\n" +
@@ -1265,8 +1345,15 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\n" +
 	"set_leases\x18\r \x01(\v2\x17.vulcan.shard.SetLeasesH\x00R\tsetLeases\x12#\n" +
 	"\fraise_format\x18\x0e \x01(\rH\x00R\vraiseFormat\x12.\n" +
-	"\x06decide\x18\x14 \x01(\v2\x14.vulcan.shard.DecideH\x00R\x06decideB\b\n" +
-	"\x06action\"T\n" +
+	"\x06decide\x18\x14 \x01(\v2\x14.vulcan.shard.DecideH\x00R\x06decide\x12>\n" +
+	"\frepair_times\x18\x1e \x01(\v2\x19.vulcan.shard.RepairTimesH\x00R\vrepairTimes\x12\x1d\n" +
+	"\n" +
+	"resume_key\x18\x1f \x01(\fR\tresumeKeyB\b\n" +
+	"\x06action\"F\n" +
+	"\vRepairTimes\x12\x16\n" +
+	"\x06inodes\x18\x01 \x03(\x04R\x06inodes\x12\x1f\n" +
+	"\vis_complete\x18\x02 \x01(\bR\n" +
+	"isComplete\"T\n" +
 	"\n" +
 	"Initialize\x12\x1f\n" +
 	"\vslot_bitmap\x18\x01 \x01(\fR\n" +
@@ -1356,78 +1443,80 @@ func file_shardpb_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_shardpb_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_shardpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_shardpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_shardpb_commands_proto_goTypes = []any{
 	(PrepareRequest_Mode)(0),                // 0: vulcan.shard.PrepareRequest.Mode
 	(*Command)(nil),                         // 1: vulcan.shard.Command
-	(*Initialize)(nil),                      // 2: vulcan.shard.Initialize
-	(*Mutation)(nil),                        // 3: vulcan.shard.Mutation
-	(*Decide)(nil),                          // 4: vulcan.shard.Decide
-	(*SetLeases)(nil),                       // 5: vulcan.shard.SetLeases
-	(*ForgetDecisions)(nil),                 // 6: vulcan.shard.ForgetDecisions
-	(*PrepareRequest)(nil),                  // 7: vulcan.shard.PrepareRequest
-	(*PrepareResponse)(nil),                 // 8: vulcan.shard.PrepareResponse
-	(*ResolveRequest)(nil),                  // 9: vulcan.shard.ResolveRequest
-	(*ResolveResponse)(nil),                 // 10: vulcan.shard.ResolveResponse
-	(*GetDecisionRequest)(nil),              // 11: vulcan.shard.GetDecisionRequest
-	(*GetDecisionResponse)(nil),             // 12: vulcan.shard.GetDecisionResponse
-	(*ReadAncestorsRequest)(nil),            // 13: vulcan.shard.ReadAncestorsRequest
-	(*Ancestor)(nil),                        // 14: vulcan.shard.Ancestor
-	(*ReadAncestorsResponse)(nil),           // 15: vulcan.shard.ReadAncestorsResponse
-	nil,                                     // 16: vulcan.shard.SetLeases.RemainingNsEntry
-	(*Transaction)(nil),                     // 17: vulcan.shard.Transaction
-	(*namespacepb.AdvanceEpochRequest)(nil), // 18: vulcan.namespace.AdvanceEpochRequest
-	(*namespacepb.EndSessionsRequest)(nil),  // 19: vulcan.namespace.EndSessionsRequest
-	(*namespacepb.ReclaimRequest)(nil),      // 20: vulcan.namespace.ReclaimRequest
-	(*namespacepb.SetQuotaRequest)(nil),     // 21: vulcan.namespace.SetQuotaRequest
-	(*namespacepb.MutateRequest)(nil),       // 22: vulcan.namespace.MutateRequest
-	(*PreparedStep)(nil),                    // 23: vulcan.shard.PreparedStep
-	(*IntentID)(nil),                        // 24: vulcan.shard.IntentID
-	(*Staging)(nil),                         // 25: vulcan.shard.Staging
-	(*Step)(nil),                            // 26: vulcan.shard.Step
-	(*namespacepb.Caller)(nil),              // 27: vulcan.namespace.Caller
-	(*namespacepb.Entry)(nil),               // 28: vulcan.namespace.Entry
-	(*Decision)(nil),                        // 29: vulcan.shard.Decision
+	(*RepairTimes)(nil),                     // 2: vulcan.shard.RepairTimes
+	(*Initialize)(nil),                      // 3: vulcan.shard.Initialize
+	(*Mutation)(nil),                        // 4: vulcan.shard.Mutation
+	(*Decide)(nil),                          // 5: vulcan.shard.Decide
+	(*SetLeases)(nil),                       // 6: vulcan.shard.SetLeases
+	(*ForgetDecisions)(nil),                 // 7: vulcan.shard.ForgetDecisions
+	(*PrepareRequest)(nil),                  // 8: vulcan.shard.PrepareRequest
+	(*PrepareResponse)(nil),                 // 9: vulcan.shard.PrepareResponse
+	(*ResolveRequest)(nil),                  // 10: vulcan.shard.ResolveRequest
+	(*ResolveResponse)(nil),                 // 11: vulcan.shard.ResolveResponse
+	(*GetDecisionRequest)(nil),              // 12: vulcan.shard.GetDecisionRequest
+	(*GetDecisionResponse)(nil),             // 13: vulcan.shard.GetDecisionResponse
+	(*ReadAncestorsRequest)(nil),            // 14: vulcan.shard.ReadAncestorsRequest
+	(*Ancestor)(nil),                        // 15: vulcan.shard.Ancestor
+	(*ReadAncestorsResponse)(nil),           // 16: vulcan.shard.ReadAncestorsResponse
+	nil,                                     // 17: vulcan.shard.SetLeases.RemainingNsEntry
+	(*Transaction)(nil),                     // 18: vulcan.shard.Transaction
+	(*namespacepb.AdvanceEpochRequest)(nil), // 19: vulcan.namespace.AdvanceEpochRequest
+	(*namespacepb.EndSessionsRequest)(nil),  // 20: vulcan.namespace.EndSessionsRequest
+	(*namespacepb.ReclaimRequest)(nil),      // 21: vulcan.namespace.ReclaimRequest
+	(*namespacepb.SetQuotaRequest)(nil),     // 22: vulcan.namespace.SetQuotaRequest
+	(*namespacepb.MutateRequest)(nil),       // 23: vulcan.namespace.MutateRequest
+	(*PreparedStep)(nil),                    // 24: vulcan.shard.PreparedStep
+	(*IntentID)(nil),                        // 25: vulcan.shard.IntentID
+	(*Staging)(nil),                         // 26: vulcan.shard.Staging
+	(*Step)(nil),                            // 27: vulcan.shard.Step
+	(*namespacepb.Caller)(nil),              // 28: vulcan.namespace.Caller
+	(*namespacepb.Entry)(nil),               // 29: vulcan.namespace.Entry
+	(*Decision)(nil),                        // 30: vulcan.shard.Decision
 }
 var file_shardpb_commands_proto_depIdxs = []int32{
-	2,  // 0: vulcan.shard.Command.initialize:type_name -> vulcan.shard.Initialize
-	3,  // 1: vulcan.shard.Command.mutation:type_name -> vulcan.shard.Mutation
-	7,  // 2: vulcan.shard.Command.prepare:type_name -> vulcan.shard.PrepareRequest
-	9,  // 3: vulcan.shard.Command.resolve:type_name -> vulcan.shard.ResolveRequest
-	17, // 4: vulcan.shard.Command.abort:type_name -> vulcan.shard.Transaction
-	6,  // 5: vulcan.shard.Command.forget:type_name -> vulcan.shard.ForgetDecisions
-	18, // 6: vulcan.shard.Command.advance_epoch:type_name -> vulcan.namespace.AdvanceEpochRequest
-	19, // 7: vulcan.shard.Command.end_sessions:type_name -> vulcan.namespace.EndSessionsRequest
-	20, // 8: vulcan.shard.Command.reclaim:type_name -> vulcan.namespace.ReclaimRequest
-	21, // 9: vulcan.shard.Command.set_quota:type_name -> vulcan.namespace.SetQuotaRequest
-	5,  // 10: vulcan.shard.Command.set_leases:type_name -> vulcan.shard.SetLeases
-	4,  // 11: vulcan.shard.Command.decide:type_name -> vulcan.shard.Decide
-	22, // 12: vulcan.shard.Mutation.request:type_name -> vulcan.namespace.MutateRequest
-	17, // 13: vulcan.shard.Mutation.transaction:type_name -> vulcan.shard.Transaction
-	23, // 14: vulcan.shard.Mutation.prepared:type_name -> vulcan.shard.PreparedStep
-	24, // 15: vulcan.shard.Mutation.intents:type_name -> vulcan.shard.IntentID
-	25, // 16: vulcan.shard.Mutation.staging:type_name -> vulcan.shard.Staging
-	17, // 17: vulcan.shard.Decide.transaction:type_name -> vulcan.shard.Transaction
-	8,  // 18: vulcan.shard.Decide.prepared:type_name -> vulcan.shard.PrepareResponse
-	16, // 19: vulcan.shard.SetLeases.remaining_ns:type_name -> vulcan.shard.SetLeases.RemainingNsEntry
-	17, // 20: vulcan.shard.ForgetDecisions.transactions:type_name -> vulcan.shard.Transaction
-	17, // 21: vulcan.shard.PrepareRequest.transaction:type_name -> vulcan.shard.Transaction
-	26, // 22: vulcan.shard.PrepareRequest.steps:type_name -> vulcan.shard.Step
-	27, // 23: vulcan.shard.PrepareRequest.caller:type_name -> vulcan.namespace.Caller
-	0,  // 24: vulcan.shard.PrepareRequest.mode:type_name -> vulcan.shard.PrepareRequest.Mode
-	8,  // 25: vulcan.shard.PrepareRequest.predicted:type_name -> vulcan.shard.PrepareResponse
-	23, // 26: vulcan.shard.PrepareResponse.steps:type_name -> vulcan.shard.PreparedStep
-	28, // 27: vulcan.shard.PrepareResponse.actual_entry:type_name -> vulcan.namespace.Entry
-	29, // 28: vulcan.shard.ResolveRequest.decisions:type_name -> vulcan.shard.Decision
-	17, // 29: vulcan.shard.GetDecisionRequest.transaction:type_name -> vulcan.shard.Transaction
-	29, // 30: vulcan.shard.GetDecisionResponse.decision:type_name -> vulcan.shard.Decision
-	17, // 31: vulcan.shard.ReadAncestorsRequest.transaction:type_name -> vulcan.shard.Transaction
-	14, // 32: vulcan.shard.ReadAncestorsResponse.ancestors:type_name -> vulcan.shard.Ancestor
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	3,  // 0: vulcan.shard.Command.initialize:type_name -> vulcan.shard.Initialize
+	4,  // 1: vulcan.shard.Command.mutation:type_name -> vulcan.shard.Mutation
+	8,  // 2: vulcan.shard.Command.prepare:type_name -> vulcan.shard.PrepareRequest
+	10, // 3: vulcan.shard.Command.resolve:type_name -> vulcan.shard.ResolveRequest
+	18, // 4: vulcan.shard.Command.abort:type_name -> vulcan.shard.Transaction
+	7,  // 5: vulcan.shard.Command.forget:type_name -> vulcan.shard.ForgetDecisions
+	19, // 6: vulcan.shard.Command.advance_epoch:type_name -> vulcan.namespace.AdvanceEpochRequest
+	20, // 7: vulcan.shard.Command.end_sessions:type_name -> vulcan.namespace.EndSessionsRequest
+	21, // 8: vulcan.shard.Command.reclaim:type_name -> vulcan.namespace.ReclaimRequest
+	22, // 9: vulcan.shard.Command.set_quota:type_name -> vulcan.namespace.SetQuotaRequest
+	6,  // 10: vulcan.shard.Command.set_leases:type_name -> vulcan.shard.SetLeases
+	5,  // 11: vulcan.shard.Command.decide:type_name -> vulcan.shard.Decide
+	2,  // 12: vulcan.shard.Command.repair_times:type_name -> vulcan.shard.RepairTimes
+	23, // 13: vulcan.shard.Mutation.request:type_name -> vulcan.namespace.MutateRequest
+	18, // 14: vulcan.shard.Mutation.transaction:type_name -> vulcan.shard.Transaction
+	24, // 15: vulcan.shard.Mutation.prepared:type_name -> vulcan.shard.PreparedStep
+	25, // 16: vulcan.shard.Mutation.intents:type_name -> vulcan.shard.IntentID
+	26, // 17: vulcan.shard.Mutation.staging:type_name -> vulcan.shard.Staging
+	18, // 18: vulcan.shard.Decide.transaction:type_name -> vulcan.shard.Transaction
+	9,  // 19: vulcan.shard.Decide.prepared:type_name -> vulcan.shard.PrepareResponse
+	17, // 20: vulcan.shard.SetLeases.remaining_ns:type_name -> vulcan.shard.SetLeases.RemainingNsEntry
+	18, // 21: vulcan.shard.ForgetDecisions.transactions:type_name -> vulcan.shard.Transaction
+	18, // 22: vulcan.shard.PrepareRequest.transaction:type_name -> vulcan.shard.Transaction
+	27, // 23: vulcan.shard.PrepareRequest.steps:type_name -> vulcan.shard.Step
+	28, // 24: vulcan.shard.PrepareRequest.caller:type_name -> vulcan.namespace.Caller
+	0,  // 25: vulcan.shard.PrepareRequest.mode:type_name -> vulcan.shard.PrepareRequest.Mode
+	9,  // 26: vulcan.shard.PrepareRequest.predicted:type_name -> vulcan.shard.PrepareResponse
+	24, // 27: vulcan.shard.PrepareResponse.steps:type_name -> vulcan.shard.PreparedStep
+	29, // 28: vulcan.shard.PrepareResponse.actual_entry:type_name -> vulcan.namespace.Entry
+	30, // 29: vulcan.shard.ResolveRequest.decisions:type_name -> vulcan.shard.Decision
+	18, // 30: vulcan.shard.GetDecisionRequest.transaction:type_name -> vulcan.shard.Transaction
+	30, // 31: vulcan.shard.GetDecisionResponse.decision:type_name -> vulcan.shard.Decision
+	18, // 32: vulcan.shard.ReadAncestorsRequest.transaction:type_name -> vulcan.shard.Transaction
+	15, // 33: vulcan.shard.ReadAncestorsResponse.ancestors:type_name -> vulcan.shard.Ancestor
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_shardpb_commands_proto_init() }
@@ -1450,15 +1539,16 @@ func file_shardpb_commands_proto_init() {
 		(*Command_SetLeases)(nil),
 		(*Command_RaiseFormat)(nil),
 		(*Command_Decide)(nil),
+		(*Command_RepairTimes)(nil),
 	}
-	file_shardpb_commands_proto_msgTypes[2].OneofWrappers = []any{}
+	file_shardpb_commands_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shardpb_commands_proto_rawDesc), len(file_shardpb_commands_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

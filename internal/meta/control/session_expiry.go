@@ -1,0 +1,72 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+)
+
+// A session that keeps renewing is expired if it holds the horizon back by more
+// than maxEpochLag epochs for maxLagTime. The time is required too, because
+// manual collections advance the epoch every second.
+const (
+	maxEpochLag = 16
+	maxLagTime  = 10 * time.Minute
+)
+
+// When many sessions are overdue at once, a network outage is likelier than the
+// failure of their machines. Their timeout is then outageTimeoutFactor times as
+// long. Many means all of at least two, or a majority of at least minOutageSessionCount.
+const (
+	outageTimeoutFactor   = 20
+	minOutageSessionCount = 8
+)
+
+// findExpired returns the sessions of live that have timed out or lag, ascending.
+// isStorageUnreachable means that the leader receives no storage heartbeat.
+func (t *sessionTracker) findExpired(
+	live []ids.SessionID, epoch ids.Epoch, now, timeout time.Duration, isStorageUnreachable bool,
+) []uint64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.detectOutageLocked(live, now, timeout, isStorageUnreachable)
+	var expired []uint64
+	for _, id := range live {
+		report := t.getReportLocked(id, now)
+		// A session that does not reach the leader cannot learn the epoch.
+		if report.oldestEpoch+maxEpochLag >= epoch || now-report.renewedAt > timeout {
+			report.currentAt = now
+		}
+		idleTime := now - max(report.renewedAt, report.relayedAt, t.isolatedAt)
+		hasTimedOut := min(idleTime, now-t.outageAt) > timeout || idleTime > outageTimeoutFactor*timeout
+		if hasTimedOut || now-report.currentAt > maxLagTime {
+			expired = append(expired, uint64(id))
+		}
+	}
+	slices.Sort(expired)
+	return expired
+}
+
+func (t *sessionTracker) detectOutageLocked(
+	live []ids.SessionID, now, timeout time.Duration, isStorageUnreachable bool,
+) {
+	overdueCount := 0
+	for _, id := range live {
+		if report := t.getReportLocked(id, now); now-max(report.renewedAt, report.relayedAt) > timeout/2 {
+			overdueCount++
+		}
+	}
+	areAllOverdue := overdueCount == len(live)
+	switch {
+	case areAllOverdue && isStorageUnreachable:
+		t.isolatedAt = now
+	case areAllOverdue && overdueCount > 1, overdueCount >= minOutageSessionCount && 2*overdueCount > len(live):
+		t.outageAt = now
+	}
+}
+
+// isStorageUnreachable reports whether the map has storage nodes, of which none is up.
+func (h health) isStorageUnreachable() bool {
+	return len(h.storage) > 0 && !slices.ContainsFunc(h.storage, func(node storageHealth) bool { return node.isUp })
+}
