@@ -796,6 +796,164 @@ func (x *HistoryTrim) GetMaxBytes() int64 {
 	return 0
 }
 
+// CheckHistory pages through the history of a shard, and checks that each item has its record.
+type CheckHistoryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Cursor        []byte                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckHistoryRequest) Reset() {
+	*x = CheckHistoryRequest{}
+	mi := &file_namespacepb_history_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckHistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckHistoryRequest) ProtoMessage() {}
+
+func (x *CheckHistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_history_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckHistoryRequest.ProtoReflect.Descriptor instead.
+func (*CheckHistoryRequest) Descriptor() ([]byte, []int) {
+	return file_namespacepb_history_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *CheckHistoryRequest) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *CheckHistoryRequest) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+type HistoryProblem struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Inode         uint64                 `protobuf:"varint,1,opt,name=inode,proto3" json:"inode,omitempty"`
+	Description   string                 `protobuf:"bytes,2,opt,name=description,proto3" json:"description,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryProblem) Reset() {
+	*x = HistoryProblem{}
+	mi := &file_namespacepb_history_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryProblem) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryProblem) ProtoMessage() {}
+
+func (x *HistoryProblem) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_history_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryProblem.ProtoReflect.Descriptor instead.
+func (*HistoryProblem) Descriptor() ([]byte, []int) {
+	return file_namespacepb_history_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *HistoryProblem) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
+func (x *HistoryProblem) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
+}
+
+type CheckHistoryResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Problems []*HistoryProblem      `protobuf:"bytes,1,rep,name=problems,proto3" json:"problems,omitempty"`
+	// Empty on the last page.
+	Cursor        []byte `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckHistoryResponse) Reset() {
+	*x = CheckHistoryResponse{}
+	mi := &file_namespacepb_history_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckHistoryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckHistoryResponse) ProtoMessage() {}
+
+func (x *CheckHistoryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_history_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckHistoryResponse.ProtoReflect.Descriptor instead.
+func (*CheckHistoryResponse) Descriptor() ([]byte, []int) {
+	return file_namespacepb_history_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *CheckHistoryResponse) GetProblems() []*HistoryProblem {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
+}
+
+func (x *CheckHistoryResponse) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
 var File_namespacepb_history_proto protoreflect.FileDescriptor
 
 const file_namespacepb_history_proto_rawDesc = "" +
@@ -850,7 +1008,16 @@ const file_namespacepb_history_proto_rawDesc = "" +
 	"elapsed_ns\x18\x02 \x01(\x03R\telapsedNs\"D\n" +
 	"\vHistoryTrim\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\x04R\aproject\x12\x1b\n" +
-	"\tmax_bytes\x18\x02 \x01(\x03R\bmaxBytes*k\n" +
+	"\tmax_bytes\x18\x02 \x01(\x03R\bmaxBytes\"C\n" +
+	"\x13CheckHistoryRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"H\n" +
+	"\x0eHistoryProblem\x12\x14\n" +
+	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12 \n" +
+	"\vdescription\x18\x02 \x01(\tR\vdescription\"l\n" +
+	"\x14CheckHistoryResponse\x12<\n" +
+	"\bproblems\x18\x01 \x03(\v2 .vulcan.namespace.HistoryProblemR\bproblems\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor*k\n" +
 	"\bEndCause\x12\x19\n" +
 	"\x15END_CAUSE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11END_CAUSE_REMOVED\x10\x01\x12\x16\n" +
@@ -870,7 +1037,7 @@ func file_namespacepb_history_proto_rawDescGZIP() []byte {
 }
 
 var file_namespacepb_history_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_namespacepb_history_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_namespacepb_history_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_namespacepb_history_proto_goTypes = []any{
 	(EndCause)(0),                        // 0: vulcan.namespace.EndCause
 	(*Remover)(nil),                      // 1: vulcan.namespace.Remover
@@ -884,23 +1051,27 @@ var file_namespacepb_history_proto_goTypes = []any{
 	(*ListProjectHistoriesResponse)(nil), // 9: vulcan.namespace.ListProjectHistoriesResponse
 	(*LeaderUptime)(nil),                 // 10: vulcan.namespace.LeaderUptime
 	(*HistoryTrim)(nil),                  // 11: vulcan.namespace.HistoryTrim
-	(*Entry)(nil),                        // 12: vulcan.namespace.Entry
-	(*Caller)(nil),                       // 13: vulcan.namespace.Caller
-	(*InodeState)(nil),                   // 14: vulcan.namespace.InodeState
+	(*CheckHistoryRequest)(nil),          // 12: vulcan.namespace.CheckHistoryRequest
+	(*HistoryProblem)(nil),               // 13: vulcan.namespace.HistoryProblem
+	(*CheckHistoryResponse)(nil),         // 14: vulcan.namespace.CheckHistoryResponse
+	(*Entry)(nil),                        // 15: vulcan.namespace.Entry
+	(*Caller)(nil),                       // 16: vulcan.namespace.Caller
+	(*InodeState)(nil),                   // 17: vulcan.namespace.InodeState
 }
 var file_namespacepb_history_proto_depIdxs = []int32{
-	12, // 0: vulcan.namespace.NameSpan.entry:type_name -> vulcan.namespace.Entry
+	15, // 0: vulcan.namespace.NameSpan.entry:type_name -> vulcan.namespace.Entry
 	0,  // 1: vulcan.namespace.NameSpan.cause:type_name -> vulcan.namespace.EndCause
 	1,  // 2: vulcan.namespace.NameSpan.remover:type_name -> vulcan.namespace.Remover
-	13, // 3: vulcan.namespace.ListNameSpansRequest.caller:type_name -> vulcan.namespace.Caller
+	16, // 3: vulcan.namespace.ListNameSpansRequest.caller:type_name -> vulcan.namespace.Caller
 	2,  // 4: vulcan.namespace.ListNameSpansResponse.spans:type_name -> vulcan.namespace.NameSpan
-	14, // 5: vulcan.namespace.GetPastInodeResponse.state:type_name -> vulcan.namespace.InodeState
+	17, // 5: vulcan.namespace.GetPastInodeResponse.state:type_name -> vulcan.namespace.InodeState
 	7,  // 6: vulcan.namespace.ListProjectHistoriesResponse.histories:type_name -> vulcan.namespace.ProjectHistory
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	13, // 7: vulcan.namespace.CheckHistoryResponse.problems:type_name -> vulcan.namespace.HistoryProblem
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_history_proto_init() }
@@ -915,7 +1086,7 @@ func file_namespacepb_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_history_proto_rawDesc), len(file_namespacepb_history_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

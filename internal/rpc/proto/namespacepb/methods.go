@@ -32,11 +32,13 @@ var (
 // Calls that read history.
 var (
 	ListNameSpans = rpc.NewMethod[ListNameSpansRequest, ListNameSpansResponse](
-		220, "namespace.ListNameSpans", clientRoles)
+		224, "namespace.ListNameSpans", clientRoles)
 	GetPastInode = rpc.NewMethod[GetPastInodeRequest, GetPastInodeResponse](
-		221, "namespace.GetPastInode", clientRoles)
+		225, "namespace.GetPastInode", clientRoles)
 	ListProjectHistories = rpc.NewMethod[ListProjectHistoriesRequest, ListProjectHistoriesResponse](
-		222, "namespace.ListProjectHistories", controlRoles)
+		226, "namespace.ListProjectHistories", controlRoles)
+	CheckHistory = rpc.NewMethod[CheckHistoryRequest, CheckHistoryResponse](
+		227, "namespace.CheckHistory", controlRoles)
 )
 
 // Calls of the control plane and of administrators.

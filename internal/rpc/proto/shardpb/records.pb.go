@@ -1542,8 +1542,10 @@ type ReplaceEntry struct {
 	// An absent entry is an absent name.
 	OldEntry *namespacepb.Entry `protobuf:"bytes,3,opt,name=old_entry,json=oldEntry,proto3" json:"old_entry,omitempty"`
 	NewEntry *namespacepb.Entry `protobuf:"bytes,4,opt,name=new_entry,json=newEntry,proto3" json:"new_entry,omitempty"`
-	// The old entry is deleted, not moved, so history keeps it.
-	IsDeletion    bool `protobuf:"varint,5,opt,name=is_deletion,json=isDeletion,proto3" json:"is_deletion,omitempty"`
+	// The old entry is deleted, not moved.
+	IsDeletion bool `protobuf:"varint,5,opt,name=is_deletion,json=isDeletion,proto3" json:"is_deletion,omitempty"`
+	// Format 2: set for an unlink or rmdir.
+	Remover       *namespacepb.Remover `protobuf:"bytes,15,opt,name=remover,proto3" json:"remover,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1611,6 +1613,13 @@ func (x *ReplaceEntry) GetIsDeletion() bool {
 		return x.IsDeletion
 	}
 	return false
+}
+
+func (x *ReplaceEntry) GetRemover() *namespacepb.Remover {
+	if x != nil {
+		return x.Remover
+	}
+	return nil
 }
 
 type CreateInode struct {
@@ -2263,14 +2272,15 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\x10remove_directory\x18\x06 \x01(\x04H\x00R\x0fremoveDirectory\x12!\n" +
 	"\vcheck_owner\x18\a \x01(\x04H\x00R\n" +
 	"checkOwnerB\b\n" +
-	"\x06action\"\xcd\x01\n" +
+	"\x06action\"\x82\x02\n" +
 	"\fReplaceEntry\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x124\n" +
 	"\told_entry\x18\x03 \x01(\v2\x17.vulcan.namespace.EntryR\boldEntry\x124\n" +
 	"\tnew_entry\x18\x04 \x01(\v2\x17.vulcan.namespace.EntryR\bnewEntry\x12\x1f\n" +
 	"\vis_deletion\x18\x05 \x01(\bR\n" +
-	"isDeletion\"\xa0\x02\n" +
+	"isDeletion\x123\n" +
+	"\aremover\x18\x0f \x01(\v2\x19.vulcan.namespace.RemoverR\aremover\"\xa0\x02\n" +
 	"\vCreateInode\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -2360,8 +2370,9 @@ var file_shardpb_records_proto_goTypes = []any{
 	(*namespacepb.Extent)(nil),         // 28: vulcan.namespace.Extent
 	(*namespacepb.Entry)(nil),          // 29: vulcan.namespace.Entry
 	(*namespacepb.MutateResponse)(nil), // 30: vulcan.namespace.MutateResponse
-	(*namespacepb.InodeState)(nil),     // 31: vulcan.namespace.InodeState
-	(*namespacepb.MutationID)(nil),     // 32: vulcan.namespace.MutationID
+	(*namespacepb.Remover)(nil),        // 31: vulcan.namespace.Remover
+	(*namespacepb.InodeState)(nil),     // 32: vulcan.namespace.InodeState
+	(*namespacepb.MutationID)(nil),     // 33: vulcan.namespace.MutationID
 }
 var file_shardpb_records_proto_depIdxs = []int32{
 	25, // 0: vulcan.shard.ShardRecord.project_changes:type_name -> vulcan.namespace.ProjectChange
@@ -2389,20 +2400,21 @@ var file_shardpb_records_proto_depIdxs = []int32{
 	19, // 22: vulcan.shard.Step.move_directory:type_name -> vulcan.shard.MoveDirectory
 	29, // 23: vulcan.shard.ReplaceEntry.old_entry:type_name -> vulcan.namespace.Entry
 	29, // 24: vulcan.shard.ReplaceEntry.new_entry:type_name -> vulcan.namespace.Entry
-	16, // 25: vulcan.shard.PreparedStep.step:type_name -> vulcan.shard.Step
-	31, // 26: vulcan.shard.PreparedStep.state:type_name -> vulcan.namespace.InodeState
-	8,  // 27: vulcan.shard.PreparedStep.failure:type_name -> vulcan.shard.Failure
-	15, // 28: vulcan.shard.IntentRecord.transaction:type_name -> vulcan.shard.Transaction
-	20, // 29: vulcan.shard.IntentRecord.steps:type_name -> vulcan.shard.PreparedStep
-	22, // 30: vulcan.shard.IntentRecord.staging:type_name -> vulcan.shard.Staging
-	32, // 31: vulcan.shard.IntentRecord.mutation:type_name -> vulcan.namespace.MutationID
-	15, // 32: vulcan.shard.Decision.transaction:type_name -> vulcan.shard.Transaction
-	23, // 33: vulcan.shard.Decision.committed:type_name -> vulcan.shard.IntentID
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	31, // 25: vulcan.shard.ReplaceEntry.remover:type_name -> vulcan.namespace.Remover
+	16, // 26: vulcan.shard.PreparedStep.step:type_name -> vulcan.shard.Step
+	32, // 27: vulcan.shard.PreparedStep.state:type_name -> vulcan.namespace.InodeState
+	8,  // 28: vulcan.shard.PreparedStep.failure:type_name -> vulcan.shard.Failure
+	15, // 29: vulcan.shard.IntentRecord.transaction:type_name -> vulcan.shard.Transaction
+	20, // 30: vulcan.shard.IntentRecord.steps:type_name -> vulcan.shard.PreparedStep
+	22, // 31: vulcan.shard.IntentRecord.staging:type_name -> vulcan.shard.Staging
+	33, // 32: vulcan.shard.IntentRecord.mutation:type_name -> vulcan.namespace.MutationID
+	15, // 33: vulcan.shard.Decision.transaction:type_name -> vulcan.shard.Transaction
+	23, // 34: vulcan.shard.Decision.committed:type_name -> vulcan.shard.IntentID
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_shardpb_records_proto_init() }

@@ -527,6 +527,7 @@ func (m *ReplaceEntry) CloneVT() *ReplaceEntry {
 	r.OldEntry = m.OldEntry.CloneVT()
 	r.NewEntry = m.NewEntry.CloneVT()
 	r.IsDeletion = m.IsDeletion
+	r.Remover = m.Remover.CloneVT()
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1549,6 +1550,9 @@ func (this *ReplaceEntry) EqualVT(that *ReplaceEntry) bool {
 		return false
 	}
 	if this.IsDeletion != that.IsDeletion {
+		return false
+	}
+	if !this.Remover.EqualVT(that.Remover) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3130,6 +3134,16 @@ func (m *ReplaceEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Remover != nil {
+		size, err := m.Remover.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7a
+	}
 	if m.IsDeletion {
 		i--
 		if m.IsDeletion {
@@ -4191,6 +4205,10 @@ func (m *ReplaceEntry) SizeVT() (n int) {
 	}
 	if m.IsDeletion {
 		n += 2
+	}
+	if m.Remover != nil {
+		l = m.Remover.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7670,6 +7688,42 @@ func (m *ReplaceEntry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDeletion = bool(v != 0)
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Remover", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Remover == nil {
+				m.Remover = &namespacepb.Remover{}
+			}
+			if err := m.Remover.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
