@@ -103,7 +103,7 @@ func newNodeDrainCommand(options *globalOptions) *cobra.Command {
 func newNodeResumeCommand(options *globalOptions) *cobra.Command {
 	return &cobra.Command{
 		Use:     "resume NAME",
-		Short:   "Cancel the drain of a node",
+		Short:   "Cancel the drain of a node, or the removal of a storage node",
 		Example: "  vulcan node resume storage4",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -115,9 +115,10 @@ func newNodeResumeCommand(options *globalOptions) *cobra.Command {
 func newNodeRemoveCommand(options *globalOptions) *cobra.Command {
 	var force bool
 	command := &cobra.Command{
-		Use:     "remove NAME",
-		Short:   "Remove a drained node from the cluster",
-		Long:    "Remove a drained node. With --force, the node's data is abandoned and rebuilt\nfrom the other copies: use that for a node that will not return.",
+		Use:   "remove NAME",
+		Short: "Remove a drained node from the cluster",
+		Long: "Remove a node whose data other nodes hold. With --force, its data is abandoned and\n" +
+			"rebuilt from the other copies, if there are any: keep its disk until 'vulcan fsck' passes.",
 		Example: "  vulcan node remove storage4\n  vulcan node remove meta2 --force",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {

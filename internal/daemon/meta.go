@@ -42,6 +42,7 @@ func RunMeta(ctx context.Context, file *config.File) error {
 			SessionTimeout:     file.Meta.SessionTimeout.Duration,
 			StorageDownTimeout: file.Meta.StorageDownTimeout.Duration,
 			StorageOutTimeout:  file.Meta.StorageOutTimeout.Duration,
+			DomainOutTimeout:   file.Meta.DomainOutTimeout.Duration,
 			GCInterval:         file.Meta.GCInterval.Duration,
 			Retention:          convertOptionalDuration(file.Meta.Retention),
 		})

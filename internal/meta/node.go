@@ -68,6 +68,7 @@ type Options struct {
 	SessionTimeout     time.Duration
 	StorageDownTimeout time.Duration
 	StorageOutTimeout  time.Duration
+	DomainOutTimeout   time.Duration
 	GCInterval         time.Duration
 	Retention          time.Duration
 }
@@ -120,7 +121,8 @@ func Start(options Options) (*Node, error) {
 	n.control = control.NewService(server, control.Options{
 		Policy: control.Policy{
 			SessionTimeout: options.SessionTimeout, DownTimeout: options.StorageDownTimeout, OutTimeout: options.StorageOutTimeout,
-			GCInterval: options.GCInterval, Retention: options.Retention,
+			DomainOutTimeout: options.DomainOutTimeout,
+			GCInterval:       options.GCInterval, Retention: options.Retention,
 		},
 		Address: options.Address, FoundingLayout: layout, Client: n.client, Logger: options.Logger, Registerer: options.Registerer,
 	})

@@ -10,6 +10,7 @@ type Meta struct {
 	SessionTimeout     Duration  `toml:"session_timeout,omitempty"`
 	StorageDownTimeout Duration  `toml:"storage_down_timeout,omitempty"`
 	StorageOutTimeout  Duration  `toml:"storage_out_timeout,omitempty"`
+	DomainOutTimeout   Duration  `toml:"storage_domain_out_timeout,omitempty"`
 	GCInterval         Duration  `toml:"gc_interval,omitempty"`
 	// Retention is nil for the default; 0 keeps no history.
 	Retention *Duration `toml:"retention,omitempty"`

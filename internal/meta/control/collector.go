@@ -62,10 +62,11 @@ func (l *leader) runCollector() {
 		if l.ctx.Err() != nil {
 			return
 		}
-		start := time.Now()
+		start, mapVersion := time.Now(), l.getMap().GetVersion()
 		cycle, err := gc.RunCycle(l.ctx, l, l.shards, retention)
 		if duration = time.Since(start); err == nil {
 			cycle.DurationNanoseconds, cycle.IsRequested = int64(duration), isRequested
+			cycle.MapVersion = mapVersion
 			_, err = l.propose(l.ctx, &controlpb.Command{Operation: &controlpb.Command_CompleteCycle{CompleteCycle: cycle}})
 		}
 		l.metrics.recordCycle(duration, err)
@@ -101,6 +102,9 @@ func (l *leader) waitForNextCycle(lastDuration time.Duration) (retention time.Du
 		// A sweep that takes far longer than the mark has probably failed.
 		sweepWait := min(10*pause, maxSweepWait)
 		cycle := l.state.view.Load().cycle
+		if current.isAuditDue(cycle) {
+			pause = lastDuration
+		}
 		isSwept := current.findUnswept(cycle.GetEpoch()) == nil
 		if paused := time.Since(start); paused >= pause && (isSwept || paused >= sweepWait) {
 			return retention, false

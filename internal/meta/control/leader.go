@@ -11,6 +11,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/version"
+	"github.com/vulcan-fs/vulcan/internal/base/watch"
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
@@ -38,6 +39,8 @@ type leader struct {
 	sessions   *sessionTracker
 	nodes      *nodeTracker
 	inodeCount atomic.Int64
+	// storageFaults is replaced at each tick.
+	storageFaults watch.Value[faultRecords]
 
 	edits chan pendingEdit
 	// Senders on sessionEnded and gcRequests do not block. gcRequests carries a

@@ -119,8 +119,7 @@ func (l *leader) commitEdits(batch []pendingEdit) (isChanged bool) {
 // reconcileMap makes the changes that follow from the heartbeats.
 func (l *leader) reconcileMap(editor *mapEditor) error {
 	current := l.nodes.getHealth(editor.next, l.getElapsed())
-	editor.advanceCleanVersion(current.storage)
-	editor.updateLiveness(current.storage, l.policy, l.logger)
+	l.reconcileStorage(editor, current)
 	editor.updateFullness(current, l.logger)
 	editor.rebalanceGroups(current)
 	return nil
@@ -135,7 +134,7 @@ func (l *leader) setNodeState(ctx context.Context, request *controlpb.SetNodeSta
 		// A name that was removed and added again belongs to its highest id.
 		for _, node := range slices.Backward(editor.next.StorageNodes) {
 			if node.Name == request.Name || node.Address == request.Name {
-				return editor.setStorageState(node, request)
+				return editor.setStorageState(current.storage[node.Id-1], request)
 			}
 		}
 		for _, node := range slices.Backward(editor.next.Metadata.Nodes) {
@@ -155,7 +154,7 @@ func checkStateChange(request *controlpb.SetNodeStateRequest, state controlpb.No
 	case request.State == state:
 		return nil
 	case state == stateRemoved:
-		return fserr.New(fserr.Invalid, "node %q was removed; start it with an empty data directory to add it again", request.Name)
+		return fserr.New(fserr.Invalid, "node %q was removed; start it with a new data directory to add it again", request.Name)
 	case request.State == stateDraining && otherActiveCount < minActiveCount:
 		return fserr.New(fserr.Invalid, "draining node %q would leave %d active nodes of its role, expected at least %d; add a node first",
 			request.Name, otherActiveCount, minActiveCount)

@@ -86,7 +86,8 @@ type storageHealth struct {
 	report *controlpb.StorageReport
 	// silence is the time since the last heartbeat, or since the election.
 	silence time.Duration
-	isUp    bool
+	// A node is up if it has a recent heartbeat and no impairment.
+	hasHeartbeat, isUp bool
 }
 
 func (t *nodeTracker) getHealth(clusterMap *controlpb.ClusterMap, now time.Duration) health {
@@ -95,7 +96,11 @@ func (t *nodeTracker) getHealth(clusterMap *controlpb.ClusterMap, now time.Durat
 	result := health{clusterMap: clusterMap, storage: make([]storageHealth, len(clusterMap.GetStorageNodes()))}
 	for index, node := range clusterMap.GetStorageNodes() {
 		last, isKnown := t.storage[node.Id]
-		result.storage[index] = storageHealth{node, last.report, now - last.at, isKnown && now-last.at <= t.upSilence}
+		hasHeartbeat := isKnown && now-last.at <= t.upSilence
+		result.storage[index] = storageHealth{
+			node: node, report: last.report, silence: now - last.at,
+			hasHeartbeat: hasHeartbeat, isUp: hasHeartbeat && node.Impairment == "",
+		}
 	}
 	for _, node := range clusterMap.GetMetadata().GetNodes() {
 		last, isKnown := t.metadata[node.Id]

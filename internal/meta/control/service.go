@@ -47,6 +47,9 @@ type Policy struct {
 	// OutTimeout moves the blocks of a silent storage node to other nodes. The
 	// default is 1 min.
 	OutTimeout time.Duration
+	// DomainOutTimeout replaces OutTimeout for an outage whose repair would fill the
+	// other nodes. The default is 10 times OutTimeout, which allows for a reboot.
+	DomainOutTimeout time.Duration
 	// GCInterval is the minimum pause between GC cycles. The default is 30 s.
 	GCInterval time.Duration
 	// Retention is how long replaced and deleted versions are kept while space
@@ -55,12 +58,14 @@ type Policy struct {
 }
 
 func (p Policy) applyDefaults() Policy {
+	outTimeout := cmp.Or(p.OutTimeout, time.Minute)
 	return Policy{
-		SessionTimeout: cmp.Or(p.SessionTimeout, 30*time.Second),
-		DownTimeout:    cmp.Or(p.DownTimeout, 15*time.Second),
-		OutTimeout:     cmp.Or(p.OutTimeout, time.Minute),
-		GCInterval:     cmp.Or(p.GCInterval, 30*time.Second),
-		Retention:      max(cmp.Or(p.Retention, 24*time.Hour), 0),
+		SessionTimeout:   cmp.Or(p.SessionTimeout, 30*time.Second),
+		DownTimeout:      cmp.Or(p.DownTimeout, 15*time.Second),
+		OutTimeout:       outTimeout,
+		DomainOutTimeout: cmp.Or(p.DomainOutTimeout, 10*outTimeout),
+		GCInterval:       cmp.Or(p.GCInterval, 30*time.Second),
+		Retention:        max(cmp.Or(p.Retention, 24*time.Hour), 0),
 	}
 }
 

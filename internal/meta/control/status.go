@@ -6,9 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
-	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
 )
 
 // maxListedNames bounds the nodes or groups that one problem names.
@@ -40,7 +38,7 @@ func (l *leader) buildStatus() *controlpb.Status {
 	var problems problemList
 	problems.checkMetadata(current)
 	l.checkMetadataDisks(&problems, current)
-	problems.checkStorage(current)
+	l.checkStorage(&problems, current)
 	l.checkClusterVersion(&problems, current.clusterMap)
 	problems.checkDrains(slices.Concat(status.MetadataNodes, status.StorageNodes))
 	if current.isSpaceLow() {
@@ -91,7 +89,7 @@ func (h health) listStorageNodes() []*controlpb.NodeStatus {
 		if node := storage.node; node.State != stateRemoved {
 			nodes = append(nodes, &controlpb.NodeStatus{
 				Id: node.Id, Name: node.Name, Address: node.Address, FailureDomain: node.FailureDomain, State: node.State,
-				IsUp: storage.isUp, IsDrained: isStorageDrained(node, h.clusterMap.CleanVersion), Report: storage.report,
+				IsUp: storage.isUp, IsDrained: storage.isDrained(h.clusterMap.CleanVersion), Report: storage.report,
 			})
 		}
 	}
@@ -147,51 +145,6 @@ func (p *problemList) checkMetadata(current health) {
 	if size := getTargetGroupSize(layout); size < int(layout.GetReplicaCount()) {
 		p.addWarning(fmt.Sprintf("metadata groups have %d of %d replicas", size, layout.ReplicaCount), "add metadata nodes")
 	}
-}
-
-func (p *problemList) checkStorage(current health) {
-	var down, out, repairing, faults, full []string
-	var writableCount int
-	var degradedCount, requestedCount uint64
-	for _, storage := range current.storage {
-		switch node := storage.node; {
-		case node.State == stateRemoved:
-		case node.Out:
-			out = append(out, node.Name)
-		case !storage.isUp:
-			down = append(down, node.Name)
-		default:
-			if hasWeight(node) {
-				writableCount++
-			}
-			if storage.report.GetCleanVersion() < current.clusterMap.RepairVersion {
-				repairing = append(repairing, node.Name)
-			}
-			if fault := storage.report.GetProblem(); fault != "" {
-				faults = append(faults, node.Name+" ("+fault+")")
-			}
-			if storage.report.GetCapacityBytes() > 0 && storagepb.IsFull(storage.report.AvailableBytes) {
-				full = append(full, node.Name)
-			}
-			degradedCount += storage.report.GetDegradedBlockCount()
-			requestedCount += storage.report.GetRequestedBlockCount()
-		}
-	}
-	if writableCount < placement.CopyCount {
-		p.addError(fmt.Sprintf("%d storage nodes accept writes, but a save needs %d", writableCount, placement.CopyCount), "start or add storage nodes")
-	}
-	reportNames(p.addError, "storage nodes are down", down, "restart them; otherwise their blocks are copied to other nodes after the out timeout")
-	reportNames(p.addError, "storage nodes report a fault", faults, "read their logs, and check their disks")
-	reportNames(p.addError, "repair is in progress on storage nodes", repairing, "wait")
-	const repairAction = "wait for repair; if the count stays, run 'vulcan fsck'"
-	if degradedCount > 0 {
-		p.addError(fmt.Sprintf("storage nodes report %d blocks with a missing or corrupt copy, counted once per holder", degradedCount), repairAction)
-	}
-	if requestedCount > 0 {
-		p.addError(fmt.Sprintf("storage nodes have requested %d blocks that they own from other nodes", requestedCount), repairAction)
-	}
-	reportNames(p.addWarning, "storage nodes are full, so other nodes take their blocks and drains wait", full, "delete files or add storage nodes")
-	reportNames(p.addWarning, "storage nodes are down, and other nodes own their blocks", out, "restart them, or run 'vulcan node remove'")
 }
 
 func (p *problemList) checkDrains(nodes []*controlpb.NodeStatus) {

@@ -3,10 +3,10 @@ package control
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"slices"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/mountpoint"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
@@ -103,8 +103,8 @@ func (e *mapEditor) registerStorage(request *controlpb.RegisterStorageRequest) (
 			known = node
 		}
 	}
-	if known.GetState() == stateRemoved && request.ClusterId != "" {
-		return 0, fserr.New(fserr.Invalid, "storage node %q was removed; empty its data directory to add it again", request.Name)
+	if err := checkDisk(known, request); err != nil {
+		return 0, err
 	}
 	if known == nil || known.State == stateRemoved {
 		known = &controlpb.StorageNode{Id: uint32(len(e.next.StorageNodes) + 1), Name: request.Name}
@@ -115,10 +115,38 @@ func (e *mapEditor) registerStorage(request *controlpb.RegisterStorageRequest) (
 	if max(node.CapacityBytes, request.CapacityBytes)-min(node.CapacityBytes, request.CapacityBytes) > node.CapacityBytes/capacityTolerance {
 		node.CapacityBytes, node.BalancedWeight = request.CapacityBytes, 0
 	}
-	node.Down, node.Out = false, false
-	node.RegisteredVersion, e.next.RepairVersion = e.next.Version, e.next.Version
-	e.updateWeight(node)
+	node.DiskId, node.MountPoint, node.RegisteredVersion = request.DiskId, request.MountPoint, e.next.Version
+	e.markUp(node)
 	return node.Id, nil
+}
+
+// checkDisk refuses a data directory that would take the place of the disk of known,
+// which may be nil, by mistake. A replacement has the same address and mount point.
+func checkDisk(known *controlpb.StorageNode, request *controlpb.RegisterStorageRequest) error {
+	// Release 0.3.0 neither sends nor records a disk id.
+	isSameDisk := request.DiskId == known.GetDiskId() || request.DiskId == "" ||
+		known.GetDiskId() == "" && request.ClusterId != ""
+	switch {
+	case known.GetState() == stateRemoved && request.ClusterId != "":
+		return fserr.New(fserr.Invalid, "storage node %q was removed; keep its data directory until 'vulcan fsck' passes, "+
+			"or run 'vulcan node resume %s' to add it again with its blocks", request.Name, request.Name)
+	case known == nil || known.State == stateRemoved || isSameDisk:
+	case known.Address != request.Address && (!known.Out || !known.IsEvacuated):
+		return fserr.New(fserr.Invalid, "the name %q belongs to the storage node at %s, which has another disk; "+
+			"join again with a unique --name", request.Name, known.Address)
+	case mountpoint.IsUnmounted(known.MountPoint, request.DataDirectory, request.MountPoint):
+		return fserr.New(fserr.Invalid, "the disk of storage node %q is not mounted at %s; mount it or its replacement",
+			request.Name, known.MountPoint)
+	}
+	return nil
+}
+
+// markUp returns a modifiable node to service, with whatever its disk now holds.
+func (e *mapEditor) markUp(node *controlpb.StorageNode) {
+	node.Down, node.Impairment = false, ""
+	node.Out, node.IsOutDeferred, node.IsEvacuated = false, false, false
+	e.next.RepairVersion = e.next.Version
+	e.updateWeight(node)
 }
 
 // updateWeight derives the placement inputs of a modifiable node from its other
@@ -143,64 +171,9 @@ func hasWeight(node *controlpb.StorageNode) bool {
 	return len(node.Weights) > 0 && node.Weights[len(node.Weights)-1].Weight > 0
 }
 
-// isStorageDrained reports whether repair has completed without the node.
-func isStorageDrained(node *controlpb.StorageNode, cleanVersion uint64) bool {
-	return len(node.Weights) == 0 || !hasWeight(node) && node.Weights[len(node.Weights)-1].Version <= cleanVersion
-}
-
 // isExpected reports whether the cluster waits for the reports of a node.
 func isExpected(node *controlpb.StorageNode) bool {
 	return node.State != stateRemoved && !node.Out
-}
-
-func (e *mapEditor) setStorageState(node *controlpb.StorageNode, request *controlpb.SetNodeStateRequest) error {
-	otherActiveCount := 0
-	for _, other := range e.next.StorageNodes {
-		if other != node && hasWeight(other) {
-			otherActiveCount++
-		}
-	}
-	if err := checkStateChange(request, node.State, isStorageDrained(node, e.next.CleanVersion), otherActiveCount); err != nil || node.State == request.State {
-		return err
-	}
-	node = e.editStorageNode(node.Id)
-	node.State = request.State
-	e.updateWeight(node)
-	return nil
-}
-
-// updateLiveness marks silent nodes down and then out, and reverses both when
-// they return. It takes no node out while most are silent, which suggests a
-// partition, or if too few would remain to hold all copies.
-func (e *mapEditor) updateLiveness(storage []storageHealth, policy Policy, logger *slog.Logger) {
-	weightedCount, upCount := 0, 0
-	for _, current := range storage {
-		if hasWeight(current.node) {
-			weightedCount++
-			if current.isUp {
-				upCount++
-			}
-		}
-	}
-	canTakeOut := upCount >= placement.CopyCount && 2*upCount >= weightedCount
-	for _, current := range storage {
-		switch node := current.node; {
-		case node.State == stateRemoved:
-		case node.Down && current.isUp:
-			logger.Info("storage node is up", "name", node.Name)
-			node = e.editStorageNode(node.Id)
-			node.Down, node.Out, e.next.RepairVersion = false, false, e.next.Version
-			e.updateWeight(node)
-		case !node.Down && current.silence > policy.DownTimeout:
-			logger.Warn("storage node is down", "name", node.Name)
-			e.editStorageNode(node.Id).Down = true
-		case node.Down && !node.Out && current.silence > policy.OutTimeout && canTakeOut:
-			logger.Warn("storage node is out; its blocks move to other nodes", "name", node.Name)
-			node = e.editStorageNode(node.Id)
-			node.Out = true
-			e.updateWeight(node)
-		}
-	}
 }
 
 // advanceCleanVersion drops the layouts that every expected node has repaired

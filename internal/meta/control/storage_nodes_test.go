@@ -19,11 +19,13 @@ type mapFixture struct {
 	t       *testing.T
 	current *controlpb.ClusterMap
 	leader  *leader
+	// editReport, if set, completes each report of advanceTime.
+	editReport func(id uint32, report *controlpb.StorageReport)
 }
 
 func newMapFixture(t *testing.T, storageCount int) *mapFixture {
 	policy := Policy{}.applyDefaults()
-	fixture := &mapFixture{t, placementtest.NewRecord(), &leader{
+	fixture := &mapFixture{t: t, current: placementtest.NewRecord(), leader: &leader{
 		policy: policy, nodes: newNodeTracker(policy.DownTimeout), logger: slog.New(slog.DiscardHandler),
 	}}
 	for index := range storageCount {
@@ -56,7 +58,8 @@ func (f *mapFixture) register(request *controlpb.RegisterStorageRequest) error {
 
 func (f *mapFixture) setState(id int, state controlpb.NodeState, force bool) error {
 	return f.editMap(func(editor *mapEditor) error {
-		return editor.setStorageState(editor.next.StorageNodes[id-1], &controlpb.SetNodeStateRequest{State: state, Force: force})
+		current := f.leader.nodes.getHealth(editor.next, f.leader.getElapsed())
+		return editor.setStorageState(current.storage[id-1], &controlpb.SetNodeStateRequest{State: state, Force: force})
 	})
 }
 
@@ -65,7 +68,11 @@ func (f *mapFixture) advanceTime(duration time.Duration, silent ...uint32) {
 	f.leader.elapsed.Add(int64(duration))
 	for _, node := range f.current.StorageNodes {
 		if !slices.Contains(silent, node.Id) {
-			f.leader.nodes.recordStorage(node.Id, &controlpb.StorageReport{CleanVersion: f.current.Version}, f.leader.getElapsed())
+			report := &controlpb.StorageReport{CleanVersion: f.current.Version, AuditedVersion: f.current.Version}
+			if f.editReport != nil {
+				f.editReport(node.Id, report)
+			}
+			f.leader.nodes.recordStorage(node.Id, report, f.leader.getElapsed())
 		}
 	}
 	require.NoError(f.t, f.editMap(f.leader.reconcileMap))
@@ -81,7 +88,8 @@ func TestSilentNodeGoesDownThenOutAndReturns(t *testing.T) {
 	fixture.advanceTime(time.Minute, 1)
 	require.False(t, hasWeight(fixture.current.StorageNodes[0]))
 	fixture.advanceTime(time.Second, 1)
-	require.True(t, isStorageDrained(fixture.current.StorageNodes[0], fixture.current.CleanVersion))
+	fixture.advanceTime(time.Second, 1)
+	require.True(t, fixture.current.StorageNodes[0].IsEvacuated)
 
 	fixture.advanceTime(time.Second)
 	require.True(t, hasWeight(fixture.current.StorageNodes[0]))

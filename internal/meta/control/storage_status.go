@@ -1,0 +1,128 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/vulcan-fs/vulcan/internal/base/version"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+)
+
+// checkStorage adds the problems of the storage nodes. No action may give up a disk
+// that can hold the last copy of a block.
+func (l *leader) checkStorage(problems *problemList, current health) {
+	problems.checkWritableNodes(current)
+	problems.checkDownNodes(current, l.policy)
+	problems.checkProbes(current, l.storageFaults.Load())
+	problems.checkRepair(current)
+}
+
+func (p *problemList) checkWritableNodes(current health) {
+	writableCount, domains := 0, make(map[domainKey]bool)
+	for _, storage := range current.storage {
+		if storage.isUp && hasWeight(storage.node) {
+			writableCount++
+			domains[getDomainKey(storage.node)] = true
+		}
+	}
+	if writableCount < placement.CopyCount {
+		p.addError(fmt.Sprintf("%d storage nodes accept writes, but a save needs %d", writableCount, placement.CopyCount),
+			"start or add storage nodes")
+	} else if len(domains) < placement.CopyCount {
+		p.addWarning(
+			fmt.Sprintf("storage nodes are up in only %d of the %d failure domains that the copies of a block should span",
+				len(domains), placement.CopyCount),
+			"start or add storage nodes in further domains, or correct their failure_domain")
+	}
+}
+
+func (p *problemList) checkDownNodes(current health, policy Policy) {
+	var down, impaired, deferred, unaudited, evacuated []string
+	for _, storage := range current.storage {
+		node, label := storage.node, storage.node.Name
+		if node.Impairment != "" {
+			label += " (" + node.Impairment + ")"
+		}
+		switch {
+		case node.State == stateRemoved:
+		case node.Out && node.IsEvacuated:
+			evacuated = append(evacuated, label)
+		case node.Out:
+			unaudited = append(unaudited, label)
+		case storage.isUp:
+		case node.IsOutDeferred:
+			deferred = append(deferred, label)
+		case storage.hasHeartbeat:
+			impaired = append(impaired, label)
+		default:
+			down = append(down, label)
+		}
+	}
+	outlook := fmt.Sprintf("; otherwise their blocks are copied to other nodes after %s", policy.OutTimeout)
+	if !canTakeNodesOut(current.storage) {
+		outlook = "; too few nodes are up to take over their blocks, so keep their disks"
+	}
+	reportNames(p.addError, "storage nodes are down", down, "restart them"+outlook)
+	reportNames(p.addError, "storage nodes are impaired", impaired, "check their disks, links, MTU and firewalls"+outlook)
+	reportNames(p.addError, "storage nodes are down, and their blocks would fill the others", deferred, fmt.Sprintf(
+		"restart them, or add storage nodes; until they have been down for %s, only blocks with one copy left are repaired",
+		policy.DomainOutTimeout))
+	addUnaudited := p.addError
+	if current.clusterMap.GetClusterVersion() < version.Format2 {
+		addUnaudited = p.addWarning // Release 0.3.0 reports no audits, and an error would stop its upgrade.
+	}
+	reportNames(addUnaudited, "storage nodes are out, and may hold the last copy of some blocks", unaudited,
+		"keep their disks, and restart them or wait for repair; if this stays, 'vulcan fsck' names the affected files")
+	reportNames(p.addWarning, "storage nodes are down, and other nodes own their blocks", evacuated,
+		"repair and restart them, or run 'vulcan node remove'")
+}
+
+// checkProbes adds the faults that make no node count as down.
+func (p *problemList) checkProbes(current health, faults faultRecords) {
+	var links, slow []string
+	for subject, fault := range faults {
+		switch {
+		case !fault.isConfirmed() || int(subject.nodeID) > len(current.storage):
+		case fault.kind == faultLink:
+			links = append(links, fault.reason)
+		case fault.kind == faultLoad:
+			slow = append(slow, current.storage[subject.nodeID-1].node.Name+" ("+fault.reason+")")
+		}
+	}
+	slices.Sort(links)
+	slices.Sort(slow)
+	reportNames(p.addError, "transfers between storage nodes fail", links, "check the links, MTU and firewalls between them")
+	reportNames(p.addWarning, "storage nodes are slow, but stay in use", slow, "check their load, disks and links")
+}
+
+func (p *problemList) checkRepair(current health) {
+	var repairing, faults, full []string
+	var degradedCount, requestedCount uint64
+	for _, storage := range current.storage {
+		if !isExpected(storage.node) || !storage.isUp {
+			continue
+		}
+		if storage.report.GetCleanVersion() < current.clusterMap.RepairVersion {
+			repairing = append(repairing, storage.node.Name)
+		}
+		if fault := storage.report.GetProblem(); fault != "" {
+			faults = append(faults, storage.node.Name+" ("+fault+")")
+		}
+		if storage.isFull() {
+			full = append(full, storage.node.Name)
+		}
+		degradedCount += storage.report.GetDegradedBlockCount()
+		requestedCount += storage.report.GetRequestedBlockCount()
+	}
+	reportNames(p.addError, "storage nodes report a fault", faults, "read their logs, and check their disks")
+	reportNames(p.addError, "repair is in progress on storage nodes", repairing, "wait")
+	reportCount := func(format string, count uint64) {
+		if count > 0 {
+			p.addError(fmt.Sprintf(format, count), "wait for repair; if the count stays, run 'vulcan fsck'")
+		}
+	}
+	reportCount("storage nodes report %d blocks with a missing or corrupt copy, counted once per holder", degradedCount)
+	reportCount("storage nodes have requested %d blocks that they own from other nodes", requestedCount)
+	reportNames(p.addWarning, "storage nodes are full, so other nodes take their blocks and drains wait", full,
+		"delete files or add storage nodes")
+}
