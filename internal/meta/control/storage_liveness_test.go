@@ -228,7 +228,6 @@ func TestNodeThatIsOutIsRemovedOnlyAfterACompleteAudit(t *testing.T) {
 		"old audit":      func(_ uint32, report *controlpb.StorageReport) { report.AuditedVersion = 1 },
 		"missing block":  func(_ uint32, report *controlpb.StorageReport) { report.RequestedBlockCount = 1 },
 		"degraded block": func(_ uint32, report *controlpb.StorageReport) { report.DegradedBlockCount = 1 },
-		"full owners":    func(_ uint32, report *controlpb.StorageReport) { report.CapacityBytes = 1 << 40 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newRackFixture(t, 4)

@@ -4,9 +4,7 @@ import (
 	"slices"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
-	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
-	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
 )
 
 // Repair starts from the copies that it can reach, so it also completes when all
@@ -81,7 +79,7 @@ func (h health) isAuditDue(last *controlpb.GCCycle) bool {
 
 // markEvacuatedNodes records that the nodes which are out hold no block that the others lack.
 func (e *mapEditor) markEvacuatedNodes(current health) {
-	version, fullCount := current.getAuditVersion(), 0
+	version := current.getAuditVersion()
 	if version == 0 {
 		return
 	}
@@ -93,21 +91,10 @@ func (e *mapEditor) markEvacuatedNodes(current health) {
 			report.RequestedBlockCount > 0 || report.DegradedBlockCount > 0 {
 			return
 		}
-		if storage.isFull() {
-			fullCount++
-		}
-	}
-	// A full node requests no blocks, so each block needs an owner that is not full.
-	if fullCount >= placement.CopyCount {
-		return
 	}
 	for _, storage := range current.storage {
 		if needsAudit(storage.node) {
 			e.editStorageNode(storage.node.Id).IsEvacuated = true
 		}
 	}
-}
-
-func (h storageHealth) isFull() bool {
-	return h.report.GetCapacityBytes() > 0 && storagepb.IsFull(h.report.AvailableBytes)
 }

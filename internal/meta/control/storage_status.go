@@ -6,6 +6,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
 )
 
 // checkStorage adds the problems of the storage nodes. No action may give up a disk
@@ -108,7 +109,7 @@ func (p *problemList) checkRepair(current health) {
 		if fault := storage.report.GetProblem(); fault != "" {
 			faults = append(faults, storage.node.Name+" ("+fault+")")
 		}
-		if storage.isFull() {
+		if storage.report.GetCapacityBytes() > 0 && storagepb.IsFull(storage.report.AvailableBytes) {
 			full = append(full, storage.node.Name)
 		}
 		degradedCount += storage.report.GetDegradedBlockCount()

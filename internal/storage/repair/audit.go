@@ -1,8 +1,10 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -42,25 +44,30 @@ func (repairer *Repairer) runAudits(ctx context.Context) {
 	defer ticker.Stop()
 	audit, replaced := repairer.lastAudit.Watch()
 	var lastRequest time.Time
+	// areHoldersAsked is set once audit omits the blocks that other nodes keep for this full node.
+	var areHoldersAsked bool
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-replaced:
 			audit, replaced = repairer.lastAudit.Watch()
+			areHoldersAsked = false
 		case <-ticker.C:
 			audit.Missing = repairer.filterMissing(audit.Missing)
 			if len(audit.Missing) > 0 && time.Since(lastRequest) >= auditRequestInterval {
 				lastRequest = time.Now()
-				repairer.requestRepair(ctx, audit.Missing)
+				isHeld := repairer.requestRepair(ctx, audit.Missing)
+				if areHoldersAsked = repairer.isFull(); areHoldersAsked {
+					// The holders keep offering those, and count the ones that are degraded.
+					audit.Missing = slices.DeleteFunc(audit.Missing, func(mark placement.Mark) bool { return isHeld[mark] })
+				}
 			}
 		}
-		if len(audit.Missing) > 0 && repairer.isFull() {
-			repairer.requestedCount.Store(0) // The holders count those that are degraded.
-		} else {
+		if len(audit.Missing) == 0 || areHoldersAsked || !repairer.isFull() {
 			repairer.requestedCount.Store(int64(len(audit.Missing)))
+			repairer.auditedVersion.Store(uint64(audit.Version))
 		}
-		repairer.auditedVersion.Store(uint64(audit.Version))
 	}
 }
 
@@ -72,37 +79,52 @@ func (repairer *Repairer) isFull() bool {
 func (repairer *Repairer) filterMissing(marks []placement.Mark) []placement.Mark {
 	clusterMap := repairer.getMap()
 	return slices.DeleteFunc(slices.Clone(marks), func(mark placement.Mark) bool {
-		isStored, err := repairer.options.Store.HasMark(mark)
-		return err == nil && isStored || !repairer.isOwner(clusterMap, mark.Group())
+		return repairer.hasMark(mark) || !repairer.isOwner(clusterMap, mark.Group())
 	})
 }
 
-func (repairer *Repairer) requestRepair(ctx context.Context, missing []placement.Mark) {
-	groups := make(map[placement.Group]struct{})
-	for _, mark := range missing {
-		groups[mark.Group()] = struct{}{}
-	}
-	clusterMap := repairer.getMap()
-	holderGroups := make(map[*placement.Node][]uint32)
-	for group := range groups {
-		for _, holder := range clusterMap.GetHolders(group) {
-			if !holder.Down && !repairer.isSelf(holder) {
-				holderGroups[holder] = append(holderGroups[holder], uint32(group))
-			}
-		}
-	}
+// requestRepair returns those of the missing marks that another holder has.
+func (repairer *Repairer) requestRepair(ctx context.Context, missing []placement.Mark) map[placement.Mark]bool {
 	ctx, cancel := context.WithTimeout(ctx, compareTimeout)
 	defer cancel()
 	var calls errgroup.Group
 	calls.SetLimit(auditRequestConcurrency)
-	for holder, requested := range holderGroups {
+	var mu sync.Mutex
+	isHeld := make(map[placement.Mark]bool)
+	for holder, request := range repairer.planRequests(missing) {
 		calls.Go(func() error {
-			request := &storagepb.RequestRepairRequest{Groups: requested}
-			_, err := storagepb.RequestRepair.Call(ctx, repairer.options.Pool, holder.Address, request)
+			response, err := storagepb.RequestRepair.Call(ctx, repairer.options.Pool, holder.Address, request)
+			mu.Lock()
+			defer mu.Unlock()
+			for _, mark := range response.GetStoredMarks() {
+				isHeld[placement.Mark(mark)] = true
+			}
 			return err
 		})
 	}
-	repairer.options.Logger.Info("requested referenced blocks that this node lacks", "count", len(missing), "error", calls.Wait())
+	err := calls.Wait()
+	repairer.options.Logger.Info("requested referenced blocks that this node lacks",
+		"count", len(missing), "found_count", len(isHeld), "error", err)
+	return isHeld
+}
+
+func (repairer *Repairer) planRequests(missing []placement.Mark) map[*placement.Node]*storagepb.RequestRepairRequest {
+	groupMarks := make(map[placement.Group][]uint64)
+	for _, mark := range missing {
+		groupMarks[mark.Group()] = append(groupMarks[mark.Group()], uint64(mark))
+	}
+	clusterMap := repairer.getMap()
+	requests := make(map[*placement.Node]*storagepb.RequestRepairRequest)
+	for group, marks := range groupMarks {
+		for _, holder := range clusterMap.GetHolders(group) {
+			if !holder.Down && !repairer.isSelf(holder) {
+				request := cmp.Or(requests[holder], new(storagepb.RequestRepairRequest))
+				request.Groups, request.Marks = append(request.Groups, uint32(group)), append(request.Marks, marks...)
+				requests[holder] = request
+			}
+		}
+	}
+	return requests
 }
 
 // HandleRequestRepair serves storagepb.RequestRepair.
@@ -113,5 +135,11 @@ func (repairer *Repairer) HandleRequestRepair(_ context.Context, request *storag
 		}
 		repairer.MarkDirty(placement.Group(group))
 	}
-	return &storagepb.RequestRepairResponse{}, nil
+	isAbsent := func(mark uint64) bool { return !repairer.hasMark(placement.Mark(mark)) }
+	return &storagepb.RequestRepairResponse{StoredMarks: slices.DeleteFunc(request.Marks, isAbsent)}, nil
+}
+
+func (repairer *Repairer) hasMark(mark placement.Mark) bool {
+	isStored, err := repairer.options.Store.HasMark(mark)
+	return err == nil && isStored
 }

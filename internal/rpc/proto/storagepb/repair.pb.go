@@ -179,7 +179,9 @@ func (x *OfferResponse) GetAvailableBytes() uint64 {
 type RequestRepairRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Placement groups.
-	Groups        []uint32 `protobuf:"varint,1,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	Groups []uint32 `protobuf:"varint,1,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	// The marks of the blocks of these groups that the caller lacks.
+	Marks         []uint64 `protobuf:"fixed64,2,rep,packed,name=marks,proto3" json:"marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -221,8 +223,17 @@ func (x *RequestRepairRequest) GetGroups() []uint32 {
 	return nil
 }
 
+func (x *RequestRepairRequest) GetMarks() []uint64 {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
 type RequestRepairResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those marks of the request for which the node has a block.
+	StoredMarks   []uint64 `protobuf:"fixed64,1,rep,packed,name=stored_marks,json=storedMarks,proto3" json:"stored_marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -255,6 +266,13 @@ func (x *RequestRepairResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RequestRepairResponse.ProtoReflect.Descriptor instead.
 func (*RequestRepairResponse) Descriptor() ([]byte, []int) {
 	return file_storagepb_repair_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RequestRepairResponse) GetStoredMarks() []uint64 {
+	if x != nil {
+		return x.StoredMarks
+	}
+	return nil
 }
 
 // The payload is arbitrary.
@@ -357,10 +375,12 @@ const file_storagepb_repair_proto_rawDesc = "" +
 	"isFallback\"P\n" +
 	"\rOfferResponse\x12\x16\n" +
 	"\x06stored\x18\x01 \x03(\bR\x06stored\x12'\n" +
-	"\x0favailable_bytes\x18\x02 \x01(\x04R\x0eavailableBytes\".\n" +
+	"\x0favailable_bytes\x18\x02 \x01(\x04R\x0eavailableBytes\"D\n" +
 	"\x14RequestRepairRequest\x12\x16\n" +
-	"\x06groups\x18\x01 \x03(\rR\x06groups\"\x17\n" +
-	"\x15RequestRepairResponse\"&\n" +
+	"\x06groups\x18\x01 \x03(\rR\x06groups\x12\x14\n" +
+	"\x05marks\x18\x02 \x03(\x06R\x05marks\":\n" +
+	"\x15RequestRepairResponse\x12!\n" +
+	"\fstored_marks\x18\x01 \x03(\x06R\vstoredMarks\"&\n" +
 	"\vEchoRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"\x0e\n" +
 	"\fEchoResponseB:Z8github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepbb\x06proto3"
