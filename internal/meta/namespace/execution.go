@@ -82,7 +82,9 @@ func (e *execution) execute(command *shardpb.Command) error {
 	case *shardpb.Command_AdvanceEpoch:
 		return e.advanceEpoch(action.AdvanceEpoch)
 	case *shardpb.Command_EndSessions:
-		return e.endSessions(action.EndSessions)
+		return e.endSessions(action.EndSessions, command.ResumeKey)
+	case *shardpb.Command_RepairTimes:
+		return e.repairTimes(action.RepairTimes)
 	case *shardpb.Command_Reclaim:
 		return e.reclaim(action.Reclaim)
 	case *shardpb.Command_SetQuota:
@@ -189,14 +191,6 @@ func (e *execution) markDirty(inode *shardpb.InodeRecord) {
 	if !slices.Contains(e.dirtyInodes, inode) {
 		e.dirtyInodes = append(e.dirtyInodes, inode)
 	}
-}
-
-// advanceChangeTime advances the inode's ctime, also if proposers' commands were reordered.
-func (e *execution) advanceChangeTime(inode *shardpb.InodeRecord) {
-	if !e.keepsTimestamps {
-		inode.Attributes.CtimeNs = max(e.now, inode.Attributes.CtimeNs+1)
-	}
-	e.markDirty(inode)
 }
 
 func (e *execution) deleteInode(inode *shardpb.InodeRecord) error {

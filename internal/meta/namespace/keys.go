@@ -30,6 +30,7 @@ const (
 	tableQuota          table = 'q' // project
 	tableRetirement     table = 'r' // queue, log index
 	tableSession        table = 's' // session, sessionRow, ...
+	tableEndedSessions  table = 'u' // last session of a range
 	tableVersion        table = 'v' // inode, version
 	tableXattr          table = 'x' // inode, name
 	// tableShard sorts last, so a copy in key order that has it is complete.

@@ -3,7 +3,6 @@ package namespace
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
@@ -88,14 +87,6 @@ func (e *execution) findStoredResult(channel channelID, sequence uint64) (*shard
 	}
 }
 
-func (e *execution) checkSessionIsLive() error {
-	_, hasEnded, err := readValue(e.database, e.makeSessionKey(e.session).addBytes(sessionRowEnded))
-	if hasEnded || uint64(e.session) < e.shard.EndedBelow {
-		return fserr.New(fserr.SessionExpired, "session %d has ended", e.session)
-	}
-	return err
-}
-
 // executeOperation returns the operation's definite result, or an error if it has none yet.
 func (e *execution) executeOperation(request *namespacepb.MutateRequest) (*shardpb.ChannelRecord, error) {
 	response, err := e.dispatchOperation(request)
@@ -157,45 +148,4 @@ func (e *execution) dispatchOperation(request *namespacepb.MutateRequest) (*name
 		err = fmt.Errorf("unknown operation %T", operation)
 	}
 	return &namespacepb.MutateResponse{State: e.copyState(inode)}, err
-}
-
-func (e *execution) endSessions(request *namespacepb.EndSessionsRequest) error {
-	e.machine.sequences.removeAll()
-	if previous := e.shard.EndedBelow; request.EndedBelow > previous {
-		ended := keyRange{start: e.makeSessionKey(ids.SessionID(previous)), end: e.makeSessionKey(ids.SessionID(request.EndedBelow))}
-		if err := e.deleteSessionRows(ended); err != nil {
-			return err
-		}
-		if err := e.updateShard(func(shard *shardpb.ShardRecord) { shard.EndedBelow = request.EndedBelow }); err != nil {
-			return err
-		}
-	}
-	for _, session := range request.Sessions {
-		if session < e.shard.EndedBelow {
-			continue
-		}
-		sessionKey := e.makeSessionKey(ids.SessionID(session))
-		if err := e.deleteSessionRows(sessionKey.getPrefixRange()); err != nil {
-			return err
-		}
-		if err := e.batch.Set(sessionKey.addBytes(sessionRowEnded), nil, nil); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// deleteSessionRows deletes a range of tableSession, and the holds and locks that it lists.
-func (e *execution) deleteSessionRows(rows keyRange) error {
-	const rowOffset = tableKeyLength + numberLength
-	return scanValues(e.batch, rows, func(row key, _ []byte) error {
-		if err := e.batch.Delete(row, nil); err != nil || row[rowOffset] != sessionRowOwned {
-			return err
-		}
-		owned := slices.Concat(e.prefix, row[rowOffset+1:])
-		if table(row[rowOffset+1]) == tableHold {
-			return e.deleteHold(owned)
-		}
-		return e.batch.Delete(owned, nil)
-	})
 }

@@ -102,12 +102,6 @@ func (l *leader) advanceEpoch(ctx context.Context, request *namespacepb.AdvanceE
 	return &namespacepb.AdvanceEpochResponse{Epoch: shard.GetEpoch(), Fence: shard.GetFence()}, nil
 }
 
-func (l *leader) endSessions(ctx context.Context, request *namespacepb.EndSessionsRequest) (*namespacepb.EndSessionsResponse, error) {
-	_, err := l.execute(ctx, &shardpb.Command{Action: &shardpb.Command_EndSessions{EndSessions: request}})
-	l.lockSignals.notifyAll()
-	return &namespacepb.EndSessionsResponse{}, err
-}
-
 func (l *leader) reclaim(ctx context.Context, request *namespacepb.ReclaimRequest) (*namespacepb.ReclaimResponse, error) {
 	result, err := l.execute(ctx, &shardpb.Command{Action: &shardpb.Command_Reclaim{Reclaim: request}})
 	if err != nil {

@@ -23,6 +23,9 @@ const (
 	// pollInterval paces the waits for the first cluster map and for a fence.
 	pollInterval = 10 * time.Millisecond
 	maxFenceWait = 5 * time.Second
+	// maxClusterTimeWait is how long a leader that has just started waits for the
+	// cluster time, before it serves with the time of its wall clock.
+	maxClusterTimeWait = time.Second
 )
 
 // replica is this node's copy of one shard. It implements multiraft.Leader.
@@ -59,6 +62,7 @@ func (r *replica) Lead(ctx context.Context, term uint64) {
 		Group: r.group.GetID(), Machine: r.Machine, Database: r.group.GetDB(), Log: l, Peers: r.service.peers, Runtime: runtime,
 	})
 	logger := r.service.options.Logger.With("shard", r.group.GetID(), "term", term)
+	runtime.clock.WaitUntilSynchronized(ctx, maxClusterTimeWait)
 	for err := l.beginTerm(ctx); err != nil; err = l.beginTerm(ctx) {
 		logger.Debug("cannot serve the shard yet", "error", err)
 		if !ctxtime.Sleep(ctx, pollInterval) {
@@ -67,9 +71,10 @@ func (r *replica) Lead(ctx context.Context, term uint64) {
 	}
 	r.leader.Store(l)
 	defer r.leader.Store(nil)
-	var sharing sync.WaitGroup
-	defer sharing.Wait()
-	sharing.Go(func() { r.leases.ShareKeys(ctx, term, l.logLeaseRecord) })
+	var loops sync.WaitGroup
+	defer loops.Wait()
+	loops.Go(func() { l.runTimeRepair(ctx) })
+	loops.Go(func() { r.leases.ShareKeys(ctx, term, l.logLeaseRecord) })
 	for ctxtime.Sleep(ctx, recoveryInterval) {
 		l.reservations.RemoveExpired(time.Now())
 		if err := l.driver.Recover(ctx); err != nil && ctx.Err() == nil {
