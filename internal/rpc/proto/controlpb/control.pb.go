@@ -695,8 +695,10 @@ type StorageReport struct {
 	LoadBytesPerSecond uint64 `protobuf:"varint,17,opt,name=load_bytes_per_second,json=loadBytesPerSecond,proto3" json:"load_bytes_per_second,omitempty"`
 	// The map_version of the last GC cycle whose absent blocks requested_block_count counts completely.
 	AuditedVersion uint64 `protobuf:"varint,18,opt,name=audited_version,json=auditedVersion,proto3" json:"audited_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The requested blocks of which no node that answered has a copy.
+	UnavailableBlockCount uint64 `protobuf:"varint,19,opt,name=unavailable_block_count,json=unavailableBlockCount,proto3" json:"unavailable_block_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *StorageReport) Reset() {
@@ -851,6 +853,13 @@ func (x *StorageReport) GetLoadBytesPerSecond() uint64 {
 func (x *StorageReport) GetAuditedVersion() uint64 {
 	if x != nil {
 		return x.AuditedVersion
+	}
+	return 0
+}
+
+func (x *StorageReport) GetUnavailableBlockCount() uint64 {
+	if x != nil {
+		return x.UnavailableBlockCount
 	}
 	return 0
 }
@@ -1615,7 +1624,7 @@ const file_controlpb_control_proto_rawDesc = "" +
 	" \x03(\tR\frevokedNames\"`\n" +
 	"\x17RegisterStorageResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12,\n" +
-	"\x03map\x18\x02 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\"\xed\x05\n" +
+	"\x03map\x18\x02 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\"\xa5\x06\n" +
 	"\rStorageReport\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
 	"\n" +
@@ -1640,7 +1649,8 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\x18disk_latency_nanoseconds\x18\x0f \x01(\x03R\x16diskLatencyNanoseconds\x12<\n" +
 	"\ttransfers\x18\x10 \x03(\v2\x1e.vulcan.control.TransferReportR\ttransfers\x121\n" +
 	"\x15load_bytes_per_second\x18\x11 \x01(\x04R\x12loadBytesPerSecond\x12'\n" +
-	"\x0faudited_version\x18\x12 \x01(\x04R\x0eauditedVersion\"y\n" +
+	"\x0faudited_version\x18\x12 \x01(\x04R\x0eauditedVersion\x126\n" +
+	"\x17unavailable_block_count\x18\x13 \x01(\x04R\x15unavailableBlockCount\"y\n" +
 	"\x0eTransferReport\x12\x17\n" +
 	"\apeer_id\x18\x01 \x01(\rR\x06peerId\x12/\n" +
 	"\x13latency_nanoseconds\x18\x02 \x01(\x03R\x12latencyNanoseconds\x12\x1d\n" +

@@ -238,6 +238,7 @@ func (m *StorageReport) CloneVT() *StorageReport {
 	r.DiskLatencyNanoseconds = m.DiskLatencyNanoseconds
 	r.LoadBytesPerSecond = m.LoadBytesPerSecond
 	r.AuditedVersion = m.AuditedVersion
+	r.UnavailableBlockCount = m.UnavailableBlockCount
 	if rhs := m.Transfers; rhs != nil {
 		tmpContainer := make([]*TransferReport, len(rhs))
 		for k, v := range rhs {
@@ -820,6 +821,9 @@ func (this *StorageReport) EqualVT(that *StorageReport) bool {
 		return false
 	}
 	if this.AuditedVersion != that.AuditedVersion {
+		return false
+	}
+	if this.UnavailableBlockCount != that.UnavailableBlockCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1728,6 +1732,13 @@ func (m *StorageReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnavailableBlockCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnavailableBlockCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.AuditedVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AuditedVersion))
@@ -2767,6 +2778,9 @@ func (m *StorageReport) SizeVT() (n int) {
 	}
 	if m.AuditedVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AuditedVersion))
+	}
+	if m.UnavailableBlockCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnavailableBlockCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4751,6 +4765,25 @@ func (m *StorageReport) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AuditedVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnavailableBlockCount", wireType)
+			}
+			m.UnavailableBlockCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnavailableBlockCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
