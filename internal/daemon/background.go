@@ -3,9 +3,13 @@ package daemon
 import (
 	"context"
 	"fmt"
+	"io/fs"
+	"log/slog"
 	"os"
 	"os/exec"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -54,8 +58,38 @@ func StartInBackground(ctx context.Context) error {
 func ReportReady() {
 	if IsBackgroundChild() {
 		_ = os.Chdir("/") // A long-lived process must not keep its parent's directory busy.
+		syscall.CloseOnExec(readyDescriptor)
+		if err := releaseCapturedStderr(); err != nil {
+			slog.Warn("the log stays on the standard error of the parent", "error", err)
+		}
 		pipe := os.NewFile(readyDescriptor, "ready")
 		_, _ = pipe.Write([]byte{0}) // The parent may have been killed.
 		pipe.Close()
 	}
+}
+
+// releaseCapturedStderr moves the log to syslog if the standard error is a pipe or
+// socket, whose reader would otherwise wait until this process exits. It goes through
+// logger(1), which outlives a crash of this process and so records its report.
+func releaseCapturedStderr() error {
+	info, err := os.Stderr.Stat()
+	if err != nil || info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket) == 0 {
+		return err
+	}
+	status := info.Sys().(*syscall.Stat_t)
+	if os.Getenv("JOURNAL_STREAM") == fmt.Sprintf("%d:%d", status.Dev, status.Ino) {
+		return nil
+	}
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	defer writer.Close()
+	logger := exec.Command("logger", "-t", "vulcan")
+	logger.Stdin = reader
+	if err := logger.Start(); err != nil {
+		return err
+	}
+	return unix.Dup3(int(writer.Fd()), unix.Stderr, 0)
 }

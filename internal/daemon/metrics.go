@@ -1,10 +1,13 @@
 package daemon
 
 import (
+	"cmp"
+	"errors"
 	"net"
 	"net/http"
 	"net/http/pprof"
 	"net/netip"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -36,6 +39,17 @@ func newRegistry(identity *pki.Identity) *prometheus.Registry {
 		}, func() float64 { return float64(identity.GetExpiry().Unix()) }),
 	)
 	return registry
+}
+
+// listenForMetrics binds metrics_address. Any user of a machine can take that port,
+// which must not keep a mount from starting, so a mount then uses a free one.
+func (p *process) listenForMetrics(isMount bool) (net.Listener, error) {
+	listener, err := net.Listen("tcp", cmp.Or(p.file.MetricsAddress, defaultMetricsAddress))
+	if isMount && errors.Is(err, syscall.EADDRINUSE) {
+		p.logger.Warn("metrics_address is in use, so metrics are served on a free loopback port", "error", err)
+		return net.Listen("tcp", defaultMetricsAddress)
+	}
+	return listener, err
 }
 
 // serveMetrics serves /metrics, and /debug/pprof/ to loopback callers only,

@@ -57,7 +57,7 @@ func runProcess(ctx context.Context, file *config.File, roles pki.Role, run func
 	slog.SetDefault(logger)
 	p := &process{file: file, endpoint: endpoint, logger: logger, registry: newRegistry(endpoint.Identity)}
 
-	metricsListener, err := net.Listen("tcp", cmp.Or(file.MetricsAddress, defaultMetricsAddress))
+	metricsListener, err := p.listenForMetrics(roles&pki.RoleClient != 0)
 	if err != nil {
 		return fmt.Errorf("metrics_address: %w", err)
 	}

@@ -9,8 +9,11 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/moby/sys/mountinfo"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse"
@@ -72,12 +75,50 @@ func (d *deployment) joinMachine(role, name string) {
 	d.runCommand("join", "token", "--dir", name, "--name", name, "--address", d.reserveAddress(), "--metrics-address", "127.0.0.1:0")
 }
 
-// mountWithHelper runs the fstab helper as mount(8) does.
+// runMountHelper runs the fstab helper as mount(8) does, and captures its output. A
+// mock of logger(1) writes the mount's log to the file syslog.
+func (d *deployment) runMountHelper(configPath, mountPath, options string) {
+	loggerDirectory := d.t.TempDir()
+	script := "#!/bin/sh\nexec cat >>" + filepath.Join(d.directory, "syslog")
+	require.NoError(d.t, os.WriteFile(filepath.Join(loggerDirectory, "logger"), []byte(script), 0o755))
+	configPath = filepath.Join(d.directory, configPath)
+	helper := exec.Command("../../packaging/mount.vulcan", configPath, mountPath, "-n", "-o", options)
+	helper.Env = append(os.Environ(), "PATH="+loggerDirectory+":"+filepath.Dir(d.executable)+":"+os.Getenv("PATH"))
+	helper.WaitDelay = time.Minute
+	output, err := helper.CombinedOutput()
+	require.NoError(d.t, err, "%s", output)
+}
+
+// checkMountHelperOptions mounts with the helper while another process has the metrics port.
+func (d *deployment) checkMountHelperOptions(configPath string) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(d.t, err)
+	defer listener.Close()
+	file, err := config.Load(filepath.Join(d.directory, configPath))
+	require.NoError(d.t, err)
+	file.MetricsAddress = listener.Addr().String()
+	require.NoError(d.t, file.Save(filepath.Join(d.directory, configPath)))
+
+	mountPath := d.mountWithHelper(configPath, "ro,relatime")
+	d.runMountHelper(configPath, mountPath, "ro,relatime")
+	const allFlags = unix.ST_RDONLY | unix.ST_NOSUID | unix.ST_NODEV
+	requireFlags := func(expected int) {
+		mounts, err := mountinfo.GetMounts(mountinfo.PrefixFilter(mountPath))
+		require.NoError(d.t, err)
+		require.Len(d.t, mounts, 1)
+		var status unix.Statfs_t
+		require.NoError(d.t, unix.Statfs(mountPath, &status))
+		require.Equal(d.t, expected, int(status.Flags)&allFlags)
+	}
+	requireFlags(allFlags)
+	d.runMountHelper(configPath, mountPath, "rw,remount")
+	requireFlags(unix.ST_NOSUID | unix.ST_NODEV)
+	require.NoError(d.t, os.WriteFile(filepath.Join(mountPath, "remounted"), nil, 0o644))
+}
+
 func (d *deployment) mountWithHelper(configPath, options string) string {
 	mountPath := d.t.TempDir()
-	helper := exec.Command("../../packaging/mount.vulcan", filepath.Join(d.directory, configPath), mountPath, "-n", "-o", options)
-	helper.Env = append(os.Environ(), "PATH="+filepath.Dir(d.executable)+":"+os.Getenv("PATH"))
-	require.NoError(d.t, helper.Run())
+	d.runMountHelper(configPath, mountPath, options)
 	d.t.Cleanup(func() { require.NoError(d.t, fuse.Detach(mountPath)) })
 	return mountPath
 }
@@ -103,6 +144,8 @@ func TestDeployFromNothing(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(mountPath, "file"), []byte("contents"), 0o644))
 	d.joinMachine("client", "compute2")
 	require.ErrorIs(t, os.WriteFile(filepath.Join(d.mountWithHelper("compute2/mount.toml", "ro"), "other"), nil, 0o644), syscall.EROFS)
+	d.joinMachine("client", "compute3")
+	d.checkMountHelperOptions("compute3/mount.toml")
 
 	d.runCommand("certificate", "renew", "--config", clientConfig)
 	d.runCommand("certificate", "revoke", "compute1")
