@@ -11,6 +11,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/client"
 	"github.com/vulcan-fs/vulcan/internal/base/posix"
+	"github.com/vulcan-fs/vulcan/internal/tools/transfer"
 )
 
 func TestACLs(t *testing.T) {
@@ -65,6 +66,13 @@ func testCopiesKeepTheACL(t *testing.T, f fixture) {
 		cp -a "$1/private" copied; rsync -aA "$1/private" synced
 		install -m 640 /dev/null plain; setfacl -d -m u:1002:rwx .`, t.TempDir())
 	api := f.Connect(t)
+	downloaded := t.TempDir() + "/downloaded"
+	_, err := transfer.Get(t.Context(), api, []string{f.getNamespacePath("copied")}, downloaded, transfer.Options{})
+	require.NoError(t, err)
+	require.EqualValues(t, 0o600, statPath(t, downloaded).Mode&0o777)
+	_, err = transfer.Put(t.Context(), api, []string{f.a + "/copied"}, f.getNamespacePath("put"), transfer.Options{})
+	require.NoError(t, err)
+	require.EqualValues(t, 0o600, statPath(t, f.b+"/put").Mode&0o777)
 	for source, destination := range map[string]string{"copied": "cloned", "plain": "cloned_plain"} {
 		_, err := api.Clone(t.Context(), f.getNamespacePath(source), f.getNamespacePath(destination))
 		require.NoError(t, err)

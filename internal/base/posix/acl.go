@@ -150,3 +150,20 @@ func (acl ACL) WithMode(mode uint32) ACL {
 	}
 	return EncodeACL(entries...)
 }
+
+// RestrictMode returns mode for a copy of a file that loses this access ACL, so that
+// nobody gains a permission. The group bits of mode are only the ACL's mask.
+func (acl ACL) RestrictMode(mode uint32) uint32 {
+	mask := Access(mode>>groupShift) & allAccess
+	for index := range acl.countEntries() {
+		entry := acl.getEntry(index)
+		denied := uint32(allAccess &^ (entry.Access & mask))
+		if entry.Tag&(TagUser|TagOwningGroup) != 0 {
+			mode &^= denied << groupShift
+		}
+		if entry.Tag&namedTags != 0 {
+			mode &^= denied << otherShift
+		}
+	}
+	return mode
+}

@@ -102,3 +102,10 @@ func TestMalformedACLIsRefused(t *testing.T) {
 		require.Equal(t, syscall.EINVAL, acl.Validate(), name)
 	}
 }
+
+func TestCopyWithoutACLGrantsNothingMore(t *testing.T) {
+	acl := EncodeACL(ACLEntry{Tag: TagOwner}, ACLEntry{TagUser, Read | Write, namedUserID},
+		ACLEntry{TagOwningGroup, Read | Execute, 0}, ACLEntry{Tag: TagMask}, ACLEntry{Tag: TagOther})
+	require.EqualValues(t, 0o744, acl.RestrictMode(0o775))
+	require.EqualValues(t, 0o775, ACL(nil).RestrictMode(0o775))
+}

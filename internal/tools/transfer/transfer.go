@@ -130,7 +130,11 @@ func (c *copier) copyFile(ctx context.Context, source, destination string, info 
 	if c.options.Progress != nil {
 		contents = io.TeeReader(file, c.options.Progress)
 	}
-	byteCount, err := c.to.SaveFile(ctx, destination, contents, info.Mode().Perm())
+	permissions, err := c.getCopyPermissions(ctx, source, info)
+	if err != nil {
+		return err
+	}
+	byteCount, err := c.to.SaveFile(ctx, destination, contents, permissions)
 	if err != nil {
 		return err
 	}
@@ -161,9 +165,13 @@ func (c *copier) copyDirectory(ctx context.Context, source, destination string, 
 	if err != nil {
 		return err
 	}
+	permissions, err := c.getCopyPermissions(ctx, source, info)
+	if err != nil {
+		return err
+	}
 	// A read-only directory gets its mode after its entries. The other bits are
 	// set at once, because a repetition of a failed copy keeps the modes that it finds.
-	err = c.to.Mkdir(ctx, destination, info.Mode().Perm()|0o700)
+	err = c.to.Mkdir(ctx, destination, permissions|0o700)
 	isCreated := err == nil
 	if !isCreated && !errors.Is(err, fs.ErrExist) {
 		return err
@@ -175,7 +183,7 @@ func (c *copier) copyDirectory(ctx context.Context, source, destination string, 
 	if err := c.to.Chtimes(ctx, destination, time.Time{}, info.ModTime()); err != nil {
 		return err
 	}
-	return c.to.Chmod(ctx, destination, info.Mode().Perm())
+	return c.to.Chmod(ctx, destination, permissions)
 }
 
 func (c *copier) copyChildren(ctx context.Context, source, destination string, entries []fs.DirEntry) error {

@@ -20,6 +20,7 @@ type volume interface {
 	Stat(ctx context.Context, path string) (fs.FileInfo, error)
 	ReadDir(ctx context.Context, path string) ([]fs.DirEntry, error)
 	Readlink(ctx context.Context, path string) (string, error)
+	GetXattr(ctx context.Context, path, name string) ([]byte, error)
 	OpenStream(ctx context.Context, path string) (io.ReadCloser, error)
 
 	Mkdir(ctx context.Context, path string, permissions fs.FileMode) error
