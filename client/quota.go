@@ -18,7 +18,8 @@ var ErrNoQuota = errors.New("the directory has no quota")
 
 // QuotaAmount is a limit or a usage. A limit of 0 is unlimited.
 type QuotaAmount struct {
-	// Bytes counts the current versions of files, without holes.
+	// Bytes counts the current versions of files without holes, extended attributes,
+	// and what is reserved for files that are being written.
 	Bytes int64 `json:"bytes"`
 	// Files counts inodes of every type.
 	Files int64 `json:"files"`
@@ -38,14 +39,28 @@ type Quota struct {
 // projects keep their own accounting. It needs an administrator's credentials,
 // and can be repeated after an interruption.
 func (c *Client) SetQuota(ctx context.Context, path string, limit QuotaAmount) error {
-	if limit.Bytes < 0 || limit.Files < 0 {
-		return wrapPathError("quota", path, syscall.EINVAL)
+	return c.UpdateQuota(ctx, path, QuotaUpdate{Bytes: &limit.Bytes, Files: &limit.Files})
+}
+
+// QuotaUpdate has the limits to change. A nil field keeps its limit, and 0 is unlimited.
+type QuotaUpdate struct {
+	Bytes, Files *int64
+}
+
+// UpdateQuota is like SetQuota, but can change one limit and keep the other.
+func (c *Client) UpdateQuota(ctx context.Context, path string, update QuotaUpdate) error {
+	return wrapPathError("quota", path, c.updateQuota(ctx, path, update))
+}
+
+func (c *Client) updateQuota(ctx context.Context, path string, update QuotaUpdate) error {
+	root, parentProject, err := c.resolveProjectRoot(ctx, path)
+	if err != nil {
+		return err
 	}
-	root, err := c.resolveProjectRoot(ctx, path)
-	if err == nil {
-		err = c.changeProject(ctx, root, root.state.Attributes.Inode, limit)
+	if err := c.storeLimit(ctx, root.state.GetInode(), update); err != nil {
+		return err
 	}
-	return wrapPathError("quota", path, err)
+	return c.changeProject(ctx, root, parentProject, root.state.Attributes.Inode)
 }
 
 // RemoveQuota returns a project directory to the project of its parent.
@@ -54,68 +69,67 @@ func (c *Client) RemoveQuota(ctx context.Context, path string) error {
 }
 
 func (c *Client) removeQuota(ctx context.Context, path string) error {
-	root, err := c.resolveProjectRoot(ctx, path)
+	root, parentProject, err := c.resolveProjectRoot(ctx, path)
 	if err != nil {
 		return err
 	}
 	if !isProjectRoot(root.state.Attributes) {
-		return ErrNoQuota
-	}
-	var parentProject uint64
-	if root.state.GetInode() != ids.RootInode {
-		parent, err := c.meta.GetState(ctx, ids.Inode(root.state.Parent))
-		if err != nil {
-			return err
+		// An interrupted removal has changed the root, but has left other inodes in its project.
+		if _, usage, err := c.core.GetProjectUsage(ctx, root.state.Attributes.Inode); err != nil || usage.Inodes == 0 {
+			return cmp.Or(err, ErrNoQuota)
 		}
-		parentProject = parent.Attributes.Project
 	}
-	return c.changeProject(ctx, root, parentProject, QuotaAmount{})
+	if err := c.storeLimit(ctx, root.state.GetInode(), QuotaUpdate{Bytes: new(int64), Files: new(int64)}); err != nil {
+		return err
+	}
+	return c.changeProject(ctx, root, root.state.Attributes.Inode, parentProject)
 }
 
-func (c *Client) resolveProjectRoot(ctx context.Context, path string) (treeNode, error) {
+// resolveProjectRoot returns a directory and the project of its parent.
+func (c *Client) resolveProjectRoot(ctx context.Context, path string) (_ treeNode, parentProject uint64, _ error) {
 	state, err := c.resolveCurrentState(ctx, path, followLink)
 	if err == nil && !state.IsDirectory() {
 		err = syscall.ENOTDIR
 	}
-	return treeNode{path: path, state: state}, err
+	root := treeNode{path: path, state: state}
+	if err != nil || state.GetInode() == ids.RootInode {
+		return root, 0, err
+	}
+	parent, err := c.meta.GetState(ctx, ids.Inode(state.Parent))
+	return root, parent.GetAttributes().GetProject(), err
 }
 
 func isProjectRoot(attributes *namespacepb.Attributes) bool {
 	return attributes.Project == attributes.Inode
 }
 
-// changeProject stores the limit of root, and moves its tree to project. The
-// first step fails without an administrator's certificate, which is what
-// authorizes the second, whoever the user is.
-func (c *Client) changeProject(ctx context.Context, root treeNode, project uint64, limit QuotaAmount) error {
-	shard := c.getRootShard()
-	_, err := leaderclient.Call(ctx, c.core.Control.Router(), shard, namespacepb.SetQuota, &namespacepb.SetQuotaRequest{
-		Group:           uint32(shard),
-		Quota:           &namespacepb.Quota{Project: root.state.Attributes.Inode, Limit: &namespacepb.Usage{Bytes: limit.Bytes, Inodes: limit.Files}},
-		KeepRemoteUsage: true,
-	})
-	if err != nil {
+// storeLimit updates the authoritative limit, and then the copies on the other
+// shards, so that it applies before the control leader has distributed it.
+func (c *Client) storeLimit(ctx context.Context, project ids.Inode, update QuotaUpdate) error {
+	limit := &namespacepb.Usage{Bytes: *cmp.Or(update.Bytes, new(int64)), Inodes: *cmp.Or(update.Files, new(int64))}
+	if limit.Bytes < 0 || limit.Inodes < 0 {
+		return syscall.EINVAL
+	}
+	request := &namespacepb.SetQuotaRequest{
+		Quota:           &namespacepb.Quota{Project: uint64(project), Limit: limit},
+		KeepRemoteUsage: true, KeepByteLimit: update.Bytes == nil, KeepInodeLimit: update.Files == nil,
+	}
+	if err := c.sendQuota(ctx, c.getRootShard(), request); err != nil {
 		return err
 	}
-	walk := c.WithUser(User{}).newTreeWalk()
-	var assignTree func(context.Context, treeNode) error
-	assignTree = func(ctx context.Context, node treeNode) (err error) {
-		if node.state.GetInode() != root.state.GetInode() && isProjectRoot(node.state.Attributes) {
+	return c.core.Control.ForEachShard(ctx, func(ctx context.Context, shard ids.GroupID) error {
+		if shard == c.getRootShard() {
 			return nil
 		}
-		// A directory changes before it is listed, so that concurrent creates inherit the project.
-		if node.state.Attributes.Project != project {
-			_, err = c.meta.SetAttributes(ctx, nil, node.state.GetInode(), &namespacepb.AttributeChanges{Project: &project})
-		}
-		if err == nil {
-			err = walk.visitChildren(ctx, node, assignTree)
-		}
-		if errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ESTALE) {
-			return nil // Removed during the walk.
-		}
-		return wrapPathError("quota", node.path, err)
-	}
-	return assignTree(ctx, root)
+		return c.sendQuota(ctx, shard, request)
+	})
+}
+
+func (c *Client) sendQuota(ctx context.Context, shard ids.GroupID, request *namespacepb.SetQuotaRequest) error {
+	request = request.CloneVT()
+	request.Group = uint32(shard)
+	_, err := leaderclient.Call(ctx, c.core.Control.Router(), shard, namespacepb.SetQuota, request)
+	return err
 }
 
 // getRootShard returns the shard whose limits are authoritative.
@@ -134,7 +148,7 @@ func (c *Client) ListQuotas(ctx context.Context) ([]Quota, error) {
 		}
 		for _, quota := range response.Quotas {
 			usage := usages[quota.Project]
-			usages[quota.Project] = QuotaAmount{Bytes: usage.Bytes + quota.LocalUsage.GetBytes(), Files: usage.Files + quota.LocalUsage.GetInodes()}
+			usages[quota.Project] = QuotaAmount{Bytes: usage.Bytes + quota.GetChargedBytes(), Files: usage.Files + quota.LocalUsage.GetInodes()}
 			limit := QuotaAmount{Bytes: quota.Limit.GetBytes(), Files: quota.Limit.GetInodes()}
 			if shard == c.getRootShard() && limit != (QuotaAmount{}) {
 				quotas = append(quotas, Quota{Inode: quota.Project, Limit: limit})

@@ -25,17 +25,24 @@ func newQuotaSetCommand(global *globalOptions) *cobra.Command {
 	var fileLimit int64
 	command := &cobra.Command{
 		Use:   "set DIRECTORY",
-		Short: "Make a directory a project and set both of its limits",
-		Long: `Make a directory a project and set both of its limits. Creates and saves beyond
-a limit fail with EDQUOT. Shards exchange their usage periodically, so a project
-can briefly overshoot. A rename into or out of a project fails with EXDEV, upon
-which mv copies.`,
+		Short: "Make a directory a project and set its limits",
+		Long: `Make a directory a project and set its limits. A limit that is not given stays as
+it is. Creates and writes beyond a limit fail with EDQUOT. A rename into or out of
+a project fails with EXDEV, upon which mv copies. Jobs may use the tree meanwhile.
+Repeat the command if it was interrupted.`,
 		Example: "  vulcan quota set /projects/wheat --bytes 20TiB --files 5000000",
 		Args:    cobra.ExactArgs(1),
-		RunE: global.withClient(func(ctx context.Context, cluster *client.Client, arguments []string) error {
-			return cluster.SetQuota(ctx, arguments[0], client.QuotaAmount{Bytes: byteLimit.Bytes, Files: fileLimit})
-		}),
 	}
+	command.RunE = global.withClient(func(ctx context.Context, cluster *client.Client, arguments []string) error {
+		var update client.QuotaUpdate
+		if command.Flags().Changed("bytes") {
+			update.Bytes = &byteLimit.Bytes
+		}
+		if command.Flags().Changed("files") {
+			update.Files = &fileLimit
+		}
+		return cluster.UpdateQuota(ctx, arguments[0], update)
+	})
 	command.Flags().Var(&byteLimit, "bytes", "limit on the size of the current versions, without holes; 0 is unlimited")
 	command.Flags().Int64Var(&fileLimit, "files", 0, "limit on the `count` of files and directories; 0 is unlimited")
 	command.MarkFlagsOneRequired("bytes", "files")

@@ -31,6 +31,7 @@ func RunMount(ctx context.Context, file *config.File, onMounted func()) error {
 		}
 		clientOptions := fsclient.NewOptions(file, p.endpoint)
 		clientOptions.Logger, clientOptions.Registerer = p.logger, p.registry
+		clientOptions.WaitsForOutages = true
 		if !file.Mount.DisablePeerServing {
 			listener, err := listenForPeers(file)
 			if err != nil {

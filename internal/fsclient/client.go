@@ -37,6 +37,9 @@ type Options struct {
 
 	// Timeout is how long a call waits for unavailable nodes before it fails.
 	Timeout time.Duration
+	// WaitsForOutages exempts the reads, writes and saves of open files from Timeout.
+	// A mount sets it, because its callers cannot be relied on to check errors.
+	WaitsForOutages bool
 	// CacheBytes bounds the block cache in memory.
 	CacheBytes int64
 	// WriteBufferBytes bounds the bytes that are written but not yet uploaded.
@@ -50,6 +53,11 @@ type Options struct {
 	// PeerAddress, if set, is where the caller serves Endpoint.Server. Storage
 	// nodes then redirect other readers of hot blocks to this client's cache.
 	PeerAddress string
+}
+
+// isOutageAwaited implements WaitsForOutages. A closed pool never reaches the cluster again.
+func (options Options) isOutageAwaited() bool {
+	return options.WaitsForOutages && !options.Endpoint.Pool.IsClosed()
 }
 
 // Client is one session with a cluster. Its parts are safe for concurrent use.
@@ -87,10 +95,11 @@ func New(ctx context.Context, options Options) (*Client, error) {
 	}
 	client := &Client{Control: control, Session: session, Clock: options.Endpoint.Clock, Logger: options.Logger}
 	client.Meta = metaclient.New(metaclient.Options{
-		Router:     control.Router(),
-		GetShard:   func(slot ids.Slot) ids.GroupID { return control.Map().GetShard(slot) },
-		Session:    session,
-		Registerer: options.Registerer,
+		Router:         control.Router(),
+		GetShard:       func(slot ids.Slot) ids.GroupID { return control.Map().GetShard(slot) },
+		Session:        session,
+		WaitsForOutage: options.isOutageAwaited,
+		Registerer:     options.Registerer,
 	})
 	if err := client.openDataPath(options); err != nil {
 		client.Meta.Close()

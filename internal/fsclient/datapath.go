@@ -40,6 +40,8 @@ func (c *Client) openDataPath(options Options) (err error) {
 		Blocks:           c.Blocks,
 		Cache:            c.cache,
 		Clock:            c.Clock,
+		IsClusterFull:    func() bool { return c.Control.Map().Record().GetIsFull() },
+		WaitsForOutage:   options.isOutageAwaited,
 		WriteBufferBytes: options.WriteBufferBytes,
 		Logger:           options.Logger,
 		Registerer:       options.Registerer,

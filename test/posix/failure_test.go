@@ -32,7 +32,6 @@ func TestFailures(t *testing.T) {
 	})
 	runCases(t, cluster,
 		testReadContinuesWithoutTwoStorageNodes,
-		testFailedSaveFailsCloseAndKeepsPreviousVersion,
 		testAttributesSurviveMetadataFailover,
 		testOpenFileOutlivesSessionTimeoutAndCollection,
 		testLocksEndWithKilledMount,
@@ -54,21 +53,6 @@ func testReadContinuesWithoutTwoStorageNodes(t *testing.T, f fixture) {
 	count, err := reader.Read(loaded[100:])
 	require.NoError(t, err)
 	requireSameBytes(t, content, string(loaded[:100+count]))
-}
-
-func testFailedSaveFailsCloseAndKeepsPreviousVersion(t *testing.T, f fixture) {
-	a, b := f.getPaths("file")
-	saveFile(t, a, "previous")
-	writer := openFile(t, a, os.O_WRONLY|os.O_TRUNC)
-	require.NoError(t, f.KillNodes(f.ListNodes(localcluster.RoleStorage)))
-	writeString(t, writer, "never stored")
-	require.ErrorIs(t, writer.Sync(), unix.EIO)
-	f.StartStoppedNodes()
-	require.ErrorIs(t, writer.Sync(), unix.EIO)
-	require.ErrorIs(t, writer.Close(), unix.EIO)
-	require.Equal(t, "previous", loadFile(t, a))
-	require.Equal(t, "previous", loadFile(t, b))
-	require.Equal(t, 1, f.readMetric(t, 0, "vulcan_client_failed_writers_total"))
 }
 
 // tar fails if the ctime of a file differs before and after it reads the file.
@@ -151,12 +135,16 @@ func TestFullStoresGiveENOSPC(t *testing.T) {
 	a, b := f.getPaths("file")
 	saveFile(t, a, "previous")
 	writer := openFile(t, a, os.O_WRONLY|os.O_TRUNC)
-	for range 20 {
-		if _, err := writer.WriteString(makeRandomContent(8 * mebibyte)); err != nil {
-			require.ErrorIs(t, err, unix.ENOSPC)
-			break
-		}
+	content := makeRandomContent(256 * mebibyte)
+	acceptedBytes, err := writer.WriteString(content)
+	require.ErrorIs(t, err, unix.ENOSPC)
+	if writer.Sync() == nil {
+		// The mount learned that the cluster is full before the write reserve was used up.
+		require.NoError(t, writer.Close())
+		requireSameBytes(t, content[:acceptedBytes], loadFile(t, b))
+		return
 	}
+	require.Equal(t, 1, f.readMetric(t, 0, "vulcan_client_failed_writers_total"))
 	require.ErrorIs(t, writer.Sync(), unix.ENOSPC)
 	require.ErrorIs(t, writer.Close(), unix.ENOSPC)
 	require.Equal(t, "previous", loadFile(t, b))

@@ -72,7 +72,7 @@ type Cache struct {
 		recency list.List
 		// cachedBytes is the cost of recency; cachedBytes <= capacityBytes.
 		cachedBytes int64
-		// pendingBytes is the length of the fragments that are not loaded.
+		// pendingBytes is the length of the fragments that are neither loaded nor stalled.
 		pendingBytes int64
 	}
 }
@@ -234,16 +234,28 @@ func (c *Cache) startFetchLocked(missing *fragment) bool {
 
 func (c *Cache) fetchFragment(missing *fragment) {
 	length := int64(missing.Length)
+	endPending := sync.OnceFunc(func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.mu.pendingBytes -= length
+	})
 	if missing.err = c.fetchLimiter.Acquire(c.ctx, length); missing.err == nil {
-		missing.data, missing.err = c.source.Get(c.ctx, missing.Range)
-		c.fetchLimiter.Release(length)
+		releaseLimiter := sync.OnceFunc(func() { c.fetchLimiter.Release(length) })
+		// A fetch that waits for unavailable nodes transfers nothing, and must not
+		// delay the reads and the read-ahead of other blocks.
+		ctx := block.WithStallObserver(c.ctx, func() {
+			releaseLimiter()
+			endPending()
+		})
+		missing.data, missing.err = c.source.Get(ctx, missing.Range)
+		releaseLimiter()
 		c.missBytes.Add(float64(len(missing.data)))
 	}
 	if errors.Is(missing.err, block.ErrHot) {
 		missing.data, missing.err = c.copyFromWholeBlock(missing.Range)
 	}
+	endPending()
 	c.mu.Lock()
-	c.mu.pendingBytes -= length
 	if missing.err == nil {
 		c.admitLocked(missing)
 	} else {

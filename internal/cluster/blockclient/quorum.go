@@ -213,6 +213,7 @@ func (q *quorum) continueAfterPass(ctx context.Context, now time.Time) error {
 	case q.isSinglePass:
 		return q.describeFailure(fserr.Unavailable, q.lastFailure)
 	case q.nextPassTime.IsZero():
+		block.ReportStall(ctx)
 		q.backoff = min(max(2*q.backoff, minBackoff), maxBackoff)
 		if q.countHedgedAttempts() > maxFailedNodeCount {
 			q.backoff = minStalledDelay // The others have just refused, and retries add to the overload.

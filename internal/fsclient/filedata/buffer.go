@@ -166,7 +166,8 @@ func (w *Writer) sealBufferLocked(buffer *dirtyBuffer) {
 	if len(visible) > 1 || visible[0].length != int64(len(source.data)) {
 		w.packExtentsLocked(source, visible)
 	}
-	w.isStreaming = len(source.data) == chunkSize
+	source.length = len(source.data)
+	w.isStreaming = source.length == chunkSize
 	w.uploadingBytes.Store(w.uploadingBytes.Load() + int64(buffer.allocatedBytes))
 	go w.uploadBlock(source, source.data, buffer.allocatedBytes, w.content.base.retain())
 }
@@ -193,9 +194,9 @@ func (w *Writer) packExtentsLocked(source *blockSource, extents []extent) {
 func (w *Writer) uploadBlock(source *blockSource, data []byte, allocatedBytes int, version *openVersion) {
 	store := w.store
 	store.uploadSlots <- struct{}{}
-	source.hash, source.length = block.Sum(data), len(data)
+	source.hash = block.Sum(data)
 	pin := store.session.pinLatestEpoch()
-	err := store.options.Blocks.Put(store.ctx, source.hash, data, pin.Epoch())
+	err := store.putBlock(source.hash, data, pin.Epoch())
 	<-store.uploadSlots
 	if err == nil {
 		version.protection.addBlocks(pin, source)

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
@@ -35,10 +36,16 @@ type fakeCluster struct {
 	files     map[uint64]*fakeFile
 	holds     map[uint64]*fakeHold
 	counters  fakeCounters
+
+	// quotaBytes, if not 0, puts all files into a project that allows each this size.
+	quotaBytes int64
+	// reservations has the granted bytes, by id.
+	reservations           map[uint64]int64
+	isFull, waitsForOutage atomic.Bool
 }
 
 type fakeCounters struct {
-	putBytes, fetchedBytes, getCount, committedExtents, draftCount, holdUpdates int
+	putBytes, fetchedBytes, getCount, committedExtents, draftCount, holdUpdates, reserveCount int
 }
 
 type fakeBlock struct {
@@ -74,7 +81,7 @@ type fakePin struct {
 
 func newFakeCluster() *fakeCluster {
 	return &fakeCluster{
-		sessionID: 1, epoch: 1,
+		sessionID: 1, epoch: 1, reservations: map[uint64]int64{},
 		pins: map[*fakePin]bool{}, blocks: map[block.Hash]*fakeBlock{}, files: map[uint64]*fakeFile{}, holds: map[uint64]*fakeHold{},
 	}
 }
@@ -227,7 +234,7 @@ func (c *fakeCluster) lookUp(inode uint64) Version {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	file := c.getFileLocked(inode)
-	return NewVersion(file.describeVersion(inode, file.newest), c.epoch)
+	return NewVersion(c.addGrantLocked(file.describeVersion(inode, file.newest)), c.epoch)
 }
 
 func (c *fakeCluster) unlink(inode uint64) {
@@ -241,9 +248,13 @@ func (f *fakeFile) describeVersion(inode uint64, v *fakeVersion) *namespacepb.In
 	if f.unlinkEpoch != 0 {
 		linkCount = 0
 	}
+	var allocatedBytes uint64
+	for _, next := range v.extents {
+		allocatedBytes += next.Length
+	}
 	extents, end := v.getPage(0, fakeFirstPageExtents)
 	return &namespacepb.InodeState{
-		Attributes: &namespacepb.Attributes{Inode: inode, Size: v.size, LinkCount: linkCount},
+		Attributes: &namespacepb.Attributes{Inode: inode, Size: v.size, LinkCount: linkCount, AllocatedBytes: allocatedBytes},
 		Version:    &namespacepb.Version{Number: v.number, Size: v.size, ExtendsFrom: v.extendsFrom, Extents: extents, EndOffset: end},
 	}
 }
@@ -277,7 +288,8 @@ func (c *fakeCluster) Mutate(_ context.Context, request *namespacepb.MutateReque
 		return new(namespacepb.MutateResponse), c.updateHoldLocked(update)
 	}
 	state, err := c.commitLocked(request.GetCommit().CloneVT())
-	return &namespacepb.MutateResponse{State: state}, err
+	delete(c.reservations, request.GetCommit().ReservationId)
+	return &namespacepb.MutateResponse{State: c.addGrantLocked(state)}, err
 }
 
 func (c *fakeCluster) updateHoldLocked(update *namespacepb.UpdateHold) error {
@@ -292,6 +304,9 @@ func (c *fakeCluster) updateHoldLocked(update *namespacepb.UpdateHold) error {
 	hold := &fakeHold{inode: update.Inode, versions: update.Versions, blocks: map[block.Hash]bool{}}
 	if previous := c.holds[update.HoldId]; previous != nil {
 		maps.Copy(hold.blocks, previous.blocks)
+	}
+	for _, hash := range update.RemoveBlocks {
+		delete(hold.blocks, block.Hash(hash))
 	}
 	for _, added := range update.AddBlocks {
 		if ids.Epoch(added.Stamp) < c.fence && !hold.blocks[block.Hash(added.Hash)] {

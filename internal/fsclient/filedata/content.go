@@ -41,6 +41,7 @@ func (c *content) release() {
 	if c.base != nil {
 		c.base.release()
 		c.base = nil
+		c.overlay.release()
 	}
 }
 
@@ -101,10 +102,20 @@ func (c *content) takeLayout(request layoutRequest) (layout, error) {
 		return layout{}, err
 	}
 	taken.base = c.base.retain()
+	taken.addReferences(1)
 	return taken, nil
 }
 
-func (l *layout) release() { l.base.release() }
+func (l *layout) release() {
+	l.addReferences(-1)
+	l.base.release()
+}
+
+func (l *layout) addReferences(count int64) {
+	for _, next := range l.overlay {
+		next.addReferences(count)
+	}
+}
 
 // visitExtents calls visit, until it returns false, for each extent with data
 // in order. The gaps between them are holes.
@@ -160,10 +171,20 @@ func (s *Store) borrowRange(ctx context.Context, source Source, buffer []byte, o
 		return BorrowedBytes{}, err
 	}
 	defer taken.release()
-	borrowed := BorrowedBytes{Data: buffer[:taken.end-offset]}
-	requests, err := taken.planRead(ctx, borrowed.Data)
+	buffer = buffer[:taken.end-offset]
+	requests, err := taken.planRead(ctx, buffer)
+	if err != nil {
+		return BorrowedBytes{}, err
+	}
+	return retryDuringOutage(ctx, s, func() (BorrowedBytes, error) { return s.borrowBlocks(ctx, requests, buffer) })
+}
+
+// borrowBlocks completes the read that planRead has planned for buffer.
+func (s *Store) borrowBlocks(ctx context.Context, requests []blockcache.Request, buffer []byte) (BorrowedBytes, error) {
+	borrowed := BorrowedBytes{Data: buffer}
+	var err error
 	switch {
-	case err != nil || len(requests) == 0:
+	case len(requests) == 0:
 	case requests[0].Length == len(borrowed.Data):
 		borrowed, err = s.options.Cache.Borrow(ctx, requests[0])
 	default:

@@ -64,6 +64,7 @@ func (w *Writer) copyLayout(ctx context.Context, source Source, taken *layout, s
 	if err != nil {
 		return err
 	}
+	defer addBlockReferences(shared, -1)
 	position := taken.start
 	for _, next := range append(extents, extent{offset: taken.end}) {
 		if next.offset > position {
@@ -76,7 +77,9 @@ func (w *Writer) copyLayout(ctx context.Context, source Source, taken *layout, s
 		case next.length == 0:
 		case isWorthSharing(next):
 			next.offset, next.source = next.offset+shift, shared[next.source.hash]
-			err = w.insertExtent(next)
+			if err = w.admitRange(ctx, next.offset, next.length); err == nil {
+				err = w.insertExtent(next)
+			}
 		default:
 			err = w.copyBytes(ctx, source, next, shift)
 		}
@@ -88,7 +91,7 @@ func (w *Writer) copyLayout(ctx context.Context, source Source, taken *layout, s
 }
 
 // stampSharedBlocks protects the blocks that a copy of extents shares as if
-// this writer had uploaded them (G1).
+// this writer had uploaded them (G1). Each has a reference that the caller drops.
 func (w *Writer) stampSharedBlocks(ctx context.Context, extents []extent) (map[block.Hash]*blockSource, error) {
 	shared := make(map[block.Hash]*blockSource)
 	var sources []*blockSource
@@ -103,9 +106,16 @@ func (w *Writer) stampSharedBlocks(ctx context.Context, extents []extent) (map[b
 		pin.Release()
 		return nil, err
 	}
+	addBlockReferences(shared, 1)
 	// operationMu keeps the base from changing.
 	w.content.base.protection.addBlocks(pin, sources...)
 	return shared, nil
+}
+
+func addBlockReferences(sources map[block.Hash]*blockSource, count int64) {
+	for _, source := range sources {
+		source.referencedBytes.Add(count)
+	}
 }
 
 func (w *Writer) copyBytes(ctx context.Context, source Source, copied extent, shift int64) error {
@@ -115,5 +125,5 @@ func (w *Writer) copyBytes(ctx context.Context, source Source, copied extent, sh
 	if err != nil {
 		return err
 	}
-	return w.writeRange(ctx, data[:count], copied.offset+shift, changePositional)
+	return w.admitAndWrite(ctx, data[:count], copied.offset+shift, changePositional)
 }

@@ -13,7 +13,7 @@ func TestG5SaveGivesEIOIfItsBaseWasReclaimed(t *testing.T) {
 	store := newTestStore(t, newFakeCluster(), 1)
 	store.replaceFile(testInode, []byte("old"))
 	store.cancel() // No background hold may save the version.
-	<-store.holdsStopped
+	store.maintenance.Wait()
 	writer := store.openWriter(testInode)
 	require.NoError(t, writer.Truncate(1))
 	store.replaceFile(testInode, []byte("new"))

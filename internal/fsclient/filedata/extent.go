@@ -1,6 +1,7 @@
 package filedata
 
 import (
+	"math"
 	"sync/atomic"
 
 	"github.com/google/btree"
@@ -18,14 +19,18 @@ func getChunkStart(offset int64) int64 { return offset - offset%chunkSize }
 
 // blockSource is a block that extents point into. A writer's block is first in
 // memory, and then either stored or failed; the content's mutex guards that
-// change. A stored block is immutable but for its stamp.
+// change. A stored block is immutable but for its counters.
 type blockSource struct {
 	// data is nil unless the block is in memory.
 	data []byte
 	err  error
 
-	hash   block.Hash
+	hash block.Hash
+	// length is 0 until the block is sealed.
 	length int
+	// referencedBytes is the total length of the extents of overlays and layouts that
+	// point into the block. Once it has fallen to 0, it never rises again.
+	referencedBytes atomic.Int64
 	// stamp is the epoch of this client's last put or stamp of the block.
 	stamp atomic.Uint64
 }
@@ -42,6 +47,16 @@ type extent struct {
 }
 
 func (e extent) end() int64 { return e.offset + e.length }
+
+// addReferences adds count, which may be negative, references from e to its block,
+// and returns the resulting change in the bytes that are data.
+func (e extent) addReferences(count int64) int64 {
+	if e.source == nil {
+		return 0
+	}
+	e.source.referencedBytes.Add(count * e.length)
+	return count * e.length
+}
 
 // clip returns the part of e in [start, end), which must overlap it.
 func (e extent) clip(start, end int64) extent {
@@ -101,14 +116,41 @@ var overlayFreeList = btree.NewFreeListG[extent](btree.DefaultFreeListSize)
 // overlay is a set of disjoint extents. The zero value is empty.
 type overlay struct {
 	tree *btree.BTreeG[extent]
+	// dataBytes is the total length of the extents that are not holes.
+	dataBytes int64
 }
 
-// clone returns an independent copy in constant time.
+// clone returns an independent copy.
 func (o *overlay) clone() overlay {
 	if o.tree == nil {
 		return overlay{}
 	}
-	return overlay{o.tree.Clone()}
+	o.addReferences(1)
+	return overlay{o.tree.Clone(), o.dataBytes}
+}
+
+// release empties the overlay.
+func (o *overlay) release() {
+	o.addReferences(-1)
+	*o = overlay{}
+}
+
+func (o *overlay) addReferences(count int64) {
+	o.visitExtents(0, math.MaxInt64, func(e extent) bool {
+		e.addReferences(count)
+		return true
+	})
+}
+
+// countDataBytes returns the number of bytes in [start, end) that extents map to blocks.
+func (o *overlay) countDataBytes(start, end int64) (byteCount int64) {
+	o.visitExtents(start, end, func(e extent) bool {
+		if e.source != nil {
+			byteCount += e.clip(start, end).length
+		}
+		return true
+	})
+	return byteCount
 }
 
 // findPredecessor returns the last extent that starts before offset.
@@ -145,6 +187,7 @@ func (o *overlay) listExtents(start, end int64) []extent {
 // removeRange removes [start, end), splitting the extents at its bounds.
 func (o *overlay) removeRange(start, end int64) {
 	for _, overlapping := range o.listExtents(start, end) {
+		o.dataBytes += overlapping.clip(start, end).addReferences(-1)
 		if overlapping.offset < start {
 			o.tree.ReplaceOrInsert(overlapping.clip(overlapping.offset, start))
 		} else {
@@ -162,6 +205,7 @@ func (o *overlay) insertExtent(inserted extent) (isJoined bool) {
 	if o.tree == nil {
 		o.tree = btree.NewWithFreeListG(overlayDegree, func(a, b extent) bool { return a.offset < b.offset }, overlayFreeList)
 	}
+	o.dataBytes += inserted.addReferences(1)
 	o.removeRange(inserted.offset, inserted.end())
 	if previous, ok := o.findPredecessor(inserted.offset); ok && inserted.isContiguousWith(previous) {
 		previous.length += inserted.length

@@ -46,6 +46,7 @@ func (w *Writer) MergeOnto(ctx context.Context, newer Version, foreign RangeSet)
 		opened.inodeHolder = c.base
 		c.base, c.keepSize, c.size = opened, min(newer.Size, size), size
 		w.version, w.changes.overwritesBase = newer, true
+		w.rebaseReservationLocked()
 	})
 }
 
@@ -97,6 +98,11 @@ func (w *Writer) changeBase(ctx context.Context, version Version, install func(*
 // unsaved changes, at the end of version. It returns their extents.
 func (w *Writer) resetWithTailLocked(version *openVersion, keepsBytes bool, offset int64) []extent {
 	tail, changes := w.content.overlay.listExtents(offset, w.content.size), w.changes
+	// The blocks of the tail must not look unused between the two overlays.
+	for _, next := range tail {
+		next.addReferences(1)
+		defer next.addReferences(-1)
+	}
 	w.resetLocked(version, keepsBytes)
 	for index := range tail {
 		next := &tail[index]
@@ -105,6 +111,7 @@ func (w *Writer) resetWithTailLocked(version *openVersion, keepsBytes bool, offs
 		w.content.overlay.insertExtent(*next)
 		w.content.size, w.changes = next.end(), changes
 	}
+	w.rebaseReservationLocked()
 	return tail
 }
 

@@ -10,6 +10,9 @@ type metrics struct {
 	failedWriters  prometheus.Counter
 	compactedBytes prometheus.Counter
 	holdUpdates    prometheus.Counter
+
+	reservationCalls prometheus.Counter
+	outageRetries    prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer, buffers *bufferBudget) *metrics {
@@ -24,5 +27,8 @@ func newMetrics(registerer prometheus.Registerer, buffers *bufferBudget) *metric
 		failedWriters:  newCounter("failed_writers_total", "Working copies whose changes were lost to a failed upload or commit."),
 		compactedBytes: newCounter("compacted_bytes_total", "Saved bytes that were uploaded again to merge small extents."),
 		holdUpdates:    newCounter("hold_updates_total", "Mutations that recorded or released a hold."),
+
+		reservationCalls: newCounter("reservation_calls_total", "Calls that recorded or renewed a quota reservation."),
+		outageRetries:    newCounter("outage_retries_total", "Calls for open files that timed out and were repeated."),
 	}
 }

@@ -12,13 +12,15 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 const (
-	holdCheckPeriod = 250 * time.Millisecond
+	holdCheckPeriod  = 250 * time.Millisecond
+	holdRoundTimeout = 5 * time.Minute
 	// minHoldAge keeps short opens from writing to the shard at all.
 	minHoldAge       = time.Second
 	holdConcurrency  = 32
@@ -31,7 +33,8 @@ const (
 // It starts as an epoch pin, which costs nothing but stops the horizon of the
 // whole cluster. Once the epoch has moved on, the store records a hold on the
 // inode's shard and releases the pin. Each upload brings a pin of its own, which
-// the next update of the hold releases in turn.
+// the next update of the hold releases in turn. That update also drops the blocks
+// that have been overwritten since.
 type protection struct {
 	store        *Store
 	version      Version
@@ -51,7 +54,11 @@ type protection struct {
 		holdSession ids.SessionID
 		isHeld      bool
 		heldCount   int
-		isReleased  bool
+		// unusedHashes are not in blocks, but may still be in the hold.
+		unusedHashes map[block.Hash]bool
+		// checkedEpoch is the last epoch in which blocks was searched for unused ones.
+		checkedEpoch ids.Epoch
+		isReleased   bool
 		// isLost is set if the version was reclaimed, which no update can undo.
 		isLost bool
 	}
@@ -129,7 +136,6 @@ func (p *protection) release() {
 // maintainHolds replaces old pins with holds and releases unused holds, until
 // the store closes. A failed update is repeated in the next period.
 func (s *Store) maintainHolds() {
-	defer close(s.holdsStopped)
 	ticks := time.Tick(holdCheckPeriod)
 	for {
 		select {
@@ -142,11 +148,14 @@ func (s *Store) maintainHolds() {
 }
 
 func (s *Store) updateHolds(now time.Time) {
+	// One update that waits for the end of an outage must not stop the later rounds.
+	ctx, cancel := context.WithTimeout(s.ctx, holdRoundTimeout)
+	defer cancel()
 	var updates errgroup.Group
 	updates.SetLimit(holdConcurrency)
 	for _, p := range s.holds.listProtections() {
 		if update := p.chooseUpdate(now); update != nil {
-			updates.Go(func() error { return update(s.ctx) })
+			updates.Go(func() error { return update(ctx) })
 		}
 	}
 	if err := updates.Wait(); err != nil && s.ctx.Err() == nil {
@@ -167,9 +176,43 @@ func (p *protection) chooseUpdate(now time.Time) func(context.Context) error {
 	case p.mu.holdSession != 0 && (!p.mu.isHeld || p.mu.holdSession != session.ID()),
 		p.mu.pin != nil && p.mu.pin.Epoch() < session.Epoch() && now.Sub(p.creationTime) >= minHoldAge:
 		return p.recordHold
-	default:
-		return nil
+	case p.mu.checkedEpoch < session.Epoch():
+		p.mu.checkedEpoch = session.Epoch()
+		if slices.ContainsFunc(p.mu.blocks[:p.mu.heldCount], (*blockSource).isUnused) {
+			return p.recordHold
+		}
 	}
+	return nil
+}
+
+func (source *blockSource) isUnused() bool { return source.referencedBytes.Load() == 0 }
+
+// dropUnusedBlocksLocked ends the protection of the blocks that no overlay or read
+// refers to, and returns the hashes to remove from the hold. The caller holds updateMu.
+func (p *protection) dropUnusedBlocksLocked() (hashes [][]byte) {
+	if p.mu.unusedHashes == nil {
+		p.mu.unusedHashes = make(map[block.Hash]bool)
+	}
+	var used []*blockSource
+	heldCount := p.mu.heldCount
+	for index, source := range p.mu.blocks {
+		if !source.isUnused() {
+			used = append(used, source)
+			continue
+		}
+		p.mu.unusedHashes[source.hash] = true
+		if index < heldCount {
+			p.mu.heldCount--
+		}
+	}
+	p.mu.blocks = used
+	for _, source := range used {
+		delete(p.mu.unusedHashes, source.hash) // Equal bytes were written again.
+	}
+	for hash := range p.mu.unusedHashes {
+		hashes = append(hashes, hash[:])
+	}
+	return hashes
 }
 
 // recordHold makes the hold cover everything, and releases the pin.
@@ -185,11 +228,19 @@ func (p *protection) recordHold(ctx context.Context) error {
 	if p.mu.holdSession != session {
 		p.mu.holdSession, p.mu.heldCount = session, 0
 	}
+	unusedHashes := p.dropUnusedBlocksLocked()
 	pin, unheld := p.mu.pin, p.mu.blocks[p.mu.heldCount:]
 	p.mu.pin = nil
 	p.mu.Unlock()
 
 	err := p.sendHold(ctx, session, unheld)
+	for batch := range slices.Chunk(unusedHashes, namespacepb.MaxCommitExtents) {
+		if err == nil {
+			update := p.describeHold(nil, 0)
+			update.RemoveBlocks = batch
+			err = p.sendUpdate(ctx, session, update)
+		}
+	}
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -199,6 +250,7 @@ func (p *protection) recordHold(ctx context.Context) error {
 		return err
 	}
 	p.mu.heldCount += len(unheld)
+	p.mu.unusedHashes = nil
 	if pin != nil {
 		pin.Release()
 	}
@@ -268,7 +320,7 @@ func (s *Store) stampBlocks(ctx context.Context, sources []*blockSource, epoch i
 	stamps.SetLimit(stampConcurrency)
 	for _, source := range sources {
 		stamps.Go(func() error {
-			err := s.options.Blocks.Stamp(ctx, source.hash, source.length, epoch)
+			err := s.stampBlock(ctx, source, epoch)
 			if err == nil {
 				source.stamp.Store(uint64(epoch))
 			} else if skipMissing && fserr.Is(err, fserr.NotFound) {

@@ -127,7 +127,7 @@ func TestG5SaveFailsIfABlockWasSwept(t *testing.T) {
 	store := newTestStore(t, newFakeCluster(), 1)
 	store.replaceFile(testInode, []byte("old"))
 	store.cancel() // No background hold may save the block.
-	<-store.holdsStopped
+	store.maintenance.Wait()
 	writer := store.openUploadedWriter([]byte("data"))
 	store.cluster.expireSession()
 	store.cluster.collectGarbage()

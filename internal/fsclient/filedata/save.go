@@ -86,6 +86,7 @@ func (w *Writer) Save(ctx context.Context, options SaveOptions) (*SaveResult, er
 	}
 	w.store.metrics.commits.Inc()
 	saved := NewVersion(state, pin.Epoch())
+	w.reservation.recordCommit(saved)
 	// Another client's append moves this writer's bytes to higher offsets.
 	keepsBytes := plan.parentID == w.version.ID
 	if plan.isAppend {
@@ -111,6 +112,8 @@ func (w *Writer) flushBuffers(ctx context.Context) error {
 
 // commitPlan is a flushed working copy in the form that commits need.
 type commitPlan struct {
+	reservationID uint64
+
 	base     *openVersion
 	options  SaveOptions
 	isAppend bool
@@ -139,6 +142,7 @@ func (w *Writer) planCommit(options SaveOptions) *commitPlan {
 	options.Changes = changes
 	size := w.content.size - options.UnsavedTailBytes
 	return &commitPlan{
+		reservationID: w.reservation.id,
 		base:          w.content.base,
 		options:       options,
 		isAppend:      !w.changes.hasPositionalChange,
@@ -266,6 +270,7 @@ func encodeExtents(extents []extent, origin int64) []*namespacepb.Extent {
 func (p *commitPlan) sendCommit(ctx context.Context, commit *namespacepb.Commit, extents []extent, encode func()) (*namespacepb.InodeState, error) {
 	store := p.base.store
 	commit.Inode, commit.HoldId = uint64(p.base.Inode), p.base.protection.holdID
+	commit.ReservationId = p.reservationID
 	if !commit.Draft {
 		commit.Changes, commit.CtimeNs = p.options.Changes, p.options.ChangeTime
 	}

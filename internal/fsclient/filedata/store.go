@@ -13,15 +13,19 @@
 //   - Write buffers never exceed Options.WriteBufferBytes, whatever the number
 //     of writers and the order of their writes.
 //   - After a failed upload or commit, a Writer never commits again (F3).
+//   - No quota refuses the commit of bytes that a Writer has accepted.
 package filedata
 
 import (
 	"cmp"
 	"context"
 	"log/slog"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/hlc"
@@ -37,12 +41,14 @@ const (
 	maxUploadCount = 256
 )
 
-// Metadata calls the namespace shards. Its methods return in bounded time.
+// Metadata calls the namespace shards. Its methods return in bounded time, except
+// that a commit waits for the end of an outage if Options.WaitsForOutage says so.
 type Metadata interface {
 	// Mutate applies request once (N1). If request.Id names a session, the
 	// mutation runs under that session or fails with the kind SessionExpired.
 	Mutate(ctx context.Context, request *namespacepb.MutateRequest) (*namespacepb.MutateResponse, error)
 	ReadExtents(ctx context.Context, request *namespacepb.ReadExtentsRequest) (*namespacepb.ReadExtentsResponse, error)
+	Reserve(ctx context.Context, request *namespacepb.ReserveRequest) (*namespacepb.ReserveResponse, error)
 }
 
 // Blocks makes blocks durable, as blockclient.Client does.
@@ -51,13 +57,17 @@ type Blocks interface {
 	Stamp(ctx context.Context, hash block.Hash, blockLength int, epoch ids.Epoch) error
 }
 
-// Options configures a Store. The fields up to Clock are required.
+// Options configures a Store. The fields up to WaitsForOutage are required.
 type Options struct {
 	Metadata Metadata
 	Session  *controlclient.Session
 	Blocks   Blocks
 	Cache    *blockcache.Cache
 	Clock    *hlc.Clock
+	// IsClusterFull reports, without blocking, whether writes must fail with ENOSPC.
+	IsClusterFull func() bool
+	// WaitsForOutage reports whether a read, write or save that has timed out is repeated.
+	WaitsForOutage func() bool
 	// WriteBufferBytes bounds the bytes that all writers have not uploaded yet.
 	// The default is 256 MiB, and the minimum 32 MiB.
 	WriteBufferBytes int64
@@ -73,13 +83,16 @@ type Store struct {
 	buffers     *bufferBudget
 	uploadSlots chan struct{}
 	holds       holdTable
+	// reservations has a *reservation key for each one that needs a renewal.
+	reservations  sync.Map
+	outageWarning rate.Sometimes
 	// streamCount is the number of handles that are reading ahead.
 	streamCount atomic.Int64
 
 	// ctx ends at Close. Uploads and holds run under it.
-	ctx          context.Context
-	cancel       context.CancelFunc
-	holdsStopped chan struct{}
+	ctx         context.Context
+	cancel      context.CancelFunc
+	maintenance sync.WaitGroup
 }
 
 // NewStore returns a store, which the caller closes.
@@ -90,23 +103,24 @@ func NewStore(options Options) *Store {
 func newStore(options Options, session session) *Store {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	s := &Store{
-		options:      options,
-		session:      session,
-		buffers:      newBufferBudget(cmp.Or(options.WriteBufferBytes, defaultWriteBufferBytes)),
-		uploadSlots:  make(chan struct{}, maxUploadCount),
-		holds:        holdTable{protections: make(map[*protection]struct{})},
-		holdsStopped: make(chan struct{}),
+		options:       options,
+		session:       session,
+		buffers:       newBufferBudget(cmp.Or(options.WriteBufferBytes, defaultWriteBufferBytes)),
+		uploadSlots:   make(chan struct{}, maxUploadCount),
+		holds:         holdTable{protections: make(map[*protection]struct{})},
+		outageWarning: rate.Sometimes{Interval: time.Minute},
 	}
 	s.metrics = newMetrics(options.Registerer, s.buffers)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	go s.maintainHolds()
+	s.maintenance.Go(s.maintainHolds)
+	s.maintenance.Go(s.maintainReservations)
 	return s
 }
 
 // Close aborts the uploads in flight. Remaining holds end with the session.
 func (s *Store) Close() {
 	s.cancel()
-	<-s.holdsStopped
+	s.maintenance.Wait()
 }
 
 // session is the part of controlclient.Session that the store uses.

@@ -31,6 +31,7 @@ func newTestStore(t *testing.T, cluster *fakeCluster, cacheBytes int64) *testSto
 	cache := blockcache.New(cluster, blockcache.Options{CapacityBytes: cacheBytes})
 	store := newStore(Options{
 		Metadata: cluster, Blocks: cluster, Cache: cache, Clock: new(hlc.Clock),
+		IsClusterFull: cluster.isFull.Load, WaitsForOutage: cluster.waitsForOutage.Load,
 		WriteBufferBytes: minWriteBufferBytes, Logger: slog.New(slog.DiscardHandler),
 	}, cluster)
 	t.Cleanup(func() {

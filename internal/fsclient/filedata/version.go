@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
@@ -30,12 +32,21 @@ type Version struct {
 	record *namespacepb.Version
 	// isUnlinked means that the inode may have retired before Epoch, so that a
 	// pin at Epoch does not keep it.
-	isUnlinked bool
+	isUnlinked  bool
+	isInProject bool
+	// allocatedBytes is Size without holes. A working copy may exceed it by
+	// growthGrantBytes without a reservation.
+	allocatedBytes, growthGrantBytes int64
 }
 
 // NewVersion returns the version in state, which it retains.
 func NewVersion(state *namespacepb.InodeState, epoch ids.Epoch) Version {
 	record := state.GetVersion()
+	isInProject, growthGrantBytes := state.GetAttributes().GetProject() != 0, state.GetGrowthGrantBytes()
+	if !isInProject {
+		// The grant is finite, because the file can enter a project while it is open.
+		growthGrantBytes = namespacepb.MaxGrantBytes
+	}
 	return Version{
 		Inode:      ids.Inode(state.GetAttributes().GetInode()),
 		ID:         record.GetNumber(),
@@ -43,6 +54,10 @@ func NewVersion(state *namespacepb.InodeState, epoch ids.Epoch) Version {
 		Epoch:      epoch,
 		record:     record,
 		isUnlinked: state.GetAttributes().GetLinkCount() == 0,
+
+		isInProject:      isInProject,
+		allocatedBytes:   int64(state.GetAttributes().GetAllocatedBytes()),
+		growthGrantBytes: growthGrantBytes,
 	}
 }
 
@@ -64,9 +79,9 @@ type openVersion struct {
 	// referenceCount counts contents and layouts. At 0 the protection ends.
 	referenceCount atomic.Int32
 
-	// fetchMu merges concurrent misses. It is acquired before mu.
-	fetchMu sync.Mutex
-	mu      struct {
+	// fetchPermit merges concurrent misses. It is acquired before mu.
+	fetchPermit *semaphore.Weighted
+	mu          struct {
 		sync.RWMutex
 		// pages are disjoint and ordered by offset.
 		pages       []page
@@ -96,6 +111,7 @@ func (s *Store) openVersionAtEpoch(ctx context.Context, version Version) (*openV
 // openPinnedVersion takes ownership of pin.
 func (s *Store) openPinnedVersion(version Version, pin epochPin) *openVersion {
 	opened := &openVersion{Version: version, store: s, protection: s.newProtection(version, pin)}
+	opened.fetchPermit = semaphore.NewWeighted(1)
 	opened.referenceCount.Store(1)
 	return opened
 }
@@ -153,8 +169,10 @@ func (v *openVersion) getPage(ctx context.Context, offset int64) (page, error) {
 	if cached, ok := v.findPage(offset); ok {
 		return cached, nil
 	}
-	v.fetchMu.Lock()
-	defer v.fetchMu.Unlock()
+	if err := v.fetchPermit.Acquire(ctx, 1); err != nil {
+		return page{}, err
+	}
+	defer v.fetchPermit.Release(1)
 	if cached, ok := v.findPage(offset); ok {
 		return cached, nil
 	}
@@ -196,7 +214,9 @@ func (v *openVersion) fetchPage(ctx context.Context, offset int64) (page, error)
 	}
 	for start := v.chooseFetchStart(offset); ; {
 		request := &namespacepb.ReadExtentsRequest{Inode: uint64(v.Inode), Version: v.ID, Offset: uint64(start)}
-		response, err := v.store.options.Metadata.ReadExtents(ctx, request)
+		response, err := retryDuringOutage(ctx, v.store, func() (*namespacepb.ReadExtentsResponse, error) {
+			return v.store.options.Metadata.ReadExtents(ctx, request)
+		})
 		if err != nil {
 			return page{}, describeLostVersion(err, v.Version)
 		}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/watch"
@@ -16,12 +17,15 @@ import (
 //
 // Lock order: operationMu, mu, and then the locks of the store.
 type Writer struct {
-	store     *Store
-	readAhead readAhead
-	isUsed    atomic.Bool
+	store       *Store
+	reservation *reservation
+	readAhead   readAhead
+	isUsed      atomic.Bool
 
 	// operationMu serializes mutations and saves, and is held across I/O.
 	operationMu sync.Mutex
+	// fullDeadline is zero until a write finds the cluster full. operationMu guards it.
+	fullDeadline time.Time
 
 	// mu guards the fields below and the blocks of content. It is never held
 	// across I/O, so reads, stat and the flushing of buffers by other writers
@@ -77,7 +81,7 @@ func (s *Store) OpenWriter(ctx context.Context, version Version) (*Writer, error
 	if err != nil {
 		return nil, err
 	}
-	w := &Writer{store: s, buffers: make(map[int64]*dirtyBuffer)}
+	w := &Writer{store: s, reservation: s.newReservation(version.Inode), buffers: make(map[int64]*dirtyBuffer)}
 	w.resetLocked(opened, false)
 	return w, nil
 }
@@ -127,10 +131,11 @@ func (w *Writer) SeekHole(ctx context.Context, offset int64) (int64, error) {
 }
 
 // WriteAt copies data to offset. It blocks while the store's write buffers are full.
+// EDQUOT and ENOSPC from a full cluster refuse data as a whole, and leave the writer usable.
 func (w *Writer) WriteAt(ctx context.Context, data []byte, offset int64) error {
 	w.operationMu.Lock()
 	defer w.operationMu.Unlock()
-	return w.writeRange(ctx, data, offset, changePositional)
+	return w.admitAndWrite(ctx, data, offset, changePositional)
 }
 
 // Append writes data at the end. If all changes since the last save were
@@ -138,7 +143,7 @@ func (w *Writer) WriteAt(ctx context.Context, data []byte, offset int64) error {
 func (w *Writer) Append(ctx context.Context, data []byte) error {
 	w.operationMu.Lock()
 	defer w.operationMu.Unlock()
-	return w.writeRange(ctx, data, w.GetStatus().Size, changeAppend)
+	return w.admitAndWrite(ctx, data, w.GetStatus().Size, changeAppend)
 }
 
 // Truncate sets the size, and makes the working copy dirty (F3).
@@ -156,6 +161,7 @@ func (w *Writer) Truncate(size int64) error {
 	w.recordChangeLocked(size, changePositional)
 	w.content.overlay.removeRange(size, w.content.size)
 	w.content.size, w.content.keepSize = size, min(size, w.content.keepSize)
+	w.reservation.truncate(size)
 	return nil
 }
 
@@ -250,6 +256,7 @@ func (w *Writer) resetLocked(version *openVersion, keepsBytes bool) {
 	}
 	w.content.reset(version)
 	w.version, w.changes = version.Version, changeSummary{}
+	w.rebaseReservationLocked()
 }
 
 // OpenReader returns a reader of the working copy that grows with it for as
@@ -307,6 +314,7 @@ func (w *Writer) Close() {
 		w.discardBufferLocked(buffer)
 	}
 	w.content.release()
+	w.reservation.release()
 	if w.err == nil {
 		w.err = fserr.FromErrno(syscall.EBADF)
 	}

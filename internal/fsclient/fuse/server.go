@@ -24,8 +24,9 @@ const (
 
 	maxRequestBytes = 1 << 20
 	// maxBackgroundRequests bounds the read-ahead, writeback and RELEASE
-	// requests in flight.
-	maxBackgroundRequests = 256
+	// requests in flight. It is the protocol's maximum, because the kernel has one
+	// queue for all files, and reads of unavailable blocks stay in flight.
+	maxBackgroundRequests = 1<<16 - 1
 	// waitingReaderCount bounds the goroutines that wait for a request, but not
 	// those that serve one. It is the least that go-fuse allows.
 	waitingReaderCount = 3

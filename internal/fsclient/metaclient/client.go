@@ -39,6 +39,9 @@ type Options struct {
 	// GetShard returns the shard that stores a slot. It must not block.
 	GetShard func(ids.Slot) ids.GroupID
 	Session  Session
+	// WaitsForOutage, if not nil, reports whether the commit of a working copy is
+	// repeated after a timeout, until the shard answers or has ended the session.
+	WaitsForOutage func() bool
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
 }
@@ -51,6 +54,8 @@ type Client struct {
 	leases       *leasecache.Cache
 	channels     *channelPool
 	busyShards   busyShards
+
+	waitsForOutage func() bool
 
 	queuedUnlocks retryList[queuedUnlock]
 	// queuedUnlockMutex limits the queued unlocks to one mutation channel.
@@ -83,6 +88,7 @@ func New(options Options) *Client {
 		session:         options.Session,
 		leases:          leasecache.New(options.Router, options.Session.ID),
 		channels:        newChannelPool(namespacepb.MaxChannels),
+		waitsForOutage:  options.WaitsForOutage,
 		ctx:             ctx,
 		cancel:          cancel,
 		readSeconds:     callSeconds.WithLabelValues("read"),

@@ -7,7 +7,6 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
-	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
@@ -136,6 +135,9 @@ func (c *Client) mutateInSession(ctx context.Context, session ids.SessionID, req
 	// In this order, because the channel may be that of a mutation which has just
 	// failed. A later sequence would end its Cancel while a staged rename is undecided.
 	err = c.waitForCancellations(ctx, request.GetRoutingInode())
+	for c.keepsWaiting(ctx, request, err) {
+		err = c.waitForCancellations(ctx, request.GetRoutingInode())
+	}
 	if rename := request.GetRename(); err == nil && rename != nil {
 		err = c.waitForCancellations(ctx, ids.Inode(rename.SourceDirectory))
 	}
@@ -150,7 +152,7 @@ func (c *Client) mutateInSession(ctx context.Context, session ids.SessionID, req
 	}
 	epoch := c.session.Epoch()
 	identified := &namespacepb.MutateRequest{Id: id, Caller: request.Caller, Operation: request.Operation}
-	response, err := leaderclient.CallMutation(ctx, c.router, c.getShard(request.GetRoutingInode()), namespacepb.Mutate, identified)
+	response, err := c.sendMutation(ctx, identified)
 	if fserr.Is(err, fserr.Unavailable) {
 		c.cancelMutation(identified)
 	}

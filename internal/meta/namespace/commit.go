@@ -50,7 +50,7 @@ func (e *execution) commit(inode *shardpb.InodeRecord, commit *namespacepb.Commi
 	}
 	// Only the new list tells how much the file grows, so this check comes late,
 	// and releasing the list is its rollback.
-	if err := e.checkQuota(inode.Attributes.Project, getGrowth(inode, root), 0); err != nil {
+	if err := e.checkCommitQuota(inode, commit, getGrowth(inode, root)); err != nil {
 		if releaseErr := blocklist.Release(pages, root); releaseErr != nil {
 			return nil, releaseErr
 		}

@@ -1,0 +1,200 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
+	"github.com/vulcan-fs/vulcan/internal/base/forkjoin"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+const (
+	phaseWalking  = namespacepb.ProjectChange_PHASE_WALKING
+	phaseSettling = namespacepb.ProjectChange_PHASE_SETTLING
+	phaseFinished = namespacepb.ProjectChange_PHASE_FINISHED
+
+	// maxWalkingRounds bounds the rounds of corrections while renames may still cross
+	// the boundary of the tree, because each such rename needs another one.
+	maxWalkingRounds = 8
+)
+
+// projectChange moves a tree from oldProject to newProject while jobs use it.
+//
+// It walks the tree once. A rename can take an inode from a part that the walk has
+// not reached to one that it has passed, or out of the tree. The shards record such
+// moves, and the change then gives each moved inode the project of its new directory.
+type projectChange struct {
+	client                 *Client
+	walk                   *treeWalk
+	root                   ids.Inode
+	oldProject, newProject uint64
+
+	changedCount atomic.Int64
+	// foundLinks maps an inode with several links to an *atomic.Uint32, the number
+	// of its links that were found in the tree.
+	foundLinks sync.Map
+}
+
+// changeProject needs an administrator's certificate, whoever the user is.
+func (c *Client) changeProject(ctx context.Context, root treeNode, oldProject, newProject uint64) error {
+	change := &projectChange{
+		client: c, walk: c.WithUser(User{}).newTreeWalk(),
+		root: root.state.GetInode(), oldProject: oldProject, newProject: newProject,
+	}
+	err := change.runPhase(ctx, phaseWalking, func(ctx context.Context) error {
+		if err := change.assignTree(ctx, root, newProject); err != nil {
+			return err
+		}
+		return change.correctMoves(ctx, func(roundCount int) bool { return roundCount < maxWalkingRounds })
+	})
+	if err == nil {
+		err = change.runPhase(ctx, phaseSettling, func(ctx context.Context) error {
+			return change.correctMoves(ctx, func(int) bool { return true })
+		})
+	}
+	if err != nil {
+		return err // The change stays on the shards until it is repeated or expires.
+	}
+	return change.announcePhase(ctx, phaseFinished)
+}
+
+func (p *projectChange) announcePhase(ctx context.Context, phase namespacepb.ProjectChange_Phase) error {
+	change := &namespacepb.ProjectChange{
+		Root: uint64(p.root), OldProject: p.oldProject, NewProject: p.newProject, Phase: phase,
+	}
+	return p.client.core.Control.ForEachShard(ctx, func(ctx context.Context, shard ids.GroupID) error {
+		return p.client.sendQuota(ctx, shard, &namespacepb.SetQuotaRequest{ProjectChange: change})
+	})
+}
+
+// runPhase keeps all shards in phase while work runs.
+func (p *projectChange) runPhase(
+	ctx context.Context, phase namespacepb.ProjectChange_Phase, work func(context.Context) error,
+) error {
+	if err := p.announcePhase(ctx, phase); err != nil {
+		return err
+	}
+	tasks, ctx := errgroup.WithContext(ctx)
+	renewalCtx, stopRenewals := context.WithCancel(ctx)
+	tasks.Go(func() error {
+		defer stopRenewals()
+		return work(ctx)
+	})
+	tasks.Go(func() (err error) {
+		for err == nil && ctxtime.Sleep(renewalCtx, namespacepb.ProjectChangeLifetime/5) {
+			err = p.announcePhase(ctx, phase)
+		}
+		return err
+	})
+	return tasks.Wait()
+}
+
+// ignoreRemoval returns nil for the errors about an inode that was removed meanwhile.
+func ignoreRemoval(err error) error {
+	if errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ESTALE) {
+		return nil
+	}
+	return err
+}
+
+// assignTree moves node and its descendants to project, except for nested projects.
+func (p *projectChange) assignTree(ctx context.Context, node treeNode, project uint64) (err error) {
+	attributes := node.state.Attributes
+	if node.state.GetInode() != p.root && isProjectRoot(attributes) {
+		return nil
+	}
+	// A directory changes before it is listed, so that concurrent creates inherit the project.
+	if attributes.Project != project && p.mayLeaveProject(attributes) {
+		p.changedCount.Add(1)
+		_, err = p.client.meta.SetAttributes(ctx, nil, node.state.GetInode(), &namespacepb.AttributeChanges{Project: &project})
+	}
+	if err == nil {
+		err = p.walk.visitChildren(ctx, node, func(ctx context.Context, child treeNode) error {
+			if child.state.GetInode() == p.root {
+				return nil // The tree itself was moved below a directory that has left it.
+			}
+			return p.assignTree(ctx, child, project)
+		})
+	}
+	return wrapPathError("quota", node.path, ignoreRemoval(err))
+}
+
+// mayLeaveProject counts one link of an inode. A file stays in another project for
+// as long as it may have a link there.
+func (p *projectChange) mayLeaveProject(attributes *namespacepb.Attributes) bool {
+	isInOtherProject := attributes.Project != 0 && attributes.Project != uint64(p.root)
+	if !isInOtherProject || attributes.IsDirectory() || attributes.LinkCount <= 1 {
+		return true
+	}
+	linkCount, _ := p.foundLinks.LoadOrStore(attributes.Inode, new(atomic.Uint32))
+	return linkCount.(*atomic.Uint32).Add(1) >= attributes.LinkCount
+}
+
+// correctMoves repeats, while mayContinue allows, until all moved inodes are in
+// the projects of their directories.
+func (p *projectChange) correctMoves(ctx context.Context, mayContinue func(roundCount int) bool) error {
+	for roundCount := 0; mayContinue(roundCount); roundCount++ {
+		moves, err := p.listLatestMoves(ctx)
+		if err != nil {
+			return err
+		}
+		p.changedCount.Store(0)
+		p.foundLinks.Clear()
+		err = p.walk.pool.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
+			for _, move := range moves {
+				group.Go(func() error { return ignoreRemoval(p.correctMove(ctx, move)) })
+			}
+			return nil
+		})
+		if err != nil || p.changedCount.Load() == 0 {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *projectChange) correctMove(ctx context.Context, move *namespacepb.Move) error {
+	moved, err := p.client.meta.GetState(ctx, ids.Inode(move.Inode))
+	if err != nil || moved.GetInode() == p.root {
+		return err
+	}
+	parent := move.DestinationDirectory
+	if moved.IsDirectory() {
+		parent = moved.Parent
+	}
+	directory, err := p.client.meta.GetState(ctx, ids.Inode(parent))
+	if err != nil || directory.Attributes.Project == moved.Attributes.Project {
+		return err
+	}
+	return p.assignTree(ctx, treeNode{state: moved}, directory.Attributes.Project)
+}
+
+// listLatestMoves returns the last move of each inode, among all shards.
+func (p *projectChange) listLatestMoves(ctx context.Context) (map[uint64]*namespacepb.Move, error) {
+	control, moves := p.client.core.Control, make(map[uint64]*namespacepb.Move)
+	for _, shard := range control.Map().GetShards() {
+		for request := (&namespacepb.ListMovesRequest{Group: uint32(shard), Root: uint64(p.root)}); ; {
+			response, err := leaderclient.Call(ctx, control.Router(), shard, namespacepb.ListMoves, request)
+			if err != nil {
+				return nil, err
+			}
+			if len(response.Moves) == 0 {
+				break
+			}
+			for _, move := range response.Moves {
+				if request.FirstInode = move.Inode + 1; move.TimeNs >= moves[move.Inode].GetTimeNs() {
+					moves[move.Inode] = move
+				}
+			}
+		}
+	}
+	return moves, nil
+}

@@ -1,0 +1,107 @@
+package filedata
+
+import (
+	"context"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+)
+
+// fullMarkLag is how long the cluster can still count as full after space was freed.
+// A working copy waits that long before it first refuses a write.
+const fullMarkLag = time.Second
+
+// Many programs ignore the result of close, so a lack of quota or space fails the
+// call that adds the bytes. Such a refusal changes nothing: the working copy
+// remains usable, and the bytes that it has accepted can be saved.
+
+// Reserve promises the quota to fill a range, which may be past the end, until the
+// working copy is closed or truncated. It changes no byte. It serves
+// fallocate, and the truncation before a mapping, whose stores cannot fail.
+func (w *Writer) Reserve(ctx context.Context, offset, length int64) error {
+	if err := checkRange(offset, length); err != nil {
+		return err
+	}
+	w.operationMu.Lock()
+	defer w.operationMu.Unlock()
+	if err := w.checkFreeSpace(ctx); err != nil {
+		return err
+	}
+	// The range may overlap an earlier one, but the file cannot exceed its size.
+	byteCount := max(w.estimateAllocatedBytes(offset, length), w.reservation.getPreallocatedBytes()+length)
+	return w.reservation.preallocate(ctx, min(byteCount, max(w.GetStatus().Size, offset+length)))
+}
+
+// WriteBack is WriteAt for the pages of a mapping. The program has no way to learn
+// of a refusal, so they count against the quota but are accepted beyond it.
+func (w *Writer) WriteBack(ctx context.Context, data []byte, offset int64) error {
+	w.operationMu.Lock()
+	defer w.operationMu.Unlock()
+	if err := w.writeRange(ctx, data, offset, changePositional); err != nil {
+		return err
+	}
+	w.reservation.acceptUnconditionally(w.estimateAllocatedBytes(0, 0))
+	return nil
+}
+
+// admitAndWrite is writeRange for new bytes. The caller holds operationMu.
+func (w *Writer) admitAndWrite(ctx context.Context, data []byte, offset int64, kind changeKind) error {
+	if len(data) > 0 {
+		if err := w.checkFreeSpace(ctx); err != nil {
+			return err
+		}
+		if err := w.admitRange(ctx, offset, int64(len(data))); err != nil {
+			return err
+		}
+	}
+	return w.writeRange(ctx, data, offset, kind)
+}
+
+// checkFreeSpace returns the writer's error, or ENOSPC if the cluster is full. The
+// caller holds operationMu.
+func (w *Writer) checkFreeSpace(ctx context.Context) error {
+	if err := w.getError(); err != nil || !w.store.options.IsClusterFull() {
+		return err
+	}
+	if w.fullDeadline.IsZero() {
+		w.fullDeadline = time.Now().Add(fullMarkLag)
+	}
+	for time.Now().Before(w.fullDeadline) && ctxtime.Sleep(ctx, fullMarkLag/20) {
+		if !w.store.options.IsClusterFull() {
+			return nil
+		}
+	}
+	return fserr.New(fserr.NoSpace, "the storage nodes are full")
+}
+
+// admitRange obtains the quota to fill a range. The caller holds operationMu.
+func (w *Writer) admitRange(ctx context.Context, offset, length int64) error {
+	if err := checkRange(offset, length); err != nil {
+		return err
+	}
+	return w.reservation.accept(ctx, w.estimateAllocatedBytes(offset, length))
+}
+
+// estimateAllocatedBytes returns an upper bound on the allocated bytes of the
+// working copy once a range is filled. It reads no block list, so it assumes that
+// writes fill the holes of the base before they overwrite its data.
+func (w *Writer) estimateAllocatedBytes(offset, length int64) int64 {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	return w.estimateAllocatedBytesLocked(offset, length)
+}
+
+func (w *Writer) estimateAllocatedBytesLocked(offset, length int64) int64 {
+	end, size := offset+length, w.content.size
+	byteCount := min(w.version.allocatedBytes, w.content.keepSize) + w.content.overlay.dataBytes
+	if byteCount < size && offset < size {
+		length -= w.content.overlay.countDataBytes(offset, end)
+	}
+	return min(min(byteCount, size)+length, max(size, end))
+}
+
+// rebaseReservationLocked must follow each change of the base version.
+func (w *Writer) rebaseReservationLocked() {
+	w.reservation.rebase(w.version, w.estimateAllocatedBytesLocked(0, 0))
+}

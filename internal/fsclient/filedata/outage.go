@@ -1,0 +1,44 @@
+package filedata
+
+import (
+	"context"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+)
+
+// outageRetryDelay separates attempts that fail at once. Most last a whole timeout.
+const outageRetryDelay = 50 * time.Millisecond
+
+// retryDuringOutage repeats an idempotent call for as long as the cluster is
+// unavailable, ctx has not ended and Options.WaitsForOutage says so.
+func retryDuringOutage[Result any](ctx context.Context, s *Store, call func() (Result, error)) (Result, error) {
+	for {
+		result, err := call()
+		if !fserr.Is(err, fserr.Unavailable) || ctx.Err() != nil || s.ctx.Err() != nil || !s.options.WaitsForOutage() {
+			return result, err
+		}
+		s.metrics.outageRetries.Inc()
+		s.outageWarning.Do(func() { s.options.Logger.Warn("open files are waiting for the cluster", "error", err) })
+		ctxtime.Sleep(ctx, outageRetryDelay)
+	}
+}
+
+// putBlock is Blocks.Put, repeated during an outage.
+func (s *Store) putBlock(hash block.Hash, data []byte, epoch ids.Epoch) error {
+	_, err := retryDuringOutage(s.ctx, s, func() (any, error) {
+		return nil, s.options.Blocks.Put(s.ctx, hash, data, epoch)
+	})
+	return err
+}
+
+// stampBlock is Blocks.Stamp, repeated during an outage.
+func (s *Store) stampBlock(ctx context.Context, source *blockSource, epoch ids.Epoch) error {
+	_, err := retryDuringOutage(ctx, s, func() (any, error) {
+		return nil, s.options.Blocks.Stamp(ctx, source.hash, source.length, epoch)
+	})
+	return err
+}

@@ -1,0 +1,273 @@
+package filedata
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+const (
+	reservationCheckPeriod = time.Second
+	// renewalPeriod is also the longest time for which growth under the grant of an
+	// open stays unknown to the shard.
+	renewalPeriod = namespacepb.ReservationLifetime / 6
+	// releaseTimeout bounds the call that releases a reservation, which otherwise expires.
+	releaseTimeout = time.Second
+)
+
+// reservation is the quota that one working copy may use. Sizes are allocated
+// bytes of the whole file, so a rewrite is credited with the size that it replaces.
+//
+// It starts as the grant that came with the base version, which costs no call and
+// which the shard does not track. A working copy that outgrows the grant, or stays
+// unsaved for renewalPeriod, has its reservation recorded on the inode's shard.
+type reservation struct {
+	store *Store
+	inode ids.Inode
+	id    uint64
+
+	// callPermit serializes the calls to the shard. It is acquired before mu.
+	callPermit *semaphore.Weighted
+	mu         struct {
+		sync.Mutex
+		base Version
+		// The working copy has at most acceptedBytes, and may grow to grantedBytes.
+		// preallocatedBytes <= acceptedBytes <= grantedBytes.
+		acceptedBytes, grantedBytes int64
+		// preallocatedBytes is the part of acceptedBytes that outlasts a save.
+		preallocatedBytes int64
+		// isRecorded is set if the shard may have the reservation.
+		isRecorded bool
+		// renewalTime is zero unless the reservation is in Store.reservations.
+		renewalTime time.Time
+	}
+}
+
+func (s *Store) newReservation(inode ids.Inode) *reservation {
+	return &reservation{store: s, inode: inode, id: rand.Uint64() | 1, callPermit: semaphore.NewWeighted(1)}
+}
+
+// accept promises that a working copy of byteCount bytes can be saved, or fails with EDQUOT.
+func (r *reservation) accept(ctx context.Context, byteCount int64) error {
+	if r.acceptWithinGrant(byteCount) {
+		return nil
+	}
+	if err := r.callPermit.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer r.callPermit.Release(1)
+	r.mu.Lock()
+	request, base := r.beginCallLocked(), r.mu.base
+	r.mu.Unlock()
+	// Doubling the growth keeps the number of calls logarithmic in it.
+	request.RequiredBytes, request.ExtraBytes = byteCount, max(byteCount-request.BaseBytes, 0)
+	response, err := retryDuringOutage(ctx, r.store, func() (*namespacepb.ReserveResponse, error) {
+		return r.store.options.Metadata.Reserve(ctx, request)
+	})
+	if err != nil {
+		return describeLostVersion(err, base)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.mu.acceptedBytes, r.mu.grantedBytes, r.mu.isRecorded = byteCount, response.GrantedBytes, response.IsRecorded
+	r.scheduleRenewalLocked(renewalPeriod)
+	return nil
+}
+
+func (r *reservation) acceptWithinGrant(byteCount int64) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if byteCount > r.mu.grantedBytes {
+		return false
+	}
+	r.acceptLocked(byteCount)
+	return true
+}
+
+// acceptUnconditionally is accept for bytes that can no longer be refused.
+func (r *reservation) acceptUnconditionally(byteCount int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.acceptLocked(byteCount)
+}
+
+func (r *reservation) acceptLocked(byteCount int64) {
+	r.mu.acceptedBytes = max(r.mu.acceptedBytes, byteCount)
+	r.mu.grantedBytes = max(r.mu.grantedBytes, byteCount)
+	if r.mu.renewalTime.IsZero() && r.needsRecordLocked() {
+		r.scheduleRenewalLocked(renewalPeriod)
+	}
+}
+
+// preallocate is like accept, but the promise outlasts saves.
+func (r *reservation) preallocate(ctx context.Context, byteCount int64) error {
+	if err := r.accept(ctx, byteCount); err != nil {
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.mu.preallocatedBytes = max(r.mu.preallocatedBytes, byteCount)
+	return nil
+}
+
+func (r *reservation) getPreallocatedBytes() int64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.mu.preallocatedBytes
+}
+
+// truncate lets the next renewal return the quota beyond size.
+func (r *reservation) truncate(size int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.mu.acceptedBytes, r.mu.preallocatedBytes = min(r.mu.acceptedBytes, size), min(r.mu.preallocatedBytes, size)
+}
+
+// rebase adopts the grant of base, on which a working copy of acceptedBytes is now based.
+func (r *reservation) rebase(base Version, acceptedBytes int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.mu.base = base
+	r.mu.acceptedBytes = max(acceptedBytes, r.mu.preallocatedBytes)
+	r.mu.grantedBytes = max(base.allocatedBytes+base.growthGrantBytes, r.mu.acceptedBytes)
+	if r.mu.isRecorded || r.needsRecordLocked() {
+		r.scheduleRenewalLocked(0)
+	}
+}
+
+// recordCommit notes that the shard ended the reservation when it published saved.
+// A renewal in flight may record it again.
+func (r *reservation) recordCommit(saved Version) {
+	if !saved.isUnlinked && r.callPermit.TryAcquire(1) {
+		defer r.callPermit.Release(1)
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.mu.isRecorded = false
+	}
+}
+
+// release ends the reservation without blocking.
+func (r *reservation) release() {
+	r.truncate(0)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.mu.isRecorded {
+		r.cancelRenewalLocked()
+		return
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), releaseTimeout)
+		defer cancel()
+		r.renew(ctx)
+	}()
+}
+
+// needsRecordLocked reports whether a project's usage lacks some of acceptedBytes.
+func (r *reservation) needsRecordLocked() bool {
+	countedBytes := r.mu.base.allocatedBytes
+	if r.mu.base.isUnlinked {
+		countedBytes = 0
+	}
+	return (r.mu.base.isInProject || r.mu.isRecorded) && r.mu.acceptedBytes > countedBytes
+}
+
+func (r *reservation) scheduleRenewalLocked(delay time.Duration) {
+	r.mu.renewalTime = time.Now().Add(delay)
+	r.store.reservations.Store(r, nil)
+}
+
+func (r *reservation) cancelRenewalLocked() {
+	if !r.mu.renewalTime.IsZero() {
+		r.mu.renewalTime = time.Time{}
+		r.store.reservations.Delete(r)
+	}
+}
+
+// beginCallLocked returns a request that records acceptedBytes and gives up the
+// rest of the grant. The caller holds callPermit.
+func (r *reservation) beginCallLocked() *namespacepb.ReserveRequest {
+	r.store.metrics.reservationCalls.Inc()
+	r.mu.isRecorded, r.mu.grantedBytes = true, r.mu.acceptedBytes
+	if !r.mu.base.isUnlinked {
+		r.mu.grantedBytes = max(r.mu.grantedBytes, r.mu.base.allocatedBytes)
+	}
+	r.scheduleRenewalLocked(renewalPeriod)
+	return &namespacepb.ReserveRequest{
+		Inode: uint64(r.inode), ReservationId: r.id,
+		BaseBytes: r.mu.base.allocatedBytes, AcceptedBytes: r.mu.acceptedBytes,
+	}
+}
+
+// renew records the reservation on the shard, or releases it there if it is no
+// longer needed. A failed call is repeated after renewalPeriod.
+func (r *reservation) renew(ctx context.Context) {
+	if r.callPermit.Acquire(ctx, 1) != nil {
+		return
+	}
+	defer r.callPermit.Release(1)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	request := &namespacepb.ReserveRequest{Inode: uint64(r.inode), ReservationId: r.id}
+	if r.needsRecordLocked() {
+		request = r.beginCallLocked()
+	}
+	if r.mu.isRecorded {
+		r.mu.Unlock()
+		response, err := r.store.options.Metadata.Reserve(ctx, request)
+		r.mu.Lock()
+		r.mu.isRecorded = response.GetIsRecorded() || err != nil && !isVersionLost(err)
+	}
+	if !r.mu.isRecorded && !r.needsRecordLocked() {
+		r.cancelRenewalLocked()
+	}
+}
+
+// takeRenewal reports whether a renewal is due at now, and then schedules the next one.
+func (r *reservation) takeRenewal(now time.Time) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	isDue := !r.mu.renewalTime.IsZero() && !now.Before(r.mu.renewalTime)
+	if isDue {
+		r.scheduleRenewalLocked(renewalPeriod)
+	}
+	return isDue
+}
+
+// maintainReservations renews the reservations until the store closes, and then
+// releases them. No renewal waits for another, whose shard may be unavailable.
+func (s *Store) maintainReservations() {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ticks := time.Tick(reservationCheckPeriod)
+	for {
+		select {
+		case now := <-ticks:
+			calls.Go(func() { s.renewReservations(s.ctx, now, renewalPeriod) })
+		case <-s.ctx.Done():
+			for r := range s.reservations.Range {
+				r.(*reservation).truncate(0)
+			}
+			s.renewReservations(context.Background(), time.Now().Add(2*renewalPeriod), releaseTimeout)
+			return
+		}
+	}
+}
+
+// renewReservations makes the renewals that are due at now, and waits for them up to timeout.
+func (s *Store) renewReservations(ctx context.Context, now time.Time, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for element := range s.reservations.Range {
+		if r := element.(*reservation); r.takeRenewal(now) {
+			calls.Go(func() { r.renew(ctx) })
+		}
+	}
+	calls.Wait()
+}

@@ -1,0 +1,53 @@
+package control
+
+import (
+	"log/slog"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/base/version"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+)
+
+// newSpaceHealth describes nodes of 10,000 bytes. Each letter of domains is one node's failure domain.
+func newSpaceHealth(domains string, availableBytes ...uint64) (current health) {
+	const capacityBytes = 10_000
+	for index, available := range availableBytes {
+		node := &controlpb.StorageNode{FailureDomain: domains[index : index+1], CapacityBytes: capacityBytes}
+		node.Weights = []*controlpb.WeightChange{{Weight: 1}}
+		report := &controlpb.StorageReport{AvailableBytes: available, UsedBytes: capacityBytes - available}
+		current.storage = append(current.storage, storageHealth{node: node, report: report})
+	}
+	return current
+}
+
+func TestFreeSpaceNeedsThreeFailureDomains(t *testing.T) {
+	for expected, current := range map[uint64]health{
+		200: newSpaceHealth("abc", 200, 200, 1600),
+		100: newSpaceHealth("abcc", 100, 200, 900, 900),
+		300: newSpaceHealth("abcd", 200, 200, 200, 1600),
+		400: newSpaceHealth("aaaa", 300, 300, 300, 300),
+		0:   newSpaceHealth("ab", 300, 300),
+	} {
+		freeBytes, _ := current.getFreeSpace()
+		require.Equal(t, expected, freeBytes)
+	}
+}
+
+func TestFullMarkHasHysteresisAndSurvivesElection(t *testing.T) {
+	editor := newMapEditor(&controlpb.ClusterMap{ClusterFormat: uint32(version.Format2)})
+	isFullAfter := func(current health) bool {
+		editor.updateFullness(current, slog.New(slog.DiscardHandler))
+		return editor.next.IsFull
+	}
+	unreported := newSpaceHealth("abc", 0, 9000, 9000)
+	unreported.storage[0].report = nil
+	require.False(t, isFullAfter(unreported))
+	require.False(t, isFullAfter(newSpaceHealth("ab", 9000, 9000)), "too few nodes are an outage")
+	require.False(t, isFullAfter(newSpaceHealth("abc", 500, 9000, 9000)))
+	require.True(t, isFullAfter(newSpaceHealth("abc", 499, 9000, 9000)))
+	require.True(t, isFullAfter(unreported))
+	require.True(t, isFullAfter(newSpaceHealth("abc", 600, 9000, 9000)))
+	require.False(t, isFullAfter(newSpaceHealth("abc", 625, 9000, 9000)))
+}

@@ -1,0 +1,96 @@
+package posix
+
+import (
+	"io"
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/daemon/config"
+	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
+	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
+)
+
+// TestOutages checks outages that outlast client.timeout. The writers are separate
+// processes, because a fork of the test would flush its descriptors and wait too.
+func TestOutages(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{
+		StorageCount: 3,
+		MountCount:   2,
+		Configure: func(node localcluster.Node, file *config.File) {
+			if node.Role == localcluster.RoleMount {
+				file.Client.Timeout = config.Duration{Duration: 3 * time.Second}
+			}
+		},
+	})
+	runCases(t, cluster,
+		testReadAndSaveWaitForStorage,
+		testAppendWaitsForMetadataAndIsSavedOnce,
+	)
+}
+
+func testReadAndSaveWaitForStorage(t *testing.T, f fixture) {
+	a, b := f.getPaths("file")
+	saveFile(t, a, "previous")
+	reader, writer := openFile(t, b, os.O_RDONLY), startAppender(t, a)
+	require.NoError(t, f.KillNodes(f.ListNodes(localcluster.RoleStorage)))
+	writer.beginClose(t)
+	var loaded []byte
+	var calls errgroup.Group
+	calls.Go(func() (err error) {
+		loaded, err = io.ReadAll(reader)
+		return err
+	})
+	waitUntil(t, "the put and the get have timed out", func() bool {
+		const metric = "vulcan_client_outage_retries_total"
+		return f.readMetric(t, 0, metric) > 0 && f.readMetric(t, 1, metric) > 0
+	})
+	require.EqualValues(t, len("previous"), statPath(t, b).Size)
+	f.StartStoppedNodes()
+	require.NoError(t, calls.Wait())
+	require.Equal(t, "previous", string(loaded[:len("previous")]))
+	require.NoError(t, writer.Wait())
+	require.Equal(t, "previous+appended", loadFile(t, b))
+}
+
+func testAppendWaitsForMetadataAndIsSavedOnce(t *testing.T, f fixture) {
+	a, b := f.getPaths("file")
+	saveFile(t, a, "previous")
+	writer := startAppender(t, a)
+	require.NoError(t, f.KillNodes(f.ListNodes(localcluster.RoleMeta)))
+	writer.beginClose(t)
+	for range 2 { // Together these outlast the first timeout of the commit.
+		require.ErrorIs(t, unix.Stat(a, new(unix.Stat_t)), unix.EIO)
+	}
+	f.StartStoppedNodes()
+	require.NoError(t, writer.Wait())
+	require.Equal(t, "previous+appended", loadFile(t, b))
+}
+
+// appender is a process that has appended to a file, and keeps it open until its
+// input ends. Like many programs, it ignores the result of close.
+type appender struct {
+	*exec.Cmd
+	input io.Closer
+}
+
+func startAppender(t *testing.T, path string) appender {
+	requirePrograms(t, "perl")
+	const script = `open(my $file, ">>", $ARGV[0]) or die; syswrite($file, "+appended") or die; close(STDOUT); <STDIN>`
+	command := exec.CommandContext(t.Context(), "perl", "-e", script, path)
+	input, err := command.StdinPipe()
+	require.NoError(t, err)
+	output, err := command.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+	_, err = io.ReadAll(output)
+	require.NoError(t, err)
+	return appender{command, input}
+}
+
+func (a appender) beginClose(t *testing.T) { require.NoError(t, a.input.Close()) }

@@ -1,0 +1,132 @@
+package posix
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/daemon/config"
+	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
+	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
+)
+
+const projectLimitBytes = 10 * mebibyte
+
+func TestQuotas(t *testing.T) {
+	runCases(t, startCluster(t),
+		testWriteGivesEDQUOTAndAcceptedBytesAreSaved,
+		testConcurrentWritersStayWithinOvershootBound,
+		testUnlinkedFileCountsUntilItIsClosed,
+	)
+}
+
+// createProject returns the paths of a new directory with a limit of projectLimitBytes.
+func (f fixture) createProject(t *testing.T) (a, b string) {
+	a, b = f.getPaths("project")
+	require.NoError(t, os.Mkdir(a, 0o755))
+	path := "/" + filepath.Base(filepath.Dir(a)) + "/project"
+	f.RequireCommand("quota", "set", path, "--bytes", fmt.Sprint(projectLimitBytes))
+	f.RequireCommand("quota", "set", path, "--files", "1000") // It must keep the byte limit.
+	return a, b
+}
+
+func statFileSystem(t *testing.T, path string) (status unix.Statfs_t) {
+	require.NoError(t, unix.Statfs(path, &status))
+	return status
+}
+
+func testWriteGivesEDQUOTAndAcceptedBytesAreSaved(t *testing.T, f fixture) {
+	a, b := f.createProject(t)
+	for range 2 { // The rewrite is credited with the old size.
+		content := makeRandomContent(projectLimitBytes)
+		writer := openFile(t, a+"/file", os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
+		writeString(t, writer, content)
+		_, err := writer.WriteString("x")
+		require.ErrorIs(t, err, unix.EDQUOT)
+		require.NoError(t, writer.Close())
+		requireSameBytes(t, content, loadFile(t, b+"/file"))
+	}
+	require.ErrorIs(t, unix.Setxattr(a+"/file", "user.note", []byte("x"), 0), unix.EDQUOT)
+
+	// Quota that a deletion frees is available at once, on any shard.
+	for index, previous := 0, a+"/file"; index < 4; index++ {
+		directory := fmt.Sprint(b, "/", index)
+		require.NoError(t, os.Remove(previous))
+		require.NoError(t, os.Mkdir(directory, 0o755))
+		previous = directory + "/file"
+		saveFile(t, previous, makeRandomContent(projectLimitBytes))
+	}
+}
+
+func testConcurrentWritersStayWithinOvershootBound(t *testing.T, f fixture) {
+	const writerCount = 32
+	a, b := f.createProject(t)
+	files, acceptedBytes := make([]*os.File, writerCount), make([]int, writerCount)
+	for index := range files {
+		directory := fmt.Sprint([]string{a, b}[index%2], "/", index)
+		require.NoError(t, os.Mkdir(directory, 0o755))
+		files[index] = openFile(t, directory+"/output", os.O_WRONLY|os.O_CREATE)
+	}
+	var writers errgroup.Group
+	content := makeRandomContent(64 << 10)
+	for index, file := range files {
+		writers.Go(func() (err error) {
+			for count := 0; err == nil && acceptedBytes[index] <= projectLimitBytes; acceptedBytes[index] += count {
+				count, err = file.WriteString(content)
+			}
+			return err
+		})
+	}
+	require.ErrorIs(t, writers.Wait(), unix.EDQUOT)
+	totalBytes := 0
+	for index, file := range files {
+		require.NoError(t, file.Close())
+		require.EqualValues(t, acceptedBytes[index], statPath(t, file.Name()).Size)
+		totalBytes += acceptedBytes[index]
+	}
+	require.LessOrEqual(t, totalBytes, projectLimitBytes+writerCount*projectLimitBytes/1024)
+	require.Greater(t, totalBytes, projectLimitBytes/2)
+}
+
+func testUnlinkedFileCountsUntilItIsClosed(t *testing.T, f fixture) {
+	a, b := f.createProject(t)
+	content := makeRandomContent(projectLimitBytes * 2 / 3)
+	unlinked := openFile(t, a+"/unlinked", os.O_WRONLY|os.O_CREATE)
+	require.NoError(t, os.Remove(unlinked.Name()))
+	writeString(t, unlinked, content)
+	require.NoError(t, unlinked.Sync())
+	_, err := unlinked.WriteString(content)
+	require.ErrorIs(t, err, unix.EDQUOT)
+	saveOtherFile := func() error { return os.WriteFile(b+"/other", []byte(content), 0o644) }
+	require.ErrorIs(t, saveOtherFile(), unix.EDQUOT)
+	require.NoError(t, unlinked.Close())
+	waitUntil(t, "the quota is free", func() bool { return saveOtherFile() == nil })
+}
+
+func TestFullClusterRefusesWritesAndSavesAcceptedBytes(t *testing.T) {
+	f := newFixture(t, testcluster.Start(t, testcluster.Options{
+		StorageCount: 3,
+		MountCount:   2,
+		Configure:    func(_ localcluster.Node, file *config.File) { file.Storage.Capacity.Bytes = 64 * mebibyte },
+	}))
+	a, b := f.getPaths("file")
+	content := makeRandomContent(256 << 10)
+	writer := openFile(t, a, os.O_WRONLY|os.O_CREATE)
+	writeString(t, writer, content)
+	status := statFileSystem(t, a)
+	saveFile(t, a+".filler", makeRandomContent(int(status.Bavail)*int(status.Bsize)+len(content)))
+	var err error
+	waitUntil(t, "a write is refused", func() bool {
+		_, err = writer.WriteAt([]byte(content[:1]), 0)
+		return err != nil
+	})
+	require.ErrorIs(t, err, unix.ENOSPC)
+	require.Zero(t, statFileSystem(t, a).Bavail)
+	require.NoError(t, writer.Close())
+	requireSameBytes(t, content, loadFile(t, b))
+}
