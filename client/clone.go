@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"os"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -21,6 +20,11 @@ type CopyResult struct {
 	FileCount      int64 `json:"file_count"`
 	DirectoryCount int64 `json:"directory_count"`
 	Bytes          int64 `json:"bytes"`
+	// Instant is when a restored tree had this state.
+	Instant time.Time `json:"instant,omitzero"`
+	// EarlierRemovalCount is the number of entries that were removed from a tree in the minute
+	// before an Instant that Restore chose. They are taken for separate deletions.
+	EarlierRemovalCount int64 `json:"earlier_removal_count,omitzero"`
 }
 
 // Clone copies a file or a tree to destination, which must not exist. The copy
@@ -40,18 +44,15 @@ func (c *Client) Clone(ctx context.Context, source, destination string) (CopyRes
 		return CopyResult{}, wrapPathError("clone", destination, err)
 	}
 	copier := &treeCopy{treeWalk: c.newTreeWalk()}
-	err = copier.copyNode(ctx, treeNode{path: source, state: state}, treeNode{path: destination, entry: entry}, false)
-	return copier.getResult(), err
+	err = c.publishEntry(ctx, entry, func(temporary entryName) error {
+		return copier.cloneNode(ctx, treeNode{path: source, state: state}, treeNode{path: destination, entry: temporary})
+	})
+	return copier.getResult(), wrapPathError("copy", destination, err)
 }
 
 // treeCopy is one Clone or Restore.
 type treeCopy struct {
 	*treeWalk
-	// isRestore also copies the entries deleted at or after since, merges into
-	// existing directories, and skips other names that exist.
-	isRestore bool
-	since     time.Time
-
 	// destinationRoot is the top directory of the copy. A copy into its own source skips it.
 	destinationRoot                      atomic.Uint64
 	fileCount, directoryCount, byteCount atomic.Int64
@@ -69,40 +70,25 @@ func (t *treeCopy) resetProgress() {
 	t.byteCount.Store(0)
 }
 
-// copyNode copies source to the entry of destination, whose state is ignored.
-// isUnpublished is set if that entry is below a temporary name.
-func (t *treeCopy) copyNode(ctx context.Context, source, destination treeNode, isUnpublished bool) error {
-	var err error
-	switch {
-	case source.state.Attributes.Inode == t.destinationRoot.Load():
-	case t.isRestore && source.entry == destination.entry && !source.isDeleted:
-		err = syscall.EEXIST
-	case isUnpublished:
-		err = t.createCopy(ctx, source, destination)
-	default:
-		err = t.client.publishEntry(ctx, destination.entry, func(temporary entryName) error {
-			return t.createCopy(ctx, source, treeNode{path: destination.path, entry: temporary})
-		})
+// cloneNode copies source to an entry that is at or below a temporary name.
+func (t *treeCopy) cloneNode(ctx context.Context, source, destination treeNode) error {
+	if source.state.Attributes.Inode == t.destinationRoot.Load() {
+		return nil
 	}
-	if t.isRestore && errors.Is(err, syscall.EEXIST) {
-		err = t.mergeDirectory(ctx, source, destination, isUnpublished)
-	}
+	err := t.createCopy(ctx, source, destination, func(directory treeNode) error {
+		cloneChild := func(ctx context.Context, child treeNode) error {
+			return t.cloneNode(ctx, child, directory.getChild(child.entry.name))
+		}
+		return wrapPathError("copy", source.path, t.visitChildren(ctx, source, cloneChild))
+	})
 	return wrapPathError("copy", destination.path, err)
 }
 
-// mergeDirectory copies the children of source if both it and the existing
-// destination are directories.
-func (t *treeCopy) mergeDirectory(ctx context.Context, source, destination treeNode, isUnpublished bool) (err error) {
-	if !source.state.IsDirectory() {
-		return nil
-	}
-	if destination.state, err = t.client.lookupEntry(ctx, destination.entry); err != nil || !destination.state.IsDirectory() {
-		return err
-	}
-	return t.copyChildren(ctx, source, destination, isUnpublished)
-}
-
-func (t *treeCopy) createCopy(ctx context.Context, source, destination treeNode) (err error) {
+// createCopy copies source to the entry of destination, whose state is ignored.
+// copyChildren fills the copy of a directory.
+func (t *treeCopy) createCopy(
+	ctx context.Context, source, destination treeNode, copyChildren func(directory treeNode) error,
+) (err error) {
 	if !source.state.IsDirectory() {
 		return t.copyLeaf(ctx, source, destination)
 	}
@@ -110,7 +96,7 @@ func (t *treeCopy) createCopy(ctx context.Context, source, destination treeNode)
 		return err
 	}
 	t.directoryCount.Add(1)
-	if err := t.copyChildren(ctx, source, destination, true); err != nil {
+	if err := copyChildren(destination); err != nil {
 		return err
 	}
 	return t.copyAttributes(ctx, source.state, destination.state.GetInode())
@@ -121,23 +107,6 @@ func (t *treeCopy) createDirectory(ctx context.Context, entry entryName) (metacl
 	result, err := t.client.createEntry(ctx, entry, &namespacepb.Create{Mode: syscall.S_IFDIR | 0o700})
 	t.destinationRoot.CompareAndSwap(0, uint64(result.ToState().GetInode()))
 	return result.ToState(), err
-}
-
-func (t *treeCopy) copyChildren(ctx context.Context, source, destination treeNode, isUnpublished bool) error {
-	copyChild := func(ctx context.Context, child treeNode) error {
-		if child.isDeleted && strings.HasPrefix(child.entry.name, temporaryPrefix) {
-			return nil
-		}
-		return t.copyNode(ctx, child, destination.getChild(child.entry.name), isUnpublished)
-	}
-	var err error
-	if !source.isDeleted {
-		err = t.visitChildren(ctx, source, copyChild)
-	}
-	if err == nil && t.isRestore {
-		err = t.visitDeletedChildren(ctx, source, t.since, copyChild)
-	}
-	return wrapPathError("copy", source.path, err)
 }
 
 func (t *treeCopy) copyLeaf(ctx context.Context, source, destination treeNode) error {
@@ -159,7 +128,7 @@ func (t *treeCopy) copyLeaf(ctx context.Context, source, destination treeNode) e
 		return err
 	}
 	if destination.state = result.ToState(); contents != nil {
-		if err := t.copyContents(ctx, contents, destination); err != nil {
+		if err := t.copyContents(ctx, contents, int64(attributes.Size), destination); err != nil {
 			return err
 		}
 	}
@@ -167,14 +136,13 @@ func (t *treeCopy) copyLeaf(ctx context.Context, source, destination treeNode) e
 	return t.copyAttributes(ctx, source.state, destination.state.GetInode())
 }
 
-// copyContents saves the contents of source as a new version of destination.
-func (t *treeCopy) copyContents(ctx context.Context, source *File, destination treeNode) error {
+// copyContents saves the first size bytes of source as a new version of destination.
+func (t *treeCopy) copyContents(ctx context.Context, source *File, size int64, destination treeNode) error {
 	file, err := t.client.openState(ctx, destination.path, destination.state, os.O_WRONLY|os.O_TRUNC, false)
 	if err != nil {
 		return err
 	}
 	defer file.Discard()
-	size := source.getSize()
 	if _, err := file.CopyRange(source, 0, 0, size); err != nil {
 		return err
 	}

@@ -30,8 +30,6 @@ type treeNode struct {
 	path  string
 	entry entryName
 	state metaclient.State
-	// isDeleted is set if the entry exists in the history only.
-	isDeleted bool
 }
 
 // getChild returns the entry name in the directory n, without a state.

@@ -11,7 +11,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/vulcan-fs/vulcan/internal/base/forkjoin"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
@@ -29,6 +28,8 @@ const (
 	RevisionOverwritten RevisionStatus = "overwritten"
 	// RevisionDeleted also covers a file that a rename replaced.
 	RevisionDeleted RevisionStatus = "deleted"
+	// RevisionRenamed is the state that an inode had when a rename took it from the path.
+	RevisionRenamed RevisionStatus = "renamed"
 )
 
 // Revision is one state that a path has had.
@@ -39,12 +40,14 @@ type Revision struct {
 	Mode             fs.FileMode    `json:"mode"`
 	Size             int64          `json:"size"`
 	ModificationTime time.Time      `json:"modification_time"`
-	// EndTime is when the revision was overwritten or deleted.
+	// EndTime is when the revision was overwritten, deleted or renamed.
 	EndTime time.Time `json:"end_time,omitzero"`
 	// IsDiscarded is set if a writer that had not seen this revision saved a partial update over it.
 	IsDiscarded bool `json:"is_discarded,omitzero"`
 
 	node treeNode
+	// end is set if the revision is deleted or renamed.
+	end namespacepb.Instant
 }
 
 // History returns the retained revisions of path, oldest first and the current
@@ -58,7 +61,7 @@ func (c *Client) History(ctx context.Context, path string) ([]Revision, error) {
 
 func (c *Client) listRevisions(ctx context.Context, path string) ([]Revision, error) {
 	walk := c.newPathWalk(strings.TrimRight(path, "/"))
-	walk.lookup = c.lookupEntryOrDeleted
+	walk.lookup = c.lookupEntryOrFormer
 	entry, err := walk.walkToLastComponent(ctx)
 	if err != nil {
 		return nil, err
@@ -71,7 +74,7 @@ func (c *Client) listRevisions(ctx context.Context, path string) ([]Revision, er
 		}
 		return []Revision{newRevision(current, RevisionCurrent, 0)}, nil
 	}
-	revisions, err := c.listDeletedRevisions(ctx, current)
+	revisions, err := c.listFormerRevisions(ctx, current)
 	if err != nil {
 		return nil, err
 	}
@@ -99,18 +102,38 @@ func newRevision(node treeNode, status RevisionStatus, endNanoseconds int64) Rev
 	return revision
 }
 
-// listDeletedRevisions returns the inodes that were deleted from the entry of
+// listFormerRevisions returns the inodes that were deleted or renamed from the entry of
 // node, oldest first.
-func (c *Client) listDeletedRevisions(ctx context.Context, node treeNode) ([]Revision, error) {
+func (c *Client) listFormerRevisions(ctx context.Context, node treeNode) ([]Revision, error) {
+	history, err := c.readDirectoryHistory(ctx, node.entry)
+	if err != nil {
+		return nil, err
+	}
 	var revisions []Revision
-	err := c.forEachDeletedEntry(ctx, node.entry, func(deleted *namespacepb.DeletedEntry) error {
-		retained, isRetained, err := c.loadDeletedNode(ctx, node, deleted)
-		if isRetained {
-			revisions = append(revisions, newRevision(retained, RevisionDeleted, deleted.DeletedNs))
+	// An inode that returned to the name is listed once, by its last span.
+	isListed := make(map[uint64]bool)
+	for _, span := range slices.Backward(slices.Concat(history.endedSpans, history.openSpans)) {
+		if span.EndNs != 0 && !isListed[span.Entry.Inode] {
+			retained, isRetained, err := c.loadFormerNode(ctx, node, span)
+			if err != nil {
+				return nil, err
+			}
+			if isRetained {
+				revisions = append(revisions, newFormerRevision(retained, span))
+			}
 		}
-		return err
-	})
-	return revisions, err
+		isListed[span.Entry.Inode] = true
+	}
+	slices.Reverse(revisions)
+	return revisions, nil
+}
+
+func newFormerRevision(node treeNode, span *namespacepb.NameSpan) Revision {
+	revision := newRevision(node, RevisionDeleted, span.EndNs)
+	if revision.end = span.GetEnd(); span.Cause == namespacepb.EndCause_END_CAUSE_RENAMED {
+		revision.Status = RevisionRenamed
+	}
+	return revision
 }
 
 // addOverwrittenRevisions inserts the retained versions of each inode before it.
@@ -123,7 +146,9 @@ func (c *Client) addOverwrittenRevisions(ctx context.Context, lastRevisions []Re
 				return nil, err
 			}
 			for _, version := range versions {
-				revisions = append(revisions, newOverwrittenRevision(last.node, version))
+				if last.Status != RevisionRenamed || version.Number < last.node.state.Version.GetNumber() {
+					revisions = append(revisions, newOverwrittenRevision(last.node, version))
+				}
 			}
 		}
 		revisions = append(revisions, last)
@@ -140,7 +165,6 @@ func (c *Client) isOwnerOrRoot(state metaclient.State) bool {
 func newOverwrittenRevision(node treeNode, version *namespacepb.RetainedVersion) Revision {
 	attributes := node.state.Attributes.CloneVT()
 	attributes.Size, attributes.MtimeNs = version.Size, version.MtimeNs
-	node.isDeleted = true
 	node.state.InodeState = &namespacepb.InodeState{
 		Attributes: attributes,
 		Version:    &namespacepb.Version{Number: version.Number, Size: version.Size, ExtendsFrom: version.Number},
@@ -150,90 +174,36 @@ func newOverwrittenRevision(node treeNode, version *namespacepb.RetainedVersion)
 	return revision
 }
 
-// forEachDeletedEntry visits the deleted entries of a directory by name and then
-// oldest first. An empty name selects all names.
-func (c *Client) forEachDeletedEntry(ctx context.Context, entry entryName, visit func(*namespacepb.DeletedEntry) error) error {
-	directory, err := c.meta.GetState(ctx, entry.directory)
-	if err != nil {
-		return err
+// loadFormerNode gives node the state of the inode of an ended span, unless its
+// retention has ended or the user may not see it.
+func (c *Client) loadFormerNode(
+	ctx context.Context, node treeNode, span *namespacepb.NameSpan,
+) (_ treeNode, isRetained bool, err error) {
+	inode := ids.Inode(span.Entry.Inode)
+	if node.state, err = c.meta.GetState(ctx, inode); err == nil {
+		// Under another name, the file may have been changed in a private directory.
+		attributes := node.state.Attributes
+		mayHaveChanged := isRegularFile(node.state) && (attributes.LinkCount > 0 || attributes.MtimeNs > span.EndNs)
+		isRetained = !mayHaveChanged || c.isOwnerOrRoot(node.state)
 	}
-	if err := c.checkAccess(directory, namespacepb.AccessExecute); err != nil {
-		return err
+	if isRetained && span.Cause == namespacepb.EndCause_END_CAUSE_RENAMED {
+		node.state, err = c.readPastState(ctx, span.Entry.Inode, span.GetEnd().GetPrevious(), getCopyAccess(span.Entry))
 	}
-	request := &namespacepb.ListDeletedRequest{Directory: uint64(entry.directory), Name: []byte(entry.name), Caller: c.caller}
-	for {
-		response, err := c.meta.ListDeleted(ctx, request)
-		if err != nil {
-			return err
-		}
-		for _, deleted := range response.Entries {
-			if err := visit(deleted); err != nil {
-				return err
-			}
-		}
-		if request.Cursor = response.Cursor; len(request.Cursor) == 0 {
-			return nil
-		}
-	}
-}
-
-// loadDeletedNode gives node the state of a deleted inode, unless its retention
-// has ended or the user may not see it.
-func (c *Client) loadDeletedNode(ctx context.Context, node treeNode, deleted *namespacepb.DeletedEntry) (_ treeNode, isRetained bool, err error) {
-	node.isDeleted = true
-	node.state, err = c.meta.GetState(ctx, ids.Inode(deleted.Entry.GetInode()))
-	if errors.Is(err, syscall.ESTALE) {
+	if errors.Is(convertReclaimed(err), ErrHistoryIncomplete) || errors.Is(err, syscall.EACCES) {
 		return treeNode{}, false, nil
 	}
-	if err != nil {
-		return treeNode{}, false, err
-	}
-	// Through another hard link, the file may have been changed in a private directory.
-	attributes := node.state.Attributes
-	mayHaveChanged := isRegularFile(node.state) && (attributes.LinkCount > 0 || attributes.MtimeNs > deleted.DeletedNs)
-	return node, !mayHaveChanged || c.isOwnerOrRoot(node.state), nil
+	return node, isRetained, err
 }
 
-// lookupEntryOrDeleted falls back to the inode that was deleted last.
-func (c *Client) lookupEntryOrDeleted(ctx context.Context, entry entryName) (metaclient.State, error) {
+// lookupEntryOrFormer falls back to the inode that left the name last.
+func (c *Client) lookupEntryOrFormer(ctx context.Context, entry entryName) (metaclient.State, error) {
 	state, err := c.lookupEntry(ctx, entry)
 	if !errors.Is(err, syscall.ENOENT) {
 		return state, err
 	}
-	revisions, listErr := c.listDeletedRevisions(ctx, treeNode{entry: entry})
+	revisions, listErr := c.listFormerRevisions(ctx, treeNode{entry: entry})
 	if listErr != nil || len(revisions) == 0 {
 		return metaclient.State{}, cmp.Or(listErr, err)
 	}
 	return revisions[len(revisions)-1].node.state, nil
-}
-
-// visitDeletedChildren is like visitChildren, for the inode that was deleted
-// last from each name, if that was at or after since.
-func (w *treeWalk) visitDeletedChildren(ctx context.Context, node treeNode, since time.Time, visit func(context.Context, treeNode) error) error {
-	return w.pool.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
-		forkVisit := func(deleted *namespacepb.DeletedEntry) {
-			if deleted == nil || time.Unix(0, deleted.DeletedNs).Before(since) {
-				return
-			}
-			group.Go(func() error {
-				child, isRetained, err := w.client.loadDeletedNode(ctx, node.getChild(string(deleted.Name)), deleted)
-				if !isRetained {
-					return err
-				}
-				return visit(ctx, child)
-			})
-		}
-		var previous *namespacepb.DeletedEntry
-		err := w.client.forEachDeletedEntry(ctx, entryName{directory: node.state.GetInode()}, func(deleted *namespacepb.DeletedEntry) error {
-			if !slices.Equal(deleted.Name, previous.GetName()) {
-				forkVisit(previous)
-			}
-			previous = deleted
-			return nil
-		})
-		if err == nil {
-			forkVisit(previous)
-		}
-		return err
-	})
 }

@@ -5,117 +5,156 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path"
 	"slices"
-	"strings"
-	"syscall"
 	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
+
+// ErrDirectoryExists means that a restore would add names to an existing directory
+// without RestoreOptions.Merge.
+var ErrDirectoryExists = errors.New("the directory exists")
 
 // RestoreOptions configures Restore. The zero value is valid.
 type RestoreOptions struct {
 	// Revision is an ID from History. The default is the newest revision that is
-	// not current or, for a directory that exists, that directory.
+	// not current or, for a directory that exists and has lost entries, that directory.
 	Revision string
+	// At selects the state that the path had at an instant. It excludes Revision and Since.
+	At time.Time
 	// Destination defaults to the restored path.
 	Destination string
-	// Since leaves out the entries of a tree that were deleted before it.
+	// Merge allows a destination that is an existing directory. It receives the names
+	// that it lacks, and the others are left as they are.
+	Merge bool
+	// Since leaves out the entries of a tree that were deleted before it. It implies Merge.
 	Since time.Time
+	// DryRun changes nothing, and reports what would be restored.
+	DryRun bool
+	// ReportPath, if not nil, receives the destination of each file and directory, one call at a time.
+	ReportPath func(path string)
 }
 
-// Restore brings back an overwritten or deleted file, or the deleted entries of a
-// tree, as a copy like that of Clone. It needs permission to read the source.
+// RestoreError lists what a restore had to leave out. The rest was restored.
+type RestoreError struct {
+	// Failures has one *fs.PathError per file, directory or quota.
+	Failures []error
+}
+
+func (e *RestoreError) Error() string {
+	return fmt.Sprintf("the restore is incomplete:\n%v", errors.Join(e.Failures...))
+}
+
+func (e *RestoreError) Unwrap() []error { return e.Failures }
+
+// Restore brings back an earlier state of a file or tree, as a copy like that of Clone.
+// It needs permission to read the source, and an administrator's credentials for quotas.
 //
-// Missing ancestors of the destination are created with mode 0700. If a file is
-// restored over an existing file, it becomes that file's new version. Within a
-// tree, names that exist are left as they are. Each new file or directory appears
-// when it is complete, so a restore that fails can be repeated.
+// A tree is restored as it was at one instant: by default, just before its last
+// deletion began. Missing ancestors of the destination are created with mode 0700. If
+// a file is restored over an existing file, it becomes that file's new version. Each
+// new file or tree appears when it is complete, or lacks only what a *RestoreError lists.
 func (c *Client) Restore(ctx context.Context, path string, options RestoreOptions) (CopyResult, error) {
-	revisions, err := c.History(ctx, path)
-	if err != nil {
-		return CopyResult{}, err
-	}
-	revision, err := chooseRevision(revisions, options.Revision)
+	restore := &treeRestore{treeCopy: treeCopy{treeWalk: c.newTreeWalk()}, options: options}
+	source, err := restore.chooseSource(ctx, path)
 	if err != nil {
 		return CopyResult{}, wrapPathError("restore", path, err)
 	}
-	copier := &treeCopy{treeWalk: c.newTreeWalk(), isRestore: true, since: options.Since}
 	destination := cmp.Or(options.Destination, path)
-	err = copier.restoreNode(ctx, revision.node, destination)
-	return copier.getResult(), wrapPathError("restore", destination, err)
+	if err := restore.restorePath(ctx, source, destination); errors.Is(err, errNothingRestored) {
+		return CopyResult{}, restore.getFailures()
+	} else if err != nil {
+		return CopyResult{}, wrapPathError("restore", destination, err)
+	}
+	restore.restoreQuotas(ctx)
+	result := restore.getResult()
+	if source.state.IsDirectory() {
+		result.Instant, result.EarlierRemovalCount = time.Unix(0, restore.instant.TimeNs), restore.earlierRemovalCount
+	}
+	return result, restore.getFailures()
 }
 
-func chooseRevision(revisions []Revision, id string) (Revision, error) {
+// chooseSource returns what to restore, and sets the instant if that is a directory.
+func (t *treeRestore) chooseSource(ctx context.Context, path string) (treeNode, error) {
+	if !t.options.At.IsZero() {
+		return t.resolveChosenInstant(ctx, path)
+	}
+	revisions, err := t.client.listRevisions(ctx, path)
+	if err != nil {
+		return treeNode{}, err
+	}
+	id := t.options.Revision
 	for _, revision := range slices.Backward(revisions) {
-		if revision.ID == id || id == "" && (revision.Status != RevisionCurrent || revision.Mode.IsDir()) {
-			return revision, nil
+		switch {
+		case id != "" && revision.ID != id:
+		case revision.Mode.IsDir():
+			if source, err := t.inferInstant(ctx, revision); !errors.Is(err, ErrNoRevision) {
+				return source, err
+			}
+		case id != "" || revision.Status != RevisionCurrent:
+			return revision.node, nil
 		}
 	}
 	if id != "" {
-		return Revision{}, fmt.Errorf("%w: %q", ErrNoRevision, id)
+		return treeNode{}, fmt.Errorf("%w: %q", ErrNoRevision, id)
 	}
-	return Revision{}, ErrNoRevision
+	return treeNode{}, ErrNoRevision
 }
 
-func (t *treeCopy) restoreNode(ctx context.Context, source treeNode, destinationPath string) (err error) {
-	destination := treeNode{path: destinationPath}
-	destination.state, err = t.client.resolveCurrentState(ctx, destinationPath, noFollowLink)
-	switch {
-	case errors.Is(err, syscall.ENOENT):
-		return t.restoreMissingPath(ctx, source, destinationPath)
-	case err != nil:
-		return err
-	case source.state.IsDirectory() && destination.state.IsDirectory():
-		if source.state.GetInode() != destination.state.GetInode() {
-			t.destinationRoot.Store(destination.state.Attributes.Inode)
-		}
-		return t.copyChildren(ctx, source, destination, false)
-	case isRegularFile(source.state) && isRegularFile(destination.state):
-		contents, err := t.client.openState(ctx, source.path, source.state, os.O_RDONLY, false)
+func (t *treeRestore) resolveChosenInstant(ctx context.Context, path string) (treeNode, error) {
+	switch at := t.options.At; {
+	case t.options.Revision != "" || !t.options.Since.IsZero():
+		return treeNode{}, errors.New("the option At excludes Revision and Since")
+	case at.After(time.Now()) || at.Before(time.Unix(0, 0)):
+		return treeNode{}, fmt.Errorf("the time %s is not between 1970 and now", at.Format(time.RFC3339Nano))
+	}
+	t.instant = namespacepb.Instant{TimeNs: t.options.At.UnixNano()}
+	source, err := t.client.resolvePastPath(ctx, path, t.instant)
+	if err != nil || !source.state.IsDirectory() {
+		return source, err
+	}
+	// No entry has the name ".", so this reads only the instants.
+	history, err := t.client.readDirectoryHistory(ctx, entryName{source.state.GetInode(), "."})
+	return source, cmp.Or(err, history.checkRecorded(t.instant), history.checkComplete(t.instant))
+}
+
+// inferInstant chooses the instant before a directory was renamed, or else before the last
+// deletion in it began. It returns the directory as it was then.
+func (t *treeRestore) inferInstant(ctx context.Context, revision Revision) (source treeNode, err error) {
+	source, t.instant = revision.node, revision.end.GetPrevious()
+	if revision.Status != RevisionRenamed {
+		removals, err := t.listRemovals(ctx, source.state.GetInode())
 		if err != nil {
-			return wrapPathError("restore", source.path, err)
+			return treeNode{}, err
 		}
-		defer contents.Discard()
-		t.fileCount.Add(1)
-		return t.copyContents(ctx, contents, destination)
-	default:
-		return syscall.EEXIST
+		if isCurrent := revision.Status == RevisionCurrent; !t.rewindDeletion(removals, isCurrent) && isCurrent {
+			return treeNode{}, ErrNoRevision
+		}
 	}
+	access := namespacepb.AccessRead | namespacepb.AccessExecute
+	source.state, err = t.client.readPastState(ctx, source.state.Attributes.Inode, t.instant, access)
+	return source, err
 }
 
-// restoreMissingPath copies source to a path that does not exist, and creates its
-// missing ancestors under one temporary name.
-func (t *treeCopy) restoreMissingPath(ctx context.Context, source treeNode, destinationPath string) error {
-	topPath, names := strings.TrimRight(destinationPath, "/"), []string(nil)
-	top, err := t.client.resolveEntryName(ctx, topPath, syscall.EINVAL)
-	for errors.Is(err, syscall.ENOENT) && strings.Contains(topPath, "/") {
-		parent, name := path.Split(topPath)
-		topPath, names = strings.TrimRight(parent, "/"), append(names, name)
-		top, err = t.client.resolveEntryName(ctx, topPath, syscall.EINVAL)
+// rewindDeletion sets the instant before the last deletion, and reports whether there is one.
+func (t *treeRestore) rewindDeletion(removals []removal, isCurrent bool) bool {
+	since := t.options.Since
+	removals = slices.DeleteFunc(removals, func(r removal) bool { return time.Unix(0, r.end.TimeNs).Before(since) })
+	if isCurrent && !slices.ContainsFunc(removals, func(r removal) bool { return !r.isReclaimed }) {
+		return false
 	}
-	if err != nil {
-		return err
+	count := countDeletionRemovals(removals)
+	if isCurrent && !since.IsZero() {
+		count = max(count, countUndoableRemovals(removals))
 	}
-	if len(names) == 0 {
-		return t.copyNode(ctx, source, treeNode{path: destinationPath, entry: top}, false)
+	if count == 0 {
+		return false
 	}
-	err = t.client.publishEntry(ctx, top, func(entry entryName) error {
-		for _, name := range slices.Backward(slices.DeleteFunc(names, func(name string) bool { return name == "." })) {
-			directory, err := t.createDirectory(ctx, entry)
-			if err != nil {
-				return err
-			}
-			entry = entryName{directory.GetInode(), name}
-		}
-		return t.createCopy(ctx, source, treeNode{path: destinationPath, entry: entry})
-	})
-	if errors.Is(err, syscall.EEXIST) {
-		// Another restore may have created the ancestor meanwhile.
-		if _, err = t.client.resolvePath(ctx, topPath, followLink); err == nil {
-			t.resetProgress()
-			return t.restoreNode(ctx, source, destinationPath)
+	t.instant = removals[count-1].end.GetPrevious()
+	for _, earlier := range removals[count:] {
+		if !earlier.isReclaimed && time.Duration(t.instant.TimeNs-earlier.end.TimeNs).Abs() <= maxDeletionPause {
+			t.earlierRemovalCount++
 		}
 	}
-	return err
+	return true
 }

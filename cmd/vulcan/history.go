@@ -18,7 +18,7 @@ func init() {
 func newHistoryCommand(global *globalOptions) *cobra.Command {
 	return &cobra.Command{
 		Use:   "history PATH",
-		Short: "List the overwritten and deleted revisions of a path",
+		Short: "List the overwritten, deleted and renamed revisions of a path",
 		Long: `List the retained revisions of a path, oldest first. The path and its ancestors
 may have been deleted. A version that a later one only appended to is not listed.`,
 		Example: "  vulcan history /runs/42/samples.csv",

@@ -2,8 +2,15 @@ package main
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"slices"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/vulcan-fs/vulcan/client"
@@ -18,30 +25,103 @@ func newRestoreCommand(global *globalOptions) *cobra.Command {
 	var maxAge time.Duration
 	command := &cobra.Command{
 		Use:   "restore PATH",
-		Short: "Bring back an overwritten or deleted file or tree",
-		Long: `Bring back the latest overwritten or deleted revision of a file, or the deleted
-entries of a tree. No data is copied.
+		Short: "Bring back an earlier state of a file or tree",
+		Long: `Bring back the previous revision of a file, or a tree as it was at one instant: by
+default, just before its last deletion began. No data is copied.
 
 A file that is restored over an existing one becomes its new version, and the
-version that it replaces stays in the history. Within a tree, names that exist are
-left as they are, so an interrupted restore can be repeated.`,
-		Example: `  vulcan restore /runs/42/samples.csv
+version that it replaces stays in the history. Each file that cannot be restored
+is reported, and the exit code is then 1.`,
+		Example: `  vulcan restore /runs/42
   vulcan restore /runs/42/samples.csv --revision 8195.3 --to /runs/42/samples.old
-  vulcan restore /runs/42 --deleted-within 1h`,
+  vulcan restore /runs/42 --at "2027-01-07 13:52:00" --to /runs/42.old
+  vulcan restore /runs/42 --at 2h --merge --dry-run`,
 		Args: cobra.ExactArgs(1),
 		RunE: global.withClient(func(ctx context.Context, cluster *client.Client, arguments []string) error {
 			if maxAge != 0 {
 				options.Since = time.Now().Add(-maxAge)
 			}
-			result, err := cluster.Restore(ctx, arguments[0], options)
-			if err != nil {
-				return err
-			}
-			return global.printCopyResult("restored", result)
+			return runRestore(ctx, global, cluster, arguments[0], options)
 		}),
 	}
-	command.Flags().StringVar(&options.Revision, "revision", "", "the `id` of a revision that \"vulcan history\" lists")
-	command.Flags().StringVar(&options.Destination, "to", "", "restore to this `path` instead")
-	command.Flags().DurationVar(&maxAge, "deleted-within", 0, "in a tree, restore only the entries deleted within this `duration`")
+	flags := command.Flags()
+	flags.StringVar(&options.Revision, "revision", "", "the `id` of a revision that \"vulcan history\" lists")
+	flags.Func("at", "restore the state at this `time`: "+instantFormats, func(text string) (err error) {
+		options.At, err = parseInstant(text)
+		return err
+	})
+	flags.StringVar(&options.Destination, "to", "", "restore to this `path` instead")
+	flags.BoolVar(&options.Merge, "merge", false, "add the missing names to a directory that exists")
+	flags.BoolVar(&options.DryRun, "dry-run", false, "list what would be restored, and change nothing")
+	flags.DurationVar(&maxAge, "deleted-within", 0, "like --merge, for only the entries deleted within this `duration`")
+	command.MarkFlagsMutuallyExclusive("at", "revision")
+	command.MarkFlagsMutuallyExclusive("at", "deleted-within")
 	return command
+}
+
+const instantFormats = `RFC 3339, local "YYYY-MM-DD HH:MM:SS", or an age such as 90m`
+
+func parseInstant(text string) (time.Time, error) {
+	if age, err := time.ParseDuration(text); err == nil {
+		return time.Now().Add(-age.Abs()), nil
+	}
+	for _, layout := range []string{time.RFC3339, time.DateTime, "2006-01-02T15:04:05", "2006-01-02 15:04"} {
+		if instant, err := time.ParseInLocation(layout, text, time.Local); err == nil && !instant.IsZero() {
+			return instant, nil
+		}
+	}
+	return time.Time{}, errors.New("expected " + instantFormats)
+}
+
+// restoreReport is the output of the command.
+type restoreReport struct {
+	client.CopyResult
+	// Paths is set in a dry run, and is quoted as formatPath does.
+	Paths    []string `json:"paths,omitzero"`
+	IsDryRun bool     `json:"is_dry_run,omitzero"`
+}
+
+func runRestore(
+	ctx context.Context, global *globalOptions, cluster *client.Client, path string, options client.RestoreOptions,
+) (err error) {
+	report := restoreReport{IsDryRun: options.DryRun}
+	if options.DryRun {
+		options.ReportPath = func(path string) { report.Paths = append(report.Paths, formatPath(path)) }
+	}
+	report.CopyResult, err = cluster.Restore(ctx, path, options)
+	incomplete, isIncomplete := errors.AsType[*client.RestoreError](err)
+	switch {
+	case errors.Is(err, client.ErrDirectoryExists):
+		return fmt.Errorf("%w; use --to for a separate copy, or --merge to add the names that it lacks", err)
+	case err != nil && !isIncomplete:
+		return err
+	}
+	slices.Sort(report.Paths)
+	if err := global.printResult(report, report.writeText); err != nil || !isIncomplete {
+		return err
+	}
+	for _, failure := range incomplete.Failures {
+		pathErr, _ := errors.AsType[*fs.PathError](failure)
+		fmt.Fprintf(os.Stderr, "vulcan: restore %s: %v\n", formatPath(pathErr.Path), pathErr.Err)
+	}
+	return fmt.Errorf("the restore is incomplete: %s", english.Plural(len(incomplete.Failures), "failure", ""))
+}
+
+func (r restoreReport) writeText(output io.Writer) {
+	for _, path := range r.Paths {
+		fmt.Fprintln(output, path)
+	}
+	summary := "restored "
+	if r.IsDryRun {
+		summary = "would restore "
+	}
+	summary += formatTreeSize(r.FileCount, r.DirectoryCount, r.Bytes)
+	if !r.Instant.IsZero() {
+		summary += " as of " + r.Instant.Format(time.RFC3339Nano)
+	}
+	fmt.Fprintln(output, summary)
+	if r.EarlierRemovalCount > 0 {
+		fmt.Fprintf(output, "left out %s deleted separately in the minute before; --at selects an earlier time\n",
+			english.Plural(int(r.EarlierRemovalCount), "entry", "entries"))
+	}
 }

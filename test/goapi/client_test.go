@@ -37,7 +37,7 @@ type fixture struct {
 
 func newFixture(t *testing.T) *fixture {
 	t.Parallel()
-	f := &fixture{T: t, root: "/" + t.Name() + time.Now().Format("-150405.000000")}
+	f := &fixture{T: t, root: "/" + strings.ReplaceAll(t.Name(), "/", "-") + time.Now().Format("-150405.000000")}
 	f.Client = f.connectClient()
 	require.NoError(t, f.Mkdir(t.Context(), f.root, 0o777))
 	return f

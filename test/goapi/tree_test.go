@@ -106,7 +106,8 @@ func TestRestoreOfTree(t *testing.T) {
 	// A directory that exists gets its deleted entries back, and keeps the others.
 	f.writeText("run/a/log", "newer")
 	require.NoError(t, f.RemoveAll(ctx, f.getPath("run/a/b")))
-	result, err = f.Restore(ctx, f.getPath("run"), client.RestoreOptions{})
+	require.ErrorIs(t, getError(f.Restore(ctx, f.getPath("run"), client.RestoreOptions{})), client.ErrDirectoryExists)
+	result, err = f.Restore(ctx, f.getPath("run"), client.RestoreOptions{Merge: true})
 	require.NoError(t, err)
 	require.EqualValues(t, 1, result.FileCount)
 	f.requireText("run/a/b/output", "run/a/b/output")
@@ -221,7 +222,8 @@ func TestInterruptedRestoreCanBeRepeated(t *testing.T) {
 	require.NoError(t, f.RemoveAll(t.Context(), f.getPath("tree")))
 	for timeout := time.Millisecond; ; timeout += timeout / 4 {
 		ctx, cancel := context.WithTimeout(t.Context(), timeout)
-		_, err := f.Restore(ctx, f.getPath("tree"), client.RestoreOptions{})
+		// An attempt can time out after it has published the tree.
+		_, err := f.Restore(ctx, f.getPath("tree"), client.RestoreOptions{Merge: true})
 		cancel()
 		if err == nil {
 			break

@@ -63,7 +63,7 @@ func (l *leader) runCollector() {
 			return
 		}
 		start, mapVersion := time.Now(), l.getMap().GetVersion()
-		cycle, err := gc.RunCycle(l.ctx, l, l.shards, retention)
+		cycle, err := gc.RunCycle(l.ctx, l, l.shards, retention, l.trimHistory)
 		if duration = time.Since(start); err == nil {
 			cycle.DurationNanoseconds, cycle.IsRequested = int64(duration), isRequested
 			cycle.MapVersion = mapVersion
@@ -96,8 +96,8 @@ func (l *leader) waitForNextCycle(lastDuration time.Duration) (retention time.Du
 		}
 		current := l.getHealth()
 		retention, pause := l.policy.Retention, max(l.policy.GCInterval, lastDuration)
-		if current.isSpaceLow() {
-			retention, pause = 0, min(pause, lowSpaceInterval)
+		if l.history.observeSpace(current, l.getElapsed()) {
+			pause = min(pause, lowSpaceInterval)
 		}
 		// A sweep that takes far longer than the mark has probably failed.
 		sweepWait := min(10*pause, maxSweepWait)
@@ -135,8 +135,6 @@ func (l *leader) pollCollection(ctx context.Context, request *controlpb.RunGCReq
 	retention := l.policy.Retention
 	if request.RetentionNanoseconds != nil {
 		retention = time.Duration(*request.RetentionNanoseconds)
-	} else if l.getHealth().isSpaceLow() {
-		retention = 0
 	}
 	if retention < 0 {
 		return nil, fserr.New(fserr.Invalid, "retention is %s, expected at least 0s", retention)

@@ -49,6 +49,7 @@ type leader struct {
 	gcRequests   chan time.Duration
 	// gcFailure describes why the last GC cycle failed, or is nil.
 	gcFailure atomic.Pointer[string]
+	history   historyTrimmer
 }
 
 // Lead implements multiraft.Leader.
@@ -56,13 +57,14 @@ func (s *Service) Lead(ctx context.Context, term uint64) {
 	l := &leader{
 		ctx: ctx, term: term, group: s.group.Load(), state: s.state,
 		policy: s.options.Policy, logger: s.options.Logger, metrics: s.metrics,
-		shards:       &shardClient{s.options.Client},
+		shards:       &shardClient{client: s.options.Client},
 		sessions:     newSessionTracker(),
 		nodes:        newNodeTracker(s.options.Policy.DownTimeout),
 		edits:        make(chan pendingEdit),
 		sessionEnded: make(chan struct{}, 1),
 		gcRequests:   make(chan time.Duration),
 	}
+	l.shards.term, l.shards.getElapsed = term, l.getElapsed
 	for s.view.Load().clusterMap == nil {
 		err := l.foundCluster(s.options.FoundingLayout)
 		l.logFailure("log the first cluster map", err)

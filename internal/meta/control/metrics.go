@@ -40,6 +40,8 @@ type metrics struct {
 	expiredSessions prometheus.Counter
 	cycles          *prometheus.CounterVec
 	cycleSeconds    prometheus.Gauge
+
+	discardedHistoryBytes prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer, service *Service) *metrics {
@@ -49,6 +51,9 @@ func newMetrics(registerer prometheus.Registerer, service *Service) *metrics {
 		expiredSessions: factory.NewCounter(prometheus.CounterOpts{Name: metricPrefix + "expired_sessions_total", Help: "Sessions that were not renewed, or lagged."}),
 		cycles:          factory.NewCounterVec(prometheus.CounterOpts{Name: metricPrefix + "gc_cycles_total", Help: "GC cycles by result."}, []string{"result"}),
 		cycleSeconds:    factory.NewGauge(prometheus.GaugeOpts{Name: metricPrefix + "gc_cycle_seconds", Help: "Duration of the last GC cycle, without the sweep."}),
+		discardedHistoryBytes: factory.NewCounter(prometheus.CounterOpts{
+			Name: metricPrefix + "history_discarded_bytes_total", Help: "History discarded early because space was low.",
+		}),
 	}
 	if registerer != nil {
 		registerer.MustRegister(result)

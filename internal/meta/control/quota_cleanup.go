@@ -12,8 +12,9 @@ import (
 
 const quotaCleanupInterval = 10 * time.Second
 
-// runQuotaCleanup deletes the limits of removed directories. They have no path
+// runQuotaCleanup lifts the limits of removed directories. They have no path
 // by which to remove them, and would still bind files that have other hard links.
+// A limit stays on record, for a restore, until its directory is reclaimed.
 func (l *leader) runQuotaCleanup() {
 	for ctxtime.Sleep(l.ctx, quotaCleanupInterval) {
 		l.logFailure("delete the quotas of removed directories", l.deleteOrphanedQuotas())
@@ -27,12 +28,17 @@ func (l *leader) deleteOrphanedQuotas() error {
 		return err
 	}
 	for _, quota := range usage.Quotas {
-		if quota.Limit.SizeVT() == 0 {
+		if quota.Limit.SizeVT() == 0 && quota.FormerLimit == nil {
 			continue
 		}
 		directory, err := l.shards.getAttributes(l.ctx, ids.Inode(quota.Project))
-		if errors.Is(err, syscall.ESTALE) || err == nil && directory.GetLinkCount() == 0 {
-			err = l.shards.setQuota(l.ctx, &namespacepb.SetQuotaRequest{Group: uint32(rootShard), Quota: &namespacepb.Quota{Project: quota.Project}})
+		request := &namespacepb.SetQuotaRequest{Group: uint32(rootShard), Quota: &namespacepb.Quota{Project: quota.Project}}
+		switch {
+		case errors.Is(err, syscall.ESTALE):
+			err = l.shards.setQuota(l.ctx, request)
+		case err == nil && directory.GetLinkCount() == 0 && quota.Limit.SizeVT() > 0:
+			request.Quota.FormerLimit = quota.Limit
+			err = l.shards.setQuota(l.ctx, request)
 		}
 		if err != nil {
 			return err

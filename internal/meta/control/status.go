@@ -41,9 +41,7 @@ func (l *leader) buildStatus() *controlpb.Status {
 	l.checkStorage(&problems, current)
 	l.checkClusterVersion(&problems, current.clusterMap)
 	problems.checkDrains(slices.Concat(status.MetadataNodes, status.StorageNodes))
-	if current.isSpaceLow() {
-		problems.addWarning("space is low, so replaced and deleted versions are not retained", "delete files or add storage nodes")
-	}
+	l.checkHistory(&problems, current)
 	if failure := l.gcFailure.Load(); failure != nil {
 		problems.addWarning("the last GC cycle failed: "+*failure, "cycles are retried; check the metadata nodes if this persists")
 	}

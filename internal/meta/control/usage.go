@@ -20,9 +20,6 @@ const (
 	// prefers an estimate to a stall.
 	usageReportWait  = 500 * time.Millisecond
 	statusReportWait = 2 * time.Second
-	// Space is low if less than this percentage is available in the cluster, or
-	// less than a third of it on one node.
-	lowSpacePercent = 15
 )
 
 func (l *leader) getUsage(ctx context.Context, _ *controlpb.GetUsageRequest) (*controlpb.Usage, error) {
@@ -55,22 +52,6 @@ func (l *leader) sumUsage(current health) *controlpb.Usage {
 	usage.CapacityBytes = current.sumStorableBytes(func(storage storageHealth) uint64 { return storage.node.CapacityBytes })
 	usage.CapacityBytes = max(usage.CapacityBytes, usage.UsedBytes+usage.AvailableBytes)
 	return usage
-}
-
-// isSpaceLow reports whether history must yield to new data. It ignores space
-// that other programs use on the same disks.
-func (h health) isSpaceLow() bool {
-	var totalUsed, totalAvailable uint64
-	for _, storage := range h.storage {
-		if storage.isUp && hasWeight(storage.node) {
-			used, available := storage.report.GetUsedBytes(), storage.report.GetAvailableBytes()
-			if available*100 < (used+available)*lowSpacePercent/3 {
-				return true
-			}
-			totalUsed, totalAvailable = totalUsed+used, totalAvailable+available
-		}
-	}
-	return float64(totalAvailable)*100 < float64(totalUsed+totalAvailable)*lowSpacePercent
 }
 
 // runUsageAggregation tells each shard the limit of every project and its usage

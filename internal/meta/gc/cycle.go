@@ -44,9 +44,15 @@ type Shards interface {
 	BuildMarks(ctx context.Context, shard ids.GroupID, epoch, horizon ids.Epoch) (*controlpb.ShardMarks, error)
 }
 
+// BeforeMark is a step between the reclaim and the mark of all shards. What it reclaims
+// is swept in the same cycle.
+type BeforeMark func(ctx context.Context) error
+
 // RunCycle advances the epoch, fences every shard and builds the marks. It
-// returns the description with which storage nodes may sweep.
-func RunCycle(ctx context.Context, control Control, shards Shards, retention time.Duration) (*controlpb.GCCycle, error) {
+// returns the description with which storage nodes may sweep. beforeMark may be nil.
+func RunCycle(
+	ctx context.Context, control Control, shards Shards, retention time.Duration, beforeMark BeforeMark,
+) (*controlpb.GCCycle, error) {
 	// Shards learn the epoch first. A version that a session opens under this
 	// epoch therefore retires at this epoch or a later one.
 	epoch := control.GetEpoch() + 1
@@ -64,28 +70,27 @@ func RunCycle(ctx context.Context, control Control, shards Shards, retention tim
 		return nil, fmt.Errorf("log the horizon of epoch %d: %w", epoch, err)
 	}
 
+	err = shards.ForEach(ctx, func(ctx context.Context, shard ids.GroupID) error {
+		err := shards.AdvanceEpoch(ctx, shard, epoch, horizon)
+		for more := true; more && err == nil; {
+			more, err = shards.Reclaim(ctx, shard, retention)
+		}
+		return err
+	})
+	if err == nil && beforeMark != nil {
+		err = beforeMark(ctx)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("reclaim at horizon %d: %w", horizon, err)
+	}
+
 	marks := make([]*controlpb.ShardMarks, shards.Count())
 	err = shards.ForEach(ctx, func(ctx context.Context, shard ids.GroupID) (err error) {
-		marks[shard-1], err = markShard(ctx, shards, shard, epoch, horizon, retention)
+		marks[shard-1], err = shards.BuildMarks(ctx, shard, epoch, horizon)
 		return err
 	})
 	if err != nil {
 		return nil, fmt.Errorf("mark at horizon %d: %w", horizon, err)
 	}
 	return &controlpb.GCCycle{Epoch: uint64(epoch), Horizon: uint64(horizon), Shards: marks, RetentionNanoseconds: int64(retention)}, nil
-}
-
-// markShard fences, reclaims and marks one shard. Shards need no barrier between
-// these steps, because a commit reuses only hashes of its own shard (G1).
-func markShard(
-	ctx context.Context, shards Shards, shard ids.GroupID, epoch, horizon ids.Epoch, retention time.Duration,
-) (*controlpb.ShardMarks, error) {
-	err := shards.AdvanceEpoch(ctx, shard, epoch, horizon)
-	for more := true; more && err == nil; {
-		more, err = shards.Reclaim(ctx, shard, retention)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return shards.BuildMarks(ctx, shard, epoch, horizon)
 }

@@ -58,15 +58,17 @@ func (c *recordingCluster) BuildMarks(_ context.Context, shard ids.GroupID, _, h
 	return &controlpb.ShardMarks{ShardId: uint32(shard)}, c.recordStep("%d: mark at %d", shard, horizon)
 }
 
+func (c *recordingCluster) trimHistory(context.Context) error { return c.recordStep("trim") }
+
 var expectedSteps = []string{
 	"1: epoch 8, fence 0", "2: epoch 8, fence 0", "sessions: epoch 8", "horizon",
-	"1: epoch 8, fence 5", "1: reclaim", "1: reclaim", "1: mark at 5",
-	"2: epoch 8, fence 5", "2: reclaim", "2: mark at 5",
+	"1: epoch 8, fence 5", "1: reclaim", "1: reclaim", "2: epoch 8, fence 5", "2: reclaim",
+	"trim", "1: mark at 5", "2: mark at 5",
 }
 
 func TestCycleAdvancesShardsFirstAndFencesBeforeMarking(t *testing.T) {
 	cluster := &recordingCluster{}
-	cycle, err := RunCycle(t.Context(), cluster, cluster, time.Hour)
+	cycle, err := RunCycle(t.Context(), cluster, cluster, time.Hour, cluster.trimHistory)
 	require.NoError(t, err)
 	require.Equal(t, expectedSteps, cluster.steps)
 	require.EqualValues(t, 8, cycle.Epoch)
@@ -77,7 +79,7 @@ func TestCycleAdvancesShardsFirstAndFencesBeforeMarking(t *testing.T) {
 func TestG2FailedStepPublishesNoCycle(t *testing.T) {
 	for index, step := range expectedSteps {
 		cluster := &recordingCluster{failingStep: index + 1}
-		cycle, err := RunCycle(t.Context(), cluster, cluster, 0)
+		cycle, err := RunCycle(t.Context(), cluster, cluster, 0, cluster.trimHistory)
 		require.ErrorIs(t, err, errInjected, step)
 		require.Nil(t, cycle, step)
 		if index < 2 {

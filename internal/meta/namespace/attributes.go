@@ -38,6 +38,9 @@ func (e *execution) applyChanges(inode *shardpb.InodeRecord, changes *namespacep
 	if changes == nil {
 		return nil
 	}
+	if err := e.retirePermissions(inode, changes); err != nil {
+		return err
+	}
 	inode.Attributes.ApplyChanges(e.caller, changes)
 	if changes.Project != nil {
 		return e.setProject(inode, *changes.Project)

@@ -31,6 +31,8 @@ type execution struct {
 	batch *pebble.Batch
 	index uint64
 	now   int64
+	// decisionNs is the time of the decision that is being resolved, or 0.
+	decisionNs int64
 
 	caller      *namespacepb.Caller
 	session     ids.SessionID

@@ -34,7 +34,7 @@ func (e *execution) raiseFormat(format version.Format) error {
 	}
 	return e.updateShard(func(shard *shardpb.ShardRecord) {
 		if version.Format(shard.FormatVersion) < version.Format2 {
-			shard.TimeRepairStartNs = e.now
+			shard.UpgradedNs, shard.TimeRepairStartNs = e.now, e.now
 		}
 		shard.FormatVersion = uint32(format)
 	})

@@ -15,7 +15,7 @@ func (e *execution) prepare(request *shardpb.PrepareRequest) error {
 	if !e.isPreview() {
 		for _, intent := range e.machine.mu.intents[request.Transaction.GetID()] {
 			if intent.Round == request.Round {
-				e.result.Prepare = &shardpb.PrepareResponse{Index: intent.Index, Steps: intent.Steps}
+				e.result.Prepare = &shardpb.PrepareResponse{Index: intent.Index, Steps: intent.Steps, TimeNs: intent.TimeNs}
 				return nil
 			}
 		}
@@ -31,7 +31,7 @@ func (e *execution) prepare(request *shardpb.PrepareRequest) error {
 		e.result.Prepare = &shardpb.PrepareResponse{MustYield: true}
 		return nil
 	}
-	response.Index = e.index
+	response.Index, response.TimeNs = e.index, e.getHistoryTime()
 	return e.placeIntents(&shardpb.IntentRecord{Transaction: request.Transaction, Round: request.Round, Index: e.index, Steps: response.Steps})
 }
 
@@ -58,6 +58,7 @@ func (e *execution) checkSteps(steps []*shardpb.Step) (*shardpb.PrepareResponse,
 }
 
 func (e *execution) placeIntents(intent *shardpb.IntentRecord) error {
+	intent.TimeNs = e.getHistoryTime()
 	for _, prepared := range intent.Steps {
 		if prepared.Failure != nil {
 			continue
@@ -94,6 +95,7 @@ func (e *execution) resolveAll(decisions []*shardpb.Decision) error {
 // resolve applies a decision to the intents that its transaction has on this shard, if any.
 func (e *execution) resolve(decision *shardpb.Decision) error {
 	id := decision.Transaction.GetID()
+	e.decisionNs = decision.TimeNs
 	for _, intent := range e.machine.mu.intents[id] {
 		isCommitted := slices.ContainsFunc(decision.Committed, func(committed *shardpb.IntentID) bool {
 			return ids.GroupID(committed.Group) == e.machine.group && committed.Index == intent.Index

@@ -15,6 +15,9 @@ import (
 type table byte
 
 const (
+	tablePastAttributes table = 'A' // inode, end time, log index
+	tableHistoryBatch   table = 'B' // project, log index
+	tableProjectHistory table = 'H' // project
 	tableHeldBlock      table = 'b' // inode, session, hold id, hash
 	tableSlot           table = 'c' // slot
 	tableDeletedEntry   table = 'd' // directory, name, 0, log index

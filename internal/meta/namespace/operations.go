@@ -121,7 +121,9 @@ func (e *execution) remove(remove *namespacepb.Remove) (*namespacepb.MutateRespo
 	if entry == nil {
 		return nil, fserr.FromErrno(syscall.ENOENT)
 	}
-	deletion := &shardpb.ReplaceEntry{Directory: remove.Directory, Name: remove.Name, OldEntry: entry, IsDeletion: true}
+	deletion := &shardpb.ReplaceEntry{
+		Directory: remove.Directory, Name: remove.Name, OldEntry: entry, IsDeletion: true, Remover: e.describeRemover(remove),
+	}
 	if _, err := e.addEntryStep(deletion); err != nil {
 		return nil, err
 	}

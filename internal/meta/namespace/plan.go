@@ -108,7 +108,8 @@ func (e *execution) executePlan() error {
 	if e.transaction == nil {
 		return nil
 	}
-	return e.commitTransaction(&shardpb.Decision{Transaction: e.transaction, Committed: mutation.Intents})
+	decision := &shardpb.Decision{Transaction: e.transaction, Committed: mutation.Intents, TimeNs: e.getHistoryTime()}
+	return e.commitTransaction(decision)
 }
 
 // getPlannedState returns the state of an inode after executePlan, or nil if it

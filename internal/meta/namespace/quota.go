@@ -23,7 +23,7 @@ func (r Reader) ReadQuota(project uint64) (*namespacepb.Quota, error) {
 
 func (e *execution) writeQuota(quota *namespacepb.Quota) error {
 	quotaKey := e.makeKey(tableQuota).addNumber(quota.Project)
-	if quota.Limit.SizeVT() == 0 && quota.LocalUsage.SizeVT() == 0 {
+	if quota.Limit.SizeVT() == 0 && quota.LocalUsage.SizeVT() == 0 && quota.FormerLimit == nil {
 		return e.deleteCachedRecord(quotaKey)
 	}
 	return e.writeCachedRecord(quotaKey, quota)
@@ -159,6 +159,9 @@ func (e *execution) setQuota(request *namespacepb.SetQuotaRequest) error {
 	}
 	if stored := quota.Limit; !request.KeepLimit {
 		quota.Limit = request.Quota.GetLimit()
+		if e.isAtLeast(version.Format2) {
+			quota.FormerLimit = request.Quota.GetFormerLimit()
+		}
 		if request.KeepByteLimit {
 			quota.Limit = &namespacepb.Usage{Bytes: stored.GetBytes(), Inodes: quota.Limit.GetInodes()}
 		}

@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/meta/blocklist"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
@@ -23,19 +24,16 @@ const (
 // maxReclaimItems bounds how long one Reclaim command delays the shard's log.
 const maxReclaimItems = 256
 
-func (e *execution) retireVersion(inode *shardpb.InodeRecord, version *shardpb.VersionRecord, q queue) error {
+// retireTransientVersion keeps a version only for the handles that have it open.
+func (e *execution) retireTransientVersion(inode *shardpb.InodeRecord, retired *shardpb.VersionRecord) error {
+	item := &shardpb.RetiredItem{Inode: inode.Attributes.Inode, Version: retired.Number}
+	e.retired[queueTransient] = append(e.retired[queueTransient], item)
+	return e.writeRetiredVersion(inode, retired)
+}
+
+func (e *execution) writeRetiredVersion(inode *shardpb.InodeRecord, retired *shardpb.VersionRecord) error {
 	inode.RetiredVersionCount++
-	e.retired[q] = append(e.retired[q], &shardpb.RetiredItem{Inode: inode.Attributes.Inode, Version: version.Number})
-	return writeRecord(e.batch, e.makeVersionKey(getNumber(inode), version.Number), version)
-}
-
-func (e *execution) retireInode(inode *shardpb.InodeRecord) {
-	e.retired[queueHistory] = append(e.retired[queueHistory], &shardpb.RetiredItem{Inode: inode.Attributes.Inode})
-}
-
-func (e *execution) retireEntry(directory ids.Inode, name []byte, entry *namespacepb.Entry) error {
-	e.retired[queueHistory] = append(e.retired[queueHistory], &shardpb.RetiredItem{Inode: uint64(directory), Name: name, Index: e.index})
-	return writeRecord(e.batch, e.makeDeletedEntryKey(directory, name, e.index), &namespacepb.DeletedEntry{Entry: entry, DeletedNs: e.now})
+	return writeRecord(e.batch, e.makeVersionKey(getNumber(inode), retired.Number), retired)
 }
 
 func (e *execution) makeQueueKey(q queue) key {
@@ -66,16 +64,24 @@ func (e *execution) advanceEpoch(request *namespacepb.AdvanceEpochRequest) error
 // session that could have opened one has since closed it or recorded a hold.
 func (e *execution) reclaim(request *namespacepb.ReclaimRequest) error {
 	e.result.Reclaim = &namespacepb.ReclaimResponse{}
+	if request.Trim != nil && e.isAtLeast(version.Format2) {
+		return e.trimHistory(request.Trim)
+	}
 	transientHead, err := e.reclaimQueue(queueTransient, e.shard.TransientQueueHead, 0)
 	if err != nil {
 		return err
 	}
 	historyHead := e.shard.HistoryQueueHead
 	// An inode outlives its versions, so the queue that has no inodes drains first.
-	if !e.result.Reclaim.More {
-		if historyHead, err = e.reclaimQueue(queueHistory, historyHead, request.RetentionNs); err != nil {
-			return err
-		}
+	switch {
+	case e.result.Reclaim.More:
+	case e.isAtLeast(version.Format2):
+		historyHead, err = e.reclaimHistory(request)
+	default:
+		historyHead, err = e.reclaimQueue(queueHistory, historyHead, request.RetentionNs)
+	}
+	if err != nil {
+		return err
 	}
 	return e.updateShard(func(shard *shardpb.ShardRecord) {
 		shard.TransientQueueHead, shard.HistoryQueueHead = transientHead, historyHead
@@ -84,6 +90,16 @@ func (e *execution) reclaim(request *namespacepb.ReclaimRequest) error {
 
 // reclaimQueue returns the queue's new head.
 func (e *execution) reclaimQueue(q queue, head uint64, retentionNs int64) (uint64, error) {
+	return e.drainQueue(q, head, retentionNs, func(_ *shardpb.RetirementRecord, item *shardpb.RetiredItem) error {
+		return e.reclaimOrPostpone(item)
+	})
+}
+
+// drainQueue removes a bounded number of the items that retired below the fence
+// and at least retentionNs ago, passes them to consume, and returns the new head.
+func (e *execution) drainQueue(
+	q queue, head uint64, retentionNs int64, consume func(*shardpb.RetirementRecord, *shardpb.RetiredItem) error,
+) (uint64, error) {
 	records := e.makeQueueKey(q).getPrefixRange()
 	records.start = records.start.addNumber(head)
 	visitedCount := 0
@@ -96,14 +112,8 @@ func (e *execution) reclaimQueue(q queue, head uint64, retentionNs int64) (uint6
 			return errStopScan
 		}
 		for _, item := range retirement.Items {
-			isInUse, err := e.reclaimItem(item)
-			if err != nil {
+			if err := consume(retirement, item); err != nil {
 				return err
-			}
-			if isInUse {
-				e.retired[queueTransient] = append(e.retired[queueTransient], item)
-			} else {
-				e.result.Reclaim.ReclaimedCount++
 			}
 		}
 		visitedCount += len(retirement.Items)
@@ -113,15 +123,27 @@ func (e *execution) reclaimQueue(q queue, head uint64, retentionNs int64) (uint6
 	return head, err
 }
 
+// reclaimOrPostpone reclaims item, or queues it for the next cycle if it is in use.
+func (e *execution) reclaimOrPostpone(item *shardpb.RetiredItem) error {
+	isInUse, err := e.reclaimItem(item)
+	if isInUse {
+		e.retired[queueTransient] = append(e.retired[queueTransient], item)
+	} else {
+		e.result.Reclaim.ReclaimedCount++
+	}
+	return err
+}
+
 func (e *execution) reclaimItem(item *shardpb.RetiredItem) (isInUse bool, err error) {
-	if len(item.Name) > 0 {
-		return false, e.batch.Delete(e.makeDeletedEntryKey(ids.Inode(item.Inode), item.Name, item.Index), nil)
+	if len(item.Name) > 0 || item.IsAttributes {
+		return false, e.reclaimPastState(item)
 	}
 	inode, err := e.getInode(ids.Inode(item.Inode))
 	switch {
 	case err != nil:
 		return false, err
 	case item.Version != 0:
+		e.markIncomplete(inode, item)
 		return e.reclaimVersion(inode, item.Version)
 	case inode.HoldCount > 0 || inode.RetiredVersionCount > 0:
 		return true, nil

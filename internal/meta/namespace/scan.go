@@ -2,7 +2,6 @@ package namespace
 
 import (
 	"slices"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -72,30 +71,6 @@ func (r Reader) ListVersions(request *namespacepb.ListVersionsRequest) (*namespa
 		})
 		return nil
 	})
-}
-
-// ListDeleted implements the call of that name.
-func (r Reader) ListDeleted(request *namespacepb.ListDeletedRequest) (*namespacepb.ListDeletedResponse, error) {
-	directory, err := r.ReadInode(ids.Inode(request.Directory))
-	if err != nil {
-		return nil, err
-	}
-	if !directory.Attributes.IsDirectory() {
-		return nil, fserr.FromErrno(syscall.ENOTDIR)
-	}
-	prefix, access := r.makeInodeKey(tableDeletedEntry, getNumber(directory)), namespacepb.AccessRead|namespacepb.AccessExecute
-	if len(request.Name) > 0 {
-		prefix, access = prefix.addBytes(request.Name...).addBytes(0), namespacepb.AccessExecute
-	}
-	if err := request.Caller.CheckAccess(directory.Attributes, access); err != nil {
-		return nil, err
-	}
-	response := &namespacepb.ListDeletedResponse{}
-	response.Cursor, err = scanPage(r.database, prefix, request.Cursor, func(k key, deleted *namespacepb.DeletedEntry) {
-		deleted.Name = slices.Clone(k[inodeKeyLength : len(k)-numberLength-1])
-		response.Entries = append(response.Entries, deleted)
-	})
-	return response, err
 }
 
 // ScanMarks visits every hash in the shard's versions, pages and holds, with no

@@ -56,6 +56,10 @@ func (e *execution) decide(decide *shardpb.Decide) error {
 		{Group: intent.Staging.Participant, Index: decide.Prepared.Index},
 		{Group: uint32(e.machine.group), Index: intent.Index},
 	}
+	if intent.TimeNs != 0 {
+		// The mutation took effect when both shards had their intents.
+		decision.TimeNs = max(intent.TimeNs, decide.Prepared.TimeNs)
+	}
 	return e.commitTransaction(decision)
 }
 

@@ -124,7 +124,7 @@ func (e *execution) beginReplaceEntry(directory *shardpb.InodeRecord, replace *s
 		directory.EntryCount++
 	}
 	if intent != nil {
-		if err := e.writeCachedRecord(entryKey, &shardpb.EntryRecord{Entry: replace.OldEntry, Intent: intent}); err != nil {
+		if err := e.rewriteOldEntry(entryKey, replace, intent); err != nil {
 			return err
 		}
 	}
@@ -140,16 +140,26 @@ func (e *execution) finishReplaceEntry(
 	entryKey, entry := e.makeEntryKey(getNumber(directory), replace.Name), replace.NewEntry
 	if !isCommitted {
 		entry = replace.OldEntry
-	} else if replace.IsDeletion {
-		if err := e.retireEntry(getNumber(directory), replace.Name, replace.OldEntry); err != nil {
-			return err
-		}
+	} else if err := e.retireEntry(directory, replace); err != nil {
+		return err
 	}
 	if entry == nil {
 		directory.EntryCount--
 		return e.deleteCachedRecord(entryKey)
 	}
-	return e.writeCachedRecord(entryKey, &shardpb.EntryRecord{Entry: entry})
+	if !isCommitted {
+		return e.rewriteOldEntry(entryKey, replace, nil)
+	}
+	return e.writeCachedRecord(entryKey, &shardpb.EntryRecord{Entry: entry, LinkedNs: e.getHistoryTime()})
+}
+
+// rewriteOldEntry sets or clears the intent of the entry that replace changes.
+func (e *execution) rewriteOldEntry(entryKey key, replace *shardpb.ReplaceEntry, intent *shardpb.Transaction) error {
+	linkedNs, err := e.getLinkTime(replace)
+	if err != nil {
+		return err
+	}
+	return e.writeCachedRecord(entryKey, &shardpb.EntryRecord{Entry: replace.OldEntry, Intent: intent, LinkedNs: linkedNs})
 }
 
 // getLinkIntents returns the inode's list of pending changes in the direction of delta.

@@ -29,6 +29,9 @@ type file struct {
 	inode uint64
 	shard *namespacetest.Shard
 	epoch uint64
+	// term and uptime are those of the control leader.
+	term   uint64
+	uptime time.Duration
 }
 
 func newFile(t *testing.T) *file {
@@ -83,6 +86,7 @@ func (f *file) runCycle(horizon uint64, retention time.Duration) {
 	f.epoch++
 	f.shard.Apply(&shardpb.Command{Action: &shardpb.Command_AdvanceEpoch{AdvanceEpoch: &namespacepb.AdvanceEpochRequest{Epoch: f.epoch, Fence: horizon}}})
 	reclaim := &shardpb.Command{Action: &shardpb.Command_Reclaim{Reclaim: &namespacepb.ReclaimRequest{RetentionNs: int64(retention)}}}
+	reclaim.GetReclaim().Uptime = &namespacepb.LeaderUptime{Term: f.term, ElapsedNs: int64(f.uptime)}
 	for hasMore := true; hasMore; {
 		hasMore = f.shard.Apply(reclaim).Reclaim.More
 	}
@@ -295,7 +299,7 @@ func TestHistoryLastsForTheRetentionPeriod(t *testing.T) {
 	old := f.commit(&namespacepb.Commit{Mode: appendMode, Size: 1, Extents: f.makeExtents(0, "b")})
 	f.overwrite("new")
 	f.Mutate(newUnlink(root, "file"))
-	f.runCycle(1, time.Hour)
+	f.runCycle(2, time.Hour)
 
 	versions, err := f.shard.NewReader().ListVersions(&namespacepb.ListVersionsRequest{Inode: f.inode})
 	require.NoError(t, err)
@@ -307,7 +311,7 @@ func TestHistoryLastsForTheRetentionPeriod(t *testing.T) {
 	require.Equal(t, f.inode, deleted.Entries[0].Entry.Inode)
 	f.requireContent("ab", old)
 
-	f.AdvanceClock(2 * time.Hour)
+	f.uptime += 2 * time.Hour
 	f.runCycle(2, time.Hour)
 	f.requireMarks()
 	deleted, err = f.shard.NewReader().ListDeleted(&namespacepb.ListDeletedRequest{Directory: root})

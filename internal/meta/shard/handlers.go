@@ -90,6 +90,10 @@ func (s *Service) registerClientMethods() {
 	registerHandler(s, "list_versions", namespacepb.ListVersions,
 		routeByInode((*namespacepb.ListVersionsRequest).GetInode), serveRead(namespace.Reader.ListVersions))
 	registerHandler(s, "list_deleted", namespacepb.ListDeleted, routeByInode((*namespacepb.ListDeletedRequest).GetDirectory), (*leader).listDeleted)
+	registerHandler(s, "list_name_spans", namespacepb.ListNameSpans,
+		routeByInode((*namespacepb.ListNameSpansRequest).GetDirectory), serveRead(namespace.Reader.ListNameSpans))
+	registerHandler(s, "get_past_inode", namespacepb.GetPastInode,
+		routeByInode((*namespacepb.GetPastInodeRequest).GetInode), serveRead(namespace.Reader.GetPastInode))
 	registerHandler(s, "get_usage", namespacepb.GetUsage,
 		routeByGroup((*namespacepb.GetUsageRequest).GetGroup), (*leader).getUsage)
 	registerHandler(s, "reserve", namespacepb.Reserve,
@@ -114,6 +118,10 @@ func (s *Service) registerAdminMethods() {
 	registerHandler(s, "set_quota", namespacepb.SetQuota, routeByGroup((*namespacepb.SetQuotaRequest).GetGroup), (*leader).setQuota)
 	registerHandler(s, "list_moves", namespacepb.ListMoves,
 		routeByGroup((*namespacepb.ListMovesRequest).GetGroup), serveRead(namespace.Reader.ListMoves))
+	registerHandler(s, "list_project_histories", namespacepb.ListProjectHistories,
+		routeByGroup((*namespacepb.ListProjectHistoriesRequest).GetGroup), serveRead(namespace.Reader.ListProjectHistories))
+	registerHandler(s, "check_history", namespacepb.CheckHistory,
+		routeByGroup((*namespacepb.CheckHistoryRequest).GetGroup), serveRead(namespace.Reader.CheckHistory))
 	registerHandler(s, "scan_inodes", namespacepb.ScanInodes,
 		routeByGroup((*namespacepb.ScanInodesRequest).GetGroup), serveRead(namespace.Reader.ScanInodes))
 	registerHandler(s, "scan_entries", namespacepb.ScanEntries,

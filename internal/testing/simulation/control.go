@@ -94,7 +94,7 @@ func (l *controlLeader) propagateSessionEnds() error {
 }
 
 func (l *controlLeader) runCycle() error {
-	cycle, err := gc.RunCycle(l.ctx, l, l, 0)
+	cycle, err := gc.RunCycle(l.ctx, l, l, 0, nil)
 	if err == nil {
 		l.scenario.world.Counters["GC cycle"]++
 		l.scenario.world.Tracef("cycle %d has the horizon %d", cycle.Epoch, cycle.Horizon)

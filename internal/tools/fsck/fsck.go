@@ -112,7 +112,11 @@ func Check(ctx context.Context, client *controlclient.Client, options Options) (
 	if err != nil {
 		return nil, err
 	}
-	problems = append(problems, blockProblems...)
+	historyProblems, err := source.checkHistory(ctx)
+	if err != nil {
+		return nil, err
+	}
+	problems = slices.Concat(problems, blockProblems, historyProblems)
 	// Reverse order of kind puts structure and lost before degraded.
 	slices.SortFunc(problems, func(a, b Problem) int {
 		return cmp.Or(cmp.Compare(b.Kind, a.Kind), cmp.Compare(a.Inode, b.Inode), cmp.Compare(a.Description, b.Description))

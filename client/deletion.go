@@ -1,0 +1,179 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base/forkjoin"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// A file system sees single removals, not "rm -r". This file infers which of them formed
+// the last deletion in a tree; journal/history.md compares the alternatives.
+
+const (
+	// Removals at most shortDeletionPause apart suggest one deletion.
+	shortDeletionPause = time.Second
+	// Removals more than maxDeletionPause apart never belong to one.
+	maxDeletionPause = time.Minute
+)
+
+// removal is an unlink or rmdir.
+type removal struct {
+	start, end namespacepb.Instant
+	process    processID
+	// listedNs is when the remover's session listed the entry, or 0 if it did not.
+	listedNs    int64
+	isDirectory bool
+	// isReclaimed marks the last record of a directory that is no longer retained. Only end is known.
+	isReclaimed bool
+}
+
+type processID struct {
+	session uint64
+	number  uint32
+}
+
+func newRemoval(span *namespacepb.NameSpan) removal {
+	remover := span.Remover
+	result := removal{
+		start: span.GetStart(), end: span.GetEnd(), isDirectory: span.Entry.IsDirectory(),
+		process: processID{remover.GetSession(), remover.GetProcessId()},
+	}
+	if ageNs := remover.GetListingAgeNs(); ageNs > 0 && span.EndNs-ageNs > span.StartNs {
+		result.listedNs = span.EndNs - ageNs
+	}
+	return result
+}
+
+// listRemovals returns the retained removals in a tree, newest first.
+func (w *treeWalk) listRemovals(ctx context.Context, root ids.Inode) ([]removal, error) {
+	var mutex sync.Mutex
+	var removals []removal
+	addRemoval := func(added removal) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		removals = append(removals, added)
+	}
+	var visitDirectory func(context.Context, ids.Inode) error
+	visitDirectory = func(ctx context.Context, directory ids.Inode) error {
+		history, err := w.client.readDirectoryHistory(ctx, entryName{directory: directory})
+		if directory != root && (errors.Is(err, ErrHistoryIncomplete) || errors.Is(err, syscall.EACCES)) {
+			return nil // The restore reports this directory if it needs it.
+		} else if err != nil {
+			return err
+		}
+		if sinceNs := history.completeSinceNs; sinceNs != 0 {
+			end := namespacepb.Instant{TimeNs: sinceNs, IsBeforeUpgrade: sinceNs <= history.upgradedNs}
+			addRemoval(removal{end: end, isReclaimed: true})
+		}
+		return w.pool.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
+			for _, span := range slices.Concat(history.endedSpans, history.openSpans) {
+				if span.Cause == namespacepb.EndCause_END_CAUSE_RENAMED || strings.HasPrefix(string(span.Name), temporaryPrefix) {
+					continue
+				}
+				if span.EndNs != 0 && span.Cause != namespacepb.EndCause_END_CAUSE_REPLACED {
+					addRemoval(newRemoval(span))
+				}
+				if span.Entry.IsDirectory() {
+					group.Go(func() error { return visitDirectory(ctx, ids.Inode(span.Entry.Inode)) })
+				}
+			}
+			return nil
+		})
+	}
+	err := visitDirectory(ctx, root)
+	slices.SortFunc(removals, func(a, b removal) int { return b.end.Compare(a.end) })
+	return removals, err
+}
+
+// deletion is a set of removals that grows backward in time.
+type deletion struct {
+	// start is the earliest removal, and latestLink the latest creation of a removed entry.
+	start, latestLink namespacepb.Instant
+	processes         map[processID]bool
+	// firstListingNs is the earliest listing on which a removal followed.
+	firstListingNs int64
+	// hasFile is false while the deletion has only directories.
+	hasFile bool
+	// isRecursive is set if the last file was removed after a listing.
+	isRecursive bool
+}
+
+// countDeletionRemovals returns how many of removals, which are sorted newest first, lie
+// at or after the start of the last deletion.
+func countDeletionRemovals(removals []removal) int {
+	last := deletion{
+		latestLink: namespacepb.Instant{IsBeforeUpgrade: true}, firstListingNs: math.MaxInt64,
+		processes: make(map[processID]bool),
+	}
+	count := 0
+	for index, candidate := range removals {
+		if last.hasFile && !last.isExtendedBy(candidate) {
+			continue
+		}
+		// The removals in between are those of concurrent processes.
+		for ; count <= index; count++ {
+			last.addRemoval(removals[count])
+		}
+	}
+	return count
+}
+
+func (d *deletion) addRemoval(added removal) {
+	d.start = added.end
+	if !d.hasFile && !added.isDirectory {
+		d.hasFile, d.isRecursive = true, added.listedNs != 0
+	}
+	if added.isReclaimed || d.isRecursive && added.listedNs == 0 {
+		return
+	}
+	d.processes[added.process] = true
+	d.firstListingNs = min(d.firstListingNs, cmp.Or(added.listedNs, math.MaxInt64))
+	if d.latestLink.Before(added.start) {
+		d.latestLink = added.start
+	}
+}
+
+// isExtendedBy reports whether an earlier removal belongs to the deletion.
+func (d *deletion) isExtendedBy(earlier removal) bool {
+	pause := time.Duration(d.start.TimeNs - earlier.end.TimeNs).Abs()
+	isPauseShort, followsListing := pause <= shortDeletionPause, earlier.end.TimeNs >= d.firstListingNs
+	switch {
+	case pause > maxDeletionPause:
+		return false
+	case earlier.isReclaimed:
+		return isPauseShort || followsListing
+	case d.isRecursive && earlier.listedNs == 0:
+		// The remover knew the name without a listing, as a database knows its journal.
+		return false
+	case followsListing:
+		return isPauseShort || d.processes[earlier.process]
+	default:
+		// Some programs list a large directory again after each batch of removals.
+		return isPauseShort && d.processes[earlier.process] && d.latestLink.Before(earlier.end)
+	}
+}
+
+// countUndoableRemovals returns how many of removals, which are sorted newest first,
+// removed entries that all existed at one instant.
+func countUndoableRemovals(removals []removal) int {
+	latestLink := namespacepb.Instant{IsBeforeUpgrade: true}
+	for index, candidate := range removals {
+		if !latestLink.Before(candidate.end) {
+			return index
+		}
+		if !candidate.isReclaimed && latestLink.Before(candidate.start) {
+			latestLink = candidate.start
+		}
+	}
+	return len(removals)
+}

@@ -1,0 +1,255 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+
+	"github.com/vulcan-fs/vulcan/internal/base/forkjoin"
+	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// errNothingRestored discards a new tree in which every file failed.
+var errNothingRestored = errors.New("no file could be restored")
+
+// treeRestore is one Restore.
+type treeRestore struct {
+	treeCopy
+	options             RestoreOptions
+	instant             namespacepb.Instant
+	earlierRemovalCount int64
+
+	mu struct {
+		sync.Mutex
+		failures []error
+		// projects maps the source of each new project root to its path.
+		projects map[uint64]string
+	}
+}
+
+func (t *treeRestore) addFailure(path string, err error) {
+	if pathErr, isPathErr := errors.AsType[*fs.PathError](err); isPathErr {
+		err = pathErr.Err
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.mu.failures = append(t.mu.failures, wrapPathError("restore", path, convertReclaimed(err)))
+}
+
+// getFailures returns nil or a *RestoreError.
+func (t *treeRestore) getFailures() error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.mu.failures) == 0 {
+		return nil
+	}
+	compareMessages := func(a, b error) int { return cmp.Compare(a.Error(), b.Error()) }
+	return &RestoreError{Failures: slices.SortedFunc(slices.Values(t.mu.failures), compareMessages)}
+}
+
+// recordCopy notes that source has been restored to path.
+func (t *treeRestore) recordCopy(source treeNode, path string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if attributes := source.state.Attributes; isProjectRoot(attributes) && !t.options.DryRun {
+		if t.mu.projects == nil {
+			t.mu.projects = make(map[uint64]string)
+		}
+		t.mu.projects[attributes.Inode] = path
+	}
+	if t.options.ReportPath != nil {
+		t.options.ReportPath(path)
+	}
+}
+
+func (t *treeRestore) restorePath(ctx context.Context, source treeNode, destinationPath string) (err error) {
+	destination := treeNode{path: destinationPath}
+	destination.state, err = t.client.resolveCurrentState(ctx, destinationPath, noFollowLink)
+	switch {
+	case errors.Is(err, syscall.ENOENT):
+		return t.restoreMissingPath(ctx, source, destinationPath)
+	case err != nil:
+		return err
+	case source.state.IsDirectory() && destination.state.IsDirectory():
+		if !t.options.Merge && t.options.Since.IsZero() {
+			return ErrDirectoryExists
+		}
+		return t.restoreChildren(ctx, source, destination, t.mergeNode)
+	case isRegularFile(source.state) && isRegularFile(destination.state):
+		return t.overwriteFile(ctx, source, destination)
+	default:
+		return syscall.EEXIST
+	}
+}
+
+func (t *treeRestore) overwriteFile(ctx context.Context, source, destination treeNode) error {
+	if t.options.DryRun {
+		return t.previewNode(ctx, source, destination)
+	}
+	contents, err := t.client.openState(ctx, source.path, source.state, os.O_RDONLY, false)
+	if err != nil {
+		return wrapPathError("restore", source.path, err)
+	}
+	defer contents.Discard()
+	if err := t.copyContents(ctx, contents, int64(source.state.Attributes.Size), destination); err != nil {
+		return err
+	}
+	t.fileCount.Add(1)
+	t.recordCopy(source, destination.path)
+	return nil
+}
+
+// restoreMissingPath copies source to a path that does not exist, and creates its
+// missing ancestors under one temporary name.
+func (t *treeRestore) restoreMissingPath(ctx context.Context, source treeNode, destinationPath string) error {
+	topPath, names := strings.TrimRight(destinationPath, "/"), []string(nil)
+	top, err := t.client.resolveEntryName(ctx, topPath, syscall.EINVAL)
+	for errors.Is(err, syscall.ENOENT) && strings.Contains(topPath, "/") {
+		parent, name := path.Split(topPath)
+		topPath, names = strings.TrimRight(parent, "/"), append(names, name)
+		top, err = t.client.resolveEntryName(ctx, topPath, syscall.EINVAL)
+	}
+	if err != nil {
+		return err
+	}
+	if t.options.DryRun {
+		return t.previewNode(ctx, source, treeNode{path: destinationPath})
+	}
+	err = t.client.publishEntry(ctx, top, func(entry entryName) error {
+		for _, name := range slices.Backward(slices.DeleteFunc(names, func(name string) bool { return name == "." })) {
+			directory, err := t.createDirectory(ctx, entry)
+			if err != nil {
+				return err
+			}
+			entry = entryName{directory.GetInode(), name}
+		}
+		err := t.createNode(ctx, source, treeNode{path: destinationPath, entry: entry})
+		if err == nil && t.fileCount.Load() == 0 && t.getFailures() != nil {
+			return errNothingRestored
+		}
+		return err
+	})
+	if errors.Is(err, syscall.EEXIST) {
+		// Another restore may have created the ancestor meanwhile.
+		if _, err = t.client.resolvePath(ctx, topPath, followLink); err == nil {
+			t.resetProgress()
+			t.mu.failures, t.mu.projects = nil, nil
+			return t.restorePath(ctx, source, destinationPath)
+		}
+	}
+	return err
+}
+
+// restoreChildren calls restore in parallel for the entries that source had at the instant.
+// It records their failures, and returns only errors that end the whole restore.
+func (t *treeRestore) restoreChildren(
+	ctx context.Context, source, destination treeNode, restore func(ctx context.Context, from, to treeNode) error,
+) error {
+	history, err := t.client.readDirectoryHistory(ctx, entryName{directory: source.state.GetInode()})
+	if err != nil {
+		return err
+	}
+	if err := history.checkComplete(t.instant); err != nil {
+		t.addFailure(source.path, err)
+	}
+	return t.pool.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
+		for _, span := range history.listSpansAt(t.instant) {
+			name := string(span.Name)
+			if strings.HasPrefix(name, temporaryPrefix) {
+				continue
+			}
+			group.Go(func() (err error) {
+				child := source.getChild(name)
+				child.state, err = t.client.readPastState(ctx, span.Entry.Inode, t.instant, getCopyAccess(span.Entry))
+				if err == nil {
+					err = restore(ctx, child, destination.getChild(name))
+				}
+				if err == nil || ctx.Err() != nil || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.ENOSPC) {
+					return err
+				}
+				t.addFailure(child.path, err)
+				return nil
+			})
+		}
+		return nil
+	})
+}
+
+// mergeNode restores source unless destination exists, and merges it if both are directories.
+func (t *treeRestore) mergeNode(ctx context.Context, source, destination treeNode) (err error) {
+	destination.state, err = t.client.lookupEntry(ctx, destination.entry)
+	switch {
+	case err == nil && source.state.IsDirectory() && destination.state.IsDirectory():
+		return t.restoreChildren(ctx, source, destination, t.mergeNode)
+	case !errors.Is(err, syscall.ENOENT):
+		return err
+	case t.options.DryRun:
+		return t.previewNode(ctx, source, destination)
+	}
+	return t.client.publishEntry(ctx, destination.entry, func(temporary entryName) error {
+		return t.createNode(ctx, source, treeNode{path: destination.path, entry: temporary})
+	})
+}
+
+// createNode copies source to an entry that is at or below a temporary name.
+func (t *treeRestore) createNode(ctx context.Context, source, destination treeNode) error {
+	err := t.createCopy(ctx, source, destination, func(directory treeNode) error {
+		return t.restoreChildren(ctx, source, directory, t.createOrDiscardNode)
+	})
+	if err == nil {
+		t.recordCopy(source, destination.path)
+	}
+	return err
+}
+
+// createOrDiscardNode leaves no incomplete file, because its parent is published despite the failure.
+func (t *treeRestore) createOrDiscardNode(ctx context.Context, source, destination treeNode) error {
+	err := t.createNode(ctx, source, destination)
+	if err != nil && ctx.Err() == nil {
+		t.client.discardEntry(ctx, destination.entry)
+	}
+	return err
+}
+
+// previewNode counts and reports what createNode would copy.
+func (t *treeRestore) previewNode(ctx context.Context, source, destination treeNode) error {
+	t.recordCopy(source, destination.path)
+	if source.state.IsDirectory() {
+		t.directoryCount.Add(1)
+		return t.restoreChildren(ctx, source, destination, t.previewNode)
+	}
+	if t.fileCount.Add(1); isRegularFile(source.state) {
+		t.byteCount.Add(int64(source.state.Attributes.Size))
+		return t.client.checkAccess(source.state, namespacepb.AccessRead)
+	}
+	return nil
+}
+
+// restoreQuotas gives each new project root the last limit of its source.
+func (t *treeRestore) restoreQuotas(ctx context.Context) {
+	for project, path := range t.mu.projects {
+		if err := t.restoreQuota(ctx, project, path); err != nil {
+			t.addFailure(path, fmt.Errorf("set the quota: %w", cmp.Or(errors.Unwrap(err), err)))
+		}
+	}
+}
+
+func (t *treeRestore) restoreQuota(ctx context.Context, project uint64, path string) error {
+	shard := t.client.getRootShard()
+	request := &namespacepb.GetUsageRequest{Group: uint32(shard), Project: project}
+	usage, err := leaderclient.Call(ctx, t.client.core.Control.Router(), shard, namespacepb.GetUsage, request)
+	if err != nil {
+		return err
+	}
+	limit := cmp.Or(usage.Quotas[0].FormerLimit, usage.Quotas[0].Limit)
+	return t.client.SetQuota(ctx, path, QuotaAmount{Bytes: limit.GetBytes(), Files: limit.GetInodes()})
+}

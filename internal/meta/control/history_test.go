@@ -1,0 +1,45 @@
+package control
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+)
+
+// makeSpaceHealth returns one node per element of availableBytes.
+func makeSpaceHealth(usedBytes uint64, availableBytes ...uint64) (current health) {
+	for index, available := range availableBytes {
+		current.storage = append(current.storage, storageHealth{
+			node:   &controlpb.StorageNode{Name: fmt.Sprint(index), Weights: []*controlpb.WeightChange{{Weight: 1}}},
+			report: &controlpb.StorageReport{UsedBytes: usedBytes, AvailableBytes: available, SweptEpoch: 5},
+			isUp:   true,
+		})
+	}
+	return current
+}
+
+func TestPlanTrimDiscardsOnlyTheDeficit(t *testing.T) {
+	for name, test := range map[string]struct {
+		current       health
+		elapsed       time.Duration
+		trimmer       *historyTrimmer
+		expectedBytes int64
+	}{
+		"one full node of six":    {makeSpaceHealth(100, 0, 900, 900, 900, 900, 900), time.Hour, &historyTrimmer{}, 0},
+		"one of three, briefly":   {makeSpaceHealth(100, 0, 900, 900), 8 * time.Second, &historyTrimmer{}, 0},
+		"one of three, sustained": {makeSpaceHealth(100, 0, 900, 900), time.Hour, &historyTrimmer{}, 15},
+		"sweep is pending": {
+			makeSpaceHealth(900, 100, 100, 100), 0, &historyTrimmer{unsweptBytes: 40, unsweptEpoch: 6}, 10,
+		},
+		"sweep is complete": {
+			makeSpaceHealth(900, 100, 100, 100), 0, &historyTrimmer{unsweptBytes: 40, unsweptEpoch: 5}, 50,
+		},
+	} {
+		excessBytes, _ := test.trimmer.planTrim(test.current, test.elapsed)
+		require.Equal(t, test.expectedBytes, excessBytes, name)
+	}
+}

@@ -1,0 +1,58 @@
+package operations
+
+import (
+	"crypto/rand"
+	"errors"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/client"
+	"github.com/vulcan-fs/vulcan/internal/daemon/config"
+	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
+	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
+)
+
+func TestLowSpaceDiscardsOnlyOldestHistoryOfHeaviestProject(t *testing.T) {
+	t.Parallel()
+	const capacityMebibytes, versionCount = 128, 113
+	configure := func(_ localcluster.Node, file *config.File) { file.Storage.Capacity.Bytes = capacityMebibytes << 20 }
+	f := fixture{testcluster.Start(t, testcluster.Options{StorageCount: 3, Configure: configure}), t}
+	ctx, files := t.Context(), f.Connect(t)
+	require.NoError(t, errors.Join(
+		files.WriteFile(ctx, "/samples", []byte("original"), 0o644),
+		files.WriteFile(ctx, "/samples", []byte("mistake"), 0o644),
+		files.Mkdir(ctx, "/heavy", 0o755),
+		files.SetQuota(ctx, "/heavy", client.QuotaAmount{Bytes: 16 << 20}),
+	))
+	for range versionCount {
+		contents := make([]byte, 1<<20)
+		rand.Read(contents)
+		require.NoError(t, files.WriteFile(ctx, "/heavy/checkpoint", contents, 0o644))
+	}
+	f.waitUntil("status names the project", func() bool {
+		return strings.Contains(f.RunCommand("status").Stdout, "history was discarded early for lack of space: project")
+	})
+	f.waitUntil("space is no longer low", func() bool {
+		return !strings.Contains(f.RunCommand("status").Stdout, "space is low")
+	})
+	counter := regexp.MustCompile(`(?m)^vulcan_control_history_discarded_bytes_total [1-9]`)
+	require.True(t, slices.ContainsFunc(f.ListNodes(localcluster.RoleMeta), func(node localcluster.Node) bool {
+		return counter.MatchString(testcluster.ScrapeMetrics(t, node))
+	}))
+	revisions, err := files.History(ctx, "/heavy/checkpoint")
+	require.NoError(t, err)
+	t.Logf("%d of %d versions remain", len(revisions), versionCount)
+	require.Less(t, len(revisions), versionCount)
+	require.Greater(t, len(revisions), versionCount*3/4)
+
+	options := client.RestoreOptions{At: revisions[0].ModificationTime.Add(-1), Destination: "/copy"}
+	_, err = files.Restore(ctx, "/heavy", options)
+	require.ErrorIs(t, err, client.ErrHistoryIncomplete)
+	f.RequireCommand("restore", "/samples")
+	require.Equal(t, "original", f.RequireCommand("cat", "/samples"))
+	f.RequireCommand("fsck")
+}
