@@ -21,6 +21,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/base/version"
+	"github.com/vulcan-fs/vulcan/internal/cluster/clustertime"
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/meta/backup"
@@ -145,6 +146,10 @@ func Start(options Options) (*Node, error) {
 	var ctx context.Context
 	ctx, n.cancel = context.WithCancel(context.Background())
 	n.loops.Go(func() { n.runHeartbeats(ctx) })
+	n.loops.Go(func() { n.control.RelayRenewals(ctx) })
+	clustertime.ServeClock(options.Endpoint)
+	n.loops.Go(func() { clustertime.FollowSources(ctx, n.client) })
+	n.loops.Go(func() { clustertime.FollowLeader(ctx, n.client) })
 	if options.MembershipFile != "" {
 		n.loops.Go(func() { n.runMembershipWriter(ctx, stored, mountPoint) })
 	}

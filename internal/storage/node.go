@@ -23,6 +23,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/watch"
 	"github.com/vulcan-fs/vulcan/internal/cluster/blockcache"
+	"github.com/vulcan-fs/vulcan/internal/cluster/clustertime"
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
@@ -132,6 +133,7 @@ func Start(options Options) (*Node, error) {
 	node.readThrough = node.newReadThroughCache()
 	node.registerGauges()
 	node.registerHandlers()
+	clustertime.ServeClock(options.Endpoint)
 
 	ctx, cancel := context.WithCancel(context.Background())
 	node.cancel = cancel
@@ -174,6 +176,7 @@ func (node *Node) run(ctx context.Context) error {
 	workers.Go(func() { member.repairer.Run(ctx) })
 	workers.Go(func() { node.runSweeps(ctx, member) })
 	workers.Go(func() { node.runCompactions(ctx) })
+	workers.Go(func() { clustertime.FollowLeader(ctx, node.control) })
 	workers.Go(func() {
 		scrub.Run(ctx, scrub.Options{
 			Store:      node.store,

@@ -88,6 +88,7 @@ type Service struct {
 	*state
 	options Options
 	metrics *metrics
+	relay   renewalRelay
 	// group is nil until the node has a replica, and leader unless it leads.
 	group  atomic.Pointer[multiraft.Group]
 	leader atomic.Pointer[leader]
@@ -102,7 +103,8 @@ func NewService(server *rpc.Server, options Options) *Service {
 
 	controlpb.GetMap.Handle(server, s.getMap)
 	controlpb.OpenSession.Handle(server, serveOnLeader(s, (*leader).openSession))
-	controlpb.RenewSession.Handle(server, serveOnLeader(s, (*leader).renewSession))
+	controlpb.RenewSession.Handle(server, s.renewSession)
+	controlpb.RelayRenewals.Handle(server, serveOnLeader(s, (*leader).receiveRelayedRenewals))
 	controlpb.CloseSession.Handle(server, serveOnLeader(s, (*leader).closeSession))
 	controlpb.RegisterStorage.Handle(server, serveOnLeader(s, (*leader).registerStorage))
 	controlpb.Heartbeat.Handle(server, serveOnLeader(s, (*leader).receiveStorageHeartbeat))

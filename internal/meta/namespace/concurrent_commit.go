@@ -64,7 +64,7 @@ func discardsSave(newest *shardpb.VersionRecord, commit *namespacepb.Commit) boo
 
 // chooseChangeTime returns the ctime after a commit that asks for requested, which may be 0.
 func chooseChangeTime(previous, shardTime, requested int64) int64 {
-	if requested == 0 || requested > shardTime+int64(maxChangeTimeLead) {
+	if requested == 0 || requested > shardTime+int64(maxChangeTimeLead) || previous > shardTime {
 		return shardTime
 	}
 	return max(requested, previous+1)
