@@ -17,6 +17,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/cluster/blockcache"
 	"github.com/vulcan-fs/vulcan/internal/cluster/blockclient"
+	"github.com/vulcan-fs/vulcan/internal/cluster/clustertime"
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
@@ -74,6 +75,8 @@ type Client struct {
 	cache *blockcache.Cache
 	// diskCache is nil unless one is configured.
 	diskCache *blockcache.Disk
+
+	stopClockUpdates context.CancelFunc
 }
 
 // New opens a session. ctx limits only the opening.
@@ -93,6 +96,9 @@ func New(ctx context.Context, options Options) (*Client, error) {
 	if err := control.WaitForClusterVersion(ctx, version.NewestFormat, options.Timeout); err != nil {
 		return nil, errors.Join(err, session.Close())
 	}
+	if err := clustertime.Synchronize(ctx, control); err != nil {
+		return nil, errors.Join(err, session.Close())
+	}
 	client := &Client{Control: control, Session: session, Clock: options.Endpoint.Clock, Logger: options.Logger}
 	client.Meta = metaclient.New(metaclient.Options{
 		Router:         control.Router(),
@@ -105,11 +111,14 @@ func New(ctx context.Context, options Options) (*Client, error) {
 		client.Meta.Close()
 		return nil, errors.Join(err, session.Close())
 	}
+	ctx, client.stopClockUpdates = context.WithCancel(context.WithoutCancel(ctx))
+	go clustertime.FollowLeader(ctx, control)
 	return client, nil
 }
 
 // Close ends the session, which frees its locks and holds. Unsaved writes are lost.
 func (c *Client) Close() error {
+	c.stopClockUpdates()
 	err := c.closeDataPath()
 	c.Meta.Close()
 	return errors.Join(err, c.Session.Close())

@@ -38,6 +38,7 @@ type leader struct {
 	elapsed    atomic.Int64
 	sessions   *sessionTracker
 	nodes      *nodeTracker
+	clocks     clockTracker
 	inodeCount atomic.Int64
 	// storageFaults is replaced at each tick.
 	storageFaults watch.Value[faultRecords]
