@@ -37,6 +37,7 @@ until they are closed. The flags add to the configuration's [mount] section.`,
 		section.RootSquash = section.RootSquash || flagValues.RootSquash
 		section.AllowSetID = section.AllowSetID || flagValues.AllowSetID
 		section.AllowDevices = section.AllowDevices || flagValues.AllowDevices
+		section.NoExec = section.NoExec || flagValues.NoExec
 		return daemon.RunMount(ctx, file, daemon.ReportReady)
 	})
 	flags := command.Flags()
@@ -46,5 +47,6 @@ until they are closed. The flags add to the configuration's [mount] section.`,
 	flags.BoolVar(&flagValues.RootSquash, "root-squash", false, "give root the permissions of user 65534")
 	flags.BoolVar(&flagValues.AllowSetID, "allow-suid", false, "honour setuid and setgid programs")
 	flags.BoolVar(&flagValues.AllowDevices, "allow-devices", false, "honour device files")
+	flags.BoolVar(&flagValues.NoExec, "no-exec", false, "refuse to execute programs")
 	return command
 }

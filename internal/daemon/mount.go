@@ -53,6 +53,7 @@ func RunMount(ctx context.Context, file *config.File, onMounted func()) error {
 			AllowOther:        file.Mount.AllowOther,
 			AllowSetID:        file.Mount.AllowSetID,
 			AllowDevices:      file.Mount.AllowDevices,
+			NoExec:            file.Mount.NoExec,
 			EntryCache:        file.Mount.EntryCache,
 			KernelPermissions: file.Mount.KernelPermissions,
 			ReadAheadBytes:    file.Mount.ReadAheadSize.Bytes,

@@ -99,9 +99,9 @@ func (d *deployment) checkMountHelperOptions(configPath string) {
 	file.MetricsAddress = listener.Addr().String()
 	require.NoError(d.t, file.Save(filepath.Join(d.directory, configPath)))
 
-	mountPath := d.mountWithHelper(configPath, "ro,relatime")
-	d.runMountHelper(configPath, mountPath, "ro,relatime")
-	const allFlags = unix.ST_RDONLY | unix.ST_NOSUID | unix.ST_NODEV
+	mountPath := d.mountWithHelper(configPath, "ro,noexec,relatime")
+	d.runMountHelper(configPath, mountPath, "ro,noexec,relatime")
+	const allFlags = unix.ST_RDONLY | unix.ST_NOSUID | unix.ST_NODEV | unix.ST_NOEXEC
 	requireFlags := func(expected int) {
 		mounts, err := mountinfo.GetMounts(mountinfo.PrefixFilter(mountPath))
 		require.NoError(d.t, err)

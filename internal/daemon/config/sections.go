@@ -47,6 +47,7 @@ type Mount struct {
 	EntryCache        bool   `toml:"entry_cache,omitempty"`
 	KernelPermissions bool   `toml:"kernel_permissions,omitempty"`
 	AllowDevices      bool   `toml:"allow_devices,omitempty"`
+	NoExec            bool   `toml:"no_exec,omitempty"`
 	TraceRequests     bool   `toml:"trace_requests,omitempty"`
 	// ReadAheadSize is fuse.Options.ReadAheadBytes.
 	ReadAheadSize ByteSize `toml:"read_ahead_size,omitempty"`

@@ -50,6 +50,8 @@ type Options struct {
 	// AllowSetID and AllowDevices remove the nosuid and nodev mount flags.
 	AllowSetID   bool
 	AllowDevices bool
+	// NoExec adds the noexec mount flag.
+	NoExec bool
 	// EntryCache lets the kernel cache the entries of busy directories, which
 	// saves 15% of the wave's CPU. It is off because a pause of the daemon can
 	// then leave O_PATH and readlink stale for 250 ms; see journal/fuse-requests.md.
@@ -245,6 +247,9 @@ func buildMountOptions(options Options) *fuse.MountOptions {
 	}
 	if options.AllowDevices {
 		flags = append(flags, "dev")
+	}
+	if options.NoExec {
+		flags = append(flags, "noexec")
 	}
 	return &fuse.MountOptions{
 		Name:              fileSystemName,
