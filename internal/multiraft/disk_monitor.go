@@ -12,6 +12,7 @@ import (
 
 const (
 	spaceCheckInterval = 100 * time.Millisecond
+	fullFlushInterval  = 2 * time.Second
 	diskProbeInterval  = 2 * time.Second
 	// reserveFileName holds LogRetentionBytes of allocated space, which suffices for a
 	// recovery and a flush after another program has filled the disk.
@@ -89,6 +90,19 @@ func (host *Host) runDiskMonitor() {
 		}
 		if fullness := status.Fullness; host.diskStatus.Swap(new(status)).Fullness != fullness {
 			host.executor.submit(func() { host.node.SetFullness(fullness) })
+		}
+	}
+}
+
+// runFlushesWhileFull lets deletions free space. Only a compaction does that, and
+// deletions alone would take long to fill a memtable.
+func (host *Host) runFlushesWhileFull() {
+	for ctxtime.Sleep(host.ctx, fullFlushInterval) {
+		if host.GetDiskStatus().Fullness == NotFull {
+			continue
+		}
+		if err := host.store.Flush(); err != nil {
+			host.fail(err)
 		}
 	}
 }

@@ -7,6 +7,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -94,6 +95,7 @@ func Open(endpoint *rpc.Endpoint, options Options) (*Host, error) {
 	host.workers.Go(host.runLogWriter)
 	host.workers.Go(host.runTicker)
 	host.workers.Go(host.runDiskMonitor)
+	host.workers.Go(host.runFlushesWhileFull)
 	host.workers.Go(host.executor.runHandoffs)
 	host.workers.Go(host.failRequestsAtStop)
 	host.executor.submit(host.node.Tick)
@@ -134,7 +136,7 @@ func (host *Host) recoverNode() (err error) {
 		ForbidsFounding: options.ForbidsFounding,
 		Random:          rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}, (*environment)(host), logState, host.store.ReadAppliedState)
-	return err
+	return cmp.Or(host.store.Err(), err)
 }
 
 // readFingerprint returns the inode number and ctime of a marker file that is

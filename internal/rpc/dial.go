@@ -36,7 +36,7 @@ func Dial(ctx context.Context, network, address string) (net.Conn, error) {
 	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: -1} // newSocket sets the keepalive.
 	ipAddresses := []string{host}
 	if _, parseErr := netip.ParseAddr(host); parseErr != nil && host != "" {
-		ipAddresses, err = lookUpHost(ctx, host, net.DefaultResolver, dialer.DialContext)
+		ipAddresses, err = lookUpHost(ctx, host, dialer.DialContext)
 	}
 	for _, ipAddress := range ipAddresses {
 		connection, dialErr := dialer.DialContext(ctx, network, net.JoinHostPort(ipAddress, port))
@@ -48,28 +48,37 @@ func Dial(ctx context.Context, network, address string) (net.Conn, error) {
 	return nil, err
 }
 
-// lookUpHost returns the result of primary, unless a lookup that begins at a later
-// nameserver succeeds before it.
-func lookUpHost(ctx context.Context, host string, primary *net.Resolver, dial dialFunction) ([]string, error) {
+func lookUpHost(ctx context.Context, host string, dial dialFunction) ([]string, error) {
+	return hedgeLookups(ctx, func(ctx context.Context, skippedCount int) ([]string, error) {
+		if skippedCount == 0 {
+			return net.DefaultResolver.LookupHost(ctx, host)
+		}
+		return newSkippingResolver(skippedCount, dial).LookupHost(ctx, host)
+	})
+}
+
+// hedgeLookups returns the result of the lookup that skips no nameserver, unless another
+// succeeds before it. It does not wait for the rest: a lookup can outlast its context.
+func hedgeLookups(ctx context.Context, lookUp func(context.Context, int) ([]string, error)) ([]string, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	hedged := make(chan []string, maxNameserverCount)
-	for skippedCount := 1; skippedCount < maxNameserverCount; skippedCount++ {
+	type result struct {
+		ipAddresses []string
+		err         error
+	}
+	results := make(chan result, maxNameserverCount)
+	for skippedCount := range maxNameserverCount {
 		go func() {
-			if !ctxtime.Sleep(ctx, time.Duration(skippedCount)*nameserverHedgeDelay) {
+			if skippedCount > 0 && !ctxtime.Sleep(ctx, time.Duration(skippedCount)*nameserverHedgeDelay) {
 				return
 			}
-			if ipAddresses, err := newSkippingResolver(skippedCount, dial).LookupHost(ctx, host); err == nil {
-				hedged <- ipAddresses
-				cancel()
+			if ipAddresses, err := lookUp(ctx, skippedCount); err == nil || skippedCount == 0 {
+				results <- result{ipAddresses, err}
 			}
 		}()
 	}
-	ipAddresses, err := primary.LookupHost(ctx, host)
-	if err != nil && len(hedged) > 0 {
-		return <-hedged, nil
-	}
-	return ipAddresses, err
+	first := <-results
+	return first.ipAddresses, first.err
 }
 
 // newSkippingResolver returns a resolver for which the first nameservers fail at once.

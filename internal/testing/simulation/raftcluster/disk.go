@@ -2,6 +2,7 @@ package raftcluster
 
 import (
 	"fmt"
+	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -19,6 +20,8 @@ type disk struct {
 	isTearing bool
 	// hasTorn is true after such a write. The power is off, so later writes are lost.
 	hasTorn bool
+	// isDamaged is true if the Raft log must be refused as corrupt.
+	isDamaged bool
 }
 
 func newDisk(w *world.World, files *vfs.MemFS) *disk {
@@ -26,6 +29,22 @@ func newDisk(w *world.World, files *vfs.MemFS) *disk {
 }
 
 func (d *disk) cloneDurableFiles() *vfs.MemFS { return d.CrashClone(vfs.CrashCloneCfg{}) }
+
+// truncateLog cuts a random segment of the Raft log at a random offset.
+func (d *disk) truncateLog() {
+	path := fmt.Sprintf("/segment-%d.log", d.world.Random.IntN(2))
+	file, err := d.Open(path)
+	world.Check(err)
+	contents, err := io.ReadAll(file)
+	world.Check(err)
+	world.Check(file.Close())
+	file, err = d.Create(path, vfs.WriteCategoryUnspecified)
+	world.Check(err)
+	_, err = file.Write(contents[:d.world.Random.IntN(len(contents)/2)])
+	world.Check(err)
+	world.Check(file.Close())
+	d.isDamaged = true
+}
 
 // OpenReadWrite is how the Raft log, and nothing else, opens its files.
 func (d *disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {

@@ -26,7 +26,8 @@ func (c *Cluster) InjectFaults(duration time.Duration, extraFaults ...func()) {
 	w := c.world
 	faults := []func(){c.crashNode}
 	for _, fault := range append(extraFaults,
-		c.crashAllNodes, c.pauseNode, c.slowDisk, c.isolateNode, c.cutLinks, c.loseDisk, c.loseDisk, c.changeMembers, c.jumpClock,
+		c.crashAllNodes, c.pauseNode, c.slowDisk, c.isolateNode, c.cutLinks, c.loseDisk, c.loseDisk, c.changeMembers,
+		c.jumpClock, c.hangDisk, c.truncateLog,
 	) {
 		if w.DrawChance(0.7) {
 			faults = append(faults, fault)
@@ -84,6 +85,22 @@ func (c *Cluster) slowDisk() {
 	node := c.drawTarget()
 	node.slowUntil = c.world.Now() + c.DrawFaultDuration()
 	c.world.Tracef("%s: slow disk until %s", node.address, node.slowUntil)
+}
+
+func (c *Cluster) hangDisk() {
+	node := c.drawTarget()
+	node.hungUntil = c.world.Now() + c.DrawFaultDuration()
+	c.world.Tracef("%s: hung disk until %s", node.address, node.hungUntil)
+}
+
+// truncateLog restarts a node with a damaged log, which counts as a lost disk (N6).
+func (c *Cluster) truncateLog() {
+	if node := c.drawTarget(); c.faults.hasIntactDisks && node.host != nil {
+		c.faults.hasIntactDisks = false
+		c.restartNode(node)
+		c.world.Counters["truncated log"]++
+		node.disk.truncateLog()
+	}
 }
 
 func (c *Cluster) jumpClock() {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/core"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/raftlog"
@@ -25,8 +26,12 @@ type Node struct {
 	// oldDisks are the node's files as of earlier crashes.
 	oldDisks []*vfs.MemFS
 	// slowUntil is the end of a period in which the disk is slow.
-	slowUntil   time.Duration
-	clockOffset time.Duration
+	slowUntil time.Duration
+	// hungUntil is the end of a period in which no disk operation completes.
+	hungUntil time.Duration
+	// forbidsFounding is core.Options.ForbidsFounding.
+	forbidsFounding bool
+	clockOffset     time.Duration
 	// applyLatency, if not 0, replaces the drawn latency of applying entries.
 	applyLatency time.Duration
 	// ignoresCreationIDs makes the node read envelopes as release 0.2.0 does.
@@ -79,6 +84,11 @@ func (n *Node) start() {
 	h := &host{Node: n, world: c.world, process: c.world.NewProcess(n.address), replicas: map[ids.GroupID]*Replica{}}
 	h.drawLogLatency = h.drawDiskLatency
 	c.world.Tracef("%s: start", n.address)
+	if n.disk.isDamaged {
+		_, _, err := raftlog.Open(n.disk, "/", c.segmentBytes)
+		c.world.Requiref(fserr.Is(err, fserr.Corrupt), "%s opens a damaged log with the error %v", n.address, err)
+		n.disk = newDisk(c.world, vfs.NewCrashableMem())
+	}
 	var err error
 	h.store, err = statestore.Open(statestore.Options{
 		FS: n.disk, Directory: "/", CacheBytes: 1 << 20, MemTableBytes: 64 << 20, Logger: slog.New(slog.DiscardHandler),
@@ -91,6 +101,7 @@ func (n *Node) start() {
 	h.core, err = core.NewNode(core.Options{
 		Address: n.address, Founders: c.founders, FoundingGroups: c.plans, Fingerprint: n.disk.fingerprint,
 		SegmentBytes: c.segmentBytes, Random: c.world.Random, Logger: slog.New(&traceHandler{c.world, n.address}),
+		ForbidsFounding: n.forbidsFounding,
 	}, h, logState, h.store.ReadAppliedState)
 	world.Check(err)
 	h.tick()
@@ -136,6 +147,9 @@ func (h *host) tick() {
 }
 
 func (h *host) drawDiskLatency() time.Duration {
+	if h.world.Now() < h.hungUntil {
+		return h.hungUntil - h.world.Now()
+	}
 	if h.world.Now() < h.slowUntil {
 		return h.world.DrawDuration(0, 800*time.Millisecond)
 	}
@@ -145,7 +159,7 @@ func (h *host) drawDiskLatency() time.Duration {
 // sendTo runs receive as an input of the node at address.
 func (h *host) sendTo(address string, receive func(*host)) {
 	h.world.Network.Send(h.address, address, func() {
-		if peer := h.cluster.nodesByAddress[address].host; peer != nil {
+		if peer := h.cluster.nodesByAddress[address].host; peer != nil && peer.address == address {
 			peer.process.After(0, func() { peer.submitInput(func() { receive(peer) }) })
 		} else if h.cluster.refusesConnections {
 			h.world.Network.Send(address, h.address, func() {
