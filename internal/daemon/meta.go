@@ -3,7 +3,6 @@ package daemon
 import (
 	"context"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
@@ -28,7 +27,7 @@ func RunMeta(ctx context.Context, file *config.File) error {
 			Name:               p.endpoint.Identity.Name,
 			Address:            file.Address,
 			DataDirectory:      file.DataDirectory,
-			MembershipFile:     strings.TrimSuffix(file.CredentialsFile, ".pem") + ".membership.json",
+			MembershipFile:     p.getStatePath(".membership.json"),
 			FailureDomain:      file.FailureDomain,
 			MetaAddresses:      file.MetaAddresses,
 			Endpoint:           p.endpoint,

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"reflect"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/durablefile"
@@ -24,8 +23,7 @@ type membership struct {
 	// ClusterID is empty until the node has been in a cluster.
 	ClusterID string `json:"cluster_id"`
 	// MountPoint is that of the data directory's file system.
-	MountPoint   string   `json:"mount_point"`
-	RevokedNames []string `json:"revoked_names"`
+	MountPoint string `json:"mount_point"`
 }
 
 // readMembership returns the zero value if the node has not been in a cluster of its authority.
@@ -73,9 +71,9 @@ func (n *Node) runMembershipWriter(ctx context.Context, stored membership, mount
 		if clusterMap != nil {
 			current := membership{
 				Authority: endpoint.Identity.GetAuthorityFingerprint(), ClusterID: clusterMap.Record().ClusterId,
-				MountPoint: mountPoint, RevokedNames: endpoint.ListRevokedNames(),
+				MountPoint: mountPoint,
 			}
-			if !reflect.DeepEqual(current, stored) && n.writeMembership(current) {
+			if current != stored && n.writeMembership(current) {
 				stored = current
 			}
 		}

@@ -41,8 +41,8 @@ type Options struct {
 	// Address is the address at which other processes reach this node.
 	Address       string
 	DataDirectory string
-	// MembershipFile lies outside DataDirectory, and records the node's cluster, mount
-	// point and revocations. If it is empty, the node remembers none of them.
+	// MembershipFile lies outside DataDirectory, and records the node's cluster and mount
+	// point. If it is empty, the node remembers neither.
 	MembershipFile string
 	// FailureDomain is empty for a node that is a failure domain of its own.
 	FailureDomain string
@@ -109,7 +109,6 @@ func Start(options Options) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	options.Endpoint.AddRevokedNames(stored.RevokedNames)
 	server := options.Endpoint.Server
 	n := &Node{options: options, previousClusterID: stored.ClusterID}
 	n.client = controlclient.New(controlclient.Options{MetaAddresses: options.MetaAddresses, Endpoint: options.Endpoint, Logger: options.Logger})

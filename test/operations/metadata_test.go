@@ -30,8 +30,8 @@ func (f fixture) waitUntilFileContains(path, text string) {
 	})
 }
 
-func (f fixture) getMembershipPath(node localcluster.Node) string {
-	return strings.TrimSuffix(f.GetConfigPath(node), ".toml") + ".membership.json"
+func (f fixture) getStatePath(node localcluster.Node, suffix string) string {
+	return strings.TrimSuffix(f.GetConfigPath(node), ".toml") + suffix
 }
 
 func (f fixture) startNodes(nodes []localcluster.Node) {
@@ -45,7 +45,10 @@ func TestEmptyInitialMembersWaitForTheirDisks(t *testing.T) {
 	files, metadataNodes := f.Connect(t), f.ListNodes(localcluster.RoleMeta)
 	writeFiles(t, files, "/before", 5)
 	for _, node := range metadataNodes {
-		f.waitUntilFileContains(f.getMembershipPath(node), "cluster_id")
+		f.waitUntilFileContains(f.getStatePath(node, ".membership.json"), "cluster_id")
+		info, err := os.Stat(filepath.Join(f.GetDataDirectory(node), "raft"))
+		require.NoError(t, err)
+		require.Equal(t, os.FileMode(0o700), info.Mode().Perm())
 	}
 	require.NoError(t, f.KillNodes(metadataNodes))
 	for _, node := range metadataNodes {
@@ -76,14 +79,13 @@ func TestRevocationSurvivesRestore(t *testing.T) {
 			f.RequireCommand("certificate", "revoke", "unused", "--yes", "--force")
 			f.RequireCommand("certificate", "revoke", "stolen", "--yes")
 			metadataNodes := f.ListNodes(localcluster.RoleMeta)
-			f.waitUntilFileContains(f.getMembershipPath(metadataNodes[0]), "stolen")
-			f.waitUntilFileContains(filepath.Join(f.GetDataDirectory(f.getNode("storage0")[0]), "MAPFILE"), "stolen")
+			f.waitUntilFileContains(f.getStatePath(f.ListNodes(source)[0], ".revoked"), "stolen")
 
 			require.NoError(t, f.KillNodes(f.Nodes))
 			f.destroyNodes(metadataNodes)
 			if source == localcluster.RoleStorage {
 				for _, node := range metadataNodes {
-					require.NoError(t, os.Remove(f.getMembershipPath(node)))
+					require.NoError(t, os.Remove(f.getStatePath(node, ".revoked")))
 				}
 			}
 			f.startNodes(metadataNodes)
@@ -92,7 +94,7 @@ func TestRevocationSurvivesRestore(t *testing.T) {
 				f.StartStoppedNodes()
 			}
 			for _, node := range metadataNodes {
-				f.waitUntilFileContains(f.getMembershipPath(node), "stolen")
+				f.waitUntilFileContains(f.getStatePath(node, ".revoked"), "stolen")
 			}
 			require.Contains(t, f.RunCommand("ls", "/", "--config", configPath).Stderr, "is revoked")
 		})

@@ -115,7 +115,6 @@ func (c *Client) ApplyMap(update *controlpb.ClusterMap) error {
 	if err != nil {
 		return err
 	}
-	// A stored map does not bind, because the process may be joining a restored cluster.
 	c.endpoint.BindCluster(next.Record().GetBootstrapID())
 	if next != current {
 		c.installMap(next)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
+	"unicode"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -21,6 +23,9 @@ func (l *leader) revokeName(
 ) (*controlpb.RevokeNameResponse, error) {
 	if err := checkLength("name", request.Name); err != nil {
 		return nil, err
+	}
+	if request.Name == "" || strings.ContainsFunc(request.Name, unicode.IsSpace) {
+		return nil, fserr.New(fserr.Invalid, "name %q is empty or contains white space", request.Name)
 	}
 	if request.Name == rpc.GetPeer(ctx).Name {
 		return nil, fserr.New(fserr.Invalid,
@@ -56,7 +61,7 @@ func mergeNames(first, second []string) []string {
 }
 
 // recoverRevocations takes the revocations that followed a backup from a storage node,
-// in case the metadata machines were lost with their membership files. Only a node of
+// in case the metadata machines were lost with their own lists. Only a node of
 // the backup has this right, and only until it has registered after the restore.
 func (l *leader) recoverRevocations(ctx context.Context, request *controlpb.RegisterStorageRequest) error {
 	l.state.mu.RLock()

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -56,6 +57,7 @@ type cluster struct {
 	services    [nodeCount]*shard.Service
 	router      *leaderclient.Router
 	lastSession atomic.Uint64
+	isFull      atomic.Bool
 	// leaseDuration applies to each node from its next start.
 	leaseDuration time.Duration
 }
@@ -66,6 +68,7 @@ func startCluster(t *testing.T, placement shard.Placement, leaseDuration time.Du
 	c.Cluster = multirafttest.Start(t, multirafttest.Options{
 		NodeCount: nodeCount, GroupCount: 1 + shardCount,
 		Configure: func(index int, node *multirafttest.Node, options *multiraft.Options) {
+			options.FS = fillableFS{vfs.Default, &c.isFull}
 			router = staticRouter{addresses: options.Founders}
 			c.services[index] = shard.NewService(shard.Options{
 				Endpoint: node.Endpoint, Router: router, Placement: placement, LeaseDuration: c.leaseDuration, Logger: options.Logger,

@@ -1,0 +1,36 @@
+package control
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+)
+
+func TestStatusNamesMetadataDiskFaultsAndProtectsTheLastCopy(t *testing.T) {
+	clusterMap := &controlpb.ClusterMap{Metadata: controlpb.NewMetadataLayout([]string{"a:1", "b:1", "c:1", "d:1"}, 1, 3)}
+	l := &leader{nodes: newNodeTracker(time.Minute)}
+	for index, disk := range []*controlpb.MetadataDiskReport{
+		{IsStalled: true}, {IsLow: true, IsFull: true}, {IsLow: true}, {DamagedDirectories: []string{"raft.damaged-1"}},
+	} {
+		node := clusterMap.Metadata.Nodes[index]
+		node.Name = fmt.Sprint("meta", index)
+		l.nodes.recordMetadata(node.Id, &controlpb.MetadataHeartbeatRequest{Disk: disk}, 0)
+	}
+	leaderless := l.nodes.getHealth(clusterMap, 0)
+	var problems problemList
+	l.checkMetadataDisks(&problems, leaderless)
+	require.Len(t, problems, 4)
+	for index, problem := range problems {
+		require.Contains(t, problem.Description, fmt.Sprint("meta", index))
+		require.Equal(t, index >= 2, problem.IsWarning, problem.Description)
+	}
+	require.Contains(t, problems[3].Action, "keep these directories")
+
+	editor := newMapEditor(clusterMap)
+	removal := &controlpb.SetNodeStateRequest{Name: "meta0", State: stateRemoved, Force: true}
+	require.ErrorContains(t, editor.setMetadataState(editor.next.Metadata.Nodes[0], removal, leaderless), "last copy")
+}
