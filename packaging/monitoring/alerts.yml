@@ -17,6 +17,26 @@ groups:
         for: 5m
         labels: { severity: critical }
         annotations: { summary: A metadata node is down. }
+      - alert: VulcanMetadataDiskLow
+        expr: vulcan_meta_raft_disk_low > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "The metadata disk of {{ $labels.instance }} is almost full." }
+      - alert: VulcanMetadataDiskFull
+        expr: vulcan_meta_raft_disk_full > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "The metadata disk of {{ $labels.instance }} has only its reserve left." }
+      - alert: VulcanMetadataDiskStalled
+        expr: vulcan_meta_raft_disk_stalled > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "The metadata disk of {{ $labels.instance }} does not complete writes." }
+      - alert: VulcanMetadataDiskDamaged
+        expr: vulcan_meta_raft_disk_damaged > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations: { summary: "The metadata disk of {{ $labels.instance }} has damaged files." }
       - alert: VulcanStorageNodeDown
         expr: vulcan_control_storage_nodes_up < vulcan_control_storage_nodes
         for: 10m
