@@ -15,6 +15,9 @@ import (
 // RunMeta runs a metadata node until ctx ends or the node fails.
 func RunMeta(ctx context.Context, file *config.File) error {
 	return runServer(ctx, file, pki.RoleMeta, func(p *process) (serverNode, error) {
+		if err := p.persistRevocations(ctx); err != nil {
+			return nil, err
+		}
 		authority, err := pki.LoadAuthority(file.AuthorityFile)
 		if err != nil {
 			return nil, fmt.Errorf("authority_file: %w", err)

@@ -115,11 +115,6 @@ func runServer(ctx context.Context, file *config.File, role pki.Role, start func
 			return err
 		}
 		defer listener.Close()
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		if err := p.persistRevocations(ctx); err != nil {
-			return err
-		}
 		node, err := start(p)
 		if err != nil {
 			return err

@@ -11,6 +11,9 @@ import (
 // RunStorage runs a storage node until ctx ends or the node fails.
 func RunStorage(ctx context.Context, file *config.File) error {
 	return runServer(ctx, file, pki.RoleStorage, func(p *process) (serverNode, error) {
+		if err := p.persistRevocations(ctx); err != nil {
+			return nil, err
+		}
 		return storage.Start(storage.Options{
 			Name:                     p.endpoint.Identity.Name,
 			Address:                  file.Address,
