@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 )
 
 // maxBatchBytes closes a batch, which bounds the wait of its first record and
@@ -60,6 +61,9 @@ type appender struct {
 	writer *segmentWriter
 	buffer []byte
 
+	// hasFailed is set while the last batch has failed.
+	hasFailed atomic.Bool
+
 	// mu guards the fields below. It is never held during I/O.
 	mu sync.Mutex
 	// open is the batch that accepts records, if any.
@@ -97,6 +101,7 @@ func (appender *appender) append(records ...*record) error {
 		}
 		appender.mu.Unlock()
 		joined.err = appender.commit(joined.records)
+		appender.hasFailed.Store(joined.err != nil)
 		close(joined.done)
 	}
 	<-joined.done

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"os"
 	"sync"
 	"time"
 
@@ -97,6 +98,12 @@ func openIndex(fileSystem vfs.FS, path string, logger *slog.Logger, onDamage fun
 	db, err := pebble.Open(path, options)
 	if err != nil {
 		return nil, err
+	}
+	if fileSystem == vfs.Default {
+		// Pebble's files are readable by all users, and a hash reveals that a known file is stored.
+		if err := os.Chmod(path, 0o700); err != nil {
+			return nil, errors.Join(err, db.Close())
+		}
 	}
 	index := &index{db: db, segments: make(map[segmentID]segmentState)}
 	var highestStamp [1]uint64

@@ -29,8 +29,9 @@ func (store *Store) GetActivity() Activity {
 	return Activity{WrittenBytes: store.writtenBytes.Load(), ReadBytes: store.readBytes.Load()}
 }
 
-// ProbeDisk returns an error unless the index is usable, and a page can be written,
-// synced and read back. A lack of space or of descriptors is no fault of the disk.
+// ProbeDisk returns an error unless the index is usable, a page can be written, synced
+// and read back, and each appender that has failed works again. A lack of space or of
+// descriptors is no fault of the disk.
 func (store *Store) ProbeDisk() error {
 	if err := store.acquire(); err != nil {
 		return err
@@ -40,6 +41,11 @@ func (store *Store) ProbeDisk() error {
 	file, err := fs.OpenReadWrite(fs.PathJoin(store.options.Directory, probeFileName), vfs.WriteCategoryUnspecified)
 	if err == nil {
 		err = errors.Join(rewritePage(file), file.Close())
+	}
+	for _, appender := range store.appenders {
+		if err == nil && appender.hasFailed.Load() {
+			err = appender.append() // An empty batch starts a segment.
+		}
 	}
 	for _, shortage := range []error{syscall.ENOSPC, syscall.EDQUOT, syscall.EMFILE, syscall.ENFILE} {
 		if errors.Is(err, shortage) {

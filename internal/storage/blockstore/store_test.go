@@ -321,3 +321,15 @@ func TestPutsStopBeforeASharedDiskIsFull(t *testing.T) {
 func TestEveryCopyOfAOneGroupBlockIsCached(t *testing.T) {
 	require.NotEqual(t, writeDirect, appenderModes[selectAppender(block.GroupSize, BypassCache)])
 }
+
+func TestOtherUsersCanReadNeitherBlocksNorHashes(t *testing.T) {
+	directory := t.TempDir()
+	store, err := Open(Options{Directory: directory})
+	require.NoError(t, err)
+	require.NoError(t, store.Close())
+	for _, name := range []string{segmentDirectoryName, "index"} {
+		info, err := vfs.Default.Stat(vfs.Default.PathJoin(directory, name))
+		require.NoError(t, err)
+		require.EqualValues(t, 0o700, info.Mode().Perm(), name)
+	}
+}
