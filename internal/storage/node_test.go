@@ -201,3 +201,12 @@ func TestIdleCompactionStopsWhenAClientReturns(t *testing.T) {
 		return err == nil && usage.GarbageBytes < blockLength
 	})
 }
+
+func TestAuditReportsABlockThatNoNodeHas(t *testing.T) {
+	cluster := startCluster(t, 3)
+	owner := cluster.nodes[0]
+	owner.member.Load().repairer.SetAudit(repair.Audit{Missing: []placement.Mark{placement.GetMark(target.Hash)}})
+	waitUntil(t, func() bool { return owner.buildReport().UnavailableBlockCount == 1 })
+	require.NoError(t, cluster.putTarget(owner, owner.id))
+	waitUntil(t, func() bool { return owner.buildReport().UnavailableBlockCount == 0 })
+}

@@ -48,6 +48,7 @@ func (node *Node) buildReport() *controlpb.StorageReport {
 		status := member.repairer.GetStatus()
 		report.CleanVersion, report.DegradedBlockCount = uint64(status.CleanVersion), uint64(status.DegradedCount)
 		report.RequestedBlockCount, report.AuditedVersion = uint64(status.RequestedCount), uint64(status.AuditedVersion)
+		report.UnavailableBlockCount = uint64(status.UnavailableCount)
 		report.Transfers = member.peerProber.ListReports()
 	}
 	return report

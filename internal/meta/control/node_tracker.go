@@ -22,6 +22,7 @@ type nodeTracker struct {
 	storage  map[uint32]received[*controlpb.StorageReport]
 	metadata map[uint32]received[*controlpb.MetadataHeartbeatRequest]
 	groups   map[uint32]received[*controlpb.GroupReport]
+	restarts map[uint32]restartSeries
 	// The sums over all sweeps reported to this leader.
 	sweptBlockCount, sweptBytes uint64
 }
@@ -36,6 +37,7 @@ func newNodeTracker(downTimeout time.Duration) *nodeTracker {
 		upSilence: min(downTimeout, maxUpSilence),
 		storage:   make(map[uint32]received[*controlpb.StorageReport]),
 		metadata:  make(map[uint32]received[*controlpb.MetadataHeartbeatRequest]),
+		restarts:  make(map[uint32]restartSeries),
 		groups:    make(map[uint32]received[*controlpb.GroupReport]),
 	}
 }
@@ -88,6 +90,8 @@ type storageHealth struct {
 	silence time.Duration
 	// A node is up if it has a recent heartbeat and no impairment.
 	hasHeartbeat, isUp bool
+	// isRestarting is set if the node's process keeps ending soon after it starts.
+	isRestarting bool
 }
 
 func (t *nodeTracker) getHealth(clusterMap *controlpb.ClusterMap, now time.Duration) health {
@@ -100,6 +104,7 @@ func (t *nodeTracker) getHealth(clusterMap *controlpb.ClusterMap, now time.Durat
 		result.storage[index] = storageHealth{
 			node: node, report: last.report, silence: now - last.at,
 			hasHeartbeat: hasHeartbeat, isUp: hasHeartbeat && node.Impairment == "",
+			isRestarting: t.restarts[node.Id].isLoop(now),
 		}
 	}
 	for _, node := range clusterMap.GetMetadata().GetNodes() {

@@ -27,6 +27,8 @@ type faultKind int
 const (
 	// faultDisk is a disk that fails or hangs.
 	faultDisk faultKind = iota
+	// faultRestarts is a process that keeps ending.
+	faultRestarts
 	// faultUnreachable is a node with which most peers cannot exchange blocks.
 	faultUnreachable
 	// faultSlow is a disk or a network that is far slower than those of other nodes.
@@ -94,6 +96,11 @@ func findStorageFaults(storage []storageHealth) map[faultSubject]storageFault {
 			delete(faults, subject) // The network is partitioned, so the links are named instead.
 		case fault.kind == faultSlow && counts[faultSlow] > max(len(analysis.nodes)/nodesPerSlowNode, 1):
 			faults[subject] = storageFault{faultLoad, fault.reason}
+		}
+	}
+	for _, current := range storage {
+		if current.isRestarting {
+			faults[faultSubject{nodeID: current.node.Id}] = storageFault{faultRestarts, restartLoopReason}
 		}
 	}
 	analysis.addLinkFaults(faults)

@@ -22,12 +22,20 @@ const (
 type faultRecord struct {
 	storageFault
 	firstSeen, lastSeen time.Duration
-	isPresent           bool
+	// lastExcused is the last sighting at which the fault was no impairment, or firstSeen.
+	lastExcused time.Duration
+	isPresent   bool
 }
 
-// isConfirmed reports whether the fault has lasted. A node confirms a fault of its disk itself.
-func (r faultRecord) isConfirmed() bool {
-	return r.isPresent && (r.kind == faultDisk || r.lastSeen-r.firstSeen >= faultConfirmationDelay)
+// hasLasted reports whether the fault has been present for faultConfirmationDelay after start.
+func (r faultRecord) hasLasted(start time.Duration) bool {
+	return r.isPresent && r.lastSeen-start >= faultConfirmationDelay
+}
+
+// isConfirmedImpairment reports whether the node counts as down. A node confirms a
+// fault of its disk itself.
+func (r faultRecord) isConfirmedImpairment() bool {
+	return r.hasLasted(r.lastExcused) || r.isPresent && r.kind == faultDisk
 }
 
 // faultRecords is immutable.
@@ -50,9 +58,12 @@ func (records faultRecords) trackFaults(storage []storageHealth, now time.Durati
 		return isImpaired(subject) && !fault.kind.isImpairment()
 	})
 	for subject, fault := range faults {
-		record := faultRecord{storageFault: fault, firstSeen: now, lastSeen: now, isPresent: true}
-		if previous, isKnown := records[subject]; isKnown && previous.kind.isImpairment() == fault.kind.isImpairment() {
+		record := faultRecord{storageFault: fault, firstSeen: now, lastSeen: now, lastExcused: now, isPresent: true}
+		if previous, isKnown := records[subject]; isKnown {
 			record.firstSeen = previous.firstSeen
+			if fault.kind.isImpairment() {
+				record.lastExcused = previous.lastExcused
+			}
 		}
 		next[subject] = record
 	}
@@ -104,9 +115,9 @@ type livenessUpdate struct {
 
 // updateNode marks a node down and then out, and reverses both when it returns.
 func (u livenessUpdate) updateNode(current storageHealth, fault faultRecord) {
-	hasImpairment, downtime := fault.isConfirmed() && fault.kind.isImpairment(), current.silence
+	hasImpairment, downtime := fault.isConfirmedImpairment(), current.silence
 	if hasImpairment {
-		downtime = u.now - fault.firstSeen
+		downtime = u.now - fault.lastExcused
 	}
 	switch node := current.node; {
 	case node.Impairment == "" && hasImpairment:

@@ -34,7 +34,7 @@ func (l *leader) registerStorage(ctx context.Context, request *controlpb.Registe
 	var id uint32
 	err := l.editMap(ctx, func(editor *mapEditor) (err error) {
 		if id, err = editor.registerStorage(request); err == nil {
-			l.nodes.recordStorage(id, nil, l.getElapsed())
+			l.nodes.recordStart(id, l.getElapsed())
 		}
 		return err
 	})
@@ -116,7 +116,9 @@ func (e *mapEditor) registerStorage(request *controlpb.RegisterStorageRequest) (
 		node.CapacityBytes, node.BalancedWeight = request.CapacityBytes, 0
 	}
 	node.DiskId, node.MountPoint, node.RegisteredVersion = request.DiskId, request.MountPoint, e.next.Version
-	e.markUp(node)
+	if node.Impairment != restartLoopReason {
+		e.markUp(node)
+	}
 	return node.Id, nil
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
 )
 
@@ -83,10 +84,10 @@ func (p *problemList) checkProbes(current health, faults faultRecords) {
 	var links, slow []string
 	for subject, fault := range faults {
 		switch {
-		case !fault.isConfirmed() || int(subject.nodeID) > len(current.storage):
+		case !fault.hasLasted(fault.firstSeen) || int(subject.nodeID) > len(current.storage):
 		case fault.kind == faultLink:
 			links = append(links, fault.reason)
-		case fault.kind == faultLoad:
+		case current.storage[subject.nodeID-1].isUp:
 			slow = append(slow, current.storage[subject.nodeID-1].node.Name+" ("+fault.reason+")")
 		}
 	}
@@ -98,7 +99,7 @@ func (p *problemList) checkProbes(current health, faults faultRecords) {
 
 func (p *problemList) checkRepair(current health) {
 	var repairing, faults, full []string
-	var degradedCount, requestedCount uint64
+	var degradedCount, requestedCount, unavailableCount uint64
 	for _, storage := range current.storage {
 		if !isExpected(storage.node) || !storage.isUp {
 			continue
@@ -114,6 +115,11 @@ func (p *problemList) checkRepair(current health) {
 		}
 		degradedCount += storage.report.GetDegradedBlockCount()
 		requestedCount += storage.report.GetRequestedBlockCount()
+		unavailableCount += storage.report.GetUnavailableBlockCount()
+	}
+	if unavailableCount > 0 {
+		p.addError(fmt.Sprintf("%d blocks have no copy on any storage node that is up, counted once per owner", unavailableCount),
+			"start the storage nodes that are down or were removed, with their disks; 'vulcan fsck' names the affected files")
 	}
 	reportNames(p.addError, "storage nodes report a fault", faults, "read their logs, and check their disks")
 	reportNames(p.addError, "repair is in progress on storage nodes", repairing, "wait")
@@ -126,4 +132,22 @@ func (p *problemList) checkRepair(current health) {
 	reportCount("storage nodes have requested %d blocks that they own from other nodes", requestedCount)
 	reportNames(p.addWarning, "storage nodes are full, so other nodes take their blocks and drains wait", full,
 		"delete files or add storage nodes")
+}
+
+func countNeededNodes(status *controlpb.Status) (count uint64) {
+	for _, node := range status.StorageNodes {
+		if !node.IsUp && !node.IsDrained {
+			count++
+		}
+	}
+	return count
+}
+
+func countUnavailableBlocks(status *controlpb.Status) (count uint64) {
+	for _, node := range status.StorageNodes {
+		if node.IsUp {
+			count += node.Report.GetUnavailableBlockCount()
+		}
+	}
+	return count
 }

@@ -58,12 +58,17 @@ func (repairer *Repairer) runAudits(ctx context.Context) {
 			if len(audit.Missing) > 0 && time.Since(lastRequest) >= auditRequestInterval {
 				lastRequest = time.Now()
 				isHeld := repairer.requestRepair(ctx, audit.Missing)
+				unavailable := slices.DeleteFunc(repairer.filterMissing(audit.Missing), func(mark placement.Mark) bool {
+					return isHeld[mark]
+				})
+				repairer.unavailableCount.Store(int64(len(unavailable)))
 				if areHoldersAsked = repairer.isFull(); areHoldersAsked {
-					// The holders keep offering those, and count the ones that are degraded.
-					audit.Missing = slices.DeleteFunc(audit.Missing, func(mark placement.Mark) bool { return isHeld[mark] })
+					// The holders keep offering the others, and count those that are degraded.
+					audit.Missing = unavailable
 				}
 			}
 		}
+		repairer.unavailableCount.Store(min(repairer.unavailableCount.Load(), int64(len(audit.Missing))))
 		if len(audit.Missing) == 0 || areHoldersAsked || !repairer.isFull() {
 			repairer.requestedCount.Store(int64(len(audit.Missing)))
 			repairer.auditedVersion.Store(uint64(audit.Version))

@@ -91,9 +91,11 @@ type Status struct {
 	CleanVersion ids.MapVersion
 	// DegradedCount is the number of the node's blocks known to have too few good copies.
 	DegradedCount int64
-	// RequestedCount is the number of referenced blocks that the node owns, lacks
-	// and has space for. They may have all their copies on other nodes.
+	// RequestedCount is the number of referenced blocks that the node owns and lacks.
+	// They may have all their copies on other nodes, in which case a full node omits them.
 	RequestedCount int64
+	// UnavailableCount is the number of those that no node which answered has.
+	UnavailableCount int64
 	// AuditedVersion is the map version of the last audit whose blocks
 	// RequestedCount counts completely, or 0.
 	AuditedVersion ids.MapVersion
@@ -115,9 +117,9 @@ type Repairer struct {
 	// degradedCounts has the terms of degradedCount. Only the pass loop accesses it.
 	degradedCounts map[placement.Group]int
 
-	lastAudit                     watch.Value[Audit]
-	cleanVersion, auditedVersion  atomic.Uint64
-	degradedCount, requestedCount atomic.Int64
+	lastAudit                                       watch.Value[Audit]
+	cleanVersion, auditedVersion                    atomic.Uint64
+	degradedCount, requestedCount, unavailableCount atomic.Int64
 
 	// fetches merges the fetches of a block that several holders offer at once.
 	fetches    singleflight.Group
@@ -150,10 +152,11 @@ func New(options Options) *Repairer {
 func (repairer *Repairer) GetStatus() Status {
 	return Status{
 		// This is read first, so that RequestedCount is from the same audit or a later one.
-		AuditedVersion: ids.MapVersion(repairer.auditedVersion.Load()),
-		CleanVersion:   ids.MapVersion(repairer.cleanVersion.Load()),
-		DegradedCount:  repairer.degradedCount.Load(),
-		RequestedCount: repairer.requestedCount.Load(),
+		AuditedVersion:   ids.MapVersion(repairer.auditedVersion.Load()),
+		CleanVersion:     ids.MapVersion(repairer.cleanVersion.Load()),
+		DegradedCount:    repairer.degradedCount.Load(),
+		RequestedCount:   repairer.requestedCount.Load(),
+		UnavailableCount: repairer.unavailableCount.Load(),
 	}
 }
 

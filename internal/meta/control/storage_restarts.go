@@ -1,0 +1,31 @@
+package control
+
+import "time"
+
+// A process that crashes on a bad disk is started again by its supervisor. It is
+// then never silent for long, and never runs long enough to report a probe.
+const (
+	restartLoopReason = "its process keeps restarting"
+	// Starts are a loop if they are less than maxRestartGap apart for minRestartLoopDuration.
+	maxRestartGap          = 20 * time.Second
+	minRestartLoopDuration = time.Minute
+)
+
+// restartSeries is a run of registrations of one node, on the leader's clock.
+type restartSeries struct{ first, last time.Duration }
+
+func (s restartSeries) isLoop(now time.Duration) bool {
+	return now-s.last < maxRestartGap && s.last-s.first >= minRestartLoopDuration
+}
+
+// recordStart notes the registration of a storage node, which voids its last report.
+func (t *nodeTracker) recordStart(id uint32, now time.Duration) {
+	t.recordStorage(id, nil, now)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	series := restartSeries{first: now, last: now}
+	if previous, isKnown := t.restarts[id]; isKnown && now-previous.last < maxRestartGap {
+		series.first = previous.first
+	}
+	t.restarts[id] = series
+}
