@@ -1,10 +1,13 @@
 package fuse
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"strconv"
 	"strings"
 	"syscall"
 
@@ -76,41 +79,46 @@ func checkMountPoint(path string) error {
 	return nil
 }
 
-// resolveMountPoint returns path as the mount table spells it, or unchanged if that
-// is unknown. Unlike filepath.EvalSymlinks it works on a dead mount.
-func resolveMountPoint(path string) string {
+// findContainingMount returns the top mount that has path. It works on a dead mount too.
+func findContainingMount(path string) (*mountinfo.Info, error) {
 	descriptor, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return path
+		return nil, err
 	}
 	defer unix.Close(descriptor)
-	if resolved, err := os.Readlink(fmt.Sprintf("/proc/self/fd/%d", descriptor)); err == nil {
-		return resolved
+	description, err := os.ReadFile(fmt.Sprintf("/proc/self/fdinfo/%d", descriptor))
+	if err != nil {
+		return nil, err
 	}
-	return path
+	id, err := strconv.Atoi(string(getStatusField(description, "mnt_id")))
+	if err != nil {
+		return nil, err
+	}
+	return findMount(id)
 }
 
-// countVulcanMounts returns the number of Vulcan mounts that are stacked at path, or 0 without a mount table.
-func countVulcanMounts(path string) int {
-	path = resolveMountPoint(path)
-	mounts, _ := mountinfo.GetMounts(func(mount *mountinfo.Info) (isSkipped, isLast bool) {
-		return mount.Mountpoint != path || mount.FSType != "fuse."+fileSystemName, false
+func findMount(id int) (*mountinfo.Info, error) {
+	mounts, err := mountinfo.GetMounts(func(mount *mountinfo.Info) (isSkipped, isLast bool) {
+		return mount.ID != id, mount.ID == id
 	})
-	return len(mounts)
+	if len(mounts) == 0 {
+		return nil, cmp.Or(err, fmt.Errorf("the mount table has no mount %d", id))
+	}
+	return mounts[0], nil
 }
 
-// findContainingMount returns the mount that will be the parent of a new mount at path.
-func findContainingMount(path string) (*mountinfo.Info, error) {
-	path = resolveMountPoint(path)
-	mounts, err := mountinfo.GetMounts(nil)
-	parent := new(mountinfo.Info)
-	for _, mount := range mounts {
-		isAncestor := strings.HasPrefix(path+"/", strings.TrimSuffix(mount.Mountpoint, "/")+"/")
-		if isAncestor && len(mount.Mountpoint) >= len(parent.Mountpoint) {
-			parent = mount
-		}
+// countVulcanMounts returns the number of Vulcan mounts that are stacked directly on each
+// other at path, or 0 without a mount table.
+func countVulcanMounts(path string) (count int) {
+	outside, err := findContainingMount(filepath.Dir(path))
+	if err != nil {
+		return 0
 	}
-	return parent, err
+	mount, err := findContainingMount(path)
+	for ; err == nil && mount.ID != outside.ID && mount.FSType == "fuse."+fileSystemName; count++ {
+		mount, err = findMount(mount.Parent)
+	}
+	return count
 }
 
 // mountOverDeadMount calls mount with a staging directory, and moves the result to

@@ -24,7 +24,9 @@ func TestOldKernelKeepsOneDeadMountUntilDetach(t *testing.T) {
 	addDeadMount(t, path)
 	require.NoError(t, replaceDeadMount(path, stagingPath, func(_, _ string) error { return unix.EINVAL }))
 	require.FileExists(t, path+"/file")
+	require.NoError(t, detachTopMount(path))
 	require.Equal(t, 1, countVulcanMounts(path))
+	addDeadMount(t, path)
 	require.NoError(t, Detach(path))
 	require.Zero(t, countVulcanMounts(path))
 }
