@@ -75,7 +75,7 @@ func (c *Client) removeQuota(ctx context.Context, path string) error {
 	}
 	if !isProjectRoot(root.state.Attributes) {
 		// An interrupted removal has changed the root, but has left other inodes in its project.
-		if _, usage, err := c.core.GetProjectUsage(ctx, root.state.Attributes.Inode); err != nil || usage.Inodes == 0 {
+		if inodeCount, err := c.core.CountProjectInodes(ctx, root.state.Attributes.Inode); err != nil || inodeCount == 0 {
 			return cmp.Or(err, ErrNoQuota)
 		}
 	}

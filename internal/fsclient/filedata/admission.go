@@ -38,6 +38,7 @@ func (w *Writer) Reserve(ctx context.Context, offset, length int64) error {
 func (w *Writer) WriteBack(ctx context.Context, data []byte, offset int64) error {
 	w.operationMu.Lock()
 	defer w.operationMu.Unlock()
+	w.recordWrittenBytes(ctx, len(data))
 	if err := w.writeRange(ctx, data, offset, changePositional); err != nil {
 		return err
 	}
@@ -55,6 +56,7 @@ func (w *Writer) admitAndWrite(ctx context.Context, data []byte, offset int64, k
 			return err
 		}
 	}
+	w.recordWrittenBytes(ctx, len(data))
 	return w.writeRange(ctx, data, offset, kind)
 }
 

@@ -33,7 +33,6 @@ const (
 // databases fast to read. It changes no byte, so a failure is harmless. The
 // caller holds operationMu.
 func (w *Writer) compactChunks(ctx context.Context) {
-	w.trimBlocks(ctx)
 	status := w.GetStatus()
 	if status.Base.ID%compactionPeriod != compactionPeriod-1 {
 		return

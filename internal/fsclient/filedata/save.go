@@ -60,8 +60,10 @@ func (w *Writer) Save(ctx context.Context, options SaveOptions) (*SaveResult, er
 	if err := w.getError(); err != nil || !w.GetStatus().Dirty {
 		return nil, err
 	}
+	w.trimOverlay(ctx)
 	// Compaction adds unchanged bytes to the commit, which a merge would apply too.
 	if options.LockedRanges == nil || options.LockedRanges.Contains(0, w.GetStatus().Size) {
+		w.trimBase(ctx)
 		w.compactChunks(ctx)
 	}
 	if err := w.flushBuffers(ctx); err != nil {

@@ -169,6 +169,20 @@ func TestOverwrittenBlocksOfOpenFileAreCollected(t *testing.T) {
 	store.requireSaved(testInode, makeData(4, chunkSize))
 }
 
+func TestPartlyOverwrittenBlocksOfOpenFileAreBounded(t *testing.T) {
+	store := newTestStore(t, newFakeCluster(), 1)
+	writer, expected := store.openWriter(testInode), make([]byte, chunkSize)
+	// Each pass leaves one byte of the previous pass's block in use.
+	for pass := range 2 * minUntrimmedBytes / chunkSize {
+		data := makeData(uint64(pass), chunkSize-pass)
+		store.write(writer, data, 0)
+		copy(expected, data)
+	}
+	require.NoError(t, writer.flushBuffers(t.Context()))
+	require.LessOrEqual(t, store.countStoredBytes(), minUntrimmedBytes+2*chunkSize)
+	store.requireContent(writer, expected)
+}
+
 func TestSaveFreesMostlyUnusedBlocks(t *testing.T) {
 	const keptBytes = 4096
 	data, patch := makeData(1, chunkSize), makeData(2, chunkSize-keptBytes)

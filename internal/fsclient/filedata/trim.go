@@ -18,6 +18,8 @@ import (
 const (
 	// minTrimmedBytes is the least space whose recovery is worth a get and a put.
 	minTrimmedBytes = 64 << 10
+	// minUntrimmedBytes is the least that is written between two trims without a save.
+	minUntrimmedBytes = 16 * chunkSize
 	// trimTimeout bounds the delay that an unavailable block adds to a save.
 	trimTimeout = 2 * time.Second
 )
@@ -26,27 +28,66 @@ func isMostlyUnused(source *blockSource, usedBytes int64) bool {
 	return int64(source.length)-usedBytes > max(usedBytes, minTrimmedBytes)
 }
 
-// trimBlocks rewrites the slices of the blocks that the unsaved changes leave
-// mostly unused. It changes no byte, so a failure is harmless. The caller holds
-// operationMu.
-func (w *Writer) trimBlocks(ctx context.Context) {
-	chunkStarts := w.listCutChunks()
-	if len(chunkStarts) == 0 {
+// recordWrittenBytes trims the overlay of a file that is overwritten without being
+// saved, at a cost that is constant per written byte. The caller holds operationMu.
+func (w *Writer) recordWrittenBytes(ctx context.Context, byteCount int) {
+	if w.untrimmedBytes += int64(byteCount); w.untrimmedBytes < minUntrimmedBytes {
 		return
 	}
-	// trimChunk considers only stored blocks.
-	_, err := w.uploadingBytes.WaitUntil(ctx, func(count int64) bool { return count == 0 })
-	for ; err == nil && len(chunkStarts) > 0; chunkStarts = chunkStarts[1:] {
-		_, err = w.trimChunk(ctx, chunkStarts[0])
-	}
-	if err != nil {
-		w.store.options.Logger.Debug("kept mostly unused blocks", "inode", w.reservation.inode, "error", err)
+	w.mu.RLock()
+	isDue := w.untrimmedBytes > 2*w.content.overlay.dataBytes
+	w.mu.RUnlock()
+	if isDue {
+		w.trimOverlay(ctx)
 	}
 }
 
+// trimOverlay rewrites the slices of the overlay's mostly unused blocks. It changes
+// neither a byte nor the set of changed ranges, so a failure is harmless. The caller
+// holds operationMu.
+func (w *Writer) trimOverlay(ctx context.Context) {
+	w.untrimmedBytes = 0
+	for _, next := range w.listTrimmableExtents() {
+		rewriteCtx, cancel := context.WithTimeout(ctx, trimTimeout)
+		err := w.rewriteExtents(rewriteCtx, []extent{next})
+		cancel()
+		if err != nil {
+			w.logTrimFailure(err)
+			return
+		}
+	}
+}
+
+func (w *Writer) listTrimmableExtents() []extent {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	extents, usedBytes := w.content.overlay.listExtents(0, w.content.size), make(map[*blockSource]int64)
+	for _, next := range extents {
+		usedBytes[next.source] += next.length
+	}
+	return slices.DeleteFunc(extents, func(e extent) bool {
+		return e.source == nil || !isMostlyUnused(e.source, usedBytes[e.source])
+	})
+}
+
+// trimBase is like trimOverlay for the blocks of the base. It adds their slices to
+// the changed ranges.
+func (w *Writer) trimBase(ctx context.Context) {
+	for _, chunkStart := range w.listCutChunks() {
+		if _, err := w.trimChunk(ctx, chunkStart); err != nil {
+			w.logTrimFailure(err)
+			return
+		}
+	}
+}
+
+func (w *Writer) logTrimFailure(err error) {
+	w.store.options.Logger.Debug("kept mostly unused blocks", "inode", w.reservation.inode, "error", err)
+}
+
 // listCutChunks returns the starts of the chunks in which the changes may have left
-// a block mostly unused. It is empty for a new file, a rewrite and an append, and
-// for small overwrites, which are left to compactChunks.
+// a block of the base mostly unused. It is empty for a new file, a rewrite and an
+// append, and for small overwrites, which are left to compactChunks.
 func (w *Writer) listCutChunks() []int64 {
 	w.mu.RLock()
 	defer w.mu.RUnlock()
@@ -70,9 +111,6 @@ func (w *Writer) listCutChunks() []int64 {
 			runStart = next.offset
 		}
 		runEnd = next.end()
-		if next.source != nil && isMostlyUnused(next.source, next.length) {
-			chunkStarts[getChunkStart(next.offset)] = true
-		}
 		return true
 	})
 	addCut(runStart, runEnd)

@@ -24,8 +24,10 @@ type Writer struct {
 
 	// operationMu serializes mutations and saves, and is held across I/O.
 	operationMu sync.Mutex
-	// fullDeadline is zero until a write finds the cluster full. operationMu guards it.
-	fullDeadline time.Time
+	// fullDeadline is zero until a write finds the cluster full, and untrimmedBytes
+	// counts the writes since trimOverlay. operationMu guards both.
+	fullDeadline   time.Time
+	untrimmedBytes int64
 
 	// mu guards the fields below and the blocks of content. It is never held
 	// across I/O, so reads, stat and the flushing of buffers by other writers

@@ -22,8 +22,30 @@ const (
 	statusReportWait = 2 * time.Second
 )
 
-func (l *leader) getUsage(ctx context.Context, _ *controlpb.GetUsageRequest) (*controlpb.Usage, error) {
-	return l.sumUsage(l.waitForReports(ctx, usageReportWait)), ctx.Err()
+func (l *leader) getUsage(ctx context.Context, request *controlpb.GetUsageRequest) (*controlpb.Usage, error) {
+	usage := l.sumUsage(l.waitForReports(ctx, usageReportWait))
+	if projects := l.projects.Load(); projects != nil {
+		(*projects)[request.Project].restrictUsage(usage)
+	}
+	return usage, ctx.Err()
+}
+
+// projectUsage is a project as of one round of reports.
+type projectUsage struct {
+	limit, total *namespacepb.Usage
+	// stored[shard-1] is the quota as that shard has it, or nil.
+	stored []*namespacepb.Quota
+}
+
+// restrictUsage turns the figures of the cluster into those of the project.
+func (p projectUsage) restrictUsage(usage *controlpb.Usage) {
+	if limit := p.limit.GetBytes(); limit > 0 {
+		usage.CapacityBytes, usage.UsedBytes = uint64(limit), uint64(p.total.Bytes)
+		usage.AvailableBytes = min(usage.AvailableBytes, uint64(max(limit-p.total.Bytes, 0)))
+	}
+	if limit := p.limit.GetInodes(); limit > 0 {
+		usage.InodeLimit, usage.InodeCount = uint64(limit), uint64(p.total.Inodes)
+	}
 }
 
 // waitForReports returns the health, once every node has reported or the leader
@@ -79,7 +101,9 @@ func (l *leader) aggregateUsage() error {
 	}
 	l.inodeCount.Store(inodeCount)
 
-	updates := planQuotaUpdates(reports, l.shards.client.Map().GetShard(ids.RootInode.Slot()))
+	rootShard := l.shards.client.Map().GetShard(ids.RootInode.Slot())
+	l.projects.Store(new(sumProjects(reports, rootShard)))
+	updates := planQuotaUpdates(reports, rootShard)
 	return l.shards.ForEach(ctx, func(ctx context.Context, shard ids.GroupID) error {
 		for _, update := range updates[shard-1] {
 			if err := l.shards.setQuota(ctx, update); err != nil {
@@ -90,28 +114,33 @@ func (l *leader) aggregateUsage() error {
 	})
 }
 
-// planQuotaUpdates returns the requests that bring each shard's quotas up to
-// date. Both slices are indexed by shard id minus 1. rootShard has the limits
-// that administrators set.
-func planQuotaUpdates(reports []*namespacepb.GetUsageResponse, rootShard ids.GroupID) [][]*namespacepb.SetQuotaRequest {
-	// stored[project][shard-1] is the quota as that shard has it, or nil.
-	stored := make(map[uint64][]*namespacepb.Quota)
+// sumProjects returns the projects in reports, which is indexed by shard id minus 1.
+// rootShard has the limits that administrators set.
+func sumProjects(reports []*namespacepb.GetUsageResponse, rootShard ids.GroupID) map[uint64]projectUsage {
+	projects := make(map[uint64]projectUsage)
 	for index, report := range reports {
 		for _, quota := range report.Quotas {
-			if stored[quota.Project] == nil {
-				stored[quota.Project] = make([]*namespacepb.Quota, len(reports))
+			project, exists := projects[quota.Project]
+			if !exists {
+				project = projectUsage{total: new(namespacepb.Usage), stored: make([]*namespacepb.Quota, len(reports))}
 			}
-			stored[quota.Project][index] = quota
+			project.stored[index] = quota
+			project.limit = project.stored[rootShard-1].GetLimit()
+			project.total.Bytes += quota.GetChargedBytes()
+			project.total.Inodes += quota.GetLocalUsage().GetInodes()
+			projects[quota.Project] = project
 		}
 	}
+	return projects
+}
+
+// planQuotaUpdates returns the requests that bring each shard's quotas up to
+// date. Both slices are indexed by shard id minus 1.
+func planQuotaUpdates(reports []*namespacepb.GetUsageResponse, rootShard ids.GroupID) [][]*namespacepb.SetQuotaRequest {
 	updates := make([][]*namespacepb.SetQuotaRequest, len(reports))
-	for project, quotas := range stored {
-		limit, total := quotas[rootShard-1].GetLimit(), &namespacepb.Usage{}
-		for _, quota := range quotas {
-			total.Bytes += quota.GetChargedBytes()
-			total.Inodes += quota.GetLocalUsage().GetInodes()
-		}
-		for index, quota := range quotas {
+	for project, usage := range sumProjects(reports, rootShard) {
+		limit, total := usage.limit, usage.total
+		for index, quota := range usage.stored {
 			shard := ids.GroupID(index + 1)
 			remote := &namespacepb.Usage{
 				Bytes: total.Bytes - quota.GetChargedBytes(), Inodes: total.Inodes - quota.GetLocalUsage().GetInodes(),

@@ -1385,7 +1385,9 @@ func (x *GroupReport) GetIsSettled() bool {
 }
 
 type GetUsageRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If not 0, each limit of this project replaces the cluster's figures.
+	Project       uint64 `protobuf:"varint,1,opt,name=project,proto3" json:"project,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1420,6 +1422,13 @@ func (*GetUsageRequest) Descriptor() ([]byte, []int) {
 	return file_controlpb_control_proto_rawDescGZIP(), []int{17}
 }
 
+func (x *GetUsageRequest) GetProject() uint64 {
+	if x != nil {
+		return x.Project
+	}
+	return 0
+}
+
 // Usage holds the statfs figures. Bytes are logical: raw bytes divided by the
 // number of copies.
 type Usage struct {
@@ -1428,8 +1437,10 @@ type Usage struct {
 	UsedBytes      uint64                 `protobuf:"varint,2,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
 	AvailableBytes uint64                 `protobuf:"varint,3,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
 	InodeCount     uint64                 `protobuf:"varint,4,opt,name=inode_count,json=inodeCount,proto3" json:"inode_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// 0 is unlimited.
+	InodeLimit    uint64 `protobuf:"varint,5,opt,name=inode_limit,json=inodeLimit,proto3" json:"inode_limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Usage) Reset() {
@@ -1486,6 +1497,13 @@ func (x *Usage) GetAvailableBytes() uint64 {
 func (x *Usage) GetInodeCount() uint64 {
 	if x != nil {
 		return x.InodeCount
+	}
+	return 0
+}
+
+func (x *Usage) GetInodeLimit() uint64 {
+	if x != nil {
+		return x.InodeLimit
 	}
 	return 0
 }
@@ -1696,15 +1714,18 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"member_ids\x18\x04 \x03(\rR\tmemberIds\x12\x1b\n" +
 	"\tvoter_ids\x18\x05 \x03(\rR\bvoterIds\x12\x1d\n" +
 	"\n" +
-	"is_settled\x18\x06 \x01(\bR\tisSettled\"\x11\n" +
-	"\x0fGetUsageRequest\"\x97\x01\n" +
+	"is_settled\x18\x06 \x01(\bR\tisSettled\"+\n" +
+	"\x0fGetUsageRequest\x12\x18\n" +
+	"\aproject\x18\x01 \x01(\x04R\aproject\"\xb8\x01\n" +
 	"\x05Usage\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18\x02 \x01(\x04R\tusedBytes\x12'\n" +
 	"\x0favailable_bytes\x18\x03 \x01(\x04R\x0eavailableBytes\x12\x1f\n" +
 	"\vinode_count\x18\x04 \x01(\x04R\n" +
-	"inodeCount\"*\n" +
+	"inodeCount\x12\x1f\n" +
+	"\vinode_limit\x18\x05 \x01(\x04R\n" +
+	"inodeLimit\"*\n" +
 	"\x12RecordNamesRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"\x15\n" +
 	"\x13RecordNamesResponseB:Z8github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpbb\x06proto3"

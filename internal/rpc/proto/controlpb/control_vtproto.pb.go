@@ -419,6 +419,7 @@ func (m *GetUsageRequest) CloneVT() *GetUsageRequest {
 		return (*GetUsageRequest)(nil)
 	}
 	r := new(GetUsageRequest)
+	r.Project = m.Project
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -439,6 +440,7 @@ func (m *Usage) CloneVT() *Usage {
 	r.UsedBytes = m.UsedBytes
 	r.AvailableBytes = m.AvailableBytes
 	r.InodeCount = m.InodeCount
+	r.InodeLimit = m.InodeLimit
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1087,6 +1089,9 @@ func (this *GetUsageRequest) EqualVT(that *GetUsageRequest) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
+	if this.Project != that.Project {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1113,6 +1118,9 @@ func (this *Usage) EqualVT(that *Usage) bool {
 		return false
 	}
 	if this.InodeCount != that.InodeCount {
+		return false
+	}
+	if this.InodeLimit != that.InodeLimit {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2370,6 +2378,11 @@ func (m *GetUsageRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Project != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Project))
+		i--
+		dAtA[i] = 0x8
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -2402,6 +2415,11 @@ func (m *Usage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.InodeLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InodeLimit))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.InodeCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InodeCount))
@@ -2988,6 +3006,9 @@ func (m *GetUsageRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.Project != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Project))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3009,6 +3030,9 @@ func (m *Usage) SizeVT() (n int) {
 	}
 	if m.InodeCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.InodeCount))
+	}
+	if m.InodeLimit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.InodeLimit))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6173,6 +6197,25 @@ func (m *GetUsageRequest) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: GetUsageRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Project", wireType)
+			}
+			m.Project = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Project |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6296,6 +6339,25 @@ func (m *Usage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.InodeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InodeLimit", wireType)
+			}
+			m.InodeLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InodeLimit |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
