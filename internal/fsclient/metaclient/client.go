@@ -54,6 +54,7 @@ type Client struct {
 	leases       *leasecache.Cache
 	channels     *channelPool
 	busyShards   busyShards
+	listings     listingTimes
 
 	waitsForOutage func() bool
 

@@ -57,6 +57,10 @@ func (c *Client) Link(ctx context.Context, caller *namespacepb.Caller, link *nam
 
 // Remove is unlink or rmdir.
 func (c *Client) Remove(ctx context.Context, caller *namespacepb.Caller, remove *namespacepb.Remove) (Result, error) {
+	if remove.Remover == nil {
+		remove.Remover = new(namespacepb.Remover)
+	}
+	remove.Remover.ListingAgeNs = int64(c.listings.getAge(remove.Directory))
 	return c.mutate(ctx, &namespacepb.MutateRequest{Caller: caller, Operation: &namespacepb.MutateRequest_Remove{Remove: remove}})
 }
 

@@ -35,11 +35,6 @@ func (c *Client) ListVersions(ctx context.Context, inode ids.Inode) ([]*namespac
 	}
 }
 
-// ListDeleted calls namespacepb.ListDeleted.
-func (c *Client) ListDeleted(ctx context.Context, request *namespacepb.ListDeletedRequest) (*namespacepb.ListDeletedResponse, error) {
-	return callShard(ctx, c, ids.Inode(request.Directory), namespacepb.ListDeleted, request)
-}
-
 // DirectoryPage is one linearizable page of a listing.
 type DirectoryPage struct {
 	*namespacepb.ReadDirectoryResponse
@@ -52,6 +47,9 @@ type DirectoryPage struct {
 // was deleted after the page was read. It overwrites request.Options.
 func (c *Client) ReadDirectory(ctx context.Context, request *namespacepb.ReadDirectoryRequest) (DirectoryPage, error) {
 	epoch := c.session.Epoch()
+	if len(request.AfterName) == 0 {
+		c.listings.recordListing(request.Directory)
+	}
 	request.Options = new(namespacepb.ReadOptions)
 	response, err := callVoter(ctx, c, ids.Inode(request.Directory), namespacepb.ReadDirectory, request)
 	if err == nil && request.WithStates {

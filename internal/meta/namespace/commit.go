@@ -69,7 +69,7 @@ func (e *execution) commit(inode *shardpb.InodeRecord, commit *namespacepb.Commi
 	if response.DiscardsSave {
 		previous.IsDiscarded = true
 	}
-	if err := e.publishVersion(inode, version, edit.extendsNewest); err != nil {
+	if err := e.publishVersion(inode, version, edit); err != nil {
 		return nil, err
 	}
 	err = e.applyChanges(inode, commit.Changes)
@@ -229,23 +229,16 @@ func (e *execution) storeDraft(
 	}
 	state := e.copyState(inode)
 	state.Version = makeVersion(draft, shortPageExtents)
-	return state, e.retireVersion(inode, draft, queueTransient)
+	return state, e.retireTransientVersion(inode, draft)
 }
 
-func (e *execution) publishVersion(inode *shardpb.InodeRecord, version *shardpb.VersionRecord, extendsNewest bool) error {
+func (e *execution) publishVersion(inode *shardpb.InodeRecord, version *shardpb.VersionRecord, edit versionEdit) error {
 	attributes, replaced := inode.Attributes, inode.Newest
-	if extendsNewest {
+	if edit.extendsNewest {
 		version.ExtendsFrom = replaced.GetExtendsFrom()
 	}
-	if replaced != nil {
-		queue := queueTransient
-		if !extendsNewest && attributes.LinkCount > 0 {
-			queue = queueHistory
-			replaced.MtimeNs, replaced.ReplacedNs = attributes.MtimeNs, e.now
-		}
-		if err := e.retireVersion(inode, replaced, queue); err != nil {
-			return err
-		}
+	if err := e.retireNewest(inode, edit, version.Root); err != nil {
+		return err
 	}
 	if err := e.addUsage(inode, getGrowth(inode, version.Root), 0); err != nil {
 		return err
