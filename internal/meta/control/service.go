@@ -153,6 +153,8 @@ func (s *Service) newRedirect() error {
 	redirect := fserr.New(fserr.NotLeader, "this node does not lead the control group")
 	if group := s.group.Load(); group != nil {
 		redirect.Redirect = group.GetStatus().Leader.Address
+	} else if s.options.Client.Map() == nil {
+		redirect.Message = "this node has no data; it waits for the other metadata nodes, or for 'vulcan backup restore'"
 	}
 	// A node without a replica never learns the leader. Unless it names a replica,
 	// a caller has to try every other metadata node of a large cluster first.
