@@ -1,0 +1,42 @@
+package meta_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
+	"github.com/vulcan-fs/vulcan/internal/meta"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+)
+
+func TestG4SessionThatReachesOnlyAFollowerSurvives(t *testing.T) {
+	c := startCluster(t, meta.Options{SessionTimeout: 3 * time.Second})
+	ctx, incarnation := t.Context(), c.admin.Map().Record().GetIncarnation()
+	openSession := func(nonce uint64) *controlpb.RenewSessionRequest {
+		request := &controlpb.OpenSessionRequest{Nonce: nonce, Incarnation: incarnation}
+		response, err := controlclient.Call(ctx, c.admin, controlpb.OpenSession, request)
+		require.NoError(t, err)
+		return &controlpb.RenewSessionRequest{SessionId: response.SessionId, Incarnation: incarnation}
+	}
+	relayed := openSession(1)
+	isRedirectedBy := func(address string) bool {
+		_, err := controlpb.RenewSession.Call(ctx, c.admin.Endpoint().Pool, address, relayed)
+		return fserr.Is(err, fserr.NotLeader)
+	}
+	follower := c.addresses[0]
+	if !isRedirectedBy(follower) {
+		follower = c.addresses[1]
+	}
+	// This session is younger and never renews, so its end proves that the timeout has passed.
+	openSession(2)
+	require.Eventually(t, func() bool {
+		isRedirectedBy(follower)
+		status, err := c.admin.GetStatus(ctx)
+		return err == nil && status.SessionCount < 2
+	}, waitTimeout, waitInterval)
+	_, err := controlclient.Call(ctx, c.admin, controlpb.RenewSession, relayed)
+	require.NoError(t, err)
+}
