@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/base/watch"
 	"github.com/vulcan-fs/vulcan/internal/cluster/blockcache"
 	"github.com/vulcan-fs/vulcan/internal/cluster/clustertime"
@@ -203,6 +204,10 @@ func (node *Node) newMembership(registration *controlclient.Registration) *membe
 		FindGarbage: func(ctx context.Context, blocks []blockstore.Info) (map[block.Hash]bool, error) {
 			cycle, _ := registration.WatchCycle()
 			return sweeper.FindGarbage(ctx, cycle, blocks)
+		},
+		GetCycleEpoch: func() ids.Epoch {
+			cycle, _ := registration.WatchCycle()
+			return ids.Epoch(cycle.GetEpoch())
 		},
 		OnPass: func() {
 			node.scheduleCompaction()

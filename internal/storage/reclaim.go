@@ -67,7 +67,7 @@ func (node *Node) sweepCycle(ctx context.Context, member *membership, cycle *con
 	if err != nil {
 		return err
 	}
-	audit := repair.Audit{Missing: result.Missing}
+	audit := repair.Audit{Missing: result.Missing, CycleEpoch: ids.Epoch(cycle.Epoch)}
 	if !result.IsTruncated() {
 		audit.Version = ids.MapVersion(cycle.MapVersion)
 	}

@@ -27,6 +27,8 @@ const (
 type Audit struct {
 	// Missing holds the marks of the referenced blocks that the node owns and lacks.
 	Missing []placement.Mark
+	// CycleEpoch identifies the cycle.
+	CycleEpoch ids.Epoch
 	// Version is the map version at which the cycle began, or 0 if Missing is incomplete.
 	Version ids.MapVersion
 }
@@ -57,14 +59,10 @@ func (repairer *Repairer) runAudits(ctx context.Context) {
 			audit.Missing = repairer.filterMissing(audit.Missing)
 			if len(audit.Missing) > 0 && time.Since(lastRequest) >= auditRequestInterval {
 				lastRequest = time.Now()
-				isHeld := repairer.requestRepair(ctx, audit.Missing)
-				unavailable := slices.DeleteFunc(repairer.filterMissing(audit.Missing), func(mark placement.Mark) bool {
-					return isHeld[mark]
-				})
-				repairer.unavailableCount.Store(int64(len(unavailable)))
+				unheld := repairer.requestRepair(ctx, audit)
 				if areHoldersAsked = repairer.isFull(); areHoldersAsked {
 					// The holders keep offering the others, and count those that are degraded.
-					audit.Missing = unavailable
+					audit.Missing = unheld
 				}
 			}
 		}
@@ -88,19 +86,21 @@ func (repairer *Repairer) filterMissing(marks []placement.Mark) []placement.Mark
 	})
 }
 
-// requestRepair returns those of the missing marks that another holder has.
-func (repairer *Repairer) requestRepair(ctx context.Context, missing []placement.Mark) map[placement.Mark]bool {
+// requestRepair returns the missing marks that no holder has confirmed. They count as
+// unavailable if all holders answered, and none can have swept them in a later cycle.
+func (repairer *Repairer) requestRepair(ctx context.Context, audit Audit) (unheld []placement.Mark) {
 	ctx, cancel := context.WithTimeout(ctx, compareTimeout)
 	defer cancel()
 	var calls errgroup.Group
 	calls.SetLimit(auditRequestConcurrency)
 	var mu sync.Mutex
-	isHeld := make(map[placement.Mark]bool)
-	for holder, request := range repairer.planRequests(missing) {
+	isHeld, latestEpoch := make(map[placement.Mark]bool), audit.CycleEpoch
+	for holder, request := range repairer.planRequests(audit.Missing) {
 		calls.Go(func() error {
 			response, err := storagepb.RequestRepair.Call(ctx, repairer.options.Pool, holder.Address, request)
 			mu.Lock()
 			defer mu.Unlock()
+			latestEpoch = max(latestEpoch, ids.Epoch(response.GetCycleEpoch()))
 			for _, mark := range response.GetStoredMarks() {
 				isHeld[placement.Mark(mark)] = true
 			}
@@ -109,8 +109,12 @@ func (repairer *Repairer) requestRepair(ctx context.Context, missing []placement
 	}
 	err := calls.Wait()
 	repairer.options.Logger.Info("requested referenced blocks that this node lacks",
-		"count", len(missing), "found_count", len(isHeld), "error", err)
-	return isHeld
+		"count", len(audit.Missing), "found_count", len(isHeld), "error", err)
+	unheld = slices.DeleteFunc(repairer.filterMissing(audit.Missing), func(mark placement.Mark) bool { return isHeld[mark] })
+	if err == nil && latestEpoch == audit.CycleEpoch {
+		repairer.unavailableCount.Store(int64(len(unheld)))
+	}
+	return unheld
 }
 
 func (repairer *Repairer) planRequests(missing []placement.Mark) map[*placement.Node]*storagepb.RequestRepairRequest {
@@ -141,7 +145,8 @@ func (repairer *Repairer) HandleRequestRepair(_ context.Context, request *storag
 		repairer.MarkDirty(placement.Group(group))
 	}
 	isAbsent := func(mark uint64) bool { return !repairer.hasMark(placement.Mark(mark)) }
-	return &storagepb.RequestRepairResponse{StoredMarks: slices.DeleteFunc(request.Marks, isAbsent)}, nil
+	stored := slices.DeleteFunc(request.Marks, isAbsent)
+	return &storagepb.RequestRepairResponse{StoredMarks: stored, CycleEpoch: uint64(repairer.options.GetCycleEpoch())}, nil
 }
 
 func (repairer *Repairer) hasMark(mark placement.Mark) bool {

@@ -77,6 +77,8 @@ type Options struct {
 	// FindGarbage returns those of blocks, which are in hash order, that the
 	// latest complete marks identify as garbage.
 	FindGarbage func(ctx context.Context, blocks []blockstore.Info) (map[block.Hash]bool, error)
+	// GetCycleEpoch returns the epoch of the latest GC cycle that the node knows.
+	GetCycleEpoch func() ids.Epoch
 	// OnPass is called after each pass, which may have changed the Status and
 	// deleted blocks.
 	OnPass     func()

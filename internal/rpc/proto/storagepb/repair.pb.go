@@ -233,7 +233,9 @@ func (x *RequestRepairRequest) GetMarks() []uint64 {
 type RequestRepairResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Those marks of the request for which the node has a block.
-	StoredMarks   []uint64 `protobuf:"fixed64,1,rep,packed,name=stored_marks,json=storedMarks,proto3" json:"stored_marks,omitempty"`
+	StoredMarks []uint64 `protobuf:"fixed64,1,rep,packed,name=stored_marks,json=storedMarks,proto3" json:"stored_marks,omitempty"`
+	// The epoch of the latest GC cycle that the node knew after it had looked them up.
+	CycleEpoch    uint64 `protobuf:"varint,2,opt,name=cycle_epoch,json=cycleEpoch,proto3" json:"cycle_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -273,6 +275,13 @@ func (x *RequestRepairResponse) GetStoredMarks() []uint64 {
 		return x.StoredMarks
 	}
 	return nil
+}
+
+func (x *RequestRepairResponse) GetCycleEpoch() uint64 {
+	if x != nil {
+		return x.CycleEpoch
+	}
+	return 0
 }
 
 // The payload is arbitrary.
@@ -378,9 +387,11 @@ const file_storagepb_repair_proto_rawDesc = "" +
 	"\x0favailable_bytes\x18\x02 \x01(\x04R\x0eavailableBytes\"D\n" +
 	"\x14RequestRepairRequest\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\x12\x14\n" +
-	"\x05marks\x18\x02 \x03(\x06R\x05marks\":\n" +
+	"\x05marks\x18\x02 \x03(\x06R\x05marks\"[\n" +
 	"\x15RequestRepairResponse\x12!\n" +
-	"\fstored_marks\x18\x01 \x03(\x06R\vstoredMarks\"&\n" +
+	"\fstored_marks\x18\x01 \x03(\x06R\vstoredMarks\x12\x1f\n" +
+	"\vcycle_epoch\x18\x02 \x01(\x04R\n" +
+	"cycleEpoch\"&\n" +
 	"\vEchoRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"\x0e\n" +
 	"\fEchoResponseB:Z8github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepbb\x06proto3"

@@ -104,6 +104,7 @@ func (m *RequestRepairResponse) CloneVT() *RequestRepairResponse {
 		return (*RequestRepairResponse)(nil)
 	}
 	r := new(RequestRepairResponse)
+	r.CycleEpoch = m.CycleEpoch
 	if rhs := m.StoredMarks; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -272,6 +273,9 @@ func (this *RequestRepairResponse) EqualVT(that *RequestRepairResponse) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.CycleEpoch != that.CycleEpoch {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -556,6 +560,11 @@ func (m *RequestRepairResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CycleEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CycleEpoch))
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.StoredMarks) > 0 {
 		for iNdEx := len(m.StoredMarks) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -719,6 +728,9 @@ func (m *RequestRepairResponse) SizeVT() (n int) {
 	_ = l
 	if len(m.StoredMarks) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.StoredMarks)*8)) + len(m.StoredMarks)*8
+	}
+	if m.CycleEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CycleEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1404,6 +1416,25 @@ func (m *RequestRepairResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field StoredMarks", wireType)
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CycleEpoch", wireType)
+			}
+			m.CycleEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CycleEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
