@@ -3,10 +3,12 @@ package operations
 import (
 	"crypto/rand"
 	"errors"
+	"io/fs"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -55,4 +57,35 @@ func TestLowSpaceDiscardsOnlyOldestHistoryOfHeaviestProject(t *testing.T) {
 	f.RequireCommand("restore", "/samples")
 	require.Equal(t, "original", f.RequireCommand("cat", "/samples"))
 	f.RequireCommand("fsck")
+}
+
+func TestHistoryExpiresAfterRetention(t *testing.T) {
+	t.Parallel()
+	configure := func(_ localcluster.Node, file *config.File) {
+		file.Meta.GCInterval.Duration, file.Meta.Retention = 100*time.Millisecond, &config.Duration{Duration: time.Second}
+	}
+	f := fixture{testcluster.Start(t, testcluster.Options{StorageCount: 3, Configure: configure}), t}
+	files := f.Connect(t)
+	writeFiles(t, files, "/tree", 1)
+	require.NoError(t, files.Remove(t.Context(), "/tree/0"))
+	f.waitUntil("the deleted file has no history", func() bool {
+		_, err := files.History(t.Context(), "/tree/0")
+		return errors.Is(err, fs.ErrNotExist)
+	})
+}
+
+func TestRestoreReportsDeletionThatIsPartlyReclaimed(t *testing.T) {
+	f := startFixture(t, 3)
+	ctx, files := t.Context(), f.Connect(t)
+	writeFiles(t, files, "/tree", 2)
+	_, err := files.ReadDir(ctx, "/tree")
+	require.NoError(t, errors.Join(err, files.Remove(ctx, "/tree/0")))
+	f.collectGarbage("--retention", "0s")
+	require.NoError(t, errors.Join(files.Remove(ctx, "/tree/1"), files.Remove(ctx, "/tree")))
+
+	result := f.RunCommand("restore", "/tree")
+	require.Equal(t, 1, result.ExitCode)
+	require.Contains(t, result.Stderr, "restore /tree: the history is incomplete before")
+	_, err = files.Stat(ctx, "/tree/1")
+	require.NoError(t, err)
 }

@@ -1,0 +1,55 @@
+# History that can reproduce an instant
+
+## Problem
+
+Release 0.3.0 recorded only when an entry was deleted or a version overwritten. A restore of a directory returned the last
+inode of every name that it had ever lost. An old SQLite journal came back and rolled 1,000 committed rows back to 1. An editor
+that renames the old file left no trace under the edited name. History was one queue per shard, aged by the hybrid clock, and
+one node with under 5% free for 8 s discarded all of it.
+
+## What is recorded
+
+| Option | Result |
+| --- | --- |
+| Periodic snapshots of all shards | Not built: the instant before a mistake falls between two of them |
+| Keep the block list of every appended version | Not built: up to 64 extents per append, for a day. The old contents are a prefix of the new, so the size is enough |
+| A queue and a byte counter per project, written by each mutation | Not built: a read and a write more per mutation, and a migration for the old queue |
+| One queue for mutations, which garbage collection moves to per-project batches | Chosen. The same step converts the history of 0.3.0 |
+
+Cost in a one-shard state machine without Raft, 10,000 operations, three alternating runs. The machine had a load of 180 on 32
+cores, so the allocations are the better measure. The batching by garbage collection is not included.
+
+| Operation | Before | After | Further keys written |
+| --- | --- | --- | --- |
+| Create and first save | 123 allocations, 38–45 µs | 123, 39–41 µs | 0 |
+| Unlink | 108, 53–68 µs | 111, 61–68 µs | 0 |
+| Append | 75, 30–39 µs | 81, 35–43 µs | 1 |
+| Rename | 115, 57–70 µs | 121, 78–99 µs | 2 |
+
+A participant resolves a transaction after the call has returned. With each shard's own time, a renamed file would have two
+names or none for a while, so the decision carries one time for all.
+
+Completeness is kept per inode as well as per project. A directory can change its project, and a tree that has not changed
+should stay restorable when a neighbour's history is trimmed.
+
+## When a deletion began
+
+The shards see single removals. The first guess was the final run of removals without a long pause. It fails the SQLite case:
+the commit ends with the unlink of the journal, milliseconds before `rm -rf`, and the instant before that has a hot journal.
+The remover's process alone fails for a program that commits and then removes the tree, and for one `rm` per file. The last
+listing alone fails when someone runs `ls` during the deletion. So a removal records its process and the age of the mount's
+last listing of the directory. An earlier removal belongs to the deletion if it shares two of three signs: the same process,
+a time after the deletion's first listing, and a pause of at most 1 s. An entry that no listing showed never joins a recursive
+deletion. This remains an inference. A wrong one still gives a tree that existed, and the command prints the instant and how
+many nearby removals it left alone.
+
+## Retention and low space
+
+History ages by the control leader's ticks, summed in each shard. Time around an election is not counted, and neither is the
+time until garbage collection first sees an item. Both errors lengthen retention.
+
+Under low space, the projects with the most history are cut to a common size, as far as the deficit requires. Bytes that are
+discarded but not swept count against the deficit, or each 2 s cycle would discard them again. A partial update counts only
+the bytes that it replaced, or a database would look like the heaviest project. Blocks that a clone shares are still counted, so
+a trim can free less than planned, and the next cycle continues. With 113 versions of 1 MiB on nodes of 128 MiB, 98 remained, and
+another project lost nothing; the old rule kept only the current one.
