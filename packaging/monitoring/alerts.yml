@@ -51,7 +51,11 @@ groups:
         expr: vulcan_control_available_bytes / vulcan_control_capacity_bytes < 0.2
         for: 15m
         labels: { severity: warning }
-        annotations: { summary: "Less than 20% of the space is available. History is discarded at 15%." }
+        annotations: { summary: "Less than 20% of the space is available. History is trimmed at 15%." }
+      - alert: VulcanHistoryDiscarded
+        expr: increase(vulcan_control_history_discarded_bytes_total[1h]) > 0
+        labels: { severity: warning }
+        annotations: { summary: "History was discarded early for lack of space. vulcan status names the projects." }
       - alert: VulcanCorruptBlocks
         expr: increase(vulcan_storage_corrupt_blocks_total[1h]) > 0
         labels: { severity: warning }
