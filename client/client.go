@@ -29,6 +29,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/fsclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
@@ -66,6 +67,7 @@ type Client struct {
 	endpoint    *rpc.Endpoint
 	core        *fsclient.Client
 	meta        *metaclient.Client
+	files       *openfile.Table
 	caller      *namespacepb.Caller
 	parallelism int
 }
@@ -95,6 +97,7 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 		return nil, convertError(err)
 	}
 	client := &Client{endpoint: endpoint, core: core, meta: core.Meta, parallelism: cmp.Or(options.Parallelism, defaultParallelism)}
+	client.files = openfile.NewTable(core, nil, options.Registerer)
 	return client.WithUser(user), nil
 }
 

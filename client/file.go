@@ -10,7 +10,7 @@ import (
 	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
-	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -26,28 +26,20 @@ type File struct {
 	lockOwner   uint64
 	isClosed    atomic.Bool
 
-	// Exactly one of these is set. position guards the state of directory.
-	reader    *filedata.Reader
-	writer    *filedata.Writer
+	handle *openfile.Handle
+	// calls counts the calls on handle. callsMu orders their starts against the setting of isClosed.
+	calls   sync.WaitGroup
+	callsMu sync.Mutex
+	// endLockWaits ends lockWaitCtx, and with it the waits of Lock and LockRange.
+	lockWaitCtx  context.Context
+	endLockWaits context.CancelFunc
+	// directory is nil for a regular file. position guards its state.
 	directory *directoryReader
 
-	// position serializes Read, Write, Seek and ReadDir. It is locked before mu.
+	// position serializes Read, Write, Seek and ReadDir.
 	position struct {
 		sync.Mutex
 		offset int64
-	}
-
-	mu struct {
-		sync.Mutex
-		// attributes is as of the open or the latest save or rebase.
-		attributes *namespacepb.Attributes
-		// isFollowing is set until the working copy is first used. Until then
-		// it stands for the newest version (F2).
-		isFollowing bool
-		// lockSession holds the file's lock, or is 0.
-		lockSession ids.SessionID
-		// mayHoldLock is set if a lock call timed out, and may have taken the lock.
-		mayHoldLock bool
 	}
 }
 
@@ -60,65 +52,52 @@ func (f *File) wrapError(operation string, err error) error {
 	return wrapPathError(operation, f.path, err)
 }
 
-// beginAccess checks that the file's contents are open for access, and fixes
-// the version on which the working copy is based.
-func (f *File) beginAccess(access namespacepb.Access) error {
-	switch {
-	case f.isClosed.Load():
+// useHandle runs use unless the file is closed.
+func (f *File) useHandle(use func() error) error {
+	f.callsMu.Lock()
+	if f.isClosed.Load() {
+		f.callsMu.Unlock()
 		return fs.ErrClosed
-	case f.access&access != access:
-		return syscall.EBADF
-	case f.directory != nil:
-		return syscall.EISDIR
 	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if !f.mu.isFollowing {
-		return nil
-	}
-	newest, err := f.client.meta.GetState(f.ctx, f.inode)
-	if err == nil {
-		err = f.rebaseLocked(newest.InodeState, newest.Epoch)
-	}
-	return err
+	f.calls.Add(1)
+	f.callsMu.Unlock()
+	defer f.calls.Done()
+	return use()
 }
 
-// rebaseLocked moves a working copy without unsaved changes to a newer version.
-func (f *File) rebaseLocked(newest *namespacepb.InodeState, epoch ids.Epoch) error {
-	isRebased, err := f.writer.Rebase(f.ctx, filedata.NewVersion(newest, epoch))
-	if err != nil {
-		return err
-	}
-	if f.mu.isFollowing = false; isRebased {
-		f.mu.attributes = newest.Attributes
-	}
-	return nil
+// useContents is useHandle for a call that needs access to the file's contents.
+func (f *File) useContents(access namespacepb.Access, use func() error) error {
+	return f.useHandle(func() error {
+		switch {
+		case f.access&access != access:
+			return syscall.EBADF
+		case f.directory != nil:
+			return syscall.EISDIR
+		default:
+			return use()
+		}
+	})
 }
 
 func (f *File) getSize() int64 {
-	switch {
-	case f.reader != nil:
-		return f.reader.Size()
-	case f.writer != nil:
-		return f.writer.GetStatus().Size
-	default:
-		return 0
-	}
+	return f.handle.GetSize()
 }
 
-func (f *File) getContents() filedata.Source {
-	if f.reader != nil {
-		return f.reader
-	}
-	return f.writer
+func (f *File) getActor() openfile.Actor {
+	return openfile.Actor{Caller: f.client.caller}
 }
 
 // ReadAt implements io.ReaderAt. Every byte is verified against its block's hash.
-func (f *File) ReadAt(buffer []byte, offset int64) (int, error) {
-	if err := cmp.Or(checkOffset(offset), f.beginAccess(namespacepb.AccessRead)); err != nil {
-		return 0, f.wrapError("read", err)
-	}
-	count, err := f.getContents().ReadAt(f.ctx, buffer, offset)
+func (f *File) ReadAt(buffer []byte, offset int64) (count int, err error) {
+	err = f.useContents(namespacepb.AccessRead, func() error {
+		if err := checkOffset(offset); err != nil {
+			return err
+		}
+		borrowed, err := f.handle.Read(f.ctx, 0, buffer, offset)
+		defer borrowed.Release()
+		count = copy(buffer, borrowed.Data)
+		return err
+	})
 	if err == nil && count < len(buffer) {
 		return count, io.EOF
 	}
@@ -139,24 +118,25 @@ func (f *File) Read(buffer []byte) (int, error) {
 
 // WriteAt implements io.WriterAt. It fails with EINVAL after O_APPEND.
 func (f *File) WriteAt(data []byte, offset int64) (int, error) {
-	err := f.beginWriteAt(offset)
-	if err == nil {
-		err = f.writer.WriteAt(f.ctx, data, offset)
-	}
+	err := f.useContents(namespacepb.AccessWrite, func() error {
+		if err := f.checkWriteOffset(offset); err != nil {
+			return err
+		}
+		return f.handle.WriteAt(f.ctx, f.getActor(), data, offset)
+	})
 	if err != nil {
 		return 0, f.wrapError("write", err)
 	}
 	return len(data), nil
 }
 
-// beginWriteAt refuses an appender, whose save would then replace the bytes of
+// checkWriteOffset refuses an appender, whose save would then replace the bytes of
 // other appenders (F4).
-func (f *File) beginWriteAt(offset int64) error {
-	err := cmp.Or(checkOffset(offset), f.beginAccess(namespacepb.AccessWrite))
-	if err == nil && f.isAppending {
+func (f *File) checkWriteOffset(offset int64) error {
+	if f.isAppending {
 		return syscall.EINVAL
 	}
-	return err
+	return checkOffset(offset)
 }
 
 // Write implements io.Writer. After O_APPEND, a save adds the written bytes to
@@ -169,10 +149,7 @@ func (f *File) Write(data []byte) (int, error) {
 		f.position.offset += int64(count)
 		return count, err
 	}
-	err := f.beginAccess(namespacepb.AccessWrite)
-	if err == nil {
-		err = f.writer.Append(f.ctx, data)
-	}
+	err := f.useContents(namespacepb.AccessWrite, func() error { return f.handle.Append(f.ctx, f.getActor(), data) })
 	if err != nil {
 		return 0, f.wrapError("write", err)
 	}
@@ -184,19 +161,23 @@ func (f *File) Write(data []byte) (int, error) {
 func (f *File) Seek(offset int64, whence int) (int64, error) {
 	f.position.Lock()
 	defer f.position.Unlock()
-	if err := f.beginAccess(0); err != nil {
-		return 0, f.wrapError("seek", err)
-	}
-	switch whence {
-	case io.SeekStart:
-	case io.SeekCurrent:
-		offset += f.position.offset
-	case io.SeekEnd:
-		offset += f.getSize()
-	default:
-		return 0, f.wrapError("seek", syscall.EINVAL)
-	}
-	if err := checkOffset(offset); err != nil {
+	err := f.useContents(0, func() error {
+		switch whence {
+		case io.SeekStart:
+		case io.SeekCurrent:
+			offset += f.position.offset
+		case io.SeekEnd:
+			attributes, err := f.handle.StatForSize(f.ctx, 0)
+			if err != nil {
+				return err
+			}
+			offset += int64(attributes.Size)
+		default:
+			return syscall.EINVAL
+		}
+		return checkOffset(offset)
+	})
+	if err != nil {
 		return 0, f.wrapError("seek", err)
 	}
 	f.position.offset = offset
@@ -212,46 +193,46 @@ func checkOffset(offset int64) error {
 
 // Truncate cuts or zero-extends the working copy.
 func (f *File) Truncate(size int64) error {
-	err := cmp.Or(checkOffset(size), f.beginAccess(namespacepb.AccessWrite))
-	if err == nil {
-		err = f.writer.Truncate(size)
-	}
-	return f.wrapError("truncate", err)
+	return f.wrapError("truncate", f.useContents(namespacepb.AccessWrite, func() error {
+		if err := checkOffset(size); err != nil {
+			return err
+		}
+		return f.handle.Truncate(f.ctx, f.getActor(), size)
+	}))
 }
 
 // CopyRange copies up to length bytes of source to offset by sharing blocks, and
 // returns the count, which is short only at the end of source. It fails with EINVAL
 // after O_APPEND, and if source is f and the ranges overlap.
-func (f *File) CopyRange(source *File, sourceOffset, offset, length int64) (int64, error) {
-	if err := cmp.Or(checkOffset(sourceOffset), source.beginAccess(namespacepb.AccessRead)); err != nil {
-		return 0, source.wrapError("copy", err)
+func (f *File) CopyRange(source *File, sourceOffset, offset, length int64) (count int64, err error) {
+	copyRange := func() (err error) {
+		if err := cmp.Or(checkOffset(sourceOffset), checkOffset(length), f.checkWriteOffset(offset)); err != nil {
+			return err
+		}
+		count, err = f.handle.CopyRange(f.ctx, f.getActor(), source.handle, sourceOffset, offset, length)
+		return err
 	}
-	if err := cmp.Or(checkOffset(length), f.beginWriteAt(offset)); err != nil {
-		return 0, f.wrapError("copy", err)
-	}
-	count, err := f.writer.CopyRange(f.ctx, source.getContents(), sourceOffset, offset, length)
-	return count, f.wrapError("copy", err)
+	err = source.useContents(namespacepb.AccessRead, func() error {
+		return f.wrapError("copy", f.useContents(namespacepb.AccessWrite, copyRange))
+	})
+	return count, source.wrapError("copy", err)
 }
 
 // Stat describes the version that is open, or the working copy.
 func (f *File) Stat() (fs.FileInfo, error) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.isClosed.Load() {
-		return nil, f.wrapError("stat", fs.ErrClosed)
-	}
-	attributes := f.mu.attributes
-	if f.directory != nil || f.mu.isFollowing {
-		state, err := f.client.meta.GetState(f.ctx, f.inode)
-		if err != nil {
-			return nil, f.wrapError("stat", err)
+	var attributes *namespacepb.Attributes
+	err := f.useHandle(func() error {
+		if f.directory != nil {
+			state, err := f.client.meta.GetState(f.ctx, f.inode)
+			attributes = state.GetAttributes()
+			return err
 		}
-		attributes = state.Attributes
-	} else if f.writer != nil {
-		if status := f.writer.GetStatus(); status.Dirty {
-			attributes = attributes.CloneVT()
-			attributes.Size, attributes.MtimeNs = uint64(status.Size), status.ModifyTime
-		}
+		current, err := f.handle.Stat(f.ctx)
+		attributes = current.Attributes
+		return err
+	})
+	if err != nil {
+		return nil, f.wrapError("stat", err)
 	}
 	return newFileInfo(f.path, attributes), nil
 }
@@ -286,48 +267,31 @@ func (f *File) ReadDir(limit int) ([]fs.DirEntry, error) {
 // is on three nodes and every later open sees this version or a newer one. After
 // a failure the previous version stays intact, and the File cannot save again.
 func (f *File) Sync() error {
-	if f.isClosed.Load() {
-		return f.wrapError("sync", fs.ErrClosed)
-	}
-	return f.wrapError("sync", f.saveVersion())
+	return f.wrapError("sync", f.useHandle(func() error { return f.handle.Sync(f.ctx) }))
 }
 
-func (f *File) saveVersion() error {
-	if f.writer == nil {
-		return nil
-	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	saved, err := f.writer.Save(f.ctx, filedata.SaveOptions{Session: f.mu.lockSession})
-	if err == nil && saved != nil {
-		f.mu.attributes = saved.State.Attributes
-	}
-	return err
-}
-
-// Close saves like Sync, then releases the file and its lock.
+// Close saves like Sync, then releases the file and its locks.
 func (f *File) Close() error {
-	if f.isClosed.Swap(true) {
+	if !f.beginClose() {
 		return f.wrapError("close", fs.ErrClosed)
 	}
-	saveErr := f.saveVersion()
-	return f.wrapError("close", cmp.Or(saveErr, f.releaseResources()))
+	return f.wrapError("close", f.handle.Close(f.ctx))
 }
 
 // Discard closes the file without saving. It does nothing after Close, so it
 // can be deferred.
 func (f *File) Discard() {
-	if !f.isClosed.Swap(true) {
-		_ = f.releaseResources() // A lock that cannot be released ends with the session.
+	if f.beginClose() {
+		_ = f.handle.Discard(f.ctx) // A lock that cannot be released ends with the session.
 	}
 }
 
-func (f *File) releaseResources() error {
-	if f.reader != nil {
-		f.reader.Close()
-	}
-	if f.writer != nil {
-		f.writer.Close()
-	}
-	return f.releaseLock()
+// beginClose waits for the calls in progress. It reports false if the file was already closed.
+func (f *File) beginClose() bool {
+	f.callsMu.Lock()
+	wasClosed := f.isClosed.Swap(true)
+	f.callsMu.Unlock()
+	f.endLockWaits()
+	f.calls.Wait()
+	return !wasClosed
 }

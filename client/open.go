@@ -8,8 +8,8 @@ import (
 	"os"
 	"syscall"
 
-	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -88,38 +88,23 @@ func (c *Client) openState(ctx context.Context, path string, state metaclient.St
 	if err := c.checkAccess(state, access); err != nil && !isCreated {
 		return nil, err
 	}
-	file := &File{ctx: ctx, client: c, path: path, inode: state.GetInode(), access: access, isAppending: flags&os.O_APPEND != 0, lockOwner: rand.Uint64()}
-	file.mu.attributes = state.Attributes
-	var err error
-	switch {
-	case state.IsDirectory():
-		file.directory = &directoryReader{client: c, path: path, directory: file.inode}
-	case isWritable:
-		err = file.openWriter(state, flags&os.O_TRUNC != 0, isCreated)
-	default:
-		file.reader, err = c.core.Files.OpenReader(ctx, filedata.NewVersion(state.InodeState, state.Epoch))
+	if !isWritable {
+		flags &^= os.O_TRUNC
 	}
+	request := openfile.OpenRequest{Actor: openfile.Actor{Caller: c.caller}, Flags: flags, IsCreator: isCreated}
+	handle, err := c.files.OpenState(ctx, state, request)
 	if err != nil {
 		return nil, err
 	}
+	file := &File{
+		ctx: ctx, client: c, path: path, inode: state.GetInode(), handle: handle,
+		access: access, isAppending: flags&os.O_APPEND != 0, lockOwner: rand.Uint64(),
+	}
+	file.lockWaitCtx, file.endLockWaits = context.WithCancel(ctx)
+	if state.IsDirectory() {
+		file.directory = &directoryReader{client: c, path: path, directory: file.inode}
+	}
 	return file, nil
-}
-
-func (f *File) openWriter(state metaclient.State, shouldTruncate, isCreated bool) (err error) {
-	if f.writer, err = f.client.core.Files.OpenWriter(f.ctx, filedata.NewVersion(state.InodeState, state.Epoch)); err != nil {
-		return err
-	}
-	f.mu.isFollowing = !shouldTruncate && (!f.isAppending || f.access&namespacepb.AccessRead != 0)
-	if shouldTruncate && !isCreated {
-		// An unsaved truncation would make the first save replace what others append (F4).
-		if err = f.writer.Truncate(0); err == nil && f.isAppending {
-			err = f.saveVersion()
-		}
-		if err != nil {
-			f.writer.Close()
-		}
-	}
-	return err
 }
 
 // ReadFile returns one whole version of a file.

@@ -312,7 +312,7 @@ func testReadOnlySQLiteWALConnectionMixesNoTransactions(t *testing.T, f fixture)
 	read, _ = connectSQLite(t, "-readonly", f.a+"/copy")
 	require.Equal(t, "0", read("PRAGMA busy_timeout"))
 	runShell(t, f.b, `sqlite3 copy 'UPDATE a SET n = 2'`)
-	require.Contains(t, read(query), "error")
+	require.Equal(t, "2|1", read(query))
 }
 
 func testLMDBOnOneMountOnly(t *testing.T, f fixture) {

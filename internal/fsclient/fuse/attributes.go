@@ -1,19 +1,16 @@
 package fuse
 
 import (
+	"context"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 const (
-	// attributeTimeout lets stat and fstat use the attributes that the LOOKUP
-	// of their path walk or open has just returned. It is also the longest that
-	// fstat of a read-only descriptor lags behind another mount.
-	attributeTimeout = 100 * time.Millisecond
-
 	// preferredIOBytes is st_blksize. htslib and coreutils size their buffers
 	// by it, and each write call is one request.
 	preferredIOBytes = 128 << 10
@@ -30,75 +27,60 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fus
 	if err != nil {
 		return fs.toStatus(err)
 	}
-	if w := n.acquireWorkingCopy(); w != nil {
-		defer w.release(ctx)
-		if err := w.refresh(ctx); err != nil {
-			return fs.toStatus(err)
-		}
-	} else if err := n.inode.refresh(ctx); err != nil {
-		return fs.toStatus(err)
+	var attributes openfile.Attributes
+	switch thread := threadID(input.Pid); {
+	case n.view == nil:
+		err = n.inode.file.Refresh(ctx)
+		attributes = n.getAttributes()
+	case input.Flags()&fuse.FUSE_GETATTR_FH != 0:
+		attributes, err = fs.fileHandles.get(input.Fh()).StatForSize(ctx, thread)
+	default:
+		attributes, err = n.view.Stat(ctx, thread)
 	}
-	n.lockContent()
-	defer fs.unlockContent(n)
-	switch {
-	case n.workingCopy != nil: // A concurrent WRITE may void the reply, so isSizeUnsent stays.
-	case n.isSizeUnsent:
-		n.isSizeUnsent = false
-	case n.inode.isRegular():
-		fs.updateContent(ctx, n)
+	if err == nil {
+		n.fillAttributeReply(threadID(input.Pid), attributes, out)
 	}
-	n.fillAttributeReply(threadID(input.Pid), out)
-	return fuse.OK
+	return fs.toStatus(err)
 }
 
 // getAttributes returns the inode's newest attributes with the size and mtime
-// of the node's own bytes. The caller holds inode.mu.
-func (n *node) getAttributes() *namespacepb.Attributes {
-	switch {
-	case n.workingCopy != nil:
-		return n.workingCopy.getAttributes()
-	case !n.inode.isRegular():
-		return n.inode.newest.Attributes
+// of the node's own bytes.
+func (n *node) getAttributes() openfile.Attributes {
+	if n.view != nil {
+		return n.view.GetAttributes()
 	}
-	current := n.inode.getContent()
-	if current.equals(n.content) {
-		return current.attributes
-	}
-	return mergeAttributes(n.inode.newest.Attributes, n.content.attributes)
+	return openfile.Attributes{Attributes: n.inode.file.GetState().Attributes, IsCacheable: !n.inode.isDirectory()}
 }
 
-// loadAttributes is getAttributes for a caller that does not hold inode.mu.
+// getSettledAttributes is getAttributes for a reply other than that of a LOOKUP.
+func (n *node) getSettledAttributes(ctx context.Context) (openfile.Attributes, error) {
+	if n.view != nil {
+		return n.view.GetSettledAttributes(ctx)
+	}
+	return n.getAttributes(), nil
+}
+
+// loadAttributes returns the attributes for a permission check.
 func (n *node) loadAttributes() *namespacepb.Attributes {
+	return n.inode.file.GetState().Attributes
+}
+
+// getAttributeTimeout lets stat and fstat use the attributes that the LOOKUP of their
+// path walk or open has just returned.
+func getAttributeTimeout(attributes openfile.Attributes) time.Duration {
+	if attributes.IsCacheable {
+		return openfile.MaxAttributeAge
+	}
+	return 0
+}
+
+// fillAttributeReply completes a GETATTR or SETATTR.
+func (n *node) fillAttributeReply(thread threadID, attributes openfile.Attributes, out *fuse.AttrOut) {
 	n.inode.mu.Lock()
 	defer n.inode.mu.Unlock()
-	return n.getAttributes()
-}
-
-// mergeAttributes returns a copy of newest that describes the bytes of older.
-func mergeAttributes(newest, older *namespacepb.Attributes) *namespacepb.Attributes {
-	merged := newest.CloneVT()
-	merged.Size, merged.AllocatedBytes, merged.MtimeNs = older.Size, older.AllocatedBytes, older.MtimeNs
-	return merged
-}
-
-// getAttributeTimeout returns how long the kernel may use the node's attributes.
-// The caller holds inode.mu.
-func (n *node) getAttributeTimeout() time.Duration {
-	if n.inode.isDirectory() || n.workingCopy != nil || n.content.preview != nil {
-		return 0
-	}
-	return attributeTimeout
-}
-
-// fillAttributeReply completes a GETATTR or SETATTR. The caller holds inode.mu.
-func (n *node) fillAttributeReply(thread threadID, out *fuse.AttrOut) {
-	attributes := n.getAttributes()
-	// A descriptor's GETATTR is not followed by an OPEN that would end the reply.
-	if len(n.handles) == 0 || n.workingCopy == nil {
-		n.recordReply(thread, attributes, time.Now())
-	}
-	out.SetTimeout(n.getAttributeTimeout())
-	fillAttributes(attributes, &out.Attr)
+	n.recordReply(thread, attributes.Attributes, time.Now())
+	out.SetTimeout(getAttributeTimeout(attributes))
+	fillAttributes(attributes.Attributes, &out.Attr)
 }
 
 func fillAttributes(attributes *namespacepb.Attributes, out *fuse.Attr) {
@@ -134,5 +116,6 @@ func (fs *fileSystem) StatFs(_ <-chan struct{}, header *fuse.InHeader, out *fuse
 		Frsize:  statfsBlockBytes,
 		NameLen: namespacepb.MaxNameLength,
 	}
+	fitStatfsIn32Bits(out)
 	return fuse.OK
 }

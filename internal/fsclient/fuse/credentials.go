@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/vulcan-fs/vulcan/internal/base/posix"
-	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/systemcall"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -27,7 +27,7 @@ const initialPIDNamespaceInode = 0xEFFFFFFC
 // container, as that of a Kubernetes mount pod does.
 func expectsInvisibleCallers(path string) bool {
 	var namespace unix.Stat_t
-	if !systemcall.HasOwnProcFileSystem() {
+	if !procfs.IsAvailable() {
 		return true
 	}
 	if unix.Stat("/proc/self/ns/pid", &namespace) == nil && namespace.Ino == initialPIDNamespaceInode {
@@ -42,7 +42,7 @@ func expectsInvisibleCallers(path string) bool {
 func readCaller(thread threadID, uid, gid uint32, fallback posix.GroupSource) *namespacepb.Caller {
 	caller := &namespacepb.Caller{Uid: uid, Gid: gid, CheckPermissions: true}
 	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", thread))
-	if err != nil || !systemcall.HasOwnProcFileSystem() {
+	if err != nil || !procfs.IsAvailable() {
 		caller.GroupSource = uint32(fallback)
 		return caller
 	}

@@ -39,17 +39,15 @@ func (fs *fileSystem) createInode(header *fuse.InHeader, name string, create *na
 	if err != nil {
 		return fs.toStatus(err)
 	}
-	fs.replyWithEntry(threadID(header.Pid), systemcall.Call{}, caller, position{parent, name}, result.ToState(), out)
-	return fuse.OK
+	at := position{parent, name}
+	return fs.toStatus(fs.replyWithEntry(ctx, threadID(header.Pid), systemcall.Call{}, caller, at, result.ToState(), out))
 }
 
 // Readlink returns the target of a symbolic link, which never changes.
 func (fs *fileSystem) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte, fuse.Status) {
 	defer fs.metrics.recordRequest(header.Opcode, time.Now())
 	_, n := fs.beginRequest(header)
-	n.inode.mu.Lock()
-	defer n.inode.mu.Unlock()
-	return n.inode.newest.SymlinkTarget, fuse.OK
+	return n.inode.file.GetState().SymlinkTarget, fuse.OK
 }
 
 // Link adds a name for an inode.
@@ -66,11 +64,8 @@ func (fs *fileSystem) Link(_ <-chan struct{}, input *fuse.LinkIn, name string, o
 	if err != nil {
 		return fs.toStatus(err)
 	}
-	n.lockContent()
-	defer fs.unlockContent(n)
-	n.inode.observe(result.ToState())
-	fs.fillEntry(n, threadID(input.Pid), time.Now(), out)
-	return fuse.OK
+	n.inode.file.Observe(result.ToState())
+	return fs.toStatus(fs.replyWithLink(ctx, n, threadID(input.Pid), out))
 }
 
 // Unlink removes a name of a file.
@@ -144,18 +139,7 @@ func (fs *fileSystem) guessSourceEntry(source position, previous threadState) *n
 // recordEntryChange makes the next fstat of an open file read its link count. The
 // kernel does so only for the node that the path walk found.
 func (fs *fileSystem) recordEntryChange(entry *namespacepb.Entry) {
-	i := fs.inodes.get(ids.Inode(entry.GetInode()))
-	if i == nil {
-		return
-	}
-	i.mu.Lock()
-	defer i.mu.Unlock()
-	for _, w := range i.copies {
-		w.refreshTime = time.Time{}
-	}
-	for _, n := range i.nodes {
-		if len(n.handles) > 0 && n.workingCopy == nil {
-			fs.invalidateAttributes(n)
-		}
+	if file := fs.files.FindFile(ids.Inode(entry.GetInode())); file != nil {
+		file.ExpireAttributes()
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/fsclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/entrycache"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
 )
 
 const maintenanceInterval = 2 * time.Second
@@ -27,6 +28,7 @@ type fileSystem struct {
 	options Options
 	metrics *metrics
 	entries *entrycache.Cache
+	files   *openfile.Table
 
 	// kernel and canMapDirectIO are set by Init, before the first request.
 	kernel         *fuse.Server
@@ -37,7 +39,7 @@ type fileSystem struct {
 	inodes           table[ids.Inode, *inode]
 	nodes            table[nodeID, *node]
 	positions        table[position, *node]
-	fileHandles      table[uint64, *fileHandle]
+	fileHandles      table[uint64, *openfile.Handle]
 	directoryHandles table[uint64, *directoryHandle]
 	threads          threadTable
 	// releasingCount is the number of handles that have left fileHandles and may
@@ -52,6 +54,7 @@ func newFileSystem(ctx context.Context, client *fsclient.Client, options Options
 	}
 	client.Meta.SetLeaseReleaseHook(entries.Release)
 	fs := &fileSystem{RawFileSystem: fuse.NewDefaultRawFileSystem(), client: client, options: options, entries: entries}
+	fs.files = openfile.NewTable(client, kernelCache{fs}, options.Registerer)
 	state, err := client.Meta.GetDirectoryPermissions(ctx, ids.RootInode)
 	if err != nil {
 		return nil, fmt.Errorf("read the root directory: %w", err)
@@ -112,8 +115,11 @@ func (fs *fileSystem) toStatus(err error) fuse.Status {
 	return fuse.Status(errno)
 }
 
-// runMaintenance bounds the memory of the tables until stopped is closed.
+// runMaintenance looks after open files and bounds the memory of the tables, until stopped is closed.
 func (fs *fileSystem) runMaintenance(stopped <-chan struct{}) {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	go fs.files.RunMaintenance(ctx)
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
 	for {

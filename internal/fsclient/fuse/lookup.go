@@ -1,6 +1,8 @@
 package fuse
 
 import (
+	"cmp"
+	"context"
 	"slices"
 	"syscall"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/entrycache"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/systemcall"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -37,13 +40,14 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 	}
 	var call systemcall.Call
 	if state.Attributes.GetType() == syscall.S_IFREG {
-		fs.waitForReleases(ctx, state.GetInode())
 		call = systemcall.Read(int(header.Pid))
 	}
 	if fs.shouldHideRenameDestination(ctx, threadID(header.Pid), call, newFoundEntry(at, state)) {
 		return fuse.ENOENT
 	}
-	fs.replyWithEntry(threadID(header.Pid), call, caller, at, state, out)
+	if err := fs.replyWithEntry(ctx, threadID(header.Pid), call, caller, at, state, out); err != nil {
+		return fs.toStatus(err)
+	}
 	if isCacheable && state.IsEntryLeased && nodeID(out.NodeId) == known.id {
 		out.SetEntryTimeout(fs.grantEntryTimeout(ctx, ticket, at, state.LeaseRemaining))
 	}
@@ -52,68 +56,79 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 
 // replyWithEntry gives the kernel a reference to a node of state.
 func (fs *fileSystem) replyWithEntry(
-	thread threadID, call systemcall.Call, caller *namespacepb.Caller, at position, state metaclient.State, out *fuse.EntryOut,
-) {
-	now := time.Now()
-	i := fs.lockInode(state)
-	defer i.mu.Unlock()
-	if i.isDirectory() {
-		fs.fillEntry(fs.selectDirectoryNode(i, at), thread, now, out)
-		return
+	ctx context.Context, thread threadID, call systemcall.Call, caller *namespacepb.Caller,
+	at position, state metaclient.State, out *fuse.EntryOut,
+) (err error) {
+	if state.IsDirectory() {
+		i := fs.lockInode(state)
+		defer i.mu.Unlock()
+		fs.fillEntry(fs.selectDirectoryNode(i, at), thread, out)
+		return nil
 	}
 	tracked := fs.threads.get(thread)
 	if thread == 0 {
 		// Such threads are indistinguishable, so none can ask for a retry.
 		tracked.request = max(tracked.request, requestPrivateNode)
 	}
+	// If both lookups of a rename give one node, the kernel reports success and sends no
+	// RENAME. But another mount may have moved the file between them, so they never do.
 	if tracked.lookupPosition != at {
 		tracked.earlierNode = tracked.lookupNode
 	}
-	i.setSharedRole(at)
-	n := fs.selectNode(i, tracked.request)
-	// If both lookups of a rename give one node, the kernel reports success and
-	// sends no RENAME. But another mount may have moved the file between them.
-	isRenameHazard := n.id == tracked.earlierNode && n != i.sharedWriterNode && (!i.isChannel() || i.newest.Attributes.LinkCount == 1)
+	var view *openfile.View
+	if state.Attributes.GetType() == syscall.S_IFREG {
+		flags, _ := call.GetOpenFlags()
+		if flags&(syscall.O_DIRECTORY|syscall.O_EXCL) != 0 {
+			flags = syscall.O_RDONLY // The kernel will refuse this open.
+		}
+		kind := cmp.Or(tracked.request, openfile.ChooseViewKind(flags))
+		view, err = fs.selectView(ctx, thread, at, state, kind)
+		if err == nil && kind == openfile.SharedView && nodeID(view.ID) == tracked.earlierNode {
+			view.Release()
+			view, err = fs.selectView(ctx, thread, at, state, openfile.AnchorView)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	i := fs.lockInode(state)
+	defer i.mu.Unlock()
+	var n *node
+	if view != nil {
+		n = fs.selectViewNode(i, view)
+	} else {
+		n = fs.selectSpecialNode(i, caller, tracked.earlierNode)
+	}
+	tracked.lookupNode, tracked.lookupPosition, tracked.lookupTime, tracked.lookupCall = n.id, at, time.Now(), call
+	fs.threads.set(thread, tracked)
+	fs.fillEntry(n, thread, out)
+	return nil
+}
+
+// selectView returns a reference to a view of the regular file that thread has found at a position.
+func (fs *fileSystem) selectView(
+	ctx context.Context, thread threadID, at position, state metaclient.State, kind openfile.ViewKind,
+) (*openfile.View, error) {
+	file := fs.files.AcquireFile(state)
+	defer file.Release()
+	file.SetName(at.parent.inode.number, at.name)
+	return file.SelectView(ctx, openfile.ViewRequest{Kind: kind, Thread: thread, NewID: fs.lastID.Add(1)})
+}
+
+// selectSpecialNode returns a node for a symbolic link or a special file. The caller holds i.mu.
+func (fs *fileSystem) selectSpecialNode(i *inode, caller *namespacepb.Caller, earlierNode nodeID) *node {
+	attributes := i.file.GetState().Attributes
+	index := slices.IndexFunc(i.nodes, func(n *node) bool { return !n.isPrivate })
+	isRenameHazard := index >= 0 && i.nodes[index].id == earlierNode && (!i.isChannel() || attributes.LinkCount == 1)
 	// The kernel opens a channel without asking. A caller without any permission
 	// gets a node that has no peer.
-	isForbidden := i.isChannel() && !caller.HasAccess(i.newest.Attributes, namespacepb.AccessRead) &&
-		!caller.HasAccess(i.newest.Attributes, namespacepb.AccessWrite)
-	if isRenameHazard || isForbidden {
-		n = fs.addPrivateNode(i)
+	isForbidden := i.isChannel() && !caller.HasAccess(attributes, namespacepb.AccessRead) &&
+		!caller.HasAccess(attributes, namespacepb.AccessWrite)
+	if index >= 0 && !isRenameHazard && !isForbidden {
+		return i.nodes[index]
 	}
-	tracked.lookupNode, tracked.lookupPosition, tracked.lookupTime, tracked.lookupCall = n.id, at, now, call
-	fs.threads.set(thread, tracked)
-	fs.fillEntry(n, thread, now, out)
-}
-
-// selectNode returns a node for an inode that is not a directory. The caller
-// holds i.mu.
-func (fs *fileSystem) selectNode(i *inode, request nodeRequest) *node {
-	switch {
-	case !i.isRegular() || request == requestVersionNode:
-		current := i.getContent()
-		for _, n := range slices.Backward(i.nodes) {
-			if !n.isPrivate && n.content.equals(current) {
-				n.content = current
-				return n
-			}
-		}
-		n := fs.addNode(i)
-		n.content = current
-		return n
-	case request == requestSharedWriterNode:
-		if i.sharedWriterNode == nil {
-			i.sharedWriterNode = fs.addPrivateNode(i)
-		}
-		return i.sharedWriterNode
-	default:
-		return fs.addPrivateNode(i)
-	}
-}
-
-func (fs *fileSystem) addPrivateNode(i *inode) *node {
 	n := fs.addNode(i)
-	n.content, n.isPrivate = i.getContent(), true
+	n.isPrivate = isRenameHazard || isForbidden
 	return n
 }
 
@@ -124,16 +139,34 @@ func (i *inode) isChannel() bool {
 }
 
 // fillEntry adds a kernel reference to n. The caller holds inode.mu.
-func (fs *fileSystem) fillEntry(n *node, thread threadID, now time.Time, out *fuse.EntryOut) {
-	attributes := n.getAttributes()
+func (fs *fileSystem) fillEntry(n *node, thread threadID, out *fuse.EntryOut) {
+	fs.fillEntryWithAttributes(n, thread, n.getAttributes(), out)
+}
+
+func (fs *fileSystem) fillEntryWithAttributes(
+	n *node, thread threadID, attributes openfile.Attributes, out *fuse.EntryOut,
+) {
+	now := time.Now()
 	// Of two concurrent replies the kernel keeps the one that it processes
 	// first, which may be the older. Voiding both makes stat send GETATTR.
 	if !n.inode.isDirectory() && attributes.CtimeNs != n.replyCtime && !n.isExclusiveTo(thread, now) {
 		fs.invalidateAttributes(n)
 	}
-	n.recordReply(thread, attributes, now)
+	n.recordReply(thread, attributes.Attributes, now)
 	n.lookupCount++
+	n.replyCount++
 	out.NodeId = uint64(n.id)
-	out.SetAttrTimeout(n.getAttributeTimeout())
-	fillAttributes(attributes, &out.Attr)
+	out.SetAttrTimeout(getAttributeTimeout(attributes))
+	fillAttributes(attributes.Attributes, &out.Attr)
+}
+
+// replyWithLink gives the kernel another reference to n, which has got a new name.
+func (fs *fileSystem) replyWithLink(ctx context.Context, n *node, thread threadID, out *fuse.EntryOut) error {
+	attributes, err := n.getSettledAttributes(ctx)
+	if err == nil {
+		n.inode.mu.Lock()
+		defer n.inode.mu.Unlock()
+		fs.fillEntryWithAttributes(n, thread, attributes, out)
+	}
+	return err
 }

@@ -3,12 +3,13 @@ package fuse
 import (
 	"cmp"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
+	"github.com/hanwen/go-fuse/v2/fuse"
+
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/entrycache"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -32,33 +33,19 @@ type node struct {
 	id    nodeID
 	inode *inode
 
-	// lookupCount is the kernel's reference count.
-	lookupCount uint64
-	handles     []*fileHandle
+	// view is set for a regular file, and has the same id.
+	view *openfile.View
+
+	// lookupCount is the kernel's reference count. replyCount also counts forgotten references.
+	lookupCount, replyCount uint64
 
 	// position and entry belong to a directory other than the root. Reading
 	// position needs no lock.
 	position atomic.Pointer[position]
 	entry    entrycache.Entry
 
-	// workingCopy is set for a writer node, and then len(handles) > 0.
-	workingCopy *workingCopy
-	// content is what a version node shows.
-	content content
-	// isPrivate is set if an ordinary LOOKUP must not return the node.
+	// isPrivate is set for a special file or a symbolic link if LOOKUP must not return the node again.
 	isPrivate bool
-	// hasCachedPages is set once the kernel may have pages of content.
-	hasCachedPages bool
-	// hasCachedWrites is set once a writer node has a handle without direct I/O.
-	hasCachedWrites bool
-	// isSizeUnsent is set when a notification has voided the reply that carried
-	// the size of content, or by markSizeUnsent. A version node's next GETATTR repeats that size.
-	isSizeUnsent bool
-
-	// contentMu is held by each request that may change content or tell the kernel
-	// its size, until the pages from stalePageOffset, if set, are invalidated.
-	contentMu       sync.Mutex
-	stalePageOffset *int64
 
 	// replyThread last received the node's attributes, at replyTime. It is 0 if
 	// that thread has since opened the node. Until contendedUntil, some other
@@ -67,44 +54,45 @@ type node struct {
 	replyTime      time.Time
 	contendedUntil time.Time
 	replyCtime     int64
-
-	// readerMu guards previewReader and the handles' readers against
-	// replacement. Writing them also needs inode.mu.
-	readerMu sync.RWMutex
-	// previewReader serves all handles while content is a preview.
-	previewReader *filedata.Reader
 }
 
-// addNode returns a new node without references. The caller holds i.mu.
+// addNode returns a new node without references or a view. The caller holds i.mu.
 func (fs *fileSystem) addNode(i *inode) *node {
-	n := &node{id: nodeID(fs.lastID.Add(1)), inode: i}
-	i.nodes = append(i.nodes, n)
+	return fs.insertNode(&node{id: nodeID(fs.lastID.Add(1)), inode: i})
+}
+
+// selectViewNode returns the node of view, and takes over the caller's reference to view.
+// The caller holds i.mu.
+func (fs *fileSystem) selectViewNode(i *inode, view *openfile.View) *node {
+	if n := fs.nodes.get(nodeID(view.ID)); n != nil {
+		view.Release()
+		return n
+	}
+	return fs.insertNode(&node{id: nodeID(view.ID), inode: i, view: view})
+}
+
+func (fs *fileSystem) insertNode(n *node) *node {
+	n.inode.nodes = append(n.inode.nodes, n)
 	return fs.nodes.add(n.id, n)
 }
 
-// Forget drops kernel references to a node. It must not block: go-fuse starts no
-// other reader during a FORGET, and the holder of inode.mu may be waiting for a shard.
+// Forget drops kernel references to a node. It must not block: go-fuse starts no other
+// reader during a FORGET, and the holder of a lock of the file may be waiting for a shard.
+// The kernel's references bound the number of these goroutines.
 func (fs *fileSystem) Forget(id, count uint64) {
-	n := fs.nodes.get(nodeID(id))
-	dropAndUnlock := func() {
-		defer n.inode.mu.Unlock()
-		n.lookupCount -= count
-		fs.removeIfUnused(n)
-	}
-	if n.inode.mu.TryLock() {
-		dropAndUnlock()
-		return
-	}
-	// The kernel's references bound the number of these goroutines.
-	go func() {
-		n.inode.mu.Lock()
-		dropAndUnlock()
-	}()
+	go fs.dropReferences(fs.nodes.get(nodeID(id)), count)
+}
+
+func (fs *fileSystem) dropReferences(n *node, count uint64) {
+	n.inode.mu.Lock()
+	defer n.inode.mu.Unlock()
+	n.lookupCount -= count
+	fs.removeIfUnused(n)
 }
 
 // removeIfUnused deletes an unreferenced node. The caller holds inode.mu.
 func (fs *fileSystem) removeIfUnused(n *node) {
-	if n.lookupCount > 0 || len(n.handles) > 0 {
+	if n.lookupCount > 0 {
 		return
 	}
 	i := n.inode
@@ -113,12 +101,13 @@ func (fs *fileSystem) removeIfUnused(n *node) {
 		fs.positions.removeValue(*at, n)
 	}
 	i.nodes = removeElement(i.nodes, n)
-	if i.sharedWriterNode == n {
-		i.sharedWriterNode = nil
+	if n.view != nil {
+		n.view.Release()
 	}
 	if len(i.nodes) == 0 {
 		i.isRemoved = true
 		fs.inodes.remove(i.number)
+		i.file.Release()
 	}
 }
 
@@ -140,22 +129,10 @@ func (n *node) recordReply(thread threadID, attributes *namespacepb.Attributes, 
 	n.replyThread, n.replyTime, n.replyCtime = thread, now, attributes.CtimeNs
 }
 
-// invalidateAttributes makes the kernel send GETATTR before it next uses the
-// node's attributes. It never blocks.
-func (fs *fileSystem) invalidateAttributes(n *node) {
-	fs.invalidatePages(n, -1, 0)
-}
-
-// invalidatePages also drops cached pages. A length of 0 means all from offset.
-// The only possible error is that the kernel has already evicted the node.
-func (fs *fileSystem) invalidatePages(n *node, offset, length int64) {
-	fs.kernel.InodeNotify(uint64(n.id), offset, length)
-}
-
 // pruneNodes asks the kernel to forget the least recently used nodes. Kernels
 // before protocol 7.45 cannot, and forget nodes only under memory pressure.
 func (fs *fileSystem) pruneNodes() {
-	if fs.nodes.size.Load() <= maxNodeCount {
+	if fs.nodes.size.Load() <= maxNodeCount || !fs.kernel.KernelSettings().SupportsNotify(fuse.NOTIFY_PRUNE) {
 		return
 	}
 	type candidate struct {

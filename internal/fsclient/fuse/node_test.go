@@ -5,11 +5,16 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/fsclient"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 func TestForgetDoesNotWaitForTheInodeLock(t *testing.T) {
-	fs, i := new(fileSystem), new(inode)
-	i.mu.Lock()
+	fs := &fileSystem{files: openfile.NewTable(new(fsclient.Client), nil, nil)}
+	i := fs.lockInode(metaclient.State{InodeState: new(namespacepb.InodeState)})
 	n := fs.addNode(i)
 	n.lookupCount = 2
 	forgotten := make(chan struct{})

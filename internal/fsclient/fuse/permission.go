@@ -84,9 +84,7 @@ func (fs *fileSystem) getDirectoryPermissions(ctx context.Context, directory *in
 	state, err := fs.client.Meta.GetDirectoryPermissions(ctx, directory.number)
 	if errors.Is(err, syscall.ESTALE) {
 		// The directory was removed and reclaimed, and may be a working directory.
-		directory.mu.Lock()
-		state, err = directory.newest, nil
-		directory.mu.Unlock()
+		state, err = directory.file.GetState(), nil
 	}
 	return state.GetAttributes(), err
 }
@@ -98,7 +96,7 @@ func (fs *fileSystem) getPermissions(ctx context.Context, thread threadID, n *no
 		return fs.getDirectoryPermissions(ctx, n.inode)
 	}
 	if !fs.threads.get(thread).hasJustLookedUp(n) {
-		if err := n.inode.refresh(ctx); err != nil {
+		if err := n.inode.file.Refresh(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -121,13 +119,4 @@ func (fs *fileSystem) Access(_ <-chan struct{}, input *fuse.AccessIn) fuse.Statu
 		return fs.toStatus(err)
 	}
 	return fs.toStatus(fs.checkAccess(&input.InHeader, attributes, access))
-}
-
-// removeSetIDBits returns mode without the privileges that a write by an
-// unprivileged user removes.
-func removeSetIDBits(mode uint32) uint32 {
-	if mode&syscall.S_IXGRP != 0 {
-		mode &^= syscall.S_ISGID
-	}
-	return mode &^ syscall.S_ISUID
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -19,111 +20,69 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fus
 	if err != nil {
 		return fs.toStatus(err)
 	}
-	w := n.acquireWorkingCopy()
-	if w != nil {
-		defer w.release(ctx)
+	handleID, hasHandle := input.GetFh()
+	h := fs.fileHandles.get(handleID)
+	if !hasHandle && n.view != nil {
+		h = n.view.FindHandle(threadID(input.Pid))
 	}
 	if size, isTruncate := input.GetSize(); isTruncate {
-		err = fs.truncate(ctx, input, n, w, size)
+		err = fs.truncate(ctx, input, n, h, size)
 	} else if changes := toAttributeChanges(input); changes.SizeVT() > 0 {
 		caller := fs.getCaller(&input.InHeader)
-		if w == nil || !fs.deferChanges(w, caller, changes) {
+		if h == nil || !h.DeferTimes(ctx, caller, changes) {
 			err = fs.changeAttributes(ctx, n.inode, caller, changes)
 		}
 	}
 	if err != nil {
 		return fs.toStatus(err)
 	}
-	n.lockContent()
-	defer fs.unlockContent(n)
-	// After a truncate by path, a version node still replies with its own size.
-	// The new size would make the kernel cut the pages of its readers (F1).
-	n.fillAttributeReply(threadID(input.Pid), out)
-	return fuse.OK
+	// After a truncate by path, a node with readers still replies with their size.
+	// The new size would make the kernel cut their pages (F1).
+	attributes, err := n.getSettledAttributes(ctx)
+	if err == nil {
+		// The kernel stores this reply even if a notification of a newer size has overtaken it.
+		attributes.IsCacheable = attributes.IsCacheable && n.view == nil
+		n.fillAttributeReply(threadID(input.Pid), attributes, out)
+	}
+	return fs.toStatus(err)
 }
 
-// truncate resizes the working copy w, or the newest version if w is nil.
-func (fs *fileSystem) truncate(ctx context.Context, input *fuse.SetAttrIn, n *node, w *workingCopy, size uint64) error {
+// truncate resizes the working copy of h, or the newest version if h is nil or read-only.
+func (fs *fileSystem) truncate(ctx context.Context, input *fuse.SetAttrIn, n *node, h *openfile.Handle, size uint64) error {
 	if size > namespacepb.MaxFileSize {
 		return syscall.EFBIG
 	}
-	header, attributes := &input.InHeader, n.loadAttributes()
-	if id, hasHandle := input.GetFh(); hasHandle {
-		fs.fileHandles.get(id).recordWriter(threadID(input.Pid), input.LockOwner)
-	} else if err := fs.checkAccess(header, attributes, namespacepb.AccessWrite); err != nil {
-		return err
-	}
-	if w != nil {
-		return fs.editWorkingCopy(ctx, header, n, w, int64(size), func() error { return w.writer.Truncate(int64(size)) })
-	}
-	if mode := removeSetIDBits(attributes.Mode); mode != attributes.Mode && !fs.isRoot(header) {
-		if err := fs.changeAttributes(ctx, n.inode, nil, &namespacepb.AttributeChanges{Mode: new(mode &^ syscall.S_IFMT)}); err != nil {
+	header := &input.InHeader
+	if _, hasHandle := input.GetFh(); !hasHandle {
+		if err := fs.checkAccess(header, n.loadAttributes(), namespacepb.AccessWrite); err != nil {
 			return err
 		}
 	}
-	result, err := fs.client.Meta.Truncate(ctx, fs.getCaller(header), n.inode.number, size)
+	if h != nil && h.IsWritable() {
+		// A handle that was only guessed may have been closed since.
+		if err := h.Truncate(ctx, fs.getActor(header, input.LockOwner), int64(size)); !errors.Is(err, syscall.EBADF) {
+			return err
+		}
+	}
+	result, err := fs.client.Truncate(ctx, fs.getCaller(header), n.inode.number, size)
 	if err == nil {
-		fs.observeState(result.ToState())
+		n.inode.file.Observe(result.ToState())
 	}
 	return err
 }
 
-// deferChanges makes chmod and utimens on a dirty working copy travel with its
-// commit. It reports false for changes that a shard must check or apply.
-func (fs *fileSystem) deferChanges(w *workingCopy, caller *namespacepb.Caller, changes *namespacepb.AttributeChanges) bool {
-	if changes.Uid != nil || changes.Gid != nil || changes.GetMode()&(syscall.S_ISUID|syscall.S_ISGID) != 0 {
-		return false
-	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.inode.mu.Lock()
-	defer w.inode.mu.Unlock()
-	if !w.status.Dirty || w.isOnlyTruncated || caller.Uid != 0 && caller.Uid != w.inode.newest.Attributes.Uid {
-		return false
-	}
-	now := fs.client.Clock.Now()
-	if changes.Mode != nil {
-		w.pending.mode = changes.Mode
-	}
-	if changes.AtimeNow {
-		w.pending.atime = &now
-	} else if changes.AtimeNs != nil {
-		w.pending.atime = changes.AtimeNs
-	}
-	if changes.MtimeNow {
-		w.pending.mtime = &now
-	} else if changes.MtimeNs != nil {
-		w.pending.mtime = changes.MtimeNs
-	}
-	w.pending.ctime = now
-	return true
-}
-
-// changeAttributes applies changes at once, and keeps the next commits of local
-// working copies from undoing them.
-func (fs *fileSystem) changeAttributes(ctx context.Context, i *inode, caller *namespacepb.Caller, changes *namespacepb.AttributeChanges) error {
+// changeAttributes applies changes at once.
+func (fs *fileSystem) changeAttributes(
+	ctx context.Context, i *inode, caller *namespacepb.Caller, changes *namespacepb.AttributeChanges,
+) error {
 	result, err := fs.client.Meta.SetAttributes(ctx, caller, i.number, changes)
 	if errors.Is(err, syscall.ESTALE) {
 		return i.changeReclaimedAttributes(caller, changes, fs.client.Clock.Now())
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		i.file.ObserveChanges(result.ToState(), changes)
 	}
-	i.mu.Lock()
-	defer i.mu.Unlock()
-	i.observe(result.ToState())
-	for _, w := range i.copies {
-		if changes.Mode != nil {
-			w.pending.mode = nil
-		}
-		if changes.AtimeNs != nil || changes.AtimeNow {
-			w.pending.atime = nil
-		}
-		if w.status.Dirty && (changes.MtimeNs != nil || changes.MtimeNow) {
-			w.pending.mtime = new(result.State.Attributes.MtimeNs)
-		}
-	}
-	return nil
+	return err
 }
 
 // changeReclaimedAttributes changes an inode that only the mount still has, such
@@ -131,12 +90,14 @@ func (fs *fileSystem) changeAttributes(ctx context.Context, i *inode, caller *na
 func (i *inode) changeReclaimedAttributes(caller *namespacepb.Caller, changes *namespacepb.AttributeChanges, now int64) error {
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	if err := caller.CheckChanges(i.newest.Attributes, changes); err != nil {
+	state := i.file.GetState()
+	if err := caller.CheckChanges(state.Attributes, changes); err != nil {
 		return err
 	}
-	i.newest.InodeState = i.newest.CloneVT()
-	i.newest.Attributes.LinkCount, i.newest.Attributes.CtimeNs = 0, now
-	i.newest.Attributes.ApplyChanges(caller, changes)
+	state.InodeState = state.CloneVT()
+	state.Attributes.LinkCount, state.Attributes.CtimeNs = 0, max(now, state.Attributes.CtimeNs+1)
+	state.Attributes.ApplyChanges(caller, changes)
+	i.file.Observe(state)
 	return nil
 }
 

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/systemcall"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -21,20 +23,16 @@ const (
 	maxThreadsPerShard = 1024
 )
 
-// threadID is the kernel's id of the thread that caused a request. It is 0 for
-// a thread outside the daemon's PID namespace, and for the kernel's own writes.
-type threadID uint32
+type threadID = procfs.ThreadID
 
 // nodeRequest is the kind of node that a thread's next LOOKUP must return.
-type nodeRequest uint8
+type nodeRequest = openfile.ViewKind
 
 const (
-	// requestVersionNode is the node that all readers of the version share.
-	requestVersionNode nodeRequest = iota
+	// requestVersionNode leaves the choice to the LOOKUP.
+	requestVersionNode = openfile.SharedView
 	// requestPrivateNode is a new node that no other thread can reach.
-	requestPrivateNode
-	// requestSharedWriterNode is the inode's sharedWriterNode.
-	requestSharedWriterNode
+	requestPrivateNode = openfile.PrivateView
 )
 
 // threadState connects the requests of one system call. FUSE does not say why

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 )
 
 const (
@@ -54,7 +56,7 @@ func Wait(thread int) Call {
 }
 
 func readCall(thread int) (call Call, isRunning bool) {
-	if !hasExecUpdateLock() || !HasOwnProcFileSystem() {
+	if !hasExecUpdateLock() || !procfs.IsAvailable() {
 		return Call{}, false
 	}
 	var buffer [maxLineBytes]byte

@@ -2,19 +2,10 @@ package systemcall
 
 import (
 	"fmt"
-	"os"
-	"strconv"
 	"sync"
 
 	"golang.org/x/sys/unix"
 )
-
-// HasOwnProcFileSystem reports whether /proc shows the PID namespace of this
-// process. If not, the thread id of a request names an unrelated thread there.
-var HasOwnProcFileSystem = sync.OnceValue(func() bool {
-	self, err := os.Readlink("/proc/self")
-	return err == nil && self == strconv.Itoa(os.Getpid())
-})
 
 var hasExecUpdateLock = sync.OnceValue(func() bool {
 	var name unix.Utsname

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 )
 
 func TestReleasesBeforeTheExecUpdateLockAreNotInspected(t *testing.T) {
@@ -24,7 +26,7 @@ func TestProcOfAnotherPIDNamespaceIsNotInspected(t *testing.T) {
 		require.Zero(t, Read(os.Getpid()))
 		return
 	}
-	require.True(t, HasOwnProcFileSystem())
+	require.True(t, procfs.IsAvailable())
 	child := exec.CommandContext(t.Context(), "unshare", "--map-root-user", "--pid", "--fork", "--mount-proc",
 		"unshare", "--pid", "--fork", os.Args[0], "-test.run=^"+t.Name()+"$")
 	child.Env = append(os.Environ(), childVariable+"=1")

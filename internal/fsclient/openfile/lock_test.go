@@ -1,4 +1,4 @@
-package fuse
+package openfile
 
 import (
 	"context"
@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
@@ -55,15 +54,19 @@ func TestCloseEndsLockOfWaitThatTimedOut(t *testing.T) {
 		Session:  constantSession{},
 	})
 	defer meta.Close()
-	fs := &fileSystem{client: &fsclient.Client{Meta: meta}, options: Options{Logger: slog.New(slog.DiscardHandler)}}
-	fs.metrics = newMetrics(nil, fs)
-	const handleID, owner, setlkwOpcode, flushOpcode = 1, 7, 33, 25
-	h := fs.fileHandles.add(handleID, &fileHandle{node: fs.addNode(&inode{number: 2})})
-	header := fuse.InHeader{NodeId: uint64(h.node.id), Opcode: setlkwOpcode}
+	table := NewTable(&fsclient.Client{Meta: meta, Logger: slog.New(slog.DiscardHandler)}, nil, nil)
+	attributes := &namespacepb.Attributes{Inode: 2, Mode: syscall.S_IFDIR}
+	state := metaclient.State{InodeState: &namespacepb.InodeState{Attributes: attributes}}
+	h, err := table.OpenState(t.Context(), state, OpenRequest{})
+	require.NoError(t, err)
+	const owner = 7
 
-	require.Equal(t, fuse.EIO, fs.SetLkw(nil, &fuse.LkIn{InHeader: header, Fh: handleID, Owner: owner, Lk: fuse.FileLock{Typ: syscall.F_WRLCK}}))
+	err = h.SetLock(t.Context(), LockRequest{
+		Lock:      lockOwner{id: owner}.newLock(namespacepb.LockType_LOCK_TYPE_EXCLUSIVE),
+		BeginWait: func() (context.Context, context.CancelFunc) { return context.WithCancel(t.Context()) },
+	})
+	require.True(t, fserr.Is(err, fserr.Unavailable), err)
 	require.True(t, isHeld.Load())
-	header.Opcode = flushOpcode
-	require.Equal(t, fuse.OK, fs.Flush(nil, &fuse.FlushIn{InHeader: header, Fh: handleID, LockOwner: owner}))
+	require.NoError(t, h.Flush(t.Context(), Actor{LockOwner: owner}))
 	require.False(t, isHeld.Load())
 }

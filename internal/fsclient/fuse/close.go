@@ -1,0 +1,42 @@
+package fuse
+
+import (
+	"context"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
+)
+
+// Flush arrives for every close of a descriptor, including duplicates.
+func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status {
+	defer fs.metrics.recordRequest(input.Opcode, time.Now())
+	ctx, _ := fs.beginRequest(&input.InHeader)
+	closer := openfile.Actor{Thread: threadID(input.Pid), LockOwner: input.LockOwner}
+	return fs.toStatus(fs.fileHandles.get(input.Fh).Flush(ctx, closer))
+}
+
+// Fsync serves fsync, fdatasync and msync.
+func (fs *fileSystem) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status {
+	defer fs.metrics.recordRequest(input.Opcode, time.Now())
+	ctx, _ := fs.beginRequest(&input.InHeader)
+	return fs.toStatus(fs.fileHandles.get(input.Fh).Sync(ctx))
+}
+
+// Release arrives some time after the last descriptor and mapping are gone.
+func (fs *fileSystem) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
+	defer fs.metrics.recordRequest(input.Opcode, time.Now())
+	ctx, _ := fs.beginRequest(&input.InHeader)
+	fs.releaseHandle(ctx, input.Fh)
+}
+
+func (fs *fileSystem) releaseHandle(ctx context.Context, id uint64) {
+	fs.releasingCount.Add(1)
+	defer fs.releasingCount.Add(-1)
+	h := fs.fileHandles.get(id)
+	fs.fileHandles.remove(id)
+	if err := h.Close(ctx); err != nil {
+		fs.options.Logger.Warn("the last save or unlock of a closed file failed", "error", err)
+	}
+}

@@ -1,0 +1,176 @@
+package openfile
+
+import (
+	"context"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// MaxAttributeAge is the longest that fstat lags behind another client.
+const MaxAttributeAge = 100 * time.Millisecond
+
+// Attributes are an inode's newest attributes, with the size and times of particular bytes.
+type Attributes struct {
+	*namespacepb.Attributes
+	// IsCacheable is set if they may be used for MaxAttributeAge.
+	IsCacheable bool
+}
+
+// mergeAttributes returns a copy of newest that describes the bytes of older.
+func mergeAttributes(newest, older *namespacepb.Attributes) *namespacepb.Attributes {
+	merged := newest.CloneVT()
+	merged.Size, merged.AllocatedBytes, merged.MtimeNs = older.Size, older.AllocatedBytes, older.MtimeNs
+	return merged
+}
+
+// GetAttributes describes the view without any I/O. The size covers all of its handles.
+func (v *View) GetAttributes() Attributes {
+	return evaluate(v.file, v.getAttributesLocked)
+}
+
+// GetSettledAttributes is GetAttributes for a view that no lookup has just selected. It waits
+// until the kernel has dropped the pages that do not fit the size.
+func (v *View) GetSettledAttributes(ctx context.Context) (Attributes, error) {
+	if err := v.contentMu.lock(ctx); err != nil {
+		return Attributes{}, err
+	}
+	defer v.contentMu.unlock()
+	return v.GetAttributes(), nil
+}
+
+func (v *View) getAttributesLocked() Attributes {
+	if v.writerCount == 0 {
+		return v.getContentAttributesLocked()
+	}
+	largest := v.mapping.copy
+	for _, h := range v.handles {
+		if !h.isReader && (largest == nil || h.copy.status.Size > largest.status.Size) {
+			largest = h.copy
+		}
+	}
+	attributes := largest.getAttributesLocked()
+	if v.kind == UpdateView && v.mapping.copy == nil && !largest.status.Dirty {
+		attributes.Size = max(attributes.Size, v.file.newest.Attributes.Size) // The next handle has that size.
+	}
+	return Attributes{Attributes: attributes}
+}
+
+func (v *View) getContentAttributesLocked() Attributes {
+	current := v.getCurrentContentLocked()
+	attributes := Attributes{current.attributes, v.content.preview == nil && v.writerCount == 0 && v.kind != UpdateView}
+	if !current.equals(v.content) {
+		attributes.Attributes = mergeAttributes(v.file.newest.Attributes, v.content.attributes)
+	}
+	return attributes
+}
+
+// Stat returns the current attributes for stat or fstat, which name no handle.
+func (v *View) Stat(ctx context.Context, thread procfs.ThreadID) (attributes Attributes, err error) {
+	h := v.FindHandle(thread)
+	switch {
+	case h != nil:
+		attributes, err = h.Stat(ctx)
+	case evaluate(v.file, func() bool { return v.writerCount == 0 || v.mayBeBound }):
+		attributes, err = v.statContent(ctx)
+	default:
+		err = v.file.Refresh(ctx)
+		attributes = v.GetAttributes()
+	}
+	// The kernel's size must cover every mapping. It reports an invalidated reply without storing it.
+	if err == nil && !attributes.IsCacheable && attributes.Size < v.GetAttributes().Size {
+		v.invalidateAttributes()
+	}
+	return attributes, err
+}
+
+func (v *View) statContent(ctx context.Context) (attributes Attributes, err error) {
+	if v.file.table.cache == nil {
+		return Attributes{Attributes: evaluate(v.file, func() content { return v.content }).attributes}, nil
+	}
+	if err := v.file.Refresh(ctx); err != nil {
+		return Attributes{}, err
+	}
+	err = v.changeContent(ctx, func() error {
+		_, err := v.advanceLocked(ctx)
+		attributes = v.getContentAttributesLocked()
+		return err
+	})
+	return attributes, err
+}
+
+// Stat returns the current attributes of the bytes that the handle sees. Unless the handle
+// changes the file again, its save keeps their times.
+func (h *Handle) Stat(ctx context.Context) (Attributes, error) {
+	return h.stat(ctx, true)
+}
+
+// StatForSize is Stat for a caller that uses only the size, such as SEEK_END.
+func (h *Handle) StatForSize(ctx context.Context, thread procfs.ThreadID) (Attributes, error) {
+	h.recordUser(thread)
+	attributes, err := h.stat(ctx, false)
+	h.file.mu.Lock()
+	defer h.file.mu.Unlock()
+	// The kernel stores this size, and would drop the dirty pages beyond it.
+	if mapped := h.view.mapping.copy; err == nil && mapped != nil && int64(attributes.Size) < mapped.status.Size {
+		attributes.Attributes = mapped.getAttributesLocked()
+	}
+	return attributes, err
+}
+
+// GetSize returns the size that the handle sees, without any I/O.
+func (h *Handle) GetSize() int64 {
+	h.file.mu.Lock()
+	defer h.file.mu.Unlock()
+	if h.copy != nil {
+		return h.copy.status.Size
+	}
+	return h.view.content.getSize()
+}
+
+func (h *Handle) stat(ctx context.Context, reportsTimes bool) (Attributes, error) {
+	f, w := h.file, h.acquireCopy(false)
+	if w == nil {
+		return h.view.statContent(ctx)
+	}
+	defer w.release()
+	needsRefresh := evaluate(f, func() bool {
+		isOld := time.Since(w.refreshTime) >= MaxAttributeAge
+		if isOld {
+			w.refreshTime = time.Now()
+		}
+		return isOld
+	})
+	// prepareRead refreshes an unused copy itself.
+	if needsRefresh && w.writer.GetStatus().Used {
+		if err := f.Refresh(ctx); err != nil {
+			return Attributes{}, err
+		}
+	}
+	if err := w.prepareRead(ctx, true); err != nil {
+		return Attributes{}, err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	w.pending.areTimesReported = w.pending.areTimesReported || reportsTimes && w.status.Dirty
+	// A handle that has not used its copy may be about to map what stat by name shows.
+	if previewed := h.view.findPreviewedCopyLocked(); previewed != nil && !w.writer.GetStatus().Used {
+		return Attributes{Attributes: previewed.getAttributesLocked()}, nil
+	}
+	return Attributes{Attributes: w.getAttributesLocked()}, nil
+}
+
+// ExpireAttributes makes the next fstat of every handle read the inode, whose link count has changed.
+func (f *File) ExpireAttributes() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, w := range f.copies {
+		w.refreshTime = time.Time{}
+	}
+	for _, v := range f.views {
+		if v.hasReadersLocked() {
+			v.invalidateAttributes()
+		}
+	}
+}

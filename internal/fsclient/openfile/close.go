@@ -1,0 +1,108 @@
+package openfile
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"syscall"
+	"time"
+)
+
+const (
+	// releaseTimeout is how long a Close that the kernel has queued is assumed to need, at most,
+	// to arrive. The kernel does not wait for it.
+	releaseTimeout      = 250 * time.Millisecond
+	releasePollInterval = time.Millisecond
+	// CloseDelay is how long a call that should not block waits for a Close that may be queued.
+	CloseDelay = 25 * time.Millisecond
+)
+
+// Flush follows each close(2) of a descriptor of the handle, duplicates included. It saves
+// (F3), and ends the fcntl locks of closer.
+func (h *Handle) Flush(ctx context.Context, closer Actor) error {
+	f, owner := h.file, lockOwner{id: closer.LockOwner}
+	h.isFlushed.Store(true)
+	hasLocks := f.getHeldLock(owner) != nil
+	if !hasLocks && (!h.needsSave() || h.isUnrelatedProcess(closer)) {
+		return nil
+	}
+	err := h.saveLockedWrites(ctx, owner)
+	if h.IsWritable() {
+		err = cmp.Or(err, h.Sync(ctx))
+	}
+	// The client repeats an unlock that fails, so that is no error of the close.
+	_ = f.releaseLocks(ctx, func(candidate lockOwner, _ *heldLock) bool { return candidate == owner })
+	return err
+}
+
+// Close saves what remains, and ends the handle and its locks. In a mount it comes some time
+// after the last descriptor and mapping are gone.
+func (h *Handle) Close(ctx context.Context) (err error) {
+	h.isClosing.Store(true)
+	if h.needsSave() {
+		err = h.save(ctx)
+	}
+	return cmp.Or(err, h.Discard(ctx))
+}
+
+// Discard is Close without the save. Only one of the two may be called, once.
+func (h *Handle) Discard(ctx context.Context) error {
+	f := h.file
+	err := f.releaseLocks(ctx, func(_ lockOwner, held *heldLock) bool { return held.handle == h })
+	f.mu.Lock()
+	h.detachLocked()
+	f.mu.Unlock()
+	if !h.isReader {
+		f.startSynchronization(ctx)
+	}
+	return err
+}
+
+// WaitForReleases returns once the handles that have no descriptor and no mapping left are
+// saved. munmap and exit write back a mapping that has outlived its descriptor, but cause no
+// Flush and do not wait for the Close.
+func (f *File) WaitForReleases(ctx context.Context) {
+	handles := evaluate(f, func() []*Handle {
+		if len(f.copies) == 0 || f.role != roleNone {
+			return nil
+		}
+		return slices.DeleteFunc(slices.Clone(f.handles), func(h *Handle) bool { return h.view.mapping.copy == nil })
+	})
+	for _, h := range handles {
+		if h.isFlushed.Load() && h.needsSaveAfterWriteback() && h.waitForClose() && h.needsSave() {
+			_ = h.save(ctx) // The writer logs a failure, which leaves the previous version.
+		}
+	}
+}
+
+// needsSaveAfterWriteback first waits for the running writes of mapped pages. Kernels that
+// write back from temporary pages, as Linux 6.12 does, return from munmap before them.
+func (h *Handle) needsSaveAfterWriteback() bool {
+	h.writebackMu.Lock()
+	defer h.writebackMu.Unlock()
+	return h.needsSave()
+}
+
+// waitForClose waits for a Close that may be queued, and reports whether it has begun. A
+// mapping that is still in use costs one timeout per writeback.
+func (h *Handle) waitForClose() bool {
+	deadline, initialCount := time.Now().Add(releaseTimeout), h.writebackCount.Load()
+	for h.writebackCount.Load() > 0 && !h.isClosing.Load() {
+		if time.Now().After(deadline) {
+			h.writebackCount.CompareAndSwap(initialCount, 0)
+			break
+		}
+		time.Sleep(releasePollInterval)
+	}
+	return h.isClosing.Load()
+}
+
+// repeatWhileStale repeats attempt for up to releaseTimeout while it fails with ESTALE.
+func repeatWhileStale(ctx context.Context, attempt func() error) error {
+	for deadline := time.Now().Add(releaseTimeout); ; time.Sleep(releasePollInterval) {
+		if err := attempt(); !errors.Is(err, syscall.ESTALE) || ctx.Err() != nil || time.Now().After(deadline) {
+			return err
+		}
+	}
+}

@@ -1,0 +1,119 @@
+package openfile
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// databaseRole marks the files through which the users of an embedded database communicate
+// without locking them first. The file names are the only signal.
+type databaseRole uint8
+
+const (
+	roleNone databaseRole = iota
+	// roleLog is SQLite's write-ahead log, which counts as mapped from the start (row 2).
+	roleLog
+	// Every user of a database maps its SQLite index or LMDB lock file. A mapping cannot span
+	// machines, so only one mount at a time may hold the database's locks on it.
+	roleSQLiteIndex
+	roleLMDBLock
+)
+
+const (
+	sqliteIndexSuffix  = "-shm"
+	sqliteHeader       = "SQLite format 3\x00"
+	sqliteMinPageBytes = 512
+	// A database below sqliteLargeBytes fits the connection's own cache.
+	sqliteLargeBytes = 1 << 20
+	// sqliteHeaderTimeout bounds the delay that the optional read adds to an open.
+	sqliteHeaderTimeout = 5 * time.Second
+)
+
+func getDatabaseRole(name string) databaseRole {
+	switch {
+	case strings.HasSuffix(name, "-wal"):
+		return roleLog
+	case strings.HasSuffix(name, sqliteIndexSuffix):
+		return roleSQLiteIndex
+	case name == "lock.mdb", strings.HasSuffix(name, "db-lock"):
+		return roleLMDBLock
+	default:
+		return roleNone
+	}
+}
+
+// needsMountLock reports whether lock is one that a database takes on a file of this role. Any
+// other lock means that the name is a coincidence.
+func needsMountLock(role databaseRole, lock *namespacepb.Lock) bool {
+	if lock.Class != namespacepb.LockClass_LOCK_CLASS_FCNTL {
+		return false
+	}
+	return role == roleSQLiteIndex && lock.Start >= sqliteFirstLockByte && lock.End <= sqliteLastLockByte ||
+		role == roleLMDBLock && lock.End == 0
+}
+
+// SetName records that the file was found under name in directory.
+func (f *File) SetName(directory ids.Inode, name string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.role, f.sqliteDatabase = getDatabaseRole(name), nil
+	if databaseName, isIndex := strings.CutSuffix(name, sqliteIndexSuffix); isIndex {
+		f.sqliteDatabase = &sqliteDatabase{directory: directory, name: databaseName}
+	}
+}
+
+// mountOwner owns the lock that keeps other mounts off a database.
+var mountOwner = lockOwner{class: namespacepb.LockClass_LOCK_CLASS_MOUNT}
+
+// isCoordinatingDatabase reports whether the file is in use as a database's shared memory. No other
+// mount reads it then, so its frequent unlocks need not save it.
+func (f *File) isCoordinatingDatabase() bool {
+	return f.getHeldLock(mountOwner) != nil
+}
+
+// acquireMountLock precedes each lock call. It fails with ENOLCK if lock belongs to a database that
+// another mount uses. The caller holds lockMu.
+func (f *File) acquireMountLock(ctx context.Context, lock *namespacepb.Lock) error {
+	if !evaluate(f, func() bool { return needsMountLock(f.role, lock) }) || f.isCoordinatingDatabase() {
+		return nil
+	}
+	mountLock := mountOwner.newLock(namespacepb.LockType_LOCK_TYPE_EXCLUSIVE)
+	_, err := f.table.client.Meta.SetLock(ctx, f.number, mountLock)
+	if errors.Is(err, syscall.EAGAIN) {
+		f.table.logger.Warn("refused a lock: another mount uses this LMDB database, or SQLite database in WAL mode",
+			"inode", f.number)
+		return syscall.ENOLCK
+	}
+	if err == nil {
+		f.recordLock(nil, mountLock, true)
+	}
+	return err
+}
+
+// opensLargeSQLiteDatabase reports whether a read-write open should use the page cache. SQLite opens
+// so by default, and reads a page again for each row that an index finds. Unlike other programs it
+// is sure to lock and fstat before it reads, which refreshes the cached pages and the size.
+func (f *File) opensLargeSQLiteDatabase(ctx context.Context, flags int) bool {
+	version := toVersion(f.GetState())
+	if flags&(syscall.O_ACCMODE|syscall.O_TRUNC|syscall.O_APPEND) != syscall.O_RDWR ||
+		version.Size < sqliteLargeBytes || version.Size%sqliteMinPageBytes != 0 {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, sqliteHeaderTimeout)
+	defer cancel()
+	reader, err := f.table.client.Files.OpenReader(ctx, version)
+	if err != nil {
+		return false
+	}
+	defer reader.Close()
+	// A read at offset 0 would prefetch the whole first chunk.
+	header := make([]byte, len(sqliteHeader)-1)
+	_, err = reader.ReadAt(ctx, header, 1)
+	return err == nil && string(header) == sqliteHeader[1:]
+}

@@ -1,0 +1,31 @@
+// Package openfile holds the rules for open files: which bytes a handle sees, when
+// they are saved, and how locks affect both. The mount and the Go API are built on it.
+//
+// # Types
+//
+//   - A File is one inode as this client knows it.
+//   - A View is one page cache and one size, which the mount presents as one kernel inode.
+//   - A Handle is an open file description on a view. A reader sees the view's immutable
+//     content (F1). Any other handle has a working copy.
+//
+// # The rule
+//
+// Every writable open has a private working copy, and the last save wins as a whole
+// (F2). There are six exceptions, numbered as the rows of docs/guarantees.md. Each has
+// one file, which begins with its decision as a pure function:
+//
+//  1. hand_off.go: a writer and the processes that it starts see each other's bytes.
+//  2. mapping.go: read-write opens share a working copy once one of them is mapped.
+//  3. disjoint_writes.go: this client's writers of disjoint ranges merge.
+//  4. locked_writes.go: any writers of exclusively locked ranges merge.
+//  5. locked_reader.go: a lock moves a reader to the newest version.
+//  6. log_save.go: a slowly growing text file is saved periodically.
+//
+// Every change passes through Handle.edit, and every save through workingCopy.commit.
+//
+// # Lock order
+//
+// File.lockMu or Handle.writebackMu, then workingCopy.mu or View.contentMu, then
+// File.saveMu, then File.mu, then View.readerMu. The caller of a method whose name ends
+// in Locked holds File.mu. page_cache.go says which locks a call to the kernel allows.
+package openfile

@@ -1,0 +1,197 @@
+package openfile
+
+import (
+	"context"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// appendOffset is the offset of a change that only adds bytes at the end.
+const appendOffset = namespacepb.MaxFileSize
+
+// change describes an edit of a working copy.
+type change struct {
+	actor Actor
+	// offset is the lowest byte that the edit may change.
+	offset int64
+	// isWriteback is set if the kernel is writing the dirty pages of a mapping.
+	isWriteback bool
+	// blocksPages is set if the kernel keeps pages of the view from being invalidated meanwhile.
+	blocksPages bool
+	// yieldsToSaves is set for an O_TRUNC that alone must not replace a later save.
+	yieldsToSaves bool
+}
+
+// WriteAt writes data at offset.
+func (h *Handle) WriteAt(ctx context.Context, actor Actor, data []byte, offset int64) error {
+	write := func() error {
+		return h.edit(ctx, change{actor: actor, offset: offset, blocksPages: !h.usesDirectIO}, func(w *workingCopy) error {
+			w.recordWrite(offset, int64(len(data)))
+			return w.writer.WriteAt(ctx, data, offset)
+		})
+	}
+	if err := write(); err != nil || !h.storeInMappedPages(data, offset) {
+		return err
+	}
+	return write() // A writeback from before the store may have undone the first write.
+}
+
+// WriteBack writes the dirty pages of a mapping, which may belong to any handle of the view.
+func (h *Handle) WriteBack(ctx context.Context, data []byte, offset int64) error {
+	h.writebackMu.RLock()
+	defer h.writebackMu.RUnlock()
+	h.writebackCount.Add(1)
+	return h.edit(ctx, change{offset: offset, isWriteback: true}, func(w *workingCopy) error {
+		w.recordWrite(offset, int64(len(data)))
+		return w.writer.WriteBack(ctx, data, offset)
+	})
+}
+
+// Append writes data at the end. A save of nothing but appends adds them to the newest version (F4).
+func (h *Handle) Append(ctx context.Context, actor Actor, data []byte) error {
+	appending := change{actor: actor, offset: appendOffset, blocksPages: !h.usesDirectIO}
+	return h.edit(ctx, appending, func(w *workingCopy) error {
+		w.recordWrite(w.writer.GetStatus().Size, int64(len(data)))
+		return w.writer.Append(ctx, data)
+	})
+}
+
+// Truncate cuts or zero-extends the working copy.
+func (h *Handle) Truncate(ctx context.Context, actor Actor, size int64) error {
+	return h.edit(ctx, change{actor: actor, offset: size, blocksPages: true}, func(w *workingCopy) error {
+		// The stores to a mapping cannot fail, so the call that makes room for them reserves their quota.
+		mayBeMapped := h.isReadable() && h.file.table.cache != nil
+		if previousSize := w.writer.GetStatus().Size; size > previousSize && mayBeMapped {
+			if err := w.writer.Reserve(ctx, previousSize, size-previousSize); err != nil {
+				return err
+			}
+		}
+		return w.truncate(size)
+	})
+}
+
+// Allocation is the request of fallocate(2).
+type Allocation struct {
+	Offset, Length int64
+	// KeepsSize forbids extending the file to the end of the range. Zeroes clears the range.
+	KeepsSize, Zeroes bool
+	// Reserves promises the quota to fill the range.
+	Reserves bool
+}
+
+// Allocate serves request.
+func (h *Handle) Allocate(ctx context.Context, actor Actor, request Allocation) error {
+	offset := int64(appendOffset)
+	if request.Zeroes {
+		offset = request.Offset
+	}
+	return h.edit(ctx, change{actor: actor, offset: offset}, func(w *workingCopy) error {
+		if request.Reserves {
+			if err := w.writer.Reserve(ctx, request.Offset, request.Length); err != nil {
+				return err
+			}
+		}
+		previousSize := w.writer.GetStatus().Size
+		size := previousSize
+		if !request.KeepsSize {
+			size = max(size, request.Offset+request.Length)
+		}
+		// Only a save removes set-id bits, so the copy must become dirty even if no byte changes.
+		if size > previousSize || removesSetID(actor.Caller, h.file.GetState().Attributes) {
+			if err := w.truncate(size); err != nil {
+				return err
+			}
+		}
+		if !request.Zeroes {
+			return nil
+		}
+		w.recordWrite(request.Offset, min(request.Length, size-request.Offset))
+		return w.writer.PunchHole(request.Offset, request.Length)
+	})
+}
+
+// CopyRange copies up to length bytes of source to offset by sharing blocks, and returns the count.
+func (h *Handle) CopyRange(
+	ctx context.Context, actor Actor, source *Handle, sourceOffset, offset, length int64,
+) (count int64, err error) {
+	bytes, release, err := source.openCopySource(ctx, sourceOffset)
+	if err != nil {
+		return 0, err
+	}
+	defer release()
+	err = h.edit(ctx, change{actor: actor, offset: offset}, func(w *workingCopy) (err error) {
+		count, err = w.writer.CopyRange(ctx, bytes, sourceOffset, offset, length)
+		w.recordWrite(offset, count)
+		return err
+	})
+	return count, err
+}
+
+// edit runs apply on the handle's working copy, with its mutex held.
+func (h *Handle) edit(ctx context.Context, c change, apply func(*workingCopy) error) error {
+	f := h.file
+	h.recordWriter(c.actor)
+	if !c.isWriteback {
+		h.recordUser(c.actor.Thread)
+	}
+	err := h.useCopy(ctx, c.isWriteback, func(w *workingCopy) error {
+		if err := w.followNewestVersion(ctx, !w.skipsRemoteCheck); err != nil {
+			return err
+		}
+		// A preview that begins during an overwrite may or may not contain it, so the overwrite
+		// ends the preview both before and after.
+		isOverwrite := c.offset < w.writer.GetStatus().Size
+		if isOverwrite {
+			f.mu.Lock()
+			w.preview = nil
+			f.mu.Unlock()
+		}
+		err := apply(w)
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if isOverwrite {
+			w.preview = nil
+		}
+		w.recordEditLocked(c, h.view)
+		return err
+	})
+	switch {
+	case c.isWriteback:
+		f.startSynchronization(ctx)
+	case c.blocksPages:
+		f.synchronizeOtherViews(ctx, h.view)
+	default:
+		f.SynchronizeViews(ctx)
+	}
+	return err
+}
+
+// recordEditLocked follows an edit through a handle of view, whose pages the kernel updates itself.
+func (w *workingCopy) recordEditLocked(c change, view *View) {
+	previous := w.status
+	w.status = w.writer.GetStatus()
+	if !w.status.Dirty {
+		return
+	}
+	if !previous.Dirty {
+		w.dirtyTime = time.Now()
+	}
+	w.isOnlyTruncated = c.yieldsToSaves && !previous.Dirty
+	w.pending.recordEdit(c.actor.Caller)
+	w.handOff.recordEdit(c.actor.Thread)
+	w.markPagesStaleLocked(min(c.offset, previous.Size), view)
+}
+
+// The caller of the following methods holds w.mu.
+
+func (w *workingCopy) recordWrite(offset, length int64) {
+	w.footprint.addWrite(offset, offset+length, w.file.editSequence.Add(1))
+}
+
+func (w *workingCopy) truncate(size int64) error {
+	if size < w.writer.GetStatus().Size || size == 0 {
+		w.footprint.addTruncation(size, w.file.editSequence.Add(1))
+	}
+	return w.writer.Truncate(size)
+}

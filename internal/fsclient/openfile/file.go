@@ -1,0 +1,138 @@
+package openfile
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
+)
+
+// File is what the views and handles of one inode share.
+type File struct {
+	table  *Table
+	number ids.Inode
+
+	// lockMu orders the client's lock calls. It is not held while waiting for a conflict to end.
+	lockMu sync.Mutex
+	// saveMu is held from before a commit other than an append until newest has its result.
+	saveMu ioMutex
+	// pageHolderMu is held by a request that invalidates pages while the kernel blocks others for it.
+	pageHolderMu sync.Mutex
+	// editSequence orders the edits of all working copies.
+	editSequence atomic.Uint64
+
+	// mu guards the fields below, and those of views, handles and working copies that say so.
+	mu             sync.Mutex
+	referenceCount int
+	// isRemoved is set once the file has left its table.
+	isRemoved bool
+	// newest is the latest state that the client has seen. A shard last confirmed it at observeTime.
+	newest      metaclient.State
+	observeTime time.Time
+	// isPolling is set while startGrowthPollLocked has a poll in flight.
+	isPolling bool
+	views     []*View
+	handles   []*Handle
+	copies    []*workingCopy
+	saves     saveHistory
+	// locks is written with both lockMu and mu held.
+	locks map[lockOwner]*heldLock
+	// lockingCopy is the working copy of the handles that have taken fcntl locks, or nil.
+	lockingCopy          *workingCopy
+	wasLockedExclusively bool
+	// role and sqliteDatabase follow from the name under which the file was last found.
+	role           databaseRole
+	sqliteDatabase *sqliteDatabase
+}
+
+// Release drops the reference from AcquireFile. Views and handles have their own.
+func (f *File) Release() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.releaseLocked()
+}
+
+func (f *File) releaseLocked() {
+	if f.referenceCount--; f.referenceCount == 0 {
+		f.isRemoved = true
+		f.table.files.Delete(f.number)
+	}
+}
+
+// GetState returns the latest state that the client has seen.
+func (f *File) GetState() metaclient.State {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.newest
+}
+
+// Observe records a state that a call to a shard returned.
+func (f *File) Observe(state metaclient.State) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.observeLocked(state)
+}
+
+func (f *File) observeLocked(state metaclient.State) {
+	if state.InodeState == nil {
+		return
+	}
+	f.observeTime = time.Now()
+	f.wasLockedExclusively = f.wasLockedExclusively || state.Attributes.GetWasLockedExclusively()
+	if compareStates(state, f.newest) > 0 {
+		f.newest = state
+	}
+}
+
+// compareStates orders two states of one inode by age.
+func compareStates(a, b metaclient.State) int {
+	return cmp.Or(
+		cmp.Compare(a.Version.GetNumber(), b.Version.GetNumber()),
+		cmp.Compare(a.Attributes.GetCtimeNs(), b.Attributes.GetCtimeNs()),
+		cmp.Compare(a.Epoch, b.Epoch),
+	)
+}
+
+// Refresh reads the current state. A reclaimed inode keeps its last state with a
+// link count of 0, because a descriptor may still refer to it.
+func (f *File) Refresh(ctx context.Context) error {
+	state, err := f.table.client.Meta.GetState(ctx, f.number)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if errors.Is(err, syscall.ESTALE) {
+		f.newest.InodeState = f.newest.CloneVT()
+		f.newest.Attributes.LinkCount = 0
+		return nil
+	}
+	if err == nil {
+		f.observeLocked(state)
+	}
+	return err
+}
+
+func (f *File) getNewestIDLocked() uint64 {
+	return f.newest.Version.GetNumber()
+}
+
+// evaluate returns the result of get, which runs with f.mu held.
+func evaluate[T any](f *File, get func() T) T {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return get()
+}
+
+func toVersion(state metaclient.State) filedata.Version {
+	return filedata.NewVersion(state.InodeState, state.Epoch)
+}
+
+func removeElement[T comparable](elements []T, element T) []T {
+	return slices.DeleteFunc(elements, func(candidate T) bool { return candidate == element })
+}

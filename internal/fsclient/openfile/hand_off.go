@@ -1,0 +1,171 @@
+package openfile
+
+import (
+	"context"
+	"slices"
+	"syscall"
+
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
+)
+
+// Row 1. A writer hands a file off to the processes that it starts after its last write, and
+// to their descendants. These recipients read its unsaved bytes, and it reads what they save.
+// They never share a working copy, or two children of an idle parent would mix their versions.
+
+// writerFacts is what isRecipient needs to know about a writable handle.
+type writerFacts struct {
+	// ancestryIndex is the position of the handle's process in the caller's ancestry: 0 for
+	// the caller itself, 1 for its parent, and -1 for an unrelated process.
+	ancestryIndex int
+	// isTemporaryFile is set if the handle has created the file as mkstemp(3) does.
+	isTemporaryFile bool
+	lastEdit        procfs.Instant
+}
+
+// isRecipient reports whether writer has handed its file off to the caller. getStart returns
+// the start of the process at an index of the caller's ancestry.
+func isRecipient(writer writerFacts, getStart func(index int) procfs.Instant) bool {
+	if writer.ancestryIndex == 0 {
+		return writer.isTemporaryFile
+	}
+	return writer.ancestryIndex > 0 && getStart(writer.ancestryIndex-1).IsAfter(writer.lastEdit)
+}
+
+// handOffState is a working copy's part in hand-offs.
+type handOffState struct {
+	// lastEdit is the open or the last change by a process. editCount also counts writeback.
+	lastEdit  procfs.Instant
+	editCount uint64
+	// sources have handed the file off to the copy's opener.
+	sources []handOff
+	// isSuperseded is set if a recipient has saved a version that follows all of the copy's edits.
+	isSuperseded bool
+}
+
+func (s *handOffState) recordEdit(thread procfs.ThreadID) {
+	s.editCount++
+	s.isSuperseded = false
+	if thread != 0 {
+		s.lastEdit = procfs.ReadInstant()
+	}
+}
+
+// handOff is a working copy as it was when a recipient looked up or opened the file.
+type handOff struct {
+	source    *workingCopy
+	editCount uint64
+}
+
+// findHandOffs returns the copies of the handles that isRelevant accepts and that are handed off
+// to thread. It adds no references. The caller holds no lock, because procfs.ReadStart may wait.
+func (f *File) findHandOffs(thread procfs.ThreadID, isRelevant func(*Handle) bool) (handOffs []handOff) {
+	type candidate struct {
+		handOff
+		handle   *Handle
+		lastEdit procfs.Instant
+	}
+	var candidates []candidate
+	f.mu.Lock()
+	for _, h := range f.handles {
+		if w := h.copy; thread != 0 && h.IsWritable() && !h.isClosing.Load() && w.failure == nil && isRelevant(h) {
+			candidates = append(candidates, candidate{handOff{w, w.handOff.editCount}, h, w.handOff.lastEdit})
+		}
+	}
+	f.mu.Unlock()
+	if len(candidates) == 0 {
+		return nil
+	}
+	ancestry := procfs.ListAncestry(thread)
+	getStart := func(index int) procfs.Instant { return procfs.ReadStart(ancestry[index]) }
+	for _, c := range candidates {
+		h := c.handle
+		isTemporaryFile := h.isCreator && h.flags&(syscall.O_ACCMODE|syscall.O_EXCL) == syscall.O_RDWR|syscall.O_EXCL
+		for _, holder := range slices.Compact([]procfs.ThreadID{h.opener, h.getLastUser()}) {
+			index := slices.IndexFunc(ancestry, func(process procfs.ThreadID) bool {
+				return process == holder || procfs.HasThread(process, holder)
+			})
+			if isRecipient(writerFacts{index, isTemporaryFile, c.lastEdit}, getStart) {
+				handOffs = append(handOffs, c.handOff)
+				break
+			}
+		}
+	}
+	return handOffs
+}
+
+// findHandedOffCopy returns the working copy whose unsaved bytes thread reads, or nil.
+func (f *File) findHandedOffCopy(thread procfs.ThreadID) *workingCopy {
+	handOffs := f.findHandOffs(thread, func(h *Handle) bool {
+		mayHaveDirtyPages := h.view.mapping.copy == h.copy && f.role == roleNone
+		return mayHaveDirtyPages || h.copy.hasCurrentChangesLocked() && !h.copy.isPreviewedLocked()
+	})
+	if len(handOffs) == 0 {
+		return nil
+	}
+	source := handOffs[len(handOffs)-1].source
+	source.writeBackMappings()
+	return source
+}
+
+// acceptHandOffs precedes a writable open. Unless that truncates, it edits the bytes of the
+// writers that have handed the file off, so those are saved first.
+func (v *View) acceptHandOffs(ctx context.Context, request OpenRequest) []handOff {
+	f := v.file
+	handOffs := f.findHandOffs(request.Thread, func(h *Handle) bool { return !h.view.mapping.isShared() })
+	if request.isTruncating() {
+		return handOffs
+	}
+	for _, accepted := range handOffs {
+		w := accepted.source
+		if evaluate(f, func() bool { return w.referenceCount > 0 && w.retainLocked() != nil }) {
+			// The source reports a failure at its close.
+			_ = w.runExclusively(ctx, func() error { return w.saveForRecipient(ctx, accepted.editCount) })
+			w.release()
+		}
+	}
+	return handOffs
+}
+
+// saveForRecipient saves w unless it has changed since the hand-off. The caller holds w.mu.
+func (w *workingCopy) saveForRecipient(ctx context.Context, editCount uint64) error {
+	f := w.file
+	isOutdated := func() bool {
+		_, canMerge := f.saves.findForeignRanges(w.footprint, w.status.Base.ID, f.getNewestIDLocked())
+		return w.handOff.editCount != editCount || w.status.HasPositionalChange && !canMerge
+	}
+	if evaluate(f, isOutdated) {
+		return nil
+	}
+	if err := w.save(ctx); err != nil {
+		return err
+	}
+	// The recipient has seen the writes so far, so only later ones conflict with its own (row 3).
+	w.footprint = w.footprint.cloneWithoutRanges()
+	return nil
+}
+
+// supersedeSourcesLocked follows a save of w.
+func (w *workingCopy) supersedeSourcesLocked() {
+	for _, accepted := range w.handOff.sources {
+		if source := accepted.source; source != w && source.handOff.editCount == accepted.editCount {
+			source.handOff.isSuperseded = true
+			source.markPagesStaleLocked(0, nil) // A cached page would keep its next read from arriving.
+		}
+	}
+}
+
+// adoptRecipientVersion moves a superseded working copy to the newest version, and discards its
+// unsaved changes. Without acceptsRewrite it moves only to a version that extends its own, so
+// that a reader in the middle of the file sees no mix. The caller holds w.mu.
+func (w *workingCopy) adoptRecipientVersion(ctx context.Context, acceptsRewrite bool) error {
+	f := w.file
+	f.mu.Lock()
+	newest := f.newest
+	isAdopted := w.handOff.isSuperseded && w.failure == nil &&
+		(acceptsRewrite || !w.status.Dirty && toVersion(newest).Extends(w.status.Base))
+	f.mu.Unlock()
+	if !isAdopted {
+		return nil
+	}
+	return w.resetTo(ctx, newest)
+}

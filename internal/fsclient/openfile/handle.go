@@ -1,0 +1,163 @@
+package openfile
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// maxRecordedWriters bounds Handle.writers.
+const maxRecordedWriters = 16
+
+// Actor is the process that makes a call. The zero value is an unknown, privileged process.
+type Actor struct {
+	Thread procfs.ThreadID
+	// LockOwner is the kernel's id of the process's descriptor table, or 0.
+	LockOwner uint64
+	// Caller may be nil. A change by an unprivileged caller removes the set-id bits.
+	Caller *namespacepb.Caller
+}
+
+// Handle is an open file description.
+type Handle struct {
+	file   *File
+	view   *View
+	flags  int
+	opener procfs.ThreadID
+	// isReader is set if the handle sees its view's content instead of a working copy.
+	isReader bool
+	// isCreator is set if the open created the file.
+	isCreator bool
+	// usesDirectIO is set if read and write bypass the page cache. keepsPages is set if
+	// the pages that were cached before the open remain valid.
+	usesDirectIO, keepsPages bool
+
+	// copy is nil for a reader, and after Close. File.mu guards it.
+	copy *workingCopy
+	// reader is set for a reader of a saved version. Each handle has its own, so that
+	// read-ahead sees one access pattern. View.readerMu guards it.
+	reader *filedata.Reader
+
+	// lastUser is the thread that last opened, read or changed the handle, at lastUseTime.
+	lastUser    atomic.Uint32
+	lastUseTime atomic.Int64
+	// These are set by the first Flush, by the start of Close, and by the first lock call.
+	isFlushed, isClosing, hasRequestedLock atomic.Bool
+	// writebackCount counts the writes of mapped pages since the last save, or the last
+	// wait for a Close that did not come. writebackMu is read-locked during each.
+	writebackCount atomic.Int64
+	writebackMu    sync.RWMutex
+
+	writersMu sync.Mutex
+	// writers changed the file through this handle since it last saved.
+	writers []Actor
+}
+
+// UsesDirectIO reports whether reads and writes must bypass the page cache.
+func (h *Handle) UsesDirectIO() bool { return h.usesDirectIO }
+
+// KeepsPages reports whether the pages that were cached before the open remain valid.
+func (h *Handle) KeepsPages() bool { return h.keepsPages }
+
+// IsWritable reports whether the handle can change the file.
+func (h *Handle) IsWritable() bool { return IsWritable(h.flags) }
+
+func (h *Handle) isReadable() bool { return h.flags&syscall.O_ACCMODE != syscall.O_WRONLY }
+
+// GetWriteState returns the size of the working copy, and whether its next save will
+// replace the newest version even if the next write is an append.
+func (h *Handle) GetWriteState() (size int64, replacesFile bool) {
+	status := evaluate(h.file, func() filedata.Status { return h.copy.status })
+	return status.Size, status.HasPositionalChange || h.flags&syscall.O_TRUNC != 0 && !status.Used
+}
+
+// getReader needs File.mu or View.readerMu. It returns nil after Close.
+func (h *Handle) getReader() *filedata.Reader {
+	if h.reader != nil {
+		return h.reader
+	}
+	return h.view.previewReader
+}
+
+// acquireCopy returns a reference to the handle's working copy, or with isForPages to the
+// one that its view's pages show. It returns nil for a reader, and after Close.
+func (h *Handle) acquireCopy(isForPages bool) *workingCopy {
+	h.file.mu.Lock()
+	defer h.file.mu.Unlock()
+	h.joinMappingLocked()
+	return h.getCopyLocked(isForPages).retainLocked()
+}
+
+func (h *Handle) getCopyLocked(isForPages bool) *workingCopy {
+	if isForPages && h.view.mapping.copy != nil {
+		return h.view.mapping.copy
+	}
+	return h.copy
+}
+
+// useCopy runs use with the mutex of acquireCopy's result held. If that is nil, it gives EBADF.
+func (h *Handle) useCopy(ctx context.Context, isForPages bool, use func(*workingCopy) error) error {
+	for {
+		w := h.acquireCopy(isForPages)
+		if w == nil {
+			return syscall.EBADF
+		}
+		isReplaced := false
+		err := w.runExclusively(ctx, func() error {
+			// A lock call may have given the handle another copy during the wait.
+			if isReplaced = evaluate(h.file, func() bool { return h.getCopyLocked(isForPages) != w }); isReplaced {
+				return nil
+			}
+			return use(w)
+		})
+		w.release()
+		if !isReplaced {
+			return err
+		}
+	}
+}
+
+func (h *Handle) getLastUser() procfs.ThreadID {
+	return procfs.ThreadID(h.lastUser.Load())
+}
+
+func (h *Handle) recordUser(thread procfs.ThreadID) {
+	h.lastUser.Store(uint32(thread))
+	h.lastUseTime.Store(time.Now().UnixNano())
+}
+
+func (h *Handle) recordWriter(actor Actor) {
+	h.writersMu.Lock()
+	defer h.writersMu.Unlock()
+	isRecorded := slices.ContainsFunc(h.writers, func(writer Actor) bool {
+		return writer.LockOwner == actor.LockOwner && (actor.LockOwner != 0 || writer.Thread == actor.Thread)
+	})
+	switch {
+	case isRecorded:
+	case len(h.writers) < maxRecordedWriters:
+		h.writers = append(h.writers, actor)
+	default:
+		h.writers[0] = Actor{}
+	}
+}
+
+// isUnrelatedProcess reports whether closer certainly neither opened nor wrote the handle.
+// Its close must not publish half a file (F3).
+func (h *Handle) isUnrelatedProcess(closer Actor) bool {
+	h.writersMu.Lock()
+	defer h.writersMu.Unlock()
+	for _, writer := range h.writers {
+		if writer.LockOwner == closer.LockOwner ||
+			writer.LockOwner == 0 && !procfs.AreSeparateProcesses(closer.Thread, writer.Thread) {
+			return false
+		}
+	}
+	return procfs.AreSeparateProcesses(closer.Thread, h.opener)
+}

@@ -1,0 +1,244 @@
+package openfile
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// lockOwner is a process for an fcntl lock, and an open file description for a flock lock or
+// an open file description lock.
+type lockOwner struct {
+	class namespacepb.LockClass
+	id    uint64
+}
+
+// heldLock records that an owner may hold locks. It is immutable, and the shard has the exact ranges.
+type heldLock struct {
+	// handle made the owner's last lock call. Its Close ends the locks. It is nil for mountOwner.
+	handle *Handle
+	// Every locked byte is in [start, end].
+	start, end uint64
+	// exclusive has the exclusive fcntl locks that the shard has confirmed.
+	exclusive filedata.RangeSet
+}
+
+func getOwner(lock *namespacepb.Lock) lockOwner {
+	return lockOwner{lock.Class, lock.Owner}
+}
+
+// newLock returns a lock of the whole file.
+func (owner lockOwner) newLock(lockType namespacepb.LockType) *namespacepb.Lock {
+	return &namespacepb.Lock{Owner: owner.id, Class: owner.class, Type: lockType, End: math.MaxInt64}
+}
+
+// LockRequest takes, converts or releases a lock.
+type LockRequest struct {
+	Lock   *namespacepb.Lock
+	Thread procfs.ThreadID
+	// BeginWait is called after a conflict. The request then waits until the returned context
+	// ends, and fails with EINTR. If it is nil, a conflict gives EAGAIN.
+	BeginWait func() (context.Context, context.CancelFunc)
+}
+
+// SetLock serves request (F6).
+func (h *Handle) SetLock(ctx context.Context, request LockRequest) error {
+	f, lock := h.file, request.Lock
+	h.hasRequestedLock.Store(true)
+	h.recordUser(request.Thread)
+	// Releasing an exclusive lock publishes what was written under it.
+	var saveErr error
+	if lock.Type != namespacepb.LockType_LOCK_TYPE_EXCLUSIVE {
+		saveErr = h.saveLockedWrites(ctx, getOwner(lock))
+	}
+	if lock.Type == namespacepb.LockType_LOCK_TYPE_UNLOCK {
+		return cmp.Or(saveErr, f.saveSQLiteCheckpoint(ctx, lock), f.unlockRange(ctx, lock))
+	}
+	if saveErr != nil {
+		return saveErr
+	}
+	result, err := h.acquireLock(ctx, request)
+	if err != nil {
+		return err
+	}
+	f.Observe(result.ToState())
+	if err = f.checkSQLiteLock(ctx, request.Thread, lock); err == nil && h.isReader {
+		err = h.view.refreshLockedReaders(ctx)
+	}
+	if err != nil {
+		return cmp.Or(f.unlockRange(ctx, lock), err)
+	}
+	if h.isReader {
+		return nil
+	}
+	return h.refreshLockedWriter(ctx, lock, result.Session)
+}
+
+// GetConflictingLock returns a lock that conflicts with lock, or nil (F_GETLK).
+func (f *File) GetConflictingLock(ctx context.Context, lock *namespacepb.Lock) (*namespacepb.Lock, error) {
+	client := f.table.client
+	for deadline := time.Now().Add(CloseDelay); ; time.Sleep(releasePollInterval) {
+		conflict, err := client.Meta.GetConflictingLock(ctx, f.number, lock)
+		if conflict.GetSession() != uint64(client.Session.ID()) || time.Now().After(deadline) {
+			return conflict, err
+		}
+		// The Close that ends a local lock may be on its way.
+		if held := f.getHeldLock(getOwner(conflict)); held != nil && !held.handle.isFlushed.Load() {
+			return conflict, nil
+		}
+	}
+}
+
+func (h *Handle) acquireLock(ctx context.Context, request LockRequest) (metaclient.Result, error) {
+	f := h.file
+	result, err := h.tryLock(ctx, request)
+	if !errors.Is(err, syscall.EAGAIN) || request.BeginWait == nil {
+		return result, err
+	}
+	waitCtx, cancel := request.BeginWait()
+	defer cancel()
+	result, err = f.table.client.Meta.WaitLock(waitCtx, f.number, request.Lock)
+	if err == nil || fserr.Is(err, fserr.Unavailable) {
+		f.lockMu.Lock()
+		defer f.lockMu.Unlock()
+		f.recordLock(h, request.Lock, err == nil)
+	}
+	return result, err
+}
+
+// tryLock takes a lock without waiting. It records the lock first, because a call that times
+// out may still take it.
+func (h *Handle) tryLock(ctx context.Context, request LockRequest) (metaclient.Result, error) {
+	f, lock, owner := h.file, request.Lock, getOwner(request.Lock)
+	f.lockMu.Lock()
+	defer f.lockMu.Unlock()
+	if err := f.acquireMountLock(ctx, lock); err != nil {
+		return metaclient.Result{}, err
+	}
+	wasHeld := f.getHeldLock(owner) != nil
+	f.recordLock(h, lock, false)
+	result, err := f.table.client.Meta.SetLock(ctx, f.number, lock)
+	switch {
+	case err == nil:
+		f.recordLock(h, lock, true)
+	case !errors.Is(err, syscall.EAGAIN):
+	case !wasHeld:
+		f.forgetLock(owner)
+	case owner.class == namespacepb.LockClass_LOCK_CLASS_FLOCK && request.BeginWait != nil:
+		// As on Linux, a conversion releases the old lock before it waits. Otherwise two readers
+		// that both upgrade would wait forever.
+		err = cmp.Or(f.unlock(ctx, owner.newLock(namespacepb.LockType_LOCK_TYPE_UNLOCK)), err)
+	}
+	return result, err
+}
+
+// unlockRange releases the range of lock, whatever its type.
+func (f *File) unlockRange(ctx context.Context, lock *namespacepb.Lock) error {
+	unlock := lock.CloneVT()
+	unlock.Type = namespacepb.LockType_LOCK_TYPE_UNLOCK
+	f.lockMu.Lock()
+	defer f.lockMu.Unlock()
+	return f.unlock(ctx, unlock)
+}
+
+// unlock sends an unlock if its owner may hold locks. The caller holds lockMu.
+func (f *File) unlock(ctx context.Context, lock *namespacepb.Lock) error {
+	owner := getOwner(lock)
+	held := f.getHeldLock(owner)
+	if held == nil {
+		return nil
+	}
+	// The client repeats an unlock that times out.
+	_, err := f.table.client.Meta.SetLock(ctx, f.number, lock)
+	if err != nil && !fserr.Is(err, fserr.Unavailable) {
+		return err
+	}
+	if lock.Start <= held.start && held.end <= lock.End {
+		f.forgetLock(owner)
+	} else {
+		f.recordLock(held.handle, lock, true)
+	}
+	if len(f.locks) == 1 && owner != mountOwner {
+		return cmp.Or(err, f.unlock(ctx, mountOwner.newLock(namespacepb.LockType_LOCK_TYPE_UNLOCK)))
+	}
+	return err
+}
+
+// releaseLocks releases all locks of the owners that isSelected accepts.
+func (f *File) releaseLocks(ctx context.Context, isSelected func(lockOwner, *heldLock) bool) (firstErr error) {
+	if evaluate(f, func() bool { return len(f.locks) == 0 }) {
+		return nil
+	}
+	f.lockMu.Lock()
+	defer f.lockMu.Unlock()
+	for owner, held := range f.locks {
+		if !isSelected(owner, held) {
+			continue
+		}
+		if err := f.unlock(ctx, owner.newLock(namespacepb.LockType_LOCK_TYPE_UNLOCK)); err != nil {
+			f.table.logger.Error("unlock at close failed", "inode", f.number, "error", err)
+			firstErr = cmp.Or(firstErr, err)
+		}
+	}
+	return firstErr
+}
+
+func (f *File) getHeldLock(owner lockOwner) *heldLock {
+	return evaluate(f, func() *heldLock { return f.locks[owner] })
+}
+
+// recordLock adds a lock call through h to the record of its owner. The caller holds lockMu.
+func (f *File) recordLock(h *Handle, lock *namespacepb.Lock, isConfirmed bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	held := heldLock{start: lock.Start, end: lock.End}
+	if previous := f.locks[getOwner(lock)]; previous != nil {
+		held = *previous
+	}
+	held.handle, held.exclusive = h, slices.Clone(held.exclusive)
+	if lock.Type != namespacepb.LockType_LOCK_TYPE_UNLOCK {
+		held.start, held.end = min(held.start, lock.Start), max(held.end, lock.End)
+	}
+	switch start, end := int64(lock.Start), int64(min(lock.End, math.MaxInt64-1))+1; {
+	case lock.Type != namespacepb.LockType_LOCK_TYPE_EXCLUSIVE:
+		held.exclusive.Remove(start, end)
+	case isConfirmed && lock.Class == namespacepb.LockClass_LOCK_CLASS_FCNTL:
+		held.exclusive.Add(start, end)
+	}
+	if f.locks == nil {
+		f.locks = make(map[lockOwner]*heldLock)
+	}
+	f.locks[getOwner(lock)] = &held
+}
+
+// forgetLock deletes the record of owner. The caller holds lockMu.
+func (f *File) forgetLock(owner lockOwner) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	delete(f.locks, owner)
+	for _, w := range f.copies {
+		if !w.status.Dirty && !w.hasLockLocked() {
+			w.lockSession = 0
+		}
+	}
+}
+
+// hasLockLocked reports whether a handle of w holds a lock.
+func (w *workingCopy) hasLockLocked() bool {
+	for _, held := range w.file.locks {
+		if held.handle != nil && held.handle.copy == w {
+			return true
+		}
+	}
+	return false
+}

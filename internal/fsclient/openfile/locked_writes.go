@@ -1,0 +1,155 @@
+package openfile
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// Row 4. Taking a lock moves a working copy to the newest version, and ending one saves it (F6).
+// If exclusive fcntl locks cover all unsaved changes, the shard applies them to the newest version,
+// provided that every version in between was saved in the same way.
+
+// areChangesLocked reports whether locked covers every range of changed.
+func areChangesLocked(changed, locked filedata.RangeSet) bool {
+	return !slices.ContainsFunc(changed, func(next filedata.Range) bool { return !locked.Contains(next.Start, next.End) })
+}
+
+// needsSaveAtLock reports whether a dirty working copy must be saved when it is granted an fcntl
+// lock. If it has missed a save, the new lock may cover bytes that only a merge brings in. And an
+// unlocked truncation would keep all later writes from merging.
+func needsSaveAtLock(changed, locked filedata.RangeSet, hasMissedSave bool) bool {
+	if areChangesLocked(changed, locked) {
+		return hasMissedSave
+	}
+	return len(locked) > 0 && changed.GetEnd() == math.MaxInt64
+}
+
+// listExclusiveRangesLocked returns the ranges that the handles of w have locked. It is never nil.
+func (w *workingCopy) listExclusiveRangesLocked() filedata.RangeSet {
+	locked := filedata.RangeSet{}
+	for _, held := range w.file.locks {
+		if held.handle != nil && held.handle.copy == w {
+			locked.AddAll(held.exclusive)
+		}
+	}
+	return locked
+}
+
+// findCoveringLocks returns the locked ranges if they cover all unsaved changes, or else nil. A copy
+// that has only grown by ftruncate has changed no byte, so it needs no lock. The caller holds w.mu.
+func (w *workingCopy) findCoveringLocks() filedata.RangeSet {
+	locked := evaluate(w.file, w.listExclusiveRangesLocked)
+	if len(locked) == 0 && w.footprint.hasUnsavedTruncation || !areChangesLocked(w.writer.ListChangedRanges(), locked) {
+		return nil
+	}
+	return locked
+}
+
+// saveLockedWrites precedes the end of owner's locks, if any, through h. An fcntl lock may have
+// been taken through another handle, which is saved too.
+func (h *Handle) saveLockedWrites(ctx context.Context, owner lockOwner) (err error) {
+	f := h.file
+	held := f.getHeldLock(owner)
+	if held == nil || f.isCoordinatingDatabase() {
+		return nil
+	}
+	defer f.SynchronizeViews(ctx)
+	for _, handle := range slices.Compact([]*Handle{held.handle, h}) {
+		if w := evaluate(f, func() *workingCopy { return handle.getCopyLocked(true) }); w != nil && handle.IsWritable() {
+			w.writeBackMappings()
+			err = cmp.Or(err, handle.save(ctx))
+		}
+	}
+	return err
+}
+
+// refreshLockedWriter follows the grant of lock in session.
+func (h *Handle) refreshLockedWriter(ctx context.Context, lock *namespacepb.Lock, session ids.SessionID) error {
+	f := h.file
+	defer f.SynchronizeViews(ctx)
+	isRangeLock := lock.Class == namespacepb.LockClass_LOCK_CLASS_FCNTL
+	if isRangeLock && f.table.cache != nil {
+		if err := h.joinLockingCopy(ctx); err != nil {
+			return err
+		}
+	}
+	return h.useCopy(ctx, false, func(w *workingCopy) error {
+		f.mu.Lock()
+		// An older session means that earlier locks were lost, which must stay visible.
+		w.lockSession = cmp.Or(w.lockSession, session)
+		status, locked, newestID := w.status, w.listExclusiveRangesLocked(), f.getNewestIDLocked()
+		f.mu.Unlock()
+		if isRangeLock && status.HasPositionalChange && !f.isCoordinatingDatabase() &&
+			needsSaveAtLock(w.writer.ListChangedRanges(), locked, status.Base.ID < newestID) {
+			if err := w.saveAtLock(ctx); err != nil {
+				return err
+			}
+		}
+		return w.rebase(ctx)
+	})
+}
+
+// saveAtLock leaves w clean. It drops an O_TRUNC that another writer's save has made obsolete, as
+// when all ranks of a parallel job open their output with that flag. The caller holds w.mu.
+func (w *workingCopy) saveAtLock(ctx context.Context) error {
+	if err := w.save(ctx); err != nil || !w.writer.GetStatus().Dirty {
+		return err
+	}
+	if err := w.file.Refresh(ctx); err != nil {
+		return err
+	}
+	return w.resetTo(ctx, w.file.GetState())
+}
+
+// joinLockingCopy makes h and its view's pages use the working copy of the mount's other users of
+// fcntl locks. SQLite's connections read each other's writes without a lock call in between.
+func (h *Handle) joinLockingCopy(ctx context.Context) error {
+	f := h.file
+	isJoinedLocked := func(w *workingCopy) bool {
+		if f.lockingCopy == nil || f.lockingCopy.failure != nil {
+			f.lockingCopy = w
+		}
+		return f.lockingCopy == w
+	}
+	join := func(w *workingCopy) error {
+		if evaluate(f, func() bool { return isJoinedLocked(w) }) {
+			return nil
+		}
+		if err := w.save(ctx); err != nil {
+			return err
+		}
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if !isJoinedLocked(w) {
+			w.replaceLocked(f.lockingCopy)
+		}
+		return nil
+	}
+	if err := h.useCopy(ctx, true, join); err != nil {
+		return err
+	}
+	return h.useCopy(ctx, false, join)
+}
+
+// replaceLocked makes all handles and views of w use next instead.
+func (w *workingCopy) replaceLocked(next *workingCopy) {
+	for _, h := range w.file.handles {
+		for _, reference := range []**workingCopy{&h.copy, &h.view.mapping.copy} {
+			if *reference == w {
+				*reference = next.retainLocked()
+				w.releaseLocked()
+			}
+		}
+	}
+	next.handOff.sources = append(next.handOff.sources, w.handOff.sources...)
+	next.handOff.sources = slices.DeleteFunc(next.handOff.sources, func(accepted handOff) bool {
+		return accepted.source == next || accepted.source.referenceCount == 0
+	})
+	next.markReplacedLocked(w.status.Size)
+}

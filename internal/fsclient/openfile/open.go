@@ -1,0 +1,297 @@
+package openfile
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"syscall"
+
+	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
+)
+
+// Route says how an open has reached its view.
+type Route uint8
+
+const (
+	// WithoutLookup is an open of a bind mount or of /proc/self/fd/N, which cannot get another view.
+	WithoutLookup Route = iota
+	// AfterLookup is an open that follows a lookup, and that can be repeated with another.
+	AfterLookup
+	// AfterOnlyLookup is AfterLookup if no other lookup has ever returned the view.
+	AfterOnlyLookup
+	// AfterFinalLookup is an open whose view was selected for it, and that cannot be repeated.
+	AfterFinalLookup
+)
+
+// OpenRequest describes an open whose permissions are checked.
+type OpenRequest struct {
+	Actor
+	// Flags are those of open(2).
+	Flags int
+	Route Route
+	// IsCreator is set if the open created the file.
+	IsCreator bool
+	// IsViewCurrent is set if the view was selected during this open.
+	IsViewCurrent bool
+	// NamesWriter is set if the opened path is known to be the link of a writable descriptor.
+	NamesWriter bool
+}
+
+func (r OpenRequest) isTruncating() bool {
+	return r.Flags&syscall.O_TRUNC != 0 && !r.IsCreator
+}
+
+// CanRepeat reports whether ESTALE leads to another lookup and open.
+func (r OpenRequest) CanRepeat() bool {
+	return r.Route == AfterLookup || r.Route == AfterOnlyLookup
+}
+
+// viewFacts is what chooseOpenAction needs to know about a view.
+type viewFacts struct {
+	kind                               ViewKind
+	mayBeBound, hasReaders, hasWriters bool
+	isReservedForLocks                 bool
+	// hasOtherUpdateView is set if a read-write open belongs on another view.
+	hasOtherUpdateView bool
+}
+
+type openAction uint8
+
+const (
+	// openIndependently gives the handle its own reader or working copy.
+	openIndependently openAction = iota
+	// joinWriter gives it the working copy of the descriptor that it reopens, such as /dev/stdout.
+	joinWriter
+	// repeatLookup refuses the view.
+	repeatLookup
+)
+
+func chooseOpenAction(request OpenRequest, view viewFacts) openAction {
+	// Threads without an id can receive each other's update views from lookups.
+	isOnlyDescriptorTarget := !view.mayBeBound && (request.Thread != 0 || view.kind != UpdateView)
+	isSuitable := true
+	switch {
+	case request.Route == WithoutLookup && view.hasWriters && (request.NamesWriter || isOnlyDescriptorTarget):
+		return joinWriter
+	case !request.CanRepeat():
+	case !IsWritable(request.Flags):
+		isSuitable = !view.hasWriters && !view.isReservedForLocks
+	case needsUpdateView(request.Flags) && (view.kind == UpdateView || view.hasOtherUpdateView):
+		isSuitable = !view.hasOtherUpdateView
+	default:
+		isSuitable = !view.hasReaders && !view.hasWriters && (!view.mayBeBound || request.Route == AfterOnlyLookup)
+	}
+	if isSuitable {
+		return openIndependently
+	}
+	return repeatLookup
+}
+
+// Open returns a new handle. It fails with ESTALE if the open needs another lookup, for a
+// view of the kind that ChooseViewKind gives or for a private one.
+func (v *View) Open(ctx context.Context, request OpenRequest) (*Handle, error) {
+	h := &Handle{file: v.file, view: v, flags: request.Flags, opener: request.Thread, isCreator: request.IsCreator}
+	h.recordUser(request.Thread)
+	prepared := preparedOpen{OpenRequest: request}
+	isIndependent := func() bool { return v.chooseOpenActionLocked(request) == openIndependently }
+	if h.IsWritable() && !request.IsCreator && evaluate(v.file, isIndependent) {
+		prepared.handOffs = v.acceptHandOffs(ctx, request)
+		v.file.saveTruncations(ctx, request.Flags)
+	}
+	prepared.isMappedFromStart = v.prepareMapping(ctx, request)
+
+	isAttached := false
+	attach := func() error {
+		return v.changeContent(ctx, func() error {
+			err := v.attachLocked(ctx, h, prepared)
+			isAttached = err == nil
+			return err
+		})
+	}
+	var err error
+	if request.Route == WithoutLookup {
+		err = repeatWhileStale(ctx, attach) // The readers of an older version may already be closed.
+	} else {
+		err = attach()
+	}
+	if err == nil && request.isTruncating() {
+		err = h.truncateAtOpen(ctx, request.Actor)
+	}
+	if err != nil {
+		if isAttached {
+			_ = h.Discard(ctx) // It has no lock that could fail to end.
+		}
+		return nil, err
+	}
+	return h, nil
+}
+
+// OpenState opens a handle on a view of its own. A reader sees the version in state, which
+// may be an old one. A directory gets a handle that only takes locks.
+func (t *Table) OpenState(ctx context.Context, state metaclient.State, request OpenRequest) (*Handle, error) {
+	f := t.AcquireFile(state)
+	defer f.Release()
+	v := evaluate(f, func() *View {
+		v := f.addViewLocked(PrivateView, 0)
+		v.content, v.referenceCount = newSavedContent(state), 1
+		return v
+	})
+	defer v.Release()
+	request.Route, request.IsViewCurrent = AfterFinalLookup, true
+	return v.Open(ctx, request)
+}
+
+// preparedOpen has the results of the steps of an open that run without locks.
+type preparedOpen struct {
+	OpenRequest
+	handOffs          []handOff
+	isMappedFromStart bool
+}
+
+func (v *View) chooseOpenActionLocked(request OpenRequest) openAction {
+	facts := viewFacts{
+		kind: v.kind, mayBeBound: v.mayBeBound, hasReaders: v.hasReadersLocked(), hasWriters: v.writerCount > 0,
+		isReservedForLocks: v.isReservedForLocksLocked(),
+	}
+	if needsUpdateView(request.Flags) {
+		current := v.file.findUpdateViewLocked()
+		// A view may only seem outdated because its save is in flight, for which a lookup waits.
+		facts.hasOtherUpdateView = current != v && slices.ContainsFunc(v.file.views, (*View).isUpdateViewLocked)
+	}
+	return chooseOpenAction(request, facts)
+}
+
+func (v *View) attachLocked(ctx context.Context, h *Handle, request preparedOpen) (err error) {
+	f := v.file
+	switch action := v.chooseOpenActionLocked(request.OpenRequest); {
+	case action == repeatLookup:
+		return syscall.ESTALE
+	case action == joinWriter:
+		writers := slices.DeleteFunc(slices.Clone(v.handles), func(other *Handle) bool { return other.isReader })
+		h.copy = cmp.Or(v.findHandleLocked(request.Thread, writers), writers[0]).copy.retainLocked()
+	case h.IsWritable():
+		err = v.attachWriterLocked(ctx, h, request)
+	default:
+		err = v.attachReaderLocked(ctx, h, request.OpenRequest)
+	}
+	if err != nil {
+		return err
+	}
+	if !h.isReader {
+		h.keepsPages = v.writerCount > 0
+		h.chooseCachingLocked(request.isMappedFromStart)
+		v.writerCount++
+	}
+	v.referenceCount++
+	v.handles = append(v.handles, h)
+	if f.handles = append(f.handles, h); len(f.handles) == 1 && f.table.cache != nil {
+		f.table.openFiles.Store(f, nil)
+	}
+	return nil
+}
+
+func (v *View) attachReaderLocked(ctx context.Context, h *Handle, request OpenRequest) (err error) {
+	// Another lookup, unlike advanceLocked, can also lower the kernel's size.
+	if !request.IsViewCurrent && request.CanRepeat() && !v.getCurrentContentLocked().equals(v.content) {
+		return syscall.ESTALE
+	}
+	// A saved version stays readable after it is replaced, but a preview does not.
+	if !request.IsViewCurrent || v.content.preview != nil || v.writerCount > 0 {
+		if isCurrent, err := v.advanceLocked(ctx); !isCurrent {
+			return cmp.Or[error](err, syscall.ESTALE)
+		}
+	}
+	// No read can be using a reader that is nil, so setting one needs no readerMu.
+	switch {
+	case v.content.state.IsDirectory():
+	case v.content.preview == nil:
+		if h.reader, err = v.file.table.client.Files.OpenReader(ctx, toVersion(v.content.state)); err != nil {
+			return err
+		}
+	case v.previewReader == nil:
+		v.previewReader = v.content.preview.source.writer.OpenReader()
+	}
+	// A writer on the same view changes the kernel's size, on which only cached reads depend.
+	h.isReader, h.usesDirectIO = true, v.writerCount > 0
+	h.keepsPages, v.cache.hasContentPages = v.cache.hasContentPages || v.writerCount > 0, true
+	if v.kind == UpdateView && v.writerCount == 0 {
+		v.kind = PrivateView
+	}
+	return nil
+}
+
+func (v *View) attachWriterLocked(ctx context.Context, h *Handle, request preparedOpen) (err error) {
+	if h.copy, err = v.file.addCopyLocked(ctx, request); err != nil {
+		return err
+	}
+	if request.Flags&syscall.O_TRUNC != 0 && v.file.table.cache == nil {
+		h.copy.writer.MarkUsed() // The Go API promises an empty working copy, also of a new file.
+	}
+	if request.Route == AfterOnlyLookup {
+		v.mayBeBound = false
+	}
+	switch {
+	case v.mayBeBound:
+		v.kind, v.cache.isSizeUnknown = AnchorView, true
+	case canJoinMapping(request.Flags):
+		v.kind = UpdateView
+	case len(v.handles) == 0:
+		v.kind = PrivateView
+	}
+	if v.mapping.copy == nil {
+		v.mapping.groupVersionID = h.copy.status.Base.ID
+	}
+	if v.writerCount == 0 && !request.IsCreator && !request.isTruncating() {
+		v.invalidateAttributes()
+		v.cache.isSizeUnknown = v.cache.isSizeUnknown || v.content.getSize() != h.copy.status.Size
+	}
+	return nil
+}
+
+func (h *Handle) truncateAtOpen(ctx context.Context, actor Actor) error {
+	// An unsaved truncation would make the first save replace what others append (F4).
+	isSavedAtOnce := h.flags&syscall.O_APPEND != 0
+	truncation := change{actor: actor, yieldsToSaves: !isSavedAtOnce && h.file.table.cache != nil}
+	err := h.edit(ctx, truncation, func(w *workingCopy) error { return w.truncate(0) })
+	if err == nil && isSavedAtOnce {
+		return h.Sync(ctx)
+	}
+	return err
+}
+
+// detachLocked ends h without saving.
+func (h *Handle) detachLocked() {
+	f, v, w := h.file, h.view, h.copy
+	v.handles = removeElement(v.handles, h)
+	if f.handles = removeElement(f.handles, h); len(f.handles) == 0 {
+		f.table.openFiles.Delete(f)
+	}
+	if !h.isReader {
+		h.copy = nil
+		if v.writerCount--; v.writerCount == 0 {
+			v.endWritingLocked(w)
+		}
+		w.releaseLocked()
+	}
+	closeReaders(h.reader)
+	if !v.hasReadersLocked() && v.previewReader != nil {
+		v.previewReader.Close()
+		v.previewReader = nil
+	}
+	v.releaseLocked()
+}
+
+// endWritingLocked follows the close of v's last writer, whose copy was w. If the kernel knows
+// the saved size, the next lookup can return v, which spares the kernel a new inode.
+func (v *View) endWritingLocked(w *workingCopy) {
+	v.endMappingLocked()
+	if v.hasReadersLocked() {
+		v.cache.staleContentOffset, v.cache.isSizeUnknown = new(int64(0)), true
+		return
+	}
+	v.content, v.handOffSource, v.cache.hasContentPages = newSavedContent(w.base), nil, false
+	v.cache.isSizeUnknown = v.cache.isSizeUnknown || w.status.Dirty || v.kind == UpdateView
+	if v.kind == PrivateView && !v.cache.isSizeUnknown {
+		v.kind, v.mayBeBound = SharedView, true
+	}
+}

@@ -1,0 +1,147 @@
+package openfile
+
+import (
+	"context"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// maxPromptSaveDelay is how soon after its last write a new file must be saved to keep that mtime.
+const maxPromptSaveDelay = 5 * time.Second
+
+// pendingAttributes describes the attributes of a working copy's next commit. It never has a
+// mode or an owner, because permissions must change before their call returns.
+type pendingAttributes struct {
+	// atime and mtime were set by the program, most recently at ctime.
+	atime, mtime *int64
+	ctime        int64
+	// areTimesReported is set if fstat has shown the times since the last edit.
+	areTimesReported bool
+	// editor is the last unprivileged caller that has changed the copy, or nil.
+	editor *namespacepb.Caller
+}
+
+func (p *pendingAttributes) recordEdit(caller *namespacepb.Caller) {
+	p.mtime, p.areTimesReported = nil, false
+	if !caller.IsPrivileged() {
+		p.editor = caller
+	}
+}
+
+// chooseModifyTime returns the mtime for a save at now, or nil for the time of the commit.
+//
+// Other clients see the old bytes until the commit. With an earlier mtime, what they build from
+// those would count as up to date for ever. But a program may rely on a time that it has set or
+// seen, and an index must not be older than the new data file that is closed just after it.
+func chooseModifyTime(pending pendingAttributes, status filedata.Status, now int64) *int64 {
+	isPromptFirstSave := status.Base.Size == 0 && time.Duration(now-status.ModifyTime) < maxPromptSaveDelay
+	switch {
+	case pending.mtime != nil:
+		return pending.mtime
+	case pending.areTimesReported, isPromptFirstSave:
+		return &status.ModifyTime
+	default:
+		return nil
+	}
+}
+
+func removesSetID(caller *namespacepb.Caller, attributes *namespacepb.Attributes) bool {
+	cleared := attributes.CloneVT()
+	cleared.ClearSetID()
+	return !caller.IsPrivileged() && cleared.Mode != attributes.Mode
+}
+
+// getAttributesLocked returns what fstat shows.
+func (w *workingCopy) getAttributesLocked() *namespacepb.Attributes {
+	newest := w.file.newest
+	if w.base.Version.GetNumber() == newest.Version.GetNumber() {
+		w.base = newest
+	}
+	attributes := mergeAttributes(newest.Attributes, w.base.Attributes)
+	if !w.status.Dirty {
+		return attributes
+	}
+	// Tools take a low block count to mean holes, so unsaved bytes count in full.
+	attributes.Size, attributes.AllocatedBytes = uint64(w.status.Size), uint64(w.status.Size)
+	attributes.MtimeNs = w.status.ModifyTime
+	// The commit must advance the ctime, so this is the lowest that it can keep.
+	attributes.CtimeNs = max(attributes.CtimeNs+1, w.status.ModifyTime, w.pending.ctime)
+	if w.pending.editor != nil {
+		attributes.ClearSetID()
+	}
+	if w.pending.atime != nil {
+		attributes.AtimeNs = *w.pending.atime
+	}
+	if w.pending.mtime != nil {
+		attributes.MtimeNs = *w.pending.mtime
+	}
+	return attributes
+}
+
+// describeAttributesLocked sets the fields of options that concern attributes.
+func (w *workingCopy) describeAttributesLocked(options *filedata.SaveOptions) {
+	mtime := chooseModifyTime(w.pending, w.status, w.file.table.client.Clock.Now())
+	options.Changes = &namespacepb.AttributeChanges{AtimeNs: w.pending.atime, MtimeNs: mtime, MtimeNow: mtime == nil}
+	options.Caller = w.pending.editor
+	if w.pending.areTimesReported {
+		options.ChangeTime = w.getAttributesLocked().CtimeNs
+	}
+}
+
+// DeferTimes makes a change of only the times of a dirty working copy part of its commit, which
+// saves a round trip. It reports false for changes that a shard must check or apply.
+func (h *Handle) DeferTimes(
+	ctx context.Context, caller *namespacepb.Caller, changes *namespacepb.AttributeChanges,
+) (isDeferred bool) {
+	f := h.file
+	if changes.Mode != nil || changes.Uid != nil || changes.Gid != nil {
+		return false
+	}
+	// If the copy is unavailable, nothing is deferred.
+	_ = h.useCopy(ctx, false, func(w *workingCopy) error {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		isOwner := caller.Uid == 0 || caller.Uid == f.newest.Attributes.Uid
+		if isDeferred = isOwner && w.status.Dirty && !w.isOnlyTruncated && len(f.copies) == 1; isDeferred {
+			w.pending.setTimes(changes, f.table.client.Clock.Now())
+		}
+		return nil
+	})
+	return isDeferred
+}
+
+func (p *pendingAttributes) setTimes(changes *namespacepb.AttributeChanges, now int64) {
+	if changes.AtimeNow {
+		p.atime = &now
+	} else if changes.AtimeNs != nil {
+		p.atime = changes.AtimeNs
+	}
+	if changes.MtimeNow {
+		p.mtime = &now
+	} else if changes.MtimeNs != nil {
+		p.mtime = changes.MtimeNs
+	}
+	p.ctime = now
+}
+
+// ObserveChanges records the state after a shard has applied changes, and keeps the next
+// commits of the working copies from undoing them.
+func (f *File) ObserveChanges(state metaclient.State, changes *namespacepb.AttributeChanges) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.observeLocked(state)
+	for _, w := range f.copies {
+		if changes.Mode != nil {
+			w.pending.editor = nil
+		}
+		if changes.AtimeNs != nil || changes.AtimeNow {
+			w.pending.atime = nil
+		}
+		if w.status.Dirty && (changes.MtimeNs != nil || changes.MtimeNow) {
+			w.pending.mtime = new(state.Attributes.MtimeNs)
+		}
+	}
+}

@@ -1,0 +1,122 @@
+package openfile
+
+import (
+	"context"
+	"slices"
+	"syscall"
+
+	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
+)
+
+// dataSource is a *filedata.Reader or a *filedata.Writer.
+type dataSource interface {
+	filedata.Source
+	SeekData(ctx context.Context, offset int64) (int64, error)
+	SeekHole(ctx context.Context, offset int64) (int64, error)
+}
+
+// useSource calls use with the bytes that h sees in a read at offset.
+func (h *Handle) useSource(ctx context.Context, offset int64, isForPages bool, use func(dataSource) error) error {
+	if h.isReader && !isForPages {
+		h.view.readerMu.RLock()
+		defer h.view.readerMu.RUnlock()
+		return use(h.getReader())
+	}
+	w := h.acquireCopy(isForPages)
+	if w == nil {
+		return syscall.EBADF
+	}
+	defer w.release()
+	if err := w.prepareRead(ctx, offset == 0); err != nil {
+		return err
+	}
+	return use(w.writer)
+}
+
+func (h *Handle) borrowAt(
+	ctx context.Context, buffer []byte, offset int64, isForPages bool,
+) (borrowed filedata.BorrowedBytes, err error) {
+	err = h.useSource(ctx, offset, isForPages, func(source dataSource) (err error) {
+		borrowed, err = source.BorrowAt(ctx, buffer, offset)
+		return err
+	})
+	return borrowed, err
+}
+
+// Read is filedata.Reader.BorrowAt on the bytes that the handle sees.
+func (h *Handle) Read(
+	ctx context.Context, thread procfs.ThreadID, buffer []byte, offset int64,
+) (filedata.BorrowedBytes, error) {
+	h.recordUser(thread)
+	return h.borrowAt(ctx, buffer, offset, false)
+}
+
+// ReadPages is Read for bytes that enter the page cache, where all handles of the view see them.
+func (h *Handle) ReadPages(ctx context.Context, buffer []byte, offset int64) (filedata.BorrowedBytes, error) {
+	isMapped, err := h.beginMapping(ctx)
+	if err != nil {
+		return filedata.BorrowedBytes{}, err
+	}
+	borrowed, err := h.borrowAt(ctx, buffer, offset, isMapped)
+	if err == nil && len(borrowed.Data) < len(buffer) && evaluate(h.file, h.view.hasLargerWriterLocked) {
+		borrowed.Release()
+		return filedata.BorrowedBytes{}, syscall.ESTALE
+	}
+	return borrowed, err
+}
+
+// hasLargerWriterLocked reports whether a writer that shares a bind mount with cached readers has
+// raised the kernel's size above theirs. Their last page must then not be cached, because they
+// would read its padding as zeros.
+func (v *View) hasLargerWriterLocked() bool {
+	if v.writerCount == 0 || !v.hasCachedReadersLocked() {
+		return false
+	}
+	size := v.content.getSize()
+	if next := v.getCurrentContentLocked(); next.extends(v.content) {
+		size = next.getSize()
+	}
+	return slices.ContainsFunc(v.handles, func(h *Handle) bool {
+		return !h.isReader && h.copy.status.Dirty && h.copy.status.Size > size
+	})
+}
+
+func (v *View) hasCachedReadersLocked() bool {
+	return slices.ContainsFunc(v.handles, func(h *Handle) bool { return h.isReader && !h.usesDirectIO })
+}
+
+// SeekData returns the first offset at or after start that has data, or with findsHole that has none.
+func (h *Handle) SeekData(ctx context.Context, start int64, findsHole bool) (offset int64, err error) {
+	err = h.useSource(ctx, start, false, func(source dataSource) (err error) {
+		if findsHole {
+			offset, err = source.SeekHole(ctx, start)
+		} else {
+			offset, err = source.SeekData(ctx, start)
+		}
+		return err
+	})
+	return offset, err
+}
+
+// openCopySource returns the bytes that h sees. Unlike useSource it holds no lock, so that the
+// caller can edit another handle of the same file.
+func (h *Handle) openCopySource(ctx context.Context, offset int64) (_ filedata.Source, release func(), _ error) {
+	if w := h.acquireCopy(false); w != nil {
+		if err := w.prepareRead(ctx, offset == 0); err != nil {
+			w.release()
+			return nil, nil, err
+		}
+		w.writer.MarkUsed()
+		return w.writer, w.release, nil
+	}
+	current := evaluate(h.file, func() content { return h.view.content })
+	if current.preview != nil {
+		return nil, nil, syscall.EOPNOTSUPP // The kernel then copies through the page cache.
+	}
+	reader, err := h.file.table.client.Files.OpenReader(ctx, toVersion(current.state))
+	if err != nil {
+		return nil, nil, err
+	}
+	return reader, reader.Close, nil
+}

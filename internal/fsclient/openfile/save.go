@@ -1,0 +1,184 @@
+package openfile
+
+import (
+	"context"
+	"errors"
+	"syscall"
+
+	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
+)
+
+// Sync saves the handle's working copy, or the unsaved bytes that a reader can see (F5).
+func (h *Handle) Sync(ctx context.Context) error {
+	f := h.file
+	defer f.SynchronizeViews(ctx)
+	if !h.isReader {
+		if err := h.save(ctx); err != nil {
+			return err
+		}
+		return h.view.catchUpMapping(ctx)
+	}
+	w := evaluate(f, func() *workingCopy {
+		if preview := h.view.getCurrentContentLocked().preview; preview != nil {
+			return preview.source.retainLocked()
+		}
+		return nil
+	})
+	if w == nil {
+		return nil
+	}
+	defer w.release()
+	return w.runExclusively(ctx, func() error { return w.save(ctx) })
+}
+
+// SyncWrite is Sync as the last step of a synchronous write, whose pages the kernel may have locked.
+func (h *Handle) SyncWrite(ctx context.Context) error {
+	if h.usesDirectIO {
+		return h.Sync(ctx)
+	}
+	defer h.file.synchronizeOtherViews(ctx, h.view)
+	return h.save(ctx)
+}
+
+// needsSave reports whether the handle is writable, and save would commit something or fail.
+func (h *Handle) needsSave() bool {
+	isUnsaved := func(w *workingCopy) bool { return w != nil && (w.status.Dirty || w.failure != nil) }
+	return h.IsWritable() && evaluate(h.file, func() bool {
+		return h.copy != nil && (isUnsaved(h.copy) || isUnsaved(h.view.mapping.copy))
+	})
+}
+
+// save saves the stores to the view's mappings and the handle's own writes, which are
+// usually in one working copy. It does nothing for a reader, or after Close.
+func (h *Handle) save(ctx context.Context) error {
+	h.writersMu.Lock()
+	h.writers = nil
+	h.writersMu.Unlock()
+	h.writebackCount.Store(0)
+	copies := evaluate(h.file, func() []*workingCopy {
+		switch mapped := h.view.mapping.copy; {
+		case h.copy == nil:
+			return nil
+		case mapped == nil || mapped == h.copy:
+			return []*workingCopy{h.copy.retainLocked()}
+		default:
+			return []*workingCopy{mapped.retainLocked(), h.copy.retainLocked()}
+		}
+	})
+	return saveAndRelease(ctx, copies)
+}
+
+// saveAndRelease saves copies, and drops a reference to each. It returns the first error.
+func saveAndRelease(ctx context.Context, copies []*workingCopy) (firstErr error) {
+	for _, w := range copies {
+		if err := w.runExclusively(ctx, func() error { return w.save(ctx) }); firstErr == nil {
+			firstErr = err
+		}
+		w.release()
+	}
+	return firstErr
+}
+
+// save commits the unsaved changes, unless a later save has made them obsolete. The caller holds w.mu.
+func (w *workingCopy) save(ctx context.Context) error {
+	f := w.file
+	if w.writer.GetStatus().Dirty {
+		if err := w.adoptRecipientVersion(ctx, true); err != nil {
+			return err
+		}
+	}
+	// A save after an open that only truncated must stand (F2). STAR opens its output twice,
+	// writes through the second handle, and closes the first at exit.
+	if evaluate(f, func() bool { return w.isOnlyTruncated }) {
+		if err := w.commit(ctx, filedata.SaveOptions{IsConditional: true}); !errors.Is(err, filedata.ErrConflict) {
+			return err
+		}
+		return nil
+	}
+	return w.commit(ctx, filedata.SaveOptions{})
+}
+
+// saveTruncations precedes an open with O_APPEND, whose save would otherwise make the
+// truncation of an earlier open obsolete, and so bring back the old bytes.
+func (f *File) saveTruncations(ctx context.Context, flags int) {
+	if flags&(syscall.O_APPEND|syscall.O_TRUNC) != syscall.O_APPEND {
+		return
+	}
+	copies := evaluate(f, func() (copies []*workingCopy) {
+		for _, w := range f.copies {
+			if w.isOnlyTruncated {
+				copies = append(copies, w.retainLocked())
+			}
+		}
+		return copies
+	})
+	for _, w := range copies {
+		// The copy's own close reports a failure.
+		_ = w.runExclusively(ctx, func() error {
+			if !evaluate(f, func() bool { return w.isOnlyTruncated }) {
+				return nil
+			}
+			return w.save(ctx)
+		})
+		w.release()
+	}
+}
+
+// commit saves the changes, if any. It completes options. The caller holds w.mu.
+func (w *workingCopy) commit(ctx context.Context, options filedata.SaveOptions) error {
+	f, status := w.file, w.writer.GetStatus()
+	if failure := evaluate(f, func() error { return w.failure }); failure != nil || !status.Dirty {
+		return failure
+	}
+	if status.HasPositionalChange {
+		if err := f.saveMu.lock(ctx); err != nil {
+			return err
+		}
+		defer f.saveMu.unlock()
+		if !options.IsConditional {
+			if err := w.mergeDisjointSaves(ctx); err != nil {
+				return err
+			}
+		}
+		options.LockedRanges = w.findCoveringLocks()
+	}
+	f.mu.Lock()
+	options.Session = w.lockSession
+	w.describeAttributesLocked(&options)
+	f.mu.Unlock()
+
+	saved, err := w.writer.Save(ctx, options)
+
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	switch {
+	case err == nil:
+		w.recordSaveLocked(saved, options.UnsavedTailBytes)
+	case errors.Is(err, filedata.ErrConflict), ctx.Err() != nil: // The changes can still be saved.
+	default:
+		w.failure, w.preview = err, nil
+	}
+	return err
+}
+
+// recordSaveLocked follows a commit of all changes but the last unsavedBytes. The caller holds w.mu.
+func (w *workingCopy) recordSaveLocked(saved *filedata.SaveResult, unsavedBytes int64) {
+	f, previous := w.file, w.status
+	state := metaclient.State{InodeState: saved.State, Epoch: saved.Version.Epoch}
+	f.observeLocked(state)
+	w.pending, w.isOnlyTruncated, w.savedID = pendingAttributes{}, false, saved.Version.ID
+	if saved.ParentID != previous.Base.ID {
+		w.recordNewBaseLocked(state)
+	} else if w.base, w.status = state, w.writer.GetStatus(); w.preview != nil && unsavedBytes == 0 {
+		w.preview.savedID, w.preview = saved.Version.ID, nil
+	}
+	w.recordFootprintLocked(previous, saved, unsavedBytes)
+	w.supersedeSourcesLocked()
+	w.advanceGroupsLocked()
+	if saved.DiscardedID != 0 {
+		f.table.discardedSaveCount.Inc()
+		f.table.logger.Warn("a partial update has discarded the save of a concurrent writer; 'vulcan history' lists it",
+			"inode", f.number, "discarded_version", saved.DiscardedID, "base_version", previous.Base.ID)
+	}
+}

@@ -1,0 +1,90 @@
+package openfile
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/fsclient"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
+)
+
+const maintenanceInterval = 250 * time.Millisecond
+
+// Table has the files of one client. It is safe for concurrent use, as are its files,
+// views and handles.
+type Table struct {
+	client *fsclient.Client
+	logger *slog.Logger
+	// cache is nil in the Go API. Its handles then never see each other's unsaved
+	// bytes, and its readers move only when they take a lock.
+	cache              PageCache
+	discardedSaveCount prometheus.Counter
+
+	// files maps an ids.Inode to its *File. openFiles is the set of those with handles.
+	files, openFiles sync.Map
+}
+
+// NewTable returns an empty table. cache and registerer may be nil.
+func NewTable(client *fsclient.Client, cache PageCache, registerer prometheus.Registerer) *Table {
+	return &Table{
+		client: client,
+		logger: client.Logger,
+		cache:  cache,
+		discardedSaveCount: promauto.With(registerer).NewCounter(prometheus.CounterOpts{
+			Name: "vulcan_client_discarded_saves_total",
+			Help: "Saves of other writers that a partial update of an older version has undone.",
+		}),
+	}
+}
+
+// AcquireFile returns a reference to the file of state, which may have any type, and
+// observes state.
+func (t *Table) AcquireFile(state metaclient.State) *File {
+	for number := state.GetInode(); ; {
+		f := t.FindFile(number)
+		if f == nil {
+			entry, _ := t.files.LoadOrStore(number, &File{table: t, number: number, newest: state})
+			f = entry.(*File)
+		}
+		f.mu.Lock()
+		if !f.isRemoved {
+			f.referenceCount++
+			f.observeLocked(state)
+			f.mu.Unlock()
+			return f
+		}
+		f.mu.Unlock()
+	}
+}
+
+// FindFile returns the file of an inode without a reference, or nil if it has none.
+func (t *Table) FindFile(number ids.Inode) *File {
+	entry, _ := t.files.Load(number)
+	f, _ := entry.(*File)
+	return f
+}
+
+// RunMaintenance saves logs and lets readers follow growing files, until ctx ends.
+func (t *Table) RunMaintenance(ctx context.Context) {
+	for ticks := time.Tick(maintenanceInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case now := <-ticks:
+			for key := range t.openFiles.Range {
+				// The holder of mu may be waiting for a shard, which must not delay other files.
+				if f := key.(*File); f.mu.TryLock() {
+					f.startLogSavesLocked(ctx, now)
+					f.startGrowthPollLocked(ctx, now)
+					f.mu.Unlock()
+				}
+			}
+		}
+	}
+}

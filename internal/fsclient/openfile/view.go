@@ -1,0 +1,196 @@
+package openfile
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
+)
+
+// ViewKind says which opens by name may use a view.
+type ViewKind uint8
+
+const (
+	// SharedView serves stat and the readers of one content, which thus share a page cache.
+	SharedView ViewKind = iota
+	// PrivateView serves one open. Others reach it only through that descriptor.
+	PrivateView
+	// UpdateView serves the read-write opens of one version, any of which may be mapped.
+	UpdateView
+	// AnchorView serves one O_PATH descriptor. It is not shared, because reopening the
+	// descriptor for writing cannot move to another view.
+	AnchorView
+)
+
+// ChooseViewKind returns the kind of view that suits an open with these flags.
+func ChooseViewKind(flags int) ViewKind {
+	switch {
+	case flags&unix.O_PATH != 0:
+		return AnchorView
+	case needsUpdateView(flags):
+		return UpdateView
+	case IsWritable(flags):
+		return PrivateView
+	default:
+		return SharedView
+	}
+}
+
+// IsWritable reports whether an open with these flags can change the file.
+func IsWritable(flags int) bool {
+	return flags&(syscall.O_ACCMODE|syscall.O_TRUNC) != syscall.O_RDONLY
+}
+
+// View is one page cache and one size of a regular file. File.mu guards its fields.
+type View struct {
+	// ID names the view to the PageCache.
+	ID   uint64
+	file *File
+	kind ViewKind
+	// mayBeBound is set if a bind mount or an O_PATH descriptor may refer to the view, so
+	// that unrelated programs open it without a lookup.
+	mayBeBound bool
+	// referenceCount counts the results of SelectView and the handles.
+	referenceCount int
+	// writerCount is the number of handles that have a working copy.
+	handles     []*Handle
+	writerCount int
+
+	// content is what the view's readers see.
+	content content
+	// handOffSource is the working copy whose unsaved bytes were handed off to the view, or nil.
+	handOffSource *workingCopy
+	mapping       mapping
+	cache         cacheState
+	// synchronizationCount is the number of unserved calls of startSynchronization.
+	synchronizationCount atomic.Int32
+
+	// contentMu is held from before a change of content until the kernel has dropped the
+	// pages that it made stale, and by every request that reports the size of content.
+	contentMu ioMutex
+	// readerMu guards previewReader and the handles' readers against replacement. Writing
+	// them also needs File.mu.
+	readerMu sync.RWMutex
+	// previewReader serves all readers while content is a preview.
+	previewReader *filedata.Reader
+}
+
+// ViewRequest describes the caller of a lookup.
+type ViewRequest struct {
+	Kind   ViewKind
+	Thread procfs.ThreadID
+	// NewID becomes the ID of the view if that is new.
+	NewID uint64
+}
+
+// SelectView returns a reference to the view that a lookup of the file must return.
+func (f *File) SelectView(ctx context.Context, request ViewRequest) (*View, error) {
+	var source *workingCopy
+	if evaluate(f, func() bool { return len(f.copies) > 0 }) {
+		f.WaitForReleases(ctx)
+		if request.Kind != UpdateView {
+			source = f.findHandedOffCopy(request.Thread)
+		}
+	}
+	if request.Kind == UpdateView {
+		if err := f.lockUpdateViews(ctx); err != nil {
+			return nil, err
+		}
+		defer f.saveMu.unlock()
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if source != nil && (!source.hasCurrentChangesLocked() || source.isPreviewedLocked()) {
+		source = nil
+	}
+	if source != nil && request.Kind == SharedView {
+		request.Kind = AnchorView
+	}
+	v := f.findViewLocked(request.Kind)
+	if v == nil {
+		v = f.addViewLocked(request.Kind, request.NewID)
+		v.handOffSource = source
+	}
+	if len(v.handles) == 0 || v.kind == SharedView {
+		v.content = v.getCurrentContentLocked()
+	}
+	v.referenceCount++
+	return v, nil
+}
+
+func (f *File) findViewLocked(kind ViewKind) *View {
+	if kind == UpdateView {
+		return f.findUpdateViewLocked()
+	}
+	if kind == SharedView {
+		current := f.getContentLocked()
+		for _, v := range slices.Backward(f.views) {
+			if v.kind == SharedView && v.content.equals(current) && !v.isReservedForLocksLocked() {
+				return v
+			}
+		}
+	}
+	return nil
+}
+
+func (f *File) addViewLocked(kind ViewKind, id uint64) *View {
+	v := &View{ID: id, file: f, kind: kind, mayBeBound: kind == SharedView || kind == AnchorView}
+	f.views = append(f.views, v)
+	f.referenceCount++
+	return v
+}
+
+// Release drops a reference from SelectView. Handles have their own.
+func (v *View) Release() {
+	v.file.mu.Lock()
+	defer v.file.mu.Unlock()
+	v.releaseLocked()
+}
+
+func (v *View) releaseLocked() {
+	if v.referenceCount--; v.referenceCount == 0 {
+		v.file.views = removeElement(v.file.views, v)
+		v.file.releaseLocked()
+	}
+}
+
+func (v *View) hasReadersLocked() bool {
+	return len(v.handles) > v.writerCount
+}
+
+// FindHandle guesses the descriptor of a request that names none, such as fstat: the one
+// that the process of thread used last. It returns nil if there is none, or if the view
+// has only readers, which all see the same.
+func (v *View) FindHandle(thread procfs.ThreadID) *Handle {
+	return evaluate(v.file, func() *Handle { return v.findHandleLocked(thread, v.handles) })
+}
+
+func (v *View) findHandleLocked(thread procfs.ThreadID, candidates []*Handle) (found *Handle) {
+	if v.writerCount == 0 {
+		return nil
+	}
+	hasOneCopy := !slices.ContainsFunc(candidates, func(h *Handle) bool { return h.copy != candidates[0].copy })
+	if hasOneCopy && !v.mayBeBound {
+		return candidates[0]
+	}
+	for _, isCaller := range []func(procfs.ThreadID) bool{
+		func(user procfs.ThreadID) bool { return user == thread },
+		func(user procfs.ThreadID) bool { return procfs.HasThread(thread, user) },
+	} {
+		for _, h := range candidates {
+			if (found == nil || h.lastUseTime.Load() > found.lastUseTime.Load()) && isCaller(h.getLastUser()) {
+				found = h
+			}
+		}
+		if found != nil {
+			break
+		}
+	}
+	return found
+}

@@ -1,0 +1,178 @@
+package openfile
+
+import (
+	"context"
+	"syscall"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
+)
+
+// workingCopy is the unsaved state of a file that is open for writing (F2).
+type workingCopy struct {
+	file   *File
+	writer *filedata.Writer
+	// skipsRemoteCheck is set if the first write does not depend on what another client has
+	// saved since the open.
+	skipsRemoteCheck bool
+
+	// mu serializes edits, saves and changes of the base version, and guards footprint.
+	mu        ioMutex
+	footprint *footprint
+
+	// File.mu guards the remaining fields.
+
+	// referenceCount counts handles, mapped views and calls in progress.
+	referenceCount int
+	// status is the writer's status after the last completed operation. It changes together
+	// with File.newest, so that sizes never go backward.
+	status filedata.Status
+	// base is the state whose version is status.Base.
+	base metaclient.State
+	// savedID is the last version that the copy has saved, or 0.
+	savedID uint64
+	pending pendingAttributes
+	preview *preview
+	handOff handOffState
+	// dirtyTime is when the oldest unsaved change was made, or last examined as a log.
+	dirtyTime time.Time
+	// refreshTime is when fstat last read the inode from its shard.
+	refreshTime time.Time
+	// lockSession is the session in which the copy's handles hold locks, or 0.
+	lockSession ids.SessionID
+	// isOnlyTruncated is set while the only change is the O_TRUNC of the open.
+	isOnlyTruncated bool
+	// failure is the error of a failed save, which every later save repeats (F3).
+	failure error
+}
+
+// addCopyLocked returns a reference to a new copy of the newest version.
+func (f *File) addCopyLocked(ctx context.Context, request preparedOpen) (*workingCopy, error) {
+	writer, err := f.table.client.Files.OpenWriter(ctx, toVersion(f.newest))
+	if err != nil {
+		return nil, err
+	}
+	w := &workingCopy{
+		file:   f,
+		writer: writer,
+		skipsRemoteCheck: request.Flags&(syscall.O_TRUNC|syscall.O_APPEND) != 0 ||
+			request.IsCreator && request.Flags&syscall.O_ACCMODE == syscall.O_WRONLY,
+		footprint:      new(footprint),
+		referenceCount: 1,
+		status:         writer.GetStatus(),
+		base:           f.newest,
+		handOff:        handOffState{sources: request.handOffs},
+		refreshTime:    time.Now(),
+	}
+	w.handOff.recordEdit(request.Thread)
+	f.copies = append(f.copies, w)
+	return w, nil
+}
+
+// retainLocked adds a reference to w, which may be nil.
+func (w *workingCopy) retainLocked() *workingCopy {
+	if w != nil {
+		w.referenceCount++
+	}
+	return w
+}
+
+func (w *workingCopy) release() {
+	w.file.mu.Lock()
+	defer w.file.mu.Unlock()
+	w.releaseLocked()
+}
+
+// releaseLocked drops a reference. The last one discards any unsaved changes.
+func (w *workingCopy) releaseLocked() {
+	f := w.file
+	if w.referenceCount--; w.referenceCount > 0 {
+		return
+	}
+	if f.lockingCopy == w {
+		f.lockingCopy = nil
+	}
+	if f.copies = removeElement(f.copies, w); len(f.copies) == 0 {
+		f.saves = nil
+	}
+	w.status.Dirty, w.handOff.sources = false, nil
+	w.writer.Close()
+}
+
+// runExclusively runs operation with w.mu held.
+func (w *workingCopy) runExclusively(ctx context.Context, operation func() error) error {
+	if err := w.mu.lock(ctx); err != nil {
+		return err
+	}
+	defer w.mu.unlock()
+	return operation()
+}
+
+// followNewestVersion rebases a working copy that was neither read nor written (F2). Without
+// checksRemote it sees only the saves that the client knows of. The caller holds w.mu.
+func (w *workingCopy) followNewestVersion(ctx context.Context, checksRemote bool) error {
+	if w.writer.GetStatus().Used {
+		return nil
+	}
+	if checksRemote {
+		if err := w.file.Refresh(ctx); err != nil {
+			return err
+		}
+	}
+	return w.rebase(ctx)
+}
+
+// prepareRead moves w to the version that a read or fstat must see. acceptsRewrite is false
+// in the middle of the file, where that version must extend the present one.
+func (w *workingCopy) prepareRead(ctx context.Context, acceptsRewrite bool) error {
+	if w.writer.GetStatus().Used && !evaluate(w.file, func() bool { return w.handOff.isSuperseded }) {
+		return nil
+	}
+	return w.runExclusively(ctx, func() error {
+		if err := w.adoptRecipientVersion(ctx, acceptsRewrite); err != nil {
+			return err
+		}
+		return w.followNewestVersion(ctx, true)
+	})
+}
+
+// rebase moves a clean working copy to the newest version that the client knows of. The
+// caller holds w.mu.
+func (w *workingCopy) rebase(ctx context.Context) error {
+	newest, status := w.file.GetState(), w.writer.GetStatus()
+	if status.Dirty || status.Base.ID >= newest.Version.GetNumber() {
+		return nil
+	}
+	if isMoved, err := w.writer.Rebase(ctx, toVersion(newest)); !isMoved {
+		return err
+	}
+	w.recordReset(newest)
+	return nil
+}
+
+// resetTo discards the unsaved changes, and makes w a copy of base. The caller holds w.mu.
+func (w *workingCopy) resetTo(ctx context.Context, base metaclient.State) error {
+	if err := w.writer.ResetTo(ctx, toVersion(base)); err != nil {
+		return err
+	}
+	w.recordReset(base)
+	return nil
+}
+
+// recordReset follows the writer's change to a clean copy of base. The caller holds w.mu.
+func (w *workingCopy) recordReset(base metaclient.State) {
+	w.footprint = new(footprint)
+	w.file.mu.Lock()
+	defer w.file.mu.Unlock()
+	w.pending, w.isOnlyTruncated, w.handOff.isSuperseded = pendingAttributes{}, false, false
+	w.recordNewBaseLocked(base)
+}
+
+// recordNewBaseLocked follows the writer's move to a version with the bytes of other writers.
+func (w *workingCopy) recordNewBaseLocked(base metaclient.State) {
+	previousSize := w.status.Size
+	w.base, w.status, w.preview = base, w.writer.GetStatus(), nil
+	w.markReplacedLocked(previousSize)
+}

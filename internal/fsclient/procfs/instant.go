@@ -1,0 +1,68 @@
+package procfs
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"strconv"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// nanosecondsPerTick is the unit of a start time in /proc.
+	nanosecondsPerTick = 10_000_000
+	// minWrapDistance is half of the smallest usual kernel.pid_max. Two ids from one tick
+	// that are further apart lie on different sides of a wraparound.
+	minWrapDistance = 16384
+)
+
+// Instant orders an event against the starts of processes. Start times have a
+// resolution of one tick, within which the order of process ids decides.
+type Instant struct {
+	Tick int64
+	// LastID is the id that the kernel had most recently assigned.
+	LastID ThreadID
+}
+
+// IsAfter reports whether i is later than other.
+func (i Instant) IsAfter(other Instant) bool {
+	if i.Tick != other.Tick {
+		return i.Tick > other.Tick
+	}
+	distance := int64(i.LastID) - int64(other.LastID)
+	return 0 < distance && distance <= minWrapDistance || distance < -minWrapDistance
+}
+
+var openLoadAverage = sync.OnceValues(func() (int, error) {
+	return unix.Open("/proc/loadavg", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+})
+
+// ReadInstant returns the present.
+func ReadInstant() (instant Instant) {
+	var buffer [128]byte
+	if descriptor, err := openLoadAverage(); err == nil {
+		length, _ := unix.Pread(descriptor, buffer[:], 0)
+		line := bytes.TrimSpace(buffer[:max(length, 0)])
+		lastID, _ := strconv.ParseUint(string(line[bytes.LastIndexByte(line, ' ')+1:]), 10, 32)
+		instant.LastID = ThreadID(lastID)
+	}
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // It fails only for an unknown clock.
+	instant.Tick = now.Nano() / nanosecondsPerTick
+	return instant
+}
+
+// ReadStart returns when process started, or the zero Instant if it has exited. It
+// takes the exec lock.
+func ReadStart(process ThreadID) Instant {
+	const startTimeIndex = 19 // Counted from the field after the command name.
+	line, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", process))
+	fields := bytes.Fields(line[bytes.LastIndexByte(line, ')')+1:])
+	if len(fields) <= startTimeIndex {
+		return Instant{}
+	}
+	tick, _ := strconv.ParseInt(string(fields[startTimeIndex]), 10, 64)
+	return Instant{Tick: tick, LastID: process}
+}
