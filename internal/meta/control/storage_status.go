@@ -93,7 +93,8 @@ func (p *problemList) checkProbes(current health, faults faultRecords) {
 	}
 	slices.Sort(links)
 	slices.Sort(slow)
-	reportNames(p.addError, "transfers between storage nodes fail", links, "check the links, MTU and firewalls between them")
+	reportNames(p.addError, "transfers between storage nodes fail", links,
+		"check the links, MTU and firewalls between them")
 	reportNames(p.addWarning, "storage nodes are slow, but stay in use", slow, "check their load, disks and links")
 }
 
@@ -118,7 +119,8 @@ func (p *problemList) checkRepair(current health) {
 		unavailableCount += storage.report.GetUnavailableBlockCount()
 	}
 	if unavailableCount > 0 {
-		p.addError(fmt.Sprintf("%d blocks have no copy on any storage node that is up, counted once per owner", unavailableCount),
+		p.addError(
+			fmt.Sprintf("%d blocks have no copy on any storage node that is up, counted once per owner", unavailableCount),
 			"start the storage nodes that are down or were removed, with their disks; 'vulcan fsck' names the affected files")
 	}
 	reportNames(p.addError, "storage nodes report a fault", faults, "read their logs, and check their disks")

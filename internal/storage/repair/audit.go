@@ -110,7 +110,9 @@ func (repairer *Repairer) requestRepair(ctx context.Context, audit Audit) (unhel
 	err := calls.Wait()
 	repairer.options.Logger.Info("requested referenced blocks that this node lacks",
 		"count", len(audit.Missing), "found_count", len(isHeld), "error", err)
-	unheld = slices.DeleteFunc(repairer.filterMissing(audit.Missing), func(mark placement.Mark) bool { return isHeld[mark] })
+	unheld = slices.DeleteFunc(repairer.filterMissing(audit.Missing), func(mark placement.Mark) bool {
+		return isHeld[mark]
+	})
 	if err == nil && latestEpoch == audit.CycleEpoch {
 		repairer.unavailableCount.Store(int64(len(unheld)))
 	}
