@@ -41,7 +41,17 @@ groups:
         expr: vulcan_control_storage_nodes_up < vulcan_control_storage_nodes
         for: 10m
         labels: { severity: warning }
-        annotations: { summary: A storage node is down. }
+        annotations: { summary: A storage node is down or impaired. }
+      - alert: VulcanStorageRedundancyLow
+        expr: vulcan_control_storage_nodes_needed >= 2
+        for: 2m
+        labels: { severity: critical }
+        annotations: { summary: Several storage nodes are down and their blocks are not yet repaired. }
+      - alert: VulcanBlocksUnavailable
+        expr: vulcan_control_unavailable_blocks > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: Saved blocks have no copy on any storage node that is up. }
       - alert: VulcanUnhealthy
         expr: vulcan_control_problems > 0
         for: 2h
