@@ -83,7 +83,7 @@ func (c *Client) truncatePath(ctx context.Context, path string, size int64) erro
 	if err := c.checkAccess(state, namespacepb.AccessWrite); err != nil {
 		return err
 	}
-	_, err = c.meta.Truncate(ctx, c.caller, state.GetInode(), uint64(size))
+	_, err = c.core.Truncate(ctx, c.caller, state.GetInode(), uint64(size))
 	return err
 }
 

@@ -79,3 +79,17 @@ func TestWriteFileBeyondQuotaKeepsPreviousVersion(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "previous", string(content))
 }
+
+func TestTruncateByPathFreesRestOfLastBlock(t *testing.T) {
+	f := newFixture(t)
+	ctx, path, text := t.Context(), f.getPath("file"), generateText(1<<20)
+	f.writeText("file", text)
+	require.NoError(t, f.Truncate(ctx, path, 100))
+	layout, err := f.Inspect(ctx, path)
+	require.NoError(t, err)
+	require.Len(t, layout.Extents, 1)
+	require.EqualValues(t, 100, layout.Extents[0].BlockLength)
+	content, err := f.ReadFile(ctx, path)
+	require.NoError(t, err)
+	require.Equal(t, text[:100], string(content))
+}

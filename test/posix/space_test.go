@@ -129,4 +129,5 @@ func TestFullClusterRefusesWritesAndSavesAcceptedBytes(t *testing.T) {
 	require.Zero(t, statFileSystem(t, a).Bavail)
 	require.NoError(t, writer.Close())
 	requireSameBytes(t, content, loadFile(t, b))
+	require.Contains(t, f.RunCommand("status").Stdout, "the cluster is full")
 }

@@ -73,6 +73,10 @@ func (w *Writer) Save(ctx context.Context, options SaveOptions) (*SaveResult, er
 	// The pin covers the new version and any draft from their creation.
 	pin := w.store.session.pinLatestEpoch()
 	plan := w.planCommit(options)
+	if w.store.options.WaitsForOutage() {
+		// An abandoned commit has an unknown outcome, which would fail the writer.
+		ctx = context.WithoutCancel(ctx)
+	}
 	state, err := plan.run(ctx)
 	if errors.Is(err, ErrConflict) {
 		pin.Release()

@@ -101,3 +101,10 @@ func (e *mapEditor) updateFullness(current health, logger *slog.Logger) {
 func (storage storageHealth) isReportMissing() bool {
 	return isExpected(storage.node) && !storage.node.Down && storage.report == nil
 }
+
+func (p *problemList) checkFullness(current health) {
+	if current.clusterMap.GetIsFull() {
+		p.addError("the cluster is full, so writes fail with ENOSPC",
+			"delete files, or add storage nodes to the failure domains with the least free space")
+	}
+}

@@ -13,6 +13,7 @@ import (
 // checkStorage adds the problems of the storage nodes. No action may give up a disk
 // that can hold the last copy of a block.
 func (l *leader) checkStorage(problems *problemList, current health) {
+	problems.checkFullness(current)
 	problems.checkWritableNodes(current)
 	problems.checkDownNodes(current, l.policy)
 	problems.checkProbes(current, l.storageFaults.Load())
