@@ -33,6 +33,9 @@ after. The attribute itself needs no RPC, but the second lookup must be lineariz
 | `kernel_permissions` in every PID namespace but the initial one | Right, but a container that holds both the mount and its jobs would pay a round trip per path component |
 | **The same, only if the parent mount is shared** | Chosen: that is how a mount reaches processes outside its container |
 
+Such callers all have thread id 0, so 0.3.0 gave each lookup a private node, and a second read of a 64 MiB reference
+fetched all of it from the mount again. They now share a file's node until one opens it for writing.
+
 ## FIFOs
 
 The kernel sends no request when it opens a FIFO. For a caller that lacks read or write permission, LOOKUP reads the flags

@@ -2,6 +2,7 @@ package posix
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
@@ -18,6 +19,7 @@ func TestACLs(t *testing.T) {
 	requireRoot(t)
 	requirePrograms(t, "setfacl", "rsync")
 	runCases(t, startCluster(t),
+		testRandomACLsMatchLocalDisk,
 		testCopiesKeepTheACL,
 		testRemovedACLEntryEndsLeasedLookups,
 		testRootOfUserNamespaceOverridesOnlyMappedFiles,
@@ -35,6 +37,56 @@ func (u user) toClientUser() client.User {
 		converted.Groups = append(converted.Groups, uint32(group))
 	}
 	return converted
+}
+
+func makeRandomACL(random *rand.Rand) posix.ACL {
+	var entries []posix.ACLEntry
+	addEntry := func(tag posix.Tag, id int, isPresent bool) {
+		if isPresent {
+			access := posix.Access(random.IntN(8) | random.IntN(8))
+			entries = append(entries, posix.ACLEntry{Tag: tag, Access: access, ID: uint32(id)})
+		}
+	}
+	hasMask := random.IntN(4) > 0
+	addEntry(posix.TagOwner, 0, true)
+	addEntry(posix.TagUser, member.id, hasMask && random.IntN(2) == 0)
+	addEntry(posix.TagOwningGroup, 0, true)
+	addEntry(posix.TagGroup, otherUser.id, hasMask && random.IntN(2) == 0)
+	addEntry(posix.TagGroup, projectGroup, hasMask && random.IntN(2) == 0)
+	addEntry(posix.TagMask, 0, hasMask)
+	addEntry(posix.TagOther, 0, true)
+	return posix.EncodeACL(entries...)
+}
+
+// makeRandomPermissionCall returns a call for user.run, whose thread gets its own umask.
+func makeRandomPermissionCall(random *rand.Rand) func(path string) error {
+	mode, umask, acl := random.Uint32N(0o4000)|random.Uint32N(0o1000), random.IntN(0o100), makeRandomACL(random)
+	name := []string{posix.AccessACLXattr, posix.DefaultACLXattr}[random.IntN(2)]
+	flags := random.IntN(3) | unix.O_CREAT
+	calls := []func(path string) error{
+		func(path string) error { return unix.Mkdir(path, mode) },
+		func(path string) error { return unix.Chmod(path, mode) },
+		func(path string) error { return unix.Setxattr(path, name, acl, 0) },
+		func(path string) error { return unix.Setxattr(filepath.Dir(path), name, acl, 0) },
+		func(path string) error { return unix.Removexattr(path, name) },
+		unix.Unlink,
+		unix.Rmdir,
+		func(path string) error {
+			descriptor, err := unix.Open(path, flags, mode)
+			if err != nil {
+				return err
+			}
+			return unix.Close(descriptor)
+		},
+	}
+	call := calls[random.IntN(len(calls))]
+	return func(path string) error {
+		if err := unix.Unshare(unix.CLONE_FS); err != nil {
+			return err
+		}
+		unix.Umask(umask)
+		return call(path)
+	}
 }
 
 // describePermissions returns the mode and the ACLs of path, and what each user may do with it.
@@ -58,6 +110,25 @@ func describePermissions(path string) string {
 		})
 	}
 	return description
+}
+
+func testRandomACLsMatchLocalDisk(t *testing.T, f fixture) {
+	const callCount = 1000
+	local, random, successCount := t.TempDir(), rand.New(rand.NewPCG(1, 2)), 0
+	runShell(t, local, `chmod 755 ..; chmod 777 . "$1"; setfacl -m u:1:r . "$1"`, f.a)
+	for index := range callCount {
+		name := []string{"/a", "/b", "/a/c"}[random.IntN(3)]
+		caller, call := []user{{}, {}, owner, member, otherUser}[random.IntN(5)], makeRandomPermissionCall(random)
+		expected := caller.run(func() error { return call(local + name) })
+		actual := caller.run(func() error { return call(f.a + name) })
+		// If a call has two reasons to fail, POSIX allows either errno.
+		require.Equal(t, expected == nil, actual == nil, "call %d: expected %v, got %v", index, expected, actual)
+		require.Equal(t, describePermissions(local+name), describePermissions(f.b+name), "call %d", index)
+		if actual == nil {
+			successCount++
+		}
+	}
+	require.Greater(t, successCount, callCount/10)
 }
 
 func testCopiesKeepTheACL(t *testing.T, f fixture) {

@@ -4,11 +4,14 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"unsafe"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -101,4 +104,38 @@ func testMountInItsOwnPIDNamespaceHonoursGroups(t *testing.T, f fixture) {
 	require.NoError(t, member.open(path+"/cohort/new", os.O_WRONLY|os.O_CREATE))
 	runShell(t, f.a, "setfacl -m g:5000:-,u:1003:rwx cohort")
 	require.ErrorIs(t, member.open(path+"/cohort/new", os.O_RDONLY), unix.EACCES)
+	checkReadersSharePagesUntilAWrite(t, f, path)
+}
+
+func checkReadersSharePagesUntilAWrite(t *testing.T, f fixture, directory string) {
+	path := directory + "/reference"
+	saveFile(t, f.a+"/reference", "saved")
+	reader, residency := openFile(t, path, os.O_RDONLY), make([]byte, 1)
+	require.Equal(t, "saved", readWholeFile(t, reader))
+	secondReader := openFile(t, path, os.O_RDONLY)
+	mapping := mapFile(t, secondReader, 1, unix.PROT_READ)
+	defer func() { require.NoError(t, errors.Join(unix.Munmap(mapping), reader.Close(), secondReader.Close())) }()
+	_, _, errno := unix.Syscall(unix.SYS_MINCORE,
+		uintptr(unsafe.Pointer(&mapping[0])), 1, uintptr(unsafe.Pointer(&residency[0])))
+	require.Zero(t, errno)
+	require.EqualValues(t, 1, residency[0]&1, "the second reader must find the page cached")
+
+	const writerCount, appendCount = 8, 20
+	var writers sync.WaitGroup
+	for range writerCount {
+		writers.Go(func() {
+			for range appendCount {
+				file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+				if assert.NoError(t, err) {
+					_, err = file.WriteString("x")
+					assert.NoError(t, errors.Join(err, file.Close()))
+				}
+			}
+		})
+	}
+	writers.Wait()
+	require.Equal(t, "saved"+strings.Repeat("x", writerCount*appendCount), loadFile(t, f.b+"/reference"))
+	saveFile(t, path, "other")
+	require.Equal(t, "other", loadFile(t, path))
+	require.Equal(t, "s", string(mapping))
 }

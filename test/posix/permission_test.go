@@ -75,6 +75,8 @@ func TestPermissions(t *testing.T) {
 		testStickyDirectory,
 		testOnlyOwnerChangesAttributes,
 		testWriteRemovesSetuid,
+		testEveryKindOfWriteRemovesSetID,
+		testFIFORefusesWriterWithoutPermission,
 		testExecuteNeedsPermission,
 		testPrivateSocketRefusesOthers,
 	)

@@ -42,6 +42,7 @@ type fileSystem struct {
 	fileHandles      table[uint64, *openfile.Handle]
 	directoryHandles table[uint64, *directoryHandle]
 	threads          threadTable
+	anonymousRetries anonymousRetries
 	// releasingCount is the number of handles that have left fileHandles and may
 	// still be saving.
 	releasingCount atomic.Int64
@@ -128,6 +129,7 @@ func (fs *fileSystem) runMaintenance(stopped <-chan struct{}) {
 			return
 		case <-ticker.C:
 			fs.threads.removeIdle(time.Now())
+			fs.anonymousRetries.removeExpired(time.Now())
 			fs.entries.Sweep()
 			fs.pruneNodes()
 		}

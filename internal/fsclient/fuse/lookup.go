@@ -67,8 +67,14 @@ func (fs *fileSystem) replyWithEntry(
 	}
 	tracked := fs.threads.get(thread)
 	if thread == 0 {
-		// Such threads are indistinguishable, so none can ask for a retry.
-		tracked.request = max(tracked.request, requestPrivateNode)
+		tracked.request = requestVersionNode
+		if fs.anonymousRetries.needsPrivateNodes(state.GetInode()) {
+			tracked.request = requestPrivateNode
+		}
+	}
+	needsIsolatedNode, err := checkSpecialFileLookup(thread, caller, state.Attributes)
+	if err != nil {
+		return err
 	}
 	// If both lookups of a rename give one node, the kernel reports success and sends no
 	// RENAME. But another mount may have moved the file between them, so they never do.
@@ -97,7 +103,7 @@ func (fs *fileSystem) replyWithEntry(
 	if view != nil {
 		n = fs.selectViewNode(i, view)
 	} else {
-		n = fs.selectSpecialNode(i, caller, tracked.earlierNode)
+		n = fs.selectSpecialNode(i, needsIsolatedNode, tracked.earlierNode)
 	}
 	tracked.lookupNode, tracked.lookupPosition, tracked.lookupTime, tracked.lookupCall = n.id, at, time.Now(), call
 	fs.threads.set(thread, tracked)
@@ -116,19 +122,15 @@ func (fs *fileSystem) selectView(
 }
 
 // selectSpecialNode returns a node for a symbolic link or a special file. The caller holds i.mu.
-func (fs *fileSystem) selectSpecialNode(i *inode, caller *namespacepb.Caller, earlierNode nodeID) *node {
+func (fs *fileSystem) selectSpecialNode(i *inode, needsIsolatedNode bool, earlierNode nodeID) *node {
 	attributes := i.file.GetState().Attributes
 	index := slices.IndexFunc(i.nodes, func(n *node) bool { return !n.isPrivate })
 	isRenameHazard := index >= 0 && i.nodes[index].id == earlierNode && (!i.isChannel() || attributes.LinkCount == 1)
-	// The kernel opens a channel without asking. A caller without any permission
-	// gets a node that has no peer.
-	isForbidden := i.isChannel() && !caller.HasAccess(attributes, namespacepb.AccessRead) &&
-		!caller.HasAccess(attributes, namespacepb.AccessWrite)
-	if index >= 0 && !isRenameHazard && !isForbidden {
+	if index >= 0 && !isRenameHazard && !needsIsolatedNode {
 		return i.nodes[index]
 	}
 	n := fs.addNode(i)
-	n.isPrivate = isRenameHazard || isForbidden
+	n.isPrivate = isRenameHazard || needsIsolatedNode
 	return n
 }
 

@@ -38,6 +38,9 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 	ctx, n := fs.beginRequest(&input.InHeader)
 	thread := threadID(input.Pid)
 	previous := fs.finishPathWalk(thread, requestVersionNode)
+	if thread == 0 && openfile.IsWritable(int(input.Flags)) && fs.anonymousRetries.requestPrivateNodes(n.inode.number) {
+		return fuse.Status(syscall.ESTALE)
+	}
 	request := openfile.OpenRequest{
 		Flags:         int(input.Flags),
 		Route:         n.finishRoute(thread, previous),
@@ -96,6 +99,12 @@ func (fs *fileSystem) Create(_ <-chan struct{}, input *fuse.CreateIn, name strin
 		fs.finishPathWalk(thread, requestPrivateNode)
 		return fuse.Status(syscall.ESTALE)
 	}
+	if result.Existed && fs.needsKernelCheck(&input.InHeader, result.State.Attributes, int(input.Flags)) {
+		// The kernel checks no permission after a CREATE, but it does in its second path walk.
+		fs.anonymousRetries.requestPrivateNodes(result.ToState().GetInode())
+		fs.finishPathWalk(thread, getNodeRequest(int(input.Flags)))
+		return fuse.Status(syscall.ESTALE)
+	}
 
 	request := openfile.OpenRequest{
 		Flags: int(input.Flags), Route: openfile.AfterFinalLookup, IsCreator: !result.Existed, IsViewCurrent: true,
@@ -150,6 +159,9 @@ func (fs *fileSystem) openNode(
 	request.Actor = fs.getActor(header, 0)
 	h, err := n.view.Open(ctx, request)
 	// The kernel repeats the path walk and the open once after ESTALE.
+	if errors.Is(err, syscall.ESTALE) && request.Thread == 0 {
+		fs.anonymousRetries.requestPrivateNodes(n.inode.number)
+	}
 	if errors.Is(err, syscall.ESTALE) && request.CanRepeat() {
 		fs.metrics.openRetryCount.Inc()
 		fs.finishPathWalk(request.Thread, getNodeRequest(request.Flags))

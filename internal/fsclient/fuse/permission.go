@@ -59,6 +59,17 @@ func (fs *fileSystem) getFallbackGroupSource() posix.GroupSource {
 	return posix.GroupsUnknown
 }
 
+// needsKernelCheck reports whether the permission for an open with flags may depend on
+// groups that only the kernel knows.
+func (fs *fileSystem) needsKernelCheck(header *fuse.InHeader, attributes *namespacepb.Attributes, flags int) bool {
+	credentials := fs.getCaller(header).ToCredentials()
+	if credentials.GroupSource != posix.GroupsCheckedByKernel {
+		return false
+	}
+	credentials.GroupSource = posix.GroupsUnknown
+	return !credentials.HasAccess(attributes.ToFile(), getRequiredAccess(flags))
+}
+
 // checkAccess returns EACCES unless attributes grant all of access to the request.
 func (fs *fileSystem) checkAccess(header *fuse.InHeader, attributes *namespacepb.Attributes, access namespacepb.Access) error {
 	if !fs.getCaller(header).HasAccess(attributes, access) {

@@ -49,9 +49,7 @@ func chooseModifyTime(pending pendingAttributes, status filedata.Status, now int
 }
 
 func removesSetID(caller *namespacepb.Caller, attributes *namespacepb.Attributes) bool {
-	cleared := attributes.CloneVT()
-	cleared.ClearSetID()
-	return !caller.IsPrivileged() && cleared.Mode != attributes.Mode
+	return caller.ToCredentials().GetModeAfterWrite(attributes.ToFile()) != attributes.Mode
 }
 
 // getAttributesLocked returns what fstat shows.
@@ -69,9 +67,7 @@ func (w *workingCopy) getAttributesLocked() *namespacepb.Attributes {
 	attributes.MtimeNs = w.status.ModifyTime
 	// The commit must advance the ctime, so this is the lowest that it can keep.
 	attributes.CtimeNs = max(attributes.CtimeNs+1, w.status.ModifyTime, w.pending.ctime)
-	if w.pending.editor != nil {
-		attributes.ClearSetID()
-	}
+	attributes.Mode = w.pending.editor.ToCredentials().GetModeAfterWrite(attributes.ToFile())
 	if w.pending.atime != nil {
 		attributes.AtimeNs = *w.pending.atime
 	}
