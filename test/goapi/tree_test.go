@@ -196,6 +196,10 @@ func TestQuotaEndsWithItsDirectory(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, slices.ContainsFunc(quotas, func(quota client.Quota) bool { return quota.Limit.Bytes == 4321 }))
 	require.Eventually(t, func() bool { return overwriteSurvivor() == nil }, time.Minute, 250*time.Millisecond)
+
+	// The lifted limit returns with the directory.
+	f.requireCommand("restore", project)
+	f.requireQuota(project, client.QuotaAmount{Bytes: 4321})
 }
 
 func TestFailedRestoreLeavesNoEmptyDirectory(t *testing.T) {

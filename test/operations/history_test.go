@@ -89,3 +89,20 @@ func TestRestoreReportsDeletionThatIsPartlyReclaimed(t *testing.T) {
 	_, err = files.Stat(ctx, "/tree/1")
 	require.NoError(t, err)
 }
+
+func TestHistorySurvivesBackupAndRestore(t *testing.T) {
+	f := startFixture(t, 3)
+	files := f.Connect(t)
+	writeFiles(t, files, "/tree", 3)
+	require.NoError(t, errors.Join(files.Rename(t.Context(), "/tree", "/trash"), files.RemoveAll(t.Context(), "/trash")))
+	require.NoError(t, files.Close())
+	require.Zero(t, f.collectGarbage())
+	path, _ := f.createBackup()
+	f.replaceMetadataNodes()
+	f.RequireCommand("backup", "restore", path)
+	f.StartStoppedNodes()
+	f.requireHealthy()
+	require.Zero(t, f.collectGarbage())
+	f.RequireCommand("restore", "/tree")
+	f.requireFiles("/tree", 3)
+}
