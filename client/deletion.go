@@ -77,7 +77,8 @@ func (w *treeWalk) listRemovals(ctx context.Context, root ids.Inode) ([]removal,
 		}
 		return w.pool.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
 			for _, span := range slices.Concat(history.endedSpans, history.openSpans) {
-				if span.Cause == namespacepb.EndCause_END_CAUSE_RENAMED || strings.HasPrefix(string(span.Name), temporaryPrefix) {
+				if span.Cause == namespacepb.EndCause_END_CAUSE_RENAMED ||
+					strings.HasPrefix(string(span.Name), temporaryPrefix) {
 					continue
 				}
 				if span.EndNs != 0 && span.Cause != namespacepb.EndCause_END_CAUSE_REPLACED {

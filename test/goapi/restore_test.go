@@ -102,7 +102,8 @@ func TestRestoreCommandChangesNothingUnasked(t *testing.T) {
 	require.Contains(t, output, "expected RFC 3339")
 	f.requireFailure("not between 1970 and now", "restore", tree, "--at", "9999-01-01 00:00:00")
 	f.requireFailure("at that time", "restore", tree, "--at", "1h")
-	require.Contains(t, f.requireCommand("restore", tree, "--merge", "--dry-run"), tree+"/journal\nwould restore 1 file")
+	output = f.requireCommand("restore", tree, "--merge", "--dry-run")
+	require.Contains(t, output, tree+"/journal\nwould restore 1 file")
 	require.Len(t, f.readTree("tree"), 1)
 }
 

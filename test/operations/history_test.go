@@ -62,7 +62,8 @@ func TestLowSpaceDiscardsOnlyOldestHistoryOfHeaviestProject(t *testing.T) {
 func TestHistoryExpiresAfterRetention(t *testing.T) {
 	t.Parallel()
 	configure := func(_ localcluster.Node, file *config.File) {
-		file.Meta.GCInterval.Duration, file.Meta.Retention = 100*time.Millisecond, &config.Duration{Duration: time.Second}
+		file.Meta.GCInterval.Duration = 100 * time.Millisecond
+		file.Meta.Retention = &config.Duration{Duration: time.Second}
 	}
 	f := fixture{testcluster.Start(t, testcluster.Options{StorageCount: 3, Configure: configure}), t}
 	files := f.Connect(t)
@@ -78,10 +79,15 @@ func TestRestoreReportsDeletionThatIsPartlyReclaimed(t *testing.T) {
 	f := startFixture(t, 3)
 	ctx, files := t.Context(), f.Connect(t)
 	writeFiles(t, files, "/tree", 2)
-	_, err := files.ReadDir(ctx, "/tree")
+	entries, err := files.ReadDir(ctx, "/tree")
 	require.NoError(t, errors.Join(err, files.Remove(ctx, "/tree/0")))
 	f.collectGarbage("--retention", "0s")
 	require.NoError(t, errors.Join(files.Remove(ctx, "/tree/1"), files.Remove(ctx, "/tree")))
+
+	info, err := entries[0].Info()
+	require.NoError(t, err)
+	_, err = files.Restore(ctx, "/tree", client.RestoreOptions{At: info.ModTime()})
+	require.ErrorIs(t, err, client.ErrHistoryIncomplete)
 
 	result := f.RunCommand("restore", "/tree")
 	require.Equal(t, 1, result.ExitCode)
@@ -94,7 +100,8 @@ func TestHistorySurvivesBackupAndRestore(t *testing.T) {
 	f := startFixture(t, 3)
 	files := f.Connect(t)
 	writeFiles(t, files, "/tree", 3)
-	require.NoError(t, errors.Join(files.Rename(t.Context(), "/tree", "/trash"), files.RemoveAll(t.Context(), "/trash")))
+	require.NoError(t, files.Rename(t.Context(), "/tree", "/trash"))
+	require.NoError(t, files.RemoveAll(t.Context(), "/trash"))
 	require.NoError(t, files.Close())
 	require.Zero(t, f.collectGarbage())
 	path, _ := f.createBackup()

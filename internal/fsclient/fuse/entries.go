@@ -86,6 +86,7 @@ func (fs *fileSystem) removeEntry(header *fuse.InHeader, name string, isDirector
 		return fs.toStatus(err)
 	}
 	remove := &namespacepb.Remove{Directory: uint64(parent.inode.number), Name: []byte(name), IsDirectory: isDirectory}
+	remove.Remover = describeRemover(header.Pid)
 	result, err := fs.client.Meta.Remove(ctx, fs.getCaller(header), remove)
 	if err == nil {
 		fs.recordEntryChange(result.Entry)

@@ -58,7 +58,9 @@ func (h health) getSpaceDeficits() (pooledBytes, domainBytes, capacityBytes int6
 			totalBytes, availableBytes = totalBytes+getTotalBytes(storage), availableBytes+storage.getAvailableBytes()
 		}
 	}
-	getDeficit := func(total, available uint64) int64 { return max(int64(total*lowSpacePercent/100)-int64(available), 0) }
+	getDeficit := func(total, available uint64) int64 {
+		return max(int64(total*lowSpacePercent/100)-int64(available), 0)
+	}
 	return getDeficit(totalBytes, availableBytes) / placement.CopyCount,
 		getDeficit(up.sumStorableBytes(getTotalBytes), up.sumStorableBytes(storageHealth.getAvailableBytes)),
 		int64(totalBytes / placement.CopyCount)
@@ -133,8 +135,9 @@ func (l *leader) checkHistory(problems *problemList, current health) {
 		return cmp.Compare(b.GetDiscardedBytes(), a.GetDiscardedBytes())
 	}) {
 		if discardedBytes := history.GetDiscardedBytes(); discardedBytes > 0 {
-			descriptions = append(descriptions, fmt.Sprintf("%s (%s; complete since %s)", describeProject(history.Project),
-				humanize.IBytes(uint64(discardedBytes)), history.GetCompleteSince().UTC().Format(time.RFC3339)))
+			descriptions = append(descriptions, fmt.Sprintf("%s (%s; complete since %s)",
+				describeProject(history.Project), humanize.IBytes(uint64(discardedBytes)),
+				history.GetCompleteSince().UTC().Format(time.RFC3339)))
 		}
 	}
 	reportNames(problems.addWarning, "history was discarded early for lack of space", descriptions,

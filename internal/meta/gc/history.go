@@ -17,8 +17,8 @@ type HistoryShards interface {
 	Count() int
 	ForEach(ctx context.Context, step func(context.Context, ids.GroupID) error) error
 	ListProjectHistories(ctx context.Context, shard ids.GroupID) ([]*namespacepb.ProjectHistory, error)
-	// TrimHistory logs trim, and returns what remains of the project's history on the shard.
-	TrimHistory(ctx context.Context, shard ids.GroupID, trim *namespacepb.HistoryTrim) (*namespacepb.ProjectHistory, error)
+	// TrimHistory logs a trim, and returns what remains of the project's history on the shard.
+	TrimHistory(context.Context, ids.GroupID, *namespacepb.HistoryTrim) (*namespacepb.ProjectHistory, error)
 }
 
 // History is the history of one project on all shards.
@@ -88,7 +88,9 @@ func (h *History) Trim(ctx context.Context, shards HistoryShards, maxBytes int64
 	initialBytes := h.GetBytes()
 	for h.GetBytes() > maxBytes {
 		candidates := slices.DeleteFunc(slices.Clone(h.parts), func(part *historyPart) bool { return part.Bytes == 0 })
-		oldest := slices.MinFunc(candidates, func(a, b *historyPart) int { return cmp.Compare(a.OldestEpoch, b.OldestEpoch) })
+		oldest := slices.MinFunc(candidates, func(a, b *historyPart) int {
+			return cmp.Compare(a.OldestEpoch, b.OldestEpoch)
+		})
 		trim := &namespacepb.HistoryTrim{Project: h.Project, MaxBytes: max(oldest.Bytes-(h.GetBytes()-maxBytes), 0)}
 		remaining, err := shards.TrimHistory(ctx, oldest.shard, trim)
 		if err != nil {

@@ -104,8 +104,9 @@ func (r Reader) listOpenSpans(
 			cursor = spans[len(spans)-1].Name
 			return errStopScan
 		}
-		span := &namespacepb.NameSpan{Name: slices.Clone(k[inodeKeyLength:]), Entry: stored.Entry, StartNs: stored.LinkedNs}
-		spans = append(spans, span)
+		spans = append(spans, &namespacepb.NameSpan{
+			Name: slices.Clone(k[inodeKeyLength:]), Entry: stored.Entry, StartNs: stored.LinkedNs,
+		})
 		return checkIntent(stored.Intent)
 	})
 	return spans, cursor, err
@@ -132,9 +133,13 @@ func (r Reader) GetPastInode(request *namespacepb.GetPastInodeRequest) (*namespa
 	if err := errors.Join(attributesErr, versionErr); err != nil {
 		return nil, err
 	}
-	if completeSinceNs, err := r.readCompleteSince(number); err != nil {
+	completeSinceNs, err := r.readCompleteSince(number)
+	if err != nil {
 		return nil, err
-	} else if request.TimeNs < completeSinceNs {
+	}
+	// A directory keeps its oldest retained attributes, so that its remaining entries stay
+	// reachable. ListNameSpans reports that it is incomplete.
+	if request.TimeNs < completeSinceNs && !inode.Attributes.IsDirectory() {
 		return nil, fserr.FromErrno(syscall.ESTALE)
 	}
 	state, attributes := makeState(inode, shortPageExtents), inode.Attributes.CloneVT()
@@ -194,11 +199,13 @@ func (r Reader) CheckHistory(request *namespacepb.CheckHistoryRequest) (*namespa
 	keys := r.makeKey(tableHistoryBatch).getRangeAfter(request.Cursor)
 	return response, scanRecords(r.database, keys, func(k key, batch *shardpb.HistoryBatch) error {
 		for _, item := range batch.Items {
-			if isDangling, err := r.isDanglingItem(k, item); err != nil {
+			isDangling, err := r.isDanglingItem(k, item)
+			if err != nil {
 				return err
-			} else if isDangling {
+			}
+			if isDangling {
 				response.Problems = append(response.Problems, &namespacepb.HistoryProblem{
-					Inode: item.Inode, Description: fmt.Sprintf("history lists the item {%v}, which has no record", item),
+					Inode: item.Inode, Description: fmt.Sprintf("the history item {%v} has no record", item),
 				})
 			}
 		}

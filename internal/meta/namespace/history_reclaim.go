@@ -19,7 +19,8 @@ func (space keyspace) makeBatchKey(project, index uint64) key {
 }
 
 func (r Reader) readProjectHistory(project uint64) (*namespacepb.ProjectHistory, error) {
-	history, err := readRecord[namespacepb.ProjectHistory](r.database, r.makeKey(tableProjectHistory).addNumber(project))
+	historyKey := r.makeKey(tableProjectHistory).addNumber(project)
+	history, err := readRecord[namespacepb.ProjectHistory](r.database, historyKey)
 	if history == nil {
 		history = &namespacepb.ProjectHistory{Project: project}
 	}
