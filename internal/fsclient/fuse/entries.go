@@ -10,6 +10,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/systemcall"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -86,7 +87,7 @@ func (fs *fileSystem) removeEntry(header *fuse.InHeader, name string, isDirector
 		return fs.toStatus(err)
 	}
 	remove := &namespacepb.Remove{Directory: uint64(parent.inode.number), Name: []byte(name), IsDirectory: isDirectory}
-	remove.Remover = describeRemover(header.Pid)
+	remove.Remover = &namespacepb.Remover{ProcessId: uint32(procfs.FindProcess(procfs.ThreadID(header.Pid)))}
 	result, err := fs.client.Meta.Remove(ctx, fs.getCaller(header), remove)
 	if err == nil {
 		fs.recordEntryChange(result.Entry)

@@ -1,0 +1,29 @@
+package procfs
+
+import (
+	"fmt"
+	"os"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+)
+
+// lastThreadedProcess is the last process that FindProcess had to read from /proc.
+var lastThreadedProcess atomic.Uint32
+
+// FindProcess returns the process of thread, or 0 if it is not visible. The usual case takes
+// one system call: signal 0 delivers nothing, and only tests whether a process has the thread.
+func FindProcess(thread ThreadID) ThreadID {
+	for _, process := range [...]ThreadID{thread, ThreadID(lastThreadedProcess.Load())} {
+		if unix.Tgkill(int(process), int(thread), 0) == nil {
+			return process
+		}
+	}
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", thread))
+	if err != nil || !IsAvailable() {
+		return 0
+	}
+	process := parseStatusField(status, "\nTgid:")
+	lastThreadedProcess.Store(uint32(process))
+	return process
+}
