@@ -15,6 +15,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/fsclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/entrycache"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 )
 
 const maintenanceInterval = 2 * time.Second
@@ -103,7 +104,8 @@ func (fs *fileSystem) hasOpenFiles() bool {
 // is never cancelled: a signal must not abort a mutation, and the client bounds
 // the duration of every call.
 func (fs *fileSystem) beginRequest(header *fuse.InHeader) (context.Context, *node) {
-	return context.Background(), fs.nodes.get(nodeID(header.NodeId))
+	ctx := openfile.WithThreads(context.Background(), procfs.ThreadID(header.Pid))
+	return ctx, fs.nodes.get(nodeID(header.NodeId))
 }
 
 // toStatus converts err for the kernel, and logs it if the errno loses its cause.

@@ -13,7 +13,7 @@ import (
 )
 
 func TestForgetDoesNotWaitForTheInodeLock(t *testing.T) {
-	fs := &fileSystem{files: openfile.NewTable(new(fsclient.Client), nil, nil)}
+	fs := &fileSystem{files: openfile.NewTable(&fsclient.Client{Meta: new(metaclient.Client)}, nil, nil)}
 	i := fs.lockInode(metaclient.State{InodeState: new(namespacepb.InodeState)})
 	n := fs.addNode(i)
 	n.lookupCount = 2

@@ -13,6 +13,7 @@ package metaclient
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -57,6 +58,7 @@ type Client struct {
 	listings     listingTimes
 
 	waitsForOutage func() bool
+	sessionCheck   atomic.Pointer[SessionCheck]
 
 	queuedUnlocks retryList[queuedUnlock]
 	// queuedUnlockMutex limits the queued unlocks to one mutation channel.

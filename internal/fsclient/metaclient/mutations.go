@@ -129,6 +129,9 @@ func (c *Client) mutate(ctx context.Context, request *namespacepb.MutateRequest)
 
 // mutateInSession sends request under a new identity, which all retries share.
 func (c *Client) mutateInSession(ctx context.Context, session ids.SessionID, request *namespacepb.MutateRequest) (Result, error) {
+	if err := c.checkSession(ctx, session, request); err != nil {
+		return Result{}, err
+	}
 	start := time.Now()
 	id, err := c.channels.acquireID(ctx)
 	if err != nil {

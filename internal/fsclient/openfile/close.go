@@ -50,6 +50,7 @@ func (h *Handle) Close(ctx context.Context) (err error) {
 func (h *Handle) Discard(ctx context.Context) error {
 	f := h.file
 	err := f.releaseLocks(ctx, func(_ lockOwner, held *heldLock) bool { return held.handle == h })
+	f.table.lockHolders.removeHandle(h)
 	f.mu.Lock()
 	h.detachLocked()
 	f.mu.Unlock()

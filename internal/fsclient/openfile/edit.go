@@ -136,6 +136,9 @@ func (h *Handle) edit(ctx context.Context, c change, apply func(*workingCopy) er
 		h.recordUser(c.actor.Thread)
 	}
 	err := h.useCopy(ctx, c.isWriteback, func(w *workingCopy) error {
+		if err := w.admitEditor(h, c.actor.Thread); err != nil {
+			return err
+		}
 		if err := w.followNewestVersion(ctx, !w.skipsRemoteCheck); err != nil {
 			return err
 		}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/clustertime"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
 )
@@ -87,9 +88,16 @@ func (f *File) observeLocked(state metaclient.State) {
 	}
 	f.observeTime = time.Now()
 	f.wasLockedExclusively = f.wasLockedExclusively || state.Attributes.GetWasLockedExclusively()
-	if compareStates(state, f.newest) > 0 {
+	if order := compareStates(state, f.newest); order > 0 || order < 0 && f.isTimeRepairLocked(state) {
 		f.newest = state
 	}
+}
+
+// isTimeRepairLocked reports whether state seems older only because the known ctime is in the
+// future. A shard lowers such a ctime, which a wrong clock wrote.
+func (f *File) isTimeRepairLocked(state metaclient.State) bool {
+	return state.Version.GetNumber() == f.newest.Version.GetNumber() &&
+		f.newest.Attributes.CtimeNs > f.table.client.Clock.Now()+int64(clustertime.Tolerance)
 }
 
 // compareStates orders two states of one inode by age.

@@ -130,7 +130,7 @@ func (h *Handle) getLastUser() procfs.ThreadID {
 
 func (h *Handle) recordUser(thread procfs.ThreadID) {
 	h.lastUser.Store(uint32(thread))
-	h.lastUseTime.Store(time.Now().UnixNano())
+	h.lastUseTime.Store(h.file.table.client.Clock.GetPhysicalAt(time.Now()))
 }
 
 func (h *Handle) recordWriter(actor Actor) {

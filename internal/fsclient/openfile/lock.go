@@ -71,6 +71,7 @@ func (h *Handle) SetLock(ctx context.Context, request LockRequest) error {
 	if err != nil {
 		return err
 	}
+	f.table.lockHolders.addLock(h, request, result.Session)
 	f.Observe(result.ToState())
 	if err = f.checkSQLiteLock(ctx, request.Thread, lock); err == nil && h.isReader {
 		err = h.view.refreshLockedReaders(ctx)
@@ -164,6 +165,8 @@ func (f *File) unlock(ctx context.Context, lock *namespacepb.Lock) error {
 		return err
 	}
 	if lock.Start <= held.start && held.end <= lock.End {
+		handles := evaluate(f, func() []*Handle { return slices.Clone(f.handles) })
+		f.table.lockHolders.removeOwner(handles, owner, f.table.client.Session.ID())
 		f.forgetLock(owner)
 	} else {
 		f.recordLock(held.handle, lock, true)

@@ -148,7 +148,7 @@ func (w *workingCopy) commit(ctx context.Context, options filedata.SaveOptions) 
 	w.describeAttributesLocked(&options)
 	f.mu.Unlock()
 
-	saved, err := w.writer.Save(ctx, options)
+	saved, err := w.writer.Save(WithThreads(ctx, w.editors...), options)
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -172,6 +172,9 @@ func (w *workingCopy) recordSaveLocked(saved *filedata.SaveResult, unsavedBytes 
 		w.recordNewBaseLocked(state)
 	} else if w.base, w.status = state, w.writer.GetStatus(); w.preview != nil && unsavedBytes == 0 {
 		w.preview.savedID, w.preview = saved.Version.ID, nil
+	}
+	if unsavedBytes == 0 {
+		w.editors = nil
 	}
 	w.recordFootprintLocked(previous, saved, unsavedBytes)
 	w.supersedeSourcesLocked()

@@ -28,11 +28,13 @@ type Table struct {
 
 	// files maps an ids.Inode to its *File. openFiles is the set of those with handles.
 	files, openFiles sync.Map
+
+	lockHolders lockHolders
 }
 
 // NewTable returns an empty table. cache and registerer may be nil.
 func NewTable(client *fsclient.Client, cache PageCache, registerer prometheus.Registerer) *Table {
-	return &Table{
+	t := &Table{
 		client: client,
 		logger: client.Logger,
 		cache:  cache,
@@ -41,6 +43,8 @@ func NewTable(client *fsclient.Client, cache PageCache, registerer prometheus.Re
 			Help: "Saves of other writers that a partial update of an older version has undone.",
 		}),
 	}
+	client.Meta.SetSessionCheck(t.lockHolders.checkSession)
+	return t
 }
 
 // AcquireFile returns a reference to the file of state, which may have any type, and

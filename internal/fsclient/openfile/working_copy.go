@@ -8,6 +8,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 )
 
 // workingCopy is the unsaved state of a file that is open for writing (F2).
@@ -18,9 +19,11 @@ type workingCopy struct {
 	// saved since the open.
 	skipsRemoteCheck bool
 
-	// mu serializes edits, saves and changes of the base version, and guards footprint.
+	// mu serializes edits, saves and changes of the base version, and guards footprint and editors.
 	mu        ioMutex
 	footprint *footprint
+	// editors are threads on whose behalf the unsaved changes were made.
+	editors []procfs.ThreadID
 
 	// File.mu guards the remaining fields.
 

@@ -1,0 +1,191 @@
+package openfile
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// A lock ends with its session, and nothing tells the holder. Since a lock file can protect any
+// other file, the former holder and its descendants can change nothing until the lock's handle is
+// closed (F6). The check needs no knowledge of the expiry: shards refuse the old session, and the
+// client sends nothing for those processes under a later one.
+
+// lockHolders records which processes hold locks in which session. The zero value is ready.
+type lockHolders struct {
+	// No lock belongs to a session below oldestSession. It changes only while mu is held.
+	oldestSession atomic.Uint64
+
+	mu      sync.Mutex
+	holders map[*Handle]*lockHolder
+}
+
+// lockHolder describes the locks that were taken through one handle.
+type lockHolder struct {
+	// sessions has the session in which each owner took the first of its present locks.
+	sessions map[lockOwner]ids.SessionID
+	// processes took a lock or share the handle. Its first element is 0 if the client cannot
+	// identify callers, as in the Go API. It is empty until the first lock call.
+	processes []procfs.ThreadID
+	// lastThread made the last lock call, so its process is in processes.
+	lastThread procfs.ThreadID
+}
+
+type threadsKey struct{}
+
+// WithThreads returns a context for changes that are made on behalf of threads.
+func WithThreads(ctx context.Context, threads ...procfs.ThreadID) context.Context {
+	return context.WithValue(ctx, threadsKey{}, threads)
+}
+
+func getThreads(ctx context.Context) []procfs.ThreadID {
+	threads, _ := ctx.Value(threadsKey{}).([]procfs.ThreadID)
+	return threads
+}
+
+// addLock records that request was granted through h in session.
+func (l *lockHolders) addLock(h *Handle, request LockRequest, session ids.SessionID) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	holder := l.holders[h]
+	if holder == nil {
+		holder = &lockHolder{sessions: make(map[lockOwner]ids.SessionID)}
+		if l.holders == nil {
+			l.holders = make(map[*Handle]*lockHolder)
+		}
+		l.holders[h] = holder
+	}
+	if len(holder.processes) == 0 || request.Thread != holder.lastThread {
+		if holder.lastThread = request.Thread; len(holder.sessions) == 0 {
+			holder.processes = nil
+		}
+		holder.addProcess(request.Thread)
+		// After `exec 9>file; flock 9` the caller exits, and the shell that opened the file has the lock.
+		if request.Lock.Class == namespacepb.LockClass_LOCK_CLASS_FLOCK {
+			holder.addProcess(h.opener)
+		}
+	}
+	if owner := getOwner(request.Lock); holder.sessions[owner] == 0 {
+		holder.sessions[owner] = session
+	}
+	l.oldestSession.Store(min(l.oldestSession.Load(), uint64(session)))
+}
+
+func (holder *lockHolder) addProcess(thread procfs.ThreadID) {
+	if process := procfs.GetProcess(thread); !slices.Contains(holder.processes, process) {
+		holder.processes = append(holder.processes, process)
+	}
+}
+
+// removeOwner records that owner has released its last lock on the file of handles, in session.
+// The record of a lock that was lost before that remains.
+func (l *lockHolders) removeOwner(handles []*Handle, owner lockOwner, session ids.SessionID) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, h := range handles {
+		if holder := l.holders[h]; holder != nil && holder.sessions[owner] >= session {
+			delete(holder.sessions, owner)
+		}
+	}
+}
+
+func (l *lockHolders) removeHandle(h *Handle) {
+	if h.hasRequestedLock.Load() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		delete(l.holders, h)
+	}
+}
+
+// listFormerHolders returns the processes of each handle that has a lock of a session before session.
+func (l *lockHolders) listFormerHolders(session ids.SessionID) map[*Handle][]procfs.ThreadID {
+	if uint64(session) <= l.oldestSession.Load() {
+		return nil
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	former := make(map[*Handle][]procfs.ThreadID)
+	for h, holder := range l.holders {
+		for _, lockSession := range holder.sessions {
+			if lockSession < session {
+				former[h] = slices.Clone(holder.processes)
+			}
+		}
+	}
+	if len(former) == 0 {
+		l.oldestSession.Store(uint64(session))
+	}
+	return former
+}
+
+// findLostLock returns a handle through which a process of threads, or an ancestor, lost a lock
+// before session. It returns nil if there is none.
+func (l *lockHolders) findLostLock(threads []procfs.ThreadID, session ids.SessionID) *Handle {
+	former := l.listFormerHolders(session)
+	if len(former) == 0 {
+		return nil
+	}
+	var ancestry []procfs.ThreadID
+	for _, thread := range threads {
+		ancestry = append(ancestry, procfs.ListAncestry(thread)...)
+	}
+	isAncestor := func(process procfs.ThreadID) bool { return slices.Contains(ancestry, process) }
+	for h, processes := range former {
+		// An unidentified caller may be an unidentified holder.
+		if slices.ContainsFunc(processes, isAncestor) || processes[0] == 0 && len(ancestry) == 0 {
+			return h
+		}
+	}
+	return nil
+}
+
+// checkThreads returns an error if findLostLock finds a lock.
+func (l *lockHolders) checkThreads(threads []procfs.ThreadID, session ids.SessionID) error {
+	for waitTime := time.Duration(0); ; waitTime += CloseDelay {
+		h := l.findLostLock(threads, session)
+		if h == nil {
+			return nil
+		}
+		// After a Flush, the Close may be on its way.
+		if !h.isFlushed.Load() || waitTime >= releaseTimeout {
+			return fserr.New(fserr.SessionExpired,
+				"the process or an ancestor lost its lock on inode %d when a session expired; it must close that file first",
+				h.file.number)
+		}
+		time.Sleep(CloseDelay)
+	}
+}
+
+// checkSession is the metaclient.SessionCheck of a table's client.
+func (l *lockHolders) checkSession(ctx context.Context, session ids.SessionID) error {
+	return l.checkThreads(getThreads(ctx), session)
+}
+
+// admitEditor precedes an edit by thread, which is 0 for a writeback, through h. A refusal fails
+// the next save too, which would otherwise publish the edits before it. The caller holds w.mu.
+func (w *workingCopy) admitEditor(h *Handle, thread procfs.ThreadID) error {
+	if thread == 0 {
+		thread = h.opener
+	}
+	f := w.file
+	if err := f.table.lockHolders.checkThreads([]procfs.ThreadID{thread}, f.table.client.Session.ID()); err != nil {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		w.failure, w.preview = err, nil
+		return err
+	}
+	// The opener usually outlives a thread that only writes.
+	for _, editor := range [...]procfs.ThreadID{h.opener, thread} {
+		if !slices.Contains(w.editors, editor) {
+			w.editors = append(w.editors[:min(len(w.editors), maxRecordedWriters-1)], editor)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,76 @@
+package posix
+
+import (
+	"bufio"
+	"io"
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/daemon/config"
+	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
+	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
+)
+
+// startJob runs script until it calls wait_for_resume. The result resumes it and returns its further output.
+func startJob(t *testing.T, directory, script string) (resume func() string) {
+	const prelude = "wait_for_resume() { echo; read -r; }; export -f wait_for_resume; "
+	command := exec.CommandContext(t.Context(), "bash", "-c", prelude+script)
+	command.Dir = directory
+	input, err := command.StdinPipe()
+	require.NoError(t, err)
+	pipe, err := command.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+	output := bufio.NewReader(pipe)
+	_, err = output.ReadString('\n')
+	require.NoError(t, err)
+	return func() string {
+		require.NoError(t, input.Close())
+		text, err := io.ReadAll(output)
+		require.NoError(t, err)
+		require.NoError(t, command.Wait())
+		return string(text)
+	}
+}
+
+func TestF6FormerLockHolderChangesNothingUntilItClosesTheLock(t *testing.T) {
+	requirePrograms(t, "bash", "flock", "perl")
+	f := newFixture(t, testcluster.Start(t, testcluster.Options{
+		StorageCount: 3, MountCount: 2,
+		Configure: func(_ localcluster.Node, file *config.File) { file.Meta.SessionTimeout.Duration = 4 * time.Second },
+	}))
+	const refused = "refused\n"
+	jobs := []struct{ name, script, expectedOutput, expectedContent string }{
+		{"child", `flock child.lock bash -c 'wait_for_resume; cp stale child || echo refused'`, refused, "newer"},
+		{"shell", `exec 9>shell.lock; flock 9; wait_for_resume; echo stale >shell || echo refused`, refused, "newer"},
+		{"rename", `cp stale saved; flock rename.lock bash -c 'wait_for_resume; mv saved rename || echo refused'`,
+			refused, "newer"},
+		{"unsaved", `flock unsaved.lock perl -e 'open F, "+<unsaved"; syswrite F, "stale"; syswrite STDOUT, "\n";
+			<STDIN>; close F or print "refused\n"'`, refused, "newer"},
+		{"closed", `exec 9>closed.lock; flock 9; wait_for_resume; exec 9>&-; printf later >closed`, "", "later"},
+		{"unlocked", `exec 9<stale; flock 9; flock -u 9; wait_for_resume; printf later >unlocked`, "", "later"},
+		{"unrelated", `wait_for_resume; printf later >unrelated`, "", "later"},
+	}
+	saveFile(t, f.b+"/stale", "stale")
+	var resumeJob []func() string
+	for _, job := range jobs {
+		saveFile(t, f.b+"/"+job.name, "first")
+		resumeJob = append(resumeJob, startJob(t, f.a, job.script))
+	}
+	runWhilePaused(t, f, 0, func() {
+		for _, job := range jobs {
+			lock := openFile(t, f.b+"/"+job.name+".lock", os.O_RDWR|os.O_CREATE)
+			require.NoError(t, unix.Flock(int(lock.Fd()), unix.LOCK_EX))
+			saveFile(t, f.b+"/"+job.name, "newer")
+		}
+	})
+	for index, job := range jobs {
+		require.Equal(t, job.expectedOutput, resumeJob[index](), job.name)
+		require.Equal(t, job.expectedContent, loadFile(t, f.b+"/"+job.name), job.name)
+	}
+}
