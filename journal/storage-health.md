@@ -36,6 +36,9 @@ average of 100 to 180. Calls are counted from 10 to 45 s after the fault. The wr
 
 No call failed. A loss of 15% without delay was not named either. Added delay was not measured: the kernel lacked netem.
 
+Three XFS shutdowns 100 s apart now leave 0 of 200 files unreadable. A healthy wave with 128 jobs on each of two mounts, eight times
+the default, ran for 120 s at a load average of up to 380, and `status` named no node.
+
 ## What was wrong at first
 
 - At 30% loss the node was named only after 35 s. Each change between "loaded" and "impaired" restarted the confirmation delay.
@@ -43,3 +46,4 @@ No call failed. A loss of 15% without delay was not named either. Added delay wa
 - "No copy on any node" first counted every mark that no holder confirmed. A lossy node then reported 68 lost blocks that were
   not lost. The count now needs an answer from every holder, and none may know a later GC cycle, in which it could have swept the block.
 - A process that crashes on its bad disk registers every few seconds, and so was neither silent nor probed.
+- On a failed disk Pebble retried its flush 1.9 million times in five minutes. A failed create now pauses.

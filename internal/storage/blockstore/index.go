@@ -77,7 +77,7 @@ type index struct {
 // openIndex opens the index at path. onDamage is called if it turns out to be corrupt.
 func openIndex(fileSystem vfs.FS, path string, logger *slog.Logger, onDamage func()) (*index, error) {
 	options := &pebble.Options{
-		FS:                 vfs.OnDiskFull(fileSystem, func() { time.Sleep(diskFullDelay) }),
+		FS:                 vfs.OnDiskFull(pacedFS{fileSystem}, func() { time.Sleep(diskFullDelay) }),
 		FormatMajorVersion: pebble.FormatColumnarBlocks,
 		DisableWAL:         true,
 		CacheSize:          indexCacheBytes,
@@ -327,3 +327,17 @@ func (adapter pebbleLogger) Errorf(format string, arguments ...any) {
 func (adapter pebbleLogger) Fatalf(format string, arguments ...any) {
 	panic(fmt.Sprintf(format, arguments...))
 }
+
+// pacedFS delays the failure to create a file. Pebble repeats a failed flush at once,
+// which on a failed disk would occupy a core.
+type pacedFS struct{ vfs.FS }
+
+func (paced pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := paced.FS.Create(name, category)
+	if err != nil && !vfs.IsNoSpaceError(err) {
+		time.Sleep(diskFullDelay)
+	}
+	return file, err
+}
+
+func (paced pacedFS) Unwrap() vfs.FS { return paced.FS }
