@@ -45,7 +45,7 @@ func (store *Store) newEventListener(logger *slog.Logger) *pebble.EventListener 
 			store.fail(fserr.New(fserr.Corrupt, "table %s is damaged: %v", info.Path, info.Details))
 		},
 		BackgroundError: func(err error) {
-			logger.Error("a background operation of the database failed", "error", err)
+			logger.Error("a background operation of the database failed", "error", err.Error())
 			for _, permanent := range []error{syscall.EIO, syscall.EROFS, syscall.EUCLEAN, ErrAbandoned} {
 				if errors.Is(err, permanent) {
 					store.fail(err)
@@ -55,15 +55,15 @@ func (store *Store) newEventListener(logger *slog.Logger) *pebble.EventListener 
 	}
 }
 
-// runUntilFailure returns the result of operation, or the failure of the database,
-// after which operation may never return.
-func (store *Store) runUntilFailure(operation func() error) error {
+// runUntilFatal returns the result of operation, or a fatal error of Pebble, after which
+// operation may never return. Other failures let it finish, so that its files can be closed.
+func (store *Store) runUntilFatal(operation func() error) error {
 	result := make(chan error, 1)
 	go func() { result <- operation() }()
 	select {
 	case err := <-result:
 		return err
-	case <-store.failed:
+	case <-store.fatal:
 		return store.failure
 	}
 }
@@ -94,5 +94,6 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 // Fatalf follows a failed write of the manifest, among others. It must not return.
 func (l pebbleLogger) Fatalf(format string, arguments ...any) {
 	l.store.fail(errors.New("pebble: " + fmt.Sprintf(format, arguments...)))
+	l.store.fatal <- struct{}{}
 	select {}
 }

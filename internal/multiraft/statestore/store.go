@@ -58,6 +58,8 @@ type Store struct {
 	// failure is set before failed is closed.
 	failure error
 	failed  chan struct{}
+	// fatal has a blocked sender for each goroutine that Pebble has stopped.
+	fatal chan struct{}
 }
 
 // AppliedState describes the keys of a group. It is all zero if there are none.
@@ -73,11 +75,11 @@ type AppliedState struct {
 func Open(options Options) (*Store, error) {
 	store := &Store{
 		stagingDirectory: options.FS.PathJoin(options.Directory, "staging"), stagedFileBytes: 64 << 20,
-		reportFailure: options.ReportFailure, failed: make(chan struct{}),
+		reportFailure: options.ReportFailure, failed: make(chan struct{}), fatal: make(chan struct{}),
 	}
 	store.options = store.newPebbleOptions(options)
 	// Pebble locks its directory, so it must be open before anything is removed.
-	err := store.runUntilFailure(func() (err error) {
+	err := store.runUntilFatal(func() (err error) {
 		store.db, err = pebble.Open(options.FS.PathJoin(options.Directory, "state"), store.options)
 		return err
 	})
