@@ -89,7 +89,8 @@ func newBackupReleaseCommand(options *globalOptions) *cobra.Command {
 		Use:   "release ID",
 		Short: "Let garbage collection delete the blocks that only a backup needs",
 		Example: "  # Keep the last 7 complete backups.\n" +
-			"  vulcan backup list --json | jq -r 'map(select(.partial | not))[:-7][].id' | xargs -rn1 vulcan backup release",
+			"  vulcan backup list --json | jq -r 'map(select(.partial | not))[:-7][].id' |\n" +
+			"    xargs -rn1 vulcan backup release",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return options.useControlClient(func(client *controlclient.Client) error {

@@ -40,7 +40,8 @@ func (p *process) persistRevocations(ctx context.Context) error {
 			if len(names) == savedCount {
 				continue
 			}
-			if err := durablefile.Write(path, []byte(authority+"\n"+strings.Join(names, "\n")+"\n"), 0o600); err != nil {
+			text := authority + "\n" + strings.Join(names, "\n") + "\n"
+			if err := durablefile.Write(path, []byte(text), 0o600); err != nil {
 				p.logger.Warn("cannot save the revoked names", "error", err)
 				continue
 			}

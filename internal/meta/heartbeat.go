@@ -69,7 +69,8 @@ func (n *Node) buildDiskReport() *controlpb.MetadataDiskReport {
 	membershipFileError, _ := n.membershipFileError.Load().(string)
 	return &controlpb.MetadataDiskReport{
 		AvailableBytes: disk.AvailableBytes, IsLow: disk.IsLow, IsFull: disk.Fullness >= multiraft.Full,
-		IsStalled: disk.IsStalled, DamagedDirectories: disk.DamagedDirectories, MembershipFileError: membershipFileError,
+		IsStalled: disk.IsStalled, DamagedDirectories: disk.DamagedDirectories,
+		MembershipFileError: membershipFileError,
 	}
 }
 

@@ -78,7 +78,8 @@ func (host *Host) runDiskMonitor() {
 		// A failed disk also fails the probe, which stops the host.
 		if usage, err := host.options.FS.GetDiskUsage(host.options.Directory); err == nil {
 			fullBytes, lowBytes := getSpaceThresholds(usage.TotalBytes, databaseBytes, logBytes)
-			status.AvailableBytes, status.IsLow, status.Fullness = usage.AvailBytes, usage.AvailBytes < lowBytes, NotFull
+			status.AvailableBytes, status.IsLow = usage.AvailBytes, usage.AvailBytes < lowBytes
+			status.Fullness = NotFull
 			switch {
 			case usage.AvailBytes < fullBytes/2:
 				status.Fullness = CriticallyFull

@@ -61,7 +61,8 @@ func TestN6DamagedDirectoryIsKeptAndRebuilt(t *testing.T) {
 
 func TestDamageFoundWhileRunningStopsTheHostAndIsRebuilt(t *testing.T) {
 	c := startCluster(t, multirafttest.Options{
-		NodeCount: 3, Configure: func(_ int, _ *multirafttest.Node, options *multiraft.Options) { options.CacheBytes = 1 },
+		NodeCount: 3,
+		Configure: func(_ int, _ *multirafttest.Node, options *multiraft.Options) { options.CacheBytes = 1 },
 	})
 	c.waitForVoter(2)
 	node := c.Nodes[2]

@@ -16,11 +16,12 @@ func (c *Client) BootstrapForRestore(ctx context.Context) (*placement.Map, error
 	defer callers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	request := new(controlpb.AllowBootstrapRequest)
 	for _, address := range c.seedAddresses {
 		callers.Go(func() {
 			// A node may not run yet, and forgets the permission if it restarts.
 			for isWaiting := true; isWaiting; isWaiting = ctxtime.Sleep(ctx, pollWait) {
-				_, err := controlpb.AllowBootstrap.Call(ctx, c.endpoint.Pool, address, &controlpb.AllowBootstrapRequest{})
+				_, err := controlpb.AllowBootstrap.Call(ctx, c.endpoint.Pool, address, request)
 				c.logger.Debug("allowed a bootstrap", "address", address, "error", err)
 			}
 		})

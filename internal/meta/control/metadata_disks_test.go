@@ -11,7 +11,8 @@ import (
 )
 
 func TestStatusNamesMetadataDiskFaultsAndProtectsTheLastCopy(t *testing.T) {
-	clusterMap := &controlpb.ClusterMap{Metadata: controlpb.NewMetadataLayout([]string{"a:1", "b:1", "c:1", "d:1"}, 1, 3)}
+	addresses := []string{"a:1", "b:1", "c:1", "d:1"}
+	clusterMap := &controlpb.ClusterMap{Metadata: controlpb.NewMetadataLayout(addresses, 1, 3)}
 	l := &leader{nodes: newNodeTracker(time.Minute)}
 	for index, disk := range []*controlpb.MetadataDiskReport{
 		{IsStalled: true}, {IsLow: true, IsFull: true}, {IsLow: true}, {DamagedDirectories: []string{"raft.damaged-1"}},

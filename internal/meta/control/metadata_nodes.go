@@ -68,7 +68,7 @@ func (e *mapEditor) registerMetadata(request *controlpb.MetadataHeartbeatRequest
 	node := findMetadataNode(e.next.Metadata, request)
 	if request.NodeId != 0 && node == nil {
 		return nil, fserr.New(fserr.Invalid,
-			"metadata node %d was removed; once 'vulcan status' is healthy, stop it, or add it with a new data directory",
+			"metadata node %d was removed; once 'vulcan status' is healthy, stop it, or give it a new data directory",
 			request.NodeId)
 	}
 	for _, other := range e.next.Metadata.Nodes {
@@ -117,7 +117,8 @@ func (e *mapEditor) setMetadataState(node *controlpb.MetadataNode, request *cont
 	for id, group := range e.next.Metadata.Groups {
 		if request.State == stateRemoved && current.groups[id] == nil && slices.Contains(group.NodeIds, node.Id) {
 			return fserr.New(fserr.Conflict,
-				"group %d has no leader, and node %q may hold its last copy; restart the group's nodes", id, request.Name)
+				"group %d has no leader, and node %q may hold its last copy; restart the group's nodes",
+				id, request.Name)
 		}
 	}
 	if err := checkStateChange(request, node.State, current.isMetadataDrained(node.Id), otherActiveCount); err != nil || node.State == request.State {

@@ -68,7 +68,8 @@ func (l *leader) recoverRevocations(ctx context.Context, request *controlpb.Regi
 	restoredVersion := l.state.adoptionEpoch
 	l.state.mu.RUnlock()
 	for _, node := range l.getMap().GetStorageNodes() {
-		if node.Name == rpc.GetPeer(ctx).Name && node.State != stateRemoved && node.RegisteredVersion < restoredVersion {
+		if node.Name == rpc.GetPeer(ctx).Name && node.State != stateRemoved &&
+			node.RegisteredVersion < restoredVersion {
 			return l.revokeNames(ctx, request.RevokedNames)
 		}
 	}
@@ -84,8 +85,8 @@ func (l *leader) isNameKnown(name string) bool {
 	}
 	current := l.getMap()
 	return slices.Contains(current.RevokedNames, name) ||
-		slices.ContainsFunc(current.Metadata.Nodes, func(node *controlpb.MetadataNode) bool { return node.Name == name }) ||
-		slices.ContainsFunc(current.StorageNodes, func(node *controlpb.StorageNode) bool { return node.Name == name })
+		slices.ContainsFunc(current.Metadata.Nodes, func(n *controlpb.MetadataNode) bool { return n.Name == name }) ||
+		slices.ContainsFunc(current.StorageNodes, func(n *controlpb.StorageNode) bool { return n.Name == name })
 }
 
 func (l *leader) recordNames(

@@ -154,7 +154,7 @@ func (s *Service) newRedirect() error {
 	if group := s.group.Load(); group != nil {
 		redirect.Redirect = group.GetStatus().Leader.Address
 	} else if s.options.Client.Map() == nil {
-		redirect.Message = "this node has no data; it waits for the other metadata nodes, or for 'vulcan backup restore'"
+		redirect.Message = "this node has no data; it waits for its peers, or for 'vulcan backup restore'"
 	}
 	// A node without a replica never learns the leader. Unless it names a replica,
 	// a caller has to try every other metadata node of a large cluster first.

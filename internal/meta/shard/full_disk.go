@@ -24,7 +24,9 @@ func (l *leader) mutateWithinSpace(
 	}
 	if l.group.GetStatus().Fullness >= limit {
 		cancel := &namespacepb.Cancel{Inode: uint64(request.GetRoutingInode())}
-		request = &namespacepb.MutateRequest{Id: request.Id, Operation: &namespacepb.MutateRequest_Cancel{Cancel: cancel}}
+		request = &namespacepb.MutateRequest{
+			Id: request.Id, Operation: &namespacepb.MutateRequest_Cancel{Cancel: cancel},
+		}
 	}
 	response, err := l.mutate(ctx, request)
 	// A client that has itself cancelled the request no longer waits for this result.

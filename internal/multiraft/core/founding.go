@@ -80,7 +80,8 @@ func (node *Node) continueFounding() {
 			return
 		}
 	}
-	if options.ForbidsFounding || options.Address != options.Founders[0] || len(founding.DiskIds) < len(options.Founders) {
+	if options.ForbidsFounding || options.Address != options.Founders[0] ||
+		len(founding.DiskIds) < len(options.Founders) {
 		return
 	}
 	for _, plan := range options.FoundingGroups {
