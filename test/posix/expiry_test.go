@@ -38,11 +38,13 @@ func writeAcrossExpiry(t *testing.T, f fixture, content string, action func()) e
 	waitUntil(t, "the first block is uploaded", func() bool { return f.readMetric(t, 0, uploadedBytesMetric) > uploadedBytes })
 
 	// The second mount gets this lock when the session of the first has ended.
-	require.NoError(t, setRangeLock(openFile(t, f.a+"/lock", os.O_RDWR|os.O_CREATE), unix.F_SETLK, unix.F_WRLCK, 0, 0))
+	lock := openFile(t, f.a+"/lock", os.O_RDWR|os.O_CREATE)
+	require.NoError(t, setRangeLock(lock, unix.F_SETLK, unix.F_WRLCK, 0, 0))
 	runWhilePaused(t, f, 0, func() {
 		require.NoError(t, setRangeLock(openFile(t, f.b+"/lock", os.O_RDWR), unix.F_SETLKW, unix.F_WRLCK, 0, 0))
 		action()
 	})
+	require.NoError(t, lock.Close()) // Until then, the former holder can save nothing.
 	return writer.Close()
 }
 

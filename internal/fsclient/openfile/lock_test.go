@@ -11,7 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/hlc"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
@@ -54,7 +56,10 @@ func TestCloseEndsLockOfWaitThatTimedOut(t *testing.T) {
 		Session:  constantSession{},
 	})
 	defer meta.Close()
-	table := NewTable(&fsclient.Client{Meta: meta, Logger: slog.New(slog.DiscardHandler)}, nil, nil)
+	client := &fsclient.Client{
+		Meta: meta, Session: new(controlclient.Session), Clock: new(hlc.Clock), Logger: slog.New(slog.DiscardHandler),
+	}
+	table := NewTable(client, nil, nil)
 	attributes := &namespacepb.Attributes{Inode: 2, Mode: syscall.S_IFDIR}
 	state := metaclient.State{InodeState: &namespacepb.InodeState{Attributes: attributes}}
 	h, err := table.OpenState(t.Context(), state, OpenRequest{})
