@@ -16,6 +16,21 @@ the leader kept its majority and expired every session: locks moved, and open fi
 The rule for sessions that lag by 16 epochs would have expired relayed sessions after 18 minutes, since they cannot learn
 the epoch. It now counts only time in which the session reaches the leader.
 
+## Former lock holders
+
+A job that was paused past its session overwrote a counter that a separate lock file protected: 5 became 1. Only the
+locked file itself was bound to the session. Failing the whole mount would end unrelated jobs, and a signal is not
+something that a file system may send. The mount now records the process and the session of each lock, and refuses the
+changes of that process and its descendants under any later session. Renames count, since write-then-rename is the usual
+way to save. `/proc` ancestry is read only while a lost lock exists.
+
+The first version returned the error kind of an expired session. The client then waited 60 s for a replacement of the
+healthy session before it failed the save.
+
+A window remains: shards log the end of a session independently, so a shard that is slow or unavailable can accept a save
+under the old session after another shard has released the lock. Closing it needs all shards to confirm before any lock
+moves, which would let one unavailable shard keep every dead client's locks.
+
 ## Ending sessions
 
 One entry deleted all rows, with a linear search of the dirty inodes per hold: 28 s at 80,000 holds. An entry now deletes

@@ -2,12 +2,13 @@ package openfile
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
-	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
@@ -155,9 +156,8 @@ func (l *lockHolders) checkThreads(threads []procfs.ThreadID, session ids.Sessio
 		}
 		// After a Flush, the Close may be on its way.
 		if !h.isFlushed.Load() || waitTime >= releaseTimeout {
-			return fserr.New(fserr.SessionExpired,
-				"the process or an ancestor lost its lock on inode %d when a session expired; it must close that file first",
-				h.file.number)
+			return fmt.Errorf("the process or an ancestor lost its lock on inode %d when a session expired, "+
+				"and must close that file first: %w", h.file.number, syscall.EIO)
 		}
 		time.Sleep(CloseDelay)
 	}
