@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/vulcan-fs/vulcan/client"
 	"github.com/vulcan-fs/vulcan/internal/testing/faulttest"
 	"github.com/vulcan-fs/vulcan/internal/testing/faulttest/history"
 	"github.com/vulcan-fs/vulcan/internal/testing/faulttest/workload"
@@ -23,7 +24,7 @@ func addRecorderFlags(command *cobra.Command, options *workload.Options, outputP
 
 func newRecordCommand() *cobra.Command {
 	var options workload.Options
-	var outputPath string
+	var outputPath, configPath string
 	var classes []string
 	var duration time.Duration
 	command := &cobra.Command{
@@ -40,6 +41,14 @@ func newRecordCommand() *cobra.Command {
 			for _, class := range classes {
 				options.Classes = append(options.Classes, history.Class(class))
 			}
+			if options.Retention > 0 {
+				connected, err := client.Connect(command.Context(), client.Options{ConfigFile: configPath})
+				if err != nil {
+					return err
+				}
+				defer connected.Close()
+				options.Client = connected
+			}
 			return faulttest.RecordHistory(ctx, options, outputPath)
 		},
 	}
@@ -47,6 +56,9 @@ func newRecordCommand() *cobra.Command {
 	command.Flags().DurationVar(&duration, "duration", 0, "time to record (default until SIGINT or SIGTERM)")
 	command.Flags().Uint64Var(&options.ObjectsPerPeriod, "objects", 1,
 		"objects of each class in use at a time; the same on all recorders, about a quarter of all their mounts")
+	command.Flags().DurationVar(&options.Retention, "retention", 0,
+		"restore revisions that are younger than this; the mounts must show the cluster's root")
+	command.Flags().StringVar(&configPath, "config", "", "configuration `file` of the client that restores")
 	command.Flags().StringSliceVar(&classes, "classes", nil, "classes of objects in the load (default all)")
 	return command
 }

@@ -1,5 +1,5 @@
 // Vulcan-faulttest checks Vulcan's promises while nodes fail under load.
-// docs/guarantees.md describes the scenarios and how to record on many machines.
+// docs/fault-harness.md describes the scenarios and how to record on many machines.
 package main
 
 import (
@@ -19,7 +19,7 @@ func main() {
 		Short:        "Check Vulcan's promises while nodes fail under load",
 		SilenceUsage: true,
 	}
-	root.AddCommand(newRunCommand(), newRecordCommand(), newAuditCommand(), newCheckCommand())
+	root.AddCommand(newRunCommand(), newRecordCommand(), newAuditCommand(), newCheckCommand(), newOverlayCommand())
 	if root.ExecuteContext(ctx) != nil {
 		os.Exit(1)
 	}

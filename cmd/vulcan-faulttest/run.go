@@ -48,10 +48,14 @@ func newRunCommand() *cobra.Command {
 	flags.IntVar(&options.StorageCount, "storage", 6, "number of storage nodes")
 	flags.IntVar(&options.MountCount, "mounts", 4, "number of mounts")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the faults (default random)")
-	flags.DurationVar(&options.Duration, "duration", time.Minute, "random, churn: time under load")
+	flags.DurationVar(&options.Duration, "duration", time.Minute,
+		"random, churn: time under load; with 0, random injects each fault once")
 	flags.Float64Var(&options.Scale, "scale", 1, "wave, churn: scale of the benchmark")
 	flags.StringSliceVar(&options.Faults, "faults", nil,
-		"random: any of "+strings.Join(faulttest.ListFaults(), ", ")+" (default all but power-loss, which needs root)")
+		"random: any of "+strings.Join(faulttest.ListFaults(), ", ")+
+			" (default those that need neither loop devices nor the clock overlay)")
+	flags.DurationVar(&options.Retention, "retention", 0,
+		"random: keep history for this long, and check that it can be restored")
 	flags.StringSliceVar(&options.Classes, "classes", nil, "random: classes of objects in the load (default all)")
 	flags.DurationVar(&options.MaxStall, "max-stall", 0, "wave, random with tolerated faults: fail if a call takes longer")
 	_ = command.MarkFlagRequired("dir") // The flag exists.

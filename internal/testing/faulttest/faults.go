@@ -11,19 +11,27 @@ import (
 )
 
 const (
-	powerLoss = "power-loss"
-	// toleratedFaults selects every fault that is tolerated.
+	// toleratedFaults selects every tolerated fault of the default set, and allFaults selects every fault.
 	toleratedFaults = "tolerated"
+	allFaults       = "all"
 )
 
-// fault is one way to break the cluster. After inject, the caller waits, and then heals the
-// network, resumes paused nodes and starts stopped ones.
+// fault is one way to break the cluster. After inject, the caller waits, and then ends the
+// testbed's faults and starts stopped nodes.
 type fault struct {
 	inject func(*session) error
 	// isTolerated means that no call may fail. Under any fault, no answer may be wrong.
 	isTolerated bool
 	// losesCopies means that repair must finish before the next fault.
 	losesCopies bool
+	// breaksMount means that calls may fail while the cluster is healthy.
+	breaksMount bool
+	// fillsCluster means that saves may give ENOSPC, and that history may be discarded.
+	fillsCluster bool
+	// A fault that needs loop disks or a binary with the clock overlay is not in the default set.
+	needsLoopDisks, needsClockOverlay bool
+	// needsRacks means that servers share failure domains. Otherwise each is its own.
+	needsRacks bool
 }
 
 var faults = map[string]fault{
@@ -38,19 +46,38 @@ var faults = map[string]fault{
 	"bit-flip":   {isTolerated: true, losesCopies: true, inject: (*session).flipBits},
 	"truncation": {isTolerated: true, losesCopies: true, inject: (*session).truncateFiles},
 
-	"kill-all":        {inject: func(s *session) error { return s.Kill(s.Nodes) }},
-	"kill-mount":      {inject: func(s *session) error { return s.Kill(s.chooseNodes(s.Mounts, 1)) }},
-	"pause-mount":     {inject: (*session).pauseMountPastSession},
-	"partition-mount": {inject: (*session).partitionMountWithMinority},
-	"stale-majority":  {losesCopies: true, inject: (*session).formStaleMajority},
-	"restart-storm":   {inject: (*session).restartRepeatedly},
-	"lose-majority":   {inject: (*session).pauseMajority},
-	powerLoss:         {inject: (*session).cutAllPower},
+	"clock-step":    {isTolerated: true, needsClockOverlay: true, inject: (*session).stepClock},
+	"domain-outage": {isTolerated: true, losesCopies: true, needsRacks: true, inject: (*session).failOneDomain},
+	"storage-mtu":   {isTolerated: true, losesCopies: true, inject: (*session).dropLargeStoragePackets},
+	"truncated-log": {isTolerated: true, losesCopies: true, inject: (*session).truncateLog},
+	"failed-disk":   {isTolerated: true, losesCopies: true, needsLoopDisks: true, inject: (*session).failDisks},
+	"hung-disk":     {isTolerated: true, losesCopies: true, needsLoopDisks: true, inject: (*session).hangDisks},
+	"full-disk": {isTolerated: true, losesCopies: true, needsLoopDisks: true, inject: func(s *session) error {
+		return s.fillDisks(s.chooseFaultTargets())
+	}},
+
+	"cut-link":     {inject: (*session).cutOneLink},
+	"packet-loss":  {inject: (*session).losePackets},
+	"slow-link":    {inject: (*session).slowOneLink},
+	"metadata-mtu": {inject: (*session).dropLargeMetadataPackets},
+
+	"kill-all":        {breaksMount: true, inject: func(s *session) error { return s.Kill(s.Nodes) }},
+	"kill-mount":      {breaksMount: true, inject: func(s *session) error { return s.Kill(s.chooseNodes(s.Mounts, 1)) }},
+	"pause-mount":     {breaksMount: true, inject: (*session).pauseMountPastSession},
+	"partition-mount": {breaksMount: true, inject: (*session).partitionMountWithMinority},
+	"restart-mount":   {breaksMount: true, inject: (*session).restartMountRepeatedly},
+
+	"truncated-majority": {losesCopies: true, inject: (*session).formTruncatedMajority},
+	"lose-last-holders":  {losesCopies: true, inject: (*session).stopLastHolders},
+	"stale-majority":     {losesCopies: true, inject: (*session).formStaleMajority},
+	"restart-storm":      {inject: (*session).restartRepeatedly},
+	"lose-majority":      {inject: (*session).pauseMajority},
+	"power-loss":         {breaksMount: true, needsLoopDisks: true, inject: (*session).cutAllPower},
 }
 
 // ListFaults returns the names for Options.Faults.
 func ListFaults() []string {
-	return append(slices.Sorted(maps.Keys(faults)), toleratedFaults)
+	return append(slices.Sorted(maps.Keys(faults)), toleratedFaults, allFaults)
 }
 
 func checkFaultNames(names []string) error {
@@ -65,15 +92,26 @@ func checkFaultNames(names []string) error {
 // selectFaults expands Options.Faults.
 func selectFaults(names []string) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(faults)), func(name string) bool {
-		isSelected := slices.Contains(names, name) ||
-			(faults[name].isTolerated && slices.Contains(names, toleratedFaults)) ||
-			(len(names) == 0 && name != powerLoss)
+		isDefault := !faults[name].needsLoopDisks && !faults[name].needsClockOverlay
+		isSelected := slices.Contains(names, name) || slices.Contains(names, allFaults) ||
+			isDefault && (len(names) == 0 || faults[name].isTolerated && slices.Contains(names, toleratedFaults))
 		return !isSelected
 	})
 }
 
 func (s *session) sleepUpTo(limit time.Duration) error {
 	return testbed.Sleep(s.ctx, time.Duration(s.random.Int64N(int64(limit))))
+}
+
+// stepClock gives one process of any role a wrong time of day.
+func (s *session) stepClock() error {
+	const year = 365 * 24 * time.Hour
+	target := s.chooseNodes(chooseValue(s, s.Meta, s.Meta, s.Storage, s.Mounts), 1)
+	offset := chooseValue(s, time.Hour, 25*time.Hour, 10*year) * chooseValue[time.Duration](s, 1, -1)
+	return runSteps(
+		func() error { return s.StepClocks(target, offset) },
+		func() error { return s.waitUntilStatusNames(target, "clock") },
+	)
 }
 
 func (s *session) partitionOneWay() error {
@@ -171,25 +209,32 @@ func (s *session) cutAllPower() error {
 // majority that lacks those commits, and must not elect a leader (N6).
 func (s *session) formStaleMajority() error {
 	nodes := s.chooseNodes(s.Meta, 3)
-	lagging, rolledBack, committers := nodes[:1], nodes[1:2], nodes[1:]
-	keepsOldDisk := s.random.IntN(2) == 0
+	rolledBack, keepsOldDisk := nodes[1:2], s.random.IntN(2) == 0
+	rollBack := func() error {
+		if err := s.RestoreDisks(rolledBack); err != nil || keepsOldDisk {
+			return err
+		}
+		return s.EraseDisks(rolledBack)
+	}
 	return runSteps(
 		func() error { return s.Kill(rolledBack) },
 		func() error { return s.CopyDisks(rolledBack) },
 		func() error { return s.StartStoppedNodes(s.ctx) },
+		func() error { return s.restartWithoutCommits(nodes, rollBack) },
+	)
+}
+
+// restartWithoutCommits lets nodes[1] and nodes[2] commit without nodes[0], and kills them. It starts
+// only nodes[1] again, after damageDisk has removed those commits from its disk.
+func (s *session) restartWithoutCommits(nodes []testbed.Node, damageDisk func() error) error {
+	return runSteps(
 		func() error { return s.WaitUntilSucceeds(s.ctx, "status") },
-		func() error { return s.Partition(lagging) },
+		func() error { return s.Partition(nodes[:1]) },
 		func() error { return testbed.Sleep(s.ctx, 4*time.Second) },
-		func() error { return s.Kill(committers) },
-		func() error { return s.RestoreDisks(rolledBack) },
-		func() error {
-			if keepsOldDisk {
-				return nil
-			}
-			return s.EraseDisks(rolledBack)
-		},
+		func() error { return s.Kill(nodes[1:]) },
+		damageDisk,
 		s.Heal,
-		func() error { return s.StartNode(rolledBack[0]) },
+		func() error { return s.StartNode(nodes[1]) },
 		func() error { return testbed.Sleep(s.ctx, 4*time.Second) },
 	)
 }

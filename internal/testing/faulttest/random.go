@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/testing/faulttest/history"
 	"github.com/vulcan-fs/vulcan/internal/testing/faulttest/testbed"
 	"github.com/vulcan-fs/vulcan/internal/testing/faulttest/workload"
 )
@@ -34,9 +35,11 @@ func (s *session) checkWorkloadDuring(disturb func() error, isTolerated bool) er
 	if err != nil {
 		return err
 	}
+	stopMonitor := s.startStatusMonitor()
 	faultErr := disturb()
 	// The history up to a failure to recover may explain it, so it is checked either way.
-	faultErr = errors.Join(faultErr, s.Heal(), s.Resume(), stopRecorder())
+	faultErr = errors.Join(faultErr, s.EndFaults(), stopRecorder())
+	samples := stopMonitor()
 	paths := []string{recordPath}
 	if faultErr == nil {
 		faultErr = runSteps(s.restartMounts, func() error {
@@ -44,17 +47,14 @@ func (s *session) checkWorkloadDuring(disturb func() error, isTolerated bool) er
 			return AuditHistories(s.ctx, workload.Options{Mounts: s.MountPaths, RunName: DefaultRunName}, paths[:1], auditPath)
 		})
 	}
-	result, err := CheckHistories(paths, 0, s.options.Output)
+	operations, err := history.Load(paths...)
+	if err == nil {
+		err = s.checkRecord(operations, samples, isTolerated)
+	}
 	if err = errors.Join(faultErr, err); err != nil {
 		return err
 	}
-	if isTolerated {
-		if len(result.FailureCounts) > 0 {
-			return fmt.Errorf("calls failed under tolerated faults: %v", result.FailureCounts)
-		}
-		err = s.checkStall(result.Slowest.LongestCall)
-	}
-	return errors.Join(err, s.waitUntilRepaired())
+	return s.waitUntilRepaired()
 }
 
 // startRecorder runs the workload in another process. In this one, every child process
@@ -66,7 +66,8 @@ func (s *session) startRecorder(path string) (stop func() error, err error) {
 	}
 	ctx, cancel := context.WithCancel(s.ctx)
 	command := exec.CommandContext(ctx, executable, "record", "--mounts", strings.Join(s.MountPaths, ","),
-		"--classes", strings.Join(s.options.Classes, ","), "--objects", fmt.Sprint(len(s.Mounts)/4), "--output", path)
+		"--classes", strings.Join(s.options.Classes, ","), "--objects", fmt.Sprint(len(s.Mounts)/4), "--output", path,
+		"--retention", s.options.Retention.String(), "--config", s.GetAdminConfigPath())
 	command.Stderr = os.Stderr
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	if err := command.Start(); err != nil {
@@ -97,7 +98,8 @@ func (s *session) dumpStacks() (err error) {
 	return errors.Join(err, testbed.Sleep(s.ctx, time.Second))
 }
 
-// injectFaults injects every fault once, in random order, before it repeats one.
+// injectFaults injects every fault once, in random order, before it repeats one. With a duration
+// of 0, it stops after each fault has been injected once.
 func (s *session) injectFaults(names []string) error {
 	deadline := time.Now().Add(s.options.Duration)
 	for {
@@ -105,9 +107,12 @@ func (s *session) injectFaults(names []string) error {
 			if err := s.injectFault(names[index]); err != nil {
 				return fmt.Errorf("fault %s: %w", names[index], err)
 			}
-			if time.Now().After(deadline) {
+			if s.options.Duration > 0 && time.Now().After(deadline) {
 				return nil
 			}
+		}
+		if s.options.Duration == 0 {
+			return nil
 		}
 	}
 }
@@ -116,13 +121,17 @@ func (s *session) injectFault(name string) error {
 	pause := func() error {
 		return errors.Join(testbed.Sleep(s.ctx, time.Second), s.sleepUpTo(3*time.Second))
 	}
+	if err := pause(); err != nil {
+		return err
+	}
+	fmt.Fprintln(s.options.Output, "fault", name)
+	start := time.Now().UnixNano()
+	defer func() { s.injections = append(s.injections, injection{interval{start, time.Now().UnixNano()}, name}) }()
 	return runSteps(
-		pause,
 		func() error { return faults[name].inject(s) },
 		pause,
 		s.CheckNodes,
-		s.Heal,
-		s.Resume,
+		s.EndFaults,
 		func() error { return s.StartStoppedNodes(s.ctx) },
 		func() error {
 			if faults[name].losesCopies {

@@ -1,6 +1,6 @@
 // Package faulttest checks Vulcan's promises on real processes and mounts while nodes fail
 // under load. A scenario breaks a testbed in one way and returns an error if a promise
-// did not hold. docs/guarantees.md lists the promises.
+// did not hold. docs/fault-harness.md describes the scenarios.
 package faulttest
 
 import (
@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
+	"github.com/vulcan-fs/vulcan/internal/testing/clockoffset"
 	"github.com/vulcan-fs/vulcan/internal/testing/faulttest/testbed"
 	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
@@ -46,8 +47,11 @@ type Options struct {
 	Duration time.Duration
 	// Scale is the scale of the wave and of churn.
 	Scale float64
-	// Faults are the faults that random draws from. The default is all but power loss.
+	// Faults are the faults that random draws from. The default is those that need no special testbed.
 	Faults []string
+	// Retention is how long random keeps history, which it then also checks. 0 makes garbage
+	// collection race the load as closely as possible.
+	Retention time.Duration
 	// Classes restricts the load of random to these classes of objects.
 	Classes []string
 	// MaxStall, if not 0, fails a scenario in which a call on a healthy mount takes longer.
@@ -61,20 +65,25 @@ type session struct {
 	ctx     context.Context
 	options Options
 	random  *rand.Rand
+
+	injections []injection
+	// adviceErr holds the unsafe advice that status gave when it named a fault.
+	adviceErr error
 }
 
 type scenario struct {
 	run func(*session) error
 	// configure is nil for a scenario that measures the default settings.
-	configure func(testbed.Node, *config.File)
+	configure      func(testbed.Node, *config.File)
+	needsLoopDisks bool
 }
 
 var scenarios = map[string]scenario{
-	"random":         {(*session).runRandomFaults, shortenTimers},
-	"minority":       {(*session).runMinority, shortenTimers},
-	"corruption":     {(*session).runCorruption, shortenTimers},
-	"churn":          {(*session).runChurn, shortenTimers},
-	"upgrade":        {(*session).runUpgrade, shortenTimers},
+	"random":         {run: (*session).runRandomFaults, configure: shortenTimers},
+	"minority":       {run: (*session).runMinority, configure: shortenTimers},
+	"corruption":     {run: (*session).runCorruption, configure: shortenTimers},
+	"churn":          {run: (*session).runChurn, configure: shortenTimers},
+	"upgrade":        {run: (*session).runUpgrade, configure: shortenTimers},
 	"wave-healthy":   {run: newWaveScenario(func(*session, []testbed.Node) error { return nil })},
 	"wave-kill":      {run: newWaveScenario((*session).Kill)},
 	"wave-pause":     {run: newWaveScenario((*session).Pause)},
@@ -117,13 +126,34 @@ func Run(ctx context.Context, name string, options Options) error {
 	if err := checkFaultNames(options.Faults); err != nil {
 		return err
 	}
+	isAnySelected := func(matches func(fault) bool) bool {
+		return name == "random" &&
+			slices.ContainsFunc(selectFaults(options.Faults), func(name string) bool { return matches(faults[name]) })
+	}
+	if isAnySelected(func(f fault) bool { return f.needsClockOverlay }) {
+		if err := clockoffset.CheckExecutable(options.Executable); err != nil {
+			return fmt.Errorf("%w; see 'vulcan-faulttest overlay --help'", err)
+		}
+	}
+	configure := func(node testbed.Node, file *config.File) {
+		if selected.configure != nil {
+			selected.configure(node, file)
+		}
+		if options.Retention > 0 {
+			file.Meta.Retention = &config.Duration{Duration: options.Retention}
+		}
+		isServer := node.Role == localcluster.RoleMeta || node.Role == localcluster.RoleStorage
+		if isServer && isAnySelected(func(f fault) bool { return f.needsRacks }) {
+			file.FailureDomain = getFailureDomain(node, options.MetaCount)
+		}
+	}
 	options.Seed = cmp.Or(options.Seed, 1+rand.Uint64N(1e9))
 	fmt.Fprintf(options.Output, "scenario %s, seed %d, in %s\n", name, options.Seed, options.Directory)
 	bed, err := testbed.Start(ctx, testbed.Options{
 		Directory: options.Directory, Executable: cmp.Or(options.OldExecutable, options.Executable),
 		MetaCount: options.MetaCount, StorageCount: options.StorageCount, MountCount: options.MountCount,
-		Configure:    selected.configure,
-		UseLoopDisks: slices.Contains(options.Faults, powerLoss),
+		Configure:    configure,
+		UseLoopDisks: selected.needsLoopDisks || isAnySelected(func(f fault) bool { return f.needsLoopDisks }),
 		Logger:       slog.New(slog.NewTextHandler(options.Output, nil)),
 	})
 	if err != nil {
@@ -131,8 +161,9 @@ func Run(ctx context.Context, name string, options Options) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	err = selected.run(&session{bed, ctx, options, rand.New(rand.NewPCG(options.Seed, 0))})
-	return errors.Join(err, bed.CheckNodes(), bed.KillNodes(bed.Nodes))
+	random := rand.New(rand.NewPCG(options.Seed, 0))
+	err = selected.run(&session{Testbed: bed, ctx: ctx, options: options, random: random})
+	return errors.Join(err, bed.CheckNodes(), bed.EndFaults(), bed.KillNodes(bed.Nodes))
 }
 
 // chooseNodes returns count random nodes.
@@ -140,6 +171,11 @@ func (s *session) chooseNodes(nodes []testbed.Node, count int) []testbed.Node {
 	nodes = slices.Clone(nodes)
 	s.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	return nodes[:count:count]
+}
+
+// chooseValue returns one of values at random.
+func chooseValue[T any](s *session, values ...T) T {
+	return values[s.random.IntN(len(values))]
 }
 
 // chooseMinority returns one metadata node. A group has three replicas however many nodes

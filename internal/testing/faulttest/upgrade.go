@@ -13,11 +13,11 @@ func (s *session) runUpgrade() error {
 	if s.options.OldExecutable == "" {
 		return errors.New("the scenario upgrade needs the binary of an earlier release in --old-vulcan")
 	}
+	s.Executable = s.options.Executable
 	return s.checkWorkloadDuring(s.upgradeServers, true)
 }
 
 func (s *session) upgradeServers() error {
-	s.Executable = s.options.Executable
 	servers := s.ListServers()
 	runLoad := func() error { return testbed.Sleep(s.ctx, s.options.Duration/time.Duration(len(servers)+1)) }
 	for _, node := range servers {

@@ -107,7 +107,8 @@ func (r *Result) addOperation(operation *Operation) {
 		problem = "wrong data"
 	case operation.Failure != "" && operation.IsAudit:
 		problem = "unreadable after the faults ended"
-	case operation.Failure != "" && !slices.Contains(permittedFailures, operation.Failure):
+	case operation.Failure != "" && !operation.IsFailureExpected &&
+		!slices.Contains(permittedFailures, operation.Failure):
 		problem = "unexpected errno"
 	default:
 		return

@@ -27,6 +27,8 @@ var models = map[Class]porcupine.Model{
 	ClassOverwritten: newModel(register(ValueAbsent), (*register).step),
 	ClassReplaced:    newModel(register(ValueAbsent), (*register).step),
 	ClassSaved:       newModel(register(ValueAbsent), (*register).step),
+	ClassTimed:       newModel(register(ValueAbsent), (*register).step),
+	ClassRetained:    newModel(register(ValueAbsent), (*register).step),
 	ClassCounter:     newModel(register(0), (*register).step),
 }
 

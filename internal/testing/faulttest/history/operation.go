@@ -32,6 +32,10 @@ const (
 	ClassLog Class = "log"
 	// ClassCounter is a file that writers increment under a lock.
 	ClassCounter Class = "counter"
+	// ClassTimed is a file that one writer after another rewrites, and whose mtime each checks.
+	ClassTimed Class = "timed"
+	// ClassRetained is a file that is overwritten or deleted, or one that a restore of such a file creates.
+	ClassRetained Class = "retained"
 )
 
 // The sizes of objects.
@@ -119,6 +123,8 @@ type Operation struct {
 	Refusal string `json:"refusal,omitempty"`
 	// Failure is the errno of a call that gave no answer, such as EIO.
 	Failure string `json:"failure,omitempty"`
+	// IsFailureExpected is set by a caller of Check whose fault explains Failure, as a full cluster does ENOSPC.
+	IsFailureExpected bool `json:"-"`
 	// Corruption describes a result that no client ever wrote, such as a mix of two versions.
 	Corruption string `json:"corruption,omitempty"`
 	// IsAudit marks a read after the faults have ended, which must not fail.

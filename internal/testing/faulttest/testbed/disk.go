@@ -1,30 +1,17 @@
 package testbed
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-
-	"golang.org/x/sys/unix"
 )
 
-const (
-	loopDiskSize    = "16G"
-	loopDeviceMajor = 7
-	// EXT4_IOC_SHUTDOWN with EXT4_GOING_FLAGS_NOLOGFLUSH discards all that is not on the device.
-	ext4ShutdownRequest = 0x8004587d
-	ext4ShutdownNoFlush = 2
-
-	// flipInterval is the mean distance between flipped bits.
-	flipInterval = 128 << 10
-)
-
-func (t *Testbed) getImagePath(node Node) string {
-	return t.GetDataDirectory(node) + ".image"
-}
+// flipInterval is the mean distance between flipped bits.
+const flipInterval = 128 << 10
 
 func (t *Testbed) getCopyPath(node Node) string {
 	return t.GetDataDirectory(node) + ".copy"
@@ -33,57 +20,6 @@ func (t *Testbed) getCopyPath(node Node) string {
 // GetCacheDirectory returns the directory for a mount's disk cache, relative to its configuration file.
 func GetCacheDirectory(node Node) string {
 	return filepath.Join("..", "data", node.Name)
-}
-
-func (t *Testbed) createLoopDisk(node Node) error {
-	if err := os.MkdirAll(t.GetDataDirectory(node), 0o700); err != nil {
-		return err
-	}
-	if err := runTool("mkfs.ext4", "-q", "-E", "lazy_journal_init=1", t.getImagePath(node), loopDiskSize); err != nil {
-		return err
-	}
-	if err := t.mountLoopDisk(node); err != nil {
-		return err
-	}
-	return removeContents(t.GetDataDirectory(node))
-}
-
-func (t *Testbed) mountLoopDisk(node Node) error {
-	return runTool("mount", "-o", "loop,discard,noinit_itable", t.getImagePath(node), t.GetDataDirectory(node))
-}
-
-// CutPower kills servers at one instant and discards their unsynced writes.
-func (t *Testbed) CutPower(nodes []Node) error {
-	t.logger.Info("cut power", "nodes", listNames(nodes))
-	if err := t.Pause(nodes); err != nil {
-		return err
-	}
-	if err := errors.Join(forEach(nodes, t.shutDownLoopDisk), t.Kill(nodes)); err != nil {
-		return err
-	}
-	return forEach(nodes, func(node Node) error {
-		if err := unix.Unmount(t.GetDataDirectory(node), 0); err != nil {
-			return fmt.Errorf("unmount the loop disk: %w", err)
-		}
-		return t.mountLoopDisk(node)
-	})
-}
-
-func (t *Testbed) shutDownLoopDisk(node Node) error {
-	directory, err := os.Open(t.GetDataDirectory(node))
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	// The request stops a whole file system, so it must never reach one that the testbed did not make.
-	var own, parent unix.Stat_t
-	if err := errors.Join(unix.Fstat(int(directory.Fd()), &own), unix.Stat(filepath.Dir(directory.Name()), &parent)); err != nil {
-		return err
-	}
-	if unix.Major(own.Dev) != loopDeviceMajor || own.Dev == parent.Dev {
-		return fmt.Errorf("%s is not a loop disk of the testbed", directory.Name())
-	}
-	return unix.IoctlSetPointerInt(int(directory.Fd()), ext4ShutdownRequest, ext4ShutdownNoFlush)
 }
 
 func removeContents(directory string) error {
@@ -172,4 +108,23 @@ func (t *Testbed) TruncateFiles(nodes []Node, random *rand.Rand) error {
 	t.logger.Info("truncate block files", "nodes", listNames(nodes))
 	truncate := func(file *os.File, size int64) error { return file.Truncate(random.Int64N(size)) }
 	return forEach(nodes, func(node Node) error { return t.damageBlockFiles(node, truncate) })
+}
+
+// TruncateRaftLogs cuts each log segment of stopped metadata nodes at a random offset in the first
+// half of its records, so that records are lost which the node has synced.
+func (t *Testbed) TruncateRaftLogs(nodes []Node, random *rand.Rand) error {
+	t.logger.Info("truncate Raft logs", "nodes", listNames(nodes))
+	return forEach(nodes, func(node Node) error {
+		pattern := filepath.Join(t.GetDataDirectory(node), "raft", "segment-*.log")
+		paths, err := filepath.Glob(pattern)
+		if len(paths) == 0 {
+			return fmt.Errorf("no file matches %s", pattern)
+		}
+		for _, path := range paths {
+			content, readErr := os.ReadFile(path)
+			usedLength := int64(len(bytes.TrimRight(content, "\x00"))) // A segment is preallocated.
+			err = errors.Join(err, readErr, os.Truncate(path, random.Int64N(usedLength/2+1)))
+		}
+		return err
+	})
 }

@@ -57,7 +57,7 @@ func (t *Testbed) DropPackets(senders, receivers []Node) error {
 			rules = append(rules, fmt.Sprintf("rule add priority 100 from %s to %s blackhole", sender.Host, receiver.Host))
 		}
 	}
-	t.isPartitioned = true
+	t.networkRepairs.addCommand("ip", "rule", "flush", "priority", "100")
 	return runIPCommands(nil, rules...)
 }
 
@@ -72,12 +72,7 @@ func (t *Testbed) CutLinks(left, right []Node) error {
 	return errors.Join(t.DropPackets(left, right), t.DropPackets(right, left))
 }
 
-// Heal ends all partitions.
+// Heal ends all faults of the network.
 func (t *Testbed) Heal() error {
-	if !t.isPartitioned {
-		return nil
-	}
-	t.logger.Info("heal")
-	t.isPartitioned = false
-	return runTool("ip", "rule", "flush", "priority", "100")
+	return t.runRepairs("heal", &t.networkRepairs)
 }

@@ -1,6 +1,6 @@
 // Package testbed runs a cluster of real processes on one machine and breaks it: it kills
-// and pauses nodes, partitions their network, and erases, rolls back, corrupts and
-// powers off their disks.
+// and pauses nodes, steps their clocks, cuts and degrades their links, and erases, rolls
+// back, corrupts, fills, freezes and powers off their disks.
 //
 // A testbed exists only inside the sandbox of RunInSandbox, so its networks and mounts are
 // private, and no process outlives it.
@@ -21,6 +21,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
+	"github.com/vulcan-fs/vulcan/internal/testing/clockoffset"
 	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
 
@@ -42,8 +43,8 @@ type Options struct {
 	MetaCount, StorageCount, MountCount int
 	// Configure, if set, edits each node's configuration.
 	Configure func(Node, *config.File)
-	// UseLoopDisks puts each server's data on its own loop device, which CutPower needs.
-	// It requires root.
+	// UseLoopDisks puts each server's data on its own loop device, which CutPower, FailDisks,
+	// FreezeDisks and FillDisks need. It requires root.
 	UseLoopDisks bool
 	Logger       *slog.Logger
 }
@@ -57,7 +58,8 @@ type Testbed struct {
 
 	logger         *slog.Logger
 	paused, killed []Node
-	isPartitioned  bool
+
+	networkRepairs, diskRepairs, clockRepairs repairList
 }
 
 // Start creates a cluster and returns when it serves.
@@ -82,7 +84,6 @@ func Start(ctx context.Context, options Options) (*Testbed, error) {
 		return nil, err
 	}
 	cluster.Executable = options.Executable
-	cluster.GetCommandPrefix = func(node Node) []string { return []string{"nsenter", "--net=/run/netns/" + node.Host} }
 	t := &Testbed{
 		Cluster:    cluster,
 		Meta:       cluster.ListNodes(localcluster.RoleMeta),
@@ -90,6 +91,9 @@ func Start(ctx context.Context, options Options) (*Testbed, error) {
 		Mounts:     cluster.ListNodes(localcluster.RoleMount),
 		MountPaths: cluster.ListMountPaths(cluster.Nodes),
 		logger:     options.Logger,
+	}
+	cluster.GetCommandPrefix = func(node Node) []string {
+		return append(clockoffset.GetCommandPrefix(t.getClockOffsetPath(node)), "nsenter", "--net=/run/netns/"+node.Host)
 	}
 	if options.UseLoopDisks {
 		if err := forEach(t.ListServers(), t.createLoopDisk); err != nil {
@@ -114,11 +118,15 @@ func forEach(nodes []Node, action func(Node) error) error {
 }
 
 func listNames(nodes []Node) string {
-	names := make([]string, len(nodes))
+	return joinFields(nodes, func(node Node) string { return node.Name })
+}
+
+func joinFields(nodes []Node, getField func(Node) string) string {
+	fields := make([]string, len(nodes))
 	for index, node := range nodes {
-		names[index] = node.Name
+		fields[index] = getField(node)
 	}
-	return strings.Join(names, ",")
+	return strings.Join(fields, ",")
 }
 
 // StartStoppedNodes starts every node that is not running, and waits until all serve.

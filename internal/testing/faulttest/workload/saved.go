@@ -25,6 +25,8 @@ const (
 type savedFile struct {
 	object history.Object
 	value  uint64
+	// time is the mtime of a ClassTimed file, or an instant before a ClassRetained file lost value.
+	time int64
 }
 
 // savedFiles passes files from one worker to another, on any mount.
@@ -98,7 +100,7 @@ func (w *worker) moveContent(source savedFile, duplicate func(sourcePath string,
 	sourcePath := w.getPath(0)
 	w.object.ID = rand.Uint64()
 	if duplicate(sourcePath, source.value) {
-		w.saved.add(savedFile{w.object, source.value})
+		w.saved.add(savedFile{object: w.object, value: source.value})
 		w.object = source.object
 		w.deleteFile()
 	}
@@ -136,10 +138,15 @@ func (w *worker) createFile() (descriptor int, isCreated bool) {
 	return descriptor, isCreated
 }
 
+func (w *worker) createAndSaveFile(value uint64, pause time.Duration) (isSaved bool) {
+	descriptor, isCreated := w.createFile()
+	return isCreated && w.saveVersion(descriptor, value, pause)
+}
+
 func (w *worker) saveNewFile(value uint64, pause time.Duration) {
 	w.object.ID = rand.Uint64()
-	descriptor, isCreated := w.createFile()
-	if !isCreated || !w.saveVersion(descriptor, value, pause) || w.saved.add(savedFile{w.object, value}) <= maxSavedFileCount {
+	if !w.createAndSaveFile(value, pause) ||
+		w.saved.add(savedFile{object: w.object, value: value}) <= maxSavedFileCount {
 		return
 	}
 	if surplus, found := w.saved.take(); found {
@@ -148,8 +155,8 @@ func (w *worker) saveNewFile(value uint64, pause time.Duration) {
 	}
 }
 
-func (w *worker) deleteFile() {
-	w.record(history.Operation{Kind: history.Write, Value: history.ValueAbsent}, func(*history.Operation) error {
+func (w *worker) deleteFile() (isDeleted bool) {
+	return w.record(history.Operation{Kind: history.Write, Value: history.ValueAbsent}, func(*history.Operation) error {
 		return w.unlink(w.getPath(0), 0)
 	})
 }

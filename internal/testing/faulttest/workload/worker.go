@@ -96,6 +96,7 @@ func (w *worker) record(operation history.Operation, perform func(*history.Opera
 		operation.Refusal = unix.ErrnoName(errno)
 	default:
 		operation.Failure, w.hasFailed = unix.ErrnoName(errno), true
+		operation.End = w.history.Now() // The call that failed may have followed the End that perform set.
 	}
 	operation.LongestCall, w.longestCall = w.longestCall, 0
 	w.history.Finish(&operation)

@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/vulcan-fs/vulcan/client"
 	"github.com/vulcan-fs/vulcan/internal/testing/faulttest/history"
 )
 
@@ -44,6 +45,9 @@ type Options struct {
 	// class. The search for a linearization is exponential in the workers of one object, and
 	// quick for those of about four mounts. The default is 1.
 	ObjectsPerPeriod uint64
+	// Client restores the files of ClassRetained for as long as Retention. Without it, that class is left out.
+	Client    *client.Client
+	Retention time.Duration
 }
 
 // behavior is what workers do with one class of objects.
@@ -58,15 +62,29 @@ type behavior struct {
 }
 
 var behaviors = map[history.Class]behavior{
-	history.ClassFiles:       {2, 8 * time.Millisecond, (*worker).prepareNames, (*worker).stepNames, (*worker).auditNames},
-	history.ClassDirectories: {1, 8 * time.Millisecond, (*worker).prepareNames, (*worker).stepNames, (*worker).auditNames},
-	history.ClassTree:        {1, 20 * time.Millisecond, (*worker).prepareTree, (*worker).stepTree, (*worker).auditTree},
-	history.ClassOverwritten: {2, 30 * time.Millisecond, (*worker).prepareVersions, (*worker).stepVersions, (*worker).auditVersion},
-	history.ClassReplaced:    {2, 30 * time.Millisecond, (*worker).prepareVersions, (*worker).stepVersions, (*worker).auditVersion},
-	history.ClassSaved:       {4, 40 * time.Millisecond, func(*worker) error { return nil }, (*worker).stepSavedFiles, (*worker).auditVersion},
-	history.ClassLog:         {1, 30 * time.Millisecond, (*worker).prepareEmptyFile, (*worker).stepLog, (*worker).readLog},
-	history.ClassCounter:     {1, 50 * time.Millisecond, (*worker).prepareEmptyFile, (*worker).incrementCounter, (*worker).readCounter},
+	history.ClassFiles: {2, 8 * time.Millisecond,
+		(*worker).prepareNames, (*worker).stepNames, (*worker).auditNames},
+	history.ClassDirectories: {1, 8 * time.Millisecond,
+		(*worker).prepareNames, (*worker).stepNames, (*worker).auditNames},
+	history.ClassTree: {1, 20 * time.Millisecond,
+		(*worker).prepareTree, (*worker).stepTree, (*worker).auditTree},
+	history.ClassOverwritten: {2, 30 * time.Millisecond,
+		(*worker).prepareVersions, (*worker).stepVersions, (*worker).auditVersion},
+	history.ClassReplaced: {2, 30 * time.Millisecond,
+		(*worker).prepareVersions, (*worker).stepVersions, (*worker).auditVersion},
+	history.ClassSaved: {4, 40 * time.Millisecond,
+		prepareNothing, (*worker).stepSavedFiles, (*worker).auditVersion},
+	history.ClassLog: {1, 30 * time.Millisecond,
+		(*worker).prepareEmptyFile, (*worker).stepLog, (*worker).readLog},
+	history.ClassCounter: {1, 50 * time.Millisecond,
+		(*worker).prepareEmptyFile, (*worker).incrementCounter, (*worker).readCounter},
+	history.ClassTimed: {1, 200 * time.Millisecond,
+		prepareNothing, (*worker).stepTimedFile, (*worker).auditVersion},
+	history.ClassRetained: {1, retainedStepPause,
+		prepareNothing, (*worker).stepRetainedFiles, (*worker).auditVersion},
 }
+
+func prepareNothing(*worker) error { return nil }
 
 // recorder is the state that the workers of one process share.
 type recorder struct {
@@ -75,7 +93,7 @@ type recorder struct {
 	history *history.Writer
 	host    string
 
-	saved, deleted savedFiles
+	saved, deleted, timed, retained savedFiles
 }
 
 func newRecorder(ctx context.Context, options Options, writer *history.Writer) (*recorder, error) {
@@ -107,9 +125,12 @@ func Record(ctx context.Context, options Options, writer *history.Writer) error 
 	if err != nil {
 		return err
 	}
+	lacksClient := func(class history.Class) bool { return class == history.ClassRetained && options.Client == nil }
 	classes := options.Classes
 	if len(classes) == 0 {
-		classes = slices.Collect(maps.Keys(behaviors))
+		classes = slices.DeleteFunc(slices.Collect(maps.Keys(behaviors)), lacksClient)
+	} else if slices.ContainsFunc(classes, lacksClient) {
+		return fmt.Errorf("class %q needs a retention above 0", history.ClassRetained)
 	}
 	for _, class := range classes {
 		if _, found := behaviors[class]; !found {

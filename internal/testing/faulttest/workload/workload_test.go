@@ -106,3 +106,13 @@ func TestIdentifyContentRejectsMixedVersions(t *testing.T) {
 	_, err = identifyContent(data)
 	require.ErrorContains(t, err, "differs from its version")
 }
+
+func TestModificationTimeMustAdvanceAndBeNearTrueTime(t *testing.T) {
+	const second = int64(time.Second)
+	start, end := 100*second, 110*second
+	require.NoError(t, checkModificationTime(96*second, 95*second, start, end))
+	require.NoError(t, checkModificationTime(114*second, 95*second, start, end))
+	require.ErrorContains(t, checkModificationTime(start, start, start, end), "expected an increase")
+	require.ErrorContains(t, checkModificationTime(94*second, 0, start, end), "6s before")
+	require.ErrorContains(t, checkModificationTime(116*second, 0, start, end), "6s after")
+}
