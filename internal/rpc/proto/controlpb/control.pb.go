@@ -697,8 +697,10 @@ type StorageReport struct {
 	AuditedVersion uint64 `protobuf:"varint,18,opt,name=audited_version,json=auditedVersion,proto3" json:"audited_version,omitempty"`
 	// The requested blocks of which no node that answered has a copy.
 	UnavailableBlockCount uint64 `protobuf:"varint,19,opt,name=unavailable_block_count,json=unavailableBlockCount,proto3" json:"unavailable_block_count,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// One entry per data directory. Absent in release 0.3.0.
+	Disks         []*DiskReport `protobuf:"bytes,20,rep,name=disks,proto3" json:"disks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StorageReport) Reset() {
@@ -864,6 +866,108 @@ func (x *StorageReport) GetUnavailableBlockCount() uint64 {
 	return 0
 }
 
+func (x *StorageReport) GetDisks() []*DiskReport {
+	if x != nil {
+		return x.Disks
+	}
+	return nil
+}
+
+// DiskReport is the condition of one data directory of a storage node.
+type DiskReport struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Directory string                 `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	// Why the disk is unusable. Usually empty.
+	Fault          string `protobuf:"bytes,2,opt,name=fault,proto3" json:"fault,omitempty"`
+	CapacityBytes  uint64 `protobuf:"varint,3,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
+	UsedBytes      uint64 `protobuf:"varint,4,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	AvailableBytes uint64 `protobuf:"varint,5,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
+	BlockCount     uint64 `protobuf:"varint,6,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
+	// The median duration of the latest probes.
+	LatencyNanoseconds int64 `protobuf:"varint,7,opt,name=latency_nanoseconds,json=latencyNanoseconds,proto3" json:"latency_nanoseconds,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *DiskReport) Reset() {
+	*x = DiskReport{}
+	mi := &file_controlpb_control_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskReport) ProtoMessage() {}
+
+func (x *DiskReport) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_control_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskReport.ProtoReflect.Descriptor instead.
+func (*DiskReport) Descriptor() ([]byte, []int) {
+	return file_controlpb_control_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *DiskReport) GetDirectory() string {
+	if x != nil {
+		return x.Directory
+	}
+	return ""
+}
+
+func (x *DiskReport) GetFault() string {
+	if x != nil {
+		return x.Fault
+	}
+	return ""
+}
+
+func (x *DiskReport) GetCapacityBytes() uint64 {
+	if x != nil {
+		return x.CapacityBytes
+	}
+	return 0
+}
+
+func (x *DiskReport) GetUsedBytes() uint64 {
+	if x != nil {
+		return x.UsedBytes
+	}
+	return 0
+}
+
+func (x *DiskReport) GetAvailableBytes() uint64 {
+	if x != nil {
+		return x.AvailableBytes
+	}
+	return 0
+}
+
+func (x *DiskReport) GetBlockCount() uint64 {
+	if x != nil {
+		return x.BlockCount
+	}
+	return 0
+}
+
+func (x *DiskReport) GetLatencyNanoseconds() int64 {
+	if x != nil {
+		return x.LatencyNanoseconds
+	}
+	return 0
+}
+
 // TransferReport summarizes the latest test transfers from one storage node to another.
 type TransferReport struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -878,7 +982,7 @@ type TransferReport struct {
 
 func (x *TransferReport) Reset() {
 	*x = TransferReport{}
-	mi := &file_controlpb_control_proto_msgTypes[11]
+	mi := &file_controlpb_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +994,7 @@ func (x *TransferReport) String() string {
 func (*TransferReport) ProtoMessage() {}
 
 func (x *TransferReport) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[11]
+	mi := &file_controlpb_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +1007,7 @@ func (x *TransferReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferReport.ProtoReflect.Descriptor instead.
 func (*TransferReport) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{11}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TransferReport) GetPeerId() uint32 {
@@ -945,7 +1049,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_controlpb_control_proto_msgTypes[12]
+	mi := &file_controlpb_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +1061,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[12]
+	mi := &file_controlpb_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +1074,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{12}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HeartbeatRequest) GetNodeId() uint32 {
@@ -1034,7 +1138,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_controlpb_control_proto_msgTypes[13]
+	mi := &file_controlpb_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1150,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[13]
+	mi := &file_controlpb_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1163,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{13}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HeartbeatResponse) GetMap() *ClusterMap {
@@ -1102,7 +1206,7 @@ type MetadataHeartbeatRequest struct {
 
 func (x *MetadataHeartbeatRequest) Reset() {
 	*x = MetadataHeartbeatRequest{}
-	mi := &file_controlpb_control_proto_msgTypes[14]
+	mi := &file_controlpb_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1218,7 @@ func (x *MetadataHeartbeatRequest) String() string {
 func (*MetadataHeartbeatRequest) ProtoMessage() {}
 
 func (x *MetadataHeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[14]
+	mi := &file_controlpb_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1231,7 @@ func (x *MetadataHeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataHeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*MetadataHeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{14}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MetadataHeartbeatRequest) GetNodeId() uint32 {
@@ -1227,7 +1331,7 @@ type MetadataDiskReport struct {
 
 func (x *MetadataDiskReport) Reset() {
 	*x = MetadataDiskReport{}
-	mi := &file_controlpb_control_proto_msgTypes[15]
+	mi := &file_controlpb_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1343,7 @@ func (x *MetadataDiskReport) String() string {
 func (*MetadataDiskReport) ProtoMessage() {}
 
 func (x *MetadataDiskReport) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[15]
+	mi := &file_controlpb_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1356,7 @@ func (x *MetadataDiskReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataDiskReport.ProtoReflect.Descriptor instead.
 func (*MetadataDiskReport) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{15}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MetadataDiskReport) GetAvailableBytes() uint64 {
@@ -1314,7 +1418,7 @@ type GroupReport struct {
 
 func (x *GroupReport) Reset() {
 	*x = GroupReport{}
-	mi := &file_controlpb_control_proto_msgTypes[16]
+	mi := &file_controlpb_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1430,7 @@ func (x *GroupReport) String() string {
 func (*GroupReport) ProtoMessage() {}
 
 func (x *GroupReport) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[16]
+	mi := &file_controlpb_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1443,7 @@ func (x *GroupReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupReport.ProtoReflect.Descriptor instead.
 func (*GroupReport) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{16}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GroupReport) GetGroupId() uint32 {
@@ -1394,7 +1498,7 @@ type GetUsageRequest struct {
 
 func (x *GetUsageRequest) Reset() {
 	*x = GetUsageRequest{}
-	mi := &file_controlpb_control_proto_msgTypes[17]
+	mi := &file_controlpb_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1510,7 @@ func (x *GetUsageRequest) String() string {
 func (*GetUsageRequest) ProtoMessage() {}
 
 func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[17]
+	mi := &file_controlpb_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1523,7 @@ func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetUsageRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{17}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetUsageRequest) GetProject() uint64 {
@@ -1445,7 +1549,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_controlpb_control_proto_msgTypes[18]
+	mi := &file_controlpb_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1561,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[18]
+	mi := &file_controlpb_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1574,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{18}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Usage) GetCapacityBytes() uint64 {
@@ -1518,7 +1622,7 @@ type RecordNamesRequest struct {
 
 func (x *RecordNamesRequest) Reset() {
 	*x = RecordNamesRequest{}
-	mi := &file_controlpb_control_proto_msgTypes[19]
+	mi := &file_controlpb_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1634,7 @@ func (x *RecordNamesRequest) String() string {
 func (*RecordNamesRequest) ProtoMessage() {}
 
 func (x *RecordNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[19]
+	mi := &file_controlpb_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1647,7 @@ func (x *RecordNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordNamesRequest.ProtoReflect.Descriptor instead.
 func (*RecordNamesRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{19}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RecordNamesRequest) GetNames() []string {
@@ -1561,7 +1665,7 @@ type RecordNamesResponse struct {
 
 func (x *RecordNamesResponse) Reset() {
 	*x = RecordNamesResponse{}
-	mi := &file_controlpb_control_proto_msgTypes[20]
+	mi := &file_controlpb_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1677,7 @@ func (x *RecordNamesResponse) String() string {
 func (*RecordNamesResponse) ProtoMessage() {}
 
 func (x *RecordNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[20]
+	mi := &file_controlpb_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1690,7 @@ func (x *RecordNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordNamesResponse.ProtoReflect.Descriptor instead.
 func (*RecordNamesResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{20}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{21}
 }
 
 var File_controlpb_control_proto protoreflect.FileDescriptor
@@ -1642,7 +1746,7 @@ const file_controlpb_control_proto_rawDesc = "" +
 	" \x03(\tR\frevokedNames\"`\n" +
 	"\x17RegisterStorageResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12,\n" +
-	"\x03map\x18\x02 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\"\xa5\x06\n" +
+	"\x03map\x18\x02 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\"\xd7\x06\n" +
 	"\rStorageReport\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
 	"\n" +
@@ -1668,7 +1772,19 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\ttransfers\x18\x10 \x03(\v2\x1e.vulcan.control.TransferReportR\ttransfers\x121\n" +
 	"\x15load_bytes_per_second\x18\x11 \x01(\x04R\x12loadBytesPerSecond\x12'\n" +
 	"\x0faudited_version\x18\x12 \x01(\x04R\x0eauditedVersion\x126\n" +
-	"\x17unavailable_block_count\x18\x13 \x01(\x04R\x15unavailableBlockCount\"y\n" +
+	"\x17unavailable_block_count\x18\x13 \x01(\x04R\x15unavailableBlockCount\x120\n" +
+	"\x05disks\x18\x14 \x03(\v2\x1a.vulcan.control.DiskReportR\x05disks\"\x81\x02\n" +
+	"\n" +
+	"DiskReport\x12\x1c\n" +
+	"\tdirectory\x18\x01 \x01(\tR\tdirectory\x12\x14\n" +
+	"\x05fault\x18\x02 \x01(\tR\x05fault\x12%\n" +
+	"\x0ecapacity_bytes\x18\x03 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
+	"\n" +
+	"used_bytes\x18\x04 \x01(\x04R\tusedBytes\x12'\n" +
+	"\x0favailable_bytes\x18\x05 \x01(\x04R\x0eavailableBytes\x12\x1f\n" +
+	"\vblock_count\x18\x06 \x01(\x04R\n" +
+	"blockCount\x12/\n" +
+	"\x13latency_nanoseconds\x18\a \x01(\x03R\x12latencyNanoseconds\"y\n" +
 	"\x0eTransferReport\x12\x17\n" +
 	"\apeer_id\x18\x01 \x01(\rR\x06peerId\x12/\n" +
 	"\x13latency_nanoseconds\x18\x02 \x01(\x03R\x12latencyNanoseconds\x12\x1d\n" +
@@ -1742,7 +1858,7 @@ func file_controlpb_control_proto_rawDescGZIP() []byte {
 	return file_controlpb_control_proto_rawDescData
 }
 
-var file_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_controlpb_control_proto_goTypes = []any{
 	(*GetMapRequest)(nil),            // 0: vulcan.control.GetMapRequest
 	(*GetMapResponse)(nil),           // 1: vulcan.control.GetMapResponse
@@ -1755,34 +1871,36 @@ var file_controlpb_control_proto_goTypes = []any{
 	(*RegisterStorageRequest)(nil),   // 8: vulcan.control.RegisterStorageRequest
 	(*RegisterStorageResponse)(nil),  // 9: vulcan.control.RegisterStorageResponse
 	(*StorageReport)(nil),            // 10: vulcan.control.StorageReport
-	(*TransferReport)(nil),           // 11: vulcan.control.TransferReport
-	(*HeartbeatRequest)(nil),         // 12: vulcan.control.HeartbeatRequest
-	(*HeartbeatResponse)(nil),        // 13: vulcan.control.HeartbeatResponse
-	(*MetadataHeartbeatRequest)(nil), // 14: vulcan.control.MetadataHeartbeatRequest
-	(*MetadataDiskReport)(nil),       // 15: vulcan.control.MetadataDiskReport
-	(*GroupReport)(nil),              // 16: vulcan.control.GroupReport
-	(*GetUsageRequest)(nil),          // 17: vulcan.control.GetUsageRequest
-	(*Usage)(nil),                    // 18: vulcan.control.Usage
-	(*RecordNamesRequest)(nil),       // 19: vulcan.control.RecordNamesRequest
-	(*RecordNamesResponse)(nil),      // 20: vulcan.control.RecordNamesResponse
-	(*ClusterMap)(nil),               // 21: vulcan.control.ClusterMap
-	(*GCCycle)(nil),                  // 22: vulcan.control.GCCycle
+	(*DiskReport)(nil),               // 11: vulcan.control.DiskReport
+	(*TransferReport)(nil),           // 12: vulcan.control.TransferReport
+	(*HeartbeatRequest)(nil),         // 13: vulcan.control.HeartbeatRequest
+	(*HeartbeatResponse)(nil),        // 14: vulcan.control.HeartbeatResponse
+	(*MetadataHeartbeatRequest)(nil), // 15: vulcan.control.MetadataHeartbeatRequest
+	(*MetadataDiskReport)(nil),       // 16: vulcan.control.MetadataDiskReport
+	(*GroupReport)(nil),              // 17: vulcan.control.GroupReport
+	(*GetUsageRequest)(nil),          // 18: vulcan.control.GetUsageRequest
+	(*Usage)(nil),                    // 19: vulcan.control.Usage
+	(*RecordNamesRequest)(nil),       // 20: vulcan.control.RecordNamesRequest
+	(*RecordNamesResponse)(nil),      // 21: vulcan.control.RecordNamesResponse
+	(*ClusterMap)(nil),               // 22: vulcan.control.ClusterMap
+	(*GCCycle)(nil),                  // 23: vulcan.control.GCCycle
 }
 var file_controlpb_control_proto_depIdxs = []int32{
-	21, // 0: vulcan.control.GetMapResponse.map:type_name -> vulcan.control.ClusterMap
-	21, // 1: vulcan.control.RenewSessionResponse.map:type_name -> vulcan.control.ClusterMap
-	21, // 2: vulcan.control.RegisterStorageResponse.map:type_name -> vulcan.control.ClusterMap
-	11, // 3: vulcan.control.StorageReport.transfers:type_name -> vulcan.control.TransferReport
-	10, // 4: vulcan.control.HeartbeatRequest.report:type_name -> vulcan.control.StorageReport
-	21, // 5: vulcan.control.HeartbeatResponse.map:type_name -> vulcan.control.ClusterMap
-	22, // 6: vulcan.control.HeartbeatResponse.cycle:type_name -> vulcan.control.GCCycle
-	16, // 7: vulcan.control.MetadataHeartbeatRequest.groups:type_name -> vulcan.control.GroupReport
-	15, // 8: vulcan.control.MetadataHeartbeatRequest.disk:type_name -> vulcan.control.MetadataDiskReport
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	22, // 0: vulcan.control.GetMapResponse.map:type_name -> vulcan.control.ClusterMap
+	22, // 1: vulcan.control.RenewSessionResponse.map:type_name -> vulcan.control.ClusterMap
+	22, // 2: vulcan.control.RegisterStorageResponse.map:type_name -> vulcan.control.ClusterMap
+	12, // 3: vulcan.control.StorageReport.transfers:type_name -> vulcan.control.TransferReport
+	11, // 4: vulcan.control.StorageReport.disks:type_name -> vulcan.control.DiskReport
+	10, // 5: vulcan.control.HeartbeatRequest.report:type_name -> vulcan.control.StorageReport
+	22, // 6: vulcan.control.HeartbeatResponse.map:type_name -> vulcan.control.ClusterMap
+	23, // 7: vulcan.control.HeartbeatResponse.cycle:type_name -> vulcan.control.GCCycle
+	17, // 8: vulcan.control.MetadataHeartbeatRequest.groups:type_name -> vulcan.control.GroupReport
+	16, // 9: vulcan.control.MetadataHeartbeatRequest.disk:type_name -> vulcan.control.MetadataDiskReport
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_control_proto_init() }
@@ -1798,7 +1916,7 @@ func file_controlpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controlpb_control_proto_rawDesc), len(file_controlpb_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
