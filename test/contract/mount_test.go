@@ -31,6 +31,10 @@ var mountCases = []func(fixture){
 	testMappingsOfSeparateOpensAreCoherent,
 	testWriteBesideAMappedStoreIsKept,
 	testEveryCallSeesAnAppend,
+	testReadersSeeEveryLocalAppender,
+	testParentHandsOffAgainAfterItsChildSaved,
+	testTruncationCutsTheSharedPages,
+	testLockedReaderCachesNoZerosAfterShrinking,
 	testPermissionChangesAreNotDeferred,
 	testCloseOfAReaderEndsItsLocks,
 	testDatabaseNameDoesNotRestrictOtherLocks,
@@ -264,5 +268,55 @@ func testDescriptorIsReopenedForWritingBesideAReader(f fixture) {
 			require.Equal(f, content, f.a.loadFile())
 			require.Equal(f, "the old one", f.readAll(reader))
 		}
+	}
+}
+
+func testReadersSeeEveryLocalAppender(f fixture) {
+	const flags = os.O_WRONLY | os.O_CREATE | os.O_APPEND
+	first, second := f.a.openFile(flags).writeText("1"), f.a.openFile(flags)
+	f.a.openFile(flags).writeText("1").closeFile()
+	reader := f.a.openFile(os.O_RDONLY)
+	expected := "11"
+	for index, appender := range []descriptor{second, first, first, second} {
+		require.Equal(f, expected, reader.readFrom(0))
+		appender.writeText(fmt.Sprint(index))
+		expected += fmt.Sprint(index)
+	}
+	second.closeFile()
+	first.closeFile()
+	require.Equal(f, expected, reader.readAndClose())
+	require.Equal(f, expected, f.b.loadFile())
+}
+
+func testParentHandsOffAgainAfterItsChildSaved(f fixture) {
+	parent := f.a.openFile(os.O_RDWR | os.O_CREATE)
+	defer parent.closeFile()
+	for _, input := range []string{"first input", "second input"} {
+		parent.truncateTo(0).writeAt(0, input)
+		tool := f.a.startProcess()
+		require.Equal(f, input, tool.loadFile())
+		require.Equal(f, "X"+input[1:], tool.openFile(os.O_RDWR).writeAt(0, "X").readAndClose())
+	}
+}
+
+func testTruncationCutsTheSharedPages(f fixture) {
+	f.a.saveFile("1111")
+	first, second := f.openPath(f.a.getPath(), os.O_RDWR), f.openPath(f.a.getPath(), os.O_RDWR)
+	mapping, unmap := f.mapFile(first, 4, unix.PROT_READ)
+	defer unmap()
+	require.Equal(f, "1111", string(mapping))
+	require.NoError(f, first.Truncate(1))
+	f.writeAt(second, 1<<20, "2")
+	require.Equal(f, "1\x00\x00\x00", string(mapping))
+}
+
+func testLockedReaderCachesNoZerosAfterShrinking(f fixture) {
+	f.a.saveFile(initialContent)
+	reader := f.a.openFile(os.O_RDONLY)
+	defer reader.closeFile()
+	for _, content := range []string{"", initialContent} {
+		f.b.saveFile(content)
+		require.Equal(f, content[:min(1, len(content))], reader.lockFile(client.LockShared).readRange(0, 1))
+		f.requireOneOf([]string{content}, reader.readFrom(0))
 	}
 }

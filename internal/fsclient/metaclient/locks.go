@@ -51,7 +51,7 @@ func (c *Client) WaitLock(ctx context.Context, inode ids.Inode, lock *namespacep
 			return result, err
 		}
 		for hasConflict := true; hasConflict; {
-			conflict, err := c.testLock(ctx, inode, lock, lockPollWait)
+			conflict, err := c.GetLastingConflict(ctx, inode, lock, lockPollWait)
 			if ctx.Err() != nil {
 				return Result{}, syscall.EINTR
 			}
@@ -65,10 +65,13 @@ func (c *Client) WaitLock(ctx context.Context, inode ids.Inode, lock *namespacep
 
 // GetConflictingLock returns a lock that conflicts with lock, or nil (F_GETLK).
 func (c *Client) GetConflictingLock(ctx context.Context, inode ids.Inode, lock *namespacepb.Lock) (*namespacepb.Lock, error) {
-	return c.testLock(ctx, inode, lock, 0)
+	return c.GetLastingConflict(ctx, inode, lock, 0)
 }
 
-func (c *Client) testLock(ctx context.Context, inode ids.Inode, lock *namespacepb.Lock, wait time.Duration) (*namespacepb.Lock, error) {
+// GetLastingConflict is GetConflictingLock that first waits up to wait for the conflicts to end.
+func (c *Client) GetLastingConflict(
+	ctx context.Context, inode ids.Inode, lock *namespacepb.Lock, wait time.Duration,
+) (*namespacepb.Lock, error) {
 	request := &namespacepb.TestLockRequest{Inode: uint64(inode), Lock: lock.CloneVT(), WaitMs: uint32(wait.Milliseconds())}
 	request.Lock.Session = uint64(c.session.ID())
 	response, err := leaderclient.CallLongPoll(ctx, c.router, c.getShard(inode), namespacepb.TestLock, request, wait)

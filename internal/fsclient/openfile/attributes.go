@@ -46,7 +46,9 @@ func (v *View) getAttributesLocked() Attributes {
 	}
 	largest := v.mapping.copy
 	for _, h := range v.handles {
-		if !h.isReader && (largest == nil || h.copy.status.Size > largest.status.Size) {
+		// A clean copy on a mapped view must not keep the kernel from cutting the pages at a truncation.
+		isRelevant := !h.isReader && (v.mapping.copy == nil || h.copy.status.Dirty)
+		if isRelevant && (largest == nil || h.copy.status.Size > largest.status.Size) {
 			largest = h.copy
 		}
 	}
@@ -142,14 +144,19 @@ func (h *Handle) stat(ctx context.Context, reportsTimes bool) (Attributes, error
 		}
 		return isOld
 	})
-	// prepareRead refreshes an unused copy itself.
+	// moveForRead refreshes an unused copy itself.
 	if needsRefresh && w.writer.GetStatus().Used {
 		if err := f.Refresh(ctx); err != nil {
 			return Attributes{}, err
 		}
 	}
-	if err := w.prepareRead(ctx, true); err != nil {
-		return Attributes{}, err
+	if w.mayMove() {
+		if err := w.runExclusively(ctx, func() error { return w.moveForRead(ctx, 0) }); err != nil {
+			return Attributes{}, err
+		}
+		if evaluate(f, func() bool { return h.view.cache.staleCopyOffset != nil }) {
+			h.view.synchronize(ctx)
+		}
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()

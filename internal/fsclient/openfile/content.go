@@ -74,12 +74,13 @@ func (w *workingCopy) isPreviewedLocked() bool {
 	return w.file.table.cache != nil && w.hasCurrentChangesLocked() && isExtensionVisible(w.status, w.savedID)
 }
 
-// getContentLocked returns the bytes of a copy that has current changes.
+// getContentLocked returns the bytes of a dirty copy.
 func (w *workingCopy) getContentLocked() content {
 	if w.preview == nil {
 		w.preview = &preview{source: w}
 	}
-	return content{state: w.file.newest, preview: w.preview, attributes: w.getAttributesLocked()}
+	attributes := w.getAttributesLocked() // It updates w.base.
+	return content{state: w.base, preview: w.preview, attributes: attributes}
 }
 
 // getContentLocked returns what a new reader sees: the newest saved version, followed by
@@ -95,7 +96,7 @@ func (f *File) getContentLocked() content {
 
 // getCurrentContentLocked returns what a new reader of v sees.
 func (v *View) getCurrentContentLocked() content {
-	if v.handOffSource != nil && v.handOffSource.hasCurrentChangesLocked() {
+	if v.handOffSource != nil && v.handOffSource.hasBytesToHandOffLocked() {
 		return v.handOffSource.getContentLocked()
 	}
 	v.handOffSource = nil

@@ -25,7 +25,7 @@
 //
 // # Lock order
 //
-// File.lockMu or Handle.writebackMu, then workingCopy.mu or View.contentMu, then
+// File.lockMu, File.appendMu or Handle.writebackMu, then workingCopy.mu or View.contentMu, then
 // File.saveMu, then File.mu, then View.readerMu. The caller of a method whose name ends
 // in Locked holds File.mu. page_cache.go says which locks a call to the kernel allows.
 package openfile

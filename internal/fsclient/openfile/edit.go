@@ -51,9 +51,11 @@ func (h *Handle) WriteBack(ctx context.Context, data []byte, offset int64) error
 // Append writes data at the end. A save of nothing but appends adds them to the newest version (F4).
 func (h *Handle) Append(ctx context.Context, actor Actor, data []byte) error {
 	appending := change{actor: actor, offset: appendOffset, blocksPages: !h.usesDirectIO}
-	return h.edit(ctx, appending, func(w *workingCopy) error {
-		w.recordWrite(w.writer.GetStatus().Size, int64(len(data)))
-		return w.writer.Append(ctx, data)
+	return h.runVisibleAppend(ctx, func() error {
+		return h.edit(ctx, appending, func(w *workingCopy) error {
+			w.recordWrite(w.writer.GetStatus().Size, int64(len(data)))
+			return w.writer.Append(ctx, data)
+		})
 	})
 }
 

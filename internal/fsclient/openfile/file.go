@@ -25,6 +25,8 @@ type File struct {
 	lockMu sync.Mutex
 	// saveMu is held from before a commit other than an append until newest has its result.
 	saveMu ioMutex
+	// appendMu orders the appends to a file that has readers.
+	appendMu ioMutex
 	// pageHolderMu is held by a request that invalidates pages while the kernel blocks others for it.
 	pageHolderMu sync.Mutex
 	// editSequence orders the edits of all working copies.

@@ -40,6 +40,8 @@ type handOffState struct {
 	sources []handOff
 	// isSuperseded is set if a recipient has saved a version that follows all of the copy's edits.
 	isSuperseded bool
+	// recipientVersionID is the last version that a recipient has saved, or 0.
+	recipientVersionID uint64
 }
 
 func (s *handOffState) recordEdit(thread procfs.ThreadID) {
@@ -93,11 +95,21 @@ func (f *File) findHandOffs(thread procfs.ThreadID, isRelevant func(*Handle) boo
 	return handOffs
 }
 
+// followsRecipientLocked reports whether w has changed since a recipient saved the newest version.
+func (w *workingCopy) followsRecipientLocked() bool {
+	return !w.handOff.isSuperseded && w.handOff.recipientVersionID == w.file.getNewestIDLocked()
+}
+
+// hasBytesToHandOffLocked reports whether w has unsaved changes that are later than the newest version.
+func (w *workingCopy) hasBytesToHandOffLocked() bool {
+	return w.hasCurrentChangesLocked() || w.status.Dirty && w.failure == nil && w.followsRecipientLocked()
+}
+
 // findHandedOffCopy returns the working copy whose unsaved bytes thread reads, or nil.
-func (f *File) findHandedOffCopy(thread procfs.ThreadID) *workingCopy {
+func (f *File) findHandedOffCopy(ctx context.Context, thread procfs.ThreadID) *workingCopy {
 	handOffs := f.findHandOffs(thread, func(h *Handle) bool {
 		mayHaveDirtyPages := h.view.mapping.copy == h.copy && f.role == roleNone
-		return mayHaveDirtyPages || h.copy.hasCurrentChangesLocked() && !h.copy.isPreviewedLocked()
+		return mayHaveDirtyPages || h.copy.hasBytesToHandOffLocked() && !h.copy.isPreviewedLocked()
 	})
 	if len(handOffs) == 0 {
 		return nil
@@ -117,11 +129,8 @@ func (v *View) acceptHandOffs(ctx context.Context, request OpenRequest) []handOf
 	}
 	for _, accepted := range handOffs {
 		w := accepted.source
-		if evaluate(f, func() bool { return w.referenceCount > 0 && w.retainLocked() != nil }) {
-			// The source reports a failure at its close.
-			_ = w.runExclusively(ctx, func() error { return w.saveForRecipient(ctx, accepted.editCount) })
-			w.release()
-		}
+		// The source reports a failure at its close.
+		_ = w.runIfOpen(ctx, func() error { return w.saveForRecipient(ctx, accepted.editCount) })
 	}
 	return handOffs
 }
@@ -131,7 +140,8 @@ func (w *workingCopy) saveForRecipient(ctx context.Context, editCount uint64) er
 	f := w.file
 	isOutdated := func() bool {
 		_, canMerge := f.saves.findForeignRanges(w.footprint, w.status.Base.ID, f.getNewestIDLocked())
-		return w.handOff.editCount != editCount || w.status.HasPositionalChange && !canMerge
+		return w.handOff.editCount != editCount ||
+			w.status.HasPositionalChange && !canMerge && !w.followsRecipientLocked()
 	}
 	if evaluate(f, isOutdated) {
 		return nil
@@ -148,7 +158,7 @@ func (w *workingCopy) saveForRecipient(ctx context.Context, editCount uint64) er
 func (w *workingCopy) supersedeSourcesLocked() {
 	for _, accepted := range w.handOff.sources {
 		if source := accepted.source; source != w && source.handOff.editCount == accepted.editCount {
-			source.handOff.isSuperseded = true
+			source.handOff.isSuperseded, source.handOff.recipientVersionID = true, w.savedID
 			source.markPagesStaleLocked(0, nil) // A cached page would keep its next read from arriving.
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"math"
 	"slices"
 	"syscall"
-	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
@@ -85,19 +84,10 @@ func (h *Handle) SetLock(ctx context.Context, request LockRequest) error {
 	return h.refreshLockedWriter(ctx, lock, result.Session)
 }
 
-// GetConflictingLock returns a lock that conflicts with lock, or nil (F_GETLK).
+// GetConflictingLock returns a lock that conflicts with lock, or nil (F_GETLK). It ignores one that
+// ends within CloseDelay, because its descriptor may already be closed.
 func (f *File) GetConflictingLock(ctx context.Context, lock *namespacepb.Lock) (*namespacepb.Lock, error) {
-	client := f.table.client
-	for deadline := time.Now().Add(CloseDelay); ; time.Sleep(releasePollInterval) {
-		conflict, err := client.Meta.GetConflictingLock(ctx, f.number, lock)
-		if conflict.GetSession() != uint64(client.Session.ID()) || time.Now().After(deadline) {
-			return conflict, err
-		}
-		// The Close that ends a local lock may be on its way.
-		if held := f.getHeldLock(getOwner(conflict)); held != nil && !held.handle.isFlushed.Load() {
-			return conflict, nil
-		}
-	}
+	return f.table.client.Meta.GetLastingConflict(ctx, f.number, lock, CloseDelay)
 }
 
 func (h *Handle) acquireLock(ctx context.Context, request LockRequest) (metaclient.Result, error) {

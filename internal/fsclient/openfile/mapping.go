@@ -157,9 +157,13 @@ func (h *Handle) chooseMappedCopyLocked() *workingCopy {
 }
 
 // beginMapping precedes each read of pages, and reports whether they show a working copy.
-func (h *Handle) beginMapping(ctx context.Context) (bool, error) {
+func (h *Handle) beginMapping(ctx context.Context, offset int64) (bool, error) {
 	f, v := h.file, h.view
 	f.mu.Lock()
+	if v.mapping.isAssumed && !v.cache.hasCopyPages {
+		f.mu.Unlock()
+		return true, h.prepareFirstCachedRead(ctx, offset)
+	}
 	if v.mapping.copy != nil || h.isReader {
 		defer f.mu.Unlock()
 		return v.mapping.copy != nil, nil
@@ -206,7 +210,7 @@ func (v *View) endMappingLocked() {
 	if v.mapping.copy != nil {
 		v.mapping.copy.releaseLocked()
 	}
-	v.mapping, v.cache.staleCopyOffset, v.cache.grownCopy = mapping{}, nil, nil
+	v.mapping, v.cache.staleCopyOffset, v.cache.grownCopy, v.cache.hasCopyPages = mapping{}, nil, nil, false
 }
 
 // joinMappingLocked ends the private copy of a handle on a mapped view, if it may and no call uses it.

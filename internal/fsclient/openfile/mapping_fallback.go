@@ -56,6 +56,21 @@ func (h *Handle) assumeMappingLocked() {
 	}
 }
 
+// prepareFirstCachedRead fixes the version that the empty page cache of an assumed mapping will show.
+func (h *Handle) prepareFirstCachedRead(ctx context.Context, offset int64) error {
+	f, v := h.file, h.view
+	return h.useCopy(ctx, true, func(w *workingCopy) (err error) {
+		if !evaluate(f, func() bool { return v.cache.hasCopyPages }) {
+			err = w.adoptRecipientVersion(ctx, offset == 0)
+		}
+		w.writer.MarkUsed()
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		v.cache.hasCopyPages = true
+		return err
+	})
+}
+
 // confirmAssumedMapping lets new opens share a cached view if there is evidence that it is mapped.
 func (f *File) confirmAssumedMapping(ctx context.Context) {
 	if !f.needsMappingFallback() {

@@ -2,7 +2,6 @@ package openfile
 
 import (
 	"context"
-	"os"
 	"slices"
 	"time"
 
@@ -43,6 +42,8 @@ type cacheState struct {
 	// of the version that the view's writer saves.
 	isSizeUnknown bool
 
+	// hasCopyPages is set once the kernel may have pages of an assumed mapping.
+	hasCopyPages bool
 	// staleCopyOffset, if not nil, is where the pages of the mapped working copy begin to
 	// differ from it. Each change stores a new pointer.
 	staleCopyOffset *int64
@@ -63,8 +64,8 @@ func (v *View) recordContentChangeLocked(next content) {
 	case v.mapping.copy != nil:
 	case !next.extends(v.content):
 		v.cache.staleContentOffset = new(int64(0))
-	case v.cache.hasContentPages && size%int64(os.Getpagesize()) != 0:
-		// The last cached page is padded with zeros where next has bytes.
+	case v.cache.hasContentPages:
+		// The kernel pads the last page with zeros, and after a short read also the pages beyond it.
 		v.cache.staleContentOffset = &size
 	}
 }
@@ -127,7 +128,7 @@ func (v *View) canAdvanceLocked() bool {
 // views that map it other than except.
 func (w *workingCopy) markPagesStaleLocked(offset int64, except *View) {
 	for _, v := range w.file.views {
-		if v.mapping.copy != w || v == except {
+		if v.mapping.copy != w || v == except || v.mapping.isAssumed && !v.cache.hasCopyPages {
 			continue
 		}
 		if previous := v.cache.staleCopyOffset; previous != nil {
@@ -146,7 +147,7 @@ func (w *workingCopy) markReplacedLocked(previousSize int64) {
 			continue
 		}
 		h.view.cache.isSizeUnknown = true
-		if w.status.Size > previousSize && h.usesDirectIO && h.isReadable() {
+		if w.status.Size > previousSize && h.isReadable() && (h.usesDirectIO || h.view.cache.hasCopyPages) {
 			h.view.cache.grownCopy = w
 		}
 	}
@@ -215,6 +216,9 @@ func (v *View) synchronize(ctx context.Context) {
 		defer grown.Close()
 	}
 	v.cache.grownCopy = nil
+	if state.staleCopyOffset != nil && *state.staleCopyOffset == 0 {
+		v.cache.hasCopyPages = false
+	}
 	f.mu.Unlock()
 
 	if canAdvance {

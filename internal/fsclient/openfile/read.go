@@ -28,8 +28,11 @@ func (h *Handle) useSource(ctx context.Context, offset int64, isForPages bool, u
 		return syscall.EBADF
 	}
 	defer w.release()
-	if err := w.prepareRead(ctx, offset == 0); err != nil {
-		return err
+	// Cached pages must all show one version, so a read of pages never moves to another.
+	if !isForPages {
+		if err := w.prepareRead(ctx, offset); err != nil {
+			return err
+		}
 	}
 	return use(w.writer)
 }
@@ -54,7 +57,7 @@ func (h *Handle) Read(
 
 // ReadPages is Read for bytes that enter the page cache, where all handles of the view see them.
 func (h *Handle) ReadPages(ctx context.Context, buffer []byte, offset int64) (filedata.BorrowedBytes, error) {
-	isMapped, err := h.beginMapping(ctx)
+	isMapped, err := h.beginMapping(ctx, offset)
 	if err != nil {
 		return filedata.BorrowedBytes{}, err
 	}
@@ -103,11 +106,10 @@ func (h *Handle) SeekData(ctx context.Context, start int64, findsHole bool) (off
 // caller can edit another handle of the same file.
 func (h *Handle) openCopySource(ctx context.Context, offset int64) (_ filedata.Source, release func(), _ error) {
 	if w := h.acquireCopy(false); w != nil {
-		if err := w.prepareRead(ctx, offset == 0); err != nil {
+		if err := w.prepareRead(ctx, offset); err != nil {
 			w.release()
 			return nil, nil, err
 		}
-		w.writer.MarkUsed()
 		return w.writer, w.release, nil
 	}
 	current := evaluate(h.file, func() content { return h.view.content })

@@ -3,6 +3,7 @@ package openfile
 import (
 	"context"
 	"errors"
+	"slices"
 	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
@@ -105,23 +106,24 @@ func (f *File) saveTruncations(ctx context.Context, flags int) {
 	if flags&(syscall.O_APPEND|syscall.O_TRUNC) != syscall.O_APPEND {
 		return
 	}
-	copies := evaluate(f, func() (copies []*workingCopy) {
-		for _, w := range f.copies {
-			if w.isOnlyTruncated {
-				copies = append(copies, w.retainLocked())
-			}
-		}
-		return copies
-	})
+	copies := evaluate(f, func() []*workingCopy { return slices.Clone(f.copies) })
+	f.saveSelected(ctx, copies, func(w *workingCopy) bool { return w.isOnlyTruncated })
+}
+
+// saveSelected saves those of copies that are still open and that isSelectedLocked accepts. It acts
+// for other writers, whose own calls report any failure.
+func (f *File) saveSelected(ctx context.Context, copies []*workingCopy, isSelectedLocked func(*workingCopy) bool) {
 	for _, w := range copies {
-		// The copy's own close reports a failure.
-		_ = w.runExclusively(ctx, func() error {
-			if !evaluate(f, func() bool { return w.isOnlyTruncated }) {
+		isSelected := func() bool { return isSelectedLocked(w) }
+		if !evaluate(f, isSelected) {
+			continue
+		}
+		_ = w.runIfOpen(ctx, func() error {
+			if !evaluate(f, isSelected) {
 				return nil
 			}
 			return w.save(ctx)
 		})
-		w.release()
 	}
 }
 

@@ -94,8 +94,11 @@ func (f *File) SelectView(ctx context.Context, request ViewRequest) (*View, erro
 	var source *workingCopy
 	if evaluate(f, func() bool { return len(f.copies) > 0 }) {
 		f.WaitForReleases(ctx)
+		if request.Kind == SharedView {
+			f.revealAppends(ctx)
+		}
 		if request.Kind != UpdateView {
-			source = f.findHandedOffCopy(request.Thread)
+			source = f.findHandedOffCopy(ctx, request.Thread)
 		}
 	}
 	if request.Kind == UpdateView {
@@ -106,7 +109,7 @@ func (f *File) SelectView(ctx context.Context, request ViewRequest) (*View, erro
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if source != nil && (!source.hasCurrentChangesLocked() || source.isPreviewedLocked()) {
+	if source != nil && (!source.hasBytesToHandOffLocked() || source.isPreviewedLocked()) {
 		source = nil
 	}
 	if source != nil && request.Kind == SharedView {

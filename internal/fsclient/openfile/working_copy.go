@@ -113,6 +113,15 @@ func (w *workingCopy) runExclusively(ctx context.Context, operation func() error
 	return operation()
 }
 
+// runIfOpen is runExclusively for a caller without a reference. It does nothing if w has ended.
+func (w *workingCopy) runIfOpen(ctx context.Context, operation func() error) error {
+	if !evaluate(w.file, func() bool { return w.referenceCount > 0 && w.retainLocked() != nil }) {
+		return nil
+	}
+	defer w.release()
+	return w.runExclusively(ctx, operation)
+}
+
 // followNewestVersion rebases a working copy that was neither read nor written (F2). Without
 // checksRemote it sees only the saves that the client knows of. The caller holds w.mu.
 func (w *workingCopy) followNewestVersion(ctx context.Context, checksRemote bool) error {
@@ -127,17 +136,30 @@ func (w *workingCopy) followNewestVersion(ctx context.Context, checksRemote bool
 	return w.rebase(ctx)
 }
 
-// prepareRead moves w to the version that a read or fstat must see. acceptsRewrite is false
-// in the middle of the file, where that version must extend the present one.
-func (w *workingCopy) prepareRead(ctx context.Context, acceptsRewrite bool) error {
-	if w.writer.GetStatus().Used && !evaluate(w.file, func() bool { return w.handOff.isSuperseded }) {
+// mayMove reports whether a read or fstat can move w to a newer version.
+func (w *workingCopy) mayMove() bool {
+	return !w.writer.GetStatus().Used || evaluate(w.file, func() bool { return w.handOff.isSuperseded })
+}
+
+// moveForRead moves w to the version that a read at offset must see. The caller holds w.mu.
+func (w *workingCopy) moveForRead(ctx context.Context, offset int64) error {
+	if err := w.adoptRecipientVersion(ctx, offset == 0); err != nil {
+		return err
+	}
+	return w.followNewestVersion(ctx, true)
+}
+
+// prepareRead is moveForRead that also fixes the version, so that concurrent first reads see the same one.
+func (w *workingCopy) prepareRead(ctx context.Context, offset int64) error {
+	if !w.mayMove() {
 		return nil
 	}
 	return w.runExclusively(ctx, func() error {
-		if err := w.adoptRecipientVersion(ctx, acceptsRewrite); err != nil {
-			return err
+		err := w.moveForRead(ctx, offset)
+		if err == nil {
+			w.writer.MarkUsed()
 		}
-		return w.followNewestVersion(ctx, true)
+		return err
 	})
 }
 
