@@ -19,8 +19,8 @@ type change struct {
 	isWriteback bool
 	// blocksPages is set if the kernel keeps pages of the view from being invalidated meanwhile.
 	blocksPages bool
-	// yieldsToSaves is set for an O_TRUNC that alone must not replace a later save.
-	yieldsToSaves bool
+	// isOpenTruncation is set for an O_TRUNC that is not saved at once.
+	isOpenTruncation bool
 }
 
 // WriteAt writes data at offset.
@@ -182,9 +182,10 @@ func (w *workingCopy) recordEditLocked(c change, view *View) {
 	if !previous.Dirty {
 		w.dirtyTime = time.Now()
 	}
-	w.isOnlyTruncated = c.yieldsToSaves && !previous.Dirty
+	w.isOnlyTruncated = c.isOpenTruncation && !previous.Dirty
 	w.pending.recordEdit(c.actor.Caller)
 	w.handOff.recordEdit(c.actor.Thread)
+	view.cache.hasCopyPages = view.cache.hasCopyPages || c.blocksPages && view.mapping.copy == w
 	w.markPagesStaleLocked(min(c.offset, previous.Size), view)
 }
 

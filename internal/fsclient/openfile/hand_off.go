@@ -106,7 +106,7 @@ func (w *workingCopy) hasBytesToHandOffLocked() bool {
 }
 
 // findHandedOffCopy returns the working copy whose unsaved bytes thread reads, or nil.
-func (f *File) findHandedOffCopy(ctx context.Context, thread procfs.ThreadID) *workingCopy {
+func (f *File) findHandedOffCopy(thread procfs.ThreadID) *workingCopy {
 	handOffs := f.findHandOffs(thread, func(h *Handle) bool {
 		mayHaveDirtyPages := h.view.mapping.copy == h.copy && f.role == roleNone
 		return mayHaveDirtyPages || h.copy.hasBytesToHandOffLocked() && !h.copy.isPreviewedLocked()
@@ -123,14 +123,20 @@ func (f *File) findHandedOffCopy(ctx context.Context, thread procfs.ThreadID) *w
 // writers that have handed the file off, so those are saved first.
 func (v *View) acceptHandOffs(ctx context.Context, request OpenRequest) []handOff {
 	f := v.file
-	handOffs := f.findHandOffs(request.Thread, func(h *Handle) bool { return !h.view.mapping.isShared() })
-	if request.isTruncating() {
-		return handOffs
+	isRelevant := func(h *Handle) bool {
+		// An open that joins the writer's mapping shares its bytes anyway (row 2).
+		return !h.view.mapping.isShared() || h.view != v && f.role == roleNone
 	}
-	for _, accepted := range handOffs {
-		w := accepted.source
-		// The source reports a failure at its close.
-		_ = w.runIfOpen(ctx, func() error { return w.saveForRecipient(ctx, accepted.editCount) })
+	handOffs := f.findHandOffs(request.Thread, isRelevant)
+	for index := range handOffs {
+		accepted, w := &handOffs[index], handOffs[index].source
+		if w.writeBackMappings() {
+			accepted.editCount = evaluate(f, func() uint64 { return w.handOff.editCount })
+		}
+		if !request.isTruncating() {
+			// The source reports a failure at its close.
+			_ = w.runIfOpen(ctx, func() error { return w.saveForRecipient(ctx, accepted.editCount) })
+		}
 	}
 	return handOffs
 }

@@ -98,7 +98,7 @@ func (h *Handle) refreshLockedWriter(ctx context.Context, lock *namespacepb.Lock
 // saveAtLock leaves w clean. It drops an O_TRUNC that another writer's save has made obsolete, as
 // when all ranks of a parallel job open their output with that flag. The caller holds w.mu.
 func (w *workingCopy) saveAtLock(ctx context.Context) error {
-	if err := w.save(ctx); err != nil || !w.writer.GetStatus().Dirty {
+	if err := w.saveOrYield(ctx, true); err != nil || !w.writer.GetStatus().Dirty {
 		return err
 	}
 	if err := w.file.Refresh(ctx); err != nil {

@@ -166,6 +166,7 @@ func (h *Handle) beginMapping(ctx context.Context, offset int64) (bool, error) {
 	}
 	if v.mapping.copy != nil || h.isReader {
 		defer f.mu.Unlock()
+		v.cache.hasCopyPages = v.mapping.copy != nil
 		return v.mapping.copy != nil, nil
 	}
 	if v.hasCachedReadersLocked() {
@@ -203,7 +204,7 @@ func (h *Handle) beginMapping(ctx context.Context, offset int64) (bool, error) {
 
 func (v *View) setMappedCopyLocked(w *workingCopy) {
 	w.writer.MarkUsed()
-	v.mapping.copy, v.mapping.firstID = w.retainLocked(), w.status.Base.ID
+	v.mapping.copy, v.mapping.firstID, v.cache.hasCopyPages = w.retainLocked(), w.status.Base.ID, true
 }
 
 func (v *View) endMappingLocked() {
@@ -266,12 +267,13 @@ func (h *Handle) storeInMappedPages(data []byte, offset int64) bool {
 	return true
 }
 
-// writeBackMappings makes the kernel send the dirty pages that show w.
-func (w *workingCopy) writeBackMappings() {
+// writeBackMappings makes the kernel send the dirty pages that show w, and reports whether w is mapped.
+func (w *workingCopy) writeBackMappings() bool {
 	views := evaluate(w.file, func() []*View {
 		return slices.DeleteFunc(slices.Clone(w.file.views), func(v *View) bool { return v.mapping.copy != w })
 	})
 	for _, v := range views {
 		w.file.table.cache.InvalidatePages(v.ID, 0, 0)
 	}
+	return len(views) > 0
 }

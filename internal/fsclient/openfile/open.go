@@ -251,7 +251,7 @@ func (v *View) attachWriterLocked(ctx context.Context, h *Handle, request prepar
 func (h *Handle) truncateAtOpen(ctx context.Context, actor Actor) error {
 	// An unsaved truncation would make the first save replace what others append (F4).
 	isSavedAtOnce := h.flags&syscall.O_APPEND != 0
-	truncation := change{actor: actor, yieldsToSaves: !isSavedAtOnce && h.file.table.cache != nil}
+	truncation := change{actor: actor, isOpenTruncation: !isSavedAtOnce}
 	err := h.edit(ctx, truncation, func(w *workingCopy) error { return w.truncate(0) })
 	if err == nil && isSavedAtOnce {
 		return h.Sync(ctx)

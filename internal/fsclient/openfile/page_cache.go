@@ -42,7 +42,7 @@ type cacheState struct {
 	// of the version that the view's writer saves.
 	isSizeUnknown bool
 
-	// hasCopyPages is set once the kernel may have pages of an assumed mapping.
+	// hasCopyPages is set once the kernel may have pages of the mapped working copy.
 	hasCopyPages bool
 	// staleCopyOffset, if not nil, is where the pages of the mapped working copy begin to
 	// differ from it. Each change stores a new pointer.
@@ -128,7 +128,7 @@ func (v *View) canAdvanceLocked() bool {
 // views that map it other than except.
 func (w *workingCopy) markPagesStaleLocked(offset int64, except *View) {
 	for _, v := range w.file.views {
-		if v.mapping.copy != w || v == except || v.mapping.isAssumed && !v.cache.hasCopyPages {
+		if v.mapping.copy != w || v == except || !v.cache.hasCopyPages {
 			continue
 		}
 		if previous := v.cache.staleCopyOffset; previous != nil {
@@ -147,7 +147,9 @@ func (w *workingCopy) markReplacedLocked(previousSize int64) {
 			continue
 		}
 		h.view.cache.isSizeUnknown = true
-		if w.status.Size > previousSize && h.isReadable() && (h.usesDirectIO || h.view.cache.hasCopyPages) {
+		// A database asks for the size itself, so it is spared the read of the last byte.
+		needsSize := h.usesDirectIO || h.view.mapping.isAssumed && h.view.cache.hasCopyPages
+		if w.status.Size > previousSize && h.isReadable() && needsSize {
 			h.view.cache.grownCopy = w
 		}
 	}
@@ -210,10 +212,8 @@ func (v *View) synchronize(ctx context.Context) {
 	f.mu.Lock()
 	state, canAdvance := v.cache, v.canAdvanceLocked()
 	contentSize, hasLargerWriter := v.content.getSize(), v.hasLargerWriterLocked()
-	var grown *filedata.Reader
-	if w := state.grownCopy; w != nil && w.referenceCount > 0 && !v.hasReadersLocked() {
-		grown = w.writer.OpenReader()
-		defer grown.Close()
+	if v.hasReadersLocked() {
+		state.grownCopy = nil
 	}
 	v.cache.grownCopy = nil
 	if state.staleCopyOffset != nil && *state.staleCopyOffset == 0 {
@@ -237,10 +237,23 @@ func (v *View) synchronize(ctx context.Context) {
 		}
 		f.mu.Unlock()
 	}
-	if grown != nil {
-		if size := grown.Size(); v.sendSize(ctx, grown, size) {
-			cache.InvalidatePages(v.ID, size-1, 0) // The stored byte belongs to one handle of several.
-		}
+	if state.grownCopy != nil {
+		v.sendCopySize(ctx, state.grownCopy)
+	}
+}
+
+// sendCopySize is sendSize for a working copy. It leaves no page behind, because the view's
+// other handles may see other bytes.
+func (v *View) sendCopySize(ctx context.Context, w *workingCopy) {
+	cache, size := v.file.table.cache, w.writer.GetStatus().Size
+	if size == 0 {
+		return
+	}
+	cache.InvalidatePages(v.ID, size-1, 0) // A mapping may have a newer last byte.
+	reader := w.writer.OpenReader()
+	defer reader.Close()
+	if v.sendSize(ctx, reader, size) {
+		cache.InvalidatePages(v.ID, size-1, 0)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
@@ -61,12 +62,28 @@ func (h *Handle) ReadPages(ctx context.Context, buffer []byte, offset int64) (fi
 	if err != nil {
 		return filedata.BorrowedBytes{}, err
 	}
+	h.view.pageReadCount.Add(1)
 	borrowed, err := h.borrowAt(ctx, buffer, offset, isMapped)
+	h.view.pageReadCount.Add(-1)
+	if err == nil && len(borrowed.Data) == 0 && offset > h.GetSize() {
+		h.view.waitForPageReads(ctx)
+	}
 	if err == nil && len(borrowed.Data) < len(buffer) && evaluate(h.file, h.view.hasLargerWriterLocked) {
 		borrowed.Release()
 		return filedata.BorrowedBytes{}, syscall.ESTALE
 	}
 	return borrowed, err
+}
+
+// waitForPageReads delays the answer to a read beyond the end of a file that has shrunk. Of the short
+// reads in flight, only the first to finish lowers the kernel's size. That must be the one with the
+// true end, or the kernel would show the padding of its last page as zeros.
+func (v *View) waitForPageReads(ctx context.Context) {
+	for idleTime := time.Duration(0); idleTime < CloseDelay && ctx.Err() == nil; idleTime += releasePollInterval {
+		if time.Sleep(releasePollInterval); v.pageReadCount.Load() > 0 {
+			idleTime = 0
+		}
+	}
 }
 
 // hasLargerWriterLocked reports whether a writer that shares a bind mount with cached readers has

@@ -83,27 +83,27 @@ func saveAndRelease(ctx context.Context, copies []*workingCopy) (firstErr error)
 
 // save commits the unsaved changes, unless a later save has made them obsolete. The caller holds w.mu.
 func (w *workingCopy) save(ctx context.Context) error {
-	f := w.file
-	if w.writer.GetStatus().Dirty {
-		if err := w.adoptRecipientVersion(ctx, true); err != nil {
-			return err
-		}
+	// In a mount, a save after an open that only truncated must stand (F2). STAR opens its output
+	// twice, writes through the second handle, and closes the first at exit.
+	return w.saveOrYield(ctx, w.file.table.cache != nil)
+}
+
+// saveOrYield is save. With truncationYields, an O_TRUNC alone stays unsaved if there is a newer version.
+func (w *workingCopy) saveOrYield(ctx context.Context, truncationYields bool) error {
+	if err := w.adoptRecipientVersion(ctx, true); err != nil {
+		return err
 	}
-	// A save after an open that only truncated must stand (F2). STAR opens its output twice,
-	// writes through the second handle, and closes the first at exit.
-	if evaluate(f, func() bool { return w.isOnlyTruncated }) {
-		if err := w.commit(ctx, filedata.SaveOptions{IsConditional: true}); !errors.Is(err, filedata.ErrConflict) {
-			return err
-		}
-		return nil
+	isConditional := truncationYields && evaluate(w.file, func() bool { return w.isOnlyTruncated })
+	if err := w.commit(ctx, filedata.SaveOptions{IsConditional: isConditional}); !errors.Is(err, filedata.ErrConflict) {
+		return err
 	}
-	return w.commit(ctx, filedata.SaveOptions{})
+	return nil
 }
 
 // saveTruncations precedes an open with O_APPEND, whose save would otherwise make the
 // truncation of an earlier open obsolete, and so bring back the old bytes.
 func (f *File) saveTruncations(ctx context.Context, flags int) {
-	if flags&(syscall.O_APPEND|syscall.O_TRUNC) != syscall.O_APPEND {
+	if flags&(syscall.O_APPEND|syscall.O_TRUNC) != syscall.O_APPEND || f.table.cache == nil {
 		return
 	}
 	copies := evaluate(f, func() []*workingCopy { return slices.Clone(f.copies) })

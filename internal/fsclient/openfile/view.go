@@ -70,6 +70,8 @@ type View struct {
 	cache         cacheState
 	// synchronizationCount is the number of unserved calls of startSynchronization.
 	synchronizationCount atomic.Int32
+	// pageReadCount is the number of calls of ReadPages that are fetching bytes.
+	pageReadCount atomic.Int32
 
 	// contentMu is held from before a change of content until the kernel has dropped the
 	// pages that it made stale, and by every request that reports the size of content.
@@ -98,7 +100,7 @@ func (f *File) SelectView(ctx context.Context, request ViewRequest) (*View, erro
 			f.revealAppends(ctx)
 		}
 		if request.Kind != UpdateView {
-			source = f.findHandedOffCopy(ctx, request.Thread)
+			source = f.findHandedOffCopy(request.Thread)
 		}
 	}
 	if request.Kind == UpdateView {
