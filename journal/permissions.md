@@ -36,6 +36,11 @@ after. The attribute itself needs no RPC, but the second lookup must be lineariz
 Such callers all have thread id 0, so 0.3.0 gave each lookup a private node, and a second read of a 64 MiB reference
 fetched all of it from the mount again. They now share a file's node until one opens it for writing.
 
+Their read-write opens still get separate nodes, so workers that filled a mapped matrix left 23 to 34 of 64 rows zero,
+without an error. Giving all their lookups the node of the read-write opens, once one needed it, failed: readers that
+landed there got `ESTALE`, and the whole-version checks fell from 17 to 11 of 18. The save of such a mapping is
+conditional instead, so the loss is an `EIO`.
+
 ## FIFOs
 
 The kernel sends no request when it opens a FIFO. For a caller that lacks read or write permission, LOOKUP reads the flags

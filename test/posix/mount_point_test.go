@@ -105,6 +105,24 @@ func testMountInItsOwnPIDNamespaceHonoursGroups(t *testing.T, f fixture) {
 	runShell(t, f.a, "setfacl -m g:5000:-,u:1003:rwx cohort")
 	require.ErrorIs(t, member.open(path+"/cohort/new", os.O_RDONLY), unix.EACCES)
 	checkReadersSharePagesUntilAWrite(t, f, path)
+	checkUnsharedMappingFailsItsSave(t, f, path)
+}
+
+func checkUnsharedMappingFailsItsSave(t *testing.T, f fixture, directory string) {
+	saveFile(t, f.a+"/matrix", "..")
+	files := []*os.File{openFile(t, directory+"/matrix", os.O_RDWR), openFile(t, directory+"/matrix", os.O_RDWR)}
+	var mappings [][]byte
+	for index, file := range files {
+		mappings = append(mappings, mapFile(t, file, len(files), unix.PROT_READ|unix.PROT_WRITE))
+		mappings[index][index] = 'x'
+	}
+	var results []error
+	for index, mapping := range mappings {
+		results = append(results, errors.Join(unix.Msync(mapping, unix.MS_SYNC), unix.Munmap(mapping), files[index].Close()))
+	}
+	require.NoError(t, results[0])
+	require.ErrorIs(t, results[1], unix.EIO)
+	require.Equal(t, "x.", loadFile(t, f.b+"/matrix"))
 }
 
 func checkReadersSharePagesUntilAWrite(t *testing.T, f fixture, directory string) {

@@ -150,7 +150,7 @@ func (w *workingCopy) commit(ctx context.Context, options filedata.SaveOptions) 
 	w.describeAttributesLocked(&options)
 	f.mu.Unlock()
 
-	saved, err := w.writer.Save(WithThreads(ctx, w.editors...), options)
+	saved, err := w.saveWriter(WithThreads(ctx, w.editors...), options)
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
