@@ -1,0 +1,45 @@
+# Open files: who shares what
+
+## Problem
+
+In 0.3.0 every writable open had a private working copy. Programs that cooperate on a file lost data and exited with 0: GNU
+parallel printed none of its lines, workers left zero rows in a mapped matrix, and `makeblastdb` built an unusable database. The
+mount also broke whole versions twice: a backward rewrite was visible as an "extension", and a bind-mounted file joined the
+working copy of an unrelated writer. The Go API had its own, diverging copy of the rules.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Share one copy among a writer's threads and descendants, or among all `O_RDWR` opens | Mixed and stale versions |
+| Private copies with six exceptions, as special cases in the mount (a prototype) | 18 of 18 checks of the whole-version matrix. Bind mounts still mixed, `sendfile` stopped early, and the Go API had none of it |
+| The same exceptions in one package without FUSE (chosen) | 18 of 18, and those cases pass too |
+
+## Decisions
+
+- **The working copy belongs to the handle.** In 0.3.0 it belonged to the kernel's node, and the prototype had both. Now a view
+  has a copy only while its pages show one. A writer beside a reader on a bind mount is then an ordinary case.
+- **An open by name never writes on a shared view**, which might be bind-mounted. The lookup reads the open's flags and returns
+  a private view. If the kernel had another node for the name, that costs one more lookup.
+- **Sizes are pushed.** `sendfile`, `splice` and `copy_file_range` stop at the kernel's size and send no request. Storing the last
+  byte raises it. For other mounts' appends, files with readers are polled at an eighth of their age. A fixed 250 ms would cost
+  2,500 mounts 10,000 reads a second for each file that they all keep open; at the cap of a minute it is 42.
+- **Every close sends FLUSH.** `FOPEN_NOFLUSH` saved a request per reader, but the close of any descriptor must end `fcntl` locks.
+- **mtime is the time of the save**, unless the program has set or seen it, or a new file is saved promptly. The write time hid
+  a rewrite from `make`; the save time alone would make a BAM file newer than its index.
+- **A locked save that needs drafts is optimistic.** Its first draft merges into the newest version, and the last commit is
+  conditional on that version. Several merging commits would have published half a save.
+- **Before Linux 6.6** the first read-write open is cached. A second shares it only on evidence of a mapping, and otherwise
+  cannot be mapped. This was tested by building the mount without the capability, not on an old kernel.
+
+## Wrong guesses
+
+- "A cached descriptor can follow the newest version at its first page read." Its size then belonged to another version: 3 of
+  the 4 unscheduled checks read zeros or a prefix. A page read now never follows other writers.
+- "A short read corrects the kernel's size after a shrink." Read-ahead leaves zero pages beyond the end, which a later growth
+  exposed. And a differential run once read up to a page boundary past the end. The explanation that fits is that of two short
+  reads only the first counts, so a read wholly beyond the end now answers last.
+- "The largest size of any handle is a safe reply to a truncation." The kernel then kept the pages beyond the new end, and
+  wrote them back.
+- "Hand-off need not cover mapped writers, since row 2 does." One `sendfile` makes a writer count as mapped, and an appending
+  child is not in its group.
