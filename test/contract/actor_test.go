@@ -31,7 +31,8 @@ const actorVariable = "VULCAN_TEST_ACTOR_DIRECTORY"
 
 func TestMain(m *testing.M) {
 	if directory := os.Getenv(actorVariable); directory != "" {
-		execute, calls, replies := newExecutor(openInMount(directory)), gob.NewDecoder(os.Stdin), gob.NewEncoder(os.Stdout)
+		execute := newExecutor(openInMount(directory))
+		calls, replies := gob.NewDecoder(os.Stdin), gob.NewEncoder(os.Stdout)
 		for next := new(call); calls.Decode(next) == nil && replies.Encode(execute(*next)) == nil; {
 			next = new(call)
 		}

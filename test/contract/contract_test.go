@@ -47,7 +47,8 @@ func TestContract(t *testing.T) {
 		testLateSaveIsNewerThanItsReaders,
 		testWholeVersionsWithinOneProcess,
 	}
-	for name, cases := range map[string][]func(fixture){"Mount": slices.Concat(mountCases, commonCases), "API": commonCases} {
+	suites := map[string][]func(fixture){"Mount": slices.Concat(mountCases, commonCases), "API": commonCases}
+	for name, cases := range suites {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			for _, run := range cases {

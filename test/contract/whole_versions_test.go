@@ -141,7 +141,9 @@ func (f fixture) interleaveWriters(writers [2]actor, reader actor) {
 }
 
 // runSchedule makes the calls of two rewrites in the order that chooseWriter gives, and reads after each.
-func (f fixture) runSchedule(writers [2]actor, reader actor, styles [2]writeStyle, chooseWriter func(previous int) int) {
+func (f fixture) runSchedule(
+	writers [2]actor, reader actor, styles [2]writeStyle, chooseWriter func(previous int) int,
+) {
 	f.a.saveFile(initialContent)
 	heldDescriptors := []descriptor{reader.openFile(os.O_RDONLY), reader.openFile(os.O_RDWR)}
 	for _, held := range heldDescriptors {

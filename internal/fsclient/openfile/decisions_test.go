@@ -192,6 +192,7 @@ func TestRow6Logs(t *testing.T) {
 func TestOpenActions(t *testing.T) {
 	bound, written := viewFacts{mayBeBound: true}, viewFacts{kind: PrivateView, hasWriters: true}
 	boundAndWritten := viewFacts{kind: AnchorView, mayBeBound: true, hasWriters: true}
+	reserved, outdated := viewFacts{isReservedForLocks: true}, viewFacts{hasOtherUpdateView: true}
 	updated := viewFacts{kind: UpdateView, hasWriters: true}
 	for name, c := range map[string]struct {
 		flags       int
@@ -201,12 +202,12 @@ func TestOpenActions(t *testing.T) {
 		expected    openAction
 	}{
 		"a reader":                        {syscall.O_RDONLY, AfterLookup, false, bound, openIndependently},
-		"a reader of a locked file":       {syscall.O_RDONLY, AfterLookup, false, viewFacts{isReservedForLocks: true}, repeatLookup},
+		"a reader of a locked file":       {syscall.O_RDONLY, AfterLookup, false, reserved, repeatLookup},
 		"a reader that lost a race":       {syscall.O_RDONLY, AfterLookup, false, written, repeatLookup},
 		"a writer on a shared view":       {syscall.O_WRONLY, AfterLookup, false, bound, repeatLookup},
 		"a writer on a new view":          {syscall.O_WRONLY, AfterOnlyLookup, false, bound, openIndependently},
 		"a second read-write open":        {syscall.O_RDWR, AfterLookup, false, updated, openIndependently},
-		"a read-write open elsewhere":     {syscall.O_RDWR, AfterOnlyLookup, false, viewFacts{hasOtherUpdateView: true}, repeatLookup},
+		"a read-write open elsewhere":     {syscall.O_RDWR, AfterOnlyLookup, false, outdated, repeatLookup},
 		"/dev/stdout":                     {syscall.O_WRONLY, WithoutLookup, false, written, joinWriter},
 		"a second writer of a bind mount": {syscall.O_WRONLY, WithoutLookup, false, boundAndWritten, openIndependently},
 		"/dev/stdout on a bind mount":     {syscall.O_WRONLY, WithoutLookup, true, boundAndWritten, joinWriter},

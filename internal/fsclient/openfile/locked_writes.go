@@ -17,7 +17,8 @@ import (
 
 // areChangesLocked reports whether locked covers every range of changed.
 func areChangesLocked(changed, locked filedata.RangeSet) bool {
-	return !slices.ContainsFunc(changed, func(next filedata.Range) bool { return !locked.Contains(next.Start, next.End) })
+	isUnlocked := func(next filedata.Range) bool { return !locked.Contains(next.Start, next.End) }
+	return !slices.ContainsFunc(changed, isUnlocked)
 }
 
 // needsSaveAtLock reports whether a dirty working copy must be saved when it is granted an fcntl
@@ -61,7 +62,8 @@ func (h *Handle) saveLockedWrites(ctx context.Context, owner lockOwner) (err err
 	}
 	defer f.SynchronizeViews(ctx)
 	for _, handle := range slices.Compact([]*Handle{held.handle, h}) {
-		if w := evaluate(f, func() *workingCopy { return handle.getCopyLocked(true) }); w != nil && handle.IsWritable() {
+		w := evaluate(f, func() *workingCopy { return handle.getCopyLocked(true) })
+		if w != nil && handle.IsWritable() {
 			w.writeBackMappings()
 			err = cmp.Or(err, handle.save(ctx))
 		}

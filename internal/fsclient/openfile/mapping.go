@@ -147,7 +147,8 @@ func (v *View) findPreviewedCopyLocked() *workingCopy {
 // chooseMappedCopyLocked returns the working copy that the pages must show if h reads the first one.
 func (h *Handle) chooseMappedCopyLocked() *workingCopy {
 	locking := h.file.lockingCopy
-	if locking != nil && slices.ContainsFunc(h.view.handles, func(other *Handle) bool { return other.copy == locking }) {
+	usesLocks := func(other *Handle) bool { return other.copy == locking }
+	if locking != nil && slices.ContainsFunc(h.view.handles, usesLocks) {
 		return locking
 	}
 	if previewed := h.view.findPreviewedCopyLocked(); previewed != nil && !h.copy.status.Dirty {

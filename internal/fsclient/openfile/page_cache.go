@@ -161,7 +161,8 @@ func (f *File) listOutdatedViewsLocked() (views []*View) {
 		return nil
 	}
 	for _, v := range f.views {
-		if v.cache.staleCopyOffset != nil || v.cache.grownCopy != nil || v.canAdvanceLocked() || v.hasLargerWriterLocked() {
+		if v.cache.staleCopyOffset != nil || v.cache.grownCopy != nil ||
+			v.canAdvanceLocked() || v.hasLargerWriterLocked() {
 			views = append(views, v)
 		}
 	}

@@ -10,7 +10,9 @@ import (
 
 var (
 	descriptorLinkPattern = regexp.MustCompile(`^/(?:dev|proc/self|proc/thread-self|proc/(\d+))/fd/(\d+)$`)
-	standardStreamLinks   = map[string]string{"/dev/stdin": "/dev/fd/0", "/dev/stdout": "/dev/fd/1", "/dev/stderr": "/dev/fd/2"}
+	standardStreamLinks   = map[string]string{
+		"/dev/stdin": "/dev/fd/0", "/dev/stdout": "/dev/fd/1", "/dev/stderr": "/dev/fd/2",
+	}
 )
 
 // OpensWritableDescriptor reports whether the call opens the link of a descriptor that is open
