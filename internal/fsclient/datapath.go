@@ -40,7 +40,7 @@ func (c *Client) openDataPath(options Options) (err error) {
 		Blocks:           c.Blocks,
 		Cache:            c.cache,
 		Clock:            c.Clock,
-		IsClusterFull:    func() bool { return c.Control.Map().Record().GetIsFull() },
+		IsClusterFull:    func() bool { return c.Control.Map().Record().RefusesWrites() },
 		WaitsForOutage:   options.isOutageAwaited,
 		WriteBufferBytes: options.WriteBufferBytes,
 		Logger:           options.Logger,

@@ -74,7 +74,7 @@ func (w *Writer) checkFreeSpace(ctx context.Context) error {
 			return nil
 		}
 	}
-	return fserr.New(fserr.NoSpace, "the storage nodes are full")
+	return fserr.New(fserr.NoSpace, "the storage nodes or the metadata disks are full")
 }
 
 // admitRange obtains the quota to fill a range. The caller holds operationMu.

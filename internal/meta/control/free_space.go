@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 )
@@ -94,6 +95,31 @@ func (e *mapEditor) updateFullness(current health, logger *slog.Logger) {
 		logger.Warn("the cluster is full, and writes fail with ENOSPC", "free_bytes", freeBytes)
 	} else {
 		logger.Info("the cluster accepts writes again", "free_bytes", freeBytes)
+	}
+}
+
+// updateMetadataFullness marks the metadata as full while a shard refuses creates, which
+// precedes the stage at which it refuses commits.
+func (l *leader) updateMetadataFullness(editor *mapEditor) {
+	isFull := false
+	for group, members := range editor.next.GetMetadata().GetGroups() {
+		var fullCount, usableCount int
+		for _, node := range members.NodeIds {
+			switch heartbeat, isRecent := l.nodes.getMetadataReport(node, l.getElapsed()); {
+			case !isRecent:
+			case heartbeat == nil:
+				return // The leader is new.
+			case heartbeat.GetDisk().GetIsFull():
+				fullCount++
+			default:
+				usableCount++
+			}
+		}
+		isShard, majority := ids.GroupID(group) != ids.ControlGroup, len(members.NodeIds)/2+1
+		isFull = isFull || isShard && usableCount < majority && usableCount+fullCount >= majority
+	}
+	if isFull != editor.next.IsMetadataFull && editor.next.GetClusterVersion() >= version.Format2 {
+		editor.next.IsMetadataFull, editor.isChanged = isFull, true
 	}
 }
 

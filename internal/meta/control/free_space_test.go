@@ -3,6 +3,7 @@ package control
 import (
 	"log/slog"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -50,4 +51,18 @@ func TestFullMarkHasHysteresisAndSurvivesElection(t *testing.T) {
 	require.True(t, isFullAfter(unreported))
 	require.True(t, isFullAfter(newSpaceHealth("abc", 600, 9000, 9000)))
 	require.False(t, isFullAfter(newSpaceHealth("abc", 625, 9000, 9000)))
+}
+
+func TestWritesAreRefusedWhileAShardHasNoMajorityWithSpace(t *testing.T) {
+	layout := controlpb.NewMetadataLayout([]string{"a:1", "b:1", "c:1"}, 1, 3)
+	editor := newMapEditor(&controlpb.ClusterMap{ClusterFormat: uint32(version.Format2), Metadata: layout})
+	l := &leader{nodes: newNodeTracker(time.Minute)}
+	for _, fullCount := range []int{0, 1, 2, 3, 1} {
+		for index, node := range layout.Nodes {
+			disk := &controlpb.MetadataDiskReport{IsFull: index < fullCount}
+			l.nodes.recordMetadata(node.Id, &controlpb.MetadataHeartbeatRequest{Disk: disk}, 0)
+		}
+		l.updateMetadataFullness(editor)
+		require.Equal(t, fullCount >= 2, editor.next.CopyHeader().RefusesWrites(), "%d full disks", fullCount)
+	}
 }

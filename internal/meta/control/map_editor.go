@@ -121,6 +121,7 @@ func (l *leader) reconcileMap(editor *mapEditor) error {
 	current := l.nodes.getHealth(editor.next, l.getElapsed())
 	l.reconcileStorage(editor, current)
 	editor.updateFullness(current, l.logger)
+	l.updateMetadataFullness(editor)
 	editor.rebalanceGroups(current)
 	return nil
 }

@@ -68,7 +68,7 @@ func (l *leader) sumUsage(current health) *controlpb.Usage {
 		}
 	}
 	freeBytes, reserveBytes := current.getFreeSpace()
-	if !l.getMap().GetIsFull() {
+	if !l.getMap().RefusesWrites() {
 		usage.AvailableBytes = freeBytes - min(freeBytes, reserveBytes)
 	}
 	usage.CapacityBytes = current.sumStorableBytes(func(storage storageHealth) uint64 { return storage.node.CapacityBytes })

@@ -87,9 +87,13 @@ func (x *ClusterMap) CopyHeader() *ClusterMap {
 		ReplacedClusterId: x.ReplacedClusterId,
 		ClusterFormat:     x.ClusterFormat,
 		IsFull:            x.IsFull,
+		IsMetadataFull:    x.IsMetadataFull,
 		RevokedNames:      x.RevokedNames,
 	}
 }
+
+// RefusesWrites reports whether clients must fail writes with ENOSPC.
+func (x *ClusterMap) RefusesWrites() bool { return x.GetIsFull() || x.GetIsMetadataFull() }
 
 // ApplyDelta returns the complete map that results from applying delta to the
 // complete map x, which may be nil. The result shares memory with both.

@@ -98,9 +98,12 @@ type ClusterMap struct {
 	ClusterFormat uint32 `protobuf:"varint,11,opt,name=cluster_format,json=clusterFormat,proto3" json:"cluster_format,omitempty"`
 	// Only the reserve for bytes that clients have accepted is left on the storage
 	// nodes, so clients refuse further writes with ENOSPC.
-	IsFull        bool `protobuf:"varint,12,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsFull bool `protobuf:"varint,12,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
+	// A shard has no majority of disks with more than their reserve left. Clients
+	// refuse further writes with ENOSPC, while the reserve still takes commits.
+	IsMetadataFull bool `protobuf:"varint,13,opt,name=is_metadata_full,json=isMetadataFull,proto3" json:"is_metadata_full,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClusterMap) Reset() {
@@ -213,6 +216,13 @@ func (x *ClusterMap) GetClusterFormat() uint32 {
 func (x *ClusterMap) GetIsFull() bool {
 	if x != nil {
 		return x.IsFull
+	}
+	return false
+}
+
+func (x *ClusterMap) GetIsMetadataFull() bool {
+	if x != nil {
+		return x.IsMetadataFull
 	}
 	return false
 }
@@ -668,7 +678,7 @@ var File_controlpb_map_proto protoreflect.FileDescriptor
 
 const file_controlpb_map_proto_rawDesc = "" +
 	"\n" +
-	"\x13controlpb/map.proto\x12\x0evulcan.control\"\xee\x03\n" +
+	"\x13controlpb/map.proto\x12\x0evulcan.control\"\x98\x04\n" +
 	"\n" +
 	"ClusterMap\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
@@ -684,7 +694,8 @@ const file_controlpb_map_proto_rawDesc = "" +
 	"\x13replaced_cluster_id\x18\n" +
 	" \x01(\tR\x11replacedClusterId\x12%\n" +
 	"\x0ecluster_format\x18\v \x01(\rR\rclusterFormat\x12\x17\n" +
-	"\ais_full\x18\f \x01(\bR\x06isFull\"\xe6\x01\n" +
+	"\ais_full\x18\f \x01(\bR\x06isFull\x12(\n" +
+	"\x10is_metadata_full\x18\r \x01(\bR\x0eisMetadataFull\"\xe6\x01\n" +
 	"\x0eMetadataLayout\x12'\n" +
 	"\x0fchanged_version\x18\x01 \x01(\x04R\x0echangedVersion\x122\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1c.vulcan.control.MetadataNodeR\x05nodes\x121\n" +

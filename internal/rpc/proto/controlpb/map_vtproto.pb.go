@@ -34,6 +34,7 @@ func (m *ClusterMap) CloneVT() *ClusterMap {
 	r.ReplacedClusterId = m.ReplacedClusterId
 	r.ClusterFormat = m.ClusterFormat
 	r.IsFull = m.IsFull
+	r.IsMetadataFull = m.IsMetadataFull
 	if rhs := m.StorageNodes; rhs != nil {
 		tmpContainer := make([]*StorageNode, len(rhs))
 		for k, v := range rhs {
@@ -254,6 +255,9 @@ func (this *ClusterMap) EqualVT(that *ClusterMap) bool {
 		return false
 	}
 	if this.IsFull != that.IsFull {
+		return false
+	}
+	if this.IsMetadataFull != that.IsMetadataFull {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -522,6 +526,16 @@ func (m *ClusterMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsMetadataFull {
+		i--
+		if m.IsMetadataFull {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.IsFull {
 		i--
@@ -1077,6 +1091,9 @@ func (m *ClusterMap) SizeVT() (n int) {
 	if m.IsFull {
 		n += 2
 	}
+	if m.IsMetadataFull {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1580,6 +1597,26 @@ func (m *ClusterMap) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsFull = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsMetadataFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsMetadataFull = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
