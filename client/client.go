@@ -26,6 +26,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/fsclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
@@ -70,6 +71,9 @@ type Client struct {
 	files       *openfile.Table
 	caller      *namespacepb.Caller
 	parallelism int
+	root        pathRoot
+	// isMountCall is set if the user does not hold the session's credentials.
+	isMountCall bool
 }
 
 // Connect opens a session as the user of the process. ctx limits only the opening.
@@ -97,6 +101,7 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 		return nil, convertError(err)
 	}
 	client := &Client{endpoint: endpoint, core: core, meta: core.Meta, parallelism: cmp.Or(options.Parallelism, defaultParallelism)}
+	client.root.inode = ids.RootInode
 	client.files = openfile.NewTable(core, nil, options.Registerer)
 	return client.WithUser(user), nil
 }

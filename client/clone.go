@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -29,8 +30,8 @@ type CopyResult struct {
 
 // Clone copies a file or a tree to destination, which must not exist. The copy
 // shares its blocks with the source, so no data moves. Modes, ACLs, modification times
-// and extended attributes are kept, and owners too if the user is root. Hard
-// links become separate files.
+// and extended attributes are kept, as are groups that the user is in, and owners if the
+// user is root. Hard links become separate files.
 //
 // Each file is one whole version, but the tree is not a snapshot. The destination
 // appears when the copy is complete.
@@ -161,6 +162,10 @@ func (t *treeCopy) copyAttributes(ctx context.Context, source metaclient.State, 
 		changes.Uid, changes.Gid = &attributes.Uid, &attributes.Gid
 	} else if !source.IsDirectory() {
 		permissions &^= syscall.S_ISUID | syscall.S_ISGID
+	}
+	if caller := t.client.caller; caller.Gid == attributes.Gid || slices.Contains(caller.Groups, attributes.Gid) {
+		// Otherwise the group's permissions would pass to the user's primary group.
+		changes.Gid = &attributes.Gid
 	}
 	if !isSymlink(source) {
 		changes.Mode = &permissions

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"path"
 	"slices"
 	"syscall"
@@ -53,6 +54,9 @@ func (c *Client) UpdateQuota(ctx context.Context, path string, update QuotaUpdat
 }
 
 func (c *Client) updateQuota(ctx context.Context, path string, update QuotaUpdate) error {
+	if c.isMountCall {
+		return fmt.Errorf("%w without an administrator's credentials", syscall.EPERM)
+	}
 	root, parentProject, err := c.resolveProjectRoot(ctx, path)
 	if err != nil {
 		return err
@@ -163,10 +167,13 @@ func (c *Client) ListQuotas(ctx context.Context) ([]Quota, error) {
 			continue
 		}
 		if err == nil {
-			quota.Path, err = c.findDirectoryPath(ctx, state.GetInode())
+			quota.Path, err = c.findReachablePath(ctx, state.GetInode())
 		}
 		if err != nil && !errors.Is(err, syscall.ENOENT) && !errors.Is(err, syscall.ESTALE) && !errors.Is(err, syscall.EACCES) {
 			return nil, convertError(err)
+		}
+		if c.isMountCall && quota.Path == "" {
+			continue
 		}
 		quota.Usage = usages[quota.Inode]
 		listed = append(listed, quota)
@@ -175,10 +182,34 @@ func (c *Client) ListQuotas(ctx context.Context) ([]Quota, error) {
 	return listed, nil
 }
 
+// findReachablePath returns the path of project, if the user can look it up. The project
+// that contains the client's root has the path of that root.
+func (c *Client) findReachablePath(ctx context.Context, project ids.Inode) (string, error) {
+	root, err := c.meta.GetState(ctx, c.root.inode)
+	if err != nil {
+		return "", err
+	}
+	if root.Attributes.Project == uint64(project) {
+		project = c.root.inode
+	}
+	// The user may be allowed to search an ancestor but not to list it.
+	projectPath, err := c.WithUser(User{}).findDirectoryPath(ctx, project)
+	if err != nil {
+		return "", err
+	}
+	if _, err := c.resolvePath(ctx, projectPath, noFollowLink); err != nil {
+		return "", err
+	}
+	return projectPath, nil
+}
+
 // findDirectoryPath searches each ancestor of directory for its name.
 func (c *Client) findDirectoryPath(ctx context.Context, directory ids.Inode) (string, error) {
-	if directory == ids.RootInode {
-		return "/", nil
+	switch directory {
+	case c.root.inode:
+		return cmp.Or(c.root.prefix, "/"), nil
+	case ids.RootInode:
+		return "", syscall.ENOENT
 	}
 	state, err := c.meta.GetState(ctx, directory)
 	if err != nil {

@@ -48,10 +48,11 @@ type pathWalk struct {
 }
 
 func (c *Client) newPathWalk(path string) *pathWalk {
+	path, _ = c.root.cutPrefix(path)
 	return &pathWalk{
 		client:      c,
 		lookup:      c.lookupEntry,
-		directories: append(make([]ids.Inode, 0, 8), ids.RootInode),
+		directories: append(make([]ids.Inode, 0, 8), c.root.inode),
 		components:  splitPath(path),
 	}
 }
@@ -116,6 +117,10 @@ func (w *pathWalk) expandSymlink(link metaclient.State) error {
 	}
 	target := string(link.SymlinkTarget)
 	if strings.HasPrefix(target, "/") {
+		var isInside bool
+		if target, isInside = w.client.root.cutPrefix(target); !isInside {
+			return syscall.EXDEV
+		}
 		w.directories = w.directories[:1]
 	}
 	w.components = append(splitPath(target), w.components[1:]...)

@@ -131,6 +131,11 @@ func (t *treeRestore) inferInstant(ctx context.Context, revision Revision) (sour
 			return treeNode{}, ErrNoRevision
 		}
 	}
+	if !t.client.isOwnerOrRoot(source.state) {
+		if err := t.client.checkPastSearchAccess(ctx, revision.ancestors, t.instant); err != nil {
+			return treeNode{}, err
+		}
+	}
 	access := namespacepb.AccessRead | namespacepb.AccessExecute
 	source.state, err = t.client.readPastState(ctx, source.state.Attributes.Inode, t.instant, access)
 	return source, err

@@ -26,10 +26,10 @@ func newDiskUsageCommand(global *globalOptions) *cobra.Command {
 		Short: "Report the logical and deduplicated size of trees",
 		Long: `Report the size of the current versions in each tree. LOGICAL is the sum of the
 file sizes, ALLOCATED leaves out holes, and DEDUPLICATED counts each block once.
-The cluster stores three copies of each block.`,
+The cluster stores three copies of each block.` + selfServiceHelp,
 		Example: "  vulcan du /runs /references",
 		Args:    cobra.MinimumNArgs(1),
-		RunE: global.withClient(func(ctx context.Context, cluster *client.Client, paths []string) error {
+		RunE: global.withFileService(func(ctx context.Context, cluster fileService, paths []string) error {
 			var usages []pathUsage
 			for _, path := range paths {
 				usage, err := cluster.DiskUsage(ctx, path)

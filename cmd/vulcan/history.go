@@ -20,10 +20,10 @@ func newHistoryCommand(global *globalOptions) *cobra.Command {
 		Use:   "history PATH",
 		Short: "List the overwritten, deleted and renamed revisions of a path",
 		Long: `List the retained revisions of a path, oldest first. The path and its ancestors
-may have been deleted. A version that a later one only appended to is not listed.`,
+may have been deleted. A version that a later one only appended to is not listed.` + selfServiceHelp,
 		Example: "  vulcan history /runs/42/samples.csv",
 		Args:    cobra.ExactArgs(1),
-		RunE: global.withClient(func(ctx context.Context, cluster *client.Client, arguments []string) error {
+		RunE: global.withFileService(func(ctx context.Context, cluster fileService, arguments []string) error {
 			revisions, err := cluster.History(ctx, arguments[0])
 			if err != nil {
 				return err

@@ -63,11 +63,13 @@ func newQuotaRemoveCommand(global *globalOptions) *cobra.Command {
 
 func newQuotaListCommand(global *globalOptions) *cobra.Command {
 	return &cobra.Command{
-		Use:     "list",
-		Short:   "Show the usage and limits of all projects",
+		Use:   "list",
+		Short: "Show the usage and limits of projects",
+		Long: `Show the usage and limits of all projects. Without a configuration whose key you
+can read, show those that you can reach through a local mount.`,
 		Example: "  vulcan quota list --json",
 		Args:    cobra.NoArgs,
-		RunE: global.withClient(func(ctx context.Context, cluster *client.Client, _ []string) error {
+		RunE: global.withFileService(func(ctx context.Context, cluster fileService, _ []string) error {
 			quotas, err := cluster.ListQuotas(ctx)
 			if err != nil {
 				return err

@@ -31,13 +31,13 @@ default, just before its last deletion began. No data is copied.
 
 A file that is restored over an existing one becomes its new version, and the
 version that it replaces stays in the history. Each file that cannot be restored
-is reported, and the exit code is then 1.`,
+is reported, and the exit code is then 1.` + selfServiceHelp,
 		Example: `  vulcan restore /runs/42
   vulcan restore /runs/42/samples.csv --revision 8195.3 --to /runs/42/samples.old
   vulcan restore /runs/42 --at "2027-01-07 13:52:00" --to /runs/42.old
   vulcan restore /runs/42 --at 2h --merge --dry-run`,
 		Args: cobra.ExactArgs(1),
-		RunE: global.withClient(func(ctx context.Context, cluster *client.Client, arguments []string) error {
+		RunE: global.withFileService(func(ctx context.Context, cluster fileService, arguments []string) error {
 			if maxAge != 0 {
 				options.Since = time.Now().Add(-maxAge)
 			}
@@ -82,7 +82,7 @@ type restoreReport struct {
 }
 
 func runRestore(
-	ctx context.Context, global *globalOptions, cluster *client.Client, path string, options client.RestoreOptions,
+	ctx context.Context, global *globalOptions, cluster fileService, path string, options client.RestoreOptions,
 ) (err error) {
 	report := restoreReport{IsDryRun: options.DryRun}
 	if options.DryRun {

@@ -12,6 +12,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/fsclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse"
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
+	"github.com/vulcan-fs/vulcan/internal/tools/selfservice"
 )
 
 // RunMount serves a mount until it is unmounted. It calls onMounted once the
@@ -58,6 +59,7 @@ func RunMount(ctx context.Context, file *config.File, onMounted func()) error {
 			KernelPermissions: file.Mount.KernelPermissions,
 			ReadAheadBytes:    file.Mount.ReadAheadSize.Bytes,
 			TraceRequests:     file.Mount.TraceRequests,
+			CallHandler:       selfservice.ServeCall,
 			Logger:            p.logger,
 			Registerer:        p.registry,
 		})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -16,6 +17,9 @@ import (
 // after the page's last name, so an entry that exists throughout the listing
 // appears exactly once. An offset is the count of entries before a position.
 type directoryHandle struct {
+	// call is nil unless a request of package mountcall was submitted through this handle.
+	call atomic.Pointer[mountCall]
+
 	mu sync.Mutex
 	// page holds the entries from pageOffset. It is nil before the first read.
 	page       []*namespacepb.DirectoryEntry
@@ -43,6 +47,7 @@ func (fs *fileSystem) OpenDir(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.O
 
 // ReleaseDir closes a directory.
 func (fs *fileSystem) ReleaseDir(input *fuse.ReleaseIn) {
+	fs.cancelCall(input.Fh)
 	defer fs.metrics.recordRequest(input.Opcode, time.Now())
 	fs.directoryHandles.remove(input.Fh)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -44,6 +45,8 @@ type fileSystem struct {
 	directoryHandles table[uint64, *directoryHandle]
 	threads          threadTable
 	anonymousRetries anonymousRetries
+	// callLimits maps a user id to the *semaphore.Weighted of that user's running calls.
+	callLimits sync.Map
 	// releasingCount is the number of handles that have left fileHandles and may
 	// still be saving.
 	releasingCount atomic.Int64

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/mountcall"
 )
 
 const (
@@ -70,6 +71,8 @@ type Options struct {
 	ReadAheadBytes int64
 	// TraceRequests logs every FUSE request and reply.
 	TraceRequests bool
+	// CallHandler, if not nil, serves the requests of package mountcall.
+	CallHandler mountcall.Handler
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer

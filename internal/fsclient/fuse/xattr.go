@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/vulcan-fs/vulcan/internal/base/posix"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/mountcall"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -95,6 +96,9 @@ func (fs *fileSystem) changeXattr(header *fuse.InHeader, name string, change *na
 	ctx, n, err := fs.beginPathRequest(header)
 	if err != nil {
 		return fs.toStatus(err)
+	}
+	if name == mountcall.WritableXattr {
+		return fs.markCallWritable(n, change.Value)
 	}
 	if !isSupportedXattr(name) {
 		return fuse.ENOTSUP

@@ -47,6 +47,12 @@ func NewTable(client *fsclient.Client, cache PageCache, registerer prometheus.Re
 	return t
 }
 
+// NewUncachedTable returns an empty table for t's client that follows the rules of the Go API.
+// Its handles must not take locks, because only t's lock holders are checked after a session expires.
+func (t *Table) NewUncachedTable() *Table {
+	return &Table{client: t.client, logger: t.logger, discardedSaveCount: t.discardedSaveCount}
+}
+
 // AcquireFile returns a reference to the file of state, which may have any type, and
 // observes state.
 func (t *Table) AcquireFile(state metaclient.State) *File {

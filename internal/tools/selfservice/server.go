@@ -1,0 +1,137 @@
+// Package selfservice runs history, restore, clone, du and quota list in the daemon of
+// a mount, for a local user who has no credentials. Package mountcall is the transport.
+package selfservice
+
+import (
+	"bytes"
+	"context"
+	"encoding/gob"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"syscall"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/client"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/mountcall"
+)
+
+const (
+	operationHistory    = "history"
+	operationRestore    = "restore"
+	operationClone      = "clone"
+	operationDiskUsage  = "du"
+	operationListQuotas = "quota list"
+)
+
+// request is encoded as JSON, because gob's decoder is not meant for untrusted input.
+// Its paths are absolute local paths, and are bytes because they need not be UTF-8.
+type request struct {
+	Operation                        string
+	DirectoryPath, Path, Destination []byte
+
+	// The remaining fields are those of client.RestoreOptions.
+	Revision                    string
+	At, Since                   time.Time
+	Merge, DryRun, ReportsPaths bool
+}
+
+// response is encoded with gob, which keeps the bytes of strings.
+type response struct {
+	Revisions     []client.Revision
+	Copy          client.CopyResult
+	Usage         client.Usage
+	Quotas        []client.Quota
+	ReportedPaths []string
+
+	Error *remoteError
+	// Failures has the elements of a client.RestoreError.
+	Failures []restoreFailure
+}
+
+type restoreFailure struct {
+	Path, Message string
+}
+
+// remoteError is an error of the daemon.
+type remoteError struct {
+	Message           string
+	IsDirectoryExists bool
+}
+
+func (e *remoteError) Error() string { return e.Message }
+
+func (e *remoteError) Is(target error) bool {
+	return e.IsDirectoryExists && target == client.ErrDirectoryExists
+}
+
+func (r *response) setError(err error) {
+	if incomplete, isIncomplete := errors.AsType[*client.RestoreError](err); isIncomplete {
+		for _, failure := range incomplete.Failures {
+			pathErr, _ := errors.AsType[*fs.PathError](failure)
+			r.Failures = append(r.Failures, restoreFailure{pathErr.Path, pathErr.Err.Error()})
+		}
+	} else if err != nil {
+		r.Error = &remoteError{err.Error(), errors.Is(err, client.ErrDirectoryExists)}
+	}
+}
+
+func (r *response) getError() error {
+	if r.Error != nil {
+		return r.Error
+	}
+	if len(r.Failures) == 0 {
+		return nil
+	}
+	incomplete := new(client.RestoreError)
+	for _, failure := range r.Failures {
+		pathErr := &fs.PathError{Op: operationRestore, Path: failure.Path, Err: errors.New(failure.Message)}
+		incomplete.Failures = append(incomplete.Failures, pathErr)
+	}
+	return incomplete
+}
+
+// ServeCall is a mountcall.Handler.
+func ServeCall(ctx context.Context, call mountcall.Context, encodedRequest []byte) []byte {
+	var result response
+	result.setError(runRequest(ctx, call, encodedRequest, &result))
+	var encoded bytes.Buffer
+	_ = gob.NewEncoder(&encoded).Encode(result) // The caller reports a truncated response.
+	return encoded.Bytes()
+}
+
+func runRequest(ctx context.Context, call mountcall.Context, encodedRequest []byte, result *response) (err error) {
+	var r request
+	decoder := json.NewDecoder(bytes.NewReader(encodedRequest))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&r); err != nil {
+		return fmt.Errorf("the mount cannot decode the request, and may run another release: %w", err)
+	}
+	cluster, path := client.NewForMountCall(call, string(r.DirectoryPath)), string(r.Path)
+	if !call.IsWritable && (r.Operation == operationClone || r.Operation == operationRestore && !r.DryRun) {
+		return &fs.PathError{Op: r.Operation, Path: path, Err: syscall.EROFS}
+	}
+	switch r.Operation {
+	case operationHistory:
+		result.Revisions, err = cluster.History(ctx, path)
+	case operationRestore:
+		options := client.RestoreOptions{
+			Revision: r.Revision, At: r.At, Since: r.Since,
+			Destination: string(r.Destination), Merge: r.Merge, DryRun: r.DryRun,
+		}
+		if r.ReportsPaths {
+			options.ReportPath = func(path string) { result.ReportedPaths = append(result.ReportedPaths, path) }
+		}
+		result.Copy, err = cluster.Restore(ctx, path, options)
+	case operationClone:
+		result.Copy, err = cluster.Clone(ctx, path, string(r.Destination))
+	case operationDiskUsage:
+		result.Usage, err = cluster.DiskUsage(ctx, path)
+	case operationListQuotas:
+		result.Quotas, err = cluster.ListQuotas(ctx)
+	default:
+		err = fmt.Errorf("the mount does not support the operation %q", r.Operation)
+	}
+	return err
+}
