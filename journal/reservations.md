@@ -61,3 +61,7 @@ the remainder of a block again when less than half of it is in use.
 Reads of unavailable blocks delayed other files through two queues: the cache's 128 MiB of fetches in flight, and the
 kernel's 256 background requests. A fetch now leaves the first when it runs out of nodes to ask. Leaving after a fixed
 time would also have removed the bound on a network that is merely slow.
+
+FUSE's `INTERRUPT` looked like the way to end the wait of a killed process. But it comes once, for handled signals too, and
+never for the `FLUSH` of an exiting process. A request that is 500 ms old therefore polls its thread in `/proc`. A save
+then continues without its caller, because cancelling a commit leaves its outcome unknown.

@@ -31,6 +31,7 @@ func TestOutages(t *testing.T) {
 	runCases(t, cluster,
 		testReadAndSaveWaitForStorage,
 		testAppendWaitsForMetadataAndIsSavedOnce,
+		testFatalSignalEndsBlockedCalls,
 	)
 }
 
@@ -70,6 +71,31 @@ func testAppendWaitsForMetadataAndIsSavedOnce(t *testing.T, f fixture) {
 	f.StartStoppedNodes()
 	require.NoError(t, writer.Wait())
 	require.Equal(t, "previous+appended", loadFile(t, b))
+}
+
+func testFatalSignalEndsBlockedCalls(t *testing.T, f fixture) {
+	const metric = "vulcan_client_outage_retries_total"
+	a, b := f.getPaths("file")
+	saveFile(t, a, "uncached")
+	closing, idle := startAppender(t, a), startAppender(t, a)
+	retryCounts := []int{f.readMetric(t, 0, metric), f.readMetric(t, 1, metric)}
+	require.NoError(t, f.KillNodes(f.ListNodes(localcluster.RoleStorage)))
+	closing.beginClose(t)
+	reader := exec.CommandContext(t.Context(), "cat", b)
+	require.NoError(t, reader.Start())
+	waitUntil(t, "the close and the read are blocked", func() bool {
+		return f.readMetric(t, 0, metric) > retryCounts[0] && f.readMetric(t, 1, metric) > retryCounts[1]
+	})
+	// The idle writer blocks only after the signal, when the kernel closes its descriptors.
+	for _, command := range []*exec.Cmd{closing.Cmd, idle.Cmd, reader} {
+		require.NoError(t, command.Process.Signal(unix.SIGTERM))
+		result := make(chan error, 1)
+		go func() { result <- command.Wait() }()
+		waitUntil(t, "the process has exited", func() bool { return len(result) > 0 })
+		require.ErrorContains(t, <-result, "terminated")
+	}
+	f.StartStoppedNodes()
+	waitUntil(t, "the accepted bytes are saved", func() bool { return loadFile(t, b) == "uncached+appended+appended" })
 }
 
 // appender is a process that has appended to a file, and keeps it open until its

@@ -22,6 +22,8 @@ func TestQuotas(t *testing.T) {
 		testWriteGivesEDQUOTAndAcceptedBytesAreSaved,
 		testConcurrentWritersStayWithinOvershootBound,
 		testUnlinkedFileCountsUntilItIsClosed,
+		testPreallocationReservesQuota,
+		testSmallFilesNeedNoReservationAndShowInStatfs,
 	)
 }
 
@@ -106,6 +108,38 @@ func testUnlinkedFileCountsUntilItIsClosed(t *testing.T, f fixture) {
 	require.ErrorIs(t, saveOtherFile(), unix.EDQUOT)
 	require.NoError(t, unlinked.Close())
 	waitUntil(t, "the quota is free", func() bool { return saveOtherFile() == nil })
+}
+
+func testPreallocationReservesQuota(t *testing.T, f fixture) {
+	a, b := f.createProject(t)
+	sparse := openFile(t, a+"/sparse", os.O_WRONLY|os.O_CREATE)
+	require.NoError(t, sparse.Truncate(100*projectLimitBytes))
+	require.ErrorIs(t, unix.Fallocate(int(sparse.Fd()), 0, 0, projectLimitBytes+1), unix.EDQUOT)
+
+	matrix, content := openFile(t, a+"/matrix", os.O_RDWR|os.O_CREATE), makeRandomContent(projectLimitBytes)
+	require.ErrorIs(t, matrix.Truncate(projectLimitBytes+1), unix.EDQUOT)
+	require.NoError(t, matrix.Truncate(projectLimitBytes))
+	require.ErrorIs(t, os.WriteFile(b+"/other", make([]byte, mebibyte), 0o644), unix.EDQUOT)
+	mapping := mapFile(t, matrix, projectLimitBytes, unix.PROT_READ|unix.PROT_WRITE)
+	copy(mapping, content)
+	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
+	requireSameBytes(t, content, loadFile(t, b+"/matrix"))
+}
+
+func testSmallFilesNeedNoReservationAndShowInStatfs(t *testing.T, f fixture) {
+	const fileCount, fileBytes, metric = 8, 8 << 10, "vulcan_client_reservation_calls_total"
+	a, b := f.createProject(t)
+	callCount := f.readMetric(t, 0, metric)
+	for index := range 2 * fileCount {
+		appendToFile(t, fmt.Sprint(a, "/", index%fileCount), makeRandomContent(fileBytes/2))
+	}
+	require.Equal(t, callCount, f.readMetric(t, 0, metric))
+	waitUntil(t, "statfs shows the project", func() bool {
+		status := statFileSystem(t, b)
+		blockBytes := uint64(status.Bsize)
+		return status.Blocks*blockBytes == projectLimitBytes && status.Files-status.Ffree == fileCount+1 &&
+			status.Bavail*blockBytes == projectLimitBytes-fileCount*fileBytes
+	})
 }
 
 func TestFullClusterRefusesWritesAndSavesAcceptedBytes(t *testing.T) {

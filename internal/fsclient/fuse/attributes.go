@@ -22,8 +22,8 @@ const (
 
 // GetAttr serves fstat, stat of a directory, and a read at the end of a file.
 func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
-	defer fs.metrics.recordRequest(input.Opcode, time.Now())
 	ctx, n, err := fs.beginPathRequest(&input.InHeader)
+	defer ctx.finish()
 	if err != nil {
 		return fs.toStatus(err)
 	}
@@ -100,9 +100,9 @@ func fillAttributes(attributes *namespacepb.Attributes, out *fuse.Attr) {
 
 // StatFs reports the cluster's logical capacity.
 func (fs *fileSystem) StatFs(_ <-chan struct{}, header *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
-	defer fs.metrics.recordRequest(header.Opcode, time.Now())
-	ctx, _ := fs.beginRequest(header)
-	usage, err := fs.client.Control.GetUsage(ctx)
+	ctx, n := fs.beginRequest(header)
+	defer ctx.finish()
+	usage, err := fs.client.GetUsage(ctx, n.inode.number)
 	if err != nil {
 		return fs.toStatus(err)
 	}
@@ -115,6 +115,9 @@ func (fs *fileSystem) StatFs(_ <-chan struct{}, header *fuse.InHeader, out *fuse
 		Bsize:   statfsBlockBytes,
 		Frsize:  statfsBlockBytes,
 		NameLen: namespacepb.MaxNameLength,
+	}
+	if limit := usage.InodeLimit; limit > 0 {
+		out.Files, out.Ffree = limit, limit-min(usage.InodeCount, limit)
 	}
 	fitStatfsIn32Bits(out)
 	return fuse.OK

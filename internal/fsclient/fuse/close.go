@@ -2,7 +2,6 @@ package fuse
 
 import (
 	"context"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -11,23 +10,24 @@ import (
 
 // Flush arrives for every close of a descriptor, including duplicates.
 func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status {
-	defer fs.metrics.recordRequest(input.Opcode, time.Now())
 	ctx, _ := fs.beginRequest(&input.InHeader)
+	defer ctx.finish()
 	closer := openfile.Actor{Thread: threadID(input.Pid), LockOwner: input.LockOwner}
 	return fs.toStatus(fs.fileHandles.get(input.Fh).Flush(ctx, closer))
 }
 
 // Fsync serves fsync, fdatasync and msync.
 func (fs *fileSystem) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status {
-	defer fs.metrics.recordRequest(input.Opcode, time.Now())
 	ctx, _ := fs.beginRequest(&input.InHeader)
+	defer ctx.finish()
 	return fs.toStatus(fs.fileHandles.get(input.Fh).Sync(ctx))
 }
 
 // Release arrives some time after the last descriptor and mapping are gone.
 func (fs *fileSystem) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
-	defer fs.metrics.recordRequest(input.Opcode, time.Now())
+	input.Pid = 0 // No thread waits for it.
 	ctx, _ := fs.beginRequest(&input.InHeader)
+	defer ctx.finish()
 	fs.releaseHandle(ctx, input.Fh)
 }
 

@@ -29,8 +29,8 @@ type directoryHandle struct {
 
 // OpenDir opens a directory.
 func (fs *fileSystem) OpenDir(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	defer fs.metrics.recordRequest(input.Opcode, time.Now())
 	ctx, n, err := fs.beginPathRequest(&input.InHeader)
+	defer ctx.finish()
 	if err != nil {
 		return fs.toStatus(err)
 	}
@@ -54,8 +54,8 @@ func (fs *fileSystem) ReleaseDir(input *fuse.ReleaseIn) {
 
 // ReadDir returns entries from input.Offset. Offset 0 starts a fresh listing.
 func (fs *fileSystem) ReadDir(_ <-chan struct{}, input *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	defer fs.metrics.recordRequest(input.Opcode, time.Now())
 	ctx, n := fs.beginRequest(&input.InHeader)
+	defer ctx.finish()
 	h := fs.directoryHandles.get(input.Fh)
 	h.mu.Lock()
 	defer h.mu.Unlock()

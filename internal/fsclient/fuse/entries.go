@@ -3,7 +3,6 @@ package fuse
 import (
 	"cmp"
 	"syscall"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -32,8 +31,8 @@ func (fs *fileSystem) Symlink(_ <-chan struct{}, header *fuse.InHeader, target, 
 }
 
 func (fs *fileSystem) createInode(header *fuse.InHeader, name string, create *namespacepb.Create, out *fuse.EntryOut) fuse.Status {
-	defer fs.metrics.recordRequest(header.Opcode, time.Now())
 	ctx, parent := fs.beginRequest(header)
+	defer ctx.finish()
 	create.Directory, create.Name = uint64(parent.inode.number), []byte(name)
 	caller := fs.getCaller(header)
 	result, err := fs.client.Meta.Create(ctx, caller, create)
@@ -46,15 +45,15 @@ func (fs *fileSystem) createInode(header *fuse.InHeader, name string, create *na
 
 // Readlink returns the target of a symbolic link, which never changes.
 func (fs *fileSystem) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte, fuse.Status) {
-	defer fs.metrics.recordRequest(header.Opcode, time.Now())
-	_, n := fs.beginRequest(header)
+	ctx, n := fs.beginRequest(header)
+	defer ctx.finish()
 	return n.inode.file.GetState().SymlinkTarget, fuse.OK
 }
 
 // Link adds a name for an inode.
 func (fs *fileSystem) Link(_ <-chan struct{}, input *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
-	defer fs.metrics.recordRequest(input.Opcode, time.Now())
 	ctx, parent := fs.beginRequest(&input.InHeader)
+	defer ctx.finish()
 	fs.finishPathWalk(threadID(input.Pid), requestVersionNode)
 	n := fs.nodes.get(nodeID(input.Oldnodeid))
 	result, err := fs.client.Meta.Link(ctx, fs.getCaller(&input.InHeader), &namespacepb.Link{
@@ -80,8 +79,8 @@ func (fs *fileSystem) Rmdir(_ <-chan struct{}, header *fuse.InHeader, name strin
 }
 
 func (fs *fileSystem) removeEntry(header *fuse.InHeader, name string, isDirectory bool) fuse.Status {
-	defer fs.metrics.recordRequest(header.Opcode, time.Now())
 	ctx, parent, err := fs.beginPathRequest(header)
+	defer ctx.finish()
 	previous := fs.finishPathWalk(threadID(header.Pid), requestVersionNode)
 	if err := cmp.Or(err, fs.expireEntry(header, position{parent, name}, previous)); err != nil {
 		return fs.toStatus(err)
@@ -98,8 +97,8 @@ func (fs *fileSystem) removeEntry(header *fuse.InHeader, name string, isDirector
 // Rename serves rename and renameat2.
 func (fs *fileSystem) Rename(_ <-chan struct{}, input *fuse.RenameIn, sourceName, destinationName string) fuse.Status {
 	header := &input.InHeader
-	defer fs.metrics.recordRequest(header.Opcode, time.Now())
 	ctx, sourceParent, err := fs.beginPathRequest(header)
+	defer ctx.finish()
 	source, destination := position{sourceParent, sourceName}, position{fs.nodes.get(nodeID(input.Newdir)), destinationName}
 	previous := fs.finishPathWalk(threadID(input.Pid), requestVersionNode)
 	if input.Flags&^(unix.RENAME_NOREPLACE|unix.RENAME_EXCHANGE) != 0 {

@@ -2,6 +2,7 @@ package fuse
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -16,7 +17,6 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/fsclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/entrycache"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
-	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 )
 
 const maintenanceInterval = 2 * time.Second
@@ -103,16 +103,11 @@ func (fs *fileSystem) hasOpenFiles() bool {
 	return fs.fileHandles.size.Load() > 0 || fs.directoryHandles.size.Load() > 0 || fs.releasingCount.Load() > 0
 }
 
-// beginRequest returns the context and the node of a request. The context
-// is never cancelled: a signal must not abort a mutation, and the client bounds
-// the duration of every call.
-func (fs *fileSystem) beginRequest(header *fuse.InHeader) (context.Context, *node) {
-	ctx := openfile.WithThreads(context.Background(), procfs.ThreadID(header.Pid))
-	return ctx, fs.nodes.get(nodeID(header.NodeId))
-}
-
 // toStatus converts err for the kernel, and logs it if the errno loses its cause.
 func (fs *fileSystem) toStatus(err error) fuse.Status {
+	if errors.Is(err, context.Canceled) {
+		return fuse.EINTR // The caller was killed.
+	}
 	errno := fserr.ToErrno(err)
 	if errno == syscall.EIO {
 		fs.metrics.ioErrorCount.Inc()

@@ -2,7 +2,6 @@ package fuse
 
 import (
 	"syscall"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -18,8 +17,8 @@ const maxCopyBytes = 1 << 30
 
 // Read serves read, read-ahead and page faults.
 func (fs *fileSystem) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
-	defer fs.metrics.recordRequest(input.Opcode, time.Now())
 	ctx, _ := fs.beginRequest(&input.InHeader)
+	defer ctx.finish()
 	reply := new(readReply)
 	var err error
 	// Only a read that bypasses the page cache has a lock owner.
@@ -54,8 +53,11 @@ func (r *readReply) Done() { r.borrowed.Release() }
 
 // Write serves write, and the writeback of a shared mapping.
 func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
-	defer fs.metrics.recordRequest(input.Opcode, time.Now())
+	if input.WriteFlags&fuse.WRITE_CACHE != 0 {
+		input.Pid = 0 // Writeback does not end with the thread that started it.
+	}
 	ctx, _ := fs.beginRequest(&input.InHeader)
+	defer ctx.finish()
 	h := fs.fileHandles.get(input.Fh)
 	offset := int64(input.Offset)
 	if input.Offset+uint64(len(data)) > namespacepb.MaxFileSize {
@@ -94,8 +96,8 @@ func isAppend(h *openfile.Handle, input *fuse.WriteIn) bool {
 
 // Lseek serves SEEK_DATA and SEEK_HOLE.
 func (fs *fileSystem) Lseek(_ <-chan struct{}, input *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
-	defer fs.metrics.recordRequest(input.Opcode, time.Now())
 	ctx, _ := fs.beginRequest(&input.InHeader)
+	defer ctx.finish()
 	if int64(input.Offset) < 0 {
 		return fuse.Status(syscall.ENXIO)
 	}
@@ -107,8 +109,8 @@ func (fs *fileSystem) Lseek(_ <-chan struct{}, input *fuse.LseekIn, out *fuse.Ls
 // Fallocate reserves quota, extends a file or zeroes a range.
 func (fs *fileSystem) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fuse.Status {
 	const zeroingModes = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_ZERO_RANGE
-	defer fs.metrics.recordRequest(input.Opcode, time.Now())
 	ctx, _ := fs.beginRequest(&input.InHeader)
+	defer ctx.finish()
 	switch {
 	case input.Mode&^(zeroingModes|unix.FALLOC_FL_KEEP_SIZE) != 0:
 		return fuse.ENOTSUP
@@ -126,8 +128,8 @@ func (fs *fileSystem) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fuse
 
 // CopyFileRange copies by sharing blocks.
 func (fs *fileSystem) CopyFileRange(_ <-chan struct{}, input *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
-	defer fs.metrics.recordRequest(input.Opcode, time.Now())
 	ctx, _ := fs.beginRequest(&input.InHeader)
+	defer ctx.finish()
 	if input.OffOut >= namespacepb.MaxFileSize {
 		return 0, fuse.Status(syscall.EFBIG)
 	}

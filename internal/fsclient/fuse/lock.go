@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"syscall"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -31,8 +30,8 @@ func toLock(input *fuse.LkIn) *namespacepb.Lock {
 
 // GetLk serves F_GETLK.
 func (fs *fileSystem) GetLk(_ <-chan struct{}, input *fuse.LkIn, out *fuse.LkOut) fuse.Status {
-	defer fs.metrics.recordRequest(input.Opcode, time.Now())
 	ctx, n := fs.beginRequest(&input.InHeader)
+	defer ctx.finish()
 	conflict, err := n.inode.file.GetConflictingLock(ctx, toLock(input))
 	switch {
 	case err != nil:
@@ -49,8 +48,8 @@ func (fs *fileSystem) GetLk(_ <-chan struct{}, input *fuse.LkIn, out *fuse.LkOut
 
 // SetLk serves F_SETLK, and flock with LOCK_NB.
 func (fs *fileSystem) SetLk(_ <-chan struct{}, input *fuse.LkIn) fuse.Status {
-	defer fs.metrics.recordRequest(input.Opcode, time.Now())
 	ctx, _ := fs.beginRequest(&input.InHeader)
+	defer ctx.finish()
 	err := fs.setLock(ctx, input, func() (context.Context, context.CancelFunc) {
 		// The kernel sends the RELEASE that ends a flock lock after close has returned.
 		return context.WithTimeout(ctx, openfile.CloseDelay)
@@ -63,8 +62,8 @@ func (fs *fileSystem) SetLk(_ <-chan struct{}, input *fuse.LkIn) fuse.Status {
 
 // SetLkw serves the blocking lock calls, which a signal interrupts.
 func (fs *fileSystem) SetLkw(interrupt <-chan struct{}, input *fuse.LkIn) fuse.Status {
-	defer fs.metrics.recordRequest(input.Opcode, time.Now())
 	ctx, _ := fs.beginRequest(&input.InHeader)
+	defer ctx.finish()
 	return fs.toStatus(fs.setLock(ctx, input, func() (context.Context, context.CancelFunc) {
 		return context.WithCancel(&fuse.Context{Cancel: interrupt})
 	}))

@@ -18,8 +18,8 @@ import (
 
 // Lookup resolves one path component.
 func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	defer fs.metrics.recordRequest(header.Opcode, time.Now())
 	ctx, parent, err := fs.beginPathRequest(header)
+	defer ctx.finish()
 	if err != nil {
 		return fs.toStatus(err)
 	}

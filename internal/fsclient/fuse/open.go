@@ -34,8 +34,8 @@ func getRequiredAccess(flags int) namespacepb.Access {
 
 // Open opens an existing regular file.
 func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	defer fs.metrics.recordRequest(input.Opcode, time.Now())
 	ctx, n := fs.beginRequest(&input.InHeader)
+	defer ctx.finish()
 	thread := threadID(input.Pid)
 	previous := fs.finishPathWalk(thread, requestVersionNode)
 	if thread == 0 && openfile.IsWritable(int(input.Flags)) && fs.anonymousRetries.requestPrivateNodes(n.inode.number) {
@@ -79,8 +79,8 @@ func (n *node) finishRoute(thread threadID, previous threadState) openfile.Route
 
 // Create serves O_CREAT for a name that the preceding LOOKUP found absent.
 func (fs *fileSystem) Create(_ <-chan struct{}, input *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
-	defer fs.metrics.recordRequest(input.Opcode, time.Now())
 	ctx, parent := fs.beginRequest(&input.InHeader)
+	defer ctx.finish()
 	thread := threadID(input.Pid)
 	fs.finishPathWalk(thread, requestVersionNode)
 	result, err := fs.client.Meta.Create(ctx, fs.getCaller(&input.InHeader), &namespacepb.Create{

@@ -29,7 +29,7 @@ func newEntryCache() (*entrycache.Cache, error) {
 }
 
 // beginPathRequest is beginRequest for a request that may be part of a path walk.
-func (fs *fileSystem) beginPathRequest(header *fuse.InHeader) (context.Context, *node, error) {
+func (fs *fileSystem) beginPathRequest(header *fuse.InHeader) (*requestContext, *node, error) {
 	ctx, n := fs.beginRequest(header)
 	if !fs.options.EntryCache {
 		return ctx, n, nil

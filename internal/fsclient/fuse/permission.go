@@ -116,8 +116,8 @@ func (fs *fileSystem) getPermissions(ctx context.Context, thread threadID, n *no
 
 // Access serves access(2) and chdir(2).
 func (fs *fileSystem) Access(_ <-chan struct{}, input *fuse.AccessIn) fuse.Status {
-	defer fs.metrics.recordRequest(input.Opcode, time.Now())
 	ctx, n, err := fs.beginPathRequest(&input.InHeader)
+	defer ctx.finish()
 	if err != nil {
 		return fs.toStatus(err)
 	}

@@ -15,8 +15,8 @@ import (
 
 // SetAttr serves truncate, chmod, chown and utimens.
 func (fs *fileSystem) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
-	defer fs.metrics.recordRequest(input.Opcode, time.Now())
 	ctx, n, err := fs.beginPathRequest(&input.InHeader)
+	defer ctx.finish()
 	if err != nil {
 		return fs.toStatus(err)
 	}

@@ -2,7 +2,6 @@ package fuse
 
 import (
 	"context"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -14,8 +13,8 @@ import (
 
 // GetXAttr reads an extended attribute.
 func (fs *fileSystem) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name string, buffer []byte) (uint32, fuse.Status) {
-	defer fs.metrics.recordRequest(header.Opcode, time.Now())
 	ctx, n, err := fs.beginPathRequest(header)
+	defer ctx.finish()
 	if err != nil {
 		return 0, fs.toStatus(err)
 	}
@@ -52,8 +51,8 @@ func isSupportedXattr(name string) bool {
 
 // ListXAttr lists the names of the extended attributes.
 func (fs *fileSystem) ListXAttr(_ <-chan struct{}, header *fuse.InHeader, buffer []byte) (uint32, fuse.Status) {
-	defer fs.metrics.recordRequest(header.Opcode, time.Now())
 	ctx, n, err := fs.beginPathRequest(header)
+	defer ctx.finish()
 	if err != nil {
 		return 0, fs.toStatus(err)
 	}
@@ -92,8 +91,8 @@ func (fs *fileSystem) RemoveXAttr(_ <-chan struct{}, header *fuse.InHeader, name
 }
 
 func (fs *fileSystem) changeXattr(header *fuse.InHeader, name string, change *namespacepb.SetXattr) fuse.Status {
-	defer fs.metrics.recordRequest(header.Opcode, time.Now())
 	ctx, n, err := fs.beginPathRequest(header)
+	defer ctx.finish()
 	if err != nil {
 		return fs.toStatus(err)
 	}

@@ -27,13 +27,15 @@ func (h *Handle) Flush(ctx context.Context, closer Actor) error {
 	if !hasLocks && (!h.needsSave() || h.isUnrelatedProcess(closer)) {
 		return nil
 	}
-	err := h.saveLockedWrites(ctx, owner)
-	if h.IsWritable() {
-		err = cmp.Or(err, h.Sync(ctx))
-	}
-	// The client repeats an unlock that fails, so that is no error of the close.
-	_ = f.releaseLocks(ctx, func(candidate lockOwner, _ *heldLock) bool { return candidate == owner })
-	return err
+	return f.table.runDetached(ctx, func(ctx context.Context) error {
+		err := h.saveLockedWrites(ctx, owner)
+		if h.IsWritable() {
+			err = cmp.Or(err, h.Sync(ctx))
+		}
+		// The client repeats an unlock that fails, so that is no error of the close.
+		_ = f.releaseLocks(ctx, func(candidate lockOwner, _ *heldLock) bool { return candidate == owner })
+		return err
+	})
 }
 
 // Close saves what remains, and ends the handle and its locks. In a mount it comes some time

@@ -52,6 +52,13 @@ type LockRequest struct {
 
 // SetLock serves request (F6).
 func (h *Handle) SetLock(ctx context.Context, request LockRequest) error {
+	if request.Lock.Type == namespacepb.LockType_LOCK_TYPE_UNLOCK {
+		return h.file.table.runDetached(ctx, func(ctx context.Context) error { return h.setLock(ctx, request) })
+	}
+	return h.setLock(ctx, request)
+}
+
+func (h *Handle) setLock(ctx context.Context, request LockRequest) error {
 	f, lock := h.file, request.Lock
 	h.hasRequestedLock.Store(true)
 	h.recordUser(request.Thread)

@@ -29,8 +29,7 @@ func (h *Handle) Sync(ctx context.Context) error {
 	if w == nil {
 		return nil
 	}
-	defer w.release()
-	return w.runExclusively(ctx, func() error { return w.save(ctx) })
+	return f.table.runDetached(ctx, func(ctx context.Context) error { return saveAndRelease(ctx, []*workingCopy{w}) })
 }
 
 // SyncWrite is Sync as the last step of a synchronous write, whose pages the kernel may have locked.
@@ -67,7 +66,10 @@ func (h *Handle) save(ctx context.Context) error {
 			return []*workingCopy{mapped.retainLocked(), h.copy.retainLocked()}
 		}
 	})
-	return saveAndRelease(ctx, copies)
+	if len(copies) == 0 {
+		return nil
+	}
+	return h.file.table.runDetached(ctx, func(ctx context.Context) error { return saveAndRelease(ctx, copies) })
 }
 
 // saveAndRelease saves copies, and drops a reference to each. It returns the first error.
