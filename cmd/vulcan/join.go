@@ -37,8 +37,15 @@ func newJoinCommand(options *globalOptions) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := makePathsAbsolute(&file.DataDirectory, &file.Mount.Path); err != nil {
+			paths := []*string{&file.Mount.Path}
+			for index := range file.DataDirectories {
+				paths = append(paths, &file.DataDirectories[index])
+			}
+			if err := makePathsAbsolute(paths...); err != nil {
 				return err
+			}
+			if len(file.DataDirectories) == 1 {
+				file.DataDirectory, file.DataDirectories = file.DataDirectories[0], nil
 			}
 			configPath, err := enrollment.Join(command.Context(), token, directory, name, file)
 			if err != nil {
@@ -53,7 +60,8 @@ func newJoinCommand(options *globalOptions) *cobra.Command {
 	flags.StringVar(&directory, "dir", defaultConfigDirectory, "`directory` that receives the configuration")
 	flags.StringVar(&name, "name", "", "unique `name` of the node (default HOSTNAME-ROLE)")
 	flags.StringVar(&file.Address, "address", "", "`HOST:PORT` at which others reach the node (default HOSTNAME:7400 or 7401; any port for a client)")
-	flags.StringVar(&file.DataDirectory, "data-dir", "", "`directory` of the node's state (default /var/lib/vulcan/ROLE)")
+	flags.StringArrayVar(&file.DataDirectories, "data-dir", nil,
+		"`directory` of the node's state, once per disk of a storage node (default /var/lib/vulcan/ROLE)")
 	flags.StringVar(&file.FailureDomain, "failure-domain", "", "`name` of the machine or rack that fails as one (default HOSTNAME)")
 	flags.StringVar(&file.MetricsAddress, "metrics-address", "", "`HOST:PORT` of the metrics listener (default 127.0.0.1:7410, 7411 or 7412)")
 	flags.StringVar(&file.Mount.Path, "mount-path", "", "mount `directory` of a client (default /mnt/vulcan)")

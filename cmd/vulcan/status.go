@@ -17,6 +17,7 @@ func init() { registerCommand(groupAdmin, newStatusCommand) }
 
 func newStatusCommand(options *globalOptions) *cobra.Command {
 	var wait time.Duration
+	var showsDisks bool
 	command := &cobra.Command{
 		Use:     "status",
 		Short:   "Show the cluster's health, and what to do about any problem",
@@ -31,7 +32,12 @@ func newStatusCommand(options *globalOptions) *cobra.Command {
 				} else if err != nil {
 					return err
 				}
-				if err := options.printMessage(status, func(w io.Writer) { writeStatus(w, status) }); err != nil || status.CountErrors() == 0 {
+				writeText := func(w io.Writer) {
+					if writeStatus(w, status); showsDisks {
+						writeDiskRows(w, status.StorageNodes)
+					}
+				}
+				if err := options.printMessage(status, writeText); err != nil || status.CountErrors() == 0 {
 					return err
 				}
 				return exitError{fmt.Errorf("the cluster is unhealthy (problems: %d)", status.CountErrors()), exitUnhealthy}
@@ -39,6 +45,7 @@ func newStatusCommand(options *globalOptions) *cobra.Command {
 		},
 	}
 	command.Flags().DurationVar(&wait, "wait", 2*time.Second, "how long to wait for an unhealthy cluster to become healthy")
+	command.Flags().BoolVar(&showsDisks, "disks", false, "list every disk of the storage nodes")
 	return command
 }
 
@@ -52,6 +59,9 @@ func writeStatus(w io.Writer, status *controlpb.Status) {
 		controlpb.CountUp(status.MetadataNodes), len(status.MetadataNodes), status.ShardCount, humanize.Comma(int64(usage.GetInodeCount())))
 	fmt.Fprintf(w, "Storage:   %d of %d nodes up, %s used, %s available\n",
 		controlpb.CountUp(status.StorageNodes), len(status.StorageNodes), humanize.IBytes(usage.GetUsedBytes()), humanize.IBytes(usage.GetAvailableBytes()))
+	if usableCount, totalCount := countDisks(status.StorageNodes); totalCount > len(status.StorageNodes) {
+		fmt.Fprintf(w, "Disks:     %d of %d up\n", usableCount, totalCount)
+	}
 	fmt.Fprintf(w, "Sessions:  %d\n", status.SessionCount)
 	fmt.Fprintf(w, "GC:        epoch %d, horizon %d", status.Epoch, status.Horizon)
 	if cycle := status.Cycle; cycle != nil {

@@ -106,7 +106,10 @@ type serverNode interface {
 
 // runServer runs the node that start returns until ctx ends or the node fails.
 func runServer(ctx context.Context, file *config.File, role pki.Role, start func(*process) (serverNode, error)) error {
-	if file.Address == "" || file.DataDirectory == "" {
+	if err := file.CheckDataDirectories(role); err != nil {
+		return err
+	}
+	if file.Address == "" || len(file.ListDataDirectories()) == 0 {
 		return fmt.Errorf("a %s node needs the keys address and data_directory", role)
 	}
 	return runProcess(ctx, file, role, func(p *process) error {

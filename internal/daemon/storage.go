@@ -17,7 +17,8 @@ func RunStorage(ctx context.Context, file *config.File) error {
 		return storage.Start(storage.Options{
 			Name:                     p.endpoint.Identity.Name,
 			Address:                  file.Address,
-			DataDirectory:            file.DataDirectory,
+			DataDirectories:          file.ListDataDirectories(),
+			InventoryPath:            p.getStatePath(".disks"),
 			FailureDomain:            file.FailureDomain,
 			MetaAddresses:            file.MetaAddresses,
 			Endpoint:                 p.endpoint,

@@ -29,6 +29,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
+	"github.com/vulcan-fs/vulcan/internal/storage/diskset"
 	"github.com/vulcan-fs/vulcan/internal/storage/probe"
 	"github.com/vulcan-fs/vulcan/internal/storage/redirect"
 	"github.com/vulcan-fs/vulcan/internal/storage/repair"
@@ -47,18 +48,21 @@ type Options struct {
 	// Name identifies the node in the cluster, also after its disk is replaced.
 	Name string
 	// Address is where other processes reach Endpoint.
-	Address       string
-	DataDirectory string
+	Address string
+	// DataDirectories has one directory per disk.
+	DataDirectories []string
+	// InventoryPath is diskset.Options.InventoryPath.
+	InventoryPath string
 	FailureDomain string
 	MetaAddresses []string
 	Endpoint      *rpc.Endpoint
 	Logger        *slog.Logger
 	Registerer    prometheus.Registerer
 
-	// CapacityBytes limits the node's disk use. The default is the whole disk.
+	// CapacityBytes limits the use of each disk. The default is the whole disk.
 	CapacityBytes int64
 	// BackgroundBytesPerSecond limits repair and compaction while clients use
-	// the node. The default is 64 MiB/s.
+	// the node. It is per disk, and the default is 64 MiB/s.
 	BackgroundBytesPerSecond int64
 	// ScrubPeriod is the time within which every block is reread. The default is 7 days.
 	ScrubPeriod time.Duration
@@ -69,12 +73,13 @@ type Options struct {
 // Node is a running storage node.
 type Node struct {
 	options  Options
-	store    *blockstore.Store
+	store    *diskset.Set
 	control  *controlclient.Client
 	throttle *throttle.Throttle
 	metrics  *metrics
 
-	diskProber *probe.DiskProber
+	// unannouncedChange closes when the attached disks change after the last registration.
+	unannouncedChange watch.Value[<-chan struct{}]
 
 	hotBlocks   redirect.Tracker
 	readThrough *blockcache.Cache
@@ -108,29 +113,33 @@ type membership struct {
 func Start(options Options) (*Node, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.FS = cmp.Or(options.FS, vfs.Default)
+	diskRate := cmp.Or(options.BackgroundBytesPerSecond, defaultBackgroundBytesPerSecond)
 	node := &Node{
 		options: options,
 		control: controlclient.New(controlclient.Options{
 			MetaAddresses: options.MetaAddresses, Endpoint: options.Endpoint, Logger: options.Logger,
 		}),
-		throttle:      throttle.New(cmp.Or(options.BackgroundBytesPerSecond, defaultBackgroundBytesPerSecond)),
+		throttle:      throttle.New(diskRate * int64(len(options.DataDirectories))),
 		compactionDue: make(chan struct{}, 1),
 		done:          make(chan struct{}),
 	}
 	node.lastSweep.Store(&sweepReport{})
 	node.metrics = newMetrics(options.Registerer)
 	var err error
-	node.store, err = blockstore.Open(blockstore.Options{
-		Directory:     options.DataDirectory,
-		FS:            options.FS,
-		CapacityBytes: options.CapacityBytes,
-		Logger:        options.Logger,
-		OnCorrupt:     node.handleCorruptCopy,
+	node.store, err = diskset.Open(diskset.Options{
+		Directories:   options.DataDirectories,
+		InventoryPath: options.InventoryPath,
+		Store: blockstore.Options{
+			FS:            options.FS,
+			CapacityBytes: options.CapacityBytes,
+			Logger:        options.Logger,
+			OnCorrupt:     node.handleCorruptCopy,
+		},
 	})
 	if err != nil {
 		return nil, err
 	}
-	node.diskProber = probe.NewDiskProber(node.store, options.Logger)
+	node.unannouncedChange.Store(node.store.WatchDisks())
 	node.readThrough = node.newReadThroughCache()
 	node.registerGauges()
 	node.registerHandlers()
@@ -172,7 +181,8 @@ func (node *Node) run(ctx context.Context) error {
 	node.options.Logger.Info("storage node registered", "id", registration.NodeID())
 
 	var workers sync.WaitGroup
-	workers.Go(func() { node.diskProber.Run(ctx) })
+	workers.Go(func() { node.store.Run(ctx) })
+	workers.Go(func() { node.announceDiskChanges(ctx, registration) })
 	workers.Go(func() { member.peerProber.Run(ctx) })
 	workers.Go(func() { member.repairer.Run(ctx) })
 	workers.Go(func() { node.runSweeps(ctx, member) })
@@ -180,7 +190,7 @@ func (node *Node) run(ctx context.Context) error {
 	workers.Go(func() { clustertime.FollowLeader(ctx, node.control) })
 	workers.Go(func() {
 		scrub.Run(ctx, scrub.Options{
-			Store:      node.store,
+			Disks:      node.store,
 			Period:     cmp.Or(node.options.ScrubPeriod, defaultScrubPeriod),
 			Logger:     node.options.Logger,
 			Registerer: node.options.Registerer,

@@ -68,8 +68,9 @@ func startCluster(t *testing.T, nodeCount int) *testCluster {
 		node := &testNode{id: uint32(candidate.ID), disk: vfs.NewMem()}
 		var err error
 		node.Node, err = Start(Options{
-			Name: strconv.Itoa(int(node.id)), Address: candidate.Address, DataDirectory: dataDirectory, MetaAddresses: []string{controlAddress},
-			Endpoint: endpoints[node.id-1], Logger: slog.New(slog.DiscardHandler), FS: errorfs.Wrap(node.disk, errorfs.InjectorFunc(node.injectFault)),
+			Name: strconv.Itoa(int(node.id)), Address: candidate.Address, DataDirectories: []string{dataDirectory},
+			MetaAddresses: []string{controlAddress},
+			Endpoint:      endpoints[node.id-1], Logger: slog.New(slog.DiscardHandler), FS: errorfs.Wrap(node.disk, errorfs.InjectorFunc(node.injectFault)),
 		})
 		require.NoError(t, err)
 		t.Cleanup(func() { require.NoError(t, node.Close()) })

@@ -10,6 +10,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/watch"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
 	"github.com/vulcan-fs/vulcan/internal/storage/repair"
 )
 
@@ -38,6 +39,7 @@ func (node *Node) runSweeps(ctx context.Context, member *membership) {
 	var ownedVersion ids.MapVersion
 	for {
 		cycle, nextCycle := member.registration.WatchCycle()
+		disksChanged := node.store.WatchDisks()
 		var retry <-chan time.Time
 		if cycle != nil {
 			if clusterMap := node.control.Map(); clusterMap.RepairVersion() != ownedVersion {
@@ -52,7 +54,11 @@ func (node *Node) runSweeps(ctx context.Context, member *membership) {
 		case <-ctx.Done():
 			return
 		case <-nextCycle:
+		case <-disksChanged:
 		case <-retry:
+		}
+		if isClosed(disksChanged) {
+			member.repairer.SetAudit(repair.Audit{}) // The last audit may have counted a detached disk.
 		}
 	}
 }
@@ -135,9 +141,18 @@ func (node *Node) compactForLoad(ctx context.Context) (isPostponed bool, err err
 	return true, node.compactStore(ctx, false, node.throttle.Wait)
 }
 
-// compactStore tolerates less garbage as the disk fills, and none on a full one.
+// compactStore compacts all disks in parallel.
 func (node *Node) compactStore(ctx context.Context, isThorough bool, pace func(context.Context, int) error) error {
-	usage, err := node.store.GetUsage()
+	return node.store.ForEachDisk(ctx, func(ctx context.Context, store *blockstore.Store) error {
+		return compactDisk(ctx, store, isThorough, pace)
+	})
+}
+
+// compactDisk tolerates less garbage as the disk fills, and none on a full one.
+func compactDisk(
+	ctx context.Context, store *blockstore.Store, isThorough bool, pace func(context.Context, int) error,
+) error {
+	usage, err := store.GetUsage()
 	if err != nil {
 		return err
 	}
@@ -149,5 +164,5 @@ func (node *Node) compactStore(ctx context.Context, isThorough bool, pace func(c
 	if isThorough {
 		maxGarbageBytes = min(maxGarbageBytes, usage.LiveBytes/liveBytesPerGarbageByte)
 	}
-	return node.store.Compact(ctx, maxGarbageBytes, pace)
+	return store.Compact(ctx, maxGarbageBytes, pace)
 }

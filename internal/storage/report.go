@@ -35,8 +35,9 @@ func (node *Node) buildReport() *controlpb.StorageReport {
 		SweptBlockCount: lastSweep.blockCount,
 		SweptBytes:      lastSweep.byteCount,
 		ServedBytes:     node.metrics.getBytes.Load(),
+		Disks:           buildDiskReports(node.store),
 	}
-	disk := node.diskProber.GetCondition()
+	disk := node.store.GetCondition()
 	report.DiskFault, report.DiskLatencyNanoseconds = disk.Fault, int64(disk.Latency)
 	report.LoadBytesPerSecond = disk.LoadBytesPerSecond
 	if err != nil {
@@ -50,6 +51,9 @@ func (node *Node) buildReport() *controlpb.StorageReport {
 		report.RequestedBlockCount, report.AuditedVersion = uint64(status.RequestedCount), uint64(status.AuditedVersion)
 		report.UnavailableBlockCount = uint64(status.UnavailableCount)
 		report.Transfers = member.peerProber.ListReports()
+	}
+	if isClosed(node.unannouncedChange.Load()) {
+		report.CleanVersion, report.AuditedVersion = 0, 0 // Both may count on the blocks of a detached disk.
 	}
 	return report
 }
@@ -100,10 +104,13 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 }
 
 func (node *Node) registerGauges() {
+	if node.options.Registerer != nil {
+		node.options.Registerer.MustRegister(diskCollector{node.store})
+	}
 	factory := promauto.With(node.options.Registerer)
 	addGauge := func(name, help string, getValue func(blockstore.Usage) int64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, func() float64 {
-			usage, _ := node.store.GetUsage() // A store that is rebuilding its index shows zeros.
+			usage, _ := node.store.GetUsage() // A disk that does not answer counts with its last values.
 			return float64(getValue(usage))
 		})
 	}

@@ -17,7 +17,7 @@ import (
 type Registration struct {
 	client      *Client
 	nodeID      ids.NodeID
-	address     string
+	request     *controlpb.RegisterStorageRequest
 	incarnation string
 	getReport   func() *controlpb.StorageReport
 	cycle       watch.Value[*controlpb.GCCycle]
@@ -52,7 +52,7 @@ func (c *Client) RegisterStorage(
 	registration := &Registration{
 		client:      c,
 		nodeID:      ids.NodeID(response.NodeId),
-		address:     request.Address,
+		request:     request,
 		incarnation: response.Map.GetIncarnation(),
 		getReport:   getReport,
 		done:        make(chan struct{}),
@@ -60,6 +60,23 @@ func (c *Client) RegisterStorage(
 	ctx, registration.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	go registration.runHeartbeats(ctx)
 	return registration, nil
+}
+
+// RegisterAgain announces that the node's blocks have changed as they can in a restart.
+// It retries until it succeeds or ctx ends.
+func (r *Registration) RegisterAgain(ctx context.Context) {
+	request := r.request.CloneVT()
+	request.ClusterId = r.client.Map().ClusterID()
+	for ctx.Err() == nil {
+		response, err := Call(ctx, r.client, controlpb.RegisterStorage, request)
+		if err == nil {
+			err = r.client.ApplyMap(response.Map)
+		}
+		if err == nil {
+			return
+		}
+		r.client.pauseAfterFailure(ctx, "register the storage node again", err)
+	}
 }
 
 // NodeID returns the id of the storage node.
@@ -98,7 +115,7 @@ func (r *Registration) sendHeartbeat(ctx context.Context) error {
 	report.NewestFormat = uint32(version.NewestFormat)
 	response, err := Poll(ctx, r.client, controlpb.Heartbeat, &controlpb.HeartbeatRequest{
 		NodeId:          uint32(r.nodeID),
-		Address:         r.address,
+		Address:         r.request.Address,
 		Incarnation:     r.incarnation,
 		Report:          report,
 		KnownMapVersion: r.client.getMapVersion(),

@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
@@ -33,11 +34,13 @@ type File struct {
 	// Address is where other processes reach this one.
 	Address string `toml:"address,omitempty"`
 	// ListenAddress defaults to Address.
-	ListenAddress  string     `toml:"listen_address,omitempty"`
-	DataDirectory  string     `toml:"data_directory,omitempty"`
-	FailureDomain  string     `toml:"failure_domain,omitempty"`
-	MetricsAddress string     `toml:"metrics_address,omitempty"`
-	LogLevel       slog.Level `toml:"log_level,omitempty"`
+	ListenAddress string `toml:"listen_address,omitempty"`
+	DataDirectory string `toml:"data_directory,omitempty"`
+	// DataDirectories replaces DataDirectory on a storage node with several disks.
+	DataDirectories []string   `toml:"data_directories,omitempty"`
+	FailureDomain   string     `toml:"failure_domain,omitempty"`
+	MetricsAddress  string     `toml:"metrics_address,omitempty"`
+	LogLevel        slog.Level `toml:"log_level,omitempty"`
 
 	Meta    Meta    `toml:"meta,omitempty"`
 	Storage Storage `toml:"storage,omitempty"`
@@ -74,7 +77,38 @@ func Load(path string) (*File, error) {
 }
 
 func (f *File) listPathFields() []*string {
-	return []*string{&f.CredentialsFile, &f.AuthorityFile, &f.DataDirectory, &f.Mount.Path, &f.Client.DiskCacheDirectory}
+	fields := []*string{
+		&f.CredentialsFile, &f.AuthorityFile, &f.DataDirectory, &f.Mount.Path, &f.Client.DiskCacheDirectory,
+	}
+	for index := range f.DataDirectories {
+		fields = append(fields, &f.DataDirectories[index])
+	}
+	return fields
+}
+
+// ListDataDirectories returns the value of data_directory or of data_directories.
+func (f *File) ListDataDirectories() []string {
+	if f.DataDirectory != "" {
+		return []string{f.DataDirectory}
+	}
+	return f.DataDirectories
+}
+
+// CheckDataDirectories returns an error unless a process of the given role can use data_directories.
+func (f *File) CheckDataDirectories(role pki.Role) error {
+	if len(f.DataDirectories) > 0 && role != pki.RoleStorage {
+		return fmt.Errorf("only a storage node takes several data directories, but the role is %s", role)
+	}
+	if len(f.DataDirectories) > 0 && f.DataDirectory != "" {
+		return errors.New("data_directory and data_directories are both set; move the former into the list")
+	}
+	for index, directory := range f.DataDirectories {
+		isSamePath := func(other string) bool { return filepath.Clean(other) == filepath.Clean(directory) }
+		if directory == "" || slices.ContainsFunc(f.DataDirectories[:index], isSamePath) {
+			return fmt.Errorf("data_directories has the empty or repeated path %q", directory)
+		}
+	}
+	return nil
 }
 
 // Validate checks the keys that every role shares.

@@ -51,7 +51,9 @@ func applyDefaults(file config.File, role pki.Role, host string) config.File {
 	if addressHost, port, _ := net.SplitHostPort(file.Address); net.ParseIP(addressHost) == nil {
 		file.ListenAddress = ":" + port
 	}
-	file.DataDirectory = cmp.Or(file.DataDirectory, filepath.Join(defaultDataRoot, defaults.stem))
+	if len(file.ListDataDirectories()) == 0 {
+		file.DataDirectory = filepath.Join(defaultDataRoot, defaults.stem)
+	}
 	file.FailureDomain = cmp.Or(file.FailureDomain, host)
 	return file
 }
@@ -66,6 +68,9 @@ func Join(ctx context.Context, token *Token, directory, name string, file config
 		return "", err
 	}
 	role := token.Identity.GrantedRole
+	if err := file.CheckDataDirectories(role); err != nil {
+		return "", err
+	}
 	stem := roleDefaults[role].stem
 	file.MetaAddresses = token.MetaAddresses
 	member := &Member{Config: applyDefaults(file, role, host)}

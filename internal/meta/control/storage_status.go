@@ -17,6 +17,7 @@ func (l *leader) checkStorage(problems *problemList, current health) {
 	problems.checkWritableNodes(current)
 	problems.checkDownNodes(current, l.policy)
 	problems.checkProbes(current, l.storageFaults.Load())
+	problems.checkDataDirectories(current)
 	problems.checkRepair(current)
 }
 
@@ -97,6 +98,26 @@ func (p *problemList) checkProbes(current health, faults faultRecords) {
 	reportNames(p.addError, "transfers between storage nodes fail", links,
 		"check the links, MTU and firewalls between them")
 	reportNames(p.addWarning, "storage nodes are slow, but stay in use", slow, "check their load, disks and links")
+}
+
+// checkDataDirectories adds the failed and the slow disks of nodes that have working ones.
+func (p *problemList) checkDataDirectories(current health) {
+	var failed, slow []string
+	for _, storage := range current.storage {
+		latencyLimit := max(slowFactor*storage.report.GetDiskLatencyNanoseconds(), int64(controlpb.MinSlowLatency))
+		for _, disk := range storage.report.GetDisks() {
+			switch {
+			case !storage.isUp:
+			case disk.Fault != "":
+				failed = append(failed, fmt.Sprintf("%s:%s (%.200s)", storage.node.Name, disk.Directory, disk.Fault))
+			case disk.LatencyNanoseconds > latencyLimit:
+				slow = append(slow, storage.node.Name+":"+disk.Directory)
+			}
+		}
+	}
+	reportNames(p.addWarning, "disks are unusable, and repair restores their blocks on other disks", failed,
+		"mount an empty disk at the same path, without a restart; keep the old one until 'vulcan fsck' passes")
+	reportNames(p.addWarning, "disks are far slower than the others of their node", slow, "check or replace them")
 }
 
 func (p *problemList) checkRepair(current health) {

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 )
@@ -15,19 +14,10 @@ import (
 const (
 	// Above cheapGarbageFraction, compaction frees more than it copies.
 	cheapGarbageFraction = 0.5
-	// maxRoundBlockCount bounds the memory of one round of compaction, which
-	// lists the live blocks of its victims with one scan of the index.
-	maxRoundBlockCount = 200_000
 	// One append of relocated records is limited to these sizes.
 	maxRelocationBytes = 2 << 20
 	maxRelocationCount = 256
 )
-
-// liveBlock is an index entry with its key.
-type liveBlock struct {
-	hash block.Hash
-	entry
-}
 
 // Compact returns the space of deleted blocks to the disk. It rewrites every
 // segment that is mostly garbage, and then the next emptiest ones until at most
@@ -41,17 +31,10 @@ func (store *Store) Compact(ctx context.Context, maxGarbageBytes int64, pace fun
 	}
 	defer store.release()
 	segments := store.index.copySegments()
-	for victims := selectVictims(segments, maxGarbageBytes); len(victims) > 0; {
-		roundSize, blockCount := 1, segments[victims[0]].liveCount
-		for ; roundSize < len(victims); roundSize++ {
-			if blockCount += segments[victims[roundSize]].liveCount; blockCount > maxRoundBlockCount {
-				break
-			}
-		}
-		if err := store.compactRound(ctx, victims[:roundSize], pace); err != nil {
+	for victims := range splitRounds(selectVictims(segments, maxGarbageBytes), segments) {
+		if err := store.compactRound(ctx, victims, pace); err != nil {
 			return err
 		}
-		victims = victims[roundSize:]
 	}
 	return nil
 }
@@ -97,7 +80,8 @@ func selectVictims(segments map[segmentID]segmentState, maxGarbageBytes int64) [
 }
 
 func (store *Store) compactRound(ctx context.Context, victims []segmentID, pace func(context.Context, int) error) error {
-	liveBlocks, err := store.sealVictims(victims)
+	store.sealSegments(func(id segmentID) bool { return slices.Contains(victims, id) })
+	liveBlocks, err := store.index.listLiveBlocks(victims)
 	if err != nil {
 		return err
 	}
@@ -117,38 +101,6 @@ func (store *Store) compactRound(ctx context.Context, victims []segmentID, pace 
 		emptied = append(emptied, victim)
 	}
 	return store.removeSegments(ctx, emptied)
-}
-
-// sealVictims stops appends to the victims and returns their live blocks in
-// file order. It asks the index, so a damaged record header loses nothing.
-func (store *Store) sealVictims(victims []segmentID) (map[segmentID][]liveBlock, error) {
-	liveBlocks := make(map[segmentID][]liveBlock, len(victims))
-	for _, victim := range victims {
-		liveBlocks[victim] = nil
-	}
-	isVictim := func(id segmentID) bool {
-		_, ok := liveBlocks[id]
-		return ok
-	}
-	store.sealSegments(isVictim)
-
-	var remainingCount int64
-	for id, state := range store.index.copySegments() {
-		if isVictim(id) {
-			remainingCount += state.liveCount
-		}
-	}
-	err := store.index.scan(block.Hash{}, func(hash block.Hash, existing entry) bool {
-		if isVictim(existing.segment) {
-			liveBlocks[existing.segment] = append(liveBlocks[existing.segment], liveBlock{hash, existing})
-			remainingCount--
-		}
-		return remainingCount > 0
-	})
-	for _, blocks := range liveBlocks {
-		slices.SortFunc(blocks, func(left, right liveBlock) int { return cmp.Compare(left.offset, right.offset) })
-	}
-	return liveBlocks, err
 }
 
 func (store *Store) sealSegments(isSelected func(segmentID) bool) {
@@ -227,7 +179,7 @@ func (store *Store) raiseStampFloor() error {
 	if highest <= store.stampFloor {
 		return nil
 	}
-	if err := store.stampFloorMarker.Move(strconv.FormatUint(uint64(highest), 10)); err != nil {
+	if err := MoveMarker(store.stampFloorMarker, strconv.FormatUint(uint64(highest), 10)); err != nil {
 		return err
 	}
 	store.stampFloor = highest

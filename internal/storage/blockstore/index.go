@@ -75,7 +75,8 @@ type index struct {
 }
 
 // openIndex opens the index at path. onDamage is called if it turns out to be corrupt.
-func openIndex(fileSystem vfs.FS, path string, logger *slog.Logger, onDamage func()) (*index, error) {
+func openIndex(fileSystem vfs.FS, path string, logger pebbleLogger, onDamage func()) (_ *index, err error) {
+	defer recoverSyncFailure(&err)
 	options := &pebble.Options{
 		FS:                 vfs.OnDiskFull(pacedFS{fileSystem}, func() { time.Sleep(diskFullDelay) }),
 		FormatMajorVersion: pebble.FormatColumnarBlocks,
@@ -87,9 +88,9 @@ func openIndex(fileSystem vfs.FS, path string, logger *slog.Logger, onDamage fun
 		L0CompactionThreshold:       8,
 		L0StopWritesThreshold:       64,
 		MemTableStopWritesThreshold: 4,
-		Logger:                      pebbleLogger{logger},
+		Logger:                      logger,
 		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
-			logger.Error("block index is corrupt", "path", info.Path, "error", info.Details)
+			logger.logger.Error("block index is corrupt", "path", info.Path, "error", info.Details)
 			onDamage()
 		}},
 	}
@@ -99,7 +100,7 @@ func openIndex(fileSystem vfs.FS, path string, logger *slog.Logger, onDamage fun
 	if err != nil {
 		return nil, err
 	}
-	if fileSystem == vfs.Default {
+	if vfs.Root(fileSystem) == vfs.Default {
 		// Pebble's files are readable by all users, and a hash reveals that a known file is stored.
 		if err := os.Chmod(path, 0o700); err != nil {
 			return nil, errors.Join(err, db.Close())
@@ -314,7 +315,11 @@ func decodeVarints(encoded []byte, fields []uint64) error {
 }
 
 // pebbleLogger sends Pebble's messages to slog.
-type pebbleLogger struct{ logger *slog.Logger }
+type pebbleLogger struct {
+	logger *slog.Logger
+	// onFatalError must not return.
+	onFatalError func(error)
+}
 
 func (adapter pebbleLogger) Infof(format string, arguments ...any) {
 	adapter.logger.Debug(fmt.Sprintf(format, arguments...))
@@ -325,7 +330,7 @@ func (adapter pebbleLogger) Errorf(format string, arguments ...any) {
 }
 
 func (adapter pebbleLogger) Fatalf(format string, arguments ...any) {
-	panic(fmt.Sprintf(format, arguments...))
+	adapter.onFatalError(fmt.Errorf(format, arguments...))
 }
 
 // pacedFS delays the failure to create a file. Pebble repeats a failed flush at once,

@@ -45,23 +45,43 @@ func getFirstHash(mark placement.Mark) (hash block.Hash) {
 // while a page is processed. An error is the last value yielded.
 func (store *Store) ListPages(firstGroup, lastGroup placement.Group, pageSize int) iter.Seq2[[]Info, error] {
 	return func(yield func([]Info, error) bool) {
-		first := getFirstHash(firstGroup.FirstMark())
-		for {
-			// One extra block is the start of the next page.
-			blocks, err := store.list(first, lastGroup, pageSize+1)
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			if len(blocks) == 0 {
-				return
-			}
-			first = blocks[len(blocks)-1].Hash
-			if !yield(blocks[:min(len(blocks), pageSize)], nil) || len(blocks) <= pageSize {
+		for pager := store.NewPager(firstGroup, lastGroup, pageSize); !pager.IsFinished(); {
+			blocks, err := pager.ReadPage()
+			if err == nil && len(blocks) == 0 || !yield(blocks, err) {
 				return
 			}
 		}
 	}
+}
+
+// Pager is ListPages for a caller that requests each page.
+type Pager struct {
+	store      *Store
+	nextHash   block.Hash
+	lastGroup  placement.Group
+	pageSize   int
+	isFinished bool
+}
+
+// NewPager returns a Pager at the start of firstGroup. It does no I/O.
+func (store *Store) NewPager(firstGroup, lastGroup placement.Group, pageSize int) *Pager {
+	return &Pager{store: store, nextHash: getFirstHash(firstGroup.FirstMark()), lastGroup: lastGroup, pageSize: pageSize}
+}
+
+// IsFinished reports whether ReadPage has returned the last page or an error.
+func (pager *Pager) IsFinished() bool { return pager.isFinished }
+
+// ReadPage returns the next page. Only the last one can be empty.
+func (pager *Pager) ReadPage() ([]Info, error) {
+	// One extra block is the start of the next page.
+	blocks, err := pager.store.list(pager.nextHash, pager.lastGroup, pager.pageSize+1)
+	if pager.isFinished = err != nil || len(blocks) <= pager.pageSize; err != nil {
+		return nil, err
+	}
+	if !pager.isFinished {
+		pager.nextHash, blocks = blocks[pager.pageSize].Hash, blocks[:pager.pageSize]
+	}
+	return blocks, nil
 }
 
 func (store *Store) list(first block.Hash, lastGroup placement.Group, limit int) ([]Info, error) {

@@ -33,6 +33,9 @@ func (store *Store) GetActivity() Activity {
 // and read back, and each appender that has failed works again. A lack of space or of
 // descriptors is no fault of the disk.
 func (store *Store) ProbeDisk() error {
+	if fatalError := store.fatalError.Load(); fatalError != nil {
+		return *fatalError
+	}
 	if err := store.acquire(); err != nil {
 		return err
 	}
@@ -53,6 +56,16 @@ func (store *Store) ProbeDisk() error {
 		}
 	}
 	return err
+}
+
+// handleFatalError never returns, because Pebble must not continue after a fatal error.
+func (store *Store) handleFatalError(err error) {
+	if !store.options.SurvivesFatalErrors {
+		panic(err)
+	}
+	store.options.Logger.Error("block index failed permanently", "error", err)
+	store.fatalError.Store(&err)
+	select {}
 }
 
 func rewritePage(file vfs.File) (err error) {

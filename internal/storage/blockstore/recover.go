@@ -112,7 +112,9 @@ func (store *Store) recoverIndex() (err error) {
 	if err := store.loadStampFloor(); err != nil {
 		return err
 	}
-	if store.index, err = openIndex(fs, store.getIndexPath(), store.options.Logger, func() { watch.Notify(store.indexDamaged) }); err != nil {
+	logger := pebbleLogger{store.options.Logger, store.handleFatalError}
+	store.index, err = openIndex(fs, store.getIndexPath(), logger, func() { watch.Notify(store.indexDamaged) })
+	if err != nil {
 		return err
 	}
 	isComplete, err := store.index.isComplete()

@@ -40,6 +40,9 @@ const (
 	checkpointInterval = 30 * time.Second
 )
 
+// LockFileName is the file in a store's directory that keeps out a second process.
+const LockFileName = "LOCK"
+
 // Options configures a Store. Only Directory is required.
 type Options struct {
 	Directory string
@@ -53,6 +56,9 @@ type Options struct {
 	Logger       *slog.Logger
 	// OnCorrupt is called, and must not block, when a copy is found to be bad.
 	OnCorrupt func(block.Hash)
+	// SurvivesFatalErrors is for a process with other stores. After an error from which the
+	// index cannot recover, there is then no panic: ProbeDisk fails, and other calls may hang.
+	SurvivesFatalErrors bool
 }
 
 // Info describes a stored block.
@@ -92,6 +98,8 @@ type Store struct {
 	// uncheckpointedBytes counts the records that recovery would replay.
 	uncheckpointedBytes atomic.Int64
 	rebuildCount        atomic.Int64
+	// fatalError is set once the index has failed permanently.
+	fatalError atomic.Pointer[error]
 	// writtenBytes and readBytes are the fields of Activity.
 	writtenBytes, readBytes atomic.Uint64
 
@@ -128,7 +136,7 @@ func (store *Store) openDirectory() (err error) {
 	if store.space, err = computeSpaceLimits(store.options); err != nil {
 		return err
 	}
-	if store.lock, err = fs.Lock(fs.PathJoin(directory, "LOCK")); err != nil {
+	if store.lock, err = fs.Lock(fs.PathJoin(directory, LockFileName)); err != nil {
 		return err
 	}
 	if store.writeBuffers, err = mapWriteBuffers(); err != nil {

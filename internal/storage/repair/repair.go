@@ -40,6 +40,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
+	"github.com/vulcan-fs/vulcan/internal/storage/sweep"
 	"github.com/vulcan-fs/vulcan/internal/storage/throttle"
 )
 
@@ -67,10 +68,20 @@ type MapSource interface {
 	WaitForMap(ctx context.Context, version ids.MapVersion) (*placement.Map, error)
 }
 
+// Store is the part of a blockstore.Store or diskset.Set that repair uses.
+type Store interface {
+	sweep.Store
+	Put(hash block.Hash, data []byte, stamp ids.Epoch, hint blockstore.CacheHint) (ids.Epoch, error)
+	RaiseStamps(blocks []blockstore.Info) ([]bool, error)
+	Verify(hash block.Hash) (blockstore.Info, error)
+	HasMark(mark placement.Mark) (bool, error)
+	GetUsage() (blockstore.Usage, error)
+}
+
 // Options configures a Repairer. Only Registerer may be nil.
 type Options struct {
 	NodeID   ids.NodeID
-	Store    *blockstore.Store
+	Store    Store
 	Maps     MapSource
 	Pool     *rpc.Pool
 	Throttle *throttle.Throttle

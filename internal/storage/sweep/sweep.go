@@ -8,6 +8,7 @@ package sweep
 
 import (
 	"context"
+	"iter"
 	"math/rand/v2"
 	"slices"
 
@@ -34,9 +35,16 @@ type MarkSource interface {
 	FetchMarks(ctx context.Context, cycle *controlpb.GCCycle, groups []placement.Group) ([]placement.Mark, error)
 }
 
+// Store is the part of a blockstore.Store or diskset.Set that a sweep uses.
+type Store interface {
+	ListGroups() ([]placement.Group, error)
+	ListPages(firstGroup, lastGroup placement.Group, pageSize int) iter.Seq2[[]blockstore.Info, error]
+	Delete(hashes []block.Hash, condition func(blockstore.Info) bool) ([]blockstore.Info, error)
+}
+
 // Sweeper applies the cycles of the garbage collector to one store.
 type Sweeper struct {
-	Store *blockstore.Store
+	Store Store
 	Marks MarkSource
 }
 
@@ -108,7 +116,7 @@ func (sweeper Sweeper) FindGarbage(ctx context.Context, cycle *controlpb.GCCycle
 
 // sweep is the state of one call of Sweep.
 type sweep struct {
-	store       *blockstore.Store
+	store       Store
 	horizon     ids.Epoch
 	ownedGroups []placement.Group
 	result      Result

@@ -24,6 +24,7 @@ var cycle = &controlpb.GCCycle{Epoch: 12, Horizon: horizon}
 // fixture is a store and the marks of cycle.
 type fixture struct {
 	Sweeper
+	store  *blockstore.Store
 	t      *testing.T
 	marked []storagetest.Block
 	// beforeFetch runs at the start of each FetchMarks and may fail it.
@@ -34,7 +35,7 @@ func newFixture(t *testing.T) *fixture {
 	store, err := blockstore.Open(blockstore.Options{Directory: "/data", FS: vfs.NewMem()})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, store.Close()) })
-	result := &fixture{t: t, beforeFetch: func() error { return nil }}
+	result := &fixture{store: store, t: t, beforeFetch: func() error { return nil }}
 	result.Sweeper = Sweeper{Store: store, Marks: result}
 	return result
 }
@@ -55,7 +56,7 @@ func (fixture *fixture) FetchMarks(_ context.Context, _ *controlpb.GCCycle, grou
 
 func (fixture *fixture) putBlocks(stamp ids.Epoch, blocks ...storagetest.Block) {
 	for _, written := range blocks {
-		_, err := fixture.Store.Put(written.Hash, written.Data, stamp, blockstore.BypassCache)
+		_, err := fixture.store.Put(written.Hash, written.Data, stamp, blockstore.BypassCache)
 		require.NoError(fixture.t, err)
 	}
 }
@@ -63,7 +64,7 @@ func (fixture *fixture) putBlocks(stamp ids.Epoch, blocks ...storagetest.Block) 
 func (fixture *fixture) requireStored(expected bool, blocks ...storagetest.Block) {
 	fixture.t.Helper()
 	for _, written := range blocks {
-		_, err := fixture.Store.Lookup(written.Hash)
+		_, err := fixture.store.Lookup(written.Hash)
 		require.Equal(fixture.t, expected, err == nil, "block %s: %v", written.Hash, err)
 	}
 }
