@@ -66,6 +66,10 @@ groups:
         expr: increase(vulcan_control_history_discarded_bytes_total[1h]) > 0
         labels: { severity: warning }
         annotations: { summary: "History was discarded early for lack of space. vulcan status names the projects." }
+      - alert: VulcanStorageDiskFailed
+        expr: vulcan_storage_disk_failed > 0
+        labels: { severity: warning }
+        annotations: { summary: "The disk of {{ $labels.directory }} on {{ $labels.instance }} is unusable." }
       - alert: VulcanCorruptBlocks
         expr: increase(vulcan_storage_corrupt_blocks_total[1h]) > 0
         labels: { severity: warning }
