@@ -18,6 +18,7 @@ func init() {
 type pathUsage struct {
 	Path string `json:"path"`
 	client.Usage
+	rawPath
 }
 
 func newDiskUsageCommand(global *globalOptions) *cobra.Command {
@@ -36,7 +37,7 @@ The cluster stores three copies of each block.` + selfServiceHelp,
 				if err != nil {
 					return err
 				}
-				usages = append(usages, pathUsage{path, usage})
+				usages = append(usages, pathUsage{path, usage, newRawPath(path)})
 			}
 			return global.printResult(usages, func(output io.Writer) { writeUsages(output, usages) })
 		}),

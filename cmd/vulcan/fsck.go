@@ -30,7 +30,8 @@ copies. The cluster stays in use. The exit code is 0 if nothing is damaged, and
 				if _ = bar.Finish(); err != nil {
 					return err
 				}
-				if err := options.printResult(report, func(w io.Writer) { writeFsckReport(w, report) }); err != nil || report.ProblemCount == 0 {
+				err = options.printResult(newFsckOutput(report), func(w io.Writer) { writeFsckReport(w, report) })
+				if err != nil || report.ProblemCount == 0 {
 					return err
 				}
 				return exitError{fmt.Errorf("the file system is damaged (problems: %d)", report.ProblemCount), exitUnhealthy}
@@ -41,9 +42,28 @@ copies. The cluster stays in use. The exit code is 0 if nothing is damaged, and
 	return command
 }
 
+type fsckProblem struct {
+	fsck.Problem
+	rawPath
+}
+
+// fsckOutput is the JSON form of a report.
+type fsckOutput struct {
+	*fsck.Report
+	Problems []fsckProblem `json:"problems"`
+}
+
+func newFsckOutput(report *fsck.Report) fsckOutput {
+	output := fsckOutput{report, make([]fsckProblem, len(report.Problems))}
+	for index, problem := range report.Problems {
+		output.Problems[index] = fsckProblem{problem, newRawPath(problem.Path)}
+	}
+	return output
+}
+
 func writeFsckReport(w io.Writer, report *fsck.Report) {
 	for _, problem := range report.Problems {
-		fmt.Fprintf(w, "%s: %q: %s\n", problem.Kind, problem.Path, problem.Description)
+		fmt.Fprintf(w, "%s: %q: %s\n", problem.Kind, problem.Path, escapeText(problem.Description))
 	}
 	for _, node := range report.UnreachableNodes {
 		fmt.Fprintf(w, "unreachable: %s\n", node)

@@ -23,12 +23,15 @@ type listedEntry struct {
 	Size             int64     `json:"size"`
 	ModificationTime time.Time `json:"modification_time"`
 	*client.Attributes
+	rawPath
 }
 
 func newListCommand(global *globalOptions) *cobra.Command {
 	var isLong, isRecursive bool
 	printEntry := func(path string, info fs.FileInfo) error {
-		entry := listedEntry{path, info.Mode().String(), info.Size(), info.ModTime(), info.Sys().(*client.Attributes)}
+		entry := listedEntry{
+			path, info.Mode().String(), info.Size(), info.ModTime(), info.Sys().(*client.Attributes), newRawPath(path),
+		}
 		return global.printResult(entry, func(output io.Writer) {
 			if isLong {
 				fmt.Fprintf(output, "%s %3d %5d %5d %12d %s ",

@@ -53,9 +53,9 @@ func runCommandLine(ctx context.Context, arguments []string) int {
 		code = exitCancelled
 	}
 	if options.json {
-		_ = json.NewEncoder(os.Stderr).Encode(map[string]any{"error": err.Error(), "code": code})
+		_ = json.NewEncoder(os.Stderr).Encode(map[string]any{"error": formatError(err), "code": code})
 	} else {
-		fmt.Fprintln(os.Stderr, "vulcan:", err)
+		fmt.Fprintln(os.Stderr, "vulcan:", formatError(err))
 	}
 	return code
 }

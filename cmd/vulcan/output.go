@@ -6,12 +6,8 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strconv"
-	"strings"
 	"text/tabwriter"
 	"time"
-	"unicode"
-	"unicode/utf8"
 
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
@@ -65,14 +61,6 @@ func (o *globalOptions) printCopyResult(verb string, result client.CopyResult) e
 func formatTreeSize(fileCount, directoryCount, byteCount int64) string {
 	return fmt.Sprintf("%s and %s (%s)", english.Plural(int(fileCount), "file", ""),
 		english.Plural(int(directoryCount), "directory", "directories"), humanize.IBytes(uint64(byteCount)))
-}
-
-// formatPath quotes a path that would not print as itself on one line.
-func formatPath(path string) string {
-	if !utf8.ValidString(path) || strings.ContainsFunc(path, unicode.IsControl) {
-		return strconv.Quote(path)
-	}
-	return path
 }
 
 // newTableWriter aligns tab-separated columns. The caller must flush it.

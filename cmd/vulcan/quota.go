@@ -61,6 +61,11 @@ func newQuotaRemoveCommand(global *globalOptions) *cobra.Command {
 	}
 }
 
+type listedQuota struct {
+	client.Quota
+	rawPath
+}
+
 func newQuotaListCommand(global *globalOptions) *cobra.Command {
 	return &cobra.Command{
 		Use:   "list",
@@ -74,7 +79,11 @@ can read, show those that you can reach through a local mount.`,
 			if err != nil {
 				return err
 			}
-			return global.printResult(quotas, func(output io.Writer) { writeQuotas(output, quotas) })
+			listed := make([]listedQuota, len(quotas))
+			for index, quota := range quotas {
+				listed[index] = listedQuota{quota, newRawPath(quota.Path)}
+			}
+			return global.printResult(listed, func(output io.Writer) { writeQuotas(output, quotas) })
 		}),
 	}
 }

@@ -8,12 +8,14 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/vulcan-fs/vulcan/client"
+	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 )
 
 func init() {
@@ -62,8 +64,8 @@ is reported, and the exit code is then 1.` + selfServiceHelp,
 const instantFormats = `RFC 3339, local "YYYY-MM-DD HH:MM:SS", or an age such as 90m`
 
 func parseInstant(text string) (time.Time, error) {
-	if age, err := time.ParseDuration(text); err == nil {
-		return time.Now().Add(-age.Abs()), nil
+	if age, err := config.ParseDuration(strings.TrimPrefix(text, "-")); err == nil {
+		return time.Now().Add(-age), nil
 	}
 	for _, layout := range []string{time.RFC3339, time.DateTime, "2006-01-02T15:04:05", "2006-01-02 15:04"} {
 		if instant, err := time.ParseInLocation(layout, text, time.Local); err == nil && !instant.IsZero() {
@@ -102,7 +104,7 @@ func runRestore(
 	}
 	for _, failure := range incomplete.Failures {
 		pathErr, _ := errors.AsType[*fs.PathError](failure)
-		fmt.Fprintf(os.Stderr, "vulcan: restore %s: %v\n", formatPath(pathErr.Path), pathErr.Err)
+		fmt.Fprintf(os.Stderr, "vulcan: restore %s: %s\n", formatPath(pathErr.Path), formatError(pathErr.Err))
 	}
 	return fmt.Errorf("the restore is incomplete: %s", english.Plural(len(incomplete.Failures), "failure", ""))
 }

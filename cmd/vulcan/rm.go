@@ -22,7 +22,7 @@ func newRemoveCommand(global *globalOptions) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return global.printResult(pathUsage{path, usage}, func(output io.Writer) {
+			return global.printResult(pathUsage{path, usage, newRawPath(path)}, func(output io.Writer) {
 				fmt.Fprintf(output, "%s has %s\n", formatPath(path), formatTreeSize(usage.FileCount, usage.DirectoryCount, usage.LogicalBytes))
 			})
 		}

@@ -70,6 +70,7 @@ unhealthy or damaged (status, fsck), 130 cancelled.`,
 		command.GroupID = registered.group
 		root.AddCommand(command)
 	}
+	wrapDurationFlags(root)
 	return root
 }
 

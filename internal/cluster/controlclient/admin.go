@@ -22,10 +22,12 @@ func (c *Client) GetStatus(ctx context.Context) (*controlpb.Status, error) {
 }
 
 // WaitUntilHealthy returns the first status without an error, or the last one
-// within timeout.
+// within timeout. It also waits while the control group has no leader.
 func (c *Client) WaitUntilHealthy(ctx context.Context, timeout time.Duration) (*controlpb.Status, error) {
 	for deadline := time.Now().Add(timeout); ; ctxtime.Sleep(ctx, statusPollInterval) {
-		if status, err := c.GetStatus(ctx); err != nil || status.CountErrors() == 0 || time.Now().After(deadline) {
+		status, err := c.GetStatus(ctx)
+		isUnhealthy := fserr.Is(err, fserr.Unavailable) || err == nil && status.CountErrors() > 0
+		if !isUnhealthy || ctx.Err() != nil || time.Now().After(deadline) {
 			return status, err
 		}
 	}

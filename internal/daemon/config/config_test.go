@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
@@ -36,6 +37,10 @@ func TestErrorNamesTheKey(t *testing.T) {
 		minimalText + "[storage]\nsize = 1":               `line 4: unknown key "storage.size"`,
 		minimalText + "[storage]\ncapacity = \"1,5 TB\"":  "capacity",
 		minimalText + "[storage]\ncapacity = -1":          "capacity",
+		minimalText + "[storage]\ncapacity = 28":          "storage.capacity: the size 28 needs a unit",
+		minimalText + "[storage]\ncapacity = \"1.5\"":     "needs a unit",
+		minimalText + "[meta]\nretention = \"-7d\"":       "retention",
+		minimalText + "[meta]\nretention = \"300000d\"":   "retention",
 		minimalText + "[client]\ntimeout = 60":            "timeout",
 		minimalText + "address = \"host\"":                `address has "host"`,
 		minimalText + "address = 7400":                    "address",
@@ -45,6 +50,17 @@ func TestErrorNamesTheKey(t *testing.T) {
 	} {
 		_, err := parseFile([]byte(text))
 		require.ErrorContains(t, err, expected, text)
+	}
+}
+
+func TestDurationUnits(t *testing.T) {
+	for text, expected := range map[string]time.Duration{
+		"7d": 168 * time.Hour, "1w": 168 * time.Hour, "1.5d": 36 * time.Hour, "1d12h": 36 * time.Hour,
+		"1.5h": 90 * time.Minute, "250ms": 250 * time.Millisecond, "0": 0,
+	} {
+		file, err := parseFile([]byte(minimalText + "[meta]\nretention = '" + text + "'"))
+		require.NoError(t, err, text)
+		require.Equal(t, expected, file.Meta.Retention.Duration, text)
 	}
 }
 

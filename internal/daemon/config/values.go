@@ -8,7 +8,12 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/xhit/go-str2duration/v2"
 )
+
+// minUnitlessBytes is the least size, other than 0, that a file may give without a unit.
+// The author of a smaller number almost certainly meant a larger unit than bytes.
+const minUnitlessBytes = 1 << 20
 
 // Duration is a non-negative duration with a unit, such as "90s". It is a
 // struct so that a bare number is refused instead of read as nanoseconds.
@@ -18,10 +23,17 @@ type Duration struct {
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (d *Duration) UnmarshalText(text []byte) (err error) {
-	if d.Duration, err = time.ParseDuration(string(text)); err != nil || d.Duration < 0 {
-		return fmt.Errorf("%q is not a duration such as \"90s\" or \"24h\"", text)
+	d.Duration, err = ParseDuration(string(text))
+	return err
+}
+
+// ParseDuration is like time.ParseDuration, but adds the units d (24 hours) and w, and refuses a negative value.
+func ParseDuration(text string) (time.Duration, error) {
+	duration, err := str2duration.ParseDuration(text)
+	if err != nil || duration < 0 {
+		return 0, fmt.Errorf(`%q is not a duration such as "90s", "24h" or "7d"`, text)
 	}
-	return nil
+	return duration, nil
 }
 
 // MarshalText implements encoding.TextMarshaler.
@@ -37,11 +49,21 @@ type ByteSize struct {
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (s *ByteSize) UnmarshalText(text []byte) error {
+	if number, err := strconv.ParseFloat(strings.TrimSpace(string(text)), 64); err == nil && requiresUnit(number) {
+		return fmt.Errorf(`the size %[1]v needs a unit, such as "%[1]v GiB" or "%[1]v B"`, string(text))
+	}
 	return s.Set(string(text))
+}
+
+func requiresUnit(byteCount float64) bool {
+	return byteCount > 0 && byteCount < minUnitlessBytes
 }
 
 // MarshalText implements encoding.TextMarshaler.
 func (s ByteSize) MarshalText() ([]byte, error) {
+	if requiresUnit(float64(s.Bytes)) {
+		return []byte(s.String() + " B"), nil
+	}
 	return []byte(s.String()), nil
 }
 
