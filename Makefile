@@ -3,12 +3,16 @@ MODULE := github.com/vulcan-fs/vulcan
 GOLANGCI_LINT_VERSION := v2.15.0
 TOOLS := $(shell go env GOPATH)/bin/vulcan-tools
 GOLANGCI_LINT := $(TOOLS)/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
-SHELL_SCRIPTS := .ci/run packaging/build-deb packaging/mount.vulcan $(wildcard scripts/*)
+SHELL_SCRIPTS := .ci/run packaging/build-packages packaging/mount.vulcan $(wildcard scripts/*)
 
-.PHONY: build test test-dependencies test-unit test-cluster lint deb proto
+.PHONY: build install test test-dependencies test-unit test-cluster lint deb rpm proto
 
+# Without cgo the binary is static, so it runs whatever C library a system has.
 build:
 	CGO_ENABLED=0 go build -o bin/vulcan ./cmd/vulcan
+
+install:
+	CGO_ENABLED=0 go install ./cmd/vulcan
 
 # Needs root, which the tests use to mount, switch users and create network namespaces.
 test: test-dependencies
@@ -32,8 +36,8 @@ lint: $(GOLANGCI_LINT)
 $(GOLANGCI_LINT):
 	GOBIN=$(@D) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
 
-deb: build
-	packaging/build-deb bin/vulcan dist
+deb rpm: build
+	packaging/build-packages bin/vulcan dist $@
 
 # Needs protoc (Debian: protobuf-compiler). Imports are relative to internal/rpc/proto.
 proto:
