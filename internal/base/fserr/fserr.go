@@ -42,6 +42,8 @@ const (
 	Invalid Kind = 12
 	// Denied means that the caller's certificate does not permit the call.
 	Denied Kind = 13
+	// Partitioned means that a directory is split, and the caller must address its partitions.
+	Partitioned Kind = 14
 )
 
 var kindNames = [...]string{
@@ -59,6 +61,7 @@ var kindNames = [...]string{
 	Overloaded:     "overloaded",
 	Invalid:        "invalid request",
 	Denied:         "denied",
+	Partitioned:    "the directory is split",
 }
 
 func (kind Kind) String() string {

@@ -241,10 +241,12 @@ type ListNameSpansRequest struct {
 	// If not empty, only this name.
 	Name []byte `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// The previous response's cursor.
-	Cursor        []byte  `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	Caller        *Caller `protobuf:"bytes,4,opt,name=caller,proto3" json:"caller,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Cursor []byte  `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Caller *Caller `protobuf:"bytes,4,opt,name=caller,proto3" json:"caller,omitempty"`
+	// As in ReadDirectoryRequest.
+	IsPartitionRead bool `protobuf:"varint,50,opt,name=is_partition_read,json=isPartitionRead,proto3" json:"is_partition_read,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListNameSpansRequest) Reset() {
@@ -303,6 +305,13 @@ func (x *ListNameSpansRequest) GetCaller() *Caller {
 		return x.Caller
 	}
 	return nil
+}
+
+func (x *ListNameSpansRequest) GetIsPartitionRead() bool {
+	if x != nil {
+		return x.IsPartitionRead
+	}
+	return false
 }
 
 type ListNameSpansResponse struct {
@@ -970,12 +979,13 @@ const file_namespacepb_history_proto_rawDesc = "" +
 	"\x06end_ns\x18\x03 \x01(\x10R\x05endNs\x12\x19\n" +
 	"\bstart_ns\x18\x04 \x01(\x10R\astartNs\x120\n" +
 	"\x05cause\x18\x05 \x01(\x0e2\x1a.vulcan.namespace.EndCauseR\x05cause\x123\n" +
-	"\aremover\x18\x06 \x01(\v2\x19.vulcan.namespace.RemoverR\aremover\"\x92\x01\n" +
+	"\aremover\x18\x06 \x01(\v2\x19.vulcan.namespace.RemoverR\aremover\"\xbe\x01\n" +
 	"\x14ListNameSpansRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\fR\x06cursor\x120\n" +
-	"\x06caller\x18\x04 \x01(\v2\x18.vulcan.namespace.CallerR\x06caller\"\xae\x01\n" +
+	"\x06caller\x18\x04 \x01(\v2\x18.vulcan.namespace.CallerR\x06caller\x12*\n" +
+	"\x11is_partition_read\x182 \x01(\bR\x0fisPartitionRead\"\xae\x01\n" +
 	"\x15ListNameSpansResponse\x120\n" +
 	"\x05spans\x18\x01 \x03(\v2\x1a.vulcan.namespace.NameSpanR\x05spans\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12*\n" +

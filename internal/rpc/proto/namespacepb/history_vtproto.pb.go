@@ -72,6 +72,7 @@ func (m *ListNameSpansRequest) CloneVT() *ListNameSpansRequest {
 	r := new(ListNameSpansRequest)
 	r.Directory = m.Directory
 	r.Caller = m.Caller.CloneVT()
+	r.IsPartitionRead = m.IsPartitionRead
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -403,6 +404,9 @@ func (this *ListNameSpansRequest) EqualVT(that *ListNameSpansRequest) bool {
 		return false
 	}
 	if !this.Caller.EqualVT(that.Caller) {
+		return false
+	}
+	if this.IsPartitionRead != that.IsPartitionRead {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -874,6 +878,18 @@ func (m *ListNameSpansRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsPartitionRead {
+		i--
+		if m.IsPartitionRead {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Caller != nil {
 		size, err := m.Caller.MarshalToSizedBufferVT(dAtA[:i])
@@ -1533,6 +1549,9 @@ func (m *ListNameSpansRequest) SizeVT() (n int) {
 	if m.Caller != nil {
 		l = m.Caller.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsPartitionRead {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2205,6 +2224,26 @@ func (m *ListNameSpansRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPartitionRead", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPartitionRead = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

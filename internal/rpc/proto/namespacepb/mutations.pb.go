@@ -1,7 +1,7 @@
 // The Mutate call. Send it to the leader of MutateRequest.GetRoutingInode's
 // slot; that leader drives any other shard that the operation involves.
 //
-// An error of the kind POSIX, Fenced, NotFound, Conflict or Invalid is the
+// An error of the kind POSIX, Fenced, NotFound, Conflict, Partitioned or Invalid is the
 // definite result, and the mutation changed nothing. After Unavailable, NotLeader
 // or Overloaded, retry under the same MutationID. After SessionExpired the
 // outcome of earlier attempts is unknown.
@@ -686,8 +686,10 @@ type Rename struct {
 	// Advances the ctime of a source inode on the destination's shard too. Log
 	// entries of release 0.1.0 lack it.
 	TouchesSource bool `protobuf:"varint,8,opt,name=touches_source,json=touchesSource,proto3" json:"touches_source,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Attributes.partition_of of source_directory.
+	SourcePartitionOf uint64 `protobuf:"varint,50,opt,name=source_partition_of,json=sourcePartitionOf,proto3" json:"source_partition_of,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Rename) Reset() {
@@ -774,6 +776,13 @@ func (x *Rename) GetTouchesSource() bool {
 		return x.TouchesSource
 	}
 	return false
+}
+
+func (x *Rename) GetSourcePartitionOf() uint64 {
+	if x != nil {
+		return x.SourcePartitionOf
+	}
+	return 0
 }
 
 // SetAttributes is chmod, chown and utimens. To truncate, use Commit.
@@ -1417,7 +1426,7 @@ const file_namespacepb_mutations_proto_rawDesc = "" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12!\n" +
 	"\fis_directory\x18\x03 \x01(\bR\visDirectory\x123\n" +
-	"\aremover\x18\x0f \x01(\v2\x19.vulcan.namespace.RemoverR\aremover\"\xd0\x02\n" +
+	"\aremover\x18\x0f \x01(\v2\x19.vulcan.namespace.RemoverR\aremover\"\x80\x03\n" +
 	"\x06Rename\x12)\n" +
 	"\x10source_directory\x18\x01 \x01(\x04R\x0fsourceDirectory\x12\x1f\n" +
 	"\vsource_name\x18\x02 \x01(\fR\n" +
@@ -1429,7 +1438,8 @@ const file_namespacepb_mutations_proto_rawDesc = "" +
 	"\bexchange\x18\x06 \x01(\bR\bexchange\x128\n" +
 	"\vsource_hint\x18\a \x01(\v2\x17.vulcan.namespace.EntryR\n" +
 	"sourceHint\x12%\n" +
-	"\x0etouches_source\x18\b \x01(\bR\rtouchesSource\"c\n" +
+	"\x0etouches_source\x18\b \x01(\bR\rtouchesSource\x12.\n" +
+	"\x13source_partition_of\x182 \x01(\x04R\x11sourcePartitionOf\"c\n" +
 	"\rSetAttributes\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12<\n" +
 	"\achanges\x18\x02 \x01(\v2\".vulcan.namespace.AttributeChangesR\achanges\"\x96\x05\n" +

@@ -248,6 +248,7 @@ func (m *Rename) CloneVT() *Rename {
 	r.Exchange = m.Exchange
 	r.SourceHint = m.SourceHint.CloneVT()
 	r.TouchesSource = m.TouchesSource
+	r.SourcePartitionOf = m.SourcePartitionOf
 	if rhs := m.SourceName; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -913,6 +914,9 @@ func (this *Rename) EqualVT(that *Rename) bool {
 		return false
 	}
 	if this.TouchesSource != that.TouchesSource {
+		return false
+	}
+	if this.SourcePartitionOf != that.SourcePartitionOf {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1806,6 +1810,13 @@ func (m *Rename) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SourcePartitionOf != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourcePartitionOf))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.TouchesSource {
 		i--
 		if m.TouchesSource {
@@ -2686,6 +2697,9 @@ func (m *Rename) SizeVT() (n int) {
 	}
 	if m.TouchesSource {
 		n += 2
+	}
+	if m.SourcePartitionOf != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SourcePartitionOf))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4516,6 +4530,25 @@ func (m *Rename) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TouchesSource = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourcePartitionOf", wireType)
+			}
+			m.SourcePartitionOf = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourcePartitionOf |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

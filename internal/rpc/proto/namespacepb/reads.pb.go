@@ -31,8 +31,11 @@ type ReadOptions struct {
 	Session uint64 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
 	// A follower may answer.
 	AllowsFollower bool `protobuf:"varint,2,opt,name=allows_follower,json=allowsFollower,proto3" json:"allows_follower,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The client can complete the state of a split directory. Release 0.3.0 cannot, and
+	// gets the kind Partitioned instead of that state.
+	SupportsPartitions bool `protobuf:"varint,14,opt,name=supports_partitions,json=supportsPartitions,proto3" json:"supports_partitions,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReadOptions) Reset() {
@@ -75,6 +78,13 @@ func (x *ReadOptions) GetSession() uint64 {
 func (x *ReadOptions) GetAllowsFollower() bool {
 	if x != nil {
 		return x.AllowsFollower
+	}
+	return false
+}
+
+func (x *ReadOptions) GetSupportsPartitions() bool {
+	if x != nil {
+		return x.SupportsPartitions
 	}
 	return false
 }
@@ -511,12 +521,14 @@ type ReadDirectoryRequest struct {
 	// Exclusive; empty for the first page.
 	AfterName []byte `protobuf:"bytes,2,opt,name=after_name,json=afterName,proto3" json:"after_name,omitempty"`
 	// 0 or anything above MaxPageEntries means MaxPageEntries.
-	Limit         uint32       `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	WithStates    bool         `protobuf:"varint,4,opt,name=with_states,json=withStates,proto3" json:"with_states,omitempty"`
-	Caller        *Caller      `protobuf:"bytes,5,opt,name=caller,proto3" json:"caller,omitempty"`
-	Options       *ReadOptions `protobuf:"bytes,6,opt,name=options,proto3" json:"options,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Limit      uint32       `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	WithStates bool         `protobuf:"varint,4,opt,name=with_states,json=withStates,proto3" json:"with_states,omitempty"`
+	Caller     *Caller      `protobuf:"bytes,5,opt,name=caller,proto3" json:"caller,omitempty"`
+	Options    *ReadOptions `protobuf:"bytes,6,opt,name=options,proto3" json:"options,omitempty"`
+	// The client reads every partition. Otherwise a split directory gives the kind Partitioned.
+	IsPartitionRead bool `protobuf:"varint,50,opt,name=is_partition_read,json=isPartitionRead,proto3" json:"is_partition_read,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReadDirectoryRequest) Reset() {
@@ -589,6 +601,13 @@ func (x *ReadDirectoryRequest) GetOptions() *ReadOptions {
 		return x.Options
 	}
 	return nil
+}
+
+func (x *ReadDirectoryRequest) GetIsPartitionRead() bool {
+	if x != nil {
+		return x.IsPartitionRead
+	}
+	return false
 }
 
 type DirectoryEntry struct {
@@ -1529,10 +1548,11 @@ var File_namespacepb_reads_proto protoreflect.FileDescriptor
 
 const file_namespacepb_reads_proto_rawDesc = "" +
 	"\n" +
-	"\x17namespacepb/reads.proto\x12\x10vulcan.namespace\x1a\x17namespacepb/types.proto\"P\n" +
+	"\x17namespacepb/reads.proto\x12\x10vulcan.namespace\x1a\x17namespacepb/types.proto\"\x81\x01\n" +
 	"\vReadOptions\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12'\n" +
-	"\x0fallows_follower\x18\x02 \x01(\bR\x0eallowsFollower\"N\n" +
+	"\x0fallows_follower\x18\x02 \x01(\bR\x0eallowsFollower\x12/\n" +
+	"\x13supports_partitions\x18\x0e \x01(\bR\x12supportsPartitions\"N\n" +
 	"\tReadHints\x12\x1b\n" +
 	"\tis_shared\x18\x01 \x01(\bR\bisShared\x12$\n" +
 	"\x0eis_leader_busy\x18\x02 \x01(\bR\fisLeaderBusy\"\xcf\x01\n" +
@@ -1559,7 +1579,7 @@ const file_namespacepb_reads_proto_rawDesc = "" +
 	"\x10GetInodesRequest\x12\x16\n" +
 	"\x06inodes\x18\x01 \x03(\x04R\x06inodes\"I\n" +
 	"\x11GetInodesResponse\x124\n" +
-	"\x06states\x18\x01 \x03(\v2\x1c.vulcan.namespace.InodeStateR\x06states\"\xf5\x01\n" +
+	"\x06states\x18\x01 \x03(\v2\x1c.vulcan.namespace.InodeStateR\x06states\"\xa1\x02\n" +
 	"\x14ReadDirectoryRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x1d\n" +
 	"\n" +
@@ -1568,7 +1588,8 @@ const file_namespacepb_reads_proto_rawDesc = "" +
 	"\vwith_states\x18\x04 \x01(\bR\n" +
 	"withStates\x120\n" +
 	"\x06caller\x18\x05 \x01(\v2\x18.vulcan.namespace.CallerR\x06caller\x127\n" +
-	"\aoptions\x18\x06 \x01(\v2\x1d.vulcan.namespace.ReadOptionsR\aoptions\"\x87\x01\n" +
+	"\aoptions\x18\x06 \x01(\v2\x1d.vulcan.namespace.ReadOptionsR\aoptions\x12*\n" +
+	"\x11is_partition_read\x182 \x01(\bR\x0fisPartitionRead\"\x87\x01\n" +
 	"\x0eDirectoryEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12-\n" +
 	"\x05entry\x18\x02 \x01(\v2\x17.vulcan.namespace.EntryR\x05entry\x122\n" +

@@ -27,6 +27,7 @@ func (m *ReadOptions) CloneVT() *ReadOptions {
 	r := new(ReadOptions)
 	r.Session = m.Session
 	r.AllowsFollower = m.AllowsFollower
+	r.SupportsPartitions = m.SupportsPartitions
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -194,6 +195,7 @@ func (m *ReadDirectoryRequest) CloneVT() *ReadDirectoryRequest {
 	r.WithStates = m.WithStates
 	r.Caller = m.Caller.CloneVT()
 	r.Options = m.Options.CloneVT()
+	r.IsPartitionRead = m.IsPartitionRead
 	if rhs := m.AfterName; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -580,6 +582,9 @@ func (this *ReadOptions) EqualVT(that *ReadOptions) bool {
 	if this.AllowsFollower != that.AllowsFollower {
 		return false
 	}
+	if this.SupportsPartitions != that.SupportsPartitions {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -804,6 +809,9 @@ func (this *ReadDirectoryRequest) EqualVT(that *ReadDirectoryRequest) bool {
 		return false
 	}
 	if !this.Options.EqualVT(that.Options) {
+		return false
+	}
+	if this.IsPartitionRead != that.IsPartitionRead {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1290,6 +1298,16 @@ func (m *ReadOptions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SupportsPartitions {
+		i--
+		if m.SupportsPartitions {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.AllowsFollower {
 		i--
 		if m.AllowsFollower {
@@ -1757,6 +1775,18 @@ func (m *ReadDirectoryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsPartitionRead {
+		i--
+		if m.IsPartitionRead {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Options != nil {
 		size, err := m.Options.MarshalToSizedBufferVT(dAtA[:i])
@@ -2667,6 +2697,9 @@ func (m *ReadOptions) SizeVT() (n int) {
 	if m.AllowsFollower {
 		n += 2
 	}
+	if m.SupportsPartitions {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2843,6 +2876,9 @@ func (m *ReadDirectoryRequest) SizeVT() (n int) {
 	if m.Options != nil {
 		l = m.Options.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsPartitionRead {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3233,6 +3269,26 @@ func (m *ReadOptions) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AllowsFollower = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportsPartitions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SupportsPartitions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4413,6 +4469,26 @@ func (m *ReadDirectoryRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPartitionRead", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPartitionRead = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -155,7 +155,13 @@ type Attributes struct {
 	// A posix.ACL, or empty. mode overrides its owner, mask and other entries.
 	AccessAcl []byte `protobuf:"bytes,15,opt,name=access_acl,json=accessAcl,proto3" json:"access_acl,omitempty"`
 	// Directories only: the posix.ACL that new entries inherit, or empty.
-	DefaultAcl    []byte `protobuf:"bytes,16,opt,name=default_acl,json=defaultAcl,proto3" json:"default_acl,omitempty"`
+	DefaultAcl []byte `protobuf:"bytes,16,opt,name=default_acl,json=defaultAcl,proto3" json:"default_acl,omitempty"`
+	// Split directories only: the hidden directory inodes that store the names which did
+	// not exist at the split. It never changes.
+	Partitions []uint64 `protobuf:"varint,50,rep,packed,name=partitions,proto3" json:"partitions,omitempty"`
+	// Partitions only: the split directory. A partition has a copy of its mode, owner,
+	// ACLs and project. Its mtime is 0 until one of its entries changes.
+	PartitionOf   uint64 `protobuf:"varint,51,opt,name=partition_of,json=partitionOf,proto3" json:"partition_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -300,6 +306,20 @@ func (x *Attributes) GetDefaultAcl() []byte {
 		return x.DefaultAcl
 	}
 	return nil
+}
+
+func (x *Attributes) GetPartitions() []uint64 {
+	if x != nil {
+		return x.Partitions
+	}
+	return nil
+}
+
+func (x *Attributes) GetPartitionOf() uint64 {
+	if x != nil {
+		return x.PartitionOf
+	}
+	return 0
 }
 
 // Extent maps the file range [offset, offset+length) to the range
@@ -1153,7 +1173,7 @@ var File_namespacepb_types_proto protoreflect.FileDescriptor
 
 const file_namespacepb_types_proto_rawDesc = "" +
 	"\n" +
-	"\x17namespacepb/types.proto\x12\x10vulcan.namespace\"\xd0\x03\n" +
+	"\x17namespacepb/types.proto\x12\x10vulcan.namespace\"\x93\x04\n" +
 	"\n" +
 	"Attributes\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x12\n" +
@@ -1176,7 +1196,11 @@ const file_namespacepb_types_proto_rawDesc = "" +
 	"\n" +
 	"access_acl\x18\x0f \x01(\fR\taccessAcl\x12\x1f\n" +
 	"\vdefault_acl\x18\x10 \x01(\fR\n" +
-	"defaultAcl\"\xa8\x01\n" +
+	"defaultAcl\x12\x1e\n" +
+	"\n" +
+	"partitions\x182 \x03(\x04R\n" +
+	"partitions\x12!\n" +
+	"\fpartition_of\x183 \x01(\x04R\vpartitionOf\"\xa8\x01\n" +
 	"\x06Extent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x04R\x06length\x12\x12\n" +

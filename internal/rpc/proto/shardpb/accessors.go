@@ -55,6 +55,8 @@ func (step *Step) GetInode() ids.Inode {
 		inode = action.RemoveDirectory
 	case *Step_CheckOwner:
 		inode = action.CheckOwner
+	case *Step_UpdatePartition:
+		inode = action.UpdatePartition.GetPartition()
 	}
 	return ids.Inode(inode)
 }

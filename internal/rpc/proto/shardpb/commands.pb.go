@@ -76,7 +76,7 @@ func (x PrepareRequest_Mode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use PrepareRequest_Mode.Descriptor instead.
 func (PrepareRequest_Mode) EnumDescriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{7, 0}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{8, 0}
 }
 
 type Command struct {
@@ -508,7 +508,9 @@ type Mutation struct {
 	// A step was prepared with expects_refusal, so the transaction must not commit.
 	ExpectsRefusal bool `protobuf:"varint,6,opt,name=expects_refusal,json=expectsRefusal,proto3" json:"expects_refusal,omitempty"`
 	// If set, `prepared` is a prediction, and the entry places intents or has no effect.
-	Staging       *Staging `protobuf:"bytes,8,opt,name=staging,proto3" json:"staging,omitempty"`
+	Staging *Staging `protobuf:"bytes,8,opt,name=staging,proto3" json:"staging,omitempty"`
+	// If set, the leader itself is the requester, and request has neither id nor operation.
+	Split         *SplitDirectory `protobuf:"bytes,50,opt,name=split,proto3" json:"split,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -599,6 +601,66 @@ func (x *Mutation) GetStaging() *Staging {
 	return nil
 }
 
+func (x *Mutation) GetSplit() *SplitDirectory {
+	if x != nil {
+		return x.Split
+	}
+	return nil
+}
+
+// SplitDirectory gives a directory one partition in each slot, unless it is split already.
+type SplitDirectory struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Directory     uint64                 `protobuf:"varint,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	Slots         []uint32               `protobuf:"varint,2,rep,packed,name=slots,proto3" json:"slots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SplitDirectory) Reset() {
+	*x = SplitDirectory{}
+	mi := &file_shardpb_commands_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SplitDirectory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SplitDirectory) ProtoMessage() {}
+
+func (x *SplitDirectory) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_commands_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SplitDirectory.ProtoReflect.Descriptor instead.
+func (*SplitDirectory) Descriptor() ([]byte, []int) {
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SplitDirectory) GetDirectory() uint64 {
+	if x != nil {
+		return x.Directory
+	}
+	return 0
+}
+
+func (x *SplitDirectory) GetSlots() []uint32 {
+	if x != nil {
+		return x.Slots
+	}
+	return nil
+}
+
 // Decide ends a staged transaction.
 type Decide struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -611,7 +673,7 @@ type Decide struct {
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_shardpb_commands_proto_msgTypes[4]
+	mi := &file_shardpb_commands_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -623,7 +685,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[4]
+	mi := &file_shardpb_commands_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -636,7 +698,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{4}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Decide) GetTransaction() *Transaction {
@@ -670,7 +732,7 @@ type SetLeases struct {
 
 func (x *SetLeases) Reset() {
 	*x = SetLeases{}
-	mi := &file_shardpb_commands_proto_msgTypes[5]
+	mi := &file_shardpb_commands_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +744,7 @@ func (x *SetLeases) String() string {
 func (*SetLeases) ProtoMessage() {}
 
 func (x *SetLeases) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[5]
+	mi := &file_shardpb_commands_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +757,7 @@ func (x *SetLeases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLeases.ProtoReflect.Descriptor instead.
 func (*SetLeases) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{5}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SetLeases) GetSharedKeyHashes() []uint64 {
@@ -735,7 +797,7 @@ type ForgetDecisions struct {
 
 func (x *ForgetDecisions) Reset() {
 	*x = ForgetDecisions{}
-	mi := &file_shardpb_commands_proto_msgTypes[6]
+	mi := &file_shardpb_commands_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +809,7 @@ func (x *ForgetDecisions) String() string {
 func (*ForgetDecisions) ProtoMessage() {}
 
 func (x *ForgetDecisions) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[6]
+	mi := &file_shardpb_commands_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +822,7 @@ func (x *ForgetDecisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetDecisions.ProtoReflect.Descriptor instead.
 func (*ForgetDecisions) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{6}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ForgetDecisions) GetTransactions() []*Transaction {
@@ -794,7 +856,7 @@ type PrepareRequest struct {
 
 func (x *PrepareRequest) Reset() {
 	*x = PrepareRequest{}
-	mi := &file_shardpb_commands_proto_msgTypes[7]
+	mi := &file_shardpb_commands_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -806,7 +868,7 @@ func (x *PrepareRequest) String() string {
 func (*PrepareRequest) ProtoMessage() {}
 
 func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[7]
+	mi := &file_shardpb_commands_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -819,7 +881,7 @@ func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareRequest.ProtoReflect.Descriptor instead.
 func (*PrepareRequest) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{7}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PrepareRequest) GetGroup() uint32 {
@@ -905,7 +967,7 @@ type PrepareResponse struct {
 
 func (x *PrepareResponse) Reset() {
 	*x = PrepareResponse{}
-	mi := &file_shardpb_commands_proto_msgTypes[8]
+	mi := &file_shardpb_commands_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +979,7 @@ func (x *PrepareResponse) String() string {
 func (*PrepareResponse) ProtoMessage() {}
 
 func (x *PrepareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[8]
+	mi := &file_shardpb_commands_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +992,7 @@ func (x *PrepareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareResponse.ProtoReflect.Descriptor instead.
 func (*PrepareResponse) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{8}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PrepareResponse) GetIndex() uint64 {
@@ -985,7 +1047,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_shardpb_commands_proto_msgTypes[9]
+	mi := &file_shardpb_commands_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1059,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[9]
+	mi := &file_shardpb_commands_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1072,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{9}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ResolveRequest) GetGroup() uint32 {
@@ -1035,7 +1097,7 @@ type ResolveResponse struct {
 
 func (x *ResolveResponse) Reset() {
 	*x = ResolveResponse{}
-	mi := &file_shardpb_commands_proto_msgTypes[10]
+	mi := &file_shardpb_commands_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1109,7 @@ func (x *ResolveResponse) String() string {
 func (*ResolveResponse) ProtoMessage() {}
 
 func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[10]
+	mi := &file_shardpb_commands_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1122,7 @@ func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveResponse.ProtoReflect.Descriptor instead.
 func (*ResolveResponse) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{10}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{11}
 }
 
 // GetDecision asks a transaction's decider. If no coordinator is driving the
@@ -1074,7 +1136,7 @@ type GetDecisionRequest struct {
 
 func (x *GetDecisionRequest) Reset() {
 	*x = GetDecisionRequest{}
-	mi := &file_shardpb_commands_proto_msgTypes[11]
+	mi := &file_shardpb_commands_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1148,7 @@ func (x *GetDecisionRequest) String() string {
 func (*GetDecisionRequest) ProtoMessage() {}
 
 func (x *GetDecisionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[11]
+	mi := &file_shardpb_commands_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1161,7 @@ func (x *GetDecisionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDecisionRequest.ProtoReflect.Descriptor instead.
 func (*GetDecisionRequest) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{11}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetDecisionRequest) GetTransaction() *Transaction {
@@ -1119,7 +1181,7 @@ type GetDecisionResponse struct {
 
 func (x *GetDecisionResponse) Reset() {
 	*x = GetDecisionResponse{}
-	mi := &file_shardpb_commands_proto_msgTypes[12]
+	mi := &file_shardpb_commands_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1193,7 @@ func (x *GetDecisionResponse) String() string {
 func (*GetDecisionResponse) ProtoMessage() {}
 
 func (x *GetDecisionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[12]
+	mi := &file_shardpb_commands_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +1206,7 @@ func (x *GetDecisionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDecisionResponse.ProtoReflect.Descriptor instead.
 func (*GetDecisionResponse) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{12}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetDecisionResponse) GetDecision() *Decision {
@@ -1166,7 +1228,7 @@ type ReadAncestorsRequest struct {
 
 func (x *ReadAncestorsRequest) Reset() {
 	*x = ReadAncestorsRequest{}
-	mi := &file_shardpb_commands_proto_msgTypes[13]
+	mi := &file_shardpb_commands_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1240,7 @@ func (x *ReadAncestorsRequest) String() string {
 func (*ReadAncestorsRequest) ProtoMessage() {}
 
 func (x *ReadAncestorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[13]
+	mi := &file_shardpb_commands_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1253,7 @@ func (x *ReadAncestorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAncestorsRequest.ProtoReflect.Descriptor instead.
 func (*ReadAncestorsRequest) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{13}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadAncestorsRequest) GetDirectory() uint64 {
@@ -1219,7 +1281,7 @@ type Ancestor struct {
 
 func (x *Ancestor) Reset() {
 	*x = Ancestor{}
-	mi := &file_shardpb_commands_proto_msgTypes[14]
+	mi := &file_shardpb_commands_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1293,7 @@ func (x *Ancestor) String() string {
 func (*Ancestor) ProtoMessage() {}
 
 func (x *Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[14]
+	mi := &file_shardpb_commands_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1306,7 @@ func (x *Ancestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
 func (*Ancestor) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{14}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Ancestor) GetDirectory() uint64 {
@@ -1279,7 +1341,7 @@ type ReadAncestorsResponse struct {
 
 func (x *ReadAncestorsResponse) Reset() {
 	*x = ReadAncestorsResponse{}
-	mi := &file_shardpb_commands_proto_msgTypes[15]
+	mi := &file_shardpb_commands_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1353,7 @@ func (x *ReadAncestorsResponse) String() string {
 func (*ReadAncestorsResponse) ProtoMessage() {}
 
 func (x *ReadAncestorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[15]
+	mi := &file_shardpb_commands_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1366,7 @@ func (x *ReadAncestorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAncestorsResponse.ProtoReflect.Descriptor instead.
 func (*ReadAncestorsResponse) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{15}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadAncestorsResponse) GetAncestors() []*Ancestor {
@@ -1358,7 +1420,7 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"Initialize\x12\x1f\n" +
 	"\vslot_bitmap\x18\x01 \x01(\fR\n" +
 	"slotBitmap\x12%\n" +
-	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\"\xb8\x03\n" +
+	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\"\xec\x03\n" +
 	"\bMutation\x129\n" +
 	"\arequest\x18\x01 \x01(\v2\x1f.vulcan.namespace.MutateRequestR\arequest\x12*\n" +
 	"\x0edirectory_slot\x18\x02 \x01(\rH\x00R\rdirectorySlot\x88\x01\x01\x121\n" +
@@ -1367,8 +1429,12 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\bprepared\x18\x04 \x03(\v2\x1a.vulcan.shard.PreparedStepR\bprepared\x120\n" +
 	"\aintents\x18\x05 \x03(\v2\x16.vulcan.shard.IntentIDR\aintents\x12'\n" +
 	"\x0fexpects_refusal\x18\x06 \x01(\bR\x0eexpectsRefusal\x12/\n" +
-	"\astaging\x18\b \x01(\v2\x15.vulcan.shard.StagingR\astagingB\x11\n" +
-	"\x0f_directory_slot\"\x80\x01\n" +
+	"\astaging\x18\b \x01(\v2\x15.vulcan.shard.StagingR\astaging\x122\n" +
+	"\x05split\x182 \x01(\v2\x1c.vulcan.shard.SplitDirectoryR\x05splitB\x11\n" +
+	"\x0f_directory_slot\"D\n" +
+	"\x0eSplitDirectory\x12\x1c\n" +
+	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x14\n" +
+	"\x05slots\x18\x02 \x03(\rR\x05slots\"\x80\x01\n" +
 	"\x06Decide\x12;\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x19.vulcan.shard.TransactionR\vtransaction\x129\n" +
 	"\bprepared\x18\x02 \x01(\v2\x1d.vulcan.shard.PrepareResponseR\bprepared\"\x84\x02\n" +
@@ -1443,80 +1509,82 @@ func file_shardpb_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_shardpb_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_shardpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_shardpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_shardpb_commands_proto_goTypes = []any{
 	(PrepareRequest_Mode)(0),                // 0: vulcan.shard.PrepareRequest.Mode
 	(*Command)(nil),                         // 1: vulcan.shard.Command
 	(*RepairTimes)(nil),                     // 2: vulcan.shard.RepairTimes
 	(*Initialize)(nil),                      // 3: vulcan.shard.Initialize
 	(*Mutation)(nil),                        // 4: vulcan.shard.Mutation
-	(*Decide)(nil),                          // 5: vulcan.shard.Decide
-	(*SetLeases)(nil),                       // 6: vulcan.shard.SetLeases
-	(*ForgetDecisions)(nil),                 // 7: vulcan.shard.ForgetDecisions
-	(*PrepareRequest)(nil),                  // 8: vulcan.shard.PrepareRequest
-	(*PrepareResponse)(nil),                 // 9: vulcan.shard.PrepareResponse
-	(*ResolveRequest)(nil),                  // 10: vulcan.shard.ResolveRequest
-	(*ResolveResponse)(nil),                 // 11: vulcan.shard.ResolveResponse
-	(*GetDecisionRequest)(nil),              // 12: vulcan.shard.GetDecisionRequest
-	(*GetDecisionResponse)(nil),             // 13: vulcan.shard.GetDecisionResponse
-	(*ReadAncestorsRequest)(nil),            // 14: vulcan.shard.ReadAncestorsRequest
-	(*Ancestor)(nil),                        // 15: vulcan.shard.Ancestor
-	(*ReadAncestorsResponse)(nil),           // 16: vulcan.shard.ReadAncestorsResponse
-	nil,                                     // 17: vulcan.shard.SetLeases.RemainingNsEntry
-	(*Transaction)(nil),                     // 18: vulcan.shard.Transaction
-	(*namespacepb.AdvanceEpochRequest)(nil), // 19: vulcan.namespace.AdvanceEpochRequest
-	(*namespacepb.EndSessionsRequest)(nil),  // 20: vulcan.namespace.EndSessionsRequest
-	(*namespacepb.ReclaimRequest)(nil),      // 21: vulcan.namespace.ReclaimRequest
-	(*namespacepb.SetQuotaRequest)(nil),     // 22: vulcan.namespace.SetQuotaRequest
-	(*namespacepb.MutateRequest)(nil),       // 23: vulcan.namespace.MutateRequest
-	(*PreparedStep)(nil),                    // 24: vulcan.shard.PreparedStep
-	(*IntentID)(nil),                        // 25: vulcan.shard.IntentID
-	(*Staging)(nil),                         // 26: vulcan.shard.Staging
-	(*Step)(nil),                            // 27: vulcan.shard.Step
-	(*namespacepb.Caller)(nil),              // 28: vulcan.namespace.Caller
-	(*namespacepb.Entry)(nil),               // 29: vulcan.namespace.Entry
-	(*Decision)(nil),                        // 30: vulcan.shard.Decision
+	(*SplitDirectory)(nil),                  // 5: vulcan.shard.SplitDirectory
+	(*Decide)(nil),                          // 6: vulcan.shard.Decide
+	(*SetLeases)(nil),                       // 7: vulcan.shard.SetLeases
+	(*ForgetDecisions)(nil),                 // 8: vulcan.shard.ForgetDecisions
+	(*PrepareRequest)(nil),                  // 9: vulcan.shard.PrepareRequest
+	(*PrepareResponse)(nil),                 // 10: vulcan.shard.PrepareResponse
+	(*ResolveRequest)(nil),                  // 11: vulcan.shard.ResolveRequest
+	(*ResolveResponse)(nil),                 // 12: vulcan.shard.ResolveResponse
+	(*GetDecisionRequest)(nil),              // 13: vulcan.shard.GetDecisionRequest
+	(*GetDecisionResponse)(nil),             // 14: vulcan.shard.GetDecisionResponse
+	(*ReadAncestorsRequest)(nil),            // 15: vulcan.shard.ReadAncestorsRequest
+	(*Ancestor)(nil),                        // 16: vulcan.shard.Ancestor
+	(*ReadAncestorsResponse)(nil),           // 17: vulcan.shard.ReadAncestorsResponse
+	nil,                                     // 18: vulcan.shard.SetLeases.RemainingNsEntry
+	(*Transaction)(nil),                     // 19: vulcan.shard.Transaction
+	(*namespacepb.AdvanceEpochRequest)(nil), // 20: vulcan.namespace.AdvanceEpochRequest
+	(*namespacepb.EndSessionsRequest)(nil),  // 21: vulcan.namespace.EndSessionsRequest
+	(*namespacepb.ReclaimRequest)(nil),      // 22: vulcan.namespace.ReclaimRequest
+	(*namespacepb.SetQuotaRequest)(nil),     // 23: vulcan.namespace.SetQuotaRequest
+	(*namespacepb.MutateRequest)(nil),       // 24: vulcan.namespace.MutateRequest
+	(*PreparedStep)(nil),                    // 25: vulcan.shard.PreparedStep
+	(*IntentID)(nil),                        // 26: vulcan.shard.IntentID
+	(*Staging)(nil),                         // 27: vulcan.shard.Staging
+	(*Step)(nil),                            // 28: vulcan.shard.Step
+	(*namespacepb.Caller)(nil),              // 29: vulcan.namespace.Caller
+	(*namespacepb.Entry)(nil),               // 30: vulcan.namespace.Entry
+	(*Decision)(nil),                        // 31: vulcan.shard.Decision
 }
 var file_shardpb_commands_proto_depIdxs = []int32{
 	3,  // 0: vulcan.shard.Command.initialize:type_name -> vulcan.shard.Initialize
 	4,  // 1: vulcan.shard.Command.mutation:type_name -> vulcan.shard.Mutation
-	8,  // 2: vulcan.shard.Command.prepare:type_name -> vulcan.shard.PrepareRequest
-	10, // 3: vulcan.shard.Command.resolve:type_name -> vulcan.shard.ResolveRequest
-	18, // 4: vulcan.shard.Command.abort:type_name -> vulcan.shard.Transaction
-	7,  // 5: vulcan.shard.Command.forget:type_name -> vulcan.shard.ForgetDecisions
-	19, // 6: vulcan.shard.Command.advance_epoch:type_name -> vulcan.namespace.AdvanceEpochRequest
-	20, // 7: vulcan.shard.Command.end_sessions:type_name -> vulcan.namespace.EndSessionsRequest
-	21, // 8: vulcan.shard.Command.reclaim:type_name -> vulcan.namespace.ReclaimRequest
-	22, // 9: vulcan.shard.Command.set_quota:type_name -> vulcan.namespace.SetQuotaRequest
-	6,  // 10: vulcan.shard.Command.set_leases:type_name -> vulcan.shard.SetLeases
-	5,  // 11: vulcan.shard.Command.decide:type_name -> vulcan.shard.Decide
+	9,  // 2: vulcan.shard.Command.prepare:type_name -> vulcan.shard.PrepareRequest
+	11, // 3: vulcan.shard.Command.resolve:type_name -> vulcan.shard.ResolveRequest
+	19, // 4: vulcan.shard.Command.abort:type_name -> vulcan.shard.Transaction
+	8,  // 5: vulcan.shard.Command.forget:type_name -> vulcan.shard.ForgetDecisions
+	20, // 6: vulcan.shard.Command.advance_epoch:type_name -> vulcan.namespace.AdvanceEpochRequest
+	21, // 7: vulcan.shard.Command.end_sessions:type_name -> vulcan.namespace.EndSessionsRequest
+	22, // 8: vulcan.shard.Command.reclaim:type_name -> vulcan.namespace.ReclaimRequest
+	23, // 9: vulcan.shard.Command.set_quota:type_name -> vulcan.namespace.SetQuotaRequest
+	7,  // 10: vulcan.shard.Command.set_leases:type_name -> vulcan.shard.SetLeases
+	6,  // 11: vulcan.shard.Command.decide:type_name -> vulcan.shard.Decide
 	2,  // 12: vulcan.shard.Command.repair_times:type_name -> vulcan.shard.RepairTimes
-	23, // 13: vulcan.shard.Mutation.request:type_name -> vulcan.namespace.MutateRequest
-	18, // 14: vulcan.shard.Mutation.transaction:type_name -> vulcan.shard.Transaction
-	24, // 15: vulcan.shard.Mutation.prepared:type_name -> vulcan.shard.PreparedStep
-	25, // 16: vulcan.shard.Mutation.intents:type_name -> vulcan.shard.IntentID
-	26, // 17: vulcan.shard.Mutation.staging:type_name -> vulcan.shard.Staging
-	18, // 18: vulcan.shard.Decide.transaction:type_name -> vulcan.shard.Transaction
-	9,  // 19: vulcan.shard.Decide.prepared:type_name -> vulcan.shard.PrepareResponse
-	17, // 20: vulcan.shard.SetLeases.remaining_ns:type_name -> vulcan.shard.SetLeases.RemainingNsEntry
-	18, // 21: vulcan.shard.ForgetDecisions.transactions:type_name -> vulcan.shard.Transaction
-	18, // 22: vulcan.shard.PrepareRequest.transaction:type_name -> vulcan.shard.Transaction
-	27, // 23: vulcan.shard.PrepareRequest.steps:type_name -> vulcan.shard.Step
-	28, // 24: vulcan.shard.PrepareRequest.caller:type_name -> vulcan.namespace.Caller
-	0,  // 25: vulcan.shard.PrepareRequest.mode:type_name -> vulcan.shard.PrepareRequest.Mode
-	9,  // 26: vulcan.shard.PrepareRequest.predicted:type_name -> vulcan.shard.PrepareResponse
-	24, // 27: vulcan.shard.PrepareResponse.steps:type_name -> vulcan.shard.PreparedStep
-	29, // 28: vulcan.shard.PrepareResponse.actual_entry:type_name -> vulcan.namespace.Entry
-	30, // 29: vulcan.shard.ResolveRequest.decisions:type_name -> vulcan.shard.Decision
-	18, // 30: vulcan.shard.GetDecisionRequest.transaction:type_name -> vulcan.shard.Transaction
-	30, // 31: vulcan.shard.GetDecisionResponse.decision:type_name -> vulcan.shard.Decision
-	18, // 32: vulcan.shard.ReadAncestorsRequest.transaction:type_name -> vulcan.shard.Transaction
-	15, // 33: vulcan.shard.ReadAncestorsResponse.ancestors:type_name -> vulcan.shard.Ancestor
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	24, // 13: vulcan.shard.Mutation.request:type_name -> vulcan.namespace.MutateRequest
+	19, // 14: vulcan.shard.Mutation.transaction:type_name -> vulcan.shard.Transaction
+	25, // 15: vulcan.shard.Mutation.prepared:type_name -> vulcan.shard.PreparedStep
+	26, // 16: vulcan.shard.Mutation.intents:type_name -> vulcan.shard.IntentID
+	27, // 17: vulcan.shard.Mutation.staging:type_name -> vulcan.shard.Staging
+	5,  // 18: vulcan.shard.Mutation.split:type_name -> vulcan.shard.SplitDirectory
+	19, // 19: vulcan.shard.Decide.transaction:type_name -> vulcan.shard.Transaction
+	10, // 20: vulcan.shard.Decide.prepared:type_name -> vulcan.shard.PrepareResponse
+	18, // 21: vulcan.shard.SetLeases.remaining_ns:type_name -> vulcan.shard.SetLeases.RemainingNsEntry
+	19, // 22: vulcan.shard.ForgetDecisions.transactions:type_name -> vulcan.shard.Transaction
+	19, // 23: vulcan.shard.PrepareRequest.transaction:type_name -> vulcan.shard.Transaction
+	28, // 24: vulcan.shard.PrepareRequest.steps:type_name -> vulcan.shard.Step
+	29, // 25: vulcan.shard.PrepareRequest.caller:type_name -> vulcan.namespace.Caller
+	0,  // 26: vulcan.shard.PrepareRequest.mode:type_name -> vulcan.shard.PrepareRequest.Mode
+	10, // 27: vulcan.shard.PrepareRequest.predicted:type_name -> vulcan.shard.PrepareResponse
+	25, // 28: vulcan.shard.PrepareResponse.steps:type_name -> vulcan.shard.PreparedStep
+	30, // 29: vulcan.shard.PrepareResponse.actual_entry:type_name -> vulcan.namespace.Entry
+	31, // 30: vulcan.shard.ResolveRequest.decisions:type_name -> vulcan.shard.Decision
+	19, // 31: vulcan.shard.GetDecisionRequest.transaction:type_name -> vulcan.shard.Transaction
+	31, // 32: vulcan.shard.GetDecisionResponse.decision:type_name -> vulcan.shard.Decision
+	19, // 33: vulcan.shard.ReadAncestorsRequest.transaction:type_name -> vulcan.shard.Transaction
+	16, // 34: vulcan.shard.ReadAncestorsResponse.ancestors:type_name -> vulcan.shard.Ancestor
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_shardpb_commands_proto_init() }
@@ -1548,7 +1616,7 @@ func file_shardpb_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shardpb_commands_proto_rawDesc), len(file_shardpb_commands_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

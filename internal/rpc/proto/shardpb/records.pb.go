@@ -290,8 +290,10 @@ type InodeRecord struct {
 	FirstSavedNs int64 `protobuf:"fixed64,41,opt,name=first_saved_ns,json=firstSavedNs,proto3" json:"first_saved_ns,omitempty"`
 	// The file is unlinked, and has been overwritten since. History ignores its further changes.
 	IsOverwrittenAfterUnlink bool `protobuf:"varint,42,opt,name=is_overwritten_after_unlink,json=isOverwrittenAfterUnlink,proto3" json:"is_overwritten_after_unlink,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// Partitions only: this transaction changes the attributes if it commits.
+	UpdateIntent  *Transaction `protobuf:"bytes,50,opt,name=update_intent,json=updateIntent,proto3" json:"update_intent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InodeRecord) Reset() {
@@ -462,6 +464,13 @@ func (x *InodeRecord) GetIsOverwrittenAfterUnlink() bool {
 		return x.IsOverwrittenAfterUnlink
 	}
 	return false
+}
+
+func (x *InodeRecord) GetUpdateIntent() *Transaction {
+	if x != nil {
+		return x.UpdateIntent
+	}
+	return nil
 }
 
 type VersionRecord struct {
@@ -1380,6 +1389,7 @@ type Step struct {
 	//	*Step_MoveDirectory
 	//	*Step_RemoveDirectory
 	//	*Step_CheckOwner
+	//	*Step_UpdatePartition
 	Action        isStep_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1485,6 +1495,15 @@ func (x *Step) GetCheckOwner() uint64 {
 	return 0
 }
 
+func (x *Step) GetUpdatePartition() *UpdatePartition {
+	if x != nil {
+		if x, ok := x.Action.(*Step_UpdatePartition); ok {
+			return x.UpdatePartition
+		}
+	}
+	return nil
+}
+
 type isStep_Action interface {
 	isStep_Action()
 }
@@ -1521,6 +1540,10 @@ type Step_CheckOwner struct {
 	CheckOwner uint64 `protobuf:"varint,7,opt,name=check_owner,json=checkOwner,proto3,oneof"`
 }
 
+type Step_UpdatePartition struct {
+	UpdatePartition *UpdatePartition `protobuf:"bytes,50,opt,name=update_partition,json=updatePartition,proto3,oneof"`
+}
+
 func (*Step_ReplaceEntry) isStep_Action() {}
 
 func (*Step_CreateInode) isStep_Action() {}
@@ -1534,6 +1557,110 @@ func (*Step_MoveDirectory) isStep_Action() {}
 func (*Step_RemoveDirectory) isStep_Action() {}
 
 func (*Step_CheckOwner) isStep_Action() {}
+
+func (*Step_UpdatePartition) isStep_Action() {}
+
+// UpdatePartition gives a partition the changed attributes of its directory.
+type UpdatePartition struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Partition  uint64                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Mode       uint32                 `protobuf:"varint,2,opt,name=mode,proto3" json:"mode,omitempty"`
+	Uid        uint32                 `protobuf:"varint,3,opt,name=uid,proto3" json:"uid,omitempty"`
+	Gid        uint32                 `protobuf:"varint,4,opt,name=gid,proto3" json:"gid,omitempty"`
+	Project    uint64                 `protobuf:"varint,5,opt,name=project,proto3" json:"project,omitempty"`
+	AccessAcl  []byte                 `protobuf:"bytes,6,opt,name=access_acl,json=accessAcl,proto3" json:"access_acl,omitempty"`
+	DefaultAcl []byte                 `protobuf:"bytes,7,opt,name=default_acl,json=defaultAcl,proto3" json:"default_acl,omitempty"`
+	// The directory's mtime is being set, which supersedes the partition's.
+	ClearsMtime   bool `protobuf:"varint,8,opt,name=clears_mtime,json=clearsMtime,proto3" json:"clears_mtime,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdatePartition) Reset() {
+	*x = UpdatePartition{}
+	mi := &file_shardpb_records_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdatePartition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdatePartition) ProtoMessage() {}
+
+func (x *UpdatePartition) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_records_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdatePartition.ProtoReflect.Descriptor instead.
+func (*UpdatePartition) Descriptor() ([]byte, []int) {
+	return file_shardpb_records_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *UpdatePartition) GetPartition() uint64 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *UpdatePartition) GetMode() uint32 {
+	if x != nil {
+		return x.Mode
+	}
+	return 0
+}
+
+func (x *UpdatePartition) GetUid() uint32 {
+	if x != nil {
+		return x.Uid
+	}
+	return 0
+}
+
+func (x *UpdatePartition) GetGid() uint32 {
+	if x != nil {
+		return x.Gid
+	}
+	return 0
+}
+
+func (x *UpdatePartition) GetProject() uint64 {
+	if x != nil {
+		return x.Project
+	}
+	return 0
+}
+
+func (x *UpdatePartition) GetAccessAcl() []byte {
+	if x != nil {
+		return x.AccessAcl
+	}
+	return nil
+}
+
+func (x *UpdatePartition) GetDefaultAcl() []byte {
+	if x != nil {
+		return x.DefaultAcl
+	}
+	return nil
+}
+
+func (x *UpdatePartition) GetClearsMtime() bool {
+	if x != nil {
+		return x.ClearsMtime
+	}
+	return false
+}
 
 type ReplaceEntry struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1552,7 +1679,7 @@ type ReplaceEntry struct {
 
 func (x *ReplaceEntry) Reset() {
 	*x = ReplaceEntry{}
-	mi := &file_shardpb_records_proto_msgTypes[17]
+	mi := &file_shardpb_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1691,7 @@ func (x *ReplaceEntry) String() string {
 func (*ReplaceEntry) ProtoMessage() {}
 
 func (x *ReplaceEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[17]
+	mi := &file_shardpb_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1704,7 @@ func (x *ReplaceEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceEntry.ProtoReflect.Descriptor instead.
 func (*ReplaceEntry) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{17}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReplaceEntry) GetDirectory() uint64 {
@@ -1635,13 +1762,14 @@ type CreateInode struct {
 	Depth         uint32                 `protobuf:"varint,9,opt,name=depth,proto3" json:"depth,omitempty"`
 	AccessAcl     []byte                 `protobuf:"bytes,10,opt,name=access_acl,json=accessAcl,proto3" json:"access_acl,omitempty"`
 	DefaultAcl    []byte                 `protobuf:"bytes,11,opt,name=default_acl,json=defaultAcl,proto3" json:"default_acl,omitempty"`
+	PartitionOf   uint64                 `protobuf:"varint,50,opt,name=partition_of,json=partitionOf,proto3" json:"partition_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateInode) Reset() {
 	*x = CreateInode{}
-	mi := &file_shardpb_records_proto_msgTypes[18]
+	mi := &file_shardpb_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1781,7 @@ func (x *CreateInode) String() string {
 func (*CreateInode) ProtoMessage() {}
 
 func (x *CreateInode) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[18]
+	mi := &file_shardpb_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1794,7 @@ func (x *CreateInode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateInode.ProtoReflect.Descriptor instead.
 func (*CreateInode) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{18}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CreateInode) GetSlot() uint32 {
@@ -1746,6 +1874,13 @@ func (x *CreateInode) GetDefaultAcl() []byte {
 	return nil
 }
 
+func (x *CreateInode) GetPartitionOf() uint64 {
+	if x != nil {
+		return x.PartitionOf
+	}
+	return 0
+}
+
 type MoveDirectory struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Directory     uint64                 `protobuf:"varint,1,opt,name=directory,proto3" json:"directory,omitempty"`
@@ -1756,7 +1891,7 @@ type MoveDirectory struct {
 
 func (x *MoveDirectory) Reset() {
 	*x = MoveDirectory{}
-	mi := &file_shardpb_records_proto_msgTypes[19]
+	mi := &file_shardpb_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1903,7 @@ func (x *MoveDirectory) String() string {
 func (*MoveDirectory) ProtoMessage() {}
 
 func (x *MoveDirectory) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[19]
+	mi := &file_shardpb_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1916,7 @@ func (x *MoveDirectory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveDirectory.ProtoReflect.Descriptor instead.
 func (*MoveDirectory) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{19}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MoveDirectory) GetDirectory() uint64 {
@@ -1812,7 +1947,7 @@ type PreparedStep struct {
 
 func (x *PreparedStep) Reset() {
 	*x = PreparedStep{}
-	mi := &file_shardpb_records_proto_msgTypes[20]
+	mi := &file_shardpb_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1824,7 +1959,7 @@ func (x *PreparedStep) String() string {
 func (*PreparedStep) ProtoMessage() {}
 
 func (x *PreparedStep) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[20]
+	mi := &file_shardpb_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1837,7 +1972,7 @@ func (x *PreparedStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedStep.ProtoReflect.Descriptor instead.
 func (*PreparedStep) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{20}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PreparedStep) GetStep() *Step {
@@ -1880,7 +2015,7 @@ type IntentRecord struct {
 
 func (x *IntentRecord) Reset() {
 	*x = IntentRecord{}
-	mi := &file_shardpb_records_proto_msgTypes[21]
+	mi := &file_shardpb_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1892,7 +2027,7 @@ func (x *IntentRecord) String() string {
 func (*IntentRecord) ProtoMessage() {}
 
 func (x *IntentRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[21]
+	mi := &file_shardpb_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1905,7 +2040,7 @@ func (x *IntentRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentRecord.ProtoReflect.Descriptor instead.
 func (*IntentRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{21}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *IntentRecord) GetTransaction() *Transaction {
@@ -1969,7 +2104,7 @@ type Staging struct {
 
 func (x *Staging) Reset() {
 	*x = Staging{}
-	mi := &file_shardpb_records_proto_msgTypes[22]
+	mi := &file_shardpb_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1981,7 +2116,7 @@ func (x *Staging) String() string {
 func (*Staging) ProtoMessage() {}
 
 func (x *Staging) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[22]
+	mi := &file_shardpb_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1994,7 +2129,7 @@ func (x *Staging) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staging.ProtoReflect.Descriptor instead.
 func (*Staging) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{22}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Staging) GetParticipant() uint32 {
@@ -2023,7 +2158,7 @@ type IntentID struct {
 
 func (x *IntentID) Reset() {
 	*x = IntentID{}
-	mi := &file_shardpb_records_proto_msgTypes[23]
+	mi := &file_shardpb_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2035,7 +2170,7 @@ func (x *IntentID) String() string {
 func (*IntentID) ProtoMessage() {}
 
 func (x *IntentID) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[23]
+	mi := &file_shardpb_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2048,7 +2183,7 @@ func (x *IntentID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentID.ProtoReflect.Descriptor instead.
 func (*IntentID) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{23}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *IntentID) GetGroup() uint32 {
@@ -2079,7 +2214,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_shardpb_records_proto_msgTypes[24]
+	mi := &file_shardpb_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2091,7 +2226,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[24]
+	mi := &file_shardpb_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2104,7 +2239,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{24}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Decision) GetTransaction() *Transaction {
@@ -2162,7 +2297,7 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\n" +
 	"used_bytes\x18\x02 \x01(\x03R\tusedBytes\x12\x1f\n" +
 	"\vused_inodes\x18\x03 \x01(\x03R\n" +
-	"usedInodes\"\xf9\x06\n" +
+	"usedInodes\"\xb9\a\n" +
 	"\vInodeRecord\x12<\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x1c.vulcan.namespace.AttributesR\n" +
@@ -2191,7 +2326,8 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\forphan_bytes\x18\x11 \x01(\x03R\vorphanBytes\x12*\n" +
 	"\x11complete_since_ns\x18( \x01(\x10R\x0fcompleteSinceNs\x12$\n" +
 	"\x0efirst_saved_ns\x18) \x01(\x10R\ffirstSavedNs\x12=\n" +
-	"\x1bis_overwritten_after_unlink\x18* \x01(\bR\x18isOverwrittenAfterUnlink\"\x8a\x03\n" +
+	"\x1bis_overwritten_after_unlink\x18* \x01(\bR\x18isOverwrittenAfterUnlink\x12>\n" +
+	"\rupdate_intent\x182 \x01(\v2\x19.vulcan.shard.TransactionR\fupdateIntent\"\x8a\x03\n" +
 	"\rVersionRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12!\n" +
@@ -2261,7 +2397,7 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12\x19\n" +
-	"\bstart_ns\x18\x04 \x01(\x10R\astartNs\"\x82\x03\n" +
+	"\bstart_ns\x18\x04 \x01(\x10R\astartNs\"\xce\x03\n" +
 	"\x04Step\x12A\n" +
 	"\rreplace_entry\x18\x01 \x01(\v2\x1a.vulcan.shard.ReplaceEntryH\x00R\freplaceEntry\x12>\n" +
 	"\fcreate_inode\x18\x02 \x01(\v2\x19.vulcan.shard.CreateInodeH\x00R\vcreateInode\x124\n" +
@@ -2271,8 +2407,20 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\x0emove_directory\x18\x05 \x01(\v2\x1b.vulcan.shard.MoveDirectoryH\x00R\rmoveDirectory\x12+\n" +
 	"\x10remove_directory\x18\x06 \x01(\x04H\x00R\x0fremoveDirectory\x12!\n" +
 	"\vcheck_owner\x18\a \x01(\x04H\x00R\n" +
-	"checkOwnerB\b\n" +
-	"\x06action\"\x82\x02\n" +
+	"checkOwner\x12J\n" +
+	"\x10update_partition\x182 \x01(\v2\x1d.vulcan.shard.UpdatePartitionH\x00R\x0fupdatePartitionB\b\n" +
+	"\x06action\"\xe4\x01\n" +
+	"\x0fUpdatePartition\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x12\n" +
+	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
+	"\x03uid\x18\x03 \x01(\rR\x03uid\x12\x10\n" +
+	"\x03gid\x18\x04 \x01(\rR\x03gid\x12\x18\n" +
+	"\aproject\x18\x05 \x01(\x04R\aproject\x12\x1d\n" +
+	"\n" +
+	"access_acl\x18\x06 \x01(\fR\taccessAcl\x12\x1f\n" +
+	"\vdefault_acl\x18\a \x01(\fR\n" +
+	"defaultAcl\x12!\n" +
+	"\fclears_mtime\x18\b \x01(\bR\vclearsMtime\"\x82\x02\n" +
 	"\fReplaceEntry\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x124\n" +
@@ -2280,7 +2428,7 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\tnew_entry\x18\x04 \x01(\v2\x17.vulcan.namespace.EntryR\bnewEntry\x12\x1f\n" +
 	"\vis_deletion\x18\x05 \x01(\bR\n" +
 	"isDeletion\x123\n" +
-	"\aremover\x18\x0f \x01(\v2\x19.vulcan.namespace.RemoverR\aremover\"\xa0\x02\n" +
+	"\aremover\x18\x0f \x01(\v2\x19.vulcan.namespace.RemoverR\aremover\"\xc3\x02\n" +
 	"\vCreateInode\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -2295,7 +2443,8 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"access_acl\x18\n" +
 	" \x01(\fR\taccessAcl\x12\x1f\n" +
 	"\vdefault_acl\x18\v \x01(\fR\n" +
-	"defaultAcl\"L\n" +
+	"defaultAcl\x12!\n" +
+	"\fpartition_of\x182 \x01(\x04R\vpartitionOf\"L\n" +
 	"\rMoveDirectory\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x1d\n" +
 	"\n" +
@@ -2337,7 +2486,7 @@ func file_shardpb_records_proto_rawDescGZIP() []byte {
 	return file_shardpb_records_proto_rawDescData
 }
 
-var file_shardpb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_shardpb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_shardpb_records_proto_goTypes = []any{
 	(*ShardRecord)(nil),                // 0: vulcan.shard.ShardRecord
 	(*SlotRecord)(nil),                 // 1: vulcan.shard.SlotRecord
@@ -2356,65 +2505,68 @@ var file_shardpb_records_proto_goTypes = []any{
 	(*HistoryBatch)(nil),               // 14: vulcan.shard.HistoryBatch
 	(*Transaction)(nil),                // 15: vulcan.shard.Transaction
 	(*Step)(nil),                       // 16: vulcan.shard.Step
-	(*ReplaceEntry)(nil),               // 17: vulcan.shard.ReplaceEntry
-	(*CreateInode)(nil),                // 18: vulcan.shard.CreateInode
-	(*MoveDirectory)(nil),              // 19: vulcan.shard.MoveDirectory
-	(*PreparedStep)(nil),               // 20: vulcan.shard.PreparedStep
-	(*IntentRecord)(nil),               // 21: vulcan.shard.IntentRecord
-	(*Staging)(nil),                    // 22: vulcan.shard.Staging
-	(*IntentID)(nil),                   // 23: vulcan.shard.IntentID
-	(*Decision)(nil),                   // 24: vulcan.shard.Decision
-	(*namespacepb.ProjectChange)(nil),  // 25: vulcan.namespace.ProjectChange
-	(*namespacepb.LeaderUptime)(nil),   // 26: vulcan.namespace.LeaderUptime
-	(*namespacepb.Attributes)(nil),     // 27: vulcan.namespace.Attributes
-	(*namespacepb.Extent)(nil),         // 28: vulcan.namespace.Extent
-	(*namespacepb.Entry)(nil),          // 29: vulcan.namespace.Entry
-	(*namespacepb.MutateResponse)(nil), // 30: vulcan.namespace.MutateResponse
-	(*namespacepb.Remover)(nil),        // 31: vulcan.namespace.Remover
-	(*namespacepb.InodeState)(nil),     // 32: vulcan.namespace.InodeState
-	(*namespacepb.MutationID)(nil),     // 33: vulcan.namespace.MutationID
+	(*UpdatePartition)(nil),            // 17: vulcan.shard.UpdatePartition
+	(*ReplaceEntry)(nil),               // 18: vulcan.shard.ReplaceEntry
+	(*CreateInode)(nil),                // 19: vulcan.shard.CreateInode
+	(*MoveDirectory)(nil),              // 20: vulcan.shard.MoveDirectory
+	(*PreparedStep)(nil),               // 21: vulcan.shard.PreparedStep
+	(*IntentRecord)(nil),               // 22: vulcan.shard.IntentRecord
+	(*Staging)(nil),                    // 23: vulcan.shard.Staging
+	(*IntentID)(nil),                   // 24: vulcan.shard.IntentID
+	(*Decision)(nil),                   // 25: vulcan.shard.Decision
+	(*namespacepb.ProjectChange)(nil),  // 26: vulcan.namespace.ProjectChange
+	(*namespacepb.LeaderUptime)(nil),   // 27: vulcan.namespace.LeaderUptime
+	(*namespacepb.Attributes)(nil),     // 28: vulcan.namespace.Attributes
+	(*namespacepb.Extent)(nil),         // 29: vulcan.namespace.Extent
+	(*namespacepb.Entry)(nil),          // 30: vulcan.namespace.Entry
+	(*namespacepb.MutateResponse)(nil), // 31: vulcan.namespace.MutateResponse
+	(*namespacepb.Remover)(nil),        // 32: vulcan.namespace.Remover
+	(*namespacepb.InodeState)(nil),     // 33: vulcan.namespace.InodeState
+	(*namespacepb.MutationID)(nil),     // 34: vulcan.namespace.MutationID
 }
 var file_shardpb_records_proto_depIdxs = []int32{
-	25, // 0: vulcan.shard.ShardRecord.project_changes:type_name -> vulcan.namespace.ProjectChange
-	26, // 1: vulcan.shard.ShardRecord.last_uptime:type_name -> vulcan.namespace.LeaderUptime
-	27, // 2: vulcan.shard.InodeRecord.attributes:type_name -> vulcan.namespace.Attributes
+	26, // 0: vulcan.shard.ShardRecord.project_changes:type_name -> vulcan.namespace.ProjectChange
+	27, // 1: vulcan.shard.ShardRecord.last_uptime:type_name -> vulcan.namespace.LeaderUptime
+	28, // 2: vulcan.shard.InodeRecord.attributes:type_name -> vulcan.namespace.Attributes
 	15, // 3: vulcan.shard.InodeRecord.unlink_intents:type_name -> vulcan.shard.Transaction
 	15, // 4: vulcan.shard.InodeRecord.link_intents:type_name -> vulcan.shard.Transaction
 	3,  // 5: vulcan.shard.InodeRecord.newest:type_name -> vulcan.shard.VersionRecord
 	15, // 6: vulcan.shard.InodeRecord.move_intent:type_name -> vulcan.shard.Transaction
 	15, // 7: vulcan.shard.InodeRecord.remove_intent:type_name -> vulcan.shard.Transaction
-	4,  // 8: vulcan.shard.VersionRecord.root:type_name -> vulcan.shard.Page
-	28, // 9: vulcan.shard.Page.extents:type_name -> vulcan.namespace.Extent
-	5,  // 10: vulcan.shard.Page.children:type_name -> vulcan.shard.PageReference
-	29, // 11: vulcan.shard.EntryRecord.entry:type_name -> vulcan.namespace.Entry
-	15, // 12: vulcan.shard.EntryRecord.intent:type_name -> vulcan.shard.Transaction
-	30, // 13: vulcan.shard.ChannelRecord.response:type_name -> vulcan.namespace.MutateResponse
-	8,  // 14: vulcan.shard.ChannelRecord.failure:type_name -> vulcan.shard.Failure
-	15, // 15: vulcan.shard.ChannelRecord.intent:type_name -> vulcan.shard.Transaction
-	11, // 16: vulcan.shard.LockRecord.ranges:type_name -> vulcan.shard.LockRange
-	13, // 17: vulcan.shard.RetirementRecord.items:type_name -> vulcan.shard.RetiredItem
-	13, // 18: vulcan.shard.HistoryBatch.items:type_name -> vulcan.shard.RetiredItem
-	17, // 19: vulcan.shard.Step.replace_entry:type_name -> vulcan.shard.ReplaceEntry
-	18, // 20: vulcan.shard.Step.create_inode:type_name -> vulcan.shard.CreateInode
-	29, // 21: vulcan.shard.Step.add_link:type_name -> vulcan.namespace.Entry
-	19, // 22: vulcan.shard.Step.move_directory:type_name -> vulcan.shard.MoveDirectory
-	29, // 23: vulcan.shard.ReplaceEntry.old_entry:type_name -> vulcan.namespace.Entry
-	29, // 24: vulcan.shard.ReplaceEntry.new_entry:type_name -> vulcan.namespace.Entry
-	31, // 25: vulcan.shard.ReplaceEntry.remover:type_name -> vulcan.namespace.Remover
-	16, // 26: vulcan.shard.PreparedStep.step:type_name -> vulcan.shard.Step
-	32, // 27: vulcan.shard.PreparedStep.state:type_name -> vulcan.namespace.InodeState
-	8,  // 28: vulcan.shard.PreparedStep.failure:type_name -> vulcan.shard.Failure
-	15, // 29: vulcan.shard.IntentRecord.transaction:type_name -> vulcan.shard.Transaction
-	20, // 30: vulcan.shard.IntentRecord.steps:type_name -> vulcan.shard.PreparedStep
-	22, // 31: vulcan.shard.IntentRecord.staging:type_name -> vulcan.shard.Staging
-	33, // 32: vulcan.shard.IntentRecord.mutation:type_name -> vulcan.namespace.MutationID
-	15, // 33: vulcan.shard.Decision.transaction:type_name -> vulcan.shard.Transaction
-	23, // 34: vulcan.shard.Decision.committed:type_name -> vulcan.shard.IntentID
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	15, // 8: vulcan.shard.InodeRecord.update_intent:type_name -> vulcan.shard.Transaction
+	4,  // 9: vulcan.shard.VersionRecord.root:type_name -> vulcan.shard.Page
+	29, // 10: vulcan.shard.Page.extents:type_name -> vulcan.namespace.Extent
+	5,  // 11: vulcan.shard.Page.children:type_name -> vulcan.shard.PageReference
+	30, // 12: vulcan.shard.EntryRecord.entry:type_name -> vulcan.namespace.Entry
+	15, // 13: vulcan.shard.EntryRecord.intent:type_name -> vulcan.shard.Transaction
+	31, // 14: vulcan.shard.ChannelRecord.response:type_name -> vulcan.namespace.MutateResponse
+	8,  // 15: vulcan.shard.ChannelRecord.failure:type_name -> vulcan.shard.Failure
+	15, // 16: vulcan.shard.ChannelRecord.intent:type_name -> vulcan.shard.Transaction
+	11, // 17: vulcan.shard.LockRecord.ranges:type_name -> vulcan.shard.LockRange
+	13, // 18: vulcan.shard.RetirementRecord.items:type_name -> vulcan.shard.RetiredItem
+	13, // 19: vulcan.shard.HistoryBatch.items:type_name -> vulcan.shard.RetiredItem
+	18, // 20: vulcan.shard.Step.replace_entry:type_name -> vulcan.shard.ReplaceEntry
+	19, // 21: vulcan.shard.Step.create_inode:type_name -> vulcan.shard.CreateInode
+	30, // 22: vulcan.shard.Step.add_link:type_name -> vulcan.namespace.Entry
+	20, // 23: vulcan.shard.Step.move_directory:type_name -> vulcan.shard.MoveDirectory
+	17, // 24: vulcan.shard.Step.update_partition:type_name -> vulcan.shard.UpdatePartition
+	30, // 25: vulcan.shard.ReplaceEntry.old_entry:type_name -> vulcan.namespace.Entry
+	30, // 26: vulcan.shard.ReplaceEntry.new_entry:type_name -> vulcan.namespace.Entry
+	32, // 27: vulcan.shard.ReplaceEntry.remover:type_name -> vulcan.namespace.Remover
+	16, // 28: vulcan.shard.PreparedStep.step:type_name -> vulcan.shard.Step
+	33, // 29: vulcan.shard.PreparedStep.state:type_name -> vulcan.namespace.InodeState
+	8,  // 30: vulcan.shard.PreparedStep.failure:type_name -> vulcan.shard.Failure
+	15, // 31: vulcan.shard.IntentRecord.transaction:type_name -> vulcan.shard.Transaction
+	21, // 32: vulcan.shard.IntentRecord.steps:type_name -> vulcan.shard.PreparedStep
+	23, // 33: vulcan.shard.IntentRecord.staging:type_name -> vulcan.shard.Staging
+	34, // 34: vulcan.shard.IntentRecord.mutation:type_name -> vulcan.namespace.MutationID
+	15, // 35: vulcan.shard.Decision.transaction:type_name -> vulcan.shard.Transaction
+	24, // 36: vulcan.shard.Decision.committed:type_name -> vulcan.shard.IntentID
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_shardpb_records_proto_init() }
@@ -2431,6 +2583,7 @@ func file_shardpb_records_proto_init() {
 		(*Step_MoveDirectory)(nil),
 		(*Step_RemoveDirectory)(nil),
 		(*Step_CheckOwner)(nil),
+		(*Step_UpdatePartition)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2438,7 +2591,7 @@ func file_shardpb_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shardpb_records_proto_rawDesc), len(file_shardpb_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
