@@ -40,7 +40,7 @@ type fixture struct {
 type testCase func(*testing.T, fixture)
 
 func startCluster(t *testing.T) *testcluster.Cluster {
-	return testcluster.Start(t, testcluster.Options{MountCount: 2})
+	return testcluster.Start(t, testcluster.Options{MountCount: 2, DetectsMountRaces: true})
 }
 
 // runCases runs each case as a subtest that is named after its function.

@@ -17,5 +17,7 @@ func (c *Cluster) getClockOffsetPath(node localcluster.Node) string {
 // SetClockOffset sets the difference between the wall clock of a node, running or not, and the machine's.
 func (c *Cluster) SetClockOffset(node localcluster.Node, offset time.Duration) {
 	c.t.Helper()
+	require.False(c.t, node.Role == localcluster.RoleMount && c.MountExecutable != "",
+		"%s runs %s, which has no adjustable clock", node.Name, c.MountExecutable)
 	require.NoError(c.t, clockoffset.SetOffset(c.getClockOffsetPath(node), offset))
 }

@@ -26,6 +26,8 @@ type Options struct {
 	MetaCount, StorageCount, MountCount int
 	// Configure is localcluster.Spec.Configure.
 	Configure func(localcluster.Node, *config.File)
+	// DetectsMountRaces builds the mounts with the race detector. Their clocks cannot be set.
+	DetectsMountRaces bool
 }
 
 // Cluster is a running cluster that stops and is deleted when its test ends.
@@ -47,6 +49,11 @@ func Start(t testing.TB, options Options) *Cluster {
 		Mount:     localcluster.Tier{Count: options.MountCount},
 		Configure: options.Configure,
 	})
+	if options.DetectsMountRaces {
+		var err error
+		cluster.MountExecutable, err = buildRaceMountOnce()
+		require.NoError(t, err)
+	}
 	cluster.StartStoppedNodes()
 	return cluster
 }

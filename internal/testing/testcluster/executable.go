@@ -30,14 +30,28 @@ func BuildExecutable(t testing.TB) string {
 }
 
 var buildOnce = sync.OnceValues(func() (string, error) {
+	buildInfo, _ := debug.ReadBuildInfo()
+	hasRaceDetector := slices.Contains(buildInfo.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+	raceFlag := fmt.Sprintf("-race=%t", hasRaceDetector)
+	return buildVariant("test"+raceFlag, func(directory string) ([]string, error) {
+		overlayFlag, err := clockoffset.WriteOverlay(directory)
+		return []string{raceFlag, overlayFlag}, err
+	})
+})
+
+// buildRaceMountOnce omits the clock overlay, so that it reuses the packages that the unit tests have compiled.
+var buildRaceMountOnce = sync.OnceValues(func() (string, error) {
+	return buildVariant("test-race-mount", func(string) ([]string, error) { return []string{"-race"}, nil })
+})
+
+// buildVariant builds bin/NAME/vulcan with the flags that getFlags returns for that directory.
+func buildVariant(name string, getFlags func(directory string) ([]string, error)) (string, error) {
 	output, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}").Output()
 	if err != nil {
 		return "", fmt.Errorf("find the module root: %w", err)
 	}
 	moduleRoot := strings.TrimSpace(string(output))
-	buildInfo, _ := debug.ReadBuildInfo()
-	raceFlag := fmt.Sprintf("race=%t", slices.Contains(buildInfo.Settings, debug.BuildSetting{Key: "-race", Value: "true"}))
-	directory := filepath.Join(moduleRoot, "bin", "test-"+raceFlag)
+	directory := filepath.Join(moduleRoot, "bin", name)
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return "", err
 	}
@@ -51,17 +65,17 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 		return "", err
 	}
 	path := filepath.Join(directory, "vulcan")
-	overlayFlag, err := clockoffset.WriteOverlay(directory)
+	flags, err := getFlags(directory)
 	if err != nil {
 		return "", err
 	}
-	build := exec.Command("go", "build", "-"+raceFlag, overlayFlag, "-o", path, "./cmd/vulcan")
+	build := exec.Command("go", slices.Concat([]string{"build", "-o", path}, flags, []string{"./cmd/vulcan"})...)
 	build.Dir = moduleRoot
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build %s: %w\n%s", path, err, output)
 	}
 	return path, nil
-})
+}
 
 // Result is the outcome of a command.
 type Result struct {

@@ -61,6 +61,8 @@ type Cluster struct {
 	Nodes     []Node
 	// Executable is the vulcan binary. It defaults to the running one.
 	Executable string
+	// MountExecutable, if set, replaces Executable for mounts.
+	MountExecutable string
 	// GetCommandPrefix, if set, returns a command that execs a node's command
 	// line, such as nsenter with the network namespace of the node's host.
 	GetCommandPrefix func(Node) []string

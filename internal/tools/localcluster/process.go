@@ -96,6 +96,9 @@ func (c *Cluster) StartNode(node Node) error {
 	defer logFile.Close()
 
 	arguments := []string{c.Executable, string(node.Role), "--config", c.GetConfigPath(node)}
+	if node.Role == RoleMount && c.MountExecutable != "" {
+		arguments[0] = c.MountExecutable
+	}
 	if c.GetCommandPrefix != nil {
 		arguments = append(c.GetCommandPrefix(node), arguments...)
 	}
