@@ -31,6 +31,9 @@ concurrent writers at least one sees the other. Asking always would cost each ca
 
 Stores to a mapping cannot fail, so they are accepted beyond the quota. Refusing their writeback would lose them silently.
 
+We first let every descriptor save what it had accepted, as a local disk does. The fault harness then found a rewrite whose
+refused write left an empty version in place of the saved one. Now only a working copy that extends its file saves.
+
 ## Space
 
 Free space is not a property of a shard, and an overwrite needs space without growing its file, so reservations do not
@@ -63,5 +66,16 @@ kernel's 256 background requests. A fetch now leaves the first when it runs out 
 time would also have removed the bound on a network that is merely slow.
 
 FUSE's `INTERRUPT` looked like the way to end the wait of a killed process. But it comes once, for handled signals too, and
-never for the `FLUSH` of an exiting process. A request that is 500 ms old therefore polls its thread in `/proc`. A save
+never for the `FLUSH` of an exiting process. A request that is 250 ms old therefore polls its thread in `/proc`. A save
 then continues without its caller, because cancelling a commit leaves its outcome unknown.
+
+## Results
+
+Each is one run of a reproduction on a loaded machine.
+
+| Case | Release 0.3.0 | Now |
+| --- | --- | --- |
+| An open file of 16 MiB, overwritten 40 times | Filled 400 MiB | 17 MiB per node after each collection |
+| 100 files of 4 MiB, truncated to 4 KiB | 400 MiB | 1 MiB per node |
+| Domains of 200, 200 and 1,600 MiB | 458 MiB offered at `ENOSPC` | 179 MiB offered, 188 MiB saved, then 0 offered |
+| A healthy file beside 256 blocked reads | 57 s | 0.018 s |

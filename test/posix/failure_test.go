@@ -135,15 +135,8 @@ func TestFullStoresGiveENOSPC(t *testing.T) {
 	a, b := f.getPaths("file")
 	saveFile(t, a, "previous")
 	writer := openFile(t, a, os.O_WRONLY|os.O_TRUNC)
-	content := makeRandomContent(256 * mebibyte)
-	acceptedBytes, err := writer.WriteString(content)
+	_, err := writer.WriteString(makeRandomContent(256 * mebibyte))
 	require.ErrorIs(t, err, unix.ENOSPC)
-	if writer.Sync() == nil {
-		// The mount learned that the cluster is full before the write reserve was used up.
-		require.NoError(t, writer.Close())
-		requireSameBytes(t, content[:acceptedBytes], loadFile(t, b))
-		return
-	}
 	require.Equal(t, 1, f.readMetric(t, 0, "vulcan_client_failed_writers_total"))
 	require.ErrorIs(t, writer.Sync(), unix.ENOSPC)
 	require.ErrorIs(t, writer.Close(), unix.ENOSPC)

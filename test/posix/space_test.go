@@ -44,15 +44,18 @@ func statFileSystem(t *testing.T, path string) (status unix.Statfs_t) {
 
 func testWriteGivesEDQUOTAndAcceptedBytesAreSaved(t *testing.T, f fixture) {
 	a, b := f.createProject(t)
-	for range 2 { // The rewrite is credited with the old size.
-		content := makeRandomContent(projectLimitBytes)
+	writeBeyondLimit := func(content string) (closeErr error) {
 		writer := openFile(t, a+"/file", os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
 		writeString(t, writer, content)
 		_, err := writer.WriteString("x")
 		require.ErrorIs(t, err, unix.EDQUOT)
-		require.NoError(t, writer.Close())
-		requireSameBytes(t, content, loadFile(t, b+"/file"))
+		return writer.Close()
 	}
+	content := makeRandomContent(projectLimitBytes)
+	require.NoError(t, writeBeyondLimit(content))
+	// A rewrite is credited with the old size, and replaces nothing if it is incomplete.
+	require.ErrorIs(t, writeBeyondLimit(string(make([]byte, projectLimitBytes))), unix.EDQUOT)
+	requireSameBytes(t, content, loadFile(t, b+"/file"))
 	require.ErrorIs(t, unix.Setxattr(a+"/file", "user.note", []byte("x"), 0), unix.EDQUOT)
 
 	// Quota that a deletion frees is available at once, on any shard.

@@ -2,6 +2,7 @@ package filedata
 
 import (
 	"context"
+	"syscall"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
@@ -13,8 +14,9 @@ import (
 const fullMarkLag = time.Second
 
 // Many programs ignore the result of close, so a lack of quota or space fails the
-// call that adds the bytes. Such a refusal changes nothing: the working copy
-// remains usable, and the bytes that it has accepted can be saved.
+// call that adds the bytes. A working copy that only extends its base remains usable
+// after such a refusal, and can save the bytes that it has accepted. Any other fails,
+// because an incomplete rewrite must not replace the saved version (F3).
 
 // Reserve promises the quota to fill a range, which may be past the end, until the
 // working copy is closed or truncated. It changes no byte. It serves
@@ -50,7 +52,7 @@ func (w *Writer) WriteBack(ctx context.Context, data []byte, offset int64) error
 func (w *Writer) admitAndWrite(ctx context.Context, data []byte, offset int64, kind changeKind) error {
 	if len(data) > 0 {
 		if err := w.checkFreeSpace(ctx); err != nil {
-			return err
+			return w.recordRefusal(err)
 		}
 		if err := w.admitRange(ctx, offset, int64(len(data))); err != nil {
 			return err
@@ -82,7 +84,34 @@ func (w *Writer) admitRange(ctx context.Context, offset, length int64) error {
 	if err := checkRange(offset, length); err != nil {
 		return err
 	}
-	return w.reservation.accept(ctx, w.estimateAllocatedBytes(offset, length))
+	return w.recordRefusal(w.reservation.accept(ctx, w.estimateAllocatedBytes(offset, length)))
+}
+
+// recordRefusal returns err, and notes it if it refuses a write for lack of quota or space.
+func (w *Writer) recordRefusal(err error) error {
+	if errno := fserr.ToErrno(err); errno == syscall.EDQUOT || errno == syscall.ENOSPC {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		if w.changes.isDirty {
+			w.changes.refusal = err
+		}
+		w.failIncompleteRewriteLocked()
+	}
+	return err
+}
+
+func (w *Writer) failIncompleteRewriteLocked() {
+	if w.changes.refusal != nil && w.changes.overwritesBase {
+		w.failLocked(w.changes.refusal)
+	}
+}
+
+// checkSave returns the error with which a save must fail before it begins, or nil.
+func (w *Writer) checkSave() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.failIncompleteRewriteLocked()
+	return w.err
 }
 
 // estimateAllocatedBytes returns an upper bound on the allocated bytes of the

@@ -57,7 +57,7 @@ type SaveResult struct {
 func (w *Writer) Save(ctx context.Context, options SaveOptions) (*SaveResult, error) {
 	w.operationMu.Lock()
 	defer w.operationMu.Unlock()
-	if err := w.getError(); err != nil || !w.GetStatus().Dirty {
+	if err := w.checkSave(); err != nil || !w.GetStatus().Dirty {
 		return nil, err
 	}
 	w.trimOverlay(ctx)

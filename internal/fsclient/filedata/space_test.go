@@ -99,6 +99,25 @@ func TestRefusedWriteKeepsAcceptedBytes(t *testing.T) {
 	store.requireReservedBytes(0)
 }
 
+func TestF3RefusedWriteKeepsRewriteFromReplacingSavedVersion(t *testing.T) {
+	store, previous := newQuotaStore(t, 1000), []byte("previous")
+	store.replaceFile(testInode, previous)
+	requireRefusal := func(writer *Writer) {
+		require.ErrorIs(t, writer.Append(t.Context(), make([]byte, 1001)), syscall.EDQUOT)
+	}
+	truncated, overwritten := store.openWriter(testInode), store.openWriter(testInode)
+	require.NoError(t, truncated.Truncate(0))
+	requireRefusal(truncated)
+	store.write(overwritten, []byte("record"), len(previous))
+	requireRefusal(overwritten)
+	store.write(overwritten, []byte("header"), 0)
+	for _, writer := range []*Writer{truncated, overwritten} {
+		_, err := writer.Save(t.Context(), SaveOptions{})
+		require.ErrorIs(t, err, syscall.EDQUOT)
+	}
+	store.requireSaved(testInode, previous)
+}
+
 func TestHolesNeedNoQuota(t *testing.T) {
 	store := newQuotaStore(t, 1000)
 	writer := store.openWriter(testInode)

@@ -57,6 +57,8 @@ type changeSummary struct {
 	overwritesBase bool
 	// hasPositionalChange is set by any change but an Append.
 	hasPositionalChange bool
+	// refusal is the error of a write that was refused among these changes, or nil.
+	refusal error
 }
 
 // Status is the state of a working copy.
@@ -133,7 +135,7 @@ func (w *Writer) SeekHole(ctx context.Context, offset int64) (int64, error) {
 }
 
 // WriteAt copies data to offset. It blocks while the store's write buffers are full.
-// EDQUOT and ENOSPC from a full cluster refuse data as a whole, and leave the writer usable.
+// A lack of quota or space refuses data as a whole, as admission.go describes.
 func (w *Writer) WriteAt(ctx context.Context, data []byte, offset int64) error {
 	w.operationMu.Lock()
 	defer w.operationMu.Unlock()

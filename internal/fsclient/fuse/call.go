@@ -66,7 +66,7 @@ func (fs *fileSystem) submitCall(
 	if err != nil {
 		return fuse.EINVAL
 	}
-	_, directory := fs.beginRequest(&input.InHeader)
+	directory := fs.nodes.get(nodeID(input.NodeId))
 	caller := fs.getCaller(&input.InHeader).CloneVT()
 	if caller.GroupSource == uint32(posix.GroupsCheckedByKernel) {
 		// The kernel does not see the files that a call uses.

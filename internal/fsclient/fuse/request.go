@@ -12,7 +12,8 @@ import (
 )
 
 // killCheckInterval is how often a blocked request checks whether its caller was killed.
-const killCheckInterval = 500 * time.Millisecond
+// An exit can take one interval for the call, and one for each descriptor with unsaved bytes.
+const killCheckInterval = 250 * time.Millisecond
 
 // requestContext is the context of one request. It ends only if the caller is
 // killed meanwhile, because the kernel does not let a thread die before the reply.
