@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"os/user"
+	"strconv"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
@@ -19,21 +21,24 @@ type Activity struct {
 	Clients     []Load `json:"clients"`
 	Directories []Load `json:"directories"`
 	Blocks      []Load `json:"blocks"`
+	// Users counts the metadata calls that name a user. Block transfers name none.
+	Users []Load `json:"users"`
 	// SilentAddresses are the nodes whose calls are missing.
 	SilentAddresses []string `json:"silent_addresses"`
 }
 
-// Load is the traffic of one client, directory or block.
+// Load is the traffic of one client, user, directory or block.
 type Load struct {
 	// Name is a client's name, a directory's path or a block's hash. A
-	// directory that no longer exists is named "inode N".
+	// directory that no longer exists is named "inode N". A user is named by the uid,
+	// followed by the login name if this machine knows it, as in "1000 (ada)".
 	Name           string  `json:"name"`
 	CallsPerSecond float64 `json:"calls_per_second"`
 	BytesPerSecond float64 `json:"bytes_per_second"`
 }
 
 // SampleActivity watches every node for duration, at most a minute, and returns
-// the limit busiest clients, directories and blocks. It needs admin credentials.
+// the limit busiest clients, users, directories and blocks. It needs admin credentials.
 func (c *Client) SampleActivity(ctx context.Context, duration time.Duration, limit int) (Activity, error) {
 	sample, silentAddresses, err := activity.Collect(ctx, c.endpoint.Pool, c.listNodeAddresses(), duration, limit)
 	if err != nil {
@@ -57,8 +62,17 @@ func (c *Client) SampleActivity(ctx context.Context, duration time.Duration, lim
 			return fmt.Sprintf("inode %d", directory)
 		}),
 		Blocks:          convertCounters(sample.Blocks, hex.EncodeToString),
+		Users:           convertCounters(sample.Users, formatUserKey),
 		SilentAddresses: silentAddresses,
 	}, nil
+}
+
+func formatUserKey(key []byte) string {
+	uid := strconv.FormatUint(uint64(binary.BigEndian.Uint32(key)), 10)
+	if account, err := user.LookupId(uid); err == nil {
+		return fmt.Sprintf("%s (%s)", uid, account.Username)
+	}
+	return uid
 }
 
 func (c *Client) listNodeAddresses() []string {

@@ -21,7 +21,8 @@ import (
 
 func init() {
 	registerCommand(groupAdmin, func(options *globalOptions) *cobra.Command {
-		return newParentCommand("certificate", "Renew and revoke certificates", newRenewCommand(options), newRevokeCommand(options))
+		return newParentCommand("certificate", "List, renew and revoke certificates",
+			newCertificateListCommand(options), newRenewCommand(options), newRevokeCommand(options))
 	})
 }
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -9,23 +10,43 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/vulcan-fs/vulcan/client"
+	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/daemon/enrollment"
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
+
+// tokenRecordTimeout is short, because a token can be created before the cluster runs.
+const tokenRecordTimeout = 3 * time.Second
 
 func init() { registerCommand(groupAdmin, newTokenCommand) }
 
 func newTokenCommand(options *globalOptions) *cobra.Command {
-	var lifetime time.Duration
+	var (
+		lifetime     time.Duration
+		isReadOnly   bool
+		projectPaths []string
+	)
 	command := &cobra.Command{
-		Use:       "token client|storage|meta|admin",
-		Short:     "Create an expiring token with which machines join",
-		Long:      "Print a secret token that admits any number of machines in one role until it\nexpires or its name is revoked.",
-		Example:   "  (umask 077; vulcan token storage --lifetime 2h > storage.token)",
+		Use:   "token client|storage|meta|admin",
+		Short: "Create an expiring token with which machines join",
+		Long: "Print a secret token that admits any number of machines in one role until it\nexpires or its name is revoked. " +
+			"The scope of a client token passes to its certificates.",
+		Example: "  (umask 077; vulcan token storage --lifetime 2h > storage.token)\n" +
+			"  (umask 077; vulcan token client --project /runs/novaseq1 > sequencer.token)",
 		ValidArgs: []string{"client", "storage", "meta", "admin"},
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
-		RunE: func(_ *cobra.Command, arguments []string) error {
-			token, err := createToken(options, arguments[0], lifetime)
+		RunE: func(command *cobra.Command, arguments []string) error {
+			projects, err := resolveProjects(command.Context(), options, projectPaths)
+			if err != nil {
+				return err
+			}
+			scope, err := pki.NewScope(isReadOnly, projects)
+			if err != nil {
+				return err
+			}
+			token, err := createToken(options, arguments[0], scope, lifetime)
 			if err != nil {
 				return err
 			}
@@ -34,6 +55,9 @@ func newTokenCommand(options *globalOptions) *cobra.Command {
 				return err
 			}
 			name, expiry := token.Identity.Name, token.Identity.GetExpiry()
+			if err := recordToken(command.Context(), options, token); err != nil {
+				fmt.Fprintf(os.Stderr, "%s is valid, but the cluster has not recorded it: %v\n", name, err)
+			}
 			return options.printResult(map[string]any{"name": name, "expiry": expiry, "token": text}, func(w io.Writer) {
 				fmt.Fprintf(os.Stderr, "%s expires at %s.\n", name, expiry.Format(time.RFC3339))
 				fmt.Fprintln(w, text)
@@ -41,10 +65,50 @@ func newTokenCommand(options *globalOptions) *cobra.Command {
 		},
 	}
 	command.Flags().DurationVar(&lifetime, "lifetime", time.Hour, "how long the token is valid")
+	command.Flags().BoolVar(&isReadOnly, "read-only", false, "admit clients that cannot change files")
+	command.Flags().StringArrayVar(&projectPaths, "project", nil,
+		"admit clients that can use only this project `directory`; can be repeated")
 	return command
 }
 
-func createToken(options *globalOptions, roleName string, lifetime time.Duration) (*enrollment.Token, error) {
+func resolveProjects(ctx context.Context, options *globalOptions, paths []string) ([]uint64, error) {
+	if len(paths) == 0 {
+		return nil, nil
+	}
+	cluster, err := client.Connect(ctx, client.Options{ConfigFile: options.configPath})
+	if err != nil {
+		return nil, err
+	}
+	defer cluster.Close()
+	projects := make([]uint64, len(paths))
+	for index, path := range paths {
+		projects[index], err = cluster.WithUser(client.User{}).GetProjectID(ctx, path)
+		if errors.Is(err, client.ErrNoQuota) {
+			return nil, fmt.Errorf("%w; make it a project with 'vulcan quota set DIRECTORY --bytes 0'", err)
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return projects, nil
+}
+
+// recordToken puts the token's name into the cluster's certificate list and its creation into the log.
+func recordToken(ctx context.Context, options *globalOptions, token *enrollment.Token) error {
+	ctx, cancel := context.WithTimeout(ctx, tokenRecordTimeout)
+	defer cancel()
+	info := pki.CertificateInfo{Principal: token.Identity.Principal, Expiry: token.Identity.GetExpiry()}
+	request := &controlpb.RecordNamesRequest{
+		Certificates: []*controlpb.CertificateRecord{controlpb.NewCertificateRecord(info)},
+	}
+	return options.useControlClient(func(control *controlclient.Client) error {
+		_, err := controlclient.Call(ctx, control, controlpb.RecordNames, request)
+		return err
+	})
+}
+
+func createToken(
+	options *globalOptions, roleName string, scope *pki.Scope, lifetime time.Duration,
+) (*enrollment.Token, error) {
 	role, err := pki.ParseRole(roleName)
 	if err != nil {
 		return nil, err
@@ -60,5 +124,5 @@ func createToken(options *globalOptions, roleName string, lifetime time.Duration
 	if err != nil {
 		return nil, err
 	}
-	return enrollment.NewToken(authority, file.MetaAddresses, role, lifetime)
+	return enrollment.NewToken(authority, file.MetaAddresses, role, scope, lifetime)
 }

@@ -22,7 +22,7 @@ func newTopCommand(options *globalOptions) *cobra.Command {
 	)
 	command := &cobra.Command{
 		Use:     "top",
-		Short:   "Show the busiest clients, directories and blocks",
+		Short:   "Show the busiest clients, users, directories and blocks",
 		Long:    "Count the calls that all nodes serve during an interval. Calls that a client's\ncache answers do not count.",
 		Example: "  vulcan top --duration 10s\n  watch vulcan top",
 		Args:    cobra.NoArgs,
@@ -49,6 +49,7 @@ func writeActivity(w io.Writer, activity client.Activity) {
 		fmt.Fprintln(table)
 	}
 	writeLoads("CLIENT", activity.Clients)
+	writeLoads("USER", activity.Users)
 	writeLoads("DIRECTORY", activity.Directories)
 	writeLoads("BLOCK READ", activity.Blocks)
 	table.Flush()

@@ -3,18 +3,26 @@ package daemon
 import (
 	"context"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/daemon/enrollment"
 	"github.com/vulcan-fs/vulcan/internal/meta"
+	"github.com/vulcan-fs/vulcan/internal/meta/audit"
 	"github.com/vulcan-fs/vulcan/internal/meta/shard"
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 )
 
 // RunMeta runs a metadata node until ctx ends or the node fails.
 func RunMeta(ctx context.Context, file *config.File) error {
+	auditLog, err := audit.Open(os.Stderr, file.Meta.AuditLogFile)
+	if err != nil {
+		return fmt.Errorf("meta.audit_log_file: %w", err)
+	}
+	defer auditLog.Close()
 	return runServer(ctx, file, pki.RoleMeta, func(p *process) (serverNode, error) {
+		p.endpoint.Server.SetAuditor(auditLog.RecordCall)
 		if err := p.persistRevocations(ctx); err != nil {
 			return nil, err
 		}

@@ -49,7 +49,7 @@ func RunMount(ctx context.Context, file *config.File, onMounted func()) error {
 		server, err := fuse.Start(client, fuse.Options{
 			Path:              file.Mount.Path,
 			Subdirectory:      file.Mount.Subdirectory,
-			ReadOnly:          file.Mount.ReadOnly,
+			ReadOnly:          file.Mount.ReadOnly || !p.endpoint.Identity.Scope.AllowsWrites(),
 			RootSquash:        file.Mount.RootSquash,
 			AllowOther:        file.Mount.AllowOther,
 			AllowSetID:        file.Mount.AllowSetID,

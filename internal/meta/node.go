@@ -24,6 +24,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/cluster/clustertime"
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/cluster/scope"
 	"github.com/vulcan-fs/vulcan/internal/meta/backup"
 	"github.com/vulcan-fs/vulcan/internal/meta/control"
 	"github.com/vulcan-fs/vulcan/internal/meta/gc"
@@ -130,6 +131,7 @@ func Start(options Options) (*Node, error) {
 		Endpoint: options.Endpoint, Logger: options.Logger, Registerer: options.Registerer,
 		LeaseDuration: options.LeaseDuration, Placement: options.DirectoryPlacement, Router: shardRouter{n.client},
 	})
+	server.SetScopeGuard(scope.NewMetadataGuard(n.shards.ReadProject, n.checkSessionOwner))
 	n.backups = backup.NewService(backup.Options{Address: options.Address, Endpoint: options.Endpoint, GetMap: n.client.Map})
 	n.host, err = multiraft.Open(options.Endpoint, multiraft.Options{
 		Directory: getRaftDirectory(options), Address: options.Address, ForbidsFounding: stored.ClusterID != "",
@@ -162,9 +164,18 @@ func Start(options Options) (*Node, error) {
 
 func getRaftDirectory(options Options) string { return filepath.Join(options.DataDirectory, "raft") }
 
-// RecordNames tells the control group that certificates exist for names.
-func (n *Node) RecordNames(ctx context.Context, names ...string) error {
-	_, err := controlclient.Call(ctx, n.client, controlpb.RecordNames, &controlpb.RecordNamesRequest{Names: names})
+// RecordNames tells the control group about certificates, if the cluster version has such records.
+func (n *Node) RecordNames(ctx context.Context, request *controlpb.RecordNamesRequest) error {
+	if current := n.client.Map(); current != nil && current.Record().GetClusterVersion() < version.Format2 {
+		return request.CheckServerName(current.Record())
+	}
+	_, err := controlclient.Call(ctx, n.client, controlpb.RecordNames, request)
+	return err
+}
+
+func (n *Node) checkSessionOwner(ctx context.Context, session uint64, owner string) error {
+	request := &controlpb.CheckSessionOwnerRequest{SessionId: session, Owner: owner}
+	_, err := controlclient.Call(ctx, n.client, controlpb.CheckSessionOwner, request)
 	return err
 }
 

@@ -198,15 +198,26 @@ func callMethod[Response any](
 func registerHandler[Request, Response any](
 	server *Server, method *descriptor, handle func(context.Context, *Request, []byte) (*Response, []byte, error),
 ) {
-	server.register(&handler{descriptor: method, serve: func(ctx context.Context, received *frame) (Message, []byte, error) {
-		request := new(Request)
-		if err := any(request).(Message).UnmarshalVT(received.message); err != nil {
+	serve := func(ctx context.Context, caller *pki.CertificateInfo, received *frame) (Message, []byte, error) {
+		typedRequest := new(Request)
+		request := any(typedRequest).(Message)
+		if err := request.UnmarshalVT(received.message); err != nil {
 			return nil, nil, fserr.New(fserr.Invalid, "decode the request of %s: %v", method.name, err)
 		}
-		response, payload, err := handle(ctx, request, received.payload)
-		if observe := server.observer.Load(); observe != nil {
-			(*observe)(GetPeer(ctx), any(request).(Message), len(received.payload)+len(payload))
+		if err := server.checkScope(ctx, caller, method, request); err != nil {
+			server.auditCall(caller, method, request, nil, err)
+			return nil, nil, err
 		}
-		return any(response).(Message), payload, err
-	}})
+		typedResponse, payload, err := handle(ctx, typedRequest, received.payload)
+		response := any(typedResponse).(Message)
+		if observe := server.observer.Load(); observe != nil {
+			(*observe)(caller.Principal, request, len(received.payload)+len(payload))
+		}
+		server.auditCall(caller, method, request, response, err)
+		if caller.Scope != nil && err == nil {
+			response, err = (*server.scopeGuard.Load()).FilterResponse(caller.Principal, response)
+		}
+		return response, payload, err
+	}
+	server.register(&handler{descriptor: method, serve: serve})
 }

@@ -27,6 +27,8 @@ type Server struct {
 	handlers   sync.Map // MethodID to *handler
 	bulkBudget *semaphore.Weighted
 	observer   atomic.Pointer[Observer]
+	scopeGuard atomic.Pointer[ScopeGuard]
+	auditor    atomic.Pointer[Auditor]
 	// ctx ends when the server closes.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -40,7 +42,7 @@ type Server struct {
 
 type handler struct {
 	*descriptor
-	serve func(ctx context.Context, request *frame) (Message, []byte, error)
+	serve func(ctx context.Context, caller *pki.CertificateInfo, request *frame) (Message, []byte, error)
 }
 
 func newServer(endpoint *Endpoint) *Server {
@@ -115,6 +117,11 @@ type peerKey struct{}
 
 // GetPeer returns the authenticated caller in the context of a handler.
 func GetPeer(ctx context.Context) pki.Principal {
-	peer, _ := ctx.Value(peerKey{}).(pki.Principal)
-	return peer
+	return GetPeerCertificate(ctx).Principal
+}
+
+// GetPeerCertificate describes the caller's certificate in the context of a handler.
+func GetPeerCertificate(ctx context.Context) pki.CertificateInfo {
+	certificate, _ := ctx.Value(peerKey{}).(pki.CertificateInfo)
+	return certificate
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 )
 
 // These limits apply per connection, so one caller cannot starve the others.
@@ -31,6 +32,7 @@ const (
 type serverConnection struct {
 	*connection
 	server *Server
+	caller pki.CertificateInfo
 	// ctx carries the peer, and ends with the connection. The contexts of calls
 	// derive from callCtx, which never ends, so that they share no lock.
 	ctx, callCtx context.Context
@@ -52,12 +54,13 @@ func (s *Server) serveConnection(tcpConnection *net.TCPConn) {
 		}
 		return
 	}
-	ctx, cancel := context.WithCancel(context.WithValue(s.ctx, peerKey{}, connection.peer))
+	caller := pki.DescribeCertificate(connection.peer, connection.tls.ConnectionState().PeerCertificates[0])
+	ctx, cancel := context.WithCancel(context.WithValue(s.ctx, peerKey{}, caller))
 	context.AfterFunc(ctx, connection.close)
-	notAfter := connection.tls.ConnectionState().PeerCertificates[0].NotAfter
-	expiry := time.AfterFunc(notAfter.Sub(s.endpoint.Clock.GetTime()), cancel)
+	expiry := time.AfterFunc(caller.Expiry.Sub(s.endpoint.Clock.GetTime()), cancel)
 	defer expiry.Stop()
 	c := &serverConnection{connection: connection, server: s, ctx: ctx, callCtx: context.WithoutCancel(ctx), budget: semaphore.NewWeighted(connectionBudgetBytes)}
+	c.caller = caller
 	c.mu.cancelByCallID = make(map[uint64]context.CancelFunc)
 	for err == nil {
 		err = c.serveFrame()
@@ -136,7 +139,7 @@ func (c *serverConnection) deliverMessage(h header) error {
 		return err
 	}
 	defer message.release()
-	_, _, err = handler.serve(c.ctx, &message)
+	_, _, err = handler.serve(c.ctx, &c.caller, &message)
 	return err
 }
 
@@ -220,7 +223,7 @@ func (call *serverCall) run() {
 	c, h := call.connection, call.request.header
 	defer c.running.Done()
 	defer c.callCount.Add(-1)
-	response, payload, err := call.handler.serve(call.ctx, &call.request)
+	response, payload, err := call.handler.serve(call.ctx, &c.caller, &call.request)
 	call.request.release()
 	c.budget.Release(int64(h.messageBytes + h.payloadBytes))
 	if h.payloadBytes > 0 {

@@ -42,6 +42,7 @@ func Collect(ctx context.Context, pool *rpc.Pool, addresses []string, duration t
 			return nil, nil, failures[index]
 		}
 		total.clients.addAll(response.GetClients())
+		total.users.addAll(response.GetUsers())
 		total.directories.addAll(response.GetDirectories())
 		total.blocks.addAll(response.GetBlocks())
 	}

@@ -1,4 +1,4 @@
-// Package activity finds the busiest clients, directories and blocks. A node
+// Package activity finds the busiest clients, users, directories and blocks. A node
 // counts calls only while an administrator samples it, so it costs nothing
 // otherwise.
 package activity
@@ -48,16 +48,17 @@ func (t table) listBusiest(limit int) []*nodepb.Counter {
 }
 
 type counterTables struct {
-	clients, directories, blocks table
+	clients, users, directories, blocks table
 }
 
 func newTables() counterTables {
-	return counterTables{clients: table{}, directories: table{}, blocks: table{}}
+	return counterTables{clients: table{}, users: table{}, directories: table{}, blocks: table{}}
 }
 
 func (t counterTables) listBusiest(limit int) *nodepb.Activity {
 	return &nodepb.Activity{
 		Clients:     t.clients.listBusiest(limit),
+		Users:       t.users.listBusiest(limit),
 		Directories: t.directories.listBusiest(limit),
 		Blocks:      t.blocks.listBusiest(limit),
 	}

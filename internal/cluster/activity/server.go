@@ -74,6 +74,9 @@ func (s *sampler) countCall(caller pki.Principal, request rpc.Message, payloadBy
 	defer s.mutex.Unlock()
 	for sample := range s.samples {
 		sample.clients.add([]byte(caller.Name), 1, uint64(payloadBytes))
+		if user := getUser(request); user != nil {
+			sample.users.add(binary.BigEndian.AppendUint32(nil, user.Uid), 1, 0)
+		}
 		if directory := getDirectory(request); directory != 0 {
 			sample.directories.add(binary.BigEndian.AppendUint64(nil, directory), 1, 0)
 		}
@@ -81,6 +84,14 @@ func (s *sampler) countCall(caller pki.Principal, request rpc.Message, payloadBy
 			sample.blocks.add(get.Hash, 1, uint64(payloadBytes))
 		}
 	}
+}
+
+// getUser returns the user on whose behalf request was sent, or nil if it names none.
+func getUser(request rpc.Message) *namespacepb.Caller {
+	if request, hasCaller := request.(interface{ GetCaller() *namespacepb.Caller }); hasCaller {
+		return request.GetCaller()
+	}
+	return nil
 }
 
 // getDirectory returns the directory whose entries request reads or changes, or 0.

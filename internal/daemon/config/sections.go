@@ -17,6 +17,10 @@ type Meta struct {
 	CacheSize ByteSize  `toml:"cache_size,omitempty"`
 	// DirectoryPlacement is "adaptive", "local" or "spread".
 	DirectoryPlacement string `toml:"directory_placement,omitempty"`
+	// AuditLogFile receives deletions, renames and permission changes. It is off by default,
+	// because each costs a write and the file needs rotation (journal/scoped-credentials.md).
+	// Set it where changes must be attributable to users.
+	AuditLogFile string `toml:"audit_log_file,omitempty"`
 }
 
 // Storage is the [storage] section, which storage nodes read.

@@ -15,6 +15,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/rpctest"
 )
 
@@ -29,7 +30,7 @@ type issuerFixture struct {
 func newIssuerFixture(t *testing.T) *issuerFixture {
 	network := rpctest.NewNetwork(t)
 	issuer, address := network.NewEndpoint(pki.RoleMeta)
-	discardNames := func(context.Context, ...string) error { return nil }
+	discardNames := func(context.Context, *controlpb.RecordNamesRequest) error { return nil }
 	ServeCertificates(issuer, network.Authority, discardNames, slog.New(slog.DiscardHandler))
 	closedListener := network.Listen("127.0.0.1:0")
 	require.NoError(t, closedListener.Close())
@@ -37,7 +38,7 @@ func newIssuerFixture(t *testing.T) *issuerFixture {
 }
 
 func (f *issuerFixture) createToken(role pki.Role) *Token {
-	token, err := NewToken(f.Authority, f.addresses, role, time.Hour)
+	token, err := NewToken(f.Authority, f.addresses, role, nil, time.Hour)
 	require.NoError(f.t, err)
 	text, err := token.Encode()
 	require.NoError(f.t, err)

@@ -9,42 +9,45 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/nodepb"
 )
 
-// recordTimeout is short, because a renewal must not depend on a control leader.
-const recordTimeout = time.Second
+const (
+	// recordTimeout is short, because a renewal must not depend on a control leader.
+	recordTimeout = time.Second
+	// nameCheckTimeout leaves time to answer within the caller's requestTimeout.
+	nameCheckTimeout = requestTimeout - time.Second
+)
 
-// ServeCertificates makes a metadata node certify the keys of joining and
-// renewing members. It passes the names of holders and tokens to recordNames.
-func ServeCertificates(
-	endpoint *rpc.Endpoint, authority *pki.Authority, recordNames func(context.Context, ...string) error,
-	logger *slog.Logger,
-) {
-	nodepb.Certify.Handle(endpoint.Server, func(ctx context.Context, request *nodepb.CertifyRequest) (*nodepb.CertifyResponse, error) {
-		caller := rpc.GetPeer(ctx)
-		if endpoint.IsRevoked(request.Name) {
-			return nil, fserr.New(fserr.Denied, "the name %q is revoked; choose another", request.Name)
-		}
-		response, err := certifyKey(authority, caller, request, endpoint.Clock.GetTime().Add(pki.CertificateLifetime))
-		if err == nil {
-			logger.Info("certificate issued", "name", request.Name, "caller", caller.Name)
-			ctx, cancel := context.WithTimeout(ctx, recordTimeout)
-			defer cancel()
-			if err := recordNames(ctx, request.Name, caller.Name); err != nil {
-				logger.Warn("cannot record the name of a certificate", "name", request.Name, "error", err)
-			}
-		}
-		return response, err
-	})
+// NameRecorder calls controlpb.RecordNames.
+type NameRecorder func(context.Context, *controlpb.RecordNamesRequest) error
+
+type issuer struct {
+	endpoint    *rpc.Endpoint
+	authority   *pki.Authority
+	recordNames NameRecorder
+	logger      *slog.Logger
 }
 
-func certifyKey(
-	authority *pki.Authority, caller pki.Principal, request *nodepb.CertifyRequest, expiry time.Time,
-) (*nodepb.CertifyResponse, error) {
-	holder := caller
+// ServeCertificates makes a metadata node certify the keys of joining and
+// renewing members. It passes the certificates of holders and tokens to recordNames.
+func ServeCertificates(
+	endpoint *rpc.Endpoint, authority *pki.Authority, recordNames NameRecorder, logger *slog.Logger,
+) {
+	nodepb.Certify.Handle(endpoint.Server, issuer{endpoint, authority, recordNames, logger}.issueCertificate)
+}
+
+func (i issuer) issueCertificate(ctx context.Context, request *nodepb.CertifyRequest) (*nodepb.CertifyResponse, error) {
+	if i.endpoint.IsRevoked(request.Name) {
+		return nil, fserr.New(fserr.Denied, "the name %q is revoked; choose another", request.Name)
+	}
+	// The role and the scope come from the caller's certificate, never from the name.
+	caller := rpc.GetPeerCertificate(ctx)
+	holder := pki.CertificateInfo{Principal: caller.Principal}
+	holder.Expiry = i.endpoint.Clock.GetTime().Add(pki.CertificateLifetime)
 	if caller.Role == pki.RoleToken {
-		holder = pki.Principal{Name: request.Name, Role: caller.GrantedRole}
+		holder.Principal = pki.Principal{Name: request.Name, Role: caller.GrantedRole, Scope: caller.Scope}
 	}
 	if holder.Name != request.Name {
 		return nil, fserr.New(fserr.Denied, "%q cannot renew the certificate of %q", caller.Name, request.Name)
@@ -53,13 +56,41 @@ func certifyKey(
 	if err != nil {
 		return nil, fserr.New(fserr.Invalid, "public_key: %v", err)
 	}
-	certificate, err := authority.CertifyKey(holder, publicKey, expiry)
+	certificate, err := i.authority.CertifyKey(holder.Principal, publicKey, holder.Expiry)
 	if err != nil {
 		return nil, fserr.New(fserr.Invalid, "%v", err)
 	}
+	if err := i.recordCertificate(ctx, caller, holder); err != nil {
+		return nil, err
+	}
+	i.logger.Info("certificate issued", "name", holder.Name, "caller", caller.Name, "scope", holder.Scope.String())
 	response := &nodepb.CertifyResponse{Certificate: certificate.Raw}
 	if caller.GrantedRole == pki.RoleMeta {
-		response.Authority, err = authority.EncodePEM()
+		response.Authority, err = i.authority.EncodePEM()
 	}
 	return response, err
+}
+
+// recordCertificate returns an error if holder must not get its certificate. A client or storage
+// token needs the control leader's check of the name. The other tokens control the whole cluster
+// anyway, and may be needed to repair one that has no leader.
+func (i issuer) recordCertificate(ctx context.Context, caller, holder pki.CertificateInfo) error {
+	record := controlpb.NewCertificateRecord(holder)
+	request := &controlpb.RecordNamesRequest{Certificates: []*controlpb.CertificateRecord{record}}
+	if caller.Role == pki.RoleToken {
+		record.Token, request.IsJoin = caller.Name, true
+		request.Certificates = append(request.Certificates, controlpb.NewCertificateRecord(caller))
+	}
+	timeout, needsCheck := recordTimeout, caller.GrantedRole&(pki.RoleClient|pki.RoleStorage) != 0
+	if needsCheck {
+		timeout = nameCheckTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	err := i.recordNames(ctx, request)
+	if err == nil || needsCheck || fserr.Is(err, fserr.Denied) {
+		return err
+	}
+	i.logger.Warn("cannot record the name of a certificate", "name", holder.Name, "error", err)
+	return nil
 }

@@ -31,8 +31,13 @@ type encodedToken struct {
 	Credentials   string   `json:"credentials"`
 }
 
-// NewToken creates a token that grants role.
-func NewToken(authority *pki.Authority, metaAddresses []string, role pki.Role, lifetime time.Duration) (*Token, error) {
+// NewToken creates a token that grants role within scope, which is nil for no limit.
+func NewToken(
+	authority *pki.Authority, metaAddresses []string, role pki.Role, scope *pki.Scope, lifetime time.Duration,
+) (*Token, error) {
+	if scope != nil && role != pki.RoleClient {
+		return nil, fmt.Errorf("a token for the role %q cannot have a scope; only a client token can", role)
+	}
 	if role&pki.RoleAny == 0 {
 		return nil, fmt.Errorf("a token cannot grant the role %q", role)
 	}
@@ -40,6 +45,7 @@ func NewToken(authority *pki.Authority, metaAddresses []string, role pki.Role, l
 		return nil, fmt.Errorf("token lifetime %s is not between 0 and %s", lifetime, MaxTokenLifetime)
 	}
 	principal := pki.Principal{Name: "token-" + strings.ToLower(rand.Text()[:10]), Role: pki.RoleToken, GrantedRole: role}
+	principal.Scope = scope
 	identity, err := authority.IssueIdentityFor(principal, lifetime)
 	if err != nil {
 		return nil, err

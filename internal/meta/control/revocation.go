@@ -2,15 +2,11 @@ package control
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"strings"
 	"unicode"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
-	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
@@ -87,22 +83,4 @@ func (l *leader) isNameKnown(name string) bool {
 	return slices.Contains(current.RevokedNames, name) ||
 		slices.ContainsFunc(current.Metadata.Nodes, func(n *controlpb.MetadataNode) bool { return n.Name == name }) ||
 		slices.ContainsFunc(current.StorageNodes, func(n *controlpb.StorageNode) bool { return n.Name == name })
-}
-
-func (l *leader) recordNames(
-	ctx context.Context, request *controlpb.RecordNamesRequest,
-) (*controlpb.RecordNamesResponse, error) {
-	var err error
-	unknown := &controlpb.RecordNamesRequest{Names: slices.DeleteFunc(request.Names, l.isNameKnown)}
-	if len(unknown.Names) > 0 && l.getMap().GetClusterVersion() >= version.Format2 {
-		_, err = l.propose(ctx, &controlpb.Command{Operation: &controlpb.Command_RecordNames{RecordNames: unknown}})
-	}
-	return &controlpb.RecordNamesResponse{}, err
-}
-
-func writeNames(batch *pebble.Batch, names []string) (err error) {
-	for _, name := range names {
-		err = errors.Join(err, batch.Set(makeNameKey(name), nil, nil))
-	}
-	return err
 }

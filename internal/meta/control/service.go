@@ -115,6 +115,8 @@ func NewService(server *rpc.Server, options Options) *Service {
 	controlpb.SetNodeState.Handle(server, serveOnLeader(s, (*leader).setNodeState))
 	controlpb.RevokeName.Handle(server, serveOnLeader(s, (*leader).revokeName))
 	controlpb.RecordNames.Handle(server, serveOnLeader(s, (*leader).recordNames))
+	controlpb.ListCertificates.Handle(server, serveOnLeader(s, (*leader).listCertificates))
+	controlpb.CheckSessionOwner.Handle(server, serveOnLeader(s, (*leader).checkSessionOwner))
 	controlpb.RunGC.Handle(server, serveOnLeader(s, (*leader).pollCollection))
 	controlpb.AdoptCluster.Handle(server, serveOnLeader(s, (*leader).adoptCluster))
 	return s

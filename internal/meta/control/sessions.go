@@ -38,7 +38,9 @@ func (l *leader) openSession(ctx context.Context, request *controlpb.OpenSession
 	if err := checkLength("session name", request.Name); err != nil {
 		return nil, err
 	}
-	if _, err := l.recordNames(ctx, &controlpb.RecordNamesRequest{Names: []string{rpc.GetPeer(ctx).Name}}); err != nil {
+	request.Owner = rpc.GetPeer(ctx).GetSessionOwner()
+	certificates := []*controlpb.CertificateRecord{controlpb.NewCertificateRecord(rpc.GetPeerCertificate(ctx))}
+	if _, err := l.recordNames(ctx, &controlpb.RecordNamesRequest{Certificates: certificates}); err != nil {
 		return nil, err
 	}
 	result, err := l.propose(ctx, &controlpb.Command{Operation: &controlpb.Command_OpenSession{OpenSession: request}})

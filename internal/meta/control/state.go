@@ -132,7 +132,7 @@ func (s *state) Apply(batch *pebble.Batch, index uint64, encoded []byte) (any, e
 	case *controlpb.Command_AdoptCluster:
 		return s.adoptCluster(batch, operation.AdoptCluster)
 	case *controlpb.Command_RecordNames:
-		return nil, writeNames(batch, operation.RecordNames.Names)
+		return writeCertificates(batch, operation.RecordNames)
 	case *controlpb.Command_EndSessions:
 		return nil, s.endSessions(batch, operation.EndSessions.Ids)
 	case *controlpb.Command_ForgetSessions:
@@ -217,7 +217,9 @@ func (s *state) openSession(batch *pebble.Batch, request *controlpb.OpenSessionR
 		return fserr.New(fserr.Overloaded, "the cluster has the maximum of %d sessions", maxSessionCount), nil
 	}
 	s.lastSessionID++
-	record := &controlpb.SessionRecord{Id: uint64(s.lastSessionID), Name: request.Name, Nonce: request.Nonce}
+	record := &controlpb.SessionRecord{
+		Id: uint64(s.lastSessionID), Name: request.Name, Nonce: request.Nonce, Owner: request.Owner,
+	}
 	s.addSession(record)
 	err := errors.Join(writeRecord(batch, makeSessionKey(record.Id), record), s.writeCounters(batch))
 	return &controlpb.OpenSessionResponse{SessionId: record.Id, Epoch: epoch}, err

@@ -8,6 +8,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/mountpoint"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
@@ -24,6 +25,9 @@ const (
 func (l *leader) registerStorage(ctx context.Context, request *controlpb.RegisterStorageRequest) (*controlpb.RegisterStorageResponse, error) {
 	if err := checkIdentity(request.Name, request.Address, request.FailureDomain); err != nil {
 		return nil, err
+	}
+	if name := rpc.GetPeer(ctx).Name; name != request.Name {
+		return nil, fserr.New(fserr.Denied, "the certificate of %q cannot register storage node %q", name, request.Name)
 	}
 	if err := checkNewestFormat(l.getMap(), request.Name, request.NewestFormat); err != nil {
 		return nil, err

@@ -58,6 +58,8 @@ type Principal struct {
 	Role Role
 	// GrantedRole is the role that the holder of a join token may request.
 	GrantedRole Role
+	// Scope limits a client, or the clients that a token admits. It is nil for no limit.
+	Scope *Scope
 }
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
@@ -66,7 +68,7 @@ func (p Principal) getSubject() (pkix.Name, error) {
 	if !namePattern.MatchString(p.Name) {
 		return pkix.Name{}, fmt.Errorf("name %q does not match %s", p.Name, namePattern)
 	}
-	subject := pkix.Name{CommonName: p.Name, OrganizationalUnit: []string{p.Role.String()}}
+	subject := pkix.Name{CommonName: p.Name, OrganizationalUnit: append(p.Scope.encodeUnits(), p.Role.String())}
 	if p.Role == RoleToken {
 		subject.Organization = []string{p.GrantedRole.String()}
 	}
@@ -77,8 +79,11 @@ func (p Principal) getSubject() (pkix.Name, error) {
 func GetPrincipal(certificate *x509.Certificate) (Principal, error) {
 	subject := certificate.Subject
 	principal := Principal{Name: subject.CommonName}
-	var err error
-	principal.Role, err = ParseRole(strings.Join(subject.OrganizationalUnit, ","))
+	scope, roleUnits, err := parseScopeUnits(subject.OrganizationalUnit)
+	if err == nil {
+		principal.Scope = scope
+		principal.Role, err = ParseRole(strings.Join(roleUnits, ","))
+	}
 	if principal.Role == RoleToken {
 		principal.GrantedRole, err = ParseRole(strings.Join(subject.Organization, ","))
 	}

@@ -135,7 +135,9 @@ type OpenSessionRequest struct {
 	// Random. A retry with the same nonce returns the same session.
 	Nonce uint64 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// ClusterMap.GetIncarnation of the caller's map. Another one gives Conflict.
-	Incarnation   string `protobuf:"bytes,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Incarnation string `protobuf:"bytes,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// Set by the leader: the SessionRecord.owner.
+	Owner         string `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -187,6 +189,13 @@ func (x *OpenSessionRequest) GetNonce() uint64 {
 func (x *OpenSessionRequest) GetIncarnation() string {
 	if x != nil {
 		return x.Incarnation
+	}
+	return ""
+}
+
+func (x *OpenSessionRequest) GetOwner() string {
+	if x != nil {
+		return x.Owner
 	}
 	return ""
 }
@@ -1614,8 +1623,11 @@ func (x *Usage) GetInodeLimit() uint64 {
 
 // RecordNamesRequest lists names for which certificates exist.
 type RecordNamesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Certificates []*CertificateRecord   `protobuf:"bytes,2,rep,name=certificates,proto3" json:"certificates,omitempty"`
+	// certificates[0] is about to be issued for a token. The call fails with Denied if
+	// its name belongs to a running server, or is recorded with another role or scope.
+	IsJoin        bool `protobuf:"varint,3,opt,name=is_join,json=isJoin,proto3" json:"is_join,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1650,11 +1662,18 @@ func (*RecordNamesRequest) Descriptor() ([]byte, []int) {
 	return file_controlpb_control_proto_rawDescGZIP(), []int{20}
 }
 
-func (x *RecordNamesRequest) GetNames() []string {
+func (x *RecordNamesRequest) GetCertificates() []*CertificateRecord {
 	if x != nil {
-		return x.Names
+		return x.Certificates
 	}
 	return nil
+}
+
+func (x *RecordNamesRequest) GetIsJoin() bool {
+	if x != nil {
+		return x.IsJoin
+	}
+	return false
 }
 
 type RecordNamesResponse struct {
@@ -1697,17 +1716,18 @@ var File_controlpb_control_proto protoreflect.FileDescriptor
 
 const file_controlpb_control_proto_rawDesc = "" +
 	"\n" +
-	"\x17controlpb/control.proto\x12\x0evulcan.control\x1a\x12controlpb/gc.proto\x1a\x13controlpb/map.proto\"\x83\x01\n" +
+	"\x17controlpb/control.proto\x12\x0evulcan.control\x1a\x1ccontrolpb/certificates.proto\x1a\x12controlpb/gc.proto\x1a\x13controlpb/map.proto\"\x83\x01\n" +
 	"\rGetMapRequest\x12#\n" +
 	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\x12\"\n" +
 	"\flinearizable\x18\x02 \x01(\bR\flinearizable\x12)\n" +
 	"\x10wait_nanoseconds\x18\x03 \x01(\x03R\x0fwaitNanoseconds\">\n" +
 	"\x0eGetMapResponse\x12,\n" +
-	"\x03map\x18\x01 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\"`\n" +
+	"\x03map\x18\x01 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\"v\n" +
 	"\x12OpenSessionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\tR\vincarnation\"\x84\x01\n" +
+	"\vincarnation\x18\x03 \x01(\tR\vincarnation\x12\x14\n" +
+	"\x05owner\x18\x04 \x01(\tR\x05owner\"\x84\x01\n" +
 	"\x13OpenSessionResponse\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x14\n" +
@@ -1841,9 +1861,10 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\vinode_count\x18\x04 \x01(\x04R\n" +
 	"inodeCount\x12\x1f\n" +
 	"\vinode_limit\x18\x05 \x01(\x04R\n" +
-	"inodeLimit\"*\n" +
-	"\x12RecordNamesRequest\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"\x15\n" +
+	"inodeLimit\"z\n" +
+	"\x12RecordNamesRequest\x12E\n" +
+	"\fcertificates\x18\x02 \x03(\v2!.vulcan.control.CertificateRecordR\fcertificates\x12\x17\n" +
+	"\ais_join\x18\x03 \x01(\bR\x06isJoinJ\x04\b\x01\x10\x02\"\x15\n" +
 	"\x13RecordNamesResponseB:Z8github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpbb\x06proto3"
 
 var (
@@ -1884,6 +1905,7 @@ var file_controlpb_control_proto_goTypes = []any{
 	(*RecordNamesResponse)(nil),      // 21: vulcan.control.RecordNamesResponse
 	(*ClusterMap)(nil),               // 22: vulcan.control.ClusterMap
 	(*GCCycle)(nil),                  // 23: vulcan.control.GCCycle
+	(*CertificateRecord)(nil),        // 24: vulcan.control.CertificateRecord
 }
 var file_controlpb_control_proto_depIdxs = []int32{
 	22, // 0: vulcan.control.GetMapResponse.map:type_name -> vulcan.control.ClusterMap
@@ -1896,11 +1918,12 @@ var file_controlpb_control_proto_depIdxs = []int32{
 	23, // 7: vulcan.control.HeartbeatResponse.cycle:type_name -> vulcan.control.GCCycle
 	17, // 8: vulcan.control.MetadataHeartbeatRequest.groups:type_name -> vulcan.control.GroupReport
 	16, // 9: vulcan.control.MetadataHeartbeatRequest.disk:type_name -> vulcan.control.MetadataDiskReport
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	24, // 10: vulcan.control.RecordNamesRequest.certificates:type_name -> vulcan.control.CertificateRecord
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_control_proto_init() }
@@ -1908,6 +1931,7 @@ func file_controlpb_control_proto_init() {
 	if File_controlpb_control_proto != nil {
 		return
 	}
+	file_controlpb_certificates_proto_init()
 	file_controlpb_gc_proto_init()
 	file_controlpb_map_proto_init()
 	type x struct{}

@@ -27,7 +27,6 @@ var (
 	RenewSession = rpc.NewMethod[RenewSessionRequest, RenewSessionResponse](402, "control.RenewSession", clientRoles).
 			CheckingClusterItself()
 
-	RecordNames       = rpc.NewMethod[RecordNamesRequest, RecordNamesResponse](431, "control.RecordNames", pki.RoleMeta)
 	MetadataHeartbeat = rpc.NewMethod[MetadataHeartbeatRequest, GetMapResponse](407, "control.MetadataHeartbeat", pki.RoleMeta)
 
 	ReportClock   = rpc.NewMethod[ReportClockRequest, nodepb.ClockReading](415, "control.ReportClock", allRoles)
@@ -38,6 +37,16 @@ var (
 	RevokeName   = rpc.NewMethod[RevokeNameRequest, RevokeNameResponse](422, "control.RevokeName", pki.RoleAdmin)
 	RunGC        = rpc.NewMethod[RunGCRequest, RunGCResponse](423, "control.RunGC", pki.RoleAdmin)
 	AdoptCluster = rpc.NewMethod[AdoptClusterRequest, AdoptClusterResponse](424, "control.AdoptCluster", pki.RoleAdmin)
+)
+
+// Methods of the control leader that concern certificates.
+var (
+	RecordNames = rpc.NewMethod[RecordNamesRequest, RecordNamesResponse](
+		431, "control.RecordNames", pki.RoleAdmin|pki.RoleMeta)
+	ListCertificates = rpc.NewMethod[ListCertificatesRequest, ListCertificatesResponse](
+		440, "control.ListCertificates", pki.RoleAdmin)
+	CheckSessionOwner = rpc.NewMethod[CheckSessionOwnerRequest, CheckSessionOwnerResponse](
+		441, "control.CheckSessionOwner", pki.RoleMeta)
 )
 
 // AllowBootstrap is served by every metadata node. It has no effect on one that has a cluster.

@@ -199,6 +199,7 @@ func (m *SessionRecord) CloneVT() *SessionRecord {
 	r.Name = m.Name
 	r.Nonce = m.Nonce
 	r.IsEnded = m.IsEnded
+	r.Owner = m.Owner
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -569,6 +570,9 @@ func (this *SessionRecord) EqualVT(that *SessionRecord) bool {
 		return false
 	}
 	if this.IsEnded != that.IsEnded {
+		return false
+	}
+	if this.Owner != that.Owner {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -998,6 +1002,13 @@ func (m *SessionRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Owner) > 0 {
+		i -= len(m.Owner)
+		copy(dAtA[i:], m.Owner)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Owner)))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if m.IsEnded {
 		i--
 		if m.IsEnded {
@@ -1237,6 +1248,10 @@ func (m *SessionRecord) SizeVT() (n int) {
 	}
 	if m.IsEnded {
 		n += 2
+	}
+	l = len(m.Owner)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2186,6 +2201,38 @@ func (m *SessionRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsEnded = bool(v != 0)
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Owner", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Owner = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -273,7 +273,9 @@ type Activity struct {
 	// Keyed by inode number, 8 bytes big-endian.
 	Directories []*Counter `protobuf:"bytes,2,rep,name=directories,proto3" json:"directories,omitempty"`
 	// Keyed by hash.
-	Blocks        []*Counter `protobuf:"bytes,3,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	Blocks []*Counter `protobuf:"bytes,3,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	// Keyed by uid, 4 bytes big-endian.
+	Users         []*Counter `protobuf:"bytes,4,rep,name=users,proto3" json:"users,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -325,6 +327,13 @@ func (x *Activity) GetDirectories() []*Counter {
 func (x *Activity) GetBlocks() []*Counter {
 	if x != nil {
 		return x.Blocks
+	}
+	return nil
+}
+
+func (x *Activity) GetUsers() []*Counter {
+	if x != nil {
+		return x.Users
 	}
 	return nil
 }
@@ -496,11 +505,12 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x1c\n" +
 	"\tauthority\x18\x02 \x01(\fR\tauthority\"J\n" +
 	"\x15SampleActivityRequest\x121\n" +
-	"\x14duration_nanoseconds\x18\x01 \x01(\x03R\x13durationNanoseconds\"\xa0\x01\n" +
+	"\x14duration_nanoseconds\x18\x01 \x01(\x03R\x13durationNanoseconds\"\xcc\x01\n" +
 	"\bActivity\x12.\n" +
 	"\aclients\x18\x01 \x03(\v2\x14.vulcan.node.CounterR\aclients\x126\n" +
 	"\vdirectories\x18\x02 \x03(\v2\x14.vulcan.node.CounterR\vdirectories\x12,\n" +
-	"\x06blocks\x18\x03 \x03(\v2\x14.vulcan.node.CounterR\x06blocks\"_\n" +
+	"\x06blocks\x18\x03 \x03(\v2\x14.vulcan.node.CounterR\x06blocks\x12*\n" +
+	"\x05users\x18\x04 \x03(\v2\x14.vulcan.node.CounterR\x05users\"_\n" +
 	"\aCounter\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
@@ -539,11 +549,12 @@ var file_nodepb_node_proto_depIdxs = []int32{
 	6, // 0: vulcan.node.Activity.clients:type_name -> vulcan.node.Counter
 	6, // 1: vulcan.node.Activity.directories:type_name -> vulcan.node.Counter
 	6, // 2: vulcan.node.Activity.blocks:type_name -> vulcan.node.Counter
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	6, // 3: vulcan.node.Activity.users:type_name -> vulcan.node.Counter
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_nodepb_node_proto_init() }

@@ -1,0 +1,59 @@
+package scope
+
+import (
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protopath"
+	"google.golang.org/protobuf/reflect/protorange"
+
+	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// FilterResponse implements rpc.ScopeGuard. It removes the block hashes of files outside the scope,
+// wherever response has an InodeState. A response that would open such a file becomes EACCES, so
+// that a program does not learn of the refusal only from close.
+func (g *MetadataGuard) FilterResponse(caller pki.Principal, response rpc.Message) (rpc.Message, error) {
+	if caller.Scope.AllowsAllProjects() {
+		return response, nil
+	}
+	files := listExcludedFiles(caller.Scope, response.(proto.Message))
+	if len(files) == 0 {
+		return response, nil
+	}
+	if opensFile(response) {
+		return nil, refuseInode(caller, files[0].Attributes.GetInode())
+	}
+	// The response may share messages with the shard's caches.
+	filtered := proto.Clone(response.(proto.Message))
+	for _, file := range listExcludedFiles(caller.Scope, filtered) {
+		file.Version.Extents, file.Version.EndOffset = nil, 0
+	}
+	return filtered.(rpc.Message), nil
+}
+
+func opensFile(response rpc.Message) bool {
+	switch response := response.(type) {
+	case *namespacepb.LookupResponse, *namespacepb.GetInodeResponse:
+		return true
+	case *namespacepb.MutateResponse:
+		return response.Existed
+	default:
+		return false
+	}
+}
+
+// listExcludedFiles returns the states in message of the regular files that scope does not cover.
+func listExcludedFiles(scope *pki.Scope, message proto.Message) (files []*namespacepb.InodeState) {
+	// Range returns only the errors of its callback.
+	_ = protorange.Range(message.ProtoReflect(), func(path protopath.Values) error {
+		if value, isMessage := path.Index(-1).Value.Interface().(interface{ Interface() proto.Message }); isMessage {
+			state, _ := value.Interface().(*namespacepb.InodeState)
+			if state.GetVersion() != nil && !scope.AllowsProject(state.Attributes.GetProject()) {
+				files = append(files, state)
+			}
+		}
+		return nil
+	})
+	return files
+}
