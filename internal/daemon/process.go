@@ -19,6 +19,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/loglimit"
 	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/cluster/activity"
+	"github.com/vulcan-fs/vulcan/internal/cluster/scope"
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/daemon/enrollment"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
@@ -53,6 +54,7 @@ func runProcess(ctx context.Context, file *config.File, roles pki.Role, run func
 	if identity := endpoint.Identity; identity.Role&roles == 0 {
 		return fmt.Errorf("credentials_file %s has the role %s, expected %s", file.CredentialsFile, identity.Role, roles)
 	}
+	endpoint.Server.SetScopeGuard(scope.BlockGuard{}) // A metadata node replaces it.
 	logger := newLogger(file).With("process", endpoint.Identity.Name)
 	slog.SetDefault(logger)
 	p := &process{file: file, endpoint: endpoint, logger: logger, registry: newRegistry(endpoint.Identity)}
