@@ -31,8 +31,8 @@ func newTokenCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "token client|storage|meta|admin",
 		Short: "Create an expiring token with which machines join",
-		Long: "Print a secret token that admits any number of machines in one role until it\nexpires or its name is revoked. " +
-			"The scope of a client token passes to its certificates.",
+		Long: "Print a secret token that admits any number of machines in one role until it\n" +
+			"expires or its name is revoked. The scope of a client token passes to its certificates.",
 		Example: "  (umask 077; vulcan token storage --lifetime 2h > storage.token)\n" +
 			"  (umask 077; vulcan token client --project /runs/novaseq1 > sequencer.token)",
 		ValidArgs: []string{"client", "storage", "meta", "admin"},

@@ -150,7 +150,8 @@ func TestActivityIsAttributedToUsersAndCertificates(t *testing.T) {
 		require.NoError(t, err)
 		logs = append(logs, log...)
 	}
-	require.Regexp(t, `"control.RevokeName","certificate":"admin","serial_number":"[0-9A-F]+".*lost-laptop`, string(logs))
+	require.Regexp(t, `"control.RevokeName","certificate":"admin","serial_number":"[0-9A-F]+".*lost-laptop`,
+		string(logs))
 
 	files := f.Connect(t).WithUser(client.User{UID: 54321})
 	stop := repeatInBackground(t, func(int) error {

@@ -87,7 +87,9 @@ func TestUnlistedRequestsAndOtherSessionsAreRefused(t *testing.T) {
 	for _, request := range []rpc.Message{
 		&namespacepb.ScanInodesRequest{}, &controlpb.CloseSessionRequest{SessionId: 2},
 		&controlpb.RenewSessionRequest{SessionId: 2}, &leasepb.RenewRequest{Session: 2},
-		&namespacepb.MutateRequest{Id: &namespacepb.MutationID{Session: 2}, Operation: &namespacepb.MutateRequest_Cancel{}},
+		&namespacepb.MutateRequest{
+			Id: &namespacepb.MutationID{Session: 2}, Operation: &namespacepb.MutateRequest_Cancel{},
+		},
 	} {
 		require.Equal(t, syscall.EACCES, checkRequest(t, newCaller(t, true), request), "%T", request)
 	}

@@ -79,6 +79,7 @@ func Load(path string) (*File, error) {
 func (f *File) listPathFields() []*string {
 	fields := []*string{
 		&f.CredentialsFile, &f.AuthorityFile, &f.DataDirectory, &f.Mount.Path, &f.Client.DiskCacheDirectory,
+		&f.Meta.AuditLogFile,
 	}
 	for index := range f.DataDirectories {
 		fields = append(fields, &f.DataDirectories[index])
