@@ -74,6 +74,8 @@ type Client struct {
 	root        pathRoot
 	// isMountCall is set if the user does not hold the session's credentials.
 	isMountCall bool
+	// mountRoot is the top directory of the mount that received the call.
+	mountRoot ids.Inode
 }
 
 // Connect opens a session as the user of the process. ctx limits only the opening.

@@ -48,8 +48,6 @@ type Revision struct {
 	node treeNode
 	// end is set if the revision is deleted or renamed.
 	end namespacepb.Instant
-	// ancestors has the directories through which the path led.
-	ancestors []ids.Inode
 }
 
 // History returns the retained revisions of path, oldest first and the current
@@ -75,7 +73,7 @@ func (c *Client) listRevisions(ctx context.Context, path string) ([]Revision, er
 			return nil, err
 		}
 	}
-	if revisions, err = c.filterReachableRevisions(ctx, revisions, walk.directories); err != nil {
+	if revisions, err = c.filterReachableRevisions(ctx, revisions); err != nil {
 		return nil, err
 	}
 	if current.state, err = c.resolveCurrentState(ctx, path, noFollowLink); err == nil {
@@ -83,38 +81,7 @@ func (c *Client) listRevisions(ctx context.Context, path string) ([]Revision, er
 	} else if len(revisions) == 0 || !errors.Is(err, syscall.ENOENT) {
 		return nil, err
 	}
-	for index := range revisions {
-		revisions[index].ancestors = walk.directories
-	}
 	return c.addOverwrittenRevisions(ctx, revisions)
-}
-
-// filterReachableRevisions keeps the former revisions that the user owns, or at whose end the
-// user could search all of ancestors. Opening a private directory thus does not expose its past.
-func (c *Client) filterReachableRevisions(
-	ctx context.Context, revisions []Revision, ancestors []ids.Inode,
-) (reachable []Revision, _ error) {
-	for _, revision := range revisions {
-		var err error
-		if !c.isOwnerOrRoot(revision.node.state) {
-			err = c.checkPastSearchAccess(ctx, ancestors, revision.end.GetPrevious())
-		}
-		if err == nil {
-			reachable = append(reachable, revision)
-		} else if !errors.Is(err, syscall.EACCES) && !errors.Is(err, ErrHistoryIncomplete) {
-			return nil, err
-		}
-	}
-	return reachable, nil
-}
-
-func (c *Client) checkPastSearchAccess(ctx context.Context, ancestors []ids.Inode, instant namespacepb.Instant) error {
-	for _, directory := range ancestors {
-		if _, err := c.readPastState(ctx, uint64(directory), instant, namespacepb.AccessExecute); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func newRevision(node treeNode, status RevisionStatus, endNanoseconds int64) Revision {

@@ -26,6 +26,7 @@ func (r pathRoot) cutPrefix(path string) (_ string, isInside bool) {
 func NewForMountCall(call mountcall.Context, directoryPath string) *Client {
 	return &Client{
 		core: call.Core, meta: call.Core.Meta, files: call.Files, caller: call.Caller, parallelism: defaultParallelism,
-		root: pathRoot{call.Directory, strings.TrimRight(directoryPath, "/")}, isMountCall: true,
+		root:        pathRoot{call.Directory, strings.TrimRight(directoryPath, "/")},
+		isMountCall: true, mountRoot: call.MountRoot,
 	}
 }

@@ -112,7 +112,7 @@ func isProjectRoot(attributes *namespacepb.Attributes) bool {
 func (c *Client) storeLimit(ctx context.Context, project ids.Inode, update QuotaUpdate) error {
 	limit := &namespacepb.Usage{Bytes: *cmp.Or(update.Bytes, new(int64)), Inodes: *cmp.Or(update.Files, new(int64))}
 	if limit.Bytes < 0 || limit.Inodes < 0 {
-		return syscall.EINVAL
+		return fmt.Errorf("%w: the limit %d is negative", syscall.EINVAL, min(limit.Bytes, limit.Inodes))
 	}
 	request := &namespacepb.SetQuotaRequest{
 		Quota:           &namespacepb.Quota{Project: uint64(project), Limit: limit},

@@ -110,6 +110,11 @@ func (t *treeRestore) resolveChosenInstant(ctx context.Context, path string) (tr
 	}
 	t.instant = namespacepb.Instant{TimeNs: t.options.At.UnixNano()}
 	source, err := t.client.resolvePastPath(ctx, path, t.instant)
+	if err == nil && t.client.isMountCall {
+		// resolvePastPath has checked only the directories below the client's root.
+		top := treeNode{entry: entryName{directory: t.client.root.inode}, state: source.state}
+		err = t.client.newPastAccessChecker().checkReachable(ctx, top, t.instant)
+	}
 	if err != nil || !source.state.IsDirectory() {
 		return source, err
 	}
@@ -131,10 +136,8 @@ func (t *treeRestore) inferInstant(ctx context.Context, revision Revision) (sour
 			return treeNode{}, ErrNoRevision
 		}
 	}
-	if !t.client.isOwnerOrRoot(source.state) {
-		if err := t.client.checkPastSearchAccess(ctx, revision.ancestors, t.instant); err != nil {
-			return treeNode{}, err
-		}
+	if err := t.client.newPastAccessChecker().checkReachable(ctx, source, t.instant); err != nil {
+		return treeNode{}, err
 	}
 	access := namespacepb.AccessRead | namespacepb.AccessExecute
 	source.state, err = t.client.readPastState(ctx, source.state.Attributes.Inode, t.instant, access)

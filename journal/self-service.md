@@ -30,4 +30,6 @@ The daemon runs the Go API as that caller, so the commands have one implementati
   treats them as unknown.
 - History was checked against the directories' present modes, which was enough for holders of a key. Opening a private
   directory would have exposed the files deleted from it. The modes at the time of the deletion now count too.
+  The first fix checked only the directories of the given path. That missed a directory moved out of a private one, and the
+  ancestors above a bind mount, so the check follows parents up to the mount's root.
 - A user's copy kept mode 0640 but took the user's primary group, which opened a cohort's file to that group.

@@ -36,6 +36,9 @@ the cluster keeps the backup's blocks until 'vulcan backup release'.`,
 		Example: "  vulcan backup create /srv/backups/vulcan-$(date +%F).backup",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if info, err := os.Stat(arguments[0]); err == nil && info.IsDir() {
+				return fmt.Errorf("%q is a directory, expected the name of the backup file", arguments[0])
+			}
 			return options.useControlClient(func(client *controlclient.Client) error {
 				var summary backupfile.Summary
 				bar := newProgressBar("Writing", -1, progressbar.OptionShowBytes(true))

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"os"
 
 	"github.com/schollz/progressbar/v3"
@@ -50,7 +51,12 @@ type transferFunc func(ctx context.Context, cluster *client.Client, sources []st
 
 func addTransferRun(global *globalOptions, copyPaths transferFunc, command *cobra.Command) *cobra.Command {
 	var options transfer.Options
-	command.Args = cobra.MinimumNArgs(2)
+	command.Args = cobra.MatchAll(cobra.MinimumNArgs(2), func(*cobra.Command, []string) error {
+		if options.Parallelism < 1 {
+			return fmt.Errorf("--parallel is %d, expected at least 1", options.Parallelism)
+		}
+		return nil
+	})
 	command.RunE = global.withClient(func(ctx context.Context, cluster *client.Client, paths []string) error {
 		bar := newProgressBar("copying", -1, progressbar.OptionShowBytes(true))
 		options.Progress = bar

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -41,6 +42,22 @@ func TestJoinedErrorsShareOneLine(t *testing.T) {
 	output, err := exec.Command(testcluster.BuildExecutable(t), "status", "--config", path).CombinedOutput()
 	require.Error(t, err)
 	require.Contains(t, string(output), `"a", expected HOST:PORT; meta_addresses has "b"`)
+}
+
+func TestUnusableArgumentsAreRefused(t *testing.T) {
+	for arguments, expected := range map[string]string{
+		"init --dir new :7400":        "other machines can reach",
+		"init --dir new 0.0.0.0:7400": "other machines can reach",
+		"init --dir new a:0":          "other machines can reach",
+		"backup create .":             "is a directory",
+		"put --parallel 0 a /b":       "--parallel is 0",
+	} {
+		command := exec.Command(testcluster.BuildExecutable(t), strings.Fields(arguments)...)
+		command.Dir = t.TempDir()
+		output, err := command.CombinedOutput()
+		require.Error(t, err, arguments)
+		require.Contains(t, string(output), expected)
+	}
 }
 
 func TestStatusWaitsForALeader(t *testing.T) {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -68,6 +69,7 @@ func TestSelfService(t *testing.T) {
 	t.Run("LongResponse", f.testLongResponse)
 	t.Run("Groups", f.testGroups)
 	t.Run("PrivateHistory", f.testPrivateHistory)
+	t.Run("FormerlyPrivateAncestor", f.testFormerlyPrivateAncestor)
 	t.Run("Quotas", f.testQuotas)
 	t.Run("MountRestrictions", f.testMountRestrictions)
 }
@@ -118,6 +120,30 @@ func (f selfServiceFixture) testPrivateHistory(t *testing.T) {
 	f.outsider.requireFailure(t, `vulcan restore scratch/home/sub --to scratch/x`, "permission denied")
 }
 
+func (f selfServiceFixture) testFormerlyPrivateAncestor(t *testing.T) {
+	instant := f.member.requireSuccess(t, `cd scratch; mkdir -m 700 private; mkdir private/{moved,bound}
+		echo secret | tee private/moved/file >private/bound/file; date -u +%FT%T.%NZ
+		rm private/*/file; mv private/moved .; chmod 755 private`)
+	f.outsider.requireFailure(t, `vulcan restore scratch/moved/file --to scratch/x`, "no such file")
+	command := "vulcan restore --dry-run " + f.bindDirectory(t, "scratch/private/bound") + "/file"
+	f.outsider.requireFailure(t, command, "no such file")
+	f.outsider.requireFailure(t, command+" --at "+instant, "permission denied")
+	f.member.requireSuccess(t, command+" --at "+instant)
+
+	f.member.requireSuccess(t, `cd scratch; mkdir -p public/sub; echo data >public/sub/file; rm -r public`)
+	f.outsider.requireSuccess(t, `cd scratch; vulcan restore public/sub/file --to public-file
+		vulcan restore public/sub --to public-sub; cmp public-file public-sub/file`)
+}
+
+// bindDirectory returns a bind mount of the directory at relativePath in the first mount.
+func (f selfServiceFixture) bindDirectory(t *testing.T, relativePath string) string {
+	boundPath, err := os.MkdirTemp(f.Directory, "bound")
+	require.NoError(t, err)
+	require.NoError(t, unix.Mount(filepath.Join(f.Mounts[0], relativePath), boundPath, "", unix.MS_BIND, ""))
+	t.Cleanup(func() { require.NoError(t, unix.Unmount(boundPath, unix.MNT_DETACH)) })
+	return boundPath
+}
+
 func (f selfServiceFixture) testQuotas(t *testing.T) {
 	f.root.requireSuccess(t, `mkdir -m 711 cohort/projects; mkdir cohort/projects/wheat`)
 	f.RequireCommand("quota", "set", "/cohort/projects/wheat", "--files", "777")
@@ -130,9 +156,7 @@ func (f selfServiceFixture) testMountRestrictions(t *testing.T) {
 		ln -s ../cohort relative; ln -s /cohort absolute; rm relative absolute`)
 	f.root.requireFailure(t, `vulcan du ../mount1/cohort`, "permission denied")
 
-	boundPath := t.TempDir()
-	require.NoError(t, unix.Mount(filepath.Join(f.Mounts[0], "exported"), boundPath, "", unix.MS_BIND, ""))
-	t.Cleanup(func() { require.NoError(t, unix.Unmount(boundPath, unix.MNT_DETACH)) })
+	boundPath := f.bindDirectory(t, "exported")
 	prefix := fmt.Sprintf("cd %q; vulcan ", boundPath)
 	f.root.requireSuccess(t, prefix+"clone file copy; cmp file copy")
 	f.root.requireFailure(t, prefix+"history relative/sample", "no such file")

@@ -33,6 +33,17 @@ func CreateAdministrator(directory string, file config.File) (*pki.Authority, st
 	return authority, configPath, err
 }
 
+// checkFounderAddress also refuses an address that can be listened on but not dialed.
+func checkFounderAddress(address string) error {
+	if err := config.CheckAddress("the metadata address list", address); err != nil {
+		return err
+	}
+	if host, port, _ := net.SplitHostPort(address); host == "" || net.ParseIP(host).IsUnspecified() || port == "0" {
+		return fmt.Errorf("the metadata address %q needs a host and a port that other machines can reach", address)
+	}
+	return nil
+}
+
 // FoundCluster creates an authority, an administrator and one subdirectory of
 // files per founding metadata node. Those nodes cannot join by token, because
 // no process serves yet.
@@ -41,7 +52,7 @@ func FoundCluster(directory string, metaAddresses []string) (Founding, error) {
 		return Founding{}, errors.New("no metadata address is given")
 	}
 	for index, address := range metaAddresses {
-		if err := config.CheckAddress("the metadata address list", address); err != nil {
+		if err := checkFounderAddress(address); err != nil {
 			return Founding{}, err
 		}
 		if slices.Contains(metaAddresses[:index], address) {

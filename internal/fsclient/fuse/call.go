@@ -76,6 +76,7 @@ func (fs *fileSystem) submitCall(
 	call.ctx, call.cancel = context.WithCancel(context.Background())
 	call.mu.context = mountcall.Context{
 		Core: fs.client, Files: fs.files.NewUncachedTable(), Caller: caller, Directory: directory.inode.number,
+		MountRoot: fs.nodes.get(fuse.FUSE_ROOT_ID).inode.number,
 	}
 	if !handle.call.CompareAndSwap(nil, call) {
 		return fuse.EBUSY

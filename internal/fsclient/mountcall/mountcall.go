@@ -49,7 +49,9 @@ type Context struct {
 	Files  *openfile.Table
 	Caller *namespacepb.Caller
 	// Directory received the call, which must not reach anything outside it.
-	Directory  ids.Inode
+	Directory ids.Inode
+	// MountRoot is Directory or the ancestor of it that the mount shows at its mount point.
+	MountRoot  ids.Inode
 	IsWritable bool
 }
 
