@@ -22,6 +22,168 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// ExtendRequest extends the leases of a holder that has no other call for the shard.
+type ExtendRequest struct {
+	state         protoimpl.MessageState    `protogen:"open.v1"`
+	Group         uint32                    `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Lease         *namespacepb.LeaseRequest `protobuf:"bytes,2,opt,name=lease,proto3" json:"lease,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExtendRequest) Reset() {
+	*x = ExtendRequest{}
+	mi := &file_leasepb_lease_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExtendRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExtendRequest) ProtoMessage() {}
+
+func (x *ExtendRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_leasepb_lease_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExtendRequest.ProtoReflect.Descriptor instead.
+func (*ExtendRequest) Descriptor() ([]byte, []int) {
+	return file_leasepb_lease_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *ExtendRequest) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *ExtendRequest) GetLease() *namespacepb.LeaseRequest {
+	if x != nil {
+		return x.Lease
+	}
+	return nil
+}
+
+// PollRecallsRequest acknowledges recalls, and waits without a timeout until a
+// mutation on any shard that the node leads waits for the holder. It extends no lease.
+type PollRecallsRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Holder uint64                 `protobuf:"fixed64,1,opt,name=holder,proto3" json:"holder,omitempty"`
+	// By shard.
+	Acknowledged map[uint32]*namespacepb.RecallCursor `protobuf:"bytes,2,rep,name=acknowledged,proto3" json:"acknowledged,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The client has dropped all leases and accepts no more. The call returns at once.
+	IsClosing     bool `protobuf:"varint,3,opt,name=is_closing,json=isClosing,proto3" json:"is_closing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PollRecallsRequest) Reset() {
+	*x = PollRecallsRequest{}
+	mi := &file_leasepb_lease_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PollRecallsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PollRecallsRequest) ProtoMessage() {}
+
+func (x *PollRecallsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_leasepb_lease_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PollRecallsRequest.ProtoReflect.Descriptor instead.
+func (*PollRecallsRequest) Descriptor() ([]byte, []int) {
+	return file_leasepb_lease_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PollRecallsRequest) GetHolder() uint64 {
+	if x != nil {
+		return x.Holder
+	}
+	return 0
+}
+
+func (x *PollRecallsRequest) GetAcknowledged() map[uint32]*namespacepb.RecallCursor {
+	if x != nil {
+		return x.Acknowledged
+	}
+	return nil
+}
+
+func (x *PollRecallsRequest) GetIsClosing() bool {
+	if x != nil {
+		return x.IsClosing
+	}
+	return false
+}
+
+type PollRecallsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By shard.
+	Updates       map[uint32]*namespacepb.LeaseUpdate `protobuf:"bytes,1,rep,name=updates,proto3" json:"updates,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PollRecallsResponse) Reset() {
+	*x = PollRecallsResponse{}
+	mi := &file_leasepb_lease_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PollRecallsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PollRecallsResponse) ProtoMessage() {}
+
+func (x *PollRecallsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_leasepb_lease_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PollRecallsResponse.ProtoReflect.Descriptor instead.
+func (*PollRecallsResponse) Descriptor() ([]byte, []int) {
+	return file_leasepb_lease_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PollRecallsResponse) GetUpdates() map[uint32]*namespacepb.LeaseUpdate {
+	if x != nil {
+		return x.Updates
+	}
+	return nil
+}
+
 // RenewRequest extends all leases of one holder on one shard, acknowledges
 // recalls, and waits for the next ones.
 type RenewRequest struct {
@@ -43,7 +205,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_leasepb_lease_proto_msgTypes[0]
+	mi := &file_leasepb_lease_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -55,7 +217,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasepb_lease_proto_msgTypes[0]
+	mi := &file_leasepb_lease_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -68,7 +230,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_leasepb_lease_proto_rawDescGZIP(), []int{0}
+	return file_leasepb_lease_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RenewRequest) GetGroup() uint32 {
@@ -134,7 +296,7 @@ type RenewResponse struct {
 
 func (x *RenewResponse) Reset() {
 	*x = RenewResponse{}
-	mi := &file_leasepb_lease_proto_msgTypes[1]
+	mi := &file_leasepb_lease_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -146,7 +308,7 @@ func (x *RenewResponse) String() string {
 func (*RenewResponse) ProtoMessage() {}
 
 func (x *RenewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasepb_lease_proto_msgTypes[1]
+	mi := &file_leasepb_lease_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -159,7 +321,7 @@ func (x *RenewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewResponse.ProtoReflect.Descriptor instead.
 func (*RenewResponse) Descriptor() ([]byte, []int) {
-	return file_leasepb_lease_proto_rawDescGZIP(), []int{1}
+	return file_leasepb_lease_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RenewResponse) GetHolder() uint64 {
@@ -214,7 +376,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_leasepb_lease_proto_msgTypes[2]
+	mi := &file_leasepb_lease_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -226,7 +388,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_leasepb_lease_proto_msgTypes[2]
+	mi := &file_leasepb_lease_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -239,7 +401,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_leasepb_lease_proto_rawDescGZIP(), []int{2}
+	return file_leasepb_lease_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Grant) GetSequence() uint64 {
@@ -290,7 +452,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_leasepb_lease_proto_msgTypes[3]
+	mi := &file_leasepb_lease_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -302,7 +464,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_leasepb_lease_proto_msgTypes[3]
+	mi := &file_leasepb_lease_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -315,7 +477,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_leasepb_lease_proto_rawDescGZIP(), []int{3}
+	return file_leasepb_lease_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Recall) GetSequence() uint64 {
@@ -350,7 +512,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_leasepb_lease_proto_msgTypes[4]
+	mi := &file_leasepb_lease_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -362,7 +524,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasepb_lease_proto_msgTypes[4]
+	mi := &file_leasepb_lease_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -375,7 +537,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_leasepb_lease_proto_rawDescGZIP(), []int{4}
+	return file_leasepb_lease_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReleaseRequest) GetGroup() uint32 {
@@ -400,7 +562,7 @@ type ReleaseResponse struct {
 
 func (x *ReleaseResponse) Reset() {
 	*x = ReleaseResponse{}
-	mi := &file_leasepb_lease_proto_msgTypes[5]
+	mi := &file_leasepb_lease_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -412,7 +574,7 @@ func (x *ReleaseResponse) String() string {
 func (*ReleaseResponse) ProtoMessage() {}
 
 func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasepb_lease_proto_msgTypes[5]
+	mi := &file_leasepb_lease_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -425,14 +587,30 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_leasepb_lease_proto_rawDescGZIP(), []int{5}
+	return file_leasepb_lease_proto_rawDescGZIP(), []int{8}
 }
 
 var File_leasepb_lease_proto protoreflect.FileDescriptor
 
 const file_leasepb_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x13leasepb/lease.proto\x12\fvulcan.lease\x1a\x17namespacepb/types.proto\"\xcf\x01\n" +
+	"\x13leasepb/lease.proto\x12\fvulcan.lease\x1a\x18namespacepb/leases.proto\x1a\x17namespacepb/types.proto\"[\n" +
+	"\rExtendRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x124\n" +
+	"\x05lease\x18\x02 \x01(\v2\x1e.vulcan.namespace.LeaseRequestR\x05lease\"\x84\x02\n" +
+	"\x12PollRecallsRequest\x12\x16\n" +
+	"\x06holder\x18\x01 \x01(\x06R\x06holder\x12V\n" +
+	"\facknowledged\x18\x02 \x03(\v22.vulcan.lease.PollRecallsRequest.AcknowledgedEntryR\facknowledged\x12\x1d\n" +
+	"\n" +
+	"is_closing\x18\x03 \x01(\bR\tisClosing\x1a_\n" +
+	"\x11AcknowledgedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x124\n" +
+	"\x05value\x18\x02 \x01(\v2\x1e.vulcan.namespace.RecallCursorR\x05value:\x028\x01\"\xba\x01\n" +
+	"\x13PollRecallsResponse\x12H\n" +
+	"\aupdates\x18\x01 \x03(\v2..vulcan.lease.PollRecallsResponse.UpdatesEntryR\aupdates\x1aY\n" +
+	"\fUpdatesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x123\n" +
+	"\x05value\x18\x02 \x01(\v2\x1d.vulcan.namespace.LeaseUpdateR\x05value:\x028\x01\"\xcf\x01\n" +
 	"\fRenewRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x16\n" +
@@ -473,25 +651,38 @@ func file_leasepb_lease_proto_rawDescGZIP() []byte {
 	return file_leasepb_lease_proto_rawDescData
 }
 
-var file_leasepb_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_leasepb_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_leasepb_lease_proto_goTypes = []any{
-	(*RenewRequest)(nil),           // 0: vulcan.lease.RenewRequest
-	(*RenewResponse)(nil),          // 1: vulcan.lease.RenewResponse
-	(*Grant)(nil),                  // 2: vulcan.lease.Grant
-	(*Recall)(nil),                 // 3: vulcan.lease.Recall
-	(*ReleaseRequest)(nil),         // 4: vulcan.lease.ReleaseRequest
-	(*ReleaseResponse)(nil),        // 5: vulcan.lease.ReleaseResponse
-	(*namespacepb.InodeState)(nil), // 6: vulcan.namespace.InodeState
+	(*ExtendRequest)(nil),            // 0: vulcan.lease.ExtendRequest
+	(*PollRecallsRequest)(nil),       // 1: vulcan.lease.PollRecallsRequest
+	(*PollRecallsResponse)(nil),      // 2: vulcan.lease.PollRecallsResponse
+	(*RenewRequest)(nil),             // 3: vulcan.lease.RenewRequest
+	(*RenewResponse)(nil),            // 4: vulcan.lease.RenewResponse
+	(*Grant)(nil),                    // 5: vulcan.lease.Grant
+	(*Recall)(nil),                   // 6: vulcan.lease.Recall
+	(*ReleaseRequest)(nil),           // 7: vulcan.lease.ReleaseRequest
+	(*ReleaseResponse)(nil),          // 8: vulcan.lease.ReleaseResponse
+	nil,                              // 9: vulcan.lease.PollRecallsRequest.AcknowledgedEntry
+	nil,                              // 10: vulcan.lease.PollRecallsResponse.UpdatesEntry
+	(*namespacepb.LeaseRequest)(nil), // 11: vulcan.namespace.LeaseRequest
+	(*namespacepb.InodeState)(nil),   // 12: vulcan.namespace.InodeState
+	(*namespacepb.RecallCursor)(nil), // 13: vulcan.namespace.RecallCursor
+	(*namespacepb.LeaseUpdate)(nil),  // 14: vulcan.namespace.LeaseUpdate
 }
 var file_leasepb_lease_proto_depIdxs = []int32{
-	3, // 0: vulcan.lease.RenewResponse.recalls:type_name -> vulcan.lease.Recall
-	2, // 1: vulcan.lease.RenewResponse.grants:type_name -> vulcan.lease.Grant
-	6, // 2: vulcan.lease.Grant.state:type_name -> vulcan.namespace.InodeState
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	11, // 0: vulcan.lease.ExtendRequest.lease:type_name -> vulcan.namespace.LeaseRequest
+	9,  // 1: vulcan.lease.PollRecallsRequest.acknowledged:type_name -> vulcan.lease.PollRecallsRequest.AcknowledgedEntry
+	10, // 2: vulcan.lease.PollRecallsResponse.updates:type_name -> vulcan.lease.PollRecallsResponse.UpdatesEntry
+	6,  // 3: vulcan.lease.RenewResponse.recalls:type_name -> vulcan.lease.Recall
+	5,  // 4: vulcan.lease.RenewResponse.grants:type_name -> vulcan.lease.Grant
+	12, // 5: vulcan.lease.Grant.state:type_name -> vulcan.namespace.InodeState
+	13, // 6: vulcan.lease.PollRecallsRequest.AcknowledgedEntry.value:type_name -> vulcan.namespace.RecallCursor
+	14, // 7: vulcan.lease.PollRecallsResponse.UpdatesEntry.value:type_name -> vulcan.namespace.LeaseUpdate
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_leasepb_lease_proto_init() }
@@ -505,7 +696,7 @@ func file_leasepb_lease_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasepb_lease_proto_rawDesc), len(file_leasepb_lease_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -100,7 +100,9 @@ type MutateRequest struct {
 	//	*MutateRequest_SetXattr
 	//	*MutateRequest_SetLock
 	//	*MutateRequest_Cancel
-	Operation     isMutateRequest_Operation `protobuf_oneof:"operation"`
+	Operation isMutateRequest_Operation `protobuf_oneof:"operation"`
+	// The leader removes this field before it logs the request.
+	Lease         *LeaseRequest `protobuf:"bytes,40,opt,name=lease,proto3" json:"lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -246,6 +248,13 @@ func (x *MutateRequest) GetCancel() *Cancel {
 	return nil
 }
 
+func (x *MutateRequest) GetLease() *LeaseRequest {
+	if x != nil {
+		return x.Lease
+	}
+	return nil
+}
+
 type isMutateRequest_Operation interface {
 	isMutateRequest_Operation()
 }
@@ -334,7 +343,9 @@ type MutateResponse struct {
 	// Commit with is_locked_range: the edits were applied to previous_version.
 	IsMerged bool `protobuf:"varint,9,opt,name=is_merged,json=isMerged,proto3" json:"is_merged,omitempty"`
 	// Commit: it kept bytes of an older base, so the changes of previous_version are lost.
-	DiscardsSave  bool `protobuf:"varint,10,opt,name=discards_save,json=discardsSave,proto3" json:"discards_save,omitempty"`
+	DiscardsSave bool `protobuf:"varint,10,opt,name=discards_save,json=discardsSave,proto3" json:"discards_save,omitempty"`
+	// Not a part of the stored result.
+	Lease         *LeaseUpdate `protobuf:"bytes,40,opt,name=lease,proto3" json:"lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -437,6 +448,13 @@ func (x *MutateResponse) GetDiscardsSave() bool {
 		return x.DiscardsSave
 	}
 	return false
+}
+
+func (x *MutateResponse) GetLease() *LeaseUpdate {
+	if x != nil {
+		return x.Lease
+	}
+	return nil
 }
 
 // Create makes a regular file, directory, symbolic link, FIFO, socket or device.
@@ -1381,7 +1399,7 @@ var File_namespacepb_mutations_proto protoreflect.FileDescriptor
 
 const file_namespacepb_mutations_proto_rawDesc = "" +
 	"\n" +
-	"\x1bnamespacepb/mutations.proto\x12\x10vulcan.namespace\x1a\x19namespacepb/history.proto\x1a\x17namespacepb/types.proto\"\xac\x05\n" +
+	"\x1bnamespacepb/mutations.proto\x12\x10vulcan.namespace\x1a\x19namespacepb/history.proto\x1a\x18namespacepb/leases.proto\x1a\x17namespacepb/types.proto\"\xe2\x05\n" +
 	"\rMutateRequest\x12,\n" +
 	"\x02id\x18\x01 \x01(\v2\x1c.vulcan.namespace.MutationIDR\x02id\x120\n" +
 	"\x06caller\x18\x02 \x01(\v2\x18.vulcan.namespace.CallerR\x06caller\x122\n" +
@@ -1396,8 +1414,9 @@ const file_namespacepb_mutations_proto_rawDesc = "" +
 	"\tset_xattr\x18\n" +
 	" \x01(\v2\x1a.vulcan.namespace.SetXattrH\x00R\bsetXattr\x126\n" +
 	"\bset_lock\x18\v \x01(\v2\x19.vulcan.namespace.SetLockH\x00R\asetLock\x122\n" +
-	"\x06cancel\x18\f \x01(\v2\x18.vulcan.namespace.CancelH\x00R\x06cancelB\v\n" +
-	"\toperation\"\x83\x04\n" +
+	"\x06cancel\x18\f \x01(\v2\x18.vulcan.namespace.CancelH\x00R\x06cancel\x124\n" +
+	"\x05lease\x18( \x01(\v2\x1e.vulcan.namespace.LeaseRequestR\x05leaseB\v\n" +
+	"\toperation\"\xb8\x04\n" +
 	"\x0eMutateResponse\x122\n" +
 	"\x05state\x18\x01 \x01(\v2\x1c.vulcan.namespace.InodeStateR\x05state\x12-\n" +
 	"\x05entry\x18\x02 \x01(\v2\x17.vulcan.namespace.EntryR\x05entry\x12:\n" +
@@ -1409,7 +1428,8 @@ const file_namespacepb_mutations_proto_rawDesc = "" +
 	"\x10previous_version\x18\b \x01(\x04R\x0fpreviousVersion\x12\x1b\n" +
 	"\tis_merged\x18\t \x01(\bR\bisMerged\x12#\n" +
 	"\rdiscards_save\x18\n" +
-	" \x01(\bR\fdiscardsSave\"\xc8\x01\n" +
+	" \x01(\bR\fdiscardsSave\x123\n" +
+	"\x05lease\x18( \x01(\v2\x1d.vulcan.namespace.LeaseUpdateR\x05lease\"\xc8\x01\n" +
 	"\x06Create\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x12\n" +
@@ -1528,13 +1548,15 @@ var file_namespacepb_mutations_proto_goTypes = []any{
 	(*Cancel)(nil),           // 13: vulcan.namespace.Cancel
 	(*MutationID)(nil),       // 14: vulcan.namespace.MutationID
 	(*Caller)(nil),           // 15: vulcan.namespace.Caller
-	(*InodeState)(nil),       // 16: vulcan.namespace.InodeState
-	(*Entry)(nil),            // 17: vulcan.namespace.Entry
-	(*Attributes)(nil),       // 18: vulcan.namespace.Attributes
-	(*Remover)(nil),          // 19: vulcan.namespace.Remover
-	(*AttributeChanges)(nil), // 20: vulcan.namespace.AttributeChanges
-	(*Extent)(nil),           // 21: vulcan.namespace.Extent
-	(*Lock)(nil),             // 22: vulcan.namespace.Lock
+	(*LeaseRequest)(nil),     // 16: vulcan.namespace.LeaseRequest
+	(*InodeState)(nil),       // 17: vulcan.namespace.InodeState
+	(*Entry)(nil),            // 18: vulcan.namespace.Entry
+	(*Attributes)(nil),       // 19: vulcan.namespace.Attributes
+	(*LeaseUpdate)(nil),      // 20: vulcan.namespace.LeaseUpdate
+	(*Remover)(nil),          // 21: vulcan.namespace.Remover
+	(*AttributeChanges)(nil), // 22: vulcan.namespace.AttributeChanges
+	(*Extent)(nil),           // 23: vulcan.namespace.Extent
+	(*Lock)(nil),             // 24: vulcan.namespace.Lock
 }
 var file_namespacepb_mutations_proto_depIdxs = []int32{
 	14, // 0: vulcan.namespace.MutateRequest.id:type_name -> vulcan.namespace.MutationID
@@ -1549,27 +1571,29 @@ var file_namespacepb_mutations_proto_depIdxs = []int32{
 	11, // 9: vulcan.namespace.MutateRequest.set_xattr:type_name -> vulcan.namespace.SetXattr
 	12, // 10: vulcan.namespace.MutateRequest.set_lock:type_name -> vulcan.namespace.SetLock
 	13, // 11: vulcan.namespace.MutateRequest.cancel:type_name -> vulcan.namespace.Cancel
-	16, // 12: vulcan.namespace.MutateResponse.state:type_name -> vulcan.namespace.InodeState
-	17, // 13: vulcan.namespace.MutateResponse.entry:type_name -> vulcan.namespace.Entry
-	18, // 14: vulcan.namespace.MutateResponse.directory:type_name -> vulcan.namespace.Attributes
-	18, // 15: vulcan.namespace.MutateResponse.source_directory:type_name -> vulcan.namespace.Attributes
-	17, // 16: vulcan.namespace.MutateResponse.replaced:type_name -> vulcan.namespace.Entry
-	18, // 17: vulcan.namespace.MutateResponse.replaced_attributes:type_name -> vulcan.namespace.Attributes
-	17, // 18: vulcan.namespace.Link.entry:type_name -> vulcan.namespace.Entry
-	19, // 19: vulcan.namespace.Remove.remover:type_name -> vulcan.namespace.Remover
-	17, // 20: vulcan.namespace.Rename.source_hint:type_name -> vulcan.namespace.Entry
-	20, // 21: vulcan.namespace.SetAttributes.changes:type_name -> vulcan.namespace.AttributeChanges
-	0,  // 22: vulcan.namespace.Commit.mode:type_name -> vulcan.namespace.CommitMode
-	21, // 23: vulcan.namespace.Commit.extents:type_name -> vulcan.namespace.Extent
-	21, // 24: vulcan.namespace.Commit.merged_extents:type_name -> vulcan.namespace.Extent
-	20, // 25: vulcan.namespace.Commit.changes:type_name -> vulcan.namespace.AttributeChanges
-	10, // 26: vulcan.namespace.UpdateHold.add_blocks:type_name -> vulcan.namespace.StampedBlock
-	22, // 27: vulcan.namespace.SetLock.lock:type_name -> vulcan.namespace.Lock
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	16, // 12: vulcan.namespace.MutateRequest.lease:type_name -> vulcan.namespace.LeaseRequest
+	17, // 13: vulcan.namespace.MutateResponse.state:type_name -> vulcan.namespace.InodeState
+	18, // 14: vulcan.namespace.MutateResponse.entry:type_name -> vulcan.namespace.Entry
+	19, // 15: vulcan.namespace.MutateResponse.directory:type_name -> vulcan.namespace.Attributes
+	19, // 16: vulcan.namespace.MutateResponse.source_directory:type_name -> vulcan.namespace.Attributes
+	18, // 17: vulcan.namespace.MutateResponse.replaced:type_name -> vulcan.namespace.Entry
+	19, // 18: vulcan.namespace.MutateResponse.replaced_attributes:type_name -> vulcan.namespace.Attributes
+	20, // 19: vulcan.namespace.MutateResponse.lease:type_name -> vulcan.namespace.LeaseUpdate
+	18, // 20: vulcan.namespace.Link.entry:type_name -> vulcan.namespace.Entry
+	21, // 21: vulcan.namespace.Remove.remover:type_name -> vulcan.namespace.Remover
+	18, // 22: vulcan.namespace.Rename.source_hint:type_name -> vulcan.namespace.Entry
+	22, // 23: vulcan.namespace.SetAttributes.changes:type_name -> vulcan.namespace.AttributeChanges
+	0,  // 24: vulcan.namespace.Commit.mode:type_name -> vulcan.namespace.CommitMode
+	23, // 25: vulcan.namespace.Commit.extents:type_name -> vulcan.namespace.Extent
+	23, // 26: vulcan.namespace.Commit.merged_extents:type_name -> vulcan.namespace.Extent
+	22, // 27: vulcan.namespace.Commit.changes:type_name -> vulcan.namespace.AttributeChanges
+	10, // 28: vulcan.namespace.UpdateHold.add_blocks:type_name -> vulcan.namespace.StampedBlock
+	24, // 29: vulcan.namespace.SetLock.lock:type_name -> vulcan.namespace.Lock
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_mutations_proto_init() }
@@ -1578,6 +1602,7 @@ func file_namespacepb_mutations_proto_init() {
 		return
 	}
 	file_namespacepb_history_proto_init()
+	file_namespacepb_leases_proto_init()
 	file_namespacepb_types_proto_init()
 	file_namespacepb_mutations_proto_msgTypes[0].OneofWrappers = []any{
 		(*MutateRequest_Create)(nil),

@@ -150,9 +150,11 @@ type LookupRequest struct {
 	Directory uint64                 `protobuf:"varint,1,opt,name=directory,proto3" json:"directory,omitempty"`
 	Name      []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Caller    *Caller                `protobuf:"bytes,3,opt,name=caller,proto3" json:"caller,omitempty"`
-	// If not 0 and the entry is a directory, asks for a lease (N5).
-	LeaseHolder   uint64       `protobuf:"varint,4,opt,name=lease_holder,json=leaseHolder,proto3" json:"lease_holder,omitempty"`
-	Options       *ReadOptions `protobuf:"bytes,5,opt,name=options,proto3" json:"options,omitempty"`
+	// Release 0.3.0: if not 0 and the entry is a directory, asks for a lease.
+	LeaseHolder uint64       `protobuf:"varint,4,opt,name=lease_holder,json=leaseHolder,proto3" json:"lease_holder,omitempty"`
+	Options     *ReadOptions `protobuf:"bytes,5,opt,name=options,proto3" json:"options,omitempty"`
+	// With this field, an absent name gives a response without an entry instead of ENOENT.
+	Lease         *LeaseRequest `protobuf:"bytes,20,opt,name=lease,proto3" json:"lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -222,6 +224,13 @@ func (x *LookupRequest) GetOptions() *ReadOptions {
 	return nil
 }
 
+func (x *LookupRequest) GetLease() *LeaseRequest {
+	if x != nil {
+		return x.Lease
+	}
+	return nil
+}
+
 type LookupResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Entry *Entry                 `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
@@ -231,8 +240,9 @@ type LookupResponse struct {
 	// lease_holder was granted a lease on the entry.
 	EntryLeased bool `protobuf:"varint,3,opt,name=entry_leased,json=entryLeased,proto3" json:"entry_leased,omitempty"`
 	// lease_holder was granted a lease on the subdirectory's mode and owner.
-	AttributesLeased bool       `protobuf:"varint,4,opt,name=attributes_leased,json=attributesLeased,proto3" json:"attributes_leased,omitempty"`
-	Hints            *ReadHints `protobuf:"bytes,5,opt,name=hints,proto3" json:"hints,omitempty"`
+	AttributesLeased bool         `protobuf:"varint,4,opt,name=attributes_leased,json=attributesLeased,proto3" json:"attributes_leased,omitempty"`
+	Hints            *ReadHints   `protobuf:"bytes,5,opt,name=hints,proto3" json:"hints,omitempty"`
+	Lease            *LeaseUpdate `protobuf:"bytes,20,opt,name=lease,proto3" json:"lease,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -302,12 +312,20 @@ func (x *LookupResponse) GetHints() *ReadHints {
 	return nil
 }
 
+func (x *LookupResponse) GetLease() *LeaseUpdate {
+	if x != nil {
+		return x.Lease
+	}
+	return nil
+}
+
 type GetInodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Inode uint64                 `protobuf:"varint,1,opt,name=inode,proto3" json:"inode,omitempty"`
-	// If not 0 and the inode is a directory, asks for a lease on its mode and owner.
-	LeaseHolder   uint64       `protobuf:"varint,2,opt,name=lease_holder,json=leaseHolder,proto3" json:"lease_holder,omitempty"`
-	Options       *ReadOptions `protobuf:"bytes,3,opt,name=options,proto3" json:"options,omitempty"`
+	// Release 0.3.0: if not 0 and the inode is a directory, asks for a lease on its mode and owner.
+	LeaseHolder   uint64        `protobuf:"varint,2,opt,name=lease_holder,json=leaseHolder,proto3" json:"lease_holder,omitempty"`
+	Options       *ReadOptions  `protobuf:"bytes,3,opt,name=options,proto3" json:"options,omitempty"`
+	Lease         *LeaseRequest `protobuf:"bytes,20,opt,name=lease,proto3" json:"lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -363,11 +381,19 @@ func (x *GetInodeRequest) GetOptions() *ReadOptions {
 	return nil
 }
 
+func (x *GetInodeRequest) GetLease() *LeaseRequest {
+	if x != nil {
+		return x.Lease
+	}
+	return nil
+}
+
 type GetInodeResponse struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	State            *InodeState            `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
 	AttributesLeased bool                   `protobuf:"varint,2,opt,name=attributes_leased,json=attributesLeased,proto3" json:"attributes_leased,omitempty"`
 	Hints            *ReadHints             `protobuf:"bytes,3,opt,name=hints,proto3" json:"hints,omitempty"`
+	Lease            *LeaseUpdate           `protobuf:"bytes,20,opt,name=lease,proto3" json:"lease,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -419,6 +445,13 @@ func (x *GetInodeResponse) GetAttributesLeased() bool {
 func (x *GetInodeResponse) GetHints() *ReadHints {
 	if x != nil {
 		return x.Hints
+	}
+	return nil
+}
+
+func (x *GetInodeResponse) GetLease() *LeaseUpdate {
+	if x != nil {
+		return x.Lease
 	}
 	return nil
 }
@@ -1548,34 +1581,38 @@ var File_namespacepb_reads_proto protoreflect.FileDescriptor
 
 const file_namespacepb_reads_proto_rawDesc = "" +
 	"\n" +
-	"\x17namespacepb/reads.proto\x12\x10vulcan.namespace\x1a\x17namespacepb/types.proto\"\x81\x01\n" +
+	"\x17namespacepb/reads.proto\x12\x10vulcan.namespace\x1a\x18namespacepb/leases.proto\x1a\x17namespacepb/types.proto\"\x81\x01\n" +
 	"\vReadOptions\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12'\n" +
 	"\x0fallows_follower\x18\x02 \x01(\bR\x0eallowsFollower\x12/\n" +
 	"\x13supports_partitions\x18\x0e \x01(\bR\x12supportsPartitions\"N\n" +
 	"\tReadHints\x12\x1b\n" +
 	"\tis_shared\x18\x01 \x01(\bR\bisShared\x12$\n" +
-	"\x0eis_leader_busy\x18\x02 \x01(\bR\fisLeaderBusy\"\xcf\x01\n" +
+	"\x0eis_leader_busy\x18\x02 \x01(\bR\fisLeaderBusy\"\x85\x02\n" +
 	"\rLookupRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x120\n" +
 	"\x06caller\x18\x03 \x01(\v2\x18.vulcan.namespace.CallerR\x06caller\x12!\n" +
 	"\flease_holder\x18\x04 \x01(\x04R\vleaseHolder\x127\n" +
-	"\aoptions\x18\x05 \x01(\v2\x1d.vulcan.namespace.ReadOptionsR\aoptions\"\xf6\x01\n" +
+	"\aoptions\x18\x05 \x01(\v2\x1d.vulcan.namespace.ReadOptionsR\aoptions\x124\n" +
+	"\x05lease\x18\x14 \x01(\v2\x1e.vulcan.namespace.LeaseRequestR\x05lease\"\xab\x02\n" +
 	"\x0eLookupResponse\x12-\n" +
 	"\x05entry\x18\x01 \x01(\v2\x17.vulcan.namespace.EntryR\x05entry\x122\n" +
 	"\x05state\x18\x02 \x01(\v2\x1c.vulcan.namespace.InodeStateR\x05state\x12!\n" +
 	"\fentry_leased\x18\x03 \x01(\bR\ventryLeased\x12+\n" +
 	"\x11attributes_leased\x18\x04 \x01(\bR\x10attributesLeased\x121\n" +
-	"\x05hints\x18\x05 \x01(\v2\x1b.vulcan.namespace.ReadHintsR\x05hints\"\x83\x01\n" +
+	"\x05hints\x18\x05 \x01(\v2\x1b.vulcan.namespace.ReadHintsR\x05hints\x123\n" +
+	"\x05lease\x18\x14 \x01(\v2\x1d.vulcan.namespace.LeaseUpdateR\x05lease\"\xb9\x01\n" +
 	"\x0fGetInodeRequest\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12!\n" +
 	"\flease_holder\x18\x02 \x01(\x04R\vleaseHolder\x127\n" +
-	"\aoptions\x18\x03 \x01(\v2\x1d.vulcan.namespace.ReadOptionsR\aoptions\"\xa6\x01\n" +
+	"\aoptions\x18\x03 \x01(\v2\x1d.vulcan.namespace.ReadOptionsR\aoptions\x124\n" +
+	"\x05lease\x18\x14 \x01(\v2\x1e.vulcan.namespace.LeaseRequestR\x05lease\"\xdb\x01\n" +
 	"\x10GetInodeResponse\x122\n" +
 	"\x05state\x18\x01 \x01(\v2\x1c.vulcan.namespace.InodeStateR\x05state\x12+\n" +
 	"\x11attributes_leased\x18\x02 \x01(\bR\x10attributesLeased\x121\n" +
-	"\x05hints\x18\x03 \x01(\v2\x1b.vulcan.namespace.ReadHintsR\x05hints\"*\n" +
+	"\x05hints\x18\x03 \x01(\v2\x1b.vulcan.namespace.ReadHintsR\x05hints\x123\n" +
+	"\x05lease\x18\x14 \x01(\v2\x1d.vulcan.namespace.LeaseUpdateR\x05lease\"*\n" +
 	"\x10GetInodesRequest\x12\x16\n" +
 	"\x06inodes\x18\x01 \x03(\x04R\x06inodes\"I\n" +
 	"\x11GetInodesResponse\x124\n" +
@@ -1692,41 +1729,47 @@ var file_namespacepb_reads_proto_goTypes = []any{
 	(*DeletedEntry)(nil),          // 23: vulcan.namespace.DeletedEntry
 	(*ListDeletedResponse)(nil),   // 24: vulcan.namespace.ListDeletedResponse
 	(*Caller)(nil),                // 25: vulcan.namespace.Caller
-	(*Entry)(nil),                 // 26: vulcan.namespace.Entry
-	(*InodeState)(nil),            // 27: vulcan.namespace.InodeState
-	(*Extent)(nil),                // 28: vulcan.namespace.Extent
-	(*Lock)(nil),                  // 29: vulcan.namespace.Lock
+	(*LeaseRequest)(nil),          // 26: vulcan.namespace.LeaseRequest
+	(*Entry)(nil),                 // 27: vulcan.namespace.Entry
+	(*InodeState)(nil),            // 28: vulcan.namespace.InodeState
+	(*LeaseUpdate)(nil),           // 29: vulcan.namespace.LeaseUpdate
+	(*Extent)(nil),                // 30: vulcan.namespace.Extent
+	(*Lock)(nil),                  // 31: vulcan.namespace.Lock
 }
 var file_namespacepb_reads_proto_depIdxs = []int32{
 	25, // 0: vulcan.namespace.LookupRequest.caller:type_name -> vulcan.namespace.Caller
 	0,  // 1: vulcan.namespace.LookupRequest.options:type_name -> vulcan.namespace.ReadOptions
-	26, // 2: vulcan.namespace.LookupResponse.entry:type_name -> vulcan.namespace.Entry
-	27, // 3: vulcan.namespace.LookupResponse.state:type_name -> vulcan.namespace.InodeState
-	1,  // 4: vulcan.namespace.LookupResponse.hints:type_name -> vulcan.namespace.ReadHints
-	0,  // 5: vulcan.namespace.GetInodeRequest.options:type_name -> vulcan.namespace.ReadOptions
-	27, // 6: vulcan.namespace.GetInodeResponse.state:type_name -> vulcan.namespace.InodeState
-	1,  // 7: vulcan.namespace.GetInodeResponse.hints:type_name -> vulcan.namespace.ReadHints
-	27, // 8: vulcan.namespace.GetInodesResponse.states:type_name -> vulcan.namespace.InodeState
-	25, // 9: vulcan.namespace.ReadDirectoryRequest.caller:type_name -> vulcan.namespace.Caller
-	0,  // 10: vulcan.namespace.ReadDirectoryRequest.options:type_name -> vulcan.namespace.ReadOptions
-	26, // 11: vulcan.namespace.DirectoryEntry.entry:type_name -> vulcan.namespace.Entry
-	27, // 12: vulcan.namespace.DirectoryEntry.state:type_name -> vulcan.namespace.InodeState
-	9,  // 13: vulcan.namespace.ReadDirectoryResponse.entries:type_name -> vulcan.namespace.DirectoryEntry
-	27, // 14: vulcan.namespace.ReadDirectoryResponse.directory:type_name -> vulcan.namespace.InodeState
-	1,  // 15: vulcan.namespace.ReadDirectoryResponse.hints:type_name -> vulcan.namespace.ReadHints
-	28, // 16: vulcan.namespace.ReadExtentsResponse.extents:type_name -> vulcan.namespace.Extent
-	25, // 17: vulcan.namespace.GetXattrRequest.caller:type_name -> vulcan.namespace.Caller
-	29, // 18: vulcan.namespace.TestLockRequest.lock:type_name -> vulcan.namespace.Lock
-	29, // 19: vulcan.namespace.TestLockResponse.conflict:type_name -> vulcan.namespace.Lock
-	20, // 20: vulcan.namespace.ListVersionsResponse.versions:type_name -> vulcan.namespace.RetainedVersion
-	25, // 21: vulcan.namespace.ListDeletedRequest.caller:type_name -> vulcan.namespace.Caller
-	26, // 22: vulcan.namespace.DeletedEntry.entry:type_name -> vulcan.namespace.Entry
-	23, // 23: vulcan.namespace.ListDeletedResponse.entries:type_name -> vulcan.namespace.DeletedEntry
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	26, // 2: vulcan.namespace.LookupRequest.lease:type_name -> vulcan.namespace.LeaseRequest
+	27, // 3: vulcan.namespace.LookupResponse.entry:type_name -> vulcan.namespace.Entry
+	28, // 4: vulcan.namespace.LookupResponse.state:type_name -> vulcan.namespace.InodeState
+	1,  // 5: vulcan.namespace.LookupResponse.hints:type_name -> vulcan.namespace.ReadHints
+	29, // 6: vulcan.namespace.LookupResponse.lease:type_name -> vulcan.namespace.LeaseUpdate
+	0,  // 7: vulcan.namespace.GetInodeRequest.options:type_name -> vulcan.namespace.ReadOptions
+	26, // 8: vulcan.namespace.GetInodeRequest.lease:type_name -> vulcan.namespace.LeaseRequest
+	28, // 9: vulcan.namespace.GetInodeResponse.state:type_name -> vulcan.namespace.InodeState
+	1,  // 10: vulcan.namespace.GetInodeResponse.hints:type_name -> vulcan.namespace.ReadHints
+	29, // 11: vulcan.namespace.GetInodeResponse.lease:type_name -> vulcan.namespace.LeaseUpdate
+	28, // 12: vulcan.namespace.GetInodesResponse.states:type_name -> vulcan.namespace.InodeState
+	25, // 13: vulcan.namespace.ReadDirectoryRequest.caller:type_name -> vulcan.namespace.Caller
+	0,  // 14: vulcan.namespace.ReadDirectoryRequest.options:type_name -> vulcan.namespace.ReadOptions
+	27, // 15: vulcan.namespace.DirectoryEntry.entry:type_name -> vulcan.namespace.Entry
+	28, // 16: vulcan.namespace.DirectoryEntry.state:type_name -> vulcan.namespace.InodeState
+	9,  // 17: vulcan.namespace.ReadDirectoryResponse.entries:type_name -> vulcan.namespace.DirectoryEntry
+	28, // 18: vulcan.namespace.ReadDirectoryResponse.directory:type_name -> vulcan.namespace.InodeState
+	1,  // 19: vulcan.namespace.ReadDirectoryResponse.hints:type_name -> vulcan.namespace.ReadHints
+	30, // 20: vulcan.namespace.ReadExtentsResponse.extents:type_name -> vulcan.namespace.Extent
+	25, // 21: vulcan.namespace.GetXattrRequest.caller:type_name -> vulcan.namespace.Caller
+	31, // 22: vulcan.namespace.TestLockRequest.lock:type_name -> vulcan.namespace.Lock
+	31, // 23: vulcan.namespace.TestLockResponse.conflict:type_name -> vulcan.namespace.Lock
+	20, // 24: vulcan.namespace.ListVersionsResponse.versions:type_name -> vulcan.namespace.RetainedVersion
+	25, // 25: vulcan.namespace.ListDeletedRequest.caller:type_name -> vulcan.namespace.Caller
+	27, // 26: vulcan.namespace.DeletedEntry.entry:type_name -> vulcan.namespace.Entry
+	23, // 27: vulcan.namespace.ListDeletedResponse.entries:type_name -> vulcan.namespace.DeletedEntry
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_reads_proto_init() }
@@ -1734,6 +1777,7 @@ func file_namespacepb_reads_proto_init() {
 	if File_namespacepb_reads_proto != nil {
 		return
 	}
+	file_namespacepb_leases_proto_init()
 	file_namespacepb_types_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -850,8 +850,10 @@ type PrepareRequest struct {
 	ExpectsRefusal bool                `protobuf:"varint,7,opt,name=expects_refusal,json=expectsRefusal,proto3" json:"expects_refusal,omitempty"`
 	Mode           PrepareRequest_Mode `protobuf:"varint,8,opt,name=mode,proto3,enum=vulcan.shard.PrepareRequest_Mode" json:"mode,omitempty"`
 	Predicted      *PrepareResponse    `protobuf:"bytes,9,opt,name=predicted,proto3" json:"predicted,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// That of the mutation. The participant removes it before it logs the request.
+	Lease         *namespacepb.LeaseRequest `protobuf:"bytes,40,opt,name=lease,proto3" json:"lease,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PrepareRequest) Reset() {
@@ -943,6 +945,13 @@ func (x *PrepareRequest) GetMode() PrepareRequest_Mode {
 func (x *PrepareRequest) GetPredicted() *PrepareResponse {
 	if x != nil {
 		return x.Predicted
+	}
+	return nil
+}
+
+func (x *PrepareRequest) GetLease() *namespacepb.LeaseRequest {
+	if x != nil {
+		return x.Lease
 	}
 	return nil
 }
@@ -1387,7 +1396,7 @@ var File_shardpb_commands_proto protoreflect.FileDescriptor
 
 const file_shardpb_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x16shardpb/commands.proto\x12\fvulcan.shard\x1a\x17namespacepb/admin.proto\x1a\x1bnamespacepb/mutations.proto\x1a\x17namespacepb/types.proto\x1a\x15shardpb/records.proto\"\xac\a\n" +
+	"\x16shardpb/commands.proto\x12\fvulcan.shard\x1a\x17namespacepb/admin.proto\x1a\x18namespacepb/leases.proto\x1a\x1bnamespacepb/mutations.proto\x1a\x17namespacepb/types.proto\x1a\x15shardpb/records.proto\"\xac\a\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x10R\x06timeNs\x12:\n" +
@@ -1447,7 +1456,7 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"P\n" +
 	"\x0fForgetDecisions\x12=\n" +
-	"\ftransactions\x18\x01 \x03(\v2\x19.vulcan.shard.TransactionR\ftransactions\"\xdb\x03\n" +
+	"\ftransactions\x18\x01 \x03(\v2\x19.vulcan.shard.TransactionR\ftransactions\"\x91\x04\n" +
 	"\x0ePrepareRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12;\n" +
 	"\vtransaction\x18\x02 \x01(\v2\x19.vulcan.shard.TransactionR\vtransaction\x12\x14\n" +
@@ -1457,7 +1466,8 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\asession\x18\x06 \x01(\x04R\asession\x12'\n" +
 	"\x0fexpects_refusal\x18\a \x01(\bR\x0eexpectsRefusal\x125\n" +
 	"\x04mode\x18\b \x01(\x0e2!.vulcan.shard.PrepareRequest.ModeR\x04mode\x12;\n" +
-	"\tpredicted\x18\t \x01(\v2\x1d.vulcan.shard.PrepareResponseR\tpredicted\"M\n" +
+	"\tpredicted\x18\t \x01(\v2\x1d.vulcan.shard.PrepareResponseR\tpredicted\x124\n" +
+	"\x05lease\x18( \x01(\v2\x1e.vulcan.namespace.LeaseRequestR\x05lease\"M\n" +
 	"\x04Mode\x12\x13\n" +
 	"\x0fMODE_SEQUENTIAL\x10\x00\x12\x10\n" +
 	"\fMODE_PREDICT\x10\x01\x12\x0e\n" +
@@ -1541,8 +1551,9 @@ var file_shardpb_commands_proto_goTypes = []any{
 	(*Staging)(nil),                         // 27: vulcan.shard.Staging
 	(*Step)(nil),                            // 28: vulcan.shard.Step
 	(*namespacepb.Caller)(nil),              // 29: vulcan.namespace.Caller
-	(*namespacepb.Entry)(nil),               // 30: vulcan.namespace.Entry
-	(*Decision)(nil),                        // 31: vulcan.shard.Decision
+	(*namespacepb.LeaseRequest)(nil),        // 30: vulcan.namespace.LeaseRequest
+	(*namespacepb.Entry)(nil),               // 31: vulcan.namespace.Entry
+	(*Decision)(nil),                        // 32: vulcan.shard.Decision
 }
 var file_shardpb_commands_proto_depIdxs = []int32{
 	3,  // 0: vulcan.shard.Command.initialize:type_name -> vulcan.shard.Initialize
@@ -1573,18 +1584,19 @@ var file_shardpb_commands_proto_depIdxs = []int32{
 	29, // 25: vulcan.shard.PrepareRequest.caller:type_name -> vulcan.namespace.Caller
 	0,  // 26: vulcan.shard.PrepareRequest.mode:type_name -> vulcan.shard.PrepareRequest.Mode
 	10, // 27: vulcan.shard.PrepareRequest.predicted:type_name -> vulcan.shard.PrepareResponse
-	25, // 28: vulcan.shard.PrepareResponse.steps:type_name -> vulcan.shard.PreparedStep
-	30, // 29: vulcan.shard.PrepareResponse.actual_entry:type_name -> vulcan.namespace.Entry
-	31, // 30: vulcan.shard.ResolveRequest.decisions:type_name -> vulcan.shard.Decision
-	19, // 31: vulcan.shard.GetDecisionRequest.transaction:type_name -> vulcan.shard.Transaction
-	31, // 32: vulcan.shard.GetDecisionResponse.decision:type_name -> vulcan.shard.Decision
-	19, // 33: vulcan.shard.ReadAncestorsRequest.transaction:type_name -> vulcan.shard.Transaction
-	16, // 34: vulcan.shard.ReadAncestorsResponse.ancestors:type_name -> vulcan.shard.Ancestor
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	30, // 28: vulcan.shard.PrepareRequest.lease:type_name -> vulcan.namespace.LeaseRequest
+	25, // 29: vulcan.shard.PrepareResponse.steps:type_name -> vulcan.shard.PreparedStep
+	31, // 30: vulcan.shard.PrepareResponse.actual_entry:type_name -> vulcan.namespace.Entry
+	32, // 31: vulcan.shard.ResolveRequest.decisions:type_name -> vulcan.shard.Decision
+	19, // 32: vulcan.shard.GetDecisionRequest.transaction:type_name -> vulcan.shard.Transaction
+	32, // 33: vulcan.shard.GetDecisionResponse.decision:type_name -> vulcan.shard.Decision
+	19, // 34: vulcan.shard.ReadAncestorsRequest.transaction:type_name -> vulcan.shard.Transaction
+	16, // 35: vulcan.shard.ReadAncestorsResponse.ancestors:type_name -> vulcan.shard.Ancestor
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_shardpb_commands_proto_init() }

@@ -363,6 +363,7 @@ func (m *PrepareRequest) CloneVT() *PrepareRequest {
 	r.ExpectsRefusal = m.ExpectsRefusal
 	r.Mode = m.Mode
 	r.Predicted = m.Predicted.CloneVT()
+	r.Lease = m.Lease.CloneVT()
 	if rhs := m.Steps; rhs != nil {
 		tmpContainer := make([]*Step, len(rhs))
 		for k, v := range rhs {
@@ -1213,6 +1214,9 @@ func (this *PrepareRequest) EqualVT(that *PrepareRequest) bool {
 		return false
 	}
 	if !this.Predicted.EqualVT(that.Predicted) {
+		return false
+	}
+	if !this.Lease.EqualVT(that.Lease) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2257,6 +2261,18 @@ func (m *PrepareRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Lease != nil {
+		size, err := m.Lease.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.Predicted != nil {
 		size, err := m.Predicted.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3124,6 +3140,10 @@ func (m *PrepareRequest) SizeVT() (n int) {
 	if m.Predicted != nil {
 		l = m.Predicted.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Lease != nil {
+		l = m.Lease.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5363,6 +5383,42 @@ func (m *PrepareRequest) UnmarshalVT(dAtA []byte) error {
 				m.Predicted = &PrepareResponse{}
 			}
 			if err := m.Predicted.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lease", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Lease == nil {
+				m.Lease = &namespacepb.LeaseRequest{}
+			}
+			if err := m.Lease.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
