@@ -6,13 +6,16 @@ Every client certificate could change every file, so a sequencer could delete th
 
 ## Where to enforce a scope
 
-The options were compared by reading the code. None was benchmarked.
+The options were compared by reading the code. Only the chosen one was built.
 
 | Option | Cost | Decision |
 | --- | --- | --- |
 | In each handler and in Apply, with the scope in the log entry | No extra round trip, but a new call is allowed until someone adds its check | Rejected |
 | By path prefix | Calls name inodes, and files have no parent pointer | Rejected |
 | One allowlist in the RPC server, by the project that each inode already stores | One linearizable read per call of a project-scoped client, and a nil check for all others | Chosen |
+
+On one busy machine, 200 small files written one after another took 6.7, 7.7 and 9.4 ms each through a project-scoped mount,
+and 6.2, 5.7 and 6.1 ms through an unscoped one, in alternating runs.
 
 The check and the operation are not atomic. That is safe while only unscoped callers can change a project. An inode that
 does not exist is refused, because inode numbers are predictable and it could be created between the two steps.
