@@ -9,7 +9,7 @@ import (
 
 // ScopeGuard sees every call of a caller whose certificate has a scope, and no other call.
 type ScopeGuard interface {
-	// CheckRequest returns nil if the handler may run.
+	// CheckRequest returns nil if the handler may run. It may clear optional parts of request.
 	CheckRequest(ctx context.Context, caller pki.Principal, request Message) error
 	// FilterResponse returns what the caller receives instead of the handler's response.
 	FilterResponse(caller pki.Principal, response Message) (Message, error)

@@ -75,6 +75,7 @@ func TestReadsAreLimitedToTheScope(t *testing.T) {
 	for _, request := range []rpc.Message{
 		&namespacepb.ReadDirectoryRequest{Directory: 20}, &namespacepb.ListDeletedRequest{Directory: 20},
 		&namespacepb.ListNameSpansRequest{Directory: 20}, &namespacepb.ReadExtentsRequest{Inode: 21},
+		&namespacepb.ReadChangesRequest{Directory: 20},
 		&namespacepb.GetXattrRequest{Inode: 21}, &namespacepb.ListXattrsRequest{Inode: 21},
 		&namespacepb.ListVersionsRequest{Inode: 21}, &namespacepb.GetPastInodeRequest{Inode: 21},
 	} {
@@ -117,11 +118,28 @@ func TestResponsesHaveNoHashesOfOtherProjects(t *testing.T) {
 	}
 }
 
+func TestProjectScopeGetsNoLeaseOnDirectoryContents(t *testing.T) {
+	caller := newCaller(t, false, 1)
+	request := &namespacepb.LookupRequest{Directory: 20, Lease: &namespacepb.LeaseRequest{MaxContentsEntries: 100}}
+	require.Zero(t, checkRequest(t, caller, request))
+	require.Zero(t, request.Lease.MaxContentsEntries)
+
+	grants := []*namespacepb.LeaseGrant{
+		{Entry: &namespacepb.Entry{Inode: 10}},
+		{Names: []*namespacepb.LeasedName{{Name: []byte("sample")}}},
+		{State: &namespacepb.InodeState{Version: &namespacepb.Version{}}},
+	}
+	response := &namespacepb.LookupResponse{Lease: &namespacepb.LeaseUpdate{Grants: grants}}
+	filtered, err := newTestGuard().FilterResponse(caller, response)
+	require.NoError(t, err)
+	require.Equal(t, grants[:1], filtered.(*namespacepb.LookupResponse).Lease.Grants)
+}
+
 // These calls pass for directories outside the scope. A new field that lists a directory or carries
 // file contents needs a rule in the guard before its count is updated here.
 func TestCallsThatPassOutsideTheScopeHaveNoUnreviewedFields(t *testing.T) {
 	for message, expectedCount := range map[proto.Message]int{
-		&namespacepb.LookupResponse{}: 5, &namespacepb.GetInodeResponse{}: 3, &namespacepb.GetInodesResponse{}: 1,
+		&namespacepb.LookupResponse{}: 6, &namespacepb.GetInodeResponse{}: 4, &namespacepb.GetInodesResponse{}: 1,
 		&leasepb.RenewResponse{}: 5, &leasepb.Grant{}: 5,
 	} {
 		require.Equal(t, expectedCount, message.ProtoReflect().Descriptor().Fields().Len(), "%T", message)

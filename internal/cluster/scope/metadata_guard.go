@@ -41,12 +41,14 @@ func NewMetadataGuard(readProject ProjectReader, checkOwner OwnerChecker) *Metad
 
 // CheckRequest implements rpc.ScopeGuard.
 func (g *MetadataGuard) CheckRequest(ctx context.Context, caller pki.Principal, request rpc.Message) error {
+	clearContentsRequest(caller.Scope, request)
 	switch request := request.(type) {
 	case *nodepb.PingRequest, *nodepb.CertifyRequest, *controlpb.GetMapRequest, *controlpb.OpenSessionRequest,
 		*controlpb.GetUsageRequest, *controlpb.GetStatusRequest, *controlpb.ReportClockRequest,
-		*namespacepb.GetUsageRequest, *leasepb.ReleaseRequest:
+		*namespacepb.GetUsageRequest, *leasepb.ReleaseRequest, *leasepb.ExtendRequest, *leasepb.PollRecallsRequest:
 		return nil
-	case *namespacepb.LookupRequest, *namespacepb.GetInodeRequest, *namespacepb.GetInodesRequest:
+	case *namespacepb.LookupRequest, *namespacepb.GetInodeRequest, *namespacepb.GetInodesRequest,
+		*namespacepb.GetPartitionLayoutRequest:
 		// The path to a project leads through other directories. FilterResponse protects the files.
 		return nil
 	case *controlpb.RenewSessionRequest:
@@ -56,6 +58,8 @@ func (g *MetadataGuard) CheckRequest(ctx context.Context, caller pki.Principal, 
 	case *leasepb.RenewRequest:
 		return g.checkSessionUnlessEnded(ctx, caller, request.Session)
 	case *namespacepb.ReadDirectoryRequest:
+		return g.checkDirectory(ctx, caller, request.Directory)
+	case *namespacepb.ReadChangesRequest:
 		return g.checkDirectory(ctx, caller, request.Directory)
 	case *namespacepb.ListDeletedRequest, *namespacepb.ListNameSpansRequest:
 		return g.checkInode(ctx, caller, request.(interface{ GetDirectory() uint64 }).GetDirectory())
@@ -75,6 +79,17 @@ func (g *MetadataGuard) CheckRequest(ctx context.Context, caller pki.Principal, 
 		return g.checkSession(ctx, caller, request.Id.GetSession())
 	default:
 		return refuseUnknown(caller, request)
+	}
+}
+
+// clearContentsRequest keeps a project-scoped caller from leasing the contents of a directory.
+// Such a lease lists the directory, and a lookup outside the scope could request it.
+func clearContentsRequest(scope *pki.Scope, request rpc.Message) {
+	leasing, hasLease := request.(interface {
+		GetLease() *namespacepb.LeaseRequest
+	})
+	if hasLease && leasing.GetLease() != nil && !scope.AllowsAllProjects() {
+		leasing.GetLease().MaxContentsEntries = 0
 	}
 }
 

@@ -1,6 +1,8 @@
 package scope
 
 import (
+	"slices"
+
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protopath"
 	"google.golang.org/protobuf/reflect/protorange"
@@ -17,6 +19,7 @@ func (g *MetadataGuard) FilterResponse(caller pki.Principal, response rpc.Messag
 	if caller.Scope.AllowsAllProjects() {
 		return response, nil
 	}
+	removeExcludedGrants(caller.Scope, response)
 	files := listExcludedFiles(caller.Scope, response.(proto.Message))
 	if len(files) == 0 {
 		return response, nil
@@ -30,6 +33,25 @@ func (g *MetadataGuard) FilterResponse(caller pki.Principal, response rpc.Messag
 		file.Version.Extents, file.Version.EndOffset = nil, 0
 	}
 	return filtered.(rpc.Message), nil
+}
+
+// removeExcludedGrants removes the leases that list a directory, or that would let a client open an
+// excluded file without a call. A LeaseUpdate belongs to one call, so it is modified directly.
+func removeExcludedGrants(scope *pki.Scope, response rpc.Message) {
+	leasing, hasLease := response.(interface {
+		GetLease() *namespacepb.LeaseUpdate
+	})
+	if !hasLease || leasing.GetLease() == nil {
+		return
+	}
+	update := leasing.GetLease()
+	update.Grants = slices.DeleteFunc(slices.Clone(update.Grants), func(grant *namespacepb.LeaseGrant) bool {
+		return len(grant.Names) > 0 || isExcludedFile(scope, grant.State)
+	})
+}
+
+func isExcludedFile(scope *pki.Scope, state *namespacepb.InodeState) bool {
+	return state.GetVersion() != nil && !scope.AllowsProject(state.Attributes.GetProject())
 }
 
 func opensFile(response rpc.Message) bool {
@@ -49,7 +71,7 @@ func listExcludedFiles(scope *pki.Scope, message proto.Message) (files []*namesp
 	_ = protorange.Range(message.ProtoReflect(), func(path protopath.Values) error {
 		if value, isMessage := path.Index(-1).Value.Interface().(interface{ Interface() proto.Message }); isMessage {
 			state, _ := value.Interface().(*namespacepb.InodeState)
-			if state.GetVersion() != nil && !scope.AllowsProject(state.Attributes.GetProject()) {
+			if isExcludedFile(scope, state) {
 				files = append(files, state)
 			}
 		}
