@@ -162,10 +162,13 @@ type LeaseRequest struct {
 	MaxContentsEntries uint32 `protobuf:"varint,4,opt,name=max_contents_entries,json=maxContentsEntries,proto3" json:"max_contents_entries,omitempty"`
 	// Lookup only: asks for a lease on an absent name even if the directory has just changed.
 	IncludesAbsentName bool `protobuf:"varint,5,opt,name=includes_absent_name,json=includesAbsentName,proto3" json:"includes_absent_name,omitempty"`
-	// GetInode only: asks for the whole state of a directory, not only its permissions.
+	// GetInode and ReadDirectory: asks for the whole state of a directory, not only its permissions.
 	IncludesDirectoryState bool `protobuf:"varint,6,opt,name=includes_directory_state,json=includesDirectoryState,proto3" json:"includes_directory_state,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The number of the client's mutations that had ended when this call began. A delayed copy
+	// of a mutation has a lower count than the calls after it, and suspends none of their leases.
+	MutationCount uint64 `protobuf:"varint,7,opt,name=mutation_count,json=mutationCount,proto3" json:"mutation_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LeaseRequest) Reset() {
@@ -238,6 +241,13 @@ func (x *LeaseRequest) GetIncludesDirectoryState() bool {
 		return x.IncludesDirectoryState
 	}
 	return false
+}
+
+func (x *LeaseRequest) GetMutationCount() uint64 {
+	if x != nil {
+		return x.MutationCount
+	}
+	return 0
 }
 
 // LeaseUpdate answers a LeaseRequest. The client applies the recalls first.
@@ -467,14 +477,15 @@ const file_namespacepb_leases_proto_rawDesc = "" +
 	"\fRecallCursor\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\"\n" +
 	"\fregistration\x18\x02 \x01(\x04R\fregistration\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xcb\x02\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xf2\x02\n" +
 	"\fLeaseRequest\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\x06R\x06holder\x12B\n" +
 	"\facknowledged\x18\x02 \x01(\v2\x1e.vulcan.namespace.RecallCursorR\facknowledged\x12A\n" +
 	"\x0esuspended_keys\x18\x03 \x03(\v2\x1a.vulcan.namespace.LeaseKeyR\rsuspendedKeys\x120\n" +
 	"\x14max_contents_entries\x18\x04 \x01(\rR\x12maxContentsEntries\x120\n" +
 	"\x14includes_absent_name\x18\x05 \x01(\bR\x12includesAbsentName\x128\n" +
-	"\x18includes_directory_state\x18\x06 \x01(\bR\x16includesDirectoryState\"\xfc\x01\n" +
+	"\x18includes_directory_state\x18\x06 \x01(\bR\x16includesDirectoryState\x12%\n" +
+	"\x0emutation_count\x18\a \x01(\x04R\rmutationCount\"\xfc\x01\n" +
 	"\vLeaseUpdate\x126\n" +
 	"\x06cursor\x18\x01 \x01(\v2\x1e.vulcan.namespace.RecallCursorR\x06cursor\x124\n" +
 	"\arecalls\x18\x02 \x03(\v2\x1a.vulcan.namespace.LeaseKeyR\arecalls\x12\x1f\n" +

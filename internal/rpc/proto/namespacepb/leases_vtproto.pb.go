@@ -72,6 +72,7 @@ func (m *LeaseRequest) CloneVT() *LeaseRequest {
 	r.MaxContentsEntries = m.MaxContentsEntries
 	r.IncludesAbsentName = m.IncludesAbsentName
 	r.IncludesDirectoryState = m.IncludesDirectoryState
+	r.MutationCount = m.MutationCount
 	if rhs := m.SuspendedKeys; rhs != nil {
 		tmpContainer := make([]*LeaseKey, len(rhs))
 		for k, v := range rhs {
@@ -258,6 +259,9 @@ func (this *LeaseRequest) EqualVT(that *LeaseRequest) bool {
 		return false
 	}
 	if this.IncludesDirectoryState != that.IncludesDirectoryState {
+		return false
+	}
+	if this.MutationCount != that.MutationCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -523,6 +527,11 @@ func (m *LeaseRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MutationCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MutationCount))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.IncludesDirectoryState {
 		i--
@@ -858,6 +867,9 @@ func (m *LeaseRequest) SizeVT() (n int) {
 	}
 	if m.IncludesDirectoryState {
 		n += 2
+	}
+	if m.MutationCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MutationCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1343,6 +1355,25 @@ func (m *LeaseRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IncludesDirectoryState = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MutationCount", wireType)
+			}
+			m.MutationCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MutationCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -559,7 +559,8 @@ type ReadDirectoryRequest struct {
 	Caller     *Caller      `protobuf:"bytes,5,opt,name=caller,proto3" json:"caller,omitempty"`
 	Options    *ReadOptions `protobuf:"bytes,6,opt,name=options,proto3" json:"options,omitempty"`
 	// The client reads every partition. Otherwise a split directory gives the kind Partitioned.
-	IsPartitionRead bool `protobuf:"varint,50,opt,name=is_partition_read,json=isPartitionRead,proto3" json:"is_partition_read,omitempty"`
+	IsPartitionRead bool          `protobuf:"varint,50,opt,name=is_partition_read,json=isPartitionRead,proto3" json:"is_partition_read,omitempty"`
+	Lease           *LeaseRequest `protobuf:"bytes,20,opt,name=lease,proto3" json:"lease,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -643,6 +644,13 @@ func (x *ReadDirectoryRequest) GetIsPartitionRead() bool {
 	return false
 }
 
+func (x *ReadDirectoryRequest) GetLease() *LeaseRequest {
+	if x != nil {
+		return x.Lease
+	}
+	return nil
+}
+
 type DirectoryEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -709,9 +717,10 @@ type ReadDirectoryResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Entries []*DirectoryEntry      `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	// If false, entries is not empty and more may follow.
-	End           bool        `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
-	Directory     *InodeState `protobuf:"bytes,3,opt,name=directory,proto3" json:"directory,omitempty"`
-	Hints         *ReadHints  `protobuf:"bytes,4,opt,name=hints,proto3" json:"hints,omitempty"`
+	End           bool         `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	Directory     *InodeState  `protobuf:"bytes,3,opt,name=directory,proto3" json:"directory,omitempty"`
+	Hints         *ReadHints   `protobuf:"bytes,4,opt,name=hints,proto3" json:"hints,omitempty"`
+	Lease         *LeaseUpdate `protobuf:"bytes,20,opt,name=lease,proto3" json:"lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -770,6 +779,13 @@ func (x *ReadDirectoryResponse) GetDirectory() *InodeState {
 func (x *ReadDirectoryResponse) GetHints() *ReadHints {
 	if x != nil {
 		return x.Hints
+	}
+	return nil
+}
+
+func (x *ReadDirectoryResponse) GetLease() *LeaseUpdate {
+	if x != nil {
+		return x.Lease
 	}
 	return nil
 }
@@ -1616,7 +1632,7 @@ const file_namespacepb_reads_proto_rawDesc = "" +
 	"\x10GetInodesRequest\x12\x16\n" +
 	"\x06inodes\x18\x01 \x03(\x04R\x06inodes\"I\n" +
 	"\x11GetInodesResponse\x124\n" +
-	"\x06states\x18\x01 \x03(\v2\x1c.vulcan.namespace.InodeStateR\x06states\"\xa1\x02\n" +
+	"\x06states\x18\x01 \x03(\v2\x1c.vulcan.namespace.InodeStateR\x06states\"\xd7\x02\n" +
 	"\x14ReadDirectoryRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x1d\n" +
 	"\n" +
@@ -1626,16 +1642,18 @@ const file_namespacepb_reads_proto_rawDesc = "" +
 	"withStates\x120\n" +
 	"\x06caller\x18\x05 \x01(\v2\x18.vulcan.namespace.CallerR\x06caller\x127\n" +
 	"\aoptions\x18\x06 \x01(\v2\x1d.vulcan.namespace.ReadOptionsR\aoptions\x12*\n" +
-	"\x11is_partition_read\x182 \x01(\bR\x0fisPartitionRead\"\x87\x01\n" +
+	"\x11is_partition_read\x182 \x01(\bR\x0fisPartitionRead\x124\n" +
+	"\x05lease\x18\x14 \x01(\v2\x1e.vulcan.namespace.LeaseRequestR\x05lease\"\x87\x01\n" +
 	"\x0eDirectoryEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12-\n" +
 	"\x05entry\x18\x02 \x01(\v2\x17.vulcan.namespace.EntryR\x05entry\x122\n" +
-	"\x05state\x18\x03 \x01(\v2\x1c.vulcan.namespace.InodeStateR\x05state\"\xd4\x01\n" +
+	"\x05state\x18\x03 \x01(\v2\x1c.vulcan.namespace.InodeStateR\x05state\"\x89\x02\n" +
 	"\x15ReadDirectoryResponse\x12:\n" +
 	"\aentries\x18\x01 \x03(\v2 .vulcan.namespace.DirectoryEntryR\aentries\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\bR\x03end\x12:\n" +
 	"\tdirectory\x18\x03 \x01(\v2\x1c.vulcan.namespace.InodeStateR\tdirectory\x121\n" +
-	"\x05hints\x18\x04 \x01(\v2\x1b.vulcan.namespace.ReadHintsR\x05hints\"r\n" +
+	"\x05hints\x18\x04 \x01(\v2\x1b.vulcan.namespace.ReadHintsR\x05hints\x123\n" +
+	"\x05lease\x18\x14 \x01(\v2\x1d.vulcan.namespace.LeaseUpdateR\x05lease\"r\n" +
 	"\x12ReadExtentsRequest\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -1752,24 +1770,26 @@ var file_namespacepb_reads_proto_depIdxs = []int32{
 	28, // 12: vulcan.namespace.GetInodesResponse.states:type_name -> vulcan.namespace.InodeState
 	25, // 13: vulcan.namespace.ReadDirectoryRequest.caller:type_name -> vulcan.namespace.Caller
 	0,  // 14: vulcan.namespace.ReadDirectoryRequest.options:type_name -> vulcan.namespace.ReadOptions
-	27, // 15: vulcan.namespace.DirectoryEntry.entry:type_name -> vulcan.namespace.Entry
-	28, // 16: vulcan.namespace.DirectoryEntry.state:type_name -> vulcan.namespace.InodeState
-	9,  // 17: vulcan.namespace.ReadDirectoryResponse.entries:type_name -> vulcan.namespace.DirectoryEntry
-	28, // 18: vulcan.namespace.ReadDirectoryResponse.directory:type_name -> vulcan.namespace.InodeState
-	1,  // 19: vulcan.namespace.ReadDirectoryResponse.hints:type_name -> vulcan.namespace.ReadHints
-	30, // 20: vulcan.namespace.ReadExtentsResponse.extents:type_name -> vulcan.namespace.Extent
-	25, // 21: vulcan.namespace.GetXattrRequest.caller:type_name -> vulcan.namespace.Caller
-	31, // 22: vulcan.namespace.TestLockRequest.lock:type_name -> vulcan.namespace.Lock
-	31, // 23: vulcan.namespace.TestLockResponse.conflict:type_name -> vulcan.namespace.Lock
-	20, // 24: vulcan.namespace.ListVersionsResponse.versions:type_name -> vulcan.namespace.RetainedVersion
-	25, // 25: vulcan.namespace.ListDeletedRequest.caller:type_name -> vulcan.namespace.Caller
-	27, // 26: vulcan.namespace.DeletedEntry.entry:type_name -> vulcan.namespace.Entry
-	23, // 27: vulcan.namespace.ListDeletedResponse.entries:type_name -> vulcan.namespace.DeletedEntry
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	26, // 15: vulcan.namespace.ReadDirectoryRequest.lease:type_name -> vulcan.namespace.LeaseRequest
+	27, // 16: vulcan.namespace.DirectoryEntry.entry:type_name -> vulcan.namespace.Entry
+	28, // 17: vulcan.namespace.DirectoryEntry.state:type_name -> vulcan.namespace.InodeState
+	9,  // 18: vulcan.namespace.ReadDirectoryResponse.entries:type_name -> vulcan.namespace.DirectoryEntry
+	28, // 19: vulcan.namespace.ReadDirectoryResponse.directory:type_name -> vulcan.namespace.InodeState
+	1,  // 20: vulcan.namespace.ReadDirectoryResponse.hints:type_name -> vulcan.namespace.ReadHints
+	29, // 21: vulcan.namespace.ReadDirectoryResponse.lease:type_name -> vulcan.namespace.LeaseUpdate
+	30, // 22: vulcan.namespace.ReadExtentsResponse.extents:type_name -> vulcan.namespace.Extent
+	25, // 23: vulcan.namespace.GetXattrRequest.caller:type_name -> vulcan.namespace.Caller
+	31, // 24: vulcan.namespace.TestLockRequest.lock:type_name -> vulcan.namespace.Lock
+	31, // 25: vulcan.namespace.TestLockResponse.conflict:type_name -> vulcan.namespace.Lock
+	20, // 26: vulcan.namespace.ListVersionsResponse.versions:type_name -> vulcan.namespace.RetainedVersion
+	25, // 27: vulcan.namespace.ListDeletedRequest.caller:type_name -> vulcan.namespace.Caller
+	27, // 28: vulcan.namespace.DeletedEntry.entry:type_name -> vulcan.namespace.Entry
+	23, // 29: vulcan.namespace.ListDeletedResponse.entries:type_name -> vulcan.namespace.DeletedEntry
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_reads_proto_init() }

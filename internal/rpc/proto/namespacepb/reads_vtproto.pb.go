@@ -200,6 +200,7 @@ func (m *ReadDirectoryRequest) CloneVT() *ReadDirectoryRequest {
 	r.Caller = m.Caller.CloneVT()
 	r.Options = m.Options.CloneVT()
 	r.IsPartitionRead = m.IsPartitionRead
+	r.Lease = m.Lease.CloneVT()
 	if rhs := m.AfterName; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -247,6 +248,7 @@ func (m *ReadDirectoryResponse) CloneVT() *ReadDirectoryResponse {
 	r.End = m.End
 	r.Directory = m.Directory.CloneVT()
 	r.Hints = m.Hints.CloneVT()
+	r.Lease = m.Lease.CloneVT()
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*DirectoryEntry, len(rhs))
 		for k, v := range rhs {
@@ -827,6 +829,9 @@ func (this *ReadDirectoryRequest) EqualVT(that *ReadDirectoryRequest) bool {
 	if !this.Options.EqualVT(that.Options) {
 		return false
 	}
+	if !this.Lease.EqualVT(that.Lease) {
+		return false
+	}
 	if this.IsPartitionRead != that.IsPartitionRead {
 		return false
 	}
@@ -895,6 +900,9 @@ func (this *ReadDirectoryResponse) EqualVT(that *ReadDirectoryResponse) bool {
 		return false
 	}
 	if !this.Hints.EqualVT(that.Hints) {
+		return false
+	}
+	if !this.Lease.EqualVT(that.Lease) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1852,6 +1860,18 @@ func (m *ReadDirectoryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.Lease != nil {
+		size, err := m.Lease.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
+	}
 	if m.Options != nil {
 		size, err := m.Options.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1991,6 +2011,18 @@ func (m *ReadDirectoryResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Lease != nil {
+		size, err := m.Lease.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.Hints != nil {
 		size, err := m.Hints.MarshalToSizedBufferVT(dAtA[:i])
@@ -2957,6 +2989,10 @@ func (m *ReadDirectoryRequest) SizeVT() (n int) {
 		l = m.Options.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Lease != nil {
+		l = m.Lease.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.IsPartitionRead {
 		n += 3
 	}
@@ -3008,6 +3044,10 @@ func (m *ReadDirectoryResponse) SizeVT() (n int) {
 	if m.Hints != nil {
 		l = m.Hints.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Lease != nil {
+		l = m.Lease.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4693,6 +4733,42 @@ func (m *ReadDirectoryRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lease", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Lease == nil {
+				m.Lease = &LeaseRequest{}
+			}
+			if err := m.Lease.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsPartitionRead", wireType)
@@ -5044,6 +5120,42 @@ func (m *ReadDirectoryResponse) UnmarshalVT(dAtA []byte) error {
 				m.Hints = &ReadHints{}
 			}
 			if err := m.Hints.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lease", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Lease == nil {
+				m.Lease = &LeaseUpdate{}
+			}
+			if err := m.Lease.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

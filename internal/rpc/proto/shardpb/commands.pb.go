@@ -101,6 +101,7 @@ type Command struct {
 	//	*Command_RaiseFormat
 	//	*Command_Decide
 	//	*Command_RepairTimes
+	//	*Command_SetLongLeases
 	Action isCommand_Action `protobuf_oneof:"action"`
 	// With end_sessions, from format 2: the key at which the previous entry of the
 	// same request stopped.
@@ -286,6 +287,15 @@ func (x *Command) GetRepairTimes() *RepairTimes {
 	return nil
 }
 
+func (x *Command) GetSetLongLeases() *LongLeases {
+	if x != nil {
+		if x, ok := x.Action.(*Command_SetLongLeases); ok {
+			return x.SetLongLeases
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetResumeKey() []byte {
 	if x != nil {
 		return x.ResumeKey
@@ -355,6 +365,11 @@ type Command_RepairTimes struct {
 	RepairTimes *RepairTimes `protobuf:"bytes,30,opt,name=repair_times,json=repairTimes,proto3,oneof"`
 }
 
+type Command_SetLongLeases struct {
+	// Format 2: replaces ShardRecord.long_leases.
+	SetLongLeases *LongLeases `protobuf:"bytes,60,opt,name=set_long_leases,json=setLongLeases,proto3,oneof"`
+}
+
 func (*Command_Initialize) isCommand_Action() {}
 
 func (*Command_Mutation) isCommand_Action() {}
@@ -382,6 +397,8 @@ func (*Command_RaiseFormat) isCommand_Action() {}
 func (*Command_Decide) isCommand_Action() {}
 
 func (*Command_RepairTimes) isCommand_Action() {}
+
+func (*Command_SetLongLeases) isCommand_Action() {}
 
 // RepairTimes lowers the timestamps that a wrong clock wrote in format 1.
 type RepairTimes struct {
@@ -1396,7 +1413,7 @@ var File_shardpb_commands_proto protoreflect.FileDescriptor
 
 const file_shardpb_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x16shardpb/commands.proto\x12\fvulcan.shard\x1a\x17namespacepb/admin.proto\x1a\x18namespacepb/leases.proto\x1a\x1bnamespacepb/mutations.proto\x1a\x17namespacepb/types.proto\x1a\x15shardpb/records.proto\"\xac\a\n" +
+	"\x16shardpb/commands.proto\x12\fvulcan.shard\x1a\x17namespacepb/admin.proto\x1a\x18namespacepb/leases.proto\x1a\x1bnamespacepb/mutations.proto\x1a\x17namespacepb/types.proto\x1a\x15shardpb/records.proto\"\xf0\a\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x10R\x06timeNs\x12:\n" +
@@ -1417,7 +1434,8 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"set_leases\x18\r \x01(\v2\x17.vulcan.shard.SetLeasesH\x00R\tsetLeases\x12#\n" +
 	"\fraise_format\x18\x0e \x01(\rH\x00R\vraiseFormat\x12.\n" +
 	"\x06decide\x18\x14 \x01(\v2\x14.vulcan.shard.DecideH\x00R\x06decide\x12>\n" +
-	"\frepair_times\x18\x1e \x01(\v2\x19.vulcan.shard.RepairTimesH\x00R\vrepairTimes\x12\x1d\n" +
+	"\frepair_times\x18\x1e \x01(\v2\x19.vulcan.shard.RepairTimesH\x00R\vrepairTimes\x12B\n" +
+	"\x0fset_long_leases\x18< \x01(\v2\x18.vulcan.shard.LongLeasesH\x00R\rsetLongLeases\x12\x1d\n" +
 	"\n" +
 	"resume_key\x18\x1f \x01(\fR\tresumeKeyB\b\n" +
 	"\x06action\"F\n" +
@@ -1545,15 +1563,16 @@ var file_shardpb_commands_proto_goTypes = []any{
 	(*namespacepb.EndSessionsRequest)(nil),  // 21: vulcan.namespace.EndSessionsRequest
 	(*namespacepb.ReclaimRequest)(nil),      // 22: vulcan.namespace.ReclaimRequest
 	(*namespacepb.SetQuotaRequest)(nil),     // 23: vulcan.namespace.SetQuotaRequest
-	(*namespacepb.MutateRequest)(nil),       // 24: vulcan.namespace.MutateRequest
-	(*PreparedStep)(nil),                    // 25: vulcan.shard.PreparedStep
-	(*IntentID)(nil),                        // 26: vulcan.shard.IntentID
-	(*Staging)(nil),                         // 27: vulcan.shard.Staging
-	(*Step)(nil),                            // 28: vulcan.shard.Step
-	(*namespacepb.Caller)(nil),              // 29: vulcan.namespace.Caller
-	(*namespacepb.LeaseRequest)(nil),        // 30: vulcan.namespace.LeaseRequest
-	(*namespacepb.Entry)(nil),               // 31: vulcan.namespace.Entry
-	(*Decision)(nil),                        // 32: vulcan.shard.Decision
+	(*LongLeases)(nil),                      // 24: vulcan.shard.LongLeases
+	(*namespacepb.MutateRequest)(nil),       // 25: vulcan.namespace.MutateRequest
+	(*PreparedStep)(nil),                    // 26: vulcan.shard.PreparedStep
+	(*IntentID)(nil),                        // 27: vulcan.shard.IntentID
+	(*Staging)(nil),                         // 28: vulcan.shard.Staging
+	(*Step)(nil),                            // 29: vulcan.shard.Step
+	(*namespacepb.Caller)(nil),              // 30: vulcan.namespace.Caller
+	(*namespacepb.LeaseRequest)(nil),        // 31: vulcan.namespace.LeaseRequest
+	(*namespacepb.Entry)(nil),               // 32: vulcan.namespace.Entry
+	(*Decision)(nil),                        // 33: vulcan.shard.Decision
 }
 var file_shardpb_commands_proto_depIdxs = []int32{
 	3,  // 0: vulcan.shard.Command.initialize:type_name -> vulcan.shard.Initialize
@@ -1569,34 +1588,35 @@ var file_shardpb_commands_proto_depIdxs = []int32{
 	7,  // 10: vulcan.shard.Command.set_leases:type_name -> vulcan.shard.SetLeases
 	6,  // 11: vulcan.shard.Command.decide:type_name -> vulcan.shard.Decide
 	2,  // 12: vulcan.shard.Command.repair_times:type_name -> vulcan.shard.RepairTimes
-	24, // 13: vulcan.shard.Mutation.request:type_name -> vulcan.namespace.MutateRequest
-	19, // 14: vulcan.shard.Mutation.transaction:type_name -> vulcan.shard.Transaction
-	25, // 15: vulcan.shard.Mutation.prepared:type_name -> vulcan.shard.PreparedStep
-	26, // 16: vulcan.shard.Mutation.intents:type_name -> vulcan.shard.IntentID
-	27, // 17: vulcan.shard.Mutation.staging:type_name -> vulcan.shard.Staging
-	5,  // 18: vulcan.shard.Mutation.split:type_name -> vulcan.shard.SplitDirectory
-	19, // 19: vulcan.shard.Decide.transaction:type_name -> vulcan.shard.Transaction
-	10, // 20: vulcan.shard.Decide.prepared:type_name -> vulcan.shard.PrepareResponse
-	18, // 21: vulcan.shard.SetLeases.remaining_ns:type_name -> vulcan.shard.SetLeases.RemainingNsEntry
-	19, // 22: vulcan.shard.ForgetDecisions.transactions:type_name -> vulcan.shard.Transaction
-	19, // 23: vulcan.shard.PrepareRequest.transaction:type_name -> vulcan.shard.Transaction
-	28, // 24: vulcan.shard.PrepareRequest.steps:type_name -> vulcan.shard.Step
-	29, // 25: vulcan.shard.PrepareRequest.caller:type_name -> vulcan.namespace.Caller
-	0,  // 26: vulcan.shard.PrepareRequest.mode:type_name -> vulcan.shard.PrepareRequest.Mode
-	10, // 27: vulcan.shard.PrepareRequest.predicted:type_name -> vulcan.shard.PrepareResponse
-	30, // 28: vulcan.shard.PrepareRequest.lease:type_name -> vulcan.namespace.LeaseRequest
-	25, // 29: vulcan.shard.PrepareResponse.steps:type_name -> vulcan.shard.PreparedStep
-	31, // 30: vulcan.shard.PrepareResponse.actual_entry:type_name -> vulcan.namespace.Entry
-	32, // 31: vulcan.shard.ResolveRequest.decisions:type_name -> vulcan.shard.Decision
-	19, // 32: vulcan.shard.GetDecisionRequest.transaction:type_name -> vulcan.shard.Transaction
-	32, // 33: vulcan.shard.GetDecisionResponse.decision:type_name -> vulcan.shard.Decision
-	19, // 34: vulcan.shard.ReadAncestorsRequest.transaction:type_name -> vulcan.shard.Transaction
-	16, // 35: vulcan.shard.ReadAncestorsResponse.ancestors:type_name -> vulcan.shard.Ancestor
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	24, // 13: vulcan.shard.Command.set_long_leases:type_name -> vulcan.shard.LongLeases
+	25, // 14: vulcan.shard.Mutation.request:type_name -> vulcan.namespace.MutateRequest
+	19, // 15: vulcan.shard.Mutation.transaction:type_name -> vulcan.shard.Transaction
+	26, // 16: vulcan.shard.Mutation.prepared:type_name -> vulcan.shard.PreparedStep
+	27, // 17: vulcan.shard.Mutation.intents:type_name -> vulcan.shard.IntentID
+	28, // 18: vulcan.shard.Mutation.staging:type_name -> vulcan.shard.Staging
+	5,  // 19: vulcan.shard.Mutation.split:type_name -> vulcan.shard.SplitDirectory
+	19, // 20: vulcan.shard.Decide.transaction:type_name -> vulcan.shard.Transaction
+	10, // 21: vulcan.shard.Decide.prepared:type_name -> vulcan.shard.PrepareResponse
+	18, // 22: vulcan.shard.SetLeases.remaining_ns:type_name -> vulcan.shard.SetLeases.RemainingNsEntry
+	19, // 23: vulcan.shard.ForgetDecisions.transactions:type_name -> vulcan.shard.Transaction
+	19, // 24: vulcan.shard.PrepareRequest.transaction:type_name -> vulcan.shard.Transaction
+	29, // 25: vulcan.shard.PrepareRequest.steps:type_name -> vulcan.shard.Step
+	30, // 26: vulcan.shard.PrepareRequest.caller:type_name -> vulcan.namespace.Caller
+	0,  // 27: vulcan.shard.PrepareRequest.mode:type_name -> vulcan.shard.PrepareRequest.Mode
+	10, // 28: vulcan.shard.PrepareRequest.predicted:type_name -> vulcan.shard.PrepareResponse
+	31, // 29: vulcan.shard.PrepareRequest.lease:type_name -> vulcan.namespace.LeaseRequest
+	26, // 30: vulcan.shard.PrepareResponse.steps:type_name -> vulcan.shard.PreparedStep
+	32, // 31: vulcan.shard.PrepareResponse.actual_entry:type_name -> vulcan.namespace.Entry
+	33, // 32: vulcan.shard.ResolveRequest.decisions:type_name -> vulcan.shard.Decision
+	19, // 33: vulcan.shard.GetDecisionRequest.transaction:type_name -> vulcan.shard.Transaction
+	33, // 34: vulcan.shard.GetDecisionResponse.decision:type_name -> vulcan.shard.Decision
+	19, // 35: vulcan.shard.ReadAncestorsRequest.transaction:type_name -> vulcan.shard.Transaction
+	16, // 36: vulcan.shard.ReadAncestorsResponse.ancestors:type_name -> vulcan.shard.Ancestor
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_shardpb_commands_proto_init() }
@@ -1620,6 +1640,7 @@ func file_shardpb_commands_proto_init() {
 		(*Command_RaiseFormat)(nil),
 		(*Command_Decide)(nil),
 		(*Command_RepairTimes)(nil),
+		(*Command_SetLongLeases)(nil),
 	}
 	file_shardpb_commands_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}

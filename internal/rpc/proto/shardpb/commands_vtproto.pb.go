@@ -173,6 +173,15 @@ func (m *Command_RepairTimes) CloneVT() isCommand_Action {
 	return r
 }
 
+func (m *Command_SetLongLeases) CloneVT() isCommand_Action {
+	if m == nil {
+		return (*Command_SetLongLeases)(nil)
+	}
+	r := new(Command_SetLongLeases)
+	r.SetLongLeases = m.SetLongLeases.CloneVT()
+	return r
+}
+
 func (m *RepairTimes) CloneVT() *RepairTimes {
 	if m == nil {
 		return (*RepairTimes)(nil)
@@ -914,6 +923,31 @@ func (this *Command_RepairTimes) EqualVT(thatIface isCommand_Action) bool {
 		}
 		if q == nil {
 			q = &RepairTimes{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Command_SetLongLeases) EqualVT(thatIface isCommand_Action) bool {
+	that, ok := thatIface.(*Command_SetLongLeases)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.SetLongLeases, that.SetLongLeases; p != q {
+		if p == nil {
+			p = &LongLeases{}
+		}
+		if q == nil {
+			q = &LongLeases{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -1772,6 +1806,27 @@ func (m *Command_RepairTimes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_SetLongLeases) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_SetLongLeases) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.SetLongLeases != nil {
+		size, err := m.SetLongLeases.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
 	}
 	return len(dAtA) - i, nil
 }
@@ -2937,6 +2992,18 @@ func (m *Command_RepairTimes) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_SetLongLeases) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.SetLongLeases != nil {
+		l = m.SetLongLeases.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *RepairTimes) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3936,6 +4003,47 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			m.ResumeKey = append(m.ResumeKey[:0], dAtA[iNdEx:postIndex]...)
 			if m.ResumeKey == nil {
 				m.ResumeKey = []byte{}
+			}
+			iNdEx = postIndex
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetLongLeases", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Action.(*Command_SetLongLeases); ok {
+				if err := oneof.SetLongLeases.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &LongLeases{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Action = &Command_SetLongLeases{SetLongLeases: v}
 			}
 			iNdEx = postIndex
 		default:

@@ -52,6 +52,7 @@ type ShardRecord struct {
 	// The sum of the control leaders' uptimes, by which history ages, and the last one added.
 	RetentionClockNs int64                     `protobuf:"varint,41,opt,name=retention_clock_ns,json=retentionClockNs,proto3" json:"retention_clock_ns,omitempty"`
 	LastUptime       *namespacepb.LeaderUptime `protobuf:"bytes,42,opt,name=last_uptime,json=lastUptime,proto3" json:"last_uptime,omitempty"`
+	LongLeases       *LongLeases               `protobuf:"bytes,60,opt,name=long_leases,json=longLeases,proto3" json:"long_leases,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -191,6 +192,77 @@ func (x *ShardRecord) GetLastUptime() *namespacepb.LeaderUptime {
 	return nil
 }
 
+func (x *ShardRecord) GetLongLeases() *LongLeases {
+	if x != nil {
+		return x.LongLeases
+	}
+	return nil
+}
+
+// LongLeases tells a new leader which long leases may exist (N5).
+type LongLeases struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// No inode with a later ctime has one.
+	StableCtimeNs int64 `protobuf:"fixed64,1,opt,name=stable_ctime_ns,json=stableCtimeNs,proto3" json:"stable_ctime_ns,omitempty"`
+	// 0 if there are none.
+	DurationNs int64 `protobuf:"varint,2,opt,name=duration_ns,json=durationNs,proto3" json:"duration_ns,omitempty"`
+	// If false, no leader grants or extends one until it has logged another record.
+	IsGranting    bool `protobuf:"varint,3,opt,name=is_granting,json=isGranting,proto3" json:"is_granting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LongLeases) Reset() {
+	*x = LongLeases{}
+	mi := &file_shardpb_records_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LongLeases) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LongLeases) ProtoMessage() {}
+
+func (x *LongLeases) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_records_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LongLeases.ProtoReflect.Descriptor instead.
+func (*LongLeases) Descriptor() ([]byte, []int) {
+	return file_shardpb_records_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LongLeases) GetStableCtimeNs() int64 {
+	if x != nil {
+		return x.StableCtimeNs
+	}
+	return 0
+}
+
+func (x *LongLeases) GetDurationNs() int64 {
+	if x != nil {
+		return x.DurationNs
+	}
+	return 0
+}
+
+func (x *LongLeases) GetIsGranting() bool {
+	if x != nil {
+		return x.IsGranting
+	}
+	return false
+}
+
 type SlotRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The counter of the last inode number allocated in the slot.
@@ -203,7 +275,7 @@ type SlotRecord struct {
 
 func (x *SlotRecord) Reset() {
 	*x = SlotRecord{}
-	mi := &file_shardpb_records_proto_msgTypes[1]
+	mi := &file_shardpb_records_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -215,7 +287,7 @@ func (x *SlotRecord) String() string {
 func (*SlotRecord) ProtoMessage() {}
 
 func (x *SlotRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[1]
+	mi := &file_shardpb_records_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -228,7 +300,7 @@ func (x *SlotRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotRecord.ProtoReflect.Descriptor instead.
 func (*SlotRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{1}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SlotRecord) GetLastCounter() uint64 {
@@ -298,7 +370,7 @@ type InodeRecord struct {
 
 func (x *InodeRecord) Reset() {
 	*x = InodeRecord{}
-	mi := &file_shardpb_records_proto_msgTypes[2]
+	mi := &file_shardpb_records_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -310,7 +382,7 @@ func (x *InodeRecord) String() string {
 func (*InodeRecord) ProtoMessage() {}
 
 func (x *InodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[2]
+	mi := &file_shardpb_records_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -323,7 +395,7 @@ func (x *InodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InodeRecord.ProtoReflect.Descriptor instead.
 func (*InodeRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{2}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *InodeRecord) GetAttributes() *namespacepb.Attributes {
@@ -498,7 +570,7 @@ type VersionRecord struct {
 
 func (x *VersionRecord) Reset() {
 	*x = VersionRecord{}
-	mi := &file_shardpb_records_proto_msgTypes[3]
+	mi := &file_shardpb_records_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +582,7 @@ func (x *VersionRecord) String() string {
 func (*VersionRecord) ProtoMessage() {}
 
 func (x *VersionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[3]
+	mi := &file_shardpb_records_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +595,7 @@ func (x *VersionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionRecord.ProtoReflect.Descriptor instead.
 func (*VersionRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{3}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *VersionRecord) GetNumber() uint64 {
@@ -608,7 +680,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_shardpb_records_proto_msgTypes[4]
+	mi := &file_shardpb_records_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +692,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[4]
+	mi := &file_shardpb_records_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +705,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{4}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Page) GetExtents() []*namespacepb.Extent {
@@ -665,7 +737,7 @@ type PageReference struct {
 
 func (x *PageReference) Reset() {
 	*x = PageReference{}
-	mi := &file_shardpb_records_proto_msgTypes[5]
+	mi := &file_shardpb_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +749,7 @@ func (x *PageReference) String() string {
 func (*PageReference) ProtoMessage() {}
 
 func (x *PageReference) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[5]
+	mi := &file_shardpb_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +762,7 @@ func (x *PageReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageReference.ProtoReflect.Descriptor instead.
 func (*PageReference) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{5}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PageReference) GetPage() uint64 {
@@ -742,7 +814,7 @@ type EntryRecord struct {
 
 func (x *EntryRecord) Reset() {
 	*x = EntryRecord{}
-	mi := &file_shardpb_records_proto_msgTypes[6]
+	mi := &file_shardpb_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +826,7 @@ func (x *EntryRecord) String() string {
 func (*EntryRecord) ProtoMessage() {}
 
 func (x *EntryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[6]
+	mi := &file_shardpb_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +839,7 @@ func (x *EntryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryRecord.ProtoReflect.Descriptor instead.
 func (*EntryRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{6}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *EntryRecord) GetEntry() *namespacepb.Entry {
@@ -805,7 +877,7 @@ type ChannelRecord struct {
 
 func (x *ChannelRecord) Reset() {
 	*x = ChannelRecord{}
-	mi := &file_shardpb_records_proto_msgTypes[7]
+	mi := &file_shardpb_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +889,7 @@ func (x *ChannelRecord) String() string {
 func (*ChannelRecord) ProtoMessage() {}
 
 func (x *ChannelRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[7]
+	mi := &file_shardpb_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +902,7 @@ func (x *ChannelRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelRecord.ProtoReflect.Descriptor instead.
 func (*ChannelRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{7}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ChannelRecord) GetSequence() uint64 {
@@ -873,7 +945,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_shardpb_records_proto_msgTypes[8]
+	mi := &file_shardpb_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +957,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[8]
+	mi := &file_shardpb_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +970,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{8}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Failure) GetKind() uint32 {
@@ -931,7 +1003,7 @@ type HoldRecord struct {
 
 func (x *HoldRecord) Reset() {
 	*x = HoldRecord{}
-	mi := &file_shardpb_records_proto_msgTypes[9]
+	mi := &file_shardpb_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1015,7 @@ func (x *HoldRecord) String() string {
 func (*HoldRecord) ProtoMessage() {}
 
 func (x *HoldRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[9]
+	mi := &file_shardpb_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1028,7 @@ func (x *HoldRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRecord.ProtoReflect.Descriptor instead.
 func (*HoldRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{9}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HoldRecord) GetVersions() []uint64 {
@@ -978,7 +1050,7 @@ type LockRecord struct {
 
 func (x *LockRecord) Reset() {
 	*x = LockRecord{}
-	mi := &file_shardpb_records_proto_msgTypes[10]
+	mi := &file_shardpb_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1062,7 @@ func (x *LockRecord) String() string {
 func (*LockRecord) ProtoMessage() {}
 
 func (x *LockRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[10]
+	mi := &file_shardpb_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1075,7 @@ func (x *LockRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRecord.ProtoReflect.Descriptor instead.
 func (*LockRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{10}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LockRecord) GetRanges() []*LockRange {
@@ -1031,7 +1103,7 @@ type LockRange struct {
 
 func (x *LockRange) Reset() {
 	*x = LockRange{}
-	mi := &file_shardpb_records_proto_msgTypes[11]
+	mi := &file_shardpb_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1115,7 @@ func (x *LockRange) String() string {
 func (*LockRange) ProtoMessage() {}
 
 func (x *LockRange) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[11]
+	mi := &file_shardpb_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1128,7 @@ func (x *LockRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRange.ProtoReflect.Descriptor instead.
 func (*LockRange) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{11}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LockRange) GetStart() uint64 {
@@ -1085,7 +1157,7 @@ type RetirementRecord struct {
 
 func (x *RetirementRecord) Reset() {
 	*x = RetirementRecord{}
-	mi := &file_shardpb_records_proto_msgTypes[12]
+	mi := &file_shardpb_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1169,7 @@ func (x *RetirementRecord) String() string {
 func (*RetirementRecord) ProtoMessage() {}
 
 func (x *RetirementRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[12]
+	mi := &file_shardpb_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1182,7 @@ func (x *RetirementRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetirementRecord.ProtoReflect.Descriptor instead.
 func (*RetirementRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{12}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RetirementRecord) GetEpoch() uint64 {
@@ -1158,7 +1230,7 @@ type RetiredItem struct {
 
 func (x *RetiredItem) Reset() {
 	*x = RetiredItem{}
-	mi := &file_shardpb_records_proto_msgTypes[13]
+	mi := &file_shardpb_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1242,7 @@ func (x *RetiredItem) String() string {
 func (*RetiredItem) ProtoMessage() {}
 
 func (x *RetiredItem) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[13]
+	mi := &file_shardpb_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1255,7 @@ func (x *RetiredItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredItem.ProtoReflect.Descriptor instead.
 func (*RetiredItem) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{13}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RetiredItem) GetInode() uint64 {
@@ -1257,7 +1329,7 @@ type HistoryBatch struct {
 
 func (x *HistoryBatch) Reset() {
 	*x = HistoryBatch{}
-	mi := &file_shardpb_records_proto_msgTypes[14]
+	mi := &file_shardpb_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1341,7 @@ func (x *HistoryBatch) String() string {
 func (*HistoryBatch) ProtoMessage() {}
 
 func (x *HistoryBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[14]
+	mi := &file_shardpb_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1354,7 @@ func (x *HistoryBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryBatch.ProtoReflect.Descriptor instead.
 func (*HistoryBatch) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{14}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HistoryBatch) GetEpoch() uint64 {
@@ -1321,7 +1393,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_shardpb_records_proto_msgTypes[15]
+	mi := &file_shardpb_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1405,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[15]
+	mi := &file_shardpb_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1418,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{15}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Transaction) GetDecider() uint32 {
@@ -1397,7 +1469,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_shardpb_records_proto_msgTypes[16]
+	mi := &file_shardpb_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1481,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[16]
+	mi := &file_shardpb_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +1494,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{16}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Step) GetAction() isStep_Action {
@@ -1578,7 +1650,7 @@ type UpdatePartition struct {
 
 func (x *UpdatePartition) Reset() {
 	*x = UpdatePartition{}
-	mi := &file_shardpb_records_proto_msgTypes[17]
+	mi := &file_shardpb_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1590,7 +1662,7 @@ func (x *UpdatePartition) String() string {
 func (*UpdatePartition) ProtoMessage() {}
 
 func (x *UpdatePartition) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[17]
+	mi := &file_shardpb_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1603,7 +1675,7 @@ func (x *UpdatePartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdatePartition.ProtoReflect.Descriptor instead.
 func (*UpdatePartition) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{17}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *UpdatePartition) GetPartition() uint64 {
@@ -1679,7 +1751,7 @@ type ReplaceEntry struct {
 
 func (x *ReplaceEntry) Reset() {
 	*x = ReplaceEntry{}
-	mi := &file_shardpb_records_proto_msgTypes[18]
+	mi := &file_shardpb_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1691,7 +1763,7 @@ func (x *ReplaceEntry) String() string {
 func (*ReplaceEntry) ProtoMessage() {}
 
 func (x *ReplaceEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[18]
+	mi := &file_shardpb_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1704,7 +1776,7 @@ func (x *ReplaceEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceEntry.ProtoReflect.Descriptor instead.
 func (*ReplaceEntry) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{18}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReplaceEntry) GetDirectory() uint64 {
@@ -1769,7 +1841,7 @@ type CreateInode struct {
 
 func (x *CreateInode) Reset() {
 	*x = CreateInode{}
-	mi := &file_shardpb_records_proto_msgTypes[19]
+	mi := &file_shardpb_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1853,7 @@ func (x *CreateInode) String() string {
 func (*CreateInode) ProtoMessage() {}
 
 func (x *CreateInode) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[19]
+	mi := &file_shardpb_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1866,7 @@ func (x *CreateInode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateInode.ProtoReflect.Descriptor instead.
 func (*CreateInode) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{19}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CreateInode) GetSlot() uint32 {
@@ -1891,7 +1963,7 @@ type MoveDirectory struct {
 
 func (x *MoveDirectory) Reset() {
 	*x = MoveDirectory{}
-	mi := &file_shardpb_records_proto_msgTypes[20]
+	mi := &file_shardpb_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +1975,7 @@ func (x *MoveDirectory) String() string {
 func (*MoveDirectory) ProtoMessage() {}
 
 func (x *MoveDirectory) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[20]
+	mi := &file_shardpb_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +1988,7 @@ func (x *MoveDirectory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveDirectory.ProtoReflect.Descriptor instead.
 func (*MoveDirectory) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{20}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MoveDirectory) GetDirectory() uint64 {
@@ -1947,7 +2019,7 @@ type PreparedStep struct {
 
 func (x *PreparedStep) Reset() {
 	*x = PreparedStep{}
-	mi := &file_shardpb_records_proto_msgTypes[21]
+	mi := &file_shardpb_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1959,7 +2031,7 @@ func (x *PreparedStep) String() string {
 func (*PreparedStep) ProtoMessage() {}
 
 func (x *PreparedStep) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[21]
+	mi := &file_shardpb_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1972,7 +2044,7 @@ func (x *PreparedStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedStep.ProtoReflect.Descriptor instead.
 func (*PreparedStep) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{21}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PreparedStep) GetStep() *Step {
@@ -2015,7 +2087,7 @@ type IntentRecord struct {
 
 func (x *IntentRecord) Reset() {
 	*x = IntentRecord{}
-	mi := &file_shardpb_records_proto_msgTypes[22]
+	mi := &file_shardpb_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2027,7 +2099,7 @@ func (x *IntentRecord) String() string {
 func (*IntentRecord) ProtoMessage() {}
 
 func (x *IntentRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[22]
+	mi := &file_shardpb_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2040,7 +2112,7 @@ func (x *IntentRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentRecord.ProtoReflect.Descriptor instead.
 func (*IntentRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{22}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *IntentRecord) GetTransaction() *Transaction {
@@ -2104,7 +2176,7 @@ type Staging struct {
 
 func (x *Staging) Reset() {
 	*x = Staging{}
-	mi := &file_shardpb_records_proto_msgTypes[23]
+	mi := &file_shardpb_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2116,7 +2188,7 @@ func (x *Staging) String() string {
 func (*Staging) ProtoMessage() {}
 
 func (x *Staging) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[23]
+	mi := &file_shardpb_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2129,7 +2201,7 @@ func (x *Staging) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staging.ProtoReflect.Descriptor instead.
 func (*Staging) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{23}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Staging) GetParticipant() uint32 {
@@ -2158,7 +2230,7 @@ type IntentID struct {
 
 func (x *IntentID) Reset() {
 	*x = IntentID{}
-	mi := &file_shardpb_records_proto_msgTypes[24]
+	mi := &file_shardpb_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2170,7 +2242,7 @@ func (x *IntentID) String() string {
 func (*IntentID) ProtoMessage() {}
 
 func (x *IntentID) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[24]
+	mi := &file_shardpb_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2183,7 +2255,7 @@ func (x *IntentID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentID.ProtoReflect.Descriptor instead.
 func (*IntentID) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{24}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *IntentID) GetGroup() uint32 {
@@ -2214,7 +2286,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_shardpb_records_proto_msgTypes[25]
+	mi := &file_shardpb_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2226,7 +2298,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[25]
+	mi := &file_shardpb_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2239,7 +2311,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{25}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Decision) GetTransaction() *Transaction {
@@ -2267,7 +2339,7 @@ var File_shardpb_records_proto protoreflect.FileDescriptor
 
 const file_shardpb_records_proto_rawDesc = "" +
 	"\n" +
-	"\x15shardpb/records.proto\x12\fvulcan.shard\x1a\x19namespacepb/history.proto\x1a\x1bnamespacepb/mutations.proto\x1a\x17namespacepb/quota.proto\x1a\x17namespacepb/types.proto\"\x85\x05\n" +
+	"\x15shardpb/records.proto\x12\fvulcan.shard\x1a\x19namespacepb/history.proto\x1a\x1bnamespacepb/mutations.proto\x1a\x17namespacepb/quota.proto\x1a\x17namespacepb/types.proto\"\xc0\x05\n" +
 	"\vShardRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vslot_bitmap\x18\x02 \x01(\fR\n" +
@@ -2290,7 +2362,16 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"upgradedNs\x12,\n" +
 	"\x12retention_clock_ns\x18) \x01(\x03R\x10retentionClockNs\x12?\n" +
 	"\vlast_uptime\x18* \x01(\v2\x1e.vulcan.namespace.LeaderUptimeR\n" +
-	"lastUptime\"o\n" +
+	"lastUptime\x129\n" +
+	"\vlong_leases\x18< \x01(\v2\x18.vulcan.shard.LongLeasesR\n" +
+	"longLeases\"v\n" +
+	"\n" +
+	"LongLeases\x12&\n" +
+	"\x0fstable_ctime_ns\x18\x01 \x01(\x10R\rstableCtimeNs\x12\x1f\n" +
+	"\vduration_ns\x18\x02 \x01(\x03R\n" +
+	"durationNs\x12\x1f\n" +
+	"\vis_granting\x18\x03 \x01(\bR\n" +
+	"isGranting\"o\n" +
 	"\n" +
 	"SlotRecord\x12!\n" +
 	"\flast_counter\x18\x01 \x01(\x04R\vlastCounter\x12\x1d\n" +
@@ -2486,87 +2567,89 @@ func file_shardpb_records_proto_rawDescGZIP() []byte {
 	return file_shardpb_records_proto_rawDescData
 }
 
-var file_shardpb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_shardpb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_shardpb_records_proto_goTypes = []any{
 	(*ShardRecord)(nil),                // 0: vulcan.shard.ShardRecord
-	(*SlotRecord)(nil),                 // 1: vulcan.shard.SlotRecord
-	(*InodeRecord)(nil),                // 2: vulcan.shard.InodeRecord
-	(*VersionRecord)(nil),              // 3: vulcan.shard.VersionRecord
-	(*Page)(nil),                       // 4: vulcan.shard.Page
-	(*PageReference)(nil),              // 5: vulcan.shard.PageReference
-	(*EntryRecord)(nil),                // 6: vulcan.shard.EntryRecord
-	(*ChannelRecord)(nil),              // 7: vulcan.shard.ChannelRecord
-	(*Failure)(nil),                    // 8: vulcan.shard.Failure
-	(*HoldRecord)(nil),                 // 9: vulcan.shard.HoldRecord
-	(*LockRecord)(nil),                 // 10: vulcan.shard.LockRecord
-	(*LockRange)(nil),                  // 11: vulcan.shard.LockRange
-	(*RetirementRecord)(nil),           // 12: vulcan.shard.RetirementRecord
-	(*RetiredItem)(nil),                // 13: vulcan.shard.RetiredItem
-	(*HistoryBatch)(nil),               // 14: vulcan.shard.HistoryBatch
-	(*Transaction)(nil),                // 15: vulcan.shard.Transaction
-	(*Step)(nil),                       // 16: vulcan.shard.Step
-	(*UpdatePartition)(nil),            // 17: vulcan.shard.UpdatePartition
-	(*ReplaceEntry)(nil),               // 18: vulcan.shard.ReplaceEntry
-	(*CreateInode)(nil),                // 19: vulcan.shard.CreateInode
-	(*MoveDirectory)(nil),              // 20: vulcan.shard.MoveDirectory
-	(*PreparedStep)(nil),               // 21: vulcan.shard.PreparedStep
-	(*IntentRecord)(nil),               // 22: vulcan.shard.IntentRecord
-	(*Staging)(nil),                    // 23: vulcan.shard.Staging
-	(*IntentID)(nil),                   // 24: vulcan.shard.IntentID
-	(*Decision)(nil),                   // 25: vulcan.shard.Decision
-	(*namespacepb.ProjectChange)(nil),  // 26: vulcan.namespace.ProjectChange
-	(*namespacepb.LeaderUptime)(nil),   // 27: vulcan.namespace.LeaderUptime
-	(*namespacepb.Attributes)(nil),     // 28: vulcan.namespace.Attributes
-	(*namespacepb.Extent)(nil),         // 29: vulcan.namespace.Extent
-	(*namespacepb.Entry)(nil),          // 30: vulcan.namespace.Entry
-	(*namespacepb.MutateResponse)(nil), // 31: vulcan.namespace.MutateResponse
-	(*namespacepb.Remover)(nil),        // 32: vulcan.namespace.Remover
-	(*namespacepb.InodeState)(nil),     // 33: vulcan.namespace.InodeState
-	(*namespacepb.MutationID)(nil),     // 34: vulcan.namespace.MutationID
+	(*LongLeases)(nil),                 // 1: vulcan.shard.LongLeases
+	(*SlotRecord)(nil),                 // 2: vulcan.shard.SlotRecord
+	(*InodeRecord)(nil),                // 3: vulcan.shard.InodeRecord
+	(*VersionRecord)(nil),              // 4: vulcan.shard.VersionRecord
+	(*Page)(nil),                       // 5: vulcan.shard.Page
+	(*PageReference)(nil),              // 6: vulcan.shard.PageReference
+	(*EntryRecord)(nil),                // 7: vulcan.shard.EntryRecord
+	(*ChannelRecord)(nil),              // 8: vulcan.shard.ChannelRecord
+	(*Failure)(nil),                    // 9: vulcan.shard.Failure
+	(*HoldRecord)(nil),                 // 10: vulcan.shard.HoldRecord
+	(*LockRecord)(nil),                 // 11: vulcan.shard.LockRecord
+	(*LockRange)(nil),                  // 12: vulcan.shard.LockRange
+	(*RetirementRecord)(nil),           // 13: vulcan.shard.RetirementRecord
+	(*RetiredItem)(nil),                // 14: vulcan.shard.RetiredItem
+	(*HistoryBatch)(nil),               // 15: vulcan.shard.HistoryBatch
+	(*Transaction)(nil),                // 16: vulcan.shard.Transaction
+	(*Step)(nil),                       // 17: vulcan.shard.Step
+	(*UpdatePartition)(nil),            // 18: vulcan.shard.UpdatePartition
+	(*ReplaceEntry)(nil),               // 19: vulcan.shard.ReplaceEntry
+	(*CreateInode)(nil),                // 20: vulcan.shard.CreateInode
+	(*MoveDirectory)(nil),              // 21: vulcan.shard.MoveDirectory
+	(*PreparedStep)(nil),               // 22: vulcan.shard.PreparedStep
+	(*IntentRecord)(nil),               // 23: vulcan.shard.IntentRecord
+	(*Staging)(nil),                    // 24: vulcan.shard.Staging
+	(*IntentID)(nil),                   // 25: vulcan.shard.IntentID
+	(*Decision)(nil),                   // 26: vulcan.shard.Decision
+	(*namespacepb.ProjectChange)(nil),  // 27: vulcan.namespace.ProjectChange
+	(*namespacepb.LeaderUptime)(nil),   // 28: vulcan.namespace.LeaderUptime
+	(*namespacepb.Attributes)(nil),     // 29: vulcan.namespace.Attributes
+	(*namespacepb.Extent)(nil),         // 30: vulcan.namespace.Extent
+	(*namespacepb.Entry)(nil),          // 31: vulcan.namespace.Entry
+	(*namespacepb.MutateResponse)(nil), // 32: vulcan.namespace.MutateResponse
+	(*namespacepb.Remover)(nil),        // 33: vulcan.namespace.Remover
+	(*namespacepb.InodeState)(nil),     // 34: vulcan.namespace.InodeState
+	(*namespacepb.MutationID)(nil),     // 35: vulcan.namespace.MutationID
 }
 var file_shardpb_records_proto_depIdxs = []int32{
-	26, // 0: vulcan.shard.ShardRecord.project_changes:type_name -> vulcan.namespace.ProjectChange
-	27, // 1: vulcan.shard.ShardRecord.last_uptime:type_name -> vulcan.namespace.LeaderUptime
-	28, // 2: vulcan.shard.InodeRecord.attributes:type_name -> vulcan.namespace.Attributes
-	15, // 3: vulcan.shard.InodeRecord.unlink_intents:type_name -> vulcan.shard.Transaction
-	15, // 4: vulcan.shard.InodeRecord.link_intents:type_name -> vulcan.shard.Transaction
-	3,  // 5: vulcan.shard.InodeRecord.newest:type_name -> vulcan.shard.VersionRecord
-	15, // 6: vulcan.shard.InodeRecord.move_intent:type_name -> vulcan.shard.Transaction
-	15, // 7: vulcan.shard.InodeRecord.remove_intent:type_name -> vulcan.shard.Transaction
-	15, // 8: vulcan.shard.InodeRecord.update_intent:type_name -> vulcan.shard.Transaction
-	4,  // 9: vulcan.shard.VersionRecord.root:type_name -> vulcan.shard.Page
-	29, // 10: vulcan.shard.Page.extents:type_name -> vulcan.namespace.Extent
-	5,  // 11: vulcan.shard.Page.children:type_name -> vulcan.shard.PageReference
-	30, // 12: vulcan.shard.EntryRecord.entry:type_name -> vulcan.namespace.Entry
-	15, // 13: vulcan.shard.EntryRecord.intent:type_name -> vulcan.shard.Transaction
-	31, // 14: vulcan.shard.ChannelRecord.response:type_name -> vulcan.namespace.MutateResponse
-	8,  // 15: vulcan.shard.ChannelRecord.failure:type_name -> vulcan.shard.Failure
-	15, // 16: vulcan.shard.ChannelRecord.intent:type_name -> vulcan.shard.Transaction
-	11, // 17: vulcan.shard.LockRecord.ranges:type_name -> vulcan.shard.LockRange
-	13, // 18: vulcan.shard.RetirementRecord.items:type_name -> vulcan.shard.RetiredItem
-	13, // 19: vulcan.shard.HistoryBatch.items:type_name -> vulcan.shard.RetiredItem
-	18, // 20: vulcan.shard.Step.replace_entry:type_name -> vulcan.shard.ReplaceEntry
-	19, // 21: vulcan.shard.Step.create_inode:type_name -> vulcan.shard.CreateInode
-	30, // 22: vulcan.shard.Step.add_link:type_name -> vulcan.namespace.Entry
-	20, // 23: vulcan.shard.Step.move_directory:type_name -> vulcan.shard.MoveDirectory
-	17, // 24: vulcan.shard.Step.update_partition:type_name -> vulcan.shard.UpdatePartition
-	30, // 25: vulcan.shard.ReplaceEntry.old_entry:type_name -> vulcan.namespace.Entry
-	30, // 26: vulcan.shard.ReplaceEntry.new_entry:type_name -> vulcan.namespace.Entry
-	32, // 27: vulcan.shard.ReplaceEntry.remover:type_name -> vulcan.namespace.Remover
-	16, // 28: vulcan.shard.PreparedStep.step:type_name -> vulcan.shard.Step
-	33, // 29: vulcan.shard.PreparedStep.state:type_name -> vulcan.namespace.InodeState
-	8,  // 30: vulcan.shard.PreparedStep.failure:type_name -> vulcan.shard.Failure
-	15, // 31: vulcan.shard.IntentRecord.transaction:type_name -> vulcan.shard.Transaction
-	21, // 32: vulcan.shard.IntentRecord.steps:type_name -> vulcan.shard.PreparedStep
-	23, // 33: vulcan.shard.IntentRecord.staging:type_name -> vulcan.shard.Staging
-	34, // 34: vulcan.shard.IntentRecord.mutation:type_name -> vulcan.namespace.MutationID
-	15, // 35: vulcan.shard.Decision.transaction:type_name -> vulcan.shard.Transaction
-	24, // 36: vulcan.shard.Decision.committed:type_name -> vulcan.shard.IntentID
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	27, // 0: vulcan.shard.ShardRecord.project_changes:type_name -> vulcan.namespace.ProjectChange
+	28, // 1: vulcan.shard.ShardRecord.last_uptime:type_name -> vulcan.namespace.LeaderUptime
+	1,  // 2: vulcan.shard.ShardRecord.long_leases:type_name -> vulcan.shard.LongLeases
+	29, // 3: vulcan.shard.InodeRecord.attributes:type_name -> vulcan.namespace.Attributes
+	16, // 4: vulcan.shard.InodeRecord.unlink_intents:type_name -> vulcan.shard.Transaction
+	16, // 5: vulcan.shard.InodeRecord.link_intents:type_name -> vulcan.shard.Transaction
+	4,  // 6: vulcan.shard.InodeRecord.newest:type_name -> vulcan.shard.VersionRecord
+	16, // 7: vulcan.shard.InodeRecord.move_intent:type_name -> vulcan.shard.Transaction
+	16, // 8: vulcan.shard.InodeRecord.remove_intent:type_name -> vulcan.shard.Transaction
+	16, // 9: vulcan.shard.InodeRecord.update_intent:type_name -> vulcan.shard.Transaction
+	5,  // 10: vulcan.shard.VersionRecord.root:type_name -> vulcan.shard.Page
+	30, // 11: vulcan.shard.Page.extents:type_name -> vulcan.namespace.Extent
+	6,  // 12: vulcan.shard.Page.children:type_name -> vulcan.shard.PageReference
+	31, // 13: vulcan.shard.EntryRecord.entry:type_name -> vulcan.namespace.Entry
+	16, // 14: vulcan.shard.EntryRecord.intent:type_name -> vulcan.shard.Transaction
+	32, // 15: vulcan.shard.ChannelRecord.response:type_name -> vulcan.namespace.MutateResponse
+	9,  // 16: vulcan.shard.ChannelRecord.failure:type_name -> vulcan.shard.Failure
+	16, // 17: vulcan.shard.ChannelRecord.intent:type_name -> vulcan.shard.Transaction
+	12, // 18: vulcan.shard.LockRecord.ranges:type_name -> vulcan.shard.LockRange
+	14, // 19: vulcan.shard.RetirementRecord.items:type_name -> vulcan.shard.RetiredItem
+	14, // 20: vulcan.shard.HistoryBatch.items:type_name -> vulcan.shard.RetiredItem
+	19, // 21: vulcan.shard.Step.replace_entry:type_name -> vulcan.shard.ReplaceEntry
+	20, // 22: vulcan.shard.Step.create_inode:type_name -> vulcan.shard.CreateInode
+	31, // 23: vulcan.shard.Step.add_link:type_name -> vulcan.namespace.Entry
+	21, // 24: vulcan.shard.Step.move_directory:type_name -> vulcan.shard.MoveDirectory
+	18, // 25: vulcan.shard.Step.update_partition:type_name -> vulcan.shard.UpdatePartition
+	31, // 26: vulcan.shard.ReplaceEntry.old_entry:type_name -> vulcan.namespace.Entry
+	31, // 27: vulcan.shard.ReplaceEntry.new_entry:type_name -> vulcan.namespace.Entry
+	33, // 28: vulcan.shard.ReplaceEntry.remover:type_name -> vulcan.namespace.Remover
+	17, // 29: vulcan.shard.PreparedStep.step:type_name -> vulcan.shard.Step
+	34, // 30: vulcan.shard.PreparedStep.state:type_name -> vulcan.namespace.InodeState
+	9,  // 31: vulcan.shard.PreparedStep.failure:type_name -> vulcan.shard.Failure
+	16, // 32: vulcan.shard.IntentRecord.transaction:type_name -> vulcan.shard.Transaction
+	22, // 33: vulcan.shard.IntentRecord.steps:type_name -> vulcan.shard.PreparedStep
+	24, // 34: vulcan.shard.IntentRecord.staging:type_name -> vulcan.shard.Staging
+	35, // 35: vulcan.shard.IntentRecord.mutation:type_name -> vulcan.namespace.MutationID
+	16, // 36: vulcan.shard.Decision.transaction:type_name -> vulcan.shard.Transaction
+	25, // 37: vulcan.shard.Decision.committed:type_name -> vulcan.shard.IntentID
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_shardpb_records_proto_init() }
@@ -2574,8 +2657,8 @@ func file_shardpb_records_proto_init() {
 	if File_shardpb_records_proto != nil {
 		return
 	}
-	file_shardpb_records_proto_msgTypes[3].OneofWrappers = []any{}
-	file_shardpb_records_proto_msgTypes[16].OneofWrappers = []any{
+	file_shardpb_records_proto_msgTypes[4].OneofWrappers = []any{}
+	file_shardpb_records_proto_msgTypes[17].OneofWrappers = []any{
 		(*Step_ReplaceEntry)(nil),
 		(*Step_CreateInode)(nil),
 		(*Step_AddLink)(nil),
@@ -2591,7 +2674,7 @@ func file_shardpb_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shardpb_records_proto_rawDesc), len(file_shardpb_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
