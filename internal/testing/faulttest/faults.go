@@ -73,6 +73,9 @@ var faults = map[string]fault{
 	"restart-storm":      {inject: (*session).restartRepeatedly},
 	"lose-majority":      {inject: (*session).pauseMajority},
 	"power-loss":         {breaksMount: true, needsLoopDisks: true, inject: (*session).cutAllPower},
+	"full-cluster": {fillsCluster: true, losesCopies: true, needsLoopDisks: true, inject: func(s *session) error {
+		return s.fillDisks(chooseValue(s, s.Storage, s.Meta))
+	}},
 }
 
 // ListFaults returns the names for Options.Faults.

@@ -50,6 +50,9 @@ func TestFailuresNeedAnUnhealthyStatusAndAnExplanation(t *testing.T) {
 		{"cut-link", "EIO", unhealthy, ""},
 		{"lose-majority", "EIO", nil, ""},
 		{"kill-mount", "ENOTCONN", healthy, ""},
+		{"full-cluster", "ENOSPC", healthy, "status was healthy"},
+		{"full-cluster", "ENOSPC", unhealthy, ""},
+		{"full-cluster", "ENODATA", healthy, ""},
 		{"full-disk", "ENODATA", unhealthy, "1 violations"},
 	} {
 		failureTime := interval{100 * second, 110 * second}
