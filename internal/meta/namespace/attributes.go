@@ -21,6 +21,8 @@ func checkDirectory(directory *shardpb.InodeRecord, readErr error, caller *names
 		return fserr.FromErrno(syscall.ENOTDIR)
 	case directory.Attributes.LinkCount == 0:
 		return fserr.FromErrno(syscall.ENOENT)
+	case directory.UpdateIntent != nil:
+		return checkIntent(directory.UpdateIntent)
 	}
 	return caller.CheckAccess(directory.Attributes, access)
 }
@@ -28,6 +30,12 @@ func checkDirectory(directory *shardpb.InodeRecord, readErr error, caller *names
 func (e *execution) setAttributes(inode *shardpb.InodeRecord, changes *namespacepb.AttributeChanges) error {
 	if err := e.caller.CheckChanges(inode.Attributes, changes); err != nil {
 		return err
+	}
+	if err := e.updatePartitions(inode, changes); err != nil {
+		return err
+	}
+	if e.isPreview() {
+		return errPreviewEnd
 	}
 	e.advanceChangeTime(inode)
 	return e.applyChanges(inode, changes)

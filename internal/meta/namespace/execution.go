@@ -227,7 +227,8 @@ func (e *execution) getSlotForUpdate(slot ids.Slot) (*shardpb.SlotRecord, error)
 }
 
 // getEntry returns the target of a name before the command's changes, or nil.
-func (e *execution) getEntry(directory ids.Inode, name []byte) (*namespacepb.Entry, error) {
+func (e *execution) getEntry(parent *shardpb.InodeRecord, name []byte) (*namespacepb.Entry, error) {
+	directory := getNumber(parent)
 	index := slices.IndexFunc(e.entries, func(loaded loadedEntry) bool {
 		return loaded.directory == directory && slices.Equal(loaded.name, name)
 	})
@@ -240,6 +241,9 @@ func (e *execution) getEntry(directory ids.Inode, name []byte) (*namespacepb.Ent
 		e.entries = append(e.entries, loadedEntry{directory: directory, name: name, record: stored})
 	}
 	stored := e.entries[index].record
+	if stored == nil {
+		return nil, e.checkOwnsName(parent, name)
+	}
 	return stored.GetEntry(), checkIntent(stored.GetIntent())
 }
 

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -24,7 +25,9 @@ func (r Reader) readCompleteSince(number ids.Inode) (int64, error) {
 
 // authorizeFormerEntries checks that caller may list the former entries of a directory,
 // or those of name if it is not empty, and returns the prefix of their keys.
-func (r Reader) authorizeFormerEntries(number ids.Inode, name []byte, caller *namespacepb.Caller) (key, error) {
+func (r Reader) authorizeFormerEntries(
+	number ids.Inode, name []byte, caller *namespacepb.Caller, isPartitionRead bool,
+) (key, error) {
 	directory, err := r.ReadInode(number)
 	if err != nil {
 		return nil, err
@@ -36,12 +39,13 @@ func (r Reader) authorizeFormerEntries(number ids.Inode, name []byte, caller *na
 	if len(name) > 0 {
 		prefix, access = prefix.addBytes(name...).addBytes(0), namespacepb.AccessExecute
 	}
-	return prefix, caller.CheckAccess(directory.Attributes, access)
+	return prefix, cmp.Or(checkIntent(directory.UpdateIntent), caller.CheckAccess(directory.Attributes, access),
+		CheckPartitionSupport(directory.Attributes, isPartitionRead))
 }
 
 // ListDeleted implements the call of that name, which clients of release 0.3.0 use.
 func (r Reader) ListDeleted(request *namespacepb.ListDeletedRequest) (*namespacepb.ListDeletedResponse, error) {
-	prefix, err := r.authorizeFormerEntries(ids.Inode(request.Directory), request.Name, request.Caller)
+	prefix, err := r.authorizeFormerEntries(ids.Inode(request.Directory), request.Name, request.Caller, false)
 	if err != nil {
 		return nil, err
 	}
@@ -59,7 +63,7 @@ func (r Reader) ListDeleted(request *namespacepb.ListDeletedRequest) (*namespace
 // ListNameSpans implements the call of that name. A cursor is a table and a position in it.
 func (r Reader) ListNameSpans(request *namespacepb.ListNameSpansRequest) (*namespacepb.ListNameSpansResponse, error) {
 	directory := ids.Inode(request.Directory)
-	prefix, err := r.authorizeFormerEntries(directory, request.Name, request.Caller)
+	prefix, err := r.authorizeFormerEntries(directory, request.Name, request.Caller, request.IsPartitionRead)
 	if err != nil {
 		return nil, err
 	}

@@ -15,27 +15,28 @@ import (
 type table byte
 
 const (
-	tablePastAttributes table = 'A' // inode, end time, log index
-	tableHistoryBatch   table = 'B' // project, log index
-	tableProjectHistory table = 'H' // project
-	tableHeldBlock      table = 'b' // inode, session, hold id, hash
-	tableSlot           table = 'c' // slot
-	tableDeletedEntry   table = 'd' // directory, name, 0, log index
-	tableEntry          table = 'e' // directory, name
-	tableHold           table = 'h' // inode, session, hold id
-	tableInode          table = 'i' // inode
-	tableDecision       table = 'k' // decider, nonce
-	tableLock           table = 'l' // inode, class, type, session, owner
-	tableMove           table = 'm' // root of a project change, inode
-	tableIntent         table = 'n' // decider, nonce, round
-	tablePageReferences table = 'o' // inode, page
-	tablePage           table = 'p' // inode, page
-	tableQuota          table = 'q' // project
-	tableRetirement     table = 'r' // queue, log index
-	tableSession        table = 's' // session, sessionRow, ...
-	tableEndedSessions  table = 'u' // last session of a range
-	tableVersion        table = 'v' // inode, version
-	tableXattr          table = 'x' // inode, name
+	tablePastAttributes  table = 'A' // inode, end time, log index
+	tableHistoryBatch    table = 'B' // project, log index
+	tableProjectHistory  table = 'H' // project
+	tablePartitionLayout table = 'P' // directory
+	tableHeldBlock       table = 'b' // inode, session, hold id, hash
+	tableSlot            table = 'c' // slot
+	tableDeletedEntry    table = 'd' // directory, name, 0, log index
+	tableEntry           table = 'e' // directory, name
+	tableHold            table = 'h' // inode, session, hold id
+	tableInode           table = 'i' // inode
+	tableDecision        table = 'k' // decider, nonce
+	tableLock            table = 'l' // inode, class, type, session, owner
+	tableMove            table = 'm' // root of a project change, inode
+	tableIntent          table = 'n' // decider, nonce, round
+	tablePageReferences  table = 'o' // inode, page
+	tablePage            table = 'p' // inode, page
+	tableQuota           table = 'q' // project
+	tableRetirement      table = 'r' // queue, log index
+	tableSession         table = 's' // session, sessionRow, ...
+	tableEndedSessions   table = 'u' // last session of a range
+	tableVersion         table = 'v' // inode, version
+	tableXattr           table = 'x' // inode, name
 	// tableShard sorts last, so a copy in key order that has it is complete.
 	tableShard table = 'z'
 )

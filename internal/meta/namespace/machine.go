@@ -59,6 +59,7 @@ type Machine struct {
 	slots     map[ids.Slot]*shardpb.SlotRecord
 
 	entryChanges entryChanges
+	changeLogs   changeLogs
 
 	// mu guards copies of tableIntent and tableDecision, whose rows live for
 	// milliseconds: scanning the tables would mostly skip tombstones. Apply is
@@ -124,6 +125,7 @@ func (m *Machine) Load(reader pebble.Reader) error {
 	m.names = newNameFilter()
 	m.inodes.removeAll()
 	m.sequences.removeAll()
+	m.changeLogs.removeAll()
 	m.slots = make(map[ids.Slot]*shardpb.SlotRecord)
 
 	m.mu.Lock()

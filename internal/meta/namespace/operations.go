@@ -23,7 +23,7 @@ func (e *execution) findEntry(number uint64, name []byte) (*shardpb.InodeRecord,
 	if err := checkDirectory(directory, err, e.caller, namespacepb.AccessExecute); err != nil {
 		return nil, nil, err
 	}
-	entry, err := e.getEntry(ids.Inode(number), name)
+	entry, err := e.getEntry(directory, name)
 	return directory, entry, err
 }
 
@@ -46,8 +46,11 @@ func (e *execution) addUnlinkStep(entry *namespacepb.Entry, expectsDirectory boo
 	case expectsDirectory:
 		return fserr.FromErrno(syscall.ENOTDIR)
 	}
-	_, err := e.addStep(step)
-	return err
+	removed, err := e.addStep(step)
+	if err != nil {
+		return err
+	}
+	return e.addPartitionRemovals(removed)
 }
 
 func (e *execution) create(create *namespacepb.Create) (*namespacepb.MutateResponse, error) {
@@ -89,7 +92,7 @@ func (e *execution) describeNewInode(directory *shardpb.InodeRecord, create *nam
 		return inode
 	}
 	inode.DefaultAcl = parent.DefaultAcl
-	inode.Parent, inode.Depth = parent.Inode, directory.Depth+1
+	inode.Parent, inode.Depth = parent.GetVisibleInode(), directory.Depth+1
 	if slot := e.plan.mutation.DirectorySlot; slot != nil {
 		inode.Slot = *slot
 	}
@@ -144,6 +147,9 @@ func (e *execution) rename(rename *namespacepb.Rename) (*namespacepb.MutateRespo
 		return nil, err
 	case e.plan.mutation.ExcludesDirectories && (target.IsDirectory() || (source.IsDirectory() && e.IsLocal(ids.Inode(rename.SourceDirectory)))):
 		return nil, errAffectsDirectory
+	case sourceDirectory != nil && sourceDirectory.PartitionOf != rename.SourcePartitionOf:
+		return nil, fserr.New(fserr.Invalid, "source_partition_of is %d, expected %d",
+			rename.SourcePartitionOf, sourceDirectory.PartitionOf)
 	case target != nil && rename.NoReplace:
 		return nil, fserr.FromErrno(syscall.EEXIST)
 	case target == nil && rename.Exchange:
@@ -159,7 +165,7 @@ func (e *execution) rename(rename *namespacepb.Rename) (*namespacepb.MutateRespo
 	case sourceDirectory != nil && !e.allowsRename(sourceDirectory.Project, directory.Attributes.Project):
 		return nil, fserr.FromErrno(syscall.EXDEV)
 	}
-	if err := e.planRenameDestination(rename, source, target); err != nil {
+	if err := e.planRenameDestination(rename, directory.Attributes.GetVisibleInode(), source, target); err != nil {
 		return nil, err
 	}
 	response, err := e.finishOperation(directory, source)
@@ -214,13 +220,15 @@ func (e *execution) planRenameSource(
 	return cmp.Or(source, unknownFile), directory, err
 }
 
-func (e *execution) planRenameDestination(rename *namespacepb.Rename, source, target *namespacepb.Entry) error {
-	if rename.SourceDirectory != rename.DestinationDirectory {
-		if err := e.addMoveStep(source, rename.DestinationDirectory); err != nil {
+func (e *execution) planRenameDestination(
+	rename *namespacepb.Rename, newParent uint64, source, target *namespacepb.Entry,
+) error {
+	if oldParent := cmp.Or(rename.SourcePartitionOf, rename.SourceDirectory); oldParent != newParent {
+		if err := e.addMoveStep(source, newParent); err != nil {
 			return err
 		}
 		if rename.Exchange {
-			if err := e.addMoveStep(target, rename.SourceDirectory); err != nil {
+			if err := e.addMoveStep(target, oldParent); err != nil {
 				return err
 			}
 		}

@@ -54,9 +54,9 @@ func (e *execution) checkCommitQuota(inode *shardpb.InodeRecord, commit *namespa
 	return e.checkQuota(inode.Attributes.Project, addedBytes, 0)
 }
 
-// addUsage updates the counters of the inode's slot and project.
+// addUsage updates the counters of the inode's slot and project. A partition does not count.
 func (e *execution) addUsage(inode *shardpb.InodeRecord, addedBytes, addedInodes int64) error {
-	if addedBytes == 0 && addedInodes == 0 {
+	if addedBytes == 0 && addedInodes == 0 || inode.Attributes.PartitionOf != 0 {
 		return nil
 	}
 	slot, err := e.getSlotForUpdate(getNumber(inode).Slot())

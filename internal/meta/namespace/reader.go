@@ -68,7 +68,7 @@ func (r Reader) IgnoreIntentsOf(inode ids.Inode) Reader {
 
 func listInodeIntents(inode *shardpb.InodeRecord) []*shardpb.Transaction {
 	pending := slices.Concat(inode.UnlinkIntents, inode.LinkIntents)
-	for _, intent := range [...]*shardpb.Transaction{inode.MoveIntent, inode.RemoveIntent} {
+	for _, intent := range [...]*shardpb.Transaction{inode.MoveIntent, inode.RemoveIntent, inode.UpdateIntent} {
 		if intent != nil {
 			pending = append(pending, intent)
 		}
@@ -174,10 +174,10 @@ func (r Reader) GetInode(number ids.Inode) (*namespacepb.InodeState, error) {
 }
 
 // findListedState returns the state of an inode for a listing, or nil if it was
-// reclaimed or has an intent. The client then asks for it alone, and only that call waits.
+// reclaimed, has an intent or is split. The client then asks for it alone, and only that call waits.
 func (r Reader) findListedState(number ids.Inode, extentLimit int) (*namespacepb.InodeState, error) {
 	inode, err := r.ReadInode(number)
-	if isReclaimed(err) || (err == nil && len(listInodeIntents(inode)) > 0) {
+	if isReclaimed(err) || (err == nil && (len(listInodeIntents(inode)) > 0 || inode.Attributes.IsSplit())) {
 		return nil, nil
 	}
 	if err != nil {
@@ -247,7 +247,11 @@ func (r Reader) readEntry(directory ids.Inode, name []byte) (*namespacepb.Entry,
 	if stored != nil {
 		return stored.Entry, checkIntent(stored.Intent)
 	}
-	if _, err := r.readDirectory(directory, nil, 0); err != nil {
+	parent, err := r.readDirectory(directory, nil, 0)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.checkOwnsName(parent, name); err != nil {
 		return nil, err
 	}
 	return nil, fserr.FromErrno(syscall.ENOENT)
@@ -283,11 +287,7 @@ func (r Reader) ReadDirectory(request *namespacepb.ReadDirectoryRequest) (*names
 	if err != nil {
 		return nil, err
 	}
-	// A directory that is live after the scan was live during it.
-	directory, err := r.readDirectory(number, request.Caller, namespacepb.AccessRead)
-	if err == nil {
-		err = checkIntent(directory.RemoveIntent)
-	}
+	directory, err := r.ReadListedDirectory(number, request.Caller, request.IsPartitionRead)
 	if err == nil && request.WithStates && request.Caller.CheckAccess(directory.Attributes, namespacepb.AccessExecute) == nil {
 		err = r.addStates(response.Entries)
 	}

@@ -177,6 +177,11 @@ func (e *execution) reclaimInode(inode *shardpb.InodeRecord) error {
 			return err
 		}
 	}
+	if inode.Attributes.IsSplit() {
+		if err := e.batch.Delete(e.makeInodeKey(tablePartitionLayout, getNumber(inode)), nil); err != nil {
+			return err
+		}
+	}
 	return e.deleteInode(inode)
 }
 

@@ -26,6 +26,9 @@ func (e *execution) mutate(mutation *shardpb.Mutation) error {
 	e.caller, e.session = request.Caller, ids.SessionID(request.Id.GetSession())
 	e.transaction = mutation.Transaction
 	e.plan.mutation = mutation
+	if mutation.Split != nil {
+		return e.splitDirectory(mutation.Split)
+	}
 
 	channel, sequence := makeChannelID(request.Id), request.Id.GetSequence()
 	if e.isPreview() {
@@ -119,7 +122,7 @@ func (e *execution) dispatchOperation(request *namespacepb.MutateRequest) (*name
 	case *namespacepb.MutateRequest_Rename:
 		return e.rename(operation.Rename)
 	}
-	if e.isPreview() {
+	if e.isPreview() && request.GetSetAttributes() == nil {
 		return nil, errPreviewEnd
 	}
 	if request.GetCancel() != nil {

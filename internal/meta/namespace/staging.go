@@ -100,6 +100,10 @@ func CompleteStagedResponse(response *namespacepb.MutateResponse, prepared *shar
 // the checked steps as with the predicted ones.
 func (e *execution) isAsPredicted(checked, predicted *shardpb.PrepareResponse) bool {
 	actual, expected := checked.GetFirstAttributes(), predicted.GetFirstAttributes()
+	if checked.Steps[0].Step.GetRemoveDirectory() != 0 && actual.IsPartitioned() {
+		// The decider must plan the removal of the directory together with all its partitions.
+		return false
+	}
 	return predicted.Generation == e.shard.Generation && checked.Steps[0].Failure == nil &&
 		actual.Mode == expected.Mode && actual.Uid == expected.Uid && actual.Project == expected.Project
 }

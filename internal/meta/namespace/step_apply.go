@@ -32,6 +32,8 @@ func (e *execution) beginStep(step *shardpb.Step, intent *shardpb.Transaction) (
 		inode.MoveIntent = intent
 	case *shardpb.Step_RemoveDirectory:
 		inode.RemoveIntent = intent
+	case *shardpb.Step_UpdatePartition:
+		inode.UpdateIntent = intent
 	}
 	return inode, err
 }
@@ -58,6 +60,10 @@ func (e *execution) finishStep(step *shardpb.Step, inode *shardpb.InodeRecord, i
 	case *shardpb.Step_RemoveDirectory:
 		if inode.RemoveIntent = nil; isCommitted {
 			return e.setLinkCount(inode, 0)
+		}
+	case *shardpb.Step_UpdatePartition:
+		if inode.UpdateIntent = nil; isCommitted {
+			applyPartitionUpdate(inode.Attributes, action.UpdatePartition)
 		}
 	}
 	return nil
@@ -98,6 +104,10 @@ func (e *execution) insertInode(number ids.Inode, create *shardpb.CreateInode) e
 		},
 		SymlinkTarget: create.SymlinkTarget, Parent: create.Parent, Depth: create.Depth,
 	}
+	if create.PartitionOf != 0 {
+		// A split changes no timestamp of its directory.
+		inode.Attributes.PartitionOf, inode.Attributes.MtimeNs, inode.Attributes.CtimeNs = create.PartitionOf, 0, 0
+	}
 	e.machine.inodes.set(number, inode)
 	e.markDirty(inode)
 	if inode.Attributes.IsDirectory() {
@@ -137,6 +147,7 @@ func (e *execution) finishReplaceEntry(
 	if err := e.finishLinkChange(directory, getLinkDelta(replace), intent, isCommitted); err != nil {
 		return err
 	}
+	e.machine.changeLogs.recordChange(replace.Directory, replace.Name)
 	entryKey, entry := e.makeEntryKey(getNumber(directory), replace.Name), replace.NewEntry
 	if !isCommitted {
 		entry = replace.OldEntry

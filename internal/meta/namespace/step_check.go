@@ -46,6 +46,8 @@ func (e *execution) checkStep(step *shardpb.Step) (*namespacepb.Attributes, erro
 		if err = e.checkDirectoryIsIdle(inode, 0); err == nil {
 			err = e.checkDirectoryIsEmpty(inode)
 		}
+	case *shardpb.Step_UpdatePartition:
+		err = e.checkDirectoryIsIdle(inode, 0)
 	case *shardpb.Step_CheckOwner:
 		if !e.caller.IsOwner(inode.Attributes) {
 			err = fserr.FromErrno(syscall.EPERM)
@@ -57,7 +59,7 @@ func (e *execution) checkStep(step *shardpb.Step) (*namespacepb.Attributes, erro
 }
 
 func (e *execution) checkCreateInode(create *shardpb.CreateInode) (*namespacepb.Attributes, error) {
-	if err := e.checkQuota(create.Project, 0, 1); err != nil {
+	if err := e.checkQuota(create.Project, 0, 1); err != nil && create.PartitionOf == 0 {
 		return nil, err
 	}
 	slot, err := e.getSlot(ids.Slot(create.Slot))
@@ -74,7 +76,7 @@ func (e *execution) checkReplaceEntry(directory *shardpb.InodeRecord, replace *s
 	if err := checkIntent(directory.RemoveIntent); err != nil {
 		return err
 	}
-	actual, err := e.getEntry(getNumber(directory), replace.Name)
+	actual, err := e.getEntry(directory, replace.Name)
 	// Only the deciding shard creates names, so a prepared step needs an entry.
 	mustExist := replace.OldEntry != nil || e.plan.mutation == nil
 	switch {

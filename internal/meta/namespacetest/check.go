@@ -1,8 +1,11 @@
 package namespacetest
 
 import (
+	"slices"
+
 	"github.com/stretchr/testify/require"
 
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
@@ -31,10 +34,14 @@ func CheckStructure(t require.TestingT, shards []namespace.Reader) {
 		entryCounts[scanned.Directory]++
 		linkCounts[scanned.Entry.Inode]++
 		if scanned.Entry.IsDirectory() {
-			require.Equal(t, scanned.Directory, target.Parent, "parent of entry %q", scanned.Name)
+			parent := inodes[scanned.Directory].State.Attributes.GetVisibleInode()
+			require.Equal(t, parent, target.Parent, "parent of entry %q", scanned.Name)
 			linkCounts[scanned.Entry.Inode]++
 			linkCounts[scanned.Directory]++
 		}
+	}
+	for _, partition := range checkPartitions(t, shards, inodes, entries) {
+		linkCounts[partition] += 2
 	}
 	unaccounted := sumUsage(t, shards)
 	for number, inode := range inodes {
@@ -42,7 +49,7 @@ func CheckStructure(t require.TestingT, shards []namespace.Reader) {
 		require.False(t, inode.HasIntent, "inode %d", number)
 		require.Equal(t, linkCounts[number], attributes.LinkCount, "link count of inode %d", number)
 		require.Equal(t, entryCounts[number], inode.EntryCount, "entry count of inode %d", number)
-		if attributes.LinkCount == 0 {
+		if attributes.LinkCount == 0 || attributes.PartitionOf != 0 {
 			continue
 		}
 		unaccounted.Inodes--
@@ -53,6 +60,32 @@ func CheckStructure(t require.TestingT, shards []namespace.Reader) {
 		}
 	}
 	require.Zero(t, unaccounted.SizeVT(), "usage without an inode: %v", unaccounted)
+}
+
+// checkPartitions checks that each partition has the permissions of its directory, and each entry
+// is where the layout says. It returns the partitions of the directories that are not removed.
+func checkPartitions(
+	t require.TestingT, shards []namespace.Reader,
+	inodes map[uint64]*namespacepb.ScannedInode, entries []*namespacepb.ScannedEntry,
+) (partitions []uint64) {
+	for number, inode := range inodes {
+		if directory := inode.State.Attributes; directory.LinkCount > 0 {
+			for _, partition := range directory.Partitions {
+				attributes := inodes[partition].GetState().GetAttributes()
+				require.Equal(t, number, attributes.GetPartitionOf(), "directory of partition %d", partition)
+				require.Equal(t, directory.ToFile(), attributes.ToFile(), "permissions of partition %d", partition)
+			}
+			partitions = append(partitions, directory.Partitions...)
+		}
+	}
+	for _, scanned := range entries {
+		directory := inodes[scanned.Directory].State.Attributes.GetVisibleInode()
+		index := slices.IndexFunc(shards, func(shard namespace.Reader) bool { return shard.IsLocal(ids.Inode(directory)) })
+		layout, err := shards[index].GetPartitionLayout(&namespacepb.GetPartitionLayoutRequest{Directory: directory})
+		require.NoError(t, err)
+		require.Equal(t, layout.LocateName(scanned.Name), scanned.Directory, "partition of entry %q", scanned.Name)
+	}
+	return partitions
 }
 
 func scanAll(t require.TestingT, shards []namespace.Reader) (inodes map[uint64]*namespacepb.ScannedInode, entries []*namespacepb.ScannedEntry) {

@@ -12,6 +12,9 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
+// workloadNames has the one-byte names of a Workload, in order.
+const workloadNames = "ab"
+
 // Caller sends one call at a time, and retries it until its result is definite.
 type Caller interface {
 	Lookup(directory uint64, name string) (*namespacepb.Entry, error)
@@ -60,7 +63,7 @@ func chooseFrom[T any](w *Workload, candidates []T) T {
 }
 
 func (w *Workload) chooseName() (uint64, []byte) {
-	return chooseFrom(w, w.directories), []byte{chooseFrom(w, []byte("ab"))}
+	return chooseFrom(w, w.directories), []byte{chooseFrom(w, []byte(workloadNames))}
 }
 
 func (w *Workload) chooseOperation() any {

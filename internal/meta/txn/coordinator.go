@@ -26,6 +26,7 @@ type coordinator struct {
 	request             *namespacepb.MutateRequest
 	directorySlot       *uint32
 	excludesDirectories bool
+	split               *shardpb.SplitDirectory
 	startNs             int64
 	backoff             backoff
 	// isSequential is set once staging has been tried.
@@ -61,7 +62,9 @@ func (d *Driver) RenameFiles(ctx context.Context, request *namespacepb.MutateReq
 
 func (c *coordinator) run(ctx context.Context) (*namespacepb.MutateResponse, error) {
 	for {
-		c.mutation = &shardpb.Mutation{Request: c.request, DirectorySlot: c.directorySlot, ExcludesDirectories: c.excludesDirectories}
+		c.mutation = &shardpb.Mutation{
+			Request: c.request, DirectorySlot: c.directorySlot, ExcludesDirectories: c.excludesDirectories, Split: c.split,
+		}
 		c.participants = c.participants[:0]
 		result, err := c.runAttempt(ctx)
 		if c.stagedCommit != nil {
@@ -86,7 +89,8 @@ func (c *coordinator) run(ctx context.Context) (*namespacepb.MutateResponse, err
 // canSpanShards reports whether a preview is worth its cost. Without one, a
 // mutation that does span shards would spend a log entry to find out.
 func (c *coordinator) canSpanShards() bool {
-	return c.directorySlot != nil || c.request.GetLink() != nil || c.request.GetRemove() != nil || c.request.GetRename() != nil
+	return c.directorySlot != nil || c.split != nil || c.mutation.Transaction != nil ||
+		c.request.GetLink() != nil || c.request.GetRemove() != nil || c.request.GetRename() != nil
 }
 
 // runAttempt returns the result of the log entry that settled the mutation.
@@ -183,7 +187,7 @@ func (c *coordinator) newPrepareRequest(steps []*shardpb.Step) (*shardpb.Prepare
 	}
 	return &shardpb.PrepareRequest{
 		Group: uint32(group), Transaction: c.mutation.Transaction, Round: uint32(len(c.participants)), Steps: steps,
-		Caller: c.request.Caller, Session: c.request.Id.Session,
+		Caller: c.request.Caller, Session: c.request.Id.GetSession(),
 	}, nil
 }
 

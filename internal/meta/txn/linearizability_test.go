@@ -10,9 +10,22 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/meta/namespacetest"
 )
 
-var seedCount = flag.Uint64("seeds", 150, "number of seeds of TestNamespaceIsLinearizable")
+var seedCount = flag.Uint64("seeds", 150, "number of seeds of each linearizability test")
 
 func TestNamespaceIsLinearizable(t *testing.T) {
+	checkRandomHistories(t, func(workload *namespacetest.Workload, client *namespacetest.PartitionClient) {
+		_ = workload.RunOperation(client.DriverCaller)
+	})
+}
+
+func TestSplitDirectoriesAreLinearizable(t *testing.T) {
+	checkRandomHistories(t, func(workload *namespacetest.Workload, client *namespacetest.PartitionClient) {
+		_, _ = workload.RunOperationWithSplits(client)
+	})
+}
+
+// checkRandomHistories leaves the errors of the operations to CheckHistory.
+func checkRandomHistories(t *testing.T, runOperation func(*namespacetest.Workload, *namespacetest.PartitionClient)) {
 	const clientCount, operationCount = 4, 60
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
@@ -20,10 +33,10 @@ func TestNamespaceIsLinearizable(t *testing.T) {
 			cluster := namespacetest.NewCluster(t, 1+int(seed%4), seed)
 			workload, activeCount := namespacetest.NewWorkload(cluster.Random), clientCount
 			for range clientCount {
-				client := cluster.NewClient()
+				client := namespacetest.NewPartitionClient(cluster.NewClient())
 				cluster.Go(func() {
 					for range operationCount {
-						_ = workload.RunOperation(client) // CheckHistory judges the error.
+						runOperation(workload, client)
 					}
 					activeCount--
 				})

@@ -25,10 +25,20 @@ type namespaceScenario struct {
 	workload    *namespacetest.Workload
 	activeCount int
 	isEnding    bool
+	// splitsDirectories adds splits, and listings that are checked name by name.
+	splitsDirectories bool
 }
 
 func runNamespaceScenario(w *world.World) error {
-	s := &namespaceScenario{workload: namespacetest.NewWorkload(w.Random), activeCount: namespaceClientCount}
+	return new(namespaceScenario).runAndCheck(w)
+}
+
+func runSplitScenario(w *world.World) error {
+	return (&namespaceScenario{splitsDirectories: true}).runAndCheck(w)
+}
+
+func (s *namespaceScenario) runAndCheck(w *world.World) error {
+	s.workload, s.activeCount = namespacetest.NewWorkload(w.Random), namespaceClientCount
 	s.metadata = newMetadata(w, 2+w.Random.IntN(2), func(*raftcluster.Replica) statestore.StateMachine { return control.NewSteppedState() })
 	defer s.Close()
 	if err := w.Run(timeLimit, s.run); err != nil {
@@ -42,9 +52,16 @@ func (s *namespaceScenario) run() {
 	s.Start()
 	for index := range namespaceClientCount {
 		client := &namespaceClient{metadata: s.metadata, session: uint64(index + 1)}
-		runOperation := s.workload.RunOperation
-		if index == 0 {
-			runOperation = s.workload.RunLookup
+		routed := namespacetest.NewPartitionClient(client)
+		runOperation := func() (kind string, err error) {
+			switch {
+			case index == 0:
+				return "operation", s.workload.RunLookup(routed)
+			case s.splitsDirectories:
+				return s.workload.RunOperationWithSplits(routed)
+			default:
+				return "operation", s.workload.RunOperation(client)
+			}
 		}
 		w.NewProcess(fmt.Sprint("client", index)).Go(func() { s.runClient(client, runOperation) })
 	}
@@ -63,15 +80,15 @@ func (s *namespaceScenario) run() {
 }
 
 // runClient sends bursts that start together with those of the other clients.
-func (s *namespaceScenario) runClient(client *namespaceClient, runOperation func(namespacetest.Caller) error) {
+func (s *namespaceScenario) runClient(client *namespaceClient, runOperation func() (kind string, err error)) {
 	const burstInterval = 400 * time.Millisecond
 	w := s.world
 	for !s.isEnding {
 		w.Sleep(burstInterval - w.Now()%burstInterval + w.DrawDuration(0, 20*time.Millisecond))
 		for range w.Random.IntN(8) {
-			err := runOperation(client)
+			kind, err := runOperation()
 			w.Tracef("session %d: %v", client.session, err)
-			w.Counters[fmt.Sprintf("namespace operation, successful=%t", err == nil)]++
+			w.Counters[fmt.Sprintf("namespace %s, successful=%t", kind, err == nil)]++
 		}
 	}
 	s.activeCount--
@@ -99,7 +116,7 @@ func (t testingT) Errorf(format string, arguments ...any) {
 
 func (t testingT) FailNow() { t.world.Sleep(timeLimit) }
 
-// namespaceClient implements namespacetest.Caller.
+// namespaceClient implements namespacetest.DriverCaller.
 type namespaceClient struct {
 	*metadata
 	session, lastSequence uint64
@@ -123,4 +140,13 @@ func (c *namespaceClient) NewRequest(operation any) *namespacepb.MutateRequest {
 
 func (c *namespaceClient) Send(request *namespacepb.MutateRequest, directorySlot *uint32) (*namespacepb.MutateResponse, error) {
 	return c.mutate(request, directorySlot)
+}
+
+func (c *namespaceClient) CallDriver(inode uint64, call namespacetest.DriverCall) (any, error) {
+	return raftcluster.CallLeaderUntilDone(c.Cluster, c.GetSlotGroup(ids.Inode(inode).Slot()),
+		serveOnShard(func(l *shardLeader) (any, error) { return call(l.ctx, l.driver) }))
+}
+
+func (c *namespaceClient) RunAll(count int, task func(index int)) {
+	c.world.RunAll(count, task)
 }

@@ -27,6 +27,7 @@ type Scenario struct {
 var Scenarios = []Scenario{
 	{"raft", runRaftScenario},
 	{"namespace", runNamespaceScenario},
+	{"split", runSplitScenario},
 	{"gc", runGCScenario},
 }
 

@@ -65,7 +65,7 @@ func (layout *PartitionLayout) LocateName(name []byte) uint64 {
 	_, isRetained := sort.Find(len(layout.RetainedHashes)/nameHashBytes, func(index int) int {
 		return cmp.Compare(hash, binary.BigEndian.Uint32(layout.RetainedHashes[index*nameHashBytes:]))
 	})
-	if isRetained || len(layout.Partitions) == 0 {
+	if isRetained || !layout.IsSplit() {
 		return layout.Directory
 	}
 	return layout.Partitions[hash%uint32(len(layout.Partitions))]
@@ -74,4 +74,9 @@ func (layout *PartitionLayout) LocateName(name []byte) uint64 {
 // ListInodes returns the directory, and then its partitions.
 func (layout *PartitionLayout) ListInodes() []uint64 {
 	return append([]uint64{layout.Directory}, layout.Partitions...)
+}
+
+// IsSplit reports whether the directory has partitions.
+func (layout *PartitionLayout) IsSplit() bool {
+	return len(layout.Partitions) > 0
 }

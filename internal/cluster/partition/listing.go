@@ -1,0 +1,101 @@
+package partition
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// ErrListingTooLarge means that a directory has more entries than the caller wants to keep.
+var ErrListingTooLarge = errors.New("the directory has too many entries for a copy")
+
+// Listing is an immutable copy of all entries of a directory, without their states.
+type Listing struct {
+	// Entries is sorted by name.
+	Entries []*namespacepb.DirectoryEntry
+	Parent  uint64
+	// cursors has an element for the directory and for each partition.
+	cursors map[uint64]*namespacepb.ChangeCursor
+}
+
+// UpdateListing returns a listing that has each name as it was at some instant during the
+// call. It reads only the changes since previous, which may be the zero value.
+func (r *Router) UpdateListing(ctx context.Context, directory uint64, previous Listing, maxEntries int) (Listing, error) {
+	var listedCount atomic.Int64
+	readChanges := func(inode uint64, layout *namespacepb.PartitionLayout) (*namespacepb.ReadChangesResponse, error) {
+		response, err := r.shards.ReadChanges(ctx, &namespacepb.ReadChangesRequest{
+			Directory: inode, Cursor: previous.cursors[inode], IsPartitionRead: layout.IsSplit(),
+		})
+		for isComplete := !response.GetNeedsListing(); err == nil && !isComplete; {
+			request := &namespacepb.ReadDirectoryRequest{Directory: inode, IsPartitionRead: layout.IsSplit()}
+			if len(response.Changes) > 0 {
+				request.AfterName = response.Changes[len(response.Changes)-1].Name
+			}
+			var page *namespacepb.ReadDirectoryResponse
+			page, err = r.shards.ReadDirectory(ctx, request)
+			response.Changes, isComplete = append(response.Changes, page.GetEntries()...), page.GetEnd()
+			if listedCount.Add(int64(len(page.GetEntries()))) > int64(maxEntries) {
+				err = ErrListingTooLarge
+			}
+		}
+		return response, err
+	}
+	layout, responses, err := readPartitions(ctx, r, directory, readChanges)
+	if err != nil {
+		return Listing{}, err
+	}
+	updated := previous.applyResponses(layout, responses)
+	if len(updated.Entries) > maxEntries {
+		return Listing{}, ErrListingTooLarge
+	}
+	return updated, nil
+}
+
+// applyResponses takes one response for each of layout.ListInodes. The changes of one
+// with NeedsListing are all its entries.
+func (l Listing) applyResponses(
+	layout *namespacepb.PartitionLayout, responses []*namespacepb.ReadChangesResponse,
+) Listing {
+	var changes []*namespacepb.DirectoryEntry
+	cursors, isReplaced := make(map[uint64]*namespacepb.ChangeCursor), make(map[uint64]bool)
+	for index, inode := range layout.ListInodes() {
+		if cursors[inode] = responses[index].Cursor; responses[index].NeedsListing {
+			isReplaced[inode] = true
+		}
+		for _, change := range responses[index].Changes {
+			// A name that was removed before the split may exist in its partition by now.
+			if layout.LocateName(change.Name) == inode {
+				changes = append(changes, change)
+			}
+		}
+	}
+	kept := l.Entries
+	if len(isReplaced) > 0 {
+		kept = slices.DeleteFunc(slices.Clone(kept), func(entry *namespacepb.DirectoryEntry) bool {
+			return isReplaced[layout.LocateName(entry.Name)]
+		})
+	}
+	return Listing{Entries: mergeChanges(kept, changes), Parent: responses[0].Parent, cursors: cursors}
+}
+
+// mergeChanges does not modify entries.
+func mergeChanges(entries, changes []*namespacepb.DirectoryEntry) []*namespacepb.DirectoryEntry {
+	if len(changes) == 0 {
+		return entries
+	}
+	slices.SortFunc(changes, compareNames)
+	merged := make([]*namespacepb.DirectoryEntry, 0, len(entries)+len(changes))
+	for _, change := range changes {
+		index, isFound := slices.BinarySearchFunc(entries, change, compareNames)
+		if merged, entries = append(merged, entries[:index]...), entries[index:]; isFound {
+			entries = entries[1:]
+		}
+		if change.Entry != nil {
+			merged = append(merged, change)
+		}
+	}
+	return append(merged, entries...)
+}

@@ -1,0 +1,122 @@
+package partition
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"syscall"
+
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// emptyLinkCount is the link count of a directory or partition without subdirectories.
+const emptyLinkCount = 2
+
+// CompleteState adds the subdirectories and timestamps of the partitions to the state of a split
+// directory. It returns any other state unchanged.
+func (r *Router) CompleteState(ctx context.Context, state *namespacepb.InodeState) (*namespacepb.InodeState, error) {
+	if !state.GetAttributes().IsSplit() || state.Attributes.LinkCount == 0 {
+		return state, nil
+	}
+	partitions, err := readEach(r, state.Attributes.Partitions, func(inode uint64) (*namespacepb.Attributes, error) {
+		partition, err := r.shards.GetInode(ctx, inode)
+		if errors.Is(err, syscall.ESTALE) {
+			return new(namespacepb.Attributes), nil
+		}
+		return partition.GetAttributes(), err
+	})
+	if err != nil {
+		return nil, err
+	}
+	state = state.CloneVT()
+	combined, entryChangeNs := state.Attributes, int64(0)
+	// Only utimensat puts an mtime after the ctime, and a later change of an entry overrides that.
+	isMtimeSet := combined.MtimeNs > combined.CtimeNs
+	for _, partition := range partitions {
+		if partition.LinkCount == 0 {
+			combined.LinkCount = 0 // The directory was removed during the reads.
+			break
+		}
+		combined.LinkCount += partition.LinkCount - emptyLinkCount
+		combined.CtimeNs, entryChangeNs = max(combined.CtimeNs, partition.CtimeNs), max(entryChangeNs, partition.MtimeNs)
+	}
+	if entryChangeNs != 0 && (isMtimeSet || entryChangeNs > combined.MtimeNs) {
+		combined.MtimeNs = entryChangeNs
+	}
+	return state, nil
+}
+
+func compareNames(a, b *namespacepb.DirectoryEntry) int {
+	return bytes.Compare(a.Name, b.Name)
+}
+
+// ReadDirectory returns one page of a listing. That of a split directory merges one page of
+// each partition, and exceeds namespacepb.MaxPageEntries unless request has a lower limit.
+func (r *Router) ReadDirectory(
+	ctx context.Context, request *namespacepb.ReadDirectoryRequest,
+) (*namespacepb.ReadDirectoryResponse, error) {
+	readPage := func(inode uint64, layout *namespacepb.PartitionLayout) (*namespacepb.ReadDirectoryResponse, error) {
+		routed := request.CloneVT()
+		routed.Directory, routed.IsPartitionRead = inode, layout.IsSplit()
+		return r.shards.ReadDirectory(ctx, routed)
+	}
+	_, pages, err := readPartitions(ctx, r, request.Directory, readPage)
+	if err != nil || len(pages) == 1 {
+		return pages[0], err
+	}
+	merged := &namespacepb.ReadDirectoryResponse{Directory: pages[0].Directory, End: true}
+	for _, page := range pages {
+		merged.Entries = append(merged.Entries, page.Entries...)
+	}
+	slices.SortFunc(merged.Entries, compareNames)
+	entryCount := len(merged.Entries)
+	if limit := int(request.Limit); limit > 0 && limit < min(entryCount, namespacepb.MaxPageEntries) {
+		entryCount, merged.End = limit, false
+	}
+	for _, page := range pages {
+		if !page.End {
+			// The names after this page's last may follow one that was not read.
+			lastIndex, _ := slices.BinarySearchFunc(merged.Entries, page.Entries[len(page.Entries)-1], compareNames)
+			entryCount, merged.End = min(entryCount, lastIndex+1), false
+		}
+	}
+	merged.Entries = merged.Entries[:entryCount]
+	return merged, nil
+}
+
+// ListNameSpans returns all pages of that call for all partitions, as one page. It is sorted
+// by name, and the former entries of each name are oldest first.
+func (r *Router) ListNameSpans(
+	ctx context.Context, request *namespacepb.ListNameSpansRequest,
+) (*namespacepb.ListNameSpansResponse, error) {
+	readSpans := func(inode uint64, layout *namespacepb.PartitionLayout) (*namespacepb.ListNameSpansResponse, error) {
+		all, routed := new(namespacepb.ListNameSpansResponse), request.CloneVT()
+		// The directory itself has the spans of every name that ended before the split.
+		if len(request.Name) > 0 && inode != request.Directory && inode != layout.LocateName(request.Name) {
+			return all, nil
+		}
+		for routed.Directory, routed.IsPartitionRead = inode, layout.IsSplit(); ; {
+			page, err := r.shards.ListNameSpans(ctx, routed)
+			if err != nil {
+				return nil, err
+			}
+			all.Spans = append(all.Spans, page.Spans...)
+			if routed.Cursor = page.Cursor; len(page.Cursor) == 0 {
+				all.CompleteSinceNs, all.UpgradedNs = page.CompleteSinceNs, page.UpgradedNs
+				return all, nil
+			}
+		}
+	}
+	_, histories, err := readPartitions(ctx, r, request.Directory, readSpans)
+	if err != nil {
+		return nil, err
+	}
+	merged := histories[0]
+	for _, history := range histories[1:] {
+		merged.Spans = append(merged.Spans, history.Spans...)
+		merged.CompleteSinceNs = max(merged.CompleteSinceNs, history.CompleteSinceNs)
+	}
+	slices.SortStableFunc(merged.Spans, func(a, b *namespacepb.NameSpan) int { return bytes.Compare(a.Name, b.Name) })
+	return merged, nil
+}

@@ -1,0 +1,146 @@
+package namespace
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
+)
+
+const (
+	maxChangeLogs = 64
+	// MaxLoggedChanges bounds the log of one directory. A full log drops its older half.
+	MaxLoggedChanges = 8192
+)
+
+// changeLogs has the recently changed names of the directories whose changes clients
+// read. It is not part of the replicated state.
+type changeLogs struct {
+	mutex       sync.Mutex
+	byDirectory map[uint64]*changeLog
+	readCount   uint64
+}
+
+type changeLog struct {
+	id uint64
+	// names[i] has the sequence number firstSequence + i.
+	firstSequence uint64
+	names         []string
+	// lastRead is the value of changeLogs.readCount at the latest read.
+	lastRead uint64
+}
+
+func (c *changeLogs) recordChange(directory uint64, name []byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	log := c.byDirectory[directory]
+	if log == nil {
+		return
+	}
+	if len(log.names) == MaxLoggedChanges {
+		log.names = slices.Delete(log.names, 0, MaxLoggedChanges/2)
+		log.firstSequence += MaxLoggedChanges / 2
+	}
+	log.names = append(log.names, string(name))
+}
+
+func (c *changeLogs) removeAll() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.byDirectory = make(map[uint64]*changeLog)
+}
+
+// GetChangeCursor returns the end of the change log of directory. If there is no log,
+// it starts one under newLogID, which must be random.
+func (m *Machine) GetChangeCursor(directory, newLogID uint64) *namespacepb.ChangeCursor {
+	c := &m.changeLogs
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	log := c.byDirectory[directory]
+	if log == nil {
+		if len(c.byDirectory) == maxChangeLogs {
+			delete(c.byDirectory, slices.MinFunc(slices.Collect(maps.Keys(c.byDirectory)), func(a, b uint64) int {
+				return cmp.Compare(c.byDirectory[a].lastRead, c.byDirectory[b].lastRead)
+			}))
+		}
+		log = &changeLog{id: newLogID}
+		c.byDirectory[directory] = log
+	}
+	c.readCount++
+	log.lastRead = c.readCount
+	return &namespacepb.ChangeCursor{LogId: log.id, Sequence: log.firstSequence + uint64(len(log.names))}
+}
+
+// ListChangedNames returns, in order, the names of directory that have changed since cursor
+// or have an intent. A transaction can take effect before its intent is resolved.
+func (m *Machine) ListChangedNames(directory uint64, cursor *namespacepb.ChangeCursor) (names []string, isKnown bool) {
+	// A resolution logs its names before it drops its intents, so read in this order.
+	names = m.listIntentNames(directory)
+	m.changeLogs.mutex.Lock()
+	if log := m.changeLogs.byDirectory[directory]; log != nil && cursor != nil && log.id == cursor.LogId {
+		// A sequence number below firstSequence wraps around.
+		if index := cursor.Sequence - log.firstSequence; index <= uint64(len(log.names)) {
+			names, isKnown = append(names, log.names[index:]...), true
+		}
+	}
+	m.changeLogs.mutex.Unlock()
+	if !isKnown {
+		return nil, false
+	}
+	slices.Sort(names)
+	return slices.Compact(names), true
+}
+
+func (m *Machine) listIntentNames(directory uint64) (names []string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, intents := range m.mu.intents {
+		for _, intent := range intents {
+			for _, prepared := range intent.Steps {
+				if replace := prepared.Step.GetReplaceEntry(); replace != nil && replace.Directory == directory {
+					names = append(names, string(replace.Name))
+				}
+			}
+		}
+	}
+	return names
+}
+
+// ReadChangedEntries sets the entry of each of changes from its name. The first
+// settledCount of them had no intent, so a repetition after an error can skip them.
+func (r Reader) ReadChangedEntries(
+	directory ids.Inode, changes []*namespacepb.DirectoryEntry,
+) (settledCount int, err error) {
+	database := cmp.Or(r.staged.Snapshot, r.database)
+	for index, change := range changes {
+		stored, err := readRecord[shardpb.EntryRecord](database, r.makeEntryKey(directory, change.Name))
+		if err != nil {
+			return settledCount, err
+		}
+		var blocker *shardpb.Transaction
+		if change.Entry, blocker = r.staged.resolveEntry(cmp.Or(stored, new(shardpb.EntryRecord))); blocker != nil {
+			return settledCount, checkIntent(blocker)
+		}
+		if index == settledCount && stored.GetIntent() == nil {
+			settledCount++
+		}
+	}
+	return settledCount, nil
+}
+
+// ReadListedDirectory returns a directory whose entries have just been read. If it is live
+// and not split now, it was so during that read.
+func (r Reader) ReadListedDirectory(
+	number ids.Inode, caller *namespacepb.Caller, isPartitionRead bool,
+) (*shardpb.InodeRecord, error) {
+	directory, err := r.readDirectory(number, caller, namespacepb.AccessRead)
+	if err != nil {
+		return nil, err
+	}
+	err = cmp.Or(checkIntent(directory.RemoveIntent), CheckPartitionSupport(directory.Attributes, isPartitionRead))
+	return directory, err
+}

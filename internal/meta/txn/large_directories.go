@@ -1,0 +1,46 @@
+package txn
+
+import (
+	"context"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
+)
+
+// SplitDirectory creates the partitions of a directory of this shard in one transaction,
+// which blocks no other call. The slots of split must differ. It fails with the kind
+// Conflict unless namespace.Reader.CanSplit holds.
+func (d *Driver) SplitDirectory(ctx context.Context, split *shardpb.SplitDirectory) error {
+	c := &coordinator{Driver: d, request: new(namespacepb.MutateRequest), split: split, backoff: d.newBackoff()}
+	_, err := c.run(ctx)
+	return err
+}
+
+// ReadChanges serves the call of that name.
+func (d *Driver) ReadChanges(
+	ctx context.Context, request *namespacepb.ReadChangesRequest,
+) (*namespacepb.ReadChangesResponse, error) {
+	// A change is logged before its batch is committed. ReadIndex makes those before the cursor readable.
+	machine, number := d.options.Machine, ids.Inode(request.Directory)
+	cursor := machine.GetChangeCursor(request.Directory, d.options.Runtime.GetRandom())
+	if err := d.options.Log.ReadIndex(ctx); err != nil {
+		return nil, err
+	}
+	names, isKnown := machine.ListChangedNames(request.Directory, request.Cursor)
+	response := &namespacepb.ReadChangesResponse{Cursor: cursor, NeedsListing: !isKnown}
+	for _, name := range names {
+		response.Changes = append(response.Changes, &namespacepb.DirectoryEntry{Name: []byte(name)})
+	}
+	unsettled := response.Changes
+	return retryRead(ctx, d, nil, func(reader namespace.Reader) (*namespacepb.ReadChangesResponse, error) {
+		settledCount, err := reader.ReadChangedEntries(number, unsettled)
+		if unsettled = unsettled[settledCount:]; err != nil {
+			return nil, err
+		}
+		directory, err := reader.ReadListedDirectory(number, nil, request.IsPartitionRead)
+		response.Parent = directory.GetParent()
+		return response, err
+	})
+}
