@@ -29,27 +29,21 @@ type directoryHistory struct {
 
 // readDirectoryHistory reads all names if that of entry is empty.
 func (c *Client) readDirectoryHistory(ctx context.Context, entry entryName) (directoryHistory, error) {
-	var history directoryHistory
-	request := &namespacepb.ListNameSpansRequest{
+	response, err := c.meta.ListNameSpans(ctx, &namespacepb.ListNameSpansRequest{
 		Directory: uint64(entry.directory), Name: []byte(entry.name), Caller: c.caller,
+	})
+	if err != nil {
+		return directoryHistory{}, convertReclaimed(err)
 	}
-	for {
-		page, err := c.meta.ListNameSpans(ctx, request)
-		if err != nil {
-			return directoryHistory{}, convertReclaimed(err)
-		}
-		for _, span := range page.Spans {
-			if span.EndNs == 0 {
-				history.openSpans = append(history.openSpans, span)
-			} else {
-				history.endedSpans = append(history.endedSpans, span)
-			}
-		}
-		if request.Cursor = page.Cursor; len(request.Cursor) == 0 {
-			history.completeSinceNs, history.upgradedNs = page.CompleteSinceNs, page.UpgradedNs
-			return history, nil
+	history := directoryHistory{completeSinceNs: response.CompleteSinceNs, upgradedNs: response.UpgradedNs}
+	for _, span := range response.Spans {
+		if span.EndNs == 0 {
+			history.openSpans = append(history.openSpans, span)
+		} else {
+			history.endedSpans = append(history.endedSpans, span)
 		}
 	}
+	return history, nil
 }
 
 func convertReclaimed(err error) error {

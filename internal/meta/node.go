@@ -260,6 +260,11 @@ func (r shardRouter) GetClusterVersion() version.Format {
 	return r.client.Map().Record().GetClusterVersion()
 }
 
+func (r shardRouter) CheckSessionFormats(ctx context.Context) error {
+	_, err := controlclient.Call(ctx, r.client, controlpb.CheckSessionFormats, &controlpb.CheckSessionFormatsRequest{})
+	return err
+}
+
 func (r shardRouter) GetSlotGroup(slot ids.Slot) ids.GroupID {
 	if current := r.client.Map(); current != nil {
 		return current.GetShard(slot)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/base/watch"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
@@ -139,6 +140,7 @@ func (s *Session) renew(ctx context.Context) error {
 		KnownEpoch:      uint64(state.Epoch),
 		KnownMapVersion: s.client.getMapVersion(),
 		WaitNanoseconds: int64(wait),
+		NewestFormat:    uint32(version.NewestFormat),
 		Incarnation:     s.incarnation,
 	})
 	if err != nil {

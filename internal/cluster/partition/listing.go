@@ -23,7 +23,9 @@ type Listing struct {
 
 // UpdateListing returns a listing that has each name as it was at some instant during the
 // call. It reads only the changes since previous, which may be the zero value.
-func (r *Router) UpdateListing(ctx context.Context, directory uint64, previous Listing, maxEntries int) (Listing, error) {
+func (r *Router) UpdateListing(
+	ctx context.Context, directory uint64, previous Listing, maxEntries int,
+) (Listing, error) {
 	var listedCount atomic.Int64
 	readChanges := func(inode uint64, layout *namespacepb.PartitionLayout) (*namespacepb.ReadChangesResponse, error) {
 		response, err := r.shards.ReadChanges(ctx, &namespacepb.ReadChangesRequest{

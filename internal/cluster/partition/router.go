@@ -99,7 +99,9 @@ func (r *Router) LocateName(directory uint64, name []byte) uint64 {
 }
 
 // RouteLookup calls lookup with the inode that stores a name of directory.
-func (r *Router) RouteLookup(ctx context.Context, directory uint64, name []byte, lookup func(owner uint64) error) error {
+func (r *Router) RouteLookup(
+	ctx context.Context, directory uint64, name []byte, lookup func(owner uint64) error,
+) error {
 	return r.retryWithLayouts(ctx, func() error { return lookup(r.LocateName(directory, name)) }, directory)
 }
 

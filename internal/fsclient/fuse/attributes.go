@@ -30,8 +30,7 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fus
 	var attributes openfile.Attributes
 	switch thread := threadID(input.Pid); {
 	case n.view == nil:
-		err = n.inode.file.Refresh(ctx)
-		attributes = n.getAttributes()
+		attributes, err = n.readAttributes(ctx)
 	case input.Flags()&fuse.FUSE_GETATTR_FH != 0:
 		attributes, err = fs.fileHandles.get(input.Fh()).StatForSize(ctx, thread)
 	default:
@@ -50,6 +49,17 @@ func (n *node) getAttributes() openfile.Attributes {
 		return n.view.GetAttributes()
 	}
 	return openfile.Attributes{Attributes: n.inode.file.GetState().Attributes, IsCacheable: !n.inode.isDirectory()}
+}
+
+// readAttributes returns the current attributes of an inode that is not a regular file.
+func (n *node) readAttributes(ctx context.Context) (openfile.Attributes, error) {
+	state, err := n.inode.file.ReadState(ctx)
+	attributes := n.getAttributes()
+	if state.GetAttributes().IsSplit() {
+		// The newest state may be that of a lookup, which omits the partitions.
+		attributes.Attributes = state.Attributes
+	}
+	return attributes, err
 }
 
 // getSettledAttributes is getAttributes for a reply other than that of a LOOKUP.

@@ -40,6 +40,10 @@ func (fs *fileSystem) OpenDir(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.O
 	if err := fs.checkDirectoryAccess(ctx, &input.InHeader, n.inode, namespacepb.AccessRead); err != nil {
 		return fs.toStatus(err)
 	}
+	// The kernel holds the directory's lock during READDIR, but not now.
+	if err := fs.client.Meta.PrefetchListing(ctx, n.inode.number); err != nil {
+		return fs.toStatus(err)
+	}
 	out.Fh = fs.lastID.Add(1)
 	fs.directoryHandles.add(out.Fh, &directoryHandle{})
 	return fuse.OK
@@ -79,11 +83,7 @@ func (fs *fileSystem) ReadDir(_ <-chan struct{}, input *fuse.ReadIn, out *fuse.D
 }
 
 func (fs *fileSystem) readNextPage(ctx context.Context, directory *inode, h *directoryHandle) error {
-	request := &namespacepb.ReadDirectoryRequest{Directory: uint64(directory.number)}
-	if h.page != nil {
-		request.AfterName = h.page[len(h.page)-1].Name
-	}
-	response, err := fs.client.Meta.ReadDirectory(ctx, request)
+	entries, parent, isLastPage, err := fs.readEntries(ctx, directory, h)
 	if errors.Is(err, syscall.ESTALE) {
 		// POSIX gives ENOENT for a removed directory, which libc treats as the end.
 		return syscall.ENOENT
@@ -95,10 +95,26 @@ func (fs *fileSystem) readNextPage(ctx context.Context, directory *inode, h *dir
 	if h.page == nil {
 		dotEntries = []*namespacepb.DirectoryEntry{
 			{Name: []byte("."), Entry: &namespacepb.Entry{Inode: uint64(directory.number), Type: syscall.S_IFDIR}},
-			{Name: []byte(".."), Entry: &namespacepb.Entry{Inode: response.Directory.GetParent(), Type: syscall.S_IFDIR}},
+			{Name: []byte(".."), Entry: &namespacepb.Entry{Inode: parent, Type: syscall.S_IFDIR}},
 		}
 	}
 	h.pageOffset += uint64(len(h.page))
-	h.page, h.isLastPage = append(dotEntries, response.Entries...), response.End
+	h.page, h.isLastPage = append(dotEntries, entries...), isLastPage
 	return nil
+}
+
+// readEntries returns the entries that follow the page of h. The client's copy of a large
+// directory is one page. It is updated again after OPENDIR, because a program may change
+// the directory before it reads from an open descriptor.
+func (fs *fileSystem) readEntries(
+	ctx context.Context, directory *inode, h *directoryHandle,
+) (entries []*namespacepb.DirectoryEntry, parent uint64, isLastPage bool, err error) {
+	request := &namespacepb.ReadDirectoryRequest{Directory: uint64(directory.number)}
+	if h.page != nil {
+		request.AfterName = h.page[len(h.page)-1].Name
+	} else if listing, isKept, err := fs.client.Meta.ReadListing(ctx, directory.number); isKept {
+		return listing.Entries, listing.Parent, true, err
+	}
+	page, err := fs.client.Meta.ReadDirectory(ctx, request)
+	return page.GetEntries(), page.GetDirectory().GetParent(), page.GetEnd(), err
 }

@@ -21,6 +21,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/cluster/partition"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/leasecache"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
@@ -49,13 +50,15 @@ type Options struct {
 
 // Client is safe for concurrent use.
 type Client struct {
-	router       *leaderclient.Router
-	getSlotShard func(ids.Slot) ids.GroupID
-	session      Session
-	leases       *leasecache.Cache
-	channels     *channelPool
-	busyShards   busyShards
-	listings     listingTimes
+	router        *leaderclient.Router
+	getSlotShard  func(ids.Slot) ids.GroupID
+	session       Session
+	leases        *leasecache.Cache
+	channels      *channelPool
+	busyShards    busyShards
+	listings      listingTimes
+	listingCopies listingCopies
+	partitions    *partition.Router
 
 	waitsForOutage func() bool
 	sessionCheck   atomic.Pointer[SessionCheck]
@@ -85,7 +88,7 @@ func New(options Options) *Client {
 		Buckets: prometheus.ExponentialBuckets(100e-6, 3, 12),
 	}, []string{"kind"})
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Client{
+	client := &Client{
 		router:          options.Router,
 		getSlotShard:    options.GetShard,
 		session:         options.Session,
@@ -101,6 +104,8 @@ func New(options Options) *Client {
 			Help: "Directory reads that a lease answered without a call.",
 		}),
 	}
+	client.partitions = partition.NewRouter(partitionShards{client})
+	return client
 }
 
 // SetLeaseReleaseHook is leasecache.Cache.SetReleaseHook.

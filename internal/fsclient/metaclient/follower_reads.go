@@ -41,6 +41,7 @@ func callVoter[Request, Response any, Read namespacepb.VoterRead[Request], Hinte
 	ctx context.Context, c *Client, inode ids.Inode, method *rpc.Method[Request, Response], request *Request,
 ) (*Response, error) {
 	group, options, call := c.getShard(inode), Read(request).GetOptions(), leaderclient.Call[Request, Response]
+	options.SupportsPartitions = true
 	if options.AllowsFollower = c.busyShards.contains(group); options.AllowsFollower {
 		call = leaderclient.CallAnyVoter
 	}

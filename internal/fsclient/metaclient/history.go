@@ -9,11 +9,11 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
-// ListNameSpans calls namespacepb.ListNameSpans.
+// ListNameSpans is partition.Router.ListNameSpans.
 func (c *Client) ListNameSpans(
 	ctx context.Context, request *namespacepb.ListNameSpansRequest,
 ) (*namespacepb.ListNameSpansResponse, error) {
-	return callShard(ctx, c, ids.Inode(request.Directory), namespacepb.ListNameSpans, request)
+	return c.partitions.ListNameSpans(ctx, request)
 }
 
 // GetPastState returns an inode as it was at instant, or ESTALE. The contents of a file

@@ -16,10 +16,10 @@ import (
 // inode. A race explains two: a link count is never too low (N3).
 const maxDanglingReads = 4
 
-// Lookup returns the inode that name refers to in directory. It is
-// linearizable, for absent names too (N2). A subdirectory may come from the
-// lease cache; see State.LeaseRemaining.
-func (c *Client) Lookup(ctx context.Context, caller *namespacepb.Caller, directory ids.Inode, name string) (State, error) {
+// lookupStoredName is Lookup in the directory inode or partition that stores name.
+func (c *Client) lookupStoredName(
+	ctx context.Context, caller *namespacepb.Caller, directory ids.Inode, name string,
+) (State, error) {
 	key := leasepb.Key{Directory: directory, Name: name}
 	var subdirectory ids.Inode
 	var state State
@@ -156,9 +156,8 @@ func (c *Client) GetDirectoryPermissions(ctx context.Context, directory ids.Inod
 	return state, nil
 }
 
-// GetState returns the current state of inode, never from the cache. An unlinked
-// inode has a link count of 0, and a reclaimed one gives ESTALE.
-func (c *Client) GetState(ctx context.Context, inode ids.Inode) (State, error) {
+// getStoredState is GetState without the partitions of a split directory. It never uses the cache.
+func (c *Client) getStoredState(ctx context.Context, inode ids.Inode) (State, error) {
 	epoch := c.session.Epoch()
 	request := &namespacepb.GetInodeRequest{Inode: uint64(inode), Options: new(namespacepb.ReadOptions)}
 	response, err := callVoter(ctx, c, inode, namespacepb.GetInode, request)

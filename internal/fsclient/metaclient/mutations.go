@@ -80,9 +80,10 @@ func (c *Client) Rename(ctx context.Context, caller *namespacepb.Caller, rename 
 			_, _ = c.SetAttributes(ctx, nil, inode, new(namespacepb.AttributeChanges))
 		}
 	}
-	advanceChangeTime(result.Entry, c.getShard(source), c.getShard(destination))
+	destinationShard := c.getEntryShard(rename.DestinationDirectory, rename.DestinationName)
+	advanceChangeTime(result.Entry, c.getEntryShard(rename.SourceDirectory, rename.SourceName), destinationShard)
 	if rename.Exchange {
-		advanceChangeTime(result.Replaced, c.getShard(destination))
+		advanceChangeTime(result.Replaced, destinationShard)
 	}
 	return result, nil
 }
@@ -109,7 +110,7 @@ func (c *Client) Mutate(ctx context.Context, request *namespacepb.MutateRequest)
 	return result.MutateResponse, err
 }
 
-func (c *Client) mutate(ctx context.Context, request *namespacepb.MutateRequest) (Result, error) {
+func (c *Client) mutateShard(ctx context.Context, request *namespacepb.MutateRequest) (Result, error) {
 	if session := request.Id.GetSession(); session != 0 {
 		return c.mutateInSession(ctx, ids.SessionID(session), request)
 	}

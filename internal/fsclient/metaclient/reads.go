@@ -3,6 +3,7 @@ package metaclient
 import (
 	"context"
 	"errors"
+	"slices"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
@@ -35,7 +36,7 @@ func (c *Client) ListVersions(ctx context.Context, inode ids.Inode) ([]*namespac
 	}
 }
 
-// DirectoryPage is one linearizable page of a listing.
+// DirectoryPage is one page of a listing. It is linearizable, but only name by name if the directory is split.
 type DirectoryPage struct {
 	*namespacepb.ReadDirectoryResponse
 	// Epoch is like State.Epoch, for all states of the page.
@@ -44,14 +45,13 @@ type DirectoryPage struct {
 
 // ReadDirectory returns one page of a listing. With WithStates it also fetches
 // the states that are on other shards. An entry has no state only if its inode
-// was deleted after the page was read. It overwrites request.Options.
+// was deleted after the page was read.
 func (c *Client) ReadDirectory(ctx context.Context, request *namespacepb.ReadDirectoryRequest) (DirectoryPage, error) {
 	epoch := c.session.Epoch()
 	if len(request.AfterName) == 0 {
 		c.listings.recordListing(request.Directory)
 	}
-	request.Options = new(namespacepb.ReadOptions)
-	response, err := callVoter(ctx, c, ids.Inode(request.Directory), namespacepb.ReadDirectory, request)
+	response, err := c.partitions.ReadDirectory(ctx, request)
 	if err == nil && request.WithStates {
 		err = c.fetchRemoteStates(ctx, response.Entries)
 	}
@@ -72,7 +72,9 @@ func (c *Client) fetchRemoteStates(ctx context.Context, entries []*namespacepb.D
 	var fetches errgroup.Group
 	fetches.SetLimit(maxParallelShardReads)
 	for _, shardEntries := range entriesByShard {
-		fetches.Go(func() error { return c.fetchShardStates(ctx, shardEntries) })
+		for chunk := range slices.Chunk(shardEntries, namespacepb.MaxPageEntries) {
+			fetches.Go(func() error { return c.fetchShardStates(ctx, chunk) })
+		}
 	}
 	return fetches.Wait()
 }

@@ -111,21 +111,27 @@ func compareStates(a, b metaclient.State) int {
 	)
 }
 
-// Refresh reads the current state. A reclaimed inode keeps its last state with a
-// link count of 0, because a descriptor may still refer to it.
+// Refresh is ReadState for a caller that then uses GetState.
 func (f *File) Refresh(ctx context.Context) error {
+	_, err := f.ReadState(ctx)
+	return err
+}
+
+// ReadState reads and observes the current state. A reclaimed inode keeps its last state
+// with a link count of 0, because a descriptor may still refer to it.
+func (f *File) ReadState(ctx context.Context) (metaclient.State, error) {
 	state, err := f.table.client.Meta.GetState(ctx, f.number)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if errors.Is(err, syscall.ESTALE) {
 		f.newest.InodeState = f.newest.CloneVT()
 		f.newest.Attributes.LinkCount = 0
-		return nil
+		return f.newest, nil
 	}
 	if err == nil {
 		f.observeLocked(state)
 	}
-	return err
+	return state, err
 }
 
 func (f *File) getNewestIDLocked() uint64 {

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -43,12 +44,13 @@ func describeMutation(
 	request *namespacepb.MutateRequest, response *namespacepb.MutateResponse,
 ) (operation string, fields []any) {
 	if remove := request.GetRemove(); remove != nil {
-		fields = describeEntry("", remove.Directory, remove.Name)
+		fields = describeEntry("", cmp.Or(response.GetDirectory().GetPartitionOf(), remove.Directory), remove.Name)
 		return "delete", append(fields, "inode", response.GetEntry().GetInode(), "is_directory", remove.IsDirectory)
 	}
 	if rename := request.GetRename(); rename != nil {
-		fields = describeEntry("", rename.SourceDirectory, rename.SourceName)
-		fields = append(fields, describeEntry("new_", rename.DestinationDirectory, rename.DestinationName)...)
+		fields = describeEntry("", cmp.Or(rename.SourcePartitionOf, rename.SourceDirectory), rename.SourceName)
+		destination := cmp.Or(response.GetDirectory().GetPartitionOf(), rename.DestinationDirectory)
+		fields = append(fields, describeEntry("new_", destination, rename.DestinationName)...)
 		return "rename", append(fields, "inode", response.GetEntry().GetInode(),
 			"replaced_inode", response.GetReplaced().GetInode(), "is_exchange", rename.Exchange)
 	}

@@ -65,6 +65,7 @@ func (l *leader) renewSession(ctx context.Context, request *controlpb.RenewSessi
 		return nil, fserr.New(fserr.SessionExpired, "session %d has ended", id)
 	}
 	l.sessions.recordRenewal(id, ids.Epoch(request.OldestEpoch), l.getElapsed())
+	l.sessions.recordFormat(id, request.NewestFormat, l.getElapsed())
 	current, err := l.waitForView(ctx, request.WaitNanoseconds, func(current view) bool {
 		return uint64(current.epoch) > request.KnownEpoch || current.clusterMap.GetVersion() > request.KnownMapVersion
 	})

@@ -2,6 +2,7 @@ package namespacetest
 
 import (
 	"context"
+	"math"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/partition"
@@ -61,7 +62,7 @@ func (c *PartitionClient) ReadDirectory(
 
 // UpdateListing lists directory from the changes since this client's previous call.
 func (c *PartitionClient) UpdateListing(directory uint64) ([]*namespacepb.DirectoryEntry, error) {
-	listing, err := c.Router.UpdateListing(context.Background(), directory, c.listings[directory], namespace.MaxSplitEntries)
+	listing, err := c.Router.UpdateListing(context.Background(), directory, c.listings[directory], math.MaxInt)
 	c.listings[directory] = listing
 	return listing.Entries, err
 }

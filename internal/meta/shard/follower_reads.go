@@ -25,7 +25,7 @@ func registerVoterRead[Request, Response any, Pointer namespacepb.VoterRead[Requ
 ) {
 	serveOnLeader := bindToLeader(s, name, getGroup, lead)
 	latency := s.metrics.followerReadSeconds.WithLabelValues(name)
-	method.Handle(s.options.Endpoint.Server, func(ctx context.Context, request *Request) (*Response, error) {
+	serve := func(ctx context.Context, request *Request) (*Response, error) {
 		options := Pointer(request).GetOptions()
 		if !options.GetAllowsFollower() {
 			return serveOnLeader(ctx, request)
@@ -43,7 +43,8 @@ func registerVoterRead[Request, Response any, Pointer namespacepb.VoterRead[Requ
 		// Calls from one node share a connection, so they cost the leader less than a redirect.
 		options.AllowsFollower = false
 		return leaderclient.Call(ctx, s.peers.router, r.group.GetID(), method, request)
-	})
+	}
+	method.Handle(s.options.Endpoint.Server, withholdSplitStates[Request, Response, Pointer](serve))
 }
 
 // readOnFollower performs a linearizable read (N2). It leaves intents to the leader,

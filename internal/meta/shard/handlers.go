@@ -80,6 +80,10 @@ func (s *Service) registerClientMethods() {
 	registerHandler(s, "get_inodes", namespacepb.GetInodes, routeByInode(getFirstInode), serveRead(namespace.Reader.GetInodes))
 	registerVoterRead(s, "read_directory", namespacepb.ReadDirectory,
 		routeByInode((*namespacepb.ReadDirectoryRequest).GetDirectory), (*leader).readDirectory, (*replica).readDirectoryOnFollower)
+	registerHandler(s, "read_changes", namespacepb.ReadChanges,
+		routeByInode((*namespacepb.ReadChangesRequest).GetDirectory), (*leader).readChanges)
+	registerHandler(s, "get_partition_layout", namespacepb.GetPartitionLayout,
+		routeByInode((*namespacepb.GetPartitionLayoutRequest).GetDirectory), serveRead(namespace.Reader.GetPartitionLayout))
 	registerHandler(s, "read_extents", namespacepb.ReadExtents,
 		routeByInode((*namespacepb.ReadExtentsRequest).GetInode), serveRead(namespace.Reader.ReadExtents))
 	registerHandler(s, "get_xattr", namespacepb.GetXattr,

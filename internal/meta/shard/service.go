@@ -29,7 +29,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 )
 
-// Router locates shards. Its methods must not block.
+// Router locates shards. Its methods without a context must not block.
 type Router interface {
 	// GetSlotGroup returns the shard of a slot, or 0 while the cluster map is
 	// unknown. A result other than 0 never changes.
@@ -38,6 +38,8 @@ type Router interface {
 	GetClusterVersion() version.Format
 	// GetReplicaAddresses returns the addresses of a group's replicas.
 	GetReplicaAddresses(group ids.GroupID) []string
+	// CheckSessionFormats fails if a live session may be unable to use a split directory.
+	CheckSessionFormats(ctx context.Context) error
 }
 
 // Options configures a Service.

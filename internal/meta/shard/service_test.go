@@ -43,6 +43,10 @@ func (staticRouter) GetSlotGroup(slot ids.Slot) ids.GroupID {
 	return ids.GroupID(slot%shardCount + 1)
 }
 
+func (staticRouter) CheckSessionFormats(context.Context) error {
+	return nil
+}
+
 func (r staticRouter) GetReplicaAddresses(ids.GroupID) []string {
 	return r.addresses
 }
@@ -266,7 +270,7 @@ func TestAdaptivePlacementSpreadsOnlyShallowAndWideDirectories(t *testing.T) {
 	parent := c.create(c.create(root, "a", syscall.S_IFDIR), "b", syscall.S_IFDIR)
 	groups := make(map[ids.GroupID]bool)
 	for index := range 64 {
-		if groups[getGroup(c.create(parent, fmt.Sprint(index), syscall.S_IFDIR))] = true; index < 16 {
+		if groups[getGroup(c.create(parent, fmt.Sprint("job", index), syscall.S_IFDIR))] = true; index < 16 {
 			require.Equal(t, map[ids.GroupID]bool{getGroup(parent): true}, groups)
 		}
 	}

@@ -1,8 +1,11 @@
 package fsck
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
@@ -37,6 +40,8 @@ type directory struct {
 	parent           ids.Inode
 	linkCount        uint32
 	storedEntryCount uint64
+	// partitioned is nil unless the inode is a split directory or a partition.
+	partitioned *namespacepb.Attributes
 	// From the entries in the directory.
 	entryCount, subdirectoryCount uint64
 	// From the entries that name the directory.
@@ -51,7 +56,7 @@ type finding struct {
 	description string
 }
 
-// scanStructure scans every shard, and calls visit for each linked inode.
+// scanStructure scans every shard, and calls visit for each linked inode other than a partition.
 func scanStructure(ctx context.Context, source namespaceSource, visit func(*namespacepb.InodeState) error) (*structure, error) {
 	result := &structure{directories: make(map[ids.Inode]*directory), unbalanced: make(map[typedInode]linkBalance)}
 	for _, shard := range source.listShards() {
@@ -59,7 +64,9 @@ func scanStructure(ctx context.Context, source namespaceSource, visit func(*name
 			if inode.State.GetAttributes().GetLinkCount() == 0 {
 				return nil
 			}
-			result.addInode(inode)
+			if result.addInode(inode); inode.State.Attributes.PartitionOf != 0 {
+				return nil
+			}
 			return visit(inode.State)
 		})
 		if err == nil {
@@ -100,6 +107,9 @@ func (s *structure) addInode(scanned *namespacepb.ScannedInode) {
 	record := s.getDirectory(inode)
 	record.isLinked, record.parent, record.linkCount = true, ids.Inode(scanned.State.Parent), attributes.LinkCount
 	record.storedEntryCount = scanned.EntryCount
+	if attributes.IsPartitioned() {
+		record.partitioned = attributes
+	}
 }
 
 func (s *structure) addEntry(scanned *namespacepb.ScannedEntry) {
@@ -116,7 +126,8 @@ func (s *structure) addEntry(scanned *namespacepb.ScannedEntry) {
 	parent.subdirectoryCount++
 	child := s.getDirectory(inode)
 	child.nameCount++
-	child.namedIn, child.name = ids.Inode(scanned.Directory), string(scanned.Name)
+	child.namedIn = ids.Inode(cmp.Or(parent.partitioned.GetPartitionOf(), scanned.Directory))
+	child.name = string(scanned.Name)
 }
 
 func (s *structure) listFindings() map[finding]bool {
@@ -139,7 +150,7 @@ func (s *structure) listFindings() map[finding]bool {
 // checkDirectory describes the first inconsistency of a directory, if it has one.
 func (s *structure) checkDirectory(inode ids.Inode, record *directory) string {
 	expectedNameCount := 1
-	if inode == ids.RootInode {
+	if inode == ids.RootInode || record.partitioned.GetPartitionOf() != 0 {
 		expectedNameCount = 0
 	}
 	switch {
@@ -147,7 +158,7 @@ func (s *structure) checkDirectory(inode ids.Inode, record *directory) string {
 		return fmt.Sprintf("the directory has no inode, but it has %d names and %d entries", record.nameCount, record.entryCount)
 	case record.nameCount != expectedNameCount:
 		return fmt.Sprintf("the directory has %d names, expected %d", record.nameCount, expectedNameCount)
-	case inode != ids.RootInode && record.parent != record.namedIn:
+	case expectedNameCount > 0 && record.parent != record.namedIn:
 		return fmt.Sprintf("the parent is inode %d, but the name is in inode %d", record.parent, record.namedIn)
 	case record.storedEntryCount != record.entryCount:
 		return fmt.Sprintf("the entry count is %d, but the directory has %d entries", record.storedEntryCount, record.entryCount)
@@ -155,6 +166,29 @@ func (s *structure) checkDirectory(inode ids.Inode, record *directory) string {
 		return fmt.Sprintf("the link count is %d, but the directory has %d subdirectories", record.linkCount, record.subdirectoryCount)
 	case s.isOwnAncestor(inode):
 		return "the directory is its own ancestor"
+	}
+	return s.checkPartitions(record.partitioned)
+}
+
+// checkPartitions compares a split directory with its partitions, or a partition with its directory.
+func (s *structure) checkPartitions(attributes *namespacepb.Attributes) string {
+	findAttributes := func(inode uint64) *namespacepb.Attributes {
+		return cmp.Or(s.directories[ids.Inode(inode)], &directory{}).partitioned
+	}
+	for _, partition := range attributes.GetPartitions() {
+		if findAttributes(partition).GetPartitionOf() != attributes.Inode {
+			return fmt.Sprintf("partition %d of the directory is missing", partition)
+		}
+	}
+	number := attributes.GetPartitionOf()
+	switch whole := findAttributes(number); {
+	case number == 0:
+	case !slices.Contains(whole.GetPartitions(), attributes.Inode):
+		return fmt.Sprintf("the inode is a partition of directory %d, which does not list it", number)
+	case whole.Mode != attributes.Mode, whole.Uid != attributes.Uid, whole.Gid != attributes.Gid,
+		!bytes.Equal(whole.AccessAcl, attributes.AccessAcl), !bytes.Equal(whole.DefaultAcl, attributes.DefaultAcl),
+		whole.Project != attributes.Project:
+		return fmt.Sprintf("the permissions or project of the partition differ from those of directory %d", number)
 	}
 	return ""
 }

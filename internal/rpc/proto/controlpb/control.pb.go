@@ -272,8 +272,10 @@ type RenewSessionRequest struct {
 	KnownMapVersion uint64 `protobuf:"varint,4,opt,name=known_map_version,json=knownMapVersion,proto3" json:"known_map_version,omitempty"`
 	WaitNanoseconds int64  `protobuf:"varint,5,opt,name=wait_nanoseconds,json=waitNanoseconds,proto3" json:"wait_nanoseconds,omitempty"`
 	Incarnation     string `protobuf:"bytes,6,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The highest format version that the client supports. Absent for version 1.
+	NewestFormat  uint32 `protobuf:"varint,15,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RenewSessionRequest) Reset() {
@@ -348,6 +350,87 @@ func (x *RenewSessionRequest) GetIncarnation() string {
 	return ""
 }
 
+func (x *RenewSessionRequest) GetNewestFormat() uint32 {
+	if x != nil {
+		return x.NewestFormat
+	}
+	return 0
+}
+
+// CheckSessionFormats fails with the kind Conflict unless every live session has reported
+// format version 2. The answer may be stale.
+type CheckSessionFormatsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckSessionFormatsRequest) Reset() {
+	*x = CheckSessionFormatsRequest{}
+	mi := &file_controlpb_control_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckSessionFormatsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckSessionFormatsRequest) ProtoMessage() {}
+
+func (x *CheckSessionFormatsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_control_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckSessionFormatsRequest.ProtoReflect.Descriptor instead.
+func (*CheckSessionFormatsRequest) Descriptor() ([]byte, []int) {
+	return file_controlpb_control_proto_rawDescGZIP(), []int{5}
+}
+
+type CheckSessionFormatsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckSessionFormatsResponse) Reset() {
+	*x = CheckSessionFormatsResponse{}
+	mi := &file_controlpb_control_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckSessionFormatsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckSessionFormatsResponse) ProtoMessage() {}
+
+func (x *CheckSessionFormatsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_control_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckSessionFormatsResponse.ProtoReflect.Descriptor instead.
+func (*CheckSessionFormatsResponse) Descriptor() ([]byte, []int) {
+	return file_controlpb_control_proto_rawDescGZIP(), []int{6}
+}
+
 type RenewSessionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -359,7 +442,7 @@ type RenewSessionResponse struct {
 
 func (x *RenewSessionResponse) Reset() {
 	*x = RenewSessionResponse{}
-	mi := &file_controlpb_control_proto_msgTypes[5]
+	mi := &file_controlpb_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -371,7 +454,7 @@ func (x *RenewSessionResponse) String() string {
 func (*RenewSessionResponse) ProtoMessage() {}
 
 func (x *RenewSessionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[5]
+	mi := &file_controlpb_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -384,7 +467,7 @@ func (x *RenewSessionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewSessionResponse.ProtoReflect.Descriptor instead.
 func (*RenewSessionResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{5}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RenewSessionResponse) GetEpoch() uint64 {
@@ -411,7 +494,7 @@ type CloseSessionRequest struct {
 
 func (x *CloseSessionRequest) Reset() {
 	*x = CloseSessionRequest{}
-	mi := &file_controlpb_control_proto_msgTypes[6]
+	mi := &file_controlpb_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -423,7 +506,7 @@ func (x *CloseSessionRequest) String() string {
 func (*CloseSessionRequest) ProtoMessage() {}
 
 func (x *CloseSessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[6]
+	mi := &file_controlpb_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -436,7 +519,7 @@ func (x *CloseSessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSessionRequest.ProtoReflect.Descriptor instead.
 func (*CloseSessionRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{6}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CloseSessionRequest) GetSessionId() uint64 {
@@ -461,7 +544,7 @@ type CloseSessionResponse struct {
 
 func (x *CloseSessionResponse) Reset() {
 	*x = CloseSessionResponse{}
-	mi := &file_controlpb_control_proto_msgTypes[7]
+	mi := &file_controlpb_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -473,7 +556,7 @@ func (x *CloseSessionResponse) String() string {
 func (*CloseSessionResponse) ProtoMessage() {}
 
 func (x *CloseSessionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[7]
+	mi := &file_controlpb_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -486,7 +569,7 @@ func (x *CloseSessionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSessionResponse.ProtoReflect.Descriptor instead.
 func (*CloseSessionResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{7}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{9}
 }
 
 // RegisterStorageRequest announces a storage process. The name is the node's
@@ -515,7 +598,7 @@ type RegisterStorageRequest struct {
 
 func (x *RegisterStorageRequest) Reset() {
 	*x = RegisterStorageRequest{}
-	mi := &file_controlpb_control_proto_msgTypes[8]
+	mi := &file_controlpb_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +610,7 @@ func (x *RegisterStorageRequest) String() string {
 func (*RegisterStorageRequest) ProtoMessage() {}
 
 func (x *RegisterStorageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[8]
+	mi := &file_controlpb_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +623,7 @@ func (x *RegisterStorageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterStorageRequest.ProtoReflect.Descriptor instead.
 func (*RegisterStorageRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{8}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RegisterStorageRequest) GetName() string {
@@ -624,7 +707,7 @@ type RegisterStorageResponse struct {
 
 func (x *RegisterStorageResponse) Reset() {
 	*x = RegisterStorageResponse{}
-	mi := &file_controlpb_control_proto_msgTypes[9]
+	mi := &file_controlpb_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +719,7 @@ func (x *RegisterStorageResponse) String() string {
 func (*RegisterStorageResponse) ProtoMessage() {}
 
 func (x *RegisterStorageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[9]
+	mi := &file_controlpb_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +732,7 @@ func (x *RegisterStorageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterStorageResponse.ProtoReflect.Descriptor instead.
 func (*RegisterStorageResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{9}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RegisterStorageResponse) GetNodeId() uint32 {
@@ -714,7 +797,7 @@ type StorageReport struct {
 
 func (x *StorageReport) Reset() {
 	*x = StorageReport{}
-	mi := &file_controlpb_control_proto_msgTypes[10]
+	mi := &file_controlpb_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +809,7 @@ func (x *StorageReport) String() string {
 func (*StorageReport) ProtoMessage() {}
 
 func (x *StorageReport) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[10]
+	mi := &file_controlpb_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +822,7 @@ func (x *StorageReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageReport.ProtoReflect.Descriptor instead.
 func (*StorageReport) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{10}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StorageReport) GetCapacityBytes() uint64 {
@@ -900,7 +983,7 @@ type DiskReport struct {
 
 func (x *DiskReport) Reset() {
 	*x = DiskReport{}
-	mi := &file_controlpb_control_proto_msgTypes[11]
+	mi := &file_controlpb_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +995,7 @@ func (x *DiskReport) String() string {
 func (*DiskReport) ProtoMessage() {}
 
 func (x *DiskReport) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[11]
+	mi := &file_controlpb_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +1008,7 @@ func (x *DiskReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskReport.ProtoReflect.Descriptor instead.
 func (*DiskReport) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{11}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DiskReport) GetDirectory() string {
@@ -991,7 +1074,7 @@ type TransferReport struct {
 
 func (x *TransferReport) Reset() {
 	*x = TransferReport{}
-	mi := &file_controlpb_control_proto_msgTypes[12]
+	mi := &file_controlpb_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1086,7 @@ func (x *TransferReport) String() string {
 func (*TransferReport) ProtoMessage() {}
 
 func (x *TransferReport) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[12]
+	mi := &file_controlpb_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1099,7 @@ func (x *TransferReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferReport.ProtoReflect.Descriptor instead.
 func (*TransferReport) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{12}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TransferReport) GetPeerId() uint32 {
@@ -1058,7 +1141,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_controlpb_control_proto_msgTypes[13]
+	mi := &file_controlpb_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1153,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[13]
+	mi := &file_controlpb_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1166,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{13}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HeartbeatRequest) GetNodeId() uint32 {
@@ -1147,7 +1230,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_controlpb_control_proto_msgTypes[14]
+	mi := &file_controlpb_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1242,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[14]
+	mi := &file_controlpb_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1255,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{14}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HeartbeatResponse) GetMap() *ClusterMap {
@@ -1215,7 +1298,7 @@ type MetadataHeartbeatRequest struct {
 
 func (x *MetadataHeartbeatRequest) Reset() {
 	*x = MetadataHeartbeatRequest{}
-	mi := &file_controlpb_control_proto_msgTypes[15]
+	mi := &file_controlpb_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1310,7 @@ func (x *MetadataHeartbeatRequest) String() string {
 func (*MetadataHeartbeatRequest) ProtoMessage() {}
 
 func (x *MetadataHeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[15]
+	mi := &file_controlpb_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1323,7 @@ func (x *MetadataHeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataHeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*MetadataHeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{15}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MetadataHeartbeatRequest) GetNodeId() uint32 {
@@ -1340,7 +1423,7 @@ type MetadataDiskReport struct {
 
 func (x *MetadataDiskReport) Reset() {
 	*x = MetadataDiskReport{}
-	mi := &file_controlpb_control_proto_msgTypes[16]
+	mi := &file_controlpb_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1435,7 @@ func (x *MetadataDiskReport) String() string {
 func (*MetadataDiskReport) ProtoMessage() {}
 
 func (x *MetadataDiskReport) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[16]
+	mi := &file_controlpb_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1448,7 @@ func (x *MetadataDiskReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataDiskReport.ProtoReflect.Descriptor instead.
 func (*MetadataDiskReport) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{16}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MetadataDiskReport) GetAvailableBytes() uint64 {
@@ -1427,7 +1510,7 @@ type GroupReport struct {
 
 func (x *GroupReport) Reset() {
 	*x = GroupReport{}
-	mi := &file_controlpb_control_proto_msgTypes[17]
+	mi := &file_controlpb_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1522,7 @@ func (x *GroupReport) String() string {
 func (*GroupReport) ProtoMessage() {}
 
 func (x *GroupReport) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[17]
+	mi := &file_controlpb_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1535,7 @@ func (x *GroupReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupReport.ProtoReflect.Descriptor instead.
 func (*GroupReport) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{17}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GroupReport) GetGroupId() uint32 {
@@ -1507,7 +1590,7 @@ type GetUsageRequest struct {
 
 func (x *GetUsageRequest) Reset() {
 	*x = GetUsageRequest{}
-	mi := &file_controlpb_control_proto_msgTypes[18]
+	mi := &file_controlpb_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1602,7 @@ func (x *GetUsageRequest) String() string {
 func (*GetUsageRequest) ProtoMessage() {}
 
 func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[18]
+	mi := &file_controlpb_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1615,7 @@ func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetUsageRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{18}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetUsageRequest) GetProject() uint64 {
@@ -1558,7 +1641,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_controlpb_control_proto_msgTypes[19]
+	mi := &file_controlpb_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1653,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[19]
+	mi := &file_controlpb_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1666,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{19}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Usage) GetCapacityBytes() uint64 {
@@ -1634,7 +1717,7 @@ type RecordNamesRequest struct {
 
 func (x *RecordNamesRequest) Reset() {
 	*x = RecordNamesRequest{}
-	mi := &file_controlpb_control_proto_msgTypes[20]
+	mi := &file_controlpb_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1729,7 @@ func (x *RecordNamesRequest) String() string {
 func (*RecordNamesRequest) ProtoMessage() {}
 
 func (x *RecordNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[20]
+	mi := &file_controlpb_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1742,7 @@ func (x *RecordNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordNamesRequest.ProtoReflect.Descriptor instead.
 func (*RecordNamesRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{20}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RecordNamesRequest) GetCertificates() []*CertificateRecord {
@@ -1684,7 +1767,7 @@ type RecordNamesResponse struct {
 
 func (x *RecordNamesResponse) Reset() {
 	*x = RecordNamesResponse{}
-	mi := &file_controlpb_control_proto_msgTypes[21]
+	mi := &file_controlpb_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +1779,7 @@ func (x *RecordNamesResponse) String() string {
 func (*RecordNamesResponse) ProtoMessage() {}
 
 func (x *RecordNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_control_proto_msgTypes[21]
+	mi := &file_controlpb_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +1792,7 @@ func (x *RecordNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordNamesResponse.ProtoReflect.Descriptor instead.
 func (*RecordNamesResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_control_proto_rawDescGZIP(), []int{21}
+	return file_controlpb_control_proto_rawDescGZIP(), []int{23}
 }
 
 var File_controlpb_control_proto protoreflect.FileDescriptor
@@ -1732,7 +1815,7 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x128\n" +
-	"\x18renewal_wait_nanoseconds\x18\x03 \x01(\x03R\x16renewalWaitNanoseconds\"\xf1\x01\n" +
+	"\x18renewal_wait_nanoseconds\x18\x03 \x01(\x03R\x16renewalWaitNanoseconds\"\x96\x02\n" +
 	"\x13RenewSessionRequest\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12!\n" +
@@ -1741,7 +1824,10 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"knownEpoch\x12*\n" +
 	"\x11known_map_version\x18\x04 \x01(\x04R\x0fknownMapVersion\x12)\n" +
 	"\x10wait_nanoseconds\x18\x05 \x01(\x03R\x0fwaitNanoseconds\x12 \n" +
-	"\vincarnation\x18\x06 \x01(\tR\vincarnation\"Z\n" +
+	"\vincarnation\x18\x06 \x01(\tR\vincarnation\x12#\n" +
+	"\rnewest_format\x18\x0f \x01(\rR\fnewestFormat\"\x1c\n" +
+	"\x1aCheckSessionFormatsRequest\"\x1d\n" +
+	"\x1bCheckSessionFormatsResponse\"Z\n" +
 	"\x14RenewSessionResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12,\n" +
 	"\x03map\x18\x02 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\"V\n" +
@@ -1879,46 +1965,48 @@ func file_controlpb_control_proto_rawDescGZIP() []byte {
 	return file_controlpb_control_proto_rawDescData
 }
 
-var file_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_controlpb_control_proto_goTypes = []any{
-	(*GetMapRequest)(nil),            // 0: vulcan.control.GetMapRequest
-	(*GetMapResponse)(nil),           // 1: vulcan.control.GetMapResponse
-	(*OpenSessionRequest)(nil),       // 2: vulcan.control.OpenSessionRequest
-	(*OpenSessionResponse)(nil),      // 3: vulcan.control.OpenSessionResponse
-	(*RenewSessionRequest)(nil),      // 4: vulcan.control.RenewSessionRequest
-	(*RenewSessionResponse)(nil),     // 5: vulcan.control.RenewSessionResponse
-	(*CloseSessionRequest)(nil),      // 6: vulcan.control.CloseSessionRequest
-	(*CloseSessionResponse)(nil),     // 7: vulcan.control.CloseSessionResponse
-	(*RegisterStorageRequest)(nil),   // 8: vulcan.control.RegisterStorageRequest
-	(*RegisterStorageResponse)(nil),  // 9: vulcan.control.RegisterStorageResponse
-	(*StorageReport)(nil),            // 10: vulcan.control.StorageReport
-	(*DiskReport)(nil),               // 11: vulcan.control.DiskReport
-	(*TransferReport)(nil),           // 12: vulcan.control.TransferReport
-	(*HeartbeatRequest)(nil),         // 13: vulcan.control.HeartbeatRequest
-	(*HeartbeatResponse)(nil),        // 14: vulcan.control.HeartbeatResponse
-	(*MetadataHeartbeatRequest)(nil), // 15: vulcan.control.MetadataHeartbeatRequest
-	(*MetadataDiskReport)(nil),       // 16: vulcan.control.MetadataDiskReport
-	(*GroupReport)(nil),              // 17: vulcan.control.GroupReport
-	(*GetUsageRequest)(nil),          // 18: vulcan.control.GetUsageRequest
-	(*Usage)(nil),                    // 19: vulcan.control.Usage
-	(*RecordNamesRequest)(nil),       // 20: vulcan.control.RecordNamesRequest
-	(*RecordNamesResponse)(nil),      // 21: vulcan.control.RecordNamesResponse
-	(*ClusterMap)(nil),               // 22: vulcan.control.ClusterMap
-	(*GCCycle)(nil),                  // 23: vulcan.control.GCCycle
-	(*CertificateRecord)(nil),        // 24: vulcan.control.CertificateRecord
+	(*GetMapRequest)(nil),               // 0: vulcan.control.GetMapRequest
+	(*GetMapResponse)(nil),              // 1: vulcan.control.GetMapResponse
+	(*OpenSessionRequest)(nil),          // 2: vulcan.control.OpenSessionRequest
+	(*OpenSessionResponse)(nil),         // 3: vulcan.control.OpenSessionResponse
+	(*RenewSessionRequest)(nil),         // 4: vulcan.control.RenewSessionRequest
+	(*CheckSessionFormatsRequest)(nil),  // 5: vulcan.control.CheckSessionFormatsRequest
+	(*CheckSessionFormatsResponse)(nil), // 6: vulcan.control.CheckSessionFormatsResponse
+	(*RenewSessionResponse)(nil),        // 7: vulcan.control.RenewSessionResponse
+	(*CloseSessionRequest)(nil),         // 8: vulcan.control.CloseSessionRequest
+	(*CloseSessionResponse)(nil),        // 9: vulcan.control.CloseSessionResponse
+	(*RegisterStorageRequest)(nil),      // 10: vulcan.control.RegisterStorageRequest
+	(*RegisterStorageResponse)(nil),     // 11: vulcan.control.RegisterStorageResponse
+	(*StorageReport)(nil),               // 12: vulcan.control.StorageReport
+	(*DiskReport)(nil),                  // 13: vulcan.control.DiskReport
+	(*TransferReport)(nil),              // 14: vulcan.control.TransferReport
+	(*HeartbeatRequest)(nil),            // 15: vulcan.control.HeartbeatRequest
+	(*HeartbeatResponse)(nil),           // 16: vulcan.control.HeartbeatResponse
+	(*MetadataHeartbeatRequest)(nil),    // 17: vulcan.control.MetadataHeartbeatRequest
+	(*MetadataDiskReport)(nil),          // 18: vulcan.control.MetadataDiskReport
+	(*GroupReport)(nil),                 // 19: vulcan.control.GroupReport
+	(*GetUsageRequest)(nil),             // 20: vulcan.control.GetUsageRequest
+	(*Usage)(nil),                       // 21: vulcan.control.Usage
+	(*RecordNamesRequest)(nil),          // 22: vulcan.control.RecordNamesRequest
+	(*RecordNamesResponse)(nil),         // 23: vulcan.control.RecordNamesResponse
+	(*ClusterMap)(nil),                  // 24: vulcan.control.ClusterMap
+	(*GCCycle)(nil),                     // 25: vulcan.control.GCCycle
+	(*CertificateRecord)(nil),           // 26: vulcan.control.CertificateRecord
 }
 var file_controlpb_control_proto_depIdxs = []int32{
-	22, // 0: vulcan.control.GetMapResponse.map:type_name -> vulcan.control.ClusterMap
-	22, // 1: vulcan.control.RenewSessionResponse.map:type_name -> vulcan.control.ClusterMap
-	22, // 2: vulcan.control.RegisterStorageResponse.map:type_name -> vulcan.control.ClusterMap
-	12, // 3: vulcan.control.StorageReport.transfers:type_name -> vulcan.control.TransferReport
-	11, // 4: vulcan.control.StorageReport.disks:type_name -> vulcan.control.DiskReport
-	10, // 5: vulcan.control.HeartbeatRequest.report:type_name -> vulcan.control.StorageReport
-	22, // 6: vulcan.control.HeartbeatResponse.map:type_name -> vulcan.control.ClusterMap
-	23, // 7: vulcan.control.HeartbeatResponse.cycle:type_name -> vulcan.control.GCCycle
-	17, // 8: vulcan.control.MetadataHeartbeatRequest.groups:type_name -> vulcan.control.GroupReport
-	16, // 9: vulcan.control.MetadataHeartbeatRequest.disk:type_name -> vulcan.control.MetadataDiskReport
-	24, // 10: vulcan.control.RecordNamesRequest.certificates:type_name -> vulcan.control.CertificateRecord
+	24, // 0: vulcan.control.GetMapResponse.map:type_name -> vulcan.control.ClusterMap
+	24, // 1: vulcan.control.RenewSessionResponse.map:type_name -> vulcan.control.ClusterMap
+	24, // 2: vulcan.control.RegisterStorageResponse.map:type_name -> vulcan.control.ClusterMap
+	14, // 3: vulcan.control.StorageReport.transfers:type_name -> vulcan.control.TransferReport
+	13, // 4: vulcan.control.StorageReport.disks:type_name -> vulcan.control.DiskReport
+	12, // 5: vulcan.control.HeartbeatRequest.report:type_name -> vulcan.control.StorageReport
+	24, // 6: vulcan.control.HeartbeatResponse.map:type_name -> vulcan.control.ClusterMap
+	25, // 7: vulcan.control.HeartbeatResponse.cycle:type_name -> vulcan.control.GCCycle
+	19, // 8: vulcan.control.MetadataHeartbeatRequest.groups:type_name -> vulcan.control.GroupReport
+	18, // 9: vulcan.control.MetadataHeartbeatRequest.disk:type_name -> vulcan.control.MetadataDiskReport
+	26, // 10: vulcan.control.RecordNamesRequest.certificates:type_name -> vulcan.control.CertificateRecord
 	11, // [11:11] is the sub-list for method output_type
 	11, // [11:11] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
@@ -1940,7 +2028,7 @@ func file_controlpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controlpb_control_proto_rawDesc), len(file_controlpb_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -32,6 +32,9 @@ var (
 	ReportClock   = rpc.NewMethod[ReportClockRequest, nodepb.ClockReading](415, "control.ReportClock", allRoles)
 	RelayRenewals = rpc.NewMethod[RelayRenewalsRequest, RelayRenewalsResponse](416, "control.RelayRenewals", pki.RoleMeta)
 
+	CheckSessionFormats = rpc.NewMethod[CheckSessionFormatsRequest, CheckSessionFormatsResponse](
+		418, "control.CheckSessionFormats", pki.RoleMeta)
+
 	GetStatus    = rpc.NewMethod[GetStatusRequest, Status](420, "control.GetStatus", clientRoles)
 	SetNodeState = rpc.NewMethod[SetNodeStateRequest, SetNodeStateResponse](421, "control.SetNodeState", pki.RoleAdmin)
 	RevokeName   = rpc.NewMethod[RevokeNameRequest, RevokeNameResponse](422, "control.RevokeName", pki.RoleAdmin)
