@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"os/exec"
+	"strconv"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -40,6 +41,7 @@ func StartInBackground(ctx context.Context) error {
 	child.Env = append(os.Environ(), backgroundVariable+"=1")
 	child.Stderr, child.ExtraFiles = os.Stderr, []*os.File{writer}
 	child.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	markDescriptorsCloseOnExec()
 	err = child.Start()
 	writer.Close()
 	if err != nil {
@@ -52,6 +54,17 @@ func StartInBackground(ctx context.Context) error {
 		return fmt.Errorf("the background process ended before it was ready: %s", child.ProcessState)
 	}
 	return nil
+}
+
+// markDescriptorsCloseOnExec keeps a child from inheriting the descriptors that this process
+// inherited. A daemon that held its caller's pipe or lock file would block that caller forever.
+func markDescriptorsCloseOnExec() {
+	entries, _ := os.ReadDir("/proc/self/fd") // A mount also starts without /proc.
+	for _, entry := range entries {
+		if descriptor, err := strconv.Atoi(entry.Name()); err == nil && descriptor > unix.Stderr {
+			syscall.CloseOnExec(descriptor)
+		}
+	}
 }
 
 // ReportReady lets the parent's StartInBackground return, if there is one.
@@ -89,7 +102,11 @@ func releaseCapturedStderr() error {
 	logger := exec.Command("logger", "-t", "vulcan")
 	logger.Stdin = reader
 	if err := logger.Start(); err != nil {
-		return err
+		slog.Warn("the log is discarded, because the standard error is captured and logger failed", "error", err)
+		if writer, err = os.OpenFile(os.DevNull, os.O_WRONLY, 0); err != nil {
+			return err
+		}
+		defer writer.Close()
 	}
 	return unix.Dup3(int(writer.Fd()), unix.Stderr, 0)
 }

@@ -82,7 +82,9 @@ func (d *deployment) runMountHelper(configPath, mountPath, options string) {
 	script := "#!/bin/sh\nexec cat >>" + filepath.Join(d.directory, "syslog")
 	require.NoError(d.t, os.WriteFile(filepath.Join(loggerDirectory, "logger"), []byte(script), 0o755))
 	configPath = filepath.Join(d.directory, configPath)
-	helper := exec.Command("../../packaging/mount.vulcan", configPath, mountPath, "-n", "-o", options)
+	// The mount must also release the copy of the captured pipe in descriptor 9.
+	const helperScript = `exec ../../packaging/mount.vulcan "$@" 9>&1`
+	helper := exec.Command("sh", "-c", helperScript, "sh", configPath, mountPath, "-n", "-o", options)
 	helper.Env = append(os.Environ(), "PATH="+loggerDirectory+":"+filepath.Dir(d.executable)+":"+os.Getenv("PATH"))
 	helper.WaitDelay = time.Minute
 	output, err := helper.CombinedOutput()
@@ -116,6 +118,17 @@ func (d *deployment) checkMountHelperOptions(configPath string) {
 	require.NoError(d.t, os.WriteFile(filepath.Join(mountPath, "remounted"), nil, 0o644))
 }
 
+// checkMountWithoutLogger captures the output of a mount that cannot find logger(1).
+func (d *deployment) checkMountWithoutLogger(configPath string) {
+	mountPath := d.t.TempDir()
+	command := exec.Command(d.executable, "mount", "--background", "--config", configPath, mountPath)
+	command.Dir, command.Env, command.WaitDelay = d.directory, []string{"PATH="}, time.Minute
+	output, err := command.CombinedOutput()
+	require.NoError(d.t, fuse.Detach(mountPath), "%s", output)
+	require.NoError(d.t, err, "%s", output)
+	require.Contains(d.t, string(output), "the log is discarded")
+}
+
 func (d *deployment) mountWithHelper(configPath, options string) string {
 	mountPath := d.t.TempDir()
 	d.runMountHelper(configPath, mountPath, options)
@@ -146,6 +159,8 @@ func TestDeployFromNothing(t *testing.T) {
 	require.ErrorIs(t, os.WriteFile(filepath.Join(d.mountWithHelper("compute2/mount.toml", "ro"), "other"), nil, 0o644), syscall.EROFS)
 	d.joinMachine("client", "compute3")
 	d.checkMountHelperOptions("compute3/mount.toml")
+	d.joinMachine("client", "compute4")
+	d.checkMountWithoutLogger("compute4/mount.toml")
 
 	d.runCommand("certificate", "renew", "--config", clientConfig)
 	d.runCommand("certificate", "revoke", "compute1")
