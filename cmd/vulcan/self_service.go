@@ -11,7 +11,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/client"
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
-	"github.com/vulcan-fs/vulcan/internal/tools/selfservice"
+	"github.com/vulcan-fs/vulcan/internal/daemon/selfservice"
 )
 
 const selfServiceHelp = `

@@ -9,10 +9,10 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/heapgoal"
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
+	"github.com/vulcan-fs/vulcan/internal/daemon/selfservice"
 	"github.com/vulcan-fs/vulcan/internal/fsclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse"
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
-	"github.com/vulcan-fs/vulcan/internal/tools/selfservice"
 )
 
 // RunMount serves a mount until it is unmounted. It calls onMounted once the
