@@ -561,9 +561,11 @@ type Link struct {
 	Directory uint64                 `protobuf:"varint,1,opt,name=directory,proto3" json:"directory,omitempty"`
 	Name      []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// The type must be the inode's.
-	Entry         *Entry `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Entry *Entry `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
+	// Optional: the inode's attributes, as in Rename.source_directory_hint.
+	AttributesHint *Attributes `protobuf:"bytes,4,opt,name=attributes_hint,json=attributesHint,proto3" json:"attributes_hint,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Link) Reset() {
@@ -617,6 +619,13 @@ func (x *Link) GetEntry() *Entry {
 	return nil
 }
 
+func (x *Link) GetAttributesHint() *Attributes {
+	if x != nil {
+		return x.AttributesHint
+	}
+	return nil
+}
+
 // Remove is unlink or rmdir. An unlinked inode accepts every call by inode
 // until it is reclaimed, which an epoch pin or a hold prevents.
 type Remove struct {
@@ -625,6 +634,9 @@ type Remove struct {
 	Name      []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// rmdir.
 	IsDirectory bool `protobuf:"varint,3,opt,name=is_directory,json=isDirectory,proto3" json:"is_directory,omitempty"`
+	// Optional: the number of the removed directory, if the client has seen it empty and not
+	// split. It has the effect of Rename.source_directory_hint.
+	EmptyDirectoryHint uint64 `protobuf:"varint,4,opt,name=empty_directory_hint,json=emptyDirectoryHint,proto3" json:"empty_directory_hint,omitempty"`
 	// Optional.
 	Remover       *Remover `protobuf:"bytes,15,opt,name=remover,proto3" json:"remover,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -682,6 +694,13 @@ func (x *Remove) GetIsDirectory() bool {
 	return false
 }
 
+func (x *Remove) GetEmptyDirectoryHint() uint64 {
+	if x != nil {
+		return x.EmptyDirectoryHint
+	}
+	return 0
+}
+
 func (x *Remove) GetRemover() *Remover {
 	if x != nil {
 		return x.Remover
@@ -704,6 +723,11 @@ type Rename struct {
 	// Advances the ctime of a source inode on the destination's shard too. Log
 	// entries of release 0.1.0 lack it.
 	TouchesSource bool `protobuf:"varint,8,opt,name=touches_source,json=touchesSource,proto3" json:"touches_source,omitempty"`
+	// Optional: the attributes of source_directory as last seen. A correct hint saves a round
+	// trip between shards. A wrong one costs an aborted attempt, which may advance timestamps.
+	SourceDirectoryHint *Attributes `protobuf:"bytes,9,opt,name=source_directory_hint,json=sourceDirectoryHint,proto3" json:"source_directory_hint,omitempty"`
+	// Optional: the same for the source, if it is a directory.
+	MovedDirectoryHint *Attributes `protobuf:"bytes,10,opt,name=moved_directory_hint,json=movedDirectoryHint,proto3" json:"moved_directory_hint,omitempty"`
 	// Attributes.partition_of of source_directory.
 	SourcePartitionOf uint64 `protobuf:"varint,50,opt,name=source_partition_of,json=sourcePartitionOf,proto3" json:"source_partition_of,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -794,6 +818,20 @@ func (x *Rename) GetTouchesSource() bool {
 		return x.TouchesSource
 	}
 	return false
+}
+
+func (x *Rename) GetSourceDirectoryHint() *Attributes {
+	if x != nil {
+		return x.SourceDirectoryHint
+	}
+	return nil
+}
+
+func (x *Rename) GetMovedDirectoryHint() *Attributes {
+	if x != nil {
+		return x.MovedDirectoryHint
+	}
+	return nil
 }
 
 func (x *Rename) GetSourcePartitionOf() uint64 {
@@ -1437,16 +1475,18 @@ const file_namespacepb_mutations_proto_rawDesc = "" +
 	"\x06device\x18\x04 \x01(\rR\x06device\x12%\n" +
 	"\x0esymlink_target\x18\x05 \x01(\fR\rsymlinkTarget\x12#\n" +
 	"\ropen_existing\x18\x06 \x01(\bR\fopenExisting\x12\x14\n" +
-	"\x05umask\x18\a \x01(\rR\x05umask\"g\n" +
+	"\x05umask\x18\a \x01(\rR\x05umask\"\xae\x01\n" +
 	"\x04Link\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12-\n" +
-	"\x05entry\x18\x03 \x01(\v2\x17.vulcan.namespace.EntryR\x05entry\"\x92\x01\n" +
+	"\x05entry\x18\x03 \x01(\v2\x17.vulcan.namespace.EntryR\x05entry\x12E\n" +
+	"\x0fattributes_hint\x18\x04 \x01(\v2\x1c.vulcan.namespace.AttributesR\x0eattributesHint\"\xc4\x01\n" +
 	"\x06Remove\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12!\n" +
-	"\fis_directory\x18\x03 \x01(\bR\visDirectory\x123\n" +
-	"\aremover\x18\x0f \x01(\v2\x19.vulcan.namespace.RemoverR\aremover\"\x80\x03\n" +
+	"\fis_directory\x18\x03 \x01(\bR\visDirectory\x120\n" +
+	"\x14empty_directory_hint\x18\x04 \x01(\x04R\x12emptyDirectoryHint\x123\n" +
+	"\aremover\x18\x0f \x01(\v2\x19.vulcan.namespace.RemoverR\aremover\"\xa2\x04\n" +
 	"\x06Rename\x12)\n" +
 	"\x10source_directory\x18\x01 \x01(\x04R\x0fsourceDirectory\x12\x1f\n" +
 	"\vsource_name\x18\x02 \x01(\fR\n" +
@@ -1458,7 +1498,10 @@ const file_namespacepb_mutations_proto_rawDesc = "" +
 	"\bexchange\x18\x06 \x01(\bR\bexchange\x128\n" +
 	"\vsource_hint\x18\a \x01(\v2\x17.vulcan.namespace.EntryR\n" +
 	"sourceHint\x12%\n" +
-	"\x0etouches_source\x18\b \x01(\bR\rtouchesSource\x12.\n" +
+	"\x0etouches_source\x18\b \x01(\bR\rtouchesSource\x12P\n" +
+	"\x15source_directory_hint\x18\t \x01(\v2\x1c.vulcan.namespace.AttributesR\x13sourceDirectoryHint\x12N\n" +
+	"\x14moved_directory_hint\x18\n" +
+	" \x01(\v2\x1c.vulcan.namespace.AttributesR\x12movedDirectoryHint\x12.\n" +
 	"\x13source_partition_of\x182 \x01(\x04R\x11sourcePartitionOf\"c\n" +
 	"\rSetAttributes\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12<\n" +
@@ -1580,20 +1623,23 @@ var file_namespacepb_mutations_proto_depIdxs = []int32{
 	19, // 18: vulcan.namespace.MutateResponse.replaced_attributes:type_name -> vulcan.namespace.Attributes
 	20, // 19: vulcan.namespace.MutateResponse.lease:type_name -> vulcan.namespace.LeaseUpdate
 	18, // 20: vulcan.namespace.Link.entry:type_name -> vulcan.namespace.Entry
-	21, // 21: vulcan.namespace.Remove.remover:type_name -> vulcan.namespace.Remover
-	18, // 22: vulcan.namespace.Rename.source_hint:type_name -> vulcan.namespace.Entry
-	22, // 23: vulcan.namespace.SetAttributes.changes:type_name -> vulcan.namespace.AttributeChanges
-	0,  // 24: vulcan.namespace.Commit.mode:type_name -> vulcan.namespace.CommitMode
-	23, // 25: vulcan.namespace.Commit.extents:type_name -> vulcan.namespace.Extent
-	23, // 26: vulcan.namespace.Commit.merged_extents:type_name -> vulcan.namespace.Extent
-	22, // 27: vulcan.namespace.Commit.changes:type_name -> vulcan.namespace.AttributeChanges
-	10, // 28: vulcan.namespace.UpdateHold.add_blocks:type_name -> vulcan.namespace.StampedBlock
-	24, // 29: vulcan.namespace.SetLock.lock:type_name -> vulcan.namespace.Lock
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	19, // 21: vulcan.namespace.Link.attributes_hint:type_name -> vulcan.namespace.Attributes
+	21, // 22: vulcan.namespace.Remove.remover:type_name -> vulcan.namespace.Remover
+	18, // 23: vulcan.namespace.Rename.source_hint:type_name -> vulcan.namespace.Entry
+	19, // 24: vulcan.namespace.Rename.source_directory_hint:type_name -> vulcan.namespace.Attributes
+	19, // 25: vulcan.namespace.Rename.moved_directory_hint:type_name -> vulcan.namespace.Attributes
+	22, // 26: vulcan.namespace.SetAttributes.changes:type_name -> vulcan.namespace.AttributeChanges
+	0,  // 27: vulcan.namespace.Commit.mode:type_name -> vulcan.namespace.CommitMode
+	23, // 28: vulcan.namespace.Commit.extents:type_name -> vulcan.namespace.Extent
+	23, // 29: vulcan.namespace.Commit.merged_extents:type_name -> vulcan.namespace.Extent
+	22, // 30: vulcan.namespace.Commit.changes:type_name -> vulcan.namespace.AttributeChanges
+	10, // 31: vulcan.namespace.UpdateHold.add_blocks:type_name -> vulcan.namespace.StampedBlock
+	24, // 32: vulcan.namespace.SetLock.lock:type_name -> vulcan.namespace.Lock
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_mutations_proto_init() }

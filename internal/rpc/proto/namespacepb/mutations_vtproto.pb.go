@@ -199,6 +199,7 @@ func (m *Link) CloneVT() *Link {
 	r := new(Link)
 	r.Directory = m.Directory
 	r.Entry = m.Entry.CloneVT()
+	r.AttributesHint = m.AttributesHint.CloneVT()
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -222,6 +223,7 @@ func (m *Remove) CloneVT() *Remove {
 	r := new(Remove)
 	r.Directory = m.Directory
 	r.IsDirectory = m.IsDirectory
+	r.EmptyDirectoryHint = m.EmptyDirectoryHint
 	r.Remover = m.Remover.CloneVT()
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -250,6 +252,8 @@ func (m *Rename) CloneVT() *Rename {
 	r.Exchange = m.Exchange
 	r.SourceHint = m.SourceHint.CloneVT()
 	r.TouchesSource = m.TouchesSource
+	r.SourceDirectoryHint = m.SourceDirectoryHint.CloneVT()
+	r.MovedDirectoryHint = m.MovedDirectoryHint.CloneVT()
 	r.SourcePartitionOf = m.SourcePartitionOf
 	if rhs := m.SourceName; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -856,6 +860,9 @@ func (this *Link) EqualVT(that *Link) bool {
 	if !this.Entry.EqualVT(that.Entry) {
 		return false
 	}
+	if !this.AttributesHint.EqualVT(that.AttributesHint) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -879,6 +886,9 @@ func (this *Remove) EqualVT(that *Remove) bool {
 		return false
 	}
 	if this.IsDirectory != that.IsDirectory {
+		return false
+	}
+	if this.EmptyDirectoryHint != that.EmptyDirectoryHint {
 		return false
 	}
 	if !this.Remover.EqualVT(that.Remover) {
@@ -922,6 +932,12 @@ func (this *Rename) EqualVT(that *Rename) bool {
 		return false
 	}
 	if this.TouchesSource != that.TouchesSource {
+		return false
+	}
+	if !this.SourceDirectoryHint.EqualVT(that.SourceDirectoryHint) {
+		return false
+	}
+	if !this.MovedDirectoryHint.EqualVT(that.MovedDirectoryHint) {
 		return false
 	}
 	if this.SourcePartitionOf != that.SourcePartitionOf {
@@ -1722,6 +1738,16 @@ func (m *Link) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AttributesHint != nil {
+		size, err := m.AttributesHint.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.Entry != nil {
 		size, err := m.Entry.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1787,6 +1813,11 @@ func (m *Remove) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
+	if m.EmptyDirectoryHint != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EmptyDirectoryHint))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.IsDirectory {
 		i--
 		if m.IsDirectory {
@@ -1848,6 +1879,26 @@ func (m *Rename) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.MovedDirectoryHint != nil {
+		size, err := m.MovedDirectoryHint.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x52
+	}
+	if m.SourceDirectoryHint != nil {
+		size, err := m.SourceDirectoryHint.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4a
 	}
 	if m.TouchesSource {
 		i--
@@ -2677,6 +2728,10 @@ func (m *Link) SizeVT() (n int) {
 		l = m.Entry.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.AttributesHint != nil {
+		l = m.AttributesHint.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2696,6 +2751,9 @@ func (m *Remove) SizeVT() (n int) {
 	}
 	if m.IsDirectory {
 		n += 2
+	}
+	if m.EmptyDirectoryHint != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EmptyDirectoryHint))
 	}
 	if m.Remover != nil {
 		l = m.Remover.SizeVT()
@@ -2737,6 +2795,14 @@ func (m *Rename) SizeVT() (n int) {
 	}
 	if m.TouchesSource {
 		n += 2
+	}
+	if m.SourceDirectoryHint != nil {
+		l = m.SourceDirectoryHint.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MovedDirectoryHint != nil {
+		l = m.MovedDirectoryHint.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.SourcePartitionOf != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SourcePartitionOf))
@@ -4229,6 +4295,42 @@ func (m *Link) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AttributesHint", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.AttributesHint == nil {
+				m.AttributesHint = &Attributes{}
+			}
+			if err := m.AttributesHint.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4353,6 +4455,25 @@ func (m *Remove) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDirectory = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EmptyDirectoryHint", wireType)
+			}
+			m.EmptyDirectoryHint = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EmptyDirectoryHint |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Remover", wireType)
@@ -4642,6 +4763,78 @@ func (m *Rename) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TouchesSource = bool(v != 0)
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceDirectoryHint", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SourceDirectoryHint == nil {
+				m.SourceDirectoryHint = &Attributes{}
+			}
+			if err := m.SourceDirectoryHint.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MovedDirectoryHint", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.MovedDirectoryHint == nil {
+				m.MovedDirectoryHint = &Attributes{}
+			}
+			if err := m.MovedDirectoryHint.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SourcePartitionOf", wireType)

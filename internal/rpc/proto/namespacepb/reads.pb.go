@@ -1123,7 +1123,10 @@ type TestLockRequest struct {
 	Inode uint64                 `protobuf:"varint,1,opt,name=inode,proto3" json:"inode,omitempty"`
 	Lock  *Lock                  `protobuf:"bytes,2,opt,name=lock,proto3" json:"lock,omitempty"`
 	// At most 10,000.
-	WaitMs        uint32 `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	WaitMs uint32 `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// Set if the caller will take the lock: how long it has waited in earlier calls. Of such
+	// callers that exclude each other, a release wakes only the one that has waited longest.
+	WaitedMs      *uint64 `protobuf:"varint,4,opt,name=waited_ms,json=waitedMs,proto3,oneof" json:"waited_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1175,6 +1178,13 @@ func (x *TestLockRequest) GetLock() *Lock {
 func (x *TestLockRequest) GetWaitMs() uint32 {
 	if x != nil {
 		return x.WaitMs
+	}
+	return 0
+}
+
+func (x *TestLockRequest) GetWaitedMs() uint64 {
+	if x != nil && x.WaitedMs != nil {
+		return *x.WaitedMs
 	}
 	return 0
 }
@@ -1673,11 +1683,14 @@ const file_namespacepb_reads_proto_rawDesc = "" +
 	"\x11ListXattrsRequest\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\"*\n" +
 	"\x12ListXattrsResponse\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\fR\x05names\"l\n" +
+	"\x05names\x18\x01 \x03(\fR\x05names\"\x9c\x01\n" +
 	"\x0fTestLockRequest\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12*\n" +
 	"\x04lock\x18\x02 \x01(\v2\x16.vulcan.namespace.LockR\x04lock\x12\x17\n" +
-	"\await_ms\x18\x03 \x01(\rR\x06waitMs\"F\n" +
+	"\await_ms\x18\x03 \x01(\rR\x06waitMs\x12 \n" +
+	"\twaited_ms\x18\x04 \x01(\x04H\x00R\bwaitedMs\x88\x01\x01B\f\n" +
+	"\n" +
+	"_waited_ms\"F\n" +
 	"\x10TestLockResponse\x122\n" +
 	"\bconflict\x18\x01 \x01(\v2\x16.vulcan.namespace.LockR\bconflict\"P\n" +
 	"\x13ListVersionsRequest\x12\x14\n" +
@@ -1799,6 +1812,7 @@ func file_namespacepb_reads_proto_init() {
 	}
 	file_namespacepb_leases_proto_init()
 	file_namespacepb_types_proto_init()
+	file_namespacepb_reads_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -406,6 +406,10 @@ func (m *TestLockRequest) CloneVT() *TestLockRequest {
 	r.Inode = m.Inode
 	r.Lock = m.Lock.CloneVT()
 	r.WaitMs = m.WaitMs
+	if rhs := m.WaitedMs; rhs != nil {
+		tmpVal := *rhs
+		r.WaitedMs = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1083,6 +1087,9 @@ func (this *TestLockRequest) EqualVT(that *TestLockRequest) bool {
 		return false
 	}
 	if this.WaitMs != that.WaitMs {
+		return false
+	}
+	if p, q := this.WaitedMs, that.WaitedMs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2382,6 +2389,11 @@ func (m *TestLockRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WaitedMs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.WaitedMs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.WaitMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitMs))
 		i--
@@ -3176,6 +3188,9 @@ func (m *TestLockRequest) SizeVT() (n int) {
 	}
 	if m.WaitMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WaitMs))
+	}
+	if m.WaitedMs != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.WaitedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5912,6 +5927,26 @@ func (m *TestLockRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitedMs", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WaitedMs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -867,6 +867,8 @@ type PrepareRequest struct {
 	ExpectsRefusal bool                `protobuf:"varint,7,opt,name=expects_refusal,json=expectsRefusal,proto3" json:"expects_refusal,omitempty"`
 	Mode           PrepareRequest_Mode `protobuf:"varint,8,opt,name=mode,proto3,enum=vulcan.shard.PrepareRequest_Mode" json:"mode,omitempty"`
 	Predicted      *PrepareResponse    `protobuf:"bytes,9,opt,name=predicted,proto3" json:"predicted,omitempty"`
+	// Format 2: the first step creates an inode, and its slot reserves another number.
+	ReservesInode bool `protobuf:"varint,10,opt,name=reserves_inode,json=reservesInode,proto3" json:"reserves_inode,omitempty"`
 	// That of the mutation. The participant removes it before it logs the request.
 	Lease         *namespacepb.LeaseRequest `protobuf:"bytes,40,opt,name=lease,proto3" json:"lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -966,6 +968,13 @@ func (x *PrepareRequest) GetPredicted() *PrepareResponse {
 	return nil
 }
 
+func (x *PrepareRequest) GetReservesInode() bool {
+	if x != nil {
+		return x.ReservesInode
+	}
+	return false
+}
+
 func (x *PrepareRequest) GetLease() *namespacepb.LeaseRequest {
 	if x != nil {
 		return x.Lease
@@ -983,8 +992,10 @@ type PrepareResponse struct {
 	ActualEntry *namespacepb.Entry `protobuf:"bytes,3,opt,name=actual_entry,json=actualEntry,proto3" json:"actual_entry,omitempty"`
 	// The transaction met one of higher priority, or a prediction failed, so it must abort.
 	MustYield bool `protobuf:"varint,4,opt,name=must_yield,json=mustYield,proto3" json:"must_yield,omitempty"`
-	// In a prediction: the participant's generation.
+	// The participant's generation, if it checked the steps.
 	Generation uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
+	// With reserves_inode: a number that one later staged step may predict for its new inode.
+	ReservedInode uint64 `protobuf:"varint,6,opt,name=reserved_inode,json=reservedInode,proto3" json:"reserved_inode,omitempty"`
 	// Format 2: when the intents were placed.
 	TimeNs        int64 `protobuf:"fixed64,15,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1052,6 +1063,13 @@ func (x *PrepareResponse) GetMustYield() bool {
 func (x *PrepareResponse) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *PrepareResponse) GetReservedInode() uint64 {
+	if x != nil {
+		return x.ReservedInode
 	}
 	return 0
 }
@@ -1474,7 +1492,7 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"P\n" +
 	"\x0fForgetDecisions\x12=\n" +
-	"\ftransactions\x18\x01 \x03(\v2\x19.vulcan.shard.TransactionR\ftransactions\"\x91\x04\n" +
+	"\ftransactions\x18\x01 \x03(\v2\x19.vulcan.shard.TransactionR\ftransactions\"\xb8\x04\n" +
 	"\x0ePrepareRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12;\n" +
 	"\vtransaction\x18\x02 \x01(\v2\x19.vulcan.shard.TransactionR\vtransaction\x12\x14\n" +
@@ -1484,7 +1502,9 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\asession\x18\x06 \x01(\x04R\asession\x12'\n" +
 	"\x0fexpects_refusal\x18\a \x01(\bR\x0eexpectsRefusal\x125\n" +
 	"\x04mode\x18\b \x01(\x0e2!.vulcan.shard.PrepareRequest.ModeR\x04mode\x12;\n" +
-	"\tpredicted\x18\t \x01(\v2\x1d.vulcan.shard.PrepareResponseR\tpredicted\x124\n" +
+	"\tpredicted\x18\t \x01(\v2\x1d.vulcan.shard.PrepareResponseR\tpredicted\x12%\n" +
+	"\x0ereserves_inode\x18\n" +
+	" \x01(\bR\rreservesInode\x124\n" +
 	"\x05lease\x18( \x01(\v2\x1e.vulcan.namespace.LeaseRequestR\x05lease\"M\n" +
 	"\x04Mode\x12\x13\n" +
 	"\x0fMODE_SEQUENTIAL\x10\x00\x12\x10\n" +
@@ -1492,7 +1512,7 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\n" +
 	"MODE_STAGE\x10\x02\x12\x0e\n" +
 	"\n" +
-	"MODE_FENCE\x10\x03\"\xed\x01\n" +
+	"MODE_FENCE\x10\x03\"\x94\x02\n" +
 	"\x0fPrepareResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x120\n" +
 	"\x05steps\x18\x02 \x03(\v2\x1a.vulcan.shard.PreparedStepR\x05steps\x12:\n" +
@@ -1501,7 +1521,8 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"must_yield\x18\x04 \x01(\bR\tmustYield\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x05 \x01(\x04R\n" +
-	"generation\x12\x17\n" +
+	"generation\x12%\n" +
+	"\x0ereserved_inode\x18\x06 \x01(\x04R\rreservedInode\x12\x17\n" +
 	"\atime_ns\x18\x0f \x01(\x10R\x06timeNs\"\\\n" +
 	"\x0eResolveRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x124\n" +

@@ -372,6 +372,7 @@ func (m *PrepareRequest) CloneVT() *PrepareRequest {
 	r.ExpectsRefusal = m.ExpectsRefusal
 	r.Mode = m.Mode
 	r.Predicted = m.Predicted.CloneVT()
+	r.ReservesInode = m.ReservesInode
 	r.Lease = m.Lease.CloneVT()
 	if rhs := m.Steps; rhs != nil {
 		tmpContainer := make([]*Step, len(rhs))
@@ -400,6 +401,7 @@ func (m *PrepareResponse) CloneVT() *PrepareResponse {
 	r.ActualEntry = m.ActualEntry.CloneVT()
 	r.MustYield = m.MustYield
 	r.Generation = m.Generation
+	r.ReservedInode = m.ReservedInode
 	r.TimeNs = m.TimeNs
 	if rhs := m.Steps; rhs != nil {
 		tmpContainer := make([]*PreparedStep, len(rhs))
@@ -1250,6 +1252,9 @@ func (this *PrepareRequest) EqualVT(that *PrepareRequest) bool {
 	if !this.Predicted.EqualVT(that.Predicted) {
 		return false
 	}
+	if this.ReservesInode != that.ReservesInode {
+		return false
+	}
 	if !this.Lease.EqualVT(that.Lease) {
 		return false
 	}
@@ -1296,6 +1301,9 @@ func (this *PrepareResponse) EqualVT(that *PrepareResponse) bool {
 		return false
 	}
 	if this.Generation != that.Generation {
+		return false
+	}
+	if this.ReservedInode != that.ReservedInode {
 		return false
 	}
 	if this.TimeNs != that.TimeNs {
@@ -2328,6 +2336,16 @@ func (m *PrepareRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.ReservesInode {
+		i--
+		if m.ReservesInode {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Predicted != nil {
 		size, err := m.Predicted.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2438,6 +2456,11 @@ func (m *PrepareResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TimeNs))
 		i--
 		dAtA[i] = 0x79
+	}
+	if m.ReservedInode != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReservedInode))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Generation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
@@ -3208,6 +3231,9 @@ func (m *PrepareRequest) SizeVT() (n int) {
 		l = m.Predicted.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ReservesInode {
+		n += 2
+	}
 	if m.Lease != nil {
 		l = m.Lease.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3240,6 +3266,9 @@ func (m *PrepareResponse) SizeVT() (n int) {
 	}
 	if m.Generation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Generation))
+	}
+	if m.ReservedInode != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReservedInode))
 	}
 	if m.TimeNs != 0 {
 		n += 9
@@ -5494,6 +5523,26 @@ func (m *PrepareRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservesInode", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReservesInode = bool(v != 0)
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Lease", wireType)
@@ -5705,6 +5754,25 @@ func (m *PrepareResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Generation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservedInode", wireType)
+			}
+			m.ReservedInode = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReservedInode |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

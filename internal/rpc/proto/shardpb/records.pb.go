@@ -266,11 +266,13 @@ func (x *LongLeases) GetIsGranting() bool {
 type SlotRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The counter of the last inode number allocated in the slot.
-	LastCounter   uint64 `protobuf:"varint,1,opt,name=last_counter,json=lastCounter,proto3" json:"last_counter,omitempty"`
-	UsedBytes     int64  `protobuf:"varint,2,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
-	UsedInodes    int64  `protobuf:"varint,3,opt,name=used_inodes,json=usedInodes,proto3" json:"used_inodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastCounter uint64 `protobuf:"varint,1,opt,name=last_counter,json=lastCounter,proto3" json:"last_counter,omitempty"`
+	UsedBytes   int64  `protobuf:"varint,2,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	UsedInodes  int64  `protobuf:"varint,3,opt,name=used_inodes,json=usedInodes,proto3" json:"used_inodes,omitempty"`
+	// The unused numbers that coordinators have reserved, oldest first.
+	ReservedInodes []uint64 `protobuf:"varint,4,rep,packed,name=reserved_inodes,json=reservedInodes,proto3" json:"reserved_inodes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SlotRecord) Reset() {
@@ -322,6 +324,13 @@ func (x *SlotRecord) GetUsedInodes() int64 {
 		return x.UsedInodes
 	}
 	return 0
+}
+
+func (x *SlotRecord) GetReservedInodes() []uint64 {
+	if x != nil {
+		return x.ReservedInodes
+	}
+	return nil
 }
 
 type InodeRecord struct {
@@ -2012,7 +2021,14 @@ type PreparedStep struct {
 	// Of the step's inode or directory, as it will be if the transaction commits.
 	State *namespacepb.InodeState `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	// If set, the transaction cannot commit.
-	Failure       *Failure `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	Failure *Failure `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	// The remaining fields belong to format 2.
+	// MoveDirectory: the directory has no subdirectory, and gains none while it has the intent.
+	IsLeaf bool `protobuf:"varint,4,opt,name=is_leaf,json=isLeaf,proto3" json:"is_leaf,omitempty"`
+	// MoveDirectory: the move_count of new_parent when the coordinator walked its ancestors.
+	NewParentMoveCount *uint64 `protobuf:"varint,5,opt,name=new_parent_move_count,json=newParentMoveCount,proto3,oneof" json:"new_parent_move_count,omitempty"`
+	// CreateInode: the number in state is a reserved one.
+	IsReserved    bool `protobuf:"varint,6,opt,name=is_reserved,json=isReserved,proto3" json:"is_reserved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2066,6 +2082,27 @@ func (x *PreparedStep) GetFailure() *Failure {
 		return x.Failure
 	}
 	return nil
+}
+
+func (x *PreparedStep) GetIsLeaf() bool {
+	if x != nil {
+		return x.IsLeaf
+	}
+	return false
+}
+
+func (x *PreparedStep) GetNewParentMoveCount() uint64 {
+	if x != nil && x.NewParentMoveCount != nil {
+		return *x.NewParentMoveCount
+	}
+	return 0
+}
+
+func (x *PreparedStep) GetIsReserved() bool {
+	if x != nil {
+		return x.IsReserved
+	}
+	return false
 }
 
 // IntentRecord holds the steps of one Prepare call until they are resolved.
@@ -2371,14 +2408,15 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\vduration_ns\x18\x02 \x01(\x03R\n" +
 	"durationNs\x12\x1f\n" +
 	"\vis_granting\x18\x03 \x01(\bR\n" +
-	"isGranting\"o\n" +
+	"isGranting\"\x98\x01\n" +
 	"\n" +
 	"SlotRecord\x12!\n" +
 	"\flast_counter\x18\x01 \x01(\x04R\vlastCounter\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18\x02 \x01(\x03R\tusedBytes\x12\x1f\n" +
 	"\vused_inodes\x18\x03 \x01(\x03R\n" +
-	"usedInodes\"\xb9\a\n" +
+	"usedInodes\x12'\n" +
+	"\x0freserved_inodes\x18\x04 \x03(\x04R\x0ereservedInodes\"\xb9\a\n" +
 	"\vInodeRecord\x12<\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x1c.vulcan.namespace.AttributesR\n" +
@@ -2529,11 +2567,16 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\rMoveDirectory\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x1d\n" +
 	"\n" +
-	"new_parent\x18\x02 \x01(\x04R\tnewParent\"\x9b\x01\n" +
+	"new_parent\x18\x02 \x01(\x04R\tnewParent\"\xa7\x02\n" +
 	"\fPreparedStep\x12&\n" +
 	"\x04step\x18\x01 \x01(\v2\x12.vulcan.shard.StepR\x04step\x122\n" +
 	"\x05state\x18\x02 \x01(\v2\x1c.vulcan.namespace.InodeStateR\x05state\x12/\n" +
-	"\afailure\x18\x03 \x01(\v2\x15.vulcan.shard.FailureR\afailure\"\xad\x02\n" +
+	"\afailure\x18\x03 \x01(\v2\x15.vulcan.shard.FailureR\afailure\x12\x17\n" +
+	"\ais_leaf\x18\x04 \x01(\bR\x06isLeaf\x126\n" +
+	"\x15new_parent_move_count\x18\x05 \x01(\x04H\x00R\x12newParentMoveCount\x88\x01\x01\x12\x1f\n" +
+	"\vis_reserved\x18\x06 \x01(\bR\n" +
+	"isReservedB\x18\n" +
+	"\x16_new_parent_move_count\"\xad\x02\n" +
 	"\fIntentRecord\x12;\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x19.vulcan.shard.TransactionR\vtransaction\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12\x14\n" +
@@ -2668,6 +2711,7 @@ func file_shardpb_records_proto_init() {
 		(*Step_CheckOwner)(nil),
 		(*Step_UpdatePartition)(nil),
 	}
+	file_shardpb_records_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

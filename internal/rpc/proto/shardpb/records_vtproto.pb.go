@@ -94,6 +94,11 @@ func (m *SlotRecord) CloneVT() *SlotRecord {
 	r.LastCounter = m.LastCounter
 	r.UsedBytes = m.UsedBytes
 	r.UsedInodes = m.UsedInodes
+	if rhs := m.ReservedInodes; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ReservedInodes = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -672,6 +677,12 @@ func (m *PreparedStep) CloneVT() *PreparedStep {
 	r.Step = m.Step.CloneVT()
 	r.State = m.State.CloneVT()
 	r.Failure = m.Failure.CloneVT()
+	r.IsLeaf = m.IsLeaf
+	r.IsReserved = m.IsReserved
+	if rhs := m.NewParentMoveCount; rhs != nil {
+		tmpVal := *rhs
+		r.NewParentMoveCount = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -896,6 +907,15 @@ func (this *SlotRecord) EqualVT(that *SlotRecord) bool {
 	}
 	if this.UsedInodes != that.UsedInodes {
 		return false
+	}
+	if len(this.ReservedInodes) != len(that.ReservedInodes) {
+		return false
+	}
+	for i, vx := range this.ReservedInodes {
+		vy := that.ReservedInodes[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1813,6 +1833,15 @@ func (this *PreparedStep) EqualVT(that *PreparedStep) bool {
 	if !this.Failure.EqualVT(that.Failure) {
 		return false
 	}
+	if this.IsLeaf != that.IsLeaf {
+		return false
+	}
+	if p, q := this.NewParentMoveCount, that.NewParentMoveCount; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.IsReserved != that.IsReserved {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2188,6 +2217,26 @@ func (m *SlotRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ReservedInodes) > 0 {
+		var pksize2 int
+		for _, num := range m.ReservedInodes {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.ReservedInodes {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x22
 	}
 	if m.UsedInodes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UsedInodes))
@@ -3706,6 +3755,31 @@ func (m *PreparedStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsReserved {
+		i--
+		if m.IsReserved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.NewParentMoveCount != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.NewParentMoveCount))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.IsLeaf {
+		i--
+		if m.IsLeaf {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Failure != nil {
 		size, err := m.Failure.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4074,6 +4148,13 @@ func (m *SlotRecord) SizeVT() (n int) {
 	}
 	if m.UsedInodes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UsedInodes))
+	}
+	if len(m.ReservedInodes) > 0 {
+		l = 0
+		for _, e := range m.ReservedInodes {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4721,6 +4802,15 @@ func (m *PreparedStep) SizeVT() (n int) {
 	if m.Failure != nil {
 		l = m.Failure.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsLeaf {
+		n += 2
+	}
+	if m.NewParentMoveCount != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.NewParentMoveCount))
+	}
+	if m.IsReserved {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5437,6 +5527,82 @@ func (m *SlotRecord) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 4:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.ReservedInodes = append(m.ReservedInodes, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.ReservedInodes) == 0 {
+					m.ReservedInodes = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.ReservedInodes = append(m.ReservedInodes, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservedInodes", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -9171,6 +9337,66 @@ func (m *PreparedStep) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLeaf", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLeaf = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewParentMoveCount", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NewParentMoveCount = &v
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReserved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReserved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
