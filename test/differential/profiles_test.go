@@ -37,7 +37,7 @@ func (g generator) generateOneDescriptor() program {
 		steps = append(steps,
 			newStep(call{Name: "close-all"}, call{Name: "open", Flags: g.drawOpenFlags()}),
 			newStep(call{Name: "dup", Flags: 1}))
-		steps = append(steps, g.drawDescriptorSteps(stepCount/2, 2)...)
+		steps = append(steps, g.drawDescriptorSteps(stepCount/2, 2, g.drawBoolean(50))...)
 		if g.drawBoolean(50) {
 			steps = append(steps, newStep(listFinalCalls()...))
 		}
@@ -45,7 +45,9 @@ func (g generator) generateOneDescriptor() program {
 	return steps
 }
 
-func (g generator) drawDescriptorSteps(count, maxForkDepth int) (steps program) {
+// drawDescriptorSteps makes children unmap the file if usesLocks is set. Linux can remove the mappings
+// of a process after wait has returned, and until then they keep the description's locks, on any file system.
+func (g generator) drawDescriptorSteps(count, maxForkDepth int, usesLocks bool) (steps program) {
 	isMapped := g.drawBoolean(50)
 	if isMapped {
 		steps = program{newStep(call{Name: "mmap", Flags: chooseOne(g, readWrite, readWrite, unix.PROT_READ)})}
@@ -54,7 +56,13 @@ func (g generator) drawDescriptorSteps(count, maxForkDepth int) (steps program) 
 		slot := g.IntN(2)
 		switch {
 		case maxForkDepth > 0 && g.drawBoolean(5):
-			return newStep(newFork(g.drawDescriptorSteps(g.IntN(5), maxForkDepth-1)...))
+			child := g.drawDescriptorSteps(g.IntN(5), maxForkDepth-1, usesLocks)
+			if usesLocks {
+				child = append(child, newRequiredStep(call{Name: "munmap"}))
+			}
+			return newStep(newFork(child...))
+		case usesLocks && g.drawBoolean(10):
+			return newStep(g.drawLockCall(slot))
 		case isMapped && g.drawBoolean(35):
 			return newStep(g.drawRangeCall(0, "load", "load", "store", "store", "store", "msync", "mmap-private"))
 		case g.drawBoolean(70):
@@ -67,7 +75,6 @@ func (g generator) drawDescriptorSteps(count, maxForkDepth int) (steps program) 
 			call{Name: chooseOne(g, "close", "close", "unlink"), Slot: slot},
 			call{Name: "fsync", Slot: slot},
 			call{Name: "F_SETFL", Slot: slot, Flags: chooseOne(g, 0, unix.O_APPEND)},
-			g.drawLockCall(slot),
 		))
 	})...)
 }
