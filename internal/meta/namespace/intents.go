@@ -27,9 +27,16 @@ func (e *execution) prepare(request *shardpb.PrepareRequest) error {
 	if e.result.Prepare = response; err != nil || response.ActualEntry != nil || e.isPreview() {
 		return err
 	}
-	if request.Mode == shardpb.PrepareRequest_MODE_STAGE && !e.isAsPredicted(response, request.Predicted) {
-		e.result.Prepare = &shardpb.PrepareResponse{MustYield: true}
-		return nil
+	if request.Mode == shardpb.PrepareRequest_MODE_STAGE {
+		if isAccepted, err := e.acceptPrediction(response, request.Predicted); !isAccepted {
+			e.result.Prepare = &shardpb.PrepareResponse{MustYield: true, Generation: e.shard.Generation}
+			return err
+		}
+	}
+	if request.ReservesInode && response.Steps[0].Failure == nil {
+		if response.ReservedInode, err = e.reserveInode(request.Steps[0].GetSlot()); err != nil {
+			return err
+		}
 	}
 	response.Index, response.TimeNs = e.index, e.getHistoryTime()
 	return e.placeIntents(&shardpb.IntentRecord{Transaction: request.Transaction, Round: request.Round, Index: e.index, Steps: response.Steps})
@@ -52,7 +59,10 @@ func (e *execution) checkSteps(steps []*shardpb.Step) (*shardpb.PrepareResponse,
 		if err != nil {
 			return nil, err
 		}
-		response.Steps = append(response.Steps, &shardpb.PreparedStep{Step: step, State: &namespacepb.InodeState{Attributes: attributes}})
+		response.Steps = append(response.Steps, &shardpb.PreparedStep{
+			Step: step, State: &namespacepb.InodeState{Attributes: attributes},
+			IsLeaf: e.isLeafMove(step.GetMoveDirectory(), attributes),
+		})
 	}
 	return response, nil
 }
@@ -63,7 +73,7 @@ func (e *execution) placeIntents(intent *shardpb.IntentRecord) error {
 		if prepared.Failure != nil {
 			continue
 		}
-		inode, err := e.beginStep(prepared.Step, intent.Transaction)
+		inode, err := e.beginPreparedStep(prepared, intent.Transaction)
 		if err != nil {
 			return err
 		}

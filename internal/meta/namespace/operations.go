@@ -70,6 +70,12 @@ func (e *execution) create(create *namespacepb.Create) (*namespacepb.MutateRespo
 	if !e.caller.ToCredentials().MayCreate(create.Mode) && e.isAtLeast(version.Format2) {
 		return nil, fserr.FromErrno(syscall.EPERM)
 	}
+	if e.plan.mutation.Staging != nil {
+		// The participant would probably refuse, after this shard has changed the directory's mtime.
+		if err := e.checkQuota(directory.Attributes.Project, 0, 1); err != nil {
+			return nil, err
+		}
+	}
 	created, err := e.addStep(&shardpb.Step{Action: &shardpb.Step_CreateInode{CreateInode: e.describeNewInode(directory, create)}})
 	if err != nil {
 		return nil, err

@@ -1,6 +1,8 @@
 package namespace
 
 import (
+	"cmp"
+
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/base/version"
@@ -79,7 +81,8 @@ func (e *execution) splitDirectory(split *shardpb.SplitDirectory) error {
 		return fserr.New(fserr.Conflict, "directory %d with %d entries cannot be split",
 			split.Directory, directory.EntryCount)
 	}
-	if err := checkIntent(directory.RemoveIntent); err != nil {
+	// A directory that is moving as a leaf must not gain subdirectories in its partitions.
+	if err := checkIntent(cmp.Or(directory.RemoveIntent, directory.MoveIntent)); err != nil {
 		return err
 	}
 	attributes, layout := directory.Attributes, &namespacepb.PartitionLayout{Directory: split.Directory}

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"slices"
 	"syscall"
 
@@ -32,7 +33,7 @@ func (e *execution) addStep(step *shardpb.Step) (*namespacepb.Attributes, error)
 	for _, prepared := range e.plan.mutation.Prepared {
 		if prepared.Step.EqualVT(step) {
 			e.plan.usedCount++
-			return prepared.State.GetAttributes(), prepared.Failure.ToError()
+			return prepared.State.GetAttributes(), cmp.Or(prepared.Failure.ToError(), e.checkWalkIsCurrent(prepared))
 		}
 	}
 	isLocal := e.shard.OwnsSlot(step.GetSlot())
@@ -52,8 +53,12 @@ func (e *execution) addStep(step *shardpb.Step) (*namespacepb.Attributes, error)
 
 // checkMoveLocally walks the ancestors of the move's destination (N4), and
 // reports whether all are on this shard. If not, the move needs an intent, and
-// the coordinator walks them.
+// the coordinator walks them. A leaf needs no walk.
 func (e *execution) checkMoveLocally(move *shardpb.MoveDirectory) (isComplete bool, err error) {
+	moved, err := e.getInode(ids.Inode(move.Directory))
+	if ignoreReclaimed(err) != nil || e.isLeafMove(move, moved.GetAttributes()) {
+		return err == nil, err
+	}
 	ancestor := ids.Inode(move.NewParent)
 	for range MaxDirectoryDepth {
 		switch {

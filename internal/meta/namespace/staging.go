@@ -12,8 +12,8 @@ import (
 )
 
 // A staged mutation logs its decider's part and its one participant's part in
-// parallel (N3). The decider plans with steps that the participant has only
-// predicted, and places intents for its own steps instead of applying them. The
+// parallel (N3). The decider plans with a prediction of the participant's
+// steps, and places intents for its own steps instead of applying them. The
 // participant places its intents only if the prediction still holds. Once both
 // have, the coordinator may answer, so a later Decide entry has to commit; package
 // txn has the rules for that entry.
@@ -73,12 +73,11 @@ func (e *execution) settleStagedResult(intent *shardpb.IntentRecord, prepared *s
 		return err
 	}
 	if prepared.GetIndex() != 0 {
-		// A removal is the only staged mutation that leaves the decider's entry absent.
-		isRemoval := !slices.ContainsFunc(intent.Steps, func(step *shardpb.PreparedStep) bool {
-			return step.Step.GetReplaceEntry().GetNewEntry() != nil
-		})
-		stored.Intent = nil
-		CompleteStagedResponse(stored.Response, prepared, isRemoval && e.isAtLeast(version.Format2))
+		if stored.Intent = nil; e.isAtLeast(version.Format2) {
+			CompleteStagedResponse(stored.Response, prepared)
+		} else {
+			stored.Response.SourceDirectory = prepared.GetFirstAttributes()
+		}
 	} else {
 		superseded := fserr.New(fserr.Conflict, "the mutation was superseded by sequence %d", stored.Sequence)
 		stored = &shardpb.ChannelRecord{Sequence: stored.Sequence - 1, Failure: shardpb.NewFailure(superseded)}
@@ -86,26 +85,46 @@ func (e *execution) settleStagedResult(intent *shardpb.IntentRecord, prepared *s
 	return writeRecord(e.batch, e.makeChannelKey(channel), stored)
 }
 
-// CompleteStagedResponse adds what the participant changed to the decider's response: the inode of a
-// removal, or the source directory of a rename.
-func CompleteStagedResponse(response *namespacepb.MutateResponse, prepared *shardpb.PrepareResponse, isRemoval bool) {
-	if attributes := prepared.GetFirstAttributes(); !isRemoval {
-		response.SourceDirectory = attributes
-	} else if attributes != nil {
-		response.State = &namespacepb.InodeState{Attributes: attributes}
+// CompleteStagedResponse adds what the participant changed to the decider's response.
+func CompleteStagedResponse(response *namespacepb.MutateResponse, prepared *shardpb.PrepareResponse) {
+	for _, step := range prepared.Steps {
+		switch attributes := step.State.GetAttributes(); {
+		case step.Step.GetReplaceEntry() != nil:
+			response.SourceDirectory = attributes
+		case attributes.GetInode() == response.Entry.GetInode():
+			response.State = step.State
+		case attributes.GetInode() == response.Replaced.GetInode():
+			response.ReplacedAttributes = attributes
+		}
 	}
 }
 
-// isAsPredicted reports whether the decider's plan would have been the same with
-// the checked steps as with the predicted ones.
-func (e *execution) isAsPredicted(checked, predicted *shardpb.PrepareResponse) bool {
-	actual, expected := checked.GetFirstAttributes(), predicted.GetFirstAttributes()
-	if checked.Steps[0].Step.GetRemoveDirectory() != 0 && actual.IsPartitioned() {
-		// The decider must plan the removal of the directory together with all its partitions.
-		return false
+// CanStageSteps reports whether a participant's checked steps succeed, and need nothing further:
+// neither a walk of ancestors nor the removal of partitions.
+func CanStageSteps(checked []*shardpb.PreparedStep) bool {
+	return !slices.ContainsFunc(checked, func(step *shardpb.PreparedStep) bool {
+		return step.Failure != nil || step.Step.GetMoveDirectory() != nil && !step.IsLeaf ||
+			step.Step.GetRemoveDirectory() != 0 && step.State.GetAttributes().IsPartitioned()
+	})
+}
+
+// acceptPrediction reports whether the decider's plan holds with the checked steps in place of the
+// predicted ones. If so, a step that creates an inode gets the predicted number.
+func (e *execution) acceptPrediction(checked, predicted *shardpb.PrepareResponse) (bool, error) {
+	if predicted.Generation != e.shard.Generation || !CanStageSteps(checked.Steps) ||
+		!slices.EqualFunc(checked.Steps, predicted.Steps, hasPredictedAttributes) {
+		return false, nil
 	}
-	return predicted.Generation == e.shard.Generation && checked.Steps[0].Failure == nil &&
-		actual.Mode == expected.Mode && actual.Uid == expected.Uid && actual.Project == expected.Project
+	if first := checked.Steps[0]; first.Step.GetCreateInode() != nil {
+		return e.useReservedInode(first, predicted.GetFirstAttributes().GetInode())
+	}
+	return true, nil
+}
+
+func hasPredictedAttributes(checked, predicted *shardpb.PreparedStep) bool {
+	actual, expected := checked.State.GetAttributes(), predicted.State.GetAttributes()
+	return expected == nil || actual.Mode == expected.Mode && actual.Uid == expected.Uid &&
+		actual.Project == expected.Project && actual.PartitionOf == expected.PartitionOf
 }
 
 // fencePrediction makes a participant that has no intent of a staged transaction
@@ -123,7 +142,7 @@ type StagedView struct {
 	Changes  map[shardpb.TransactionID]StagedChange
 }
 
-// StagedChange is the effect of a staged mutation on its one entry in the decider's shard.
+// StagedChange is the effect of a staged mutation on its entries in the decider's shard.
 type StagedChange struct {
 	HasTakenEffect bool
 	// NewEntry is nil for a removal.
@@ -140,6 +159,10 @@ func (r Reader) WithStagedView(view StagedView) Reader {
 func (view StagedView) resolveEntry(stored *shardpb.EntryRecord) (entry *namespacepb.Entry, blocker *shardpb.Transaction) {
 	if stored.Intent != nil {
 		if change, isKnown := view.Changes[stored.Intent.GetID()]; change.HasTakenEffect {
+			if stored.Entry.EqualVT(change.NewEntry) {
+				// The name is the source of a rename.
+				return nil, nil
+			}
 			return change.NewEntry, nil
 		} else if isKnown {
 			return stored.Entry, nil

@@ -76,6 +76,9 @@ func (e *execution) checkReplaceEntry(directory *shardpb.InodeRecord, replace *s
 	if err := checkIntent(directory.RemoveIntent); err != nil {
 		return err
 	}
+	if err := e.checkNewSubdirectory(directory, replace); err != nil {
+		return err
+	}
 	actual, err := e.getEntry(directory, replace.Name)
 	// Only the deciding shard creates names, so a prepared step needs an entry.
 	mustExist := replace.OldEntry != nil || e.plan.mutation == nil

@@ -31,13 +31,15 @@ type Workload struct {
 	directories []uint64
 	entries     []*namespacepb.Entry
 	history     []porcupine.Operation
+	// targets has the entry that each name received last. It may have been removed since.
+	targets map[entryName]*namespacepb.Entry
 	// eventCount orders the calls and returns.
 	eventCount int64
 }
 
 // NewWorkload returns a workload for an empty namespace.
 func NewWorkload(random *rand.Rand) *Workload {
-	return &Workload{random: random, directories: []uint64{Root}}
+	return &Workload{random: random, directories: []uint64{Root}, targets: make(map[entryName]*namespacepb.Entry)}
 }
 
 // CheckHistory returns an error unless the history is linearizable. The error
@@ -130,10 +132,14 @@ func (w *Workload) mutate(caller Caller, request *namespacepb.MutateRequest) out
 	if request.GetCreate().GetMode() == syscall.S_IFDIR {
 		directorySlot = new(w.random.Uint32N(8))
 	}
+	if w.random.IntN(3) > 0 {
+		w.addHints(request)
+	}
 	response, err := caller.Send(request, directorySlot)
 	if err != nil {
 		return outcome{err: err}
 	}
+	w.recordTarget(request, response.Entry)
 	if request.GetCreate() != nil {
 		if w.entries = append(w.entries, response.Entry); response.Entry.IsDirectory() {
 			w.directories = append(w.directories, response.Entry.Inode)

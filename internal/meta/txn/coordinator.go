@@ -188,6 +188,7 @@ func (c *coordinator) newPrepareRequest(steps []*shardpb.Step) (*shardpb.Prepare
 	return &shardpb.PrepareRequest{
 		Group: uint32(group), Transaction: c.mutation.Transaction, Round: uint32(len(c.participants)), Steps: steps,
 		Caller: c.request.Caller, Session: c.request.Id.GetSession(),
+		ReservesInode: c.request.GetCreate() != nil && c.hasFormat2(),
 	}, nil
 }
 
@@ -199,7 +200,7 @@ func (c *coordinator) prepareSteps(ctx context.Context, steps []*shardpb.Step, e
 	}
 	request.ExpectsRefusal = expectsRefusal
 	c.participants = append(c.participants, ids.GroupID(request.Group))
-	response, err := c.options.Peers.Prepare(ctx, request)
+	response, err := c.sendPrepare(ctx, request)
 	switch {
 	case err != nil:
 		return asUnavailable(err)
@@ -216,7 +217,7 @@ func (c *coordinator) prepareSteps(ctx context.Context, steps []*shardpb.Step, e
 	c.mutation.ExpectsRefusal = c.mutation.ExpectsRefusal || expectsRefusal
 	c.mutation.Intents = append(c.mutation.Intents, &shardpb.IntentID{Group: request.Group, Index: response.Index})
 	for _, prepared := range response.Steps {
-		if move := prepared.Step.GetMoveDirectory(); move != nil && prepared.Failure == nil {
+		if move := prepared.Step.GetMoveDirectory(); move != nil && prepared.Failure == nil && !prepared.IsLeaf {
 			if prepared, err = c.checkMove(ctx, prepared, move); err != nil {
 				return err
 			}
@@ -258,8 +259,16 @@ func asUnavailable(err error) error {
 // the directory under itself (N4).
 func (c *coordinator) checkMove(ctx context.Context, prepared *shardpb.PreparedStep, move *shardpb.MoveDirectory) (*shardpb.PreparedStep, error) {
 	path, errno, err := c.walkAncestors(ctx, move)
-	if err != nil || errno == 0 {
-		return prepared, err
+	if err != nil {
+		return nil, err
+	}
+	if errno == 0 {
+		// A participant on this node shares prepared with its intent record.
+		walked := &shardpb.PreparedStep{Step: prepared.Step, State: prepared.State}
+		if len(path) > 0 {
+			walked.NewParentMoveCount = &path[0].MoveCount
+		}
+		return walked, nil
 	}
 	// The pointers were read at different times. If none has changed since,
 	// they all held at once, when the first walk ended.

@@ -4,8 +4,8 @@
 // The leader of the shard that a mutation is sent to is its coordinator and its
 // decider. It asks the state machine which steps belong to other shards, places
 // intents for them there, and proposes the mutation: that one log entry commits
-// the transaction and applies the decider's own part. A removal or a file's rename
-// logs both parts in parallel instead, and its commit afterwards. The invariants:
+// the transaction and applies the decider's own part. Most mutations of two shards
+// log both parts in parallel instead, and its commit afterwards. The invariants:
 //
 //   - An intent is committed only if a decision in the decider's log lists it.
 //   - An intent is aborted only if its transaction can never commit: its
@@ -14,6 +14,7 @@
 //     priority, and otherwise restarts with its priority, so none deadlocks or starves.
 //   - A directory move walks its destination's ancestors after its own intent is
 //     in place, so of the moves that would close a cycle the last sees another.
+//     A directory without subdirectories needs no walk (namespace.IsLeafMove).
 //
 // Safety rests on the logs alone: a coordinator may vanish at any point.
 // The package starts no goroutine and reads no clock except through its
@@ -28,6 +29,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
@@ -91,6 +93,7 @@ type Driver struct {
 		attempts map[shardpb.TransactionID]attemptState
 		// stagedChanges is namespace.StagedView.Changes for the active attempts.
 		stagedChanges map[shardpb.TransactionID]namespace.StagedChange
+		participants  map[ids.GroupID]participantState
 	}
 
 	// seenBefore belongs to Recover: the intents and decisions of its last pass.
@@ -112,7 +115,13 @@ func NewDriver(options Options) *Driver {
 	driver := &Driver{options: options}
 	driver.mu.attempts = make(map[shardpb.TransactionID]attemptState)
 	driver.mu.stagedChanges = make(map[shardpb.TransactionID]namespace.StagedChange)
+	driver.mu.participants = make(map[ids.GroupID]participantState)
 	return driver
+}
+
+// hasFormat2 implies that every server understands the requests of that format.
+func (d *Driver) hasFormat2() bool {
+	return d.options.Machine.GetFormat() >= version.Format2
 }
 
 func (d *Driver) getAttemptState(transaction *shardpb.Transaction) attemptState {

@@ -12,7 +12,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
-// A removal or a file's rename that spans two shards is staged: both shards log their
+// A mutation that spans two shards is staged if possible: both shards log their
 // intents in parallel, and the call returns after the latency of one commit. The
 // decider's Decide entry follows.
 //
@@ -23,17 +23,24 @@ import (
 //   - Neither part waits for another transaction. If one is refused, the mutation
 //     starts over as a sequential transaction, which also chooses any error.
 
-// canStage reports whether result lacks only the source entry of a file's rename,
-// or the inode of a removal.
+// canStage reports whether result lacks only steps that one other shard may be able to stage.
 func (c *coordinator) canStage(result *namespace.Result) bool {
-	if c.isSequential || c.mutation.Transaction != nil || result.ExpectsRefusal || len(result.MissingSteps) != 1 {
+	steps, rename := result.MissingSteps, c.request.GetRename()
+	if c.isSequential || c.mutation.Transaction != nil || result.ExpectsRefusal || len(steps) == 0 ||
+		rename.GetExchange() || c.split != nil || c.request.GetSetAttributes() != nil {
 		return false
 	}
-	if rename := c.request.GetRename(); rename != nil {
-		source := result.MissingSteps[0].GetReplaceEntry()
-		return !rename.Exchange && source != nil && !source.OldEntry.IsDirectory()
+	if !c.hasFormat2() {
+		// Release 0.3.0 stages only the inode of a removal, and the source entry of a file's rename.
+		source := steps[0].GetReplaceEntry()
+		return len(steps) == 1 && (c.request.GetRemove() != nil || source != nil && !source.OldEntry.IsDirectory())
 	}
-	return c.request.GetRemove() != nil
+	participant, moved := c.options.Peers.GetSlotGroup(steps[0].GetSlot()), rename.GetMovedDirectoryHint()
+	return participant != c.options.Group && !slices.ContainsFunc(steps, func(step *shardpb.Step) bool {
+		move := step.GetMoveDirectory()
+		return c.options.Peers.GetSlotGroup(step.GetSlot()) != participant ||
+			move != nil && moved != nil && !namespace.IsLeafMove(move, moved)
+	})
 }
 
 // runStaged returns the result of a staged attempt, or errSequential.
@@ -54,7 +61,7 @@ func (c *coordinator) runStaged(ctx context.Context, steps []*shardpb.Step, comm
 	c.participants = append(c.participants, ids.GroupID(request.Group))
 	c.setStagedChange(request.Transaction, namespace.StagedChange{})
 	c.options.Runtime.RunConcurrently(
-		func() { prepared, prepareErr = c.options.Peers.Prepare(ctx, request) },
+		func() { prepared, prepareErr = c.sendPrepare(ctx, request) },
 		func() { staged, err = c.proposeCommit(ctx, command) },
 	)
 	switch {
@@ -64,12 +71,13 @@ func (c *coordinator) runStaged(ctx context.Context, steps []*shardpb.Step, comm
 		return nil, errSequential
 	case prepareErr == nil && prepared.Index != 0:
 		change := namespace.StagedChange{HasTakenEffect: true}
-		if c.request.GetRename() != nil {
+		if c.request.GetRemove() == nil {
 			change.NewEntry = staged.Mutate.Entry
 		}
 		c.setStagedChange(request.Transaction, change)
 		c.stagedCommit = &shardpb.Decide{Transaction: c.mutation.Transaction, Prepared: prepared}
-		namespace.CompleteStagedResponse(staged.Mutate, prepared, c.request.GetRemove() != nil)
+		// The caller may modify the response while the Decide entry is being encoded.
+		namespace.CompleteStagedResponse(staged.Mutate, prepared.CloneVT())
 		return staged, nil
 	}
 	aborted, err := c.proposeCommit(ctx, newDecideCommand(&shardpb.Decide{Transaction: c.mutation.Transaction}))
@@ -82,35 +90,32 @@ func (c *coordinator) runStaged(ctx context.Context, steps []*shardpb.Step, comm
 	return aborted, errSequential
 }
 
-// predictSteps adds the participant's prediction to the mutation, and returns the
+// predictSteps adds a prediction of the steps to the mutation, and returns the
 // request that places the intents.
 func (c *coordinator) predictSteps(ctx context.Context, steps []*shardpb.Step) (*shardpb.PrepareRequest, error) {
 	request, err := c.newPrepareRequest(steps)
 	if err != nil {
 		return nil, err
 	}
-	query := request.CloneVT()
-	query.Mode = shardpb.PrepareRequest_MODE_PREDICT
-	predicted, err := c.options.Peers.Prepare(ctx, query)
-	switch {
-	case err != nil:
-		return nil, asUnavailable(err)
-	case predicted.ActualEntry != nil:
-		c.setSourceHint(predicted.ActualEntry)
-		return nil, errSequential
-	case predicted.MustYield || predicted.Steps[0].Failure != nil:
+	predicted := c.predictFromHints(request)
+	if predicted == nil && request.ReservesInode {
+		// Only a logged prepare can name the new inode.
 		return nil, errSequential
 	}
-	step := predicted.Steps[0].Step
-	if source := step.GetReplaceEntry(); source != nil {
-		c.setSourceHint(source.OldEntry)
-		c.mutation.Prepared = predicted.Steps
-	} else {
-		// The predicted state of the inode precedes the removal, so the stored result must not have it.
-		c.mutation.Prepared = []*shardpb.PreparedStep{{Step: step}}
+	if predicted == nil {
+		if predicted, err = c.requestPrediction(ctx, request); err != nil {
+			return nil, err
+		}
+	}
+	request.Mode, request.Steps, request.Predicted = shardpb.PrepareRequest_MODE_STAGE, nil, predicted
+	for _, prepared := range predicted.Steps {
+		if prepared.Step.GetReplaceEntry() == nil && prepared.Step.GetCreateInode() == nil {
+			// The predicted state of the inode precedes its change, so the stored result must not have it.
+			prepared = &shardpb.PreparedStep{Step: prepared.Step}
+		}
+		request.Steps, c.mutation.Prepared = append(request.Steps, prepared.Step), append(c.mutation.Prepared, prepared)
 	}
 	c.mutation.Staging = &shardpb.Staging{Participant: request.Group, Generation: predicted.Generation}
-	request.Mode, request.Steps, request.Predicted = shardpb.PrepareRequest_MODE_STAGE, []*shardpb.Step{step}, predicted
 	return request, nil
 }
 

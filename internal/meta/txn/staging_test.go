@@ -30,7 +30,7 @@ func (f *fixture) sendWithoutCommands(request *namespacepb.MutateRequest, select
 		}
 		return nil
 	}
-	_, err = f.SendOnce(request, nil)
+	_, err = f.SendOnce(request, new(uint32(0))) // A new directory goes to shard 0.
 	f.BeforePropose = nil
 	require.Len(f.T, held, len(selectors))
 	return held, err
