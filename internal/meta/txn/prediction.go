@@ -119,7 +119,8 @@ func (c *coordinator) predictSourceDirectory(rename *namespacepb.Rename) (_ *nam
 	if len(machine.GetShardRecord().GetProjectChanges()) > 0 {
 		return nil, false
 	}
-	if reader, source := machine.NewReader(c.options.Database), ids.Inode(rename.SourceHint.Inode); reader.IsLocal(source) {
+	reader := machine.NewReader(c.options.Database)
+	if source := ids.Inode(rename.SourceHint.Inode); reader.IsLocal(source) {
 		if inode, err := reader.ReadInode(source); err != nil || inode.Attributes.Project != hint.Project {
 			return nil, false
 		}

@@ -38,8 +38,8 @@ func newWarmFixture(t *testing.T) (f *fixture, empty uint64) {
 
 func TestHintedMutationMakesOneCallAndSurvivesItsCoordinator(t *testing.T) {
 	for name, newOperation := range map[string]func(f *fixture, empty uint64) any{
-		"rename file":      func(f *fixture, _ uint64) any { return f.newHintedRename(f.source, "file", f.destination) },
-		"rename directory": func(f *fixture, _ uint64) any { return f.newHintedRename(f.source, "leaf", f.destination) },
+		"rename file": func(f *fixture, _ uint64) any { return f.newHintedRename(f.source, "file", f.destination) },
+		"rename leaf": func(f *fixture, _ uint64) any { return f.newHintedRename(f.source, "leaf", f.destination) },
 		"mkdir":            func(f *fixture, _ uint64) any { return newMkdir(f.destination, "new") },
 		"rmdir": func(f *fixture, empty uint64) any {
 			return &namespacepb.Remove{

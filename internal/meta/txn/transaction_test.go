@@ -231,10 +231,10 @@ func TestConcurrentMovesCloseNoCycle(t *testing.T) {
 // has moved under source. It thus meets source, which never was an ancestor of child.
 func TestWalkOverChangedPointersDoesNotGiveEINVAL(t *testing.T) {
 	f := newFixture(t)
-	f.MakeDirectory(f.source, "subdirectory", 0) // The move of a leaf would need no walk.
+	subdirectory := f.MakeDirectory(f.source, "subdirectory", 0) // The move of a leaf would need no walk.
 	parent := f.MakeDirectory(root, "parent", 1)
 	child := f.MakeDirectory(parent, "child", 2)
-	commit := f.interruptCommit(namespacetest.NewRename(root, "parent", f.source, "parent"))
+	commit := f.interruptCommit(namespacetest.NewRename(root, "parent", subdirectory, "parent"))
 	f.BeforePropose = func(_ *namespacetest.Shard, command *shardpb.Command) error {
 		if command.GetAbort() != nil {
 			f.BeforePropose = nil
