@@ -86,12 +86,12 @@ func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte)
 // request has only the flags of the open, so the caller's system call is inspected
 // where a flag of pwritev2 would change the result.
 func isAppend(h *openfile.Handle, input *fuse.WriteIn) bool {
-	size, replacesFile := h.GetWriteState()
+	size, isAppendPositional := h.GetWriteState()
 	hasFlag := func(flag uint64) bool { return systemcall.Wait(int(input.Pid)).GetWriteFlags()&flag != 0 }
 	if input.Flags&syscall.O_APPEND != 0 {
 		return int64(input.Offset) == size || !hasFlag(unix.RWF_NOAPPEND)
 	}
-	return !replacesFile && hasFlag(unix.RWF_APPEND)
+	return !isAppendPositional && hasFlag(unix.RWF_APPEND)
 }
 
 // Lseek serves SEEK_DATA and SEEK_HOLE.

@@ -71,11 +71,15 @@ func (h *Handle) IsWritable() bool { return IsWritable(h.flags) }
 
 func (h *Handle) isReadable() bool { return h.flags&syscall.O_ACCMODE != syscall.O_WRONLY }
 
-// GetWriteState returns the size of the working copy, and whether its next save will
-// replace the newest version even if the next write is an append.
-func (h *Handle) GetWriteState() (size int64, replacesFile bool) {
-	status := evaluate(h.file, func() filedata.Status { return h.copy.status })
-	return status.Size, status.HasPositionalChange || h.flags&syscall.O_TRUNC != 0 && !status.Used
+// GetWriteState returns the size of the working copy, and whether an Append would have the same
+// effect as a WriteAt at the kernel's size: that size is right, and the next save replaces the file anyway.
+func (h *Handle) GetWriteState() (size int64, isAppendPositional bool) {
+	h.file.mu.Lock()
+	defer h.file.mu.Unlock()
+	status, v := h.copy.status, h.view
+	replacesFile := status.HasPositionalChange || h.flags&syscall.O_TRUNC != 0 && !status.Used
+	mayHaveOtherSize := h.usesDirectIO && (v.cache.isSizeUnknown || v.writerCount > 1)
+	return status.Size, replacesFile && !mayHaveOtherSize
 }
 
 // getReader needs File.mu or View.readerMu. It returns nil after Close.
