@@ -32,6 +32,7 @@ func TestOutages(t *testing.T) {
 		testReadAndSaveWaitForStorage,
 		testAppendWaitsForMetadataAndIsSavedOnce,
 		testFatalSignalEndsBlockedCalls,
+		testSaveOfKilledWriterKeepsNewerVersion,
 	)
 }
 
@@ -98,6 +99,26 @@ func testFatalSignalEndsBlockedCalls(t *testing.T, f fixture) {
 	waitUntil(t, "the accepted bytes are saved", func() bool { return loadFile(t, b) == "uncached+appended+appended" })
 }
 
+func testSaveOfKilledWriterKeepsNewerVersion(t *testing.T, f fixture) {
+	restartedA, restartedB := f.getPaths("restarted")
+	untouchedA, untouchedB := f.getPaths("untouched")
+	writers := []appender{startWriter(t, ">", restartedA), startWriter(t, ">", untouchedA)}
+	require.NoError(t, f.KillNodes(f.ListNodes(localcluster.RoleStorage)))
+	for _, writer := range writers {
+		require.NoError(t, writer.Process.Kill())
+		require.ErrorContains(t, writer.Wait(), "killed")
+	}
+	// A version that consists of a hole needs no storage node.
+	require.NoError(t, os.Truncate(restartedB, 3))
+	f.StartStoppedNodes()
+	waitUntil(t, "the save without a conflict is committed", func() bool { return loadFile(t, untouchedB) == "+appended" })
+	waitUntil(t, "the other save has ended", func() bool {
+		return f.readMetric(t, 0, "vulcan_client_discarded_saves_total") > 0
+	})
+	require.Equal(t, "\x00\x00\x00", loadFile(t, restartedA))
+	require.Equal(t, "\x00\x00\x00", loadFile(t, restartedB))
+}
+
 // appender is a process that has appended to a file, and keeps it open until its
 // input ends. Like many programs, it ignores the result of close.
 type appender struct {
@@ -105,10 +126,13 @@ type appender struct {
 	input io.Closer
 }
 
-func startAppender(t *testing.T, path string) appender {
+func startAppender(t *testing.T, path string) appender { return startWriter(t, ">>", path) }
+
+// startWriter is startAppender with any mode of perl's open.
+func startWriter(t *testing.T, mode, path string) appender {
 	requirePrograms(t, "perl")
-	const script = `open(my $file, ">>", $ARGV[0]) or die; syswrite($file, "+appended") or die; close(STDOUT); <STDIN>`
-	command := exec.CommandContext(t.Context(), "perl", "-e", script, path)
+	const script = `open(my $file, $ARGV[1], $ARGV[0]) or die; syswrite($file, "+appended") or die; close(STDOUT); <STDIN>`
+	command := exec.CommandContext(t.Context(), "perl", "-e", script, path, mode)
 	input, err := command.StdinPipe()
 	require.NoError(t, err)
 	output, err := command.StdoutPipe()

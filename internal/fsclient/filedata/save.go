@@ -36,6 +36,8 @@ type SaveOptions struct {
 	// IsConditional makes a save other than an append fail with ErrConflict unless its
 	// base is the newest version.
 	IsConditional bool
+	// ExpectedID, if not nil, is like IsConditional for that version instead of the base.
+	ExpectedID *uint64
 	// UnsavedTailBytes is the number of final bytes of an append that stay unsaved.
 	UnsavedTailBytes int64
 }
@@ -146,6 +148,9 @@ func (w *Writer) planCommit(options SaveOptions) *commitPlan {
 		changes.MtimeNs = new(w.changes.modifyTime)
 	}
 	options.Changes = changes
+	if options.IsConditional {
+		options.ExpectedID = &w.content.base.ID
+	}
 	size := w.content.size - options.UnsavedTailBytes
 	return &commitPlan{
 		reservationID: w.reservation.id,
@@ -169,7 +174,7 @@ func (p *commitPlan) run(ctx context.Context) (*namespacepb.InodeState, error) {
 		if !errors.Is(err, syscall.EAGAIN) {
 			return state, err
 		}
-		if p.options.IsConditional {
+		if p.options.ExpectedID != nil {
 			return nil, ErrConflict
 		}
 		// Another save came between a merged draft and its publication, so the draft is built again.
@@ -200,9 +205,7 @@ func (p *commitPlan) commitReplacement(ctx context.Context) (*namespacepb.InodeS
 		commit.KeepSize = new(uint64(p.keepSize))
 	}
 	commit.IsLockedRange = p.options.LockedRanges != nil
-	if p.options.IsConditional {
-		commit.ExpectedVersion = &p.base.ID
-	}
+	commit.ExpectedVersion = p.options.ExpectedID
 	remaining := p.extents
 	if len(remaining) > namespacepb.MaxCommitExtents {
 		var draft uint64

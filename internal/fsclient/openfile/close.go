@@ -27,7 +27,7 @@ func (h *Handle) Flush(ctx context.Context, closer Actor) error {
 	if !hasLocks && (!h.needsSave() || h.isUnrelatedProcess(closer)) {
 		return nil
 	}
-	return f.table.runDetached(ctx, func(ctx context.Context) error {
+	return f.runDetached(ctx, evaluate(f, h.listCopiesLocked), func(ctx context.Context) error {
 		err := h.saveLockedWrites(ctx, owner)
 		if h.IsWritable() {
 			err = cmp.Or(err, h.Sync(ctx))

@@ -53,7 +53,8 @@ type LockRequest struct {
 // SetLock serves request (F6).
 func (h *Handle) SetLock(ctx context.Context, request LockRequest) error {
 	if request.Lock.Type == namespacepb.LockType_LOCK_TYPE_UNLOCK {
-		return h.file.table.runDetached(ctx, func(ctx context.Context) error { return h.setLock(ctx, request) })
+		copies := evaluate(h.file, h.listCopiesLocked)
+		return h.file.runDetached(ctx, copies, func(ctx context.Context) error { return h.setLock(ctx, request) })
 	}
 	return h.setLock(ctx, request)
 }

@@ -29,7 +29,8 @@ func (h *Handle) Sync(ctx context.Context) error {
 	if w == nil {
 		return nil
 	}
-	return f.table.runDetached(ctx, func(ctx context.Context) error { return saveAndRelease(ctx, []*workingCopy{w}) })
+	copies := []*workingCopy{w}
+	return f.runDetached(ctx, copies, func(ctx context.Context) error { return saveAndRelease(ctx, copies) })
 }
 
 // SyncWrite is Sync as the last step of a synchronous write, whose pages the kernel may have locked.
@@ -57,19 +58,28 @@ func (h *Handle) save(ctx context.Context) error {
 	h.writersMu.Unlock()
 	h.writebackCount.Store(0)
 	copies := evaluate(h.file, func() []*workingCopy {
-		switch mapped := h.view.mapping.copy; {
-		case h.copy == nil:
-			return nil
-		case mapped == nil || mapped == h.copy:
-			return []*workingCopy{h.copy.retainLocked()}
-		default:
-			return []*workingCopy{mapped.retainLocked(), h.copy.retainLocked()}
+		copies := h.listCopiesLocked()
+		for _, w := range copies {
+			w.retainLocked()
 		}
+		return copies
 	})
 	if len(copies) == 0 {
 		return nil
 	}
-	return h.file.table.runDetached(ctx, func(ctx context.Context) error { return saveAndRelease(ctx, copies) })
+	return h.file.runDetached(ctx, copies, func(ctx context.Context) error { return saveAndRelease(ctx, copies) })
+}
+
+// listCopiesLocked returns the working copies that a save of the handle commits.
+func (h *Handle) listCopiesLocked() []*workingCopy {
+	switch mapped := h.view.mapping.copy; {
+	case h.copy == nil:
+		return nil
+	case mapped == nil || mapped == h.copy:
+		return []*workingCopy{h.copy}
+	default:
+		return []*workingCopy{mapped, h.copy}
+	}
 }
 
 // saveAndRelease saves copies, and drops a reference to each. It returns the first error.
@@ -152,7 +162,7 @@ func (w *workingCopy) commit(ctx context.Context, options filedata.SaveOptions) 
 	w.describeAttributesLocked(&options)
 	f.mu.Unlock()
 
-	saved, err := w.saveWriter(WithThreads(ctx, w.editors...), options)
+	saved, err := w.saveUnlessOrphaned(WithThreads(ctx, w.editors...), options)
 
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -40,7 +40,7 @@ func NewTable(client *fsclient.Client, cache PageCache, registerer prometheus.Re
 		cache:  cache,
 		discardedSaveCount: promauto.With(registerer).NewCounter(prometheus.CounterOpts{
 			Name: "vulcan_client_discarded_saves_total",
-			Help: "Saves of other writers that a partial update of an older version has undone.",
+			Help: "Saves that a partial update has undone, and saves of killed processes that found a newer version.",
 		}),
 	}
 	client.Meta.SetSessionCheck(t.lockHolders.checkSession)

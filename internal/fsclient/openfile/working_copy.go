@@ -18,6 +18,7 @@ type workingCopy struct {
 	// skipsRemoteCheck is set if the first write does not depend on what another client has
 	// saved since the open.
 	skipsRemoteCheck bool
+	orphan           orphanState
 
 	// mu serializes edits, saves and changes of the base version, and guards footprint and editors.
 	mu        ioMutex
