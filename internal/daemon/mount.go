@@ -8,6 +8,7 @@ import (
 	"os"
 
 	"github.com/vulcan-fs/vulcan/internal/base/heapgoal"
+	"github.com/vulcan-fs/vulcan/internal/base/memorybudget"
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/daemon/selfservice"
 	"github.com/vulcan-fs/vulcan/internal/fsclient"
@@ -46,6 +47,9 @@ func RunMount(ctx context.Context, file *config.File, onMounted func()) error {
 			return err
 		}
 		defer client.Close()
+		watchContext, stopWatching := context.WithCancel(context.WithoutCancel(ctx))
+		defer stopWatching()
+		go memorybudget.WatchBudget(watchContext, p.logger, client.Files.ApplyBudget)
 		server, err := fuse.Start(client, fuse.Options{
 			Path:              file.Mount.Path,
 			Subdirectory:      file.Mount.Subdirectory,

@@ -19,10 +19,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
+	"github.com/vulcan-fs/vulcan/internal/base/memorybudget"
 )
 
 const (
@@ -53,9 +53,10 @@ type Options struct {
 // Cache is a least-recently-used cache of block fragments. It is safe for
 // concurrent use.
 type Cache struct {
-	source        Source
-	capacityBytes int64
-	fetchLimiter  *semaphore.Weighted
+	source       Source
+	fetchLimiter *memorybudget.Semaphore
+	// nominalCapacityBytes and externalBytes determine GetCapacityBytes.
+	nominalCapacityBytes, externalBytes atomic.Int64
 	// ctx ends at Close. Fetches use it, because they serve several callers.
 	ctx       context.Context
 	cancel    context.CancelFunc
@@ -70,7 +71,7 @@ type Cache struct {
 		blocks map[block.Hash][]*fragment
 		// recency lists the loaded fragments, most recently used first.
 		recency list.List
-		// cachedBytes is the cost of recency; cachedBytes <= capacityBytes.
+		// cachedBytes is the cost of recency; cachedBytes <= GetCapacityBytes().
 		cachedBytes int64
 		// pendingBytes is the length of the fragments that are neither loaded nor stalled.
 		pendingBytes int64
@@ -109,9 +110,8 @@ func (f *fragment) getCost() int64 { return int64(cap(f.data)) + fragmentOverhea
 func New(source Source, options Options) *Cache {
 	factory := promauto.With(options.Registerer)
 	c := &Cache{
-		source:        source,
-		capacityBytes: cmp.Or(options.CapacityBytes, defaultCapacityBytes),
-		fetchLimiter:  semaphore.NewWeighted(maxFetchingBytes),
+		source:       source,
+		fetchLimiter: memorybudget.NewSemaphore(maxFetchingBytes),
 		readBytes: factory.NewCounter(prometheus.CounterOpts{
 			Name: "vulcan_client_cache_read_bytes_total", Help: "Bytes read through the memory block cache.",
 		}),
@@ -122,6 +122,7 @@ func New(source Source, options Options) *Cache {
 			Name: "vulcan_client_cache_miss_bytes_total", Help: "Bytes that the memory block cache fetched, read-ahead included.",
 		}),
 	}
+	c.nominalCapacityBytes.Store(cmp.Or(options.CapacityBytes, defaultCapacityBytes))
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.mu.blocks = make(map[block.Hash][]*fragment)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "vulcan_client_cache_bytes", Help: "Size of the memory block cache."},
@@ -136,9 +137,6 @@ func (c *Cache) Close() {
 	c.mu.Unlock()
 	c.fetches.Wait()
 }
-
-// GetCapacityBytes returns the configured capacity.
-func (c *Cache) GetCapacityBytes() int64 { return c.capacityBytes }
 
 // GetCachedBytes returns the memory that the cached fragments occupy.
 func (c *Cache) GetCachedBytes() int64 {
@@ -161,7 +159,7 @@ func (f *fragment) waitUntilLoaded(ctx context.Context) error {
 func (c *Cache) Prefetch(part block.Range) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.mu.pendingBytes >= min(maxFetchingBytes*3/4, c.capacityBytes/2) {
+	if c.mu.pendingBytes >= min(maxFetchingBytes*3/4, c.GetCapacityBytes()/2) {
 		return false
 	}
 	c.coverLocked(part, func(*fragment) {})
@@ -269,7 +267,11 @@ func (c *Cache) fetchFragment(missing *fragment) {
 func (c *Cache) admitLocked(loaded *fragment) {
 	loaded.element = c.mu.recency.PushFront(loaded)
 	c.mu.cachedBytes += loaded.getCost()
-	for c.mu.cachedBytes > c.capacityBytes {
+	c.evictExcessLocked()
+}
+
+func (c *Cache) evictExcessLocked() {
+	for c.mu.cachedBytes > c.GetCapacityBytes() {
 		evicted := c.mu.recency.Remove(c.mu.recency.Back()).(*fragment)
 		c.mu.cachedBytes -= evicted.getCost()
 		c.removeLocked(evicted)

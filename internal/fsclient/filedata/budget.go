@@ -6,9 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
+	"github.com/vulcan-fs/vulcan/internal/base/memorybudget"
 )
 
 const minWriteBufferBytes = 8 * chunkSize
@@ -19,15 +18,15 @@ const minWriteBufferBytes = 8 * chunkSize
 // Writers seal the oldest dirty buffers whenever those exceed maxDirtyBytes. So
 // an allocation waits only for uploads, never for an idle writer to close.
 type bufferBudget struct {
-	capacity       *semaphore.Weighted
-	maxDirtyBytes  int64
+	capacity       *memorybudget.Semaphore
 	allocatedBytes atomic.Int64
 
 	mu struct {
 		sync.Mutex
 		// dirtyBuffers lists *dirtyBuffer, oldest first.
-		dirtyBuffers list.List
-		dirtyBytes   int64
+		dirtyBuffers  list.List
+		dirtyBytes    int64
+		maxDirtyBytes int64
 	}
 }
 
@@ -40,7 +39,19 @@ type budgetEntry struct {
 
 func newBufferBudget(limitBytes int64) *bufferBudget {
 	limitBytes = max(limitBytes, minWriteBufferBytes)
-	return &bufferBudget{capacity: semaphore.NewWeighted(limitBytes), maxDirtyBytes: limitBytes / 4 * 3}
+	b := &bufferBudget{capacity: memorybudget.NewSemaphore(limitBytes)}
+	b.setLimit(context.Background(), limitBytes)
+	return b
+}
+
+// setLimit waits until the buffers fit limitBytes, which is at most the initial limit.
+func (b *bufferBudget) setLimit(ctx context.Context, limitBytes int64) {
+	limitBytes = max(limitBytes, minWriteBufferBytes)
+	b.mu.Lock()
+	b.mu.maxDirtyBytes = limitBytes / 4 * 3
+	b.mu.Unlock()
+	b.sealExcessBuffers()
+	b.capacity.SetSize(ctx, limitBytes)
 }
 
 // allocateBuffer returns a bufpool buffer of byteCount bytes, once they fit.
@@ -95,7 +106,7 @@ func (b *bufferBudget) untrackBufferLocked(buffer *dirtyBuffer) {
 func (b *bufferBudget) takeExcessBuffer() *dirtyBuffer {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.mu.dirtyBytes <= b.maxDirtyBytes {
+	if b.mu.dirtyBytes <= b.mu.maxDirtyBytes {
 		return nil
 	}
 	oldest := b.mu.dirtyBuffers.Front().Value.(*dirtyBuffer)

@@ -86,6 +86,8 @@ type Store struct {
 	// reservations has a *reservation key for each one that needs a renewal.
 	reservations  sync.Map
 	outageWarning rate.Sometimes
+	// configuredCacheBytes is the capacity of the cache under an unlimited budget.
+	configuredCacheBytes int64
 	// streamCount is the number of handles that are reading ahead.
 	streamCount atomic.Int64
 
@@ -102,14 +104,16 @@ func NewStore(options Options) *Store {
 
 func newStore(options Options, session session) *Store {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.WriteBufferBytes = cmp.Or(options.WriteBufferBytes, defaultWriteBufferBytes)
 	s := &Store{
 		options:       options,
 		session:       session,
-		buffers:       newBufferBudget(cmp.Or(options.WriteBufferBytes, defaultWriteBufferBytes)),
+		buffers:       newBufferBudget(options.WriteBufferBytes),
 		uploadSlots:   make(chan struct{}, maxUploadCount),
 		holds:         holdTable{protections: make(map[*protection]struct{})},
 		outageWarning: rate.Sometimes{Interval: time.Minute},
 	}
+	s.configuredCacheBytes = options.Cache.GetCapacityBytes()
 	s.metrics = newMetrics(options.Registerer, s.buffers)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.maintenance.Go(s.maintainHolds)

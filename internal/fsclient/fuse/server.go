@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sys/unix"
 
+	"github.com/vulcan-fs/vulcan/internal/base/memorybudget"
 	"github.com/vulcan-fs/vulcan/internal/fsclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/mountcall"
 )
@@ -23,11 +24,6 @@ const (
 	fuseDevice        = "/dev/fuse"
 	fusermountProgram = "fusermount3"
 
-	maxRequestBytes = 1 << 20
-	// maxBackgroundRequests bounds the read-ahead, writeback and RELEASE
-	// requests in flight. It is the protocol's maximum, because the kernel has one
-	// queue for all files, and reads of unavailable blocks stay in flight.
-	maxBackgroundRequests = 1<<16 - 1
 	// waitingReaderCount bounds the goroutines that wait for a request, but not
 	// those that serve one. It is the least that go-fuse allows.
 	waitingReaderCount = 3
@@ -76,6 +72,9 @@ type Options struct {
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+
+	// limits is set by Start. The kernel accepts no later change.
+	limits requestLimits
 }
 
 // Server serves one mount.
@@ -113,6 +112,8 @@ func Start(client *fsclient.Client, options Options) (*Server, error) {
 		options.Logger.Info("kernel_permissions is on, because /proc does not show the groups of all callers; " +
 			"path lookups are faster in the host's PID namespace")
 	}
+	budget, _ := memorybudget.ReadBudget() // WatchBudget logs the error.
+	options.limits = chooseRequestLimits(budget)
 	fs, err := newFileSystem(context.Background(), client, options)
 	if err != nil {
 		return nil, err
@@ -260,8 +261,10 @@ func buildMountOptions(options Options) *fuse.MountOptions {
 		Options:           flags,
 		DirectMountStrict: isRoot,
 		AllowOther:        isRoot || options.AllowOther,
-		MaxWrite:          maxRequestBytes,
-		MaxBackground:     maxBackgroundRequests,
+		MaxWrite:          options.limits.requestBytes,
+		MaxBackground:     options.limits.backgroundCount,
+		// At this bound go-fuse stops reading requests.
+		MaxInflightRequestBytes: options.limits.totalBytes,
 		// Locks that the kernel keeps would not exclude across node ids.
 		EnableLocks:          true,
 		EnableSymlinkCaching: true,

@@ -1,0 +1,72 @@
+// Package memorybudget divides the memory limit of a mount's cgroup among the parts of
+// the mount whose size depends on its load. journal/mount-memory.md explains the fractions.
+package memorybudget
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math"
+	"os"
+	"runtime/debug"
+	"time"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
+)
+
+// pollInterval is the longest delay with which a change of the limit takes effect.
+const pollInterval = time.Second
+
+// Budget is the number of bytes that the process may use.
+type Budget int64
+
+// Unlimited is the budget of a process whose cgroup has no memory limit.
+const Unlimited Budget = math.MaxInt64
+
+// GetDataBytes returns the bound on the block cache and the write buffers together.
+func (b Budget) GetDataBytes() int64 { return int64(b) / 8 * 3 }
+
+// GetRequestBytes returns the bound on the buffers of the kernel's requests. It applies
+// once to their input buffers and once to their reply buffers.
+func (b Budget) GetRequestBytes() int64 { return int64(b) / 8 }
+
+// getRuntimeBytes returns the soft limit of the Go runtime. The remainder is for the
+// executable, the kernel's thread stacks and its socket buffers.
+func (b Budget) getRuntimeBytes() int64 { return int64(b) / 16 * 13 }
+
+// ReadBudget returns the lowest memory limit of the process's cgroup and its ancestors.
+// With an error it returns Unlimited.
+func ReadBudget() (Budget, error) {
+	limitBytes, err := memlimit.FromCgroup()
+	switch {
+	case err == nil:
+		return Budget(limitBytes), nil
+	case errors.Is(err, memlimit.ErrNoLimit), errors.Is(err, memlimit.ErrNoCgroup):
+		return Unlimited, nil
+	default:
+		return Unlimited, err
+	}
+}
+
+// WatchBudget calls apply with the budget if it is limited, and after each change, until
+// ctx ends. It also limits the Go runtime, unless the environment sets GOMEMLIMIT.
+func WatchBudget(ctx context.Context, logger *slog.Logger, apply func(context.Context, Budget)) {
+	current := Unlimited
+	for isFirst := true; isFirst || ctxtime.Sleep(ctx, pollInterval); isFirst = false {
+		next, err := ReadBudget()
+		if err != nil && isFirst {
+			logger.Warn("cannot read the memory limit of the cgroup", "error", err)
+		}
+		if err != nil || next == current {
+			continue
+		}
+		current = next
+		logger.Info("applying the memory limit of the cgroup", "limit_bytes", int64(current))
+		if os.Getenv("GOMEMLIMIT") == "" {
+			debug.SetMemoryLimit(current.getRuntimeBytes())
+		}
+		apply(ctx, current)
+	}
+}
