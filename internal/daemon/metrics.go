@@ -15,7 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/vulcan-fs/vulcan/internal/base/version"
-	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
 )
 
 const (
@@ -23,8 +23,8 @@ const (
 	headerTimeout         = 10 * time.Second
 )
 
-func newRegistry(identity *pki.Identity) *prometheus.Registry {
-	registry := prometheus.NewRegistry()
+func newRegistry(endpoint *rpc.Endpoint) *prometheus.Registry {
+	identity, registry := endpoint.Identity, prometheus.NewRegistry()
 	registry.MustRegister(
 		collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
@@ -37,6 +37,20 @@ func newRegistry(identity *pki.Identity) *prometheus.Registry {
 			Name: "vulcan_certificate_expiry_timestamp_seconds",
 			Help: "When the certificate of the process expires.",
 		}, func() float64 { return float64(identity.GetExpiry().Unix()) }),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "vulcan_rpc_queued_calls",
+			Help: "Calls of clients that wait because the node is saturated.",
+		}, func() float64 {
+			queuedCount, _ := endpoint.Server.GetAdmissionCounts()
+			return float64(queuedCount)
+		}),
+		prometheus.NewCounterFunc(prometheus.CounterOpts{
+			Name: "vulcan_rpc_refused_calls_total",
+			Help: "Calls of clients that were refused because the admission queue was full. Clients retry them.",
+		}, func() float64 {
+			_, refusedCount := endpoint.Server.GetAdmissionCounts()
+			return float64(refusedCount)
+		}),
 	)
 	return registry
 }

@@ -57,7 +57,7 @@ func runProcess(ctx context.Context, file *config.File, roles pki.Role, run func
 	endpoint.Server.SetScopeGuard(scope.BlockGuard{}) // A metadata node replaces it.
 	logger := newLogger(file).With("process", endpoint.Identity.Name)
 	slog.SetDefault(logger)
-	p := &process{file: file, endpoint: endpoint, logger: logger, registry: newRegistry(endpoint.Identity)}
+	p := &process{file: file, endpoint: endpoint, logger: logger, registry: newRegistry(endpoint)}
 
 	metricsListener, err := p.listenForMetrics(roles&pki.RoleClient != 0)
 	if err != nil {

@@ -41,6 +41,8 @@ type descriptor struct {
 	servers pki.Role
 	// isUntagged is true if the handler checks the caller's cluster itself.
 	isUntagged bool
+	// isLimited is set by WithAdmissionLimit.
+	isLimited bool
 }
 
 func (d *descriptor) makeHeader(kind frameKind, pool *Pool) header {
@@ -113,6 +115,13 @@ func (m *Method[Request, Response]) ServedBy(servers pki.Role) *Method[Request, 
 // which must refuse them.
 func (m *Method[Request, Response]) CheckingClusterItself() *Method[Request, Response] {
 	m.isUntagged = true
+	return m
+}
+
+// WithAdmissionLimit makes calls of the method wait while the server is saturated, unless a metadata
+// node makes them. It must not be used for a long poll, nor for a call on which others depend.
+func (m *Method[Request, Response]) WithAdmissionLimit() *Method[Request, Response] {
+	m.isLimited = true
 	return m
 }
 

@@ -119,6 +119,14 @@ func (p *Pool) addConnectionLocked(route route) []*clientConnection {
 	return p.mu.connections[route]
 }
 
+// ConnectBulk makes sure that a bulk call to address needs no handshake. It counts as a use of the connection.
+func (p *Pool) ConnectBulk(ctx context.Context, address string) (hasDialed bool, err error) {
+	hasDialed = !p.IsBulkConnected(address)
+	connection := p.chooseConnection(route{address, laneBulk})
+	defer connection.release()
+	return hasDialed, connection.waitUntilDialed(ctx)
+}
+
 // WaitForBulkDial reports whether bulk calls to address are waiting for a dial,
 // and if so waits for its result. It starts no dial.
 func (p *Pool) WaitForBulkDial(ctx context.Context, address string) (wasDialing bool, err error) {

@@ -33,7 +33,10 @@ type Server struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	workers workerPool
+	workers         workerPool
+	admission       admission
+	connectionLimit *connectionLimit
+	startTime       time.Time
 
 	// closeMutex orders the start of a connection against Close.
 	closeMutex  sync.Mutex
@@ -47,9 +50,12 @@ type handler struct {
 
 func newServer(endpoint *Endpoint) *Server {
 	server := &Server{
-		endpoint:   endpoint,
-		bulkBudget: semaphore.NewWeighted(serverBulkBudgetBytes),
+		endpoint:        endpoint,
+		bulkBudget:      semaphore.NewWeighted(serverBulkBudgetBytes),
+		connectionLimit: newConnectionLimit(),
+		startTime:       time.Now(),
 	}
+	server.admission.startCall, server.admission.getCPUTime = server.workers.dispatch, getProcessCPUTime
 	server.ctx, server.cancel = context.WithCancel(context.Background())
 	return server
 }

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -38,6 +39,10 @@ type serverConnection struct {
 	ctx, callCtx context.Context
 	budget       *semaphore.Weighted
 	running      sync.WaitGroup
+	// queuedCalls wait for admission, whose mutex guards them.
+	queuedCalls []*serverCall
+	// lastCallTime is when the latest call or else the connection arrived, since the server's start.
+	lastCallTime atomic.Int64
 
 	mu struct {
 		sync.Mutex
@@ -62,6 +67,9 @@ func (s *Server) serveConnection(tcpConnection *net.TCPConn) {
 	c := &serverConnection{connection: connection, server: s, ctx: ctx, callCtx: context.WithoutCancel(ctx), budget: semaphore.NewWeighted(connectionBudgetBytes)}
 	c.caller = caller
 	c.mu.cancelByCallID = make(map[uint64]context.CancelFunc)
+	c.recordCallTime()
+	s.connectionLimit.addConnection(c)
+	defer s.connectionLimit.removeConnection(c)
 	for err == nil {
 		err = c.serveFrame()
 	}
@@ -71,6 +79,10 @@ func (s *Server) serveConnection(tcpConnection *net.TCPConn) {
 	cancel()
 	c.cancelCalls()
 	c.running.Wait()
+}
+
+func (c *serverConnection) recordCallTime() {
+	c.lastCallTime.Store(int64(time.Since(c.server.startTime)))
 }
 
 func (c *serverConnection) cancelCalls() {
@@ -154,6 +166,10 @@ func (c *serverConnection) admitCall(h header) error {
 	if callCount := c.callCount.Load(); refusal == nil && callCount >= maxCallsInFlight {
 		refusal = fserr.New(fserr.Overloaded, "%d calls are in flight on this connection", callCount)
 	}
+	isLimited := refusal == nil && handler.isLimited && c.peer.Role&pki.RoleMeta == 0
+	if isLimited {
+		refusal = c.server.admission.checkCapacity(c)
+	}
 	if refusal != nil {
 		return errors.Join(c.discardBody(h), c.writeError(c.ctx, h.callID, refusal))
 	}
@@ -162,7 +178,7 @@ func (c *serverConnection) admitCall(h header) error {
 	if err := c.socket.waitForQueueSpace(c.ctx); err != nil {
 		return err
 	}
-	call := &serverCall{connection: c, handler: handler}
+	call := &serverCall{connection: c, handler: handler, isLimited: isLimited}
 	if err := call.readRequest(h); err != nil {
 		return err
 	}
@@ -176,7 +192,12 @@ func (c *serverConnection) admitCall(h header) error {
 	c.mu.Unlock()
 	c.running.Add(1)
 	c.callCount.Add(1)
-	c.server.workers.dispatch(call)
+	c.recordCallTime()
+	if isLimited {
+		c.server.admission.submitCall(call)
+	} else {
+		c.server.workers.dispatch(call)
+	}
 	return nil
 }
 
@@ -196,6 +217,9 @@ type serverCall struct {
 	request    frame
 	ctx        context.Context
 	cancel     context.CancelFunc
+	// A limited call counts against the admission limit, in the generation in which it started.
+	isLimited  bool
+	generation uint64
 }
 
 // readRequest reserves memory for the body of the frame that h begins, and reads it.
@@ -219,11 +243,21 @@ func (call *serverCall) readRequest(h header) (err error) {
 	return err
 }
 
+func (call *serverCall) runHandler() (Message, []byte, error) {
+	if call.isLimited {
+		defer call.connection.server.admission.finishCall(call)
+		if err := call.ctx.Err(); err != nil {
+			return nil, nil, fserr.New(fserr.Overloaded, "%s ended before its admission: %v", call.handler.name, err)
+		}
+	}
+	return call.handler.serve(call.ctx, &call.connection.caller, &call.request)
+}
+
 func (call *serverCall) run() {
 	c, h := call.connection, call.request.header
 	defer c.running.Done()
 	defer c.callCount.Add(-1)
-	response, payload, err := call.handler.serve(call.ctx, &c.caller, &call.request)
+	response, payload, err := call.runHandler()
 	call.request.release()
 	c.budget.Release(int64(h.messageBytes + h.payloadBytes))
 	if h.payloadBytes > 0 {

@@ -15,26 +15,36 @@ const (
 // Calls of clients. A replica that is not the leader answers NotLeader, unless
 // the request is a VoterRead that allows a follower.
 var (
-	Mutate        = rpc.NewMethod[MutateRequest, MutateResponse](200, "namespace.Mutate", clientRoles)
-	Lookup        = rpc.NewMethod[LookupRequest, LookupResponse](201, "namespace.Lookup", clientRoles)
-	GetInode      = rpc.NewMethod[GetInodeRequest, GetInodeResponse](202, "namespace.GetInode", clientRoles)
-	GetInodes     = rpc.NewMethod[GetInodesRequest, GetInodesResponse](203, "namespace.GetInodes", clientRoles)
-	ReadDirectory = rpc.NewMethod[ReadDirectoryRequest, ReadDirectoryResponse](204, "namespace.ReadDirectory", clientRoles)
-	ReadExtents   = rpc.NewMethod[ReadExtentsRequest, ReadExtentsResponse](205, "namespace.ReadExtents", clientRoles)
-	GetXattr      = rpc.NewMethod[GetXattrRequest, GetXattrResponse](206, "namespace.GetXattr", clientRoles)
-	ListXattrs    = rpc.NewMethod[ListXattrsRequest, ListXattrsResponse](207, "namespace.ListXattrs", clientRoles)
-	TestLock      = rpc.NewMethod[TestLockRequest, TestLockResponse](208, "namespace.TestLock", clientRoles)
-	ListVersions  = rpc.NewMethod[ListVersionsRequest, ListVersionsResponse](209, "namespace.ListVersions", clientRoles)
-	ListDeleted   = rpc.NewMethod[ListDeletedRequest, ListDeletedResponse](210, "namespace.ListDeleted", clientRoles)
-	GetUsage      = rpc.NewMethod[GetUsageRequest, GetUsageResponse](211, "namespace.GetUsage", clientRoles)
+	Mutate = rpc.NewMethod[MutateRequest, MutateResponse](
+		200, "namespace.Mutate", clientRoles).WithAdmissionLimit()
+	Lookup = rpc.NewMethod[LookupRequest, LookupResponse](
+		201, "namespace.Lookup", clientRoles).WithAdmissionLimit()
+	GetInode = rpc.NewMethod[GetInodeRequest, GetInodeResponse](
+		202, "namespace.GetInode", clientRoles).WithAdmissionLimit()
+	GetInodes = rpc.NewMethod[GetInodesRequest, GetInodesResponse](
+		203, "namespace.GetInodes", clientRoles).WithAdmissionLimit()
+	ReadDirectory = rpc.NewMethod[ReadDirectoryRequest, ReadDirectoryResponse](
+		204, "namespace.ReadDirectory", clientRoles).WithAdmissionLimit()
+	ReadExtents = rpc.NewMethod[ReadExtentsRequest, ReadExtentsResponse](
+		205, "namespace.ReadExtents", clientRoles).WithAdmissionLimit()
+	GetXattr = rpc.NewMethod[GetXattrRequest, GetXattrResponse](
+		206, "namespace.GetXattr", clientRoles).WithAdmissionLimit()
+	ListXattrs = rpc.NewMethod[ListXattrsRequest, ListXattrsResponse](
+		207, "namespace.ListXattrs", clientRoles).WithAdmissionLimit()
+	TestLock     = rpc.NewMethod[TestLockRequest, TestLockResponse](208, "namespace.TestLock", clientRoles)
+	ListVersions = rpc.NewMethod[ListVersionsRequest, ListVersionsResponse](
+		209, "namespace.ListVersions", clientRoles).WithAdmissionLimit()
+	ListDeleted = rpc.NewMethod[ListDeletedRequest, ListDeletedResponse](
+		210, "namespace.ListDeleted", clientRoles).WithAdmissionLimit()
+	GetUsage = rpc.NewMethod[GetUsageRequest, GetUsageResponse](211, "namespace.GetUsage", clientRoles)
 )
 
 // Calls that read history.
 var (
 	ListNameSpans = rpc.NewMethod[ListNameSpansRequest, ListNameSpansResponse](
-		224, "namespace.ListNameSpans", clientRoles)
+		224, "namespace.ListNameSpans", clientRoles).WithAdmissionLimit()
 	GetPastInode = rpc.NewMethod[GetPastInodeRequest, GetPastInodeResponse](
-		225, "namespace.GetPastInode", clientRoles)
+		225, "namespace.GetPastInode", clientRoles).WithAdmissionLimit()
 	ListProjectHistories = rpc.NewMethod[ListProjectHistoriesRequest, ListProjectHistoriesResponse](
 		226, "namespace.ListProjectHistories", controlRoles)
 	CheckHistory = rpc.NewMethod[CheckHistoryRequest, CheckHistoryResponse](

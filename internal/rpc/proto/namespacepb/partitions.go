@@ -13,8 +13,9 @@ import (
 // Calls of clients for large directories.
 var (
 	GetPartitionLayout = rpc.NewMethod[GetPartitionLayoutRequest, PartitionLayout](
-		240, "namespace.GetPartitionLayout", clientRoles)
-	ReadChanges = rpc.NewMethod[ReadChangesRequest, ReadChangesResponse](241, "namespace.ReadChanges", clientRoles)
+		240, "namespace.GetPartitionLayout", clientRoles).WithAdmissionLimit()
+	ReadChanges = rpc.NewMethod[ReadChangesRequest, ReadChangesResponse](
+		241, "namespace.ReadChanges", clientRoles).WithAdmissionLimit()
 )
 
 const nameHashBytes = 4

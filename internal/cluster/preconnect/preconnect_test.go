@@ -1,0 +1,42 @@
+package preconnect
+
+import (
+	"context"
+	"strconv"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+)
+
+type fakePool struct {
+	dialDuration time.Duration
+	connected    map[string]bool
+}
+
+func (p *fakePool) ConnectBulk(_ context.Context, address string) (hasDialed bool, _ error) {
+	if hasDialed = !p.connected[address]; hasDialed {
+		time.Sleep(p.dialDuration)
+	}
+	p.connected[address] = true
+	return hasDialed, nil
+}
+
+func TestDialRateFollowsTheHandshakeDuration(t *testing.T) {
+	nodes := []*placement.Node{{Address: "down", Down: true}}
+	for index := range 600 {
+		nodes = append(nodes, &placement.Node{Address: strconv.Itoa(index)})
+	}
+	for dialDuration, expectedCount := range map[time.Duration]int{5 * time.Millisecond: 600, time.Second / 10: 34} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			defer cancel()
+			pool := &fakePool{dialDuration: dialDuration, connected: make(map[string]bool)}
+			MaintainConnections(ctx, pool, func() []*placement.Node { return nodes })
+			require.Len(t, pool.connected, expectedCount)
+		})
+	}
+}
