@@ -1126,7 +1126,9 @@ type TestLockRequest struct {
 	WaitMs uint32 `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// Set if the caller will take the lock: how long it has waited in earlier calls. Of such
 	// callers that exclude each other, a release wakes only the one that has waited longest.
-	WaitedMs      *uint64 `protobuf:"varint,4,opt,name=waited_ms,json=waitedMs,proto3,oneof" json:"waited_ms,omitempty"`
+	WaitedMs *uint64 `protobuf:"varint,4,opt,name=waited_ms,json=waitedMs,proto3,oneof" json:"waited_ms,omitempty"`
+	// Asks only whether the owner of lock holds it.
+	ConfirmsLock  bool `protobuf:"varint,5,opt,name=confirms_lock,json=confirmsLock,proto3" json:"confirms_lock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1189,10 +1191,19 @@ func (x *TestLockRequest) GetWaitedMs() uint64 {
 	return 0
 }
 
+func (x *TestLockRequest) GetConfirmsLock() bool {
+	if x != nil {
+		return x.ConfirmsLock
+	}
+	return false
+}
+
 type TestLockResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent if the lock could be taken.
-	Conflict      *Lock `protobuf:"bytes,1,opt,name=conflict,proto3" json:"conflict,omitempty"`
+	Conflict *Lock `protobuf:"bytes,1,opt,name=conflict,proto3" json:"conflict,omitempty"`
+	// With confirms_lock: the inode, if the lock is held.
+	State         *InodeState `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1230,6 +1241,13 @@ func (*TestLockResponse) Descriptor() ([]byte, []int) {
 func (x *TestLockResponse) GetConflict() *Lock {
 	if x != nil {
 		return x.Conflict
+	}
+	return nil
+}
+
+func (x *TestLockResponse) GetState() *InodeState {
+	if x != nil {
+		return x.State
 	}
 	return nil
 }
@@ -1683,16 +1701,18 @@ const file_namespacepb_reads_proto_rawDesc = "" +
 	"\x11ListXattrsRequest\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\"*\n" +
 	"\x12ListXattrsResponse\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\fR\x05names\"\x9c\x01\n" +
+	"\x05names\x18\x01 \x03(\fR\x05names\"\xc1\x01\n" +
 	"\x0fTestLockRequest\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12*\n" +
 	"\x04lock\x18\x02 \x01(\v2\x16.vulcan.namespace.LockR\x04lock\x12\x17\n" +
 	"\await_ms\x18\x03 \x01(\rR\x06waitMs\x12 \n" +
-	"\twaited_ms\x18\x04 \x01(\x04H\x00R\bwaitedMs\x88\x01\x01B\f\n" +
+	"\twaited_ms\x18\x04 \x01(\x04H\x00R\bwaitedMs\x88\x01\x01\x12#\n" +
+	"\rconfirms_lock\x18\x05 \x01(\bR\fconfirmsLockB\f\n" +
 	"\n" +
-	"_waited_ms\"F\n" +
+	"_waited_ms\"z\n" +
 	"\x10TestLockResponse\x122\n" +
-	"\bconflict\x18\x01 \x01(\v2\x16.vulcan.namespace.LockR\bconflict\"P\n" +
+	"\bconflict\x18\x01 \x01(\v2\x16.vulcan.namespace.LockR\bconflict\x122\n" +
+	"\x05state\x18\x02 \x01(\v2\x1c.vulcan.namespace.InodeStateR\x05state\"P\n" +
 	"\x13ListVersionsRequest\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12#\n" +
 	"\rafter_version\x18\x02 \x01(\x04R\fafterVersion\"\x9c\x01\n" +
@@ -1794,15 +1814,16 @@ var file_namespacepb_reads_proto_depIdxs = []int32{
 	25, // 23: vulcan.namespace.GetXattrRequest.caller:type_name -> vulcan.namespace.Caller
 	31, // 24: vulcan.namespace.TestLockRequest.lock:type_name -> vulcan.namespace.Lock
 	31, // 25: vulcan.namespace.TestLockResponse.conflict:type_name -> vulcan.namespace.Lock
-	20, // 26: vulcan.namespace.ListVersionsResponse.versions:type_name -> vulcan.namespace.RetainedVersion
-	25, // 27: vulcan.namespace.ListDeletedRequest.caller:type_name -> vulcan.namespace.Caller
-	27, // 28: vulcan.namespace.DeletedEntry.entry:type_name -> vulcan.namespace.Entry
-	23, // 29: vulcan.namespace.ListDeletedResponse.entries:type_name -> vulcan.namespace.DeletedEntry
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	28, // 26: vulcan.namespace.TestLockResponse.state:type_name -> vulcan.namespace.InodeState
+	20, // 27: vulcan.namespace.ListVersionsResponse.versions:type_name -> vulcan.namespace.RetainedVersion
+	25, // 28: vulcan.namespace.ListDeletedRequest.caller:type_name -> vulcan.namespace.Caller
+	27, // 29: vulcan.namespace.DeletedEntry.entry:type_name -> vulcan.namespace.Entry
+	23, // 30: vulcan.namespace.ListDeletedResponse.entries:type_name -> vulcan.namespace.DeletedEntry
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_reads_proto_init() }

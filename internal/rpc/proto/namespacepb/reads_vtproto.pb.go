@@ -406,6 +406,7 @@ func (m *TestLockRequest) CloneVT() *TestLockRequest {
 	r.Inode = m.Inode
 	r.Lock = m.Lock.CloneVT()
 	r.WaitMs = m.WaitMs
+	r.ConfirmsLock = m.ConfirmsLock
 	if rhs := m.WaitedMs; rhs != nil {
 		tmpVal := *rhs
 		r.WaitedMs = &tmpVal
@@ -427,6 +428,7 @@ func (m *TestLockResponse) CloneVT() *TestLockResponse {
 	}
 	r := new(TestLockResponse)
 	r.Conflict = m.Conflict.CloneVT()
+	r.State = m.State.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1092,6 +1094,9 @@ func (this *TestLockRequest) EqualVT(that *TestLockRequest) bool {
 	if p, q := this.WaitedMs, that.WaitedMs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if this.ConfirmsLock != that.ConfirmsLock {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1109,6 +1114,9 @@ func (this *TestLockResponse) EqualVT(that *TestLockResponse) bool {
 		return false
 	}
 	if !this.Conflict.EqualVT(that.Conflict) {
+		return false
+	}
+	if !this.State.EqualVT(that.State) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2389,6 +2397,16 @@ func (m *TestLockRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ConfirmsLock {
+		i--
+		if m.ConfirmsLock {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.WaitedMs != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.WaitedMs))
 		i--
@@ -2446,6 +2464,16 @@ func (m *TestLockResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.State != nil {
+		size, err := m.State.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x12
 	}
 	if m.Conflict != nil {
 		size, err := m.Conflict.MarshalToSizedBufferVT(dAtA[:i])
@@ -3192,6 +3220,9 @@ func (m *TestLockRequest) SizeVT() (n int) {
 	if m.WaitedMs != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.WaitedMs))
 	}
+	if m.ConfirmsLock {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3204,6 +3235,10 @@ func (m *TestLockResponse) SizeVT() (n int) {
 	_ = l
 	if m.Conflict != nil {
 		l = m.Conflict.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.State != nil {
+		l = m.State.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -5947,6 +5982,26 @@ func (m *TestLockRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WaitedMs = &v
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmsLock", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ConfirmsLock = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6031,6 +6086,42 @@ func (m *TestLockResponse) UnmarshalVT(dAtA []byte) error {
 				m.Conflict = &Lock{}
 			}
 			if err := m.Conflict.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field State", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.State == nil {
+				m.State = &InodeState{}
+			}
+			if err := m.State.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
