@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -20,6 +21,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/cluster/clustertime"
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/cluster/linkprobe"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
@@ -76,7 +78,7 @@ type Client struct {
 	// diskCache is nil unless one is configured.
 	diskCache *blockcache.Disk
 
-	stopClockUpdates context.CancelFunc
+	stopBackgroundCalls context.CancelFunc
 }
 
 // New opens a session. ctx limits only the opening.
@@ -111,14 +113,16 @@ func New(ctx context.Context, options Options) (*Client, error) {
 		client.Meta.Close()
 		return nil, errors.Join(err, session.Close())
 	}
-	ctx, client.stopClockUpdates = context.WithCancel(context.WithoutCancel(ctx))
+	ctx, client.stopBackgroundCalls = context.WithCancel(context.WithoutCancel(ctx))
 	go clustertime.FollowLeader(ctx, control)
+	hostName, _ := os.Hostname() // An empty name merges the reports of one certificate.
+	go linkprobe.RunOnClient(ctx, control, hostName, client.Blocks.ListSuspectNodes)
 	return client, nil
 }
 
 // Close ends the session, which frees its locks and holds. Unsaved writes are lost.
 func (c *Client) Close() error {
-	c.stopClockUpdates()
+	c.stopBackgroundCalls()
 	err := c.closeDataPath()
 	c.Meta.Close()
 	return errors.Join(err, c.Session.Close())

@@ -46,7 +46,8 @@ func (n *Node) sendHeartbeat(ctx context.Context) error {
 		Name:            n.options.Name,
 		Address:         n.options.Address,
 		FailureDomain:   n.options.FailureDomain,
-		Groups:          n.buildGroupReports(),
+		Groups:          n.buildGroupReports(func(status multiraft.Status) bool { return status.IsLeader }),
+		FollowedGroups:  n.buildGroupReports(n.isFollowing),
 		SettledGroupIds: n.listSettledGroups(),
 		NewestFormat:    uint32(version.NewestFormat),
 		Disk:            n.buildDiskReport(),
@@ -90,14 +91,19 @@ func (n *Node) listSettledGroups() (groups []uint32) {
 	return groups
 }
 
-func (n *Node) buildGroupReports() []*controlpb.GroupReport {
+func (n *Node) isFollowing(status multiraft.Status) bool {
+	return status.IsSettled && status.Leader.Node != 0 && status.Leader.Node != n.host.GetNodeID()
+}
+
+func (n *Node) buildGroupReports(isSelected func(multiraft.Status) bool) []*controlpb.GroupReport {
 	var reports []*controlpb.GroupReport
 	for _, group := range n.host.ListGroups() {
 		status := group.GetStatus()
-		if !status.IsLeader {
+		if !isSelected(status) {
 			continue
 		}
 		report := &controlpb.GroupReport{GroupId: uint32(group.GetID()), Term: status.Term, LeaderId: uint32(status.Leader.Node), IsSettled: status.IsSettled}
+		report.RequestCount = group.GetRequestCount()
 		for _, member := range status.Members {
 			report.MemberIds = append(report.MemberIds, uint32(member.Node))
 		}

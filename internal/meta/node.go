@@ -148,6 +148,8 @@ func Start(options Options) (*Node, error) {
 	ctx, n.cancel = context.WithCancel(context.Background())
 	n.loops.Go(func() { n.runHeartbeats(ctx) })
 	n.loops.Go(func() { n.control.RelayRenewals(ctx) })
+	n.loops.Go(func() { n.control.ProbeLinks(ctx, n.host) })
+	n.loops.Go(func() { n.control.MonitorLinks(ctx, n.host) })
 	clustertime.ServeClock(options.Endpoint)
 	n.loops.Go(func() { clustertime.FollowSources(ctx, n.client) })
 	n.loops.Go(func() { clustertime.FollowLeader(ctx, n.client) })

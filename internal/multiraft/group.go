@@ -23,6 +23,8 @@ type Group struct {
 	status  atomic.Pointer[Status]
 	jobs    chan *statestore.Job
 
+	requestCount atomic.Uint64
+
 	// cancelLead ends the current Lead call. It is accessed in the executor only.
 	cancelLead context.CancelFunc
 	// leadMutex is held during a Lead call.
@@ -88,6 +90,10 @@ func (group *Group) GetDB() *pebble.DB { return group.host.GetDB() }
 // allocate. The caller must not modify the slices.
 func (group *Group) GetStatus() Status { return *group.status.Load() }
 
+// GetRequestCount returns the number of calls of Propose and ReadIndex, which is the
+// load that moves with the leadership.
+func (group *Group) GetRequestCount() uint64 { return group.requestCount.Load() }
+
 // Propose replicates a non-empty command and returns the result of its Apply on
 // this node. The caller must not modify command afterwards. After
 // fserr.Unavailable or a context error, the command may still be applied.
@@ -99,6 +105,7 @@ func (group *Group) Propose(ctx context.Context, command []byte) (any, error) {
 // enters the log in the given term. It suits a command that depends on a
 // leader's in-memory state.
 func (group *Group) ProposeInTerm(ctx context.Context, term uint64, command []byte) (any, error) {
+	group.requestCount.Add(1)
 	result := group.host.runRequest(ctx, func(w core.Waiter) { group.host.node.Propose(group.id, term, command, w) })
 	return result.value, result.err
 }
@@ -110,6 +117,7 @@ func (group *Group) ProposeInTerm(ctx context.Context, term uint64, command []by
 // Commands are applied concurrently with the read: use one iterator or a
 // pebble.Snapshot to read several keys atomically.
 func (group *Group) ReadIndex(ctx context.Context) (term uint64, err error) {
+	group.requestCount.Add(1)
 	result := group.host.runRequest(ctx, func(w core.Waiter) { group.host.node.ReadIndex(group.id, w) })
 	return result.term, result.err
 }

@@ -61,6 +61,8 @@ type Host struct {
 	isStalled  atomic.Bool
 	hasReserve atomic.Bool
 	diskStatus atomic.Pointer[DiskStatus]
+
+	appendLatency minimumWindow
 	// groups is replaced, never modified.
 	groups     atomic.Pointer[map[ids.GroupID]*Group]
 	logAppends chan logAppend
@@ -229,6 +231,16 @@ func (host *Host) Err() error { return context.Cause(host.ctx) }
 
 // AllowFounding ends the effect of Options.ForbidsFounding.
 func (host *Host) AllowFounding() { host.executor.submit(host.node.AllowFounding) }
+
+// SetImpairedNodes names the nodes that should lead no group and serve no follower read.
+// They still vote, and lead if no other node can. The host retains nodeIDs.
+func (host *Host) SetImpairedNodes(nodeIDs []ids.NodeID) {
+	host.executor.submit(func() { host.node.SetImpairedNodes(nodeIDs) })
+}
+
+// GetMinAppendLatency returns the duration of the fastest log append of the last seconds.
+// Load delays some appends, and a slow disk all.
+func (host *Host) GetMinAppendLatency() time.Duration { return host.appendLatency.getMinimum() }
 
 // GetNodeID returns this node's id, or 0 until it has founded or joined a cluster.
 func (host *Host) GetNodeID() ids.NodeID { return ids.NodeID(host.nodeID.Load()) }

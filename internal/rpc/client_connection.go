@@ -21,6 +21,8 @@ type clientConnection struct {
 	// unusedTime grows with each sweep, until a caller acquires the connection.
 	// The pool's mutex guards it.
 	unusedTime time.Duration
+	// takenCounters are those of the last TakeLinkStatistics. The pool's mutex guards them.
+	takenCounters segmentCounters
 
 	mu struct {
 		sync.Mutex

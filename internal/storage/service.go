@@ -8,6 +8,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/linkprobe"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
 	"github.com/vulcan-fs/vulcan/internal/storage/blockstore"
@@ -27,6 +28,7 @@ func (node *Node) registerHandlers() {
 	storagepb.ReportTransfer.Handle(server, node.handleReportTransfer)
 	storagepb.GetCached.Handle(server, node.handleGetCached)
 	storagepb.HandleProbes(server)
+	linkprobe.ServeProbes(server)
 	storagepb.Echo.Handle(server, node.handleEcho)
 	storagepb.Check.Handle(server, node.handleCheck)
 	storagepb.ReportCorrupt.Handle(server, node.handleReportCorrupt)

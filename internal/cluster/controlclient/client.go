@@ -74,6 +74,7 @@ func New(options Options) *Client {
 		Pool:            options.Endpoint.Pool,
 		GetReplicas:     client.listReplicas,
 		RefreshReplicas: client.refreshReplicas,
+		IsImpaired:      client.isImpaired,
 		Timeout:         options.Timeout,
 	})
 	if options.InitialMap != nil {
@@ -203,6 +204,13 @@ func (c *Client) listReplicas(group ids.GroupID) []string {
 		}
 	}
 	return addresses
+}
+
+func (c *Client) isImpaired(address string) bool {
+	current := c.Map()
+	return current != nil && slices.ContainsFunc(current.Record().Metadata.Nodes, func(node *controlpb.MetadataNode) bool {
+		return node.Impairment != "" && node.Address == address
+	})
 }
 
 func (c *Client) refreshReplicas(ctx context.Context) {

@@ -137,7 +137,7 @@ func (c *call[Request, Response]) retry(ctx context.Context, pending []string) r
 func (c *call[Request, Response]) attempt(ctx context.Context, address string, pending []string) result[Response] {
 	c.attemptCount.Add(1)
 	delay := hedgeDelay
-	if c.router.getNode(address).isSuspect.Load() {
+	if c.router.isSuspect(address) {
 		delay = suspectHedgeDelay
 	}
 	ctx, cancel := context.WithCancel(ctx)

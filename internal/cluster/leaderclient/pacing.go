@@ -49,5 +49,5 @@ func (r *Router) chooseProbe(s *search) string {
 // isAnswering reports whether a node is merely slow: it has answered another call.
 func (r *Router) isAnswering(address string) bool {
 	latest := r.getNode(address).latestAnswer.Load()
-	return latest != nil && time.Since(latest.time) < hedgeDelay
+	return latest != nil && time.Since(latest.time) < hedgeDelay && !r.options.IsImpaired(address)
 }

@@ -34,6 +34,9 @@ type Options struct {
 	// RefreshReplicas, if set, updates what GetReplicas returns. It is called
 	// in the background while a group has no reachable leader.
 	RefreshReplicas func(context.Context)
+	// IsImpaired, if set, reports whether a node is giving up its leaderships. Calls reach
+	// such a node only if another replica redirects them or fails. It must not block.
+	IsImpaired func(address string) bool
 	// Timeout bounds each call, retries included. 0 means DefaultTimeout.
 	Timeout time.Duration
 }
@@ -74,6 +77,9 @@ type nodeState struct {
 // New returns a Router that knows no leader yet.
 func New(options Options) *Router {
 	options.Timeout = cmp.Or(options.Timeout, DefaultTimeout)
+	if options.IsImpaired == nil {
+		options.IsImpaired = func(string) bool { return false }
+	}
 	return &Router{options: options}
 }
 
@@ -100,18 +106,27 @@ func loadOrCreate[State any, Key comparable](states *sync.Map, key Key) *State {
 
 // chooseLeader returns the likeliest leader of group, or "" if no replica is known.
 func (r *Router) chooseLeader(group ids.GroupID) string {
-	if leader := r.getGroup(group).leader.Load(); leader != nil {
+	if leader := r.getGroup(group).leader.Load(); leader != nil && !r.options.IsImpaired(leader.address) {
 		return leader.address
+	}
+	for _, address := range r.options.GetReplicas(group) {
+		if !r.options.IsImpaired(address) {
+			return address
+		}
 	}
 	return r.chooseReplica(group, 0, nil)
 }
 
 // chooseVoter returns a random replica of group, or its leader instead of a suspect.
 func (r *Router) chooseVoter(group ids.GroupID) string {
-	if address := r.chooseReplica(group, int(rand.Int32()), nil); address != "" && !r.getNode(address).isSuspect.Load() {
+	if address := r.chooseReplica(group, int(rand.Int32()), nil); address != "" && !r.isSuspect(address) {
 		return address
 	}
 	return r.chooseLeader(group)
+}
+
+func (r *Router) isSuspect(address string) bool {
+	return r.getNode(address).isSuspect.Load() || r.options.IsImpaired(address)
 }
 
 // chooseReplicaAfter returns the replica that follows previous in cyclic order.

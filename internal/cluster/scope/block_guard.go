@@ -11,6 +11,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/nodepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
 )
@@ -24,7 +25,7 @@ func (BlockGuard) CheckRequest(_ context.Context, caller pki.Principal, request 
 	switch request.(type) {
 	case *nodepb.PingRequest, *storagepb.ProbeRequest, *storagepb.GetRequest, *storagepb.GetCachedRequest,
 		*storagepb.FindSourceRequest, *storagepb.ReportTransferRequest, *storagepb.CheckRequest,
-		*storagepb.ReportCorruptRequest:
+		*storagepb.ReportCorruptRequest, *controlpb.ProbeLinkRequest:
 		return nil
 	case *storagepb.PutRequest, *storagepb.StampRequest:
 		return checkWritable(caller)

@@ -45,6 +45,7 @@ func (g *MetadataGuard) CheckRequest(ctx context.Context, caller pki.Principal, 
 	switch request := request.(type) {
 	case *nodepb.PingRequest, *nodepb.CertifyRequest, *controlpb.GetMapRequest, *controlpb.OpenSessionRequest,
 		*controlpb.GetUsageRequest, *controlpb.GetStatusRequest, *controlpb.ReportClockRequest,
+		*controlpb.ProbeLinkRequest, *controlpb.ReportLinksRequest,
 		*namespacepb.GetUsageRequest, *leasepb.ReleaseRequest, *leasepb.ExtendRequest, *leasepb.PollRecallsRequest:
 		return nil
 	case *namespacepb.LookupRequest, *namespacepb.GetInodeRequest, *namespacepb.GetInodesRequest,

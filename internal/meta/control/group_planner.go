@@ -11,7 +11,7 @@ import (
 // cluster. A larger one allows one per metadata node.
 const minConcurrentMoves = 4
 
-// groupPlanner decides which metadata nodes host each Raft group. It changes
+// groupPlanner decides which metadata nodes host and lead each Raft group. It changes
 // one replica of a group at a time, so the map always names a node that can
 // redirect a client to the leader. Each voluntary move raises the number of
 // failure domains of its group or evens the load, so planning terminates.
@@ -22,34 +22,54 @@ type groupPlanner struct {
 	replicaCounts, leaderCounts map[uint32]int
 	// targetSize is the number of replicas that each group should have.
 	targetSize int
+
+	load *leaderLoad
+	// nodeRates has the requests per second of each node's leaders. Above overloadRate a node is overloaded.
+	nodeRates    map[uint32]float64
+	overloadRate float64
 }
 
 // rebalanceGroups plans the next step of every group that needs one.
-func (e *mapEditor) rebalanceGroups(current health) {
-	planner := newGroupPlanner(e.next.Metadata, current.isMetadataUp)
+func (e *mapEditor) rebalanceGroups(current health, load *leaderLoad) {
+	planner := newGroupPlanner(e.next.Metadata, current, load)
 	moveBudget := max(minConcurrentMoves, len(planner.layout.Nodes))
 	for id := range current.groups {
 		if !current.isGroupSettled(id) {
 			moveBudget--
 		}
 	}
+	applyPlan := func(id int, planned []uint32) {
+		planner.nodeRates[planner.getExpectedLeader(id, current)] -= load.getRate(id)
+		planner.countGroup(planner.layout.Groups[id].NodeIds, -1)
+		planner.layout = e.editMetadata()
+		planner.layout.Groups[id].NodeIds = planned
+		planner.countGroup(planned, 1)
+		planner.nodeRates[planner.getExpectedLeader(id, current)] += load.getRate(id)
+		moveBudget--
+	}
 	for id, group := range planner.layout.Groups {
 		// A removed node may be the reason why its group does not settle.
 		planned := planner.replaceMember(group.NodeIds, stateRemoved)
 		if planned == nil && moveBudget > 0 && current.isGroupSettled(id) {
-			planned = planner.planStep(group.NodeIds)
+			planned = planner.planStep(id, group.NodeIds)
 		}
 		if planned != nil {
-			planner.countGroup(group.NodeIds, -1)
-			planner.countGroup(planned, 1)
-			e.editMetadata().Groups[id].NodeIds = planned
-			moveBudget--
+			applyPlan(id, planned)
+		}
+	}
+	for _, node := range planner.layout.Nodes {
+		if id, planned := planner.relieveNode(node.Id, current); planned != nil {
+			applyPlan(id, planned)
 		}
 	}
 }
 
-func newGroupPlanner(layout *controlpb.MetadataLayout, isUp []bool) *groupPlanner {
-	planner := &groupPlanner{layout: layout, isUp: isUp, replicaCounts: make(map[uint32]int), leaderCounts: make(map[uint32]int)}
+func newGroupPlanner(layout *controlpb.MetadataLayout, current health, load *leaderLoad) *groupPlanner {
+	planner := &groupPlanner{
+		layout: layout, isUp: current.isMetadataUp, load: load,
+		replicaCounts: make(map[uint32]int), leaderCounts: make(map[uint32]int), nodeRates: make(map[uint32]float64),
+	}
+	planner.measureLoad(current)
 	for _, group := range layout.Groups {
 		planner.countGroup(group.NodeIds, 1)
 	}
@@ -75,24 +95,28 @@ func (p *groupPlanner) countGroup(members []uint32, increment int) {
 }
 
 // planStep returns the next members of a settled group, or nil.
-func (p *groupPlanner) planStep(members []uint32) []uint32 {
+func (p *groupPlanner) planStep(group int, members []uint32) []uint32 {
 	if planned := p.replaceMember(members, stateDraining); planned != nil {
 		return planned
 	}
 	if len(members) < p.targetSize {
 		return p.addMember(members, members)
 	}
-	if slices.ContainsFunc(members, func(id uint32) bool { return !p.isEligible(id) }) {
+	if slices.ContainsFunc(members, func(id uint32) bool { return !p.canLead(id) }) {
 		return nil
 	}
 	if planned := p.balanceReplicas(members); planned != nil {
 		return planned
 	}
-	return p.balanceLeaders(members)
+	return p.balanceLeaders(group, members)
 }
 
 func (p *groupPlanner) isEligible(id uint32) bool {
 	return p.layout.FindNode(id).State == stateActive && p.isUp[id-1]
+}
+
+func (p *groupPlanner) canLead(id uint32) bool {
+	return p.isEligible(id) && p.layout.FindNode(id).Impairment == ""
 }
 
 // replaceMember returns members with one node of the given state replaced, or
@@ -157,13 +181,13 @@ func (p *groupPlanner) balanceReplicas(members []uint32) []uint32 {
 	return best
 }
 
-// balanceLeaders returns members with a less loaded preferred leader, or nil.
-func (p *groupPlanner) balanceLeaders(members []uint32) []uint32 {
-	leastLoaded := slices.MinFunc(members, func(a, b uint32) int { return cmp.Compare(p.leaderCounts[a], p.leaderCounts[b]) })
-	if p.leaderCounts[members[0]]-p.leaderCounts[leastLoaded] <= 1 {
+// balanceLeaders returns members with a preferred leader that leads fewer groups, or nil.
+// It overloads no node, and so does not undo the moves of relieveNode while their load lasts.
+func (p *groupPlanner) balanceLeaders(group int, members []uint32) []uint32 {
+	target := slices.MinFunc(members, func(a, b uint32) int { return cmp.Compare(p.leaderCounts[a], p.leaderCounts[b]) })
+	if p.leaderCounts[members[0]]-p.leaderCounts[target] <= 1 || p.load.isPinned(group) ||
+		p.nodeRates[target]+p.load.getRate(group) > p.overloadRate/overloadFactor {
 		return nil
 	}
-	planned := slices.Clone(members)
-	planned[slices.Index(members, leastLoaded)], planned[0] = members[0], leastLoaded
-	return planned
+	return moveToFront(members, target)
 }

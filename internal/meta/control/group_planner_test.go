@@ -30,8 +30,8 @@ func rebalanceFully(t *testing.T, layout *controlpb.MetadataLayout, down ...uint
 			current.groups = append(current.groups, &controlpb.GroupReport{IsSettled: true, MemberIds: group.NodeIds})
 		}
 		editor := newMapEditor(current.clusterMap)
-		if editor.rebalanceGroups(current); !editor.isChanged {
-			return newGroupPlanner(current.clusterMap.Metadata, current.isMetadataUp)
+		if editor.rebalanceGroups(current, new(leaderLoad)); !editor.isChanged {
+			return newGroupPlanner(current.clusterMap.Metadata, current, new(leaderLoad))
 		}
 		for id, group := range editor.next.Metadata.Groups {
 			added := slices.DeleteFunc(slices.Clone(group.NodeIds), func(node uint32) bool { return slices.Contains(current.groups[id].MemberIds, node) })

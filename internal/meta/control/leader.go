@@ -44,6 +44,9 @@ type leader struct {
 	projects atomic.Pointer[map[uint64]projectUsage]
 	// storageFaults is replaced at each tick.
 	storageFaults watch.Value[faultRecords]
+	// links outlives the term.
+	links *linkMonitor
+	load  leaderLoad
 
 	edits chan pendingEdit
 	// Senders on sessionEnded and gcRequests do not block. gcRequests carries a
@@ -59,7 +62,7 @@ type leader struct {
 func (s *Service) Lead(ctx context.Context, term uint64) {
 	l := &leader{
 		ctx: ctx, term: term, group: s.group.Load(), state: s.state,
-		policy: s.options.Policy, logger: s.options.Logger, metrics: s.metrics,
+		policy: s.options.Policy, logger: s.options.Logger, metrics: s.metrics, links: s.links,
 		shards:       &shardClient{client: s.options.Client},
 		sessions:     newSessionTracker(),
 		nodes:        newNodeTracker(s.options.Policy.DownTimeout),

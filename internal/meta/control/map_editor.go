@@ -122,7 +122,9 @@ func (l *leader) reconcileMap(editor *mapEditor) error {
 	l.reconcileStorage(editor, current)
 	editor.updateFullness(current, l.logger)
 	l.updateMetadataFullness(editor)
-	editor.rebalanceGroups(current)
+	l.reconcileMetadataImpairments(editor)
+	l.load.recordReports(current.groups, l.getElapsed())
+	editor.rebalanceGroups(current, &l.load)
 	return nil
 }
 

@@ -12,6 +12,9 @@ import (
 // therefore shows a failure before the map does.
 const maxUpSilence = 5 * time.Second
 
+// followerReportLifetime is short, because a follower repeats its report for as long as it hears the leader.
+const followerReportLifetime = time.Second
+
 // nodeTracker holds the heartbeats that one leader has received. Times are
 // readings of the leader's clock.
 type nodeTracker struct {
@@ -23,6 +26,8 @@ type nodeTracker struct {
 	metadata map[uint32]received[*controlpb.MetadataHeartbeatRequest]
 	groups   map[uint32]received[*controlpb.GroupReport]
 	restarts map[uint32]restartSeries
+	// followedGroups has the latest report of a follower of each group.
+	followedGroups map[uint32]received[*controlpb.GroupReport]
 	// The sums over all sweeps reported to this leader.
 	sweptBlockCount, sweptBytes uint64
 }
@@ -39,6 +44,8 @@ func newNodeTracker(downTimeout time.Duration) *nodeTracker {
 		metadata:  make(map[uint32]received[*controlpb.MetadataHeartbeatRequest]),
 		restarts:  make(map[uint32]restartSeries),
 		groups:    make(map[uint32]received[*controlpb.GroupReport]),
+
+		followedGroups: make(map[uint32]received[*controlpb.GroupReport]),
 	}
 }
 
@@ -59,6 +66,21 @@ func (t *nodeTracker) recordMetadata(id uint32, heartbeat *controlpb.MetadataHea
 	for _, report := range heartbeat.Groups {
 		if report.Term >= t.groups[report.GroupId].report.GetTerm() {
 			t.groups[report.GroupId] = received[*controlpb.GroupReport]{report, now}
+		}
+	}
+	for _, report := range heartbeat.FollowedGroups {
+		t.followedGroups[report.GroupId] = received[*controlpb.GroupReport]{report, now}
+	}
+}
+
+// addFollowerReports completes current for the status, where a group's leader works but does not
+// reach this node. Changes of the map rest on the reports of leaders only.
+func (t *nodeTracker) addFollowerReports(current health, now time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for id, report := range current.groups {
+		if last := t.followedGroups[uint32(id)]; report == nil && now-last.at <= followerReportLifetime {
+			current.groups[id] = last.report
 		}
 	}
 }

@@ -88,6 +88,7 @@ type Service struct {
 	*state
 	options Options
 	metrics *metrics
+	links   *linkMonitor
 	relay   renewalRelay
 	// group is nil until the node has a replica, and leader unless it leads.
 	group  atomic.Pointer[multiraft.Group]
@@ -97,7 +98,7 @@ type Service struct {
 // NewService registers the control methods on server.
 func NewService(server *rpc.Server, options Options) *Service {
 	options.Policy = options.Policy.applyDefaults()
-	s := &Service{options: options}
+	s := &Service{options: options, links: newLinkMonitor()}
 	s.state = &state{observeMap: s.installMap}
 	s.metrics = newMetrics(options.Registerer, s)
 
@@ -120,6 +121,7 @@ func NewService(server *rpc.Server, options Options) *Service {
 	controlpb.CheckSessionOwner.Handle(server, serveOnLeader(s, (*leader).checkSessionOwner))
 	controlpb.RunGC.Handle(server, serveOnLeader(s, (*leader).pollCollection))
 	controlpb.AdoptCluster.Handle(server, serveOnLeader(s, (*leader).adoptCluster))
+	s.registerLinkMethods(server)
 	return s
 }
 

@@ -22,6 +22,9 @@ func (l *leader) getStatus(ctx context.Context, _ *controlpb.GetStatusRequest) (
 
 func (l *leader) buildStatus() *controlpb.Status {
 	counters, current := l.state.view.Load(), l.getHealth()
+	l.nodes.addFollowerReports(current, l.getElapsed())
+	var problems problemList
+	problems.checkLinks(current, l.links.verdict.Load())
 	status := &controlpb.Status{
 		ClusterId:       current.clusterMap.GetClusterId(),
 		MapVersion:      current.clusterMap.GetVersion(),
@@ -35,10 +38,10 @@ func (l *leader) buildStatus() *controlpb.Status {
 		Horizon:         uint64(counters.horizon),
 		Cycle:           counters.cycle,
 	}
-	var problems problemList
 	problems.checkMetadata(current)
 	l.checkMetadataDisks(&problems, current)
 	l.checkStorage(&problems, current)
+	l.checkOverdueSessions(&problems)
 	l.checkClocks(&problems)
 	l.checkClusterVersion(&problems, current.clusterMap)
 	problems.checkDrains(slices.Concat(status.MetadataNodes, status.StorageNodes))

@@ -20,6 +20,10 @@ const (
 	minLoadBytesPerSecond = 1 << 20
 	// If more than one node in nodesPerSlowNode is slow, the cause is not in those nodes.
 	nodesPerSlowNode = 10
+	// Distance explains roundTripsPerTransfer round trips of a test transfer, which starts
+	// slowly in both directions. A round trip above maxDistanceRoundTrip is a queue instead.
+	roundTripsPerTransfer = 10
+	maxDistanceRoundTrip  = 300 * time.Millisecond
 )
 
 type faultKind int
@@ -35,6 +39,8 @@ const (
 	faultSlow
 	// faultLoad is a slow node whose load, or the state of the whole cluster, explains that.
 	faultLoad
+	// faultLoss is a node whose links lose packets, but are still fast enough.
+	faultLoss
 	// faultLink is a failed transfer for which neither end is to blame.
 	faultLink
 )
@@ -175,8 +181,12 @@ func (a *probeAnalysis) findNodeFault(probed *probedNode) *storageFault {
 		}
 		return &storageFault{kind, reason}
 	}
-	isSlow := func(result transfer) bool { return result.LatencyNanoseconds > a.transferLimit }
-	hasFailed := func(result transfer) bool { return result.HasFailed && isSlow(result) }
+	isSlow := func(result transfer) bool {
+		distance := roundTripsPerTransfer * min(result.RoundTripNanoseconds, int64(maxDistanceRoundTrip))
+		return result.LatencyNanoseconds > a.transferLimit+distance
+	}
+	hasFailed := func(result transfer) bool { return result.HasFailed && result.LatencyNanoseconds > a.transferLimit }
+	isLossy := func(result transfer) bool { return result.Segments.IsLossy() }
 	formatLimit := func(limit int64) string { return time.Duration(limit).Round(time.Millisecond).String() }
 	switch {
 	case probed.report.GetDiskFault() != "":
@@ -187,6 +197,8 @@ func (a *probeAnalysis) findNodeFault(probed *probedNode) *storageFault {
 		return excuseLoadAbove(a.medianLoad/2, faultSlow, "its test transfers take over "+formatLimit(a.transferLimit))
 	case probed.report.GetDiskLatencyNanoseconds() > a.diskLimit:
 		return excuseLoadAbove(a.medianLoad/2, faultSlow, "a write to its disk takes over "+formatLimit(a.diskLimit))
+	case a.isAccused(probed, isLossy):
+		return &storageFault{faultLoss, linkStateReasons[linkLossy]}
 	}
 	return nil
 }

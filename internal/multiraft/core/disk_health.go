@@ -90,9 +90,9 @@ func (r *replica) updateFullness() {
 	r.leadership.fullness = levels[min(countVoters(r.configuration)/2, len(levels)-1)]
 }
 
-// transferFromStalledNode starts a transfer to the working voter with the longest log.
+// transferFromFaultyNode starts a transfer to the working voter with the longest log.
 // Unlike continueTransfer it does not wait for proposals, which may never complete.
-func (r *replica) transferFromStalledNode() {
+func (r *replica) transferFromFaultyNode() {
 	l := r.leadership
 	var targetID, targetIndex uint64
 	workingCount := 0
@@ -102,11 +102,16 @@ func (r *replica) transferFromStalledNode() {
 			return
 		}
 		workingCount++
-		if progress.Match >= targetIndex {
+		if progress.Match >= targetIndex && !r.node.isReplicaImpaired(id) {
 			targetID, targetIndex = id, progress.Match
 		}
 	})
-	if workingCount > countVoters(r.configuration)/2 && r.raft.BasicStatus().LeadTransferee == raft.None {
+	// A transfer refuses proposals until the target has caught up, so a node that can still commit waits for that.
+	canTransfer := targetIndex >= l.previousCommit
+	if r.node.isStalled {
+		canTransfer = workingCount > countVoters(r.configuration)/2
+	}
+	if canTransfer && targetID != 0 && r.raft.BasicStatus().LeadTransferee == raft.None {
 		l.transfer = leaderTransfer{targetID: targetID, isStarted: true}
 		r.raft.TransferLeader(targetID)
 		r.processReady()

@@ -36,6 +36,8 @@ type electionTimer struct {
 	hasKnownLeader bool
 	// earlyCount is the number of early elections that remain.
 	earlyCount int
+	// impairedLeaderTicks is how long the replica has followed a leader that it knows to be impaired.
+	impairedLeaderTicks int
 }
 
 func (r *replica) resetElectionTimer() {
@@ -72,8 +74,12 @@ func (r *replica) tickElectionTimer() {
 	if r.election.elapsedTicks >= forgetLeaderTicks && r.leaderID != 0 {
 		assertSuccess(r.raft.ForgetLeader())
 	}
+	timeoutTicks := r.election.timeoutTicks
+	if r.node.isReplicaImpaired(r.id) {
+		timeoutTicks *= impairedElectionFactor
+	}
 	switch {
-	case r.election.elapsedTicks >= r.election.timeoutTicks:
+	case r.election.elapsedTicks >= timeoutTicks:
 		if r.role == raft.StateCandidate {
 			r.election.failureCount++
 		}
@@ -105,8 +111,12 @@ func (r *replica) outranksPreCandidate(preVote *multiraftpb.Message) bool {
 		preVote.Term == r.hardState.term+1 && r.log.getLast() == position{preVote.LogTerm, preVote.Index}
 }
 
+func (r *replica) canCampaign() bool {
+	return !r.node.isStalled && r.floor.admitsCandidate(r.log.getLast())
+}
+
 func (r *replica) campaign() {
-	if !r.node.isStalled && r.floor.admitsCandidate(r.log.getLast()) {
+	if r.canCampaign() {
 		assertSuccess(r.raft.Campaign())
 	}
 }

@@ -3,6 +3,8 @@ package core
 import (
 	"maps"
 
+	"go.etcd.io/raft/v3"
+
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 )
 
@@ -72,7 +74,9 @@ func (t latencyTable) deleteExpired(tickCount uint64) {
 func (r *replica) isTimeoutTick() bool {
 	var roundTripTicks uint64
 	for _, peer := range r.configuration.Replicas {
-		if latency := r.node.latencies[r.getAddress(peer.Id)]; latency != nil && !peer.IsLearner {
+		// A candidate or a leader may need an impaired peer's answer, but no follower waits longer for it.
+		isIgnored := r.node.isReplicaImpaired(peer.Id) && r.role == raft.StateFollower
+		if latency := r.node.latencies[r.getAddress(peer.Id)]; latency != nil && !peer.IsLearner && !isIgnored {
 			roundTripTicks = max(roundTripTicks, latency.roundTripTicks)
 		}
 	}

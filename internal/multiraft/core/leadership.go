@@ -118,10 +118,11 @@ func (l *leadership) findFollower(id uint64) *follower {
 	return nil
 }
 
-func (l *leadership) recordResponse(id, tickCount uint64) {
+// recordResponse does not count an impaired voter, so that no read round depends on it alone.
+func (l *leadership) recordResponse(id, tickCount uint64, isImpaired bool) {
 	if f := l.findFollower(id); f != nil && f.responseTick != tickCount {
 		f.responseTick, f.responseRank = tickCount, l.responseCount
-		if !f.isLearner {
+		if !f.isLearner && !isImpaired {
 			l.responseCount++
 		}
 	}
@@ -167,8 +168,8 @@ func (r *replica) tickLeader() {
 		r.step(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
 	}
 	r.processReady()
-	if r.leadership != nil && r.node.isStalled {
-		r.transferFromStalledNode()
+	if r.leadership != nil && (r.node.isStalled || r.node.isReplicaImpaired(r.id)) {
+		r.transferFromFaultyNode()
 	}
 	if !r.isServing() {
 		return
@@ -224,7 +225,7 @@ func (r *replica) chooseSuccessor() uint64 {
 	for _, member := range members {
 		for _, f := range r.leadership.followers {
 			if getNodeOf(f.id) == ids.NodeID(member.Node) && !f.isLearner && f.caughtUpTicks >= stableTicks &&
-				!r.node.peerNodes[getNodeOf(f.id)].isStalled {
+				!r.node.peerNodes[getNodeOf(f.id)].isStalled && !r.node.isReplicaImpaired(f.id) {
 				return f.id
 			}
 		}

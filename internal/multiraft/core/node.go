@@ -87,6 +87,8 @@ type Node struct {
 	// isStalled is true while disk I/O is overdue.
 	isStalled bool
 	fullness  Fullness
+
+	impairedNodes []ids.NodeID
 }
 
 // Tick advances the node's clock by one heartbeat interval. A driver that falls

@@ -146,9 +146,12 @@ func (r *replica) tick() {
 	}
 	if r.leadership != nil {
 		r.tickLeader()
-	} else if r.isTimeoutTick() {
+		return
+	}
+	if r.isTimeoutTick() {
 		r.tickElectionTimer()
 	}
+	r.tickTakeover()
 }
 
 // step passes a message to raft, which refuses only responses from replicas
@@ -184,7 +187,7 @@ func (r *replica) receiveMessage(address string, message *multiraftpb.Message) {
 		}
 	case raftpb.MsgHeartbeatResp, raftpb.MsgAppResp:
 		if r.leadership != nil {
-			r.leadership.recordResponse(message.From, r.node.tickCount)
+			r.leadership.recordResponse(message.From, r.node.tickCount, r.node.isReplicaImpaired(message.From))
 		}
 	}
 	r.step(decodeMessage(message))

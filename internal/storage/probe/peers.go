@@ -10,6 +10,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/base/version"
+	"github.com/vulcan-fs/vulcan/internal/cluster/linkprobe"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
@@ -22,7 +23,7 @@ const (
 	transferBytes    = 128 << 10
 	transferTimeout  = 4 * time.Second
 	transferInterval = 4 * time.Second
-	// suspectInterval is used after a transfer that failed or was slow, and for a new peer.
+	// suspectInterval is used after a transfer that failed, was slow or lost packets, and for a new peer.
 	suspectInterval = time.Second
 )
 
@@ -40,7 +41,7 @@ type PeerProber struct {
 	maps   MapSource
 	pool   *rpc.Pool
 
-	// mu guards peers and their latencies.
+	// mu guards peers and their results.
 	mu    sync.Mutex
 	peers map[process]*peer
 }
@@ -55,6 +56,8 @@ type process struct {
 type peer struct {
 	cancel    context.CancelFunc
 	latencies samples
+	losses    linkprobe.LossWindow
+	roundTrip time.Duration
 }
 
 // NewPeerProber returns a prober for the storage node nodeID that has not started.
@@ -70,6 +73,7 @@ func (p *PeerProber) ListReports() (reports []*controlpb.TransferReport) {
 		if latency := state.latencies.getMedian(); latency > 0 {
 			reports = append(reports, &controlpb.TransferReport{
 				PeerId: uint32(target.id), LatencyNanoseconds: int64(latency), HasFailed: latency >= transferTimeout,
+				Segments: state.losses.SumCounts(), RoundTripNanoseconds: int64(state.roundTrip),
 			})
 		}
 	}
@@ -120,12 +124,16 @@ func (p *PeerProber) probePeer(ctx context.Context, target process, state *peer)
 	for ctx.Err() == nil {
 		startTime := time.Now()
 		latency := p.measureTransfer(ctx, target)
+		statistics := p.pool.TakeLinkStatistics(target.address)
 		p.mu.Lock()
 		state.latencies.addDuration(latency)
+		state.losses.AddStatistics(time.Now(), statistics)
+		state.roundTrip = statistics.MinRoundTrip
 		latencies := state.latencies
 		p.mu.Unlock()
 		interval := transferInterval
-		if median := latencies.getMedian(); median == 0 || max(latency, median) >= controlpb.MinSlowLatency {
+		median := latencies.getMedian()
+		if median == 0 || max(latency, median) >= controlpb.MinSlowLatency || statistics.LostSegmentCount > 0 {
 			interval = suspectInterval
 		}
 		ctxtime.Sleep(ctx, interval-time.Since(startTime))

@@ -1067,9 +1067,12 @@ type TransferReport struct {
 	// The median duration, in which a failure counts as the timeout.
 	LatencyNanoseconds int64 `protobuf:"varint,2,opt,name=latency_nanoseconds,json=latencyNanoseconds,proto3" json:"latency_nanoseconds,omitempty"`
 	// Most of the transfers failed.
-	HasFailed     bool `protobuf:"varint,3,opt,name=has_failed,json=hasFailed,proto3" json:"has_failed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasFailed bool           `protobuf:"varint,3,opt,name=has_failed,json=hasFailed,proto3" json:"has_failed,omitempty"`
+	Segments  *SegmentCounts `protobuf:"bytes,4,opt,name=segments,proto3" json:"segments,omitempty"`
+	// The shortest round trip that TCP has measured.
+	RoundTripNanoseconds int64 `protobuf:"varint,5,opt,name=round_trip_nanoseconds,json=roundTripNanoseconds,proto3" json:"round_trip_nanoseconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *TransferReport) Reset() {
@@ -1121,6 +1124,20 @@ func (x *TransferReport) GetHasFailed() bool {
 		return x.HasFailed
 	}
 	return false
+}
+
+func (x *TransferReport) GetSegments() *SegmentCounts {
+	if x != nil {
+		return x.Segments
+	}
+	return nil
+}
+
+func (x *TransferReport) GetRoundTripNanoseconds() int64 {
+	if x != nil {
+		return x.RoundTripNanoseconds
+	}
+	return 0
 }
 
 // HeartbeatRequest is a long poll: the leader answers when it has a newer map
@@ -1291,9 +1308,11 @@ type MetadataHeartbeatRequest struct {
 	// Absent in release 0.3.0.
 	Disk *MetadataDiskReport `protobuf:"bytes,10,opt,name=disk,proto3" json:"disk,omitempty"`
 	// The revocations that the node remembers and the map lacks, as after a restore.
-	RevokedNames  []string `protobuf:"bytes,11,rep,name=revoked_names,json=revokedNames,proto3" json:"revoked_names,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RevokedNames []string `protobuf:"bytes,11,rep,name=revoked_names,json=revokedNames,proto3" json:"revoked_names,omitempty"`
+	// The node's view of the groups in which it follows a leader, which may be unable to reach the control leader.
+	FollowedGroups []*GroupReport `protobuf:"bytes,15,rep,name=followed_groups,json=followedGroups,proto3" json:"followed_groups,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MetadataHeartbeatRequest) Reset() {
@@ -1403,6 +1422,13 @@ func (x *MetadataHeartbeatRequest) GetRevokedNames() []string {
 	return nil
 }
 
+func (x *MetadataHeartbeatRequest) GetFollowedGroups() []*GroupReport {
+	if x != nil {
+		return x.FollowedGroups
+	}
+	return nil
+}
+
 // MetadataDiskReport is the condition of a metadata node's disk.
 type MetadataDiskReport struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1503,7 +1529,9 @@ type GroupReport struct {
 	MemberIds []uint32 `protobuf:"varint,4,rep,packed,name=member_ids,json=memberIds,proto3" json:"member_ids,omitempty"`
 	VoterIds  []uint32 `protobuf:"varint,5,rep,packed,name=voter_ids,json=voterIds,proto3" json:"voter_ids,omitempty"`
 	// Exactly the members vote, and no replica is catching up.
-	IsSettled     bool `protobuf:"varint,6,opt,name=is_settled,json=isSettled,proto3" json:"is_settled,omitempty"`
+	IsSettled bool `protobuf:"varint,6,opt,name=is_settled,json=isSettled,proto3" json:"is_settled,omitempty"`
+	// The proposals and leader reads that the node has received for the group since it started.
+	RequestCount  uint64 `protobuf:"varint,7,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1578,6 +1606,13 @@ func (x *GroupReport) GetIsSettled() bool {
 		return x.IsSettled
 	}
 	return false
+}
+
+func (x *GroupReport) GetRequestCount() uint64 {
+	if x != nil {
+		return x.RequestCount
+	}
+	return 0
 }
 
 type GetUsageRequest struct {
@@ -1799,7 +1834,7 @@ var File_controlpb_control_proto protoreflect.FileDescriptor
 
 const file_controlpb_control_proto_rawDesc = "" +
 	"\n" +
-	"\x17controlpb/control.proto\x12\x0evulcan.control\x1a\x1ccontrolpb/certificates.proto\x1a\x12controlpb/gc.proto\x1a\x13controlpb/map.proto\"\x83\x01\n" +
+	"\x17controlpb/control.proto\x12\x0evulcan.control\x1a\x1ccontrolpb/certificates.proto\x1a\x12controlpb/gc.proto\x1a\x15controlpb/links.proto\x1a\x13controlpb/map.proto\"\x83\x01\n" +
 	"\rGetMapRequest\x12#\n" +
 	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\x12\"\n" +
 	"\flinearizable\x18\x02 \x01(\bR\flinearizable\x12)\n" +
@@ -1890,12 +1925,14 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\x0favailable_bytes\x18\x05 \x01(\x04R\x0eavailableBytes\x12\x1f\n" +
 	"\vblock_count\x18\x06 \x01(\x04R\n" +
 	"blockCount\x12/\n" +
-	"\x13latency_nanoseconds\x18\a \x01(\x03R\x12latencyNanoseconds\"y\n" +
+	"\x13latency_nanoseconds\x18\a \x01(\x03R\x12latencyNanoseconds\"\xea\x01\n" +
 	"\x0eTransferReport\x12\x17\n" +
 	"\apeer_id\x18\x01 \x01(\rR\x06peerId\x12/\n" +
 	"\x13latency_nanoseconds\x18\x02 \x01(\x03R\x12latencyNanoseconds\x12\x1d\n" +
 	"\n" +
-	"has_failed\x18\x03 \x01(\bR\thasFailed\"\xa1\x02\n" +
+	"has_failed\x18\x03 \x01(\bR\thasFailed\x129\n" +
+	"\bsegments\x18\x04 \x01(\v2\x1d.vulcan.control.SegmentCountsR\bsegments\x124\n" +
+	"\x16round_trip_nanoseconds\x18\x05 \x01(\x03R\x14roundTripNanoseconds\"\xa1\x02\n" +
 	"\x10HeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x125\n" +
 	"\x06report\x18\x02 \x01(\v2\x1d.vulcan.control.StorageReportR\x06report\x12*\n" +
@@ -1906,7 +1943,7 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\vincarnation\x18\a \x01(\tR\vincarnation\"p\n" +
 	"\x11HeartbeatResponse\x12,\n" +
 	"\x03map\x18\x01 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\x12-\n" +
-	"\x05cycle\x18\x02 \x01(\v2\x17.vulcan.control.GCCycleR\x05cycle\"\xc2\x03\n" +
+	"\x05cycle\x18\x02 \x01(\v2\x17.vulcan.control.GCCycleR\x05cycle\"\x88\x04\n" +
 	"\x18MetadataHeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1919,7 +1956,8 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\rnewest_format\x18\t \x01(\rR\fnewestFormat\x126\n" +
 	"\x04disk\x18\n" +
 	" \x01(\v2\".vulcan.control.MetadataDiskReportR\x04disk\x12#\n" +
-	"\rrevoked_names\x18\v \x03(\tR\frevokedNames\"\xf1\x01\n" +
+	"\rrevoked_names\x18\v \x03(\tR\frevokedNames\x12D\n" +
+	"\x0ffollowed_groups\x18\x0f \x03(\v2\x1b.vulcan.control.GroupReportR\x0efollowedGroups\"\xf1\x01\n" +
 	"\x12MetadataDiskReport\x12'\n" +
 	"\x0favailable_bytes\x18\x01 \x01(\x04R\x0eavailableBytes\x12\x15\n" +
 	"\x06is_low\x18\x02 \x01(\bR\x05isLow\x12\x17\n" +
@@ -1927,7 +1965,7 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"is_stalled\x18\x04 \x01(\bR\tisStalled\x12/\n" +
 	"\x13damaged_directories\x18\x05 \x03(\tR\x12damagedDirectories\x122\n" +
-	"\x15membership_file_error\x18\x06 \x01(\tR\x13membershipFileError\"\xb4\x01\n" +
+	"\x15membership_file_error\x18\x06 \x01(\tR\x13membershipFileError\"\xd9\x01\n" +
 	"\vGroupReport\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1936,7 +1974,8 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"member_ids\x18\x04 \x03(\rR\tmemberIds\x12\x1b\n" +
 	"\tvoter_ids\x18\x05 \x03(\rR\bvoterIds\x12\x1d\n" +
 	"\n" +
-	"is_settled\x18\x06 \x01(\bR\tisSettled\"+\n" +
+	"is_settled\x18\x06 \x01(\bR\tisSettled\x12#\n" +
+	"\rrequest_count\x18\a \x01(\x04R\frequestCount\"+\n" +
 	"\x0fGetUsageRequest\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\x04R\aproject\"\xb8\x01\n" +
 	"\x05Usage\x12%\n" +
@@ -1992,8 +2031,9 @@ var file_controlpb_control_proto_goTypes = []any{
 	(*RecordNamesRequest)(nil),          // 22: vulcan.control.RecordNamesRequest
 	(*RecordNamesResponse)(nil),         // 23: vulcan.control.RecordNamesResponse
 	(*ClusterMap)(nil),                  // 24: vulcan.control.ClusterMap
-	(*GCCycle)(nil),                     // 25: vulcan.control.GCCycle
-	(*CertificateRecord)(nil),           // 26: vulcan.control.CertificateRecord
+	(*SegmentCounts)(nil),               // 25: vulcan.control.SegmentCounts
+	(*GCCycle)(nil),                     // 26: vulcan.control.GCCycle
+	(*CertificateRecord)(nil),           // 27: vulcan.control.CertificateRecord
 }
 var file_controlpb_control_proto_depIdxs = []int32{
 	24, // 0: vulcan.control.GetMapResponse.map:type_name -> vulcan.control.ClusterMap
@@ -2001,17 +2041,19 @@ var file_controlpb_control_proto_depIdxs = []int32{
 	24, // 2: vulcan.control.RegisterStorageResponse.map:type_name -> vulcan.control.ClusterMap
 	14, // 3: vulcan.control.StorageReport.transfers:type_name -> vulcan.control.TransferReport
 	13, // 4: vulcan.control.StorageReport.disks:type_name -> vulcan.control.DiskReport
-	12, // 5: vulcan.control.HeartbeatRequest.report:type_name -> vulcan.control.StorageReport
-	24, // 6: vulcan.control.HeartbeatResponse.map:type_name -> vulcan.control.ClusterMap
-	25, // 7: vulcan.control.HeartbeatResponse.cycle:type_name -> vulcan.control.GCCycle
-	19, // 8: vulcan.control.MetadataHeartbeatRequest.groups:type_name -> vulcan.control.GroupReport
-	18, // 9: vulcan.control.MetadataHeartbeatRequest.disk:type_name -> vulcan.control.MetadataDiskReport
-	26, // 10: vulcan.control.RecordNamesRequest.certificates:type_name -> vulcan.control.CertificateRecord
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	25, // 5: vulcan.control.TransferReport.segments:type_name -> vulcan.control.SegmentCounts
+	12, // 6: vulcan.control.HeartbeatRequest.report:type_name -> vulcan.control.StorageReport
+	24, // 7: vulcan.control.HeartbeatResponse.map:type_name -> vulcan.control.ClusterMap
+	26, // 8: vulcan.control.HeartbeatResponse.cycle:type_name -> vulcan.control.GCCycle
+	19, // 9: vulcan.control.MetadataHeartbeatRequest.groups:type_name -> vulcan.control.GroupReport
+	18, // 10: vulcan.control.MetadataHeartbeatRequest.disk:type_name -> vulcan.control.MetadataDiskReport
+	19, // 11: vulcan.control.MetadataHeartbeatRequest.followed_groups:type_name -> vulcan.control.GroupReport
+	27, // 12: vulcan.control.RecordNamesRequest.certificates:type_name -> vulcan.control.CertificateRecord
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_control_proto_init() }
@@ -2021,6 +2063,7 @@ func file_controlpb_control_proto_init() {
 	}
 	file_controlpb_certificates_proto_init()
 	file_controlpb_gc_proto_init()
+	file_controlpb_links_proto_init()
 	file_controlpb_map_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -329,6 +329,8 @@ func (m *TransferReport) CloneVT() *TransferReport {
 	r.PeerId = m.PeerId
 	r.LatencyNanoseconds = m.LatencyNanoseconds
 	r.HasFailed = m.HasFailed
+	r.Segments = m.Segments.CloneVT()
+	r.RoundTripNanoseconds = m.RoundTripNanoseconds
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -411,6 +413,13 @@ func (m *MetadataHeartbeatRequest) CloneVT() *MetadataHeartbeatRequest {
 		copy(tmpContainer, rhs)
 		r.RevokedNames = tmpContainer
 	}
+	if rhs := m.FollowedGroups; rhs != nil {
+		tmpContainer := make([]*GroupReport, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.FollowedGroups = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -457,6 +466,7 @@ func (m *GroupReport) CloneVT() *GroupReport {
 	r.Term = m.Term
 	r.LeaderId = m.LeaderId
 	r.IsSettled = m.IsSettled
+	r.RequestCount = m.RequestCount
 	if rhs := m.MemberIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1012,6 +1022,12 @@ func (this *TransferReport) EqualVT(that *TransferReport) bool {
 	if this.HasFailed != that.HasFailed {
 		return false
 	}
+	if !this.Segments.EqualVT(that.Segments) {
+		return false
+	}
+	if this.RoundTripNanoseconds != that.RoundTripNanoseconds {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1146,6 +1162,23 @@ func (this *MetadataHeartbeatRequest) EqualVT(that *MetadataHeartbeatRequest) bo
 			return false
 		}
 	}
+	if len(this.FollowedGroups) != len(that.FollowedGroups) {
+		return false
+	}
+	for i, vx := range this.FollowedGroups {
+		vy := that.FollowedGroups[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &GroupReport{}
+			}
+			if q == nil {
+				q = &GroupReport{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1230,6 +1263,9 @@ func (this *GroupReport) EqualVT(that *GroupReport) bool {
 		}
 	}
 	if this.IsSettled != that.IsSettled {
+		return false
+	}
+	if this.RequestCount != that.RequestCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2222,6 +2258,21 @@ func (m *TransferReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RoundTripNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoundTripNanoseconds))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.Segments != nil {
+		size, err := m.Segments.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.HasFailed {
 		i--
 		if m.HasFailed {
@@ -2404,6 +2455,18 @@ func (m *MetadataHeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, err
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.FollowedGroups) > 0 {
+		for iNdEx := len(m.FollowedGroups) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.FollowedGroups[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x7a
+		}
 	}
 	if len(m.RevokedNames) > 0 {
 		for iNdEx := len(m.RevokedNames) - 1; iNdEx >= 0; iNdEx-- {
@@ -2613,6 +2676,11 @@ func (m *GroupReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RequestCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestCount))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.IsSettled {
 		i--
@@ -3232,6 +3300,13 @@ func (m *TransferReport) SizeVT() (n int) {
 	if m.HasFailed {
 		n += 2
 	}
+	if m.Segments != nil {
+		l = m.Segments.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RoundTripNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RoundTripNanoseconds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3341,6 +3416,12 @@ func (m *MetadataHeartbeatRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.FollowedGroups) > 0 {
+		for _, e := range m.FollowedGroups {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3408,6 +3489,9 @@ func (m *GroupReport) SizeVT() (n int) {
 	}
 	if m.IsSettled {
 		n += 2
+	}
+	if m.RequestCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5734,6 +5818,61 @@ func (m *TransferReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasFailed = bool(v != 0)
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Segments", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Segments == nil {
+				m.Segments = &SegmentCounts{}
+			}
+			if err := m.Segments.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoundTripNanoseconds", wireType)
+			}
+			m.RoundTripNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RoundTripNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6485,6 +6624,40 @@ func (m *MetadataHeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RevokedNames = append(m.RevokedNames, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowedGroups", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FollowedGroups = append(m.FollowedGroups, &GroupReport{})
+			if err := m.FollowedGroups[len(m.FollowedGroups)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6959,6 +7132,25 @@ func (m *GroupReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSettled = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestCount", wireType)
+			}
+			m.RequestCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -315,6 +315,8 @@ type MetadataNode struct {
 	Address       string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	FailureDomain string                 `protobuf:"bytes,4,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
 	State         NodeState              `protobuf:"varint,5,opt,name=state,proto3,enum=vulcan.control.NodeState" json:"state,omitempty"`
+	// Why the node should lead no group and serve no read. It still votes. Usually empty.
+	Impairment    string `protobuf:"bytes,6,opt,name=impairment,proto3" json:"impairment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -382,6 +384,13 @@ func (x *MetadataNode) GetState() NodeState {
 		return x.State
 	}
 	return NodeState_NODE_STATE_ACTIVE
+}
+
+func (x *MetadataNode) GetImpairment() string {
+	if x != nil {
+		return x.Impairment
+	}
+	return ""
 }
 
 type RaftGroup struct {
@@ -702,13 +711,16 @@ const file_controlpb_map_proto_rawDesc = "" +
 	"\x06groups\x18\x03 \x03(\v2\x19.vulcan.control.RaftGroupR\x06groups\x12\x1f\n" +
 	"\vslot_shards\x18\x04 \x03(\rR\n" +
 	"slotShards\x12#\n" +
-	"\rreplica_count\x18\x05 \x01(\rR\freplicaCount\"\xa4\x01\n" +
+	"\rreplica_count\x18\x05 \x01(\rR\freplicaCount\"\xc4\x01\n" +
 	"\fMetadataNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12%\n" +
 	"\x0efailure_domain\x18\x04 \x01(\tR\rfailureDomain\x12/\n" +
-	"\x05state\x18\x05 \x01(\x0e2\x19.vulcan.control.NodeStateR\x05state\"&\n" +
+	"\x05state\x18\x05 \x01(\x0e2\x19.vulcan.control.NodeStateR\x05state\x12\x1e\n" +
+	"\n" +
+	"impairment\x18\x06 \x01(\tR\n" +
+	"impairment\"&\n" +
 	"\tRaftGroup\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\"\xce\x04\n" +
 	"\vStorageNode\x12\x0e\n" +

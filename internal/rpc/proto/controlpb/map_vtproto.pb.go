@@ -105,6 +105,7 @@ func (m *MetadataNode) CloneVT() *MetadataNode {
 	r.Address = m.Address
 	r.FailureDomain = m.FailureDomain
 	r.State = m.State
+	r.Impairment = m.Impairment
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -354,6 +355,9 @@ func (this *MetadataNode) EqualVT(that *MetadataNode) bool {
 		return false
 	}
 	if this.State != that.State {
+		return false
+	}
+	if this.Impairment != that.Impairment {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -741,6 +745,13 @@ func (m *MetadataNode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Impairment) > 0 {
+		i -= len(m.Impairment)
+		copy(dAtA[i:], m.Impairment)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Impairment)))
+		i--
+		dAtA[i] = 0x32
 	}
 	if m.State != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.State))
@@ -1156,6 +1167,10 @@ func (m *MetadataNode) SizeVT() (n int) {
 	}
 	if m.State != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.State))
+	}
+	l = len(m.Impairment)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2035,6 +2050,38 @@ func (m *MetadataNode) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Impairment", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Impairment = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,36 @@
 package controlpb
 
-import "time"
+import (
+	"time"
 
-// MinSlowLatency is the duration below which no probe in a StorageReport counts as slow.
-const MinSlowLatency = 200 * time.Millisecond
+	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
+)
+
+const (
+	// MinSlowLatency is the duration below which no probe in a StorageReport counts as slow.
+	MinSlowLatency = 200 * time.Millisecond
+	// MinSlowLinkLatency is the duration below which no probe in a LinkReport counts as slow.
+	MinSlowLinkLatency = 15 * time.Millisecond
+
+	// A link is lossy if it has lost minLostCount segments, and one in segmentsPerLoss.
+	minLostCount    = 5
+	segmentsPerLoss = 100
+)
+
+var (
+	// ProbeLink is served by every metadata and storage node.
+	ProbeLink = rpc.NewBulkMethod[ProbeLinkRequest, ProbeLinkResponse](
+		470, "control.ProbeLink", clientRoles|pki.RoleMeta)
+	// ReportLinks is served by every metadata node, so that it does not depend on the link to a leader.
+	ReportLinks = rpc.NewMethod[ReportLinksRequest, ReportLinksResponse](
+		471, "control.ReportLinks", clientRoles|pki.RoleMeta)
+	// ReportLinksToLeader is ReportLinks on the control leader, for clients that are not witnesses.
+	ReportLinksToLeader = rpc.NewMethod[ReportLinksRequest, ReportLinksResponse](
+		472, "control.ReportLinksToLeader", clientRoles)
+)
+
+// IsLossy reports whether the counts show packet loss beyond chance. It accepts nil.
+func (c *SegmentCounts) IsLossy() bool {
+	return c.GetLostCount() >= max(minLostCount, c.GetSentCount()/segmentsPerLoss)
+}

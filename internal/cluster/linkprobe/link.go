@@ -1,0 +1,115 @@
+// Package linkprobe measures the links from a client or a metadata node to the metadata
+// nodes, and reports the results to them. Package control decides who is to blame.
+package linkprobe
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+)
+
+const (
+	// probeBytes go to the node and back. They fill a jumbo frame.
+	probeBytes   = 12 << 10
+	probeTimeout = 1500 * time.Millisecond
+)
+
+var probePayload [probeBytes]byte
+
+// ServeProbes makes server answer probes.
+func ServeProbes(server *rpc.Server) {
+	controlpb.ProbeLink.Handle(server, func(
+		context.Context, *controlpb.ProbeLinkRequest, []byte,
+	) (*controlpb.ProbeLinkResponse, []byte, error) {
+		return &controlpb.ProbeLinkResponse{}, append(bufpool.Get(probeBytes)[:0], probePayload[:]...), nil
+	})
+}
+
+// schedule says how closely a link is watched.
+type schedule struct {
+	// suspectInterval replaces interval after a probe that failed or was slow. Load delays
+	// some probes and a bad link all, so more samples tell the two apart.
+	interval, suspectInterval time.Duration
+	// window is the time that a report covers.
+	window time.Duration
+}
+
+var (
+	witnessSchedule    = schedule{time.Second, 250 * time.Millisecond, 2500 * time.Millisecond}
+	backgroundSchedule = schedule{8 * time.Second, 2 * time.Second, 10 * time.Second}
+)
+
+// target is a node to probe.
+type target struct {
+	nodeID    uint32
+	address   string
+	isStorage bool
+	schedule
+}
+
+// link holds the latest probes of one target.
+type link struct {
+	target
+	startTime time.Time
+	cancel    context.CancelFunc
+
+	// mu guards the remaining fields.
+	mu        sync.Mutex
+	successes []success
+	hasFailed bool
+	losses    LossWindow
+}
+
+type success struct {
+	endTime time.Time
+	latency time.Duration
+}
+
+func (l *link) runProbes(ctx context.Context, pool *rpc.Pool) {
+	for ctx.Err() == nil {
+		startTime := time.Now()
+		probeCtx, cancel := context.WithTimeout(ctx, probeTimeout)
+		_, echoed, err := controlpb.ProbeLink.Call(probeCtx, pool, l.address, &controlpb.ProbeLinkRequest{}, probePayload[:])
+		cancel()
+		bufpool.Put(echoed)
+		latency, interval := time.Since(startTime), l.interval
+		l.recordProbe(time.Now(), latency, err, pool.TakeLinkStatistics(l.address))
+		if err != nil || latency >= controlpb.MinSlowLinkLatency {
+			interval = l.suspectInterval
+		}
+		ctxtime.Sleep(ctx, interval-latency)
+	}
+}
+
+func (l *link) recordProbe(now time.Time, latency time.Duration, err error, statistics rpc.LinkStatistics) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.losses.AddStatistics(now, statistics)
+	if l.hasFailed = err != nil; err == nil {
+		l.successes = append(l.successes, success{now, latency})
+	}
+}
+
+// buildReport returns nil during the first window, and after a pause of this process.
+func (l *link) buildReport(now time.Time) *controlpb.LinkReport {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.successes = slices.DeleteFunc(l.successes, func(s success) bool { return now.Sub(s.endTime) > l.window })
+	if now.Sub(l.startTime) < l.window || len(l.successes) == 0 && !l.hasFailed {
+		return nil
+	}
+	report := &controlpb.LinkReport{NodeId: l.nodeID, HasFailed: len(l.successes) == 0, Segments: l.losses.SumCounts()}
+	for index, s := range l.successes {
+		if index == 0 || int64(s.latency) < report.MinLatencyNanoseconds {
+			report.MinLatencyNanoseconds = int64(s.latency)
+		}
+		report.MeanLatencyNanoseconds += int64(s.latency) / int64(len(l.successes))
+	}
+	return report
+}

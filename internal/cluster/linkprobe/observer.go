@@ -1,0 +1,165 @@
+package linkprobe
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
+	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+)
+
+const (
+	witnessReportInterval = 500 * time.Millisecond
+	// Another client reports at backgroundReportInterval while a link looks bad, and
+	// otherwise at MaxReportInterval, to learn whether it has become a witness.
+	backgroundReportInterval = 2 * time.Second
+	// MaxReportInterval is the longest time between two reports of a running client.
+	MaxReportInterval = 30 * time.Second
+	reportTimeout     = 2 * time.Second
+	// maxStorageTargetCount bounds the storage nodes that one client probes at a time.
+	maxStorageTargetCount = 4
+)
+
+// observer runs the probes of one process. Only one goroutine calls its methods.
+type observer struct {
+	client  *controlclient.Client
+	links   map[target]*link
+	workers sync.WaitGroup
+	// isWitness is the latest answer to a report.
+	isWitness atomic.Bool
+}
+
+// RunOnMetadataNode probes all metadata nodes, this one included, until ctx ends.
+// newRequest returns a report with the node's id and disk latency.
+func RunOnMetadataNode(
+	ctx context.Context, client *controlclient.Client, newRequest func() *controlpb.ReportLinksRequest,
+) {
+	o := &observer{client: client, links: make(map[target]*link)}
+	defer o.workers.Wait()
+	for ctxtime.Sleep(ctx, witnessReportInterval) {
+		// Nodes of release 0.3.0 serve no probes.
+		current, request := client.Map(), newRequest()
+		if current != nil && current.Record().GetClusterVersion() >= version.Format2 && request.NodeId != 0 {
+			o.setTargets(ctx, o.listMetadataTargets(witnessSchedule))
+			o.broadcastReport(ctx, o.addResults(request))
+		}
+	}
+}
+
+// RunOnClient probes until ctx ends. The few clients that are witnesses probe all metadata
+// nodes. The others probe one, rarely, which reveals a fault of their own link. Each also
+// probes the storage nodes that listSuspects returns.
+func RunOnClient(ctx context.Context, client *controlclient.Client, hostName string, listSuspects func() []ids.NodeID) {
+	o := &observer{client: client, links: make(map[target]*link)}
+	defer o.workers.Wait()
+	var reportTime time.Time
+	targetIndex, interval, wasSuspect := rand.Int(), witnessReportInterval, false
+	for ctxtime.Sleep(ctx, interval) {
+		request := o.addResults(&controlpb.ReportLinksRequest{HostName: hostName})
+		isWitness := o.isWitness.Load()
+		if isWitness {
+			o.broadcastReport(ctx, request)
+		} else if wasSuspect || isSuspect(request) || time.Since(reportTime) >= MaxReportInterval {
+			o.sendReportToLeader(ctx, request)
+			reportTime, wasSuspect = time.Now(), isSuspect(request)
+		}
+		targets := o.listMetadataTargets(witnessSchedule)
+		if !isWitness {
+			all := o.listMetadataTargets(backgroundSchedule)
+			targets = []target{all[targetIndex%len(all)]}
+		}
+		if interval = backgroundReportInterval; o.isWitness.Load() {
+			interval = witnessReportInterval
+		}
+		o.setTargets(ctx, append(targets, o.listStorageTargets(listSuspects())...))
+	}
+}
+
+func isSuspect(request *controlpb.ReportLinksRequest) bool {
+	return len(request.UnreachableStorageIds) > 0 || slices.ContainsFunc(request.Links, func(l *controlpb.LinkReport) bool {
+		return l.HasFailed || l.Segments.IsLossy() || l.MinLatencyNanoseconds >= int64(controlpb.MinSlowLinkLatency)
+	})
+}
+
+func (o *observer) listMetadataTargets(schedule schedule) (targets []target) {
+	for _, node := range o.client.Map().Record().Metadata.Nodes {
+		if node.State != controlpb.NodeState_NODE_STATE_REMOVED {
+			targets = append(targets, target{nodeID: node.Id, address: node.Address, schedule: schedule})
+		}
+	}
+	return targets
+}
+
+func (o *observer) listStorageTargets(suspects []ids.NodeID) (targets []target) {
+	for _, id := range suspects {
+		node := o.client.Map().GetStorageNode(id)
+		isInUse := node != nil && !node.Down && node.State != controlpb.NodeState_NODE_STATE_REMOVED
+		if isInUse && len(targets) < maxStorageTargetCount {
+			targets = append(targets, target{uint32(id), node.Address, true, backgroundSchedule})
+		}
+	}
+	return targets
+}
+
+func (o *observer) setTargets(ctx context.Context, targets []target) {
+	for previous, l := range o.links {
+		if !slices.Contains(targets, previous) {
+			l.cancel()
+			delete(o.links, previous)
+		}
+	}
+	for _, added := range targets {
+		if o.links[added] == nil {
+			ctx, cancel := context.WithCancel(ctx)
+			l := &link{target: added, startTime: time.Now(), cancel: cancel}
+			o.links[added] = l
+			o.workers.Go(func() { l.runProbes(ctx, o.client.Endpoint().Pool) })
+		}
+	}
+}
+
+// addResults adds the results of the probes to request, and returns it.
+func (o *observer) addResults(request *controlpb.ReportLinksRequest) *controlpb.ReportLinksRequest {
+	for _, l := range o.links {
+		switch report := l.buildReport(time.Now()); {
+		case report == nil:
+		case !l.isStorage:
+			request.Links = append(request.Links, report)
+		case report.HasFailed:
+			request.UnreachableStorageIds = append(request.UnreachableStorageIds, l.nodeID)
+		}
+	}
+	return request
+}
+
+// broadcastReport does not wait, so that a bad link delays no report on another.
+func (o *observer) broadcastReport(ctx context.Context, request *controlpb.ReportLinksRequest) {
+	for _, node := range o.listMetadataTargets(witnessSchedule) {
+		o.workers.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+			defer cancel()
+			response, err := controlpb.ReportLinks.Call(ctx, o.client.Endpoint().Pool, node.address, request)
+			if err == nil && !response.IsWitness {
+				o.isWitness.Store(false)
+			}
+		})
+	}
+}
+
+func (o *observer) sendReportToLeader(ctx context.Context, request *controlpb.ReportLinksRequest) {
+	callCtx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	response, err := controlclient.Call(callCtx, o.client, controlpb.ReportLinksToLeader, request)
+	o.isWitness.Store(err != nil || response.IsWitness)
+	if err != nil {
+		// The leader may be the faulty node. The others dismiss this client if they have enough witnesses.
+		o.broadcastReport(ctx, request)
+	}
+}

@@ -1,0 +1,142 @@
+package control
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+)
+
+// After a change of leader, changes wait for the leases of the previous one. So load
+// moves a leader only off a node that is busy and far above the mean, and rarely.
+const (
+	// loadTimeConstant is that of the exponential average of a group's request rate.
+	loadTimeConstant = 4 * time.Second
+	// A node is overloaded above minBusyRate requests a second and overloadFactor times the mean.
+	minBusyRate    = 1000
+	overloadFactor = 1.5
+	// A move must lower the higher load of its two nodes to maxRemainingLoad of the source's.
+	maxRemainingLoad = 0.85
+	// A node gives up a leader after it has been overloaded for overloadDelay, and a group
+	// that has moved stays for minLeaderResidence.
+	overloadDelay      = 3 * time.Second
+	minLeaderResidence = time.Minute
+)
+
+// leaderLoad tracks the request rates of the shards, for one term of the control leader.
+// Only map edits access it. The zero value is an idle cluster.
+type leaderLoad struct {
+	now    time.Duration
+	groups map[int]*groupLoad
+	// overloadTimes has the start of each node's present overload.
+	overloadTimes map[uint32]time.Duration
+}
+
+type groupLoad struct {
+	// report arrived at or shortly before reportedAt.
+	report     *controlpb.GroupReport
+	reportedAt time.Duration
+	// rate is in requests per second.
+	rate        float64
+	pinnedUntil time.Duration
+}
+
+func (l *leaderLoad) recordReports(reports []*controlpb.GroupReport, now time.Duration) {
+	if l.now = now; l.groups == nil {
+		l.groups = make(map[int]*groupLoad)
+	}
+	for id, report := range reports {
+		if l.groups[id] == nil {
+			l.groups[id] = new(groupLoad)
+		}
+		group := l.groups[id]
+		if report == nil || report == group.report || now == group.reportedAt {
+			continue
+		}
+		// A counter is comparable within one term only.
+		if previous := group.report; previous.GetTerm() == report.Term && report.RequestCount >= previous.GetRequestCount() {
+			seconds := (now - group.reportedAt).Seconds()
+			rate := float64(report.RequestCount-previous.GetRequestCount()) / seconds
+			group.rate += (rate - group.rate) * -math.Expm1(-seconds/loadTimeConstant.Seconds())
+		}
+		group.report, group.reportedAt = report, now
+	}
+}
+
+func (l *leaderLoad) getRate(group int) float64 {
+	if load := l.groups[group]; load != nil {
+		return load.rate
+	}
+	return 0
+}
+
+func (l *leaderLoad) isPinned(group int) bool {
+	return l.groups[group] != nil && l.now < l.groups[group].pinnedUntil
+}
+
+// getExpectedLeader returns the preferred leader of a group or, if that node cannot lead, its substitute.
+func (p *groupPlanner) getExpectedLeader(group int, current health) uint32 {
+	if preferred := p.layout.Groups[group].NodeIds[0]; p.canLead(preferred) {
+		return preferred
+	}
+	return current.groups[group].GetLeaderId()
+}
+
+// measureLoad sets nodeRates and overloadRate.
+func (p *groupPlanner) measureLoad(current health) {
+	var totalRate, nodeCount float64
+	for group := range p.layout.Groups {
+		p.nodeRates[p.getExpectedLeader(group, current)] += p.load.getRate(group)
+		totalRate += p.load.getRate(group)
+	}
+	for _, node := range p.layout.Nodes {
+		if p.canLead(node.Id) {
+			nodeCount++
+		}
+	}
+	p.overloadRate = max(minBusyRate, overloadFactor*totalRate/max(nodeCount, 1))
+	overloadTimes := make(map[uint32]time.Duration)
+	for id, rate := range p.nodeRates {
+		if startTime, wasOverloaded := p.load.overloadTimes[id]; rate > p.overloadRate && wasOverloaded {
+			overloadTimes[id] = startTime
+		} else if rate > p.overloadRate {
+			overloadTimes[id] = p.load.now
+		}
+	}
+	p.load.overloadTimes = overloadTimes
+}
+
+// relieveNode returns the shard, and its members, whose change of leader relieves an overloaded
+// node most. It returns nil members if none does enough, as when one shard is all of the load.
+func (p *groupPlanner) relieveNode(source uint32, current health) (bestGroup int, members []uint32) {
+	if startTime, isOverloaded := p.load.overloadTimes[source]; !isOverloaded || p.load.now-startTime < overloadDelay {
+		return 0, nil
+	}
+	bestPeakRate := maxRemainingLoad * p.nodeRates[source]
+	// Group 0, the control group, keeps its leader.
+	for group := 1; group < len(p.layout.Groups); group++ {
+		if p.getExpectedLeader(group, current) != source || p.load.isPinned(group) || !current.isGroupSettled(group) {
+			continue
+		}
+		rate := p.load.getRate(group)
+		for _, target := range p.layout.Groups[group].NodeIds {
+			peakRate := max(p.nodeRates[source]-rate, p.nodeRates[target]+rate)
+			if p.canLead(target) && peakRate < bestPeakRate {
+				bestGroup, members, bestPeakRate = group, moveToFront(p.layout.Groups[group].NodeIds, target), peakRate
+			}
+		}
+	}
+	if members != nil {
+		p.load.groups[bestGroup].pinnedUntil = p.load.now + minLeaderResidence
+		delete(p.load.overloadTimes, source)
+	}
+	return bestGroup, members
+}
+
+// moveToFront returns a copy of members in which leader has changed places with the first.
+func moveToFront(members []uint32, leader uint32) []uint32 {
+	planned := slices.Clone(members)
+	planned[slices.Index(members, leader)], planned[0] = members[0], leader
+	return planned
+}

@@ -1,0 +1,209 @@
+package control
+
+import (
+	"cmp"
+	"hash/crc32"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base/watch"
+	"github.com/vulcan-fs/vulcan/internal/cluster/linkprobe"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+)
+
+const (
+	// witnessCount clients probe every metadata node, whatever the size of the cluster.
+	witnessCount = 16
+	// A report is used for reportLifetime, or for backgroundReportLifetime if it is not a witness's.
+	reportLifetime           = 1500 * time.Millisecond
+	backgroundReportLifetime = 5 * time.Second
+	// A fault must be present for these durations, in addition to the window of the probes.
+	nodeConfirmationDelay   = 1500 * time.Millisecond
+	clientConfirmationDelay = 6 * time.Second
+	// A fault that shows only under load vanishes with the leaderships. So each impairment within
+	// relapseInterval of the previous one doubles recoveryDelay, up to maxRelapseCount times.
+	relapseInterval = 10 * time.Minute
+	maxRelapseCount = 5
+)
+
+// linkMonitor collects the reports of links, and damps the faults that they show. Every
+// metadata node has one, because the control leader itself may be the node that is cut off.
+// Its clock counts calls of update, so that a pause of the process confirms no fault.
+type linkMonitor struct {
+	verdict watch.Value[linkVerdict]
+
+	// mu guards the remaining fields.
+	mu      sync.Mutex
+	now     time.Duration
+	reports map[observerKey]received[*controlpb.ReportLinksRequest]
+	// maxWitnessRank is the highest rank of a witness, or 0 if every client is one.
+	maxWitnessRank uint32
+	nodes          map[uint32]*nodeHistory
+	// clientFaultTimes has the start of each client's present fault.
+	clientFaultTimes map[string]time.Duration
+}
+
+// observerKey has one of its fields set.
+type observerKey struct {
+	nodeID     uint32
+	clientName string
+}
+
+// getWitnessRank spreads the witnesses over racks, and is the same on all nodes.
+func (k observerKey) getWitnessRank() uint32 { return crc32.ChecksumIEEE([]byte(k.clientName)) }
+
+type nodeHistory struct {
+	// These are the last times at which the node had no fault, had one or was down, and was impaired in the map.
+	faultlessAt, unhealthyAt, impairedAt time.Duration
+	relapseCount                         int
+}
+
+// linkVerdict is immutable.
+type linkVerdict struct {
+	// impairments has the nodes that the map should mark. recoveringIDs are those without a present fault.
+	impairments               map[uint32]metadataFault
+	runningIDs, recoveringIDs []uint32
+	// faultyClients and failedStorageLinks are sorted descriptions.
+	faultyClients, failedStorageLinks []string
+}
+
+func newLinkMonitor() *linkMonitor {
+	return &linkMonitor{
+		reports: make(map[observerKey]received[*controlpb.ReportLinksRequest]), nodes: make(map[uint32]*nodeHistory),
+	}
+}
+
+// recordReport reports whether the sender should keep probing all nodes.
+func (m *linkMonitor) recordReport(key observerKey, report *controlpb.ReportLinksRequest) (isWitness bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	previous, isKnown := m.reports[key]
+	if !isKnown && key.nodeID == 0 && len(m.reports) >= maxSessionCount {
+		return false
+	}
+	// The first report of a command has no results, and must not replace those of a mount on its machine.
+	if len(report.Links) > 0 || !isKnown || m.now-previous.at > backgroundReportLifetime {
+		m.reports[key] = received[*controlpb.ReportLinksRequest]{report, m.now}
+	}
+	return m.maxWitnessRank == 0 || key.getWitnessRank() <= m.maxWitnessRank
+}
+
+// update advances the clock by tickInterval and publishes a verdict.
+func (m *linkMonitor) update(clusterMap *controlpb.ClusterMap, controlLeaderID uint32, leaderIDs []uint32) linkVerdict {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.now += tickInterval
+	m.selectWitnessesLocked()
+	analysis := newLinkAnalysis(clusterMap.Metadata, m.listObservationsLocked(), leaderIDs)
+	verdict := m.judgeNodesLocked(analysis, analysis.findFaults(controlLeaderID))
+	verdict.faultyClients = m.confirmClientFaultsLocked(analysis.findClientFaults())
+	verdict.failedStorageLinks = listFailedStorageLinks(clusterMap, analysis.clients)
+	m.verdict.Store(verdict)
+	return verdict
+}
+
+// selectWitnessesLocked also forgets the observers that have stopped.
+func (m *linkMonitor) selectWitnessesLocked() {
+	var ranks []uint32
+	for key, last := range m.reports {
+		age, wasWitness := m.now-last.at, len(last.report.Links) > 1
+		if age > 2*linkprobe.MaxReportInterval || wasWitness && age > backgroundReportLifetime {
+			delete(m.reports, key)
+		} else if key.nodeID == 0 {
+			ranks = append(ranks, key.getWitnessRank())
+		}
+	}
+	if m.maxWitnessRank = 0; len(ranks) > witnessCount {
+		slices.Sort(ranks)
+		m.maxWitnessRank = ranks[witnessCount-1]
+	}
+}
+
+func (m *linkMonitor) listObservationsLocked() (observations []observation) {
+	for key, last := range m.reports {
+		lifetime := reportLifetime
+		if key.nodeID == 0 && len(last.report.Links) <= 1 {
+			lifetime = backgroundReportLifetime
+		}
+		if m.now-last.at <= lifetime {
+			observations = append(observations, observation{last.report, key.clientName})
+		}
+	}
+	return observations
+}
+
+// judgeNodesLocked marks at most a minority: if more nodes look bad, the cause is elsewhere.
+func (m *linkMonitor) judgeNodesLocked(analysis *linkAnalysis, faults []metadataFault) linkVerdict {
+	verdict := linkVerdict{impairments: make(map[uint32]metadataFault), runningIDs: analysis.runningIDs}
+	var marked, unmarked, recovering []metadataFault
+	nodeCount := 0
+	for _, node := range analysis.layout.Nodes {
+		if node.State == stateRemoved {
+			continue
+		}
+		nodeCount++
+		index := slices.IndexFunc(faults, func(fault metadataFault) bool { return fault.nodeID == node.Id })
+		history := cmp.Or(m.nodes[node.Id], &nodeHistory{faultlessAt: m.now, unhealthyAt: m.now})
+		m.nodes[node.Id] = history
+		history.recordState(m.now, index >= 0, slices.Contains(analysis.runningIDs, node.Id), node.Impairment != "")
+		switch {
+		case node.Impairment == "":
+			if m.now-history.faultlessAt > nodeConfirmationDelay {
+				unmarked = append(unmarked, faults[index])
+			}
+		case index >= 0:
+			marked = append(marked, faults[index])
+		case m.now-history.unhealthyAt < recoveryDelay<<history.relapseCount:
+			recovering = append(recovering, metadataFault{nodeID: node.Id, reason: node.Impairment})
+			verdict.recoveringIDs = append(verdict.recoveringIDs, node.Id)
+		}
+	}
+	candidates := slices.Concat(marked, unmarked, recovering)
+	for _, fault := range candidates[:min(len(candidates), (nodeCount-1)/2)] {
+		verdict.impairments[fault.nodeID] = fault
+	}
+	return verdict
+}
+
+func (h *nodeHistory) recordState(now time.Duration, hasFault, isRunning, isImpaired bool) {
+	if !hasFault {
+		h.faultlessAt = now
+	}
+	if hasFault || !isRunning {
+		h.unhealthyAt = now
+	}
+	if !isImpaired {
+		return
+	}
+	if gap := now - h.impairedAt; h.impairedAt == 0 || gap > relapseInterval {
+		h.relapseCount = 0
+	} else if gap > tickInterval {
+		h.relapseCount = min(h.relapseCount+1, maxRelapseCount)
+	}
+	h.impairedAt = now
+}
+
+func (m *linkMonitor) confirmClientFaultsLocked(reasons map[string]string) (descriptions []string) {
+	startTimes := make(map[string]time.Duration)
+	for _, name := range slices.Sorted(maps.Keys(reasons)) {
+		if startTimes[name] = cmp.Or(m.clientFaultTimes[name], m.now); m.now-startTimes[name] >= clientConfirmationDelay {
+			descriptions = append(descriptions, name+" ("+reasons[name]+")")
+		}
+	}
+	m.clientFaultTimes = startTimes
+	return descriptions
+}
+
+func listFailedStorageLinks(clusterMap *controlpb.ClusterMap, clients []observation) (descriptions []string) {
+	for _, client := range clients {
+		for _, id := range client.UnreachableStorageIds {
+			if id >= 1 && int(id) <= len(clusterMap.StorageNodes) && !clusterMap.StorageNodes[id-1].Down {
+				descriptions = append(descriptions, clusterMap.StorageNodes[id-1].Name+" from "+client.clientName)
+			}
+		}
+	}
+	slices.Sort(descriptions)
+	return descriptions
+}

@@ -1,0 +1,265 @@
+package control
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+)
+
+// This file interprets the probes of metadata nodes (package linkprobe). A bad link has
+// two ends, so an observer's word counts only if its links to other nodes are good.
+const (
+	minAccuserCount = 2
+	// A disk is slow if its fastest append takes minSlowAppendLatency, and slowFactor times the median.
+	minSlowAppendLatency = 50 * time.Millisecond
+)
+
+// linkState is ordered by severity.
+type linkState int
+
+const (
+	linkUnknown linkState = iota
+	linkGood
+	linkSlow
+	linkLossy
+	linkFailed
+)
+
+var linkStateReasons = map[linkState]string{
+	linkSlow:   "its links are far slower than the others",
+	linkLossy:  "its links lose packets",
+	linkFailed: "test transfers with it fail",
+}
+
+// observation is the latest report of a metadata node, or of the client clientName.
+type observation struct {
+	*controlpb.ReportLinksRequest
+	clientName string
+}
+
+type metadataFault struct {
+	nodeID uint32
+	reason string
+	// mayBeDistance is set if the node may be healthy, in another site.
+	mayBeDistance bool
+}
+
+// linkAnalysis holds the state of every link that was probed.
+type linkAnalysis struct {
+	layout *controlpb.MetadataLayout
+	// nodeReports and nodeLinks are keyed by node id. nodeLinks is symmetric.
+	nodeReports map[uint32]*controlpb.ReportLinksRequest
+	nodeLinks   map[uint32]map[uint32]linkState
+	clients     []observation
+	clientLinks []map[uint32]linkState
+	// runningIDs are the nodes that show a sign of life, in ascending order. The others
+	// are down, which Raft handles. soundIDs are those of them without a fault so far.
+	runningIDs, soundIDs []uint32
+}
+
+// newLinkAnalysis takes leaderIDs, the nodes that are known to lead a group.
+func newLinkAnalysis(layout *controlpb.MetadataLayout, observations []observation, leaderIDs []uint32) *linkAnalysis {
+	a := &linkAnalysis{
+		layout: layout, nodeReports: make(map[uint32]*controlpb.ReportLinksRequest),
+		nodeLinks: make(map[uint32]map[uint32]linkState),
+	}
+	isRunning := make(map[uint32]bool)
+	for _, observed := range observations {
+		if observed.NodeId == 0 {
+			a.clients = append(a.clients, observed)
+		} else {
+			a.nodeReports[observed.NodeId], isRunning[observed.NodeId] = observed.ReportLinksRequest, true
+		}
+		for _, link := range observed.Links {
+			// A client that probes one node does so too rarely to tell.
+			isRunning[link.NodeId] = isRunning[link.NodeId] || !link.HasFailed && len(observed.Links) > 1
+		}
+	}
+	for _, node := range layout.Nodes {
+		if node.State != stateRemoved && (isRunning[node.Id] || slices.Contains(leaderIDs, node.Id)) {
+			a.runningIDs = append(a.runningIDs, node.Id)
+			a.nodeLinks[node.Id] = make(map[uint32]linkState)
+		}
+	}
+	a.soundIDs = slices.Clone(a.runningIDs)
+	for _, source := range a.runningIDs {
+		report := a.nodeReports[source]
+		for target, state := range a.classifyLinks(report, getTypicalLatency(report)) {
+			state = max(state, a.nodeLinks[source][target])
+			a.nodeLinks[source][target], a.nodeLinks[target][source] = state, state
+		}
+	}
+	for _, client := range a.clients {
+		report := client.ReportLinksRequest
+		a.clientLinks = append(a.clientLinks, a.classifyLinks(report, getTypicalLatency(report)))
+	}
+	return a
+}
+
+// getTypicalLatency returns the lower median over an observer's links to other machines, or 0.
+func getTypicalLatency(report *controlpb.ReportLinksRequest) int64 {
+	var latencies []int64
+	for _, link := range report.GetLinks() {
+		if !link.HasFailed && link.NodeId != report.NodeId {
+			latencies = append(latencies, link.MinLatencyNanoseconds)
+		}
+	}
+	return getLowerMedian(latencies)
+}
+
+// getLowerMedian sorts values, and returns 0 if there are none.
+func getLowerMedian(values []int64) int64 {
+	if len(values) == 0 {
+		return 0
+	}
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
+}
+
+// classifyLinks returns the states of an observer's links to the other running nodes.
+func (a *linkAnalysis) classifyLinks(report *controlpb.ReportLinksRequest, typicalLatency int64) map[uint32]linkState {
+	states := make(map[uint32]linkState)
+	for _, link := range report.GetLinks() {
+		switch id := link.NodeId; {
+		case id == report.NodeId || a.nodeLinks[id] == nil:
+		case link.HasFailed:
+			states[id] = linkFailed
+		case link.Segments.IsLossy():
+			states[id] = linkLossy
+		case link.MinLatencyNanoseconds > int64(controlpb.MinSlowLinkLatency)+2*(typicalLatency+a.getOwnLatency(id)):
+			states[id] = linkSlow
+		default:
+			states[id] = linkGood
+		}
+	}
+	return states
+}
+
+// getOwnLatency returns the latency of a node's probes of itself, which only its load causes.
+func (a *linkAnalysis) getOwnLatency(id uint32) int64 {
+	for _, link := range a.nodeReports[id].GetLinks() {
+		if link.NodeId == id {
+			return link.MeanLatencyNanoseconds
+		}
+	}
+	return 0
+}
+
+// findFaults returns the nodes that should not lead, those with the strongest evidence first.
+// A node that is blamed explains its bad links, and so neither accuses nor excuses another.
+func (a *linkAnalysis) findFaults(controlLeaderID uint32) (faults []metadataFault) {
+	for {
+		fault := cmp.Or(a.findMostAccusedNode(), a.findSlowDisk(), a.findBadLink(controlLeaderID))
+		if fault.nodeID == 0 {
+			return faults
+		}
+		faults = append(faults, fault)
+		a.soundIDs = slices.DeleteFunc(a.soundIDs, func(id uint32) bool { return id == fault.nodeID })
+	}
+}
+
+func (a *linkAnalysis) findMostAccusedNode() (fault metadataFault) {
+	observers := slices.Clone(a.clientLinks)
+	for _, id := range a.soundIDs {
+		observers = append(observers, a.nodeLinks[id])
+	}
+	maxAccuserCount := minAccuserCount - 1
+	for _, id := range a.soundIDs {
+		accuserCount, worstState := 0, linkGood
+		for _, links := range observers {
+			if links[id] > linkGood && a.hasMostlyGoodLinks(links, id) {
+				accuserCount, worstState = accuserCount+1, max(worstState, links[id])
+			}
+		}
+		if accuserCount > maxAccuserCount {
+			maxAccuserCount, fault = accuserCount, metadataFault{id, linkStateReasons[worstState], worstState == linkSlow}
+		}
+	}
+	return fault
+}
+
+// hasMostlyGoodLinks considers the links to the sound nodes other than excludedID.
+func (a *linkAnalysis) hasMostlyGoodLinks(links map[uint32]linkState, excludedID uint32) bool {
+	goodCount, badCount := 0, 0
+	for _, id := range a.soundIDs {
+		if links[id] == linkGood {
+			goodCount++
+		} else if links[id] > linkGood && id != excludedID {
+			badCount++
+		}
+	}
+	return goodCount > badCount
+}
+
+func (a *linkAnalysis) findSlowDisk() metadataFault {
+	var latencies []int64
+	for _, report := range a.nodeReports {
+		latencies = append(latencies, report.DiskLatencyNanoseconds)
+	}
+	limit := max(slowFactor*getMedian(latencies), int64(minSlowAppendLatency))
+	for _, id := range a.soundIDs {
+		if a.nodeReports[id].GetDiskLatencyNanoseconds() > limit {
+			return metadataFault{nodeID: id, reason: "its disk is far slower than the others"}
+		}
+	}
+	return metadataFault{}
+}
+
+// findBadLink blames one end of a link between two nodes, because transactions need a link
+// between any two leaders. It prefers the end that costs the fewest changes.
+func (a *linkAnalysis) findBadLink(controlLeaderID uint32) metadataFault {
+	getCost := func(id uint32) int {
+		switch {
+		case a.layout.FindNode(id).Impairment != "":
+			return 0
+		case id != controlLeaderID:
+			return 1
+		}
+		return 2
+	}
+	for index, first := range a.soundIDs {
+		for _, second := range a.soundIDs[:index] {
+			state, blamed, other := a.nodeLinks[first][second], first, second
+			if getCost(second) < getCost(first) {
+				blamed, other = second, first
+			}
+			switch subject := "its link to " + a.layout.FindNode(other).Name; state {
+			case linkFailed:
+				return metadataFault{nodeID: blamed, reason: subject + " fails"}
+			case linkLossy:
+				return metadataFault{nodeID: blamed, reason: subject + " loses packets"}
+			default:
+			}
+		}
+	}
+	return metadataFault{}
+}
+
+// findClientFaults returns, by name, the clients whose links to the sound nodes are mostly
+// bad by comparison with other clients. It must follow findFaults.
+func (a *linkAnalysis) findClientFaults() map[string]string {
+	var latencies []int64
+	for _, client := range a.clients {
+		if latency := getTypicalLatency(client.ReportLinksRequest); latency > 0 {
+			latencies = append(latencies, latency)
+		}
+	}
+	reasons, typicalLatency := make(map[string]string), getLowerMedian(latencies)
+	for _, client := range a.clients {
+		links := a.classifyLinks(client.ReportLinksRequest, typicalLatency)
+		maps.DeleteFunc(links, func(id uint32, _ linkState) bool { return !slices.Contains(a.soundIDs, id) })
+		for _, id := range a.soundIDs {
+			switch {
+			case links[id] <= linkGood:
+			case len(client.Links) > 1 && !a.hasMostlyGoodLinks(links, 0):
+				reasons[client.clientName] = linkStateReasons[slices.Max(slices.Collect(maps.Values(links)))]
+			case len(client.Links) == 1 || links[id] > linkSlow:
+				reasons[client.clientName] = "its link to " + a.layout.FindNode(id).Name + " is bad"
+			}
+		}
+	}
+	return reasons
+}

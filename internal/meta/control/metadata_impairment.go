@@ -1,0 +1,164 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/linkprobe"
+	"github.com/vulcan-fs/vulcan/internal/multiraft"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+)
+
+// This file connects the linkMonitor to the calls, to Raft, to the map and to the status.
+
+const maxLinkReportBytes = 16 << 10
+
+func (s *Service) registerLinkMethods(server *rpc.Server) {
+	linkprobe.ServeProbes(server)
+	controlpb.ReportLinks.Handle(server, s.receiveLinkReport)
+	controlpb.ReportLinksToLeader.Handle(server, serveOnLeader(s, func(
+		_ *leader, ctx context.Context, request *controlpb.ReportLinksRequest,
+	) (*controlpb.ReportLinksResponse, error) {
+		return s.receiveLinkReport(ctx, request)
+	}))
+}
+
+func (s *Service) receiveLinkReport(
+	ctx context.Context, request *controlpb.ReportLinksRequest,
+) (*controlpb.ReportLinksResponse, error) {
+	caller, key := rpc.GetPeer(ctx), observerKey{nodeID: request.NodeId}
+	if (caller.Role == pki.RoleMeta) != (request.NodeId != 0) || request.SizeVT() > maxLinkReportBytes {
+		return nil, fserr.New(fserr.Invalid, "a link report of %d bytes with node id %d is invalid for the role %s",
+			request.SizeVT(), request.NodeId, caller.Role)
+	}
+	if request.NodeId == 0 {
+		// A scoped certificate counts as one observer, whatever host names it gives.
+		if key.clientName = caller.Name; caller.Scope == nil && request.HostName != caller.Name {
+			key.clientName += fmt.Sprintf(" on %.64q", request.HostName)
+		}
+	}
+	return &controlpb.ReportLinksResponse{IsWitness: s.links.recordReport(key, request)}, nil
+}
+
+// ProbeLinks probes the metadata nodes, and reports the results to them, until ctx ends.
+func (s *Service) ProbeLinks(ctx context.Context, host *multiraft.Host) {
+	linkprobe.RunOnMetadataNode(ctx, s.options.Client, func() *controlpb.ReportLinksRequest {
+		return &controlpb.ReportLinksRequest{
+			NodeId: uint32(host.GetNodeID()), DiskLatencyNanoseconds: int64(host.GetMinAppendLatency()),
+		}
+	})
+}
+
+// MonitorLinks tells host which nodes are impaired, until ctx ends. They are those of the map,
+// and the control leader if this node finds it impaired, since it may be unable to mark itself.
+func (s *Service) MonitorLinks(ctx context.Context, host *multiraft.Host) {
+	for ctxtime.Sleep(ctx, tickInterval) {
+		current := s.options.Client.Map()
+		if current == nil {
+			continue
+		}
+		var controlLeaderID uint32
+		var leaderIDs []uint32
+		for _, group := range host.ListGroups() {
+			leaderID := uint32(group.GetStatus().Leader.Node)
+			if leaderIDs = append(leaderIDs, leaderID); group.GetID() == ids.ControlGroup {
+				controlLeaderID = leaderID
+			}
+		}
+		verdict := s.links.update(current.Record(), controlLeaderID, leaderIDs)
+		var impairedIDs []ids.NodeID
+		for _, node := range current.Record().Metadata.Nodes {
+			isImpaired := node.Impairment != ""
+			if verdict.impairments[controlLeaderID].nodeID != 0 {
+				isImpaired = verdict.impairments[node.Id].nodeID != 0
+			}
+			if isImpaired {
+				impairedIDs = append(impairedIDs, ids.NodeID(node.Id))
+			}
+		}
+		host.SetImpairedNodes(impairedIDs)
+	}
+}
+
+// reconcileMetadataImpairments copies this node's verdict into the map. A changed reason costs no map version.
+func (l *leader) reconcileMetadataImpairments(editor *mapEditor) {
+	verdict := l.links.verdict.Load()
+	if verdict.impairments == nil {
+		return
+	}
+	for _, node := range editor.next.Metadata.Nodes {
+		reason := verdict.impairments[node.Id].reason
+		if (reason == "") == (node.Impairment == "") {
+			continue
+		}
+		if editor.editMetadata().FindNode(node.Id).Impairment = reason; reason == "" {
+			l.logger.Info("metadata node is no longer impaired", "name", node.Name)
+		} else {
+			l.logger.Warn("metadata node is impaired; its leaderships move", "name", node.Name, "reason", reason)
+		}
+	}
+}
+
+// checkLinks marks the impaired nodes that run as up in current: one may lack only its link to this leader.
+func (p *problemList) checkLinks(current health, verdict linkVerdict) {
+	var faulty, distant, recovering []string
+	for index, node := range current.clusterMap.GetMetadata().GetNodes() {
+		fault, isImpaired := verdict.impairments[node.Id]
+		if !isImpaired || !slices.Contains(verdict.runningIDs, node.Id) {
+			continue
+		}
+		current.isMetadataUp[index] = true
+		switch label := node.Name + " (" + fault.reason + ")"; {
+		case slices.Contains(verdict.recoveringIDs, node.Id):
+			recovering = append(recovering, label)
+		case fault.mayBeDistance:
+			distant = append(distant, label)
+		default:
+			faulty = append(faulty, label)
+		}
+	}
+	const action = "keep them running, since they still vote; check their links, MTU, firewalls and disks"
+	reportNames(p.addError, "metadata nodes are impaired, and others lead their groups", faulty, action)
+	reportNames(p.addWarning, "metadata nodes are distant or impaired, and others lead their groups", distant, action)
+	reportNames(p.addWarning, "metadata nodes were impaired recently", recovering,
+		"wait; their leaderships return by themselves")
+	reportNames(p.addWarning, "clients have bad links to the metadata nodes", verdict.faultyClients,
+		"check the load, links, MTU and firewalls of those machines")
+	reportNames(p.addWarning, "storage nodes cannot be reached from clients", verdict.failedStorageLinks,
+		"check the links, MTU and firewalls between them")
+}
+
+// checkOverdueSessions names the clients that are cut off, and so cannot report their links.
+func (l *leader) checkOverdueSessions(p *problemList) {
+	var names []string
+	overdue := l.sessions.listOverdue(l.getElapsed() - l.policy.SessionTimeout/2)
+	l.state.mu.RLock()
+	defer l.state.mu.RUnlock()
+	for _, id := range overdue {
+		if record := l.state.sessions[id]; record != nil && !record.IsEnded {
+			names = append(names, fmt.Sprintf("%.64q", record.Name))
+		}
+	}
+	slices.Sort(names)
+	reportNames(p.addWarning, "clients have stopped renewing their sessions", slices.Compact(names),
+		"check those machines and their links; the sessions and their locks expire by themselves")
+}
+
+// listOverdue returns the sessions whose last renewal was before deadline.
+func (t *sessionTracker) listOverdue(deadline time.Duration) (overdue []ids.SessionID) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for id, report := range t.reports {
+		if max(report.renewedAt, report.relayedAt) < deadline {
+			overdue = append(overdue, id)
+		}
+	}
+	return overdue
+}

@@ -1,0 +1,72 @@
+package core
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+)
+
+// An impaired node runs and votes, but serves its callers badly. The driver says which
+// nodes are impaired. Such a node transfers its leaderships, campaigns late, and serves
+// no follower read. It still leads a group that no other node can, so that a wrong or
+// outdated list costs neither safety nor availability.
+
+const (
+	// A leader may be unable to learn that it is impaired, or to complete a transfer. The
+	// first unimpaired voter then campaigns after takeoverTicks, the second after twice that.
+	takeoverTicks = 10
+	// impairedElectionFactor multiplies the election timeout of an impaired node.
+	impairedElectionFactor = 3
+)
+
+// SetImpairedNodes replaces the list of impaired nodes, which the node retains.
+func (node *Node) SetImpairedNodes(nodeIDs []ids.NodeID) { node.impairedNodes = nodeIDs }
+
+func (node *Node) isReplicaImpaired(replicaID uint64) bool {
+	return slices.Contains(node.impairedNodes, getNodeOf(replicaID))
+}
+
+// tickTakeover replaces an impaired leader, at most once in its term.
+func (r *replica) tickTakeover() {
+	node := r.node
+	if !node.isReplicaImpaired(r.leaderID) || node.isReplicaImpaired(r.id) || !r.isVoter(r.id) || !r.canCampaign() {
+		r.election.impairedLeaderTicks = 0
+		return
+	}
+	delayTicks := takeoverTicks
+	for _, peer := range r.configuration.Replicas {
+		if peer.Id < r.id && !peer.IsLearner && !node.isReplicaImpaired(peer.Id) {
+			delayTicks += takeoverTicks
+		}
+	}
+	if r.election.impairedLeaderTicks++; r.election.impairedLeaderTicks == delayTicks && r.hearsMajority() {
+		r.logger.Warn("replacing an impaired leader", "leader", getNodeOf(r.leaderID))
+		// As in a transfer, the voters grant this campaign although they hear a leader.
+		// No read depends on their refusal (N2).
+		r.step(&raftpb.Message{
+			Type: raftpb.MsgTimeoutNow.Enum(), From: new(r.leaderID), To: new(r.id), Term: new(r.hardState.term),
+		})
+	}
+	// Followers do not talk to each other, so hearsMajority needs answers to probes.
+	if r.election.impairedLeaderTicks == delayTicks-takeoverTicks+1 {
+		for _, peer := range r.configuration.Replicas {
+			if peer.Id != r.id {
+				node.sendProbe(r.getAddress(peer.Id))
+			}
+		}
+	}
+}
+
+// hearsMajority stands in for the pre-vote that a takeover skips: a replica that cannot
+// win must not end the term of a leader that works.
+func (r *replica) hearsMajority() bool {
+	heardCount := 0
+	for _, peer := range r.configuration.Replicas {
+		if _, isHeard := r.node.peerNodes[getNodeOf(peer.Id)]; !peer.IsLearner && (isHeard || peer.Id == r.id) {
+			heardCount++
+		}
+	}
+	return heardCount > countVoters(r.configuration)/2
+}

@@ -1,0 +1,59 @@
+package rpc
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// LinkStatistics are the kernel's measurements of TCP connections. Unlike the latency
+// of a call, they do not depend on the load of either process.
+type LinkStatistics struct {
+	SentSegmentCount int64
+	// LostSegmentCount is the retransmissions less those that the receiver has reported
+	// as duplicates. It is negative if such a report follows in a later interval.
+	LostSegmentCount int64
+	// MinRoundTrip is 0 without a connection.
+	MinRoundTrip time.Duration
+}
+
+// segmentCounters are the cumulative counters of one connection, which wrap around.
+type segmentCounters struct{ sent, lost uint32 }
+
+// TakeLinkStatistics sums the open connections to address, since the previous call for it.
+func (p *Pool) TakeLinkStatistics(address string) (sum LinkStatistics) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, lane := range []lane{laneSmall, laneBulk, laneOneWay} {
+		for _, c := range p.mu.connections[route{address, lane}] {
+			info := c.readTCPInfo()
+			if info == nil {
+				continue
+			}
+			current := segmentCounters{sent: info.Data_segs_out, lost: info.Total_retrans - info.Dsack_dups}
+			sum.SentSegmentCount += int64(current.sent - c.takenCounters.sent)
+			sum.LostSegmentCount += int64(int32(current.lost - c.takenCounters.lost))
+			c.takenCounters = current
+			roundTrip := time.Duration(info.Min_rtt) * time.Microsecond
+			if sum.MinRoundTrip == 0 || roundTrip < sum.MinRoundTrip {
+				sum.MinRoundTrip = roundTrip
+			}
+		}
+	}
+	return sum
+}
+
+// readTCPInfo returns nil unless the connection is open.
+func (c *clientConnection) readTCPInfo() (info *unix.TCPInfo) {
+	if !c.isEstablished() {
+		return nil
+	}
+	var optionErr error
+	err := c.socket.raw.Control(func(descriptor uintptr) {
+		info, optionErr = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+	})
+	if err != nil || optionErr != nil {
+		return nil
+	}
+	return info
+}
