@@ -38,9 +38,9 @@ type linkMonitor struct {
 	mu      sync.Mutex
 	now     time.Duration
 	reports map[observerKey]received[*controlpb.ReportLinksRequest]
-	// maxWitnessRank is the highest rank of a witness, or 0 if every client is one.
-	maxWitnessRank uint32
-	nodes          map[uint32]*nodeHistory
+	// witnessRanks are the lowest ranks of the clients in reports, in ascending order.
+	witnessRanks []uint32
+	nodes        map[uint32]*nodeHistory
 	// clientFaultTimes has the start of each client's present fault.
 	clientFaultTimes map[string]time.Duration
 }
@@ -87,7 +87,15 @@ func (m *linkMonitor) recordReport(key observerKey, report *controlpb.ReportLink
 	if len(report.Links) > 0 || !isKnown || m.now-previous.at > backgroundReportLifetime {
 		m.reports[key] = received[*controlpb.ReportLinksRequest]{report, m.now}
 	}
-	return m.maxWitnessRank == 0 || key.getWitnessRank() <= m.maxWitnessRank
+	return key.nodeID != 0 || m.admitWitnessLocked(key.getWitnessRank())
+}
+
+func (m *linkMonitor) admitWitnessLocked(rank uint32) (isAdmitted bool) {
+	index, isFound := slices.BinarySearch(m.witnessRanks, rank)
+	if !isFound && index < witnessCount {
+		m.witnessRanks = slices.Insert(m.witnessRanks[:min(len(m.witnessRanks), witnessCount-1)], index, rank)
+	}
+	return index < witnessCount
 }
 
 // update advances the clock by tickInterval and publishes a verdict.
@@ -106,18 +114,14 @@ func (m *linkMonitor) update(clusterMap *controlpb.ClusterMap, controlLeaderID u
 
 // selectWitnessesLocked also forgets the observers that have stopped.
 func (m *linkMonitor) selectWitnessesLocked() {
-	var ranks []uint32
+	m.witnessRanks = nil
 	for key, last := range m.reports {
 		age, wasWitness := m.now-last.at, len(last.report.Links) > 1
 		if age > 2*linkprobe.MaxReportInterval || wasWitness && age > backgroundReportLifetime {
 			delete(m.reports, key)
 		} else if key.nodeID == 0 {
-			ranks = append(ranks, key.getWitnessRank())
+			m.admitWitnessLocked(key.getWitnessRank())
 		}
-	}
-	if m.maxWitnessRank = 0; len(ranks) > witnessCount {
-		slices.Sort(ranks)
-		m.maxWitnessRank = ranks[witnessCount-1]
 	}
 }
 

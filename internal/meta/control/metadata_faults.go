@@ -226,12 +226,11 @@ func (a *linkAnalysis) findBadLink(controlLeaderID uint32) metadataFault {
 			if getCost(second) < getCost(first) {
 				blamed, other = second, first
 			}
-			switch subject := "its link to " + a.layout.FindNode(other).Name; state {
-			case linkFailed:
+			switch subject := "its link to " + a.layout.FindNode(other).Name; {
+			case state == linkFailed:
 				return metadataFault{nodeID: blamed, reason: subject + " fails"}
-			case linkLossy:
+			case state == linkLossy && a.hasMostlyGoodLinks(a.nodeLinks[other], blamed):
 				return metadataFault{nodeID: blamed, reason: subject + " loses packets"}
-			default:
 			}
 		}
 	}

@@ -59,6 +59,8 @@ type probeScenario struct {
 	// The transfers that isAffected selects take latency, and the others 1 ms.
 	isAffected func(source, target uint32) bool
 	latency    time.Duration
+	// editTransfer, if set, changes those transfers further.
+	editTransfer func(*controlpb.TransferReport)
 	// editFirstReport, if set, changes the report of node 1.
 	editFirstReport func(*controlpb.StorageReport)
 
@@ -77,6 +79,9 @@ func (f *mapFixture) reportProbes(scenario probeScenario) {
 			report.Transfers = append(report.Transfers, &controlpb.TransferReport{
 				PeerId: uint32(peer.ID), LatencyNanoseconds: int64(latency), HasFailed: latency == failedTransfer,
 			})
+			if scenario.editTransfer != nil && scenario.isAffected(id, uint32(peer.ID)) {
+				scenario.editTransfer(report.Transfers[len(report.Transfers)-1])
+			}
 		}
 		if id == 1 && scenario.editFirstReport != nil {
 			scenario.editFirstReport(report)
@@ -141,6 +146,17 @@ var probeScenarios = map[string]probeScenario{
 	"hot node that times out": {
 		rackCount: 4, isAffected: involvesFirstNode, latency: failedTransfer, editFirstReport: setLoad(100 << 20),
 		expectedProblem: "slow, but stay in use: storage1 ",
+	},
+	"distant node": {
+		rackCount: 4, isAffected: involvesFirstNode, latency: 700 * time.Millisecond, editFirstReport: setLoad(0),
+		editTransfer: func(report *controlpb.TransferReport) { report.RoundTripNanoseconds = int64(100 * time.Millisecond) },
+	},
+	"slight loss": {
+		rackCount: 4, isAffected: involvesFirstNode, latency: time.Millisecond,
+		editTransfer: func(report *controlpb.TransferReport) {
+			report.Segments = &controlpb.SegmentCounts{SentCount: 500, LostCount: 15}
+		},
+		expectedProblem: "stay in use: storage1 (its links lose packets)",
 	},
 	"overloaded cluster": {rackCount: 4, isAffected: func(_, _ uint32) bool { return true }, latency: 3 * time.Second},
 }

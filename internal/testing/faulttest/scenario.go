@@ -43,7 +43,7 @@ type Options struct {
 	OldExecutable string
 	// Seed determines the faults, but not their timing against the load.
 	Seed uint64
-	// Duration is the time under load of random and churn.
+	// Duration is the time under load of random and churn, and of each measurement of repeated waves.
 	Duration time.Duration
 	// Scale is the scale of the wave and of churn.
 	Scale float64
@@ -78,7 +78,7 @@ type scenario struct {
 	needsLoopDisks bool
 }
 
-var scenarios = map[string]scenario{
+var scenarios = addPartialFaultScenarios(map[string]scenario{
 	"random":         {run: (*session).runRandomFaults, configure: shortenTimers},
 	"minority":       {run: (*session).runMinority, configure: shortenTimers},
 	"corruption":     {run: (*session).runCorruption, configure: shortenTimers},
@@ -90,7 +90,8 @@ var scenarios = map[string]scenario{
 	"wave-partition": {run: newWaveScenario((*session).Partition)},
 	"wave-slow":      {run: newWaveScenario((*session).slowOneStorageNode)},
 	"wave-repair":    {run: newWaveScenario((*session).repairAndCollect)},
-}
+	"wave-overload":  {run: (*session).runOverload, configure: discardHistory},
+})
 
 // ListScenarios returns the names that Run accepts.
 func ListScenarios() []string {

@@ -21,6 +21,8 @@ func (t *Testbed) DropLargePackets(senders, receivers []Node, maxLength int) err
 
 // dropMatchingPackets adds a rule with an nftables condition to the router, which is the sandbox's own namespace.
 func (t *Testbed) dropMatchingPackets(senders, receivers []Node, condition string) error {
+	// A delayed packet passes the router twice.
+	condition = fmt.Sprintf("iifname != %q %s", delayDeviceName, condition)
 	table := fmt.Sprint("fault", len(t.networkRepairs))
 	t.networkRepairs.addCommand("nft", "delete", "table", "ip", table)
 	return runTool("nft", fmt.Sprintf(

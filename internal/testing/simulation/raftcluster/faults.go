@@ -27,7 +27,7 @@ func (c *Cluster) InjectFaults(duration time.Duration, extraFaults ...func()) {
 	faults := []func(){c.crashNode}
 	for _, fault := range append(extraFaults,
 		c.crashAllNodes, c.pauseNode, c.slowDisk, c.isolateNode, c.cutLinks, c.loseDisk, c.loseDisk, c.changeMembers,
-		c.jumpClock, c.hangDisk, c.truncateLog,
+		c.jumpClock, c.hangDisk, c.truncateLog, c.impairNode,
 	) {
 		if w.DrawChance(0.7) {
 			faults = append(faults, fault)
@@ -101,6 +101,22 @@ func (c *Cluster) truncateLog() {
 		c.world.Counters["truncated log"]++
 		node.disk.truncateLog()
 	}
+}
+
+// impairNode tells some nodes that one is impaired. They need not agree, and it may be wrong.
+func (c *Cluster) impairNode() {
+	impaired := c.drawTarget()
+	for _, node := range c.nodes {
+		if h := node.host; h != nil && c.world.DrawChance(0.7) {
+			c.world.Tracef("%s: considers %s impaired", node.address, impaired.address)
+			h.setImpairedNodesAfter(0, impaired.id)
+			h.setImpairedNodesAfter(c.world.DrawDuration(time.Second, maxFaultDuration))
+		}
+	}
+}
+
+func (h *host) setImpairedNodesAfter(delay time.Duration, nodeIDs ...ids.NodeID) {
+	h.process.After(delay, func() { h.submitInput(func() { h.core.SetImpairedNodes(nodeIDs) }) })
 }
 
 func (c *Cluster) jumpClock() {

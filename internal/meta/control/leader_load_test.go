@@ -1,0 +1,84 @@
+package control
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+)
+
+// runUnderLoad plans 12 nodes for five minutes. getRate gets the index of a shard among those
+// that node 2 leads at first, or -1. It returns the leader moves and the highest load at the end.
+func runUnderLoad(getRate func(index int) uint64, impairedID uint32) (moveCount int, peakRate uint64) {
+	layout := newLayout(12, 0)
+	current := health{clusterMap: &controlpb.ClusterMap{Version: 1, Metadata: layout}}
+	current.isMetadataUp = slices.Repeat([]bool{true}, len(layout.Nodes))
+	if impairedID != 0 {
+		layout.FindNode(impairedID).Impairment = "its links lose packets"
+	}
+	rates, index := make([]uint64, len(layout.Groups)), 0
+	for id, group := range layout.Groups[1:] {
+		if rates[id+1] = getRate(-1); group.NodeIds[0] == 2 {
+			rates[id+1] = getRate(index)
+			index++
+		}
+	}
+	var load leaderLoad
+	for now := tickInterval; now < 5*time.Minute; now += tickInterval {
+		nodeRates := make(map[uint32]uint64)
+		current.groups = nil
+		for id, group := range current.clusterMap.Metadata.Groups {
+			leaderID := group.NodeIds[0]
+			if leaderID == impairedID {
+				leaderID = group.NodeIds[1]
+			}
+			nodeRates[leaderID] += rates[id]
+			current.groups = append(current.groups, &controlpb.GroupReport{
+				IsSettled: true, MemberIds: group.NodeIds, LeaderId: leaderID, Term: uint64(leaderID),
+				RequestCount: rates[id] * uint64(now) / uint64(time.Second),
+			})
+		}
+		peakRate = slices.Max(slices.Collect(maps.Values(nodeRates)))
+		load.recordReports(current.groups, now)
+		editor := newMapEditor(current.clusterMap)
+		editor.rebalanceGroups(current, &load)
+		for id, group := range editor.next.Metadata.Groups {
+			if group.NodeIds[0] != current.groups[id].MemberIds[0] {
+				moveCount++
+			}
+		}
+		current.clusterMap = editor.next
+	}
+	return moveCount, peakRate
+}
+
+func TestLoadMovesFewLeaders(t *testing.T) {
+	for name, test := range map[string]struct {
+		hotCount          int
+		hotRate, coldRate uint64
+		impairedID        uint32
+		expectedMoveCount int
+		expectedPeakRate  uint64
+	}{
+		"even load":       {0, 0, 5000, 0, 0, 20000},
+		"light load":      {4, 200, 1, 0, 0, 800},
+		"one hot shard":   {1, 20000, 500, 0, 0, 21500},
+		"three hot":       {3, 8000, 500, 0, 2, 10000},
+		"impaired target": {2, 8000, 0, 3, 1, 8000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			moveCount, peakRate := runUnderLoad(func(index int) uint64 {
+				if index >= 0 && index < test.hotCount {
+					return test.hotRate
+				}
+				return test.coldRate
+			}, test.impairedID)
+			require.Equal(t, test.expectedMoveCount, moveCount)
+			require.Equal(t, test.expectedPeakRate, peakRate)
+		})
+	}
+}

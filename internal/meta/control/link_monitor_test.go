@@ -1,0 +1,202 @@
+package control
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+)
+
+// In a linkFixture, the observers from firstClient on are clients.
+const firstClient, clientCount = 100, 4
+
+// linkScenario edits the reports of a healthy cluster. Node 1 leads the control group.
+type linkScenario struct {
+	nodeCount int
+	// editLink is applied to the links that isAffected selects.
+	isAffected            func(source, target uint32) bool
+	editLink              func(*controlpb.LinkReport)
+	stoppedID, slowDiskID uint32
+
+	expectedImpaired []uint32
+	expectedProblem  string
+}
+
+type linkFixture struct {
+	*leader
+	current *controlpb.ClusterMap
+}
+
+func newLinkFixture(nodeCount int) *linkFixture {
+	layout := newLayout(nodeCount, 0)
+	for _, node := range layout.Nodes {
+		node.Name = fmt.Sprint("meta", node.Id)
+	}
+	l := &leader{links: newLinkMonitor(), logger: slog.New(slog.DiscardHandler)}
+	return &linkFixture{l, &controlpb.ClusterMap{Version: 1, Metadata: layout}}
+}
+
+func (f *linkFixture) sendReport(source uint32, scenario linkScenario) {
+	report, key := &controlpb.ReportLinksRequest{}, observerKey{clientName: fmt.Sprint("mount", source)}
+	if source < firstClient {
+		report.NodeId, report.DiskLatencyNanoseconds, key = source, int64(time.Millisecond), observerKey{nodeID: source}
+	}
+	if source == scenario.slowDiskID {
+		report.DiskLatencyNanoseconds = int64(100 * time.Millisecond)
+	}
+	for _, node := range f.current.Metadata.Nodes {
+		link := &controlpb.LinkReport{NodeId: node.Id, HasFailed: node.Id == scenario.stoppedID}
+		if setLatency(time.Millisecond)(link); scenario.isAffected != nil && scenario.isAffected(source, node.Id) {
+			scenario.editLink(link)
+		}
+		report.Links = append(report.Links, link)
+	}
+	if source != scenario.stoppedID {
+		f.links.recordReport(key, report)
+	}
+}
+
+// runTicks returns the nodes that the map then marks as impaired.
+func (f *linkFixture) runTicks(duration time.Duration, scenario linkScenario) (impaired []uint32) {
+	for range duration / tickInterval {
+		for _, node := range f.current.Metadata.Nodes {
+			f.sendReport(node.Id, scenario)
+		}
+		for index := range uint32(clientCount) {
+			f.sendReport(firstClient+index, scenario)
+		}
+		f.links.update(f.current, 1, nil)
+		editor := newMapEditor(f.current)
+		if f.reconcileMetadataImpairments(editor); editor.isChanged {
+			f.current = editor.next
+		}
+	}
+	for _, node := range f.current.Metadata.Nodes {
+		if node.Impairment != "" {
+			impaired = append(impaired, node.Id)
+		}
+	}
+	return impaired
+}
+
+func (f *linkFixture) formatProblems() (text string) {
+	var problems problemList
+	current := health{clusterMap: f.current, isMetadataUp: make([]bool, len(f.current.Metadata.Nodes))}
+	problems.checkLinks(current, f.links.verdict.Load())
+	for _, problem := range problems {
+		text += problem.Description + "\n"
+	}
+	return text
+}
+
+func failLink(link *controlpb.LinkReport) { link.HasFailed = true }
+
+func losePackets(link *controlpb.LinkReport) {
+	link.Segments = &controlpb.SegmentCounts{SentCount: 1000, LostCount: 30}
+}
+
+func setLatency(latency time.Duration) func(*controlpb.LinkReport) {
+	return func(link *controlpb.LinkReport) {
+		link.MinLatencyNanoseconds, link.MeanLatencyNanoseconds = int64(latency), int64(latency)
+	}
+}
+
+func selectLinksOf(observers ...uint32) func(source, target uint32) bool {
+	return func(source, target uint32) bool {
+		return source != target && (slices.Contains(observers, source) || slices.Contains(observers, target))
+	}
+}
+
+var linkScenarios = map[string]linkScenario{
+	"cut from clients": {
+		nodeCount: 3, editLink: failLink, expectedImpaired: []uint32{1}, expectedProblem: "meta1 (test transfers",
+		isAffected: func(source, target uint32) bool { return source >= firstClient && target == 1 },
+	},
+	"cut from one client": {
+		nodeCount: 3, editLink: failLink, expectedProblem: "mount100 (its link to meta1",
+		isAffected: func(source, target uint32) bool { return source == firstClient && target == 1 },
+	},
+	"cut from the control leader": {
+		nodeCount: 3, editLink: failLink, expectedImpaired: []uint32{2}, expectedProblem: "meta2 (its link to meta1 fails)",
+		isAffected: func(source, target uint32) bool { return source+target == 3 },
+	},
+	"delayed node": {
+		nodeCount: 12, isAffected: selectLinksOf(5), editLink: setLatency(42 * time.Millisecond),
+		expectedImpaired: []uint32{5}, expectedProblem: "distant or impaired",
+	},
+	"loss that only the sender sees": {
+		nodeCount: 3, editLink: losePackets, expectedImpaired: []uint32{2}, expectedProblem: "meta2 (its links lose",
+		isAffected: func(source, _ uint32) bool { return source == 2 },
+	},
+	"most nodes": {
+		nodeCount: 5, editLink: failLink, isAffected: selectLinksOf(2, 3, 4),
+		expectedImpaired: []uint32{2, 3}, expectedProblem: "are impaired",
+	},
+	"two delayed clients": {
+		nodeCount: 3, isAffected: selectLinksOf(100, 101), editLink: setLatency(time.Second),
+		expectedProblem: "mount100 (its links are far slower than the others), mount101",
+	},
+	"slow disk":    {nodeCount: 3, slowDiskID: 3, expectedImpaired: []uint32{3}, expectedProblem: "meta3 (its disk"},
+	"stopped node": {nodeCount: 3, stoppedID: 2},
+	"overloaded node": {
+		nodeCount: 3, editLink: setLatency(time.Second), isAffected: func(_, target uint32) bool { return target == 2 },
+	},
+	"slow network": {
+		nodeCount: 3, editLink: setLatency(time.Second),
+		isAffected: func(source, target uint32) bool { return source != target },
+	},
+	"congested network": {
+		nodeCount: 3, editLink: losePackets, expectedProblem: "clients have bad links",
+		isAffected: func(source, target uint32) bool { return source != target },
+	},
+}
+
+func TestLinkReportsMarkOnlyTheImpairedNodes(t *testing.T) {
+	for name, scenario := range linkScenarios {
+		t.Run(name, func(t *testing.T) {
+			f := newLinkFixture(scenario.nodeCount)
+			require.Empty(t, f.runTicks(time.Second, scenario), "a brief fault")
+			require.Equal(t, scenario.expectedImpaired, f.runTicks(time.Minute, scenario))
+			require.LessOrEqual(t, f.current.Version, uint64(2))
+			require.Contains(t, f.formatProblems(), scenario.expectedProblem)
+			require.Equal(t, scenario.expectedProblem == "", f.formatProblems() == "")
+
+			require.Equal(t, scenario.expectedImpaired, f.runTicks(recoveryDelay-time.Second, linkScenario{}))
+			require.Empty(t, f.runTicks(2*time.Second, linkScenario{}))
+			require.Empty(t, f.formatProblems())
+		})
+	}
+}
+
+func TestEachRelapseDoublesTheRecoveryDelay(t *testing.T) {
+	f := newLinkFixture(3)
+	for relapseCount := range 3 {
+		require.NotEmpty(t, f.runTicks(5*time.Second, linkScenarios["slow disk"]))
+		require.NotEmpty(t, f.runTicks(recoveryDelay<<relapseCount-time.Second, linkScenario{}))
+		require.Empty(t, f.runTicks(2*time.Second, linkScenario{}))
+	}
+}
+
+func TestWitnessesAreFewAndAreReplaced(t *testing.T) {
+	f := newLinkFixture(3)
+	countWitnesses := func(prefix string) (count int) {
+		for index := range 2540 {
+			if f.links.recordReport(observerKey{clientName: fmt.Sprint(prefix, index)}, &controlpb.ReportLinksRequest{}) {
+				count++
+			}
+		}
+		f.links.update(f.current, 1, nil)
+		return count
+	}
+	for _, prefix := range []string{"first", "second"} {
+		require.Less(t, countWitnesses(prefix), 10*witnessCount, "clients that start together")
+		require.Equal(t, witnessCount, countWitnesses(prefix))
+		f.links.now += time.Hour
+		f.links.update(f.current, 1, nil)
+	}
+}
