@@ -49,7 +49,7 @@ func newRunCommand() *cobra.Command {
 	flags.IntVar(&options.MountCount, "mounts", 4, "number of mounts")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the faults (default random)")
 	flags.DurationVar(&options.Duration, "duration", time.Minute,
-		"random, churn: time under load; with 0, random injects each fault once")
+		"random, churn, repeated waves: time under load; with 0, random injects each fault once")
 	flags.Float64Var(&options.Scale, "scale", 1, "wave, churn: scale of the benchmark")
 	flags.StringSliceVar(&options.Faults, "faults", nil,
 		"random: any of "+strings.Join(faulttest.ListFaults(), ", ")+

@@ -64,3 +64,14 @@ func TestStatusNamesEachFault(t *testing.T) {
 		})
 	}
 }
+
+// With a duration of 0 these runs compare no rates, which a shared machine cannot measure.
+func TestWaveSurvivesAHalfFailedMetadataNode(t *testing.T) {
+	runScenario := buildHarness(t)
+	for _, scenario := range []string{"wave-meta-link", "wave-meta-bandwidth"} {
+		t.Run(scenario, func(t *testing.T) {
+			t.Parallel()
+			runScenario(t, scenario+" --duration 0 --scale 0.03")
+		})
+	}
+}

@@ -208,9 +208,8 @@ func (c *Client) listReplicas(group ids.GroupID) []string {
 
 func (c *Client) isImpaired(address string) bool {
 	current := c.Map()
-	return current != nil && slices.ContainsFunc(current.Record().Metadata.Nodes, func(node *controlpb.MetadataNode) bool {
-		return node.Impairment != "" && node.Address == address
-	})
+	isMatch := func(node *controlpb.MetadataNode) bool { return node.Impairment != "" && node.Address == address }
+	return current != nil && slices.ContainsFunc(current.Record().Metadata.Nodes, isMatch)
 }
 
 func (c *Client) refreshReplicas(ctx context.Context) {

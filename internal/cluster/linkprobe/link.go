@@ -75,7 +75,8 @@ func (l *link) runProbes(ctx context.Context, pool *rpc.Pool) {
 	for ctx.Err() == nil {
 		startTime := time.Now()
 		probeCtx, cancel := context.WithTimeout(ctx, probeTimeout)
-		_, echoed, err := controlpb.ProbeLink.Call(probeCtx, pool, l.address, &controlpb.ProbeLinkRequest{}, probePayload[:])
+		request := new(controlpb.ProbeLinkRequest)
+		_, echoed, err := controlpb.ProbeLink.Call(probeCtx, pool, l.address, request, probePayload[:])
 		cancel()
 		bufpool.Put(echoed)
 		latency, interval := time.Since(startTime), l.interval

@@ -83,9 +83,10 @@ func RunOnClient(ctx context.Context, client *controlclient.Client, hostName str
 }
 
 func isSuspect(request *controlpb.ReportLinksRequest) bool {
-	return len(request.UnreachableStorageIds) > 0 || slices.ContainsFunc(request.Links, func(l *controlpb.LinkReport) bool {
+	isBad := func(l *controlpb.LinkReport) bool {
 		return l.HasFailed || l.Segments.IsLossy() || l.MinLatencyNanoseconds >= int64(controlpb.MinSlowLinkLatency)
-	})
+	}
+	return len(request.UnreachableStorageIds) > 0 || slices.ContainsFunc(request.Links, isBad)
 }
 
 func (o *observer) listMetadataTargets(schedule schedule) (targets []target) {

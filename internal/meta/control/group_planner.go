@@ -29,8 +29,9 @@ type groupPlanner struct {
 	overloadRate float64
 }
 
-// rebalanceGroups plans the next step of every group that needs one.
-func (e *mapEditor) rebalanceGroups(current health, load *leaderLoad) {
+// rebalanceGroups plans the next step of every group that needs one. It returns the
+// shards whose leaders it moves off overloaded nodes.
+func (e *mapEditor) rebalanceGroups(current health, load *leaderLoad) (movedShards []int) {
 	planner := newGroupPlanner(e.next.Metadata, current, load)
 	moveBudget := max(minConcurrentMoves, len(planner.layout.Nodes))
 	for id := range current.groups {
@@ -60,8 +61,10 @@ func (e *mapEditor) rebalanceGroups(current health, load *leaderLoad) {
 	for _, node := range planner.layout.Nodes {
 		if id, planned := planner.relieveNode(node.Id, current); planned != nil {
 			applyPlan(id, planned)
+			movedShards = append(movedShards, id)
 		}
 	}
+	return movedShards
 }
 
 func newGroupPlanner(layout *controlpb.MetadataLayout, current health, load *leaderLoad) *groupPlanner {

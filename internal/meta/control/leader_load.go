@@ -55,7 +55,8 @@ func (l *leaderLoad) recordReports(reports []*controlpb.GroupReport, now time.Du
 			continue
 		}
 		// A counter is comparable within one term only.
-		if previous := group.report; previous.GetTerm() == report.Term && report.RequestCount >= previous.GetRequestCount() {
+		previous := group.report
+		if previous.GetTerm() == report.Term && report.RequestCount >= previous.GetRequestCount() {
 			seconds := (now - group.reportedAt).Seconds()
 			rate := float64(report.RequestCount-previous.GetRequestCount()) / seconds
 			group.rate += (rate - group.rate) * -math.Expm1(-seconds/loadTimeConstant.Seconds())

@@ -192,7 +192,8 @@ func (h *nodeHistory) recordState(now time.Duration, hasFault, isRunning, isImpa
 func (m *linkMonitor) confirmClientFaultsLocked(reasons map[string]string) (descriptions []string) {
 	startTimes := make(map[string]time.Duration)
 	for _, name := range slices.Sorted(maps.Keys(reasons)) {
-		if startTimes[name] = cmp.Or(m.clientFaultTimes[name], m.now); m.now-startTimes[name] >= clientConfirmationDelay {
+		startTimes[name] = cmp.Or(m.clientFaultTimes[name], m.now)
+		if m.now-startTimes[name] >= clientConfirmationDelay {
 			descriptions = append(descriptions, name+" ("+reasons[name]+")")
 		}
 	}

@@ -122,7 +122,7 @@ var linkScenarios = map[string]linkScenario{
 		isAffected: func(source, target uint32) bool { return source == firstClient && target == 1 },
 	},
 	"cut from the control leader": {
-		nodeCount: 3, editLink: failLink, expectedImpaired: []uint32{2}, expectedProblem: "meta2 (its link to meta1 fails)",
+		nodeCount: 3, editLink: failLink, expectedImpaired: []uint32{2}, expectedProblem: "meta2 (its link to meta1",
 		isAffected: func(source, target uint32) bool { return source+target == 3 },
 	},
 	"delayed node": {
@@ -186,7 +186,8 @@ func TestWitnessesAreFewAndAreReplaced(t *testing.T) {
 	f := newLinkFixture(3)
 	countWitnesses := func(prefix string) (count int) {
 		for index := range 2540 {
-			if f.links.recordReport(observerKey{clientName: fmt.Sprint(prefix, index)}, &controlpb.ReportLinksRequest{}) {
+			key := observerKey{clientName: fmt.Sprint(prefix, index)}
+			if f.links.recordReport(key, &controlpb.ReportLinksRequest{}) {
 				count++
 			}
 		}

@@ -124,7 +124,9 @@ func (l *leader) reconcileMap(editor *mapEditor) error {
 	l.updateMetadataFullness(editor)
 	l.reconcileMetadataImpairments(editor)
 	l.load.recordReports(current.groups, l.getElapsed())
-	editor.rebalanceGroups(current, &l.load)
+	if shards := editor.rebalanceGroups(current, &l.load); len(shards) > 0 {
+		l.logger.Info("moving leaders off overloaded metadata nodes", "shards", shards)
+	}
 	return nil
 }
 

@@ -175,7 +175,8 @@ func (a *linkAnalysis) findMostAccusedNode() (fault metadataFault) {
 			}
 		}
 		if accuserCount > maxAccuserCount {
-			maxAccuserCount, fault = accuserCount, metadataFault{id, linkStateReasons[worstState], worstState == linkSlow}
+			maxAccuserCount = accuserCount
+			fault = metadataFault{id, linkStateReasons[worstState], worstState == linkSlow}
 		}
 	}
 	return fault

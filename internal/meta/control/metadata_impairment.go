@@ -111,7 +111,7 @@ func (p *problemList) checkLinks(current health, verdict linkVerdict) {
 	var faulty, distant, recovering []string
 	for index, node := range current.clusterMap.GetMetadata().GetNodes() {
 		fault, isImpaired := verdict.impairments[node.Id]
-		if !isImpaired || !slices.Contains(verdict.runningIDs, node.Id) {
+		if !isImpaired || !current.isMetadataUp[index] && !slices.Contains(verdict.runningIDs, node.Id) {
 			continue
 		}
 		current.isMetadataUp[index] = true

@@ -149,7 +149,9 @@ var probeScenarios = map[string]probeScenario{
 	},
 	"distant node": {
 		rackCount: 4, isAffected: involvesFirstNode, latency: 700 * time.Millisecond, editFirstReport: setLoad(0),
-		editTransfer: func(report *controlpb.TransferReport) { report.RoundTripNanoseconds = int64(100 * time.Millisecond) },
+		editTransfer: func(report *controlpb.TransferReport) {
+			report.RoundTripNanoseconds = int64(100 * time.Millisecond)
+		},
 	},
 	"slight loss": {
 		rackCount: 4, isAffected: involvesFirstNode, latency: time.Millisecond,

@@ -25,7 +25,8 @@ type mapFixture struct {
 
 func newMapFixture(t *testing.T, storageCount int) *mapFixture {
 	policy := Policy{}.applyDefaults()
-	fixture := &mapFixture{t: t, current: placementtest.NewRecord(), leader: &leader{links: newLinkMonitor(),
+	fixture := &mapFixture{t: t, current: placementtest.NewRecord(), leader: &leader{
+		links:  newLinkMonitor(),
 		policy: policy, nodes: newNodeTracker(policy.DownTimeout), logger: slog.New(slog.DiscardHandler),
 	}}
 	for index := range storageCount {
