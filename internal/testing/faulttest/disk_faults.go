@@ -32,6 +32,16 @@ func (s *session) fillDisks(targets []testbed.Node) error {
 	)
 }
 
+// fillThreeDisks chooses consecutive storage nodes, which are in different failure domains.
+func (s *session) fillThreeDisks() error {
+	return s.fillDisks(append(s.chooseMinority(), s.Storage[s.random.IntN(len(s.Storage)-1):][:2]...))
+}
+
+// fillCluster includes one full rack, because with three racks every block needs a copy in each.
+func (s *session) fillCluster() error {
+	return s.fillDisks(chooseValue(s, s.Storage, s.Meta, s.chooseDomain(s.Storage)))
+}
+
 func (s *session) truncateLog() error {
 	target := s.chooseMinority()
 	return runSteps(

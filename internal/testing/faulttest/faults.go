@@ -52,9 +52,7 @@ var faults = map[string]fault{
 	"truncated-log": {isTolerated: true, losesCopies: true, inject: (*session).truncateLog},
 	"failed-disk":   {isTolerated: true, losesCopies: true, needsLoopDisks: true, inject: (*session).failDisks},
 	"hung-disk":     {isTolerated: true, losesCopies: true, needsLoopDisks: true, inject: (*session).hangDisks},
-	"full-disk": {isTolerated: true, losesCopies: true, needsLoopDisks: true, inject: func(s *session) error {
-		return s.fillDisks(s.chooseFaultTargets())
-	}},
+	"full-disk":     {isTolerated: true, losesCopies: true, needsLoopDisks: true, inject: (*session).fillThreeDisks},
 
 	"cut-link":     {inject: (*session).cutOneLink},
 	"packet-loss":  {inject: (*session).losePackets},
@@ -73,9 +71,8 @@ var faults = map[string]fault{
 	"restart-storm":      {inject: (*session).restartRepeatedly},
 	"lose-majority":      {inject: (*session).pauseMajority},
 	"power-loss":         {breaksMount: true, needsLoopDisks: true, inject: (*session).cutAllPower},
-	"full-cluster": {fillsCluster: true, losesCopies: true, needsLoopDisks: true, inject: func(s *session) error {
-		return s.fillDisks(chooseValue(s, s.Storage, s.Meta))
-	}},
+	"full-cluster": {fillsCluster: true, losesCopies: true, needsLoopDisks: true, needsRacks: true,
+		inject: (*session).fillCluster},
 }
 
 // ListFaults returns the names for Options.Faults.

@@ -79,12 +79,17 @@ func getFailureDomain(server testbed.Node, metaCount int) string {
 	return fmt.Sprint("rack", index%metaCount)
 }
 
-// failOneDomain cuts the power or the uplink of a rack.
-func (s *session) failOneDomain() error {
+// chooseDomain returns those of servers that are in one random failure domain.
+func (s *session) chooseDomain(servers []testbed.Node) []testbed.Node {
 	domain := getFailureDomain(s.chooseMinority()[0], len(s.Meta))
-	targets := slices.DeleteFunc(slices.Clone(s.ListServers()), func(server testbed.Node) bool {
+	return slices.DeleteFunc(slices.Clone(servers), func(server testbed.Node) bool {
 		return getFailureDomain(server, len(s.Meta)) != domain
 	})
+}
+
+// failOneDomain cuts the power or the uplink of a rack.
+func (s *session) failOneDomain() error {
+	targets := s.chooseDomain(s.ListServers())
 	return runSteps(
 		func() error { return chooseValue(s, s.Kill, s.Partition)(targets) },
 		func() error { return s.waitUntilStatusNames(targets, "are (down|out)") },
