@@ -9,6 +9,8 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/heapgoal"
 	"github.com/vulcan-fs/vulcan/internal/base/memorybudget"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/cluster/preconnect"
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/daemon/selfservice"
 	"github.com/vulcan-fs/vulcan/internal/fsclient"
@@ -47,6 +49,11 @@ func RunMount(ctx context.Context, file *config.File, onMounted func()) error {
 			return err
 		}
 		defer client.Close()
+		connectCtx, stopConnecting := context.WithCancel(ctx)
+		defer stopConnecting()
+		go preconnect.MaintainConnections(connectCtx, p.endpoint.Pool, func() []*placement.Node {
+			return client.Control.Map().GetStorageNodes()
+		})
 		watchContext, stopWatching := context.WithCancel(context.WithoutCancel(ctx))
 		defer stopWatching()
 		go memorybudget.WatchBudget(watchContext, p.logger, client.Files.ApplyBudget)

@@ -120,6 +120,9 @@ func (c *call[Request, Response]) retry(ctx context.Context, pending []string) r
 				return attempted
 			}
 			lastErr, s.previous, s.previousEnd = attempted.err, address, time.Now()
+			if fserr.Is(attempted.err, fserr.Overloaded) {
+				c.router.getNode(address).waitForRetryToken(ctx, c.deadline)
+			}
 		}
 		if err := c.waitBeforeRetry(ctx, retryIndex); err != nil {
 			return result[Response]{err: errors.Join(c.describeFailure(lastErr), err)}
@@ -149,6 +152,9 @@ func (c *call[Request, Response]) attempt(ctx context.Context, address string, p
 	var direct result[Response]
 	direct.response, direct.err = c.method.Call(ctx, c.router.options.Pool, address, c.request)
 	cancel()
+	if !fserr.Is(direct.err, fserr.Overloaded) {
+		c.router.getNode(address).addRetryToken()
+	}
 	var other result[Response]
 	wasHedged := !timer.Stop()
 	if wasHedged {
