@@ -22,13 +22,14 @@ type lockOwner struct {
 	id    uint64
 }
 
-// heldLock records that an owner may hold locks. It is immutable, and the shard has the exact ranges.
+// heldLock records that an owner may hold locks. A change replaces it, and the shard has the exact ranges.
 type heldLock struct {
 	// handle made the owner's last lock call. Its Close ends the locks. It is nil for mountOwner.
 	handle *Handle
 	// Every locked byte is in [start, end].
 	start, end uint64
-	// exclusive has the exclusive fcntl locks that the shard has confirmed.
+	// exclusive has the exclusive fcntl locks that the shard has confirmed. File.mu guards it, because
+	// the owner's next record reuses its memory.
 	exclusive filedata.RangeSet
 }
 
@@ -206,7 +207,7 @@ func (f *File) recordLock(h *Handle, lock *namespacepb.Lock, isConfirmed bool) {
 	if previous := f.locks[getOwner(lock)]; previous != nil {
 		held = *previous
 	}
-	held.handle, held.exclusive = h, slices.Clone(held.exclusive)
+	held.handle = h
 	if lock.Type != namespacepb.LockType_LOCK_TYPE_UNLOCK {
 		held.start, held.end = min(held.start, lock.Start), max(held.end, lock.End)
 	}

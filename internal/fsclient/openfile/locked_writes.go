@@ -85,10 +85,10 @@ func (h *Handle) refreshLockedWriter(ctx context.Context, lock *namespacepb.Lock
 		f.mu.Lock()
 		// An older session means that earlier locks were lost, which must stay visible.
 		w.lockSession = cmp.Or(w.lockSession, session)
-		status, locked, newestID := w.status, w.listExclusiveRangesLocked(), f.getNewestIDLocked()
+		status, hasMissedSave := w.status, w.status.Base.ID < f.getNewestIDLocked()
 		f.mu.Unlock()
 		if isRangeLock && status.HasPositionalChange && !f.isCoordinatingDatabase() &&
-			needsSaveAtLock(w.writer.ListChangedRanges(), locked, status.Base.ID < newestID) {
+			needsSaveAtLock(w.writer.ListChangedRanges(), evaluate(f, w.listExclusiveRangesLocked), hasMissedSave) {
 			if err := w.saveAtLock(ctx); err != nil {
 				return err
 			}
