@@ -57,7 +57,7 @@ func (s *Service) ProbeLinks(ctx context.Context, host *multiraft.Host) {
 }
 
 // MonitorLinks tells host which nodes are impaired, until ctx ends. They are those of the map,
-// and the control leader if this node finds it impaired, since it may be unable to mark itself.
+// or those of this node's verdict while the control leader, who writes the map, is impaired or missing.
 func (s *Service) MonitorLinks(ctx context.Context, host *multiraft.Host) {
 	for ctxtime.Sleep(ctx, tickInterval) {
 		current := s.options.Client.Map()
@@ -76,7 +76,7 @@ func (s *Service) MonitorLinks(ctx context.Context, host *multiraft.Host) {
 		var impairedIDs []ids.NodeID
 		for _, node := range current.Record().Metadata.Nodes {
 			isImpaired := node.Impairment != ""
-			if verdict.impairments[controlLeaderID].nodeID != 0 {
+			if controlLeaderID == 0 || verdict.impairments[controlLeaderID].nodeID != 0 {
 				isImpaired = verdict.impairments[node.Id].nodeID != 0
 			}
 			if isImpaired {

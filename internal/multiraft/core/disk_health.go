@@ -90,15 +90,13 @@ func (r *replica) updateFullness() {
 	r.leadership.fullness = levels[min(countVoters(r.configuration)/2, len(levels)-1)]
 }
 
-// transferFromFaultyNode starts a transfer to the working voter with the longest log.
-// Unlike continueTransfer it does not wait for proposals, which may never complete.
-func (r *replica) transferFromFaultyNode() {
+// transferFromStalledNode starts a transfer to the working voter with the longest log.
+func (r *replica) transferFromStalledNode() {
 	l := r.leadership
 	var targetID, targetIndex uint64
 	workingCount := 0
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		f := l.findFollower(id)
-		if f == nil || f.isLearner || !f.isActive(r.node.tickCount) || r.node.peerNodes[getNodeOf(id)].isStalled {
+		if !r.isWorkingVoter(l.findFollower(id)) {
 			return
 		}
 		workingCount++
@@ -106,14 +104,21 @@ func (r *replica) transferFromFaultyNode() {
 			targetID, targetIndex = id, progress.Match
 		}
 	})
-	// A transfer refuses proposals until the target has caught up, so a node that can still commit waits for that.
-	canTransfer := targetIndex >= l.previousCommit
-	if r.node.isStalled {
-		canTransfer = workingCount > countVoters(r.configuration)/2
+	if workingCount > countVoters(r.configuration)/2 && targetID != 0 {
+		r.transferAtOnce(targetID)
 	}
-	if canTransfer && targetID != 0 && r.raft.BasicStatus().LeadTransferee == raft.None {
-		l.transfer = leaderTransfer{targetID: targetID, isStarted: true}
+}
+
+// transferAtOnce, unlike continueTransfer, does not wait for proposals, which may never complete.
+func (r *replica) transferAtOnce(targetID uint64) {
+	if r.raft.BasicStatus().LeadTransferee == raft.None {
+		r.leadership.transfer = leaderTransfer{targetID: targetID, isStarted: true}
 		r.raft.TransferLeader(targetID)
 		r.processReady()
 	}
+}
+
+// isWorkingVoter accepts a nil follower.
+func (r *replica) isWorkingVoter(f *follower) bool {
+	return f != nil && !f.isLearner && f.isActive(r.node.tickCount) && !r.node.peerNodes[getNodeOf(f.id)].isStalled
 }

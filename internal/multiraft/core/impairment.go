@@ -1,9 +1,12 @@
 package core
 
 import (
+	"math/rand/v2"
 	"slices"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 )
@@ -28,6 +31,26 @@ func (node *Node) isReplicaImpaired(replicaID uint64) bool {
 	return slices.Contains(node.impairedNodes, getNodeOf(replicaID))
 }
 
+// transferFromImpairedNode chooses at random among the voters that keep up, so that
+// the node's groups spread.
+func (r *replica) transferFromImpairedNode() {
+	var targetIDs []uint64
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		l := r.leadership
+		if r.isWorkingVoter(l.findFollower(id)) && !r.node.isReplicaImpaired(id) && progress.Match >= l.previousCommit {
+			targetIDs = append(targetIDs, id)
+		}
+	})
+	if len(targetIDs) > 0 {
+		r.transferAtOnce(targetIDs[r.node.options.Random.IntN(len(targetIDs))])
+	}
+}
+
+// getTakeoverRank orders the voters alike on all nodes, and differently in each group.
+func (r *replica) getTakeoverRank(replicaID uint64) uint64 {
+	return rand.NewPCG(uint64(r.group.id), replicaID).Uint64()
+}
+
 // tickTakeover replaces an impaired leader, at most once in its term.
 func (r *replica) tickTakeover() {
 	node := r.node
@@ -37,7 +60,7 @@ func (r *replica) tickTakeover() {
 	}
 	delayTicks := takeoverTicks
 	for _, peer := range r.configuration.Replicas {
-		if peer.Id < r.id && !peer.IsLearner && !node.isReplicaImpaired(peer.Id) {
+		if r.getTakeoverRank(peer.Id) < r.getTakeoverRank(r.id) && !peer.IsLearner && !node.isReplicaImpaired(peer.Id) {
 			delayTicks += takeoverTicks
 		}
 	}

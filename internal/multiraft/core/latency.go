@@ -75,7 +75,7 @@ func (r *replica) isTimeoutTick() bool {
 	var roundTripTicks uint64
 	for _, peer := range r.configuration.Replicas {
 		// A candidate or a leader may need an impaired peer's answer, but no follower waits longer for it.
-		isIgnored := r.node.isReplicaImpaired(peer.Id) && r.role == raft.StateFollower
+		isIgnored := r.node.isReplicaImpaired(peer.Id) && r.role != raft.StateCandidate && r.leadership == nil
 		if latency := r.node.latencies[r.getAddress(peer.Id)]; latency != nil && !peer.IsLearner && !isIgnored {
 			roundTripTicks = max(roundTripTicks, latency.roundTripTicks)
 		}

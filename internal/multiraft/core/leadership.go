@@ -168,8 +168,10 @@ func (r *replica) tickLeader() {
 		r.step(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
 	}
 	r.processReady()
-	if r.leadership != nil && (r.node.isStalled || r.node.isReplicaImpaired(r.id)) {
-		r.transferFromFaultyNode()
+	if r.leadership != nil && r.node.isStalled {
+		r.transferFromStalledNode()
+	} else if r.leadership != nil && r.node.isReplicaImpaired(r.id) {
+		r.transferFromImpairedNode()
 	}
 	if !r.isServing() {
 		return
