@@ -79,7 +79,7 @@ func (n *node) loadAttributes() *namespacepb.Attributes {
 // path walk or open has just returned.
 func getAttributeTimeout(attributes openfile.Attributes) time.Duration {
 	if attributes.IsCacheable {
-		return openfile.MaxAttributeAge
+		return openfile.MaxAttributeAge - attributes.Age
 	}
 	return 0
 }

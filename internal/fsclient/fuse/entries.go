@@ -119,6 +119,7 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, input *fuse.RenameIn, sourceName
 	})
 	if err == nil {
 		fs.mirrorRename(source, destination, isExchange)
+		fs.recordEntryChange(result.Entry)
 		fs.recordEntryChange(result.Replaced)
 	}
 	return fs.toStatus(err)
@@ -137,7 +138,7 @@ func (fs *fileSystem) guessSourceEntry(source position, previous threadState) *n
 	return &namespacepb.Entry{Inode: uint64(n.inode.number), Type: n.inode.fileType}
 }
 
-// recordEntryChange makes the next fstat of an open file read its link count. The
+// recordEntryChange makes the next fstat of an open file read its link count and ctime. The
 // kernel does so only for the node that the path walk found.
 func (fs *fileSystem) recordEntryChange(entry *namespacepb.Entry) {
 	if file := fs.files.FindFile(ids.Inode(entry.GetInode())); file != nil {

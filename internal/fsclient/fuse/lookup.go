@@ -56,7 +56,7 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 
 // replyWithEntry gives the kernel a reference to a node of state.
 func (fs *fileSystem) replyWithEntry(
-	ctx context.Context, thread threadID, call systemcall.Call, caller *namespacepb.Caller,
+	ctx *requestContext, thread threadID, call systemcall.Call, caller *namespacepb.Caller,
 	at position, state metaclient.State, out *fuse.EntryOut,
 ) (err error) {
 	if state.IsDirectory() {
@@ -102,6 +102,7 @@ func (fs *fileSystem) replyWithEntry(
 	var n *node
 	if view != nil {
 		n = fs.selectViewNode(i, view)
+		i.file.RecordLookup(ctx.startTime)
 	} else {
 		n = fs.selectSpecialNode(i, needsIsolatedNode, tracked.earlierNode)
 	}

@@ -2,6 +2,7 @@ package fuse
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,32 +22,64 @@ const killCheckInterval = 250 * time.Millisecond
 // FUSE's INTERRUPT cannot serve. It is sent once, for any signal, although a handled
 // signal must not fail a call, and it is never sent for the close of an exiting thread.
 type requestContext struct {
-	context.Context
-	metrics   *metrics
-	opcode    uint32
-	startTime time.Time
-	// firstCheck is nil if the caller is unknown.
-	firstCheck *time.Timer
+	metrics    *metrics
+	opcode     uint32
+	thread     threadID
+	startTime  time.Time
 	isFinished atomic.Bool
+
+	// watch is set by the first call of Done, because most requests never block.
+	watch     atomic.Pointer[killWatch]
+	watchOnce sync.Once
+}
+
+// killWatch is a context that is cancelled when the caller of a request is killed.
+type killWatch struct {
+	context.Context
+	firstCheck *time.Timer
 }
 
 // beginRequest returns the context and the node of a request. The caller defers the context's finish.
 func (fs *fileSystem) beginRequest(header *fuse.InHeader) (*requestContext, *node) {
-	r := &requestContext{metrics: fs.metrics, opcode: header.Opcode, startTime: time.Now()}
-	thread := procfs.ThreadID(header.Pid)
-	r.Context = openfile.WithThreads(context.Background(), thread)
-	if thread != 0 {
-		var cancel context.CancelFunc
-		r.Context, cancel = context.WithCancel(r.Context)
-		r.firstCheck = time.AfterFunc(killCheckInterval, func() { r.cancelOnKill(thread, cancel) })
-	}
+	r := &requestContext{metrics: fs.metrics, opcode: header.Opcode, thread: threadID(header.Pid), startTime: time.Now()}
 	return r, fs.nodes.get(nodeID(header.NodeId))
 }
 
-func (r *requestContext) cancelOnKill(thread procfs.ThreadID, cancel context.CancelFunc) {
+func (r *requestContext) Deadline() (time.Time, bool) { return time.Time{}, false }
+
+// Done returns nil if the caller is unknown.
+func (r *requestContext) Done() <-chan struct{} {
+	if r.thread == 0 {
+		return nil
+	}
+	r.watchOnce.Do(func() {
+		ctx, cancel := context.WithCancel(r.getValues())
+		r.watch.Store(&killWatch{ctx, time.AfterFunc(killCheckInterval, func() { r.cancelOnKill(cancel) })})
+	})
+	return r.watch.Load().Done()
+}
+
+func (r *requestContext) Err() error {
+	if watch := r.watch.Load(); watch != nil {
+		return watch.Err()
+	}
+	return nil
+}
+
+func (r *requestContext) Value(key any) any { return r.getValues().Value(key) }
+
+// getValues returns the watch once there is one, so that a derived context needs no goroutine.
+func (r *requestContext) getValues() context.Context {
+	if watch := r.watch.Load(); watch != nil {
+		return watch
+	}
+	return openfile.WithThreads(context.Background(), r.thread)
+}
+
+func (r *requestContext) cancelOnKill(cancel context.CancelFunc) {
 	for ; !r.isFinished.Load(); time.Sleep(killCheckInterval) {
 		// Only read-ahead outlives its thread. The kernel repeats it for any other reader.
-		if (procfs.HasExited(thread) || procfs.IsKilled(thread)) && !r.isFinished.Load() {
+		if (procfs.HasExited(r.thread) || procfs.IsKilled(r.thread)) && !r.isFinished.Load() {
 			cancel()
 			return
 		}
@@ -55,8 +88,9 @@ func (r *requestContext) cancelOnKill(thread procfs.ThreadID, cancel context.Can
 
 // finish records the request's metrics. Work that it started in the background continues.
 func (r *requestContext) finish() {
-	if r.isFinished.Store(true); r.firstCheck != nil {
-		r.firstCheck.Stop()
+	r.isFinished.Store(true)
+	if watch := r.watch.Load(); watch != nil {
+		watch.firstCheck.Stop()
 	}
 	r.metrics.recordRequest(r.opcode, r.startTime)
 }

@@ -29,7 +29,7 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fus
 		err = fs.truncate(ctx, input, n, h, size)
 	} else if changes := toAttributeChanges(input); changes.SizeVT() > 0 {
 		caller := fs.getCaller(&input.InHeader)
-		if h == nil || !h.DeferTimes(ctx, caller, changes) {
+		if h == nil || !h.DeferChanges(ctx, caller, changes) {
 			err = fs.changeAttributes(ctx, n.inode, caller, changes)
 		}
 	}

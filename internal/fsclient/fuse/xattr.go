@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/vulcan-fs/vulcan/internal/base/posix"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/systemcall"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/mountcall"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
@@ -24,6 +25,10 @@ func (fs *fileSystem) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name st
 	// After ENOTSUP, ls stops asking for security labels.
 	if !posix.IsUserXattr(name) {
 		return 0, fuse.ENOTSUP
+	}
+	if attributes := fs.findAttributesWithoutXattrs(threadID(header.Pid), n); attributes != nil &&
+		fs.checkAccess(header, attributes, namespacepb.AccessRead) == nil {
+		return 0, fuse.ENODATA
 	}
 	value, err := fs.client.Meta.GetXattr(ctx, fs.getCaller(header), n.inode.number, name)
 	if err != nil {
@@ -45,6 +50,21 @@ func (fs *fileSystem) getACLXattr(
 	return 0, fuse.ENODATA
 }
 
+// findAttributesWithoutXattrs returns the current attributes of n if they are known without a call,
+// and show no extended attribute and no ACL. Otherwise it returns nil.
+func (fs *fileSystem) findAttributesWithoutXattrs(thread threadID, n *node) (attributes *namespacepb.Attributes) {
+	if tracked := fs.threads.get(thread); tracked.hasJustLookedUp(n) && tracked.lookupCall.ReadsXattrsByPath() {
+		fs.finishPathWalk(thread, requestVersionNode)
+		if tracked.lookupCall == systemcall.Read(int(thread)) {
+			attributes = n.loadAttributes()
+		}
+	}
+	if attributes.GetXattrCount() > 0 || len(attributes.GetAccessAcl())+len(attributes.GetDefaultAcl()) > 0 {
+		return nil
+	}
+	return attributes
+}
+
 func isSupportedXattr(name string) bool {
 	return posix.IsUserXattr(name) || posix.IsACLXattr(name)
 }
@@ -55,6 +75,9 @@ func (fs *fileSystem) ListXAttr(_ <-chan struct{}, header *fuse.InHeader, buffer
 	defer ctx.finish()
 	if err != nil {
 		return 0, fs.toStatus(err)
+	}
+	if fs.findAttributesWithoutXattrs(threadID(header.Pid), n) != nil {
+		return 0, fuse.OK
 	}
 	names, err := fs.client.Meta.ListXattrs(ctx, n.inode.number)
 	if err != nil {

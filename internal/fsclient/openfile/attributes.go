@@ -14,8 +14,9 @@ const MaxAttributeAge = 100 * time.Millisecond
 // Attributes are an inode's newest attributes, with the size and times of particular bytes.
 type Attributes struct {
 	*namespacepb.Attributes
-	// IsCacheable is set if they may be used for MaxAttributeAge.
+	// IsCacheable is set if they may be used until Age, the time since they were read, is MaxAttributeAge.
 	IsCacheable bool
+	Age         time.Duration
 }
 
 // mergeAttributes returns a copy of newest that describes the bytes of older.
@@ -61,7 +62,8 @@ func (v *View) getAttributesLocked() Attributes {
 
 func (v *View) getContentAttributesLocked() Attributes {
 	current := v.getCurrentContentLocked()
-	attributes := Attributes{current.attributes, v.content.preview == nil && v.writerCount == 0 && v.kind != UpdateView}
+	attributes := Attributes{Attributes: current.attributes}
+	attributes.IsCacheable = v.content.preview == nil && v.writerCount == 0 && v.kind != UpdateView
 	if !current.equals(v.content) {
 		attributes.Attributes = mergeAttributes(v.file.newest.Attributes, v.content.attributes)
 	}
@@ -91,7 +93,8 @@ func (v *View) statContent(ctx context.Context) (attributes Attributes, err erro
 	if v.file.table.cache == nil {
 		return Attributes{Attributes: evaluate(v.file, func() content { return v.content }).attributes}, nil
 	}
-	if err := v.file.Refresh(ctx); err != nil {
+	age, err := v.file.refreshUnlessRecent(ctx)
+	if err != nil {
 		return Attributes{}, err
 	}
 	err = v.changeContent(ctx, func() error {
@@ -99,7 +102,27 @@ func (v *View) statContent(ctx context.Context) (attributes Attributes, err erro
 		attributes = v.getContentAttributesLocked()
 		return err
 	})
+	attributes.Age = age
 	return attributes, err
+}
+
+// RecordLookup notes that the file has observed the result of a lookup that began at startTime.
+func (f *File) RecordLookup(startTime time.Time) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.lookupTime = startTime
+}
+
+// refreshUnlessRecent is Refresh unless the last lookup, whose age it then returns, is within
+// MaxAttributeAge. The kernel asks again after every READ, because it expects a new atime.
+func (f *File) refreshUnlessRecent(ctx context.Context) (age time.Duration, err error) {
+	f.mu.Lock()
+	age, isValid := time.Since(f.lookupTime), f.lookupTime.After(f.expiryTime)
+	f.mu.Unlock()
+	if isValid && age < MaxAttributeAge {
+		return age, nil
+	}
+	return 0, f.Refresh(ctx)
 }
 
 // Stat returns the current attributes of the bytes that the handle sees. Unless the handle
@@ -151,7 +174,9 @@ func (h *Handle) stat(ctx context.Context, reportsTimes bool) (Attributes, error
 		}
 	}
 	if w.mayMove() {
-		if err := w.runExclusively(ctx, func() error { return w.moveForRead(ctx, 0) }); err != nil {
+		// stdio, Python and cp call fstat on each file that they create, before the first write.
+		checksRemote := needsRefresh || !reportsTimes || !w.skipsRemoteCheck
+		if err := w.runExclusively(ctx, func() error { return w.moveForRead(ctx, 0, checksRemote) }); err != nil {
 			return Attributes{}, err
 		}
 		if evaluate(f, func() bool { return h.view.cache.staleCopyOffset != nil }) {
@@ -168,10 +193,11 @@ func (h *Handle) stat(ctx context.Context, reportsTimes bool) (Attributes, error
 	return Attributes{Attributes: w.getAttributesLocked()}, nil
 }
 
-// ExpireAttributes makes the next fstat of every handle read the inode, whose link count has changed.
+// ExpireAttributes makes the next fstat of every handle read the inode, which has gained or lost a name.
 func (f *File) ExpireAttributes() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.expiryTime = time.Now()
 	for _, w := range f.copies {
 		w.refreshTime = time.Time{}
 	}

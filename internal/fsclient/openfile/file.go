@@ -40,6 +40,8 @@ type File struct {
 	// newest is the latest state that the client has seen. A shard last confirmed it at observeTime.
 	newest      metaclient.State
 	observeTime time.Time
+	// newest has all changes from before lookupTime, which is valid only if it is after expiryTime.
+	lookupTime, expiryTime time.Time
 	// isPolling is set while startGrowthPollLocked has a poll in flight.
 	isPolling bool
 	views     []*View

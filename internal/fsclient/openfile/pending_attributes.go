@@ -2,6 +2,7 @@ package openfile
 
 import (
 	"context"
+	"syscall"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
@@ -87,14 +88,30 @@ func (w *workingCopy) describeAttributesLocked(options *filedata.SaveOptions) {
 	}
 }
 
-// DeferTimes makes a change of only the times of a dirty working copy part of its commit, which
-// saves a round trip. It reports false for changes that a shard must check or apply.
-func (h *Handle) DeferTimes(
+// keepsPermissions reports whether caller may make changes, and they leave the mode, the owner and the
+// ACL as they are. A file with a set-id bit never qualifies, because its next commit may remove that.
+func keepsPermissions(
+	caller *namespacepb.Caller, attributes *namespacepb.Attributes, changes *namespacepb.AttributeChanges,
+) bool {
+	changed := attributes.CloneVT()
+	changed.ApplyChanges(caller, changes)
+	changed.AtimeNs, changed.MtimeNs = attributes.AtimeNs, attributes.MtimeNs
+	return attributes.Mode&(syscall.S_ISUID|syscall.S_ISGID) == 0 &&
+		caller.CheckChanges(attributes, changes) == nil && changed.EqualVT(attributes)
+}
+
+// DeferChanges makes changes that affect only the times of a dirty working copy part of its commit,
+// which saves a mutation. A chown or chmod to the current values, as tar and cp make, affects only the
+// ctime. It reports false for changes that a shard must check or apply.
+func (h *Handle) DeferChanges(
 	ctx context.Context, caller *namespacepb.Caller, changes *namespacepb.AttributeChanges,
 ) (isDeferred bool) {
 	f := h.file
 	if changes.Mode != nil || changes.Uid != nil || changes.Gid != nil {
-		return false
+		isRedundant := func() bool { return keepsPermissions(caller, f.GetState().Attributes, changes) }
+		if !h.needsSave() || !isRedundant() || f.Refresh(ctx) != nil || !isRedundant() {
+			return false
+		}
 	}
 	// If the copy is unavailable, nothing is deferred.
 	_ = h.useCopy(ctx, false, func(w *workingCopy) error {

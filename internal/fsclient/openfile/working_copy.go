@@ -145,11 +145,11 @@ func (w *workingCopy) mayMove() bool {
 }
 
 // moveForRead moves w to the version that a read at offset must see. The caller holds w.mu.
-func (w *workingCopy) moveForRead(ctx context.Context, offset int64) error {
+func (w *workingCopy) moveForRead(ctx context.Context, offset int64, checksRemote bool) error {
 	if err := w.adoptRecipientVersion(ctx, offset == 0); err != nil {
 		return err
 	}
-	return w.followNewestVersion(ctx, true)
+	return w.followNewestVersion(ctx, checksRemote)
 }
 
 // prepareRead is moveForRead that also fixes the version, so that concurrent first reads see the same one.
@@ -158,7 +158,7 @@ func (w *workingCopy) prepareRead(ctx context.Context, offset int64) error {
 		return nil
 	}
 	return w.runExclusively(ctx, func() error {
-		err := w.moveForRead(ctx, offset)
+		err := w.moveForRead(ctx, offset, true)
 		if err == nil {
 			w.writer.MarkUsed()
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -38,6 +39,46 @@ func (c Call) GetWriteFlags() uint64 {
 	return c.registers[5]
 }
 
+// ReadsXattrsByPath reports whether the call gets or lists the extended attributes of a path.
+func (c Call) ReadsXattrsByPath() bool {
+	numbers := [...]uint64{unix.SYS_GETXATTR, unix.SYS_LGETXATTR, unix.SYS_LISTXATTR, unix.SYS_LLISTXATTR}
+	return slices.Contains(numbers[:], c.number)
+}
+
+// renamePathIndexes has the indexes of the two paths of each rename call. If the first is not 0,
+// each follows a directory descriptor.
+var renamePathIndexes = map[uint64][2]int{unix.SYS_RENAMEAT: {1, 3}, unix.SYS_RENAMEAT2: {1, 3}}
+
+// ReadRenamePaths returns the source and the destination of a rename as absolute paths, which are
+// cleaned without regard to symbolic links. It returns nil for any other call.
+func (c Call) ReadRenamePaths() (paths []string) {
+	indexes, isRename := renamePathIndexes[c.number]
+	if !isRename {
+		return nil
+	}
+	for _, index := range indexes {
+		path, descriptor := c.readPath(index), unix.AT_FDCWD
+		if indexes[0] > 0 {
+			descriptor = int(int32(c.registers[index-1]))
+		}
+		if !filepath.IsAbs(path) {
+			path = c.readDirectoryPath(descriptor) + "/" + path
+		}
+		paths = append(paths, filepath.Clean(path))
+	}
+	return paths
+}
+
+// readDirectoryPath returns the path of a directory descriptor or of AT_FDCWD, or "" if it is unreadable.
+func (c Call) readDirectoryPath(descriptor int) string {
+	link := "/cwd"
+	if descriptor != unix.AT_FDCWD {
+		link = "/fd/" + strconv.Itoa(descriptor)
+	}
+	directory, _ := os.Readlink("/proc/" + strconv.Itoa(c.thread) + link)
+	return directory
+}
+
 // ReadExclusiveRenamePaths returns the paths of a renameat2 with RENAME_NOREPLACE,
 // and empty strings for any other call. A single name follows that of its directory.
 func (c Call) ReadExclusiveRenamePaths() (source, destination string) {
@@ -53,12 +94,8 @@ func (c Call) readPathWithParent(descriptorIndex int) string {
 	if path == "" || strings.Contains(filepath.Clean(path), "/") {
 		return path
 	}
-	link := "/cwd"
-	if descriptor := int(int32(c.registers[descriptorIndex])); descriptor != unix.AT_FDCWD {
-		link = "/fd/" + strconv.Itoa(descriptor)
-	}
-	directory, err := os.Readlink("/proc/" + strconv.Itoa(c.thread) + link)
-	if err != nil {
+	directory := c.readDirectoryPath(int(int32(c.registers[descriptorIndex])))
+	if directory == "" {
 		return path
 	}
 	return filepath.Base(directory) + "/" + strings.TrimPrefix(path, "./")

@@ -1,0 +1,112 @@
+package posix
+
+import (
+	"os"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/daemon/config"
+	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
+	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
+)
+
+// repetitionCount is how often a case repeats a call that a loaded machine can make miss its fast path.
+const repetitionCount = 20
+
+// TestRoundTrips checks the metadata calls that the mount avoids even without leases.
+func TestRoundTrips(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{
+		MountCount: 2,
+		Configure:  func(_ localcluster.Node, file *config.File) { file.Meta.LeaseDuration = new(config.Duration) },
+	})
+	runCases(t, cluster,
+		testRedundantChownIsPartOfTheSave,
+		testChmodUndoesChangeOfOtherMount,
+		testFstatAfterOpenMakesNoCall,
+		testFstatSeesRenameAndUnlinkAtOnce,
+		testAbsentXattrsNeedOnlyTheLookup,
+	)
+}
+
+// countMetadataCalls returns how many reads or mutations the first mount makes during run.
+func (f fixture) countMetadataCalls(t *testing.T, kind string, run func()) int {
+	metric := `vulcan_client_metadata_call_seconds_count{kind="` + kind + `"}`
+	initialCount := f.readMetric(t, 0, metric)
+	run()
+	return f.readMetric(t, 0, metric) - initialCount
+}
+
+func testRedundantChownIsPartOfTheSave(t *testing.T, f fixture) {
+	a, b := f.getPaths("file")
+	file := openFile(t, a, os.O_WRONLY|os.O_CREATE)
+	writeString(t, file, "content")
+	before := statFile(t, file)
+	require.Zero(t, f.countMetadataCalls(t, "mutation", func() {
+		require.NoError(t, file.Chown(int(before.Uid), int(before.Gid)))
+		require.NoError(t, unix.Fchmod(int(file.Fd()), before.Mode))
+	}))
+	after := statFile(t, file)
+	require.Greater(t, after.Ctim.Nano(), before.Ctim.Nano())
+	require.NoError(t, file.Close())
+	require.Equal(t, after.Ctim, statPath(t, b).Ctim)
+}
+
+func testChmodUndoesChangeOfOtherMount(t *testing.T, f fixture) {
+	a, b := f.getPaths("file")
+	file := openFile(t, a, os.O_WRONLY|os.O_CREATE)
+	writeString(t, file, "content")
+	mode := statFile(t, file).Mode
+	require.NoError(t, os.Chmod(b, 0o777))
+	require.NoError(t, unix.Fchmod(int(file.Fd()), mode))
+	require.Equal(t, mode, statPath(t, b).Mode)
+}
+
+func testFstatAfterOpenMakesNoCall(t *testing.T, f fixture) {
+	writerCallCount, readerCallCount := 0, 0
+	for index := range repetitionCount {
+		a, _ := f.getPaths(strconv.Itoa(index))
+		writer := openFile(t, a, os.O_WRONLY|os.O_CREATE)
+		writerCallCount += f.countMetadataCalls(t, "read", func() { statFile(t, writer) })
+		writeString(t, writer, "content")
+		require.NoError(t, writer.Close())
+		reader := openFile(t, a, os.O_RDONLY)
+		require.Equal(t, "content", readWholeFile(t, reader))
+		readerCallCount += f.countMetadataCalls(t, "read", func() { statFile(t, reader) })
+	}
+	require.Less(t, writerCallCount, repetitionCount)
+	require.Less(t, readerCallCount, repetitionCount)
+}
+
+func testFstatSeesRenameAndUnlinkAtOnce(t *testing.T, f fixture) {
+	a, _ := f.getPaths("file")
+	saveFile(t, a, "content")
+	reader := openFile(t, a, os.O_RDONLY)
+	before := statFile(t, reader)
+	require.NoError(t, unix.Rename(a, a+".moved"))
+	require.NotEqual(t, before.Ctim, statFile(t, reader).Ctim)
+	require.NoError(t, unix.Unlink(a+".moved"))
+	require.Zero(t, statFile(t, reader).Nlink)
+}
+
+func testAbsentXattrsNeedOnlyTheLookup(t *testing.T, f fixture) {
+	a, b := f.getPaths("file")
+	saveFile(t, a, "content")
+	descriptor := int(openFile(t, a, os.O_RDONLY).Fd())
+	lookupCallCount := f.countMetadataCalls(t, "read", func() { statPath(t, a) })
+	require.Less(t, f.countMetadataCalls(t, "read", func() {
+		for range repetitionCount {
+			_, err := unix.Getxattr(a, "user.key", nil)
+			require.ErrorIs(t, err, unix.ENODATA)
+			length, err := unix.Listxattr(a, nil)
+			require.NoError(t, err)
+			require.Zero(t, length)
+		}
+	}), 2*repetitionCount*(lookupCallCount+1))
+	require.NoError(t, unix.Setxattr(b, "user.key", []byte("value"), 0))
+	length, err := unix.Fgetxattr(descriptor, "user.key", nil)
+	require.NoError(t, err)
+	require.Equal(t, len("value"), length)
+}
