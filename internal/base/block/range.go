@@ -1,10 +1,23 @@
 package block
 
-import "errors"
+import (
+	"context"
+	"errors"
+)
 
 // ErrHot is the result of a get of part of a block that has too many readers.
 // The caller should get the whole block, which other readers can serve.
 var ErrHot = errors.New("the block is hot and must be fetched whole")
+
+type withoutRedirectKey struct{}
+
+// WithoutRedirect returns a context for a get that an owner serves even if the block is hot.
+func WithoutRedirect(ctx context.Context) context.Context {
+	return context.WithValue(ctx, withoutRedirectKey{}, true)
+}
+
+// AcceptsRedirect reports whether ctx does not derive from WithoutRedirect.
+func AcceptsRedirect(ctx context.Context) bool { return ctx.Value(withoutRedirectKey{}) == nil }
 
 // Range is the bytes [Offset, Offset+Length) of a block of BlockLength bytes.
 type Range struct {

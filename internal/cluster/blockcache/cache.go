@@ -16,9 +16,11 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
@@ -39,7 +41,7 @@ const (
 type Source interface {
 	// Get returns the verified bytes of an aligned range in a bufpool buffer
 	// that the caller owns. It must return in bounded time. For part of a block
-	// it may fail with block.ErrHot.
+	// it may fail with block.ErrHot, unless ctx is from block.WithoutRedirect.
 	Get(ctx context.Context, part block.Range) ([]byte, error)
 }
 
@@ -50,13 +52,17 @@ type Options struct {
 	Registerer    prometheus.Registerer
 }
 
-// Cache is a least-recently-used cache of block fragments. It is safe for
-// concurrent use.
+// Cache is a cache of block fragments. It evicts the least recently used one that no
+// Stream is about to read. It is safe for concurrent use.
 type Cache struct {
 	source       Source
 	fetchLimiter *memorybudget.Semaphore
 	// nominalCapacityBytes and externalBytes determine GetCapacityBytes.
 	nominalCapacityBytes, externalBytes atomic.Int64
+	// streamCount is len(mu.streams).
+	streamCount atomic.Int64
+	// promotionBudget bounds the bytes of hot blocks that are fetched whole for the sake of a part.
+	promotionBudget *rate.Limiter
 	// ctx ends at Close. Fetches use it, because they serve several callers.
 	ctx       context.Context
 	cancel    context.CancelFunc
@@ -69,12 +75,16 @@ type Cache struct {
 		sync.Mutex
 		// blocks has each block's fragments, disjoint and ordered by offset.
 		blocks map[block.Hash][]*fragment
-		// recency lists the loaded fragments, most recently used first.
+		// recency lists the loaded fragments that no stream protects, most recently used first.
 		recency list.List
-		// cachedBytes is the cost of recency; cachedBytes <= GetCapacityBytes().
+		// cachedBytes is the cost of the loaded fragments; cachedBytes <= GetCapacityBytes().
 		cachedBytes int64
 		// pendingBytes is the length of the fragments that are neither loaded nor stalled.
 		pendingBytes int64
+		// streams has the streams that protect a fragment, and unreadBytes the estimated cost of those.
+		streams       map[*Stream]struct{}
+		unreadBytes   int64
+		idleCheckTime time.Time
 	}
 }
 
@@ -88,8 +98,11 @@ type fragment struct {
 	// referenceCount counts the readers, plus one while the cache lists the
 	// fragment. At 0, data returns to the pool.
 	referenceCount atomic.Int32
-	// element is guarded by Cache.mu, and is nil until the fragment is loaded.
-	element *list.Element
+	// Cache.mu guards the remaining fields. isAdmitted is set once the fragment counts in
+	// cachedBytes. From then until its eviction, exactly one of stream and element is set.
+	isAdmitted bool
+	stream     *Stream
+	element    *list.Element
 }
 
 func newFragment(part block.Range) *fragment {
@@ -124,6 +137,8 @@ func New(source Source, options Options) *Cache {
 	}
 	c.nominalCapacityBytes.Store(cmp.Or(options.CapacityBytes, defaultCapacityBytes))
 	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.promotionBudget = newPromotionBudget(c.GetCapacityBytes())
+	c.mu.streams = make(map[*Stream]struct{})
 	c.mu.blocks = make(map[block.Hash][]*fragment)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "vulcan_client_cache_bytes", Help: "Size of the memory block cache."},
 		func() float64 { return float64(c.GetCachedBytes()) })
@@ -152,18 +167,6 @@ func (f *fragment) waitUntilLoaded(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-}
-
-// Prefetch starts to fetch what the cache lacks of part. It does nothing and
-// returns false while so much is in flight that it would delay reads.
-func (c *Cache) Prefetch(part block.Range) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.mu.pendingBytes >= min(maxFetchingBytes*3/4, c.GetCapacityBytes()/2) {
-		return false
-	}
-	c.coverLocked(part, func(*fragment) {})
-	return true
 }
 
 // Insert takes ownership of data, a bufpool buffer with the whole block that
@@ -244,8 +247,11 @@ func (c *Cache) fetchFragment(missing *fragment) {
 		ctx := block.WithStallObserver(c.ctx, func() {
 			releaseLimiter()
 			endPending()
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.unprotectFragmentLocked(missing)
 		})
-		missing.data, missing.err = c.source.Get(ctx, missing.Range)
+		missing.data, missing.err = c.getFromSource(ctx, missing.Range)
 		releaseLimiter()
 		c.missBytes.Add(float64(len(missing.data)))
 	}
@@ -257,21 +263,29 @@ func (c *Cache) fetchFragment(missing *fragment) {
 	if missing.err == nil {
 		c.admitLocked(missing)
 	} else {
+		c.unprotectFragmentLocked(missing)
 		c.removeLocked(missing)
 	}
 	c.mu.Unlock()
 	close(missing.loaded)
 }
 
-// admitLocked makes a loaded fragment evictable, and evicts down to the capacity.
+// admitLocked counts a loaded fragment, and evicts down to the capacity.
 func (c *Cache) admitLocked(loaded *fragment) {
-	loaded.element = c.mu.recency.PushFront(loaded)
+	c.endIdleStreamsLocked(time.Now())
+	if loaded.isAdmitted = true; loaded.stream == nil {
+		loaded.element = c.mu.recency.PushFront(loaded)
+	}
 	c.mu.cachedBytes += loaded.getCost()
 	c.evictExcessLocked()
 }
 
 func (c *Cache) evictExcessLocked() {
 	for c.mu.cachedBytes > c.GetCapacityBytes() {
+		if c.mu.recency.Len() == 0 {
+			c.shortenStreamsLocked()
+			continue
+		}
 		evicted := c.mu.recency.Remove(c.mu.recency.Back()).(*fragment)
 		c.mu.cachedBytes -= evicted.getCost()
 		c.removeLocked(evicted)

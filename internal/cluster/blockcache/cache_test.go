@@ -113,7 +113,7 @@ func TestConcurrentReadsAreCorrectUnderEviction(t *testing.T) {
 				part := source.getRange(random.IntN(8), offset, 1+random.IntN(min(testBlockLength-offset, 300_000)))
 				switch random.IntN(10) {
 				case 0:
-					cache.Prefetch(part)
+					cache.Prefetch(new(Stream), part)
 				case 1:
 					cache.Insert(part.Hash, append(bufpool.Get(testBlockLength)[:0], source.blocks[part.Hash]...))
 				default:
@@ -159,9 +159,9 @@ func TestPrefetchIsBoundedAndCloseEndsIt(t *testing.T) {
 	source := newFakeSource(3)
 	source.gate = make(chan struct{})
 	cache := New(source, Options{CapacityBytes: 3 * testBlockLength})
-	require.True(t, cache.Prefetch(source.ranges[0]))
-	require.True(t, cache.Prefetch(source.ranges[1]))
-	require.False(t, cache.Prefetch(source.ranges[2]))
+	require.True(t, cache.Prefetch(new(Stream), source.ranges[0]))
+	require.True(t, cache.Prefetch(new(Stream), source.ranges[1]))
+	require.False(t, cache.Prefetch(new(Stream), source.ranges[2]))
 	cache.Close()
 	require.Error(t, cache.Read(t.Context(), Request{source.ranges[2], make([]byte, testBlockLength)}))
 }

@@ -2,7 +2,10 @@ package blockcache
 
 import (
 	"context"
+	"errors"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
@@ -34,6 +37,36 @@ func (c *Cache) ServePeers(server *rpc.Server) {
 		c.peerBytes.Add(float64(len(data)))
 		return &storagepb.GetCachedResponse{}, data, err
 	})
+}
+
+// newPromotionBudget allows twice the capacity at once, and the capacity again in each
+// promotionPeriod. Hot data that stays cached, here or in the kernel, is fetched once and
+// stays within that. Larger data would be fetched whole for every page fault, and it has
+// enough owners to serve the parts.
+func newPromotionBudget(capacityBytes int64) *rate.Limiter {
+	const promotionPeriod = 2 * time.Minute
+	return rate.NewLimiter(rate.Limit(float64(capacityBytes)/promotionPeriod.Seconds()), int(2*capacityBytes))
+}
+
+// getFromSource gets part. It fails with block.ErrHot only if promotionBudget has paid for
+// the whole block.
+func (c *Cache) getFromSource(ctx context.Context, part block.Range) ([]byte, error) {
+	if part.Length == part.BlockLength || c.promotionBudget.Tokens() >= float64(part.BlockLength) {
+		data, err := c.source.Get(ctx, part)
+		if !errors.Is(err, block.ErrHot) || c.promotionBudget.AllowN(time.Now(), c.getPromotionBytes(part)) {
+			return data, err
+		}
+	}
+	return c.source.Get(block.WithoutRedirect(ctx), part)
+}
+
+// getPromotionBytes returns the bytes that copyFromWholeBlock would fetch for part.
+func (c *Cache) getPromotionBytes(part block.Range) int {
+	if whole := c.acquireFragment(part.GetWhole()); whole != nil {
+		whole.release()
+		return 0
+	}
+	return part.BlockLength
 }
 
 // copyFromWholeBlock returns part in a bufpool buffer. It replaces the fragments

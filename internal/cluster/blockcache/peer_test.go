@@ -20,10 +20,10 @@ type hotSource struct {
 	partCount, wholeGetCount atomic.Int32
 }
 
-func (s *hotSource) Get(_ context.Context, part block.Range) ([]byte, error) {
+func (s *hotSource) Get(ctx context.Context, part block.Range) ([]byte, error) {
 	if part == part.GetWhole() {
 		s.wholeGetCount.Add(1)
-	} else if s.partCount.Add(1) > 1 {
+	} else if s.partCount.Add(1) > 1 && block.AcceptsRedirect(ctx) {
 		return nil, block.ErrHot
 	}
 	return slices.Clone(s.data[part.Offset:part.End()]), nil
@@ -50,4 +50,16 @@ func TestConcurrentReadsOfAHotBlockFetchItWholeOnce(t *testing.T) {
 	served := cache.acquireFragment(whole)
 	require.NotNil(t, served, "peers can read the block")
 	served.release()
+}
+
+func TestHotDataLargerThanTheCacheIsFetchedInParts(t *testing.T) {
+	const blockCount, cachedBlockCount = 200, 4
+	source := &hotSource{data: make([]byte, 16*block.GroupSize)}
+	cache := newTestCache(t, source, int64(cachedBlockCount*len(source.data)))
+	for index := range byte(blockCount) {
+		part := block.Range{Hash: block.Hash{index}, BlockLength: len(source.data), Length: block.GroupSize}
+		require.NoError(t, cache.Read(t.Context(), Request{Range: part, Destination: make([]byte, part.Length)}))
+	}
+	require.GreaterOrEqual(t, int(source.wholeGetCount.Load()), 2*cachedBlockCount)
+	require.LessOrEqual(t, int(source.wholeGetCount.Load()), 3*cachedBlockCount)
 }

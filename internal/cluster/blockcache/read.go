@@ -61,6 +61,7 @@ func (c *Cache) planTransfers(requests []Request) []transfer {
 	for index := range requests {
 		c.coverLocked(requests[index].Range, func(covering *fragment) {
 			covering.referenceCount.Add(1)
+			c.advanceStreamLocked(covering, requests[index].End())
 			transfers = append(transfers, transfer{covering, &requests[index]})
 		})
 	}

@@ -32,7 +32,7 @@ func TestStalledFetchesDelayNoOthers(t *testing.T) {
 	for index := range 2 * maxFetchingBytes / block.MaxSize {
 		unavailable := part
 		unavailable.Hash[0] = byte(index + 1)
-		require.True(t, cache.Prefetch(unavailable))
+		require.True(t, cache.Prefetch(new(Stream), unavailable))
 		<-source.stalls
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

@@ -171,7 +171,7 @@ func (c *Client) Get(ctx context.Context, part block.Range) ([]byte, error) {
 		},
 		call: func(ctx context.Context, _ ids.MapVersion, node *placement.Node) ([]byte, error) {
 			growStack(0)
-			data, err := c.fetchFromNode(ctx, node, part, !c.options.RefusesRedirects)
+			data, err := c.fetchFromNode(ctx, node, part, !c.options.RefusesRedirects && block.AcceptsRedirect(ctx))
 			switch {
 			case !errors.Is(err, block.ErrHot):
 				return data, err

@@ -137,3 +137,12 @@ func TestGetOfPartOfAHotBlockFails(t *testing.T) {
 	_, err := cluster.client.Get(t.Context(), part)
 	require.ErrorIs(t, err, block.ErrHot)
 }
+
+func TestOwnerServesPartOfAHotBlockWithoutRedirect(t *testing.T) {
+	cluster := newHotCluster(t)
+	part := cluster.whole
+	part.Length = block.GroupSize
+	data, err := cluster.client.Get(block.WithoutRedirect(t.Context()), part)
+	require.NoError(t, err)
+	require.Equal(t, cluster.data[:part.Length], data)
+}

@@ -26,6 +26,8 @@ const (
 type fakeCluster struct {
 	// beforePut, if set, may block or fail a put.
 	beforePut func() error
+	// pageExtentCount, if not 0, replaces fakePageExtents.
+	pageExtentCount int
 
 	mu        sync.Mutex
 	sessionID ids.SessionID
@@ -45,7 +47,7 @@ type fakeCluster struct {
 }
 
 type fakeCounters struct {
-	putBytes, fetchedBytes, getCount, committedExtents, draftCount, holdUpdates, reserveCount int
+	putBytes, fetchedBytes, getCount, committedExtents, draftCount, holdUpdates, reserveCount, pageCount int
 }
 
 type fakeBlock struct {
@@ -274,7 +276,8 @@ func (c *fakeCluster) ReadExtents(_ context.Context, request *namespacepb.ReadEx
 	if version == nil {
 		return nil, fserr.New(fserr.NotFound, "version %d", request.Version)
 	}
-	extents, end := version.getPage(request.Offset, fakePageExtents)
+	c.counters.pageCount++
+	extents, end := version.getPage(request.Offset, cmp.Or(c.pageExtentCount, fakePageExtents))
 	return &namespacepb.ReadExtentsResponse{Extents: extents, EndOffset: end, Size: version.size}, nil
 }
 

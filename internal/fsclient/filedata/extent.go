@@ -92,8 +92,8 @@ func (e extent) encode(origin int64) *namespacepb.Extent {
 	return encoded
 }
 
-func decodeExtents(records []*namespacepb.Extent) ([]extent, error) {
-	extents, sources := make([]extent, len(records)), make([]blockSource, len(records))
+func decodeExtents(records []*namespacepb.Extent) ([]savedExtent, error) {
+	extents := make([]savedExtent, len(records))
 	var previousEnd uint64
 	for index, record := range records {
 		if len(record.Hash) != block.HashSize || record.Offset < previousEnd || record.Length == 0 || record.BlockLength > block.MaxSize ||
@@ -101,9 +101,10 @@ func decodeExtents(records []*namespacepb.Extent) ([]extent, error) {
 			return nil, fserr.New(fserr.Corrupt, "block list has the invalid extent {%v} after offset %d", record, previousEnd)
 		}
 		previousEnd = record.GetEndOffset()
-		source := &sources[index]
-		source.hash, source.length = block.Hash(record.Hash), int(record.BlockLength)
-		extents[index] = extent{offset: int64(record.Offset), length: int64(record.Length), source: source, blockOffset: int32(record.BlockOffset)}
+		extents[index] = savedExtent{
+			offset: int64(record.Offset), length: int32(record.Length),
+			hash: block.Hash(record.Hash), blockOffset: int32(record.BlockOffset), blockLength: int32(record.BlockLength),
+		}
 	}
 	return extents, nil
 }

@@ -21,7 +21,7 @@ func (s *testStore) requireNothingRetained() {
 	s.t.Helper()
 	require.Eventually(s.t, func() bool {
 		return readUnderLock(s.cluster, func() int { return len(s.cluster.pins) + len(s.cluster.holds) }) == 0 &&
-			s.buffers.allocatedBytes.Load() == 0 && len(s.holds.listProtections()) == 0 && s.streamCount.Load() == 0
+			s.buffers.allocatedBytes.Load() == 0 && len(s.holds.listProtections()) == 0 && s.countSharedVersions() == 0
 	}, waitTimeout, pollPeriod)
 }
 

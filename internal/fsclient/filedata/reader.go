@@ -30,8 +30,9 @@ func (v *view) release() {
 // Reader reads bytes that never change (F1), and protects them from garbage
 // collection until Close. It is safe for concurrent use.
 type Reader struct {
-	store     *Store
-	readAhead readAhead
+	store *Store
+	// readAhead is shared with the other readers of the version or working copy.
+	readAhead *readAhead
 	view      *view
 	isClosed  atomic.Bool
 }
@@ -46,7 +47,7 @@ func (s *Store) OpenReader(ctx context.Context, version Version) (*Reader, error
 	}
 	private := &view{mu: new(sync.RWMutex), content: new(content), readerCount: 1}
 	private.content.reset(opened)
-	return &Reader{store: s, view: private}, nil
+	return &Reader{store: s, readAhead: &opened.shared.readAhead, view: private}, nil
 }
 
 func (r *Reader) takeLayout(request layoutRequest) (layout, error) {
@@ -65,7 +66,7 @@ func (r *Reader) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, 
 // BorrowAt is like ReadAt, but returns the cache's own bytes where it can, and
 // then does not use buffer. The result may outlive the reader.
 func (r *Reader) BorrowAt(ctx context.Context, buffer []byte, offset int64) (BorrowedBytes, error) {
-	r.readAhead.prefetch(ctx, r.store, r, offset, int64(len(buffer)))
+	r.readAhead.prefetch(ctx, r.store.options.Cache, r, offset, int64(len(buffer)))
 	return r.store.borrowRange(ctx, r, buffer, offset)
 }
 
@@ -90,7 +91,6 @@ func (r *Reader) SeekHole(ctx context.Context, offset int64) (int64, error) {
 // Close releases the reader without blocking. Further calls do nothing.
 func (r *Reader) Close() {
 	if !r.isClosed.Swap(true) {
-		r.readAhead.stop(r.store)
 		r.view.release()
 	}
 }

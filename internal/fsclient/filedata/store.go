@@ -21,7 +21,6 @@ import (
 	"context"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -88,8 +87,8 @@ type Store struct {
 	outageWarning rate.Sometimes
 	// configuredCacheBytes is the capacity of the cache under an unlimited budget.
 	configuredCacheBytes int64
-	// streamCount is the number of handles that are reading ahead.
-	streamCount atomic.Int64
+	sharedVersions       sharedVersionTable
+	blockLists           blockListCache
 
 	// ctx ends at Close. Uploads and holds run under it.
 	ctx         context.Context
@@ -114,6 +113,7 @@ func newStore(options Options, session session) *Store {
 		outageWarning: rate.Sometimes{Interval: time.Minute},
 	}
 	s.configuredCacheBytes = options.Cache.GetCapacityBytes()
+	s.sharedVersions.versions = make(map[versionKey]*sharedVersion)
 	s.metrics = newMetrics(options.Registerer, s.buffers)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.maintenance.Go(s.maintainHolds)

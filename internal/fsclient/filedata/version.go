@@ -3,21 +3,12 @@ package filedata
 import (
 	"cmp"
 	"context"
-	"slices"
 	"sort"
-	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/semaphore"
-
-	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
-
-// maxCachedExtents bounds the cached block list of one open version. It covers
-// 256 GiB of full blocks in about 6 MiB.
-const maxCachedExtents = 1 << 16
 
 // Version identifies an immutable version of a regular file.
 type Version struct {
@@ -79,20 +70,9 @@ type openVersion struct {
 	// referenceCount counts contents and layouts. At 0 the protection ends.
 	referenceCount atomic.Int32
 
-	// fetchPermit merges concurrent misses. It is acquired before mu.
-	fetchPermit *semaphore.Weighted
-	mu          struct {
-		sync.RWMutex
-		// pages are disjoint and ordered by offset.
-		pages       []page
-		extentCount int
-	}
-}
-
-// page lists, in order, every extent that overlaps [start, end). It is immutable.
-type page struct {
-	start, end int64
-	extents    []extent
+	shared *sharedVersion
+	// firstPage is nil until the extents of record are decoded.
+	firstPage atomic.Pointer[page]
 }
 
 // openVersionAtEpoch opens a version that the caller did not pin beforehand.
@@ -111,7 +91,7 @@ func (s *Store) openVersionAtEpoch(ctx context.Context, version Version) (*openV
 // openPinnedVersion takes ownership of pin.
 func (s *Store) openPinnedVersion(version Version, pin epochPin) *openVersion {
 	opened := &openVersion{Version: version, store: s, protection: s.newProtection(version, pin)}
-	opened.fetchPermit = semaphore.NewWeighted(1)
+	opened.shared = s.acquireSharedVersion(version)
 	opened.referenceCount.Store(1)
 	return opened
 }
@@ -136,6 +116,7 @@ func (v *openVersion) release() {
 		return
 	}
 	v.protection.release()
+	v.store.releaseSharedVersion(v.shared)
 	if v.inodeHolder != nil {
 		v.inodeHolder.release()
 	}
@@ -150,107 +131,16 @@ func (v *openVersion) visitExtents(ctx context.Context, start, end int64, visit 
 			return false, err
 		}
 		limit := min(end, current.end)
-		first := sort.Search(len(current.extents), func(index int) bool { return current.extents[index].end() > start })
+		first := sort.Search(len(current.extents), func(index int) bool { return current.extents[index].getEnd() > start })
 		for _, next := range current.extents[first:] {
 			if next.offset >= limit {
 				break
 			}
-			if !visit(next.clip(start, limit)) {
+			if !visit(next.toExtent().clip(start, limit)) {
 				return false, nil
 			}
 		}
 		start = limit
 	}
 	return true, nil
-}
-
-// getPage returns a page that contains offset, which is below the size.
-func (v *openVersion) getPage(ctx context.Context, offset int64) (page, error) {
-	if cached, ok := v.findPage(offset); ok {
-		return cached, nil
-	}
-	if err := v.fetchPermit.Acquire(ctx, 1); err != nil {
-		return page{}, err
-	}
-	defer v.fetchPermit.Release(1)
-	if cached, ok := v.findPage(offset); ok {
-		return cached, nil
-	}
-	fetched, err := v.fetchPage(ctx, offset)
-	if err == nil {
-		v.cachePage(fetched)
-	}
-	return fetched, err
-}
-
-func (v *openVersion) searchPagesLocked(offset int64) int {
-	return sort.Search(len(v.mu.pages), func(index int) bool { return v.mu.pages[index].end > offset })
-}
-
-func (v *openVersion) findPage(offset int64) (page, bool) {
-	v.mu.RLock()
-	defer v.mu.RUnlock()
-	if index := v.searchPagesLocked(offset); index < len(v.mu.pages) && v.mu.pages[index].start <= offset {
-		return v.mu.pages[index], true
-	}
-	return page{}, false
-}
-
-// chooseFetchStart returns the start of the uncached part of the chunk before
-// offset. Starting at offset would cost a backward scan one fetch per read.
-func (v *openVersion) chooseFetchStart(offset int64) int64 {
-	v.mu.RLock()
-	defer v.mu.RUnlock()
-	if index := v.searchPagesLocked(offset); index > 0 {
-		return max(getChunkStart(offset), v.mu.pages[index-1].end)
-	}
-	return getChunkStart(offset)
-}
-
-func (v *openVersion) fetchPage(ctx context.Context, offset int64) (page, error) {
-	if firstPageEnd := int64(v.record.GetEndOffset()); offset < firstPageEnd {
-		extents, err := decodeExtents(v.record.Extents)
-		return page{end: firstPageEnd, extents: extents}, err
-	}
-	for start := v.chooseFetchStart(offset); ; {
-		request := &namespacepb.ReadExtentsRequest{Inode: uint64(v.Inode), Version: v.ID, Offset: uint64(start)}
-		response, err := retryDuringOutage(ctx, v.store, func() (*namespacepb.ReadExtentsResponse, error) {
-			return v.store.options.Metadata.ReadExtents(ctx, request)
-		})
-		if err != nil {
-			return page{}, describeLostVersion(err, v.Version)
-		}
-		end := int64(response.EndOffset)
-		if end <= start {
-			return page{}, fserr.New(fserr.Internal, "version %d of inode %d with size %d has no page at offset %d", v.ID, v.Inode, v.Size, start)
-		}
-		if end > offset {
-			extents, err := decodeExtents(response.Extents)
-			return page{start: start, end: end, extents: extents}, err
-		}
-		start = end
-	}
-}
-
-// cachePage replaces the cached pages that fetched overlaps with their parts
-// outside it.
-func (v *openVersion) cachePage(fetched page) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	if v.mu.extentCount += len(fetched.extents); v.mu.extentCount > maxCachedExtents {
-		v.mu.pages, v.mu.extentCount = nil, len(fetched.extents)
-	}
-	first := v.searchPagesLocked(fetched.start)
-	last := first
-	replacement := []page{fetched}
-	for ; last < len(v.mu.pages) && v.mu.pages[last].start < fetched.end; last++ {
-		old := v.mu.pages[last]
-		if old.start < fetched.start {
-			replacement = slices.Insert(replacement, 0, page{old.start, fetched.start, old.extents})
-		}
-		if old.end > fetched.end {
-			replacement = append(replacement, page{fetched.end, old.end, old.extents})
-		}
-	}
-	v.mu.pages = slices.Replace(v.mu.pages, first, last, replacement...)
 }

@@ -120,7 +120,7 @@ func (w *Writer) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, 
 // BorrowAt is like Reader.BorrowAt.
 func (w *Writer) BorrowAt(ctx context.Context, buffer []byte, offset int64) (BorrowedBytes, error) {
 	w.isUsed.Store(true)
-	w.readAhead.prefetch(ctx, w.store, w, offset, int64(len(buffer)))
+	w.readAhead.prefetch(ctx, w.store.options.Cache, w, offset, int64(len(buffer)))
 	return w.store.borrowRange(ctx, w, buffer, offset)
 }
 
@@ -273,7 +273,7 @@ func (w *Writer) OpenReader() *Reader {
 		w.followers = &view{mu: &w.mu, content: &w.content, isFollowing: true}
 	}
 	w.followers.readerCount++
-	return &Reader{store: w.store, view: w.followers}
+	return &Reader{store: w.store, readAhead: &w.readAhead, view: w.followers}
 }
 
 // detachFollowersLocked leaves the followers with a clone of the content.
@@ -308,7 +308,7 @@ func (w *Writer) failLocked(err error) {
 // Close discards unsaved changes and releases the writer. It waits only for a
 // call in progress. Further calls do nothing.
 func (w *Writer) Close() {
-	w.readAhead.stop(w.store)
+	w.readAhead.endScans(w.store.options.Cache)
 	w.operationMu.Lock()
 	defer w.operationMu.Unlock()
 	w.mu.Lock()
