@@ -93,7 +93,8 @@ func (r *readAhead) recordRead(cache *blockcache.Cache, offset, length int64) (c
 	defer r.mu.Unlock()
 	r.removeFinishedScansLocked(cache)
 	r.readBytes += length
-	if index := slices.IndexFunc(r.scans, func(s *scan) bool { return s.isContinuedAt(offset) }); index >= 0 {
+	isContinued := func(s *scan) bool { return s.isContinuedBy(offset, offset+length) }
+	if index := slices.IndexFunc(r.scans, isContinued); index >= 0 {
 		current = r.scans[index]
 		current.extend(offset+length, length)
 		r.mergeOvertakingReadsLocked(cache, current)
@@ -106,8 +107,8 @@ func (r *readAhead) recordRead(cache *blockcache.Cache, offset, length int64) (c
 	return current, start, end
 }
 
-func (s *scan) isContinuedAt(offset int64) bool {
-	return max(offset-s.end, s.end-offset) <= min(s.readBytes/gapDivisor, maxGapBytes)
+func (s *scan) isContinuedBy(start, end int64) bool {
+	return start >= s.start && max(start-s.end, s.end-end) <= min(s.readBytes/gapDivisor, maxGapBytes)
 }
 
 func (s *scan) extend(end, byteCount int64) {
@@ -159,7 +160,7 @@ func roundDownToPowerOfTwo(value int64) int64 { return 1 << (bits.Len64(uint64(v
 // predecessor, and so were taken for new scans.
 func (r *readAhead) mergeOvertakingReadsLocked(cache *blockcache.Cache, current *scan) {
 	isOvertaking := func(s *scan) bool {
-		return s.end > current.end && current.isContinuedAt(s.start) && r.readBytes-s.lastUse <= maxGapBytes
+		return s.end > current.end && current.isContinuedBy(s.start, s.end) && r.readBytes-s.lastUse <= maxGapBytes
 	}
 	for index := slices.IndexFunc(r.scans, isOvertaking); index >= 0; index = slices.IndexFunc(r.scans, isOvertaking) {
 		current.extend(r.scans[index].end, r.scans[index].readBytes)
