@@ -33,12 +33,13 @@ Workloads:
   ops         each call alone (parts: namespace, large-io, small-io)
   hotdir      3,000 jobs publish into one directory (parts: create, rename, directory-rename)
   hotfile     every mount reads one cold reference at the same time
+  large-files streams, regions and page faults in files that exceed the cache
   churn       uploads, rewrites and deletions that race garbage collection
   publish     all mounts rename over the same names, race to create and read the results
   peak        open loop at production ratios (parts: metadata, write, read)
   single-caller  tar, du, ls, Python imports, git status and rm, one at a time
 
-With --config, hotfile and churn also report on Vulcan's storage nodes.
+With --config, hotfile, large-files and churn also report on Vulcan's storage nodes.
 Several machines share a run if each gets the same options, --seed and
 --worker-count, and its own --worker-index.`,
 		Example: `  vulcan bench wave --mounts "$(vulcan cluster up --dir /var/tmp/vulcan | tail -n 1)"

@@ -37,14 +37,14 @@ type Options struct {
 	Seed uint64
 	// JobCount replaces the scaled job count of wave, hotdir and publish, and leaves file sizes alone.
 	JobCount int
-	// JobsPerMount is the number of concurrent jobs on each mount in wave, ops and publish.
-	// The defaults are 16, 8 and 8.
+	// JobsPerMount is the number of concurrent jobs on each mount in wave, large-files, ops and
+	// publish. The defaults are 16, 16, 8 and 8.
 	JobsPerMount int
 	// StorageNodeCount sizes the load of churn and peak. The default is 6.
 	StorageNodeCount int
 	// Duration is the time for which churn and peak offer load. The defaults are 30 s and 10 s.
 	Duration time.Duration
-	// Parts restricts ops, hotdir or peak to the named parts.
+	// Parts restricts ops, hotdir, large-files or peak to the named parts.
 	Parts []string
 	// KeepFiles leaves the run's directory in place. A failed run always leaves it.
 	KeepFiles bool
@@ -79,6 +79,7 @@ var workloads = map[string]workload{
 	"ops":           {run: runOps, parts: []string{partNamespace, partLargeIO, partSmallIO}},
 	"hotdir":        {run: runHotDirectory, parts: []string{partCreate, partRename, partDirectoryRename}},
 	"hotfile":       {run: runHotFile},
+	"large-files":   {run: runLargeFiles, parts: listLargeFileParts()},
 	"publish":       {run: runPublish},
 	"single-caller": {run: runSingleCaller},
 	"churn":         {run: runChurn},
