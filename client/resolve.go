@@ -162,7 +162,7 @@ func (c *Client) resolvePath(ctx context.Context, path string, policy linkPolicy
 func (c *Client) resolveCurrentState(ctx context.Context, path string, policy linkPolicy) (metaclient.State, error) {
 	for {
 		state, err := c.resolvePath(ctx, path, policy)
-		if err != nil || !state.IsCached() && !state.Attributes.IsSplit() {
+		if err != nil || !state.IsPartial && !state.Attributes.IsSplit() {
 			return state, err
 		}
 		// A directory that was removed between the two reads may have been replaced.

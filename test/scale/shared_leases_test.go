@@ -2,7 +2,6 @@ package scale
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -30,9 +29,10 @@ const (
 	lookupInterval     = 100 * time.Millisecond
 )
 
-// sharingFixture has clients that keep resolving popularName.
+// sharingFixture has clients of the protocol of release 0.3.0 that keep resolving popularName.
 type sharingFixture struct {
 	*fixture
+	holders   []*legacyHolder
 	directory ids.Inode
 	lastMoved atomic.Uint64
 }
@@ -44,7 +44,10 @@ func startSharingFixture(t *testing.T) *sharingFixture {
 	var readers sync.WaitGroup
 	t.Cleanup(readers.Wait)
 	for _, client := range f.clients {
-		readers.Go(func() { assert.NoError(t, checkLookups(t.Context(), client, &f.lastMoved)) })
+		holder := new(legacyHolder)
+		f.holders = append(f.holders, holder)
+		readers.Go(func() { holder.renewLeases(t.Context(), client) })
+		readers.Go(func() { assert.NoError(t, checkLookups(t.Context(), client, holder, &f.lastMoved)) })
 	}
 	return f
 }
@@ -119,23 +122,26 @@ func (f *fixture) createPopularDirectory(client *fsclient.Client) ids.Inode {
 
 // waitUntilShared waits until the last client resolves popularName to directory
 // under a lease that is longer than a short one.
-func (f *fixture) waitUntilShared(directory ids.Inode) {
+func (f *sharingFixture) waitUntilShared(directory ids.Inode) {
 	require.Eventually(f.t, func() bool {
-		state, err := f.clients[len(f.clients)-1].Meta.Lookup(f.t.Context(), nil, ids.RootInode, popularName)
-		return err == nil && state.GetInode() == directory && state.LeaseRemaining > lease.DefaultDuration
+		leased, remaining := f.holders[len(f.holders)-1].getLease()
+		return leased == directory && remaining > lease.DefaultDuration
 	}, time.Minute, lookupInterval)
 }
 
 // checkLookups fails if popularName resolves to a directory that was moved before the lookup.
-func checkLookups(ctx context.Context, client *fsclient.Client, lastMoved *atomic.Uint64) error {
+func checkLookups(ctx context.Context, client *fsclient.Client, holder *legacyHolder, lastMoved *atomic.Uint64) error {
 	for ctxtime.Sleep(ctx, lookupInterval) {
 		moved := ids.Inode(lastMoved.Load())
-		state, err := client.Meta.Lookup(ctx, nil, ids.RootInode, popularName)
-		if err != nil && !errors.Is(err, syscall.ENOENT) && ctx.Err() == nil {
-			return err
+		directory, remaining := holder.getLease()
+		if remaining <= 0 {
+			var err error
+			if directory, err = readPopularName(ctx, client); err != nil && ctx.Err() == nil {
+				return err
+			}
 		}
-		if err == nil && state.GetInode() == moved {
-			return fmt.Errorf("%q resolves to the moved directory %d, with %s of its lease left", popularName, moved, state.LeaseRemaining)
+		if directory != 0 && directory == moved {
+			return fmt.Errorf("%q resolves to the moved directory %d, with %s of its lease left", popularName, moved, remaining)
 		}
 	}
 	return nil

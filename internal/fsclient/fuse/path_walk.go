@@ -76,7 +76,7 @@ func (fs *fileSystem) grantEntryTimeout(ctx context.Context, ticket entrycache.T
 	if err != nil || parent.Attributes.Mode&searchableByAll != searchableByAll {
 		return 0
 	}
-	key := leasepb.Key{Directory: at.parent.inode.number, Name: at.name}
+	key := leasepb.MakeEntryKey(at.parent.inode.number, at.name)
 	return fs.entries.Grant(ticket, key, min(leaseRemaining, parent.LeaseRemaining))
 }
 

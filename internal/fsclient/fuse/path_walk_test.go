@@ -26,7 +26,7 @@ func TestRepeatedRenameIsNotRefusedAgain(t *testing.T) {
 			for timeout := time.Duration(0); timeout == 0; {
 				time.Sleep(10 * time.Millisecond)
 				if ticket, isEligible := fs.entries.BeginLookup(&directory.entry, walker); isEligible {
-					timeout = fs.entries.Grant(ticket, leasepb.Key{Directory: 1, Name: at.name}, time.Second)
+					timeout = fs.entries.Grant(ticket, leasepb.MakeEntryKey(1, at.name), time.Second)
 				}
 			}
 			fs.entries.Confirm(walker)

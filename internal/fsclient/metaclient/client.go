@@ -1,7 +1,7 @@
 // Package metaclient calls the namespace shards by inode. It routes each call
 // to its shard's leader, or a read to any voter while that leader is busy. It makes
 // mutations take effect once (N1), completes reads that span two shards (N2), and
-// caches directories under leases (N5).
+// caches names and states under leases (N5).
 //
 // An error of the kind fserr.Unavailable means that no leader answered within
 // the router's timeout or the caller's context; a mutation may then take effect,
@@ -53,7 +53,7 @@ type Client struct {
 	router        *leaderclient.Router
 	getSlotShard  func(ids.Slot) ids.GroupID
 	session       Session
-	leases        *leasecache.Cache
+	leases        *leasecache.Holder
 	channels      *channelPool
 	busyShards    busyShards
 	listings      listingTimes
@@ -92,7 +92,7 @@ func New(options Options) *Client {
 		router:          options.Router,
 		getSlotShard:    options.GetShard,
 		session:         options.Session,
-		leases:          leasecache.New(options.Router, options.Session.ID),
+		leases:          leasecache.NewHolder(options.Router, options.GetShard),
 		channels:        newChannelPool(namespacepb.MaxChannels),
 		waitsForOutage:  options.WaitsForOutage,
 		ctx:             ctx,
@@ -101,7 +101,7 @@ func New(options Options) *Client {
 		mutationSeconds: callSeconds.WithLabelValues("mutation"),
 		leaseHitCount: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "vulcan_client_directory_lease_hits_total",
-			Help: "Directory reads that a lease answered without a call.",
+			Help: "Reads that a lease answered without a call.",
 		}),
 	}
 	client.partitions = partition.NewRouter(partitionShards{client})
@@ -125,12 +125,13 @@ type State struct {
 	// Epoch is the session's epoch from before the call. A pin at it keeps the
 	// version from garbage collection.
 	Epoch ids.Epoch
-	// LeaseRemaining is positive if the state is a directory from the lease
-	// cache. Then only its inode number, mode, uid and gid are current; the
-	// times, link count and parent may be old.
+	// LeaseRemaining is positive if the state is from the lease cache.
 	LeaseRemaining time.Duration
-	// IsEntryLeased is set by Lookup if LeaseRemaining also covers the entry. A
-	// directory on another shard can be cached while its entry has no lease.
+	// IsPartial is set for a directory from the lease cache of which only the inode number, mode,
+	// owner, ACLs and project are current. The times, link count and parent may be old.
+	IsPartial bool
+	// IsEntryLeased is set by Lookup if LeaseRemaining also covers the entry. An
+	// inode on another shard can be cached while its entry has no lease.
 	IsEntryLeased bool
 }
 

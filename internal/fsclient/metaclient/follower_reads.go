@@ -42,7 +42,9 @@ func callVoter[Request, Response any, Read namespacepb.VoterRead[Request], Hinte
 ) (*Response, error) {
 	group, options, call := c.getShard(inode), Read(request).GetOptions(), leaderclient.Call[Request, Response]
 	options.SupportsPartitions = true
-	if options.AllowsFollower = c.busyShards.contains(group); options.AllowsFollower {
+	// Only the leader extends leases, and that saves the further reads of the whole shard.
+	options.AllowsFollower = c.busyShards.contains(group) && !c.leases.NeedsRevalidation(inode)
+	if options.AllowsFollower {
 		call = leaderclient.CallAnyVoter
 	}
 	defer c.observeRead(time.Now())
@@ -53,9 +55,6 @@ func callVoter[Request, Response any, Read namespacepb.VoterRead[Request], Hinte
 	hints := Hinted(response).GetHints()
 	if hints.GetIsLeaderBusy() {
 		c.busyShards.add(group)
-	}
-	if hints.GetIsShared() {
-		c.leases.AcquireSharedLeases(group)
 	}
 	return response, err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"syscall"
+	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
@@ -20,30 +21,49 @@ const maxDanglingReads = 4
 func (c *Client) lookupStoredName(
 	ctx context.Context, caller *namespacepb.Caller, directory ids.Inode, name string,
 ) (State, error) {
-	key := leasepb.Key{Directory: directory, Name: name}
-	var subdirectory ids.Inode
-	var state State
-	c.readLeased(ctx, key, func() bool {
-		subdirectory, state = c.lookupCached(caller, key)
-		return subdirectory != 0
-	})
-	if state.IsCached() {
-		return state, nil
-	}
+	key := leasepb.MakeEntryKey(directory, name)
 	return c.resolveEntry(ctx, key, func() (*namespacepb.Entry, State, error) {
-		if subdirectory == 0 {
-			return c.readEntry(ctx, caller, key)
+		// A leased version is the newest at an instant after this, so a pin at epoch keeps it.
+		epoch := c.session.Epoch()
+		leased := c.leases.Lookup(caller, directory, name)
+		if leased.Remaining == 0 {
+			return c.readEntry(ctx, caller, key, c.leases.BeginLookup(directory, name))
 		}
-		entry := &namespacepb.Entry{Inode: uint64(subdirectory), Type: syscall.S_IFDIR}
-		subdirectory = 0
-		return entry, State{}, nil
+		if c.leaseHitCount.Inc(); leased.Entry == nil {
+			return nil, State{}, fserr.FromErrno(syscall.ENOENT)
+		}
+		state := makeLeasedState(leased.Target, epoch)
+		state.LeaseRemaining, state.IsEntryLeased = min(state.LeaseRemaining, leased.Remaining), true
+		return leased.Entry, state, nil
 	})
 }
 
-// readLeased calls readCache, which reports whether key is leased. After a miss it
-// waits for a renewal that may deliver key, if there is one, and calls it again.
-func (c *Client) readLeased(ctx context.Context, key leasepb.Key, readCache func() bool) bool {
-	return readCache() || c.leases.WaitForSharedLease(ctx, c.getShard(key.Directory), key) && readCache()
+func makeLeasedState(leased leasecache.State, epoch ids.Epoch) State {
+	return State{InodeState: leased.Value, Epoch: epoch, LeaseRemaining: leased.Remaining, IsPartial: leased.IsPartial}
+}
+
+// minPrefetchedLease is how long the leases must last that make PrefetchName unnecessary.
+const minPrefetchedLease = 100 * time.Millisecond
+
+// PrefetchName tries to lease a name, present or absent, and its inode, so that a Lookup in the
+// next moments needs no call. That Lookup reports any error.
+func (c *Client) PrefetchName(ctx context.Context, caller *namespacepb.Caller, directory ids.Inode, name string) {
+	_ = c.partitions.RouteLookup(ctx, uint64(directory), []byte(name), func(owner uint64) error {
+		key := leasepb.MakeEntryKey(ids.Inode(owner), name)
+		_, err := c.resolveEntry(ctx, key, func() (*namespacepb.Entry, State, error) {
+			switch leased := c.leases.Lookup(caller, key.Inode, name); {
+			case leased.Remaining < minPrefetchedLease:
+				ticket := c.leases.BeginLookup(key.Inode, name)
+				ticket.Request.IncludesAbsentName = true
+				return c.readEntry(ctx, caller, key, ticket)
+			case leased.Entry == nil:
+				return nil, State{}, fserr.FromErrno(syscall.ENOENT)
+			default:
+				return leased.Entry, State{InodeState: leased.Target.Value}, nil
+			}
+		})
+		return err
+	})
 }
 
 // resolveEntry completes readEntry with the inode's state if that is on another
@@ -69,97 +89,94 @@ func (c *Client) resolveEntry(ctx context.Context, key leasepb.Key, readEntry fu
 			deletedInode, danglingCount = inode, 0
 		}
 	}
-	return State{}, fserr.New(fserr.Corrupt, "entry %q in directory %d names the deleted inode %d", key.Name, key.Directory, deletedInode)
+	return State{}, fserr.New(fserr.Corrupt, "entry %q in directory %d names the deleted inode %d", key.Name, key.Inode, deletedInode)
 }
 
-// lookupCached returns the subdirectory if its entry is leased, and its state if
-// that is leased too. It leaves a denial of permission to the shard.
-func (c *Client) lookupCached(caller *namespacepb.Caller, key leasepb.Key) (ids.Inode, State) {
-	if key.Name == "" {
-		return 0, State{}
-	}
-	view := c.leases.NewView()
-	entry, entryRemaining := view.Get(c.getShard(key.Directory), key)
-	if entryRemaining == 0 {
-		return 0, State{}
-	}
-	if caller.GetCheckPermissions() && caller.GetUid() != 0 {
-		parent := c.getCachedDirectory(&view, key.Directory)
-		if !parent.IsCached() || !caller.HasAccess(parent.Attributes, namespacepb.AccessExecute) {
-			return 0, State{}
-		}
-	}
-	state := c.getCachedDirectory(&view, entry.Subdirectory)
-	if state.IsCached() {
-		state.LeaseRemaining, state.IsEntryLeased = min(state.LeaseRemaining, entryRemaining), true
-		c.leaseHitCount.Inc()
-	}
-	return entry.Subdirectory, state
-}
-
-func (c *Client) getCachedDirectory(view *leasecache.View, directory ids.Inode) State {
-	value, remaining := view.Get(c.getShard(directory), leasepb.Key{Directory: directory})
-	return State{InodeState: value.State, LeaseRemaining: remaining}
-}
-
-func (c *Client) readEntry(ctx context.Context, caller *namespacepb.Caller, key leasepb.Key) (*namespacepb.Entry, State, error) {
-	epoch, ticket := c.session.Epoch(), c.leases.BeginRead(c.getShard(key.Directory))
-	request := &namespacepb.LookupRequest{
-		Directory: uint64(key.Directory), Name: []byte(key.Name), Caller: caller, LeaseHolder: ticket.Holder, Options: c.makeCachingOptions(),
-	}
-	response, err := callVoter(ctx, c, key.Directory, namespacepb.Lookup, request)
-	if err != nil {
-		return nil, State{}, err
-	}
-	if response.Entry.IsDirectory() && isShortLeaseUseful(response.EntryLeased, response.Hints) {
-		subdirectory := ids.Inode(response.Entry.Inode)
-		c.leases.Put(ticket, key, leasepb.Value{Subdirectory: subdirectory}, response.EntryLeased)
-		if response.AttributesLeased && response.State != nil {
-			c.leases.Put(ticket, leasepb.Key{Directory: subdirectory}, leasepb.Value{State: response.State}, true)
-		}
-	}
-	return response.Entry, State{InodeState: response.State, Epoch: epoch}, nil
-}
-
-// makeCachingOptions returns the options of a read whose result may be leased.
-func (c *Client) makeCachingOptions() *namespacepb.ReadOptions {
-	return &namespacepb.ReadOptions{Session: uint64(c.session.ID())}
-}
-
-// isShortLeaseUseful keeps the reads of a shared key from starting renewals of short leases.
-func isShortLeaseUseful(isGranted bool, hints *namespacepb.ReadHints) bool {
-	return isGranted || !hints.GetIsShared()
-}
-
-// GetDirectoryPermissions returns a state of directory whose mode, uid and gid
-// are current. It takes a lease, so that later calls need no round trip.
-func (c *Client) GetDirectoryPermissions(ctx context.Context, directory ids.Inode) (State, error) {
-	var state State
-	isLeased := c.readLeased(ctx, leasepb.Key{Directory: directory}, func() bool {
-		state = c.getCachedDirectory(new(c.leases.NewView()), directory)
-		return state.IsCached()
+func (c *Client) readEntry(
+	ctx context.Context, caller *namespacepb.Caller, key leasepb.Key, ticket leasecache.Ticket,
+) (*namespacepb.Entry, State, error) {
+	epoch := c.session.Epoch()
+	response, err := callVoter(ctx, c, key.Inode, namespacepb.Lookup, &namespacepb.LookupRequest{
+		Directory: uint64(key.Inode), Name: []byte(key.Name), Caller: caller,
+		Lease: ticket.Request, Options: new(namespacepb.ReadOptions),
 	})
-	if isLeased {
+	if c.leases.FinishCall(ticket, response.GetLease()); err == nil && response.Entry == nil {
+		err = fserr.FromErrno(syscall.ENOENT)
+	}
+	return response.GetEntry(), State{InodeState: response.GetState(), Epoch: epoch}, err
+}
+
+// GetDirectoryPermissions returns a state of directory that may be partial. It
+// takes a lease, so that later calls need no round trip.
+func (c *Client) GetDirectoryPermissions(ctx context.Context, directory ids.Inode) (State, error) {
+	if state, isLeased := c.GetLeasedState(directory); isLeased {
 		c.leaseHitCount.Inc()
 		return state, nil
 	}
-	epoch, ticket := c.session.Epoch(), c.leases.BeginRead(c.getShard(directory))
-	request := &namespacepb.GetInodeRequest{Inode: uint64(directory), LeaseHolder: ticket.Holder, Options: c.makeCachingOptions()}
-	response, err := callVoter(ctx, c, directory, namespacepb.GetInode, request)
-	if err != nil {
-		return State{}, err
-	}
-	state = State{InodeState: response.State, Epoch: epoch}
-	if state.IsDirectory() && state.Attributes.LinkCount > 0 && isShortLeaseUseful(response.AttributesLeased, response.Hints) {
-		c.leases.Put(ticket, leasepb.Key{Directory: directory}, leasepb.Value{State: response.State}, response.AttributesLeased)
-	}
-	return state, nil
+	ticket := c.leases.BeginCall(c.getShard(directory))
+	// A path walk continues in the directory.
+	ticket.Request.MaxContentsEntries = namespacepb.SmallContentsEntries
+	return c.readInode(ctx, directory, ticket)
 }
 
-// getStoredState is GetState without the partitions of a split directory. It never uses the cache.
-func (c *Client) getStoredState(ctx context.Context, inode ids.Inode) (State, error) {
+// GetLeasedState returns the state of inode, which may be partial, if that needs no call.
+func (c *Client) GetLeasedState(inode ids.Inode) (state State, isLeased bool) {
 	epoch := c.session.Epoch()
-	request := &namespacepb.GetInodeRequest{Inode: uint64(inode), Options: new(namespacepb.ReadOptions)}
-	response, err := callVoter(ctx, c, inode, namespacepb.GetInode, request)
+	state = makeLeasedState(c.leases.GetState(inode), epoch)
+	return state, state.IsCached()
+}
+
+// getStoredState is GetState without the partitions of a split directory.
+func (c *Client) getStoredState(ctx context.Context, inode ids.Inode) (State, error) {
+	if state, isLeased := c.GetLeasedState(inode); isLeased && !state.IsPartial {
+		c.leaseHitCount.Inc()
+		return state, nil
+	}
+	ticket := c.leases.BeginCall(c.getShard(inode))
+	ticket.Request.IncludesDirectoryState = true
+	return c.readInode(ctx, inode, ticket)
+}
+
+func (c *Client) readInode(ctx context.Context, inode ids.Inode, ticket leasecache.Ticket) (State, error) {
+	epoch := c.session.Epoch()
+	response, err := callVoter(ctx, c, inode, namespacepb.GetInode, &namespacepb.GetInodeRequest{
+		Inode: uint64(inode), Lease: ticket.Request, Options: new(namespacepb.ReadOptions),
+	})
+	c.leases.FinishCall(ticket, response.GetLease())
 	return State{InodeState: response.GetState(), Epoch: epoch}, err
+}
+
+// readStoredDirectory returns a page of one directory inode or partition. It modifies request.
+func (c *Client) readStoredDirectory(
+	ctx context.Context, request *namespacepb.ReadDirectoryRequest,
+) (*namespacepb.ReadDirectoryResponse, error) {
+	directory := ids.Inode(request.Directory)
+	request.Options, request.Lease = new(namespacepb.ReadOptions), nil
+	if len(request.AfterName) > 0 || request.WithStates || request.IsPartitionRead {
+		return callVoter(ctx, c, directory, namespacepb.ReadDirectory, request)
+	}
+	listing := c.leases.ListDirectory(request.Caller, directory)
+	if listing != nil && (request.Limit == 0 || len(listing.Entries) <= int(request.Limit)) {
+		c.leaseHitCount.Inc()
+		return listing, nil
+	}
+	ticket := c.leases.BeginListing(directory)
+	request.Lease = ticket.Request
+	response, err := callVoter(ctx, c, directory, namespacepb.ReadDirectory, request)
+	c.leases.FinishCall(ticket, response.GetLease())
+	return response, err
+}
+
+// checkLeasedCreate fails a create that the leases show to lack write permission. The shard
+// would first recall the directory from every client, as often as Python tries to cache a module.
+func (c *Client) checkLeasedCreate(request *namespacepb.MutateRequest) error {
+	create := request.GetCreate()
+	if create == nil || request.Caller.IsPrivileged() {
+		return nil
+	}
+	leased := c.leases.Lookup(request.Caller, ids.Inode(create.Directory), string(create.Name))
+	if leased.Remaining == 0 || leased.Entry != nil {
+		return nil
+	}
+	return request.Caller.CheckAccess(leased.Directory, namespacepb.AccessWrite)
 }

@@ -35,7 +35,7 @@ func (c *Client) Create(ctx context.Context, caller *namespacepb.Caller, create 
 	}
 	// The name existed, and its inode is on another shard.
 	isFirstRead := true
-	key := leasepb.Key{Directory: ids.Inode(create.Directory), Name: string(create.Name)}
+	key := leasepb.MakeEntryKey(ids.Inode(create.Directory), string(create.Name))
 	state, err := c.resolveEntry(ctx, key, func() (_ *namespacepb.Entry, _ State, err error) {
 		if !isFirstRead {
 			result, err = c.mutate(ctx, request)
@@ -133,6 +133,9 @@ func (c *Client) mutateInSession(ctx context.Context, session ids.SessionID, req
 	if err := c.checkSession(ctx, session, request); err != nil {
 		return Result{}, err
 	}
+	if err := c.checkLeasedCreate(request); err != nil {
+		return Result{}, err
+	}
 	start := time.Now()
 	id, err := c.channels.acquireID(ctx)
 	if err != nil {
@@ -153,37 +156,15 @@ func (c *Client) mutateInSession(ctx context.Context, session ids.SessionID, req
 		return Result{}, err
 	}
 
-	leaseKeys := listLeaseKeys(request)
-	for _, key := range leaseKeys {
-		c.leases.BeginMutation(c.getShard(key.Directory), key)
-		defer c.leases.EndMutation(key)
-	}
+	mutation := c.leases.BeginMutation(request)
 	epoch := c.session.Epoch()
 	identified := &namespacepb.MutateRequest{Id: id, Caller: request.Caller, Operation: request.Operation}
+	identified.Lease = mutation.Request
 	response, err := c.sendMutation(ctx, identified)
 	if fserr.Is(err, fserr.Unavailable) {
 		c.cancelMutation(identified)
 	}
-	if len(leaseKeys) > 0 && err != nil && !fserr.Is(err, fserr.POSIX) {
-		c.leases.AbandonMutation(session)
-	}
+	c.leases.EndMutation(mutation, response)
 	c.mutationSeconds.Observe(time.Since(start).Seconds())
 	return Result{MutateResponse: response, Epoch: epoch, Session: session}, err
-}
-
-// listLeaseKeys returns the leased keys whose values request may change.
-func listLeaseKeys(request *namespacepb.MutateRequest) []leasepb.Key {
-	if rename := request.GetRename(); rename != nil {
-		return []leasepb.Key{
-			{Directory: ids.Inode(rename.SourceDirectory), Name: string(rename.SourceName)},
-			{Directory: ids.Inode(rename.DestinationDirectory), Name: string(rename.DestinationName)},
-		}
-	}
-	if remove := request.GetRemove(); remove.GetIsDirectory() {
-		return []leasepb.Key{{Directory: ids.Inode(remove.Directory), Name: string(remove.Name)}}
-	}
-	if setAttributes := request.GetSetAttributes(); setAttributes != nil {
-		return []leasepb.Key{{Directory: ids.Inode(setAttributes.Inode)}}
-	}
-	return nil
 }

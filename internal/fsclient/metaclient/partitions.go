@@ -68,8 +68,7 @@ func (s partitionShards) GetInode(ctx context.Context, inode uint64) (*namespace
 func (s partitionShards) ReadDirectory(
 	ctx context.Context, request *namespacepb.ReadDirectoryRequest,
 ) (*namespacepb.ReadDirectoryResponse, error) {
-	request.Options = new(namespacepb.ReadOptions)
-	return callVoter(ctx, s.client, ids.Inode(request.Directory), namespacepb.ReadDirectory, request)
+	return s.client.readStoredDirectory(ctx, request)
 }
 
 func (s partitionShards) ReadChanges(

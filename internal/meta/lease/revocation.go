@@ -2,79 +2,179 @@ package lease
 
 import (
 	"context"
+	"slices"
 	"time"
 
-	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
-// Revoke stops grants of keys, and returns when no client can still use a
-// lease on them. It does not wait for the leases of the requester's session,
-// whose client drops those keys before it sends a mutation; 0 exempts no session.
-//
-// The caller proposes its mutation in term, and calls release exactly once,
-// when the mutation has been applied or can no longer commit in that term.
-func (t *Table) Revoke(ctx context.Context, term uint64, requester ids.SessionID, keys ...Key) (release func(), err error) {
-	awaited, predecessorDeadline, err := t.beginRevocation(term, requester, keys)
-	if err != nil {
-		return nil, err
-	}
-	release = func() { t.endRevocation(keys) }
-	if err := t.awaitRevocation(ctx, term, awaited, predecessorDeadline); err != nil {
-		release()
-		return nil, err
-	}
-	return release, nil
+// revocation keeps the keys that one command may change from being leased, from before
+// its proposal until it has been applied. table.mu guards the mutable fields.
+type revocation struct {
+	table *table
+	// requester is the client whose mutation the command belongs to, or 0.
+	requester HolderID
+	request   *namespacepb.LeaseRequest
+
+	records []*keyRecord
+	awaited []recall
+	// placed has the targets that any command has given to the revocation's names since
+	// its start. The database may not show them yet.
+	placed []*namespacepb.Entry
 }
 
-func (t *Table) beginRevocation(term uint64, requester ids.SessionID, keys []Key) (awaited []*lease, predecessorDeadline time.Time, err error) {
+// isSuspended reports whether the requester stopped using a lease on key when its mutation began.
+func (r *revocation) isSuspended(key leasepb.Key, lease heldLease) bool {
+	isKey := func(suspended *namespacepb.LeaseKey) bool { return leasepb.DecodeKey(suspended) == key }
+	return lease.holder.id == r.requester && lease.mutationCount <= r.request.MutationCount &&
+		slices.ContainsFunc(r.request.SuspendedKeys, isKey)
+}
+
+// blockKeyLocked refuses grants of key until finish. It returns nil if it has done that before.
+func (r *revocation) blockKeyLocked(key leasepb.Key) *keyRecord {
+	record := r.table.getRecordLocked(key)
+	if slices.Contains(r.records, record) {
+		return nil
+	}
+	r.records = append(r.records, record)
+	record.revocationCount++
+	return record
+}
+
+// revokeKeys blocks and recalls keys. It returns the targets that concurrent commands have
+// given to the names among them.
+func (r *revocation) revokeKeys(keys []leasepb.Key) (placed []*namespacepb.Entry) {
+	t := r.table
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if err := t.checkTermLocked(term); err != nil {
-		return nil, time.Time{}, err
-	}
-	predecessorDeadline = t.mu.predecessorDeadline
+	now := t.runtime.ReadMonotonicClock()
 	for _, key := range keys {
-		t.getStripeLocked(key).activeCount++
-		if expiry := t.mu.shared.inherited[hashKey(key)]; expiry.After(predecessorDeadline) {
-			predecessorDeadline = expiry
+		if record := r.blockKeyLocked(key); record != nil && key.Kind == leasepb.KindEntry {
+			if len(record.entryRevocations) > 0 {
+				// The oldest revocation has seen every target that the others have.
+				placed = append(placed, record.entryRevocations[0].placed...)
+			}
+			record.entryRevocations = append(record.entryRevocations, r)
 		}
-		t.withdrawLocked(key)
-		for h, l := range t.mu.leases[key] {
-			h.recall(l)
-			if requester == 0 || h.session != requester {
-				h.wakeRenewal()
-				awaited = append(awaited, l)
+		r.recallKeyLocked(t.records[key], now)
+		if stable := t.records[leasepb.MakeStableKey(key.Inode)]; stable != nil && key.Kind == leasepb.KindState {
+			r.recallKeyLocked(stable, now)
+		}
+	}
+	return placed
+}
+
+func (r *revocation) recallKeyLocked(record *keyRecord, now time.Duration) {
+	t, kind := r.table, record.key.Kind
+	previousCount := len(record.pending)
+	t.recallLocked(record, func(lease heldLease) bool {
+		// The requester applies the result of its mutation to these leases.
+		return (kind == leasepb.KindEntry || kind == leasepb.KindContents) && r.isSuspended(record.key, lease)
+	}, now)
+	isForeign := func(issued recall) bool { return issued.holder.id != r.requester }
+	hasRecalled := slices.ContainsFunc(record.pending[previousCount:], isForeign)
+	record.contention.recordChange(now, t.contentionPeriod, r.requester, hasRecalled)
+	t.retireLocked(record, now)
+	for _, pending := range record.pending {
+		if !r.isSuspended(record.key, pending.heldLease) {
+			r.awaited = append(r.awaited, pending)
+		}
+	}
+}
+
+// recallEarly recalls keys that a later command will probably change, from the holders
+// for which this one waits anyway. Their acknowledgement then covers those keys too.
+func (r *revocation) recallEarly(keys []leasepb.Key) {
+	t := r.table
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now := t.runtime.ReadMonotonicClock()
+	isKept := func(lease heldLease) bool {
+		return lease.holder.id == r.requester ||
+			!slices.ContainsFunc(r.awaited, func(awaited recall) bool { return awaited.holder == lease.holder })
+	}
+	for _, key := range keys {
+		if record := t.records[key]; record != nil && !record.isBroadcast {
+			t.recallLocked(record, isKept, now)
+			t.retireLocked(record, now)
+		}
+	}
+}
+
+// waitForRecalls returns when no holder can use a revoked key.
+func (r *revocation) waitForRecalls(ctx context.Context) error {
+	if len(r.awaited) == 0 {
+		return nil
+	}
+	t := r.table
+	t.mu.Lock()
+	for _, awaited := range r.awaited {
+		awaited.holder.awaitedSequence = max(awaited.holder.awaitedSequence, awaited.sequence)
+	}
+	t.mu.Unlock()
+	for _, awaited := range r.awaited {
+		t.notifyHolder(awaited.holder.id)
+	}
+	for _, awaited := range r.awaited {
+		for signal, timeout := t.watchRecall(awaited); signal != nil; signal, timeout = t.watchRecall(awaited) {
+			if err := t.runtime.WaitForSignal(ctx, signal, timeout); err != nil {
+				return err
 			}
 		}
 	}
-	return awaited, predecessorDeadline, nil
+	return nil
 }
 
-func (t *Table) awaitRevocation(ctx context.Context, term uint64, awaited []*lease, predecessorDeadline time.Time) error {
-	if len(awaited) == 0 && time.Now().After(predecessorDeadline) {
-		return nil
+// watchRecall returns a nil signal if the recall is finished.
+func (t *table) watchRecall(r recall) (signal <-chan struct{}, timeout time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now := t.runtime.ReadMonotonicClock()
+	if r.isFinished(now) {
+		return nil, 0
 	}
-	if err := waitUntil(ctx, predecessorDeadline, nil); err != nil {
-		return err
+	if r.holder.progress == nil {
+		r.holder.progress = make(chan struct{})
 	}
-	for _, l := range awaited {
-		if err := waitUntil(ctx, l.deadline, l.removed); err != nil {
-			return err
+	return r.holder.progress, r.deadline - now
+}
+
+// finish ends the revocation. isInDoubt means that the command may still be applied. That
+// happens only at the end of a term, so every request that can still get a grant was sent
+// before this call, and its lease expires within the long duration.
+func (r *revocation) finish(isInDoubt bool) {
+	t := r.table
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now, releaseCount := t.runtime.ReadMonotonicClock(), t.releaseCount.Add(1)
+	for _, record := range r.records {
+		t.releasedAt[getStripeIndex(record.key)] = releaseCount
+		record.revocationCount--
+		if index := slices.Index(record.entryRevocations, r); index >= 0 {
+			record.entryRevocations = slices.Delete(record.entryRevocations, index, index+1)
 		}
+		if isInDoubt {
+			record.inDoubtUntil = now + LongDurationFactor*t.duration
+		}
+		t.retireLocked(record, now)
 	}
-	// A term change also closes the removed channels.
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.checkTermLocked(term)
 }
 
-func (t *Table) endRevocation(keys []Key) {
+// recordPlacement makes the commands in flight for a name block the keys of its new target.
+// They read the name before it had that target, and may be applied to it. The command that
+// placed the target has recalled the existing leases on it.
+func (t *table) recordPlacement(name leasepb.Key, target *namespacepb.Entry) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	releaseCount := t.releaseCount.Add(1)
-	for _, key := range keys {
-		s := t.getStripeLocked(key)
-		s.activeCount--
-		s.releasedAt = releaseCount
+	record := t.records[name]
+	if record == nil {
+		return
+	}
+	for _, r := range record.entryRevocations {
+		r.placed = append(r.placed, target)
+		for _, key := range leasepb.ListTargetKeys(target) {
+			r.blockKeyLocked(key)
+		}
 	}
 }

@@ -1,244 +1,249 @@
-// Package lease is the shard leader's end of directory leases (N5). A lease
-// lets a client resolve a directory-to-subdirectory entry, or check a
-// directory's mode and owner, without a round trip.
-//
-// A short lease is granted by a read, and lives in the leader's memory only.
-// When hundreds of clients use a shard, the keys that many of them read become
-// shared: a renewal delivers them all, and their leases last eight times as long.
-// The invariants:
-//
-//   - A client uses a lease only until one lease duration after it sent its
-//     latest answered renewal, and the leader confirms its leadership after it
-//     receives each renewal. A new leader therefore waits one duration, and
-//     then knows every short lease.
-//   - A key's hash is in the shard's log for as long as a shared lease on it may
-//     exist. A new leader waits the longer duration for those keys only, or
-//     until the logged expiry of a key that its predecessor was not granting.
-//   - The log has the longest duration of any lease that may exist, so the nodes'
-//     durations may differ and may change at a restart.
-//   - A mutation of a leased key is proposed only after every holder has
-//     acknowledged the recall or its lease has expired.
-//   - A key is granted only if no revocation of it overlapped the read.
 package lease
 
 import (
-	"cmp"
-	"context"
-	"hash/maphash"
+	"container/list"
+	"hash/crc32"
+	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/vulcan-fs/vulcan/internal/base/fserr"
-	"github.com/vulcan-fs/vulcan/internal/base/ids"
-	"github.com/vulcan-fs/vulcan/internal/base/watch"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
 )
 
-// DefaultDuration bounds how long a dead client or a leader change delays a
-// rename, rmdir, chmod or chown of a directory that is not shared.
-const DefaultDuration = time.Second
-
 const (
-	maxLeasesPerHolder = 4096
-	maxLeasesPerTable  = 1 << 20
-	maxHoldersPerTable = 1 << 16
-	stripeCount        = 1024
+	// maxLeasedKeys bounds a table to about 40 MiB.
+	maxLeasedKeys = 1 << 17
+	// A key with more than maxListedHolders holders is recalled from all of the shard's
+	// holders, so that the table's size does not grow with keys times clients.
+	maxListedHolders        = 32
+	stripeCount             = 1 << 12
+	defaultContentionPeriod = 5 * time.Second
 )
 
-// Key names what one lease covers.
-type Key = leasepb.Key
-
-// EntryKey returns the key of the entry name in parent.
-func EntryKey(parent ids.Inode, name []byte) Key {
-	return Key{Directory: parent, Name: string(name)}
-}
-
-// AttributesKey returns the key of the mode and owner of directory.
-func AttributesKey(directory ids.Inode) Key {
-	return Key{Directory: directory}
-}
-
-// Table holds the leases of one shard replica. It starts no goroutine and is
-// safe for concurrent use. Each term parameter is a Raft term in which the
-// replica is, or was, the leader.
-type Table struct {
-	duration       time.Duration
-	sharedDuration time.Duration
-	seed           maphash.Seed
-	// roundSignal wakes ShareKeys.
-	roundSignal chan struct{}
-	// releaseCount is written under mu and orders tickets against revocations.
+// table holds the leases of one shard in one term. It is safe for concurrent use.
+type table struct {
+	runtime          Runtime
+	duration         time.Duration
+	contentionPeriod time.Duration
+	notifyHolder     func(HolderID)
+	// releaseCount is written under mu, and orders reads against revocations.
 	releaseCount atomic.Uint64
 
-	mu struct {
-		sync.Mutex
-		term uint64
-		// predecessorDeadline is when the short leases of all earlier terms have expired.
-		predecessorDeadline time.Time
-		// inheritedDuration is the logged duration at the start of the term. It must
-		// stay logged until inheritedExpiry, when its shared leases have expired too.
-		inheritedDuration time.Duration
-		inheritedExpiry   time.Time
-		nextSweep         time.Time
-		holders           map[uint64]*holder
-		// leases[key][h] exists if and only if h.leases[key] exists.
-		leases     map[Key]map[*holder]*lease
-		leaseCount int
-		stripes    [stripeCount]stripe
-		shared     sharedKeys
-		readers    readerCounts
+	mu               sync.Mutex
+	holders          map[HolderID]*holder
+	lastRegistration uint64
+	records          map[leasepb.Key]*keyRecord
+	// leased has the records with holders, least recently granted first. unleased has
+	// those that outlive their holders, oldest first.
+	leased, unleased list.List
+	// releasedAt has, by the hash of a key, releaseCount at the end of its latest
+	// revocation. A collision only refuses a grant.
+	releasedAt [stripeCount]uint64
+	// stableCtimeNs is the logged bound for long leases, or 0 while none is granted or extended.
+	stableCtimeNs int64
+}
+
+// keyRecord exists while a key is leased, is being revoked, or was recalled recently.
+type keyRecord struct {
+	key     leasepb.Key
+	holders []heldLease
+	// isBroadcast means that any holder may have the lease. holders is then empty.
+	isBroadcast bool
+	// pending has the recalls that may be unacknowledged.
+	pending []recall
+	// revocationCount is the number of commands in flight that may change the key. For an
+	// entry key, entryRevocations lists them.
+	revocationCount  int
+	entryRevocations []*revocation
+	// inDoubtUntil refuses grants after a proposal with an unknown outcome.
+	inDoubtUntil time.Duration
+	contention   contention
+	// element is the record's position in queue, which is table.leased, table.unleased or nil.
+	queue   *list.List
+	element *list.Element
+}
+
+// heldLease is one holder's lease on a key.
+type heldLease struct {
+	holder *holder
+	// mutationCount is the number of the holder's mutations that ended before it could use
+	// the lease. Only a mutation that began with at least that count can have suspended it.
+	mutationCount uint64
+}
+
+func (r *keyRecord) addHolder(lease heldLease) {
+	r.holders = slices.DeleteFunc(r.holders, func(other heldLease) bool {
+		if other.holder == lease.holder {
+			lease.mutationCount = max(lease.mutationCount, other.mutationCount)
+		}
+		return other.holder == lease.holder || other.holder.isRemoved
+	})
+	if r.isBroadcast || len(r.holders) == maxListedHolders {
+		r.holders, r.isBroadcast = nil, true
+	} else {
+		r.holders = append(r.holders, lease)
 	}
 }
 
-// stripe tracks the revocations of all keys with one hash value. A collision
-// only refuses a grant.
-type stripe struct {
-	activeCount int
-	// releasedAt is releaseCount at the end of the latest revocation.
-	releasedAt uint64
+func (r *keyRecord) hasHolders() bool {
+	return r.isBroadcast || len(r.holders) > 0
 }
 
-// NewTable returns an empty table. A duration of 0 disables leases.
-func NewTable(duration time.Duration) *Table {
-	table := &Table{duration: duration, sharedDuration: sharedDurationFactor * duration, seed: maphash.MakeSeed(), roundSignal: make(chan struct{}, 1)}
-	table.mu.shared = newSharedKeys()
-	table.mu.holders = make(map[uint64]*holder)
-	table.mu.leases = make(map[Key]map[*holder]*lease)
-	return table
-}
-
-// Record is what the shard's log tells a new leader about the leases that may exist.
-type Record struct {
-	// Duration is the longest duration of a short lease. It must be at least the
-	// table's duration before the first Renew of a term.
-	Duration time.Duration
-	// SharedKeyHashes is sorted.
-	SharedKeyHashes []uint64
-	// Expiries has those of SharedKeyHashes that are not granted until another record
-	// is logged, and the times at which their leases have expired.
-	Expiries map[uint64]time.Time
-}
-
-// ObserveTerm starts the wait for the previous leaders' leases. Call it before
-// the term's first Revoke, with the record that they logged last.
-func (t *Table) ObserveTerm(term uint64, record Record) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.checkTermLocked(term) != nil {
-		return
+func (r *keyRecord) moveToQueue(queue *list.List) {
+	if r.queue != nil {
+		r.queue.Remove(r.element)
 	}
-	// A shard that has no logged duration is taken to have used the table's.
-	now, duration := time.Now(), max(record.Duration, t.duration)
-	expiry := now.Add(sharedDurationFactor * duration)
-	t.mu.predecessorDeadline, t.mu.inheritedDuration, t.mu.inheritedExpiry = now.Add(duration), duration, expiry
-	for _, hash := range record.SharedKeyHashes {
-		t.mu.shared.inherited[hash] = cmp.Or(record.Expiries[hash], expiry)
-	}
-	if len(record.SharedKeyHashes) > 0 {
-		watch.Notify(t.roundSignal)
+	if r.queue = queue; queue != nil {
+		r.element = queue.PushBack(r)
 	}
 }
 
-func (t *Table) advanceTermLocked(term uint64) {
-	if term <= t.mu.term {
-		return
+// contention keeps a key that clients take turns to change from being leased, because
+// a recall costs a mutation more than the lease saves.
+type contention struct {
+	expiry time.Duration
+	// recallCount is the number of mutations that recalled the key from other clients.
+	recallCount int
+	// soleWriter is the only client that has changed the key since the first of them, or 0.
+	soleWriter HolderID
+}
+
+func (c *contention) recordChange(now, period time.Duration, writer HolderID, hasRecalled bool) {
+	if now >= c.expiry {
+		*c = contention{soleWriter: writer}
+	} else if c.soleWriter != writer {
+		c.soleWriter = 0
 	}
-	t.mu.term = term
-	t.mu.predecessorDeadline = time.Now().Add(t.duration)
-	t.mu.shared = newSharedKeys()
-	for _, h := range t.mu.holders {
-		t.removeHolderLocked(h)
+	if hasRecalled {
+		c.recallCount++
+	}
+	if c.recallCount > 0 {
+		c.expiry = now + period
 	}
 }
 
-func (t *Table) checkTermLocked(term uint64) error {
-	t.advanceTermLocked(term)
-	if term < t.mu.term {
-		return fserr.New(fserr.NotLeader, "lease term %d was superseded by term %d", term, t.mu.term)
+func (c *contention) allowsGrant(now time.Duration, kind leasepb.Kind, reader HolderID) bool {
+	// One recall of a name or a state is the usual handover from a producer to a client that polls.
+	return now >= c.expiry || c.soleWriter == reader || c.recallCount == 1 && kind != leasepb.KindContents
+}
+
+func getStripeIndex(key leasepb.Key) uint32 {
+	const multiplier = 0x9e3779b97f4a7c15
+	seed := uint32((uint64(key.Inode)<<3 | uint64(key.Kind)) * multiplier >> 32)
+	return crc32.Update(seed, crc32.IEEETable, []byte(key.Name)) % stripeCount
+}
+
+func (t *table) getRecordLocked(key leasepb.Key) *keyRecord {
+	record := t.records[key]
+	if record == nil {
+		record = &keyRecord{key: key}
+		t.records[key] = record
 	}
-	return nil
+	return record
 }
 
-func (t *Table) getStripeLocked(key Key) *stripe {
-	return &t.mu.stripes[maphash.Comparable(t.seed, key)%stripeCount]
-}
+// readTicket is table.releaseCount from before the read of a value that may be leased.
+type readTicket uint64
 
-// Ticket records the start of a read whose result may be leased.
-type Ticket struct {
-	term         uint64
-	releaseCount uint64
-	session      ids.SessionID
-	holderID     uint64
-}
-
-// BeginRead returns the ticket for Grant. Call it before reading the state
-// machine, for a read that is linearizable in term. session and holderID are the
-// client's, and each may be 0.
-func (t *Table) BeginRead(term uint64, session ids.SessionID, holderID uint64) Ticket {
-	return Ticket{term: term, releaseCount: t.releaseCount.Load(), session: session, holderID: holderID}
+func (t *table) beginRead() readTicket {
+	return readTicket(t.releaseCount.Load())
 }
 
 // isReadCurrentLocked reports whether no revocation of key has overlapped the read.
-func (t *Table) isReadCurrentLocked(ticket Ticket, key Key) bool {
-	s := t.getStripeLocked(key)
-	return ticket.term == t.mu.term && s.activeCount == 0 && s.releasedAt <= ticket.releaseCount
+func (t *table) isReadCurrentLocked(ticket readTicket, key leasepb.Key, now time.Duration) bool {
+	record := t.records[key]
+	return t.releasedAt[getStripeIndex(key)] <= uint64(ticket) &&
+		(record == nil || record.revocationCount == 0 && now >= record.inDoubtUntil)
 }
 
-// Outcome is the result of Grant.
-type Outcome struct {
-	// IsLeased means that the ticket's holder has a short lease on the key.
-	IsLeased bool
-	// IsShared means that a shared holder gets the key, now or within a second.
-	IsShared bool
+func (t *table) canGrantLocked(ticket readTicket, id HolderID, key leasepb.Key, now time.Duration) bool {
+	record := t.records[key]
+	return t.isReadCurrentLocked(ticket, key, now) && (record == nil || record.contention.allowsGrant(now, key.Kind, id))
 }
 
-// Grant counts the ticket's client as a reader of key, and gives its holder a
-// short lease. The caller has read value since BeginRead, and found a directory
-// and no intent.
-func (t *Table) Grant(ticket Ticket, key Key, value leasepb.Value) Outcome {
-	if t.duration == 0 || ticket.session == 0 && ticket.holderID == 0 {
-		return Outcome{}
-	}
+// canGrant predicts the result of grantLocked, to spare the read of a large value.
+func (t *table) canGrant(ticket readTicket, id HolderID, key leasepb.Key) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if !t.isReadCurrentLocked(ticket, key) {
-		return Outcome{}
+	return t.canGrantLocked(ticket, id, key, t.runtime.ReadMonotonicClock())
+}
+
+// grantLocked records a lease on key. The key's inode had the change time ctimeNs when its value was read.
+func (t *table) grantLocked(
+	ticket readTicket, lease heldLease, key leasepb.Key, ctimeNs int64, now time.Duration,
+) (isGranted, isLong bool) {
+	if !t.canGrantLocked(ticket, lease.holder.id, key, now) {
+		return false, false
 	}
-	return Outcome{
-		IsLeased: t.grantShortLocked(t.mu.holders[ticket.holderID], key),
-		IsShared: t.nominateLocked(ticket.session, key, value),
+	// Every change of the ctime revokes the state key.
+	isLong = isStable(ctimeNs, t.stableCtimeNs) && t.isReadCurrentLocked(ticket, leasepb.MakeStateKey(key.Inode), now)
+	if isLong {
+		key = leasepb.MakeStableKey(key.Inode)
+	}
+	record := t.getRecordLocked(key)
+	record.moveToQueue(&t.leased)
+	record.addHolder(lease)
+	return true, isLong
+}
+
+// evictLocked recalls the least recently granted keys of a full table. Nothing waits for those recalls.
+func (t *table) evictLocked(now time.Duration) {
+	for t.leased.Len() > maxLeasedKeys {
+		record := t.leased.Front().Value.(*keyRecord)
+		t.recallLocked(record, nil, now)
+		t.retireLocked(record, now)
 	}
 }
 
-func (t *Table) grantShortLocked(h *holder, key Key) bool {
-	if h == nil || h.isShared {
-		return false
+// recallLocked recalls the leases on a key, except those for which isKept is true. isKept may be nil.
+func (t *table) recallLocked(record *keyRecord, isKept func(heldLease) bool, now time.Duration) {
+	leases := record.holders
+	if record.isBroadcast {
+		for _, h := range t.listHoldersLocked() {
+			leases = append(leases, heldLease{holder: h, mutationCount: math.MaxUint64})
+		}
 	}
-	if existing := h.leases[key]; existing != nil {
-		return !existing.isRecalled()
+	record.holders, record.isBroadcast = nil, false
+	for _, lease := range leases {
+		switch h := lease.holder; {
+		case h.isRemoved:
+		case isKept != nil && isKept(lease):
+			record.holders = append(record.holders, lease)
+		case len(h.recalls) >= maxUnacknowledgedRecalls && now >= h.getLatestExpiry():
+			t.removeHolderLocked(h)
+		default:
+			record.pending = append(record.pending, lease.addRecall(record.key))
+		}
 	}
-	if len(h.leases) >= maxLeasesPerHolder || t.mu.leaseCount >= maxLeasesPerTable {
-		h.recallHalf()
-		return false
-	}
-	t.addLeaseLocked(h, key)
-	return true
 }
 
-// waitUntil returns nil at deadline or when signal is ready, whichever is first.
-func waitUntil(ctx context.Context, deadline time.Time, signal <-chan struct{}) error {
-	remaining := time.Until(deadline)
-	if remaining <= 0 {
-		return nil
+// retireLocked deletes a record that has no further effect, or queues it for removeExpired.
+func (t *table) retireLocked(record *keyRecord, now time.Duration) {
+	record.pending = slices.DeleteFunc(record.pending, func(r recall) bool { return r.isFinished(now) })
+	switch {
+	case record.hasHolders():
+	case record.revocationCount > 0:
+		record.moveToQueue(nil)
+	case len(record.pending) > 0 || now < max(record.inDoubtUntil, record.contention.expiry):
+		record.moveToQueue(&t.unleased)
+	default:
+		record.moveToQueue(nil)
+		delete(t.records, record.key)
 	}
-	timer := time.NewTimer(remaining)
-	defer timer.Stop()
-	select {
-	case <-signal:
-	case <-timer.C:
-	case <-ctx.Done():
-		return ctx.Err()
+}
+
+func (t *table) removeExpired() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now := t.runtime.ReadMonotonicClock()
+	for range t.unleased.Len() {
+		t.retireLocked(t.unleased.Front().Value.(*keyRecord), now)
 	}
-	return nil
+	for _, h := range t.holders {
+		if now >= h.getLatestExpiry()+holderRetention {
+			t.removeHolderLocked(h)
+		}
+	}
 }

@@ -93,6 +93,9 @@ func (e *execution) execute(command *shardpb.Command) error {
 		return e.setQuota(action.SetQuota)
 	case *shardpb.Command_RaiseFormat:
 		return e.raiseFormat(version.Format(action.RaiseFormat))
+	case *shardpb.Command_SetLongLeases:
+		e.result.HasSetLongLeases = true
+		return e.updateShard(func(shard *shardpb.ShardRecord) { shard.LongLeases = action.SetLongLeases })
 	case *shardpb.Command_SetLeases:
 		e.result.SetLeases = action.SetLeases
 		return e.updateShard(func(shard *shardpb.ShardRecord) {

@@ -108,6 +108,10 @@ type Result struct {
 	ResumeKey []byte
 	// SetLeases is the command, if it is one.
 	SetLeases *shardpb.SetLeases
+	// HasSetLongLeases means that the command replaced ShardRecord.LongLeases.
+	HasSetLongLeases bool
+	// Placements has the steps that gave a name a new target, or placed the intent to.
+	Placements []*shardpb.ReplaceEntry
 }
 
 // Load implements statestore.StateMachine.

@@ -206,7 +206,7 @@ func (r Reader) GetInodes(request *namespacepb.GetInodesRequest) (*namespacepb.G
 
 // Lookup implements the call of that name, without leases.
 func (r Reader) Lookup(request *namespacepb.LookupRequest) (*namespacepb.LookupResponse, error) {
-	if err := validateName(request.Name); err != nil {
+	if err := namespacepb.ValidateName(request.Name); err != nil {
 		return nil, err
 	}
 	if !request.Caller.IsPrivileged() {

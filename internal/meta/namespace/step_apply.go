@@ -118,6 +118,9 @@ func (e *execution) insertInode(number ids.Inode, create *shardpb.CreateInode) e
 
 func (e *execution) beginReplaceEntry(directory *shardpb.InodeRecord, replace *shardpb.ReplaceEntry, intent *shardpb.Transaction) error {
 	e.machine.entryChanges.recordChange(replace.Directory, replace.Name)
+	if replace.NewEntry != nil {
+		e.result.Placements = append(e.result.Placements, replace)
+	}
 	if !e.keepsTimestamps {
 		directory.Attributes.MtimeNs = directory.Attributes.CtimeNs
 	}

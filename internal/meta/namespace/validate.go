@@ -1,7 +1,6 @@
 package namespace
 
 import (
-	"bytes"
 	"cmp"
 	"syscall"
 
@@ -32,7 +31,7 @@ func ValidateMutation(request *namespacepb.MutateRequest) error {
 	case *namespacepb.MutateRequest_Link:
 		return validateLink(operation.Link)
 	case *namespacepb.MutateRequest_Remove:
-		return validateName(operation.Remove.Name)
+		return namespacepb.ValidateName(operation.Remove.Name)
 	case *namespacepb.MutateRequest_Rename:
 		return validateRename(operation.Rename)
 	case *namespacepb.MutateRequest_SetAttributes:
@@ -59,17 +58,6 @@ func validateCount(field string, count, maxCount int) error {
 	return nil
 }
 
-func validateName(name []byte) error {
-	switch {
-	case len(name) > namespacepb.MaxNameLength:
-		return fserr.FromErrno(syscall.ENAMETOOLONG)
-	case len(name) == 0 || string(name) == "." || string(name) == ".." || bytes.IndexByte(name, '/') >= 0 || bytes.IndexByte(name, 0) >= 0:
-		return fserr.New(fserr.Invalid, "%q is not a valid entry name", name)
-	default:
-		return nil
-	}
-}
-
 func validateCreate(create *namespacepb.Create) error {
 	fileType := create.Mode &^ namespacepb.PermissionBits
 	switch fileType {
@@ -85,7 +73,7 @@ func validateCreate(create *namespacepb.Create) error {
 	case targetLength > namespacepb.MaxSymlinkLength:
 		return fserr.FromErrno(syscall.ENAMETOOLONG)
 	}
-	return validateName(create.Name)
+	return namespacepb.ValidateName(create.Name)
 }
 
 func validateLink(link *namespacepb.Link) error {
@@ -95,7 +83,7 @@ func validateLink(link *namespacepb.Link) error {
 	if link.Entry.IsDirectory() {
 		return fserr.FromErrno(syscall.EPERM)
 	}
-	return validateName(link.Name)
+	return namespacepb.ValidateName(link.Name)
 }
 
 func validateRename(rename *namespacepb.Rename) error {
@@ -107,7 +95,7 @@ func validateRename(rename *namespacepb.Rename) error {
 	case rename.SourceHint != nil && rename.SourceHint.Inode == 0:
 		return fserr.New(fserr.Invalid, "source_hint has no inode")
 	}
-	return cmp.Or(validateName(rename.SourceName), validateName(rename.DestinationName))
+	return cmp.Or(namespacepb.ValidateName(rename.SourceName), namespacepb.ValidateName(rename.DestinationName))
 }
 
 func validateCommit(commit *namespacepb.Commit) error {

@@ -7,7 +7,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
-	"github.com/vulcan-fs/vulcan/internal/meta/lease"
+	"github.com/vulcan-fs/vulcan/internal/meta/legacylease"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
@@ -72,7 +72,7 @@ func (r *replica) lookupOnFollower(request *namespacepb.LookupRequest) (_ *names
 	if err != nil || request.Options.Session == 0 || !response.Entry.IsDirectory() {
 		return response, false, err
 	}
-	response.Hints, needsLeader = r.checkSharedLease(lease.EntryKey(ids.Inode(request.Directory), request.Name))
+	response.Hints, needsLeader = r.checkSharedLease(legacylease.EntryKey(ids.Inode(request.Directory), request.Name))
 	return response, needsLeader, nil
 }
 
@@ -83,7 +83,7 @@ func (r *replica) getInodeOnFollower(request *namespacepb.GetInodeRequest) (_ *n
 	if err != nil || request.Options.Session == 0 || !state.Attributes.IsDirectory() {
 		return response, false, err
 	}
-	response.Hints, needsLeader = r.checkSharedLease(lease.AttributesKey(ids.Inode(request.Inode)))
+	response.Hints, needsLeader = r.checkSharedLease(legacylease.AttributesKey(ids.Inode(request.Inode)))
 	return response, needsLeader, nil
 }
 

@@ -72,7 +72,7 @@ func serveRead[Request, Response any](read func(namespace.Reader, *Request) (*Re
 func (s *Service) registerClientMethods() {
 	registerHandler(s, "mutate", namespacepb.Mutate,
 		routeByInode(func(request *namespacepb.MutateRequest) uint64 { return uint64(request.GetRoutingInode()) }),
-		(*leader).mutateWithinSpace)
+		(*leader).serveMutation)
 	registerVoterRead(s, "lookup", namespacepb.Lookup,
 		routeByInode((*namespacepb.LookupRequest).GetDirectory), (*leader).lookup, (*replica).lookupOnFollower)
 	registerVoterRead(s, "get_inode", namespacepb.GetInode,
@@ -102,6 +102,9 @@ func (s *Service) registerClientMethods() {
 		routeByGroup((*namespacepb.GetUsageRequest).GetGroup), (*leader).getUsage)
 	registerHandler(s, "reserve", namespacepb.Reserve,
 		routeByInode((*namespacepb.ReserveRequest).GetInode), (*leader).reserve)
+	registerHandler(s, "extend_leases", leasepb.Extend,
+		routeByGroup((*leasepb.ExtendRequest).GetGroup), (*leader).extendLeases)
+	leasepb.PollRecalls.Handle(s.options.Endpoint.Server, s.pollRecalls)
 	registerHandler(s, "renew_leases", leasepb.Renew, routeByGroup((*leasepb.RenewRequest).GetGroup), (*leader).renewLeases)
 	registerHandler(s, "release_leases", leasepb.Release, routeByGroup((*leasepb.ReleaseRequest).GetGroup), (*leader).releaseLeases)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/meta/lease"
+	"github.com/vulcan-fs/vulcan/internal/meta/legacylease"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -36,14 +37,15 @@ func (l *leader) countRead() (isBusy bool) {
 	rate := &l.readRate
 	if rate.readCount.Add(1)%rateSampleReads == 0 {
 		start := rate.sampleStart.Swap(new(time.Now()))
-		rate.isBusy.Store(start != nil && time.Since(*start) < busySampleTime && l.leases.HasManyClients())
+		hasManyClients := l.leases.CountActiveHolders() >= lease.ManyHolders || l.legacyLeases.HasManyClients()
+		rate.isBusy.Store(start != nil && time.Since(*start) < busySampleTime && hasManyClients)
 	}
 	return rate.isBusy.Load()
 }
 
 // checkSharedLease returns a follower's hints for a client that requests a lease on
 // key. Only the leader can grant one that it has not logged as shared.
-func (r *replica) checkSharedLease(key lease.Key) (hints *namespacepb.ReadHints, needsLeader bool) {
-	isShared := lease.IsKeyLogged(r.GetShardRecord().GetSharedKeyHashes(), key)
+func (r *replica) checkSharedLease(key legacylease.Key) (hints *namespacepb.ReadHints, needsLeader bool) {
+	isShared := legacylease.IsKeyLogged(r.GetShardRecord().GetSharedKeyHashes(), key)
 	return makeHints(isShared, false), !isShared
 }

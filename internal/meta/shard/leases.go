@@ -1,94 +1,115 @@
 package shard
 
 import (
+	"cmp"
 	"context"
-	"slices"
-	"time"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/watch"
 	"github.com/vulcan-fs/vulcan/internal/meta/lease"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
-	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
-
-func (l *leader) grantAttributes(ticket lease.Ticket, state *namespacepb.InodeState) lease.Outcome {
-	if !state.GetAttributes().IsDirectory() {
-		return lease.Outcome{}
-	}
-	return l.leases.Grant(ticket, lease.AttributesKey(ids.Inode(state.Attributes.Inode)), leasepb.Value{State: state})
-}
-
-// leaseExpiries has the remaining times of the last SetLeases command on this node's
-// clock. They count from when it was applied, so they never end too early.
-type leaseExpiries struct {
-	term   uint64
-	byHash map[uint64]time.Time
-}
 
 // Load implements multiraft.StateMachine.
 func (r *replica) Load(reader pebble.Reader) error {
 	r.leaseExpiries.Store(nil)
-	return r.Machine.Load(reader)
+	err := r.Machine.Load(reader)
+	r.longLeaseSuspension.ObserveRecord(r.GetShardRecord(), systemRuntime{}.ReadMonotonicClock())
+	return err
 }
 
 // Apply implements multiraft.StateMachine.
 func (r *replica) Apply(batch *pebble.Batch, index uint64, encoded []byte) (any, error) {
-	result, err := r.Machine.Apply(batch, index, encoded)
+	applied, err := r.Machine.Apply(batch, index, encoded)
 	if err != nil {
 		return nil, err
 	}
-	if command := result.(*namespace.Result).SetLeases; command != nil {
-		expiries, now := &leaseExpiries{term: command.Term, byHash: make(map[uint64]time.Time)}, time.Now()
-		for hash, remaining := range command.RemainingNs {
-			expiries.byHash[hash] = now.Add(time.Duration(remaining))
-		}
-		r.leaseExpiries.Store(expiries)
+	result := applied.(*namespace.Result)
+	if result.SetLeases != nil {
+		r.leaseExpiries.Store(newLeaseExpiries(result.SetLeases))
+	}
+	if result.HasSetLongLeases {
+		r.longLeaseSuspension.ObserveRecord(r.GetShardRecord(), systemRuntime{}.ReadMonotonicClock())
+	}
+	if l := r.leader.Load(); l != nil {
+		l.leases.ObserveResult(result)
 	}
 	return result, nil
 }
 
-func (l *leader) getLeaseRecord() lease.Record {
-	shard := l.GetShardRecord()
-	record := lease.Record{Duration: time.Duration(shard.GetLeaseDurationNs()), SharedKeyHashes: shard.GetSharedKeyHashes()}
-	// The leader of a term in between may have granted the keys again (N5).
-	if expiries := l.leaseExpiries.Load(); expiries != nil && expiries.term+1 >= l.term {
-		record.Expiries = expiries.byHash
-	}
-	return record
+func (l *leader) newLeaseLeader(runtime lease.Runtime) *lease.Leader {
+	return lease.NewLeader(lease.Options{
+		Term: l.term, Duration: l.service.options.LeaseDuration, Machine: l.Machine, Database: l.group.GetDB(),
+		Runtime: runtime, Propose: l.appendCommand,
+		NotifyHolder: l.service.recallPolls.wakePoll, ObserveRecallWait: l.service.metrics.observeRecallWait,
+		LongLeases: l.service.options.LongLeases, Suspension: &l.longLeaseSuspension,
+	})
 }
 
-// logLeaseRecord makes record what the next leader gets from getLeaseRecord.
-func (l *leader) logLeaseRecord(ctx context.Context, record lease.Record) error {
-	logged := l.getLeaseRecord()
-	if logged.Duration == record.Duration && slices.Equal(logged.SharedKeyHashes, record.SharedKeyHashes) && len(logged.Expiries)+len(record.Expiries) == 0 {
-		return nil
+// maintainLeases starts at once, because the end of the inherited long leases counts from its first pass.
+func (l *leader) maintainLeases(ctx context.Context) {
+	for isLeading := true; isLeading; isLeading = ctxtime.Sleep(ctx, recoveryInterval) {
+		if err := l.leases.RunMaintenance(ctx); err != nil {
+			l.service.options.Logger.Debug("cannot log the long leases", "shard", l.group.GetID(), "error", err)
+		}
 	}
-	setLeases := &shardpb.SetLeases{
-		SharedKeyHashes: record.SharedKeyHashes, LeaseDurationNs: int64(record.Duration), Term: l.term, RemainingNs: make(map[uint64]int64),
-	}
-	for hash, expiry := range record.Expiries {
-		setLeases.RemainingNs[hash] = int64(time.Until(expiry))
-	}
-	_, err := l.execute(ctx, &shardpb.Command{Action: &shardpb.Command_SetLeases{SetLeases: setLeases}})
-	return err
 }
 
-// logLeaseDuration raises the logged lease duration to this node's.
-func (l *leader) logLeaseDuration(ctx context.Context) error {
-	record := l.getLeaseRecord()
-	record.Duration = max(record.Duration, l.service.options.LeaseDuration)
-	return l.logLeaseRecord(ctx, record)
+func (l *leader) extendLeases(ctx context.Context, request *leasepb.ExtendRequest) (*namespacepb.LeaseUpdate, error) {
+	if err := l.ReadIndex(ctx); err != nil {
+		return nil, err
+	}
+	return cmp.Or(l.leases.ExtendLeases(request.Lease), new(namespacepb.LeaseUpdate)), nil
 }
 
-func (l *leader) renewLeases(ctx context.Context, request *leasepb.RenewRequest) (*leasepb.RenewResponse, error) {
-	return l.leases.Renew(ctx, request, l.group.ReadIndex)
+// recallPolls has the PollRecalls calls that wait on this node.
+type recallPolls struct {
+	// signals maps a lease.HolderID to the chan struct{} of its latest call.
+	signals sync.Map
 }
 
-func (l *leader) releaseLeases(_ context.Context, request *leasepb.ReleaseRequest) (*leasepb.ReleaseResponse, error) {
-	l.leases.Release(request)
-	return &leasepb.ReleaseResponse{}, nil
+func (p *recallPolls) wakePoll(holder lease.HolderID) {
+	if signal, isWaiting := p.signals.Load(holder); isWaiting {
+		watch.Notify(signal.(chan struct{}))
+	}
+}
+
+func (s *Service) pollRecalls(
+	ctx context.Context, request *leasepb.PollRecallsRequest,
+) (*leasepb.PollRecallsResponse, error) {
+	if request.Holder == 0 {
+		return nil, fserr.New(fserr.Invalid, "holder is 0")
+	}
+	holder, signal := lease.HolderID(request.Holder), make(chan struct{}, 1)
+	s.recallPolls.signals.Store(holder, signal)
+	defer s.recallPolls.signals.CompareAndDelete(holder, signal)
+	response := &leasepb.PollRecallsResponse{Updates: make(map[uint32]*namespacepb.LeaseUpdate)}
+	for {
+		for id, r := range s.replicas.Range {
+			switch group, l := uint32(id.(ids.GroupID)), r.(*replica).leader.Load(); {
+			case l == nil:
+			case request.IsClosing:
+				l.leases.RemoveHolder(holder)
+			default:
+				if update := l.leases.PollRecalls(holder, request.Acknowledged[group]); update != nil {
+					response.Updates[group] = update
+				}
+			}
+		}
+		if request.IsClosing || len(response.Updates) > 0 {
+			return response, nil
+		}
+		select {
+		case <-signal:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
 }

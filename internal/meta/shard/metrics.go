@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -10,6 +12,7 @@ import (
 type metrics struct {
 	callSeconds         *prometheus.HistogramVec
 	followerReadSeconds *prometheus.HistogramVec
+	recallSeconds       *prometheus.HistogramVec
 	sentCommits         prometheus.Counter
 	sentAborts          prometheus.Counter
 	intentInquiries     prometheus.Counter
@@ -34,6 +37,11 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Help:    "Duration of the reads that followers on this node served for busy leaders.",
 			Buckets: buckets,
 		}, []string{"method"}),
+		recallSeconds: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name:    "vulcan_meta_lease_recall_seconds",
+			Help:    "Time that commands waited for the recall of leases, if they had to.",
+			Buckets: buckets,
+		}, []string{"operation"}),
 		sentCommits: decisions.WithLabelValues("commit"),
 		sentAborts:  decisions.WithLabelValues("abort"),
 		intentInquiries: factory.NewCounter(prometheus.CounterOpts{
@@ -53,4 +61,14 @@ func (m *metrics) countDecision(decision *shardpb.Decision) {
 	} else {
 		m.sentAborts.Inc()
 	}
+}
+
+// observeRecallWait labels a mutation with the name of its operation, and any other command with its action.
+func (m *metrics) observeRecallWait(command *shardpb.Command, wait time.Duration) {
+	message := command.ProtoReflect()
+	if request := command.GetMutation().GetRequest(); request.GetOperation() != nil {
+		message = request.ProtoReflect()
+	}
+	field := message.WhichOneof(message.Descriptor().Oneofs().Get(0))
+	m.recallSeconds.WithLabelValues(string(field.Name())).Observe(wait.Seconds())
 }

@@ -7,11 +7,25 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/meta/lease"
+	"github.com/vulcan-fs/vulcan/internal/meta/legacylease"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
 	"github.com/vulcan-fs/vulcan/internal/meta/txn"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
+
+// serveMutation is the Mutate call.
+func (l *leader) serveMutation(
+	ctx context.Context, request *namespacepb.MutateRequest,
+) (*namespacepb.MutateResponse, error) {
+	leaseRequest := request.Lease
+	request.Lease = nil
+	response, err := l.mutateWithinSpace(lease.WithRequester(ctx, leaseRequest), request)
+	if err != nil {
+		return nil, err
+	}
+	return l.leases.GrantMutation(leaseRequest, request, response), nil
+}
 
 func (l *leader) mutate(ctx context.Context, request *namespacepb.MutateRequest) (*namespacepb.MutateResponse, error) {
 	if err := namespace.ValidateMutation(request); err != nil {
@@ -24,7 +38,7 @@ func (l *leader) mutate(ctx context.Context, request *namespacepb.MutateRequest)
 		}
 	}
 	if keys := l.listRevokedKeys(request); len(keys) > 0 {
-		release, err := l.leases.Revoke(ctx, l.term, ids.SessionID(request.Id.Session), keys...)
+		release, err := l.legacyLeases.Revoke(ctx, l.term, ids.SessionID(request.Id.Session), keys...)
 		if err != nil {
 			return nil, err
 		}
@@ -40,24 +54,24 @@ func (l *leader) mutate(ctx context.Context, request *namespacepb.MutateRequest)
 	return response, err
 }
 
-// listRevokedKeys returns the leases of this shard that a mutation may make stale.
-func (l *leader) listRevokedKeys(request *namespacepb.MutateRequest) []lease.Key {
+// listRevokedKeys returns the legacy leases of this shard that a mutation may make stale.
+func (l *leader) listRevokedKeys(request *namespacepb.MutateRequest) []legacylease.Key {
 	switch operation := request.Operation.(type) {
 	case *namespacepb.MutateRequest_Rename:
 		rename := operation.Rename
-		keys := []lease.Key{lease.EntryKey(ids.Inode(rename.DestinationDirectory), rename.DestinationName)}
+		keys := []legacylease.Key{legacylease.EntryKey(ids.Inode(rename.DestinationDirectory), rename.DestinationName)}
 		if source := ids.Inode(rename.SourceDirectory); l.GetShardRecord().OwnsSlot(source.Slot()) {
-			keys = append(keys, lease.EntryKey(source, rename.SourceName))
+			keys = append(keys, legacylease.EntryKey(source, rename.SourceName))
 		}
 		return keys
 	case *namespacepb.MutateRequest_Remove:
 		if remove := operation.Remove; remove.IsDirectory {
-			return []lease.Key{lease.EntryKey(ids.Inode(remove.Directory), remove.Name)}
+			return []legacylease.Key{legacylease.EntryKey(ids.Inode(remove.Directory), remove.Name)}
 		}
 	case *namespacepb.MutateRequest_SetAttributes:
 		inode, changes := ids.Inode(operation.SetAttributes.Inode), operation.SetAttributes.Changes
 		if changes.AffectsPermissions() && l.mayBeDirectory(inode) {
-			return []lease.Key{lease.AttributesKey(inode)}
+			return []legacylease.Key{legacylease.AttributesKey(inode)}
 		}
 	}
 	return nil
@@ -76,12 +90,17 @@ func (l *leader) prepare(ctx context.Context, request *shardpb.PrepareRequest) (
 	for _, step := range request.Steps {
 		// The step fails unless the entry is its old_entry, and only a directory's is leased.
 		if replace := step.GetReplaceEntry(); replace.GetOldEntry().IsDirectory() {
-			release, err := l.leases.Revoke(ctx, l.term, ids.SessionID(request.Session), lease.EntryKey(step.GetInode(), replace.Name))
+			release, err := l.legacyLeases.Revoke(ctx, l.term, ids.SessionID(request.Session), legacylease.EntryKey(step.GetInode(), replace.Name))
 			if err != nil {
 				return nil, err
 			}
 			defer release()
 		}
+	}
+	if ctx = lease.WithRequester(ctx, request.Lease); request.Lease != nil {
+		// A caller on this node may send the request again.
+		request = request.CloneVT()
+		request.Lease = nil
 	}
 	return l.driver.Prepare(ctx, request)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/meta/lease"
 	"github.com/vulcan-fs/vulcan/internal/meta/txn"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
@@ -67,6 +68,10 @@ func (p *peers) GetSlotGroup(slot ids.Slot) ids.GroupID {
 }
 
 func (p *peers) Prepare(ctx context.Context, request *shardpb.PrepareRequest) (*shardpb.PrepareResponse, error) {
+	if requester := lease.GetRequester(ctx); requester != nil && request.Mode != shardpb.PrepareRequest_MODE_PREDICT {
+		request = request.CloneVT()
+		request.Lease = requester
+	}
 	return callLeader(ctx, p, ids.GroupID(request.Group), shardpb.Prepare, (*leader).prepare, request)
 }
 

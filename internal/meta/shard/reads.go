@@ -5,7 +5,7 @@ import (
 	"errors"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
-	"github.com/vulcan-fs/vulcan/internal/meta/lease"
+	"github.com/vulcan-fs/vulcan/internal/meta/legacylease"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
 	"github.com/vulcan-fs/vulcan/internal/meta/txn"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
@@ -21,11 +21,11 @@ const maxWholePageAttempts = 16
 func (l *leader) lookup(ctx context.Context, request *namespacepb.LookupRequest) (*namespacepb.LookupResponse, error) {
 	var isShared bool
 	response, err := txn.Read(ctx, l.driver, func(reader namespace.Reader) (*namespacepb.LookupResponse, error) {
-		ticket := l.leases.BeginRead(l.term, ids.SessionID(request.Options.GetSession()), request.LeaseHolder)
-		response, err := reader.Lookup(request)
+		ticket := l.legacyLeases.BeginRead(l.term, ids.SessionID(request.Options.GetSession()), request.LeaseHolder)
+		response, err := l.leases.Lookup(reader, request)
 		if err == nil && response.Entry.IsDirectory() {
-			key := lease.EntryKey(ids.Inode(request.Directory), request.Name)
-			entry := l.leases.Grant(ticket, key, leasepb.Value{Subdirectory: ids.Inode(response.Entry.Inode)})
+			key := legacylease.EntryKey(ids.Inode(request.Directory), request.Name)
+			entry := l.legacyLeases.Grant(ticket, key, leasepb.LegacyValue{Subdirectory: ids.Inode(response.Entry.Inode)})
 			attributes := l.grantAttributes(ticket, response.State)
 			response.EntryLeased, response.AttributesLeased, isShared = entry.IsLeased, attributes.IsLeased, entry.IsShared
 		}
@@ -40,18 +40,22 @@ func (l *leader) lookup(ctx context.Context, request *namespacepb.LookupRequest)
 
 func (l *leader) getInode(ctx context.Context, request *namespacepb.GetInodeRequest) (*namespacepb.GetInodeResponse, error) {
 	return txn.Read(ctx, l.driver, func(reader namespace.Reader) (*namespacepb.GetInodeResponse, error) {
-		ticket := l.leases.BeginRead(l.term, ids.SessionID(request.Options.GetSession()), request.LeaseHolder)
-		state, err := reader.GetInode(ids.Inode(request.Inode))
-		l.grantGrowth(state)
-		attributes := l.grantAttributes(ticket, state)
-		return &namespacepb.GetInodeResponse{State: state, AttributesLeased: attributes.IsLeased, Hints: makeHints(attributes.IsShared, l.countRead())}, err
+		ticket := l.legacyLeases.BeginRead(l.term, ids.SessionID(request.Options.GetSession()), request.LeaseHolder)
+		response, err := l.leases.GetInode(reader, request)
+		if err != nil {
+			return nil, err
+		}
+		l.grantGrowth(response.State)
+		attributes := l.grantAttributes(ticket, response.State)
+		response.AttributesLeased, response.Hints = attributes.IsLeased, makeHints(attributes.IsShared, l.countRead())
+		return response, nil
 	})
 }
 
 func (l *leader) readDirectory(ctx context.Context, request *namespacepb.ReadDirectoryRequest) (*namespacepb.ReadDirectoryResponse, error) {
 	attemptCount := 0
 	return txn.Read(ctx, l.driver, func(reader namespace.Reader) (*namespacepb.ReadDirectoryResponse, error) {
-		response, err := reader.ReadDirectory(request)
+		response, err := l.leases.ReadDirectory(reader, request)
 		attemptCount++
 		if errors.As(err, new(*namespace.BlockedError)) && attemptCount >= maxWholePageAttempts && len(response.GetEntries()) > 0 {
 			err = nil

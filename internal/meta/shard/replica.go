@@ -11,6 +11,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/meta/lease"
+	"github.com/vulcan-fs/vulcan/internal/meta/legacylease"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
 	"github.com/vulcan-fs/vulcan/internal/meta/reservation"
 	"github.com/vulcan-fs/vulcan/internal/meta/txn"
@@ -31,9 +32,11 @@ const (
 // replica is this node's copy of one shard. It implements multiraft.Leader.
 type replica struct {
 	*namespace.Machine
-	service *Service
-	group   *multiraft.Group
-	leases  *lease.Table
+	service             *Service
+	group               *multiraft.Group
+	longLeaseSuspension lease.SuspensionTimer
+	// legacyLeases serves the clients of release 0.3.0.
+	legacyLeases *legacylease.Table
 	// leaseExpiries is nil unless a SetLeases command was applied since Load.
 	leaseExpiries atomic.Pointer[leaseExpiries]
 	// leader is not nil while this node leads the initialized shard.
@@ -45,6 +48,7 @@ type leader struct {
 	*replica
 	term        uint64
 	driver      *txn.Driver
+	leases      *lease.Leader
 	lockSignals lockSignals
 	readRate    readRate
 
@@ -56,8 +60,9 @@ type leader struct {
 // Lead implements multiraft.Leader.
 func (r *replica) Lead(ctx context.Context, term uint64) {
 	l := &leader{replica: r, term: term}
-	r.leases.ObserveTerm(term, l.getLeaseRecord())
+	r.legacyLeases.ObserveTerm(term, l.getLeaseRecord())
 	runtime := systemRuntime{clock: r.service.options.Endpoint.Clock}
+	l.leases = l.newLeaseLeader(runtime)
 	l.driver = txn.NewDriver(txn.Options{
 		Group: r.group.GetID(), Machine: r.Machine, Database: r.group.GetDB(), Log: l, Peers: r.service.peers, Runtime: runtime,
 	})
@@ -74,7 +79,8 @@ func (r *replica) Lead(ctx context.Context, term uint64) {
 	var loops sync.WaitGroup
 	defer loops.Wait()
 	loops.Go(func() { l.runTimeRepair(ctx) })
-	loops.Go(func() { r.leases.ShareKeys(ctx, term, l.logLeaseRecord) })
+	loops.Go(func() { l.maintainLeases(ctx) })
+	loops.Go(func() { r.legacyLeases.ShareKeys(ctx, term, l.logLeaseRecord) })
 	for ctxtime.Sleep(ctx, recoveryInterval) {
 		l.reservations.RemoveExpired(time.Now())
 		if err := l.driver.Recover(ctx); err != nil && ctx.Err() == nil {
@@ -104,10 +110,15 @@ func (l *leader) initialize(ctx context.Context) error {
 	return err
 }
 
-// Propose implements txn.Log. It ignores the end of ctx, and returns when the
+// Propose implements txn.Log.
+func (l *leader) Propose(ctx context.Context, command *shardpb.Command) (*namespace.Result, error) {
+	return l.leases.Propose(ctx, command)
+}
+
+// appendCommand is lease.Options.Propose. It ignores the end of ctx, and returns when the
 // command is applied or the term is over: a revocation must last until then,
 // and a caller that cancels must not leave its transaction in doubt.
-func (l *leader) Propose(ctx context.Context, command *shardpb.Command) (*namespace.Result, error) {
+func (l *leader) appendCommand(ctx context.Context, command *shardpb.Command) (*namespace.Result, error) {
 	encoded, err := l.EncodeCommand(command, l.service.options.Endpoint.Clock.Now())
 	if err != nil {
 		return nil, err

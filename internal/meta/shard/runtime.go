@@ -10,7 +10,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/hlc"
 )
 
-// systemRuntime implements txn.Runtime.
+// systemRuntime implements txn.Runtime and lease.Runtime.
 type systemRuntime struct {
 	clock *hlc.Clock
 }
@@ -37,4 +37,20 @@ func (systemRuntime) RunConcurrently(first, second func()) {
 
 func (systemRuntime) RunInBackground(task func()) {
 	go task()
+}
+
+// clockOrigin precedes every reading of the monotonic clock.
+var clockOrigin = time.Now().Add(-time.Second)
+
+func (systemRuntime) ReadMonotonicClock() time.Duration {
+	return time.Since(clockOrigin)
+}
+
+func (systemRuntime) WaitForSignal(ctx context.Context, signal <-chan struct{}, timeout time.Duration) error {
+	select {
+	case <-signal:
+	case <-time.After(timeout):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
 }

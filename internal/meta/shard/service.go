@@ -3,9 +3,8 @@
 // Raft and to RPC.
 //
 // Everything that a leader keeps in memory belongs to one Raft term, and its
-// commands enter the log only in that term. A mutation of a directory's entry,
-// mode or owner is therefore always preceded by a revocation that the same
-// lease table made (N5).
+// commands enter the log only in that term. A command is therefore always preceded
+// by the revocation of the leases that the same term granted (N5).
 package shard
 
 import (
@@ -24,6 +23,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/meta/lease"
+	"github.com/vulcan-fs/vulcan/internal/meta/legacylease"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
@@ -46,9 +46,11 @@ type Router interface {
 type Options struct {
 	Endpoint *rpc.Endpoint
 	Router   Router
-	// LeaseDuration is the length of directory leases. 0 selects
+	// LeaseDuration is the length of short leases. 0 selects
 	// lease.DefaultDuration, and a negative value disables leases.
 	LeaseDuration time.Duration
+	// LongLeases overrides the thresholds of long leases.
+	LongLeases lease.LongLeaseOptions
 	// Placement decides where new directories go.
 	Placement Placement
 	Logger    *slog.Logger
@@ -58,9 +60,10 @@ type Options struct {
 
 // Service serves every shard replica of one node.
 type Service struct {
-	options Options
-	metrics *metrics
-	peers   *peers
+	options     Options
+	metrics     *metrics
+	peers       *peers
+	recallPolls recallPolls
 	// replicas maps an ids.GroupID to its *replica. Entries are never removed.
 	replicas sync.Map
 	// shardIDs caches the result of listShards, which never changes.
@@ -92,10 +95,10 @@ type StateMachine interface {
 // NewStateMachine returns the state machine of a shard's replica on this node.
 func (s *Service) NewStateMachine(group *multiraft.Group) StateMachine {
 	r := &replica{
-		Machine: namespace.NewMachine(group.GetID()),
-		service: s,
-		group:   group,
-		leases:  lease.NewTable(s.options.LeaseDuration),
+		Machine:      namespace.NewMachine(group.GetID()),
+		service:      s,
+		group:        group,
+		legacyLeases: legacylease.NewTable(s.options.LeaseDuration),
 	}
 	s.replicas.Store(group.GetID(), r)
 	return r

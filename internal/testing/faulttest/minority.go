@@ -5,10 +5,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/vulcan-fs/vulcan/internal/meta/lease"
 	"github.com/vulcan-fs/vulcan/internal/testing/faulttest/testbed"
 )
 
@@ -17,8 +21,8 @@ import (
 const minorityDirectoryCount = 24
 
 // runMinority cuts off one metadata node and one mount from the other metadata nodes. Both
-// still reach all storage nodes. The majority must go on saving, and every open and write
-// through the cut-off mount must fail.
+// still reach all storage nodes. The majority must go on saving. The cut-off mount must never
+// write and never give a stale answer, and must refuse every call once its leases have expired.
 func (s *session) runMinority() error {
 	minority := append(s.chooseMinority(), s.Mounts[0])
 	forEachDirectory := func(mountIndex int, action func(directory string) error) func() error {
@@ -37,37 +41,114 @@ func (s *session) runMinority() error {
 			}
 			return errors.Join(os.WriteFile(directory+"/file", []byte("old"), 0o644), checkContent(directory+"/file", []byte("old")))
 		}),
+		forEachDirectory(0, acquireLeases),
 		func() error { return s.CutLinks(minority, testbed.Exclude(s.Meta, minority)) },
 		func() error {
 			// Right after the cut, the former leader has not stepped down yet.
+			observer := &minorityObserver{leaseExpiry: time.Now().Add(lease.DefaultDuration)}
 			var group errgroup.Group
-			group.Go(forEachDirectory(0, checkRefusals))
-			group.Go(forEachDirectory(1, func(directory string) error { return os.WriteFile(directory+"/file", []byte("new"), 0o644) }))
+			group.Go(forEachDirectory(0, observer.checkCalls))
+			group.Go(forEachDirectory(1, observer.changeDirectory))
 			return group.Wait()
 		},
-		forEachDirectory(0, checkRefusals),
+		forEachDirectory(0, new(minorityObserver).checkCalls),
 		s.Heal,
 		func() error { return s.StartStoppedNodes(s.ctx) },
 		forEachDirectory(0, func(directory string) error { return checkContent(directory+"/file", []byte("new")) }),
 	)
 }
 
-// checkRefusals expects an open, a lookup of an absent name, a listing and a create to fail without an answer.
-func checkRefusals(directory string) error {
-	calls := map[string]func() error{
-		"open":   func() error { _, err := os.ReadFile(directory + "/file"); return err },
-		"lookup": func() error { _, err := os.Lstat(directory + "/absent"); return err },
-		"list":   func() error { _, err := os.ReadDir(directory); return err },
-		"create": func() error { return os.WriteFile(directory+"/created", nil, 0o644) },
+// minorityRead is a call that a lease may answer.
+type minorityRead struct {
+	name string
+	// changedName is the entry whose change by the majority alters the answer.
+	changedName string
+	// run reports whether its answer is the one from before that change.
+	run func(directory string) (isOld bool, err error)
+}
+
+var minorityReads = []minorityRead{
+	{"open", "file", func(directory string) (bool, error) {
+		content, err := os.ReadFile(directory + "/file")
+		return string(content) == "old", err
+	}},
+	{"lookup", "added", func(directory string) (bool, error) { return checkAbsence(directory + "/added") }},
+	{"lookup of an unchanged name", "absent", func(directory string) (bool, error) {
+		return checkAbsence(directory + "/absent")
+	}},
+	{"list", "added", func(directory string) (bool, error) {
+		entries, err := os.ReadDir(directory)
+		return len(entries) == 1 && entries[0].Name() == "file", err
+	}},
+}
+
+func checkAbsence(path string) (isAbsent bool, err error) {
+	if _, err = os.Lstat(path); errors.Is(err, syscall.ENOENT) {
+		return true, nil
 	}
+	return false, err
+}
+
+// acquireLeases runs each read twice, because only a repeated lookup leases an absent name in a new directory.
+func acquireLeases(directory string) error {
+	for _, read := range slices.Repeat(minorityReads, 2) {
+		if isOld, err := read.run(directory); err != nil || !isOld {
+			return errors.Join(fmt.Errorf("%s in %s failed or gave a wrong answer before the cut", read.name, directory), err)
+		}
+	}
+	return nil
+}
+
+// minorityObserver compares the answers of the cut-off mount with the changes of the majority.
+type minorityObserver struct {
+	// Every call that starts after leaseExpiry must be refused.
+	leaseExpiry time.Time
+	// changed has the base name of a directory joined with that of an entry, once the entry's change has returned.
+	changed sync.Map
+}
+
+func (o *minorityObserver) changeDirectory(directory string) error {
 	var group errgroup.Group
-	for name, call := range calls {
+	for _, name := range []string{"file", "added"} {
 		group.Go(func() error {
-			if err := call(); !errors.Is(err, syscall.EIO) && !errors.Is(err, syscall.ETIMEDOUT) {
-				return fmt.Errorf("%s in %s on the minority side returned %q, expected EIO or ETIMEDOUT", name, directory, fmt.Sprint(err))
-			}
-			return nil
+			defer o.changed.Store(filepath.Join(filepath.Base(directory), name), true)
+			return os.WriteFile(filepath.Join(directory, name), []byte("new"), 0o644)
 		})
 	}
 	return group.Wait()
+}
+
+// checkCalls expects a create to be refused at once, and each read to be correct until it is refused.
+func (o *minorityObserver) checkCalls(directory string) error {
+	var group errgroup.Group
+	group.Go(func() error { return checkRefusal("create", directory, os.WriteFile(directory+"/created", nil, 0o644)) })
+	for _, read := range minorityReads {
+		group.Go(func() error { return o.repeatUntilRefused(read, directory) })
+	}
+	return group.Wait()
+}
+
+func (o *minorityObserver) repeatUntilRefused(read minorityRead, directory string) error {
+	const readInterval = 5 * time.Millisecond
+	for ; ; time.Sleep(readInterval) {
+		_, isChanged := o.changed.Load(filepath.Join(filepath.Base(directory), read.changedName))
+		isExpired := time.Now().After(o.leaseExpiry)
+		isOld, err := read.run(directory)
+		if err != nil || isExpired {
+			return checkRefusal(read.name, directory, err)
+		}
+		// The mount cannot have learned of the change, so only the old answer is possible.
+		if isChanged || !isOld {
+			return fmt.Errorf("%s in %s on the minority side gave a stale or wrong answer: isChanged=%t, isOld=%t",
+				read.name, directory, isChanged, isOld)
+		}
+	}
+}
+
+func checkRefusal(call, directory string, err error) error {
+	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ETIMEDOUT) {
+		return nil
+	}
+	return fmt.Errorf("%s in %s on the minority side returned %q, expected EIO or ETIMEDOUT",
+		call, directory, fmt.Sprint(err))
 }

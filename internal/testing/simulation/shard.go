@@ -9,6 +9,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/base/version"
+	"github.com/vulcan-fs/vulcan/internal/meta/lease"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
 	"github.com/vulcan-fs/vulcan/internal/meta/txn"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/statestore"
@@ -29,8 +30,12 @@ type metadata struct {
 	shardCount int
 	// observeResult, if not nil, sees the result of each log entry of a shard
 	// once, when the first replica applies it.
-	observeResult   func(*namespace.Result)
+	observeResult func(*namespace.Result)
+	// observeCommand is like observeResult, for the entry itself.
+	observeCommand  func(group ids.GroupID, index uint64, command []byte)
 	observedIndexes map[ids.GroupID]uint64
+	// leaseSettings has the duration 0, which grants no lease, unless a scenario changes it.
+	leaseSettings leaseSettings
 }
 
 func newMetadata(w *world.World, shardCount int, newControl func(*raftcluster.Replica) statestore.StateMachine) *metadata {
@@ -47,50 +52,84 @@ func newMetadata(w *world.World, shardCount int, newControl func(*raftcluster.Re
 	return m
 }
 
-// shardReplica connects the production state machine and transaction driver to
-// the simulated log, as package shard does to the real one. It grants no leases.
+// shardReplica connects the production state machine, transaction driver and leases to
+// the simulated log, as package shard does to the real one.
 type shardReplica struct {
 	*namespace.Machine
 	metadata *metadata
 	replica  *raftcluster.Replica
 	// leader is that of the latest term in which this replica served.
-	leader *shardLeader
+	leader     *shardLeader
+	suspension lease.SuspensionTimer
 }
 
-// shardLeader implements txn.Log and txn.Runtime for one term.
+// shardLeader implements txn.Log, txn.Runtime and lease.Runtime for one term.
 type shardLeader struct {
 	*shardReplica
 	ctx    context.Context
 	term   uint64
 	driver *txn.Driver
+	leases *lease.Leader
+}
+
+func (s *shardReplica) Load(reader pebble.Reader) error {
+	err := s.Machine.Load(reader)
+	s.suspension.ObserveRecord(s.GetShardRecord(), s.ReadMonotonicClock())
+	return err
 }
 
 func (s *shardReplica) Apply(batch *pebble.Batch, index uint64, command []byte) (any, error) {
 	result, err := s.Machine.Apply(batch, index, command)
-	if m := s.metadata; err == nil && m.observeResult != nil && index > m.observedIndexes[s.replica.Group] {
-		m.observedIndexes[s.replica.Group] = index
-		m.observeResult(result.(*namespace.Result))
+	if err != nil {
+		return nil, err
 	}
-	return result, err
+	applied := result.(*namespace.Result)
+	if applied.HasSetLongLeases {
+		s.suspension.ObserveRecord(s.GetShardRecord(), s.ReadMonotonicClock())
+	}
+	if s.leader != nil {
+		s.leader.leases.ObserveResult(applied)
+	}
+	if m := s.metadata; index > m.observedIndexes[s.replica.Group] {
+		m.observedIndexes[s.replica.Group] = index
+		if m.observeResult != nil {
+			m.observeResult(applied)
+		}
+		if m.observeCommand != nil {
+			m.observeCommand(s.replica.Group, index, command)
+		}
+	}
+	return result, nil
 }
 
 func (s *shardReplica) Lead(ctx context.Context, term uint64) {
 	l := &shardLeader{shardReplica: s, ctx: ctx, term: term}
 	group := s.replica.Group
 	l.driver = txn.NewDriver(txn.Options{Group: group, Machine: s.Machine, Database: s.replica.GetDB(), Log: l, Peers: s.metadata, Runtime: l})
+	l.leases = l.newLeaseLeader()
 	if s.GetShardRecord() == nil {
 		bitmap := shardpb.MakeSlotBitmap(func(slot ids.Slot) bool { return s.metadata.GetSlotGroup(slot) == group })
 		if _, err := l.Propose(ctx, shardpb.MakeInitialize(bitmap, version.NewestFormat)); err != nil {
 			return
 		}
 	}
+	if l.logLeaseDuration() != nil {
+		return
+	}
 	s.leader = l
+	if s.metadata.leaseSettings.duration > 0 {
+		l.RunInBackground(l.maintainLeases)
+	}
 	for l.Sleep(ctx, 500*time.Millisecond) == nil {
 		_ = l.driver.Recover(ctx) // The next pass repeats what failed.
 	}
 }
 
 func (l *shardLeader) Propose(ctx context.Context, command *shardpb.Command) (*namespace.Result, error) {
+	return l.leases.Propose(ctx, command)
+}
+
+func (l *shardLeader) appendCommand(ctx context.Context, command *shardpb.Command) (*namespace.Result, error) {
 	encoded, err := l.EncodeCommand(command, l.Now())
 	world.Check(err)
 	result, err := l.replica.ProposeInTerm(ctx, l.term, encoded)
@@ -175,11 +214,11 @@ func (m *metadata) GetSlotGroup(slot ids.Slot) ids.GroupID {
 	return ids.GroupID(1 + int(slot)%m.shardCount)
 }
 
-func (m *metadata) Prepare(_ context.Context, request *shardpb.PrepareRequest) (*shardpb.PrepareResponse, error) {
+func (m *metadata) Prepare(ctx context.Context, request *shardpb.PrepareRequest) (*shardpb.PrepareResponse, error) {
 	request = request.CloneVT()
 	return callPeer(m, ids.GroupID(request.Group), func(l *shardLeader) (*shardpb.PrepareResponse, error) {
 		m.world.Counters["prepare, "+request.Mode.String()]++
-		return l.driver.Prepare(l.ctx, request.CloneVT())
+		return l.driver.Prepare(lease.WithRequester(l.ctx, lease.GetRequester(ctx)), request.CloneVT())
 	})
 }
 

@@ -29,6 +29,7 @@ var Scenarios = []Scenario{
 	{"namespace", runNamespaceScenario},
 	{"split", runSplitScenario},
 	{"gc", runGCScenario},
+	{"leases", runLeaseScenario},
 }
 
 // Report describes a run.

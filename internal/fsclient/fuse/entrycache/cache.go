@@ -163,7 +163,7 @@ func (c *Cache) Grant(ticket Ticket, key leasepb.Key, leaseRemaining time.Durati
 	}
 	g := &grant{entry: ticket.entry, key: key, timeout: timeout, leaseExpiry: ticket.leaseTime + leaseRemaining}
 	ticket.entry.grant.Store(g)
-	c.mu.byParent[key.Directory] = append(c.mu.byParent[key.Directory], g)
+	c.mu.byParent[key.Inode] = append(c.mu.byParent[key.Inode], g)
 	c.mu.grantCount++
 	c.mu.unconfirmed[ticket.thread] = g
 	c.unconfirmedCount.Add(1)
@@ -196,15 +196,18 @@ func (c *Cache) confirmLocked(thread Thread, g *grant) {
 // cache. A key without a name stands for all entries of its directory, and the
 // zero key for all leases.
 func (c *Cache) Release(key leasepb.Key) {
+	if key.Kind == leasepb.KindState {
+		return
+	}
 	var grants []*grant
 	c.mu.Lock()
 	c.releaseCount.Add(1)
-	if key.Directory == 0 {
+	if key.Inode == 0 {
 		for _, siblings := range c.mu.byParent {
 			grants = append(grants, siblings...)
 		}
 	}
-	for _, g := range c.mu.byParent[key.Directory] {
+	for _, g := range c.mu.byParent[key.Inode] {
 		if key.Name == "" || key.Name == g.key.Name {
 			grants = append(grants, g)
 		}
@@ -290,7 +293,7 @@ func (c *Cache) removeLocked(g *grant) {
 		return
 	}
 	c.mu.grantCount--
-	parent := g.key.Directory
+	parent := g.key.Inode
 	if c.mu.byParent[parent] = slices.DeleteFunc(c.mu.byParent[parent], func(other *grant) bool { return other == g }); len(c.mu.byParent[parent]) == 0 {
 		delete(c.mu.byParent, parent)
 	}

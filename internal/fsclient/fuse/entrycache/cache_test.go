@@ -17,7 +17,7 @@ const (
 	testRounding        = 8 * time.Millisecond
 )
 
-var testKey = leasepb.Key{Directory: 1, Name: "software"}
+var testKey = leasepb.MakeEntryKey(1, "software")
 
 // fixture runs on the fake time of synctest.
 type fixture struct {
@@ -77,12 +77,12 @@ func TestTimeoutIsAFractionOfConstantUse(t *testing.T) {
 }
 
 func TestReleaseWaitsForTheKernelsTimeout(t *testing.T) {
-	for _, key := range []leasepb.Key{testKey, {Directory: testKey.Directory}, {}} {
+	for _, key := range []leasepb.Key{testKey, {Inode: testKey.Inode}, {}} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			const replyDelay = 30 * time.Millisecond
 			f.grantMaxTimeout(t)
 			time.AfterFunc(replyDelay, func() { f.Confirm(testThread) })
-			require.Zero(t, f.measureRelease(leasepb.Key{Directory: testKey.Directory, Name: "sibling"}))
+			require.Zero(t, f.measureRelease(leasepb.MakeEntryKey(testKey.Inode, "sibling")))
 			require.InDelta(t, float64(replyDelay+maxTimeout+testRounding), f.measureRelease(key), float64(pollInterval))
 			time.Sleep(testLease)
 			require.False(t, f.isOverdue())

@@ -1,53 +1,17 @@
-// Package leasepb defines the RPC methods that renew and recall directory leases.
+// Package leasepb defines the keys of leases (N5), and the RPC methods that extend and recall them.
 package leasepb
 
 import (
-	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
-// The methods that a shard's leader serves.
+const holderRoles = pki.RoleClient | pki.RoleAdmin
+
 var (
-	Renew   = rpc.NewMethod[RenewRequest, RenewResponse](300, "lease.Renew", pki.RoleClient|pki.RoleAdmin)
-	Release = rpc.NewMethod[ReleaseRequest, ReleaseResponse](301, "lease.Release", pki.RoleClient|pki.RoleAdmin)
+	// Extend goes to a shard's leader.
+	Extend = rpc.NewMethod[ExtendRequest, namespacepb.LeaseUpdate](302, "lease.Extend", holderRoles)
+	// PollRecalls goes to a metadata node.
+	PollRecalls = rpc.NewMethod[PollRecallsRequest, PollRecallsResponse](303, "lease.PollRecalls", holderRoles)
 )
-
-// Key names what one lease covers: the entry Name in Directory or, if Name is
-// empty, the mode and owner of Directory itself.
-type Key struct {
-	Directory ids.Inode
-	Name      string
-}
-
-// Value is what a lease covers. It is immutable.
-type Value struct {
-	// Subdirectory is the target of an entry's key.
-	Subdirectory ids.Inode
-	// State is the value of a directory's own key.
-	State *namespacepb.InodeState
-}
-
-// GetKey returns the recalled key.
-func (r *Recall) GetKey() Key {
-	return Key{Directory: ids.Inode(r.Directory), Name: string(r.Name)}
-}
-
-// NewGrant returns the grant of a shared key.
-func NewGrant(sequence uint64, key Key, value Value) *Grant {
-	return &Grant{
-		Sequence: sequence, Directory: uint64(key.Directory), Name: []byte(key.Name),
-		Subdirectory: uint64(value.Subdirectory), State: value.State,
-	}
-}
-
-// GetKey returns the granted key.
-func (g *Grant) GetKey() Key {
-	return Key{Directory: ids.Inode(g.Directory), Name: string(g.Name)}
-}
-
-// GetValue returns the value of the granted key.
-func (g *Grant) GetValue() Value {
-	return Value{Subdirectory: ids.Inode(g.Subdirectory), State: g.State}
-}

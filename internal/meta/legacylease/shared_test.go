@@ -1,4 +1,4 @@
-package lease
+package legacylease
 
 import (
 	"context"
@@ -14,7 +14,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
 )
 
-const sharedDuration = sharedDurationFactor * DefaultDuration
+const sharedDuration = sharedDurationFactor * time.Second
 
 // sharingFixture adds a running ShareKeys and one shared holder.
 type sharingFixture struct {
@@ -68,7 +68,7 @@ func (f *sharingFixture) renewShared() *leasepb.RenewResponse {
 }
 
 // readKey reads key as clientCount clients, and returns whether it was shared for the last.
-func (f *sharingFixture) readKey(key Key, value leasepb.Value, clientCount int) (isShared bool) {
+func (f *sharingFixture) readKey(key Key, value leasepb.LegacyValue, clientCount int) (isShared bool) {
 	for index := range clientCount {
 		isShared = f.table.Grant(f.table.BeginRead(f.term, ids.SessionID(index+1), 0), key, value).IsShared
 	}
@@ -167,18 +167,18 @@ func TestN5KeyIsNotGrantedAgainBeforeItsRecallIsAcknowledged(t *testing.T) {
 func TestN5NewLeaderOutwaitsSharedLeasesOfLoggedKeysOnly(t *testing.T) {
 	runWithSharing(t, func(f *sharingFixture) {
 		f.shareTestKey()
-		f.electLeader(DefaultDuration)
+		f.electLeader(time.Second)
 		// The second leader logs another key, and must keep the first one's.
 		require.True(f, f.readKey(AttributesKey(42), testValue, 2*minSharingClients))
 		time.Sleep(2 * minRoundInterval)
 		require.Len(f, f.loggedRecord.Load().SharedKeyHashes, 2)
-		f.electLeader(DefaultDuration)
+		f.electLeader(time.Second)
 
 		start := time.Now()
 		release, err := f.table.Revoke(f.Context(), f.term, otherSession, AttributesKey(43))
 		require.NoError(f, err)
 		release()
-		require.Equal(f, DefaultDuration, time.Since(start))
+		require.Equal(f, time.Second, time.Since(start))
 		f.measureRevocation(otherSession)
 		require.Equal(f, sharedDuration-2*minRoundInterval, time.Since(start))
 	})
@@ -188,7 +188,7 @@ func TestN5SuccessiveLeadersShareOneWait(t *testing.T) {
 	runWithSharing(t, func(f *sharingFixture) {
 		f.shareTestKey()
 		for range 3 {
-			f.electLeader(DefaultDuration)
+			f.electLeader(time.Second)
 			time.Sleep(sharedDuration / 4)
 		}
 		require.Equal(f, sharedDuration/4, f.measureRevocation(otherSession))
@@ -196,7 +196,7 @@ func TestN5SuccessiveLeadersShareOneWait(t *testing.T) {
 }
 
 func TestN5KeyThatIsGrantedAgainRestartsTheWaitUnlessItsRecallIsAcknowledged(t *testing.T) {
-	const termLength = 2 * DefaultDuration
+	const termLength = 2 * time.Second
 	for name, test := range map[string]struct {
 		isRecalled, isAcknowledged bool
 		expected                   time.Duration
@@ -207,7 +207,7 @@ func TestN5KeyThatIsGrantedAgainRestartsTheWaitUnlessItsRecallIsAcknowledged(t *
 	} {
 		runWithSharing(t, func(f *sharingFixture) {
 			f.shareTestKey()
-			f.electLeader(DefaultDuration)
+			f.electLeader(time.Second)
 			time.Sleep(termLength / 2)
 			f.request.GrantSequence = 0
 			f.renewShared()
@@ -221,14 +221,14 @@ func TestN5KeyThatIsGrantedAgainRestartsTheWaitUnlessItsRecallIsAcknowledged(t *
 				f.table.acknowledgeRecalls(f.request.Holder, f.request.AcknowledgedSequence)
 			}
 			time.Sleep(termLength / 2)
-			f.electLeader(DefaultDuration)
+			f.electLeader(time.Second)
 			require.Equal(f, test.expected, f.measureRevocation(otherSession), name)
 		})
 	}
 }
 
 func TestN5LongerDurationStaysLoggedUntilItsLeasesRunOut(t *testing.T) {
-	for _, duration := range []time.Duration{0, DefaultDuration / 100} {
+	for _, duration := range []time.Duration{0, time.Second / 100} {
 		runWithSharing(t, func(f *sharingFixture) {
 			f.shareTestKey()
 			f.electLeader(duration)

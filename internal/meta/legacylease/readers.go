@@ -1,4 +1,4 @@
-package lease
+package legacylease
 
 import (
 	"hash/maphash"

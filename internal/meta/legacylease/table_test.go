@@ -1,4 +1,4 @@
-package lease
+package legacylease
 
 import (
 	"context"
@@ -22,7 +22,7 @@ const (
 
 var (
 	testKey   = EntryKey(ids.RootInode, []byte("work"))
-	testValue = leasepb.Value{Subdirectory: 42}
+	testValue = leasepb.LegacyValue{Subdirectory: 42}
 )
 
 // fixture is a table in term 1, past its wait for the predecessor, with one holder.
@@ -36,9 +36,9 @@ type fixture struct {
 // runWithFixture runs test on fake time, so that durations compare exactly.
 func runWithFixture(t *testing.T, test func(f *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{T: t, table: NewTable(DefaultDuration), term: 1}
+		f := &fixture{T: t, table: NewTable(time.Second), term: 1}
 		f.table.ObserveTerm(f.term, Record{})
-		time.Sleep(DefaultDuration)
+		time.Sleep(time.Second)
 		f.holder = f.renew(0).Holder
 		test(f)
 	})
@@ -89,7 +89,7 @@ func TestRevokeReturnsAtAcknowledgement(t *testing.T) {
 func TestN5RevokeOutwaitsSilentHolder(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		require.True(f, f.grant(testKey))
-		require.Equal(f, DefaultDuration, f.measureRevocation(otherSession))
+		require.Equal(f, time.Second, f.measureRevocation(otherSession))
 		require.Zero(f, f.measureRevocation(otherSession))
 	})
 }
@@ -100,10 +100,10 @@ func TestRenewalWithoutAcknowledgementRepeatsRecallAndKeepsDeadline(t *testing.T
 		waited := make(chan time.Duration)
 		go func() { waited <- f.measureRevocation(otherSession) }()
 		for range 3 {
-			time.Sleep(DefaultDuration / 4)
+			time.Sleep(time.Second / 4)
 			require.Len(f, f.renew(0).Recalls, 1)
 		}
-		require.Equal(f, DefaultDuration, <-waited)
+		require.Equal(f, time.Second, <-waited)
 	})
 }
 
@@ -112,7 +112,7 @@ func TestRequesterLeaseIsAwaitedOnlyByOtherSessions(t *testing.T) {
 		require.True(f, f.grant(testKey))
 		require.Zero(f, f.measureRevocation(holderSession))
 		require.False(f, f.grant(testKey), "the recall is unacknowledged")
-		require.Equal(f, DefaultDuration, f.measureRevocation(otherSession))
+		require.Equal(f, time.Second, f.measureRevocation(otherSession))
 	})
 }
 
@@ -131,7 +131,7 @@ func TestN5ReadThatOverlapsRevocationIsNotLeased(t *testing.T) {
 func TestN5NewLeaderOutwaitsPredecessor(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		f.term++
-		require.Equal(f, DefaultDuration, f.measureRevocation(otherSession))
+		require.Equal(f, time.Second, f.measureRevocation(otherSession))
 
 		staleHolder := f.holder
 		f.holder = f.renew(0).Holder

@@ -1,4 +1,4 @@
-package lease
+package legacylease
 
 import (
 	"cmp"
@@ -30,7 +30,7 @@ const (
 // logged, then granted to every shared holder, until a revocation or an eviction
 // withdraws it.
 type sharedKeys struct {
-	nominated map[Key]leasepb.Value
+	nominated map[Key]leasepb.LegacyValue
 	// A shared holder has a lease on each grant up to its grantSequence.
 	grants       map[Key]*leasepb.Grant
 	lastSequence uint64
@@ -41,7 +41,7 @@ type sharedKeys struct {
 
 func newSharedKeys() sharedKeys {
 	return sharedKeys{
-		nominated: make(map[Key]leasepb.Value), grants: make(map[Key]*leasepb.Grant),
+		nominated: make(map[Key]leasepb.LegacyValue), grants: make(map[Key]*leasepb.Grant),
 		inherited: make(map[uint64]time.Time),
 	}
 }
@@ -56,7 +56,7 @@ func hashKey(key Key) uint64 {
 
 // nominateLocked counts a reader of key, and nominates the key if enough clients
 // read it. It reports whether the key is granted or nominated.
-func (t *Table) nominateLocked(session ids.SessionID, key Key, value leasepb.Value) bool {
+func (t *Table) nominateLocked(session ids.SessionID, key Key, value leasepb.LegacyValue) bool {
 	shared := &t.mu.shared
 	if _, isNominated := shared.nominated[key]; isNominated || shared.grants[key] != nil {
 		return true

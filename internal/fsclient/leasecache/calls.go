@@ -1,0 +1,220 @@
+package leasecache
+
+import (
+	"slices"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+const maxMissCounts = 4096
+
+// Ticket records the start of a call whose response may extend and grant leases.
+type Ticket struct {
+	// Request belongs in the call's request.
+	Request *namespacepb.LeaseRequest
+
+	shard         *shardLeases
+	sentAt        time.Duration
+	mutationCount uint64
+}
+
+// BeginCall returns the ticket for FinishCall. Call it before sending the request.
+func (c *Cache) BeginCall(group ids.GroupID) Ticket {
+	now := c.options.ReadClock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	shard := c.getShardLocked(group)
+	return Ticket{
+		Request: &namespacepb.LeaseRequest{
+			Holder: c.options.HolderID, Acknowledged: shard.acknowledged, MutationCount: c.mutationCount,
+		},
+		shard: shard, sentAt: now, mutationCount: c.mutationCount,
+	}
+}
+
+// BeginLookup is BeginCall for a lookup that the cache could not answer. The more
+// lookups in a directory have needed a call, the larger the contents that it asks for.
+func (c *Cache) BeginLookup(directory ids.Inode, name string) Ticket {
+	ticket := c.BeginCall(c.options.GetShard(directory.Slot()))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	// A name that is looked up again is being polled.
+	ticket.Request.IncludesAbsentName = c.countMissLocked(leasepb.MakeEntryKey(directory, name)) > 1
+	if leases := ticket.shard.inodes[directory]; leases == nil || !leases.hasContents {
+		missCount := c.countMissLocked(leasepb.MakeContentsKey(directory))
+		ticket.Request.MaxContentsEntries = namespacepb.SmallContentsEntries * missCount * missCount
+	}
+	return ticket
+}
+
+// BeginListing is BeginCall for the first page of a listing that the cache could not answer.
+// A directory that is listed once, as by find, gets its contents leased only if it is small.
+func (c *Cache) BeginListing(directory ids.Inode) Ticket {
+	ticket := c.BeginCall(c.options.GetShard(directory.Slot()))
+	ticket.Request.IncludesDirectoryState, ticket.Request.MaxContentsEntries = true, namespacepb.SmallContentsEntries
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	key := leasepb.MakeContentsKey(directory)
+	if leases := ticket.shard.inodes[directory]; c.countMissLocked(key) > 1 || leases != nil && leases.hasContents {
+		ticket.Request.MaxContentsEntries = namespacepb.MaxContentsEntries
+	}
+	// A lookup after a listing is usually the first of many, as in ls -l.
+	c.missCounts[key] = namespacepb.MaxContentsEntries
+	return ticket
+}
+
+func (c *Cache) countMissLocked(key leasepb.Key) uint32 {
+	if len(c.missCounts) >= maxMissCounts {
+		clear(c.missCounts)
+	}
+	c.missCounts[key] = min(c.missCounts[key]+1, namespacepb.MaxContentsEntries)
+	return c.missCounts[key]
+}
+
+// FinishCall applies the update in the response to a ticket's call. update may be nil.
+func (c *Cache) FinishCall(ticket Ticket, update *namespacepb.LeaseUpdate) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.applyUpdateLocked(ticket, update)
+}
+
+// ApplyRecalls applies an update from PollRecalls.
+func (c *Cache) ApplyRecalls(group ids.GroupID, update *namespacepb.LeaseUpdate) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.applyRecallsLocked(c.getShardLocked(group), update)
+}
+
+// applyRecallsLocked reports whether update belongs to the shard's current registration.
+func (c *Cache) applyRecallsLocked(shard *shardLeases, update *namespacepb.LeaseUpdate) bool {
+	if c.isClosed || !shard.adoptRegistration(update.GetCursor()) {
+		return false
+	}
+	if keys := shard.applyRecalls(update); c.releaseHook.Load() != nil {
+		shard.unreleased = append(shard.unreleased, keys...)
+	} else {
+		shard.acknowledged = shard.cursor
+	}
+	return true
+}
+
+func (c *Cache) applyUpdateLocked(ticket Ticket, update *namespacepb.LeaseUpdate) {
+	shard := ticket.shard
+	if !c.applyRecallsLocked(shard, update) {
+		return
+	}
+	addedCount := len(update.Grants)
+	for _, grant := range update.Grants {
+		shard.applyGrant(ticket, update.Cursor.Sequence, grant)
+		if leasepb.Kind(grant.Key.GetKind()) == leasepb.KindContents {
+			delete(c.missCounts, leasepb.DecodeKey(grant.Key))
+			addedCount += len(grant.Names)
+		}
+	}
+	c.trimLocked(addedCount)
+	shard.short.extend(ticket.sentAt, time.Duration(update.DurationNs))
+	shard.long.extend(ticket.sentAt, time.Duration(max(update.DurationNs, update.LongDurationNs)))
+	shard.isExtensionRequested.Store(false)
+	c.options.ObserveExtension(shard.group, shard.long.expiry, len(shard.unreleased) > 0)
+}
+
+// Mutation is a mutation of this client whose outcome is not known yet.
+type Mutation struct {
+	Ticket
+	request *namespacepb.MutateRequest
+	// keys has the suspended keys. A directory's contents stay in use, except for the suspended names.
+	keys []leasepb.Key
+}
+
+// BeginMutation suspends the leases that request may outdate, so that the leaders need
+// not recall them. Call EndMutation when the call has returned.
+func (c *Cache) BeginMutation(request *namespacepb.MutateRequest) *Mutation {
+	m := &Mutation{request: request}
+	c.mu.Lock()
+	keys := c.listSuspendedKeysLocked(request)
+	for _, key := range keys {
+		if key.Kind != leasepb.KindContents && !slices.Contains(m.keys, key) {
+			m.keys = append(m.keys, key)
+			c.getShardLocked(c.options.GetShard(key.Inode.Slot())).suspendKey(m, key)
+		}
+	}
+	c.mu.Unlock()
+	c.runReleaseHook(m.keys...)
+	m.Ticket = c.BeginCall(c.options.GetShard(request.GetRoutingInode().Slot()))
+	for _, key := range keys {
+		m.Request.SuspendedKeys = append(m.Request.SuspendedKeys, key.Encode())
+	}
+	if request.GetCreate() != nil {
+		m.Request.MaxContentsEntries = namespacepb.SmallContentsEntries
+	}
+	return m
+}
+
+// listSuspendedKeysLocked includes the inodes to which the request's names refer, as far as
+// they are known. The leaders recall any others.
+func (c *Cache) listSuspendedKeysLocked(request *namespacepb.MutateRequest) []leasepb.Key {
+	keys := leasepb.ListMutationKeys(request)
+	for _, key := range keys {
+		if _, leases := c.findInodeLocked(key.Inode); key.Kind == leasepb.KindEntry {
+			keys = append(keys, leasepb.ListTargetKeys(leases.getName(key.Name).entry)...)
+		}
+	}
+	return append(keys, leasepb.ListTargetKeys(request.GetRename().GetSourceHint())...)
+}
+
+func (s *shardLeases) suspendKey(m *Mutation, key leasepb.Key) {
+	s.suspendedCounts[key]++
+	leases := s.inodes[key.Inode]
+	if leased := leases.getName(key.Name); key.Kind == leasepb.KindEntry && leased.isKnown {
+		leases.setName(key.Name, leasedName{hasEntryLease: leased.hasEntryLease, writer: m})
+	} else {
+		s.dropKey(key)
+	}
+}
+
+// EndMutation writes the result of m through to the cache. response is nil if m failed or
+// has an unknown outcome. Its keys then have no value until they are granted again.
+func (c *Cache) EndMutation(m *Mutation, response *namespacepb.MutateResponse) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, key := range m.keys {
+		shard, leases := c.findInodeLocked(key.Inode)
+		if shard.suspendedCounts[key]--; shard.suspendedCounts[key] == 0 {
+			delete(shard.suspendedCounts, key)
+		}
+		if leased := leases.getName(key.Name); leased.writer == m && response != nil {
+			target := getNewTarget(m.request, response, key)
+			leases.setName(key.Name, leasedName{entry: target, isKnown: true, hasEntryLease: leased.hasEntryLease})
+		} else if leased.writer == m {
+			shard.dropKey(key)
+		}
+	}
+	// The response's grants follow m, so they are applied before m counts as overlapping.
+	c.applyUpdateLocked(m.Ticket, response.GetLease())
+	c.mutationCount++
+	for _, key := range m.keys {
+		shard, _ := c.findInodeLocked(key.Inode)
+		shard.mutated.recordEvent(key, c.mutationCount)
+	}
+	c.trimLocked(1)
+}
+
+// getNewTarget returns what the entry key refers to after a successful request, or nil.
+func getNewTarget(
+	request *namespacepb.MutateRequest, response *namespacepb.MutateResponse, key leasepb.Key,
+) *namespacepb.Entry {
+	rename := request.GetRename()
+	switch {
+	case request.GetRemove() != nil:
+		return nil
+	case response.Existed || key != leasepb.MakeEntryKey(ids.Inode(rename.GetSourceDirectory()), string(rename.GetSourceName())):
+		return response.Entry
+	case rename.Exchange:
+		return response.Replaced
+	default:
+		return nil
+	}
+}

@@ -1,0 +1,186 @@
+package leasecache
+
+import (
+	"cmp"
+	"maps"
+	"sync/atomic"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+const (
+	// clockRateMarginDivisor shortens each lease by 1/32, which covers a leader
+	// whose clock runs 3% faster than the client's.
+	clockRateMarginDivisor = 32
+	// maxRememberedKeys bounds a recentKeys.
+	maxRememberedKeys = 1024
+)
+
+// shardLeases holds the leases from one shard. Cache.mu guards the fields that are not atomic.
+type shardLeases struct {
+	group  ids.GroupID
+	inodes map[ids.Inode]*inodeLeases
+	// long never ends before short.
+	short, long          leaseTerm
+	isExtensionRequested atomic.Bool
+
+	// cursor covers the recalls that were applied, and acknowledged those whose release
+	// hooks have run too. unreleased has the keys in between. Cursors are immutable.
+	cursor, acknowledged *namespacepb.RecallCursor
+	unreleased           []leasepb.Key
+	// recalled has the sequences of recalls.
+	recalled recentKeys
+
+	// suspendedCounts has the number of this client's mutations in flight, by key. mutated
+	// has Cache.mutationCount at their ends.
+	suspendedCounts map[leasepb.Key]int
+	mutated         recentKeys
+}
+
+// leaseTerm has readings of Options.ReadClock.
+type leaseTerm struct {
+	expiry time.Duration
+	// A lease that is used after extensionTime is extended in the background.
+	extensionTime time.Duration
+}
+
+func (t *leaseTerm) extend(sentAt, duration time.Duration) {
+	if expiry := sentAt + duration - duration/clockRateMarginDivisor; duration > 0 && expiry > t.expiry {
+		*t = leaseTerm{expiry: expiry, extensionTime: expiry - duration/5}
+	}
+}
+
+// recentKeys remembers the number of the latest event of each key. Numbers increase.
+type recentKeys struct {
+	numbers map[leasepb.Key]uint64
+	// forgottenNumber is at least the number of any event that is not in numbers.
+	forgottenNumber uint64
+}
+
+func (r *recentKeys) recordEvent(key leasepb.Key, number uint64) {
+	if len(r.numbers) >= maxRememberedKeys {
+		*r = recentKeys{forgottenNumber: number}
+	}
+	if r.numbers == nil {
+		r.numbers = make(map[leasepb.Key]uint64)
+	}
+	r.numbers[key] = number
+}
+
+func (r *recentKeys) mayHaveEventAfter(key leasepb.Key, number uint64) bool {
+	return max(r.numbers[key], r.forgottenNumber) > number
+}
+
+func newShardLeases(group ids.GroupID) *shardLeases {
+	return &shardLeases{group: group, inodes: make(map[ids.Inode]*inodeLeases), suspendedCounts: make(map[leasepb.Key]int)}
+}
+
+// adoptRegistration drops all leases if cursor belongs to a later registration. It returns
+// false if cursor belongs to an earlier one.
+func (s *shardLeases) adoptRegistration(cursor *namespacepb.RecallCursor) bool {
+	order := cmp.Or(
+		cmp.Compare(cursor.GetTerm(), s.cursor.GetTerm()), cmp.Compare(cursor.GetRegistration(), s.cursor.GetRegistration()))
+	if order > 0 {
+		clear(s.inodes)
+		s.cursor = &namespacepb.RecallCursor{Term: cursor.Term, Registration: cursor.Registration}
+		s.short, s.long, s.recalled = leaseTerm{}, leaseTerm{}, recentKeys{}
+	}
+	return order >= 0 && cursor != nil
+}
+
+// applyRecalls returns the keys of the recalls that no earlier update has carried.
+func (s *shardLeases) applyRecalls(update *namespacepb.LeaseUpdate) (keys []leasepb.Key) {
+	for index, recall := range update.Recalls {
+		if sequence := update.Cursor.Sequence - uint64(len(update.Recalls)-1-index); sequence > s.cursor.Sequence {
+			key := leasepb.DecodeKey(recall)
+			s.dropKey(key)
+			s.recalled.recordEvent(key, sequence)
+			keys = append(keys, key)
+		}
+	}
+	if update.Cursor.Sequence > s.cursor.Sequence {
+		s.cursor = update.Cursor
+	}
+	return keys
+}
+
+func (s *shardLeases) dropKey(key leasepb.Key) {
+	leases := s.inodes[key.Inode]
+	if leases == nil {
+		return
+	}
+	switch key.Kind {
+	case leasepb.KindState:
+		if leases.state = (leasedState{}); leases.directory.value == nil {
+			delete(s.inodes, key.Inode)
+		}
+	case leasepb.KindEntry:
+		leases.setName(key.Name, leasedName{})
+	case leasepb.KindContents:
+		leases.hasContents = false
+		maps.DeleteFunc(leases.names, func(_ string, leased leasedName) bool { return !leased.hasEntryLease })
+	default:
+		delete(s.inodes, key.Inode)
+	}
+}
+
+func (s *shardLeases) overlapsMutation(ticket Ticket, key leasepb.Key) bool {
+	return s.suspendedCounts[key] > 0 || s.mutated.mayHaveEventAfter(key, ticket.mutationCount)
+}
+
+// applyGrant stores a value that was granted after the recall with the given sequence.
+func (s *shardLeases) applyGrant(ticket Ticket, sequence uint64, grant *namespacepb.LeaseGrant) {
+	key := leasepb.DecodeKey(grant.Key)
+	for _, covering := range [...]leasepb.Key{key, leasepb.MakeDirectoryKey(key.Inode), leasepb.MakeStableKey(key.Inode)} {
+		if s.recalled.mayHaveEventAfter(covering, sequence) || s.overlapsMutation(ticket, covering) {
+			return
+		}
+	}
+	leases := cmp.Or(s.inodes[key.Inode], new(inodeLeases))
+	switch {
+	case key.Kind == leasepb.KindState:
+		leases.state = leasedState{value: grant.State, isLong: grant.IsLong}
+	case key.Kind == leasepb.KindDirectory:
+		if leases.directory = (leasedState{value: grant.State, isLong: grant.IsLong}); leases.names == nil {
+			leases.names = make(map[string]leasedName)
+		}
+	case leases.names == nil:
+		return
+	case key.Kind == leasepb.KindEntry:
+		leases.setName(key.Name, leasedName{entry: grant.Entry, isKnown: true, hasEntryLease: true, isLong: grant.IsLong})
+	case key.Kind == leasepb.KindContents:
+		s.storeContents(ticket, key.Inode, leases, grant)
+	}
+	s.inodes[key.Inode] = leases
+}
+
+// storeContents keeps the names that other leases cover, and leaves those unknown that this
+// client has changed during the call.
+func (s *shardLeases) storeContents(
+	ticket Ticket, directory ids.Inode, leases *inodeLeases, grant *namespacepb.LeaseGrant,
+) {
+	names := make(map[string]leasedName, len(grant.Names))
+	for _, name := range grant.Names {
+		names[string(name.Name)] = leasedName{entry: name.Entry, isKnown: name.Entry != nil, isLong: grant.IsLong}
+	}
+	forgetIfChanged := func(key leasepb.Key) {
+		if key.Inode == directory && key.Kind == leasepb.KindEntry && s.overlapsMutation(ticket, key) {
+			names[key.Name] = leasedName{}
+		}
+	}
+	for key := range s.suspendedCounts {
+		forgetIfChanged(key)
+	}
+	for key := range s.mutated.numbers {
+		forgetIfChanged(key)
+	}
+	for name, leased := range leases.names {
+		if leased.hasEntryLease || leased.writer != nil {
+			names[name] = leased
+		}
+	}
+	leases.names, leases.hasContents, leases.isContentsLong = names, true, grant.IsLong
+}

@@ -1,0 +1,81 @@
+package lease
+
+import (
+	"errors"
+	"syscall"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// The caller of each method in this file must have confirmed its leadership since it received
+// the request, by a ReadIndex or a log entry. A request without a LeaseRequest gets no update.
+// Package scope removes the grants that the client's certificate does not allow.
+
+// Lookup is namespace.Reader.Lookup with leases.
+func (l *Leader) Lookup(reader namespace.Reader, request *namespacepb.LookupRequest) (*namespacepb.LookupResponse, error) {
+	response, err := reader.Lookup(request)
+	if request.Lease != nil && errors.Is(err, syscall.ENOENT) {
+		response, err = new(namespacepb.LookupResponse), nil
+	}
+	if err == nil {
+		response.Lease = l.grantValues(request.Lease, func(o *offer) {
+			o.addName(request.Lease, ids.Inode(request.Directory), request.Name)
+		})
+	}
+	return response, err
+}
+
+// GetInode is namespace.Reader.GetInode with leases.
+func (l *Leader) GetInode(
+	reader namespace.Reader, request *namespacepb.GetInodeRequest,
+) (*namespacepb.GetInodeResponse, error) {
+	state, err := reader.GetInode(ids.Inode(request.Inode))
+	if err != nil {
+		return nil, err
+	}
+	return &namespacepb.GetInodeResponse{State: state, Lease: l.grantInode(request.Lease, state.Attributes)}, nil
+}
+
+// ReadDirectory is namespace.Reader.ReadDirectory with leases.
+func (l *Leader) ReadDirectory(
+	reader namespace.Reader, request *namespacepb.ReadDirectoryRequest,
+) (*namespacepb.ReadDirectoryResponse, error) {
+	response, err := reader.ReadDirectory(request)
+	if err == nil {
+		response.Lease = l.grantInode(request.Lease, response.Directory.Attributes)
+	}
+	return response, err
+}
+
+func (l *Leader) grantInode(request *namespacepb.LeaseRequest, attributes *namespacepb.Attributes) *namespacepb.LeaseUpdate {
+	return l.grantValues(request, func(o *offer) {
+		o.addTarget(attributes, request.MaxContentsEntries)
+		if attributes.IsDirectory() && request.IncludesDirectoryState {
+			o.addState(ids.Inode(attributes.Inode))
+		}
+	})
+}
+
+// GrantMutation returns the response of a successful mutation with a lease on the inode
+// that it has created, changed or renamed, if that is on this shard.
+func (l *Leader) GrantMutation(
+	request *namespacepb.LeaseRequest, mutation *namespacepb.MutateRequest, response *namespacepb.MutateResponse,
+) *namespacepb.MutateResponse {
+	attributes, rename := response.GetState().GetAttributes(), mutation.GetRename()
+	response.Lease = l.grantValues(request, func(o *offer) {
+		// The client stores these grants when the mutation has ended.
+		o.mutationCount++
+		// A rename into another directory usually publishes the inode to other clients.
+		if attributes.GetLinkCount() > 0 && rename.GetSourceDirectory() == rename.GetDestinationDirectory() {
+			o.addTarget(attributes, request.MaxContentsEntries)
+		}
+	})
+	return response
+}
+
+// ExtendLeases returns an update that grants no key, or nil if leases are disabled.
+func (l *Leader) ExtendLeases(request *namespacepb.LeaseRequest) *namespacepb.LeaseUpdate {
+	return l.grantValues(request, func(*offer) {})
+}

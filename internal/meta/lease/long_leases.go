@@ -1,0 +1,128 @@
+package lease
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
+)
+
+const (
+	// DefaultStablePeriod is how long an inode must be unchanged to get a long lease.
+	DefaultStablePeriod = time.Minute
+	// ManyHolders is the number of active holders from which a shard grants long leases.
+	// Below it, the extensions of short leases cost its leader under 400 calls a second.
+	ManyHolders = 256
+	// stableCtimeSteps is how often per stable period the leader logs a later stable ctime.
+	stableCtimeSteps = 6
+)
+
+// LongLeaseOptions configures long leases.
+type LongLeaseOptions struct {
+	// StablePeriod defaults to DefaultStablePeriod, and MinHolderCount to ManyHolders.
+	StablePeriod   time.Duration
+	MinHolderCount int
+}
+
+// SuspensionTimer records when a replica learned that no leader grants long leases. Those
+// that exist expire within their duration from then, however many leaders follow.
+type SuspensionTimer struct {
+	// suspendedAt is a reading of the monotonic clock, or 0 while a leader may be granting.
+	suspendedAt atomic.Int64
+}
+
+// ObserveRecord must get the shard's record after the replica has loaded its state, and
+// after each SetLongLeases command.
+func (s *SuspensionTimer) ObserveRecord(shard *shardpb.ShardRecord, now time.Duration) {
+	if shard.GetLongLeases().GetIsGranting() {
+		now = 0
+	}
+	s.suspendedAt.Store(int64(now))
+}
+
+// isStable reports whether an inode can have a long lease. A new partition has the ctime 0.
+func isStable(ctimeNs, stableCtimeNs int64) bool {
+	return 0 < ctimeNs && ctimeNs <= stableCtimeNs
+}
+
+// inheritedLongLeases describes the long leases of earlier terms.
+type inheritedLongLeases struct {
+	stableCtimeNs int64
+	expiry        time.Duration
+}
+
+func (l *Leader) findInheritedLongLeases() inheritedLongLeases {
+	logged := l.options.Machine.GetShardRecord().LongLeases
+	suspendedAt := time.Duration(l.options.Suspension.suspendedAt.Load())
+	return inheritedLongLeases{
+		stableCtimeNs: logged.GetStableCtimeNs(),
+		expiry:        cmp.Or(suspendedAt, l.runtime.ReadMonotonicClock()) + time.Duration(logged.GetDurationNs()),
+	}
+}
+
+// waitForInheritedLongLeases returns when no earlier term's long lease covers any of keys.
+// An inode with a later ctime was changed by a command that revoked or outlasted those leases.
+func (l *Leader) waitForInheritedLongLeases(ctx context.Context, keys []leasepb.Key) error {
+	mayBeLeased := func(key leasepb.Key) bool {
+		inode, err := l.newReader().ReadInode(key.Inode)
+		if err != nil {
+			return !errors.Is(err, syscall.ESTALE)
+		}
+		return isStable(inode.Attributes.CtimeNs, l.inherited.stableCtimeNs)
+	}
+	if l.runtime.ReadMonotonicClock() < l.inherited.expiry && slices.ContainsFunc(keys, mayBeLeased) {
+		return l.waitUntil(ctx, l.inherited.expiry)
+	}
+	return nil
+}
+
+// updateLongLeases keeps the logged record at or above the long leases that may exist.
+func (l *Leader) updateLongLeases(ctx context.Context) error {
+	logged := l.options.Machine.GetShardRecord().GetLongLeases()
+	period := cmp.Or(l.options.LongLeases.StablePeriod, DefaultStablePeriod)
+	minHolderCount := cmp.Or(l.options.LongLeases.MinHolderCount, ManyHolders)
+	if logged.GetIsGranting() {
+		minHolderCount = (minHolderCount + 1) / 2
+	}
+	now := l.runtime.ReadMonotonicClock()
+	// A term grants none while it waits for inherited ones, so that its failure does not restart that wait.
+	shouldGrant := l.CountActiveHolders() >= minHolderCount && now >= l.inherited.expiry
+	stableCtimeNs := l.runtime.Now() - int64(period)
+	switch {
+	case shouldGrant && (!logged.GetIsGranting() || stableCtimeNs > logged.StableCtimeNs+int64(period/stableCtimeSteps)):
+		return l.logLongLeases(ctx, &shardpb.LongLeases{
+			StableCtimeNs: max(stableCtimeNs, logged.GetStableCtimeNs()),
+			DurationNs:    max(int64(LongDurationFactor*l.duration), logged.GetDurationNs()),
+			IsGranting:    true,
+		})
+	case !shouldGrant && logged.GetIsGranting():
+		l.setStableCtime(0)
+		return l.logLongLeases(ctx, &shardpb.LongLeases{StableCtimeNs: logged.StableCtimeNs, DurationNs: logged.DurationNs})
+	case !shouldGrant && logged.GetDurationNs() > 0 && now >= l.findInheritedLongLeases().expiry:
+		return l.logLongLeases(ctx, new(shardpb.LongLeases))
+	}
+	return nil
+}
+
+func (l *Leader) logLongLeases(ctx context.Context, record *shardpb.LongLeases) error {
+	result, err := l.Propose(ctx, &shardpb.Command{Action: &shardpb.Command_SetLongLeases{SetLongLeases: record}})
+	if err != nil {
+		return err
+	}
+	if result.Err == nil && record.IsGranting {
+		l.setStableCtime(record.StableCtimeNs)
+	}
+	return result.Err
+}
+
+func (t *table) setStableCtime(ctimeNs int64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.stableCtimeNs = ctimeNs
+}

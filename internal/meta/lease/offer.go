@@ -1,0 +1,152 @@
+package lease
+
+import (
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// quietPeriod is how long a directory must be unchanged before a lookup leases an absent
+// name unasked. In a directory that is changing, another client may be about to create it.
+const quietPeriod = 5 * time.Second
+
+// offer collects the values that one response may lease. Leases are optional, so a value
+// whose read fails is left out.
+type offer struct {
+	table  *table
+	reader namespace.Reader
+	ticket readTicket
+	holder HolderID
+	// mutationCount is for heldLease.
+	mutationCount uint64
+	values        []offeredValue
+}
+
+type offeredValue struct {
+	key     leasepb.Key
+	ctimeNs int64
+	grant   *namespacepb.LeaseGrant
+}
+
+func (o *offer) addValue(key leasepb.Key, attributes *namespacepb.Attributes, grant *namespacepb.LeaseGrant) {
+	grant.Key = key.Encode()
+	o.values = append(o.values, offeredValue{key: key, ctimeNs: attributes.CtimeNs, grant: grant})
+}
+
+// addName offers a name, its directory and, if it is on this shard, its inode.
+func (o *offer) addName(request *namespacepb.LeaseRequest, directory ids.Inode, name []byte) {
+	attributes := o.addDirectory(directory, request.MaxContentsEntries)
+	if attributes == nil {
+		return
+	}
+	target, isLeasable := o.reader.ReadLeasableEntry(directory, name)
+	isQuiet := o.table.runtime.Now()-attributes.CtimeNs >= int64(quietPeriod)
+	// A split directory does not store its absent names.
+	if !isLeasable || target == nil && (attributes.IsSplit() || !isQuiet && !request.IncludesAbsentName) {
+		return
+	}
+	key := leasepb.MakeEntryKey(directory, string(name))
+	// The inode under a contended name is about to be replaced, so it is not offered either.
+	if o.table.canGrant(o.ticket, o.holder, key) {
+		if o.addValue(key, attributes, &namespacepb.LeaseGrant{Entry: target}); target != nil {
+			o.addTarget(target, min(request.MaxContentsEntries, namespacepb.SmallContentsEntries))
+		}
+	}
+}
+
+// typedInode is an entry or the attributes of an inode.
+type typedInode interface {
+	GetInode() uint64
+	IsDirectory() bool
+}
+
+func (o *offer) addTarget(target typedInode, maxContentsEntries uint32) {
+	if inode := ids.Inode(target.GetInode()); target.IsDirectory() {
+		o.addDirectory(inode, maxContentsEntries)
+	} else {
+		o.addState(inode)
+	}
+}
+
+func (o *offer) addState(inode ids.Inode) {
+	if state := o.reader.ReadLeasableState(inode); state != nil {
+		o.addValue(leasepb.MakeStateKey(inode), state.Attributes, &namespacepb.LeaseGrant{State: state})
+	}
+}
+
+// maxPrefetchedBytes bounds the states that accompany a directory's contents.
+const maxPrefetchedBytes = 128 << 10
+
+// addDirectory returns nil if the directory cannot be leased.
+func (o *offer) addDirectory(directory ids.Inode, maxContentsEntries uint32) *namespacepb.Attributes {
+	state := o.reader.ReadLeasableDirectory(directory)
+	if state == nil {
+		return nil
+	}
+	attributes, key := state.Attributes, leasepb.MakeContentsKey(directory)
+	o.addValue(leasepb.MakeDirectoryKey(directory), attributes, &namespacepb.LeaseGrant{State: state})
+	if maxContentsEntries == 0 || !o.table.canGrant(o.ticket, o.holder, key) {
+		return attributes
+	}
+	names, isComplete := o.reader.ReadLeasableNames(directory, min(maxContentsEntries, namespacepb.MaxContentsEntries))
+	if !isComplete {
+		return attributes
+	}
+	o.addValue(key, attributes, &namespacepb.LeaseGrant{Names: names})
+	prefetchedBytes := 0
+	for _, name := range names {
+		if count := len(o.values); name.Entry != nil && prefetchedBytes < maxPrefetchedBytes {
+			if o.addTarget(name.Entry, 0); len(o.values) > count {
+				prefetchedBytes += o.values[count].grant.SizeVT()
+			}
+		}
+	}
+	return attributes
+}
+
+func (l *Leader) grantValues(
+	request *namespacepb.LeaseRequest, readValues func(*offer),
+) *namespacepb.LeaseUpdate {
+	if request.GetHolder() == 0 || l.duration == 0 || !l.isFormatSupported() {
+		return nil
+	}
+	o := &offer{
+		table: &l.table, ticket: l.beginRead(), reader: l.newReader(),
+		holder: HolderID(request.Holder), mutationCount: request.MutationCount,
+	}
+	readValues(o)
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := l.runtime.ReadMonotonicClock()
+	l.evictLocked(now)
+	h := l.registerHolderLocked(o.holder)
+	if h == nil {
+		return nil
+	}
+	h.acknowledgeRecalls(l.options.Term, request.Acknowledged)
+	update := h.makeUpdate(l.options.Term)
+	if len(h.recalls) >= maxUnacknowledgedRecalls {
+		return update
+	}
+	h.expiry, update.DurationNs = now+l.duration, int64(l.duration)
+	if duration := LongDurationFactor * l.duration; l.stableCtimeNs != 0 {
+		h.longExpiry, update.LongDurationNs = now+duration, int64(duration)
+	}
+	refusedDirectories := make(map[ids.Inode]bool)
+	for _, value := range o.values {
+		if refusedDirectories[value.key.Inode] {
+			continue
+		}
+		isGranted, isLong := l.grantLocked(o.ticket, heldLease{h, o.mutationCount}, value.key, value.ctimeNs, now)
+		if value.grant.IsLong = isLong; isGranted {
+			update.Grants = append(update.Grants, value.grant)
+		} else if value.key.Kind == leasepb.KindDirectory {
+			refusedDirectories[value.key.Inode] = true
+		}
+	}
+	return update
+}

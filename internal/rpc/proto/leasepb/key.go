@@ -1,0 +1,117 @@
+package leasepb
+
+import (
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// Kind tells which part of an inode a lease covers. The values are part of the wire format.
+type Kind uint32
+
+const (
+	// KindDirectory covers the existence, mode, owner, ACLs, project and partitions of a directory.
+	// Every lease on its names comes with this one, and ends with it.
+	KindDirectory Kind = iota + 1
+	// KindState covers all attributes of an inode, and its newest version.
+	KindState
+	// KindEntry covers one name in a directory, present or absent.
+	KindEntry
+	// KindContents covers all names in a directory, present or absent.
+	KindContents
+	// KindStable stands for all long leases on an inode. Any change of the inode recalls it.
+	KindStable
+)
+
+// Key names what one lease covers.
+type Key struct {
+	Inode ids.Inode
+	Kind  Kind
+	// Name is empty unless Kind is KindEntry.
+	Name string
+}
+
+// MakeDirectoryKey returns a key of KindDirectory.
+func MakeDirectoryKey(directory ids.Inode) Key { return Key{Inode: directory, Kind: KindDirectory} }
+
+// MakeStateKey returns a key of KindState.
+func MakeStateKey(inode ids.Inode) Key { return Key{Inode: inode, Kind: KindState} }
+
+// MakeContentsKey returns a key of KindContents.
+func MakeContentsKey(directory ids.Inode) Key { return Key{Inode: directory, Kind: KindContents} }
+
+// MakeStableKey returns a key of KindStable.
+func MakeStableKey(inode ids.Inode) Key { return Key{Inode: inode, Kind: KindStable} }
+
+// MakeEntryKey returns a key of KindEntry.
+func MakeEntryKey(directory ids.Inode, name string) Key {
+	return Key{Inode: directory, Kind: KindEntry, Name: name}
+}
+
+// DecodeKey is the inverse of Key.Encode.
+func DecodeKey(key *namespacepb.LeaseKey) Key {
+	return Key{Inode: ids.Inode(key.GetInode()), Kind: Kind(key.GetKind()), Name: string(key.GetName())}
+}
+
+// Encode returns the key as a message.
+func (k Key) Encode() *namespacepb.LeaseKey {
+	return &namespacepb.LeaseKey{Inode: uint64(k.Inode), Kind: uint32(k.Kind), Name: []byte(k.Name)}
+}
+
+// ListEntryChangeKeys returns the keys of a directory that a change of name outdates.
+func ListEntryChangeKeys(directory uint64, name []byte) []Key {
+	inode := ids.Inode(directory)
+	return []Key{MakeEntryKey(inode, string(name)), MakeContentsKey(inode), MakeStateKey(inode)}
+}
+
+// ListMutationKeys returns the keys, on any shard, that request may outdate. It
+// omits those of the inodes to which the request's names refer.
+func ListMutationKeys(request *namespacepb.MutateRequest) []Key {
+	inode := request.GetRoutingInode()
+	switch operation := request.Operation.(type) {
+	case nil, *namespacepb.MutateRequest_UpdateHold, *namespacepb.MutateRequest_Cancel:
+		return nil
+	case *namespacepb.MutateRequest_Create:
+		return ListEntryChangeKeys(operation.Create.Directory, operation.Create.Name)
+	case *namespacepb.MutateRequest_Remove:
+		return ListEntryChangeKeys(operation.Remove.Directory, operation.Remove.Name)
+	case *namespacepb.MutateRequest_Link:
+		link := operation.Link
+		return append(ListEntryChangeKeys(link.Directory, link.Name), MakeStateKey(ids.Inode(link.Entry.GetInode())))
+	case *namespacepb.MutateRequest_Rename:
+		rename := operation.Rename
+		return append(ListEntryChangeKeys(rename.SourceDirectory, rename.SourceName),
+			ListEntryChangeKeys(rename.DestinationDirectory, rename.DestinationName)...)
+	case *namespacepb.MutateRequest_Commit:
+		if operation.Commit.Draft {
+			return nil
+		}
+		return []Key{MakeStateKey(inode)}
+	case *namespacepb.MutateRequest_SetLock:
+		// An exclusive lock sets Attributes.WasLockedExclusively.
+		if operation.SetLock.Lock.GetType() != namespacepb.LockType_LOCK_TYPE_EXCLUSIVE {
+			return nil
+		}
+		return []Key{MakeStateKey(inode)}
+	case *namespacepb.MutateRequest_SetXattr:
+		return []Key{MakeStateKey(inode)}
+	case *namespacepb.MutateRequest_SetAttributes:
+		changes := operation.SetAttributes.Changes
+		if changes == nil || !changes.AffectsPermissions() && changes.Project == nil {
+			return []Key{MakeStateKey(inode)}
+		}
+	}
+	return []Key{MakeStateKey(inode), MakeDirectoryKey(inode)}
+}
+
+// ListTargetKeys returns the keys of an inode that the removal or the rename of its entry may
+// outdate. target may be nil.
+func ListTargetKeys(target *namespacepb.Entry) []Key {
+	switch inode := ids.Inode(target.GetInode()); {
+	case target == nil:
+		return nil
+	case target.IsDirectory():
+		return []Key{MakeStateKey(inode), MakeDirectoryKey(inode)}
+	default:
+		return []Key{MakeStateKey(inode)}
+	}
+}

@@ -1,0 +1,194 @@
+package simulation
+
+import (
+	"syscall"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/leasecache"
+	"github.com/vulcan-fs/vulcan/internal/meta/lease"
+	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
+	"github.com/vulcan-fs/vulcan/internal/meta/txn"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/testing/simulation/raftcluster"
+	"github.com/vulcan-fs/vulcan/internal/testing/simulation/world"
+)
+
+// leaseClient connects the production lease cache to the simulated shards, as packages
+// metaclient and leasecache do to the real ones.
+type leaseClient struct {
+	*leaseScenario
+	id      uint64
+	process *world.Process
+	cache   *leasecache.Cache
+}
+
+func (s *leaseScenario) newClient(id uint64, process *world.Process) *leaseClient {
+	c := &leaseClient{leaseScenario: s, id: id, process: process}
+	c.cache = leasecache.NewCache(leasecache.Options{
+		HolderID: id, GetShard: s.GetSlotGroup,
+		ReadClock: func() time.Duration { return s.readMonotonicClock(process.Machine) },
+		RequestExtension: func(group ids.GroupID) {
+			// The checks of the cache use all leases, which would otherwise never expire.
+			if s.world.DrawChance(0.5) && !s.isEnding {
+				process.Go(func() { c.extendLeases(group) })
+			}
+		},
+		ObserveExtension: func(ids.GroupID, time.Duration, bool) {},
+	})
+	for index := range s.shardCount {
+		process.Go(func() { c.pollRecalls(ids.GroupID(index + 1)) })
+	}
+	return c
+}
+
+func (c *leaseClient) finishCall(ticket leasecache.Ticket, update *namespacepb.LeaseUpdate) {
+	for _, grant := range update.GetGrants() {
+		if c.world.Counters["grant"]++; grant.IsLong {
+			c.world.Counters["long grant"]++
+		}
+	}
+	if c.bug == bugExtensionWithoutRecalls && update != nil {
+		update.Recalls = nil
+	}
+	c.cache.FinishCall(ticket, update)
+	c.checkCache(c)
+}
+
+func (c *leaseClient) extendLeases(group ids.GroupID) {
+	ticket := c.cache.BeginCall(group)
+	update, _ := raftcluster.CallLeader(c.Cluster, group, serveOnShard(func(l *shardLeader) (*namespacepb.LeaseUpdate, error) {
+		if err := l.ReadIndex(l.ctx); err != nil {
+			return nil, err
+		}
+		return l.leases.ExtendLeases(ticket.Request), nil
+	}))
+	c.finishCall(ticket, update)
+}
+
+func (c *leaseClient) pollRecalls(group ids.GroupID) {
+	const maxWait = 300 * time.Millisecond
+	for w := c.world; !c.isEnding; {
+		acknowledged := c.cache.ReleaseRecalledKeys()[uint32(group)]
+		update, err := raftcluster.CallLeader(c.Cluster, group,
+			serveOnShard(func(l *shardLeader) (update *namespacepb.LeaseUpdate, _ error) {
+				w.WaitUntil(maxWait, func() bool {
+					update = l.leases.PollRecalls(lease.HolderID(c.id), acknowledged)
+					return update != nil
+				})
+				return update, nil
+			}))
+		if c.cache.ApplyRecalls(group, update); err != nil {
+			w.Sleep(w.DrawDuration(0, maxWait))
+		}
+	}
+}
+
+// readLeasing is readShard for a read that the leader's leases serve.
+func readLeasing[Request, Response any](
+	c *leaseClient, inode uint64, read func(*lease.Leader, namespace.Reader, *Request) (*Response, error), request *Request,
+) (*Response, error) {
+	group := c.GetSlotGroup(ids.Inode(inode).Slot())
+	return raftcluster.CallLeaderUntilDone(c.Cluster, group, serveOnShard(func(l *shardLeader) (*Response, error) {
+		return txn.Read(l.ctx, l.driver, func(reader namespace.Reader) (*Response, error) {
+			return read(l.leases, reader, request)
+		})
+	}))
+}
+
+func (c *leaseClient) Lookup(directory uint64, name string) (*namespacepb.Entry, error) {
+	leased := c.cache.Lookup(nil, ids.Inode(directory), name)
+	if leased.Remaining > 0 {
+		c.world.Counters["lookup from a lease"]++
+	} else {
+		ticket := c.cache.BeginLookup(ids.Inode(directory), name)
+		request := &namespacepb.LookupRequest{Directory: directory, Name: []byte(name), Lease: ticket.Request}
+		response, err := readLeasing(c, directory, (*lease.Leader).Lookup, request)
+		if err != nil {
+			return nil, err
+		}
+		c.finishCall(ticket, response.Lease)
+		leased.Entry = response.Entry
+	}
+	if leased.Entry == nil {
+		return nil, fserr.FromErrno(syscall.ENOENT)
+	}
+	return leased.Entry, nil
+}
+
+func (c *leaseClient) ReadDirectory(request *namespacepb.ReadDirectoryRequest) (*namespacepb.ReadDirectoryResponse, error) {
+	if listing := c.cache.ListDirectory(nil, ids.Inode(request.Directory)); listing != nil {
+		c.world.Counters["listing from a lease"]++
+		return listing, nil
+	}
+	ticket := c.cache.BeginListing(ids.Inode(request.Directory))
+	request = &namespacepb.ReadDirectoryRequest{Directory: request.Directory, Lease: ticket.Request}
+	response, err := readLeasing(c, request.Directory, (*lease.Leader).ReadDirectory, request)
+	c.finishCall(ticket, response.GetLease())
+	return response, err
+}
+
+// leaseState reads an inode only for its lease, whose value checkCache verifies.
+func (c *leaseClient) leaseState(inode ids.Inode) {
+	ticket := c.cache.BeginCall(c.GetSlotGroup(inode.Slot()))
+	ticket.Request.IncludesDirectoryState = true
+	request := &namespacepb.GetInodeRequest{Inode: uint64(inode), Lease: ticket.Request}
+	if response, err := readLeasing(c, request.Inode, (*lease.Leader).GetInode, request); err == nil {
+		c.finishCall(ticket, response.Lease)
+	}
+}
+
+// leaseThread is one of a client's concurrent callers. It implements namespacetest.Caller.
+type leaseThread struct {
+	*leaseClient
+	identities namespaceClient
+	channel    uint32
+}
+
+func (t *leaseThread) NewRequest(operation any) *namespacepb.MutateRequest {
+	request := t.identities.NewRequest(operation)
+	request.Id.Channel = t.channel
+	return request
+}
+
+func (t *leaseThread) Send(request *namespacepb.MutateRequest, directorySlot *uint32) (*namespacepb.MutateResponse, error) {
+	return t.sendWith(raftcluster.CallLeaderUntilDone, request, directorySlot)
+}
+
+type mutationHandler = func(*raftcluster.Replica) (*namespacepb.MutateResponse, error)
+
+func (t *leaseThread) sendWith(
+	call func(*raftcluster.Cluster, ids.GroupID, mutationHandler) (*namespacepb.MutateResponse, error),
+	request *namespacepb.MutateRequest, directorySlot *uint32,
+) (*namespacepb.MutateResponse, error) {
+	world.Check(namespace.ValidateMutation(request))
+	mutation := t.cache.BeginMutation(request)
+	response, err := call(t.Cluster, t.GetSlotGroup(request.GetRoutingInode().Slot()),
+		serveOnShard(func(l *shardLeader) (*namespacepb.MutateResponse, error) {
+			response, err := l.driver.Mutate(lease.WithRequester(l.ctx, mutation.Request), request.CloneVT(), directorySlot)
+			if err != nil {
+				return nil, err
+			}
+			return l.leases.GrantMutation(mutation.Request, request, response), nil
+		}))
+	t.cache.EndMutation(mutation, response)
+	t.checkCache(t.leaseClient)
+	return response, err
+}
+
+// changeInode makes one attempt to change an inode, so that its outcome may stay unknown.
+func (t *leaseThread) changeInode(inode ids.Inode) {
+	w, number := t.world, uint64(inode)
+	exclusive := &namespacepb.Lock{Type: namespacepb.LockType_LOCK_TYPE_EXCLUSIVE}
+	request := t.NewRequest(world.DrawElement[any](w,
+		&namespacepb.Commit{Inode: number, Size: w.Random.Uint64N(1 << 20)},
+		&namespacepb.SetAttributes{Inode: number, Changes: &namespacepb.AttributeChanges{Mode: new(w.Random.Uint32N(0o777))}},
+		&namespacepb.SetAttributes{Inode: number, Changes: &namespacepb.AttributeChanges{MtimeNow: true}},
+		&namespacepb.SetXattr{Inode: number, Name: []byte("user.name")},
+		&namespacepb.SetLock{Inode: number, Lock: exclusive},
+	))
+	if _, err := t.sendWith(raftcluster.CallLeader, request, nil); fserr.Is(err, fserr.Unavailable) {
+		w.Counters["mutation with an unknown outcome"]++
+	}
+}

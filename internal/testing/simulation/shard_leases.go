@@ -1,0 +1,86 @@
+package simulation
+
+import (
+	"context"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/meta/lease"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
+)
+
+// signalPollInterval stands in for a wait on a channel, which a task cannot block on.
+const signalPollInterval = 3 * time.Millisecond
+
+// leaseSettings has the parameters of a run's leases.
+type leaseSettings struct {
+	duration, contentionPeriod time.Duration
+	// loggedDuration is how long a new leader waits.
+	loggedDuration time.Duration
+	// stablePeriod and minHolderCount are those of lease.LongLeaseOptions.
+	stablePeriod   time.Duration
+	minHolderCount int
+	// Each machine's monotonic clock runs either maxDrift too fast or too slow, or is exact.
+	maxDrift float64
+	drifts   map[string]float64
+}
+
+// readMonotonicClock returns the drifting clock of a machine.
+func (m *metadata) readMonotonicClock(machine string) time.Duration {
+	settings := &m.leaseSettings
+	if _, isDrawn := settings.drifts[machine]; !isDrawn && settings.maxDrift > 0 {
+		settings.drifts[machine] = settings.maxDrift * float64(m.world.Random.IntN(3)-1)
+	}
+	return time.Second + time.Duration(float64(m.world.Now())*(1+settings.drifts[machine]))
+}
+
+func (s *shardReplica) ReadMonotonicClock() time.Duration {
+	return s.metadata.readMonotonicClock(s.replica.Node.GetMachine())
+}
+
+func (l *shardLeader) WaitForSignal(ctx context.Context, signal <-chan struct{}, timeout time.Duration) error {
+	for deadline := l.ReadMonotonicClock() + timeout; l.ReadMonotonicClock() < deadline; {
+		select {
+		case <-signal:
+			return nil
+		default:
+		}
+		interval := signalPollInterval
+		if signal == nil {
+			interval = max(interval, (deadline-l.ReadMonotonicClock())/2)
+		}
+		if err := l.Sleep(ctx, interval); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *shardLeader) newLeaseLeader() *lease.Leader {
+	settings := l.metadata.leaseSettings
+	return lease.NewLeader(lease.Options{
+		Term: l.term, Duration: settings.duration, Machine: l.Machine, Database: l.replica.GetDB(),
+		ContentionPeriod: settings.contentionPeriod,
+		Runtime:          l, Propose: l.appendCommand, NotifyHolder: func(lease.HolderID) {},
+		ObserveRecallWait: func(_ *shardpb.Command, wait time.Duration) {
+			if l.metadata.world.Counters["wait for a recall"]++; wait > settings.duration/2 {
+				l.metadata.world.Counters["wait for an unresponsive holder"]++
+			}
+		},
+		LongLeases: lease.LongLeaseOptions{StablePeriod: settings.stablePeriod, MinHolderCount: settings.minHolderCount},
+		Suspension: &l.suspension,
+	})
+}
+
+func (l *shardLeader) logLeaseDuration() (err error) {
+	if duration := int64(l.metadata.leaseSettings.loggedDuration); l.GetShardRecord().LeaseDurationNs < duration {
+		setLeases := &shardpb.Command_SetLeases{SetLeases: &shardpb.SetLeases{LeaseDurationNs: duration}}
+		_, err = l.Propose(l.ctx, &shardpb.Command{Action: setLeases})
+	}
+	return err
+}
+
+func (l *shardLeader) maintainLeases() {
+	for l.Sleep(l.ctx, 200*time.Millisecond) == nil {
+		_ = l.leases.RunMaintenance(l.ctx) // The next pass repeats what failed.
+	}
+}
