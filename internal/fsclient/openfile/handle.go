@@ -48,6 +48,8 @@ type Handle struct {
 	// lastUser is the thread that last opened, read or changed the handle, at lastUseTime.
 	lastUser    atomic.Uint32
 	lastUseTime atomic.Int64
+	// openerUseTime is the last such use by opener, which keeps its descriptor when a child uses the handle.
+	openerUseTime atomic.Int64
 	// These are set by the first Flush, by the start of Close, and by the first lock call.
 	isFlushed, isClosing, hasRequestedLock atomic.Bool
 	// writebackCount counts the writes of mapped pages since the last save, or the last
@@ -133,8 +135,24 @@ func (h *Handle) getLastUser() procfs.ThreadID {
 }
 
 func (h *Handle) recordUser(thread procfs.ThreadID) {
+	now := h.file.table.client.Clock.GetPhysicalAt(time.Now())
 	h.lastUser.Store(uint32(thread))
-	h.lastUseTime.Store(h.file.table.client.Clock.GetPhysicalAt(time.Now()))
+	h.lastUseTime.Store(now)
+	if thread == h.opener {
+		h.openerUseTime.Store(now)
+	}
+}
+
+// getUseTime returns the last recorded use by a thread that isCaller accepts, or 0.
+func (h *Handle) getUseTime(isCaller func(procfs.ThreadID) bool) int64 {
+	switch user := h.getLastUser(); {
+	case isCaller(user):
+		return h.lastUseTime.Load()
+	case user != h.opener && isCaller(h.opener):
+		return h.openerUseTime.Load()
+	default:
+		return 0
+	}
 }
 
 func (h *Handle) recordWriter(actor Actor) {

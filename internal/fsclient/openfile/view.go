@@ -188,9 +188,10 @@ func (v *View) findHandleLocked(thread procfs.ThreadID, candidates []*Handle) (f
 		func(user procfs.ThreadID) bool { return user == thread },
 		func(user procfs.ThreadID) bool { return procfs.HasThread(thread, user) },
 	} {
+		var foundUseTime int64
 		for _, h := range candidates {
-			if (found == nil || h.lastUseTime.Load() > found.lastUseTime.Load()) && isCaller(h.getLastUser()) {
-				found = h
+			if useTime := h.getUseTime(isCaller); useTime > foundUseTime {
+				found, foundUseTime = h, useTime
 			}
 		}
 		if found != nil {
