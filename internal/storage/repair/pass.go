@@ -40,6 +40,16 @@ const (
 // covers reports whether the round repairs a block with copyCount copies.
 func (r round) covers(copyCount int) bool { return r == rebalancingRound || copyCount <= int(r) }
 
+// selectTasks returns the tasks that the round covers, and marks the others as deferred.
+func (r round) selectTasks(tasks []*task) (selected []*task) {
+	for _, task := range tasks {
+		if task.isDeferred = !r.covers(task.countCopies()); !task.isDeferred {
+			selected = append(selected, task)
+		}
+	}
+	return selected
+}
+
 // pass offers the blocks of some groups to their owners under one map. A round
 // compares the unfinished groups again rather than remember millions of blocks.
 //
@@ -49,6 +59,8 @@ func (r round) covers(copyCount int) bool { return r == rebalancingRound || copy
 type pass struct {
 	*Repairer
 	clusterMap *placement.Map
+	// isSpreading is the result of shouldSpreadCopies.
+	isSpreading bool
 
 	// mu guards the fields below.
 	mu sync.Mutex
@@ -76,7 +88,7 @@ type groupResult struct {
 
 func newPass(repairer *Repairer, clusterMap *placement.Map) *pass {
 	return &pass{
-		Repairer: repairer, clusterMap: clusterMap,
+		Repairer: repairer, clusterMap: clusterMap, isSpreading: repairer.shouldSpreadCopies(clusterMap),
 		failed: make(map[*placement.Node]bool), availableBytes: make(map[ids.NodeID]uint64),
 	}
 }
@@ -191,11 +203,10 @@ func (pass *pass) repairPage(ctx context.Context, page []*task, current round) e
 	pass.queryOwners(ctx, page, false)
 	tasks := pass.removeGarbage(ctx, slices.DeleteFunc(slices.Clone(page), (*task).isFinished))
 	pass.findFallbackCopies(ctx, tasks)
-	var selected []*task
-	for _, task := range tasks {
-		if task.isDeferred = !current.covers(task.countCopies()); !task.isDeferred {
-			selected = append(selected, task)
-		}
+	selected := current.selectTasks(tasks)
+	if pass.isSpreading {
+		pass.spreadCopies(ctx, selected)
+		selected = current.selectTasks(selected)
 	}
 	pass.queryOwners(ctx, selected, true)
 	pass.addFallbackCopies(ctx, selected)

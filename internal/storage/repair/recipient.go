@@ -32,7 +32,7 @@ func (repairer *Repairer) HandleOffer(ctx context.Context, request *storagepb.Of
 	}
 	var stored []bool
 	if request.Confirm {
-		stored, err = repairer.confirmCopies(ctx, clusterMap, clusterMap.GetStorageNode(ids.NodeID(request.SourceId)), offered)
+		stored, err = repairer.confirmCopies(ctx, clusterMap, request, offered)
 	} else {
 		stored, err = repairer.options.Store.RaiseStamps(offered)
 	}
@@ -53,13 +53,15 @@ func (repairer *Repairer) HandleOffer(ctx context.Context, request *storagepb.Of
 
 // confirmCopies reports for each block whether the store has a copy that was
 // just verified, with a durable stamp at least as high as the offered one.
-func (repairer *Repairer) confirmCopies(ctx context.Context, clusterMap *placement.Map, source *placement.Node, offered []blockstore.Info) ([]bool, error) {
+func (repairer *Repairer) confirmCopies(
+	ctx context.Context, clusterMap *placement.Map, request *storagepb.OfferRequest, offered []blockstore.Info,
+) ([]bool, error) {
 	isVerified := make([]bool, len(offered))
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(fetchConcurrency)
 	for position, info := range offered {
 		workers.Go(func() error {
-			err := repairer.ensureCopy(ctx, clusterMap, source, info)
+			err := repairer.ensureCopy(ctx, clusterMap, request, info)
 			if isVerified[position] = err == nil; fserr.Is(err, fserr.NoSpace) {
 				return err
 			}
@@ -130,11 +132,17 @@ func listGroups(blocks []blockstore.Info) []placement.Group {
 }
 
 // ensureCopy succeeds if the store has a copy that was just verified.
-func (repairer *Repairer) ensureCopy(ctx context.Context, clusterMap *placement.Map, source *placement.Node, offered blockstore.Info) error {
+func (repairer *Repairer) ensureCopy(
+	ctx context.Context, clusterMap *placement.Map, request *storagepb.OfferRequest, offered blockstore.Info,
+) error {
+	source, slots := clusterMap.GetStorageNode(ids.NodeID(request.SourceId)), repairer.ownerSlots
+	if request.IsFallback {
+		slots = repairer.fallbackSlots
+	}
 	_, err, _ := repairer.fetches.Do(string(offered.Hash[:]), func() (any, error) {
 		select {
-		case repairer.fetchSlots <- struct{}{}:
-			defer func() { <-repairer.fetchSlots }()
+		case slots <- struct{}{}:
+			defer func() { <-slots }()
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}

@@ -129,14 +129,19 @@ type Repairer struct {
 	plannedMap *placement.Map
 	// degradedCounts has the terms of degradedCount. Only the pass loop accesses it.
 	degradedCounts map[placement.Group]int
+	// storedGroupCount is the number of groups that had a block under plannedMap. Only the pass loop accesses it.
+	storedGroupCount int
+	// minSpreadGroupBytes is the mean group size from which a pass calls spreadCopies.
+	minSpreadGroupBytes int64
 
 	lastAudit                                       watch.Value[Audit]
 	cleanVersion, auditedVersion                    atomic.Uint64
 	degradedCount, requestedCount, unavailableCount atomic.Int64
 
 	// fetches merges the fetches of a block that several holders offer at once.
-	fetches    singleflight.Group
-	fetchSlots chan struct{}
+	fetches singleflight.Group
+	// Fallback copies, which are urgent, have their own slots so that they do not queue behind handoffs.
+	ownerSlots, fallbackSlots chan struct{}
 
 	warnings                                   rate.Sometimes
 	fetchedBlocks, fetchedBytes, droppedBlocks prometheus.Counter
@@ -154,10 +159,13 @@ func New(options Options) *Repairer {
 		degradedCounts: make(map[placement.Group]int),
 		dirtySignal:    make(chan struct{}, 1),
 		handoffSignal:  make(chan struct{}, 1),
-		fetchSlots:     make(chan struct{}, fetchConcurrency),
+		ownerSlots:     make(chan struct{}, fetchConcurrency),
+		fallbackSlots:  make(chan struct{}, fetchConcurrency),
 		fetchedBlocks:  newCounter("fetched_blocks_total", "Blocks that repair copied to this node."),
 		fetchedBytes:   newCounter("fetched_bytes_total", "Bytes that repair copied to this node."),
 		droppedBlocks:  newCounter("dropped_blocks_total", "Surplus copies dropped after their owners confirmed them."),
+
+		minSpreadGroupBytes: defaultMinSpreadGroupBytes,
 	}
 }
 
@@ -282,6 +290,7 @@ func (repairer *Repairer) planGroups(clusterMap *placement.Map) error {
 	if err != nil {
 		return err
 	}
+	repairer.storedGroupCount = len(groups)
 	repairer.addDirty(slices.DeleteFunc(groups, func(group placement.Group) bool {
 		return previous != nil && repairer.isOwner(clusterMap, group) && !hasOneOwnerLeft(clusterMap, group) &&
 			slices.EqualFunc(previous.GetCandidates(group), clusterMap.GetCandidates(group), isSameProcess)
