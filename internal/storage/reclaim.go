@@ -22,6 +22,8 @@ const (
 	liveBytesPerGarbageByte = 25
 	// Any compaction leaves at most 1 byte of garbage per this many available bytes.
 	availableBytesPerGarbageByte = 4
+	// A disk is almost full with less than 1 available byte per this many live bytes.
+	liveBytesPerLastFreeByte = 10
 )
 
 // errBusy ends a thorough compaction that began while the node was idle.
@@ -157,7 +159,7 @@ func compactDisk(
 		return err
 	}
 	maxGarbageBytes := usage.AvailableBytes / availableBytesPerGarbageByte
-	if usage.GarbageBytes > maxGarbageBytes {
+	if usage.AvailableBytes < min(usage.GarbageBytes, usage.LiveBytes/liveBytesPerLastFreeByte) {
 		// Throttling would turn a shortage of space into failed puts.
 		pace = func(context.Context, int) error { return nil }
 	}

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"syscall"
 	"testing"
 	"time"
 
@@ -99,7 +100,7 @@ func (f *fixture) sumDiskBytes() (total int64) {
 	for _, node := range f.nodes {
 		require.NoError(f.t, filepath.Walk(f.GetDataDirectory(node), func(_ string, info fs.FileInfo, err error) error {
 			if err == nil { // The index deletes files as it compacts.
-				total += info.Size()
+				total += info.Sys().(*syscall.Stat_t).Blocks * 512
 			}
 			return nil
 		}))

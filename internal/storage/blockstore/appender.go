@@ -7,9 +7,13 @@ import (
 	"sync/atomic"
 )
 
-// maxBatchBytes closes a batch, which bounds the wait of its first record and
-// the excess of a segment over its nominal size.
-const maxBatchBytes = 4 << 20
+const (
+	// maxBatchBytes closes a batch, which bounds the wait of its first record and
+	// the excess of a segment over its nominal size.
+	maxBatchBytes = 4 << 20
+	// maxLargeBatchBytes lets several large blocks share the seeks of a hard disk.
+	maxLargeBatchBytes = 16 << 20
+)
 
 // record is a record on its way to a segment and then into the index.
 type record struct {
@@ -54,6 +58,7 @@ type appender struct {
 	files        *segmentFiles
 	index        *index
 	segmentBytes int64
+	batchBytes   int64
 	mode         writeMode
 
 	// writer is the active segment, or nil. It and buffer belong to the leader
@@ -75,8 +80,12 @@ type appender struct {
 func (store *Store) newAppender(id appenderID) *appender {
 	lastDone := make(chan struct{})
 	close(lastDone)
+	batchBytes := int64(maxBatchBytes)
+	if id == largeCachedAppender || id == largeDirectAppender {
+		batchBytes = store.space.largeBatchBytes
+	}
 	return &appender{
-		files: store.files, index: store.index, segmentBytes: store.space.segmentBytes,
+		files: store.files, index: store.index, segmentBytes: store.space.segmentBytes, batchBytes: batchBytes,
 		mode: appenderModes[id], buffer: store.writeBuffers.getBuffer(id), lastDone: lastDone,
 	}
 }
@@ -84,7 +93,7 @@ func (store *Store) newAppender(id appenderID) *appender {
 // append returns when the records are durable and applied to the index.
 func (appender *appender) append(records ...*record) error {
 	appender.mu.Lock()
-	isLeader := appender.open == nil || appender.open.byteCount >= maxBatchBytes
+	isLeader := appender.open == nil || appender.open.byteCount >= appender.batchBytes
 	if isLeader {
 		appender.open = appender.enqueueBatchLocked()
 	}

@@ -19,10 +19,10 @@ const (
 	maxRelocationCount = 256
 )
 
-// Compact returns the space of deleted blocks to the disk. It rewrites every
-// segment that is mostly garbage, and then the next emptiest ones until at most
-// maxGarbageBytes remain. It works on a full store. It calls pace with the size
-// of each copy; pace may delay or stop it.
+// Compact returns the space of deleted blocks to the disk. It punches holes for the
+// large ones. It rewrites every segment that is mostly garbage, and then the next
+// emptiest ones until at most maxGarbageBytes remain. It works on a full store.
+// It calls pace with the size of each copy; pace may delay or stop it.
 func (store *Store) Compact(ctx context.Context, maxGarbageBytes int64, pace func(ctx context.Context, byteCount int) error) error {
 	store.compacting.Lock()
 	defer store.compacting.Unlock()
@@ -30,6 +30,9 @@ func (store *Store) Compact(ctx context.Context, maxGarbageBytes int64, pace fun
 		return err
 	}
 	defer store.release()
+	if err := store.punchPendingHoles(ctx); err != nil {
+		return err
+	}
 	segments := store.index.copySegments()
 	for victims := range splitRounds(selectVictims(segments, maxGarbageBytes), segments) {
 		if err := store.compactRound(ctx, victims, pace); err != nil {
@@ -40,14 +43,14 @@ func (store *Store) Compact(ctx context.Context, maxGarbageBytes int64, pace fun
 }
 
 func (state segmentState) getGarbageBytes() int64 {
-	return max(state.size-segmentHeaderSize-state.liveBytes, 0)
+	return max(state.getAllocatedBytes()-segmentHeaderSize-state.liveBytes, 0)
 }
 
 func (state segmentState) getGarbageFraction() float64 {
 	if state.liveCount == 0 {
 		return 1
 	}
-	return float64(state.getGarbageBytes()) / float64(max(state.size, 1))
+	return float64(state.getGarbageBytes()) / float64(max(state.getAllocatedBytes(), 1))
 }
 
 // selectVictims returns the segments to compact, emptiest first. One with a
@@ -167,6 +170,9 @@ func (store *Store) removeSegments(ctx context.Context, sealed []segmentID) erro
 	return store.index.update(func(update *indexUpdate) error {
 		for _, id := range empty {
 			update.segments[id] = segmentState{}
+			if err := update.cancelHoles(id); err != nil {
+				return err
+			}
 		}
 		return nil
 	})

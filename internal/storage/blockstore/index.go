@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"maps"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,10 +23,11 @@ import (
 
 // The keys of the index. Values are sequences of unsigned varints.
 const (
-	blockKeyPrefix   = 'b' // + hash: segment, offset, length, stamp, corrupt
-	segmentKeyPrefix = 's' // + big-endian id: size, live bytes, live count
-	highestStampKey  = "h" // the highest stamp ever applied
-	versionKey       = "v" // format version; absent until a rebuild completes
+	blockKeyPrefix       = 'b' // + hash: segment, offset, length, stamp, corrupt
+	pendingHoleKeyPrefix = 'd' // + big-endian segment id and offset of a dead record: length
+	segmentKeyPrefix     = 's' // + big-endian id: size, live bytes, live count, punched bytes
+	highestStampKey      = "h" // the highest stamp ever applied
+	versionKey           = "v" // format version; absent until a rebuild completes
 
 	indexDirectoryName = "index"
 	indexCacheBytes    = 24 << 20
@@ -56,7 +58,11 @@ type segmentState struct {
 	size int64
 	// liveBytes and liveCount sum the records that block entries refer to.
 	liveBytes, liveCount int64
+	// punchedBytes is the total size of the holes.
+	punchedBytes int64
 }
+
+func (state segmentState) getAllocatedBytes() int64 { return state.size - state.punchedBytes }
 
 // index maps hashes to records. Only its block cache, its memtables and a few
 // words per segment are in memory.
@@ -118,10 +124,11 @@ func openIndex(fileSystem vfs.FS, path string, logger pebbleLogger, onDamage fun
 
 func (index *index) loadSegments() error {
 	return index.scanRange([]byte{segmentKeyPrefix}, []byte{segmentKeyPrefix + 1}, func(key, value []byte) (bool, error) {
-		var fields [3]uint64
-		err := decodeVarints(value, fields[:])
-		index.setSegmentLocked(segmentID(binary.BigEndian.Uint64(key[1:])),
-			segmentState{size: int64(fields[0]), liveBytes: int64(fields[1]), liveCount: int64(fields[2])})
+		var fields [4]uint64
+		err := decodeVarints(append(slices.Clone(value), 0), fields[:]) // Release 0.3.0 omits the last field.
+		index.setSegmentLocked(segmentID(binary.BigEndian.Uint64(key[1:])), segmentState{
+			size: int64(fields[0]), liveBytes: int64(fields[1]), liveCount: int64(fields[2]), punchedBytes: int64(fields[3]),
+		})
 		return true, err
 	})
 }
@@ -132,6 +139,7 @@ func (index *index) setSegmentLocked(id segmentID, state segmentState) {
 	index.total.size += state.size - previous.size
 	index.total.liveBytes += state.liveBytes - previous.liveBytes
 	index.total.liveCount += state.liveCount - previous.liveCount
+	index.total.punchedBytes += state.punchedBytes - previous.punchedBytes
 	if state == (segmentState{}) {
 		delete(index.segments, id)
 	} else {

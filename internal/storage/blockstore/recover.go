@@ -196,7 +196,7 @@ func (store *Store) markTruncatedBlocks(indexed map[segmentID]segmentState, size
 type replay struct {
 	store *Store
 	// isRebuild is set for an empty index. Reading every block of a large disk
-	// takes a day, so a rebuild verifies a record only to let it replace another.
+	// takes a day, so a rebuild verifies a record only if it replaces another or may be a hole.
 	isRebuild bool
 	// earlyStamps holds the stamp records that preceded their block's record.
 	earlyStamps map[block.Hash]ids.Epoch
@@ -281,11 +281,18 @@ func (replay *replay) applyRecord(update *indexUpdate, replayed *record) error {
 			return err
 		}
 		if !isIntact {
+			if err := replay.scheduleHole(update, replayed); err != nil {
+				return err
+			}
 			replayed.length = 0 // The body is torn or damaged, but the stamp may have been acknowledged.
 		}
 	}
 	if err := update.applyRecord(replayed); err != nil {
 		return err
+	}
+	if replayed.length >= minPunchedBlockBytes {
+		// After an interrupted recovery, a record is applied twice and so replaces itself or its successor.
+		return update.batch.Delete(makePendingHoleKey(replayed.at), nil)
 	}
 	if !replayed.applied {
 		replay.earlyStamps[replayed.hash] = max(replay.earlyStamps[replayed.hash], replayed.stamp)
@@ -293,13 +300,23 @@ func (replay *replay) applyRecord(update *indexUpdate, replayed *record) error {
 	return nil
 }
 
+// scheduleHole frees a record that is not intact, unless the index refers to it. A rebuild
+// counts the existing holes by punching them again.
+func (replay *replay) scheduleHole(update *indexUpdate, damaged *record) error {
+	if current, _, err := update.get(damaged.hash); err != nil || current.location == damaged.at {
+		return err
+	}
+	return update.scheduleHole(entry{location: damaged.at, length: damaged.length})
+}
+
 func (replay *replay) checkBody(update *indexUpdate, replayed *record) (isIntact bool, err error) {
+	candidate := entry{location: replayed.at, length: replayed.length}
 	if replay.isRebuild {
-		if _, found, err := update.get(replayed.hash); err != nil || !found {
+		if _, found, err := update.get(replayed.hash); err != nil || !found && !replay.store.mayBePunched(candidate) {
 			return true, err
 		}
 	}
-	body, err := replay.store.readBody(entry{location: replayed.at, length: replayed.length})
+	body, err := replay.store.readBody(candidate)
 	defer bufpool.Put(body)
 	if err == nil {
 		err = verifyBody(replayed.hash, body, replayed.length)

@@ -22,6 +22,8 @@ const (
 type spaceLimits struct {
 	capacityBytes int64
 	segmentBytes  int64
+	// largeBatchBytes closes a batch of large blocks.
+	largeBatchBytes int64
 	// reserveBytes is withheld from puts, of the capacity and of the disk's
 	// free space, for stamps, the index and the compaction of one segment.
 	reserveBytes int64
@@ -41,8 +43,9 @@ func computeSpaceLimits(options Options) (spaceLimits, error) {
 	if limits.segmentBytes == 0 {
 		limits.segmentBytes = min(max(min(limits.capacityBytes, diskBytes)/minSegmentCount, minSegmentBytes), maxSegmentBytes)
 	}
+	limits.largeBatchBytes = min(max(limits.segmentBytes/8, maxBatchBytes), maxLargeBatchBytes)
 	// A segment exceeds segmentBytes by at most its last append.
-	limits.reserveBytes = min(limits.segmentBytes+2*block.MaxSize, limits.capacityBytes/4)
+	limits.reserveBytes = min(limits.segmentBytes+limits.largeBatchBytes+block.MaxSize, limits.capacityBytes/4)
 	limits.diskReserveBytes = min(4*limits.reserveBytes, diskBytes/4)
 	return limits, nil
 }
@@ -79,11 +82,11 @@ func (store *Store) GetUsage() (Usage, error) {
 	}
 	defer store.release()
 	total := store.index.getTotal()
-	availableBytes, err := store.getAvailableBytes(total.size)
+	availableBytes, err := store.getAvailableBytes(total.getAllocatedBytes())
 	return Usage{
 		BlockCount:     total.liveCount,
 		LiveBytes:      total.liveBytes,
-		GarbageBytes:   max(total.size-total.liveBytes, 0),
+		GarbageBytes:   max(total.getAllocatedBytes()-total.liveBytes, 0),
 		AvailableBytes: availableBytes,
 		CapacityBytes:  store.space.capacityBytes,
 	}, err
@@ -97,7 +100,7 @@ func (store *Store) getAvailableBytes(usedBytes int64) (int64, error) {
 
 // checkSpace refuses a put if the pending records would enter the reserve.
 func (store *Store) checkSpace(pendingBytes int64) error {
-	availableBytes, err := store.getAvailableBytes(store.index.getTotal().size)
+	availableBytes, err := store.getAvailableBytes(store.index.getTotal().getAllocatedBytes())
 	if err == nil && pendingBytes > availableBytes {
 		return fserr.New(fserr.NoSpace, "block store %q has %d bytes available and %d bytes of puts in progress",
 			store.options.Directory, availableBytes, pendingBytes)

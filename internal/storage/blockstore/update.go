@@ -1,6 +1,8 @@
 package blockstore
 
 import (
+	"errors"
+
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
@@ -59,7 +61,9 @@ func (update *indexUpdate) writeSegment(id segmentID, state segmentState) error 
 	if state == (segmentState{}) {
 		return update.batch.Delete(makeSegmentKey(id), nil)
 	}
-	return update.batch.Set(makeSegmentKey(id), encodeVarints(uint64(state.size), uint64(state.liveBytes), uint64(state.liveCount)), nil)
+	value := encodeVarints(
+		uint64(state.size), uint64(state.liveBytes), uint64(state.liveCount), uint64(state.punchedBytes))
+	return update.batch.Set(makeSegmentKey(id), value, nil)
 }
 
 func (update *indexUpdate) getSegment(id segmentID) segmentState {
@@ -94,8 +98,7 @@ func (update *indexUpdate) set(hash block.Hash, entry entry) error {
 }
 
 func (update *indexUpdate) delete(hash block.Hash, entry entry) error {
-	update.addLiveRecords(entry, -1)
-	return update.batch.Delete(makeBlockKey(hash), nil)
+	return errors.Join(update.releaseRecord(entry), update.batch.Delete(makeBlockKey(hash), nil))
 }
 
 func (update *indexUpdate) applyRecords(records []*record) error {
@@ -124,9 +127,9 @@ func (update *indexUpdate) applyRecord(record *record) error {
 		next.corrupt = isRelocation && previous.corrupt
 		update.addLiveRecords(next, 1)
 		if found {
-			update.addLiveRecords(previous, -1)
+			err = update.releaseRecord(previous)
 		}
 	}
 	record.stamp, record.applied = next.stamp, true
-	return update.set(record.hash, next)
+	return errors.Join(err, update.set(record.hash, next))
 }

@@ -25,8 +25,8 @@ const (
 	// pageSize is the alignment of every write.
 	pageSize      = 4 << 10
 	zeroFillBytes = 128 << 10
-	// chunkBytes bounds a write, which does not cross a multiple of it. Short
-	// syncs on the same disk queue behind a chunk, not behind a whole batch.
+	// chunkBytes bounds a cached write, which does not cross a multiple of it. A direct
+	// write takes a whole batch, because a hard disk would seek away between its parts.
 	chunkBytes = 1 << 20
 )
 
@@ -47,7 +47,7 @@ type segmentWriter struct {
 }
 
 // createSegment returns a writer that gathers its writes in buffer, which is
-// aligned to a page and has chunkBytes bytes.
+// aligned to a page and has writeBufferBytes bytes.
 func createSegment(files *segmentFiles, mode writeMode, buffer []byte) (*segmentWriter, error) {
 	id, file, err := files.create()
 	if err != nil {
@@ -122,15 +122,22 @@ func (writer *segmentWriter) getPosition() int64 {
 // addBytes gathers data, and writes each chunk that it goes beyond.
 func (writer *segmentWriter) addBytes(data []byte) {
 	for len(data) > 0 {
-		usedBytes := int(writer.getPosition() % chunkBytes)
-		if usedBytes == 0 && len(writer.chunk) > 0 {
+		if writer.getChunkSpace() == 0 {
 			writer.writeChunk()
 			writer.startWriteback()
 			writer.chunk, writer.chunkOffset = writer.chunk[:0], writer.getPosition()
 		}
-		length := min(len(data), chunkBytes-usedBytes)
+		length := min(len(data), writer.getChunkSpace())
 		writer.chunk, data = append(writer.chunk, data[:length]...), data[length:]
 	}
+}
+
+// getChunkSpace returns the number of bytes that the current chunk can still take.
+func (writer *segmentWriter) getChunkSpace() int {
+	if writer.mode == writeDirect {
+		return cap(writer.chunk) - len(writer.chunk)
+	}
+	return chunkBytes - int(writer.chunkOffset%chunkBytes) - len(writer.chunk)
 }
 
 func (writer *segmentWriter) writeChunk() {
