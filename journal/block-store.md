@@ -88,7 +88,7 @@ the block data in the shared disk's queue, and did nothing.
 
 ## Returning space
 
-Punching holes would free a large block without copying. It was not built: it does not help small blocks, so compaction
+Punching holes would free a large block without copying. It came only later ([hard-disks.md](hard-disks.md)): it does not help small blocks, so compaction
 is needed anyway, and it would make the files' sizes meaningless. Compaction finds a segment's live blocks by scanning
 the index, not the segment, so a damaged header cannot make it drop one. Copying costs (1 - g) / g bytes per byte freed
 at a garbage fraction g. A busy node therefore compacts only above one half, and goes down to 4% when it is idle, short

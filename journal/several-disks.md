@@ -19,6 +19,7 @@ A failure could lower the node's weight by the disk's share. But the groups that
 nearly twice the disk's bytes would be copied, and the groups would move back after the replacement. The weight therefore stays, and the
 node registers again, which peers already take for a restart with an unknown disk. In the test the number of fetched blocks equals
 the number on the failed disk. The cost is that one node receives all of them: 4 TB take 53 minutes at 10 Gbit/s.
+A large cluster spreads them first ([hard-disks.md](hard-disks.md)).
 
 ## What can stop the other disks
 
