@@ -17,8 +17,10 @@ const maxCopyBytes = 1 << 30
 
 // Read serves read, read-ahead and page faults.
 func (fs *fileSystem) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
-	ctx, _ := fs.beginRequest(&input.InHeader)
+	ctx, n := fs.beginRequest(&input.InHeader)
 	defer ctx.finish()
+	fs.client.Files.AddRequestBytes(len(buffer))
+	defer fs.client.Files.AddRequestBytes(-len(buffer))
 	reply := new(readReply)
 	var err error
 	// Only a read that bypasses the page cache has a lock owner.
@@ -26,6 +28,9 @@ func (fs *fileSystem) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte)
 		reply.borrowed, err = h.Read(ctx, threadID(input.Pid), buffer[:input.Size], offset)
 	} else {
 		reply.borrowed, err = h.ReadPages(ctx, buffer[:input.Size], offset)
+		if !h.IsWritable() {
+			fs.retainPages(n, len(reply.borrowed.Data))
+		}
 	}
 	if err != nil {
 		return nil, fs.toStatus(err)
@@ -59,6 +64,8 @@ func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte)
 	ctx, _ := fs.beginRequest(&input.InHeader)
 	defer ctx.finish()
 	h := fs.fileHandles.get(input.Fh)
+	fs.client.Files.AddRequestBytes(fs.options.limits.requestBytes)
+	defer fs.client.Files.AddRequestBytes(-fs.options.limits.requestBytes)
 	offset := int64(input.Offset)
 	if input.Offset+uint64(len(data)) > namespacepb.MaxFileSize {
 		return 0, fuse.Status(syscall.EFBIG)

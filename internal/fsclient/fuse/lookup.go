@@ -23,6 +23,9 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 	if err != nil {
 		return fs.toStatus(err)
 	}
+	if aliased := fs.findAliasedNode(header, name); aliased != nil {
+		return fs.replyWithAlias(ctx, aliased, threadID(header.Pid), out)
+	}
 	at := position{parent, name}
 	var ticket entrycache.Ticket
 	var isCacheable bool

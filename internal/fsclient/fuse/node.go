@@ -35,6 +35,8 @@ type node struct {
 
 	// view is set for a regular file, and has the same id.
 	view *openfile.View
+	// pages needs no lock.
+	pages pageRetention
 
 	// lookupCount is the kernel's reference count. replyCount also counts forgotten references.
 	lookupCount, replyCount uint64
@@ -129,24 +131,25 @@ func (n *node) recordReply(thread threadID, attributes *namespacepb.Attributes, 
 	n.replyThread, n.replyTime, n.replyCtime = thread, now, attributes.CtimeNs
 }
 
-// pruneNodes asks the kernel to forget the least recently used nodes. Kernels
-// before protocol 7.45 cannot, and forget nodes only under memory pressure.
+// pruneNodes asks the kernel to forget the least recently used nodes, those with many
+// cached pages last. Kernels before protocol 7.45 cannot, and forget nodes
+// only under memory pressure.
 func (fs *fileSystem) pruneNodes() {
 	if fs.nodes.size.Load() <= maxNodeCount || !fs.kernel.KernelSettings().SupportsNotify(fuse.NOTIFY_PRUNE) {
 		return
 	}
 	type candidate struct {
-		id       nodeID
-		idleTime time.Duration
+		id   nodeID
+		rank time.Duration
 	}
 	var candidates []candidate
 	now := time.Now()
 	for id, n := range fs.nodes.All {
 		n.inode.mu.Lock()
-		candidates = append(candidates, candidate{id, now.Sub(n.replyTime)})
+		candidates = append(candidates, candidate{id, n.pages.getPruningRank(now.Sub(n.replyTime))})
 		n.inode.mu.Unlock()
 	}
-	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.idleTime, a.idleTime) })
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.rank, a.rank) })
 	for batch := range slices.Chunk(candidates[:max(0, len(candidates)-maxNodeCount*3/4)], pruneBatchSize) {
 		nodeIDs := make([]uint64, len(batch))
 		for index, c := range batch {

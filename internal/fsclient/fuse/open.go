@@ -175,6 +175,7 @@ func (fs *fileSystem) openNode(
 	}
 	if h.KeepsPages() {
 		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
+		fs.retainPages(n, 0)
 	}
 	out.Fh = fs.lastID.Add(1)
 	fs.fileHandles.add(out.Fh, h)

@@ -98,6 +98,7 @@ func Start(client *fsclient.Client, options Options) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("resolve mount point %q: %w", options.Path, err)
 	}
+	options.Path = path
 	if err := CheckSupport(); err != nil {
 		return nil, err
 	}

@@ -129,19 +129,21 @@ func (f *File) SelectView(ctx context.Context, request ViewRequest) (*View, erro
 	return v, nil
 }
 
-func (f *File) findViewLocked(kind ViewKind) *View {
+func (f *File) findViewLocked(kind ViewKind) (found *View) {
 	if kind == UpdateView {
 		return f.findUpdateViewLocked()
 	}
 	if kind == SharedView {
 		current := f.getContentLocked()
 		for _, v := range slices.Backward(f.views) {
-			if v.kind == SharedView && v.content.equals(current) && !v.isReservedForLocksLocked() {
-				return v
+			// A writer that changed nothing leaves a newer view of the same content, without pages.
+			isPreferred := found == nil || v.cache.hasContentPages && !found.cache.hasContentPages
+			if isPreferred && v.kind == SharedView && v.content.equals(current) && !v.isReservedForLocksLocked() {
+				found = v
 			}
 		}
 	}
-	return nil
+	return found
 }
 
 func (f *File) addViewLocked(kind ViewKind, id uint64) *View {
