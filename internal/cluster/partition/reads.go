@@ -3,49 +3,10 @@ package partition
 import (
 	"bytes"
 	"context"
-	"errors"
 	"slices"
-	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
-
-// emptyLinkCount is the link count of a directory or partition without subdirectories.
-const emptyLinkCount = 2
-
-// CompleteState adds the subdirectories and timestamps of the partitions to the state of a split
-// directory. It returns any other state unchanged.
-func (r *Router) CompleteState(ctx context.Context, state *namespacepb.InodeState) (*namespacepb.InodeState, error) {
-	if !state.GetAttributes().IsSplit() || state.Attributes.LinkCount == 0 {
-		return state, nil
-	}
-	partitions, err := readEach(r, state.Attributes.Partitions, func(inode uint64) (*namespacepb.Attributes, error) {
-		partition, err := r.shards.GetInode(ctx, inode)
-		if errors.Is(err, syscall.ESTALE) {
-			return new(namespacepb.Attributes), nil
-		}
-		return partition.GetAttributes(), err
-	})
-	if err != nil {
-		return nil, err
-	}
-	state = state.CloneVT()
-	combined, entryChangeNs := state.Attributes, int64(0)
-	// Only utimensat puts an mtime after the ctime, and a later change of an entry overrides that.
-	isMtimeSet := combined.MtimeNs > combined.CtimeNs
-	for _, partition := range partitions {
-		if partition.LinkCount == 0 {
-			combined.LinkCount = 0 // The directory was removed during the reads.
-			break
-		}
-		combined.LinkCount += partition.LinkCount - emptyLinkCount
-		combined.CtimeNs, entryChangeNs = max(combined.CtimeNs, partition.CtimeNs), max(entryChangeNs, partition.MtimeNs)
-	}
-	if entryChangeNs != 0 && (isMtimeSet || entryChangeNs > combined.MtimeNs) {
-		combined.MtimeNs = entryChangeNs
-	}
-	return state, nil
-}
 
 func compareNames(a, b *namespacepb.DirectoryEntry) int {
 	return bytes.Compare(a.Name, b.Name)

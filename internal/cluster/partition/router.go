@@ -28,7 +28,6 @@ const (
 // Shards makes linearizable calls to the shard of one directory inode or partition.
 type Shards interface {
 	GetPartitionLayout(context.Context, *namespacepb.GetPartitionLayoutRequest) (*namespacepb.PartitionLayout, error)
-	GetInode(ctx context.Context, inode uint64) (*namespacepb.InodeState, error)
 	ReadDirectory(context.Context, *namespacepb.ReadDirectoryRequest) (*namespacepb.ReadDirectoryResponse, error)
 	ReadChanges(context.Context, *namespacepb.ReadChangesRequest) (*namespacepb.ReadChangesResponse, error)
 	ListNameSpans(context.Context, *namespacepb.ListNameSpansRequest) (*namespacepb.ListNameSpansResponse, error)
@@ -54,6 +53,11 @@ func (r *Router) findLayout(directory uint64) *namespacepb.PartitionLayout {
 	cached, _ := r.layouts.Load(directory)
 	layout, _ := cached.(*namespacepb.PartitionLayout)
 	return layout
+}
+
+// IsKnownSplit reports whether the router has the layout of directory.
+func (r *Router) IsKnownSplit(directory uint64) bool {
+	return r.findLayout(directory) != nil
 }
 
 func (r *Router) fetchLayout(ctx context.Context, directory uint64) error {

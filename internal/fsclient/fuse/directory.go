@@ -100,6 +100,9 @@ func (fs *fileSystem) readNextPage(ctx context.Context, directory *inode, h *dir
 	}
 	h.pageOffset += uint64(len(h.page))
 	h.page, h.isLastPage = append(dotEntries, entries...), isLastPage
+	if isLastPage && h.pageOffset+uint64(len(entries)) > namespacepb.MaxPageEntries {
+		fs.client.Meta.KeepListing(directory.number)
+	}
 	return nil
 }
 

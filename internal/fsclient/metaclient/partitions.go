@@ -27,13 +27,16 @@ func (c *Client) Lookup(
 }
 
 // GetState returns the current state of inode. An unlinked inode has a link count of 0,
-// and a reclaimed one gives ESTALE. A split directory costs one more call per partition.
+// and a reclaimed one gives ESTALE.
 func (c *Client) GetState(ctx context.Context, inode ids.Inode) (State, error) {
-	state, err := c.getStoredState(ctx, inode)
-	if err == nil {
-		state.InodeState, err = c.partitions.CompleteState(ctx, state.InodeState)
+	if !c.partitions.IsKnownSplit(uint64(inode)) {
+		if state, err := c.getStoredState(ctx, inode); !state.GetAttributes().IsSplit() {
+			return state, err
+		}
 	}
-	return state, err
+	epoch, request := c.session.Epoch(), &namespacepb.GetInodeRequest{Inode: uint64(inode)}
+	response, err := callShard(ctx, c, inode, namespacepb.GetSplitDirectory, request)
+	return State{InodeState: response.GetState(), Epoch: epoch}, err
 }
 
 func (c *Client) mutate(ctx context.Context, request *namespacepb.MutateRequest) (result Result, err error) {
@@ -58,11 +61,6 @@ func (s partitionShards) GetPartitionLayout(
 	ctx context.Context, request *namespacepb.GetPartitionLayoutRequest,
 ) (*namespacepb.PartitionLayout, error) {
 	return callShard(ctx, s.client, ids.Inode(request.Directory), namespacepb.GetPartitionLayout, request)
-}
-
-func (s partitionShards) GetInode(ctx context.Context, inode uint64) (*namespacepb.InodeState, error) {
-	state, err := s.client.getStoredState(ctx, ids.Inode(inode))
-	return state.InodeState, err
 }
 
 func (s partitionShards) ReadDirectory(

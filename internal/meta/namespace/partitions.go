@@ -170,3 +170,24 @@ func (e *execution) addPartitionRemovals(directory *namespacepb.Attributes) erro
 	}
 	return nil
 }
+
+// CombinePartitions returns the attributes of a split directory as users see them.
+func CombinePartitions(
+	directory *namespacepb.Attributes, partitions []*namespacepb.Attributes,
+) *namespacepb.Attributes {
+	const emptyLinkCount = 2
+	combined, entryChangeNs := directory.CloneVT(), int64(0)
+	for _, partition := range partitions {
+		if partition.GetLinkCount() == 0 {
+			combined.LinkCount = 0 // The directory was removed after it was read.
+			break
+		}
+		combined.LinkCount += partition.LinkCount - emptyLinkCount
+		combined.CtimeNs, entryChangeNs = max(combined.CtimeNs, partition.CtimeNs), max(entryChangeNs, partition.MtimeNs)
+	}
+	// Only utimensat puts an mtime after the ctime, and a later change of an entry overrides that.
+	if entryChangeNs != 0 && (entryChangeNs > directory.MtimeNs || directory.MtimeNs > directory.CtimeNs) {
+		combined.MtimeNs = entryChangeNs
+	}
+	return combined
+}

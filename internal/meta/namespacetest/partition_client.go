@@ -101,10 +101,6 @@ func (s partitionShards) GetPartitionLayout(
 	return readThroughDriver(s, request.Directory, namespace.Reader.GetPartitionLayout, request)
 }
 
-func (s partitionShards) GetInode(_ context.Context, inode uint64) (*namespacepb.InodeState, error) {
-	return readThroughDriver(s, inode, namespace.Reader.GetInode, ids.Inode(inode))
-}
-
 func (s partitionShards) ReadDirectory(
 	_ context.Context, request *namespacepb.ReadDirectoryRequest,
 ) (*namespacepb.ReadDirectoryResponse, error) {

@@ -72,7 +72,7 @@ func serveRead[Request, Response any](read func(namespace.Reader, *Request) (*Re
 func (s *Service) registerClientMethods() {
 	registerHandler(s, "mutate", namespacepb.Mutate,
 		routeByInode(func(request *namespacepb.MutateRequest) uint64 { return uint64(request.GetRoutingInode()) }),
-		(*leader).serveMutation)
+		(*leader).mutateAndRecord)
 	registerVoterRead(s, "lookup", namespacepb.Lookup,
 		routeByInode((*namespacepb.LookupRequest).GetDirectory), (*leader).lookup, (*replica).lookupOnFollower)
 	registerVoterRead(s, "get_inode", namespacepb.GetInode,
@@ -84,6 +84,8 @@ func (s *Service) registerClientMethods() {
 		routeByInode((*namespacepb.ReadChangesRequest).GetDirectory), (*leader).readChanges)
 	registerHandler(s, "get_partition_layout", namespacepb.GetPartitionLayout,
 		routeByInode((*namespacepb.GetPartitionLayoutRequest).GetDirectory), serveRead(namespace.Reader.GetPartitionLayout))
+	registerHandler(s, "get_split_directory", namespacepb.GetSplitDirectory,
+		routeByInode((*namespacepb.GetInodeRequest).GetInode), (*leader).getSplitDirectory)
 	registerHandler(s, "read_extents", namespacepb.ReadExtents,
 		routeByInode((*namespacepb.ReadExtentsRequest).GetInode), serveRead(namespace.Reader.ReadExtents))
 	registerHandler(s, "get_xattr", namespacepb.GetXattr,

@@ -17,6 +17,7 @@ type metrics struct {
 	sentAborts          prometheus.Counter
 	intentInquiries     prometheus.Counter
 	reclaimedItems      prometheus.Counter
+	directorySplits     prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -47,6 +48,10 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		intentInquiries: factory.NewCounter(prometheus.CounterOpts{
 			Name: "vulcan_meta_intent_inquiries_total",
 			Help: "Times that a call or recovery met an intent and asked its decider.",
+		}),
+		directorySplits: factory.NewCounter(prometheus.CounterOpts{
+			Name: "vulcan_meta_directory_splits_total",
+			Help: "Directories that shard leaders on this node split into partitions.",
 		}),
 		reclaimedItems: factory.NewCounter(prometheus.CounterOpts{
 			Name: "vulcan_meta_reclaimed_items_total",

@@ -2,10 +2,69 @@ package shard
 
 import (
 	"context"
+	"errors"
+	"strconv"
+	"sync"
+	"syscall"
 
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
+
+// partitionReads lets the concurrent stats of a split directory share one read of its
+// partitions, so that their cost does not grow with the number of clients.
+type partitionReads struct {
+	// pending has, for each directory, the read that has not started yet.
+	pending singleflight.Group
+	// mutexes maps a directory to the *sync.Mutex that its running read holds.
+	mutexes sync.Map
+}
+
+func (l *leader) getSplitDirectory(
+	ctx context.Context, request *namespacepb.GetInodeRequest,
+) (*namespacepb.GetInodeResponse, error) {
+	response, err := l.getInode(ctx, &namespacepb.GetInodeRequest{Inode: request.Inode})
+	directory := response.GetState().GetAttributes()
+	if err != nil || !directory.IsSplit() || directory.LinkCount == 0 {
+		return response, err
+	}
+	reads, key := &l.partitionReads, strconv.FormatUint(request.Inode, 10)
+	partitions, err, _ := reads.pending.Do(key, func() (any, error) {
+		mutex, _ := reads.mutexes.LoadOrStore(key, new(sync.Mutex))
+		mutex.(*sync.Mutex).Lock()
+		defer mutex.(*sync.Mutex).Unlock()
+		// A caller that arrives from now on may have seen a change that this read misses.
+		reads.pending.Forget(key)
+		return l.service.readAttributes(l.service.peers.ctx, directory.Partitions)
+	})
+	if err != nil {
+		return nil, fserr.New(fserr.Unavailable, "read the partitions of directory %d: %v", request.Inode, err)
+	}
+	response.State.Attributes = namespace.CombinePartitions(directory, partitions.([]*namespacepb.Attributes))
+	return response, nil
+}
+
+// readAttributes reads inodes of any shards. The result has nil for a reclaimed one.
+func (s *Service) readAttributes(ctx context.Context, inodes []uint64) ([]*namespacepb.Attributes, error) {
+	attributes := make([]*namespacepb.Attributes, len(inodes))
+	var reads errgroup.Group
+	for index, inode := range inodes {
+		reads.Go(func() error {
+			group, request := s.getInodeGroup(ids.Inode(inode)), &namespacepb.GetInodeRequest{Inode: inode}
+			response, err := callLeader(ctx, s.peers, group, namespacepb.GetInode, (*leader).getInode, request)
+			if attributes[index] = response.GetState().GetAttributes(); errors.Is(err, syscall.ESTALE) {
+				return nil
+			}
+			return err
+		})
+	}
+	return attributes, reads.Wait()
+}
 
 func (l *leader) readChanges(
 	ctx context.Context, request *namespacepb.ReadChangesRequest,

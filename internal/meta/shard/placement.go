@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
@@ -18,8 +19,8 @@ type Placement uint8
 
 // The policies. journal/directory-placement.md compares them.
 const (
-	// PlacementAdaptive spreads the directories near the root and those of a
-	// parent with many subdirectories, and keeps the rest with their parents.
+	// PlacementAdaptive spreads the directories near the root, hash buckets, and those of a
+	// parent that is hot or has many subdirectories. It keeps the rest with their parents.
 	PlacementAdaptive Placement = iota
 	// PlacementLocal keeps the whole tree on the root's shard. It avoids all
 	// transactions, but one shard then bounds the cluster's size and rate.
@@ -49,15 +50,36 @@ const (
 
 // chooseDirectorySlot returns nil unless create makes a directory that should spread.
 func (l *leader) chooseDirectorySlot(create *namespacepb.Create) *uint32 {
-	if create.GetMode()&syscall.S_IFMT != syscall.S_IFDIR || !l.shouldSpread(ids.Inode(create.Directory)) {
+	if create.GetMode()&syscall.S_IFMT != syscall.S_IFDIR {
+		return nil
+	}
+	parent := ids.Inode(create.Directory)
+	if bucket, isBucket := parseBucketName(create.Name); isBucket && l.service.options.Placement == PlacementAdaptive {
+		// Consecutive slots belong to different shards, so the buckets spread evenly.
+		return new((uint32(parent.Slot()) + bucket) % ids.SlotCount)
+	}
+	if !l.shouldSpread(parent) {
 		return nil
 	}
 	return new(rand.Uint32N(ids.SlotCount))
 }
 
+// parseBucketName accepts two hexadecimal digits. Programs give such names to sibling
+// directories that share their load equally, as Nextflow does with work/00 to work/ff.
+func parseBucketName(name []byte) (bucket uint32, isBucket bool) {
+	if len(name) != 2 {
+		return 0, false
+	}
+	value, err := strconv.ParseUint(string(name), 16, 8)
+	return uint32(value), err == nil
+}
+
 func (l *leader) shouldSpread(parent ids.Inode) bool {
 	if policy := l.service.options.Placement; policy != PlacementAdaptive {
 		return policy == PlacementSpread
+	}
+	if l.activity.getAdditions(parent).isHot() {
+		return true
 	}
 	// If the read fails, so does the mutation, with the right error.
 	directory, err := l.NewReader(l.group.GetDB()).ReadInode(parent)

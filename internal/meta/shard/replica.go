@@ -51,6 +51,9 @@ type leader struct {
 	leases      *lease.Leader
 	lockSignals lockSignals
 	readRate    readRate
+	activity    directoryActivity
+
+	partitionReads partitionReads
 
 	reservations reservation.Table
 	// remoteUsageFailure is when another shard last failed to report its usage, or nil.
@@ -79,6 +82,7 @@ func (r *replica) Lead(ctx context.Context, term uint64) {
 	var loops sync.WaitGroup
 	defer loops.Wait()
 	loops.Go(func() { l.runTimeRepair(ctx) })
+	loops.Go(func() { l.runSplits(ctx) })
 	loops.Go(func() { l.maintainLeases(ctx) })
 	loops.Go(func() { r.legacyLeases.ShareKeys(ctx, term, l.logLeaseRecord) })
 	for ctxtime.Sleep(ctx, recoveryInterval) {

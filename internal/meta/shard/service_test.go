@@ -276,3 +276,13 @@ func TestAdaptivePlacementSpreadsOnlyShallowAndWideDirectories(t *testing.T) {
 	}
 	require.Len(t, groups, shardCount)
 }
+
+func TestAdaptivePlacementSpreadsBucketsEvenly(t *testing.T) {
+	c := startCluster(t, shard.PlacementAdaptive, -1)
+	parent := c.create(c.create(root, "project", syscall.S_IFDIR), "work", syscall.S_IFDIR)
+	groups := make(map[ids.GroupID]bool)
+	for index := range shardCount {
+		groups[getGroup(c.create(parent, fmt.Sprintf("%02x", 0xa0+index), syscall.S_IFDIR))] = true
+	}
+	require.Len(t, groups, shardCount)
+}

@@ -94,9 +94,12 @@ func TestChmodAppliesToPartitionsThatLackItsDecision(t *testing.T) {
 func TestMtimeOfSplitDirectory(t *testing.T) {
 	f := newSplitFixture(t)
 	getAttributes := func() *namespacepb.Attributes {
-		state, err := f.routed.Router.CompleteState(t.Context(), &namespacepb.InodeState{Attributes: f.GetAttributes(f.directory)})
-		require.NoError(t, err)
-		return state.Attributes
+		directory := f.GetAttributes(f.directory)
+		var partitions []*namespacepb.Attributes
+		for _, inode := range directory.Partitions {
+			partitions = append(partitions, f.GetAttributes(inode))
+		}
+		return namespace.CombinePartitions(directory, partitions)
 	}
 	before := getAttributes()
 	f.splitDirectory()

@@ -215,6 +215,9 @@ func (s *structure) isOwnAncestor(inode ids.Inode) bool {
 
 // getPathPrefix returns the path of a directory with a trailing slash.
 func (s *structure) getPathPrefix(inode ids.Inode) string {
+	if record := s.directories[inode]; record != nil && record.partitioned != nil {
+		inode = ids.Inode(record.partitioned.GetVisibleInode())
+	}
 	prefix := "/"
 	for visited := make(map[ids.Inode]bool); inode != ids.RootInode; inode = s.getContainer(inode) {
 		if visited[inode] || s.getContainer(inode) == 0 {

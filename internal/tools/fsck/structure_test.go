@@ -149,3 +149,25 @@ func (n *renamingNamespace) scanEntries(ctx context.Context, shard ids.GroupID, 
 	n.inodes[4].State.Attributes.CtimeNs++
 	return n.fakeNamespace.scanEntries(ctx, shard, visit)
 }
+
+func TestPartitionsAreCheckedAgainstTheirDirectory(t *testing.T) {
+	tree := newFakeNamespace()
+	tree.addLink(2, "", 6, syscall.S_IFDIR)
+	tree.addLink(6, "job", 7, syscall.S_IFDIR)
+	whole, partition := tree.inodes[2].State.Attributes, tree.inodes[6].State.Attributes
+	whole.Partitions, partition.PartitionOf, tree.inodes[7].State.Parent = []uint64{6}, 2, 2
+	structure, findings := scanFindings(t, tree)
+	require.Empty(t, findings)
+	require.Equal(t, "/a/", structure.getPathPrefix(6))
+
+	whole.Partitions, partition.Uid = []uint64{6, 8}, 5
+	_, findings = scanFindings(t, tree)
+	require.Equal(t, map[finding]bool{
+		{2, "partition 8 of the directory is missing"}:                                      true,
+		{6, "the permissions or project of the partition differ from those of directory 2"}: true,
+	}, findings)
+
+	whole.Partitions = nil
+	_, findings = scanFindings(t, tree)
+	require.Contains(t, findings, finding{6, "the inode is a partition of directory 2, which does not list it"})
+}

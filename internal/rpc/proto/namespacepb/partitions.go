@@ -16,6 +16,9 @@ var (
 		240, "namespace.GetPartitionLayout", clientRoles).WithAdmissionLimit()
 	ReadChanges = rpc.NewMethod[ReadChangesRequest, ReadChangesResponse](
 		241, "namespace.ReadChanges", clientRoles).WithAdmissionLimit()
+	// GetSplitDirectory is GetInode with the link count and timestamps of all partitions. It grants no lease.
+	GetSplitDirectory = rpc.NewMethod[GetInodeRequest, GetInodeResponse](
+		242, "namespace.GetSplitDirectory", clientRoles).WithAdmissionLimit()
 )
 
 const nameHashBytes = 4
