@@ -52,11 +52,13 @@ func (c *Client) Create(ctx context.Context, caller *namespacepb.Caller, create 
 
 // Link adds a name for an inode.
 func (c *Client) Link(ctx context.Context, caller *namespacepb.Caller, link *namespacepb.Link) (Result, error) {
+	c.addLinkHints(link)
 	return c.mutate(ctx, &namespacepb.MutateRequest{Caller: caller, Operation: &namespacepb.MutateRequest_Link{Link: link}})
 }
 
 // Remove is unlink or rmdir.
 func (c *Client) Remove(ctx context.Context, caller *namespacepb.Caller, remove *namespacepb.Remove) (Result, error) {
+	c.addRemoveHints(remove)
 	if remove.Remover == nil {
 		remove.Remover = new(namespacepb.Remover)
 	}
@@ -64,9 +66,10 @@ func (c *Client) Remove(ctx context.Context, caller *namespacepb.Caller, remove 
 	return c.mutate(ctx, &namespacepb.MutateRequest{Caller: caller, Operation: &namespacepb.MutateRequest_Remove{Remove: remove}})
 }
 
-// Rename is renameat2. It sets rename.TouchesSource.
+// Rename is renameat2. It sets rename.TouchesSource and the hints.
 func (c *Client) Rename(ctx context.Context, caller *namespacepb.Caller, rename *namespacepb.Rename) (Result, error) {
 	rename.TouchesSource = true
+	c.addRenameHints(rename)
 	result, err := c.mutate(ctx, &namespacepb.MutateRequest{Caller: caller, Operation: &namespacepb.MutateRequest_Rename{Rename: rename}})
 	if err != nil || result.Existed {
 		return result, err

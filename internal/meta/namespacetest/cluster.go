@@ -40,6 +40,8 @@ type Cluster struct {
 	BeforePropose func(shard *Shard, command *shardpb.Command) error
 	// DropsDecisions makes ResolveLater do nothing, which leaves intents in place.
 	DropsDecisions bool
+	// PrepareCallCount counts the Prepare calls of all modes.
+	PrepareCallCount int
 
 	scheduler   scheduler
 	now         int64
@@ -286,6 +288,7 @@ func (p peers) GetSlotGroup(slot ids.Slot) ids.GroupID {
 }
 
 func (p peers) Prepare(_ context.Context, request *shardpb.PrepareRequest) (*shardpb.PrepareResponse, error) {
+	p.PrepareCallCount++
 	return callPeer(p.Cluster, p.Shards[request.Group-1], (*txn.Driver).Prepare, request)
 }
 

@@ -40,7 +40,7 @@ func TestHintedMutationMakesOneCallAndSurvivesItsCoordinator(t *testing.T) {
 	for name, newOperation := range map[string]func(f *fixture, empty uint64) any{
 		"rename file": func(f *fixture, _ uint64) any { return f.newHintedRename(f.source, "file", f.destination) },
 		"rename leaf": func(f *fixture, _ uint64) any { return f.newHintedRename(f.source, "leaf", f.destination) },
-		"mkdir":            func(f *fixture, _ uint64) any { return newMkdir(f.destination, "new") },
+		"mkdir":       func(f *fixture, _ uint64) any { return newMkdir(f.destination, "new") },
 		"rmdir": func(f *fixture, empty uint64) any {
 			return &namespacepb.Remove{
 				Directory: f.destination, Name: []byte("empty"), IsDirectory: true, EmptyDirectoryHint: empty,
@@ -60,8 +60,10 @@ func TestHintedMutationMakesOneCallAndSurvivesItsCoordinator(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f, empty := newWarmFixture(t)
 			request := f.NewRequest(newOperation(f, empty))
+			callCount := f.PrepareCallCount
 			_, err := f.sendWithoutCommands(request, isDecide)
 			require.NoError(t, err)
+			require.Equal(t, callCount+1, f.PrepareCallCount)
 
 			for _, shard := range f.Shards {
 				shard.ChangeLeader()
