@@ -66,6 +66,7 @@ type Client struct {
 	queuedUnlocks retryList[queuedUnlock]
 	// queuedUnlockMutex limits the queued unlocks to one mutation channel.
 	queuedUnlockMutex sync.Mutex
+	flocks            flockTable
 	// cancellations has at most MaxChannels elements per shard, because no mutation
 	// starts on a shard that has one.
 	cancellations retryList[cancellation]

@@ -24,6 +24,14 @@ const lockPollWait = time.Second
 // caller must unlock it. An unlock that fails so is repeated in the background.
 func (c *Client) SetLock(ctx context.Context, inode ids.Inode, lock *namespacepb.Lock) (Result, error) {
 	ctx = context.WithoutCancel(ctx)
+	if lock.Class == namespacepb.LockClass_LOCK_CLASS_FLOCK {
+		return c.setFlock(ctx, inode, lock)
+	}
+	return c.setStoredLock(ctx, inode, lock)
+}
+
+// setStoredLock changes what the shard stores under the owner of lock.
+func (c *Client) setStoredLock(ctx context.Context, inode ids.Inode, lock *namespacepb.Lock) (Result, error) {
 	isUnlock := lock.Type == namespacepb.LockType_LOCK_TYPE_UNLOCK
 	if !isUnlock {
 		if err := c.waitForQueuedUnlocks(ctx, inode, lock); err != nil {
@@ -45,13 +53,13 @@ func (c *Client) sendLock(ctx context.Context, inode ids.Inode, lock *namespacep
 // WaitLock is SetLock that waits for conflicting locks to end. If ctx ends
 // first, it fails with EINTR and has not taken the lock.
 func (c *Client) WaitLock(ctx context.Context, inode ids.Inode, lock *namespacepb.Lock) (Result, error) {
-	for {
+	for start := time.Now(); ; {
 		result, err := c.SetLock(ctx, inode, lock)
 		if !errors.Is(err, syscall.EAGAIN) {
 			return result, err
 		}
 		for hasConflict := true; hasConflict; {
-			conflict, err := c.GetLastingConflict(ctx, inode, lock, lockPollWait)
+			conflict, err := c.testLock(ctx, inode, lock, lockPollWait, new(uint64(time.Since(start).Milliseconds())))
 			if ctx.Err() != nil {
 				return Result{}, syscall.EINTR
 			}
@@ -72,8 +80,14 @@ func (c *Client) GetConflictingLock(ctx context.Context, inode ids.Inode, lock *
 func (c *Client) GetLastingConflict(
 	ctx context.Context, inode ids.Inode, lock *namespacepb.Lock, wait time.Duration,
 ) (*namespacepb.Lock, error) {
+	return c.testLock(ctx, inode, lock, wait, nil)
+}
+
+func (c *Client) testLock(
+	ctx context.Context, inode ids.Inode, lock *namespacepb.Lock, wait time.Duration, waitedMs *uint64,
+) (*namespacepb.Lock, error) {
 	request := &namespacepb.TestLockRequest{Inode: uint64(inode), Lock: lock.CloneVT(), WaitMs: uint32(wait.Milliseconds())}
-	request.Lock.Session = uint64(c.session.ID())
+	request.Lock.Session, request.WaitedMs = uint64(c.session.ID()), waitedMs
 	response, err := leaderclient.CallLongPoll(ctx, c.router, c.getShard(inode), namespacepb.TestLock, request, wait)
 	return response.GetConflict(), err
 }

@@ -60,6 +60,7 @@ type Machine struct {
 
 	entryChanges entryChanges
 	changeLogs   changeLogs
+	locks        lockIndex
 
 	// mu guards copies of tableIntent and tableDecision, whose rows live for
 	// milliseconds: scanning the tables would mostly skip tombstones. Apply is
@@ -137,6 +138,7 @@ func (m *Machine) Load(reader pebble.Reader) error {
 	m.mu.intents = make(map[shardpb.TransactionID][]*shardpb.IntentRecord)
 	m.mu.decisions = make(map[shardpb.TransactionID]*shardpb.Decision)
 	return errors.Join(
+		m.loadLocks(reader),
 		scanRecords(reader, m.makeKey(tableIntent).getPrefixRange(), func(_ key, intent *shardpb.IntentRecord) error {
 			id := intent.Transaction.GetID()
 			m.mu.intents[id] = append(m.mu.intents[id], intent)

@@ -139,6 +139,6 @@ func (e *sessionEnd) deleteRows(rows keyRange) error {
 		if table(row[rowOffset+1]) == tableHold {
 			return e.deleteHold(owned)
 		}
-		return e.batch.Delete(owned, nil)
+		return e.deleteLockRow(owned)
 	})
 }

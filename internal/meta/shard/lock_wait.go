@@ -2,77 +2,75 @@ package shard
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/meta/lockqueue"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
-	"github.com/vulcan-fs/vulcan/internal/meta/txn"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 const (
 	maxLockWait = 10 * time.Second
-	// lockRecheckInterval bounds how long a waiter stays on a deposed leader.
-	lockRecheckInterval = 250 * time.Millisecond
-	// lockSignalCount is odd, because the inodes of one slot differ by multiples of 4,096.
-	lockSignalCount = 251
+	// leadershipCheckInterval bounds how long a waiter stays on a leader that has stepped down.
+	leadershipCheckInterval = 250 * time.Millisecond
 )
 
-// lockSignals wakes the calls that wait for a lock. Inodes share signals, so a
-// waiter may wake in vain.
-type lockSignals struct {
-	mu       sync.Mutex
-	channels [lockSignalCount]chan struct{}
-}
-
-// subscribe returns a channel that the next change of the inode's locks closes.
-func (s *lockSignals) subscribe(inode ids.Inode) <-chan struct{} {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	channel := &s.channels[inode%lockSignalCount]
-	if *channel == nil {
-		*channel = make(chan struct{})
-	}
-	return *channel
-}
-
-func (s *lockSignals) notify(inode ids.Inode) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if channel := &s.channels[inode%lockSignalCount]; *channel != nil {
-		close(*channel)
-		*channel = nil
-	}
-}
-
-func (s *lockSignals) notifyAll() {
-	for inode := range ids.Inode(lockSignalCount) {
-		s.notify(inode)
-	}
-}
-
-func (l *leader) testLock(ctx context.Context, request *namespacepb.TestLockRequest) (*namespacepb.TestLockResponse, error) {
+func (l *leader) testLock(
+	ctx context.Context, request *namespacepb.TestLockRequest,
+) (*namespacepb.TestLockResponse, error) {
 	if err := namespace.ValidateLock(request.Lock); err != nil {
 		return nil, err
 	}
-	inode := ids.Inode(request.Inode)
-	deadline := time.Now().Add(min(time.Duration(request.WaitMs)*time.Millisecond, maxLockWait))
+	// Every state that the replica has after this was current at some instant of the call (N2). A
+	// caller that will take the lock needs no such guarantee, because its SetLock decides.
+	if request.WaitedMs == nil {
+		if err := l.ReadIndex(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if request.ConfirmsLock {
+		return l.confirmLock(ids.Inode(request.Inode), request.Lock)
+	}
+	if request.WaitMs > 0 && l.waitForLock(ctx, request) {
+		return &namespacepb.TestLockResponse{}, nil
+	}
+	conflict := l.FindLockConflict(ids.Inode(request.Inode), request.Lock)
+	if conflict == nil && request.WaitedMs != nil {
+		// An older waiter is about to take the lock.
+		conflict = &namespacepb.Lock{Class: request.Lock.Class, Type: namespacepb.LockType_LOCK_TYPE_EXCLUSIVE}
+	}
+	return &namespacepb.TestLockResponse{Conflict: conflict}, ctx.Err()
+}
+
+// confirmLock reads the inode first, so the lock was held when the inode had the returned state.
+func (l *leader) confirmLock(inode ids.Inode, lock *namespacepb.Lock) (*namespacepb.TestLockResponse, error) {
+	state, err := l.NewReader(l.group.GetDB()).IgnoreIntentsOf(inode).GetInode(inode)
+	if err != nil || !l.IsLockHeld(inode, lock) {
+		return &namespacepb.TestLockResponse{}, err
+	}
+	l.grantGrowth(state)
+	return &namespacepb.TestLockResponse{State: state}, nil
+}
+
+// waitForLock reports whether the lock became available to the caller within its wait.
+func (l *leader) waitForLock(ctx context.Context, request *namespacepb.TestLockRequest) bool {
+	ctx, cancel := context.WithTimeout(ctx, min(time.Duration(request.WaitMs)*time.Millisecond, maxLockWait))
+	defer cancel()
+	waiter := &lockqueue.Waiter{
+		Inode: ids.Inode(request.Inode), Lock: request.Lock, TakesLock: request.WaitedMs != nil,
+		Since: time.Now().Add(-time.Duration(request.GetWaitedMs()) * time.Millisecond),
+	}
+	woken, ticks := l.lockQueues.AddWaiter(waiter), time.Tick(leadershipCheckInterval)
 	for {
-		changed := l.lockSignals.subscribe(inode)
-		response, err := txn.Read(ctx, l.driver, func(reader namespace.Reader) (*namespacepb.TestLockResponse, error) {
-			conflict, err := reader.FindLockConflict(inode, request.Lock)
-			return &namespacepb.TestLockResponse{Conflict: conflict}, err
-		})
-		remaining := time.Until(deadline)
-		if err != nil || response.Conflict == nil || remaining <= 0 {
-			return response, err
-		}
 		select {
-		case <-changed:
-		case <-time.After(min(remaining, lockRecheckInterval)):
+		case <-woken:
 		case <-ctx.Done():
-			return nil, ctx.Err()
+		case <-ticks:
+			if l.leader.Load() == l {
+				continue
+			}
 		}
+		return l.lockQueues.RemoveWaiter(waiter)
 	}
 }

@@ -48,8 +48,8 @@ func (l *leader) mutate(ctx context.Context, request *namespacepb.MutateRequest)
 	if err == nil {
 		l.settleMutation(request, response)
 	}
-	if err == nil && request.GetSetLock() != nil {
-		l.lockSignals.notify(request.GetRoutingInode())
+	if lock := request.GetSetLock().GetLock(); lock != nil {
+		l.lockQueues.ObserveSetLock(request.GetRoutingInode(), ids.SessionID(request.Id.Session), lock)
 	}
 	return response, err
 }

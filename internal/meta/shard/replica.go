@@ -12,6 +12,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/meta/lease"
 	"github.com/vulcan-fs/vulcan/internal/meta/legacylease"
+	"github.com/vulcan-fs/vulcan/internal/meta/lockqueue"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
 	"github.com/vulcan-fs/vulcan/internal/meta/reservation"
 	"github.com/vulcan-fs/vulcan/internal/meta/txn"
@@ -46,12 +47,12 @@ type replica struct {
 // leader is a replica during one term of leadership. It implements txn.Log.
 type leader struct {
 	*replica
-	term        uint64
-	driver      *txn.Driver
-	leases      *lease.Leader
-	lockSignals lockSignals
-	readRate    readRate
-	activity    directoryActivity
+	term       uint64
+	driver     *txn.Driver
+	leases     *lease.Leader
+	lockQueues *lockqueue.Queues
+	readRate   readRate
+	activity   directoryActivity
 
 	partitionReads partitionReads
 
@@ -62,7 +63,7 @@ type leader struct {
 
 // Lead implements multiraft.Leader.
 func (r *replica) Lead(ctx context.Context, term uint64) {
-	l := &leader{replica: r, term: term}
+	l := &leader{replica: r, term: term, lockQueues: lockqueue.New(r.FindLockConflict)}
 	r.legacyLeases.ObserveTerm(term, l.getLeaseRecord())
 	runtime := systemRuntime{clock: r.service.options.Endpoint.Clock}
 	l.leases = l.newLeaseLeader(runtime)

@@ -12,7 +12,7 @@ import (
 func (l *leader) endSessions(
 	ctx context.Context, request *namespacepb.EndSessionsRequest,
 ) (*namespacepb.EndSessionsResponse, error) {
-	defer l.lockSignals.notifyAll()
+	defer l.lockQueues.ObserveSessionEnd()
 	command := &shardpb.Command{Action: &shardpb.Command_EndSessions{EndSessions: request}}
 	for ctx.Err() == nil {
 		result, err := l.execute(ctx, command)

@@ -16,7 +16,7 @@ const (
 	// their names fit the 64 KiB that listxattr can return.
 	MaxXattrCount = 256
 	// MaxLockRanges bounds the ranges that one owner locks in one file (ENOLCK).
-	MaxLockRanges = 4096
+	MaxLockRanges = 1 << 16
 	// MaxChannels bounds the concurrent mutations of a session.
 	MaxChannels = 4096
 	// MaxCommitExtents bounds the extents of one commit, and the blocks of one hold update.
