@@ -5,6 +5,7 @@ import (
 	"hash/crc32"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -65,8 +66,8 @@ type linkVerdict struct {
 	// impairments has the nodes that the map should mark. recoveringIDs are those without a present fault.
 	impairments               map[uint32]metadataFault
 	runningIDs, recoveringIDs []uint32
-	// faultyClients and failedStorageLinks are sorted descriptions.
-	faultyClients, failedStorageLinks []string
+	// These are sorted descriptions.
+	cutClients, slowClients, failedStorageLinks []string
 }
 
 func newLinkMonitor() *linkMonitor {
@@ -106,7 +107,7 @@ func (m *linkMonitor) update(clusterMap *controlpb.ClusterMap, controlLeaderID u
 	m.selectWitnessesLocked()
 	analysis := newLinkAnalysis(clusterMap.Metadata, m.listObservationsLocked(), leaderIDs)
 	verdict := m.judgeNodesLocked(analysis, analysis.findFaults(controlLeaderID))
-	verdict.faultyClients = m.confirmClientFaultsLocked(analysis.findClientFaults())
+	verdict.cutClients, verdict.slowClients = m.confirmClientFaultsLocked(analysis.findClientFaults())
 	verdict.failedStorageLinks = listFailedStorageLinks(clusterMap, analysis.clients)
 	m.verdict.Store(verdict)
 	return verdict
@@ -189,16 +190,20 @@ func (h *nodeHistory) recordState(now time.Duration, hasFault, isRunning, isImpa
 	h.impairedAt = now
 }
 
-func (m *linkMonitor) confirmClientFaultsLocked(reasons map[string]string) (descriptions []string) {
+func (m *linkMonitor) confirmClientFaultsLocked(faults map[string]clientFault) (cut, slow []string) {
 	startTimes := make(map[string]time.Duration)
-	for _, name := range slices.Sorted(maps.Keys(reasons)) {
+	for _, name := range slices.Sorted(maps.Keys(faults)) {
 		startTimes[name] = cmp.Or(m.clientFaultTimes[name], m.now)
-		if m.now-startTimes[name] >= clientConfirmationDelay {
-			descriptions = append(descriptions, name+" ("+reasons[name]+")")
+		switch label := name + " (to " + strings.Join(faults[name].nodeNames, ", ") + ")"; {
+		case m.now-startTimes[name] < clientConfirmationDelay:
+		case faults[name].state == linkFailed:
+			cut = append(cut, label)
+		default:
+			slow = append(slow, label)
 		}
 	}
 	m.clientFaultTimes = startTimes
-	return descriptions
+	return cut, slow
 }
 
 func listFailedStorageLinks(clusterMap *controlpb.ClusterMap, clients []observation) (descriptions []string) {

@@ -118,7 +118,7 @@ var linkScenarios = map[string]linkScenario{
 		isAffected: func(source, target uint32) bool { return source >= firstClient && target == 1 },
 	},
 	"cut from one client": {
-		nodeCount: 3, editLink: failLink, expectedProblem: "mount100 (its link to meta1",
+		nodeCount: 3, editLink: failLink, expectedProblem: "fail: mount100 (to meta1)",
 		isAffected: func(source, target uint32) bool { return source == firstClient && target == 1 },
 	},
 	"cut from the control leader": {
@@ -139,7 +139,7 @@ var linkScenarios = map[string]linkScenario{
 	},
 	"two delayed clients": {
 		nodeCount: 3, isAffected: selectLinksOf(100, 101), editLink: setLatency(time.Second),
-		expectedProblem: "mount100 (its links are far slower than the others), mount101",
+		expectedProblem: "mount100 (to meta1, meta2, meta3), mount101",
 	},
 	"slow disk":    {nodeCount: 3, slowDiskID: 3, expectedImpaired: []uint32{3}, expectedProblem: "meta3 (its disk"},
 	"stopped node": {nodeCount: 3, stoppedID: 2},
@@ -151,7 +151,7 @@ var linkScenarios = map[string]linkScenario{
 		isAffected: func(source, target uint32) bool { return source != target },
 	},
 	"congested network": {
-		nodeCount: 3, editLink: losePackets, expectedProblem: "clients have bad links",
+		nodeCount: 3, editLink: losePackets, expectedProblem: "links from clients are slow or lose",
 		isAffected: func(source, target uint32) bool { return source != target },
 	},
 }

@@ -2,7 +2,6 @@ package control
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -238,28 +237,35 @@ func (a *linkAnalysis) findBadLink(controlLeaderID uint32) metadataFault {
 	return metadataFault{}
 }
 
-// findClientFaults returns, by name, the clients whose links to the sound nodes are mostly
-// bad by comparison with other clients. It must follow findFaults.
-func (a *linkAnalysis) findClientFaults() map[string]string {
+type clientFault struct {
+	state linkState
+	// nodeNames are the nodes to which the client's links are in that state.
+	nodeNames []string
+}
+
+// findClientFaults returns, by client name, the worst links to the sound nodes. Latency is
+// compared between clients. It must follow findFaults.
+func (a *linkAnalysis) findClientFaults() map[string]clientFault {
 	var latencies []int64
 	for _, client := range a.clients {
 		if latency := getTypicalLatency(client.ReportLinksRequest); latency > 0 {
 			latencies = append(latencies, latency)
 		}
 	}
-	reasons, typicalLatency := make(map[string]string), getLowerMedian(latencies)
+	faults, typicalLatency := make(map[string]clientFault), getLowerMedian(latencies)
 	for _, client := range a.clients {
-		links := a.classifyLinks(client.ReportLinksRequest, typicalLatency)
-		maps.DeleteFunc(links, func(id uint32, _ linkState) bool { return !slices.Contains(a.soundIDs, id) })
+		links, fault := a.classifyLinks(client.ReportLinksRequest, typicalLatency), clientFault{}
 		for _, id := range a.soundIDs {
-			switch {
-			case links[id] <= linkGood:
-			case len(client.Links) > 1 && !a.hasMostlyGoodLinks(links, 0):
-				reasons[client.clientName] = linkStateReasons[slices.Max(slices.Collect(maps.Values(links)))]
-			case len(client.Links) == 1 || links[id] > linkSlow:
-				reasons[client.clientName] = "its link to " + a.layout.FindNode(id).Name + " is bad"
+			if links[id] > fault.state {
+				fault = clientFault{state: links[id]}
+			}
+			if links[id] == fault.state {
+				fault.nodeNames = append(fault.nodeNames, a.layout.FindNode(id).Name)
 			}
 		}
+		if fault.state > linkSlow || fault.state == linkSlow && !a.hasMostlyGoodLinks(links, 0) {
+			faults[client.clientName] = fault
+		}
 	}
-	return reasons
+	return faults
 }

@@ -129,7 +129,9 @@ func (p *problemList) checkLinks(current health, verdict linkVerdict) {
 	reportNames(p.addWarning, "metadata nodes are distant or impaired, and others lead their groups", distant, action)
 	reportNames(p.addWarning, "metadata nodes were impaired recently", recovering,
 		"wait; their leaderships return by themselves")
-	reportNames(p.addWarning, "clients have bad links to the metadata nodes", verdict.faultyClients,
+	reportNames(p.addError, "links from clients to metadata nodes fail", verdict.cutClients,
+		"check the links, MTU and firewalls between them")
+	reportNames(p.addWarning, "links from clients are slow or lose packets", verdict.slowClients,
 		"check the load, links, MTU and firewalls of those machines")
 	reportNames(p.addWarning, "storage nodes cannot be reached from clients", verdict.failedStorageLinks,
 		"check the links, MTU and firewalls between them")
