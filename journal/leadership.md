@@ -57,7 +57,8 @@ The probes cost a metadata node 12 KiB each way per second and observer. By calc
   trips had stretched everyone's election timeouts. The verdict now also applies without a control leader, and followers ignore those round trips.
 - All groups of an impaired node went to the same successor. Transfers and takeovers now choose differently in each group.
 - A node whose probes all failed while a few heartbeats passed was neither impaired nor down in one sample of `status`.
-- A client's failed link was a warning, so `status` was healthy while that client got `EIO`.
+- A client's failed link was a warning, so `status` was healthy while that client got `EIO`. If the link was that to the control
+  leader, the report did not arrive either. The other nodes now relay it.
 
 ## Not solved
 

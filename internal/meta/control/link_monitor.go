@@ -68,6 +68,8 @@ type linkVerdict struct {
 	runningIDs, recoveringIDs []uint32
 	// These are sorted descriptions.
 	cutClients, slowClients, failedStorageLinks []string
+	// relayedCutClients are the cutClients of the sound nodes, whose reports may not reach this one.
+	relayedCutClients []string
 }
 
 func newLinkMonitor() *linkMonitor {
@@ -109,6 +111,9 @@ func (m *linkMonitor) update(clusterMap *controlpb.ClusterMap, controlLeaderID u
 	verdict := m.judgeNodesLocked(analysis, analysis.findFaults(controlLeaderID))
 	verdict.cutClients, verdict.slowClients = m.confirmClientFaultsLocked(analysis.findClientFaults())
 	verdict.failedStorageLinks = listFailedStorageLinks(clusterMap, analysis.clients)
+	for _, id := range analysis.soundIDs {
+		verdict.relayedCutClients = append(verdict.relayedCutClients, analysis.nodeReports[id].GetCutClients()...)
+	}
 	m.verdict.Store(verdict)
 	return verdict
 }

@@ -201,3 +201,12 @@ func TestWitnessesAreFewAndAreReplaced(t *testing.T) {
 		f.links.update(f.current, 1, nil)
 	}
 }
+
+func TestAnotherNodeNamesAClientThatCannotReachTheControlLeader(t *testing.T) {
+	f := newLinkFixture(3)
+	report := &controlpb.ReportLinksRequest{NodeId: 2, CutClients: []string{"mount100 (to meta1)"}}
+	f.links.recordReport(observerKey{nodeID: 2}, report)
+	f.links.update(f.current, 1, nil)
+	require.Contains(t, f.formatProblems(), "fail: mount100 (to meta1)")
+	require.Empty(t, f.links.verdict.Load().cutClients, "a relayed fault must not circulate")
+}

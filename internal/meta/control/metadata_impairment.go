@@ -50,8 +50,10 @@ func (s *Service) receiveLinkReport(
 // ProbeLinks probes the metadata nodes, and reports the results to them, until ctx ends.
 func (s *Service) ProbeLinks(ctx context.Context, host *multiraft.Host) {
 	linkprobe.RunOnMetadataNode(ctx, s.options.Client, func() *controlpb.ReportLinksRequest {
+		cutClients := s.links.verdict.Load().cutClients
 		return &controlpb.ReportLinksRequest{
-			NodeId: uint32(host.GetNodeID()), DiskLatencyNanoseconds: int64(host.GetMinAppendLatency()),
+			CutClients: cutClients[:min(len(cutClients), maxListedNames)],
+			NodeId:     uint32(host.GetNodeID()), DiskLatencyNanoseconds: int64(host.GetMinAppendLatency()),
 		}
 	})
 }
@@ -129,7 +131,9 @@ func (p *problemList) checkLinks(current health, verdict linkVerdict) {
 	reportNames(p.addWarning, "metadata nodes are distant or impaired, and others lead their groups", distant, action)
 	reportNames(p.addWarning, "metadata nodes were impaired recently", recovering,
 		"wait; their leaderships return by themselves")
-	reportNames(p.addError, "links from clients to metadata nodes fail", verdict.cutClients,
+	cutClients := slices.Concat(verdict.cutClients, verdict.relayedCutClients)
+	slices.Sort(cutClients)
+	reportNames(p.addError, "links from clients to metadata nodes fail", slices.Compact(cutClients),
 		"check the links, MTU and firewalls between them")
 	reportNames(p.addWarning, "links from clients are slow or lose packets", verdict.slowClients,
 		"check the load, links, MTU and firewalls of those machines")

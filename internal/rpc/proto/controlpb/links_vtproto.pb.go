@@ -110,6 +110,11 @@ func (m *ReportLinksRequest) CloneVT() *ReportLinksRequest {
 		copy(tmpContainer, rhs)
 		r.UnreachableStorageIds = tmpContainer
 	}
+	if rhs := m.CutClients; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.CutClients = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -260,6 +265,15 @@ func (this *ReportLinksRequest) EqualVT(that *ReportLinksRequest) bool {
 	}
 	for i, vx := range this.UnreachableStorageIds {
 		vy := that.UnreachableStorageIds[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.CutClients) != len(that.CutClients) {
+		return false
+	}
+	for i, vx := range this.CutClients {
+		vy := that.CutClients[i]
 		if vx != vy {
 			return false
 		}
@@ -500,6 +514,15 @@ func (m *ReportLinksRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.CutClients) > 0 {
+		for iNdEx := len(m.CutClients) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.CutClients[iNdEx])
+			copy(dAtA[i:], m.CutClients[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CutClients[iNdEx])))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
 	if len(m.UnreachableStorageIds) > 0 {
 		var pksize2 int
 		for _, num := range m.UnreachableStorageIds {
@@ -685,6 +708,12 @@ func (m *ReportLinksRequest) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.CutClients) > 0 {
+		for _, s := range m.CutClients {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1267,6 +1296,38 @@ func (m *ReportLinksRequest) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnreachableStorageIds", wireType)
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CutClients", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CutClients = append(m.CutClients, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
