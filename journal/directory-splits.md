@@ -40,11 +40,15 @@ Ten planted bugs were each caught by `TestSplitDirectoriesAreLinearizable` withi
 split that ignores a pending rmdir (1 seed), a listing that believes a name's former owner (1), and changes without
 intents (4). The correct code passed 4,000 seeds, and 150 of the `split` scenario with Raft and disk faults.
 
+On real processes, three mounts filled six directories with 56,223 entries while a metadata node was killed seven times. All
+six split. No call failed, 472 concurrent listings omitted and repeated nothing, and `fsck` found no problem.
+
 In a wave of 2,000 jobs on 4 mounts of one loaded machine, the run directory split by itself. Its 50 listings had a maximum
 of 154 ms. The 34 incremental ones took 10 calls each, whatever the size. The mounts fetched a layout 7 times.
 
 A split cannot help where the kernel's locks are the limit. In one run of `hotdir` on 8 mounts of one machine, without
-splits, the renames took 6.5 s into one directory and 7.1 s into 256: a mount makes one such rename at a time.
+splits, the renames took 6.5 s into one directory and 7.1 s into 256: a mount makes one such rename at a time. The
+creates took 5.0 s and 1.3 s. The other five runs of that comparison hit its 35 s limit, so it gave no timing with splits.
 
 ## Sibling directories
 
