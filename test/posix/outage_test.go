@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
+	"github.com/vulcan-fs/vulcan/internal/meta/lease"
 	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
 	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
@@ -66,7 +67,8 @@ func testAppendWaitsForMetadataAndIsSavedOnce(t *testing.T, f fixture) {
 	writer := startAppender(t, a)
 	require.NoError(t, f.KillNodes(f.ListNodes(localcluster.RoleMeta)))
 	writer.beginClose(t)
-	for range 2 { // Together these outlast the first timeout of the commit.
+	time.Sleep(lease.DefaultDuration) // Until then a lease may answer the stat.
+	for range 2 {                     // Together these outlast the first timeout of the commit.
 		require.ErrorIs(t, unix.Stat(a, new(unix.Stat_t)), unix.EIO)
 	}
 	f.StartStoppedNodes()

@@ -51,8 +51,10 @@ type Cache struct {
 	shards map[ids.GroupID]*shardLeases
 	// mutationCount is the number of ended mutations. It orders tickets against them.
 	mutationCount uint64
-	// missCounts has the recent lookups that needed a call, by entry key and by contents key.
+	// missCounts has the lookups that needed a call since the last grant, by entry key and by contents key.
 	missCounts map[leasepb.Key]uint32
+	// pendingContents has the directories whose contents a lookup in flight has asked for.
+	pendingContents map[ids.Inode]bool
 	// addedCount is the number of values that were stored since the size was last checked.
 	addedCount int
 	isClosed   bool
@@ -109,6 +111,7 @@ func (l *inodeLeases) setName(name string, leased leasedName) {
 func NewCache(options Options) *Cache {
 	return &Cache{
 		options: options, shards: make(map[ids.GroupID]*shardLeases), missCounts: make(map[leasepb.Key]uint32),
+		pendingContents: make(map[ids.Inode]bool),
 	}
 }
 

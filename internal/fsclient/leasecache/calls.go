@@ -11,7 +11,8 @@ import (
 
 const maxMissCounts = 4096
 
-// Ticket records the start of a call whose response may extend and grant leases.
+// Ticket records the start of a call whose response may extend and grant leases. The
+// zero value requests none.
 type Ticket struct {
 	// Request belongs in the call's request.
 	Request *namespacepb.LeaseRequest
@@ -19,6 +20,9 @@ type Ticket struct {
 	shard         *shardLeases
 	sentAt        time.Duration
 	mutationCount uint64
+	staleInodes   map[ids.Inode]*inodeLeases
+	// contentsDirectory, if not 0, is in Cache.pendingContents for this call.
+	contentsDirectory ids.Inode
 }
 
 // BeginCall returns the ticket for FinishCall. Call it before sending the request.
@@ -43,7 +47,9 @@ func (c *Cache) BeginLookup(directory ids.Inode, name string) Ticket {
 	defer c.mu.Unlock()
 	// A name that is looked up again is being polled.
 	ticket.Request.IncludesAbsentName = c.countMissLocked(leasepb.MakeEntryKey(directory, name)) > 1
-	if leases := ticket.shard.inodes[directory]; leases == nil || !leases.hasContents {
+	leases := ticket.shard.inodes[directory]
+	if (leases == nil || !leases.hasContents) && !c.pendingContents[directory] {
+		c.pendingContents[directory], ticket.contentsDirectory = true, directory
 		missCount := c.countMissLocked(leasepb.MakeContentsKey(directory))
 		ticket.Request.MaxContentsEntries = namespacepb.SmallContentsEntries * missCount * missCount
 	}
@@ -66,6 +72,14 @@ func (c *Cache) BeginListing(directory ids.Inode) Ticket {
 	return ticket
 }
 
+// IsContended reports whether the leader has repeatedly refused to lease a name.
+func (c *Cache) IsContended(directory ids.Inode, name string) bool {
+	const minRefusalCount = 3
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.missCounts[leasepb.MakeEntryKey(directory, name)] >= minRefusalCount
+}
+
 func (c *Cache) countMissLocked(key leasepb.Key) uint32 {
 	if len(c.missCounts) >= maxMissCounts {
 		clear(c.missCounts)
@@ -74,10 +88,12 @@ func (c *Cache) countMissLocked(key leasepb.Key) uint32 {
 	return c.missCounts[key]
 }
 
-// FinishCall applies the update in the response to a ticket's call. update may be nil.
+// FinishCall applies the update in the response to a ticket's call. It must follow a
+// failed call too, with a nil update.
 func (c *Cache) FinishCall(ticket Ticket, update *namespacepb.LeaseUpdate) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	delete(c.pendingContents, ticket.contentsDirectory)
 	c.applyUpdateLocked(ticket, update)
 }
 
@@ -90,8 +106,12 @@ func (c *Cache) ApplyRecalls(group ids.GroupID, update *namespacepb.LeaseUpdate)
 
 // applyRecallsLocked reports whether update belongs to the shard's current registration.
 func (c *Cache) applyRecallsLocked(shard *shardLeases, update *namespacepb.LeaseUpdate) bool {
+	previous := shard.cursor
 	if c.isClosed || !shard.adoptRegistration(update.GetCursor()) {
 		return false
+	}
+	if shard.cursor != previous && len(shard.staleInodes) > 0 {
+		c.options.RequestExtension(shard.group)
 	}
 	if keys := shard.applyRecalls(update); c.releaseHook.Load() != nil {
 		shard.unreleased = append(shard.unreleased, keys...)
@@ -103,16 +123,15 @@ func (c *Cache) applyRecallsLocked(shard *shardLeases, update *namespacepb.Lease
 
 func (c *Cache) applyUpdateLocked(ticket Ticket, update *namespacepb.LeaseUpdate) {
 	shard := ticket.shard
-	if !c.applyRecallsLocked(shard, update) {
+	if shard == nil || !c.applyRecallsLocked(shard, update) {
 		return
 	}
+	shard.restoreInodes(ticket, update)
 	addedCount := len(update.Grants)
 	for _, grant := range update.Grants {
 		shard.applyGrant(ticket, update.Cursor.Sequence, grant)
-		if leasepb.Kind(grant.Key.GetKind()) == leasepb.KindContents {
-			delete(c.missCounts, leasepb.DecodeKey(grant.Key))
-			addedCount += len(grant.Names)
-		}
+		delete(c.missCounts, leasepb.DecodeKey(grant.Key))
+		addedCount += len(grant.Names)
 	}
 	c.trimLocked(addedCount)
 	shard.short.extend(ticket.sentAt, time.Duration(update.DurationNs))

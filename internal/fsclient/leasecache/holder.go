@@ -91,8 +91,7 @@ func (h *Holder) startExtension(group ids.GroupID) {
 		return
 	}
 	h.tasks.Go(func() {
-		ticket := h.BeginCall(group)
-		request := &leasepb.ExtendRequest{Group: uint32(group), Lease: ticket.Request}
+		ticket, request := h.BeginExtension(group)
 		if update, err := leaderclient.Call(h.ctx, h.router, group, leasepb.Extend, request); err == nil {
 			h.FinishCall(ticket, update)
 		}

@@ -23,6 +23,8 @@ const (
 type shardLeases struct {
 	group  ids.GroupID
 	inodes map[ids.Inode]*inodeLeases
+	// staleInodes has values of the previous registration, until an Extend call takes them.
+	staleInodes map[ids.Inode]*inodeLeases
 	// long never ends before short.
 	short, long          leaseTerm
 	isExtensionRequested atomic.Bool
@@ -84,7 +86,7 @@ func (s *shardLeases) adoptRegistration(cursor *namespacepb.RecallCursor) bool {
 	order := cmp.Or(
 		cmp.Compare(cursor.GetTerm(), s.cursor.GetTerm()), cmp.Compare(cursor.GetRegistration(), s.cursor.GetRegistration()))
 	if order > 0 {
-		clear(s.inodes)
+		s.keepStaleInodes()
 		s.cursor = &namespacepb.RecallCursor{Term: cursor.Term, Registration: cursor.Registration}
 		s.short, s.long, s.recalled = leaseTerm{}, leaseTerm{}, recentKeys{}
 	}

@@ -50,6 +50,9 @@ const minPrefetchedLease = 100 * time.Millisecond
 func (c *Client) PrefetchName(ctx context.Context, caller *namespacepb.Caller, directory ids.Inode, name string) {
 	_ = c.partitions.RouteLookup(ctx, uint64(directory), []byte(name), func(owner uint64) error {
 		key := leasepb.MakeEntryKey(ids.Inode(owner), name)
+		if c.leases.IsContended(key.Inode, name) {
+			return nil
+		}
 		_, err := c.resolveEntry(ctx, key, func() (*namespacepb.Entry, State, error) {
 			switch leased := c.leases.Lookup(caller, key.Inode, name); {
 			case leased.Remaining < minPrefetchedLease:
@@ -77,9 +80,13 @@ func (c *Client) resolveEntry(ctx context.Context, key leasepb.Key, readEntry fu
 			return state, err
 		}
 		inode := ids.Inode(entry.GetInode())
-		if entry.IsDirectory() {
+		switch {
+		case entry.IsDirectory():
 			state, err = c.GetDirectoryPermissions(ctx, inode)
-		} else {
+		case c.leases.IsContended(key.Inode, key.Name):
+			// The rename that replaces the inode would have to recall a lease on it.
+			state, err = c.readInode(ctx, inode, leasecache.Ticket{})
+		default:
 			state, err = c.GetState(ctx, inode)
 		}
 		if isDeleted := errors.Is(err, syscall.ESTALE) || err == nil && state.Attributes.GetLinkCount() == 0; !isDeleted {

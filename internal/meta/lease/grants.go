@@ -35,7 +35,8 @@ func (l *Leader) GetInode(
 	if err != nil {
 		return nil, err
 	}
-	return &namespacepb.GetInodeResponse{State: state, Lease: l.grantInode(request.Lease, state.Attributes)}, nil
+	update := l.grantValues(request.Lease, func(o *offer) { o.addInode(request.Lease, state.Attributes) })
+	return &namespacepb.GetInodeResponse{State: state, Lease: update}, nil
 }
 
 // ReadDirectory is namespace.Reader.ReadDirectory with leases.
@@ -44,18 +45,12 @@ func (l *Leader) ReadDirectory(
 ) (*namespacepb.ReadDirectoryResponse, error) {
 	response, err := reader.ReadDirectory(request)
 	if err == nil {
-		response.Lease = l.grantInode(request.Lease, response.Directory.Attributes)
+		response.Lease = l.grantValues(request.Lease, func(o *offer) {
+			o.addInode(request.Lease, response.Directory.Attributes)
+			o.addListedNames(response)
+		})
 	}
 	return response, err
-}
-
-func (l *Leader) grantInode(request *namespacepb.LeaseRequest, attributes *namespacepb.Attributes) *namespacepb.LeaseUpdate {
-	return l.grantValues(request, func(o *offer) {
-		o.addTarget(attributes, request.MaxContentsEntries)
-		if attributes.IsDirectory() && request.IncludesDirectoryState {
-			o.addState(ids.Inode(attributes.Inode))
-		}
-	})
 }
 
 // GrantMutation returns the response of a successful mutation with a lease on the inode
@@ -73,9 +68,4 @@ func (l *Leader) GrantMutation(
 		}
 	})
 	return response
-}
-
-// ExtendLeases returns an update that grants no key, or nil if leases are disabled.
-func (l *Leader) ExtendLeases(request *namespacepb.LeaseRequest) *namespacepb.LeaseUpdate {
-	return l.grantValues(request, func(*offer) {})
 }

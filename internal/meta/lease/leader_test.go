@@ -198,11 +198,27 @@ func TestN5EvictedKeyIsStillAwaited(t *testing.T) {
 	for index := range maxLeasedKeys {
 		f.leaseName(2, fmt.Sprint(index))
 	}
-	f.ExtendLeases(&namespacepb.LeaseRequest{Holder: 2})
+	f.leaseName(2, fmt.Sprint(maxLeasedKeys-1))
 	require.Equal(t, maxLeasedKeys, f.leased.Len())
 	require.Equal(t, DefaultDuration, f.measureMutation(newCreate("evicted")))
 	f.advanceClock(2 * holderRetention)
 	require.NoError(t, f.RunMaintenance(t.Context()))
 	require.Len(t, f.records, maxLeasedKeys)
 	require.Empty(t, f.holders)
+}
+
+func TestN5NameWithAnIntentIsNotLeasable(t *testing.T) {
+	cluster := namespacetest.NewCluster(t, 2, 1)
+	client := cluster.NewClient()
+	source := client.MakeDirectory(root, "source", 0)
+	require.NotSame(t, cluster.GetShard(ids.RootInode), cluster.GetShard(ids.Inode(source)))
+	client.CreateFile(source, "file")
+	cluster.DropsDecisions = true
+	client.Mutate(namespacetest.NewRename(source, "file", root, "file"))
+	reader := cluster.GetShard(ids.Inode(source)).NewReader()
+	_, isLeasable := reader.ReadLeasableEntry(ids.Inode(source), []byte("file"))
+	require.False(t, isLeasable)
+	names, _ := reader.ReadLeasableNames(ids.Inode(source), 1)
+	require.Len(t, names, 1)
+	require.Nil(t, names[0].Entry)
 }

@@ -82,7 +82,8 @@ func (l *Leader) waitForInheritedLongLeases(ctx context.Context, keys []leasepb.
 	return nil
 }
 
-// updateLongLeases keeps the logged record at or above the long leases that may exist.
+// updateLongLeases keeps the logged record at or above the long leases that may exist. Its
+// stable ctime never decreases, because a revalidated lease becomes long when granting resumes.
 func (l *Leader) updateLongLeases(ctx context.Context) error {
 	logged := l.options.Machine.GetShardRecord().GetLongLeases()
 	period := cmp.Or(l.options.LongLeases.StablePeriod, DefaultStablePeriod)
@@ -105,7 +106,7 @@ func (l *Leader) updateLongLeases(ctx context.Context) error {
 		l.setStableCtime(0)
 		return l.logLongLeases(ctx, &shardpb.LongLeases{StableCtimeNs: logged.StableCtimeNs, DurationNs: logged.DurationNs})
 	case !shouldGrant && logged.GetDurationNs() > 0 && now >= l.findInheritedLongLeases().expiry:
-		return l.logLongLeases(ctx, new(shardpb.LongLeases))
+		return l.logLongLeases(ctx, &shardpb.LongLeases{StableCtimeNs: logged.StableCtimeNs})
 	}
 	return nil
 }

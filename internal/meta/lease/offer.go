@@ -21,8 +21,9 @@ type offer struct {
 	ticket readTicket
 	holder HolderID
 	// mutationCount is for heldLease.
-	mutationCount uint64
-	values        []offeredValue
+	mutationCount   uint64
+	values          []offeredValue
+	unchangedInodes []unchangedInode
 }
 
 type offeredValue struct {
@@ -57,6 +58,19 @@ func (o *offer) addName(request *namespacepb.LeaseRequest, directory ids.Inode, 
 	}
 }
 
+// addListedNames offers the names of a small directory whose contents are contended. Its listing
+// usually precedes a lookup of each name.
+func (o *offer) addListedNames(listing *namespacepb.ReadDirectoryResponse) {
+	directory := ids.Inode(listing.Directory.Attributes.Inode)
+	if !listing.End || len(listing.Entries) > namespacepb.SmallContentsEntries ||
+		o.table.canGrant(o.ticket, o.holder, leasepb.MakeContentsKey(directory)) {
+		return
+	}
+	for _, entry := range listing.Entries {
+		o.addName(new(namespacepb.LeaseRequest), directory, entry.Name)
+	}
+}
+
 // typedInode is an entry or the attributes of an inode.
 type typedInode interface {
 	GetInode() uint64
@@ -68,6 +82,13 @@ func (o *offer) addTarget(target typedInode, maxContentsEntries uint32) {
 		o.addDirectory(inode, maxContentsEntries)
 	} else {
 		o.addState(inode)
+	}
+}
+
+func (o *offer) addInode(request *namespacepb.LeaseRequest, attributes *namespacepb.Attributes) {
+	o.addTarget(attributes, request.MaxContentsEntries)
+	if attributes.IsDirectory() && request.IncludesDirectoryState {
+		o.addState(ids.Inode(attributes.Inode))
 	}
 }
 
@@ -136,12 +157,14 @@ func (l *Leader) grantValues(
 	if duration := LongDurationFactor * l.duration; l.stableCtimeNs != 0 {
 		h.longExpiry, update.LongDurationNs = now+duration, int64(duration)
 	}
+	lease := heldLease{h, o.mutationCount}
+	update.RevalidatedInodes = o.grantUnchangedLocked(lease)
 	refusedDirectories := make(map[ids.Inode]bool)
 	for _, value := range o.values {
 		if refusedDirectories[value.key.Inode] {
 			continue
 		}
-		isGranted, isLong := l.grantLocked(o.ticket, heldLease{h, o.mutationCount}, value.key, value.ctimeNs, now)
+		isGranted, isLong := l.grantLocked(o.ticket, lease, value.key, value.ctimeNs, now)
 		if value.grant.IsLong = isLong; isGranted {
 			update.Grants = append(update.Grants, value.grant)
 		} else if value.key.Kind == leasepb.KindDirectory {

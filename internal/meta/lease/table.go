@@ -51,6 +51,8 @@ type keyRecord struct {
 	holders []heldLease
 	// isBroadcast means that any holder may have the lease. holders is then empty.
 	isBroadcast bool
+	// attributeHash, if not 0, belongs to the inode of a stable key that was revalidated and not recalled since.
+	attributeHash uint64
 	// pending has the recalls that may be unacknowledged.
 	pending []recall
 	// revocationCount is the number of commands in flight that may change the key. For an
@@ -92,6 +94,10 @@ func (r *keyRecord) hasHolders() bool {
 }
 
 func (r *keyRecord) moveToQueue(queue *list.List) {
+	if queue != nil && queue == r.queue {
+		queue.MoveToBack(r.element)
+		return
+	}
 	if r.queue != nil {
 		r.queue.Remove(r.element)
 	}
@@ -182,10 +188,15 @@ func (t *table) grantLocked(
 	if isLong {
 		key = leasepb.MakeStableKey(key.Inode)
 	}
+	t.addLeaseLocked(key, lease)
+	return true, isLong
+}
+
+func (t *table) addLeaseLocked(key leasepb.Key, lease heldLease) *keyRecord {
 	record := t.getRecordLocked(key)
 	record.moveToQueue(&t.leased)
 	record.addHolder(lease)
-	return true, isLong
+	return record
 }
 
 // evictLocked recalls the least recently granted keys of a full table. Nothing waits for those recalls.
@@ -205,7 +216,7 @@ func (t *table) recallLocked(record *keyRecord, isKept func(heldLease) bool, now
 			leases = append(leases, heldLease{holder: h, mutationCount: math.MaxUint64})
 		}
 	}
-	record.holders, record.isBroadcast = nil, false
+	record.holders, record.isBroadcast, record.attributeHash = nil, false, 0
 	for _, lease := range leases {
 		switch h := lease.holder; {
 		case h.isRemoved:

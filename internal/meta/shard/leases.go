@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"context"
 	"sync"
 
@@ -66,7 +65,7 @@ func (l *leader) extendLeases(ctx context.Context, request *leasepb.ExtendReques
 	if err := l.ReadIndex(ctx); err != nil {
 		return nil, err
 	}
-	return cmp.Or(l.leases.ExtendLeases(request.Lease), new(namespacepb.LeaseUpdate)), nil
+	return l.leases.Extend(request)
 }
 
 // recallPolls has the PollRecalls calls that wait on this node.

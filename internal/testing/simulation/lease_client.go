@@ -49,6 +49,7 @@ func (c *leaseClient) finishCall(ticket leasecache.Ticket, update *namespacepb.L
 			c.world.Counters["long grant"]++
 		}
 	}
+	c.world.Counters["revalidated inode"] += len(update.GetRevalidatedInodes())
 	if c.bug == bugExtensionWithoutRecalls && update != nil {
 		update.Recalls = nil
 	}
@@ -57,12 +58,12 @@ func (c *leaseClient) finishCall(ticket leasecache.Ticket, update *namespacepb.L
 }
 
 func (c *leaseClient) extendLeases(group ids.GroupID) {
-	ticket := c.cache.BeginCall(group)
+	ticket, request := c.cache.BeginExtension(group)
 	update, _ := raftcluster.CallLeader(c.Cluster, group, serveOnShard(func(l *shardLeader) (*namespacepb.LeaseUpdate, error) {
 		if err := l.ReadIndex(l.ctx); err != nil {
 			return nil, err
 		}
-		return l.leases.ExtendLeases(ticket.Request), nil
+		return l.leases.Extend(request)
 	}))
 	c.finishCall(ticket, update)
 }
@@ -105,10 +106,9 @@ func (c *leaseClient) Lookup(directory uint64, name string) (*namespacepb.Entry,
 		ticket := c.cache.BeginLookup(ids.Inode(directory), name)
 		request := &namespacepb.LookupRequest{Directory: directory, Name: []byte(name), Lease: ticket.Request}
 		response, err := readLeasing(c, directory, (*lease.Leader).Lookup, request)
-		if err != nil {
+		if c.finishCall(ticket, response.GetLease()); err != nil {
 			return nil, err
 		}
-		c.finishCall(ticket, response.Lease)
 		leased.Entry = response.Entry
 	}
 	if leased.Entry == nil {

@@ -1,6 +1,8 @@
 package leasepb
 
 import (
+	"hash/fnv"
+
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
@@ -114,4 +116,16 @@ func ListTargetKeys(target *namespacepb.Entry) []Key {
 	default:
 		return []Key{MakeStateKey(inode)}
 	}
+}
+
+// MaxRevalidatedInodes bounds ExtendRequest.StaleInodes.
+const MaxRevalidatedInodes = 1 << 14
+
+// HashAttributes identifies the state of an inode and of its entries. The ctime counts their
+// changes. The other fields cover the few that keep it, such as a split.
+func HashAttributes(attributes *namespacepb.Attributes) uint64 {
+	encoded, _ := attributes.MarshalVT() // Encoding into a buffer of the message's size cannot fail.
+	hash := fnv.New64a()
+	hash.Write(encoded)
+	return hash.Sum64()
 }

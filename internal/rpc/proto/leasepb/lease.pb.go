@@ -24,11 +24,15 @@ const (
 
 // ExtendRequest extends the leases of a holder that has no other call for the shard.
 type ExtendRequest struct {
-	state         protoimpl.MessageState    `protogen:"open.v1"`
-	Group         uint32                    `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Lease         *namespacepb.LeaseRequest `protobuf:"bytes,2,opt,name=lease,proto3" json:"lease,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState    `protogen:"open.v1"`
+	Group uint32                    `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Lease *namespacepb.LeaseRequest `protobuf:"bytes,2,opt,name=lease,proto3" json:"lease,omitempty"`
+	// Inodes on which the client had long leases under an earlier registration, in ascending
+	// order and at most MaxRevalidatedInodes, and the HashAttributes of each.
+	StaleInodes     []uint64 `protobuf:"varint,3,rep,packed,name=stale_inodes,json=staleInodes,proto3" json:"stale_inodes,omitempty"`
+	AttributeHashes []uint64 `protobuf:"fixed64,4,rep,packed,name=attribute_hashes,json=attributeHashes,proto3" json:"attribute_hashes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ExtendRequest) Reset() {
@@ -71,6 +75,20 @@ func (x *ExtendRequest) GetGroup() uint32 {
 func (x *ExtendRequest) GetLease() *namespacepb.LeaseRequest {
 	if x != nil {
 		return x.Lease
+	}
+	return nil
+}
+
+func (x *ExtendRequest) GetStaleInodes() []uint64 {
+	if x != nil {
+		return x.StaleInodes
+	}
+	return nil
+}
+
+func (x *ExtendRequest) GetAttributeHashes() []uint64 {
+	if x != nil {
+		return x.AttributeHashes
 	}
 	return nil
 }
@@ -594,10 +612,12 @@ var File_leasepb_lease_proto protoreflect.FileDescriptor
 
 const file_leasepb_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x13leasepb/lease.proto\x12\fvulcan.lease\x1a\x18namespacepb/leases.proto\x1a\x17namespacepb/types.proto\"[\n" +
+	"\x13leasepb/lease.proto\x12\fvulcan.lease\x1a\x18namespacepb/leases.proto\x1a\x17namespacepb/types.proto\"\xa9\x01\n" +
 	"\rExtendRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x124\n" +
-	"\x05lease\x18\x02 \x01(\v2\x1e.vulcan.namespace.LeaseRequestR\x05lease\"\x84\x02\n" +
+	"\x05lease\x18\x02 \x01(\v2\x1e.vulcan.namespace.LeaseRequestR\x05lease\x12!\n" +
+	"\fstale_inodes\x18\x03 \x03(\x04R\vstaleInodes\x12)\n" +
+	"\x10attribute_hashes\x18\x04 \x03(\x06R\x0fattributeHashes\"\x84\x02\n" +
 	"\x12PollRecallsRequest\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\x06R\x06holder\x12V\n" +
 	"\facknowledged\x18\x02 \x03(\v22.vulcan.lease.PollRecallsRequest.AcknowledgedEntryR\facknowledged\x12\x1d\n" +

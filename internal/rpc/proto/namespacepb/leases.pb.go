@@ -263,8 +263,11 @@ type LeaseUpdate struct {
 	// The same for the leases that were granted with is_long.
 	LongDurationNs int64         `protobuf:"varint,4,opt,name=long_duration_ns,json=longDurationNs,proto3" json:"long_duration_ns,omitempty"`
 	Grants         []*LeaseGrant `protobuf:"bytes,5,rep,name=grants,proto3" json:"grants,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Extend only: those of stale_inodes that have not changed. The holder has their stable keys,
+	// which cover all values that it had.
+	RevalidatedInodes []uint64 `protobuf:"varint,6,rep,packed,name=revalidated_inodes,json=revalidatedInodes,proto3" json:"revalidated_inodes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LeaseUpdate) Reset() {
@@ -328,6 +331,13 @@ func (x *LeaseUpdate) GetLongDurationNs() int64 {
 func (x *LeaseUpdate) GetGrants() []*LeaseGrant {
 	if x != nil {
 		return x.Grants
+	}
+	return nil
+}
+
+func (x *LeaseUpdate) GetRevalidatedInodes() []uint64 {
+	if x != nil {
+		return x.RevalidatedInodes
 	}
 	return nil
 }
@@ -485,14 +495,15 @@ const file_namespacepb_leases_proto_rawDesc = "" +
 	"\x14max_contents_entries\x18\x04 \x01(\rR\x12maxContentsEntries\x120\n" +
 	"\x14includes_absent_name\x18\x05 \x01(\bR\x12includesAbsentName\x128\n" +
 	"\x18includes_directory_state\x18\x06 \x01(\bR\x16includesDirectoryState\x12%\n" +
-	"\x0emutation_count\x18\a \x01(\x04R\rmutationCount\"\xfc\x01\n" +
+	"\x0emutation_count\x18\a \x01(\x04R\rmutationCount\"\xab\x02\n" +
 	"\vLeaseUpdate\x126\n" +
 	"\x06cursor\x18\x01 \x01(\v2\x1e.vulcan.namespace.RecallCursorR\x06cursor\x124\n" +
 	"\arecalls\x18\x02 \x03(\v2\x1a.vulcan.namespace.LeaseKeyR\arecalls\x12\x1f\n" +
 	"\vduration_ns\x18\x03 \x01(\x03R\n" +
 	"durationNs\x12(\n" +
 	"\x10long_duration_ns\x18\x04 \x01(\x03R\x0elongDurationNs\x124\n" +
-	"\x06grants\x18\x05 \x03(\v2\x1c.vulcan.namespace.LeaseGrantR\x06grants\"\xea\x01\n" +
+	"\x06grants\x18\x05 \x03(\v2\x1c.vulcan.namespace.LeaseGrantR\x06grants\x12-\n" +
+	"\x12revalidated_inodes\x18\x06 \x03(\x04R\x11revalidatedInodes\"\xea\x01\n" +
 	"\n" +
 	"LeaseGrant\x12,\n" +
 	"\x03key\x18\x01 \x01(\v2\x1a.vulcan.namespace.LeaseKeyR\x03key\x122\n" +

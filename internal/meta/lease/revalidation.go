@@ -1,0 +1,63 @@
+package lease
+
+import (
+	"cmp"
+
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// Extend serves the call of that name, after a ReadIndex. It gives a client the long leases of an
+// earlier leader back, so that thousands of clients do not read the same tree again.
+func (l *Leader) Extend(request *leasepb.ExtendRequest) (*namespacepb.LeaseUpdate, error) {
+	if count := len(request.StaleInodes); count != len(request.AttributeHashes) || count > leasepb.MaxRevalidatedInodes {
+		return nil, fserr.New(fserr.Invalid, "%d stale_inodes and %d attribute_hashes, expected equal counts up to %d",
+			count, len(request.AttributeHashes), leasepb.MaxRevalidatedInodes)
+	}
+	update := l.grantValues(request.Lease, func(o *offer) {
+		stableCtimeNs := l.options.Machine.GetShardRecord().GetLongLeases().GetStableCtimeNs()
+		for index, inode := range request.StaleInodes {
+			o.addUnchangedInode(unchangedInode{ids.Inode(inode), request.AttributeHashes[index]}, stableCtimeNs)
+		}
+	})
+	return cmp.Or(update, new(namespacepb.LeaseUpdate)), nil
+}
+
+type unchangedInode struct {
+	number        ids.Inode
+	attributeHash uint64
+}
+
+// addUnchangedInode offers an inode if its hash is current. Only the first client costs a read.
+func (o *offer) addUnchangedInode(inode unchangedInode, stableCtimeNs int64) {
+	if !o.table.isRevalidated(inode) {
+		state := o.reader.ReadLeasableState(inode.number)
+		if state == nil || !isStable(state.Attributes.CtimeNs, stableCtimeNs) ||
+			leasepb.HashAttributes(state.Attributes) != inode.attributeHash {
+			return
+		}
+	}
+	o.unchangedInodes = append(o.unchangedInodes, inode)
+}
+
+func (t *table) isRevalidated(inode unchangedInode) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	record := t.records[leasepb.MakeStableKey(inode.number)]
+	return record != nil && record.attributeHash != 0 && record.attributeHash == inode.attributeHash
+}
+
+// grantUnchangedLocked returns the inodes whose stable keys it has granted.
+func (o *offer) grantUnchangedLocked(lease heldLease) (granted []uint64) {
+	t := o.table
+	now := t.runtime.ReadMonotonicClock()
+	for _, inode := range o.unchangedInodes {
+		if t.isReadCurrentLocked(o.ticket, leasepb.MakeStateKey(inode.number), now) {
+			t.addLeaseLocked(leasepb.MakeStableKey(inode.number), lease).attributeHash = inode.attributeHash
+			granted = append(granted, uint64(inode.number))
+		}
+	}
+	return granted
+}
