@@ -73,6 +73,10 @@ type leasedState struct {
 	// value is nil if there is no lease.
 	value  *namespacepb.InodeState
 	isLong bool
+	// growthExpiry ends value.GrowthGrantBytes, which depends on the project's usage and is not recalled.
+	growthExpiry time.Duration
+	// isWritten means that value is the result of this client's mutation.
+	isWritten bool
 }
 
 type leasedName struct {

@@ -20,6 +20,7 @@ type Ticket struct {
 	shard         *shardLeases
 	sentAt        time.Duration
 	mutationCount uint64
+	isMutation    bool
 	staleInodes   map[ids.Inode]*inodeLeases
 	// contentsDirectory, if not 0, is in Cache.pendingContents for this call.
 	contentsDirectory ids.Inode
@@ -163,6 +164,7 @@ func (c *Cache) BeginMutation(request *namespacepb.MutateRequest) *Mutation {
 	c.mu.Unlock()
 	c.runReleaseHook(m.keys...)
 	m.Ticket = c.BeginCall(c.options.GetShard(request.GetRoutingInode().Slot()))
+	m.isMutation = true
 	for _, key := range keys {
 		m.Request.SuspendedKeys = append(m.Request.SuspendedKeys, key.Encode())
 	}

@@ -54,14 +54,28 @@ func (c *Cache) getStateLocked(inode ids.Inode, now time.Duration) State {
 		return State{}
 	}
 	for _, leased := range [...]*leasedState{&leases.state, &leases.directory} {
-		if leased.value == nil {
+		value := leased.getValue(now)
+		if value == nil {
 			continue
 		}
 		if remaining := c.useLease(shard, leased.isLong, now); remaining > 0 {
-			return State{Value: leased.value, Remaining: remaining, IsPartial: leased == &leases.directory}
+			return State{Value: value, Remaining: remaining, IsPartial: leased == &leases.directory}
 		}
 	}
 	return State{}
+}
+
+// getValue returns a state without an expired growth grant. The file's writer gets nil
+// instead, because a read that renews the grant is cheaper than a reservation.
+func (l *leasedState) getValue(now time.Duration) *namespacepb.InodeState {
+	switch {
+	case l.value.GetGrowthGrantBytes() == 0 || now < l.growthExpiry:
+		return l.value
+	case l.isWritten:
+		return nil
+	default:
+		return &namespacepb.InodeState{Attributes: l.value.Attributes, Version: l.value.Version}
+	}
 }
 
 // Lookup resolves a name. It leaves an invalid name and a denial of permission to the shard.

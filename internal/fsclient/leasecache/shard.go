@@ -15,6 +15,8 @@ const (
 	// clockRateMarginDivisor shortens each lease by 1/32, which covers a leader
 	// whose clock runs 3% faster than the client's.
 	clockRateMarginDivisor = 32
+	// growthGrantLifetime equals the period in which shards learn of each other's usage.
+	growthGrantLifetime = time.Second
 	// maxRememberedKeys bounds a recentKeys.
 	maxRememberedKeys = 1024
 )
@@ -144,7 +146,10 @@ func (s *shardLeases) applyGrant(ticket Ticket, sequence uint64, grant *namespac
 	leases := cmp.Or(s.inodes[key.Inode], new(inodeLeases))
 	switch {
 	case key.Kind == leasepb.KindState:
-		leases.state = leasedState{value: grant.State, isLong: grant.IsLong}
+		leases.state = leasedState{
+			value: grant.State, isLong: grant.IsLong,
+			growthExpiry: ticket.sentAt + growthGrantLifetime, isWritten: ticket.isMutation,
+		}
 	case key.Kind == leasepb.KindDirectory:
 		if leases.directory = (leasedState{value: grant.State, isLong: grant.IsLong}); leases.names == nil {
 			leases.names = make(map[string]leasedName)

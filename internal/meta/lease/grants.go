@@ -67,5 +67,6 @@ func (l *Leader) GrantMutation(
 			o.addTarget(attributes, request.MaxContentsEntries)
 		}
 	})
+	response.Lease.CopyGrowthGrant(response.State)
 	return response
 }

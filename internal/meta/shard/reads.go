@@ -34,6 +34,7 @@ func (l *leader) lookup(ctx context.Context, request *namespacepb.LookupRequest)
 	if isBusy := l.countRead(); err == nil {
 		response.Hints = makeHints(isShared, isBusy)
 		l.grantGrowth(response.State)
+		response.Lease.CopyGrowthGrant(response.State)
 	}
 	return response, err
 }
@@ -46,6 +47,7 @@ func (l *leader) getInode(ctx context.Context, request *namespacepb.GetInodeRequ
 			return nil, err
 		}
 		l.grantGrowth(response.State)
+		response.Lease.CopyGrowthGrant(response.State)
 		attributes := l.grantAttributes(ticket, response.State)
 		response.AttributesLeased, response.Hints = attributes.IsLeased, makeHints(attributes.IsShared, l.countRead())
 		return response, nil
