@@ -73,12 +73,11 @@ func (c *Cache) BeginListing(directory ids.Inode) Ticket {
 	return ticket
 }
 
-// IsContended reports whether the leader has repeatedly refused to lease a name.
-func (c *Cache) IsContended(directory ids.Inode, name string) bool {
-	const minRefusalCount = 3
+// CountRefusals returns the number of recent lookups of a name since the last that leased it.
+func (c *Cache) CountRefusals(name leasepb.Key) uint32 {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	return c.missCounts[leasepb.MakeEntryKey(directory, name)] >= minRefusalCount
+	return c.missCounts[name]
 }
 
 func (c *Cache) countMissLocked(key leasepb.Key) uint32 {

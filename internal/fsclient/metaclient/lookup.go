@@ -45,12 +45,15 @@ func makeLeasedState(leased leasecache.State, epoch ids.Epoch) State {
 // minPrefetchedLease is how long the leases must last that make PrefetchName unnecessary.
 const minPrefetchedLease = 100 * time.Millisecond
 
+// A name whose lease was refused more than maxPrefetchRefusals times is contended, and is not prefetched.
+const maxPrefetchRefusals = 2
+
 // PrefetchName tries to lease a name, present or absent, and its inode, so that a Lookup in the
 // next moments needs no call. That Lookup reports any error.
 func (c *Client) PrefetchName(ctx context.Context, caller *namespacepb.Caller, directory ids.Inode, name string) {
 	_ = c.partitions.RouteLookup(ctx, uint64(directory), []byte(name), func(owner uint64) error {
 		key := leasepb.MakeEntryKey(ids.Inode(owner), name)
-		if c.leases.IsContended(key.Inode, name) {
+		if c.leases.CountRefusals(key) > maxPrefetchRefusals && c.leases.Lookup(caller, key.Inode, name).Remaining == 0 {
 			return nil
 		}
 		_, err := c.resolveEntry(ctx, key, func() (*namespacepb.Entry, State, error) {
@@ -62,7 +65,7 @@ func (c *Client) PrefetchName(ctx context.Context, caller *namespacepb.Caller, d
 			case leased.Entry == nil:
 				return nil, State{}, fserr.FromErrno(syscall.ENOENT)
 			default:
-				return leased.Entry, State{InodeState: leased.Target.Value}, nil
+				return leased.Entry, State{InodeState: leased.Target.Value, IsEntryLeased: true}, nil
 			}
 		})
 		return err
@@ -83,8 +86,8 @@ func (c *Client) resolveEntry(ctx context.Context, key leasepb.Key, readEntry fu
 		switch {
 		case entry.IsDirectory():
 			state, err = c.GetDirectoryPermissions(ctx, inode)
-		case c.leases.IsContended(key.Inode, key.Name):
-			// The rename that replaces the inode would have to recall a lease on it.
+		case !state.IsEntryLeased && c.leases.CountRefusals(key) > 0:
+			// The name is contended. The rename that replaces the inode would have to recall a lease on it.
 			state, err = c.readInode(ctx, inode, leasecache.Ticket{})
 		default:
 			state, err = c.GetState(ctx, inode)

@@ -68,16 +68,18 @@ func (r *revocation) revokeKeys(keys []leasepb.Key) (placed []*namespacepb.Entry
 func (r *revocation) recallKeyLocked(record *keyRecord, now time.Duration) {
 	t, kind := r.table, record.key.Kind
 	previousCount := len(record.pending)
-	t.recallLocked(record, func(lease heldLease) bool {
-		// The requester applies the result of its mutation to these leases.
-		return (kind == leasepb.KindEntry || kind == leasepb.KindContents) && r.isSuspended(record.key, lease)
-	}, now)
+	isSuspended := func(lease heldLease) bool { return r.isSuspended(record.key, lease) }
+	// The requester applies its result to a name and to contents. It has dropped any other key.
+	if kind != leasepb.KindEntry && kind != leasepb.KindContents {
+		record.holders = slices.DeleteFunc(record.holders, isSuspended)
+	}
+	t.recallLocked(record, isSuspended, now)
 	isForeign := func(issued recall) bool { return issued.holder.id != r.requester }
 	hasRecalled := slices.ContainsFunc(record.pending[previousCount:], isForeign)
 	record.contention.recordChange(now, t.contentionPeriod, r.requester, hasRecalled)
 	t.retireLocked(record, now)
 	for _, pending := range record.pending {
-		if !r.isSuspended(record.key, pending.heldLease) {
+		if !isSuspended(pending.heldLease) {
 			r.awaited = append(r.awaited, pending)
 		}
 	}
