@@ -66,6 +66,7 @@ func RunMount(ctx context.Context, file *config.File, onMounted func()) error {
 			AllowSetID:        file.Mount.AllowSetID,
 			AllowDevices:      file.Mount.AllowDevices,
 			NoExec:            file.Mount.NoExec,
+			IsGateway:         file.Mount.Gateway,
 			EntryCache:        file.Mount.EntryCache,
 			KernelPermissions: file.Mount.KernelPermissions,
 			ReadAheadBytes:    file.Mount.ReadAheadSize.Bytes,

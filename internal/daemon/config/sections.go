@@ -53,6 +53,8 @@ type Mount struct {
 	AllowDevices      bool   `toml:"allow_devices,omitempty"`
 	NoExec            bool   `toml:"no_exec,omitempty"`
 	TraceRequests     bool   `toml:"trace_requests,omitempty"`
+	// Gateway is fuse.Options.IsGateway.
+	Gateway bool `toml:"gateway,omitempty"`
 	// ReadAheadSize is fuse.Options.ReadAheadBytes.
 	ReadAheadSize ByteSize `toml:"read_ahead_size,omitempty"`
 	// PeerAddress is where the mount serves hot blocks to other mounts.

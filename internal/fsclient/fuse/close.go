@@ -23,6 +23,14 @@ func (fs *fileSystem) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status 
 	return fs.toStatus(fs.fileHandles.get(input.Fh).Sync(ctx))
 }
 
+// finishEdit follows a change other than a write, whose result is editErr. On a gateway it saves the change.
+func (fs *fileSystem) finishEdit(ctx context.Context, h *openfile.Handle, editErr error) error {
+	if editErr != nil || !fs.options.IsGateway {
+		return editErr
+	}
+	return h.SyncWithLockedPages(ctx)
+}
+
 // Release arrives some time after the last descriptor and mapping are gone.
 func (fs *fileSystem) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
 	input.Pid = 0 // No thread waits for it.

@@ -124,13 +124,15 @@ func (fs *fileSystem) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fuse
 	case input.Offset+input.Length > namespacepb.MaxFileSize:
 		return fuse.Status(syscall.EFBIG)
 	}
-	return fs.toStatus(fs.fileHandles.get(input.Fh).Allocate(ctx, fs.getActor(&input.InHeader, 0), openfile.Allocation{
+	h := fs.fileHandles.get(input.Fh)
+	err := h.Allocate(ctx, fs.getActor(&input.InHeader, 0), openfile.Allocation{
 		Offset:    int64(input.Offset),
 		Length:    int64(input.Length),
 		KeepsSize: input.Mode&unix.FALLOC_FL_KEEP_SIZE != 0,
 		Zeroes:    input.Mode&zeroingModes != 0,
 		Reserves:  input.Mode&unix.FALLOC_FL_PUNCH_HOLE == 0,
-	}))
+	})
+	return fs.toStatus(fs.finishEdit(ctx, h, err))
 }
 
 // CopyFileRange copies by sharing blocks.
@@ -144,5 +146,5 @@ func (fs *fileSystem) CopyFileRange(_ <-chan struct{}, input *fuse.CopyFileRange
 	source, destination := fs.fileHandles.get(input.FhIn), fs.fileHandles.get(input.FhOut)
 	actor := fs.getActor(&input.InHeader, 0)
 	count, err := destination.CopyRange(ctx, actor, source, int64(input.OffIn), int64(input.OffOut), length)
-	return uint32(count), fs.toStatus(err)
+	return uint32(count), fs.toStatus(fs.finishEdit(ctx, destination, err))
 }

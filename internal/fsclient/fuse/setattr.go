@@ -61,7 +61,7 @@ func (fs *fileSystem) truncate(ctx context.Context, input *fuse.SetAttrIn, n *no
 	if h != nil && h.IsWritable() {
 		// A handle that was only guessed may have been closed since.
 		if err := h.Truncate(ctx, fs.getActor(header, input.LockOwner), int64(size)); !errors.Is(err, syscall.EBADF) {
-			return err
+			return fs.finishEdit(ctx, h, err)
 		}
 	}
 	result, err := fs.client.Truncate(ctx, fs.getCaller(header), n.inode.number, size)

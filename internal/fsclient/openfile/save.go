@@ -38,6 +38,11 @@ func (h *Handle) SyncWrite(ctx context.Context) error {
 	if h.usesDirectIO {
 		return h.Sync(ctx)
 	}
+	return h.SyncWithLockedPages(ctx)
+}
+
+// SyncWithLockedPages saves a writable handle during a request that may have locked the pages of its view.
+func (h *Handle) SyncWithLockedPages(ctx context.Context) error {
 	defer h.file.synchronizeOtherViews(ctx, h.view)
 	return h.save(ctx)
 }
