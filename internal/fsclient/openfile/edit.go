@@ -2,6 +2,7 @@ package openfile
 
 import (
 	"context"
+	"syscall"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
@@ -117,6 +118,13 @@ func (h *Handle) Allocate(ctx context.Context, actor Actor, request Allocation) 
 func (h *Handle) CopyRange(
 	ctx context.Context, actor Actor, source *Handle, sourceOffset, offset, length int64,
 ) (count int64, err error) {
+	// The kernel rejects overlapping ranges only within one node, and two opens of a file may have separate nodes.
+	if source.file == h.file {
+		availableBytes := min(length, source.GetSize()-sourceOffset)
+		if offset < sourceOffset+availableBytes && sourceOffset < offset+availableBytes {
+			return 0, syscall.EINVAL
+		}
+	}
 	bytes, release, err := source.openCopySource(ctx, sourceOffset)
 	if err != nil {
 		return 0, err
