@@ -48,14 +48,18 @@ func (fs *fileSystem) GetLk(_ <-chan struct{}, input *fuse.LkIn, out *fuse.LkOut
 
 // SetLk serves F_SETLK, and flock with LOCK_NB.
 func (fs *fileSystem) SetLk(_ <-chan struct{}, input *fuse.LkIn) fuse.Status {
-	ctx, _ := fs.beginRequest(&input.InHeader)
+	ctx, n := fs.beginRequest(&input.InHeader)
 	defer ctx.finish()
+	holders := n.inode.file.ListClosedHolders(toLock(input))
 	err := fs.setLock(ctx, input, func() (context.Context, context.CancelFunc) {
 		// The kernel sends the RELEASE that ends a flock lock after close has returned.
 		return context.WithTimeout(ctx, openfile.CloseDelay)
 	})
 	if errors.Is(err, syscall.EINTR) {
-		return fuse.EAGAIN
+		if !holders.WaitForRelease(ctx) {
+			return fuse.EAGAIN
+		}
+		err = fs.setLock(ctx, input, nil)
 	}
 	return fs.toStatus(err)
 }

@@ -52,6 +52,8 @@ type Handle struct {
 	openerUseTime atomic.Int64
 	// These are set by the first Flush, by the start of Close, and by the first lock call.
 	isFlushed, isClosing, hasRequestedLock atomic.Bool
+	// lockFlushTime is the time of the last Flush after a lock call, or nil.
+	lockFlushTime atomic.Pointer[time.Time]
 	// writebackCount counts the writes of mapped pages since the last save, or the last
 	// wait for a Close that did not come. writebackMu is read-locked during each.
 	writebackCount atomic.Int64

@@ -96,7 +96,12 @@ func (h *Handle) setLock(ctx context.Context, request LockRequest) error {
 // GetConflictingLock returns a lock that conflicts with lock, or nil (F_GETLK). It ignores one that
 // ends within CloseDelay, because its descriptor may already be closed.
 func (f *File) GetConflictingLock(ctx context.Context, lock *namespacepb.Lock) (*namespacepb.Lock, error) {
-	return f.table.client.Meta.GetLastingConflict(ctx, f.number, lock, CloseDelay)
+	holders := f.ListClosedHolders(lock)
+	conflict, err := f.table.client.Meta.GetLastingConflict(ctx, f.number, lock, CloseDelay)
+	if conflict != nil && holders.WaitForRelease(ctx) {
+		return f.table.client.Meta.GetConflictingLock(ctx, f.number, lock)
+	}
+	return conflict, err
 }
 
 func (h *Handle) acquireLock(ctx context.Context, request LockRequest) (metaclient.Result, error) {
