@@ -27,7 +27,7 @@ func TestPackagesInstallTheSameFiles(t *testing.T) {
 		for format in deb rpm; do
 			"$2/$format/usr/bin/vulcan" --version
 			test -x "$2/$format/usr/sbin/mount.vulcan"
-			cmp packaging/samba/smb-share.conf "$2/$format/usr/share/vulcan/smb-share.conf"
+			for file in packaging/samba/*; do cmp "$file" "$2/$format/usr/share/vulcan/${file##*/}"; done
 		done`, testcluster.BuildExecutable(t), t.TempDir())
 }
 
