@@ -1,0 +1,23 @@
+# Locks with many waiters, ranges and holders
+
+Times are single runs with 4 mounts on the shared 32-core machine, at a load average of 90 before and 300 after.
+
+| | Before | After |
+| --- | --- | --- |
+| 200 waiters on one `flock`: total; metadata CPU per acquisition | 2.3 s; 17 ms | 1.0 s; 3.4 ms |
+| 800 waiters | 45 s; 83 ms | 3.8 s; 4.0 ms |
+| 4,000 ranges of four owners on one file | 11.7 s | 3.6 s |
+| 16,000 ranges | Stopped after 135 s | 8.7 s |
+| Log entries for 100 overlapping shared `flock`s on 2 mounts | 200 | 4 |
+
+**Waiters.** A release woke all of them, and each then logged an attempt. Granting the lock in the release's own entry would halve a
+hand-over, but needs replicated queues and a logged cancellation. The leader instead wakes only the oldest compatible waiters, from memory.
+A waiter polls once a second and sends its age, so the order survives polls and leader changes. A release still scans the file's queue.
+
+**Ranges.** One row held all ranges of an owner, so each call decoded every range of the file. The mount also copied its own list three times
+per call. A row per range alone would make conflict scans skip the tombstones of released locks, so replicas keep two B-trees. They cost memory
+per held range. Shared ranges overlap, so one tree groups ranges by the bit length of their size, which replaces an interval tree.
+
+**Shared holders.** A client's shared `flock`s on a file share one stored lock. Joining without any call would grant a lock under an expired
+session, so a joiner confirms it with a read, which also returns the newest version. Keeping the lock after its last holder would help
+opens that do not overlap, but another client's `LOCK_EX | LOCK_NB` would then fail without a holder. Such opens still log two entries each.
