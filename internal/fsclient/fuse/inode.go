@@ -2,7 +2,9 @@ package fuse
 
 import (
 	"sync"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
@@ -16,6 +18,8 @@ type inode struct {
 	fileType uint32
 	// file has the newest state that the mount has seen, whatever the type.
 	file *openfile.File
+	// renameTime is when this mount last renamed an entry into or out of a directory, or nil.
+	renameTime atomic.Pointer[time.Time]
 
 	// mu guards the fields below, and the mutable fields of the inode's nodes. It is
 	// acquired before any lock of package openfile.

@@ -54,6 +54,10 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 	if isCacheable && state.IsEntryLeased && nodeID(out.NodeId) == known.id {
 		out.SetEntryTimeout(fs.grantEntryTimeout(ctx, ticket, at, state.LeaseRemaining))
 	}
+	// The kernel's timeout starts with the reply, so a reply that has one must not wait.
+	if state.IsDirectory() && out.EntryTimeout() == 0 {
+		fs.prefetchRenamedNames(ctx, caller, fs.nodes.get(nodeID(out.NodeId)))
+	}
 	return fuse.OK
 }
 

@@ -53,7 +53,9 @@ func (fs *fileSystem) getACLXattr(
 // findAttributesWithoutXattrs returns the current attributes of n if they are known without a call,
 // and show no extended attribute and no ACL. Otherwise it returns nil.
 func (fs *fileSystem) findAttributesWithoutXattrs(thread threadID, n *node) (attributes *namespacepb.Attributes) {
-	if tracked := fs.threads.get(thread); tracked.hasJustLookedUp(n) && tracked.lookupCall.ReadsXattrsByPath() {
+	if state, isLeased := fs.client.Meta.GetLeasedState(n.inode.number); isLeased && !state.IsPartial {
+		attributes = state.Attributes
+	} else if tracked := fs.threads.get(thread); tracked.hasJustLookedUp(n) && tracked.lookupCall.ReadsXattrsByPath() {
 		fs.finishPathWalk(thread, requestVersionNode)
 		if tracked.lookupCall == systemcall.Read(int(thread)) {
 			attributes = n.loadAttributes()

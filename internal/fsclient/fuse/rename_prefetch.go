@@ -1,0 +1,74 @@
+package fuse
+
+import (
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/systemcall"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// The kernel looks up the two names of a rename while it holds the mount's only rename lock, but it
+// walks to their directories before it takes that lock. So the LOOKUP of either directory leases
+// both names. Only a lease answers the later LOOKUPs, so a wrong guess costs a read and is never stale.
+
+// renameWatchDuration is how long after a rename in a directory its LOOKUPs inspect the caller's system call.
+const renameWatchDuration = 5 * time.Second
+
+// recordRename notes that a rename has just involved the directory.
+func (i *inode) recordRename(now time.Time) {
+	i.renameTime.Store(&now)
+}
+
+// prefetchRenamedNames leases both names if the request, which has found directory, is part of a rename there.
+func (fs *fileSystem) prefetchRenamedNames(ctx *requestContext, caller *namespacepb.Caller, directory *node) {
+	renameTime := directory.inode.renameTime.Load()
+	if renameTime == nil || ctx.startTime.Sub(*renameTime) > renameWatchDuration {
+		return
+	}
+	paths := systemcall.Read(int(ctx.thread)).ReadRenamePaths()
+	var calls sync.WaitGroup
+	for _, at := range fs.guessPositions(directory, paths) {
+		calls.Go(func() { fs.client.Meta.PrefetchName(ctx, caller, at.parent.inode.number, at.name) })
+	}
+	calls.Wait()
+}
+
+// guessPositions returns the positions of those absolute paths whose directories the kernel knows,
+// provided that one of them seems to be in directory.
+func (fs *fileSystem) guessPositions(directory *node, paths []string) (positions []position) {
+	directoryPath := ""
+	for _, path := range paths {
+		if parent := filepath.Dir(path); filepath.Base(parent) == directory.position.Load().name {
+			directoryPath = parent
+		}
+	}
+	for _, path := range paths {
+		relativePath, err := filepath.Rel(directoryPath, filepath.Dir(path))
+		if err != nil {
+			continue
+		}
+		if parent := fs.findDirectory(directory, relativePath); parent != nil {
+			positions = append(positions, position{parent, filepath.Base(path)})
+		}
+	}
+	return positions
+}
+
+// findDirectory follows a clean relative path through the kernel's directories. It returns nil if one is unknown.
+func (fs *fileSystem) findDirectory(n *node, relativePath string) *node {
+	for name := range strings.SplitSeq(relativePath, "/") {
+		switch at := n.position.Load(); {
+		case name == ".":
+		case name == ".." && at != nil:
+			n = at.parent
+		default:
+			if n = fs.positions.get(position{n, name}); n == nil {
+				return nil
+			}
+		}
+	}
+	return n
+}
