@@ -1,8 +1,10 @@
 package posix
 
 import (
+	"fmt"
 	"os"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -28,6 +30,8 @@ func TestRoundTrips(t *testing.T) {
 		testFstatAfterOpenMakesNoCall,
 		testFstatSeesRenameAndUnlinkAtOnce,
 		testAbsentXattrsNeedOnlyTheLookup,
+		testRenameDoesNotReadTheNameThatItReplaces,
+		testRenameOntoUnreadNameHasPOSIXResult,
 	)
 }
 
@@ -89,6 +93,33 @@ func testFstatSeesRenameAndUnlinkAtOnce(t *testing.T, f fixture) {
 	require.NotEqual(t, before.Ctim, statFile(t, reader).Ctim)
 	require.NoError(t, unix.Unlink(a+".moved"))
 	require.Zero(t, statFile(t, reader).Nlink)
+}
+
+func testRenameDoesNotReadTheNameThatItReplaces(t *testing.T, f fixture) {
+	countReads := func(flags uint) (count int) {
+		for index := range repetitionCount {
+			source, _ := f.getPaths(fmt.Sprint(flags, "-", index))
+			saveFile(t, source, "")
+			count += f.countMetadataCalls(t, "read", func() {
+				require.NoError(t, unix.Renameat2(unix.AT_FDCWD, source, unix.AT_FDCWD, source+".moved", flags))
+			})
+		}
+		return count
+	}
+	require.Less(t, countReads(0), countReads(unix.RENAME_NOREPLACE))
+}
+
+func testRenameOntoUnreadNameHasPOSIXResult(t *testing.T, f fixture) {
+	runShell(t, f.b, `printf new >source; printf old >file; mkdir directory; ln source link`)
+	source, _ := f.getPaths("source")
+	replaced := openFile(t, f.a+"/file", os.O_RDONLY)
+	require.ErrorIs(t, unix.Rename(source, f.a+"/directory"), unix.EISDIR)
+	require.ErrorIs(t, unix.Rename(source, f.a+"/"+strings.Repeat("x", 256)), unix.ENAMETOOLONG)
+	require.NoError(t, unix.Rename(source, f.a+"/link"))
+	require.NoError(t, unix.Rename(source, f.a+"/file"))
+	require.Zero(t, statFile(t, replaced).Nlink)
+	require.Equal(t, "old", readWholeFile(t, replaced))
+	require.Equal(t, "directory\nfile\nlink\nnew", runShell(t, f.a, `ls; cat file`))
 }
 
 func testAbsentXattrsNeedOnlyTheLookup(t *testing.T, f fixture) {

@@ -27,6 +27,9 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 		return fs.replyWithAlias(ctx, aliased, threadID(header.Pid), out)
 	}
 	at := position{parent, name}
+	if fs.isReplacedDestination(ctx.thread, at) {
+		return fuse.ENOENT
+	}
 	var ticket entrycache.Ticket
 	var isCacheable bool
 	var known *node

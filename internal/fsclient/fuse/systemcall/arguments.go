@@ -49,6 +49,12 @@ func (c Call) ReadsXattrsByPath() bool {
 // each follows a directory descriptor.
 var renamePathIndexes = map[uint64][2]int{unix.SYS_RENAMEAT: {1, 3}, unix.SYS_RENAMEAT2: {1, 3}}
 
+// IsReplacingRename reports whether the call is a rename without flags, which replaces any destination.
+func (c Call) IsReplacingRename() bool {
+	_, isRename := renamePathIndexes[c.number]
+	return isRename && (c.number != unix.SYS_RENAMEAT2 || uint32(c.registers[4]) == 0)
+}
+
 // ReadRenamePaths returns the source and the destination of a rename as absolute paths, which are
 // cleaned without regard to symbolic links. It returns nil for any other call.
 func (c Call) ReadRenamePaths() (paths []string) {

@@ -13,6 +13,7 @@ import (
 // The kernel looks up the two names of a rename while it holds the mount's only rename lock, but it
 // walks to their directories before it takes that lock. So the LOOKUP of either directory leases
 // both names. Only a lease answers the later LOOKUPs, so a wrong guess costs a read and is never stale.
+// The destination that a file replaces needs no lease, because the RENAME does not depend on it.
 
 // renameWatchDuration is how long after a rename in a directory its LOOKUPs inspect the caller's system call.
 const renameWatchDuration = 5 * time.Second
@@ -28,12 +29,31 @@ func (fs *fileSystem) prefetchRenamedNames(ctx *requestContext, caller *namespac
 	if renameTime == nil || ctx.startTime.Sub(*renameTime) > renameWatchDuration {
 		return
 	}
-	paths := systemcall.Read(int(ctx.thread)).ReadRenamePaths()
+	call := systemcall.Read(int(ctx.thread))
+	positions := fs.guessPositions(directory, call.ReadRenamePaths())
+	if len(positions) == 2 && call.IsReplacingRename() && fs.positions.get(positions[0]) == nil {
+		positions = positions[:1]
+	}
 	var calls sync.WaitGroup
-	for _, at := range fs.guessPositions(directory, paths) {
+	for _, at := range positions {
 		calls.Go(func() { fs.client.Meta.PrefetchName(ctx, caller, at.parent.inode.number, at.name) })
 	}
 	calls.Wait()
+}
+
+// isReplacedDestination reports whether thread looks up a position as the destination of a rename without
+// flags, whose source it has just found to be a regular file. If the name is reported absent, the kernel
+// sends RENAME, and the shards replace or refuse whatever is there.
+func (fs *fileSystem) isReplacedDestination(thread threadID, at position) bool {
+	tracked := fs.threads.get(thread)
+	source, call := tracked.lookupPosition, tracked.lookupCall
+	// An absent name would make the kernel drop its directory there, with any mounts.
+	if tracked.lastEntry.position != source || at == source || !call.IsReplacingRename() ||
+		fs.positions.get(at) != nil || call != systemcall.Wait(int(thread)) {
+		return false
+	}
+	paths := call.ReadRenamePaths()
+	return filepath.Base(paths[0]) == source.name && at.isDestination(source, paths[0], paths[1])
 }
 
 // guessPositions returns the positions of those absolute paths whose directories the kernel knows,
