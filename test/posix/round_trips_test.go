@@ -30,6 +30,8 @@ func TestRoundTrips(t *testing.T) {
 		testFstatAfterOpenMakesNoCall,
 		testFstatSeesRenameAndUnlinkAtOnce,
 		testAbsentXattrsNeedOnlyTheLookup,
+		testOpenReadsReplacedNameOnce,
+		testRepeatedOpenSeesEachReplacement,
 		testRenameDoesNotReadTheNameThatItReplaces,
 		testRenameOntoUnreadNameHasPOSIXResult,
 	)
@@ -120,6 +122,45 @@ func testRenameOntoUnreadNameHasPOSIXResult(t *testing.T, f fixture) {
 	require.Zero(t, statFile(t, replaced).Nlink)
 	require.Equal(t, "old", readWholeFile(t, replaced))
 	require.Equal(t, "directory\nfile\nlink\nnew", runShell(t, f.a, `ls; cat file`))
+}
+
+func replaceFile(t *testing.T, path, content string) {
+	saveFile(t, path+".new", content)
+	require.NoError(t, unix.Rename(path+".new", path))
+}
+
+func testOpenReadsReplacedNameOnce(t *testing.T, f fixture) {
+	a, b := f.getPaths("file")
+	saveFile(t, a, "")
+	statReadCount, openReadCount := 0, 0
+	for range repetitionCount {
+		replaceFile(t, b, "")
+		statReadCount += f.countMetadataCalls(t, "read", func() { statPath(t, a) })
+		replaceFile(t, b, "")
+		openReadCount += f.countMetadataCalls(t, "read", func() { require.NoError(t, openFile(t, a, os.O_RDONLY).Close()) })
+	}
+	require.Less(t, openReadCount, statReadCount)
+}
+
+// The opens have the same registers and the same path, and the kernel refuses some without an OPEN.
+func testRepeatedOpenSeesEachReplacement(t *testing.T, f fixture) {
+	requirePrograms(t, "python3")
+	const program = `
+import os, shutil, sys
+def read_file(path):
+    try:
+        with open(path) as file: return file.read()
+    except OSError as error: return type(error).__name__
+other = sys.argv[1] + "/name"
+for path in b"name", b"name/name":
+    with open(other, "w") as file: file.write("outer")
+    print(read_file(path))
+    os.unlink(other); os.mkdir(other)
+    with open(other + "/name", "w") as file: file.write("inner")
+    print(read_file(path))
+    shutil.rmtree(other)`
+	output := runShell(t, f.a, `python3 -c "$1" "$2"`, program, f.b)
+	require.Equal(t, "outer\nIsADirectoryError\nNotADirectoryError\ninner\n", output)
 }
 
 func testAbsentXattrsNeedOnlyTheLookup(t *testing.T, f fixture) {

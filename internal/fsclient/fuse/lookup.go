@@ -40,10 +40,11 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 		ticket, isCacheable = fs.entries.BeginLookup(&known.entry, entrycache.Thread(header.Pid))
 	}
 	caller := fs.getCaller(header)
-	state, err := fs.client.Meta.Lookup(ctx, caller, parent.inode.number, name)
+	read, err := fs.readName(ctx, caller, at)
 	if err != nil {
 		return fs.toStatus(err)
 	}
+	state := read.state
 	var call systemcall.Call
 	if state.Attributes.GetType() == syscall.S_IFREG {
 		call = systemcall.Read(int(header.Pid))
@@ -57,16 +58,20 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 	if isCacheable && state.IsEntryLeased && nodeID(out.NodeId) == known.id {
 		out.SetEntryTimeout(fs.grantEntryTimeout(ctx, ticket, at, state.LeaseRemaining))
 	}
+	n := fs.nodes.get(nodeID(out.NodeId))
+	if n.view != nil {
+		n.inode.file.RecordLookup(read.startTime)
+	}
 	// The kernel's timeout starts with the reply, so a reply that has one must not wait.
 	if state.IsDirectory() && out.EntryTimeout() == 0 {
-		fs.prefetchRenamedNames(ctx, caller, fs.nodes.get(nodeID(out.NodeId)))
+		fs.prefetchRenamedNames(ctx, caller, n)
 	}
 	return fuse.OK
 }
 
 // replyWithEntry gives the kernel a reference to a node of state.
 func (fs *fileSystem) replyWithEntry(
-	ctx *requestContext, thread threadID, call systemcall.Call, caller *namespacepb.Caller,
+	ctx context.Context, thread threadID, call systemcall.Call, caller *namespacepb.Caller,
 	at position, state metaclient.State, out *fuse.EntryOut,
 ) (err error) {
 	if state.IsDirectory() {
@@ -112,7 +117,6 @@ func (fs *fileSystem) replyWithEntry(
 	var n *node
 	if view != nil {
 		n = fs.selectViewNode(i, view)
-		i.file.RecordLookup(ctx.startTime)
 	} else {
 		n = fs.selectSpecialNode(i, needsIsolatedNode, tracked.earlierNode)
 	}

@@ -46,6 +46,8 @@ type threadState struct {
 	// lookupCall tells an open by name from a stat that is followed by an open of
 	// /proc/self/fd/N or of a bind mount, which must see any save in between.
 	lookupCall systemcall.Call
+	// unleasedRead is the result of the thread's last LOOKUP if that read a regular file from a shard, or nil.
+	unleasedRead *nameRead
 	// earlierNode is the last lookupNode with another position.
 	earlierNode nodeID
 	// lastEntry is what the thread's last LOOKUP found, of any type, at entryTime.

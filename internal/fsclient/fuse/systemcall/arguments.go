@@ -31,6 +31,9 @@ func (c Call) GetOpenFlags() (flags int, isOpen bool) {
 	return flags, flags&(unix.O_PATH|unix.O_DIRECTORY) == 0 && flags&exclusiveCreate != exclusiveCreate
 }
 
+// GetOpenPath returns the path of a call that opens a file, and "" for any other call.
+func (c Call) GetOpenPath() string { return c.path }
+
 // GetWriteFlags returns the RWF flags of a pwritev2, and 0 for any other call.
 func (c Call) GetWriteFlags() uint64 {
 	if c.number != unix.SYS_PWRITEV2 {

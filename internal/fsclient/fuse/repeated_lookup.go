@@ -1,0 +1,54 @@
+package fuse
+
+import (
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// If a name has another node than the kernel remembers, the kernel discards the reply and looks the
+// name up again, under the directory's lock. Names that other mounts keep replacing have no lease, so
+// that would be a second read, during which this mount cannot change the directory.
+//
+// Two calls of stat look like one that repeats its LOOKUP. But the kernel cannot refuse a plain
+// read-only open of a regular file by itself, so until the OPEN arrives the thread is in the same call.
+
+// nameRead is the result of a read of a name that began at startTime.
+type nameRead struct {
+	state     metaclient.State
+	startTime time.Time
+}
+
+// readName returns the state at a position, as of an instant during the request's system call.
+func (fs *fileSystem) readName(ctx *requestContext, caller *namespacepb.Caller, at position) (nameRead, error) {
+	tracked := fs.threads.get(ctx.thread)
+	if previous := tracked.unleasedRead; previous != nil {
+		tracked.unleasedRead = nil
+		fs.threads.set(ctx.thread, tracked)
+		if !fs.options.KernelPermissions && time.Since(previous.startTime) < maxLookupAge && tracked.isOpening(at) {
+			return *previous, nil
+		}
+	}
+	state, err := fs.client.Meta.Lookup(ctx, caller, at.parent.inode.number, at.name)
+	if err == nil && !state.IsEntryLeased && state.Attributes.GetType() == syscall.S_IFREG && ctx.thread != 0 {
+		tracked.unleasedRead = &nameRead{state, ctx.startTime}
+		fs.threads.set(ctx.thread, tracked)
+	}
+	return nameRead{state, ctx.startTime}, err
+}
+
+// isOpening reports whether the thread's last LOOKUP was for the last component of a read-only
+// open that is still in progress, and was at the given position.
+func (state threadState) isOpening(at position) bool {
+	const refusableFlags = syscall.O_ACCMODE | syscall.O_CREAT | syscall.O_TRUNC | syscall.O_NOATIME
+	flags, isOpen := state.lookupCall.GetOpenFlags()
+	if state.lookupNode == 0 || state.lookupPosition != at || !isOpen || flags&refusableFlags != 0 {
+		return false
+	}
+	path, parent := state.lookupCall.GetOpenPath(), at.parent.position.Load()
+	isLastComponent := path == at.name || parent != nil && strings.HasSuffix("/"+path, "/"+parent.name+"/"+at.name)
+	return isLastComponent && !strings.Contains("/"+path, "/"+at.name+"/") && state.lookupCall.IsOpenInProgress()
+}
