@@ -16,6 +16,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/meta/lease"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespacetest"
 	"github.com/vulcan-fs/vulcan/internal/meta/shard"
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
@@ -77,6 +78,7 @@ func startCluster(t *testing.T, placement shard.Placement, leaseDuration time.Du
 			node.Endpoint.Clock.Synchronize(time.Now(), time.Now().UnixNano())
 			c.services[index] = shard.NewService(shard.Options{
 				Endpoint: node.Endpoint, Router: router, Placement: placement, LeaseDuration: c.leaseDuration, Logger: options.Logger,
+				LongLeases: lease.LongLeaseOptions{StablePeriod: time.Millisecond, MinHolderCount: 1},
 			})
 			options.NewStateMachine = func(group *multiraft.Group) multiraft.StateMachine { return c.services[index].NewStateMachine(group) }
 		},
