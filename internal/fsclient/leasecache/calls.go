@@ -110,7 +110,9 @@ func (c *Cache) applyRecallsLocked(shard *shardLeases, update *namespacepb.Lease
 	if c.isClosed || !shard.adoptRegistration(update.GetCursor()) {
 		return false
 	}
-	if shard.cursor != previous && len(shard.staleInodes) > 0 {
+	if previous != nil && shard.cursor != previous {
+		// This call revalidates the long leases. It also finds the node to poll, which a read
+		// that any replica may answer does not.
 		c.options.RequestExtension(shard.group)
 	}
 	if keys := shard.applyRecalls(update); c.releaseHook.Load() != nil {

@@ -58,11 +58,11 @@ func (h *holder) getLatestExpiry() time.Duration {
 	return max(h.expiry, h.longExpiry)
 }
 
-func (l heldLease) addRecall(key leasepb.Key) recall {
+func (l heldLease) addRecall(key *namespacepb.LeaseKey) recall {
 	h := l.holder
-	h.recalls = append(h.recalls, key.Encode())
+	h.recalls = append(h.recalls, key)
 	h.lastSequence++
-	if key.Kind == leasepb.KindStable {
+	if leasepb.Kind(key.Kind) == leasepb.KindStable {
 		return recall{heldLease: l, sequence: h.lastSequence, deadline: h.getLatestExpiry()}
 	}
 	return recall{heldLease: l, sequence: h.lastSequence, deadline: h.expiry}

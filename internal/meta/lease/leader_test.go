@@ -222,3 +222,13 @@ func TestN5NameWithAnIntentIsNotLeasable(t *testing.T) {
 	require.Len(t, names, 1)
 	require.Nil(t, names[0].Entry)
 }
+
+func TestN5KeysOfAProposalInDoubtAreNotGranted(t *testing.T) {
+	f := newFixture(t, version.NewestFormat)
+	f.options.Propose = func(context.Context, *shardpb.Command) (*namespace.Result, error) { return nil, context.Canceled }
+	mutation := &shardpb.Mutation{Request: f.client.NewRequest(newCreate("file"))}
+	_, err := f.Propose(t.Context(), &shardpb.Command{Action: &shardpb.Command_Mutation{Mutation: mutation}})
+	require.Error(t, err)
+	require.NotContains(t, f.leaseName(1, "file"), leasepb.MakeEntryKey(ids.RootInode, "file"))
+	require.Contains(t, f.leaseName(1, "other"), leasepb.MakeEntryKey(ids.RootInode, "other"))
+}

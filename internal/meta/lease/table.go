@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// maxLeasedKeys bounds a table to about 40 MiB.
+	// maxLeasedKeys bounds each of a table's two queues of leased keys to about 40 MiB.
 	maxLeasedKeys = 1 << 17
 	// A key with more than maxListedHolders holders is recalled from all of the shard's
 	// holders, so that the table's size does not grow with keys times clients.
@@ -35,9 +35,10 @@ type table struct {
 	holders          map[HolderID]*holder
 	lastRegistration uint64
 	records          map[leasepb.Key]*keyRecord
-	// leased has the records with holders, least recently granted first. unleased has
-	// those that outlive their holders, oldest first.
-	leased, unleased list.List
+	// leased has the records with listed holders, and broadcast those with more, least recently
+	// granted first. One client's scan thus evicts no popular key. unleased has the records
+	// that outlive their holders.
+	leased, broadcast, unleased list.List
 	// releasedAt has, by the hash of a key, releaseCount at the end of its latest
 	// revocation. A collision only refuses a grant.
 	releasedAt [stripeCount]uint64
@@ -62,7 +63,7 @@ type keyRecord struct {
 	// inDoubtUntil refuses grants after a proposal with an unknown outcome.
 	inDoubtUntil time.Duration
 	contention   contention
-	// element is the record's position in queue, which is table.leased, table.unleased or nil.
+	// element is the record's position in queue, which is one of the table's or nil.
 	queue   *list.List
 	element *list.Element
 }
@@ -194,17 +195,22 @@ func (t *table) grantLocked(
 
 func (t *table) addLeaseLocked(key leasepb.Key, lease heldLease) *keyRecord {
 	record := t.getRecordLocked(key)
-	record.moveToQueue(&t.leased)
-	record.addHolder(lease)
+	if record.addHolder(lease); record.isBroadcast {
+		record.moveToQueue(&t.broadcast)
+	} else {
+		record.moveToQueue(&t.leased)
+	}
 	return record
 }
 
 // evictLocked recalls the least recently granted keys of a full table. Nothing waits for those recalls.
 func (t *table) evictLocked(now time.Duration) {
-	for t.leased.Len() > maxLeasedKeys {
-		record := t.leased.Front().Value.(*keyRecord)
-		t.recallLocked(record, nil, now)
-		t.retireLocked(record, now)
+	for _, queue := range [...]*list.List{&t.leased, &t.broadcast} {
+		for queue.Len() > maxLeasedKeys {
+			record := queue.Front().Value.(*keyRecord)
+			t.recallLocked(record, nil, now)
+			t.retireLocked(record, now)
+		}
 	}
 }
 
@@ -217,6 +223,10 @@ func (t *table) recallLocked(record *keyRecord, isKept func(heldLease) bool, now
 		}
 	}
 	record.holders, record.isBroadcast, record.attributeHash = nil, false, 0
+	if len(leases) == 0 {
+		return
+	}
+	encodedKey := record.key.Encode()
 	for _, lease := range leases {
 		switch h := lease.holder; {
 		case h.isRemoved:
@@ -225,7 +235,7 @@ func (t *table) recallLocked(record *keyRecord, isKept func(heldLease) bool, now
 		case len(h.recalls) >= maxUnacknowledgedRecalls && now >= h.getLatestExpiry():
 			t.removeHolderLocked(h)
 		default:
-			record.pending = append(record.pending, lease.addRecall(record.key))
+			record.pending = append(record.pending, lease.addRecall(encodedKey))
 		}
 	}
 }
