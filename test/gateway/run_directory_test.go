@@ -87,7 +87,7 @@ func sendRun(t *testing.T, server *sambaServer, runName, readerPath string) {
 		info, err := os.Stat(filepath.Join(runPath, name))
 		require.NoError(t, err)
 		require.Equal(t, instrumentTime, info.ModTime().UTC(), "mtime of %s", name)
-		require.Equal(t, os.FileMode(0o664), info.Mode(), "mode of %s", name)
+		require.Equal(t, os.FileMode(0o764), info.Mode(), "mode of %s", name)
 	}
 	for _, handle := range openHandles {
 		require.NoError(t, handle.Close())
