@@ -28,9 +28,9 @@ const Unlimited Budget = math.MaxInt64
 // GetDataBytes returns the bound on the block cache and the write buffers together.
 func (b Budget) GetDataBytes() int64 { return int64(b) / 8 * 3 }
 
-// GetRequestBytes returns the bound on the buffers of the kernel's requests. It applies
-// once to their input buffers and once to their reply buffers.
-func (b Budget) GetRequestBytes() int64 { return int64(b) / 8 }
+// GetRequestBytes returns the bound on the input buffers of the kernel's requests. The block
+// cache shrinks as they grow, so the two do not reach their bounds together.
+func (b Budget) GetRequestBytes() int64 { return int64(b) / 8 * 3 }
 
 // getRuntimeBytes returns the soft limit of the Go runtime. The remainder is for the
 // executable, the kernel's thread stacks and its socket buffers.

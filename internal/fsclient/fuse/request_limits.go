@@ -7,12 +7,11 @@ import (
 )
 
 const (
-	minRequestBytes = 128 << 10
+	minRequestBytes = 32 << 10
 	maxRequestBytes = 1 << 20
-	// Requests become smaller before their number falls below targetRequestCount. The kernel
-	// has one queue for all files, so once that many are blocked, every other call waits.
-	targetRequestCount = 1024
-	minRequestCount    = 256
+	// Requests become smaller, so that their number never falls below minRequestCount. The kernel
+	// has one queue for all files, so once that many writes are blocked, every other call waits.
+	minRequestCount = 3072
 	// maxBackgroundRequests is the protocol's maximum.
 	maxBackgroundRequests = 1<<16 - 1
 )
@@ -23,17 +22,16 @@ type requestLimits struct {
 	// requestBytes is the size of the largest READ or WRITE. Each WRITE occupies an input
 	// buffer of this size, whatever its own size.
 	requestBytes int
-	// totalBytes bounds the input buffers. go-fuse counts one for every request, so it
-	// bounds the reply buffers too.
+	// totalBytes bounds the input buffers. A request without data holds none.
 	totalBytes int
-	// backgroundCount bounds read-ahead, writeback and RELEASE. It leaves an eighth of the
-	// requests to the calls for which a program waits.
+	// backgroundCount bounds read-ahead, writeback and RELEASE. It thereby bounds the reply
+	// buffers of cached reads, to a third of totalBytes.
 	backgroundCount int
 }
 
 func chooseRequestLimits(budget memorybudget.Budget) requestLimits {
 	totalBytes := int(max(budget.GetRequestBytes(), minRequestCount*minRequestBytes))
-	requestBytes := min(max(totalBytes/targetRequestCount, minRequestBytes), maxRequestBytes)
+	requestBytes := min(max(totalBytes/minRequestCount, minRequestBytes), maxRequestBytes)
 	requestBytes = 1 << (bits.Len(uint(requestBytes)) - 1)
-	return requestLimits{requestBytes, totalBytes, min(totalBytes/requestBytes/8*7, maxBackgroundRequests)}
+	return requestLimits{requestBytes, totalBytes, min(totalBytes/requestBytes/3, maxBackgroundRequests)}
 }
