@@ -107,11 +107,16 @@ func (w *Writer) Save(ctx context.Context, options SaveOptions) (*SaveResult, er
 	return &SaveResult{Version: saved, State: state, ParentID: plan.parentID, DiscardedID: plan.discardedID}, nil
 }
 
+// StartUploads begins to store the buffered bytes, for a caller that expects a Save soon.
+func (w *Writer) StartUploads() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.sealAllBuffersLocked()
+}
+
 // flushBuffers returns when every block of the overlay is stored.
 func (w *Writer) flushBuffers(ctx context.Context) error {
-	w.mu.Lock()
-	w.sealAllBuffersLocked()
-	w.mu.Unlock()
+	w.StartUploads()
 	if _, err := w.uploadingBytes.WaitUntil(ctx, func(count int64) bool { return count == 0 }); err != nil {
 		return err
 	}

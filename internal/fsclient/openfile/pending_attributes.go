@@ -110,6 +110,7 @@ func (h *Handle) DeferChanges(
 	if changes.Mode != nil || changes.Uid != nil || changes.Gid != nil {
 		isRedundant := func() bool { return keepsPermissions(caller, f.GetState().Attributes, changes) }
 		if !h.needsSave() || !isRedundant() || f.Refresh(ctx) != nil || !isRedundant() {
+			h.startFirstUploads()
 			return false
 		}
 	}
@@ -124,6 +125,17 @@ func (h *Handle) DeferChanges(
 		return nil
 	})
 	return isDeferred
+}
+
+// startFirstUploads lets the upload of a new file overlap a change of its permissions, which
+// archivers and copy programs make between the last write and the close.
+func (h *Handle) startFirstUploads() {
+	if w := h.acquireCopy(false); w != nil {
+		defer w.release()
+		if w.writer.GetStatus().Base.Size == 0 {
+			w.writer.StartUploads()
+		}
+	}
 }
 
 func (p *pendingAttributes) setTimes(changes *namespacepb.AttributeChanges, now int64) {
