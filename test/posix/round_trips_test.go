@@ -30,6 +30,9 @@ func TestRoundTrips(t *testing.T) {
 		testFstatAfterOpenMakesNoCall,
 		testFstatSeesRenameAndUnlinkAtOnce,
 		testAbsentXattrsNeedOnlyTheLookup,
+		testChmodStartsTheUploadOfNewFile,
+		testCreateDoesNotReadItsName,
+		testCreateOfUnreadNameHasPOSIXResult,
 		testOpenReadsReplacedNameOnce,
 		testRepeatedOpenSeesEachReplacement,
 		testRenameDoesNotReadTheNameThatItReplaces,
@@ -161,6 +164,55 @@ for path in b"name", b"name/name":
     shutil.rmtree(other)`
 	output := runShell(t, f.a, `python3 -c "$1" "$2"`, program, f.b)
 	require.Equal(t, "outer\nIsADirectoryError\nNotADirectoryError\ninner\n", output)
+}
+
+func testChmodStartsTheUploadOfNewFile(t *testing.T, f fixture) {
+	const metric = "vulcan_client_block_put_bytes_total"
+	a, b := f.getPaths("file")
+	file, content := openFile(t, a, os.O_WRONLY|os.O_CREATE), makeRandomContent(kibibyte)
+	writeString(t, file, content)
+	initialBytes := f.readMetric(t, 0, metric)
+	require.NoError(t, file.Chmod(0o751))
+	waitUntil(t, "the block is stored", func() bool { return f.readMetric(t, 0, metric) > initialBytes })
+	writeString(t, file, "tail")
+	require.NoError(t, file.Close())
+	requireSameBytes(t, content+"tail", loadFile(t, b))
+}
+
+func testCreateDoesNotReadItsName(t *testing.T, f fixture) {
+	countReads := func(flags int) int {
+		return f.countMetadataCalls(t, "read", func() {
+			for index := range repetitionCount {
+				openFile(t, fmt.Sprint(f.a, "/", flags, "-", index), os.O_WRONLY|os.O_CREATE|flags)
+			}
+		})
+	}
+	appenderReadCount := countReads(os.O_APPEND)
+	require.Less(t, countReads(os.O_EXCL), appenderReadCount)
+	require.Less(t, countReads(os.O_TRUNC), appenderReadCount)
+}
+
+func testCreateOfUnreadNameHasPOSIXResult(t *testing.T, f fixture) {
+	runShell(t, f.b, `printf previous >file; mkdir directory inner; ln -s target link; ln -s inner alias`)
+	createCount := 0
+	writeAfterCreate := func(name string, flags int) error {
+		createCount++
+		saveFile(t, fmt.Sprint(f.a, "/", createCount), "")
+		file, err := os.OpenFile(f.a+"/"+name, os.O_WRONLY|os.O_CREATE|flags, 0o644)
+		if err != nil {
+			return err
+		}
+		writeString(t, file, name)
+		return file.Close()
+	}
+	require.ErrorIs(t, writeAfterCreate("file", os.O_EXCL), unix.EEXIST)
+	require.ErrorIs(t, writeAfterCreate("link", os.O_EXCL), unix.EEXIST)
+	require.ErrorIs(t, writeAfterCreate("directory", os.O_TRUNC), unix.EISDIR)
+	require.ErrorIs(t, writeAfterCreate("file/file", os.O_EXCL), unix.ENOTDIR)
+	for name, expectedPath := range map[string]string{"file": "file", "link": "target", "alias/inner": "inner/inner"} {
+		require.NoError(t, writeAfterCreate(name, os.O_TRUNC))
+		require.Equal(t, name, loadFile(t, f.b+"/"+expectedPath))
+	}
 }
 
 func testAbsentXattrsNeedOnlyTheLookup(t *testing.T, f fixture) {

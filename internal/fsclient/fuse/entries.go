@@ -107,8 +107,8 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, input *fuse.RenameIn, sourceName
 	if err := cmp.Or(err, fs.expireEntry(header, source, previous)); err != nil {
 		return fs.toStatus(err)
 	}
-	source.parent.inode.recordRename(ctx.startTime)
-	destination.parent.inode.recordRename(ctx.startTime)
+	source.parent.inode.lastRename.Store(new(ctx.startTime))
+	destination.parent.inode.lastRename.Store(new(ctx.startTime))
 	isExchange := input.Flags&unix.RENAME_EXCHANGE != 0
 	result, err := fs.client.Meta.Rename(ctx, fs.getCaller(header), &namespacepb.Rename{
 		SourceDirectory:      uint64(source.parent.inode.number),

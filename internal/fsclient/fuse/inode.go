@@ -18,8 +18,9 @@ type inode struct {
 	fileType uint32
 	// file has the newest state that the mount has seen, whatever the type.
 	file *openfile.File
-	// renameTime is when this mount last renamed an entry into or out of a directory, or nil.
-	renameTime atomic.Pointer[time.Time]
+	// lastRename is this mount's last rename into or out of a directory. lastCreate is
+	// its last CREATE there, unless that found the name in use.
+	lastRename, lastCreate eventTime
 
 	// mu guards the fields below, and the mutable fields of the inode's nodes. It is
 	// acquired before any lock of package openfile.
@@ -27,6 +28,16 @@ type inode struct {
 	// isRemoved is set when the inode leaves fileSystem.inodes.
 	isRemoved bool
 	nodes     []*node
+}
+
+// eventTime is when something last happened. The zero value means never.
+type eventTime struct{ atomic.Pointer[time.Time] }
+
+// isRecent reports whether the event is likely enough to recur that LOOKUPs inspect their system calls for it.
+func (e *eventTime) isRecent(now time.Time) bool {
+	const maxAge = 5 * time.Second
+	last := e.Load()
+	return last != nil && now.Sub(*last) < maxAge
 }
 
 func (i *inode) isDirectory() bool {

@@ -27,7 +27,8 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 		return fs.replyWithAlias(ctx, aliased, threadID(header.Pid), out)
 	}
 	at := position{parent, name}
-	if fs.isReplacedDestination(ctx.thread, at) {
+	caller := fs.getCaller(header)
+	if fs.isReplacedDestination(ctx.thread, at) || fs.isCreatedName(ctx, caller, at) {
 		return fuse.ENOENT
 	}
 	var ticket entrycache.Ticket
@@ -39,7 +40,6 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 	if known != nil {
 		ticket, isCacheable = fs.entries.BeginLookup(&known.entry, entrycache.Thread(header.Pid))
 	}
-	caller := fs.getCaller(header)
 	read, err := fs.readName(ctx, caller, at)
 	if err != nil {
 		return fs.toStatus(err)

@@ -90,6 +90,11 @@ func (fs *fileSystem) Create(_ <-chan struct{}, input *fuse.CreateIn, name strin
 		Umask:        input.Umask,
 		OpenExisting: input.Flags&syscall.O_EXCL == 0,
 	})
+	if err == nil && !result.Existed {
+		parent.inode.lastCreate.Store(new(ctx.startTime))
+	} else {
+		parent.inode.lastCreate.Store(nil)
+	}
 	if err != nil {
 		return fs.toStatus(err)
 	}

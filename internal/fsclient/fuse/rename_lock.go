@@ -4,7 +4,6 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/systemcall"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
@@ -15,18 +14,9 @@ import (
 // both names. Only a lease answers the later LOOKUPs, so a wrong guess costs a read and is never stale.
 // The destination that a file replaces needs no lease, because the RENAME does not depend on it.
 
-// renameWatchDuration is how long after a rename in a directory its LOOKUPs inspect the caller's system call.
-const renameWatchDuration = 5 * time.Second
-
-// recordRename notes that a rename has just involved the directory.
-func (i *inode) recordRename(now time.Time) {
-	i.renameTime.Store(&now)
-}
-
 // prefetchRenamedNames leases both names if the request, which has found directory, is part of a rename there.
 func (fs *fileSystem) prefetchRenamedNames(ctx *requestContext, caller *namespacepb.Caller, directory *node) {
-	renameTime := directory.inode.renameTime.Load()
-	if renameTime == nil || ctx.startTime.Sub(*renameTime) > renameWatchDuration {
+	if !directory.inode.lastRename.isRecent(ctx.startTime) {
 		return
 	}
 	call := systemcall.Read(int(ctx.thread))

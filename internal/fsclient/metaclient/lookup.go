@@ -72,6 +72,12 @@ func (c *Client) PrefetchName(ctx context.Context, caller *namespacepb.Caller, d
 	})
 }
 
+// IsNameLeased reports whether a lease covers name, present or absent. It makes no call.
+func (c *Client) IsNameLeased(caller *namespacepb.Caller, directory ids.Inode, name string) bool {
+	owner := c.partitions.LocateName(uint64(directory), []byte(name))
+	return c.leases.Lookup(caller, ids.Inode(owner), name).Remaining > 0
+}
+
 // resolveEntry completes readEntry with the inode's state if that is on another
 // shard. If a concurrent rename or unlink has deleted the inode, the name may
 // refer to another one by now, so it repeats readEntry (N2).

@@ -34,6 +34,24 @@ func (c Call) GetOpenFlags() (flags int, isOpen bool) {
 // GetOpenPath returns the path of a call that opens a file, and "" for any other call.
 func (c Call) GetOpenPath() string { return c.path }
 
+// ReadAbsoluteOpenPath is GetOpenPath, after the path of the directory to which it is relative.
+func (c Call) ReadAbsoluteOpenPath() string {
+	index := openPathIndexes[c.number]
+	return c.makeAbsolutePath(c.path, index, index > 0)
+}
+
+// makeAbsolutePath completes path, which is the argument at index. With hasDescriptor, a directory precedes it.
+func (c Call) makeAbsolutePath(path string, index int, hasDescriptor bool) string {
+	switch {
+	case filepath.IsAbs(path):
+		return path
+	case hasDescriptor:
+		return c.readDirectoryPath(int(int32(c.registers[index-1]))) + "/" + path
+	default:
+		return c.readDirectoryPath(unix.AT_FDCWD) + "/" + path
+	}
+}
+
 // GetWriteFlags returns the RWF flags of a pwritev2, and 0 for any other call.
 func (c Call) GetWriteFlags() uint64 {
 	if c.number != unix.SYS_PWRITEV2 {
@@ -66,14 +84,7 @@ func (c Call) ReadRenamePaths() (paths []string) {
 		return nil
 	}
 	for _, index := range indexes {
-		path, descriptor := c.readPath(index), unix.AT_FDCWD
-		if indexes[0] > 0 {
-			descriptor = int(int32(c.registers[index-1]))
-		}
-		if !filepath.IsAbs(path) {
-			path = c.readDirectoryPath(descriptor) + "/" + path
-		}
-		paths = append(paths, filepath.Clean(path))
+		paths = append(paths, filepath.Clean(c.makeAbsolutePath(c.readPath(index), index, indexes[0] > 0)))
 	}
 	return paths
 }
