@@ -1,0 +1,32 @@
+# Reads under the kernel's locks, and calls that change nothing
+
+**Problem.** The kernel looks up both names of a rename under the mount's one rename lock, and the name of a new file under
+its directory's lock. On separate machines, release 0.3.0 held the rename lock for 7 + 7 ms of reads and 13 ms of mutation.
+Leases on whole directories do not reach the directories that matter most, because every mount changes those.
+
+## Changes
+
+Counts are from two mounts on one machine. Each change needs the caller's system call from `/proc`, or else falls back to a read.
+
+| Change | Gain | Cost |
+| --- | --- | --- |
+| The LOOKUP of a directory with a recent rename leases the rename's names | With the next row, none of 1,066 LOOKUPs under the lock read in `wave` and `publish`, and 26 of 2,001 in `hotdir`. Not counted alone | One read of `/proc` per LOOKUP of such a directory |
+| The destination of a file's plain rename is reported absent, and the shards decide | `publish`: 7.5 to 4.1 reads per publication | A mount on that file is detached, where a local disk gives `EBUSY` |
+| So is the unleased name of an open with `O_CREAT` and `O_EXCL` or `O_TRUNC` | One round trip under the directory's lock instead of two | A name in use costs a mutation instead of a read, so that turns it off until the next new file |
+| The kernel's repeated LOOKUP of a replaced name uses the first one's result, in a read-only open | One read instead of two | None found |
+| `fstat` within 100 ms of the LOOKUP, or of a create, makes no call | One read per file that stdio or Python opens, where no lease answers | None: the bound was already 100 ms |
+| A chown or chmod to the current values is part of the next save | `single-caller`, 600 modules: 8,507 to 7,898 mutations | A read, unless the state is leased |
+| Any other chmod of a new file starts its upload | `tar` waits for three durable writes per file in sequence instead of four | One more block if the program writes on |
+| The timer that detects a killed caller starts when a request first blocks | Starting it for every request was 5% of the mount's CPU in the wave | None |
+
+## Refused
+
+| Idea | Why |
+| --- | --- |
+| Reporting a created name absent if it merely ends the caller's path | A symbolic link can put the same name in the middle of the walk, which would then fail. The whole path must match the kernel's directories |
+| Using the first LOOKUP for the repeated one of a `stat` | A polling loop has the same registers in each call, and no request marks the end of one |
+| No FLUSH for read-only descriptors | The close of any descriptor ends the process's `fcntl` locks, and FLUSH is the only notice |
+| Kernel caching of ACLs, for `ls -l` | It implies `default_permissions`, which adds a GETATTR per path component. Leases answer the second walk |
+| A request loop of our own that polls | Not built. A leased LOOKUP takes 30 to 45 µs, and 60% of the mount's CPU for it is in `read` and `writev`. But go-fuse's only other entry point is experimental and copies each READ, and polling did [not help the wave](scheduler-overhead.md) |
+
+The number of LOOKUPs per job is unchanged, because [no entry timeout is safe](fuse-requests.md#no-timeout-is-safe).
