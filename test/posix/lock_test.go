@@ -34,6 +34,8 @@ func TestLocks(t *testing.T) {
 		testSQLiteWALOnOneMountOnly,
 		testReadOnlySQLiteWALConnectionMixesNoTransactions,
 		testLMDBOnOneMountOnly,
+		testLMDBCreationExcludesWaitingMount,
+		testLockFileWithLMDBNameIsSharedByMounts,
 	)
 }
 
@@ -319,7 +321,9 @@ func testLMDBOnOneMountOnly(t *testing.T, f fixture) {
 	const load = `load() { seq "$1" $(($1 + 599)) | mdb_load -T "${@:2}"; }; `
 	requirePrograms(t, "mdb_load", "mdb_stat")
 	runShell(t, f.a, "mkdir directory")
-	for dataPath, arguments := range map[string][]string{"directory/data.mdb": {"directory"}, "x.mdb": {"-n", "x.mdb"}, "x.lmdb": {"-n", "x.lmdb"}} {
+	for dataPath, arguments := range map[string][]string{
+		"directory/data.mdb": {"directory"}, "x.mdb": {"-n", "x.mdb"}, "samples": {"-n", "samples"},
+	} {
 		runShell(t, f.a, load+`load 1000 "$@"`, arguments...)
 		openFile(t, f.a+"/"+dataPath, os.O_RDWR) // LMDB lets children inherit this descriptor.
 		runShell(t, f.a, load+`load 2000 "$@" & load 3000 "$@"; wait $!`, arguments...)
@@ -331,4 +335,31 @@ func testLMDBOnOneMountOnly(t *testing.T, f fixture) {
 	// Each user of a database holds this lock.
 	require.NoError(t, setRangeLock(openFile(t, f.a+"/directory/lock.mdb", os.O_RDWR), unix.F_SETLK, unix.F_RDLCK, 0, 1))
 	require.Contains(t, runShell(t, f.b, `! mdb_load -T directory 2>&1`), "No locks available")
+	require.NoError(t, setRangeLock(openFile(t, f.a+"/samples-lock", os.O_RDWR), unix.F_SETLK, unix.F_RDLCK, 0, 1))
+	require.Contains(t, runShell(t, f.b, `! mdb_load -T -n samples 2>&1`), "No locks available")
+}
+
+// The test makes the calls of mdb_env_open, so that the second mount opens the lock file while it is empty.
+func testLMDBCreationExcludesWaitingMount(t *testing.T, f fixture) {
+	creator := openFile(t, f.a+"/samples-lock", os.O_RDWR|os.O_CREATE)
+	waiter := openFile(t, f.b+"/samples-lock", os.O_RDWR)
+	require.NoError(t, setRangeLock(creator, unix.F_SETLK, unix.F_WRLCK, 0, 1))
+	require.ErrorIs(t, setRangeLock(waiter, unix.F_SETLK, unix.F_WRLCK, 0, 1), unix.EAGAIN)
+	result := make(chan error, 1)
+	go func() { result <- setRangeLock(waiter, unix.F_SETLKW, unix.F_RDLCK, 0, 1) }()
+
+	require.NoError(t, creator.Truncate(8192))
+	mapping, err := unix.Mmap(int(creator.Fd()), 0, 8192, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, unix.Munmap(mapping)) }()
+	copy(mapping, "\xde\xc0\xef\xbe")
+	require.NoError(t, setRangeLock(creator, unix.F_SETLK, unix.F_RDLCK, 0, 1))
+	require.ErrorIs(t, <-result, unix.ENOLCK)
+}
+
+func testLockFileWithLMDBNameIsSharedByMounts(t *testing.T, f fixture) {
+	runShell(t, f.a, "echo 12345 > job-lock")
+	for _, mount := range []string{f.a, f.b} {
+		require.NoError(t, setRangeLock(openFile(t, mount+"/job-lock", os.O_RDWR), unix.F_SETLK, unix.F_RDLCK, 0, 1))
+	}
 }

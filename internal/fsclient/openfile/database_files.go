@@ -3,6 +3,7 @@ package openfile
 import (
 	"context"
 	"errors"
+	"io"
 	"strings"
 	"syscall"
 	"time"
@@ -12,7 +13,7 @@ import (
 )
 
 // databaseRole marks the files through which the users of an embedded database communicate
-// without locking them first. The file names are the only signal.
+// without locking them first. It follows from the file name.
 type databaseRole uint8
 
 const (
@@ -33,6 +34,8 @@ const (
 	sqliteLargeBytes = 1 << 20
 	// sqliteHeaderTimeout bounds the delay that the optional read adds to an open.
 	sqliteHeaderTimeout = 5 * time.Second
+	// lmdbMagic begins a lock file, and follows the first page header of a data file.
+	lmdbMagic = "\xde\xc0\xef\xbe"
 )
 
 func getDatabaseRole(name string) databaseRole {
@@ -41,7 +44,7 @@ func getDatabaseRole(name string) databaseRole {
 		return roleLog
 	case strings.HasSuffix(name, sqliteIndexSuffix):
 		return roleSQLiteIndex
-	case name == "lock.mdb", strings.HasSuffix(name, "db-lock"):
+	case name == "lock.mdb", strings.HasSuffix(name, "-lock"):
 		return roleLMDBLock
 	default:
 		return roleNone
@@ -77,11 +80,29 @@ func (f *File) isCoordinatingDatabase() bool {
 	return f.getHeldLock(mountOwner) != nil
 }
 
+// confirmMountLock follows the grant of lock, whose previous holder may have created a database.
+func (f *File) confirmMountLock(ctx context.Context, lock *namespacepb.Lock) error {
+	if evaluate(f, func() bool { return f.role != roleLMDBLock }) {
+		return nil
+	}
+	f.lockMu.Lock()
+	defer f.lockMu.Unlock()
+	return f.acquireMountLock(ctx, lock)
+}
+
 // acquireMountLock precedes each lock call. It fails with ENOLCK if lock belongs to a database that
 // another mount uses. The caller holds lockMu.
 func (f *File) acquireMountLock(ctx context.Context, lock *namespacepb.Lock) error {
-	if !evaluate(f, func() bool { return needsMountLock(f.role, lock) }) || f.isCoordinatingDatabase() {
+	role := evaluate(f, func() databaseRole { return f.role })
+	if !needsMountLock(role, lock) || f.isCoordinatingDatabase() {
 		return nil
+	}
+	// Other programs use the names and the lock range of LMDB too. Its first user stores the magic
+	// number under an exclusive lock, whose conversion to a shared lock saves it.
+	if role == roleLMDBLock {
+		if isLMDB, err := f.hasSavedBytes(ctx, lmdbMagic, 0); !isLMDB {
+			return err
+		}
 	}
 	mountLock := mountOwner.newLock(namespacepb.LockType_LOCK_TYPE_EXCLUSIVE)
 	_, err := f.table.client.Meta.SetLock(ctx, f.number, mountLock)
@@ -107,13 +128,22 @@ func (f *File) opensLargeSQLiteDatabase(ctx context.Context, flags int) bool {
 	}
 	ctx, cancel := context.WithTimeout(ctx, sqliteHeaderTimeout)
 	defer cancel()
-	reader, err := f.table.client.Files.OpenReader(ctx, version)
+	// A read at offset 0 would prefetch the whole first chunk. After an error the open uses direct I/O.
+	isSQLite, _ := f.hasSavedBytes(ctx, sqliteHeader[1:], 1)
+	return isSQLite
+}
+
+// hasSavedBytes reports whether the newest known version has expected at offset.
+func (f *File) hasSavedBytes(ctx context.Context, expected string, offset int64) (bool, error) {
+	reader, err := f.table.client.Files.OpenReader(ctx, toVersion(f.GetState()))
 	if err != nil {
-		return false
+		return false, err
 	}
 	defer reader.Close()
-	// A read at offset 0 would prefetch the whole first chunk.
-	header := make([]byte, len(sqliteHeader)-1)
-	_, err = reader.ReadAt(ctx, header, 1)
-	return err == nil && string(header) == sqliteHeader[1:]
+	actual := make([]byte, len(expected))
+	count, err := reader.ReadAt(ctx, actual, offset)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return false, err
+	}
+	return string(actual[:count]) == expected, nil
 }

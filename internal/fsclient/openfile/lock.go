@@ -81,7 +81,8 @@ func (h *Handle) setLock(ctx context.Context, request LockRequest) error {
 	}
 	f.table.lockHolders.addLock(h, request, result.Session)
 	f.Observe(result.ToState())
-	if err = f.checkSQLiteLock(ctx, request.Thread, lock); err == nil && h.isReader {
+	err = cmp.Or(f.confirmMountLock(ctx, lock), f.checkSQLiteLock(ctx, request.Thread, lock))
+	if err == nil && h.isReader {
 		err = h.view.refreshLockedReaders(ctx)
 	}
 	if err != nil {

@@ -23,7 +23,7 @@ const formatHeaderBytes = 20
 
 // isMappedFormat reports whether header begins a NumPy array, or an SQLite or LMDB database.
 func isMappedFormat(header []byte) bool {
-	const lmdbMagic, lmdbMagicOffset = "\xde\xc0\xef\xbe", 16
+	const lmdbMagicOffset = 16
 	return bytes.HasPrefix(header, []byte("\x93NUMPY")) || bytes.HasPrefix(header, []byte(sqliteHeader)) ||
 		bytes.HasPrefix(header[min(len(header), lmdbMagicOffset):], []byte(lmdbMagic))
 }
