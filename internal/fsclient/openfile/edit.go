@@ -119,7 +119,7 @@ func (h *Handle) CopyRange(
 	ctx context.Context, actor Actor, source *Handle, sourceOffset, offset, length int64,
 ) (count int64, err error) {
 	// The kernel rejects overlapping ranges only within one node, and two opens of a file may have separate nodes.
-	if source.file == h.file {
+	if source.file == h.file && h.file.table.cache != nil {
 		availableBytes := min(length, source.GetSize()-sourceOffset)
 		if offset < sourceOffset+availableBytes && sourceOffset < offset+availableBytes {
 			return 0, syscall.EINVAL
