@@ -34,22 +34,34 @@ type handle struct {
 	// isFollowing is set while an unused working copy stands for the newest version (F2).
 	isFollowing bool
 	isDirty     bool
+	edits       edits
+	unsaved     unsavedChanges
 }
 
 func (h *handle) isAppending() bool { return h.flags&os.O_APPEND != 0 }
 
 func (h *handle) beginAccess() {
 	if h.isFollowing {
-		h.contents, h.isFollowing = h.node.contents, false
+		h.moveToNewestVersion()
+		h.isFollowing = false
 	}
 }
 
-func (h *handle) saveContents() {
-	switch {
-	case h.isAppending():
-		h.node.contents, h.contents = slices.Concat(h.node.contents, h.contents), nil
+func (r *modelRun) saveContents(h *handle) {
+	switch file := h.node; {
+	case h.isAppending() && len(h.contents) > 0:
+		appended := edit{len(file.contents), len(file.contents) + len(h.contents), len(r.steps)}
+		file.saves = append(file.saves, save{edits: edits{writes: []edit{appended}}, owner: h.owner, isAppend: true})
+		file.contents, h.contents = slices.Concat(file.contents, h.contents), nil
 	case h.isDirty:
-		h.node.contents = h.contents
+		saved := save{edits: h.edits, owner: h.owner}
+		if h.mergeMissedSaves() {
+			r.mergeCount++
+		} else {
+			saved.undoneCount = len(file.saves) - h.unsaved.saveCount
+		}
+		file.contents, file.saves = h.contents, append(file.saves, saved)
+		h.moveToNewestVersion()
 	}
 	h.isDirty = false
 }
@@ -59,10 +71,15 @@ func (r *modelRun) openHandle() {
 		r.closeHandle()
 	}
 	path, permissions := r.choosePath(75), r.choosePermissions()
-	h := &handle{owner: r.client, flags: chooseElement(r, openFlags)}
+	flags := chooseElement(r, openFlags)
 	if len(r.handles) > 0 && r.isChosen(30) {
 		path = chooseElement(r, r.handles).file.Name()
 	}
+	r.openPath(path, flags, permissions)
+}
+
+func (r *modelRun) openPath(path string, flags int, permissions os.FileMode) {
+	h := &handle{owner: r.client, flags: flags}
 	var expected errnos
 	var isCreated bool
 	if h.flags&os.O_CREATE != 0 {
@@ -79,7 +96,9 @@ func (r *modelRun) openHandle() {
 	case h.flags == os.O_RDONLY:
 		h.contents = h.node.contents
 	case h.flags&os.O_TRUNC != 0:
-		h.isDirty = !isCreated
+		if h.moveToNewestVersion(); !isCreated {
+			h.truncateContents(0, len(r.steps))
+		}
 	case !h.isAppending():
 		h.isFollowing = true
 	}
@@ -102,6 +121,7 @@ func (r *modelRun) changeHandle() {
 	if h == nil {
 		return
 	}
+	wasFollowing := h.isFollowing
 	h.beginAccess()
 	offset := chooseElement(r, []int{len(h.contents), r.random.IntN(len(h.contents) + 1), r.chooseSize()})
 	var err error
@@ -113,20 +133,20 @@ func (r *modelRun) changeHandle() {
 		_, err = h.file.Write(data)
 	case r.isChosen(20):
 		r.recordStep("truncate to %d", offset)
-		h.contents, h.isDirty = resizeBytes(h.contents, offset), true
+		h.truncateContents(offset, len(r.steps))
 		err = h.file.Truncate(int64(offset))
 	case r.isChosen(20):
-		r.copyRange(h, offset)
+		r.copyRange(h, offset, wasFollowing)
 	default:
 		data := r.generateBytes()
 		r.recordStep("write %d bytes at %d", len(data), offset)
-		h.contents, h.isDirty = overwriteBytes(h.contents, data, offset), true
+		h.writeContents(data, offset, len(r.steps))
 		_, err = h.file.WriteAt(data, int64(offset))
 	}
 	require.NoError(r, err)
 }
 
-func (r *modelRun) copyRange(destination *handle, offset int) {
+func (r *modelRun) copyRange(destination *handle, offset int, wasFollowing bool) {
 	source := r.chooseHandle(func(h *handle) bool { return h != destination && h.owner == destination.owner && !h.isAppending() })
 	if source == nil {
 		r.checkHandleRange(destination, offset, 1)
@@ -139,8 +159,8 @@ func (r *modelRun) copyRange(destination *handle, offset int) {
 	count, err := destination.file.CopyRange(source.file, int64(sourceOffset), int64(offset), int64(length))
 	require.NoError(r, err)
 	require.EqualValues(r, len(expected), count)
-	destination.contents = overwriteBytes(destination.contents, expected, offset)
-	destination.isDirty = destination.isDirty || count > 0
+	destination.writeContents(expected, offset, len(r.steps))
+	destination.isFollowing = wasFollowing && count == 0
 }
 
 func (r *modelRun) readHandle() {
@@ -167,7 +187,7 @@ func (r *modelRun) syncHandle() {
 	if h := r.chooseHandle(func(h *handle) bool { return h.flags != os.O_RDONLY }); h != nil {
 		r.recordStep("sync")
 		require.NoError(r, h.file.Sync())
-		h.saveContents()
+		r.saveContents(h)
 	}
 }
 
@@ -175,7 +195,7 @@ func (r *modelRun) closeHandle() {
 	if h := r.chooseHandle(func(*handle) bool { return true }); h != nil {
 		r.recordStep("close")
 		require.NoError(r, h.file.Close())
-		h.saveContents()
+		r.saveContents(h)
 		r.handles = slices.DeleteFunc(r.handles, func(other *handle) bool { return other == h })
 	}
 }

@@ -86,6 +86,7 @@ type modelRun struct {
 
 	steps                 []string
 	crossShardRenameCount int
+	mergeCount            int
 }
 
 func newRun(t *testing.T, cluster *testcluster.Cluster, seed uint64) *modelRun {

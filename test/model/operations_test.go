@@ -117,7 +117,11 @@ func (r *modelRun) writeFile() {
 	r.recordStep("write %d bytes to %q", len(data), path)
 	file, _, expected := r.tree.createFile(path, permissions, false)
 	if r.checkResult(r.client.WriteFile(r.ctx, path, data, permissions), expected) {
-		file.contents = data
+		h := &handle{owner: r.client, node: file}
+		h.moveToNewestVersion()
+		h.truncateContents(0, len(r.steps))
+		h.writeContents(data, 0, len(r.steps))
+		r.saveContents(h)
 	}
 }
 
@@ -189,7 +193,7 @@ func (r *modelRun) truncatePath() {
 	r.recordStep("truncate %q to %d", path, size)
 	file, expected := r.tree.resolveFile(path)
 	if r.checkResult(r.client.Truncate(r.ctx, path, int64(size)), expected) {
-		file.contents = resizeBytes(file.contents, size)
+		file.contents, file.saves = resizeBytes(file.contents, size), append(file.saves, save{})
 	}
 }
 

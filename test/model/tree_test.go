@@ -15,6 +15,7 @@ type node struct {
 	mode fs.FileMode
 	// contents is never modified in place, so that handles can share it.
 	contents []byte
+	saves    []save
 	target   string
 	children map[string]*node
 	parent   *node
