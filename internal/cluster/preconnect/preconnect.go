@@ -17,8 +17,10 @@ const (
 	minDialPause = 10 * time.Millisecond
 	maxDialPause = 2 * time.Second
 	pauseFactor  = 2
-	// roundInterval is the mean time between two rounds. It spreads the handshakes of a restarted node.
-	roundInterval = 30 * time.Second
+	// The mean time between two rounds doubles up to maxRoundInterval. The early rounds find the nodes
+	// that start together with the mount, and the later ones spread the handshakes of a restarted node.
+	minRoundInterval = time.Second
+	maxRoundInterval = 30 * time.Second
 )
 
 // Pool is the part of rpc.Pool that this package uses.
@@ -28,7 +30,7 @@ type Pool interface {
 
 // MaintainConnections dials the nodes that are up, in random order, until ctx ends.
 func MaintainConnections(ctx context.Context, pool Pool, listNodes func() []*placement.Node) {
-	for ctx.Err() == nil {
+	for interval := minRoundInterval; ctx.Err() == nil; interval = min(2*interval, maxRoundInterval) {
 		nodes := listNodes()
 		for _, index := range rand.Perm(len(nodes)) {
 			if nodes[index].Down || ctx.Err() != nil {
@@ -40,6 +42,6 @@ func MaintainConnections(ctx context.Context, pool Pool, listNodes func() []*pla
 				ctxtime.Sleep(ctx, min(max(pauseFactor*time.Since(start), minDialPause), maxDialPause))
 			}
 		}
-		ctxtime.Sleep(ctx, roundInterval/2+rand.N(roundInterval))
+		ctxtime.Sleep(ctx, interval/2+rand.N(interval))
 	}
 }
