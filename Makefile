@@ -24,9 +24,8 @@ test-dependencies:
 test-unit:
 	go test -race -count 1 -timeout 30m $$(go list ./... | grep -v '^$(MODULE)/test/')
 
-# These packages run clusters of real processes, so they run one at a time.
 test-cluster:
-	go test -count 1 -timeout 30m -p 1 ./test/...
+	scripts/run-cluster-tests
 
 lint: $(GOLANGCI_LINT)
 	go vet $(PACKAGES)

@@ -20,6 +20,9 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/testing/clockoffset"
 )
 
+// runIDVariable has the same value in all test processes that scripts/run-cluster-tests starts in one run.
+const runIDVariable = "VULCAN_TEST_RUN_ID"
+
 // BuildExecutable returns the path of a vulcan binary built from this checkout,
 // with an adjustable wall clock, and with the race detector if the test has it.
 func BuildExecutable(t testing.TB) string {
@@ -29,11 +32,23 @@ func BuildExecutable(t testing.TB) string {
 	return path
 }
 
+// BuildFaultHarness returns the path of a vulcan-faulttest binary built from this checkout.
+func BuildFaultHarness(t testing.TB) string {
+	t.Helper()
+	path, err := buildFaultHarnessOnce()
+	require.NoError(t, err)
+	return path
+}
+
+var buildFaultHarnessOnce = sync.OnceValues(func() (string, error) {
+	return buildVariant("test-harness", "vulcan-faulttest", func(string) ([]string, error) { return nil, nil })
+})
+
 var buildOnce = sync.OnceValues(func() (string, error) {
 	buildInfo, _ := debug.ReadBuildInfo()
 	hasRaceDetector := slices.Contains(buildInfo.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 	raceFlag := fmt.Sprintf("-race=%t", hasRaceDetector)
-	return buildVariant("test"+raceFlag, func(directory string) ([]string, error) {
+	return buildVariant("test"+raceFlag, "vulcan", func(directory string) ([]string, error) {
 		overlayFlag, err := clockoffset.WriteOverlay(directory)
 		return []string{raceFlag, overlayFlag}, err
 	})
@@ -41,11 +56,11 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 
 // buildRaceMountOnce omits the clock overlay, so that it reuses the packages that the unit tests have compiled.
 var buildRaceMountOnce = sync.OnceValues(func() (string, error) {
-	return buildVariant("test-race-mount", func(string) ([]string, error) { return []string{"-race"}, nil })
+	return buildVariant("test-race-mount", "vulcan", func(string) ([]string, error) { return []string{"-race"}, nil })
 })
 
-// buildVariant builds bin/NAME/vulcan with the flags that getFlags returns for that directory.
-func buildVariant(name string, getFlags func(directory string) ([]string, error)) (string, error) {
+// buildVariant builds bin/NAME/COMMAND with the flags that getFlags returns for that directory.
+func buildVariant(name, command string, getFlags func(directory string) ([]string, error)) (string, error) {
 	output, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}").Output()
 	if err != nil {
 		return "", fmt.Errorf("find the module root: %w", err)
@@ -55,7 +70,7 @@ func buildVariant(name string, getFlags func(directory string) ([]string, error)
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return "", err
 	}
-	// Test packages run in parallel. One links the binary; the others find it current.
+	// Test processes run in parallel. One links the binary; the others find it current.
 	lock, err := os.Open(directory)
 	if err != nil {
 		return "", err
@@ -64,17 +79,21 @@ func buildVariant(name string, getFlags func(directory string) ([]string, error)
 	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
 		return "", err
 	}
-	path := filepath.Join(directory, "vulcan")
+	path := filepath.Join(directory, command)
+	runID, runIDPath := os.Getenv(runIDVariable), filepath.Join(directory, "run-id")
+	if builtRunID, err := os.ReadFile(runIDPath); err == nil && runID != "" && string(builtRunID) == runID {
+		return path, nil
+	}
 	flags, err := getFlags(directory)
 	if err != nil {
 		return "", err
 	}
-	build := exec.Command("go", slices.Concat([]string{"build", "-o", path}, flags, []string{"./cmd/vulcan"})...)
+	build := exec.Command("go", slices.Concat([]string{"build", "-o", path}, flags, []string{"./cmd/" + command})...)
 	build.Dir = moduleRoot
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build %s: %w\n%s", path, err, output)
 	}
-	return path, nil
+	return path, os.WriteFile(runIDPath, []byte(runID), 0o644)
 }
 
 // Result is the outcome of a command.
