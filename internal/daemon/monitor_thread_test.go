@@ -1,7 +1,6 @@
 package daemon
 
 import (
-	"errors"
 	"os"
 	"strconv"
 	"strings"
@@ -32,11 +31,7 @@ func TestListThreadsIdentifiesTheMonitor(t *testing.T) {
 
 // The monitor starts a thread when it takes a processor from a blocked system call.
 func TestThreadsThatTheMonitorStartsLoseItsTimerSlack(t *testing.T) {
-	err := raiseMonitorTimerSlack(t.Context())
-	if errors.Is(err, os.ErrPermission) {
-		t.Skip("setting another thread's timer slack needs CAP_SYS_NICE")
-	}
-	require.NoError(t, err)
+	require.NoError(t, raiseMonitorTimerSlack(t.Context()), "setting another thread's timer slack needs CAP_SYS_NICE")
 	var sleepers sync.WaitGroup
 	for range 200 {
 		sleepers.Go(func() { _ = unix.Nanosleep(&unix.Timespec{Nsec: 500e6}, nil) })
