@@ -10,25 +10,70 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 )
 
 var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed")
-	seedCount = flag.Uint64("seeds", 12, "the number of seeds per scenario")
+	seedCount = flag.Uint64("seeds", defaultSeedCount, "the number of seeds per scenario")
 	isTracing = flag.Bool("trace-events", false, "print every event; use it with -seeds 1")
 )
 
-// maxFailureCount ends a long run early.
-const maxFailureCount = 5
+const (
+	defaultSeedCount = 12
+	// maxFailureCount ends a long run early.
+	maxFailureCount = 5
+)
+
+// The default seeds of each scenario must reach these events. Rarer events are left out, because
+// any change to the simulated code changes every run.
+var (
+	raftEvents = []string{
+		"became the leader", "is no longer the leader", "changed the configuration", "installed a snapshot",
+		"created a replica on invitation", "deleting a replica that was removed from its group", "segment switch",
+		"empty disk", "torn log append",
+		"the data directory is a copy; its replicas wait until their peers verify it",
+	}
+	transactionEvents = []string{
+		"prepare, MODE_PREDICT", "prepare, MODE_SEQUENTIAL", "prepare, MODE_STAGE", "inquiry about an intent",
+	}
+	scenarioEvents = map[string][]string{
+		"raft": {"increment", "read", "read on any voter", "truncated log", "replacing an impaired leader"},
+		"namespace": append([]string{
+			"namespace operation, successful=true", "namespace operation, successful=false",
+		}, transactionEvents...),
+		"split": append([]string{
+			"namespace split, successful=true", "namespace chmod, successful=true",
+			"namespace listing, successful=true", "namespace paged listing, successful=true",
+			"namespace incremental listing, successful=true",
+		}, transactionEvents...),
+		"gc": {
+			"GC cycle", "commit", "fenced commit", "expired session", "file read", "hold", "storage crash",
+			"swept block",
+		},
+		"leases": append([]string{
+			"grant", "long grant", "lookup from a lease", "listing from a lease", "revalidated inode", "paused holder",
+			"wait for a recall", "wait for an unresponsive holder", "mutation with an unknown outcome",
+		}, transactionEvents...),
+	}
+)
 
 func TestScenarios(t *testing.T) {
 	for _, scenario := range Scenarios {
 		t.Run(scenario.Name, func(t *testing.T) {
+			t.Parallel()
 			counters := runSeeds(t, scenario)
 			for _, name := range slices.Sorted(maps.Keys(counters)) {
 				t.Logf("%9d %s", counters[name], name)
+			}
+			require.Contains(t, scenarioEvents, scenario.Name)
+			if *seedCount < defaultSeedCount {
+				return // A replay of a few seeds need not reach every event.
+			}
+			for _, event := range slices.Concat(raftEvents, scenarioEvents[scenario.Name]) {
+				assert.Positive(t, counters[event], "no run reached the event %q", event)
 			}
 		})
 	}
@@ -61,7 +106,8 @@ func runSeeds(t *testing.T, scenario Scenario) map[string]int {
 			}
 			if err != nil {
 				counters["failed runs"]++
-				t.Errorf("%v\nreplay: go test ./internal/testing/simulation -run 'Scenarios/%s' -seed %d -seeds 1 -trace-events", err, scenario.Name, seed)
+				t.Errorf("%v\nreplay: go test ./internal/testing/simulation "+
+					"-run 'Scenarios/%s' -seed %d -seeds 1 -trace-events", err, scenario.Name, seed)
 			}
 			return nil
 		})
