@@ -3,6 +3,7 @@ package posix
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"testing"
 	"time"
@@ -47,43 +48,65 @@ func TestFollowingAGrowingFileDoesNotDeadlock(t *testing.T) {
 // is paused, the READ of a page queues behind many RELEASE requests of its file,
 // and a GETATTR that invalidates that page queues ahead of them.
 func TestBurstOfClosesOfAGrowingFileDoesNotDeadlock(t *testing.T) {
-	const closeCount, queueingDelay = 600, 200 * time.Millisecond
+	const closeCount = 600
 	requireRoot(t)
 	f := newFixture(t, startCluster(t))
 	a, b := f.getPaths("log")
 	saveFile(t, b, "first")
 	reader := int(openFile(t, a, os.O_RDONLY).Fd())
-	descriptors := make([]int, closeCount)
-	for index := range descriptors {
-		var err error
-		descriptors[index], err = unix.Open(a, unix.O_RDONLY|unix.O_CLOEXEC, 0)
-		require.NoError(t, err)
-	}
-	// Each RELEASE then has to unlock, which keeps the queue long.
-	for _, descriptor := range descriptors {
-		require.NoError(t, unix.Flock(descriptor, unix.LOCK_SH))
+	// A close waits for its FLUSH, so it cannot queue a RELEASE on a paused mount. Removing a last mapping can.
+	mappings := make([][]byte, closeCount)
+	for index := range mappings {
+		file := openFile(t, a, os.O_RDONLY)
+		// Each RELEASE then has to unlock, which keeps the queue long.
+		require.NoError(t, unix.Flock(int(file.Fd()), unix.LOCK_SH))
+		mappings[index] = mapFile(t, file, 1, unix.PROT_READ)
+		require.NoError(t, file.Close())
 	}
 	appendToFile(t, b, "next")
-	time.Sleep(queueingDelay) // The kernel's attributes expire.
-	steps := []func() error{
-		func() error { return readLastByte(reader, 0) },
-		func() (err error) {
-			for _, descriptor := range descriptors {
-				err = errors.Join(err, unix.Close(descriptor))
+	steps := []struct {
+		requestCount int
+		run          func() error
+	}{
+		{1, func() error {
+			const flags = unix.AT_EMPTY_PATH | unix.AT_STATX_FORCE_SYNC
+			return unix.Statx(reader, "", flags, unix.STATX_BASIC_STATS, new(unix.Statx_t))
+		}},
+		{closeCount, func() (err error) {
+			for _, mapping := range mappings {
+				err = errors.Join(err, unix.Munmap(mapping))
 			}
 			return err
-		},
+		}},
 		// An ordinary read would skip its read-ahead on a congested connection.
-		func() error { return unix.Fadvise(reader, 0, 0, unix.FADV_WILLNEED) },
+		{1, func() error { return unix.Fadvise(reader, 0, 0, unix.FADV_WILLNEED) }},
 	}
+	countWaitingRequests := makeWaitingRequestCounter(t, f.a)
 	var group errgroup.Group
 	runWhilePaused(t, f, 0, func() {
-		for _, step := range steps {
-			group.Go(step)
-			time.Sleep(queueingDelay)
+		for index, step := range steps {
+			expectedCount := countWaitingRequests() + step.requestCount
+			group.Go(step.run)
+			waitUntil(t, fmt.Sprintf("the requests of step %d are queued", index), func() bool {
+				return countWaitingRequests() >= expectedCount
+			})
 		}
 	})
 	requireNoDeadlock(t, f, &group)
+}
+
+// makeWaitingRequestCounter returns a function that reads the kernel's number of unanswered
+// requests to the mount that contains path.
+func makeWaitingRequestCounter(t *testing.T, path string) func() int {
+	controlDirectory := t.TempDir()
+	require.NoError(t, unix.Mount("none", controlDirectory, "fusectl", 0, ""))
+	t.Cleanup(func() { require.NoError(t, unix.Unmount(controlDirectory, unix.MNT_DETACH)) })
+	counterPath := fmt.Sprintf("%s/%d/waiting", controlDirectory, unix.Minor(statPath(t, path).Dev))
+	return func() (count int) {
+		_, err := fmt.Sscan(loadFile(t, counterPath), &count)
+		require.NoError(t, err)
+		return count
+	}
 }
 
 // The descriptors of a large SQLite database use the page cache, as do all read-write

@@ -1,8 +1,12 @@
 package posix
 
 import (
+	"bytes"
+	"fmt"
 	"io"
 	"os"
+	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -123,6 +127,18 @@ func testHandleThatLostItsLockCannotCommit(t *testing.T, f fixture) {
 func runWhilePaused(t *testing.T, f fixture, mountIndex int, action func()) {
 	require.NoError(t, f.SignalNode(f.getMountNode(mountIndex), syscall.SIGSTOP))
 	defer func() { require.NoError(t, f.SignalNode(f.getMountNode(mountIndex), syscall.SIGCONT)) }()
+	pid, err := f.GetPID(f.getMountNode(mountIndex))
+	require.NoError(t, err)
+	// SIGSTOP is asynchronous: a thread can still answer requests after kill has returned.
+	waitUntil(t, "every thread of the mount has stopped", func() bool {
+		statusPaths, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", pid))
+		require.NoError(t, err)
+		return !slices.ContainsFunc(statusPaths, func(path string) bool {
+			status, _ := os.ReadFile(path) // The thread may have exited.
+			// A thread that waits for a page lock stops only when it returns from the kernel.
+			return !bytes.Contains(status, []byte("(stopped)")) && !bytes.Contains(status, []byte("(disk sleep)"))
+		})
+	})
 	action()
 }
 

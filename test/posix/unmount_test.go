@@ -3,9 +3,9 @@ package posix
 import (
 	"os"
 	"os/exec"
+	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -28,7 +28,9 @@ func TestTerminatedMountExitsAfterLastCloseDespiteAnotherNamespace(t *testing.T)
 		_, err := os.Stat(f.a)
 		return os.IsNotExist(err)
 	})
-	time.Sleep(time.Second) // A mount that ignored open files would exit meanwhile.
+	waitUntil(t, "the mount has decided not to exit", func() bool {
+		return strings.Contains(loadFile(t, f.GetLogPath(f.getMountNode(0))), "waits until its open files are closed")
+	})
 	writeString(t, writer, "written after SIGTERM")
 	require.NoError(t, writer.Close())
 	waitUntil(t, "the mount process has exited", func() bool {

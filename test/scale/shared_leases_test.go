@@ -32,9 +32,11 @@ const (
 // sharingFixture has clients of the protocol of release 0.3.0 that keep resolving popularName.
 type sharingFixture struct {
 	*fixture
-	holders   []*legacyHolder
+	holders   [sharingClientCount]legacyHolder
 	directory ids.Inode
 	lastMoved atomic.Uint64
+	// lastChecked has, for each holder, the value of lastMoved against which it last checked a lookup.
+	lastChecked [sharingClientCount]atomic.Uint64
 }
 
 func startSharingFixture(t *testing.T) *sharingFixture {
@@ -43,11 +45,9 @@ func startSharingFixture(t *testing.T) *sharingFixture {
 	f.directory = f.createPopularDirectory(f.clients[0])
 	var readers sync.WaitGroup
 	t.Cleanup(readers.Wait)
-	for _, client := range f.clients {
-		holder := new(legacyHolder)
-		f.holders = append(f.holders, holder)
-		readers.Go(func() { holder.renewLeases(t.Context(), client) })
-		readers.Go(func() { assert.NoError(t, checkLookups(t.Context(), client, holder, &f.lastMoved)) })
+	for index, client := range f.clients {
+		readers.Go(func() { f.holders[index].renewLeases(t.Context(), client) })
+		readers.Go(func() { assert.NoError(t, f.checkLookups(t.Context(), index)) })
 	}
 	return f
 }
@@ -98,7 +98,16 @@ func TestN5SharedDirectoryMovesWhileLeadersKeepFailing(t *testing.T) {
 	})
 	<-isPaused
 	f.measureStep("move a shared directory", f.moveDirectory)
-	time.Sleep(10 * lookupInterval) // The readers check for a stale lease.
+	f.waitUntilMoveIsChecked()
+}
+
+// waitUntilMoveIsChecked waits until every holder has completed a lookup that began after the last move.
+func (f *sharingFixture) waitUntilMoveIsChecked() {
+	require.EventuallyWithT(f.t, func(c *assert.CollectT) {
+		for index := range f.holders {
+			require.Equal(c, f.lastMoved.Load(), f.lastChecked[index].Load(), "holder %d", index)
+		}
+	}, time.Minute, lookupInterval)
 }
 
 // findRootLeader returns the node that accepts a call for the leader of the root's shard.
@@ -130,9 +139,10 @@ func (f *sharingFixture) waitUntilShared(directory ids.Inode) {
 }
 
 // checkLookups fails if popularName resolves to a directory that was moved before the lookup.
-func checkLookups(ctx context.Context, client *fsclient.Client, holder *legacyHolder, lastMoved *atomic.Uint64) error {
+func (f *sharingFixture) checkLookups(ctx context.Context, holderIndex int) error {
+	client, holder := f.clients[holderIndex], &f.holders[holderIndex]
 	for ctxtime.Sleep(ctx, lookupInterval) {
-		moved := ids.Inode(lastMoved.Load())
+		moved := ids.Inode(f.lastMoved.Load())
 		directory, remaining := holder.getLease()
 		if remaining <= 0 {
 			var err error
@@ -141,8 +151,10 @@ func checkLookups(ctx context.Context, client *fsclient.Client, holder *legacyHo
 			}
 		}
 		if directory != 0 && directory == moved {
-			return fmt.Errorf("%q resolves to the moved directory %d, with %s of its lease left", popularName, moved, remaining)
+			return fmt.Errorf("%q resolves to the moved directory %d, with %s of its lease left",
+				popularName, moved, remaining)
 		}
+		f.lastChecked[holderIndex].Store(uint64(moved))
 	}
 	return nil
 }

@@ -198,13 +198,16 @@ func (s *Server) Wait() {
 	}
 	ticker := time.NewTicker(drainPollInterval)
 	defer ticker.Stop()
-	for {
+	for isFirstCheck := true; ; isFirstCheck = false {
 		select {
 		case <-s.stopped:
 			return
 		case <-ticker.C:
 			if !s.fs.hasOpenFiles() {
 				return
+			}
+			if isFirstCheck {
+				s.fs.options.Logger.Info("the mount is detached and waits until its open files are closed")
 			}
 		}
 	}
