@@ -60,7 +60,7 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 	}
 	n := fs.nodes.get(nodeID(out.NodeId))
 	if n.view != nil {
-		n.inode.file.RecordLookup(read.startTime)
+		fs.recordFileRead(ctx.thread, n, read)
 	}
 	// The kernel's timeout starts with the reply, so a reply that has one must not wait.
 	if state.IsDirectory() && out.EntryTimeout() == 0 {

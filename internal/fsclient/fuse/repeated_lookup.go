@@ -20,6 +20,8 @@ import (
 type nameRead struct {
 	state     metaclient.State
 	startTime time.Time
+	// isReusable is set if the read made a call, and has not been reused yet.
+	isReusable bool
 }
 
 // readName returns the state at a position, as of an instant during the request's system call.
@@ -33,11 +35,18 @@ func (fs *fileSystem) readName(ctx *requestContext, caller *namespacepb.Caller, 
 		}
 	}
 	state, err := fs.client.Meta.Lookup(ctx, caller, at.parent.inode.number, at.name)
-	if err == nil && !state.IsEntryLeased && state.Attributes.GetType() == syscall.S_IFREG && ctx.thread != 0 {
-		tracked.unleasedRead = &nameRead{state, ctx.startTime}
-		fs.threads.set(ctx.thread, tracked)
+	return nameRead{state: state, startTime: ctx.startTime, isReusable: !state.IsEntryLeased}, err
+}
+
+// recordFileRead follows the selection of n, the node of a regular file, for the result of read.
+func (fs *fileSystem) recordFileRead(thread threadID, n *node, read nameRead) {
+	n.inode.file.RecordLookup(read.startTime)
+	if read.isReusable && thread != 0 {
+		// The selection may have waited for a save, of which the mount keeps no record once the kernel forgets n.
+		tracked := fs.threads.get(thread)
+		tracked.unleasedRead = &nameRead{state: n.inode.file.GetState(), startTime: read.startTime}
+		fs.threads.set(thread, tracked)
 	}
-	return nameRead{state, ctx.startTime}, err
 }
 
 // isOpening reports whether the thread's last LOOKUP was for the last component of a read-only
