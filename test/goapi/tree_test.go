@@ -226,10 +226,10 @@ func TestInterruptedRestoreCanBeRepeated(t *testing.T) {
 	require.NoError(t, f.RemoveAll(t.Context(), f.getPath("tree")))
 	for timeout := time.Millisecond; ; timeout += timeout / 4 {
 		ctx, cancel := context.WithTimeout(t.Context(), timeout)
-		// An attempt can time out after it has published the tree.
-		_, err := f.Restore(ctx, f.getPath("tree"), client.RestoreOptions{Merge: true})
+		_, err := f.Restore(ctx, f.getPath("tree"), client.RestoreOptions{})
 		cancel()
-		if err == nil {
+		// An attempt can time out after it has published the tree, which must then be complete.
+		if err == nil || errors.Is(err, client.ErrDirectoryExists) {
 			break
 		}
 		require.Less(t, timeout, time.Minute, "%v", err)

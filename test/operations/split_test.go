@@ -5,6 +5,7 @@ import (
 	"os"
 	"regexp"
 	"strconv"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -128,6 +129,37 @@ func TestSplitDirectory(t *testing.T) {
 	f.RequireCommand("fsck")
 	f.RequireCommand("restore", "/run", "--at", beforeRemoval)
 	requireEntryCount(linkCount + subdirectoryCount + 1)
+}
+
+// Setting the mtime clears those of the partitions, which must not uncover the previous explicit mtime.
+func TestStatOfSplitDirectoryNeverHasReplacedMtime(t *testing.T) {
+	t.Parallel()
+	const roundCount, readerCount = 40, 8
+	f := fixture{Cluster: testcluster.Start(t, testcluster.Options{StorageCount: 3}), t: t}
+	f.growUntilSplit("/run")
+	ctx, writer, reader := t.Context(), f.Connect(t), f.Connect(t)
+	var replacedSeconds atomic.Int64
+	var readers errgroup.Group
+	for range readerCount {
+		readers.Go(func() error {
+			for replaced := int64(0); replaced < roundCount; replaced = replacedSeconds.Load() {
+				info, err := reader.Stat(ctx, "/run")
+				if err != nil {
+					return err
+				}
+				if seconds := info.ModTime().Unix(); seconds <= replaced {
+					return fmt.Errorf("stat returned mtime %d after a create had replaced mtime %d", seconds, replaced)
+				}
+			}
+			return nil
+		})
+	}
+	for seconds := int64(1); seconds <= roundCount; seconds++ {
+		require.NoError(t, writer.Chtimes(ctx, "/run", time.Time{}, time.Unix(seconds, 0)))
+		require.NoError(t, writer.Symlink(ctx, "target", fmt.Sprint("/run/added", seconds)))
+		replacedSeconds.Store(seconds)
+	}
+	require.NoError(t, readers.Wait())
 }
 
 func TestBackupRestoresSplitDirectory(t *testing.T) {

@@ -107,9 +107,12 @@ func TestG4UnreportedSessionCountsAsLoggedHorizon(t *testing.T) {
 }
 
 func TestG4TimerStartsWhenLeaderFirstSeesSession(t *testing.T) {
-	tracker, live := newSessionTracker(), []ids.SessionID{1, 2}
+	tracker, live := newSessionTracker(), []ids.SessionID{1, 2, 3, 4, 5}
 	require.Empty(t, tracker.findExpired(live, 1, time.Hour, time.Minute, false))
-	tracker.recordRenewal(2, 1, time.Hour+2*time.Minute)
+	tracker.recordRenewal(2, 1, time.Hour+time.Minute)
+	for _, id := range live[2:] { // Without these renewals, the tracker would detect an outage.
+		tracker.recordRenewal(id, 1, time.Hour+2*time.Minute)
+	}
 	require.Equal(t, []uint64{1}, tracker.findExpired(live, 1, time.Hour+2*time.Minute, time.Minute, false))
 }
 

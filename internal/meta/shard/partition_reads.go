@@ -28,12 +28,37 @@ type partitionReads struct {
 func (l *leader) getSplitDirectory(
 	ctx context.Context, request *namespacepb.GetInodeRequest,
 ) (*namespacepb.GetInodeResponse, error) {
-	response, err := l.getInode(ctx, &namespacepb.GetInodeRequest{Inode: request.Inode})
-	directory := response.GetState().GetAttributes()
-	if err != nil || !directory.IsSplit() || directory.LinkCount == 0 {
-		return response, err
+	request = &namespacepb.GetInodeRequest{Inode: request.Inode}
+	for {
+		response, err := l.getInode(ctx, request)
+		directory := response.GetState().GetAttributes()
+		if err != nil || !directory.IsSplit() || directory.LinkCount == 0 {
+			return response, err
+		}
+		partitions, err := l.readPartitions(directory)
+		if err != nil {
+			return nil, err
+		}
+		// A concurrent utimensat clears the mtimes of the partitions, which would uncover the directory's previous one.
+		repeated, err := l.getInode(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		if current := repeated.State.Attributes; current.MtimeNs != directory.MtimeNs {
+			// An mtime from the clock is later than any that was cleared, so it needs no further read.
+			if current.MtimeNs != current.CtimeNs {
+				continue
+			}
+			response = repeated
+		}
+		response.State.Attributes = namespace.CombinePartitions(response.State.Attributes, partitions)
+		return response, nil
 	}
-	reads, key := &l.partitionReads, strconv.FormatUint(request.Inode, 10)
+}
+
+// readPartitions returns the result of a read that starts after this call does.
+func (l *leader) readPartitions(directory *namespacepb.Attributes) ([]*namespacepb.Attributes, error) {
+	reads, key := &l.partitionReads, strconv.FormatUint(directory.Inode, 10)
 	partitions, err, _ := reads.pending.Do(key, func() (any, error) {
 		mutex, _ := reads.mutexes.LoadOrStore(key, new(sync.Mutex))
 		mutex.(*sync.Mutex).Lock()
@@ -43,10 +68,9 @@ func (l *leader) getSplitDirectory(
 		return l.service.readAttributes(l.service.peers.ctx, directory.Partitions)
 	})
 	if err != nil {
-		return nil, fserr.New(fserr.Unavailable, "read the partitions of directory %d: %v", request.Inode, err)
+		return nil, fserr.New(fserr.Unavailable, "read the partitions of directory %d: %v", directory.Inode, err)
 	}
-	response.State.Attributes = namespace.CombinePartitions(directory, partitions.([]*namespacepb.Attributes))
-	return response, nil
+	return partitions.([]*namespacepb.Attributes), nil
 }
 
 // readAttributes reads inodes of any shards. The result has nil for a reclaimed one.
