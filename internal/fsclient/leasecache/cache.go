@@ -67,6 +67,8 @@ type inodeLeases struct {
 	names map[string]leasedName
 	// hasContents means that every name outside names is absent.
 	hasContents, isContentsLong bool
+	// hasShortGrant means that a short lease was granted since the last request to make them long.
+	hasShortGrant bool
 }
 
 type leasedState struct {

@@ -138,6 +138,7 @@ func (c *Cache) applyUpdateLocked(ticket Ticket, update *namespacepb.LeaseUpdate
 	c.trimLocked(addedCount)
 	shard.short.extend(ticket.sentAt, time.Duration(update.DurationNs))
 	shard.long.extend(ticket.sentAt, time.Duration(max(update.DurationNs, update.LongDurationNs)))
+	shard.stableCtimeNs = update.StableCtimeNs
 	shard.isExtensionRequested.Store(false)
 	c.options.ObserveExtension(shard.group, shard.long.expiry, len(shard.unreleased) > 0)
 }

@@ -1,6 +1,7 @@
 package leasecache
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -9,33 +10,44 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
-// getStableAttributes returns nil unless the inode has a long lease. Any change of the inode
-// recalls that, so all of its values belong to the returned attributes.
-func (l *inodeLeases) getStableAttributes() *namespacepb.Attributes {
-	for _, leased := range [...]leasedState{l.state, l.directory} {
-		if leased.isLong {
-			return leased.value.Attributes
-		}
-	}
-	return nil
+// getAttributes returns those of the inode's state or, failing that, of its directory lease. If the
+// inode still has them, it has not changed since an instant at which all of its values were leased.
+func (l *inodeLeases) getAttributes() *namespacepb.Attributes {
+	return cmp.Or(l.state.value, l.directory.value).GetAttributes()
 }
 
 // keepStaleInodes ends all leases, but keeps the values that a new registration may revalidate.
 func (s *shardLeases) keepStaleInodes() {
-	maps.DeleteFunc(s.inodes, func(_ ids.Inode, leases *inodeLeases) bool { return leases.getStableAttributes() == nil })
+	maps.DeleteFunc(s.inodes, func(_ ids.Inode, l *inodeLeases) bool { return !l.state.isLong && !l.directory.isLong })
 	s.staleInodes, s.inodes = s.inodes, make(map[ids.Inode]*inodeLeases)
+}
+
+// takeRevalidationCandidates returns the stale inodes, and those whose short leases can become long.
+func (s *shardLeases) takeRevalidationCandidates() map[ids.Inode]*inodeLeases {
+	candidates := make(map[ids.Inode]*inodeLeases)
+	if s.scannedStableCtimeNs != s.stableCtimeNs {
+		s.scannedStableCtimeNs = s.stableCtimeNs
+		for inode, leases := range s.inodes {
+			if leases.hasShortGrant && leases.getAttributes().GetCtimeNs() <= s.stableCtimeNs {
+				candidates[inode], leases.hasShortGrant = leases, false
+			}
+		}
+	}
+	maps.Copy(candidates, s.staleInodes)
+	s.staleInodes = nil
+	return candidates
 }
 
 // BeginExtension is BeginCall for an Extend call, and returns its request too.
 func (c *Cache) BeginExtension(group ids.GroupID) (Ticket, *leasepb.ExtendRequest) {
 	ticket := c.BeginCall(group)
 	c.mu.Lock()
-	ticket.staleInodes, ticket.shard.staleInodes = ticket.shard.staleInodes, nil
-	c.mu.Unlock()
+	defer c.mu.Unlock()
+	ticket.staleInodes = ticket.shard.takeRevalidationCandidates()
 	request := &leasepb.ExtendRequest{Group: uint32(group), Lease: ticket.Request}
 	inodes := slices.Sorted(maps.Keys(ticket.staleInodes))
 	for _, inode := range inodes[:min(len(inodes), leasepb.MaxRevalidatedInodes)] {
-		hash := leasepb.HashAttributes(ticket.staleInodes[inode].getStableAttributes())
+		hash := leasepb.HashAttributes(ticket.staleInodes[inode].getAttributes())
 		request.StaleInodes = append(request.StaleInodes, uint64(inode))
 		request.AttributeHashes = append(request.AttributeHashes, hash)
 	}
@@ -46,9 +58,16 @@ func (c *Cache) BeginExtension(group ids.GroupID) (Ticket, *leasepb.ExtendReques
 func (s *shardLeases) restoreInodes(ticket Ticket, update *namespacepb.LeaseUpdate) {
 	for _, number := range update.RevalidatedInodes {
 		inode := ids.Inode(number)
-		isRecalled := s.recalled.mayHaveEventAfter(leasepb.MakeStableKey(inode), update.Cursor.Sequence)
-		if leases := ticket.staleInodes[inode]; leases != nil && !isRecalled {
-			s.inodes[inode] = leases
+		leases := ticket.staleInodes[inode]
+		if leases == nil || s.recalled.mayHaveEventAfter(leasepb.MakeStableKey(inode), update.Cursor.Sequence) {
+			continue
 		}
+		leases.state.isLong, leases.directory.isLong = leases.state.value != nil, leases.directory.value != nil
+		leases.isContentsLong = true
+		for name, leased := range leases.names {
+			leased.isLong = true
+			leases.names[name] = leased
+		}
+		s.inodes[inode] = leases
 	}
 }

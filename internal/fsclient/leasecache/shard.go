@@ -27,6 +27,8 @@ type shardLeases struct {
 	inodes map[ids.Inode]*inodeLeases
 	// staleInodes has values of the previous registration, until an Extend call takes them.
 	staleInodes map[ids.Inode]*inodeLeases
+	// stableCtimeNs is from the latest update, and scannedStableCtimeNs its value at the latest Extend call.
+	stableCtimeNs, scannedStableCtimeNs int64
 	// long never ends before short.
 	short, long          leaseTerm
 	isExtensionRequested atomic.Bool
@@ -161,6 +163,7 @@ func (s *shardLeases) applyGrant(ticket Ticket, sequence uint64, grant *namespac
 	case key.Kind == leasepb.KindContents:
 		s.storeContents(ticket, key.Inode, leases, grant)
 	}
+	leases.hasShortGrant = leases.hasShortGrant || !grant.IsLong
 	s.inodes[key.Inode] = leases
 }
 

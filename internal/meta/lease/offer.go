@@ -155,7 +155,7 @@ func (l *Leader) grantValues(
 	}
 	h.expiry, update.DurationNs = now+l.duration, int64(l.duration)
 	if duration := LongDurationFactor * l.duration; l.stableCtimeNs != 0 {
-		h.longExpiry, update.LongDurationNs = now+duration, int64(duration)
+		h.longExpiry, update.LongDurationNs, update.StableCtimeNs = now+duration, int64(duration), l.stableCtimeNs
 	}
 	lease := heldLease{h, o.mutationCount}
 	update.RevalidatedInodes = o.grantUnchangedLocked(lease)

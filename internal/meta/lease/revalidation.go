@@ -10,7 +10,8 @@ import (
 )
 
 // Extend serves the call of that name, after a ReadIndex. It gives a client the long leases of an
-// earlier leader back, so that thousands of clients do not read the same tree again.
+// earlier leader back, so that thousands of clients do not read the same tree again. It
+// also turns the short leases on an inode that has become stable into long ones.
 func (l *Leader) Extend(request *leasepb.ExtendRequest) (*namespacepb.LeaseUpdate, error) {
 	if count := len(request.StaleInodes); count != len(request.AttributeHashes) || count > leasepb.MaxRevalidatedInodes {
 		return nil, fserr.New(fserr.Invalid, "%d stale_inodes and %d attribute_hashes, expected equal counts up to %d",

@@ -27,8 +27,8 @@ type ExtendRequest struct {
 	state protoimpl.MessageState    `protogen:"open.v1"`
 	Group uint32                    `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	Lease *namespacepb.LeaseRequest `protobuf:"bytes,2,opt,name=lease,proto3" json:"lease,omitempty"`
-	// Inodes on which the client had long leases under an earlier registration, in ascending
-	// order and at most MaxRevalidatedInodes, and the HashAttributes of each.
+	// Inodes whose cached values should get long leases: they had those under an earlier
+	// registration, or have short ones. At most MaxRevalidatedInodes, and the HashAttributes of each.
 	StaleInodes     []uint64 `protobuf:"varint,3,rep,packed,name=stale_inodes,json=staleInodes,proto3" json:"stale_inodes,omitempty"`
 	AttributeHashes []uint64 `protobuf:"fixed64,4,rep,packed,name=attribute_hashes,json=attributeHashes,proto3" json:"attribute_hashes,omitempty"`
 	unknownFields   protoimpl.UnknownFields

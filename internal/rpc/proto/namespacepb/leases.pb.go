@@ -266,8 +266,10 @@ type LeaseUpdate struct {
 	// Extend only: those of stale_inodes that have not changed. The holder has their stable keys,
 	// which cover all values that it had.
 	RevalidatedInodes []uint64 `protobuf:"varint,6,rep,packed,name=revalidated_inodes,json=revalidatedInodes,proto3" json:"revalidated_inodes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// With long_duration_ns: the latest ctime of an inode that can have long leases.
+	StableCtimeNs int64 `protobuf:"fixed64,7,opt,name=stable_ctime_ns,json=stableCtimeNs,proto3" json:"stable_ctime_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LeaseUpdate) Reset() {
@@ -340,6 +342,13 @@ func (x *LeaseUpdate) GetRevalidatedInodes() []uint64 {
 		return x.RevalidatedInodes
 	}
 	return nil
+}
+
+func (x *LeaseUpdate) GetStableCtimeNs() int64 {
+	if x != nil {
+		return x.StableCtimeNs
+	}
+	return 0
 }
 
 // LeaseGrant is a lease with its value.
@@ -495,7 +504,7 @@ const file_namespacepb_leases_proto_rawDesc = "" +
 	"\x14max_contents_entries\x18\x04 \x01(\rR\x12maxContentsEntries\x120\n" +
 	"\x14includes_absent_name\x18\x05 \x01(\bR\x12includesAbsentName\x128\n" +
 	"\x18includes_directory_state\x18\x06 \x01(\bR\x16includesDirectoryState\x12%\n" +
-	"\x0emutation_count\x18\a \x01(\x04R\rmutationCount\"\xab\x02\n" +
+	"\x0emutation_count\x18\a \x01(\x04R\rmutationCount\"\xd3\x02\n" +
 	"\vLeaseUpdate\x126\n" +
 	"\x06cursor\x18\x01 \x01(\v2\x1e.vulcan.namespace.RecallCursorR\x06cursor\x124\n" +
 	"\arecalls\x18\x02 \x03(\v2\x1a.vulcan.namespace.LeaseKeyR\arecalls\x12\x1f\n" +
@@ -503,7 +512,8 @@ const file_namespacepb_leases_proto_rawDesc = "" +
 	"durationNs\x12(\n" +
 	"\x10long_duration_ns\x18\x04 \x01(\x03R\x0elongDurationNs\x124\n" +
 	"\x06grants\x18\x05 \x03(\v2\x1c.vulcan.namespace.LeaseGrantR\x06grants\x12-\n" +
-	"\x12revalidated_inodes\x18\x06 \x03(\x04R\x11revalidatedInodes\"\xea\x01\n" +
+	"\x12revalidated_inodes\x18\x06 \x03(\x04R\x11revalidatedInodes\x12&\n" +
+	"\x0fstable_ctime_ns\x18\a \x01(\x10R\rstableCtimeNs\"\xea\x01\n" +
 	"\n" +
 	"LeaseGrant\x12,\n" +
 	"\x03key\x18\x01 \x01(\v2\x1a.vulcan.namespace.LeaseKeyR\x03key\x122\n" +

@@ -99,6 +99,7 @@ func (m *LeaseUpdate) CloneVT() *LeaseUpdate {
 	r.Cursor = m.Cursor.CloneVT()
 	r.DurationNs = m.DurationNs
 	r.LongDurationNs = m.LongDurationNs
+	r.StableCtimeNs = m.StableCtimeNs
 	if rhs := m.Recalls; rhs != nil {
 		tmpContainer := make([]*LeaseKey, len(rhs))
 		for k, v := range rhs {
@@ -336,6 +337,9 @@ func (this *LeaseUpdate) EqualVT(that *LeaseUpdate) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.StableCtimeNs != that.StableCtimeNs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -632,6 +636,12 @@ func (m *LeaseUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StableCtimeNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StableCtimeNs))
+		i--
+		dAtA[i] = 0x39
 	}
 	if len(m.RevalidatedInodes) > 0 {
 		var pksize2 int
@@ -943,6 +953,9 @@ func (m *LeaseUpdate) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.StableCtimeNs != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1684,6 +1697,16 @@ func (m *LeaseUpdate) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RevalidatedInodes", wireType)
 			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StableCtimeNs", wireType)
+			}
+			m.StableCtimeNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StableCtimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
