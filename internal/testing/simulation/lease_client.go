@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"syscall"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/meta/lease"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
 	"github.com/vulcan-fs/vulcan/internal/meta/txn"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/testing/simulation/raftcluster"
 	"github.com/vulcan-fs/vulcan/internal/testing/simulation/world"
@@ -22,10 +24,12 @@ type leaseClient struct {
 	id      uint64
 	process *world.Process
 	cache   *leasecache.Cache
+	// isUnchangedSource is true for a name whose latest mutation by this client was a rename onto another of its links.
+	isUnchangedSource map[leasepb.Key]bool
 }
 
 func (s *leaseScenario) newClient(id uint64, process *world.Process) *leaseClient {
-	c := &leaseClient{leaseScenario: s, id: id, process: process}
+	c := &leaseClient{leaseScenario: s, id: id, process: process, isUnchangedSource: map[leasepb.Key]bool{}}
 	c.cache = leasecache.NewCache(leasecache.Options{
 		HolderID: id, GetShard: s.GetSlotGroup,
 		ReadClock: func() time.Duration { return s.readMonotonicClock(process.Machine) },
@@ -173,6 +177,12 @@ func (t *leaseThread) sendWith(
 			return l.leases.GrantMutation(mutation.Request, request, response), nil
 		}))
 	t.cache.EndMutation(mutation, response)
+	for _, key := range leasepb.ListMutationKeys(request) {
+		t.isUnchangedSource[key] = response.GetExisted()
+	}
+	if inode := ids.Inode(response.GetEntry().GetInode()); inode != 0 && !slices.Contains(t.inodes, inode) {
+		t.inodes = append(t.inodes, inode)
+	}
 	t.checkCache(t.leaseClient)
 	return response, err
 }

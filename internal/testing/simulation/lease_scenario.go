@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -14,6 +13,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespacetest"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/statestore"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/testing/simulation/raftcluster"
 	"github.com/vulcan-fs/vulcan/internal/testing/simulation/world"
@@ -49,9 +49,10 @@ type leaseScenario struct {
 	// the first replica does.
 	references        map[ids.GroupID]*namespace.Machine
 	referenceDatabase *pebble.DB
-	inodes            []ids.Inode
-	activeCount       int
-	isEnding          bool
+	// inodes has those whose creation has returned. No client can learn the number of another.
+	inodes      []ids.Inode
+	activeCount int
+	isEnding    bool
 }
 
 func runLeaseScenario(w *world.World) error { return runLeasesWithBug(w, noBug) }
@@ -150,14 +151,10 @@ func (s *leaseScenario) applyToReference(group ids.GroupID, index uint64, comman
 		world.Check(s.references[group].Load(s.referenceDatabase))
 	}
 	batch := s.referenceDatabase.NewIndexedBatch()
-	result, err := s.references[group].Apply(batch, index, command)
+	_, err := s.references[group].Apply(batch, index, command)
 	world.Check(err)
 	world.Check(batch.Commit(pebble.NoSync))
 	s.references[group].ObserveCommit()
-	inode := ids.Inode(result.(*namespace.Result).Mutate.GetEntry().GetInode())
-	if inode != 0 && !slices.Contains(s.inodes, inode) {
-		s.inodes = append(s.inodes, inode)
-	}
 	for _, client := range s.clients {
 		s.checkCache(client)
 	}
@@ -183,9 +180,12 @@ func (s *leaseScenario) checkName(client *leaseClient, directory ids.Inode, name
 		return
 	}
 	// A name with an intent is leased only to the client whose mutation has returned before the
-	// intent's resolution, and so has the new target.
+	// intent's resolution, and so has the new target. If that mutation changed nothing, its intent aborts.
 	targets, err := s.newReferenceReader(directory).ListPossibleTargets(directory, []byte(name))
 	world.Check(err)
+	if client.isUnchangedSource[leasepb.MakeEntryKey(directory, name)] {
+		targets = targets[:1]
+	}
 	s.world.Requiref(leased.Entry.EqualVT(targets[len(targets)-1]),
 		"client %d resolves %q in directory %d to {%v}, expected the last of %v",
 		client.id, name, directory, leased.Entry, targets)
