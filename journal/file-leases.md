@@ -96,3 +96,6 @@ The last two need a switch of threads inside a handler, which the simulator does
 planted in `TestLeaseScenarioDetectsPlantedBugs`. The check itself was wrong three times: it expected the old target while the intent of a
 returned rename was unresolved, then the new one after a rename between two links of one file, and it let clients read the inode of a mkdir
 that had not returned.
+
+One seed in 1,200 found a real gap: revalidation returned a name that had an intent, because a transaction that expects a refusal leaves the
+ctime alone. Such an intent always aborts, so no answer was wrong, but revalidation now skips those directories.

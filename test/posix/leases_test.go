@@ -3,6 +3,8 @@ package posix
 import (
 	"fmt"
 	"os"
+	"os/exec"
+	"syscall"
 	"testing"
 	"time"
 
@@ -18,6 +20,7 @@ func TestN5Leases(t *testing.T) {
 		testWarmTreeOfHardLinksNeedsNoReads,
 		testChangesRecallLeases,
 		testPausedHolderSeesChanges,
+		testDeniedCreateRecallsNothing,
 	)
 }
 
@@ -86,4 +89,18 @@ func testPausedHolderSeesChanges(t *testing.T, f fixture) {
 		defer func() { require.NoError(t, f.SignalNode(f.getMountNode(1), unix.SIGCONT)) }()
 		change()
 	})
+}
+
+func testDeniedCreateRecallsNothing(t *testing.T, f fixture) {
+	const metric = `vulcan_client_metadata_call_seconds_count{kind="mutation"}`
+	requireRoot(t)
+	waitUntil(t, "a lease lasts from the lookup to the create", func() bool {
+		mutationCount := f.readMetric(t, 1, metric)
+		command := exec.CommandContext(t.Context(), "touch", f.b+"/module.pyc")
+		command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 1, Gid: 1}}
+		output, _ := command.CombinedOutput()
+		require.Contains(t, string(output), "Permission denied")
+		return f.readMetric(t, 1, metric) == mutationCount
+	})
+	require.Positive(t, f.countRequests(t, 1, "create"))
 }

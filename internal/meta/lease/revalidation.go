@@ -19,8 +19,12 @@ func (l *Leader) Extend(request *leasepb.ExtendRequest) (*namespacepb.LeaseUpdat
 	}
 	update := l.grantValues(request.Lease, func(o *offer) {
 		stableCtimeNs := l.options.Machine.GetShardRecord().GetLongLeases().GetStableCtimeNs()
+		// A transaction that expects a refusal places intents on entries without a change of the ctime.
+		hasIntent := l.options.Machine.ListInodesWithIntents()
 		for index, inode := range request.StaleInodes {
-			o.addUnchangedInode(unchangedInode{ids.Inode(inode), request.AttributeHashes[index]}, stableCtimeNs)
+			if !hasIntent[ids.Inode(inode)] {
+				o.addUnchangedInode(unchangedInode{ids.Inode(inode), request.AttributeHashes[index]}, stableCtimeNs)
+			}
 		}
 	})
 	return cmp.Or(update, new(namespacepb.LeaseUpdate)), nil

@@ -103,3 +103,18 @@ func (r Reader) listIntentTargets(
 	})
 	return targets, err
 }
+
+// ListInodesWithIntents returns the inodes that a step of an unresolved transaction concerns.
+func (m *Machine) ListInodesWithIntents() map[ids.Inode]bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	inodes := make(map[ids.Inode]bool)
+	for _, intents := range m.mu.intents {
+		for _, intent := range intents {
+			for _, prepared := range intent.Steps {
+				inodes[prepared.Step.GetInode()] = true
+			}
+		}
+	}
+	return inodes
+}

@@ -20,6 +20,7 @@ func TestLeaseScenarioDetectsPlantedBugs(t *testing.T) {
 			for seed := range uint64(maxSeedCount) {
 				if err := runLeasesWithBug(world.New(seed, nil), bug); err != nil {
 					require.Regexp(t, `client \d+ (resolves|has the state)`, err.Error())
+					require.NoError(t, runLeasesWithBug(world.New(seed, nil), noBug))
 					t.Logf("seed %d: %v", seed, err)
 					return
 				}
