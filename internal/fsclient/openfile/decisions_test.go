@@ -237,7 +237,8 @@ func TestModifyTimes(t *testing.T) {
 		"a new file":            {pendingAttributes{}, 0, writeTime + 1, new(int64(writeTime))},
 		"a new file saved late": {pendingAttributes{}, 0, lateTime, nil},
 		"a rewrite":             {pendingAttributes{}, 1, writeTime + 1, nil},
-		"after fstat":           {pendingAttributes{areTimesReported: true}, 1, lateTime, new(int64(writeTime))},
+		"after fstat":           {pendingAttributes{areTimesReported: true}, 1, writeTime + 1, new(int64(writeTime))},
+		"late after fstat":      {pendingAttributes{areTimesReported: true}, 1, lateTime, nil},
 		"after futimens":        {pendingAttributes{mtime: new(int64(7))}, 1, lateTime, new(int64(7))},
 	} {
 		status := filedata.Status{Base: filedata.Version{Size: c.baseSize}, ModifyTime: writeTime}
@@ -262,7 +263,7 @@ func TestOnlyTheLocksOfADatabaseExcludeOtherMounts(t *testing.T) {
 		{"db-shm", &namespacepb.Lock{Start: 128, End: 128}, true},
 		{"db-shm", &namespacepb.Lock{End: math.MaxInt64}, false},
 		{"lock.mdb", &namespacepb.Lock{}, true},
-		{"x.lmdb-lock", &namespacepb.Lock{}, true},
+		{"samples-lock", &namespacepb.Lock{}, true},
 		{"lock.mdb", &namespacepb.Lock{Class: namespacepb.LockClass_LOCK_CLASS_FLOCK}, false},
 		{"data", &namespacepb.Lock{}, false},
 	} {

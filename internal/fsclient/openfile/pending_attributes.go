@@ -10,7 +10,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
-// maxPromptSaveDelay is how soon after its last write a new file must be saved to keep that mtime.
+// maxPromptSaveDelay is how soon after its last write a file must be saved to keep that mtime.
 const maxPromptSaveDelay = 5 * time.Second
 
 // pendingAttributes describes the attributes of a working copy's next commit. It never has a
@@ -35,14 +35,15 @@ func (p *pendingAttributes) recordEdit(caller *namespacepb.Caller) {
 // chooseModifyTime returns the mtime for a save at now, or nil for the time of the commit.
 //
 // Other clients see the old bytes until the commit. With an earlier mtime, what they build from
-// those would count as up to date for ever. But a program may rely on a time that it has set or
-// seen, and an index must not be older than the new data file that is closed just after it.
+// those would count as up to date for ever. So only a time that the program has set survives a late
+// save. A prompt save keeps the time of the last write if the program has seen it, or if the file is
+// new: an index must not be older than the data file that is closed just after it.
 func chooseModifyTime(pending pendingAttributes, status filedata.Status, now int64) *int64 {
-	isPromptFirstSave := status.Base.Size == 0 && time.Duration(now-status.ModifyTime) < maxPromptSaveDelay
+	isPrompt := time.Duration(now-status.ModifyTime) < maxPromptSaveDelay
 	switch {
 	case pending.mtime != nil:
 		return pending.mtime
-	case pending.areTimesReported, isPromptFirstSave:
+	case isPrompt && (pending.areTimesReported || status.Base.Size == 0):
 		return &status.ModifyTime
 	default:
 		return nil
@@ -83,7 +84,7 @@ func (w *workingCopy) describeAttributesLocked(options *filedata.SaveOptions) {
 	mtime := chooseModifyTime(w.pending, w.status, w.file.table.client.Clock.Now())
 	options.Changes = &namespacepb.AttributeChanges{AtimeNs: w.pending.atime, MtimeNs: mtime, MtimeNow: mtime == nil}
 	options.Caller = w.pending.editor
-	if w.pending.areTimesReported {
+	if w.pending.areTimesReported && mtime != nil {
 		options.ChangeTime = w.getAttributesLocked().CtimeNs
 	}
 }
