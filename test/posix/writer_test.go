@@ -31,6 +31,8 @@ func TestWriters(t *testing.T) {
 		testTruncationAloneNeverOverwritesALaterSave,
 		testSharedMappingIsSaved,
 		testOpenAfterUnmapSeesMappedWrites,
+		testOpenOnOtherMountAfterUnmapSeesMappedWrites,
+		testWritebackOfMappingInUsePublishesNothing,
 		testOpenAfterUnmapSeesLargeWriteback,
 		testSignalsAbortNothing,
 		testAppendsInTurnLoseNothing,

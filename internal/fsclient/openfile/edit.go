@@ -42,6 +42,7 @@ func (h *Handle) WriteAt(ctx context.Context, actor Actor, data []byte, offset i
 func (h *Handle) WriteBack(ctx context.Context, data []byte, offset int64) error {
 	h.writebackMu.RLock()
 	defer h.writebackMu.RUnlock()
+	defer h.view.beginWriteback(ctx)()
 	h.writebackCount.Add(1)
 	return h.edit(ctx, change{offset: offset, isWriteback: true}, func(w *workingCopy) error {
 		w.recordWrite(offset, int64(len(data)))

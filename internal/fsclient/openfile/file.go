@@ -14,6 +14,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/cluster/clustertime"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 // File is what the views and handles of one inode share.
@@ -53,6 +54,10 @@ type File struct {
 	// lockingCopy is the working copy of the handles that have taken fcntl locks, or nil.
 	lockingCopy          *workingCopy
 	wasLockedExclusively bool
+	// saveLock is nil unless this client has announced a save. pendingSaveState is the last state
+	// with HasPendingSave, or nil once a lookup has waited for that save.
+	saveLock         *saveLock
+	pendingSaveState *namespacepb.InodeState
 	// role and sqliteDatabase follow from the name under which the file was last found.
 	role           databaseRole
 	sqliteDatabase *sqliteDatabase
@@ -92,6 +97,9 @@ func (f *File) observeLocked(state metaclient.State) {
 	}
 	f.observeTime = time.Now()
 	f.wasLockedExclusively = f.wasLockedExclusively || state.Attributes.GetWasLockedExclusively()
+	if state.Attributes.GetHasPendingSave() {
+		f.pendingSaveState = state.InodeState
+	}
 	if order := compareStates(state, f.newest); order > 0 || order < 0 && f.isTimeRepairLocked(state) {
 		f.newest = state
 	}

@@ -93,6 +93,9 @@ type ViewRequest struct {
 
 // SelectView returns a reference to the view that a lookup of the file must return.
 func (f *File) SelectView(ctx context.Context, request ViewRequest) (*View, error) {
+	if err := f.waitForPendingSave(ctx); err != nil {
+		return nil, err
+	}
 	var source *workingCopy
 	if evaluate(f, func() bool { return len(f.copies) > 0 }) {
 		f.WaitForReleases(ctx)

@@ -70,6 +70,15 @@ func chooseChangeTime(previous, shardTime, requested int64) int64 {
 	return max(requested, previous+1)
 }
 
+// recordPendingSave follows a call for lock, and makes the attributes show whether a save lock is held.
+func (e *execution) recordPendingSave(inode *shardpb.InodeRecord, lock *namespacepb.Lock) {
+	if lock.IsSaveLock() {
+		conflict := e.machine.FindLockConflict(getNumber(inode), namespacepb.NewSaveLockProbe())
+		inode.Attributes.HasPendingSave = conflict != nil
+		e.markDirty(inode)
+	}
+}
+
 // recordExclusiveLock tells later readers of the inode that a lock may move them to a newer version.
 func (e *execution) recordExclusiveLock(inode *shardpb.InodeRecord, lock *namespacepb.Lock) {
 	isExclusive := lock.Type == namespacepb.LockType_LOCK_TYPE_EXCLUSIVE

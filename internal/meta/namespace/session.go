@@ -146,6 +146,7 @@ func (e *execution) dispatchOperation(request *namespacepb.MutateRequest) (*name
 	case *namespacepb.MutateRequest_SetLock:
 		if err = e.setLock(getNumber(inode), operation.SetLock.Lock); err == nil {
 			e.recordExclusiveLock(inode, operation.SetLock.Lock)
+			e.recordPendingSave(inode, operation.SetLock.Lock)
 		}
 	default:
 		err = fmt.Errorf("unknown operation %T", operation)

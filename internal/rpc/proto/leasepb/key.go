@@ -90,7 +90,8 @@ func ListMutationKeys(request *namespacepb.MutateRequest) []Key {
 		return []Key{MakeStateKey(inode)}
 	case *namespacepb.MutateRequest_SetLock:
 		// An exclusive lock sets Attributes.WasLockedExclusively.
-		if operation.SetLock.Lock.GetType() != namespacepb.LockType_LOCK_TYPE_EXCLUSIVE {
+		lock := operation.SetLock.Lock
+		if lock.GetType() != namespacepb.LockType_LOCK_TYPE_EXCLUSIVE && !lock.IsSaveLock() {
 			return nil
 		}
 		return []Key{MakeStateKey(inode)}

@@ -83,6 +83,8 @@ const (
 	LockClass_LOCK_CLASS_FLOCK LockClass = 1
 	// The whole file, taken by a mount for its own use.
 	LockClass_LOCK_CLASS_MOUNT LockClass = 2
+	// The whole file, shared by the mounts that are about to save a mapping. Lookups wait for it.
+	LockClass_LOCK_CLASS_SAVE LockClass = 3
 )
 
 // Enum value maps for LockClass.
@@ -91,11 +93,13 @@ var (
 		0: "LOCK_CLASS_FCNTL",
 		1: "LOCK_CLASS_FLOCK",
 		2: "LOCK_CLASS_MOUNT",
+		3: "LOCK_CLASS_SAVE",
 	}
 	LockClass_value = map[string]int32{
 		"LOCK_CLASS_FCNTL": 0,
 		"LOCK_CLASS_FLOCK": 1,
 		"LOCK_CLASS_MOUNT": 2,
+		"LOCK_CLASS_SAVE":  3,
 	}
 )
 
@@ -156,6 +160,9 @@ type Attributes struct {
 	AccessAcl []byte `protobuf:"bytes,15,opt,name=access_acl,json=accessAcl,proto3" json:"access_acl,omitempty"`
 	// Directories only: the posix.ACL that new entries inherit, or empty.
 	DefaultAcl []byte `protobuf:"bytes,16,opt,name=default_acl,json=defaultAcl,proto3" json:"default_acl,omitempty"`
+	// Whether a lock of LOCK_CLASS_SAVE was held after the last call for that class. It does
+	// not change ctime_ns, and stays set if the lock ends with its session.
+	HasPendingSave bool `protobuf:"varint,17,opt,name=has_pending_save,json=hasPendingSave,proto3" json:"has_pending_save,omitempty"`
 	// Split directories only: the hidden directory inodes that store the names which did
 	// not exist at the split. It never changes.
 	Partitions []uint64 `protobuf:"varint,50,rep,packed,name=partitions,proto3" json:"partitions,omitempty"`
@@ -306,6 +313,13 @@ func (x *Attributes) GetDefaultAcl() []byte {
 		return x.DefaultAcl
 	}
 	return nil
+}
+
+func (x *Attributes) GetHasPendingSave() bool {
+	if x != nil {
+		return x.HasPendingSave
+	}
+	return false
 }
 
 func (x *Attributes) GetPartitions() []uint64 {
@@ -1173,7 +1187,7 @@ var File_namespacepb_types_proto protoreflect.FileDescriptor
 
 const file_namespacepb_types_proto_rawDesc = "" +
 	"\n" +
-	"\x17namespacepb/types.proto\x12\x10vulcan.namespace\"\x93\x04\n" +
+	"\x17namespacepb/types.proto\x12\x10vulcan.namespace\"\xbd\x04\n" +
 	"\n" +
 	"Attributes\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x12\n" +
@@ -1196,7 +1210,8 @@ const file_namespacepb_types_proto_rawDesc = "" +
 	"\n" +
 	"access_acl\x18\x0f \x01(\fR\taccessAcl\x12\x1f\n" +
 	"\vdefault_acl\x18\x10 \x01(\fR\n" +
-	"defaultAcl\x12\x1e\n" +
+	"defaultAcl\x12(\n" +
+	"\x10has_pending_save\x18\x11 \x01(\bR\x0ehasPendingSave\x12\x1e\n" +
 	"\n" +
 	"partitions\x182 \x03(\x04R\n" +
 	"partitions\x12!\n" +
@@ -1282,11 +1297,12 @@ const file_namespacepb_types_proto_rawDesc = "" +
 	"\bLockType\x12\x14\n" +
 	"\x10LOCK_TYPE_UNLOCK\x10\x00\x12\x14\n" +
 	"\x10LOCK_TYPE_SHARED\x10\x01\x12\x17\n" +
-	"\x13LOCK_TYPE_EXCLUSIVE\x10\x02*M\n" +
+	"\x13LOCK_TYPE_EXCLUSIVE\x10\x02*b\n" +
 	"\tLockClass\x12\x14\n" +
 	"\x10LOCK_CLASS_FCNTL\x10\x00\x12\x14\n" +
 	"\x10LOCK_CLASS_FLOCK\x10\x01\x12\x14\n" +
-	"\x10LOCK_CLASS_MOUNT\x10\x02B<Z:github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepbb\x06proto3"
+	"\x10LOCK_CLASS_MOUNT\x10\x02\x12\x13\n" +
+	"\x0fLOCK_CLASS_SAVE\x10\x03B<Z:github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepbb\x06proto3"
 
 var (
 	file_namespacepb_types_proto_rawDescOnce sync.Once

@@ -39,6 +39,7 @@ func (m *Attributes) CloneVT() *Attributes {
 	r.Project = m.Project
 	r.XattrCount = m.XattrCount
 	r.WasLockedExclusively = m.WasLockedExclusively
+	r.HasPendingSave = m.HasPendingSave
 	r.PartitionOf = m.PartitionOf
 	if rhs := m.AccessAcl; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -392,6 +393,9 @@ func (this *Attributes) EqualVT(that *Attributes) bool {
 		return false
 	}
 	if string(this.DefaultAcl) != string(that.DefaultAcl) {
+		return false
+	}
+	if this.HasPendingSave != that.HasPendingSave {
 		return false
 	}
 	if len(this.Partitions) != len(that.Partitions) {
@@ -832,6 +836,18 @@ func (m *Attributes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x92
+	}
+	if m.HasPendingSave {
+		i--
+		if m.HasPendingSave {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if len(m.DefaultAcl) > 0 {
 		i -= len(m.DefaultAcl)
@@ -1699,6 +1715,9 @@ func (m *Attributes) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HasPendingSave {
+		n += 3
+	}
 	if len(m.Partitions) > 0 {
 		l = 0
 		for _, e := range m.Partitions {
@@ -2333,6 +2352,26 @@ func (m *Attributes) UnmarshalVT(dAtA []byte) error {
 				m.DefaultAcl = []byte{}
 			}
 			iNdEx = postIndex
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasPendingSave", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasPendingSave = bool(v != 0)
 		case 50:
 			if wireType == 0 {
 				var v uint64
