@@ -45,7 +45,7 @@ destination, and give a false `ENOENT`.
 | Behaviour | Why |
 | --- | --- |
 | A read-only descriptor keeps a rewritten version when it takes a lock | F1 forbids the move. An exception for descriptors that have not read would work only sometimes: `fuse_cache_read_iter` sends no request for pages that another reader has cached. Failing the lock would break `flock FILE COMMAND` where the command rewrites the file |
-| An LMDB database with `MDB_NOSUBDIR` and an unusual name loses transactions | The name is the only signal before the file has a header. Every `-lock` suffix would confine ordinary lock files to one mount |
-| Another mount can miss mapped writes just after the process exits | `fuse_vma_close` sends only WRITEs, which look like periodic writeback, and `fuse_file_put` does not wait for RELEASE |
+| An LMDB database with `MDB_NOSUBDIR` and an unusual name loses transactions | The name is the only signal before the file has a header. Every `-lock` suffix would confine ordinary lock files to one mount. [Fixed later](real-use.md) |
+| Another mount can miss mapped writes just after the process exits | `fuse_vma_close` sends only WRITEs, which look like periodic writeback, and `fuse_file_put` does not wait for RELEASE. [Mostly fixed later](real-use.md) |
 | Two opens with equal registers and equal paths count as one for 50 ms | A call has no identity. The first must fail in the kernel after its LOOKUP, and the same path must then lead to a bind mount or descriptor of that file |
 | Small reads of other read-write descriptors cost a request each | By the source, a cached read checks the size only at the end of the file, so a base version that shrinks could show zeros. Kernels before 6.6 need the cache for `mmap`, and have that risk. It was not reproduced |

@@ -1,0 +1,67 @@
+# Real tools against a local disk
+
+## Problem
+
+The tests' programs had shaped the rules for open files, so they could not show what those rules miss. A model that wrote none of
+the code ran other tools, and counted every difference with exit code 0.
+
+## Method
+
+Each of 30 shell scripts ran four times: twice on a local disk, once on one mount, and once with its steps alternating between
+two mounts. Bind mounts gave every run the same paths. Each file that was identical in both local runs was compared by mode,
+size and hash, through the second mount. Databases and archives that embed times were compared by their dumps or extracted files.
+The cluster had 3 metadata and 3 storage nodes on one overloaded machine. Inputs were at most 90 MiB.
+
+## Results
+
+These gave the same bytes, apart from the differences below.
+
+| Kind | Tools |
+| --- | --- |
+| Alignment and variants | minimap2, HISAT2 with `--mm`, Subread, featureCounts, kallisto, sambamba, pysam, freebayes, bedtools, PLINK 1.9 and 2, fastp, SeqKit |
+| Indexes and assembly | Jellyfish, KMC, MEGAHIT, Kraken 2, DIAMOND, MMseqs2, HMMER |
+| Workflows and environments | cwltool with a cache, venv, pip, micromamba |
+| Compressors and archivers | zstd, xz, pbzip2, lz4, 7z, zip, bsdtar, squashfs, par2, mke2fs, Borg, restic |
+| Builds | bfd, gold, lld, mold, LTO, ar, strip, patchelf, CMake, Ninja, ccache, rustc, javac, go |
+| Editors and version control | Vim, Emacs, ed, `perl -i`, Mercurial, Subversion |
+| R | data.table, bigmemory and ff under `mclapply`, filelock, RSQLite, rhdf5 |
+| Arrays and tables | h5py, PyTables, h5repack, netCDF, NCO, Zarr with locks from both mounts, NumPy, Arrow, Parquet |
+| Embedded databases | DuckDB with log replay, LevelDB, RocksDB, gdbm, Berkeley DB, Kyoto Cabinet, TDB, RRDtool |
+| Large directories and files | split, find, rsync, tar and Python's import on 3,000 entries; backward, strided and direct reads |
+
+| Difference | Cause | Outcome |
+| --- | --- | --- |
+| A C or Java program mapped a file, closed it, stored and exited. The next command, on the other mount, read the previous bytes | `exit` does not wait for RELEASE, which saves | Fixed, below |
+| Two mounts in one Berkeley DB environment kept 201 of 401 records | Its mutexes are in a mapping, so these are unlocked writers | Whole versions demand it. The mount logged the discarded saves |
+| Two mounts writing one TDB file kept 29 of 30 records | Its locks do not cover the bytes that it writes | The same, but nothing was logged: a one-page file counts as wholly rewritten |
+| awk and Java read old bytes from a file that they were overwriting or had mapped | The process reopened it by name | Whole versions demand it |
+| gdbm's file and a shredded file were larger | They round to `st_blksize` | Not a fault |
+| bsdtar's members had another order | Listings are sorted | Not a fault |
+
+KMC's database with two threads and ccache's statistics files differed too. KMC's dump was equal, and so was its database with one
+thread. ccache's build outputs were equal.
+
+## Decisions
+
+**A lookup waits for another mount's save of a mapping.** `munmap` waits for the replies to its WRITE requests and for nothing else.
+
+| Option | Result |
+| --- | --- |
+| Save before each reply (not built) | The last WRITE looks like any other, so this would publish half a rewrite |
+| Check for a lock at every open (not built) | One more round trip for every file |
+| Take a lock before the first reply, and show it in the attributes (chosen) | Both programs give the local result. It costs two mutations per burst of writeback after a `close`, and nothing for other files |
+
+A mapping without dirty pages at `munmap` sends no WRITE, and kernels that write back from temporary pages do not wait for the
+replies. The race remains there.
+
+**LMDB's lock file is recognized by its magic number.** The suffix `-lock` alone would confine ordinary lock files to one mount.
+The file is empty at the first lock, but its creator stores the number before it converts that lock. The check runs before a lock
+call, so that the creator wins, and after the grant, because the waiter knew only the empty version.
+
+**`fstat` keeps the time of the last write only for a save within 5 s.** It used to keep it without a bound, which hid a rewrite
+from `make` for as long as the file stayed open. To close the last 5 s the shard would have to know whether anyone read the old
+version after the write, and leased opens send no call.
+
+**`sendfile` still lags a file that grows on another mount.** It sends no request, so only a shorter poll or a recall could help.
+Either makes every idle mount with an open file send calls, and recalls would make each append wait for all readers. The reader
+gets a whole version that is no older than its open, and an `fstat` or `read` ends the lag.
