@@ -113,10 +113,12 @@ func (store *Store) recoverIndex() (err error) {
 		return err
 	}
 	logger := pebbleLogger{store.options.Logger, store.handleFatalError}
-	store.index, err = openIndex(fs, store.getIndexPath(), logger, func() { watch.Notify(store.indexDamaged) })
+	indexFS := &directorySyncFS{FS: fs, onFatalError: store.handleFatalError}
+	store.index, err = openIndex(indexFS, store.getIndexPath(), logger, func() { watch.Notify(store.indexDamaged) })
 	if err != nil {
 		return err
 	}
+	indexFS.isEnabled.Store(store.options.SurvivesFatalErrors)
 	isComplete, err := store.index.isComplete()
 	if err != nil {
 		return err
