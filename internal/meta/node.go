@@ -267,6 +267,8 @@ func (r shardRouter) CheckSessionFormats(ctx context.Context) error {
 	return err
 }
 
+func (r shardRouter) IsImpaired(address string) bool { return r.client.IsImpaired(address) }
+
 func (r shardRouter) GetSlotGroup(slot ids.Slot) ids.GroupID {
 	if current := r.client.Map(); current != nil {
 		return current.GetShard(slot)

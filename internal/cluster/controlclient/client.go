@@ -74,7 +74,7 @@ func New(options Options) *Client {
 		Pool:            options.Endpoint.Pool,
 		GetReplicas:     client.listReplicas,
 		RefreshReplicas: client.refreshReplicas,
-		IsImpaired:      client.isImpaired,
+		IsImpaired:      client.IsImpaired,
 		Timeout:         options.Timeout,
 	})
 	if options.InitialMap != nil {
@@ -206,7 +206,8 @@ func (c *Client) listReplicas(group ids.GroupID) []string {
 	return addresses
 }
 
-func (c *Client) isImpaired(address string) bool {
+// IsImpaired reports whether the cached map lists the metadata node at address as impaired.
+func (c *Client) IsImpaired(address string) bool {
 	current := c.Map()
 	isMatch := func(node *controlpb.MetadataNode) bool { return node.Impairment != "" && node.Address == address }
 	return current != nil && slices.ContainsFunc(current.Record().Metadata.Nodes, isMatch)

@@ -38,6 +38,7 @@ type peers struct {
 func newPeers(service *Service) *peers {
 	p := &peers{service: service, router: leaderclient.New(leaderclient.Options{
 		Pool: service.options.Endpoint.Pool, GetReplicas: service.options.Router.GetReplicaAddresses, Timeout: peerTimeout,
+		IsImpaired: service.options.Router.IsImpaired,
 	})}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.mu.unsent = make(map[ids.GroupID][]*shardpb.Decision)

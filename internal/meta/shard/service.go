@@ -38,6 +38,8 @@ type Router interface {
 	GetClusterVersion() version.Format
 	// GetReplicaAddresses returns the addresses of a group's replicas.
 	GetReplicaAddresses(group ids.GroupID) []string
+	// IsImpaired reports whether the node at address is giving up its leaderships.
+	IsImpaired(address string) bool
 	// CheckSessionFormats fails if a live session may be unable to use a split directory.
 	CheckSessionFormats(ctx context.Context) error
 }

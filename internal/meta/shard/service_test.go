@@ -44,6 +44,8 @@ func (staticRouter) GetSlotGroup(slot ids.Slot) ids.GroupID {
 	return ids.GroupID(slot%shardCount + 1)
 }
 
+func (staticRouter) IsImpaired(string) bool { return false }
+
 func (staticRouter) CheckSessionFormats(context.Context) error {
 	return nil
 }
