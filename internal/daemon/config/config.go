@@ -10,7 +10,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -108,6 +111,17 @@ func (f *File) CheckDataDirectories(role pki.Role) error {
 		if directory == "" || slices.ContainsFunc(f.DataDirectories[:index], isSamePath) {
 			return fmt.Errorf("data_directories has the empty or repeated path %q", directory)
 		}
+	}
+	return nil
+}
+
+// CheckFailureDomain returns an error if failure_domain has invisible characters. Two names
+// that look equal would then be two domains, and one rack could hold several copies of a block.
+func (f *File) CheckFailureDomain() error {
+	name := f.FailureDomain
+	isUnprintable := func(character rune) bool { return !unicode.IsPrint(character) }
+	if !utf8.ValidString(name) || strings.ContainsFunc(name, isUnprintable) || name != strings.TrimSpace(name) {
+		return fmt.Errorf("failure_domain is %q, expected printable characters and no leading or trailing space", name)
 	}
 	return nil
 }

@@ -89,6 +89,7 @@ func TestJoinIsRefused(t *testing.T) {
 		{revokedToken, "node", "revoked"},
 		{f.createToken(pki.RoleClient), "stolen", "revoked"},
 		{f.createToken(pki.RoleClient), "../node", "does not match"},
+		{f.createToken(pki.RoleClient), "admin", "reserved for an administrator"},
 		{foreignToken, "node", "unknown authority"},
 		{&Token{MetaAddresses: f.addresses, Identity: expiredIdentity}, "node", "no metadata node issued"},
 	} {
@@ -97,6 +98,21 @@ func TestJoinIsRefused(t *testing.T) {
 		require.ErrorContains(t, err, testCase.expected)
 		require.NoDirExists(t, directory)
 	}
+}
+
+func TestAdministratorJoinsUnderReservedName(t *testing.T) {
+	_, err := Join(t.Context(), newIssuerFixture(t).createToken(pki.RoleAdmin), t.TempDir(), "admin", config.File{})
+	require.NoError(t, err)
+}
+
+func TestJoinRefusesInvisibleCharactersInFailureDomain(t *testing.T) {
+	token := newIssuerFixture(t).createToken(pki.RoleStorage)
+	for _, domain := range []string{"rack\n1", "rack1\r", "rack1 ", "\ufeffrack1", "rack\xff"} {
+		_, err := Join(t.Context(), token, t.TempDir(), "node", config.File{FailureDomain: domain})
+		require.ErrorContains(t, err, "failure_domain is", "%q", domain)
+	}
+	_, err := Join(t.Context(), token, t.TempDir(), "node", config.File{FailureDomain: "Zürich/rack 1"})
+	require.NoError(t, err)
 }
 
 func TestRenewReplacesTheKeyOfTheCallerOnly(t *testing.T) {

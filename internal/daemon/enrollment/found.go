@@ -11,6 +11,9 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 )
 
+// administratorName is the name in the certificate of the administrator who creates the cluster.
+const administratorName = "admin"
+
 // Founding lists the configuration files of a new cluster.
 type Founding struct {
 	AdminConfig string `json:"admin_config"`
@@ -25,7 +28,7 @@ func CreateAdministrator(directory string, file config.File) (*pki.Authority, st
 	if err != nil {
 		return nil, "", err
 	}
-	administrator, err := NewMember(authority, pki.Principal{Name: "admin", Role: pki.RoleAdmin}, file)
+	administrator, err := NewMember(authority, pki.Principal{Name: administratorName, Role: pki.RoleAdmin}, file)
 	if err != nil {
 		return nil, "", err
 	}

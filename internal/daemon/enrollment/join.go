@@ -68,7 +68,7 @@ func Join(ctx context.Context, token *Token, directory, name string, file config
 		return "", err
 	}
 	role := token.Identity.GrantedRole
-	if err := file.CheckDataDirectories(role); err != nil {
+	if err := cmp.Or(file.CheckDataDirectories(role), file.CheckFailureDomain()); err != nil {
 		return "", err
 	}
 	stem := roleDefaults[role].stem
