@@ -63,7 +63,7 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "Less than 20% of the space is available. History is trimmed at 15%." }
       - alert: VulcanHistoryDiscarded
-        expr: increase(vulcan_control_history_discarded_bytes_total[1h]) > 0
+        expr: increase(vulcan_control_history_discarded_items_total[1h]) > 0
         labels: { severity: warning }
         annotations: { summary: "History was discarded early for lack of space. vulcan status names the projects." }
       - alert: VulcanStorageDiskFailed

@@ -96,7 +96,8 @@ func (l *leader) waitForNextCycle(lastDuration time.Duration) (retention time.Du
 		}
 		current := l.getHealth()
 		retention, pause := l.policy.Retention, max(l.policy.GCInterval, lastDuration)
-		if l.history.observeSpace(current, l.getElapsed()) {
+		isItemTrimDue := l.history.isItemTrimDue(current.clusterMap.GetIsMetadataFull(), l.getElapsed())
+		if l.history.observeSpace(current, l.getElapsed()) || isItemTrimDue {
 			pause = min(pause, lowSpaceInterval)
 		}
 		// A sweep that takes far longer than the mark has probably failed.

@@ -27,6 +27,12 @@ const (
 	// domainShortageDelay is how long a shortage that only some failure domains have must last
 	// before it costs history. Its cause is often another program's file on one disk.
 	domainShortageDelay = time.Minute
+	// While metadata disks are full, history loses itemTrimPercent of its items per itemTrimDelay.
+	// The size of an item is unknown, so the delay lets compactions show what a trim has freed.
+	itemTrimPercent = 25
+	itemTrimDelay   = 30 * time.Second
+	// minHistoryItemCount items occupy a few megabytes, so discarding them would end no shortage.
+	minHistoryItemCount = 10_000
 )
 
 // historyTrimmer is the state of one term's decisions to discard history.
@@ -41,6 +47,9 @@ type historyTrimmer struct {
 	// nodes may still report them as used.
 	unsweptBytes int64
 	unsweptEpoch ids.Epoch
+	// itemTrimDelayStart is the leader's uptime when the metadata disks were last seen
+	// not to be full, or when the last trim of items ended.
+	itemTrimDelayStart time.Duration
 }
 
 // getSpaceDeficits returns how many logical bytes the nodes that are up lack of
@@ -94,6 +103,24 @@ func (t *historyTrimmer) planTrim(current health, elapsed time.Duration) (excess
 	return max(deficitBytes-t.unsweptBytes, 0), minBytes
 }
 
+// isItemTrimDue records isMetadataFull at the leader's uptime elapsed, and reports
+// whether it has been true for itemTrimDelay without a trim.
+func (t *historyTrimmer) isItemTrimDue(isMetadataFull bool, elapsed time.Duration) bool {
+	if !isMetadataFull {
+		t.itemTrimDelayStart = elapsed
+	}
+	return elapsed-t.itemTrimDelayStart >= itemTrimDelay
+}
+
+// planItemTrim returns how many of the itemCount items of all histories to discard.
+func (t *historyTrimmer) planItemTrim(isMetadataFull bool, elapsed time.Duration, itemCount int64) int64 {
+	if !t.isItemTrimDue(isMetadataFull, elapsed) {
+		return 0
+	}
+	t.itemTrimDelayStart = elapsed
+	return itemCount * itemTrimPercent / 100
+}
+
 // trimHistory is the gc.BeforeMark step of every cycle.
 func (l *leader) trimHistory(ctx context.Context) error {
 	histories, err := gc.ListHistories(ctx, l.shards)
@@ -102,15 +129,36 @@ func (l *leader) trimHistory(ctx context.Context) error {
 	}
 	defer l.history.histories.Store(&histories)
 	excessBytes, minBytes := l.history.planTrim(l.getHealth(), l.getElapsed())
-	maxBytes := gc.ComputeHistoryLimit(histories, excessBytes, minBytes)
+	if err := l.discardHistory(ctx, histories, gc.HistoryBytes, excessBytes, minBytes); err != nil {
+		return err
+	}
+	itemCount := gc.SumHistorySizes(histories, gc.HistoryItems)
+	excessCount := l.history.planItemTrim(l.getMap().GetIsMetadataFull(), l.getElapsed(), itemCount)
+	if excessCount == 0 {
+		return nil
+	}
+	defer func() { l.history.itemTrimDelayStart = l.getElapsed() }()
+	return l.discardHistory(ctx, histories, gc.HistoryItems, excessCount, minHistoryItemCount)
+}
+
+// discardHistory frees excessSize from the largest of histories, but leaves about minSize.
+func (l *leader) discardHistory(
+	ctx context.Context, histories []*gc.History, unit gc.HistoryUnit, excessSize, minSize int64,
+) error {
+	maxSize := gc.ComputeHistoryLimit(histories, unit, excessSize, minSize)
 	for _, history := range histories {
-		discardedBytes, err := history.Trim(ctx, l.shards, maxBytes)
-		if discardedBytes > 0 {
+		initialBytes, initialCount := history.GetSize(gc.HistoryBytes), history.GetSize(gc.HistoryItems)
+		err := history.Trim(ctx, l.shards, unit, maxSize)
+		if discardedCount := initialCount - history.GetSize(gc.HistoryItems); discardedCount > 0 {
+			remainingBytes := history.GetSize(gc.HistoryBytes)
+			discardedBytes := max(initialBytes-remainingBytes, 0)
 			l.history.unsweptBytes, l.history.unsweptEpoch = l.history.unsweptBytes+discardedBytes, l.GetEpoch()
 			l.metrics.discardedHistoryBytes.Add(float64(discardedBytes))
+			l.metrics.discardedHistoryItems.Add(float64(discardedCount))
 			l.logger.Warn("discarded history before the end of its retention, because space is low",
-				"project", history.Project, "discarded_bytes", discardedBytes, "remaining_bytes", history.GetBytes(),
-				"complete_since", history.GetCompleteSince())
+				"project", history.Project, "discarded_bytes", discardedBytes, "discarded_items", discardedCount,
+				"remaining_bytes", remainingBytes, "complete_since", history.GetCompleteSince(),
+				"for_metadata_disks", unit == gc.HistoryItems)
 		}
 		if err != nil {
 			return err
@@ -134,9 +182,9 @@ func (l *leader) checkHistory(problems *problemList, current health) {
 	for _, history := range slices.SortedFunc(slices.Values(*histories), func(a, b *gc.History) int {
 		return cmp.Compare(b.GetDiscardedBytes(), a.GetDiscardedBytes())
 	}) {
-		if discardedBytes := history.GetDiscardedBytes(); discardedBytes > 0 {
-			descriptions = append(descriptions, fmt.Sprintf("%s (%s; complete since %s)",
-				describeProject(history.Project), humanize.IBytes(uint64(discardedBytes)),
+		if itemCount := history.GetDiscardedItemCount(); itemCount > 0 {
+			descriptions = append(descriptions, fmt.Sprintf("%s (%d items, %s; complete since %s)",
+				describeProject(history.Project), itemCount, humanize.IBytes(uint64(history.GetDiscardedBytes())),
 				history.GetCompleteSince().UTC().Format(time.RFC3339)))
 		}
 	}

@@ -43,3 +43,15 @@ func TestPlanTrimDiscardsOnlyTheDeficit(t *testing.T) {
 		require.Equal(t, test.expectedBytes, excessBytes, name)
 	}
 }
+
+func TestPlanItemTrimDiscardsOncePerDelayWhileMetadataIsFull(t *testing.T) {
+	var trimmer historyTrimmer
+	for _, step := range []struct {
+		elapsedSeconds int
+		isMetadataFull bool
+		expectedCount  int64
+	}{{100, false, 0}, {129, true, 0}, {130, true, 250}, {159, true, 0}, {160, true, 250}, {200, false, 0}} {
+		elapsed := time.Duration(step.elapsedSeconds) * time.Second
+		require.Equal(t, step.expectedCount, trimmer.planItemTrim(step.isMetadataFull, elapsed, 1000), "%+v", step)
+	}
+}

@@ -44,6 +44,7 @@ type metrics struct {
 	cycleSeconds    prometheus.Gauge
 
 	discardedHistoryBytes prometheus.Counter
+	discardedHistoryItems prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer, service *Service) *metrics {
@@ -55,6 +56,9 @@ func newMetrics(registerer prometheus.Registerer, service *Service) *metrics {
 		cycleSeconds:    factory.NewGauge(prometheus.GaugeOpts{Name: metricPrefix + "gc_cycle_seconds", Help: "Duration of the last GC cycle, without the sweep."}),
 		discardedHistoryBytes: factory.NewCounter(prometheus.CounterOpts{
 			Name: metricPrefix + "history_discarded_bytes_total", Help: "History discarded early because space was low.",
+		}),
+		discardedHistoryItems: factory.NewCounter(prometheus.CounterOpts{
+			Name: metricPrefix + "history_discarded_items_total", Help: "Items of history discarded early for lack of space.",
 		}),
 	}
 	if registerer != nil {

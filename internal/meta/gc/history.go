@@ -57,12 +57,36 @@ func ListHistories(ctx context.Context, shards HistoryShards) ([]*History, error
 	return histories, nil
 }
 
-// GetBytes returns an estimate of the bytes that only this history refers to.
-func (h *History) GetBytes() (byteCount int64) {
-	for _, part := range h.parts {
-		byteCount += part.Bytes
+// HistoryUnit selects a measure of the size of a history.
+type HistoryUnit int
+
+const (
+	// HistoryBytes estimates the bytes of blocks that only the history refers to.
+	HistoryBytes HistoryUnit = iota
+	// HistoryItems counts former inodes, versions, entries and attributes, which occupy metadata disks.
+	HistoryItems
+)
+
+func (part *historyPart) getSize(unit HistoryUnit) int64 {
+	if unit == HistoryItems {
+		return part.ItemCount
 	}
-	return byteCount
+	return part.Bytes
+}
+
+func (h *History) makeTrim(unit HistoryUnit, maxSize int64) *namespacepb.HistoryTrim {
+	if unit == HistoryItems {
+		return &namespacepb.HistoryTrim{Project: h.Project, MaxItemCount: &maxSize}
+	}
+	return &namespacepb.HistoryTrim{Project: h.Project, MaxBytes: maxSize}
+}
+
+// GetSize returns the size of the history in unit.
+func (h *History) GetSize(unit HistoryUnit) (size int64) {
+	for _, part := range h.parts {
+		size += part.getSize(unit)
+	}
+	return size
 }
 
 // GetDiscardedBytes returns the discarded bytes that would still be within the retention.
@@ -71,6 +95,14 @@ func (h *History) GetDiscardedBytes() (byteCount int64) {
 		byteCount += part.DiscardedBytes
 	}
 	return byteCount
+}
+
+// GetDiscardedItemCount returns the number of discarded items that would still be within the retention.
+func (h *History) GetDiscardedItemCount() (itemCount int64) {
+	for _, part := range h.parts {
+		itemCount += part.DiscardedItemCount
+	}
+	return itemCount
 }
 
 // GetCompleteSince returns the instant since which nothing is missing.
@@ -82,40 +114,45 @@ func (h *History) GetCompleteSince() time.Time {
 	return time.Unix(0, sinceNs)
 }
 
-// Trim discards the oldest history, across shards, until at most maxBytes remain. It
-// returns the bytes that it discarded, also with an error.
-func (h *History) Trim(ctx context.Context, shards HistoryShards, maxBytes int64) (int64, error) {
-	initialBytes := h.GetBytes()
-	for h.GetBytes() > maxBytes {
-		candidates := slices.DeleteFunc(slices.Clone(h.parts), func(part *historyPart) bool { return part.Bytes == 0 })
-		oldest := slices.MinFunc(candidates, func(a, b *historyPart) int {
+// Trim discards the oldest history, across shards, until its size in unit is at most maxSize.
+func (h *History) Trim(ctx context.Context, shards HistoryShards, unit HistoryUnit, maxSize int64) error {
+	isEmpty := func(part *historyPart) bool { return part.getSize(unit) <= 0 }
+	for h.GetSize(unit) > maxSize {
+		oldest := slices.MinFunc(slices.DeleteFunc(slices.Clone(h.parts), isEmpty), func(a, b *historyPart) int {
 			return cmp.Compare(a.OldestEpoch, b.OldestEpoch)
 		})
-		trim := &namespacepb.HistoryTrim{Project: h.Project, MaxBytes: max(oldest.Bytes-(h.GetBytes()-maxBytes), 0)}
+		trim := h.makeTrim(unit, max(oldest.getSize(unit)-(h.GetSize(unit)-maxSize), 0))
 		remaining, err := shards.TrimHistory(ctx, oldest.shard, trim)
 		if err != nil {
-			return initialBytes - h.GetBytes(), fmt.Errorf("trim the history of project %d: %w", h.Project, err)
+			return fmt.Errorf("trim the history of project %d: %w", h.Project, err)
 		}
 		oldest.ProjectHistory = remaining
 	}
-	return initialBytes - h.GetBytes(), nil
+	return nil
 }
 
-// ComputeHistoryLimit returns the highest limit per project that frees excessBytes,
-// but leaves about minBytes in all. Projects below the limit lose nothing.
-func ComputeHistoryLimit(histories []*History, excessBytes, minBytes int64) int64 {
-	var sizes []int64
-	var totalBytes int64
+// SumHistorySizes returns the total size of histories in unit.
+func SumHistorySizes(histories []*History, unit HistoryUnit) (totalSize int64) {
 	for _, history := range histories {
-		sizes, totalBytes = append(sizes, history.GetBytes()), totalBytes+history.GetBytes()
+		totalSize += history.GetSize(unit)
+	}
+	return totalSize
+}
+
+// ComputeHistoryLimit returns the highest limit per project that frees excessSize, but leaves
+// about minSize in all. All three are in unit. Projects below the limit lose nothing.
+func ComputeHistoryLimit(histories []*History, unit HistoryUnit, excessSize, minSize int64) int64 {
+	var sizes []int64
+	for _, history := range histories {
+		sizes = append(sizes, history.GetSize(unit))
 	}
 	slices.Sort(sizes)
-	budgetBytes := max(totalBytes-excessBytes, minBytes)
+	budget := max(SumHistorySizes(histories, unit)-excessSize, minSize)
 	for index, size := range sizes {
-		if share := budgetBytes / int64(len(sizes)-index); size > share {
+		if share := budget / int64(len(sizes)-index); size > share {
 			return share
 		}
-		budgetBytes -= size
+		budget -= size
 	}
 	return math.MaxInt64
 }

@@ -20,7 +20,8 @@ func TestHistoryLimitCutsHeaviestProjectsFirst(t *testing.T) {
 	for _, test := range []struct{ excessBytes, minBytes, expected int64 }{
 		{0, 0, math.MaxInt64}, {100, 0, 900}, {800, 0, 300}, {5000, 0, 0}, {5000, 110, 50}, {5000, 2000, math.MaxInt64},
 	} {
-		require.Equal(t, test.expected, ComputeHistoryLimit(histories, test.excessBytes, test.minBytes), "%+v", test)
+		limit := ComputeHistoryLimit(histories, HistoryBytes, test.excessBytes, test.minBytes)
+		require.Equal(t, test.expected, limit, "%+v", test)
 	}
 }
 
@@ -49,8 +50,7 @@ func TestTrimDiscardsOldestHistoryAcrossShards(t *testing.T) {
 	shards := &batchShards{epochs: [2][]uint64{{2, 7, 8, 9}, {1, 3, 4, 6}}}
 	histories, err := ListHistories(t.Context(), shards)
 	require.NoError(t, err)
-	discardedBytes, err := histories[0].Trim(t.Context(), shards, 4)
-	require.NoError(t, err)
-	require.EqualValues(t, 4, discardedBytes)
+	require.NoError(t, histories[0].Trim(t.Context(), shards, HistoryBytes, 4))
+	require.EqualValues(t, 4, histories[0].GetSize(HistoryBytes))
 	require.Equal(t, [2][]uint64{{7, 8, 9}, {6}}, shards.epochs)
 }

@@ -29,7 +29,7 @@ func (r Reader) readProjectHistory(project uint64) (*namespacepb.ProjectHistory,
 
 func (e *execution) writeProjectHistory(history *namespacepb.ProjectHistory) error {
 	historyKey := e.makeKey(tableProjectHistory).addNumber(history.Project)
-	if history.OldestIndex == 0 && history.DiscardedBytes == 0 {
+	if history.OldestIndex == 0 && history.DiscardedItemCount == 0 {
 		return e.batch.Delete(historyKey, nil)
 	}
 	return writeRecord(e.batch, historyKey, history)
@@ -129,6 +129,7 @@ func (e *execution) appendBatch(project uint64, batch *shardpb.HistoryBatch) err
 	for _, item := range batch.Items {
 		history.Bytes += item.HistoryBytes
 	}
+	history.ItemCount += int64(len(batch.Items))
 	if err := writeRecord(e.batch, e.makeBatchKey(project, e.index), batch); err != nil {
 		return err
 	}
@@ -143,15 +144,15 @@ func (e *execution) expireHistory(retentionNs int64) error {
 	isExpired := func(clockNs int64) bool { return e.shard.RetentionClockNs-clockNs >= retentionNs }
 	visitedCount, keys := 0, e.makeKey(tableProjectHistory).getPrefixRange()
 	return scanRecords(e.batch, keys, func(_ key, history *namespacepb.ProjectHistory) error {
-		isChanged := history.DiscardedBytes > 0 && isExpired(history.DiscardedClockNs)
+		isChanged := history.DiscardedItemCount > 0 && isExpired(history.DiscardedClockNs)
 		if isChanged {
-			history.DiscardedBytes, history.DiscardedClockNs = 0, 0
+			history.DiscardedBytes, history.DiscardedItemCount, history.DiscardedClockNs = 0, 0, 0
 		}
 		for history.OldestIndex != 0 && isExpired(history.OldestClockNs) {
 			if e.result.Reclaim.More = visitedCount >= maxReclaimItems; e.result.Reclaim.More {
 				break
 			}
-			itemCount, err := e.reclaimOldestBatch(history, math.MinInt64)
+			itemCount, err := e.reclaimOldestBatch(history, func() bool { return true })
 			if err != nil {
 				return err
 			}
@@ -170,21 +171,31 @@ func (e *execution) expireHistory(retentionNs int64) error {
 
 func (e *execution) trimHistory(trim *namespacepb.HistoryTrim) error {
 	history, err := e.readProjectHistory(trim.Project)
-	if e.result.Reclaim.History = history; err != nil || history.OldestIndex == 0 || history.Bytes <= trim.MaxBytes {
+	exceedsLimit := func() bool {
+		if trim.MaxItemCount != nil {
+			return history.ItemCount > *trim.MaxItemCount
+		}
+		return history.Bytes > trim.MaxBytes
+	}
+	if e.result.Reclaim.History = history; err != nil || history.OldestIndex == 0 || !exceedsLimit() {
 		return err
 	}
 	previousBytes := history.Bytes
 	history.DiscardedClockNs = history.OldestClockNs
-	if _, err := e.reclaimOldestBatch(history, trim.MaxBytes); err != nil {
+	itemCount, err := e.reclaimOldestBatch(history, exceedsLimit)
+	if err != nil {
 		return err
 	}
+	history.DiscardedItemCount += int64(itemCount)
 	history.DiscardedBytes += previousBytes - history.Bytes
 	return e.writeProjectHistory(history)
 }
 
-// reclaimOldestBatch reclaims items of one batch while history has more than
-// maxBytes. It updates history, which the caller writes.
-func (e *execution) reclaimOldestBatch(history *namespacepb.ProjectHistory, maxBytes int64) (itemCount int, err error) {
+// reclaimOldestBatch reclaims items of one batch while shouldContinue returns
+// true. It updates history, which the caller writes.
+func (e *execution) reclaimOldestBatch(
+	history *namespacepb.ProjectHistory, shouldContinue func() bool,
+) (itemCount int, err error) {
 	batchKey := e.makeBatchKey(history.Project, history.OldestIndex)
 	batch, err := readRecord[shardpb.HistoryBatch](e.batch, batchKey)
 	if err != nil {
@@ -193,12 +204,13 @@ func (e *execution) reclaimOldestBatch(history *namespacepb.ProjectHistory, maxB
 	if batch == nil {
 		return 0, fmt.Errorf("history batch %d of project %d does not exist", history.OldestIndex, history.Project)
 	}
-	for ; itemCount < len(batch.Items) && history.Bytes > maxBytes; itemCount++ {
+	for ; itemCount < len(batch.Items) && shouldContinue(); itemCount++ {
 		item := batch.Items[itemCount]
 		if err := e.reclaimOrPostpone(item); err != nil {
 			return 0, err
 		}
 		history.Bytes -= item.HistoryBytes
+		history.ItemCount--
 		history.CompleteSinceNs = max(history.CompleteSinceNs, item.EndNs)
 	}
 	if batch.Items = batch.Items[itemCount:]; len(batch.Items) > 0 {

@@ -110,6 +110,28 @@ func TestTrimDiscardsOldestItemsOfOneProject(t *testing.T) {
 	require.ErrorIs(t, err, syscall.ESTALE)
 }
 
+func TestTrimByItemCountDiscardsHistoryWithoutBytes(t *testing.T) {
+	f := newFile(t)
+	f.Mutate(namespacetest.NewRename(root, "file", root, "second"))
+	f.Mutate(namespacetest.NewRename(root, "second", root, "third"))
+	f.runCycle(2, time.Hour)
+	require.EqualValues(t, 2, f.listHistories()[0].ItemCount)
+
+	request := &namespacepb.ReclaimRequest{Trim: &namespacepb.HistoryTrim{MaxItemCount: new(int64(1))}}
+	for range 2 {
+		history := f.shard.Apply(&shardpb.Command{Action: &shardpb.Command_Reclaim{Reclaim: request}}).Reclaim.History
+		require.EqualValues(t, 1, history.ItemCount)
+		require.EqualValues(t, 1, history.DiscardedItemCount)
+	}
+	response, err := f.shard.NewReader().ListNameSpans(&namespacepb.ListNameSpansRequest{Directory: root})
+	require.NoError(t, err)
+	var names []string
+	for _, span := range response.Spans {
+		names = append(names, string(span.Name))
+	}
+	require.Equal(t, []string{"third", "second"}, names)
+}
+
 func TestCheckHistoryFindsMissingRecord(t *testing.T) {
 	f := newFile(t)
 	f.Mutate(namespacetest.NewRename(root, "file", root, "renamed"))

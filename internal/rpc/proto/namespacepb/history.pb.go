@@ -520,8 +520,12 @@ type ProjectHistory struct {
 	// newest of them. Both are cleared when those bytes would have expired.
 	DiscardedBytes   int64 `protobuf:"varint,7,opt,name=discarded_bytes,json=discardedBytes,proto3" json:"discarded_bytes,omitempty"`
 	DiscardedClockNs int64 `protobuf:"varint,8,opt,name=discarded_clock_ns,json=discardedClockNs,proto3" json:"discarded_clock_ns,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The number of retained items, each of which occupies metadata disks.
+	ItemCount int64 `protobuf:"varint,9,opt,name=item_count,json=itemCount,proto3" json:"item_count,omitempty"`
+	// The number of items that were discarded. It is cleared with discarded_bytes.
+	DiscardedItemCount int64 `protobuf:"varint,10,opt,name=discarded_item_count,json=discardedItemCount,proto3" json:"discarded_item_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ProjectHistory) Reset() {
@@ -606,6 +610,20 @@ func (x *ProjectHistory) GetDiscardedBytes() int64 {
 func (x *ProjectHistory) GetDiscardedClockNs() int64 {
 	if x != nil {
 		return x.DiscardedClockNs
+	}
+	return 0
+}
+
+func (x *ProjectHistory) GetItemCount() int64 {
+	if x != nil {
+		return x.ItemCount
+	}
+	return 0
+}
+
+func (x *ProjectHistory) GetDiscardedItemCount() int64 {
+	if x != nil {
+		return x.DiscardedItemCount
 	}
 	return 0
 }
@@ -754,9 +772,11 @@ func (x *LeaderUptime) GetElapsedNs() int64 {
 // HistoryTrim discards items of a project's oldest batch, oldest first, until the
 // project's history has at most max_bytes.
 type HistoryTrim struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Project       uint64                 `protobuf:"varint,1,opt,name=project,proto3" json:"project,omitempty"`
-	MaxBytes      int64                  `protobuf:"varint,2,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Project  uint64                 `protobuf:"varint,1,opt,name=project,proto3" json:"project,omitempty"`
+	MaxBytes int64                  `protobuf:"varint,2,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// If set, this limit replaces max_bytes.
+	MaxItemCount  *int64 `protobuf:"varint,3,opt,name=max_item_count,json=maxItemCount,proto3,oneof" json:"max_item_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -801,6 +821,13 @@ func (x *HistoryTrim) GetProject() uint64 {
 func (x *HistoryTrim) GetMaxBytes() int64 {
 	if x != nil {
 		return x.MaxBytes
+	}
+	return 0
+}
+
+func (x *HistoryTrim) GetMaxItemCount() int64 {
+	if x != nil && x.MaxItemCount != nil {
+		return *x.MaxItemCount
 	}
 	return 0
 }
@@ -998,7 +1025,7 @@ const file_namespacepb_history_proto_rawDesc = "" +
 	"\x11is_before_upgrade\x18\x03 \x01(\bR\x0fisBeforeUpgrade\"q\n" +
 	"\x14GetPastInodeResponse\x122\n" +
 	"\x05state\x18\x01 \x01(\v2\x1c.vulcan.namespace.InodeStateR\x05state\x12%\n" +
-	"\x0eis_overwritten\x18\x02 \x01(\bR\risOverwritten\"\xb1\x02\n" +
+	"\x0eis_overwritten\x18\x02 \x01(\bR\risOverwritten\"\x82\x03\n" +
 	"\x0eProjectHistory\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\x04R\aproject\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12*\n" +
@@ -1007,7 +1034,11 @@ const file_namespacepb_history_proto_rawDesc = "" +
 	"\foldest_epoch\x18\x05 \x01(\x04R\voldestEpoch\x12&\n" +
 	"\x0foldest_clock_ns\x18\x06 \x01(\x03R\roldestClockNs\x12'\n" +
 	"\x0fdiscarded_bytes\x18\a \x01(\x03R\x0ediscardedBytes\x12,\n" +
-	"\x12discarded_clock_ns\x18\b \x01(\x03R\x10discardedClockNs\"3\n" +
+	"\x12discarded_clock_ns\x18\b \x01(\x03R\x10discardedClockNs\x12\x1d\n" +
+	"\n" +
+	"item_count\x18\t \x01(\x03R\titemCount\x120\n" +
+	"\x14discarded_item_count\x18\n" +
+	" \x01(\x03R\x12discardedItemCount\"3\n" +
 	"\x1bListProjectHistoriesRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\"^\n" +
 	"\x1cListProjectHistoriesResponse\x12>\n" +
@@ -1015,10 +1046,12 @@ const file_namespacepb_history_proto_rawDesc = "" +
 	"\fLeaderUptime\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
-	"elapsed_ns\x18\x02 \x01(\x03R\telapsedNs\"D\n" +
+	"elapsed_ns\x18\x02 \x01(\x03R\telapsedNs\"\x82\x01\n" +
 	"\vHistoryTrim\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\x04R\aproject\x12\x1b\n" +
-	"\tmax_bytes\x18\x02 \x01(\x03R\bmaxBytes\"C\n" +
+	"\tmax_bytes\x18\x02 \x01(\x03R\bmaxBytes\x12)\n" +
+	"\x0emax_item_count\x18\x03 \x01(\x03H\x00R\fmaxItemCount\x88\x01\x01B\x11\n" +
+	"\x0f_max_item_count\"C\n" +
 	"\x13CheckHistoryRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"H\n" +
@@ -1090,6 +1123,7 @@ func file_namespacepb_history_proto_init() {
 		return
 	}
 	file_namespacepb_types_proto_init()
+	file_namespacepb_history_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

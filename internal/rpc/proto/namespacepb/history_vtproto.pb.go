@@ -174,6 +174,8 @@ func (m *ProjectHistory) CloneVT() *ProjectHistory {
 	r.OldestClockNs = m.OldestClockNs
 	r.DiscardedBytes = m.DiscardedBytes
 	r.DiscardedClockNs = m.DiscardedClockNs
+	r.ItemCount = m.ItemCount
+	r.DiscardedItemCount = m.DiscardedItemCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -250,6 +252,10 @@ func (m *HistoryTrim) CloneVT() *HistoryTrim {
 	r := new(HistoryTrim)
 	r.Project = m.Project
 	r.MaxBytes = m.MaxBytes
+	if rhs := m.MaxItemCount; rhs != nil {
+		tmpVal := *rhs
+		r.MaxItemCount = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -538,6 +544,12 @@ func (this *ProjectHistory) EqualVT(that *ProjectHistory) bool {
 	if this.DiscardedClockNs != that.DiscardedClockNs {
 		return false
 	}
+	if this.ItemCount != that.ItemCount {
+		return false
+	}
+	if this.DiscardedItemCount != that.DiscardedItemCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -632,6 +644,9 @@ func (this *HistoryTrim) EqualVT(that *HistoryTrim) bool {
 		return false
 	}
 	if this.MaxBytes != that.MaxBytes {
+		return false
+	}
+	if p, q := this.MaxItemCount, that.MaxItemCount; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1124,6 +1139,16 @@ func (m *ProjectHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DiscardedItemCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiscardedItemCount))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.ItemCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ItemCount))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.DiscardedClockNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiscardedClockNs))
 		i--
@@ -1323,6 +1348,11 @@ func (m *HistoryTrim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxItemCount != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MaxItemCount))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.MaxBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxBytes))
@@ -1649,6 +1679,12 @@ func (m *ProjectHistory) SizeVT() (n int) {
 	if m.DiscardedClockNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiscardedClockNs))
 	}
+	if m.ItemCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ItemCount))
+	}
+	if m.DiscardedItemCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiscardedItemCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1709,6 +1745,9 @@ func (m *HistoryTrim) SizeVT() (n int) {
 	}
 	if m.MaxBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxBytes))
+	}
+	if m.MaxItemCount != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.MaxItemCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2784,6 +2823,44 @@ func (m *ProjectHistory) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ItemCount", wireType)
+			}
+			m.ItemCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ItemCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiscardedItemCount", wireType)
+			}
+			m.DiscardedItemCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiscardedItemCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3117,6 +3194,26 @@ func (m *HistoryTrim) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxItemCount", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MaxItemCount = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
