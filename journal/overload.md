@@ -15,21 +15,20 @@ A connection could have 4,096 running calls, and a node had no limit of its own.
 
 ## Measurements
 
-`vulcan bench metadata --parts mixed --files 10000 --duration 6s --sessions 64`, against three nodes with `GOMAXPROCS=1`. Each pair ran side by side on the
-shared 32-core machine, at a load average of 110 to 200, so only the figures of one pair compare. Thousand operations/s, with the limit / without:
+`vulcan bench metadata --parts mixed --files 10000 --duration 3s --sessions 64` on an otherwise idle 32-core machine, with the cluster's three
+metadata nodes on 6 cores, before leases answered reads of files. Thousand operations/s in three alternating runs. The two series ran on different
+machines, so compare only within one. No call failed.
 
-| Callers | Pair 1 | Pair 2 | Pair 3 |
-| --: | --- | --- | --- |
-| 4,096, which about saturates the nodes | 37 / 39 | 38 / 38 | 11 / 13 |
-| 8,192 | 32 / 35 | 27 / 28 | 9 / 15 |
-| 16,384 | 34 / 34 | 14 / 17 | 18 / 16 |
-| 32,768 | 21 / 16 | 6 / 11 | 15 / 15 |
-| 65,536 | 14 / 19 | Stopped after 40 s / 4 | 8 / 9 |
+| Callers | Series 1: no limit | Limit 1,024 | Series 2: limit 1,024 | **Limit 4,096** |
+| --- | --- | --- | --- | --- |
+| 4,096, which saturate the nodes | 85, 98, 99 | 91, 83, 85 | 101, 111, 104 | 122, 120, 119 |
+| Twice as many | 94, 97, 100 | 78, 87, 79 | 90, 103, 97 | 128, 129, 114 |
+| 4 times | 76, 94, 93 | 81, 66, 70 | 82, 88, 82 | 115, 121, 101 |
+| 16 times | 19, 24, 51 | 75, 64, 67 | 65, 88, 87 | 79, 95, 84 |
 
-No call failed in a run that finished. **These runs show no gain in rate, and are too noisy to show that it stays level.** Before leases answered most reads, two pairs gave
-16 / 9 and 13 / 8 at 65,536 callers, but 7 to 32% less with the limit at 4,096 and 8,192. The load generator needs 5 cores at 65,536 callers, and competes for them.
+The wrong guess was that 1,024 running calls cost no throughput. The retry budget was not measured apart from the limit.
 
-What the limit does bound: with 65,536 callers the nodes had 1,400 to 2,500 goroutines, the busiest had a full queue, and a lease extension took 80 to 120 ms
-on average in its handler, while the clients' p99 was 14 s. The limit of 1,024 is not tuned.
+On the shared machine, at a load average of 110 to 200 and with one core per node, the limit of 1,024 showed no consistent gain, and one of its runs with
+65,536 callers was stopped after 40 s. A profile of another showed at most 2,500 goroutines per node, and a load generator that needed 5 cores.
 
 An idle mount was connected to all of 8 storage nodes 8 s after their common start. The first version waited 30 s for its second round, and missed three of them.

@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// maxRunningCalls is enough to fill a node's Raft batches, and few enough that its other
-	// goroutines wait only milliseconds for a core.
-	maxRunningCalls = 1024
+	// maxRunningCalls bounds the goroutines behind which Raft waits for a core. A quarter of it
+	// lowered a saturated node's rate by 13 to 28% (journal/overload.md).
+	maxRunningCalls = 4096
 	// Beyond maxQueuedCalls, a connection that has a queued call gets Overloaded.
 	maxQueuedCalls = 32768
 	// reservedCallsPerConnection is the part of maxCallsInFlight that limited calls cannot use.
