@@ -5,7 +5,7 @@ TOOLS := $(shell go env GOPATH)/bin/vulcan-tools
 GOLANGCI_LINT := $(TOOLS)/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
 SHELL_SCRIPTS := .ci/run packaging/build-packages packaging/mount.vulcan $(wildcard scripts/*)
 
-.PHONY: build install test test-dependencies test-unit test-cluster lint deb rpm proto
+.PHONY: build install test test-dependencies test-unit test-simulation test-cluster lint deb rpm proto
 
 # Without cgo the binary is static, so it runs whatever C library a system has.
 build:
@@ -16,13 +16,17 @@ install:
 
 # Needs root, which the tests use to mount, switch users and create network namespaces.
 test: test-dependencies
-	$(MAKE) test-unit test-cluster
+	$(MAKE) test-unit test-simulation test-cluster
 
 test-dependencies:
 	scripts/install-test-dependencies
 
 test-unit:
-	go test -race -count 1 -timeout 30m $$(go list ./... | grep -v '^$(MODULE)/test/')
+	go test -race -count 1 -timeout 30m $$(go list ./... | grep -vE '^$(MODULE)/(test/|internal/testing/simulation)')
+
+# A simulation runs one task at a time, so its tasks cannot race, and the race detector only makes it slower.
+test-simulation:
+	go test -count 1 -timeout 30m ./internal/testing/simulation/...
 
 test-cluster:
 	scripts/run-cluster-tests
