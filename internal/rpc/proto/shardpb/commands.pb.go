@@ -683,9 +683,12 @@ type Decide struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Transaction *Transaction           `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	// The transaction commits if this has the index of the participant's intents.
-	Prepared      *PrepareResponse `protobuf:"bytes,2,opt,name=prepared,proto3" json:"prepared,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Prepared *PrepareResponse `protobuf:"bytes,2,opt,name=prepared,proto3" json:"prepared,omitempty"`
+	// Format 2: the same for each further participant, in the order of Staging.next.
+	// prepared is set only if all participants have their intents.
+	FurtherPrepared []*PrepareResponse `protobuf:"bytes,3,rep,name=further_prepared,json=furtherPrepared,proto3" json:"further_prepared,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Decide) Reset() {
@@ -728,6 +731,13 @@ func (x *Decide) GetTransaction() *Transaction {
 func (x *Decide) GetPrepared() *PrepareResponse {
 	if x != nil {
 		return x.Prepared
+	}
+	return nil
+}
+
+func (x *Decide) GetFurtherPrepared() []*PrepareResponse {
+	if x != nil {
+		return x.FurtherPrepared
 	}
 	return nil
 }
@@ -1479,10 +1489,11 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\x0f_directory_slot\"D\n" +
 	"\x0eSplitDirectory\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x14\n" +
-	"\x05slots\x18\x02 \x03(\rR\x05slots\"\x80\x01\n" +
+	"\x05slots\x18\x02 \x03(\rR\x05slots\"\xca\x01\n" +
 	"\x06Decide\x12;\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x19.vulcan.shard.TransactionR\vtransaction\x129\n" +
-	"\bprepared\x18\x02 \x01(\v2\x1d.vulcan.shard.PrepareResponseR\bprepared\"\x84\x02\n" +
+	"\bprepared\x18\x02 \x01(\v2\x1d.vulcan.shard.PrepareResponseR\bprepared\x12H\n" +
+	"\x10further_prepared\x18\x03 \x03(\v2\x1d.vulcan.shard.PrepareResponseR\x0ffurtherPrepared\"\x84\x02\n" +
 	"\tSetLeases\x12*\n" +
 	"\x11shared_key_hashes\x18\x01 \x03(\x06R\x0fsharedKeyHashes\x12*\n" +
 	"\x11lease_duration_ns\x18\x02 \x01(\x03R\x0fleaseDurationNs\x12\x12\n" +
@@ -1618,26 +1629,27 @@ var file_shardpb_commands_proto_depIdxs = []int32{
 	5,  // 19: vulcan.shard.Mutation.split:type_name -> vulcan.shard.SplitDirectory
 	19, // 20: vulcan.shard.Decide.transaction:type_name -> vulcan.shard.Transaction
 	10, // 21: vulcan.shard.Decide.prepared:type_name -> vulcan.shard.PrepareResponse
-	18, // 22: vulcan.shard.SetLeases.remaining_ns:type_name -> vulcan.shard.SetLeases.RemainingNsEntry
-	19, // 23: vulcan.shard.ForgetDecisions.transactions:type_name -> vulcan.shard.Transaction
-	19, // 24: vulcan.shard.PrepareRequest.transaction:type_name -> vulcan.shard.Transaction
-	29, // 25: vulcan.shard.PrepareRequest.steps:type_name -> vulcan.shard.Step
-	30, // 26: vulcan.shard.PrepareRequest.caller:type_name -> vulcan.namespace.Caller
-	0,  // 27: vulcan.shard.PrepareRequest.mode:type_name -> vulcan.shard.PrepareRequest.Mode
-	10, // 28: vulcan.shard.PrepareRequest.predicted:type_name -> vulcan.shard.PrepareResponse
-	31, // 29: vulcan.shard.PrepareRequest.lease:type_name -> vulcan.namespace.LeaseRequest
-	26, // 30: vulcan.shard.PrepareResponse.steps:type_name -> vulcan.shard.PreparedStep
-	32, // 31: vulcan.shard.PrepareResponse.actual_entry:type_name -> vulcan.namespace.Entry
-	33, // 32: vulcan.shard.ResolveRequest.decisions:type_name -> vulcan.shard.Decision
-	19, // 33: vulcan.shard.GetDecisionRequest.transaction:type_name -> vulcan.shard.Transaction
-	33, // 34: vulcan.shard.GetDecisionResponse.decision:type_name -> vulcan.shard.Decision
-	19, // 35: vulcan.shard.ReadAncestorsRequest.transaction:type_name -> vulcan.shard.Transaction
-	16, // 36: vulcan.shard.ReadAncestorsResponse.ancestors:type_name -> vulcan.shard.Ancestor
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	10, // 22: vulcan.shard.Decide.further_prepared:type_name -> vulcan.shard.PrepareResponse
+	18, // 23: vulcan.shard.SetLeases.remaining_ns:type_name -> vulcan.shard.SetLeases.RemainingNsEntry
+	19, // 24: vulcan.shard.ForgetDecisions.transactions:type_name -> vulcan.shard.Transaction
+	19, // 25: vulcan.shard.PrepareRequest.transaction:type_name -> vulcan.shard.Transaction
+	29, // 26: vulcan.shard.PrepareRequest.steps:type_name -> vulcan.shard.Step
+	30, // 27: vulcan.shard.PrepareRequest.caller:type_name -> vulcan.namespace.Caller
+	0,  // 28: vulcan.shard.PrepareRequest.mode:type_name -> vulcan.shard.PrepareRequest.Mode
+	10, // 29: vulcan.shard.PrepareRequest.predicted:type_name -> vulcan.shard.PrepareResponse
+	31, // 30: vulcan.shard.PrepareRequest.lease:type_name -> vulcan.namespace.LeaseRequest
+	26, // 31: vulcan.shard.PrepareResponse.steps:type_name -> vulcan.shard.PreparedStep
+	32, // 32: vulcan.shard.PrepareResponse.actual_entry:type_name -> vulcan.namespace.Entry
+	33, // 33: vulcan.shard.ResolveRequest.decisions:type_name -> vulcan.shard.Decision
+	19, // 34: vulcan.shard.GetDecisionRequest.transaction:type_name -> vulcan.shard.Transaction
+	33, // 35: vulcan.shard.GetDecisionResponse.decision:type_name -> vulcan.shard.Decision
+	19, // 36: vulcan.shard.ReadAncestorsRequest.transaction:type_name -> vulcan.shard.Transaction
+	16, // 37: vulcan.shard.ReadAncestorsResponse.ancestors:type_name -> vulcan.shard.Ancestor
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_shardpb_commands_proto_init() }

@@ -295,6 +295,13 @@ func (m *Decide) CloneVT() *Decide {
 	r := new(Decide)
 	r.Transaction = m.Transaction.CloneVT()
 	r.Prepared = m.Prepared.CloneVT()
+	if rhs := m.FurtherPrepared; rhs != nil {
+		tmpContainer := make([]*PrepareResponse, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.FurtherPrepared = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1118,6 +1125,23 @@ func (this *Decide) EqualVT(that *Decide) bool {
 	}
 	if !this.Prepared.EqualVT(that.Prepared) {
 		return false
+	}
+	if len(this.FurtherPrepared) != len(that.FurtherPrepared) {
+		return false
+	}
+	for i, vx := range this.FurtherPrepared {
+		vy := that.FurtherPrepared[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &PrepareResponse{}
+			}
+			if q == nil {
+				q = &PrepareResponse{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2158,6 +2182,18 @@ func (m *Decide) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.FurtherPrepared) > 0 {
+		for iNdEx := len(m.FurtherPrepared) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.FurtherPrepared[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
 	if m.Prepared != nil {
 		size, err := m.Prepared.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3144,6 +3180,12 @@ func (m *Decide) SizeVT() (n int) {
 	if m.Prepared != nil {
 		l = m.Prepared.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.FurtherPrepared) > 0 {
+		for _, e := range m.FurtherPrepared {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4915,6 +4957,40 @@ func (m *Decide) UnmarshalVT(dAtA []byte) error {
 				m.Prepared = &PrepareResponse{}
 			}
 			if err := m.Prepared.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FurtherPrepared", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FurtherPrepared = append(m.FurtherPrepared, &PrepareResponse{})
+			if err := m.FurtherPrepared[len(m.FurtherPrepared)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

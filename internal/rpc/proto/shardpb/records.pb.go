@@ -2201,12 +2201,14 @@ func (x *IntentRecord) GetTimeNs() int64 {
 	return 0
 }
 
-// Staging names the one participant of a transaction whose parts are logged in parallel.
+// Staging names the participants of a transaction whose parts are logged in parallel.
 type Staging struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Participant uint32                 `protobuf:"varint,1,opt,name=participant,proto3" json:"participant,omitempty"`
 	// The participant places its intents only in this generation.
-	Generation    uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Format 2: the next participant, if any.
+	Next          *Staging `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2253,6 +2255,13 @@ func (x *Staging) GetGeneration() uint64 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *Staging) GetNext() *Staging {
+	if x != nil {
+		return x.Next
+	}
+	return nil
 }
 
 // IntentID names an IntentRecord. A duplicate Prepare that arrives after the
@@ -2584,12 +2593,13 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\x05steps\x18\x04 \x03(\v2\x1a.vulcan.shard.PreparedStepR\x05steps\x12/\n" +
 	"\astaging\x18\x05 \x01(\v2\x15.vulcan.shard.StagingR\astaging\x128\n" +
 	"\bmutation\x18\x06 \x01(\v2\x1c.vulcan.namespace.MutationIDR\bmutation\x12\x17\n" +
-	"\atime_ns\x18\x0f \x01(\x10R\x06timeNs\"K\n" +
+	"\atime_ns\x18\x0f \x01(\x10R\x06timeNs\"v\n" +
 	"\aStaging\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"6\n" +
+	"generation\x12)\n" +
+	"\x04next\x18\x03 \x01(\v2\x15.vulcan.shard.StagingR\x04next\"6\n" +
 	"\bIntentID\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x96\x01\n" +
@@ -2686,13 +2696,14 @@ var file_shardpb_records_proto_depIdxs = []int32{
 	22, // 33: vulcan.shard.IntentRecord.steps:type_name -> vulcan.shard.PreparedStep
 	24, // 34: vulcan.shard.IntentRecord.staging:type_name -> vulcan.shard.Staging
 	35, // 35: vulcan.shard.IntentRecord.mutation:type_name -> vulcan.namespace.MutationID
-	16, // 36: vulcan.shard.Decision.transaction:type_name -> vulcan.shard.Transaction
-	25, // 37: vulcan.shard.Decision.committed:type_name -> vulcan.shard.IntentID
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	24, // 36: vulcan.shard.Staging.next:type_name -> vulcan.shard.Staging
+	16, // 37: vulcan.shard.Decision.transaction:type_name -> vulcan.shard.Transaction
+	25, // 38: vulcan.shard.Decision.committed:type_name -> vulcan.shard.IntentID
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_shardpb_records_proto_init() }
