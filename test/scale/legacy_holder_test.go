@@ -41,7 +41,8 @@ func (h *legacyHolder) renewLeases(ctx context.Context, client *fsclient.Client)
 	request := &leasepb.RenewRequest{Group: uint32(group), IsShared: true}
 	for duration := time.Duration(0); ctx.Err() == nil; {
 		sentAt := time.Now()
-		response, err := leaderclient.CallLongPoll(ctx, client.Control.Router(), group, leasepb.Renew, request, duration/2)
+		response, err := leaderclient.CallLongPoll(ctx, client.Control.Router(), group,
+			leasepb.Renew, request, duration/2)
 		if err == nil {
 			duration = time.Duration(response.DurationNanoseconds)
 			h.applyRenewal(request, response, sentAt.Add(duration))

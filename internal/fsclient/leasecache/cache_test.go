@@ -13,8 +13,6 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
-// The simulator's scenario "leases" covers the races between grants, recalls and mutations.
-
 const (
 	testGroup ids.GroupID = 1
 	testFile  ids.Inode   = 42
@@ -111,4 +109,52 @@ func TestSizeIsBounded(t *testing.T) {
 		f.applyGrants(&namespacepb.LeaseGrant{Key: leasepb.MakeStateKey(inode).Encode(), State: state})
 	}
 	require.LessOrEqual(t, len(f.shards[testGroup].inodes), maxValueCount)
+}
+
+// makeStateUpdate returns an update of the given term that grants the state of testFile.
+func makeStateUpdate(term uint64) *namespacepb.LeaseUpdate {
+	grant := &namespacepb.LeaseGrant{Key: leasepb.MakeStateKey(testFile).Encode(), State: new(namespacepb.InodeState)}
+	return &namespacepb.LeaseUpdate{
+		Cursor: &namespacepb.RecallCursor{Term: term}, DurationNs: int64(time.Second),
+		Grants: []*namespacepb.LeaseGrant{grant},
+	}
+}
+
+func TestN5GrantThatOverlapsOwnMutationIsIgnored(t *testing.T) {
+	f := newFixture()
+	before := f.BeginCall(testGroup)
+	commit := &namespacepb.MutateRequest_Commit{Commit: &namespacepb.Commit{Inode: uint64(testFile)}}
+	mutation := f.BeginMutation(&namespacepb.MutateRequest{Operation: commit})
+	during := f.BeginCall(testGroup)
+	f.FinishCall(f.BeginCall(testGroup), makeStateUpdate(1))
+	require.Nil(t, f.GetState(testFile).Value)
+	f.EndMutation(mutation, nil)
+	for _, ticket := range []Ticket{before, during} {
+		f.FinishCall(ticket, makeStateUpdate(1))
+		require.Nil(t, f.GetState(testFile).Value)
+	}
+	f.FinishCall(f.BeginCall(testGroup), makeStateUpdate(1))
+	require.NotNil(t, f.GetState(testFile).Value)
+}
+
+func TestN5GrantThatArrivesAfterItsRecallIsIgnored(t *testing.T) {
+	f := newFixture()
+	ticket := f.BeginCall(testGroup)
+	f.ApplyRecalls(testGroup, &namespacepb.LeaseUpdate{
+		Cursor:  &namespacepb.RecallCursor{Term: 1, Sequence: 1},
+		Recalls: []*namespacepb.LeaseKey{leasepb.MakeStateKey(testFile).Encode()},
+	})
+	f.FinishCall(ticket, makeStateUpdate(1))
+	require.Nil(t, f.GetState(testFile).Value)
+}
+
+func TestN5LeasesOfPreviousLeaderAreDropped(t *testing.T) {
+	f := newFixture()
+	delayed := f.BeginCall(testGroup)
+	update := makeStateUpdate(2)
+	update.Grants = nil
+	f.FinishCall(f.BeginCall(testGroup), update)
+	require.False(t, f.isLeased("name"))
+	f.FinishCall(delayed, makeStateUpdate(1))
+	require.Nil(t, f.GetState(testFile).Value)
 }

@@ -230,10 +230,11 @@ func getNewTarget(
 	request *namespacepb.MutateRequest, response *namespacepb.MutateResponse, key leasepb.Key,
 ) *namespacepb.Entry {
 	rename := request.GetRename()
+	source := leasepb.MakeEntryKey(ids.Inode(rename.GetSourceDirectory()), string(rename.GetSourceName()))
 	switch {
 	case request.GetRemove() != nil:
 		return nil
-	case response.Existed || key != leasepb.MakeEntryKey(ids.Inode(rename.GetSourceDirectory()), string(rename.GetSourceName())):
+	case response.Existed || key != source:
 		return response.Entry
 	case rename.Exchange:
 		return response.Replaced

@@ -117,10 +117,13 @@ func (c *Cache) ListDirectory(caller *namespacepb.Caller, directory ids.Inode) *
 			return nil
 		}
 		if leased.entry != nil {
-			listing.Entries = append(listing.Entries, &namespacepb.DirectoryEntry{Name: []byte(name), Entry: leased.entry})
+			listing.Entries = append(listing.Entries,
+				&namespacepb.DirectoryEntry{Name: []byte(name), Entry: leased.entry})
 		}
 	}
-	slices.SortFunc(listing.Entries, func(a, b *namespacepb.DirectoryEntry) int { return bytes.Compare(a.Name, b.Name) })
+	slices.SortFunc(listing.Entries, func(a, b *namespacepb.DirectoryEntry) int {
+		return bytes.Compare(a.Name, b.Name)
+	})
 	return listing
 }
 

@@ -81,14 +81,17 @@ func (r *recentKeys) mayHaveEventAfter(key leasepb.Key, number uint64) bool {
 }
 
 func newShardLeases(group ids.GroupID) *shardLeases {
-	return &shardLeases{group: group, inodes: make(map[ids.Inode]*inodeLeases), suspendedCounts: make(map[leasepb.Key]int)}
+	return &shardLeases{
+		group: group, inodes: make(map[ids.Inode]*inodeLeases), suspendedCounts: make(map[leasepb.Key]int),
+	}
 }
 
 // adoptRegistration drops all leases if cursor belongs to a later registration. It returns
 // false if cursor belongs to an earlier one.
 func (s *shardLeases) adoptRegistration(cursor *namespacepb.RecallCursor) bool {
 	order := cmp.Or(
-		cmp.Compare(cursor.GetTerm(), s.cursor.GetTerm()), cmp.Compare(cursor.GetRegistration(), s.cursor.GetRegistration()))
+		cmp.Compare(cursor.GetTerm(), s.cursor.GetTerm()),
+		cmp.Compare(cursor.GetRegistration(), s.cursor.GetRegistration()))
 	if order > 0 {
 		s.keepStaleInodes()
 		s.cursor = &namespacepb.RecallCursor{Term: cursor.Term, Registration: cursor.Registration}
@@ -140,7 +143,8 @@ func (s *shardLeases) overlapsMutation(ticket Ticket, key leasepb.Key) bool {
 // applyGrant stores a value that was granted after the recall with the given sequence.
 func (s *shardLeases) applyGrant(ticket Ticket, sequence uint64, grant *namespacepb.LeaseGrant) {
 	key := leasepb.DecodeKey(grant.Key)
-	for _, covering := range [...]leasepb.Key{key, leasepb.MakeDirectoryKey(key.Inode), leasepb.MakeStableKey(key.Inode)} {
+	coveringKeys := [...]leasepb.Key{key, leasepb.MakeDirectoryKey(key.Inode), leasepb.MakeStableKey(key.Inode)}
+	for _, covering := range coveringKeys {
 		if s.recalled.mayHaveEventAfter(covering, sequence) || s.overlapsMutation(ticket, covering) {
 			return
 		}
@@ -159,7 +163,8 @@ func (s *shardLeases) applyGrant(ticket Ticket, sequence uint64, grant *namespac
 	case leases.names == nil:
 		return
 	case key.Kind == leasepb.KindEntry:
-		leases.setName(key.Name, leasedName{entry: grant.Entry, isKnown: true, hasEntryLease: true, isLong: grant.IsLong})
+		leases.setName(key.Name,
+			leasedName{entry: grant.Entry, isKnown: true, hasEntryLease: true, isLong: grant.IsLong})
 	case key.Kind == leasepb.KindContents:
 		s.storeContents(ticket, key.Inode, leases, grant)
 	}

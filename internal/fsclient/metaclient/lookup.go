@@ -53,7 +53,8 @@ const maxPrefetchRefusals = 2
 func (c *Client) PrefetchName(ctx context.Context, caller *namespacepb.Caller, directory ids.Inode, name string) {
 	_ = c.partitions.RouteLookup(ctx, uint64(directory), []byte(name), func(owner uint64) error {
 		key := leasepb.MakeEntryKey(ids.Inode(owner), name)
-		if c.leases.CountRefusals(key) > maxPrefetchRefusals && c.leases.Lookup(caller, key.Inode, name).Remaining == 0 {
+		if c.leases.CountRefusals(key) > maxPrefetchRefusals &&
+			c.leases.Lookup(caller, key.Inode, name).Remaining == 0 {
 			return nil
 		}
 		_, err := c.resolveEntry(ctx, key, func() (*namespacepb.Entry, State, error) {

@@ -14,7 +14,9 @@ import (
 // Package scope removes the grants that the client's certificate does not allow.
 
 // Lookup is namespace.Reader.Lookup with leases.
-func (l *Leader) Lookup(reader namespace.Reader, request *namespacepb.LookupRequest) (*namespacepb.LookupResponse, error) {
+func (l *Leader) Lookup(
+	reader namespace.Reader, request *namespacepb.LookupRequest,
+) (*namespacepb.LookupResponse, error) {
 	response, err := reader.Lookup(request)
 	if request.Lease != nil && errors.Is(err, syscall.ENOENT) {
 		response, err = new(namespacepb.LookupResponse), nil

@@ -124,7 +124,8 @@ func (l *Leader) revokeLeases(ctx context.Context, r *revocation, command *shard
 		return err
 	}
 	r.revokeKeys(append(namedKeys, partitionKeys...))
-	if remove := command.GetMutation().GetRequest().GetRemove(); remove != nil && len(r.awaited) > 0 && !remove.IsDirectory {
+	remove := command.GetMutation().GetRequest().GetRemove()
+	if remove != nil && len(r.awaited) > 0 && !remove.IsDirectory {
 		// A client that removes a file which another has used is usually cleaning up after it.
 		r.recallEarly(listCleanupKeys(reader, ids.Inode(remove.Directory)))
 	}

@@ -60,7 +60,8 @@ func (f *fixture) advanceClock(duration time.Duration) {
 func (f *fixture) startTerm() {
 	shard := f.cluster.GetShard(ids.RootInode)
 	f.Leader = NewLeader(Options{
-		Term: uint64(f.now), Duration: DefaultDuration, Machine: shard.Machine, Database: f.cluster.Database, Runtime: f,
+		Term: uint64(f.now), Duration: DefaultDuration, Machine: shard.Machine, Database: f.cluster.Database,
+		Runtime:      f,
 		NotifyHolder: func(HolderID) {}, Suspension: &f.suspension,
 		Propose: func(_ context.Context, command *shardpb.Command) (*namespace.Result, error) {
 			if hook := f.beforeApply; hook != nil {
@@ -89,7 +90,8 @@ func (f *fixture) measureMutation(operation any) time.Duration {
 // leaseName returns the grants of a lookup in the root directory.
 func (f *fixture) leaseName(holder uint64, name string) map[leasepb.Key]*namespacepb.LeaseGrant {
 	request := &namespacepb.LeaseRequest{Holder: holder, IncludesAbsentName: true, MaxContentsEntries: 4}
-	response, err := f.Lookup(f.newReader(), &namespacepb.LookupRequest{Directory: root, Name: []byte(name), Lease: request})
+	response, err := f.Lookup(f.newReader(),
+		&namespacepb.LookupRequest{Directory: root, Name: []byte(name), Lease: request})
 	require.NoError(f, err)
 	grants := make(map[leasepb.Key]*namespacepb.LeaseGrant)
 	for _, grant := range response.Lease.GetGrants() {
@@ -225,10 +227,29 @@ func TestN5NameWithAnIntentIsNotLeasable(t *testing.T) {
 
 func TestN5KeysOfAProposalInDoubtAreNotGranted(t *testing.T) {
 	f := newFixture(t, version.NewestFormat)
-	f.options.Propose = func(context.Context, *shardpb.Command) (*namespace.Result, error) { return nil, context.Canceled }
+	f.options.Propose = func(context.Context, *shardpb.Command) (*namespace.Result, error) {
+		return nil, context.Canceled
+	}
 	mutation := &shardpb.Mutation{Request: f.client.NewRequest(newCreate("file"))}
 	_, err := f.Propose(t.Context(), &shardpb.Command{Action: &shardpb.Command_Mutation{Mutation: mutation}})
 	require.Error(t, err)
 	require.NotContains(t, f.leaseName(1, "file"), leasepb.MakeEntryKey(ids.RootInode, "file"))
 	require.Contains(t, f.leaseName(1, "other"), leasepb.MakeEntryKey(ids.RootInode, "other"))
+}
+
+func TestN5DelayedMutationWaitsForItsOwnClientsNewerLease(t *testing.T) {
+	for grantMutationCount, expected := range []time.Duration{0, DefaultDuration} {
+		f := newFixture(t, version.NewestFormat)
+		file := ids.Inode(f.client.CreateFile(root, "file"))
+		read := &namespacepb.LeaseRequest{Holder: 1, MutationCount: uint64(grantMutationCount)}
+		require.Len(t, f.grantValues(read, func(o *offer) { o.addState(file) }).Grants, 1)
+		ctx := WithRequester(t.Context(), &namespacepb.LeaseRequest{
+			Holder: 1, SuspendedKeys: []*namespacepb.LeaseKey{leasepb.MakeStateKey(file).Encode()},
+		})
+		mutation := &shardpb.Mutation{Request: f.client.NewRequest(&namespacepb.Commit{Inode: uint64(file)})}
+		start := f.now
+		_, err := f.Propose(ctx, &shardpb.Command{Action: &shardpb.Command_Mutation{Mutation: mutation}})
+		require.NoError(t, err)
+		require.Equal(t, expected, f.now-start)
+	}
 }

@@ -96,7 +96,8 @@ func (l *Leader) updateLongLeases(ctx context.Context) error {
 	shouldGrant := l.CountActiveHolders() >= minHolderCount && now >= l.inherited.expiry
 	stableCtimeNs := l.runtime.Now() - int64(period)
 	switch {
-	case shouldGrant && (!logged.GetIsGranting() || stableCtimeNs > logged.StableCtimeNs+int64(period/stableCtimeSteps)):
+	case shouldGrant && (!logged.GetIsGranting() ||
+		stableCtimeNs > logged.StableCtimeNs+int64(period/stableCtimeSteps)):
 		return l.logLongLeases(ctx, &shardpb.LongLeases{
 			StableCtimeNs: max(stableCtimeNs, logged.GetStableCtimeNs()),
 			DurationNs:    max(int64(LongDurationFactor*l.duration), logged.GetDurationNs()),
@@ -104,7 +105,8 @@ func (l *Leader) updateLongLeases(ctx context.Context) error {
 		})
 	case !shouldGrant && logged.GetIsGranting():
 		l.setStableCtime(0)
-		return l.logLongLeases(ctx, &shardpb.LongLeases{StableCtimeNs: logged.StableCtimeNs, DurationNs: logged.DurationNs})
+		return l.logLongLeases(ctx,
+			&shardpb.LongLeases{StableCtimeNs: logged.StableCtimeNs, DurationNs: logged.DurationNs})
 	case !shouldGrant && logged.GetDurationNs() > 0 && now >= l.findInheritedLongLeases().expiry:
 		return l.logLongLeases(ctx, &shardpb.LongLeases{StableCtimeNs: logged.StableCtimeNs})
 	}

@@ -13,7 +13,8 @@ import (
 // earlier leader back, so that thousands of clients do not read the same tree again. It
 // also turns the short leases on an inode that has become stable into long ones.
 func (l *Leader) Extend(request *leasepb.ExtendRequest) (*namespacepb.LeaseUpdate, error) {
-	if count := len(request.StaleInodes); count != len(request.AttributeHashes) || count > leasepb.MaxRevalidatedInodes {
+	count := len(request.StaleInodes)
+	if count != len(request.AttributeHashes) || count > leasepb.MaxRevalidatedInodes {
 		return nil, fserr.New(fserr.Invalid, "%d stale_inodes and %d attribute_hashes, expected equal counts up to %d",
 			count, len(request.AttributeHashes), leasepb.MaxRevalidatedInodes)
 	}

@@ -167,7 +167,8 @@ func (t *table) isReadCurrentLocked(ticket readTicket, key leasepb.Key, now time
 
 func (t *table) canGrantLocked(ticket readTicket, id HolderID, key leasepb.Key, now time.Duration) bool {
 	record := t.records[key]
-	return t.isReadCurrentLocked(ticket, key, now) && (record == nil || record.contention.allowsGrant(now, key.Kind, id))
+	return t.isReadCurrentLocked(ticket, key, now) &&
+		(record == nil || record.contention.allowsGrant(now, key.Kind, id))
 }
 
 // canGrant predicts the result of grantLocked, to spare the read of a large value.

@@ -244,6 +244,9 @@ func (r Reader) readEntry(directory ids.Inode, name []byte) (*namespacepb.Entry,
 	if err != nil {
 		return nil, err
 	}
+	if stored.GetIntent() != nil && r.staged.Snapshot != nil {
+		return r.readReplacedEntry(directory, name, stored.Intent)
+	}
 	if stored != nil {
 		return stored.Entry, checkIntent(stored.Intent)
 	}

@@ -93,7 +93,7 @@ func checkAbsence(path string) (isAbsent bool, err error) {
 func acquireLeases(directory string) error {
 	for _, read := range slices.Repeat(minorityReads, 2) {
 		if isOld, err := read.run(directory); err != nil || !isOld {
-			return errors.Join(fmt.Errorf("%s in %s failed or gave a wrong answer before the cut", read.name, directory), err)
+			return errors.Join(fmt.Errorf("%s in %s gave no correct answer before the cut", read.name, directory), err)
 		}
 	}
 	return nil

@@ -63,12 +63,13 @@ func (c *leaseClient) finishCall(ticket leasecache.Ticket, update *namespacepb.L
 
 func (c *leaseClient) extendLeases(group ids.GroupID) {
 	ticket, request := c.cache.BeginExtension(group)
-	update, _ := raftcluster.CallLeader(c.Cluster, group, serveOnShard(func(l *shardLeader) (*namespacepb.LeaseUpdate, error) {
-		if err := l.ReadIndex(l.ctx); err != nil {
-			return nil, err
-		}
-		return l.leases.Extend(request)
-	}))
+	update, _ := raftcluster.CallLeader(c.Cluster, group,
+		serveOnShard(func(l *shardLeader) (*namespacepb.LeaseUpdate, error) {
+			if err := l.ReadIndex(l.ctx); err != nil {
+				return nil, err
+			}
+			return l.leases.Extend(request)
+		}))
 	c.finishCall(ticket, update)
 }
 
@@ -92,7 +93,8 @@ func (c *leaseClient) pollRecalls(group ids.GroupID) {
 
 // readLeasing is readShard for a read that the leader's leases serve.
 func readLeasing[Request, Response any](
-	c *leaseClient, inode uint64, read func(*lease.Leader, namespace.Reader, *Request) (*Response, error), request *Request,
+	c *leaseClient, inode uint64,
+	read func(*lease.Leader, namespace.Reader, *Request) (*Response, error), request *Request,
 ) (*Response, error) {
 	group := c.GetSlotGroup(ids.Inode(inode).Slot())
 	return raftcluster.CallLeaderUntilDone(c.Cluster, group, serveOnShard(func(l *shardLeader) (*Response, error) {
@@ -121,7 +123,9 @@ func (c *leaseClient) Lookup(directory uint64, name string) (*namespacepb.Entry,
 	return leased.Entry, nil
 }
 
-func (c *leaseClient) ReadDirectory(request *namespacepb.ReadDirectoryRequest) (*namespacepb.ReadDirectoryResponse, error) {
+func (c *leaseClient) ReadDirectory(
+	request *namespacepb.ReadDirectoryRequest,
+) (*namespacepb.ReadDirectoryResponse, error) {
 	if listing := c.cache.ListDirectory(nil, ids.Inode(request.Directory)); listing != nil {
 		c.world.Counters["listing from a lease"]++
 		return listing, nil
@@ -156,7 +160,9 @@ func (t *leaseThread) NewRequest(operation any) *namespacepb.MutateRequest {
 	return request
 }
 
-func (t *leaseThread) Send(request *namespacepb.MutateRequest, directorySlot *uint32) (*namespacepb.MutateResponse, error) {
+func (t *leaseThread) Send(
+	request *namespacepb.MutateRequest, directorySlot *uint32,
+) (*namespacepb.MutateResponse, error) {
 	return t.sendWith(raftcluster.CallLeaderUntilDone, request, directorySlot)
 }
 
@@ -170,7 +176,8 @@ func (t *leaseThread) sendWith(
 	mutation := t.cache.BeginMutation(request)
 	response, err := call(t.Cluster, t.GetSlotGroup(request.GetRoutingInode().Slot()),
 		serveOnShard(func(l *shardLeader) (*namespacepb.MutateResponse, error) {
-			response, err := l.driver.Mutate(lease.WithRequester(l.ctx, mutation.Request), request.CloneVT(), directorySlot)
+			response, err := l.driver.Mutate(lease.WithRequester(l.ctx, mutation.Request),
+				request.CloneVT(), directorySlot)
 			if err != nil {
 				return nil, err
 			}
@@ -190,10 +197,11 @@ func (t *leaseThread) sendWith(
 // changeInode makes one attempt to change an inode, so that its outcome may stay unknown.
 func (t *leaseThread) changeInode(inode ids.Inode) {
 	w, number := t.world, uint64(inode)
+	mode := w.Random.Uint32N(0o777)
 	exclusive := &namespacepb.Lock{Type: namespacepb.LockType_LOCK_TYPE_EXCLUSIVE}
 	request := t.NewRequest(world.DrawElement[any](w,
 		&namespacepb.Commit{Inode: number, Size: w.Random.Uint64N(1 << 20)},
-		&namespacepb.SetAttributes{Inode: number, Changes: &namespacepb.AttributeChanges{Mode: new(w.Random.Uint32N(0o777))}},
+		&namespacepb.SetAttributes{Inode: number, Changes: &namespacepb.AttributeChanges{Mode: &mode}},
 		&namespacepb.SetAttributes{Inode: number, Changes: &namespacepb.AttributeChanges{MtimeNow: true}},
 		&namespacepb.SetXattr{Inode: number, Name: []byte("user.name")},
 		&namespacepb.SetLock{Inode: number, Lock: exclusive},

@@ -104,7 +104,8 @@ func (s *leaseScenario) run() {
 		client := s.newClient(uint64(index+1), w.NewProcess(fmt.Sprint("client", index)))
 		s.clients = append(s.clients, client)
 		for channel := range uint32(threadsPerClient) {
-			thread := &leaseThread{leaseClient: client, identities: namespaceClient{session: client.id}, channel: channel}
+			identities := namespaceClient{session: client.id}
+			thread := &leaseThread{leaseClient: client, identities: identities, channel: channel}
 			s.activeCount++
 			client.process.Go(func() { s.runThread(thread, index > 0) })
 		}

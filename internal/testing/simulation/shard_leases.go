@@ -66,7 +66,9 @@ func (l *shardLeader) newLeaseLeader() *lease.Leader {
 				l.metadata.world.Counters["wait for an unresponsive holder"]++
 			}
 		},
-		LongLeases: lease.LongLeaseOptions{StablePeriod: settings.stablePeriod, MinHolderCount: settings.minHolderCount},
+		LongLeases: lease.LongLeaseOptions{
+			StablePeriod: settings.stablePeriod, MinHolderCount: settings.minHolderCount,
+		},
 		Suspension: &l.suspension,
 	})
 }
