@@ -55,8 +55,8 @@ func (n *node) getAttributes() openfile.Attributes {
 func (n *node) readAttributes(ctx context.Context) (openfile.Attributes, error) {
 	state, err := n.inode.file.ReadState(ctx)
 	attributes := n.getAttributes()
-	if state.GetAttributes().IsSplit() {
-		// The newest state may be that of a lookup, which omits the partitions.
+	if err == nil {
+		// The newest state may be that of a lookup, which omits a directory's partitions and its later changes.
 		attributes.Attributes = state.Attributes
 	}
 	return attributes, err

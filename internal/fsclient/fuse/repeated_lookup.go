@@ -35,6 +35,11 @@ func (fs *fileSystem) readName(ctx *requestContext, caller *namespacepb.Caller, 
 		}
 	}
 	state, err := fs.client.Meta.Lookup(ctx, caller, at.parent.inode.number, at.name)
+	if err == nil && !state.IsDirectory() {
+		if file := fs.files.FindFile(state.GetInode()); file != nil {
+			file.ObserveRead(state, ctx.startTime)
+		}
+	}
 	return nameRead{state: state, startTime: ctx.startTime, isReusable: !state.IsEntryLeased}, err
 }
 

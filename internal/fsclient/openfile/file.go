@@ -41,6 +41,8 @@ type File struct {
 	// newest is the latest state that the client has seen. A shard last confirmed it at observeTime.
 	newest      metaclient.State
 	observeTime time.Time
+	// replaceTime is when newest last changed.
+	replaceTime time.Time
 	// newest has all changes from before lookupTime, which is valid only if it is after expiryTime.
 	lookupTime, expiryTime time.Time
 	// isPolling is set while startGrowthPollLocked has a poll in flight.
@@ -101,7 +103,24 @@ func (f *File) observeLocked(state metaclient.State) {
 		f.pendingSaveState = state.InodeState
 	}
 	if order := compareStates(state, f.newest); order > 0 || order < 0 && f.isTimeRepairLocked(state) {
-		f.newest = state
+		f.newest, f.replaceTime = state, f.observeTime
+	}
+}
+
+// ObserveRead is Observe for the result of a linearizable read that began at startTime.
+func (f *File) ObserveRead(state metaclient.State, startTime time.Time) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.observeReadLocked(state, startTime)
+}
+
+// observeReadLocked also corrects an earlier state of the same ctime, whose link count may be a prediction.
+func (f *File) observeReadLocked(state metaclient.State, startTime time.Time) {
+	f.observeLocked(state)
+	known, read := f.newest.Attributes, state.Attributes
+	if !state.IsPartial && f.replaceTime.Before(startTime) &&
+		read.CtimeNs == known.CtimeNs && read.LinkCount != known.LinkCount {
+		f.newest, f.replaceTime = state, f.observeTime
 	}
 }
 
@@ -114,9 +133,16 @@ func (f *File) isTimeRepairLocked(state metaclient.State) bool {
 
 // compareStates orders two states of one inode by age.
 func compareStates(a, b metaclient.State) int {
+	// A transaction advances the ctime when it prepares, but lowers the link count when it resolves.
+	// A split directory's count also depends on whether the state includes its partitions.
+	linkOrder := 0
+	if !a.IsDirectory() {
+		linkOrder = cmp.Compare(b.Attributes.GetLinkCount(), a.Attributes.GetLinkCount())
+	}
 	return cmp.Or(
 		cmp.Compare(a.Version.GetNumber(), b.Version.GetNumber()),
 		cmp.Compare(a.Attributes.GetCtimeNs(), b.Attributes.GetCtimeNs()),
+		linkOrder,
 		cmp.Compare(a.Epoch, b.Epoch),
 	)
 }
@@ -130,6 +156,7 @@ func (f *File) Refresh(ctx context.Context) error {
 // ReadState reads and observes the current state. A reclaimed inode keeps its last state
 // with a link count of 0, because a descriptor may still refer to it.
 func (f *File) ReadState(ctx context.Context) (metaclient.State, error) {
+	startTime := time.Now()
 	state, err := f.table.client.Meta.GetState(ctx, f.number)
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -139,7 +166,7 @@ func (f *File) ReadState(ctx context.Context) (metaclient.State, error) {
 		return f.newest, nil
 	}
 	if err == nil {
-		f.observeLocked(state)
+		f.observeReadLocked(state, startTime)
 	}
 	return state, err
 }
