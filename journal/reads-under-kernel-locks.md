@@ -12,12 +12,15 @@ Counts are from two mounts on one machine. Each change needs the caller's system
 | --- | --- | --- |
 | The LOOKUP of a directory with a recent rename leases the rename's names | With the next row, none of 1,066 LOOKUPs under the lock read in `wave` and `publish`, and 26 of 2,001 in `hotdir`. Not counted alone | One read of `/proc` per LOOKUP of such a directory |
 | The destination of a file's plain rename is reported absent, and the shards decide | `publish`: 7.5 to 4.1 reads per publication | A mount on that file is detached, where a local disk gives `EBUSY` |
-| So is the unleased name of an open with `O_CREAT` and `O_EXCL` or `O_TRUNC` | One round trip under the directory's lock instead of two | A name in use costs a mutation instead of a read, so that turns it off until the next new file |
-| The kernel's repeated LOOKUP of a replaced name uses the first one's result, in a read-only open | One read instead of two | None found |
+| So is the unleased name of an open with `O_CREAT` and `O_EXCL` or `O_TRUNC` | One round trip under the directory's lock instead of two | A name in use costs a mutation instead of a read, so a rewrite turns it off until the next new file |
+| The kernel's repeated LOOKUP of a replaced name uses the first one's result, in a read-only open | One read instead of two. A first bound of 50 ms was shorter than the queue at the lock on separate machines | None found |
 | `fstat` within 100 ms of the LOOKUP, or of a create, makes no call | One read per file that stdio or Python opens, where no lease answers | None: the bound was already 100 ms |
 | A chown or chmod to the current values is part of the next save | `single-caller`, 600 modules: 8,507 to 7,898 mutations | A read, unless the state is leased |
 | Any other chmod of a new file starts its upload | `tar` waits for three durable writes per file in sequence instead of four | One more block if the program writes on |
 | The timer that detects a killed caller starts when a request first blocks | Starting it for every request was 5% of the mount's CPU in the wave | None |
+
+**Failure.** The repeated LOOKUP first reused the shard's answer. But the first LOOKUP may go on to wait for the save of an unmapped
+file, and the kernel may forget the file between the two, so the open missed that save. It now reuses the state that was replied.
 
 ## Refused
 

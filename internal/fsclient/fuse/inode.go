@@ -19,7 +19,7 @@ type inode struct {
 	// file has the newest state that the mount has seen, whatever the type.
 	file *openfile.File
 	// lastRename is this mount's last rename into or out of a directory. lastCreate is
-	// its last CREATE there, unless that found the name in use.
+	// its last successful CREATE there, unless that opened an existing file.
 	lastRename, lastCreate eventTime
 
 	// mu guards the fields below, and the mutable fields of the inode's nodes. It is

@@ -16,6 +16,9 @@ import (
 // Two calls of stat look like one that repeats its LOOKUP. But the kernel cannot refuse a plain
 // read-only open of a regular file by itself, so until the OPEN arrives the thread is in the same call.
 
+// maxReuseAge bounds the wait for the directory's lock after which the name is read again.
+const maxReuseAge = 2 * time.Second
+
 // nameRead is the result of a read of a name that began at startTime.
 type nameRead struct {
 	state     metaclient.State
@@ -30,7 +33,7 @@ func (fs *fileSystem) readName(ctx *requestContext, caller *namespacepb.Caller, 
 	if previous := tracked.unleasedRead; previous != nil {
 		tracked.unleasedRead = nil
 		fs.threads.set(ctx.thread, tracked)
-		if !fs.options.KernelPermissions && time.Since(previous.startTime) < maxLookupAge && tracked.isOpening(at) {
+		if !fs.options.KernelPermissions && time.Since(previous.startTime) < maxReuseAge && tracked.isOpening(at) {
 			return *previous, nil
 		}
 	}
