@@ -39,7 +39,7 @@ The lists for 0.2.0 and 0.1.0 still apply. These are new, or have a new implemen
 | A late report of a rollback costs no majority | Old and empty disks, with restarts while cut off from one peer | None |
 | A rolling upgrade from 0.2.0 fails no call, except on a mount that restarts | Faults at one and two upgraded metadata nodes, and at three storage nodes | None |
 
-Not checked: LMDB, `RWF_NOAPPEND`, `CopyRange`, kernels before 6.6, a founder's return without other founders, two rollbacks during one
+Not checked: LMDB, `RWF_NOAPPEND`, `CopyRange`, kernels before 6.6, an initial member's return without other initial members, two rollbacks during one
 recovery, and the evenness of balanced weights. Not repeated: corruption, quotas, `ENOSPC`, history, clones and drains. A minority's
 refusal was checked only as the absence of stale answers. Old disks were file copies, which a node recognizes, and not disk images.
 
@@ -241,9 +241,9 @@ hot-block redirects, and all performance figures.
 | 4 | A counter in a shared mapping lost updates under `flock` | An unlock did not write back dirty pages | `UnlockSavesMappedWrites` |
 | 5 | The next holder of an `fcntl` lock read old bytes | The lock ended through another descriptor, and only that one was saved | `UnlockThroughAnotherDescriptorSaves` |
 | 6 | An `O_APPEND` and `O_TRUNC` open erased other appenders' lines, in the Go API too | The unsaved truncation made its first save a replacement | `AppendsAfterTruncatingOpensLoseNothing` |
-| 7 | After an outage, every `flock` of a file blocked for good | By the code, a waiter's timed-out call can take the lock unrecorded, so `close` does not release it | `TestCloseEndsLockOfWaitThatTimedOut` |
+| 7 | After an outage, every `flock` of a file blocked permanently | By the code, a waiter's timed-out call can take the lock unrecorded, so `close` does not release it | `TestCloseEndsLockOfWaitThatTimedOut` |
 | 8 | The same after a `close` during an outage | Nothing repeated a timed-out unlock, and an outage expires no session | `LockThatIsClosedDuringAnOutageEnds` |
-| 9 | With 5 metadata nodes, a shard was lost for good when two disks were emptied while `status` was healthy | A restarted, intact replica was silent for over 5 s, which the code allows only during its replay. It deleted itself at the leader's invitation, and had reported itself settled | `TestN6IntactReplicaOutlastsASlowReplay` |
+| 9 | With 5 metadata nodes, a shard was lost permanently when two disks were emptied while `status` was healthy | A restarted, intact replica was unresponsive for over 5 s, which the code allows only during its replay. It deleted itself at the leader's invitation, and had reported itself settled | `TestN6IntactReplicaOutlastsASlowReplay` |
 
 Minor: `bench --mounts` created a mistyped path and measured the local disk; an administrator could revoke its own
 certificate; a missing flag of `quota set` gave exit code 1. Left as they are: the quota of a removed directory stays in

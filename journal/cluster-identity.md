@@ -1,6 +1,6 @@
 # What a node knows without its data directory
 
-Founders that all started empty created a second cluster, and old mounts saved into it. A restore undid later revocations. A node whose
+Initial members that all started empty created a second cluster, and old mounts saved into it. A restore undid later revocations. A node whose
 disk was not mounted rebuilt itself on the root file system. In each case the knowledge that was needed had gone with the directory.
 
 ## Bootstrap once
@@ -11,7 +11,7 @@ disk was not mounted rebuilt itself on the root file system. In each case the kn
 | Ask the storage nodes | An empty node knows no address |
 | A file beside the credentials | Chosen. That directory is already writable for renewals |
 
-The documented restore starts from empty founders, so `vulcan backup restore` itself sends the permission.
+The documented restore starts from empty initial members, so `vulcan backup restore` itself sends the permission.
 
 ## Binding calls
 
@@ -31,5 +31,5 @@ Raft's configuration has the addresses, and only a majority can change it: after
 them would be one more step to forget. Envelopes now carry the node id, and the sender's address takes precedence for 3 s. The same rule
 keeps a copy of a running node out. After moving one node, and then the other two, the cluster was healthy within 7 s each time.
 
-A silent first nameserver used up the 3 s dial timeout. Excluding the lookup from that timeout left 5.0 s per connection. Asking the next server after 200 ms
+An unresponsive first nameserver used up the 3 s dial timeout. Excluding the lookup from that timeout left 5.0 s per connection. Asking the next server after 200 ms
 still took 5.0 s at first, because Go's `LookupHost` does not return on cancellation. Without waiting for it, `vulcan status` takes 0.23 s.

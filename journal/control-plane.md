@@ -47,7 +47,7 @@ paused or cut off, a client's session takes up to 6.5 s to reach the successor, 
 
 ## Starved timers
 
-A new leader restarts the timers of sessions (30 s) and of silent storage nodes (1 min), but returned its role to the preferred leader after
+A new leader restarts the timers of sessions (30 s) and of unresponsive storage nodes (1 min), but returned its role to the preferred leader after
 12 s. With that node paused for 3 s of every 6 s, a dead session with a timeout of 20 s was still live after 100 s. The control group now
 keeps its leader, and the session expired within 24 s (`TestG4SessionExpiresWhileOneNodeKeepsPausing`).
 

@@ -3,7 +3,7 @@
 **Problem.** The kernel looks up every component of every path. In a wave at scale 0.25 the mounts
 received 584 LOOKUPs per job. Without a cache each is a linearizable read, or two if the directory's
 inode is on another shard, and the root's shard serves all clients. The wave also renames and removes
-directories that other mounts have just resolved, so outwaiting a 1 s lease is not an option.
+directories that other mounts have just resolved, so waiting for a 1 s lease to expire is not an option.
 
 ## Design
 
@@ -65,5 +65,5 @@ wait at all, and a shared lease of the default 8 s outlasts a restart. Documenti
 does not cover a change of the setting. A leader now raises the logged duration before its first call, and lowers it
 once eight times the old one has passed. 0.1.0 logged none, so its leases are taken to have the new leader's duration.
 
-The same review suspected that a directory move across shards could never outwait a dead shared holder (8 s), because a
+The same review suspected that a directory move across shards could never wait for the expiry of a dead shared holder (8 s), because a
 call between shards ends after 4 s. That was wrong: the recall keeps its deadline, and the client's retry waits the rest.

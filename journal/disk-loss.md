@@ -39,7 +39,7 @@ All were groups that stayed without a leader, or replicas that stayed unverified
 | 1 of 5,000 | A copy was verified and served for 5 s. Then a node that was not its peer reported the rollback, and it deleted all replicas, one of them in a group that was down to two voters. | A replica that all of its peers verified is kept. |
 | 1 of 10,000 | A removed replica deleted itself before the slow disks of two others had the commit of its removal. Then the power failed, and the third lost its disk. | A removed replica is told 2 s after the change. That narrows the window; it does not close it. |
 | 1 of 2,000, after 0.2.0 | An old disk without replicas was invited by a leader that did not know its later history. The new replica became a voter, and its node restarted. Another peer then reported the rollback, and the intact replica was deleted while the third was being replaced. | Creation ids, below. |
-| 1 of 10,000, after 0.2.0 | Two founders had left the cluster and been emptied. The third lost its disk, and refused invitations until a founder of that cluster answered. The three then founded a second, empty cluster. | A founder accepts at once the invitation of a node that is not one. |
+| 1 of 10,000, after 0.2.0 | Two initial members had left the cluster and been emptied. The third lost its disk, and refused invitations until an initial member of that cluster answered. The three then created a second, empty cluster. | An initial member accepts at once the invitation of a node that is not one. |
 
 Two more failures among the first 822 were the simulator's: it destroyed a second disk before the first was verified.
 `Status.IsSettled` had claimed otherwise, so that was fixed too. For the same reason `vulcan status` now uses each
@@ -52,7 +52,7 @@ group never regained a majority. The rule now applies only to a peer with a high
 
 ## Late reports
 
-A peer can report a rollback after the node has created replicas and restarted. Deleting those leaves a group down for good if it is
+A peer can report a rollback after the node has created replicas and restarted. Deleting those leaves a group down permanently if it is
 replacing another voter. So each start that creates a replica adds a creation id to all later envelopes of the disk, and peers track the log's
 length under each id. A report spares the replicas whose ids are newer than every id that the peer has seen with a longer log. The node then
 keeps its disk id, and tells its peers how many of its ids are retired.
@@ -67,7 +67,7 @@ keeps its disk id, and tells its peers how many of its ids are retired.
 
 ## Remaining limits
 
-- If all founders run with empty directories before a leader invites one of them, they found a new cluster with another id.
+- If all initial members run with empty directories before a leader invites one of them, they create a new cluster with another id.
   They cannot tell that from a first start. The old cluster loses only their replicas, and takes them back once they are emptied again.
 - After 16 starts that created replicas, new ones share the last creation id, so a late report can replace them too.
 - Two rolled-back nodes that are each other's only witness discard each other's reports, and keep refusing each other. Their group

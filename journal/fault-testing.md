@@ -31,7 +31,7 @@ send FLUSH at exec, and block on the mount that its parent had just paused.
 | --- | --- | --- |
 | `rename` and `RENAME_EXCHANGE` returned 0 and did nothing, once in the first 4,163 operations on file names, with no fault involved | The kernel looks up source and target separately. If another mount renames the source to the target in between, both give one node id, and `vfs_rename` reports success without asking the daemon | The mount gives the second lookup another node id |
 | `ESTALE` reached applications in 83 of about 3,700 operations on directories that other mounts rename | One node id per directory made the kernel move its dentry, which only tries the rename lock | Directory node ids belong to a position |
-| After a failover, every rename stalled for 2.1 to 2.6 s and other calls for 1 s; calls in the same directories queued behind the rename | A new leader outwaited its predecessor's directory leases for file renames too | Only changes to directories wait |
+| After a failover, every rename stalled for 2.1 to 2.6 s and other calls for 1 s; calls in the same directories queued behind the rename | A new leader waited for the expiry of its predecessor's directory leases for file renames too | Only changes to directories wait |
 | `stat` of a directory's old path succeeded 10 to 30 ms after another mount's rename had returned, 3 to 5 times per 5-minute run, starting with the commit that let the kernel cache entries | For a subdirectory on another shard, a lease on its mode passed for a lease on its entry | The kernel caches an entry only under that entry's lease (f5c6795) |
 | A save on a mount that was paused past its session failed with `ESTALE` twice, and otherwise with `EIO`. No data was lost | A reclaimed base version and a swept block had different errnos | Both give `EIO` (9820e9a) |
 

@@ -33,7 +33,7 @@ not say that a mutation follows.
 | A fixed 500 ms timeout | Upper bound, and stale. LOOKUPs 325,532 to 72,216; mount CPU 62.8 to 52.2 s, system time of the benchmark 15.3 to 9.9 s (one run each, busy machine). |
 | An entry notification before a recall is acknowledged | Not built. It waits for the parent's lock, which a rename on this mount holds while it recalls the other mount's lease. go-fuse sends only the variant that unhashes the dentry, which breaks `getcwd` and detaches mounts even if the rename then fails. |
 | No recall; check the ancestors at each request and answer ESTALE | Not built as the main mechanism. `O_PATH` and `readlink` send no request, and a process whose working directory was moved looks the same as a stale walk. |
-| **A timeout is a sublease, and a recall outwaits it** | Built (`internal/fsclient/fuse/entrycache`). The ancestor check remains for timeouts that a pause stretches. |
+| **A timeout is a sublease, and a recall waits for its expiry** | Built (`internal/fsclient/fuse/entrycache`). The ancestor check remains for timeouts that a pause stretches. |
 
 The timeout is an eighth of the time for which the entry has been in constant use, from 10 to 250 ms,
 after 16 lookups. A job's short-lived directories get little or none, so their removal rarely waits.

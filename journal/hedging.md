@@ -21,8 +21,8 @@ discard work that was about to finish.
 
 The first version hedged without limit after 400 ms or eight times the median, on the theory that the median would
 follow congestion. It follows too slowly from a cold start. On 87 machines with saturated links, gets moved 1.9 to 2.0
-times the bytes read, and puts stored 1.8 times what was needed. Latency cannot tell congestion from silence, so a late
-attempt now probes its node outside the bulk connections, and hedges without limit only if the node is silent, or after
+times the bytes read, and puts stored 1.8 times what was needed. Latency cannot tell congestion from failure, so a late
+attempt now probes its node outside the bulk connections, and hedges without limit only if the node is unresponsive, or after
 4 s. With 60 concurrent blocks of 1 MiB on slow nodes, 240 necessary attempts stay under 300, and become 405 when
 probes always fail.
 

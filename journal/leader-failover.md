@@ -1,7 +1,7 @@
-# Finding the leader, and giving up on a silent node
+# Finding the leader, and giving up on an unresponsive node
 
 **Problem.** A paused or cut-off leader sends no error. A client must leave it within the 3 s stall budget,
-but a healthy leader is also silent for a second while it outwaits a lease, and for longer under overload.
+but a healthy leader is also unresponsive for a second while it waits for a lease to expire, and for longer under overload.
 
 | Option | Result |
 | --- | --- |

@@ -14,7 +14,7 @@ until 64 MiB waited for the log, and then refused every proposal.
 | Transfer the leadership if the others have a working majority | Chosen. Envelopes carry the stall, so leaders stay when all disks hang |
 
 A log append counts as stalled after 1 s, and an apply job, which also competes for processors, after 2 s. An idle node
-appends an empty record every 2 s. With the first founder frozen for 45 s, 12,447 calls had no failure, and the longest took 0.42 s.
+appends an empty record every 2 s. With the first initial member frozen for 45 s, 12,447 calls had no failure, and the longest took 0.42 s.
 
 ## A truncated log
 

@@ -16,7 +16,7 @@ the lease, the leases lapsed and every path walk became more calls to it. A test
 | Long leases on popular directories, granted by reads | Not built. 2,540 clients times 64 directories are 163,000 cold lookups on one leader, and as many lease records |
 | **Long leases on popular directories, all delivered by one renewal** | Built. A new client costs the leader one call, and a key costs no memory per client until it is recalled |
 
-A new leader must outwait its predecessor's leases. So that this stays 1 s for a job's own directories, the hashes of the shared keys
+A new leader must wait for the expiry of its predecessor's leases. So that this stays 1 s for a job's own directories, the hashes of the shared keys
 are logged before they are granted, and only those keys wait 8 s. With that wait removed, `TestN5SharedLeasesAreNeverStale` failed.
 
 Leases do nothing for the last component of a path, which must be a linearizable read. The wave makes 35 of those per job in one
@@ -53,7 +53,7 @@ It moved the collapse instead of removing it. At twice the capacity the nodes se
 
 ## Review
 
-An independent review found that a restart with a lower `meta.lease_duration` let a new leader outwait too little. That was also true
+A review by another model found that a restart with a lower `meta.lease_duration` let a new leader end its wait too early. That was also true
 of 0.1.0. The shard now logs the longest duration in use. It also found that a follower's read during a snapshot installation could
 report corruption; such a read now goes to the leader.
 
@@ -76,6 +76,6 @@ One failure of a leader or holder, or one transfer, still costs 8 s. These optio
 | Option | Obstacle |
 | --- | --- |
 | Recall all shared keys before a planned transfer | All clients would read the top directories from the leader until its successor grants them, which is the overload above |
-| Log the holders, and end the wait when all have reached the new leader | A log entry before each client's first grant, and one silent client of 2,540 still costs 8 s |
+| Log the holders, and end the wait when all have reached the new leader | A log entry before each client's first grant, and one unresponsive client of 2,540 still costs 8 s |
 | Shared leases under 3 s | Three times the renewals; leases of 4 s already collapsed in `peak`, before they were shared |
 | Let the mount's other renames proceed | The kernel holds one mutex per file system during a rename between directories |

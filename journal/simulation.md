@@ -46,7 +46,7 @@ Each was applied alone to a temporary clone. A run stops after five failures, so
 | Raft acknowledges before the write is durable | `raft` | 6 of 42 | Two increments return one value |
 | A segment is reused without a flush | `raft` | 6 of 12 | Recovery lacks entries |
 | A checkpoint omits unapplied entries | `raft` | 6 of 205 | Recovery lacks entries |
-| An emptied node reuses its founding replica id | `raft` | 7 of 47 | A group never converges |
+| An emptied node reuses its initial replica id | `raft` | 7 of 47 | A group never converges |
 | A copied directory is treated as intact | `raft` | 5 of 323 | Two increments return one value |
 | No vote floor | scripted | the one test | A shorter log is elected |
 

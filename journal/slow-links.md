@@ -16,7 +16,7 @@ delay: a leader steps down after 12 ticks without a response, so with a round tr
 | Option | Verdict |
 | --- | --- |
 | Priority for Raft's packets | It needs every queue on the path to honour the mark |
-| No step-down | A leader that can send but not receive would stay for good |
+| No step-down | A leader that can send but not receive would stay permanently |
 | A longer fixed timeout | Every failover pays |
 | **Timeouts that grow with the measured round trip** | Chosen |
 
@@ -26,7 +26,7 @@ delay: a leader steps down after 12 ticks without a response, so with a round tr
 | Scaled timeouts (two drafts of the estimator) | 0, 0, 0, 0, 0 |
 | Scaled timeouts, as committed | 0, 0, 0 |
 
-The cost: a leader that falls silent on a slow link is replaced up to 16 times later. A refused connection still starts the election early.
+The cost: a leader that stops responding on a slow link is replaced up to 16 times later. A refused connection still starts the election early.
 
 ## Wrong turns
 

@@ -45,5 +45,5 @@ the default, ran for 120 s at a load average of up to 380, and `status` named no
   With a timer for each, a second run warned after 17 s and marked the node down after 27 s.
 - "No copy on any node" first counted every mark that no holder confirmed. A lossy node then reported 68 lost blocks that were
   not lost. The count now needs an answer from every holder, and none may know a later GC cycle, in which it could have swept the block.
-- A process that crashes on its bad disk registers every few seconds, and so was neither silent nor probed.
+- A process that crashes on its bad disk registers every few seconds, and so neither reached its heartbeat timeout nor was probed.
 - On a failed disk Pebble retried its flush 1.9 million times in five minutes. A failed create now pauses.

@@ -16,7 +16,7 @@ and the deleted file could be restored.
 ## Saves without a third domain
 
 Waiting for the map to mark the rack down would stall saves for 15 s. The writer decides from its own failures and probes instead,
-and probes the rest of a domain as soon as one node is silent. Saves took 35 ms with a killed rack, and at most 0.8 s with one that
+and probes the rest of a domain as soon as one node is unresponsive. Saves took 35 ms with a killed rack, and at most 0.8 s with one that
 dropped large packets; before, they failed after 60 s. A full domain does not count as lost, since the spread would never return.
 
 ## Progress across maps
