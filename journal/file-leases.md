@@ -69,6 +69,10 @@ The difference in `publish` is within the noise. The rest ran on a heavily loade
 | 1,000 clients resolve 10,000 paths a second in a tree of 256 files over 12 shards | 3,300 calls/s in the first 12 s, then 1,900; 2,900 to 4,400 with a node paused |
 | Changing one of those files: all holders alive; its leader just paused | 40 to 87 ms; 7.9 s |
 
+On 3 + 6 + 8 separate machines with remote managers, together with the mount's and the transactions' changes, one run of the wave reached 2.05
+times 0.3.0. `publish` did not gain there: 90 to 98 a second against 103. Its names are contended and get no leases, its renames spanned three
+shards, and its lookups waited for their commits. A lookup of a replaced name now reads the leader's view of a staged rename; that change was not timed alone.
+
 The cost: after a leader change every mutation on the shard waits 1 s, where only changes of directories did. A busy client still calls each
 shard whose leases it uses, once per 0.8 s or 5.4 s, though never more often than it would have read there.
 
