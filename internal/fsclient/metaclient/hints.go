@@ -1,6 +1,8 @@
 package metaclient
 
 import (
+	"cmp"
+
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
@@ -34,11 +36,12 @@ func (c *Client) addRemoveHints(remove *namespacepb.Remove) {
 func (c *Client) addRenameHints(rename *namespacepb.Rename) {
 	sourceShard := c.getEntryShard(rename.SourceDirectory, rename.SourceName)
 	if sourceShard != c.getEntryShard(rename.DestinationDirectory, rename.DestinationName) {
-		leased := c.leases.Lookup(nil, ids.Inode(rename.SourceDirectory), string(rename.SourceName))
+		partition := c.partitions.LocateName(rename.SourceDirectory, rename.SourceName)
+		leased := c.leases.Lookup(nil, ids.Inode(partition), string(rename.SourceName))
 		if leased.Remaining > 0 {
 			rename.SourceHint = leased.Entry
 		}
-		rename.SourceDirectoryHint = c.getLeasedAttributes(rename.SourceDirectory)
+		rename.SourceDirectoryHint = cmp.Or(c.getLeasedAttributes(partition), c.getLeasedAttributes(rename.SourceDirectory))
 	}
 	if rename.SourceHint.IsDirectory() {
 		rename.MovedDirectoryHint = c.getLeasedAttributes(rename.SourceHint.Inode)

@@ -11,7 +11,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
-// A staged mutation logs its decider's part and its one participant's part in
+// A staged mutation logs its decider's part and each participant's part in
 // parallel (N3). The decider plans with a prediction of the participant's
 // steps, and places intents for its own steps instead of applying them. The
 // participant places its intents only if the prediction still holds. Once both
@@ -44,7 +44,7 @@ func (e *execution) decide(decide *shardpb.Decide) error {
 	if intent == nil {
 		return e.abort(decide.Transaction)
 	}
-	if err := e.settleStagedResult(intent, decide.Prepared); err != nil {
+	if err := e.settleStagedResult(intent, decide); err != nil {
 		return err
 	}
 	decision := &shardpb.Decision{Transaction: decide.Transaction}
@@ -60,13 +60,19 @@ func (e *execution) decide(decide *shardpb.Decide) error {
 		// The mutation took effect when both shards had their intents.
 		decision.TimeNs = max(intent.TimeNs, decide.Prepared.TimeNs)
 	}
+	staging := intent.Staging
+	for _, further := range decide.FurtherPrepared {
+		staging = staging.Next
+		decision.Committed = append(decision.Committed, &shardpb.IntentID{Group: staging.Participant, Index: further.Index})
+		decision.TimeNs = max(decision.TimeNs, further.TimeNs)
+	}
 	return e.commitTransaction(decision)
 }
 
 // settleStagedResult releases the stored result of a staged mutation to retries,
 // or withdraws it so that a retry executes the mutation (N1).
-func (e *execution) settleStagedResult(intent *shardpb.IntentRecord, prepared *shardpb.PrepareResponse) error {
-	channel := makeChannelID(intent.Mutation)
+func (e *execution) settleStagedResult(intent *shardpb.IntentRecord, decide *shardpb.Decide) error {
+	channel, prepared := makeChannelID(intent.Mutation), decide.Prepared
 	stored, err := readRecord[shardpb.ChannelRecord](e.database, e.makeChannelKey(channel))
 	if err != nil || !stored.GetIntent().EqualVT(intent.Transaction) {
 		// The session has ended, or has reused the channel.
@@ -75,6 +81,9 @@ func (e *execution) settleStagedResult(intent *shardpb.IntentRecord, prepared *s
 	if prepared.GetIndex() != 0 {
 		if stored.Intent = nil; e.isAtLeast(version.Format2) {
 			CompleteStagedResponse(stored.Response, prepared)
+			for _, further := range decide.FurtherPrepared {
+				CompleteStagedResponse(stored.Response, further)
+			}
 		} else {
 			stored.Response.SourceDirectory = prepared.GetFirstAttributes()
 		}

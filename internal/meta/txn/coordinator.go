@@ -31,6 +31,8 @@ type coordinator struct {
 	backoff             backoff
 	// isSequential is set once staging has been tried.
 	isSequential bool
+	// queuedName is set once the rename has entered the queue of its destination.
+	queuedName *destinationName
 
 	// The current attempt.
 	mutation *shardpb.Mutation
@@ -61,6 +63,11 @@ func (d *Driver) RenameFiles(ctx context.Context, request *namespacepb.MutateReq
 }
 
 func (c *coordinator) run(ctx context.Context) (*namespacepb.MutateResponse, error) {
+	defer func() {
+		if c.stagedCommit == nil {
+			c.leaveRenameQueue()
+		}
+	}()
 	for {
 		c.mutation = &shardpb.Mutation{
 			Request: c.request, DirectorySlot: c.directorySlot, ExcludesDirectories: c.excludesDirectories, Split: c.split,
@@ -111,6 +118,8 @@ func (c *coordinator) runAttempt(ctx context.Context) (*namespace.Result, error)
 			}
 		}
 		switch {
+		case c.needsRenameQueue(result):
+			err = c.waitInRenameQueue(ctx)
 		case result.Blocker != nil:
 			err = c.waitOrYield(ctx, c.mutation.Transaction, result.Blocker, &c.backoff)
 		case c.canStage(result):

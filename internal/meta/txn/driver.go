@@ -94,6 +94,7 @@ type Driver struct {
 		// stagedChanges is namespace.StagedView.Changes for the active attempts.
 		stagedChanges map[shardpb.TransactionID]namespace.StagedChange
 		participants  map[ids.GroupID]participantState
+		renameQueues  map[destinationName][]*coordinator
 	}
 
 	// seenBefore belongs to Recover: the intents and decisions of its last pass.
@@ -116,6 +117,7 @@ func NewDriver(options Options) *Driver {
 	driver.mu.attempts = make(map[shardpb.TransactionID]attemptState)
 	driver.mu.stagedChanges = make(map[shardpb.TransactionID]namespace.StagedChange)
 	driver.mu.participants = make(map[ids.GroupID]participantState)
+	driver.mu.renameQueues = make(map[destinationName][]*coordinator)
 	return driver
 }
 

@@ -150,3 +150,60 @@ func TestMovingLeafGainsNoSubdirectory(t *testing.T) {
 	require.NotNil(t, f.Shards[0].Apply(&shardpb.Command{Action: &shardpb.Command_Mutation{Mutation: mkdir}}).Blocker)
 	f.CheckStructure()
 }
+
+// newThreeShardFixture also has destination/file, whose inode is on shard 1.
+func newThreeShardFixture(t *testing.T) (f *fixture, replaced uint64) {
+	f = newFixture(t)
+	replaced = f.CreateFile(root, "file")
+	f.Mutate(namespacetest.NewRename(root, "file", f.destination, "file"))
+	f.Recover()
+	return f, replaced
+}
+
+func TestStagedRenameOverThreeShardsSurvivesItsCoordinator(t *testing.T) {
+	f, replaced := newThreeShardFixture(t)
+	request := f.NewRequest(f.newRename())
+	_, err := f.sendWithoutCommands(request, isDecide)
+	require.NoError(t, err)
+	for _, shard := range f.Shards {
+		shard.ChangeLeader()
+	}
+	require.Zero(t, f.GetAttributes(replaced).LinkCount)
+	response, err := f.Send(request, nil)
+	require.NoError(t, err)
+	require.True(t, f.GetAttributes(replaced).EqualVT(response.ReplacedAttributes))
+	f.requireFileIn(f.destination)
+	f.CheckStructure()
+}
+
+func TestRecoveryAbortsUnlessEveryParticipantHasIntents(t *testing.T) {
+	f, replaced := newThreeShardFixture(t)
+	removesLink := func(command *shardpb.Command) bool {
+		return isStagedPrepare(command) && command.GetPrepare().Steps[0].GetRemoveLink() != 0
+	}
+	held, err := f.sendWithoutCommands(f.NewRequest(f.newRename()), removesLink, isDecide)
+	require.Error(t, err)
+	entry, err := f.Lookup(f.destination, "file")
+	require.NoError(t, err)
+	require.Equal(t, replaced, entry.Inode)
+	require.True(t, f.Shards[1].Apply(held[0]).Prepare.MustYield)
+	f.CheckStructure()
+}
+
+func TestConcurrentRenamesOntoOneNameDoNotAbort(t *testing.T) {
+	f, _ := newThreeShardFixture(t)
+	for _, name := range []string{"a", "b", "c", "d", "e", "f"} {
+		f.CreateFile(f.source, name)
+		f.Go(func() { f.NewClient().Mutate(namespacetest.NewRename(f.source, name, f.destination, "file")) })
+	}
+	sequentialCount := 0
+	f.BeforePropose = func(_ *namespacetest.Shard, command *shardpb.Command) error {
+		if command.GetPrepare() != nil && !isStagedPrepare(command) {
+			sequentialCount++
+		}
+		return nil
+	}
+	f.Run()
+	require.Zero(t, sequentialCount)
+	f.CheckStructure()
+}

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -12,18 +13,18 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
-// A mutation that spans two shards is staged if possible: both shards log their
-// intents in parallel, and the call returns after the latency of one commit. The
+// A mutation that spans two shards, or a rename that spans more, is staged if possible: all shards
+// log their intents in parallel, and the call returns after the latency of one commit. The
 // decider's Decide entry follows.
 //
-//   - The coordinator answers only when both shards have applied their intents.
-//     It alone may abort a transaction that has both, and only if it has not answered.
-//   - Anyone else asks the participant's log. That entry either finds the intents,
+//   - The coordinator answers only when all shards have applied their intents.
+//     It alone may abort a transaction that has all, and only if it has not answered.
+//   - Anyone else asks each participant's log. That entry either finds the intents,
 //     or ends the generation in which they could be placed.
-//   - Neither part waits for another transaction. If one is refused, the mutation
+//   - No part waits for another transaction. If one is refused, the mutation
 //     starts over as a sequential transaction, which also chooses any error.
 
-// canStage reports whether result lacks only steps that one other shard may be able to stage.
+// canStage reports whether result lacks only steps that other shards may be able to stage.
 func (c *coordinator) canStage(result *namespace.Result) bool {
 	steps, rename := result.MissingSteps, c.request.GetRename()
 	if c.isSequential || c.mutation.Transaction != nil || result.ExpectsRefusal || len(steps) == 0 ||
@@ -35,10 +36,10 @@ func (c *coordinator) canStage(result *namespace.Result) bool {
 		source := steps[0].GetReplaceEntry()
 		return len(steps) == 1 && (c.request.GetRemove() != nil || source != nil && !source.OldEntry.IsDirectory())
 	}
-	participant, moved := c.options.Peers.GetSlotGroup(steps[0].GetSlot()), rename.GetMovedDirectoryHint()
-	return participant != c.options.Group && !slices.ContainsFunc(steps, func(step *shardpb.Step) bool {
-		move := step.GetMoveDirectory()
-		return c.options.Peers.GetSlotGroup(step.GetSlot()) != participant ||
+	firstGroup, moved := c.options.Peers.GetSlotGroup(steps[0].GetSlot()), rename.GetMovedDirectoryHint()
+	return !slices.ContainsFunc(steps, func(step *shardpb.Step) bool {
+		group, move := c.options.Peers.GetSlotGroup(step.GetSlot()), step.GetMoveDirectory()
+		return group == c.options.Group || group != firstGroup && rename == nil ||
 			move != nil && moved != nil && !namespace.IsLeafMove(move, moved)
 	})
 }
@@ -46,9 +47,17 @@ func (c *coordinator) canStage(result *namespace.Result) bool {
 // runStaged returns the result of a staged attempt, or errSequential.
 func (c *coordinator) runStaged(ctx context.Context, steps []*shardpb.Step, command *shardpb.Command) (*namespace.Result, error) {
 	c.isSequential = true
-	request, err := c.predictSteps(ctx, steps)
-	if err != nil {
-		return nil, err
+	var requests []*shardpb.PrepareRequest
+	for staging := &c.mutation.Staging; len(steps) > 0; staging = &(*staging).Next {
+		request, err := c.predictSteps(ctx, slices.Clone(steps))
+		if err != nil {
+			return nil, err
+		}
+		requests = append(requests, request)
+		*staging = &shardpb.Staging{Participant: request.Group, Generation: request.Predicted.Generation}
+		steps = slices.DeleteFunc(steps, func(step *shardpb.Step) bool {
+			return c.options.Peers.GetSlotGroup(step.GetSlot()) == ids.GroupID(request.Group)
+		})
 	}
 	if preview := c.options.Machine.Preview(c.options.Database, command); preview.Blocker != nil || len(preview.MissingSteps) > 0 ||
 		preview.MustRestart || preview.AffectsDirectory {
@@ -56,28 +65,33 @@ func (c *coordinator) runStaged(ctx context.Context, steps []*shardpb.Step, comm
 	}
 
 	var staged *namespace.Result
-	var prepared *shardpb.PrepareResponse
-	var prepareErr error
-	c.participants = append(c.participants, ids.GroupID(request.Group))
-	c.setStagedChange(request.Transaction, namespace.StagedChange{})
-	c.options.Runtime.RunConcurrently(
-		func() { prepared, prepareErr = c.sendPrepare(ctx, request) },
-		func() { staged, err = c.proposeCommit(ctx, command) },
-	)
+	var err error
+	prepared, prepareErrs := make([]*shardpb.PrepareResponse, len(requests)), make([]error, len(requests))
+	runParts := func() { staged, err = c.proposeCommit(ctx, command) }
+	for index, request := range requests {
+		c.participants = append(c.participants, ids.GroupID(request.Group))
+		runPrepare, runOthers := func() { prepared[index], prepareErrs[index] = c.sendPrepare(ctx, request) }, runParts
+		runParts = func() { c.options.Runtime.RunConcurrently(runPrepare, runOthers) }
+	}
+	c.setStagedChange(c.mutation.Transaction, namespace.StagedChange{})
+	runParts()
+	prepareErr := cmp.Or(prepareErrs...)
 	switch {
 	case err != nil:
 		return nil, err
 	case staged.Staging == nil:
 		return nil, errSequential
-	case prepareErr == nil && prepared.Index != 0:
+	case haveAllIntents(prepared):
 		change := namespace.StagedChange{HasTakenEffect: true}
 		if c.request.GetRemove() == nil {
 			change.NewEntry = staged.Mutate.Entry
 		}
-		c.setStagedChange(request.Transaction, change)
-		c.stagedCommit = &shardpb.Decide{Transaction: c.mutation.Transaction, Prepared: prepared}
-		// The caller may modify the response while the Decide entry is being encoded.
-		namespace.CompleteStagedResponse(staged.Mutate, prepared.CloneVT())
+		c.setStagedChange(c.mutation.Transaction, change)
+		c.stagedCommit = newDecide(c.mutation.Transaction, prepared)
+		for _, response := range prepared {
+			// The caller may modify the result while the Decide entry is being encoded.
+			namespace.CompleteStagedResponse(staged.Mutate, response.CloneVT())
+		}
 		return staged, nil
 	}
 	aborted, err := c.proposeCommit(ctx, newDecideCommand(&shardpb.Decide{Transaction: c.mutation.Transaction}))
@@ -90,8 +104,8 @@ func (c *coordinator) runStaged(ctx context.Context, steps []*shardpb.Step, comm
 	return aborted, errSequential
 }
 
-// predictSteps adds a prediction of the steps to the mutation, and returns the
-// request that places the intents.
+// predictSteps adds a prediction of those steps that share a shard with the first to the mutation,
+// and returns the request that places their intents.
 func (c *coordinator) predictSteps(ctx context.Context, steps []*shardpb.Step) (*shardpb.PrepareRequest, error) {
 	request, err := c.newPrepareRequest(steps)
 	if err != nil {
@@ -115,8 +129,19 @@ func (c *coordinator) predictSteps(ctx context.Context, steps []*shardpb.Step) (
 		}
 		request.Steps, c.mutation.Prepared = append(request.Steps, prepared.Step), append(c.mutation.Prepared, prepared)
 	}
-	c.mutation.Staging = &shardpb.Staging{Participant: request.Group, Generation: predicted.Generation}
 	return request, nil
+}
+
+func haveAllIntents(prepared []*shardpb.PrepareResponse) bool {
+	return !slices.ContainsFunc(prepared, func(response *shardpb.PrepareResponse) bool { return response.GetIndex() == 0 })
+}
+
+// newDecide returns a commit if every participant has its intents, and otherwise an abort.
+func newDecide(transaction *shardpb.Transaction, prepared []*shardpb.PrepareResponse) *shardpb.Decide {
+	if !haveAllIntents(prepared) {
+		return &shardpb.Decide{Transaction: transaction}
+	}
+	return &shardpb.Decide{Transaction: transaction, Prepared: prepared[0], FurtherPrepared: prepared[1:]}
 }
 
 func newDecideCommand(decide *shardpb.Decide) *shardpb.Command {
@@ -127,18 +152,23 @@ func newDecideCommand(decide *shardpb.Decide) *shardpb.Command {
 func (c *coordinator) finishStagedCommit(ctx context.Context) {
 	result, _ := c.proposeCommit(ctx, newDecideCommand(c.stagedCommit)) // An error leaves the commit to recovery.
 	c.finishAttempt(result)
+	c.leaveRenameQueue()
 }
 
 // recoverStaged decides a staged transaction that has no coordinator.
 func (d *Driver) recoverStaged(ctx context.Context, transaction *shardpb.Transaction, staging *shardpb.Staging) (*namespace.Result, error) {
-	prepared, err := d.options.Peers.Prepare(ctx, &shardpb.PrepareRequest{
-		Group: staging.Participant, Transaction: transaction,
-		Mode: shardpb.PrepareRequest_MODE_FENCE, Predicted: &shardpb.PrepareResponse{Generation: staging.Generation},
-	})
-	if err != nil {
-		return nil, asUnavailable(err)
+	var prepared []*shardpb.PrepareResponse
+	for ; staging != nil && haveAllIntents(prepared); staging = staging.Next {
+		response, err := d.options.Peers.Prepare(ctx, &shardpb.PrepareRequest{
+			Group: staging.Participant, Transaction: transaction,
+			Mode: shardpb.PrepareRequest_MODE_FENCE, Predicted: &shardpb.PrepareResponse{Generation: staging.Generation},
+		})
+		if err != nil {
+			return nil, asUnavailable(err)
+		}
+		prepared = append(prepared, response)
 	}
-	return d.options.Log.Propose(ctx, newDecideCommand(&shardpb.Decide{Transaction: transaction, Prepared: prepared}))
+	return d.options.Log.Propose(ctx, newDecideCommand(newDecide(transaction, prepared)))
 }
 
 // setStagedChange with HasTakenEffect is the linearization point of a staged mutation.
