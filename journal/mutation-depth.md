@@ -47,6 +47,14 @@ Prepare calls on one cluster with 4 mounts. The machine was too busy for timing.
 Before, every staged call had a prediction call, and directory renames, mkdir and link were sequential. The cost: each of those three now
 logs one more entry, after it returns.
 
+## Replacing renames
+
+In a split directory the source name, the destination name and the replaced inode are usually on three shards, so `publish` ran sequentially.
+Lowering the replaced link count after the return would let `fstat` see it late. A staged rename now has any number of participants instead,
+and recovery fences each. Renames onto one name also queue at the leader, because each plans with the inode that the previous one left.
+Both together, in `publish --scale 0.5` on 6 mounts: aborts fell from 695 to 0, no rename was sequential, and 5 needed a prediction call.
+One name still takes two commit latencies per rename, because the next waits for the `Decide` entry.
+
 ## What went wrong, and what was left
 
 A directory rename can have both names on the deciding shard. A listing past staged intents assumed one, and showed the directory under
