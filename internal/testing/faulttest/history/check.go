@@ -60,7 +60,9 @@ func Check(operations []*Operation, clockError time.Duration) *Result {
 	byObject := map[Object][]*Operation{}
 	for _, operation := range operations {
 		result.addOperation(operation)
-		if operation.Corruption == "" && (operation.Kind.isMutation() || !operation.isUnknown()) {
+		// A create that gives ENOSPC must have no effect. As an unknown outcome, each would double the search.
+		mayHaveEffect := operation.Kind.isMutation() && (operation.Kind != Create || operation.Failure != "ENOSPC")
+		if operation.Corruption == "" && (mayHaveEffect || !operation.isUnknown()) {
 			byObject[operation.Object] = append(byObject[operation.Object], operation)
 		}
 	}

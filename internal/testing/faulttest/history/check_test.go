@@ -24,6 +24,7 @@ func checkSequence(class Class, clockError time.Duration, operations ...Operatio
 
 func TestCheckDecidesHistories(t *testing.T) {
 	create := Operation{Kind: Create, Index: 0, Value: 7}
+	refusedCreate := Operation{Kind: Create, Failure: "ENOSPC", IsFailureExpected: true}
 	slowRename := Operation{Kind: Rename, Index: 0, Target: 2, Start: 16, End: 100}
 	lookUp := func(index int, inode uint64) Operation { return Operation{Kind: Lookup, Index: index, Value: inode} }
 	write := func(value uint64) Operation { return Operation{Kind: Write, Value: value} }
@@ -48,6 +49,8 @@ func TestCheckDecidesHistories(t *testing.T) {
 		{"two renames win", ClassFiles, []Operation{create, slowRename, slowRename}, "not linearizable"},
 		{"two creates win", ClassFiles, []Operation{create, create}, "not linearizable"},
 		{"false EEXIST", ClassFiles, []Operation{{Kind: Create, Refusal: "EEXIST"}}, "not linearizable"},
+		{"ENOSPC creates nothing", ClassFiles, []Operation{refusedCreate, lookUp(0, 0)}, ""},
+		{"ENOSPC creates a file", ClassFiles, []Operation{refusedCreate, lookUp(0, 7)}, "not linearizable"},
 		{"stale listing", ClassFiles, []Operation{create, {Kind: List, Values: []uint64{0, 0}}}, "not linearizable"},
 		{"inode learned late", ClassDirectories, []Operation{{Kind: Create}, lookUp(0, 8), lookUp(0, 8)}, ""},
 		{"inode changes", ClassDirectories, []Operation{{Kind: Create}, lookUp(0, 8), lookUp(0, 9)}, "not linearizable"},
