@@ -1,5 +1,7 @@
 package fuse
 
+import "os"
+
 // kernelCache implements openfile.PageCache. The only error of a notification is that
 // the kernel has already evicted the node.
 type kernelCache struct{ fs *fileSystem }
@@ -14,6 +16,17 @@ func (c kernelCache) InvalidatePages(viewID uint64, offset, length int64) {
 
 func (c kernelCache) StorePages(viewID uint64, offset int64, data []byte) {
 	c.fs.kernel.InodeNotifyStoreCache(viewID, offset, data)
+	if pageOffset, isPartial := findPartlyStoredPage(offset, int64(len(data))); isPartial {
+		c.InvalidatePages(viewID, pageOffset, 1)
+	}
+}
+
+// findPartlyStoredPage returns the last page of a store, and whether the store covers its start but not its
+// end. At the end of the file such a page becomes up to date. Kernels without the fix of Linux 6.11
+// leave its remainder uninitialized, and a mapping would show that instead of zeros.
+func findPartlyStoredPage(offset, length int64) (pageOffset int64, isPartial bool) {
+	tailBytes := (offset + length) % int64(os.Getpagesize())
+	return offset + length - tailBytes, tailBytes > 0 && tailBytes <= length
 }
 
 func (c kernelCache) CanMapDirectIO() bool {

@@ -62,12 +62,21 @@ func (fs *fileSystem) retainPages(n *node, byteCount int) {
 		aliasSlots <- struct{}{}
 		defer func() { <-aliasSlots }()
 		path := filepath.Join(fs.options.Path, aliasPrefix+strconv.FormatUint(uint64(n.id), 10))
-		if err := exec.Command("test", "-e", path).Run(); err != nil {
+		if err := lookUpInChildProcess(path); err != nil {
 			fs.options.Logger.Debug("cannot create the alias that retains cached pages", "path", path, "error", err)
 		} else {
 			fs.metrics.aliasCount.Inc()
 		}
 	}()
+}
+
+// lookUpInChildProcess returns an error unless path exists. It ignores PATH, which may list a
+// directory of this mount. Go keeps the forking thread's processor until execve has opened the
+// program, so a garbage collection during that open would deadlock the mount.
+func lookUpInChildProcess(path string) error {
+	command := exec.Command("/bin/sh", "-c", `test -e "$1"`, "sh", path)
+	command.Env = []string{}
+	return command.Run()
 }
 
 // findAliasedNode returns the node whose alias a lookup names, or nil. Other users than
