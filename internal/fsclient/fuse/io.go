@@ -1,6 +1,7 @@
 package fuse
 
 import (
+	"cmp"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -71,17 +72,20 @@ func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte)
 		return 0, fuse.Status(syscall.EFBIG)
 	}
 	var err error
+	var expectsMoreParts bool
 	switch {
 	case input.WriteFlags&fuse.WRITE_CACHE != 0:
 		err = h.WriteBack(ctx, data, offset)
 	case isAppend(h, input):
-		err = h.Append(ctx, fs.getActor(&input.InHeader, input.LockOwner), data)
+		actor := fs.getActor(&input.InHeader, input.LockOwner)
+		expectsMoreParts, err = h.AppendPart(ctx, actor, data, fs.readCallLength(input))
 	default:
 		err = h.WriteAt(ctx, fs.getActor(&input.InHeader, input.LockOwner), data, offset)
 	}
 	// The kernel sends no FSYNC after a direct write. O_SYNC includes O_DSYNC.
-	if err == nil && input.Flags&syscall.O_DSYNC != 0 && input.WriteFlags&fuse.WRITE_CACHE == 0 {
-		err = h.SyncWrite(ctx)
+	// If this request has failed, the call still returns the length of its earlier requests.
+	if !expectsMoreParts && input.Flags&syscall.O_DSYNC != 0 && input.WriteFlags&fuse.WRITE_CACHE == 0 {
+		err = cmp.Or(err, h.SyncWrite(ctx))
 	}
 	if err != nil {
 		return 0, fs.toStatus(err)
@@ -99,6 +103,16 @@ func isAppend(h *openfile.Handle, input *fuse.WriteIn) bool {
 		return int64(input.Offset) == size || !hasFlag(unix.RWF_NOAPPEND)
 	}
 	return !isAppendPositional && hasFlag(unix.RWF_APPEND)
+}
+
+// readCallLength returns the length of the system call that sent a direct write, or 0 if it is
+// unknown or the request is small. The kernel ends a request at a number of user pages, so
+// those of an unaligned buffer or of a vector are below the maximum size.
+func (fs *fileSystem) readCallLength(input *fuse.WriteIn) int64 {
+	if int(input.Size) < fs.options.limits.requestBytes/2 {
+		return 0
+	}
+	return systemcall.Wait(int(input.Pid)).ReadWriteLength()
 }
 
 // Lseek serves SEEK_DATA and SEEK_HOLE.

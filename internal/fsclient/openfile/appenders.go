@@ -9,9 +9,15 @@ import (
 // one working copy, and only on top of the newest version. So if a file that is being read has other
 // unsaved appends, those are saved. A file without readers causes no such saves.
 
-func (w *workingCopy) hasOnlyAppendsLocked() bool {
-	return w.status.Dirty && !w.status.HasPositionalChange && w.failure == nil
+// hasOnlyWholeAppendsLocked is false during an append that the kernel has split into several requests.
+// A save between them would let the bytes of another appender land inside one write.
+func (w *workingCopy) hasOnlyWholeAppendsLocked() bool {
+	hasPartialAppend := func(h *Handle) bool { return h.copy == w && h.partialAppendBytes.Load() != 0 }
+	return w.status.Dirty && !w.status.HasPositionalChange && w.failure == nil &&
+		!slices.ContainsFunc(w.file.handles, hasPartialAppend)
 }
+
+func (f *File) hasReadersLocked() bool { return slices.ContainsFunc(f.views, (*View).hasReadersLocked) }
 
 // listAppendersLocked returns the copies with only appends, the previewed one first, and whether
 // any of their bytes are invisible.
@@ -22,7 +28,7 @@ func (f *File) listAppendersLocked() (appenders []*workingCopy, hasHiddenBytes b
 	preview := f.getContentLocked().preview
 	for _, w := range f.copies {
 		switch {
-		case !w.hasOnlyAppendsLocked():
+		case !w.hasOnlyWholeAppendsLocked():
 		case preview != nil && preview.source == w:
 			appenders = slices.Insert(appenders, 0, w)
 		default:
@@ -38,15 +44,14 @@ func (f *File) revealAppends(ctx context.Context) {
 	appenders, hasHiddenBytes := f.listAppendersLocked()
 	f.mu.Unlock()
 	if hasHiddenBytes {
-		f.saveSelected(ctx, appenders, (*workingCopy).hasOnlyAppendsLocked)
+		f.saveSelected(ctx, appenders, (*workingCopy).hasOnlyWholeAppendsLocked)
 	}
 }
 
 // runVisibleAppend runs write, an append through h, so that the file's readers see its bytes.
 func (h *Handle) runVisibleAppend(ctx context.Context, write func() error) error {
 	f := h.file
-	isRead := func() bool { return slices.ContainsFunc(f.views, (*View).hasReadersLocked) }
-	if f.table.cache == nil || !h.usesDirectIO || !evaluate(f, isRead) {
+	if f.table.cache == nil || !h.usesDirectIO || !evaluate(f, f.hasReadersLocked) {
 		return write()
 	}
 	if err := f.appendMu.lock(ctx); err != nil {
@@ -58,7 +63,7 @@ func (h *Handle) runVisibleAppend(ctx context.Context, write func() error) error
 	needsSaves := hasHiddenBytes || len(appenders) > 0 && appenders[0] != h.copy
 	f.mu.Unlock()
 	if needsSaves {
-		f.saveSelected(ctx, appenders, (*workingCopy).hasOnlyAppendsLocked)
+		f.saveSelected(ctx, appenders, (*workingCopy).hasOnlyWholeAppendsLocked)
 	}
 	err := h.useCopy(ctx, false, func(w *workingCopy) error {
 		if status := w.writer.GetStatus(); !toVersion(f.GetState()).Extends(status.Base) && h.isReadable() {
@@ -70,4 +75,23 @@ func (h *Handle) runVisibleAppend(ctx context.Context, write func() error) error
 		return err
 	}
 	return write()
+}
+
+// AppendPart is Append for the next part of a system call that writes callLength bytes, or for its
+// last part if callLength is 0. The kernel's inode lock serializes the system calls of one handle.
+func (h *Handle) AppendPart(
+	ctx context.Context, actor Actor, data []byte, callLength int64,
+) (expectsMoreParts bool, err error) {
+	appendedBytes := h.partialAppendBytes.Load() + int64(len(data))
+	if expectsMoreParts = appendedBytes < callLength; expectsMoreParts {
+		h.partialAppendBytes.Store(appendedBytes)
+	}
+	if err = h.Append(ctx, actor, data); err == nil && expectsMoreParts {
+		return true, nil
+	}
+	if f := h.file; h.partialAppendBytes.Swap(0) != 0 && evaluate(f, f.hasReadersLocked) {
+		f.revealAppends(ctx)
+		f.synchronizeOtherViews(ctx, h.view)
+	}
+	return false, err
 }

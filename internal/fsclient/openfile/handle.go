@@ -54,6 +54,8 @@ type Handle struct {
 	isFlushed, isClosing, hasRequestedLock atomic.Bool
 	// lockFlushTime is the time of the last Flush after a lock call, or nil.
 	lockFlushTime atomic.Pointer[time.Time]
+	// partialAppendBytes is the length so far of an append whose further requests are expected, or 0.
+	partialAppendBytes atomic.Int64
 	// writebackCount counts the writes of mapped pages since the last save, or the last
 	// wait for a Close that did not come. writebackMu is read-locked during each.
 	writebackCount atomic.Int64

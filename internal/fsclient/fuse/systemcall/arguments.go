@@ -128,9 +128,7 @@ func (c Call) readPath(argumentIndex int) string {
 	for len(path) < unix.PathMax {
 		address := uintptr(c.registers[argumentIndex]) + uintptr(len(path))
 		chunk := buffer[address%chunkBytes:]
-		local := unix.Iovec{Base: &chunk[0]}
-		local.SetLen(len(chunk))
-		if _, err := unix.ProcessVMReadv(c.thread, []unix.Iovec{local}, []unix.RemoteIovec{{Base: address, Len: len(chunk)}}, 0); err != nil {
+		if !c.readMemory(address, chunk) {
 			break
 		}
 		prefix, _, isTerminated := bytes.Cut(chunk, []byte{0})
@@ -139,4 +137,12 @@ func (c Call) readPath(argumentIndex int) string {
 		}
 	}
 	return ""
+}
+
+// readMemory fills buffer, which must not be empty, from address in the caller, and reports whether it could.
+func (c Call) readMemory(address uintptr, buffer []byte) bool {
+	local, remote := unix.Iovec{Base: &buffer[0]}, unix.RemoteIovec{Base: address, Len: len(buffer)}
+	local.SetLen(len(buffer))
+	byteCount, err := unix.ProcessVMReadv(c.thread, []unix.Iovec{local}, []unix.RemoteIovec{remote}, 0)
+	return err == nil && byteCount == len(buffer)
 }
