@@ -144,3 +144,46 @@ whose handler has not started by the end of the LOOKUP's round trip is still mis
 | A blocked handler other than FORGET leaves a reader | go-fuse's `readRequest`, `loop` | Holds |
 | A snapshot has every visible batch | Pebble's `NewSnapshot` | Holds |
 | A heartbeat's commit index is at most the acknowledged index | raft's `sendHeartbeat`, `commitTo` | Holds |
+
+## Fifth review: the changes after 0.3.0
+
+A model that wrote none of the code read the changes from 8b973be to faaf511 in `blockstore`, `diskset`, `multiraft`, both state
+machines, history, and most of `openfile` and `fuse`. It did not read their lock, SQLite, export and mount point files, nor `repair`.
+It opened the functions that are named below in Linux 6.1.197, Pebble 2.1.7, go-fuse 2.12.1 and etcd raft 3.7.0, and `fuse_notify_store`
+and `fuse_dev_do_read` in older trees. It opened no 5.14 tree and ran no old kernel.
+
+### Faults
+
+| Fault | Resolution | Test |
+| --- | --- | --- |
+| **One `O_APPEND` write could contain another's bytes.** `fuse_direct_io` splits a call at `max_write` and at `max_pages`. The mount saved between the parts with `O_DSYNC`, or if the file had a reader. Three appenders of 2 MiB records mixed in the first record | For a large request the mount reads the length of the system call, and saves after its last part | `TestF4AppendOfSeveralRequestsStaysContiguous` |
+| Old `fuse_notify_store` marks the last page up to date without zeroing its remainder. After a file grew to one byte past a page, a mapping would show uninitialized memory beyond the end. Found in the source | The mount invalidates that page. A fault between the two notifications can still see it | `TestFindPartlyStoredPage`, for the range only |
+| The mount searched `PATH` for `test`. If that found a program on the mount itself, Go's `vfork` could deadlock with a garbage collection. Not reproduced | It runs `/bin/sh` | `TestAliasLookupIgnoresTheSearchPath` |
+| `Marker.Move` panics after a failed directory sync, and a manifest rotation calls it in Pebble's goroutine. One disk ended a whole node | The index's file system reports a fatal error first, so only that disk is detached | `TestFailedMarkerSyncOfOpenIndexFailsOnlyItsStore` |
+| Deleting freed no space on full metadata disks, because history was measured only in bytes of blocks | History also counts items, and loses a quarter of them per 30 s of fullness | `TestTrimByItemCountDiscardsHistoryWithoutBytes`, `TestPlanItemTrimDiscardsOncePerDelayWhileMetadataIsFull` |
+| Calls between shards started at impaired nodes | Their router gets the map's impairments | Only the router's own tests |
+| `join` accepted a newline in a failure domain, and a client named `admin` | Both are refused. Existing configurations still load | `TestJoinRefusesInvisibleCharactersInFailureDomain`, `TestJoinIsRefused` |
+
+A shorter retention for full metadata disks would have been simpler, but one project could then erase the history of all. In one run,
+three 600 MiB disks held 20,000 symbolic links of 4 KB and were filled. The links were then deleted. Available space stayed at 127 MiB
+until the first trim, and was 209 MiB after the third. `mkdir` worked again after 96 s, with 23,125 of 40,000 items discarded.
+
+### Checked without a finding
+
+| Subject | Why it holds |
+| --- | --- |
+| Holes and crashes | A hole follows the checkpoint that released its record, and covers only whole pages of the body, never the page that a writer repeats. Removing a segment cancels its holes. A rebuild verifies a record that begins with zeros |
+| Holes and reads | A read that races with a hole can return zeros, which the client's verification refuses. A copy is marked corrupt only at an unchanged location |
+| Several disks | Deduplication verifies and stamps the retained copy while it excludes `Delete`. `NotFound` needs the answer of every attached disk |
+| The Raft log's size field | It is written after the growth is durable, and a torn field counts as absent |
+| Takeover and transfer | `campaignTransfer` bypasses the voters' lease check, on which no read depends. `MsgTransferLeader` waits for no write of the leader |
+| Apply under format 1 | Each difference depends on the logged format, or on a field that only new programs set. No result depends on map order. The lock index and the quota cache are rebuilt by `Load` |
+| History and collection | Only items below the fence enter a batch, so a trim cannot remove what an open handle needs. An inode waits for its versions and holds |
+| Alert rules | promtool 2.42 accepts all 18. With synthetic series, none fires in a healthy cluster and all fire in a faulty one. `TestDashboardAndAlertsUseExportedMetrics` checks their metrics |
+
+### Remaining risks
+
+- A split append can still be interleaved if its call cannot be inspected, or if it is a `writev` of hundreds of small buffers.
+- If `EFAULT` or `RLIMIT_FSIZE` shortens a large `O_DSYNC` append, its bytes are saved only by the next write, `fsync` or `close`.
+- A fatal error of Pebble during the open of a disk blocks that data directory until the node restarts.
+- Below a memory limit of 512 MiB, requests have 32 KiB. `fuse_dev_do_read` then refuses a larger extended attribute with `E2BIG`.
