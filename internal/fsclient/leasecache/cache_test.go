@@ -158,3 +158,13 @@ func TestN5LeasesOfPreviousLeaderAreDropped(t *testing.T) {
 	f.FinishCall(delayed, makeStateUpdate(1))
 	require.Nil(t, f.GetState(testFile).Value)
 }
+
+func TestEarlyExtensionSkipsARecentLease(t *testing.T) {
+	f := newFixture()
+	f.ExtendEarly(ids.RootInode)
+	require.Zero(t, f.extensionCount)
+	f.now = 300 * time.Millisecond
+	f.ExtendEarly(ids.RootInode)
+	f.ExtendEarly(ids.RootInode)
+	require.Equal(t, 1, f.extensionCount)
+}

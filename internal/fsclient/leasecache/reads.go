@@ -41,6 +41,18 @@ func (c *Cache) useLease(shard *shardLeases, isLong bool, now time.Duration) tim
 	return max(term.expiry-now, 0)
 }
 
+// ExtendEarly extends the short leases of inode's shard in the background, unless most of their
+// duration remains. It suits a caller that will use them after a long wait.
+func (c *Cache) ExtendEarly(inode ids.Inode) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	shard, _ := c.findInodeLocked(inode)
+	isDue := shard != nil && c.options.ReadClock() >= shard.short.earlyExtensionTime
+	if isDue && !shard.isExtensionRequested.Swap(true) {
+		c.options.RequestExtension(shard.group)
+	}
+}
+
 // GetState returns the whole state of inode or, failing that, a partial one.
 func (c *Cache) GetState(inode ids.Inode) State {
 	c.mu.RLock()

@@ -49,13 +49,14 @@ type shardLeases struct {
 // leaseTerm has readings of Options.ReadClock.
 type leaseTerm struct {
 	expiry time.Duration
-	// A lease that is used after extensionTime is extended in the background.
-	extensionTime time.Duration
+	// A lease that is used after extensionTime, or prefetched after earlyExtensionTime, is
+	// extended in the background.
+	extensionTime, earlyExtensionTime time.Duration
 }
 
 func (t *leaseTerm) extend(sentAt, duration time.Duration) {
 	if expiry := sentAt + duration - duration/clockRateMarginDivisor; duration > 0 && expiry > t.expiry {
-		*t = leaseTerm{expiry: expiry, extensionTime: expiry - duration/5}
+		*t = leaseTerm{expiry: expiry, extensionTime: expiry - duration/5, earlyExtensionTime: sentAt + duration/4}
 	}
 }
 

@@ -58,16 +58,18 @@ func (c *Client) PrefetchName(ctx context.Context, caller *namespacepb.Caller, d
 			return nil
 		}
 		_, err := c.resolveEntry(ctx, key, func() (*namespacepb.Entry, State, error) {
-			switch leased := c.leases.Lookup(caller, key.Inode, name); {
-			case leased.Remaining < minPrefetchedLease:
+			leased := c.leases.Lookup(caller, key.Inode, name)
+			if leased.Remaining < minPrefetchedLease {
 				ticket := c.leases.BeginLookup(key.Inode, name)
 				ticket.Request.IncludesAbsentName = true
 				return c.readEntry(ctx, caller, key, ticket)
-			case leased.Entry == nil:
-				return nil, State{}, fserr.FromErrno(syscall.ENOENT)
-			default:
-				return leased.Entry, State{InodeState: leased.Target.Value, IsEntryLeased: true}, nil
 			}
+			// Under load, a rename waits hundreds of milliseconds for the kernel's rename lock.
+			c.leases.ExtendEarly(key.Inode)
+			if leased.Entry == nil {
+				return nil, State{}, fserr.FromErrno(syscall.ENOENT)
+			}
+			return leased.Entry, State{InodeState: leased.Target.Value, IsEntryLeased: true}, nil
 		})
 		return err
 	})
