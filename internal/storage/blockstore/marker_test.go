@@ -28,3 +28,14 @@ func TestFailedMarkerSyncOfOpenIndexFailsOnlyItsStore(t *testing.T) {
 	require.Eventually(t, func() bool { return store.ProbeDisk() != nil }, time.Minute, time.Millisecond)
 	require.ErrorIs(t, store.ProbeDisk(), syscall.EIO)
 }
+
+func TestOpenReturnsAfterAFatalErrorOfTheIndex(t *testing.T) {
+	failingFS := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileSync && strings.Contains(operation.Path, "MANIFEST") {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	_, err := Open(Options{Directory: "/store", FS: failingFS, SurvivesFatalErrors: true})
+	require.ErrorContains(t, err, "MANIFEST sync failed")
+}

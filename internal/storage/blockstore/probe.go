@@ -34,7 +34,7 @@ func (store *Store) GetActivity() Activity {
 // descriptors is no fault of the disk.
 func (store *Store) ProbeDisk() error {
 	if fatalError := store.fatalError.Load(); fatalError != nil {
-		return *fatalError
+		return fatalError
 	}
 	if err := store.acquire(); err != nil {
 		return err
@@ -64,7 +64,7 @@ func (store *Store) handleFatalError(err error) {
 		panic(err)
 	}
 	store.options.Logger.Error("block index failed permanently", "error", err)
-	store.fatalError.Store(&err)
+	store.fatalError.Store(err)
 	select {}
 }
 

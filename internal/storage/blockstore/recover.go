@@ -32,7 +32,7 @@ const (
 // segments. The caller has exclusive access.
 func (store *Store) load() error {
 	err := store.recoverIndex()
-	if err != nil && isDamage(err) {
+	if err != nil && isDamage(err) && store.fatalError.Load() == nil {
 		store.options.Logger.Warn("discarding the block index", "error", err)
 		if err = store.discardIndex(); err == nil {
 			err = store.recoverIndex()
@@ -107,18 +107,14 @@ func (store *Store) rebuildIndex() error {
 }
 
 func (store *Store) recoverIndex() (err error) {
-	fs, startTime := store.options.FS, time.Now()
-	store.files = newSegmentFiles(fs, store.options.Directory)
+	startTime := time.Now()
+	store.files = newSegmentFiles(store.options.FS, store.options.Directory)
 	if err := store.loadStampFloor(); err != nil {
 		return err
 	}
-	logger := pebbleLogger{store.options.Logger, store.handleFatalError}
-	indexFS := &directorySyncFS{FS: fs, onFatalError: store.handleFatalError}
-	store.index, err = openIndex(indexFS, store.getIndexPath(), logger, func() { watch.Notify(store.indexDamaged) })
-	if err != nil {
+	if store.index, err = store.openIndexUntilFatal(); err != nil {
 		return err
 	}
-	indexFS.isEnabled.Store(store.options.SurvivesFatalErrors)
 	isComplete, err := store.index.isComplete()
 	if err != nil {
 		return err
@@ -146,6 +142,28 @@ func (store *Store) recoverIndex() (err error) {
 	store.options.Logger.Info("opened block store", "blocks", store.index.getTotal().liveCount, "segments", len(sizes),
 		"replayed_records", replay.recordCount, "new_index", !isComplete, "duration", time.Since(startTime))
 	return nil
+}
+
+// openIndexUntilFatal returns the result of openIndex, or a fatal error, after which that call
+// may never return. The caller can then still open a replacement of the disk.
+func (store *Store) openIndexUntilFatal() (*index, error) {
+	indexFS := &directorySyncFS{FS: store.options.FS, onFatalError: store.handleFatalError}
+	_, failed := store.fatalError.Watch()
+	var opened *index
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		logger := pebbleLogger{store.options.Logger, store.handleFatalError}
+		opened, err = openIndex(indexFS, store.getIndexPath(), logger, func() { watch.Notify(store.indexDamaged) })
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		indexFS.isEnabled.Store(store.options.SurvivesFatalErrors)
+		return opened, err
+	case <-failed:
+		return nil, store.fatalError.Load()
+	}
 }
 
 func (store *Store) loadStampFloor() error {

@@ -31,6 +31,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/watch"
 )
 
 const (
@@ -99,7 +100,7 @@ type Store struct {
 	uncheckpointedBytes atomic.Int64
 	rebuildCount        atomic.Int64
 	// fatalError is set once the index has failed permanently.
-	fatalError atomic.Pointer[error]
+	fatalError watch.Value[error]
 	// writtenBytes and readBytes are the fields of Activity.
 	writtenBytes, readBytes atomic.Uint64
 
