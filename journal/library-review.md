@@ -160,6 +160,7 @@ and `fuse_dev_do_read` in older trees. It opened no 5.14 tree and ran no old ker
 | Old `fuse_notify_store` marks the last page up to date without zeroing its remainder. After a file grew to one byte past a page, a mapping would show uninitialized memory beyond the end. Found in the source | The mount invalidates that page. A fault between the two notifications can still see it | `TestFindPartlyStoredPage`, for the range only |
 | The mount searched `PATH` for `test`. If that found a program on the mount itself, Go's `vfork` could deadlock with a garbage collection. Not reproduced | It runs `/bin/sh` | `TestAliasLookupIgnoresTheSearchPath` |
 | `Marker.Move` panics after a failed directory sync, and a manifest rotation calls it in Pebble's goroutine. One disk ended a whole node | The index's file system reports a fatal error first, so only that disk is detached | `TestFailedMarkerSyncOfOpenIndexFailsOnlyItsStore` |
+| `pebble.Open` calls `Fatalf` after a failed manifest sync. That blocked the data directory, even after a replacement of its disk, until a restart | The open returns the error | `TestOpenReturnsAfterAFatalErrorOfTheIndex` |
 | Deleting freed no space on full metadata disks, because history was measured only in bytes of blocks | History also counts items, and loses a quarter of them per 30 s of fullness | `TestTrimByItemCountDiscardsHistoryWithoutBytes`, `TestPlanItemTrimDiscardsOncePerDelayWhileMetadataIsFull` |
 | Calls between shards started at impaired nodes | Their router gets the map's impairments | Only the router's own tests |
 | `join` accepted a newline in a failure domain, and a client named `admin` | Both are refused. Existing configurations still load | `TestJoinRefusesInvisibleCharactersInFailureDomain`, `TestJoinIsRefused` |
@@ -185,5 +186,4 @@ until the first trim, and was 209 MiB after the third. `mkdir` worked again afte
 
 - A split append can still be interleaved if its call cannot be inspected, or if it is a `writev` of hundreds of small buffers.
 - If `EFAULT` or `RLIMIT_FSIZE` shortens a large `O_DSYNC` append, its bytes are saved only by the next write, `fsync` or `close`.
-- A fatal error of Pebble during the open of a disk blocks that data directory until the node restarts.
 - Below a memory limit of 512 MiB, requests have 32 KiB. `fuse_dev_do_read` then refuses a larger extended attribute with `E2BIG`.
