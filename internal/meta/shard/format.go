@@ -16,6 +16,6 @@ func (l *leader) raiseFormat(
 		return nil, fserr.New(fserr.Invalid, "format_version is %d, expected 1 to %d",
 			request.FormatVersion, version.NewestFormat)
 	}
-	_, err := l.execute(ctx, &shardpb.Command{Action: &shardpb.Command_RaiseFormat{RaiseFormat: request.FormatVersion}})
+	_, err := l.Execute(ctx, &shardpb.Command{Action: &shardpb.Command_RaiseFormat{RaiseFormat: request.FormatVersion}})
 	return &namespacepb.RaiseFormatResponse{}, err
 }

@@ -65,7 +65,7 @@ func bindToLeader[Request, Response any](
 // serveRead makes a method of namespace.Reader a linearizable call.
 func serveRead[Request, Response any](read func(namespace.Reader, *Request) (*Response, error)) handler[Request, Response] {
 	return func(l *leader, ctx context.Context, request *Request) (*Response, error) {
-		return txn.Read(ctx, l.driver, func(reader namespace.Reader) (*Response, error) { return read(reader, request) })
+		return txn.Read(ctx, l.Driver, func(reader namespace.Reader) (*Response, error) { return read(reader, request) })
 	}
 }
 

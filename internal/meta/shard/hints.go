@@ -37,7 +37,7 @@ func (l *leader) countRead() (isBusy bool) {
 	rate := &l.readRate
 	if rate.readCount.Add(1)%rateSampleReads == 0 {
 		start := rate.sampleStart.Swap(new(time.Now()))
-		hasManyClients := l.leases.CountActiveHolders() >= lease.ManyHolders || l.legacyLeases.HasManyClients()
+		hasManyClients := l.Leases.CountActiveHolders() >= lease.ManyHolders || l.legacyLeases.HasManyClients()
 		rate.isBusy.Store(start != nil && time.Since(*start) < busySampleTime && hasManyClients)
 	}
 	return rate.isBusy.Load()

@@ -10,7 +10,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/base/version"
-	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
+	"github.com/vulcan-fs/vulcan/internal/meta/shardleader"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
@@ -21,7 +21,7 @@ func TestN5LoggedExpiriesEndAtAnUnknownTermOrRecord(t *testing.T) {
 	defer database.Close()
 	batch := database.NewIndexedBatch()
 	defer batch.Close()
-	r := &replica{Machine: namespace.NewMachine(1)}
+	r := &replica{Replica: shardleader.NewReplica(1, systemRuntime{}.ReadMonotonicClock)}
 	require.NoError(t, r.Load(batch))
 	applyCommand := func(command *shardpb.Command) {
 		encoded, err := r.EncodeCommand(command, 1)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/base/watch"
@@ -19,45 +18,25 @@ import (
 // Load implements multiraft.StateMachine.
 func (r *replica) Load(reader pebble.Reader) error {
 	r.leaseExpiries.Store(nil)
-	err := r.Machine.Load(reader)
-	r.longLeaseSuspension.ObserveRecord(r.GetShardRecord(), systemRuntime{}.ReadMonotonicClock())
-	return err
+	return r.Replica.Load(reader)
 }
 
 // Apply implements multiraft.StateMachine.
 func (r *replica) Apply(batch *pebble.Batch, index uint64, encoded []byte) (any, error) {
-	applied, err := r.Machine.Apply(batch, index, encoded)
+	result, err := r.Replica.Apply(batch, index, encoded)
 	if err != nil {
 		return nil, err
 	}
-	result := applied.(*namespace.Result)
-	if result.SetLeases != nil {
-		r.leaseExpiries.Store(newLeaseExpiries(result.SetLeases))
-	}
-	if result.HasSetLongLeases {
-		r.longLeaseSuspension.ObserveRecord(r.GetShardRecord(), systemRuntime{}.ReadMonotonicClock())
-	}
-	if l := r.leader.Load(); l != nil {
-		l.leases.ObserveResult(result)
+	if setLeases := result.(*namespace.Result).SetLeases; setLeases != nil {
+		r.leaseExpiries.Store(newLeaseExpiries(setLeases))
 	}
 	return result, nil
 }
 
-func (l *leader) newLeaseLeader(runtime lease.Runtime) *lease.Leader {
-	return lease.NewLeader(lease.Options{
-		Term: l.term, Duration: l.service.options.LeaseDuration, Machine: l.Machine, Database: l.group.GetDB(),
-		Runtime: runtime, Propose: l.appendCommand,
-		NotifyHolder: l.service.recallPolls.wakePoll, ObserveRecallWait: l.service.metrics.observeRecallWait,
-		LongLeases: l.service.options.LongLeases, Suspension: &l.longLeaseSuspension,
-	})
-}
-
-// maintainLeases starts at once, because the end of the inherited long leases counts from its first pass.
-func (l *leader) maintainLeases(ctx context.Context) {
-	for isLeading := true; isLeading; isLeading = ctxtime.Sleep(ctx, recoveryInterval) {
-		if err := l.leases.RunMaintenance(ctx); err != nil {
-			l.service.options.Logger.Debug("cannot log the long leases", "shard", l.group.GetID(), "error", err)
-		}
+func (s *Service) getLeasePolicy() lease.Options {
+	return lease.Options{
+		Duration: s.options.LeaseDuration, LongLeases: s.options.LongLeases,
+		NotifyHolder: s.recallPolls.wakePoll, ObserveRecallWait: s.metrics.observeRecallWait,
 	}
 }
 
@@ -65,7 +44,7 @@ func (l *leader) extendLeases(ctx context.Context, request *leasepb.ExtendReques
 	if err := l.ReadIndex(ctx); err != nil {
 		return nil, err
 	}
-	return l.leases.Extend(request)
+	return l.Leases.Extend(request)
 }
 
 // recallPolls has the PollRecalls calls that wait on this node.
@@ -95,9 +74,9 @@ func (s *Service) pollRecalls(
 			switch group, l := uint32(id.(ids.GroupID)), r.(*replica).leader.Load(); {
 			case l == nil:
 			case request.IsClosing:
-				l.leases.RemoveHolder(holder)
+				l.Leases.RemoveHolder(holder)
 			default:
-				if update := l.leases.PollRecalls(holder, request.Acknowledged[group]); update != nil {
+				if update := l.Leases.PollRecalls(holder, request.Acknowledged[group]); update != nil {
 					response.Updates[group] = update
 				}
 			}

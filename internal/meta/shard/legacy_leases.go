@@ -56,7 +56,7 @@ func (l *leader) logLeaseRecord(ctx context.Context, record legacylease.Record) 
 	for hash, expiry := range record.Expiries {
 		setLeases.RemainingNs[hash] = int64(time.Until(expiry))
 	}
-	_, err := l.execute(ctx, &shardpb.Command{Action: &shardpb.Command_SetLeases{SetLeases: setLeases}})
+	_, err := l.Execute(ctx, &shardpb.Command{Action: &shardpb.Command_SetLeases{SetLeases: setLeases}})
 	return err
 }
 

@@ -24,7 +24,7 @@ func (l *leader) serveMutation(
 	if err != nil {
 		return nil, err
 	}
-	return l.leases.GrantMutation(leaseRequest, request, response), nil
+	return l.Leases.GrantMutation(leaseRequest, request, response), nil
 }
 
 func (l *leader) mutate(ctx context.Context, request *namespacepb.MutateRequest) (*namespacepb.MutateResponse, error) {
@@ -33,7 +33,7 @@ func (l *leader) mutate(ctx context.Context, request *namespacepb.MutateRequest)
 	}
 	if request.GetRename() != nil {
 		// Most renames move files, and must not wait out the leases of a failed leader.
-		if response, err := l.driver.RenameFiles(ctx, request); !errors.Is(err, txn.ErrAffectsDirectory) {
+		if response, err := l.Driver.RenameFiles(ctx, request); !errors.Is(err, txn.ErrAffectsDirectory) {
 			return response, err
 		}
 	}
@@ -44,7 +44,7 @@ func (l *leader) mutate(ctx context.Context, request *namespacepb.MutateRequest)
 		}
 		defer release()
 	}
-	response, err := l.driver.Mutate(ctx, request, l.chooseDirectorySlot(request.GetCreate()))
+	response, err := l.Driver.Mutate(ctx, request, l.chooseDirectorySlot(request.GetCreate()))
 	if err == nil {
 		l.settleMutation(request, response)
 	}
@@ -102,19 +102,19 @@ func (l *leader) prepare(ctx context.Context, request *shardpb.PrepareRequest) (
 		request = request.CloneVT()
 		request.Lease = nil
 	}
-	return l.driver.Prepare(ctx, request)
+	return l.Driver.Prepare(ctx, request)
 }
 
 func (l *leader) resolve(ctx context.Context, request *shardpb.ResolveRequest) (*shardpb.ResolveResponse, error) {
-	return l.driver.Resolve(ctx, request)
+	return l.Driver.Resolve(ctx, request)
 }
 
 func (l *leader) getDecision(ctx context.Context, request *shardpb.GetDecisionRequest) (*shardpb.GetDecisionResponse, error) {
-	return l.driver.GetDecision(ctx, request)
+	return l.Driver.GetDecision(ctx, request)
 }
 
 func (l *leader) advanceEpoch(ctx context.Context, request *namespacepb.AdvanceEpochRequest) (*namespacepb.AdvanceEpochResponse, error) {
-	if _, err := l.execute(ctx, &shardpb.Command{Action: &shardpb.Command_AdvanceEpoch{AdvanceEpoch: request}}); err != nil {
+	if _, err := l.Execute(ctx, &shardpb.Command{Action: &shardpb.Command_AdvanceEpoch{AdvanceEpoch: request}}); err != nil {
 		return nil, err
 	}
 	shard := l.GetShardRecord()
@@ -122,7 +122,7 @@ func (l *leader) advanceEpoch(ctx context.Context, request *namespacepb.AdvanceE
 }
 
 func (l *leader) reclaim(ctx context.Context, request *namespacepb.ReclaimRequest) (*namespacepb.ReclaimResponse, error) {
-	result, err := l.execute(ctx, &shardpb.Command{Action: &shardpb.Command_Reclaim{Reclaim: request}})
+	result, err := l.Execute(ctx, &shardpb.Command{Action: &shardpb.Command_Reclaim{Reclaim: request}})
 	if err != nil {
 		return nil, err
 	}
@@ -134,6 +134,6 @@ func (l *leader) setQuota(ctx context.Context, request *namespacepb.SetQuotaRequ
 	if request.Quota.GetProject() == 0 && request.ProjectChange.GetRoot() == 0 {
 		return nil, fserr.New(fserr.Invalid, "the quota has no project")
 	}
-	_, err := l.execute(ctx, &shardpb.Command{Action: &shardpb.Command_SetQuota{SetQuota: request}})
+	_, err := l.Execute(ctx, &shardpb.Command{Action: &shardpb.Command_SetQuota{SetQuota: request}})
 	return &namespacepb.SetQuotaResponse{}, err
 }

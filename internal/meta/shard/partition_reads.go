@@ -93,7 +93,7 @@ func (s *Service) readAttributes(ctx context.Context, inodes []uint64) ([]*names
 func (l *leader) readChanges(
 	ctx context.Context, request *namespacepb.ReadChangesRequest,
 ) (*namespacepb.ReadChangesResponse, error) {
-	return l.driver.ReadChanges(ctx, request)
+	return l.Driver.ReadChanges(ctx, request)
 }
 
 // withholdSplitStates makes serve fail instead of giving the incomplete state of a split

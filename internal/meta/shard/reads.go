@@ -20,9 +20,9 @@ const maxWholePageAttempts = 16
 
 func (l *leader) lookup(ctx context.Context, request *namespacepb.LookupRequest) (*namespacepb.LookupResponse, error) {
 	var isShared bool
-	response, err := txn.Read(ctx, l.driver, func(reader namespace.Reader) (*namespacepb.LookupResponse, error) {
+	response, err := txn.Read(ctx, l.Driver, func(reader namespace.Reader) (*namespacepb.LookupResponse, error) {
 		ticket := l.legacyLeases.BeginRead(l.term, ids.SessionID(request.Options.GetSession()), request.LeaseHolder)
-		response, err := l.leases.Lookup(reader, request)
+		response, err := l.Leases.Lookup(reader, request)
 		if err == nil && response.Entry.IsDirectory() {
 			key := legacylease.EntryKey(ids.Inode(request.Directory), request.Name)
 			entry := l.legacyLeases.Grant(ticket, key, leasepb.LegacyValue{Subdirectory: ids.Inode(response.Entry.Inode)})
@@ -40,9 +40,9 @@ func (l *leader) lookup(ctx context.Context, request *namespacepb.LookupRequest)
 }
 
 func (l *leader) getInode(ctx context.Context, request *namespacepb.GetInodeRequest) (*namespacepb.GetInodeResponse, error) {
-	return txn.Read(ctx, l.driver, func(reader namespace.Reader) (*namespacepb.GetInodeResponse, error) {
+	return txn.Read(ctx, l.Driver, func(reader namespace.Reader) (*namespacepb.GetInodeResponse, error) {
 		ticket := l.legacyLeases.BeginRead(l.term, ids.SessionID(request.Options.GetSession()), request.LeaseHolder)
-		response, err := l.leases.GetInode(reader, request)
+		response, err := l.Leases.GetInode(reader, request)
 		if err != nil {
 			return nil, err
 		}
@@ -56,8 +56,8 @@ func (l *leader) getInode(ctx context.Context, request *namespacepb.GetInodeRequ
 
 func (l *leader) readDirectory(ctx context.Context, request *namespacepb.ReadDirectoryRequest) (*namespacepb.ReadDirectoryResponse, error) {
 	attemptCount := 0
-	return txn.Read(ctx, l.driver, func(reader namespace.Reader) (*namespacepb.ReadDirectoryResponse, error) {
-		response, err := l.leases.ReadDirectory(reader, request)
+	return txn.Read(ctx, l.Driver, func(reader namespace.Reader) (*namespacepb.ReadDirectoryResponse, error) {
+		response, err := l.Leases.ReadDirectory(reader, request)
 		attemptCount++
 		if errors.As(err, new(*namespace.BlockedError)) && attemptCount >= maxWholePageAttempts && len(response.GetEntries()) > 0 {
 			err = nil
@@ -70,9 +70,9 @@ func (l *leader) readDirectory(ctx context.Context, request *namespacepb.ReadDir
 }
 
 func (l *leader) listDeleted(ctx context.Context, request *namespacepb.ListDeletedRequest) (*namespacepb.ListDeletedResponse, error) {
-	return l.driver.ListDeleted(ctx, request)
+	return l.Driver.ListDeleted(ctx, request)
 }
 
 func (l *leader) readAncestors(ctx context.Context, request *shardpb.ReadAncestorsRequest) (*shardpb.ReadAncestorsResponse, error) {
-	return l.driver.ReadAncestors(ctx, request)
+	return l.Driver.ReadAncestors(ctx, request)
 }

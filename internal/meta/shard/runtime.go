@@ -10,7 +10,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/hlc"
 )
 
-// systemRuntime implements txn.Runtime and lease.Runtime.
+// systemRuntime implements shardleader.Runtime.
 type systemRuntime struct {
 	clock *hlc.Clock
 }

@@ -24,7 +24,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/meta/lease"
 	"github.com/vulcan-fs/vulcan/internal/meta/legacylease"
-	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
+	"github.com/vulcan-fs/vulcan/internal/meta/shardleader"
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 )
@@ -97,7 +97,7 @@ type StateMachine interface {
 // NewStateMachine returns the state machine of a shard's replica on this node.
 func (s *Service) NewStateMachine(group *multiraft.Group) StateMachine {
 	r := &replica{
-		Machine:      namespace.NewMachine(group.GetID()),
+		Replica:      shardleader.NewReplica(group.GetID(), systemRuntime{}.ReadMonotonicClock),
 		service:      s,
 		group:        group,
 		legacyLeases: legacylease.NewTable(s.options.LeaseDuration),

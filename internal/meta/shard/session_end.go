@@ -15,7 +15,7 @@ func (l *leader) endSessions(
 	defer l.lockQueues.ObserveSessionEnd()
 	command := &shardpb.Command{Action: &shardpb.Command_EndSessions{EndSessions: request}}
 	for ctx.Err() == nil {
-		result, err := l.execute(ctx, command)
+		result, err := l.Execute(ctx, command)
 		if err != nil || result.ResumeKey == nil {
 			return &namespacepb.EndSessionsResponse{}, err
 		}

@@ -115,7 +115,7 @@ func (l *leader) splitDirectory(ctx context.Context, directory ids.Inode) error 
 		return err
 	}
 	split := &shardpb.SplitDirectory{Directory: uint64(directory), Slots: l.service.choosePartitionSlots(directory)}
-	return l.driver.SplitDirectory(ctx, split)
+	return l.Driver.SplitDirectory(ctx, split)
 }
 
 // choosePartitionSlots returns slots of different shards. It takes those that follow the

@@ -27,7 +27,7 @@ func (l *leader) repairTimes(ctx context.Context) error {
 		now := l.service.options.Endpoint.Clock.Now()
 		repair, next, err := l.NewReader(l.group.GetDB()).PlanTimeRepair(cursor, now)
 		if err == nil && (len(repair.Inodes) > 0 || repair.IsComplete) {
-			_, err = l.execute(ctx, &shardpb.Command{Action: &shardpb.Command_RepairTimes{RepairTimes: repair}})
+			_, err = l.Execute(ctx, &shardpb.Command{Action: &shardpb.Command_RepairTimes{RepairTimes: repair}})
 		}
 		if err != nil || repair.IsComplete {
 			return err

@@ -68,7 +68,7 @@ func (c *leaseClient) extendLeases(group ids.GroupID) {
 			if err := l.ReadIndex(l.ctx); err != nil {
 				return nil, err
 			}
-			return l.leases.Extend(request)
+			return l.Leases.Extend(request)
 		}))
 	c.finishCall(ticket, update)
 }
@@ -80,7 +80,7 @@ func (c *leaseClient) pollRecalls(group ids.GroupID) {
 		update, err := raftcluster.CallLeader(c.Cluster, group,
 			serveOnShard(func(l *shardLeader) (update *namespacepb.LeaseUpdate, _ error) {
 				w.WaitUntil(maxWait, func() bool {
-					update = l.leases.PollRecalls(lease.HolderID(c.id), acknowledged)
+					update = l.Leases.PollRecalls(lease.HolderID(c.id), acknowledged)
 					return update != nil
 				})
 				return update, nil
@@ -98,8 +98,8 @@ func readLeasing[Request, Response any](
 ) (*Response, error) {
 	group := c.GetSlotGroup(ids.Inode(inode).Slot())
 	return raftcluster.CallLeaderUntilDone(c.Cluster, group, serveOnShard(func(l *shardLeader) (*Response, error) {
-		return txn.Read(l.ctx, l.driver, func(reader namespace.Reader) (*Response, error) {
-			return read(l.leases, reader, request)
+		return txn.Read(l.ctx, l.Driver, func(reader namespace.Reader) (*Response, error) {
+			return read(l.Leases, reader, request)
 		})
 	}))
 }
@@ -176,12 +176,12 @@ func (t *leaseThread) sendWith(
 	mutation := t.cache.BeginMutation(request)
 	response, err := call(t.Cluster, t.GetSlotGroup(request.GetRoutingInode().Slot()),
 		serveOnShard(func(l *shardLeader) (*namespacepb.MutateResponse, error) {
-			response, err := l.driver.Mutate(lease.WithRequester(l.ctx, mutation.Request),
+			response, err := l.Driver.Mutate(lease.WithRequester(l.ctx, mutation.Request),
 				request.CloneVT(), directorySlot)
 			if err != nil {
 				return nil, err
 			}
-			return l.leases.GrantMutation(mutation.Request, request, response), nil
+			return l.Leases.GrantMutation(mutation.Request, request, response), nil
 		}))
 	t.cache.EndMutation(mutation, response)
 	for _, key := range leasepb.ListMutationKeys(request) {

@@ -144,7 +144,7 @@ func (c *namespaceClient) Send(request *namespacepb.MutateRequest, directorySlot
 
 func (c *namespaceClient) CallDriver(inode uint64, call namespacetest.DriverCall) (any, error) {
 	return raftcluster.CallLeaderUntilDone(c.Cluster, c.GetSlotGroup(ids.Inode(inode).Slot()),
-		serveOnShard(func(l *shardLeader) (any, error) { return call(l.ctx, l.driver) }))
+		serveOnShard(func(l *shardLeader) (any, error) { return call(l.ctx, l.Driver) }))
 }
 
 func (c *namespaceClient) RunAll(count int, task func(index int)) {

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"log/slog"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -11,6 +12,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/meta/lease"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
+	"github.com/vulcan-fs/vulcan/internal/meta/shardleader"
 	"github.com/vulcan-fs/vulcan/internal/meta/txn"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/statestore"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
@@ -23,7 +25,7 @@ import (
 const peerAttemptCount = 6
 
 // metadata is a cluster with the control group and shardCount shards. Slot s
-// belongs to the shard 1 + s%shardCount. It implements txn.Peers.
+// belongs to the shard 1 + s%shardCount. It implements txn.Peers and shardleader.ClusterMap.
 type metadata struct {
 	*raftcluster.Cluster
 	world      *world.World
@@ -46,54 +48,40 @@ func newMetadata(w *world.World, shardCount int, newControl func(*raftcluster.Re
 			if replica.Group == ids.ControlGroup {
 				return newControl(replica)
 			}
-			return &shardReplica{Machine: namespace.NewMachine(replica.Group), metadata: m, replica: replica}
+			shard := &shardReplica{metadata: m, replica: replica}
+			shard.Replica = shardleader.NewReplica(replica.Group, shard.ReadMonotonicClock)
+			return shard
 		},
 	})
 	return m
 }
 
-// shardReplica connects the production state machine, transaction driver and leases to
-// the simulated log, as package shard does to the real one.
+// shardReplica runs a production replica on the simulated log.
 type shardReplica struct {
-	*namespace.Machine
+	*shardleader.Replica
 	metadata *metadata
 	replica  *raftcluster.Replica
 	// leader is that of the latest term in which this replica served.
-	leader     *shardLeader
-	suspension lease.SuspensionTimer
+	leader *shardLeader
 }
 
-// shardLeader implements txn.Log, txn.Runtime and lease.Runtime for one term.
+// shardLeader implements shardleader.Runtime for one term.
 type shardLeader struct {
 	*shardReplica
-	ctx    context.Context
-	term   uint64
-	driver *txn.Driver
-	leases *lease.Leader
-}
-
-func (s *shardReplica) Load(reader pebble.Reader) error {
-	err := s.Machine.Load(reader)
-	s.suspension.ObserveRecord(s.GetShardRecord(), s.ReadMonotonicClock())
-	return err
+	*shardleader.Leader
+	ctx  context.Context
+	term uint64
 }
 
 func (s *shardReplica) Apply(batch *pebble.Batch, index uint64, command []byte) (any, error) {
-	result, err := s.Machine.Apply(batch, index, command)
+	result, err := s.Replica.Apply(batch, index, command)
 	if err != nil {
 		return nil, err
-	}
-	applied := result.(*namespace.Result)
-	if applied.HasSetLongLeases {
-		s.suspension.ObserveRecord(s.GetShardRecord(), s.ReadMonotonicClock())
-	}
-	if s.leader != nil {
-		s.leader.leases.ObserveResult(applied)
 	}
 	if m := s.metadata; index > m.observedIndexes[s.replica.Group] {
 		m.observedIndexes[s.replica.Group] = index
 		if m.observeResult != nil {
-			m.observeResult(applied)
+			m.observeResult(result.(*namespace.Result))
 		}
 		if m.observeCommand != nil {
 			m.observeCommand(s.replica.Group, index, command)
@@ -103,44 +91,16 @@ func (s *shardReplica) Apply(batch *pebble.Batch, index uint64, command []byte) 
 }
 
 func (s *shardReplica) Lead(ctx context.Context, term uint64) {
+	const recoveryInterval, leaseInterval = 500 * time.Millisecond, 200 * time.Millisecond
 	l := &shardLeader{shardReplica: s, ctx: ctx, term: term}
-	group := s.replica.Group
-	l.driver = txn.NewDriver(txn.Options{Group: group, Machine: s.Machine, Database: s.replica.GetDB(), Log: l, Peers: s.metadata, Runtime: l})
-	l.leases = l.newLeaseLeader()
-	if s.GetShardRecord() == nil {
-		bitmap := shardpb.MakeSlotBitmap(func(slot ids.Slot) bool { return s.metadata.GetSlotGroup(slot) == group })
-		if _, err := l.Propose(ctx, shardpb.MakeInitialize(bitmap, version.NewestFormat)); err != nil {
-			return
-		}
+	l.Leader = s.NewLeader(shardleader.Options{
+		Term: term, Database: s.replica.GetDB(), Log: s.NewTermLog(s.replica, term, l.Now),
+		Peers: s.metadata, Runtime: l, Leases: s.metadata.getLeasePolicy(), Logger: slog.New(slog.DiscardHandler),
+	})
+	if l.BeginTerm(ctx, s.metadata, l.logLeaseDuration) == nil {
+		s.leader = l
+		l.RunMaintenance(ctx, recoveryInterval, leaseInterval)
 	}
-	if l.logLeaseDuration() != nil {
-		return
-	}
-	s.leader = l
-	if s.metadata.leaseSettings.duration > 0 {
-		l.RunInBackground(l.maintainLeases)
-	}
-	for l.Sleep(ctx, 500*time.Millisecond) == nil {
-		_ = l.driver.Recover(ctx) // The next pass repeats what failed.
-	}
-}
-
-func (l *shardLeader) Propose(ctx context.Context, command *shardpb.Command) (*namespace.Result, error) {
-	return l.leases.Propose(ctx, command)
-}
-
-func (l *shardLeader) appendCommand(ctx context.Context, command *shardpb.Command) (*namespace.Result, error) {
-	encoded, err := l.EncodeCommand(command, l.Now())
-	world.Check(err)
-	result, err := l.replica.ProposeInTerm(ctx, l.term, encoded)
-	if err != nil {
-		return nil, err
-	}
-	return result.(*namespace.Result), nil
-}
-
-func (l *shardLeader) ReadIndex(ctx context.Context) error {
-	return l.replica.ConfirmTerm(ctx, l.term)
 }
 
 func (l *shardLeader) Now() int64 { return l.replica.Node.ReadWallClock() }
@@ -186,7 +146,7 @@ func (m *metadata) mutate(request *namespacepb.MutateRequest, directorySlot *uin
 	world.Check(namespace.ValidateMutation(request))
 	return raftcluster.CallLeaderUntilDone(m.Cluster, m.GetSlotGroup(request.GetRoutingInode().Slot()),
 		serveOnShard(func(l *shardLeader) (*namespacepb.MutateResponse, error) {
-			return l.driver.Mutate(l.ctx, request.CloneVT(), directorySlot)
+			return l.Driver.Mutate(l.ctx, request.CloneVT(), directorySlot)
 		}))
 }
 
@@ -195,18 +155,16 @@ func readShard[Request, Response any](
 	m *metadata, inode uint64, read func(namespace.Reader, *Request) (*Response, error), request *Request,
 ) (*Response, error) {
 	return raftcluster.CallLeaderUntilDone(m.Cluster, m.GetSlotGroup(ids.Inode(inode).Slot()), serveOnShard(func(l *shardLeader) (*Response, error) {
-		return txn.Read(l.ctx, l.driver, func(reader namespace.Reader) (*Response, error) { return read(reader, request) })
+		return txn.Read(l.ctx, l.Driver, func(reader namespace.Reader) (*Response, error) {
+			return read(reader, request)
+		})
 	}))
 }
 
 // execute logs a command that no intent can block.
 func (m *metadata) execute(group ids.GroupID, command *shardpb.Command) (*namespace.Result, error) {
 	return callPeer(m, group, func(l *shardLeader) (*namespace.Result, error) {
-		result, err := l.Propose(l.ctx, command.CloneVT())
-		if err != nil {
-			return nil, err
-		}
-		return result, result.Err
+		return l.Execute(l.ctx, command.CloneVT())
 	})
 }
 
@@ -214,17 +172,19 @@ func (m *metadata) GetSlotGroup(slot ids.Slot) ids.GroupID {
 	return ids.GroupID(1 + int(slot)%m.shardCount)
 }
 
+func (m *metadata) GetClusterVersion() version.Format { return version.NewestFormat }
+
 func (m *metadata) Prepare(ctx context.Context, request *shardpb.PrepareRequest) (*shardpb.PrepareResponse, error) {
 	request = request.CloneVT()
 	return callPeer(m, ids.GroupID(request.Group), func(l *shardLeader) (*shardpb.PrepareResponse, error) {
 		m.world.Counters["prepare, "+request.Mode.String()]++
-		return l.driver.Prepare(lease.WithRequester(l.ctx, lease.GetRequester(ctx)), request.CloneVT())
+		return l.Driver.Prepare(lease.WithRequester(l.ctx, lease.GetRequester(ctx)), request.CloneVT())
 	})
 }
 
 func (m *metadata) Resolve(_ context.Context, request *shardpb.ResolveRequest) (*shardpb.ResolveResponse, error) {
 	return callPeer(m, ids.GroupID(request.Group), func(l *shardLeader) (*shardpb.ResolveResponse, error) {
-		return l.driver.Resolve(l.ctx, request.CloneVT())
+		return l.Driver.Resolve(l.ctx, request.CloneVT())
 	})
 }
 
@@ -238,12 +198,12 @@ func (m *metadata) ResolveLater(group ids.GroupID, decision *shardpb.Decision) {
 func (m *metadata) GetDecision(_ context.Context, request *shardpb.GetDecisionRequest) (*shardpb.GetDecisionResponse, error) {
 	return callPeer(m, ids.GroupID(request.Transaction.Decider), func(l *shardLeader) (*shardpb.GetDecisionResponse, error) {
 		m.world.Counters["inquiry about an intent"]++
-		return l.driver.GetDecision(l.ctx, request.CloneVT())
+		return l.Driver.GetDecision(l.ctx, request.CloneVT())
 	})
 }
 
 func (m *metadata) ReadAncestors(_ context.Context, request *shardpb.ReadAncestorsRequest) (*shardpb.ReadAncestorsResponse, error) {
 	return callPeer(m, m.GetSlotGroup(ids.Inode(request.Directory).Slot()), func(l *shardLeader) (*shardpb.ReadAncestorsResponse, error) {
-		return l.driver.ReadAncestors(l.ctx, request.CloneVT())
+		return l.Driver.ReadAncestors(l.ctx, request.CloneVT())
 	})
 }

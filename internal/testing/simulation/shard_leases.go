@@ -55,34 +55,25 @@ func (l *shardLeader) WaitForSignal(ctx context.Context, signal <-chan struct{},
 	return nil
 }
 
-func (l *shardLeader) newLeaseLeader() *lease.Leader {
-	settings := l.metadata.leaseSettings
-	return lease.NewLeader(lease.Options{
-		Term: l.term, Duration: settings.duration, Machine: l.Machine, Database: l.replica.GetDB(),
-		ContentionPeriod: settings.contentionPeriod,
-		Runtime:          l, Propose: l.appendCommand, NotifyHolder: func(lease.HolderID) {},
+func (m *metadata) getLeasePolicy() lease.Options {
+	settings := m.leaseSettings
+	return lease.Options{
+		Duration: settings.duration, ContentionPeriod: settings.contentionPeriod, NotifyHolder: func(lease.HolderID) {},
 		ObserveRecallWait: func(_ *shardpb.Command, wait time.Duration) {
-			if l.metadata.world.Counters["wait for a recall"]++; wait > settings.duration/2 {
-				l.metadata.world.Counters["wait for an unresponsive holder"]++
+			if m.world.Counters["wait for a recall"]++; wait > settings.duration/2 {
+				m.world.Counters["wait for an unresponsive holder"]++
 			}
 		},
 		LongLeases: lease.LongLeaseOptions{
 			StablePeriod: settings.stablePeriod, MinHolderCount: settings.minHolderCount,
 		},
-		Suspension: &l.suspension,
-	})
+	}
 }
 
-func (l *shardLeader) logLeaseDuration() (err error) {
+func (l *shardLeader) logLeaseDuration(ctx context.Context) (err error) {
 	if duration := int64(l.metadata.leaseSettings.loggedDuration); l.GetShardRecord().LeaseDurationNs < duration {
 		setLeases := &shardpb.Command_SetLeases{SetLeases: &shardpb.SetLeases{LeaseDurationNs: duration}}
-		_, err = l.Propose(l.ctx, &shardpb.Command{Action: setLeases})
+		_, err = l.Propose(ctx, &shardpb.Command{Action: setLeases})
 	}
 	return err
-}
-
-func (l *shardLeader) maintainLeases() {
-	for l.Sleep(l.ctx, 200*time.Millisecond) == nil {
-		_ = l.leases.RunMaintenance(l.ctx) // The next pass repeats what failed.
-	}
 }
