@@ -60,3 +60,7 @@ simulated. They are left to the fault harness.
 - The read without ReadIndex failed in 1 of 300 seeds, because a writer leaves a deposed leader before it can read from
   it. A read-only client raised that to about 1 in 100. The quick set of 12 seeds would usually miss it.
 - The early acknowledgement caused a storm of messages that outlasted the test's timeout. A run now has a limit on events.
+
+## Long run at release 0.3.0
+
+Seeds 1 to 10,000 of each scenario that existed at commit 6082b9f had no violation.
