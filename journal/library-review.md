@@ -56,7 +56,7 @@ Each test fails without its fix, except the one for old kernels, which checks on
 
 | Fault | Resolution | Test |
 | --- | --- | --- |
-| **The mount deadlocked for good.** go-fuse starts no other reader during a FORGET, and `Forget` took `inode.mu`. Its holder was invalidating a page whose READ no reader was left to take. One writer, one `stat` and two readers at the end of one file hung it within 6 s | `Forget` finishes in a goroutine if the lock is held. The same lock cycle exists in 0.1.0, which had up to 17 readers instead of 3 | `TestFollowingAGrowingFileDoesNotDeadlock`, `TestForgetDoesNotWaitForTheInodeLock` |
+| **The mount deadlocked permanently.** go-fuse starts no other reader during a FORGET, and `Forget` took `inode.mu`. Its holder was invalidating a page whose READ no reader was left to take. One writer, one `stat` and two readers at the end of one file hung it within 6 s | `Forget` finishes in a goroutine if the lock is held. The same lock cycle exists in 0.1.0, which had up to 17 readers instead of 3 | `TestFollowingAGrowingFileDoesNotDeadlock`, `TestForgetDoesNotWaitForTheInodeLock` |
 | An early read that a failed rename had not used answered the same call in another directory: a false `ENOENT`, of any age | A failed LOOKUP drops the reads, and the source is read only in a directory of its parent's name | `testFailedRenameLeavesNoEarlyRead` |
 | A staged rename returns before its Decide entry records the replaced entry, so `history` and `restore` could miss that file | `ListDeleted` waits for the shard's own transactions | `TestDeletedEntriesIncludeTheTargetOfAStagedRename` |
 | A mutation that waited for a channel could take that of a failed rename. Its sequence ended the Cancel with `Conflict` while the staged rename could still commit | The client checks for cancellations after it has the channel | `TestN1WaitingMutationDoesNotSupersedeACancel` |
@@ -99,7 +99,7 @@ kernel, and opened none of their source. It found no loss of saved data. Each te
 
 | Fault | Resolution | Test |
 | --- | --- | --- |
-| A late report of a rollback deleted a newer replica, and its group stayed down for good after one more lost disk | Creation ids: [disk-loss.md](disk-loss.md) | `TestN6LateRollbackReportDeletesOnlyOlderReplicas` |
+| A late report of a rollback deleted a newer replica, and its group stayed down permanently after one more lost disk | Creation ids: [disk-loss.md](disk-loss.md) | `TestN6LateRollbackReportDeletesOnlyOlderReplicas` |
 | A `RENAME_NOREPLACE` that was repeated after `EEXIST` gave a false `ENOENT` if the source's directory had the name of the mount point | Both parents must match their paths. A single name is completed from `/proc` | `RepeatedExclusiveRenameFindsItsSource` |
 | Go's monitor thread starts worker threads, and they inherit its timer slack. In a wave, 1 to 6 per mount had 5 ms instead of 0.5 ms | The mount resets new threads within a second. The effect on latency was not measured | `TestThreadsThatTheMonitorStartsLoseItsTimerSlack` |
 
