@@ -14,6 +14,7 @@ Counts are from two mounts on one machine. Each change needs the caller's system
 | The destination of a file's plain rename is reported absent, and the shards decide | `publish`: 7.5 to 4.1 reads per publication | A mount on that file is detached, where a local disk gives `EBUSY` |
 | So is the unleased name of an open with `O_CREAT` and `O_EXCL` or `O_TRUNC` | One round trip under the directory's lock instead of two | A name in use costs a mutation instead of a read, so a rewrite turns it off until the next new file |
 | The kernel's repeated LOOKUP of a replaced name uses the first one's result, in a read-only open | One read instead of two. A first bound of 50 ms was shorter than the queue at the lock on separate machines | None found |
+| The LOOKUP of a directory with a recent rename reads the next component of any other call | No read under that directory's lock, for which a rename waits with the rename lock held | Two inspections per call |
 | `fstat` within 100 ms of the LOOKUP, or of a create, makes no call | One read per file that stdio or Python opens, where no lease answers | None: the bound was already 100 ms |
 | A chown or chmod to the current values is part of the next save | `single-caller`, 600 modules: 8,507 to 7,898 mutations | A read, unless the state is leased |
 | Any other chmod of a new file starts its upload | `tar` waits for three durable writes per file in sequence instead of four | One more block if the program writes on |
@@ -21,6 +22,14 @@ Counts are from two mounts on one machine. Each change needs the caller's system
 
 **Failure.** The repeated LOOKUP first reused the shard's answer. But the first LOOKUP may go on to wait for the save of an unmapped
 file, and the kernel may forget the file between the two, so the open missed that save. It now reuses the state that was replied.
+
+With leases and before the read of the next component, on one idle 32-core machine (medians of three alternating runs):
+
+| `single-caller --scale 0.1`, s | `tar x` | `du` | `ls -l` | Import: cold; warm; linked | `cp -al` | `git status` | `rm -r` | `wave --scale 0.2`, thousand jobs/h |
+| --- | --: | --: | --: | --- | --: | --: | --: | --: |
+| Release 0.3.0 | 1.54 | 0.20 | 0.22 | 0.67; 0.58; 0.69 | 1.31 | 0.25 | 0.96 | 534 |
+| Now | 1.37 | 0.08 | 0.12 | 0.43; 0.42; 0.36 | 0.99 | 0.07 | 0.59 | 636 |
+| MooseFS, metadata not synced | 1.05 | 0.05 | 0.50 | 0.96; 0.87; 0.86 | 1.01 | 0.28 | 0.12 | 321 |
 
 ## Refused
 

@@ -3,6 +3,7 @@ package posix
 import (
 	"fmt"
 	"os"
+	"runtime"
 	"strconv"
 	"strings"
 	"testing"
@@ -30,6 +31,7 @@ func TestRoundTrips(t *testing.T) {
 		testFstatAfterOpenMakesNoCall,
 		testFstatSeesRenameAndUnlinkAtOnce,
 		testAbsentXattrsNeedOnlyTheLookup,
+		testEarlyReadsAreNeverStale,
 		testChmodStartsTheUploadOfNewFile,
 		testCreateDoesNotReadItsName,
 		testCreateOfUnreadNameHasPOSIXResult,
@@ -213,6 +215,25 @@ func testCreateOfUnreadNameHasPOSIXResult(t *testing.T, f fixture) {
 		require.NoError(t, writeAfterCreate(name, os.O_TRUNC))
 		require.Equal(t, name, loadFile(t, f.b+"/"+expectedPath))
 	}
+}
+
+func testEarlyReadsAreNeverStale(t *testing.T, f fixture) {
+	const metric = "vulcan_mount_early_reads_total"
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	a, b := f.getPaths("file")
+	initialCount := f.readMetric(t, 0, metric)
+	for index := range repetitionCount {
+		content := strings.Repeat("x", index)
+		replaceFile(t, a+".other", "")
+		require.ErrorIs(t, unix.Stat(a, new(unix.Stat_t)), unix.ENOENT)
+		replaceFile(t, b, content)
+		require.EqualValues(t, index, statPath(t, a).Size)
+		replaceFile(t, b, content+"y")
+		require.Equal(t, content+"y", loadFile(t, a))
+		require.NoError(t, unix.Unlink(b))
+	}
+	require.Greater(t, f.readMetric(t, 0, metric), initialCount)
 }
 
 func testAbsentXattrsNeedOnlyTheLookup(t *testing.T, f fixture) {

@@ -19,7 +19,7 @@
 //
 // # Renames
 //
-//   - rename_lock.go keeps reads out from under the kernel's rename lock.
+//   - rename_lock.go and next_component.go keep reads out from under the kernel's locks.
 //   - exclusive_rename.go decides RENAME_NOREPLACE in a race.
 //
 // # Lock order

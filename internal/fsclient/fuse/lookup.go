@@ -65,7 +65,7 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 	}
 	// The kernel's timeout starts with the reply, so a reply that has one must not wait.
 	if state.IsDirectory() && out.EntryTimeout() == 0 {
-		fs.prefetchRenamedNames(ctx, caller, n)
+		fs.prepareNextLookups(ctx, caller, n)
 	}
 	return fuse.OK
 }

@@ -22,6 +22,7 @@ type metrics struct {
 	requestCounts, requestSeconds [len(requestNames)]prometheus.Counter
 	ioErrorCount                  prometheus.Counter
 	openRetryCount                prometheus.Counter
+	earlyReadCount                prometheus.Counter
 	aliasCount                    prometheus.Counter
 }
 
@@ -38,6 +39,7 @@ func newMetrics(registerer prometheus.Registerer, fs *fileSystem) *metrics {
 	m := &metrics{
 		ioErrorCount:   newCounter("vulcan_mount_io_errors_total", "Requests that failed with EIO."),
 		openRetryCount: newCounter("vulcan_mount_open_retries_total", "Opens that the kernel repeated to get another node."),
+		earlyReadCount: newCounter("vulcan_mount_early_reads_total", "Lookups that were read before the kernel sent them."),
 		aliasCount:     newCounter("vulcan_mount_aliases_total", "Dentries created to retain the cached pages of a large file."),
 	}
 	requests := factory.NewCounterVec(prometheus.CounterOpts{

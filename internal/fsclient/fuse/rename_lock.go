@@ -14,12 +14,10 @@ import (
 // both names. Only a lease answers the later LOOKUPs, so a wrong guess costs a read and is never stale.
 // The destination that a file replaces needs no lease, because the RENAME does not depend on it.
 
-// prefetchRenamedNames leases both names if the request, which has found directory, is part of a rename there.
-func (fs *fileSystem) prefetchRenamedNames(ctx *requestContext, caller *namespacepb.Caller, directory *node) {
-	if !directory.inode.lastRename.isRecent(ctx.startTime) {
-		return
-	}
-	call := systemcall.Read(int(ctx.thread))
+// prefetchRenamedNames leases both names if call, which has found directory, is a rename there.
+func (fs *fileSystem) prefetchRenamedNames(
+	ctx *requestContext, caller *namespacepb.Caller, directory *node, call systemcall.Call,
+) {
 	positions := fs.guessPositions(directory, call.ReadRenamePaths())
 	if len(positions) == 2 && call.IsReplacingRename() && fs.positions.get(positions[0]) == nil {
 		positions = positions[:1]

@@ -30,6 +30,14 @@ type nameRead struct {
 // readName returns the state at a position, as of an instant during the request's system call.
 func (fs *fileSystem) readName(ctx *requestContext, caller *namespacepb.Caller, at position) (nameRead, error) {
 	tracked := fs.threads.get(ctx.thread)
+	if early := tracked.earlyRead; early != nil {
+		tracked.earlyRead = nil
+		fs.threads.set(ctx.thread, tracked)
+		if early.answersLookup(ctx.thread, at) {
+			fs.metrics.earlyReadCount.Inc()
+			return early.nameRead, early.err
+		}
+	}
 	if previous := tracked.unleasedRead; previous != nil {
 		tracked.unleasedRead = nil
 		fs.threads.set(ctx.thread, tracked)

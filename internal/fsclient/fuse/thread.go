@@ -48,6 +48,8 @@ type threadState struct {
 	lookupCall systemcall.Call
 	// unleasedRead is the result of the thread's last LOOKUP if that read a regular file from a shard, or nil.
 	unleasedRead *nameRead
+	// earlyRead is what the thread's last LOOKUP has read for its next one, or nil.
+	earlyRead *earlyRead
 	// earlierNode is the last lookupNode with another position.
 	earlierNode nodeID
 	// lastEntry is what the thread's last LOOKUP found, of any type, at entryTime.

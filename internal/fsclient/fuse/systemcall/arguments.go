@@ -52,6 +52,20 @@ func (c Call) makeAbsolutePath(path string, index int, hasDescriptor bool) strin
 	}
 }
 
+// singlePathIndexes has the index of the path of the common calls, other than opens, that walk one path.
+var singlePathIndexes = map[uint64]int{
+	unix.SYS_STATX: 1, unix.SYS_FACCESSAT: 1, unix.SYS_FACCESSAT2: 1, unix.SYS_READLINKAT: 1,
+	unix.SYS_UNLINKAT: 1, unix.SYS_MKDIRAT: 1, unix.SYS_NEWFSTATAT: 1,
+}
+
+// ReadSinglePath returns the path of a call that walks exactly one, or "" if that is unknown.
+func (c Call) ReadSinglePath() string {
+	if index, hasPath := singlePathIndexes[c.number]; hasPath {
+		return c.readPath(index)
+	}
+	return c.path
+}
+
 // GetWriteFlags returns the RWF flags of a pwritev2, and 0 for any other call.
 func (c Call) GetWriteFlags() uint64 {
 	if c.number != unix.SYS_PWRITEV2 {

@@ -2,8 +2,13 @@ package systemcall
 
 import "golang.org/x/sys/unix"
 
-// musl uses open, and glibc rename, which newer architectures lack.
+// C libraries use these calls, which newer architectures lack.
 func init() {
 	openPathIndexes[unix.SYS_OPEN] = 0
 	renamePathIndexes[unix.SYS_RENAME] = [2]int{0, 1}
+	for _, number := range []uint64{
+		unix.SYS_STAT, unix.SYS_LSTAT, unix.SYS_ACCESS, unix.SYS_UNLINK, unix.SYS_MKDIR, unix.SYS_RMDIR,
+	} {
+		singlePathIndexes[number] = 0
+	}
 }

@@ -1,0 +1,69 @@
+package fuse
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/systemcall"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// The kernel holds a directory's lock while it looks up a name that it does not remember, and a rename
+// waits for that lock while it holds the mount's rename lock. So the LOOKUP of a directory that the mount
+// is changing reads the next component of the caller's path, and the thread's next LOOKUP uses the result.
+//
+// That needs no lease, because the read is within the same system call. A later call with the same
+// path would look up the directory again, and every LOOKUP discards the thread's earlier result.
+
+// earlyRead is the result of reading a name before its LOOKUP.
+type earlyRead struct {
+	nameRead
+	err  error
+	at   position
+	call systemcall.Call
+	path string
+}
+
+// prepareNextLookups follows the LOOKUP of directory, and makes the reads that the caller's next ones need.
+func (fs *fileSystem) prepareNextLookups(ctx *requestContext, caller *namespacepb.Caller, directory *node) {
+	if !directory.inode.lastRename.isRecent(ctx.startTime) {
+		return
+	}
+	call := systemcall.Read(int(ctx.thread))
+	fs.prefetchRenamedNames(ctx, caller, directory, call)
+	// With EntryCache a later call may skip the directory's LOOKUP. A new file may need no read at all.
+	if flags, _ := call.GetOpenFlags(); fs.options.EntryCache || expectsNewFile(flags, false) {
+		return
+	}
+	path := call.ReadSinglePath()
+	name := findNextComponent(path, directory.position.Load().name)
+	if name == "" {
+		return
+	}
+	early := &earlyRead{at: position{directory, name}, call: call, path: path}
+	early.nameRead, early.err = fs.readName(ctx, caller, early.at)
+	tracked := fs.threads.get(ctx.thread)
+	tracked.earlyRead = early
+	fs.threads.set(ctx.thread, tracked)
+}
+
+// findNextComponent returns the name that follows the only occurrence of directoryName in path, or "".
+func findNextComponent(path, directoryName string) string {
+	names := strings.Split(path, "/")
+	index := slices.Index(names, directoryName)
+	rest := names[index+1:]
+	if index < 0 || len(rest) == 0 || slices.Contains(rest, directoryName) || rest[0] == "." || rest[0] == ".." {
+		return ""
+	}
+	return rest[0]
+}
+
+// answersLookup reports whether the read was made for the LOOKUP of a position by thread.
+func (e *earlyRead) answersLookup(thread threadID, at position) bool {
+	if e.at != at || time.Since(e.startTime) >= maxReuseAge {
+		return false
+	}
+	call := systemcall.Wait(int(thread))
+	return call == e.call && call.ReadSinglePath() == e.path
+}
