@@ -6,6 +6,14 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func TestEarlyAbsenceDoesNotDropNewerDirectory(t *testing.T) {
+	fs := new(fileSystem)
+	at := position{fs.addNode(new(inode)), "job"}
+	require.True(t, fs.keepsDirectory(at, nameRead{}))
+	fs.selectDirectoryNode(&inode{number: 2}, at)
+	require.False(t, fs.keepsDirectory(at, nameRead{}))
+}
+
 func TestGuessPositions(t *testing.T) {
 	fs := new(fileSystem)
 	addDirectory := func(parent *node, name string) *node {

@@ -33,7 +33,7 @@ func (fs *fileSystem) readName(ctx *requestContext, caller *namespacepb.Caller, 
 	if early := tracked.earlyRead; early != nil {
 		tracked.earlyRead = nil
 		fs.threads.set(ctx.thread, tracked)
-		if early.answersLookup(ctx.thread, at) {
+		if fs.keepsDirectory(at, early.nameRead) && early.answersLookup(ctx.thread, at) {
 			fs.metrics.earlyReadCount.Inc()
 			return early.nameRead, early.err
 		}
@@ -41,7 +41,8 @@ func (fs *fileSystem) readName(ctx *requestContext, caller *namespacepb.Caller, 
 	if previous := tracked.unleasedRead; previous != nil {
 		tracked.unleasedRead = nil
 		fs.threads.set(ctx.thread, tracked)
-		if !fs.options.KernelPermissions && time.Since(previous.startTime) < maxReuseAge && tracked.isOpening(at) {
+		if !fs.options.KernelPermissions && time.Since(previous.startTime) < maxReuseAge &&
+			fs.keepsDirectory(at, *previous) && tracked.isOpening(at) {
 			return *previous, nil
 		}
 	}
@@ -52,6 +53,13 @@ func (fs *fileSystem) readName(ctx *requestContext, caller *namespacepb.Caller, 
 		}
 	}
 	return nameRead{state: state, startTime: ctx.startTime, isReusable: !state.IsEntryLeased}, err
+}
+
+// keepsDirectory reports whether a reply with read leaves the kernel's directory at a position, if any.
+// That may be newer than read, and getcwd fails in a directory that the kernel has dropped.
+func (fs *fileSystem) keepsDirectory(at position, read nameRead) bool {
+	known := fs.positions.get(at)
+	return known == nil || uint64(known.inode.number) == read.state.GetAttributes().GetInode()
 }
 
 // recordFileRead follows the selection of n, the node of a regular file, for the result of read.
