@@ -93,7 +93,7 @@ func (t *treeRestore) restorePath(ctx context.Context, source treeNode, destinat
 
 func (t *treeRestore) overwriteFile(ctx context.Context, source, destination treeNode) error {
 	if t.options.DryRun {
-		return t.previewNode(ctx, source, destination)
+		return t.reportPlannedCopy(ctx, source, destination)
 	}
 	contents, err := t.client.openState(ctx, source.path, source.state, os.O_RDONLY, false)
 	if err != nil {
@@ -122,7 +122,7 @@ func (t *treeRestore) restoreMissingPath(ctx context.Context, source treeNode, d
 		return err
 	}
 	if t.options.DryRun {
-		return t.previewNode(ctx, source, treeNode{path: destinationPath})
+		return t.reportPlannedCopy(ctx, source, treeNode{path: destinationPath})
 	}
 	err = t.client.publishEntry(ctx, top, func(entry entryName) error {
 		for _, name := range slices.Backward(slices.DeleteFunc(names, func(name string) bool { return name == "." })) {
@@ -193,7 +193,7 @@ func (t *treeRestore) mergeNode(ctx context.Context, source, destination treeNod
 	case !errors.Is(err, syscall.ENOENT):
 		return err
 	case t.options.DryRun:
-		return t.previewNode(ctx, source, destination)
+		return t.reportPlannedCopy(ctx, source, destination)
 	}
 	return t.client.publishEntry(ctx, destination.entry, func(temporary entryName) error {
 		return t.createNode(ctx, source, treeNode{path: destination.path, entry: temporary})
@@ -220,12 +220,12 @@ func (t *treeRestore) createOrDiscardNode(ctx context.Context, source, destinati
 	return err
 }
 
-// previewNode counts and reports what createNode would copy.
-func (t *treeRestore) previewNode(ctx context.Context, source, destination treeNode) error {
+// reportPlannedCopy counts and reports what createNode would copy.
+func (t *treeRestore) reportPlannedCopy(ctx context.Context, source, destination treeNode) error {
 	t.recordCopy(source, destination.path)
 	if source.state.IsDirectory() {
 		t.directoryCount.Add(1)
-		return t.restoreChildren(ctx, source, destination, t.previewNode)
+		return t.restoreChildren(ctx, source, destination, t.reportPlannedCopy)
 	}
 	if t.fileCount.Add(1); isRegularFile(source.state) {
 		t.byteCount.Add(int64(source.state.Attributes.Size))

@@ -18,21 +18,21 @@ func newInitCommand(options *globalOptions) *cobra.Command {
 		Use:   "init --dir DIRECTORY HOST:PORT...",
 		Short: "Create the certificate authority and configuration of a new cluster",
 		Long: `Create the certificate authority, the administrator's configuration, and the
-files of the founding metadata nodes at the given addresses (usually 3 or 5).
+files of the initial metadata nodes at the given addresses (usually 3 or 5).
 Every other machine joins with a token.`,
 		Example: "  vulcan init --dir ~/vulcan meta-a:7400 meta-b:7400 meta-c:7400",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(_ *cobra.Command, addresses []string) error {
-			founding, err := enrollment.FoundCluster(directory, addresses)
+			configs, err := enrollment.InitializeCluster(directory, addresses)
 			if err != nil {
 				return err
 			}
-			return options.printResult(founding, func(w io.Writer) {
-				for index, path := range founding.MetaConfigs {
+			return options.printResult(configs, func(w io.Writer) {
+				for index, path := range configs.MetaConfigs {
 					fmt.Fprintf(w, "Copy %s/* to %s on %s, and run 'systemctl enable --now vulcan-meta' there.\n",
 						filepath.Dir(path), defaultConfigDirectory, addresses[index])
 				}
-				fmt.Fprintf(w, "Administer the cluster with --config %s.\n", founding.AdminConfig)
+				fmt.Fprintf(w, "Administer the cluster with --config %s.\n", configs.AdminConfig)
 			})
 		},
 	}

@@ -24,7 +24,7 @@ func (n *Node) allowBootstrap(
 		return response, nil
 	}
 	n.options.Logger.Info("a restore has allowed this node to bootstrap a cluster", "caller", rpc.GetPeer(ctx).Name)
-	n.host.AllowFounding()
+	n.host.AllowBootstrap()
 	if rpc.GetPeer(ctx).Role != pki.RoleAdmin {
 		return response, nil
 	}

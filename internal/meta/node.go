@@ -34,7 +34,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
-const shardsPerFounder = 4
+const shardsPerInitialMember = 4
 
 // Options configures a Node. The zero value of a tunable selects its default.
 type Options struct {
@@ -47,16 +47,16 @@ type Options struct {
 	MembershipFile string
 	// FailureDomain is empty for a node that is a failure domain of its own.
 	FailureDomain string
-	// MetaAddresses are the founding metadata nodes, in the same order on each
+	// MetaAddresses are the initial metadata nodes, in the same order on each
 	// of them. A node at any other address joins their cluster.
 	MetaAddresses []string
 	Endpoint      *rpc.Endpoint
 	Logger        *slog.Logger
 	Registerer    prometheus.Registerer
 
-	// ShardCount and ReplicaCount apply when the cluster is founded, and must
-	// be equal on all founders. The defaults are 4 shards per founder, and 3
-	// replicas, or 5 with five founders or more.
+	// ShardCount and ReplicaCount apply when the cluster is bootstrapped, and must
+	// be equal on all initial members. The defaults are 4 shards per initial member, and 3
+	// replicas, or 5 with five initial members or more.
 	ShardCount   int
 	ReplicaCount int
 	// LeaseDuration and DirectoryPlacement are those of shard.Options.
@@ -98,7 +98,7 @@ type Node struct {
 // server. It does not wait for peers; the caller serves the endpoint afterwards.
 func Start(options Options) (*Node, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
-	layout, err := planFoundingLayout(options)
+	layout, err := planInitialLayout(options)
 	if err != nil {
 		return nil, err
 	}
@@ -125,7 +125,7 @@ func Start(options Options) (*Node, error) {
 			DomainOutTimeout: options.DomainOutTimeout,
 			GCInterval:       options.GCInterval, Retention: options.Retention,
 		},
-		Address: options.Address, FoundingLayout: layout, Client: n.client, Logger: options.Logger, Registerer: options.Registerer,
+		Address: options.Address, InitialLayout: layout, Client: n.client, Logger: options.Logger, Registerer: options.Registerer,
 	})
 	n.shards = shard.NewService(shard.Options{
 		Endpoint: options.Endpoint, Logger: options.Logger, Registerer: options.Registerer,
@@ -134,8 +134,8 @@ func Start(options Options) (*Node, error) {
 	server.SetScopeGuard(scope.NewMetadataGuard(n.shards.ReadProject, n.checkSessionOwner))
 	n.backups = backup.NewService(backup.Options{Address: options.Address, Endpoint: options.Endpoint, GetMap: n.client.Map})
 	n.host, err = multiraft.Open(options.Endpoint, multiraft.Options{
-		Directory: getRaftDirectory(options), Address: options.Address, ForbidsFounding: stored.ClusterID != "",
-		Founders: options.MetaAddresses, FoundingGroups: listGroupPlans(layout), NewStateMachine: n.newStateMachine,
+		Directory: getRaftDirectory(options), Address: options.Address, ForbidsBootstrap: stored.ClusterID != "",
+		InitialMembers: options.MetaAddresses, InitialGroups: listGroupPlans(layout), NewStateMachine: n.newStateMachine,
 		Logger: options.Logger, Registerer: options.Registerer, TickInterval: options.TickInterval, CacheBytes: options.CacheBytes,
 		// Every new control leader restarts the timers of dead sessions and storage nodes (G4).
 		StickyGroups: []ids.GroupID{ids.ControlGroup},
@@ -197,16 +197,16 @@ func (n *Node) Done() <-chan struct{} { return n.host.Done() }
 // Err returns the reason why Done is closed, or nil.
 func (n *Node) Err() error { return n.host.Err() }
 
-func planFoundingLayout(options Options) (*controlpb.MetadataLayout, error) {
-	founderCount := len(options.MetaAddresses)
-	shardCount := cmp.Or(options.ShardCount, shardsPerFounder*founderCount)
+func planInitialLayout(options Options) (*controlpb.MetadataLayout, error) {
+	initialMemberCount := len(options.MetaAddresses)
+	shardCount := cmp.Or(options.ShardCount, shardsPerInitialMember*initialMemberCount)
 	replicaCount := 3
-	if founderCount >= 5 {
+	if initialMemberCount >= 5 {
 		replicaCount = 5
 	}
 	replicaCount = cmp.Or(options.ReplicaCount, replicaCount)
 	switch {
-	case founderCount == 0:
+	case initialMemberCount == 0:
 		return nil, fmt.Errorf("metadata node %q has no metadata addresses", options.Name)
 	case shardCount < 1 || shardCount > ids.SlotCount:
 		return nil, fmt.Errorf("shard count is %d, expected 1 to %d", shardCount, ids.SlotCount)

@@ -109,13 +109,13 @@ func (c *cluster) waitForCycle(epoch ids.Epoch) (cycle *controlpb.GCCycle) {
 	return cycle
 }
 
-func TestN1SilentSessionEndsOnShards(t *testing.T) {
+func TestN1UnresponsiveSessionEndsOnShards(t *testing.T) {
 	c := startCluster(t, meta.Options{SessionTimeout: 3 * time.Second})
-	silentClient := c.newClient(pki.RoleClient)
-	live, silent := c.openSession(c.admin), c.openSession(silentClient)
+	unresponsiveClient := c.newClient(pki.RoleClient)
+	live, unresponsive := c.openSession(c.admin), c.openSession(unresponsiveClient)
 	liveID := live.ID()
-	silentClient.Endpoint().Close()
-	c.requireSessionEndsOnShard(silent.ID())
+	unresponsiveClient.Endpoint().Close()
+	c.requireSessionEndsOnShard(unresponsive.ID())
 	require.NoError(t, c.createFile(liveID, "other"))
 }
 

@@ -133,10 +133,10 @@ func (host *Host) recoverNode() (err error) {
 		return err
 	}
 	host.node, err = core.NewNode(core.Options{
-		Address: options.Address, Founders: options.Founders, FoundingGroups: options.FoundingGroups, StickyGroups: options.StickyGroups,
+		Address: options.Address, InitialMembers: options.InitialMembers, InitialGroups: options.InitialGroups, StickyGroups: options.StickyGroups,
 		Fingerprint: fingerprint, SegmentBytes: segmentBytes, Logger: options.Logger,
-		ForbidsFounding: options.ForbidsFounding,
-		Random:          rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		ForbidsBootstrap: options.ForbidsBootstrap,
+		Random:           rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}, (*environment)(host), logState, host.store.ReadAppliedState)
 	return cmp.Or(host.store.Err(), err)
 }
@@ -229,8 +229,8 @@ func (host *Host) Done() <-chan struct{} { return host.ctx.Done() }
 // Err returns the reason why Done is closed, or nil.
 func (host *Host) Err() error { return context.Cause(host.ctx) }
 
-// AllowFounding ends the effect of Options.ForbidsFounding.
-func (host *Host) AllowFounding() { host.executor.submit(host.node.AllowFounding) }
+// AllowBootstrap ends the effect of Options.ForbidsBootstrap.
+func (host *Host) AllowBootstrap() { host.executor.submit(host.node.AllowBootstrap) }
 
 // SetImpairedNodes names the nodes that should lead no group and serve no follower read.
 // They still vote, and lead if no other node can. The host retains nodeIDs.
@@ -242,7 +242,7 @@ func (host *Host) SetImpairedNodes(nodeIDs []ids.NodeID) {
 // Load delays some appends, and a slow disk all.
 func (host *Host) GetMinAppendLatency() time.Duration { return host.appendLatency.getMinimum() }
 
-// GetNodeID returns this node's id, or 0 until it has founded or joined a cluster.
+// GetNodeID returns this node's id, or 0 until it has bootstrapped or joined a cluster.
 func (host *Host) GetNodeID() ids.NodeID { return ids.NodeID(host.nodeID.Load()) }
 
 // GetDB returns the database of all groups, for reading only.

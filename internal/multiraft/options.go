@@ -42,7 +42,7 @@ const MaxCommandBytes = core.MaxCommandBytes
 // Member is a node that hosts a replica of a group.
 type Member = core.Member
 
-// GroupPlan lists the founders that host a group at first.
+// GroupPlan lists the initial members that host a group at first.
 type GroupPlan = core.GroupPlan
 
 // Status is this node's view of a group.
@@ -54,17 +54,17 @@ type Options struct {
 	Directory string
 	// Address is the address at which peers reach this node.
 	Address string
-	// Founders are the addresses of the nodes that found the cluster, in the
-	// same order on each of them; Founders[i] gets the node id i+1. They found
+	// InitialMembers are the addresses of the nodes that bootstrap the cluster, in the
+	// same order on each of them; InitialMembers[i] gets the node id i+1. They bootstrap
 	// it when all of them run with empty directories. Any other node with an
 	// empty directory waits until a group's leader invites it: see SetMembers.
-	Founders []string
-	// FoundingGroups are the groups that founding creates. The first founder's
+	InitialMembers []string
+	// InitialGroups are the groups that the bootstrap creates. The first initial member's
 	// value is used.
-	FoundingGroups []GroupPlan
-	// ForbidsFounding says that the node has been in a cluster, whatever Directory
-	// holds. The founders then found no other until AllowFounding.
-	ForbidsFounding bool
+	InitialGroups []GroupPlan
+	// ForbidsBootstrap says that the node has been in a cluster, whatever Directory
+	// holds. The initial members then bootstrap no other until AllowBootstrap.
+	ForbidsBootstrap bool
 	// StickyGroups keep their leader for as long as it works and is a member. Other
 	// groups return the leadership to their preferred leader.
 	StickyGroups []ids.GroupID

@@ -17,7 +17,7 @@ const (
 	// dialTimeout applies to each IP address, after the host name is resolved.
 	dialTimeout = 3 * time.Second
 	// nameserverHedgeDelay is how long a nameserver has before the next is asked too.
-	// The system's resolver would wait 5 s for a silent one, on every connection.
+	// The system's resolver would wait 5 s for an unresponsive one, on every connection.
 	nameserverHedgeDelay = 200 * time.Millisecond
 	// maxNameserverCount is the limit of resolv.conf.
 	maxNameserverCount = 3
@@ -27,7 +27,7 @@ var errSkippedNameserver = errors.New("another lookup asks this nameserver")
 
 type dialFunction func(ctx context.Context, network, address string) (net.Conn, error)
 
-// Dial is net.Dial with a timeout, which a silent nameserver delays only briefly.
+// Dial is net.Dial with a timeout, which an unresponsive nameserver delays only briefly.
 func Dial(ctx context.Context, network, address string) (net.Conn, error) {
 	host, port, err := net.SplitHostPort(address)
 	if err != nil {

@@ -29,18 +29,18 @@ func TestHedgedLookupSkipsTheSameNameserversForEveryQuery(t *testing.T) {
 	}
 }
 
-func TestLookupDoesNotWaitForSilentNameservers(t *testing.T) {
+func TestLookupDoesNotWaitForUnresponsiveNameservers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const resolverTimeout = 5 * time.Second
-		for silentCount := range maxNameserverCount {
+		for unresponsiveCount := range maxNameserverCount {
 			start := time.Now()
 			ipAddresses, err := hedgeLookups(t.Context(), func(_ context.Context, skippedCount int) ([]string, error) {
-				time.Sleep(time.Duration(silentCount-skippedCount) * resolverTimeout)
+				time.Sleep(time.Duration(unresponsiveCount-skippedCount) * resolverTimeout)
 				return []string{"127.0.0.1"}, nil
 			})
 			require.NoError(t, err)
 			require.Equal(t, []string{"127.0.0.1"}, ipAddresses)
-			require.Equal(t, time.Duration(silentCount)*nameserverHedgeDelay, time.Since(start))
+			require.Equal(t, time.Duration(unresponsiveCount)*nameserverHedgeDelay, time.Since(start))
 		}
 		time.Sleep(maxNameserverCount * resolverTimeout)
 	})

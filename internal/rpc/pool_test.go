@@ -11,10 +11,10 @@ import (
 
 func TestCallsShareTheDialOfAServerThatIsSlowToHandshake(t *testing.T) {
 	pool := newFixture(t).client.Pool
-	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	unresponsive, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	defer silent.Close()
-	bulkRoute := route{silent.Addr().String(), laneBulk}
+	defer unresponsive.Close()
+	bulkRoute := route{unresponsive.Addr().String(), laneBulk}
 	first := pool.chooseConnection(bulkRoute)
 	for range maxBulkConnections * busyCallCount {
 		require.Same(t, first, pool.chooseConnection(bulkRoute))

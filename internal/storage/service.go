@@ -90,8 +90,8 @@ func (node *Node) handleStamp(ctx context.Context, request *storagepb.StampReque
 			return err
 		}
 		blocks := make([]blockstore.Info, len(hashes))
-		for position, hash := range hashes {
-			blocks[position] = blockstore.Info{Hash: hash, Stamp: ids.Epoch(request.Epoch)}
+		for blockIndex, hash := range hashes {
+			blocks[blockIndex] = blockstore.Info{Hash: hash, Stamp: ids.Epoch(request.Epoch)}
 		}
 		stamped, err = node.store.RaiseStamps(blocks)
 		return err
@@ -203,7 +203,7 @@ func (node *Node) checkReplicas(ctx context.Context, hashes []block.Hash, verify
 		getInfo = node.store.Verify
 	}
 	replicas := make([]*storagepb.Replica, len(hashes))
-	for position, hash := range hashes {
+	for blockIndex, hash := range hashes {
 		info, err := getInfo(hash)
 		replica := &storagepb.Replica{Length: uint32(info.Length), Stamp: uint64(info.Stamp)}
 		switch {
@@ -216,7 +216,7 @@ func (node *Node) checkReplicas(ctx context.Context, hashes []block.Hash, verify
 		case !fserr.Is(err, fserr.NotFound):
 			return nil, err
 		}
-		replicas[position] = replica
+		replicas[blockIndex] = replica
 	}
 	return replicas, nil
 }

@@ -22,7 +22,7 @@ func TestG4SessionExpiresWhileOneNodeKeepsPausing(t *testing.T) {
 	f.clients[1].Control.Endpoint().Close()
 	preferredLeader, start := f.ListNodes(localcluster.RoleMeta)[0], time.Now()
 	for f.getStatus().SessionCount > 1 {
-		require.Less(t, time.Since(start), 5*sessionTimeout, "the silent session has not expired")
+		require.Less(t, time.Since(start), 5*sessionTimeout, "the unresponsive session has not expired")
 		for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGCONT} {
 			require.NoError(t, f.SignalNode(preferredLeader, signal))
 			time.Sleep(3 * time.Second)

@@ -63,7 +63,7 @@ func (q *quorum) findLostDomains(now time.Time) {
 	})
 }
 
-// isUnreachable reports whether node is not expected to answer. A silent node has
+// isUnreachable reports whether node is not expected to answer. An unresponsive node has
 // the rest of its domain probed, so that a write need not wait for each in turn.
 func (q *quorum) isUnreachable(node *placement.Node, now time.Time) bool {
 	if node.Down || slices.Contains(q.failed, node.ID) || q.tracker.isHung(node.ID, now) {

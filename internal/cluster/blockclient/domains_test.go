@@ -47,8 +47,8 @@ func TestB1CopiesAreInDistinctFailureDomains(t *testing.T) {
 
 func TestB1PutUsesBothRacksThatRemain(t *testing.T) {
 	for name, breakNode := range map[string]func(*fakeNode){
-		"dead":   func(node *fakeNode) { node.endpoint.Close() },
-		"silent": (*fakeNode).pause,
+		"dead":         func(node *fakeNode) { node.endpoint.Close() },
+		"unresponsive": (*fakeNode).pause,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -18,7 +18,7 @@ import (
 //   - after stalledFactor times the typical latency, and minStalledDelay.
 //
 // With maxFailedNodeCount hedged attempts in flight only the last rule applies:
-// so many silent nodes point at overload, of them or of the client.
+// so many unresponsive nodes point at overload, of them or of the client.
 const (
 	maxFailedNodeCount = placement.CopyCount - 1
 

@@ -124,7 +124,7 @@ func TestOneBrieflyLateAttemptStartsNoProbe(t *testing.T) {
 }
 
 // Nodes that are behind with their handshakes all look paused.
-func TestGetAsksOnlyTheOwnersWhileAllAreSilent(t *testing.T) {
+func TestGetAsksOnlyTheOwnersWhileAllAreUnresponsive(t *testing.T) {
 	cluster := newFakeCluster(t, 10, minStalledDelay-time.Second)
 	_, whole := makeBlock(1, 100)
 	for _, node := range cluster.nodes {

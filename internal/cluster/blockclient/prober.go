@@ -80,7 +80,7 @@ func (p *prober) runProbe(address string) {
 
 // cancelAfterObservedTime calls cancel after timeout, unless ctx ends first. It
 // does not count the time for which this process is starved of CPU, when every
-// server would look silent.
+// server would look unresponsive.
 func cancelAfterObservedTime(ctx context.Context, timeout time.Duration, cancel func()) {
 	for range timeout / recheckInterval {
 		select {

@@ -134,7 +134,7 @@ func (c *call[Request, Response]) retry(ctx context.Context, pending []string) r
 	}
 }
 
-// attempt calls address on the caller's goroutine. If the node stays silent, a
+// attempt calls address on the caller's goroutine. If the node stays unresponsive, a
 // timer's goroutine asks the other replicas, and cancels the call once it has
 // a definite result or has timed out.
 func (c *call[Request, Response]) attempt(ctx context.Context, address string, pending []string) result[Response] {

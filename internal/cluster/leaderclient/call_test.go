@@ -81,7 +81,7 @@ func TestCallFollowsRedirectAndRemembersLeader(t *testing.T) {
 	require.EqualValues(t, 1, group.callCounts[0].Load())
 }
 
-func TestCallFailsOverPastTwoSilentNodes(t *testing.T) {
+func TestCallFailsOverPastTwoUnresponsiveNodes(t *testing.T) {
 	group := startFakeGroup(t, Options{}, blockUntilCancelled, blockUntilCancelled, redirectTo(0), redirectTo(1), answerAsLeader)
 	group.requireLeader(t, 4)
 	require.True(t, group.router.getNode(group.addresses[0]).isSuspect.Load())

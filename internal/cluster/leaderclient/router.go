@@ -1,7 +1,7 @@
 // Package leaderclient sends calls to the leader of a Raft group. It is the
 // one place that follows redirects, retries and fails over.
 //
-// A node that stays silent may be dead or merely slow. The call to it is left
+// A node that stays unresponsive may be dead or merely slow. The call to it is left
 // in flight while the other replicas are asked: if one of them has become the
 // leader, its answer wins, and otherwise the original call loses no progress.
 // A node that answers other calls is not suspected.
@@ -68,7 +68,7 @@ type groupState struct {
 
 type nodeState struct {
 	latestAnswer atomic.Pointer[answer]
-	// isSuspect is set if the node stayed silent while another replica answered.
+	// isSuspect is set if the node stayed unresponsive while another replica answered.
 	// Calls to it are hedged early, so that a dead node costs one hedge delay
 	// instead of one for each group that it led.
 	isSuspect atomic.Bool

@@ -2,7 +2,7 @@ package config
 
 // Meta is the [meta] section, which metadata nodes read.
 type Meta struct {
-	// ShardCount and ReplicaCount apply when the cluster is founded.
+	// ShardCount and ReplicaCount apply when the cluster is bootstrapped.
 	ShardCount   uint16 `toml:"shard_count,omitempty"`
 	ReplicaCount uint8  `toml:"replica_count,omitempty"`
 	// LeaseDuration is nil for the default; 0 turns directory leases off.

@@ -134,18 +134,18 @@ func TestRenewReplacesTheKeyOfTheCallerOnly(t *testing.T) {
 	fserrtest.RequireKind(t, err, fserr.Denied)
 }
 
-func TestFoundClusterNeverReplacesKeys(t *testing.T) {
+func TestInitializeClusterNeverReplacesKeys(t *testing.T) {
 	directory := t.TempDir()
-	founding, err := FoundCluster(directory, []string{"a:7400", "b:7400", "c:7400"})
+	configs, err := InitializeCluster(directory, []string{"a:7400", "b:7400", "c:7400"})
 	require.NoError(t, err)
-	file, err := config.Load(founding.MetaConfigs[1])
+	file, err := config.Load(configs.MetaConfigs[1])
 	require.NoError(t, err)
 	require.Equal(t, "b:7400", file.Address)
 	requirePrivateMode(t, file.AuthorityFile)
 
-	_, err = FoundCluster(directory, []string{"a:7400"})
+	_, err = InitializeCluster(directory, []string{"a:7400"})
 	require.ErrorContains(t, err, "already exists")
-	require.NoError(t, os.Remove(founding.AdminConfig))
-	_, err = FoundCluster(directory, []string{"a:7400"})
+	require.NoError(t, os.Remove(configs.AdminConfig))
+	_, err = InitializeCluster(directory, []string{"a:7400"})
 	require.ErrorContains(t, err, "another cluster")
 }

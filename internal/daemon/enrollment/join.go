@@ -88,7 +88,7 @@ func Join(ctx context.Context, token *Token, directory, name string, file config
 		}
 	}
 	if role == pki.RoleAdmin {
-		// The founding administrator who joins again still has the authority's key.
+		// The initial administrator who joins again still has the authority's key.
 		existing, err := pki.LoadAuthority(filepath.Join(directory, AuthorityFileName))
 		if err == nil && existing.HasIssued(identity) {
 			member.Authority = existing

@@ -1,5 +1,5 @@
 // Package enrollment gives machines their credentials and configuration: it
-// founds a cluster, admits members by join token and renews certificates.
+// bootstraps a cluster, admits members by join token and renews certificates.
 package enrollment
 
 import (
@@ -20,7 +20,7 @@ const AuthorityFileName = "authority.pem"
 type Member struct {
 	Config   config.File
 	Identity *pki.Identity
-	// Authority is set for metadata nodes and the founding administrator.
+	// Authority is set for metadata nodes and the initial administrator.
 	Authority *pki.Authority
 }
 

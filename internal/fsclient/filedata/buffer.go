@@ -79,7 +79,7 @@ func (w *Writer) tryWriteLocked(data []byte, offset int64, kind changeKind, spar
 		return 0, w.err
 	}
 	if kind != changeNone && offset < w.content.size {
-		w.detachFollowersLocked() // It seals the buffers, so it precedes the choice of one.
+		w.detachLiveViewLocked() // It seals the buffers, so it precedes the choice of one.
 	}
 	chunkStart := getChunkStart(offset)
 	buffer := w.buffers[chunkStart]

@@ -75,7 +75,7 @@ func (w *Writer) ResetTo(ctx context.Context, version Version) error {
 	})
 }
 
-// changeBase opens version and passes it to install, which runs with mu held and no followers.
+// changeBase opens version and passes it to install, which runs with mu held and no live view.
 func (w *Writer) changeBase(ctx context.Context, version Version, install func(*openVersion)) error {
 	w.operationMu.Lock()
 	defer w.operationMu.Unlock()
@@ -89,7 +89,7 @@ func (w *Writer) changeBase(ctx context.Context, version Version, install func(*
 		opened.release()
 		return w.err
 	}
-	w.detachFollowersLocked()
+	w.detachLiveViewLocked()
 	install(opened)
 	return nil
 }

@@ -14,15 +14,15 @@ type view struct {
 	// view of a working copy, because the two share blocks that are in memory.
 	mu      *sync.RWMutex
 	content *content
-	// isFollowing is set while content belongs to a writer.
-	isFollowing bool
+	// isLive is set while content belongs to a writer.
+	isLive      bool
 	readerCount int
 }
 
 func (v *view) release() {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.readerCount--; v.readerCount == 0 && !v.isFollowing {
+	if v.readerCount--; v.readerCount == 0 && !v.isLive {
 		v.content.release()
 	}
 }

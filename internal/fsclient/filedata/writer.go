@@ -37,8 +37,8 @@ type Writer struct {
 	// version is content.base.Version, which outlives Close.
 	version Version
 	changes changeSummary
-	// followers is the view of the readers that follow content, or nil.
-	followers *view
+	// liveView is the view of the readers that follow content, or nil.
+	liveView *view
 	// buffers has the block that is still growing, per chunk start.
 	buffers map[int64]*dirtyBuffer
 	// lastWriteEnd and isStreaming recognize a sequential writer.
@@ -216,7 +216,7 @@ func (w *Writer) recordChangeLocked(offset int64, kind changeKind) {
 		return
 	}
 	if offset < w.content.size {
-		w.detachFollowersLocked()
+		w.detachLiveViewLocked()
 	}
 	w.isUsed.Store(true)
 	w.changes.isDirty = true
@@ -253,10 +253,10 @@ func (w *Writer) Rebase(ctx context.Context, newer Version) (bool, error) {
 }
 
 // resetLocked makes the working copy a clean copy of version. keepsBytes says
-// that version has all of the current bytes, so followers can keep following.
+// that version has all of the current bytes, so the live view stays attached.
 func (w *Writer) resetLocked(version *openVersion, keepsBytes bool) {
 	if !keepsBytes {
-		w.detachFollowersLocked()
+		w.detachLiveViewLocked()
 	}
 	w.content.reset(version)
 	w.version, w.changes = version.Version, changeSummary{}
@@ -269,20 +269,20 @@ func (w *Writer) resetLocked(version *openVersion, keepsBytes bool) {
 func (w *Writer) OpenReader() *Reader {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.followers == nil {
-		w.followers = &view{mu: &w.mu, content: &w.content, isFollowing: true}
+	if w.liveView == nil {
+		w.liveView = &view{mu: &w.mu, content: &w.content, isLive: true}
 	}
-	w.followers.readerCount++
-	return &Reader{store: w.store, readAhead: &w.readAhead, view: w.followers}
+	w.liveView.readerCount++
+	return &Reader{store: w.store, readAhead: &w.readAhead, view: w.liveView}
 }
 
-// detachFollowersLocked leaves the followers with a clone of the content.
-func (w *Writer) detachFollowersLocked() {
-	if followers := w.followers; followers != nil && followers.readerCount > 0 && w.content.base != nil {
+// detachLiveViewLocked leaves the readers of liveView with a clone of the content.
+func (w *Writer) detachLiveViewLocked() {
+	if liveView := w.liveView; liveView != nil && liveView.readerCount > 0 && w.content.base != nil {
 		w.sealAllBuffersLocked()
-		followers.content, followers.isFollowing = w.content.clone(), false
+		liveView.content, liveView.isLive = w.content.clone(), false
 	}
-	w.followers = nil
+	w.liveView = nil
 }
 
 func (w *Writer) getError() error {
@@ -313,7 +313,7 @@ func (w *Writer) Close() {
 	defer w.operationMu.Unlock()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.detachFollowersLocked()
+	w.detachLiveViewLocked()
 	for _, buffer := range w.buffers {
 		w.discardBufferLocked(buffer)
 	}

@@ -92,12 +92,12 @@ func TestWriteBlocksWhileUploadsAreStalled(t *testing.T) {
 	store.requireSaved(testInode, data)
 }
 
-func TestConcurrentWritersAndFollowersUnderMemoryPressure(t *testing.T) {
+func TestConcurrentWritersAndLiveReadersUnderMemoryPressure(t *testing.T) {
 	store := newTestStore(t, newFakeCluster(), 8<<20)
 	var jobs sync.WaitGroup
 	for inode := range uint64(12) {
 		data, writer := makeData(inode, chunkSize+300_000), store.openWriter(100+inode)
-		follower := writer.OpenReader()
+		liveReader := writer.OpenReader()
 		jobs.Go(func() {
 			defer writer.Close()
 			for piece := range slices.Chunk(data, 100_000) {
@@ -108,10 +108,10 @@ func TestConcurrentWritersAndFollowersUnderMemoryPressure(t *testing.T) {
 			assert.NoError(t, writer.WriteAt(t.Context(), make([]byte, len(data)), 0))
 		})
 		jobs.Go(func() {
-			defer follower.Close()
+			defer liveReader.Close()
 			actual := make([]byte, len(data))
 			for position := 0; position < len(data) && !t.Failed(); time.Sleep(time.Millisecond) {
-				count, err := follower.ReadAt(t.Context(), actual[position:], int64(position))
+				count, err := liveReader.ReadAt(t.Context(), actual[position:], int64(position))
 				assert.NoError(t, err)
 				position += count
 			}
@@ -183,14 +183,14 @@ func TestRepeatedPageOverwritesAreCompacted(t *testing.T) {
 	store.requireSaved(testInode, data)
 }
 
-func TestF5FollowerSeesExtensionsButNoOverwrite(t *testing.T) {
+func TestF5LiveReaderSeesExtensionsButNoOverwrite(t *testing.T) {
 	store := newTestStore(t, newFakeCluster(), 1)
 	writer := store.openWriter(testInode)
 	store.write(writer, []byte("ab"), 0)
-	follower := writer.OpenReader()
+	liveReader := writer.OpenReader()
 	store.save(writer)
 	store.write(writer, []byte("cd"), 2)
-	store.requireContent(follower, []byte("abcd"))
+	store.requireContent(liveReader, []byte("abcd"))
 	store.write(writer, []byte("XYZ"), 3)
 	require.True(t, writer.GetStatus().ExtendsBase)
 	require.NoError(t, writer.Truncate(1))
@@ -199,7 +199,7 @@ func TestF5FollowerSeesExtensionsButNoOverwrite(t *testing.T) {
 	writer.Close()
 	require.Eventually(t, func() bool { return store.buffers.allocatedBytes.Load() == 0 }, waitTimeout, pollPeriod)
 	store.passHorizon()
-	store.requireContent(follower, []byte("abcd"))
+	store.requireContent(liveReader, []byte("abcd"))
 }
 
 func TestLongBlockListIsPublishedThroughDrafts(t *testing.T) {

@@ -44,7 +44,7 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fus
 
 // getAttributes returns the inode's newest attributes with the size and mtime
 // of the node's own bytes.
-func (n *node) getAttributes() openfile.Attributes {
+func (n *kernelNode) getAttributes() openfile.Attributes {
 	if n.view != nil {
 		return n.view.GetAttributes()
 	}
@@ -52,7 +52,7 @@ func (n *node) getAttributes() openfile.Attributes {
 }
 
 // readAttributes returns the current attributes of an inode that is not a regular file.
-func (n *node) readAttributes(ctx context.Context) (openfile.Attributes, error) {
+func (n *kernelNode) readAttributes(ctx context.Context) (openfile.Attributes, error) {
 	state, err := n.inode.file.ReadState(ctx)
 	attributes := n.getAttributes()
 	if err == nil {
@@ -63,7 +63,7 @@ func (n *node) readAttributes(ctx context.Context) (openfile.Attributes, error) 
 }
 
 // getSettledAttributes is getAttributes for a reply other than that of a LOOKUP.
-func (n *node) getSettledAttributes(ctx context.Context) (openfile.Attributes, error) {
+func (n *kernelNode) getSettledAttributes(ctx context.Context) (openfile.Attributes, error) {
 	if n.view != nil {
 		return n.view.GetSettledAttributes(ctx)
 	}
@@ -71,7 +71,7 @@ func (n *node) getSettledAttributes(ctx context.Context) (openfile.Attributes, e
 }
 
 // loadAttributes returns the attributes for a permission check.
-func (n *node) loadAttributes() *namespacepb.Attributes {
+func (n *kernelNode) loadAttributes() *namespacepb.Attributes {
 	return n.inode.file.GetState().Attributes
 }
 
@@ -85,7 +85,7 @@ func getAttributeTimeout(attributes openfile.Attributes) time.Duration {
 }
 
 // fillAttributeReply completes a GETATTR or SETATTR.
-func (n *node) fillAttributeReply(thread threadID, attributes openfile.Attributes, out *fuse.AttrOut) {
+func (n *kernelNode) fillAttributeReply(thread threadID, attributes openfile.Attributes, out *fuse.AttrOut) {
 	n.inode.mu.Lock()
 	defer n.inode.mu.Unlock()
 	n.recordReply(thread, attributes.Attributes, time.Now())

@@ -86,7 +86,7 @@ func (fs *fileSystem) submitCall(
 }
 
 // markCallWritable serves the setting of mountcall.WritableXattr on directory.
-func (fs *fileSystem) markCallWritable(directory *node, value []byte) fuse.Status {
+func (fs *fileSystem) markCallWritable(directory *kernelNode, value []byte) fuse.Status {
 	handleID, err := strconv.ParseUint(string(value), 10, 64)
 	handle := fs.directoryHandles.get(handleID)
 	if err != nil || handle == nil || handle.call.Load() == nil {

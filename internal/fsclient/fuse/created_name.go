@@ -17,9 +17,9 @@ import (
 
 // isCreatedName reports whether the request looks up an unleased name that its caller probably creates,
 // and for which the kernel certainly sends a CREATE if it is reported absent.
-func (fs *fileSystem) isCreatedName(ctx *requestContext, caller *namespacepb.Caller, at position) bool {
+func (fs *fileSystem) isCreatedName(ctx *requestContext, caller *namespacepb.Caller, at dentryKey) bool {
 	directory := at.parent.inode
-	if !directory.lastCreate.isRecent(ctx.startTime) || fs.options.KernelPermissions || fs.positions.get(at) != nil ||
+	if !directory.lastCreate.isRecent(ctx.startTime) || fs.options.KernelPermissions || fs.directoryNodes.get(at) != nil ||
 		fs.client.Meta.IsNameLeased(caller, directory.number, at.name) || fs.threads.get(ctx.thread).isRetry() {
 		return false
 	}
@@ -39,10 +39,10 @@ func expectsNewFile(flags int, isDirectorySticky bool) bool {
 		(flags&syscall.O_EXCL != 0 || flags&(syscall.O_ACCMODE|syscall.O_TRUNC) == rewrite && !isDirectorySticky)
 }
 
-// hasPath reports whether path spells out the position from the mount point. Such a path
-// has no symbolic link before its last component, so no earlier LOOKUP of its walk has that position.
-func (at *position) hasPath(mountPoint, path string) bool {
-	for hasName := false; at != nil; at = at.parent.position.Load() {
+// hasPath reports whether path spells out the dentry key from the mount point. Such a path
+// has no symbolic link before its last component, so no earlier LOOKUP of its walk has that dentry key.
+func (at *dentryKey) hasPath(mountPoint, path string) bool {
+	for hasName := false; at != nil; at = at.parent.dentryKey.Load() {
 		if path, hasName = strings.CutSuffix(path, "/"+at.name); !hasName {
 			return false
 		}

@@ -39,7 +39,7 @@ func (fs *fileSystem) createInode(header *fuse.InHeader, name string, create *na
 	if err != nil {
 		return fs.toStatus(err)
 	}
-	at := position{parent, name}
+	at := dentryKey{parent, name}
 	return fs.toStatus(fs.replyWithEntry(ctx, threadID(header.Pid), systemcall.Call{}, caller, at, result.ToState(), out))
 }
 
@@ -82,7 +82,7 @@ func (fs *fileSystem) removeEntry(header *fuse.InHeader, name string, isDirector
 	ctx, parent, err := fs.beginPathRequest(header)
 	defer ctx.finish()
 	previous := fs.finishPathWalk(threadID(header.Pid), requestVersionNode)
-	if err := cmp.Or(err, fs.expireEntry(header, position{parent, name}, previous)); err != nil {
+	if err := cmp.Or(err, fs.expireEntry(header, dentryKey{parent, name}, previous)); err != nil {
 		return fs.toStatus(err)
 	}
 	remove := &namespacepb.Remove{Directory: uint64(parent.inode.number), Name: []byte(name), IsDirectory: isDirectory}
@@ -99,7 +99,7 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, input *fuse.RenameIn, sourceName
 	header := &input.InHeader
 	ctx, sourceParent, err := fs.beginPathRequest(header)
 	defer ctx.finish()
-	source, destination := position{sourceParent, sourceName}, position{fs.nodes.get(nodeID(input.Newdir)), destinationName}
+	source, destination := dentryKey{sourceParent, sourceName}, dentryKey{fs.nodes.get(nodeID(input.Newdir)), destinationName}
 	previous := fs.finishPathWalk(threadID(input.Pid), requestVersionNode)
 	if input.Flags&^(unix.RENAME_NOREPLACE|unix.RENAME_EXCHANGE) != 0 {
 		return fuse.EINVAL
@@ -129,10 +129,10 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, input *fuse.RenameIn, sourceName
 
 // guessSourceEntry returns what the rename's own lookup found at source, or nil.
 // It saves a round trip between shards under the kernel's rename lock.
-func (fs *fileSystem) guessSourceEntry(source position, previous threadState) *namespacepb.Entry {
+func (fs *fileSystem) guessSourceEntry(source dentryKey, previous threadState) *namespacepb.Entry {
 	n := fs.nodes.get(previous.lookupNode)
 	if previous.lookupPosition != source {
-		n = cmp.Or(fs.positions.get(source), fs.nodes.get(previous.earlierNode))
+		n = cmp.Or(fs.directoryNodes.get(source), fs.nodes.get(previous.earlierNode))
 	}
 	if n == nil {
 		return nil

@@ -13,20 +13,20 @@ import (
 
 // foundEntry is the result of a LOOKUP.
 type foundEntry struct {
-	position
+	dentryKey
 	inode ids.Inode
 	ctime int64
 }
 
-func newFoundEntry(at position, state metaclient.State) foundEntry {
+func newFoundEntry(at dentryKey, state metaclient.State) foundEntry {
 	return foundEntry{at, state.GetInode(), state.Attributes.GetCtimeNs()}
 }
 
-// recordFoundEntry returns the last entry that thread found at another position,
+// recordFoundEntry returns the last entry that thread found at another dentry key,
 // which is the source if found is the destination of a rename.
 func (fs *fileSystem) recordFoundEntry(thread threadID, found foundEntry) foundEntry {
 	tracked := fs.threads.get(thread)
-	if tracked.lastEntry.position != found.position {
+	if tracked.lastEntry.dentryKey != found.dentryKey {
 		tracked.earlierEntry = tracked.lastEntry
 	}
 	tracked.lastEntry, tracked.entryTime = found, time.Now()
@@ -46,25 +46,25 @@ func (fs *fileSystem) shouldHideRenameDestination(ctx context.Context, thread th
 		call = systemcall.Wait(int(thread))
 	}
 	sourcePath, destinationPath := call.ReadExclusiveRenamePaths()
-	if path.Base(sourcePath) != source.name || !found.isDestination(source.position, sourcePath, destinationPath) {
+	if path.Base(sourcePath) != source.name || !found.isDestination(source.dentryKey, sourcePath, destinationPath) {
 		return false
 	}
 	// An absent name would make the kernel drop its directory there, with any mounts.
-	if fs.positions.get(found.position) != nil {
+	if fs.directoryNodes.get(found.dentryKey) != nil {
 		return false
 	}
 	if source.inode == found.inode {
 		return true
 	}
 	state, err := fs.client.Meta.Lookup(ctx, nil, source.parent.inode.number, source.name)
-	return err != nil || newFoundEntry(source.position, state) != source
+	return err != nil || newFoundEntry(source.dentryKey, state) != source
 }
 
-// isDestination reports whether the position's name, alone or after that of its
+// isDestination reports whether the dentry key's name, alone or after that of its
 // parent, ends destinationPath and occurs nowhere else in the two paths. The
 // second form also needs the parent of source in sourcePath, because a path can
 // call a directory by another name, such as that of the mount point.
-func (at position) isDestination(source position, sourcePath, destinationPath string) bool {
+func (at dentryKey) isDestination(source dentryKey, sourcePath, destinationPath string) bool {
 	paths := "/" + sourcePath + "//" + destinationPath + "/"
 	isOnlyAtEnd := func(components string) bool {
 		_, rest, isFound := strings.Cut(paths, "/"+components+"/")
@@ -73,7 +73,7 @@ func (at position) isDestination(source position, sourcePath, destinationPath st
 	if isOnlyAtEnd(at.name) {
 		return true
 	}
-	parent, sourceParent := at.parent.position.Load(), source.parent.position.Load()
+	parent, sourceParent := at.parent.dentryKey.Load(), source.parent.dentryKey.Load()
 	return parent != nil && sourceParent != nil && isOnlyAtEnd(parent.name+"/"+at.name) &&
 		strings.HasSuffix(path.Join("/", sourcePath), "/"+sourceParent.name+"/"+source.name)
 }

@@ -7,9 +7,9 @@ import (
 )
 
 func TestOnlyTheLastComponentIsTheDestination(t *testing.T) {
-	parent, sourceParent := new(node), new(node)
-	sourceParent.position.Store(&position{name: "queue"})
-	parent.position.Store(&position{name: "done"})
+	parent, sourceParent := new(kernelNode), new(kernelNode)
+	sourceParent.dentryKey.Store(&dentryKey{name: "queue"})
+	parent.dentryKey.Store(&dentryKey{name: "done"})
 	for paths, expected := range map[[2]string]bool{
 		{"task.tmp", "task"}:               true,
 		{"queue/task", "done/task/"}:       true,
@@ -22,6 +22,6 @@ func TestOnlyTheLastComponentIsTheDestination(t *testing.T) {
 		{"file", "done/task/done/task"}:    false,
 		{"done//task", "other/done2/task"}: false,
 	} {
-		require.Equal(t, expected, position{parent, "task"}.isDestination(position{sourceParent, "task"}, paths[0], paths[1]), "%q", paths)
+		require.Equal(t, expected, dentryKey{parent, "task"}.isDestination(dentryKey{sourceParent, "task"}, paths[0], paths[1]), "%q", paths)
 	}
 }

@@ -39,8 +39,8 @@ type fileSystem struct {
 	// lastID supplies node ids and handle ids, which are never reused.
 	lastID           atomic.Uint64
 	inodes           table[ids.Inode, *inode]
-	nodes            table[nodeID, *node]
-	positions        table[position, *node]
+	nodes            table[nodeID, *kernelNode]
+	directoryNodes   table[dentryKey, *kernelNode]
 	fileHandles      table[uint64, *openfile.Handle]
 	directoryHandles table[uint64, *directoryHandle]
 	threads          threadTable

@@ -27,7 +27,7 @@ type inode struct {
 	mu sync.Mutex
 	// isRemoved is set when the inode leaves fileSystem.inodes.
 	isRemoved bool
-	nodes     []*node
+	nodes     []*kernelNode
 }
 
 // eventTime is when something last happened. The zero value means never.

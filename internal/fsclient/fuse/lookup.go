@@ -26,19 +26,19 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 	if aliased := fs.findAliasedNode(header, name); aliased != nil {
 		return fs.replyWithAlias(ctx, aliased, threadID(header.Pid), out)
 	}
-	at := position{parent, name}
+	at := dentryKey{parent, name}
 	caller := fs.getCaller(header)
 	if fs.isReplacedDestination(ctx.thread, at) || fs.isCreatedName(ctx, caller, at) {
 		return fuse.ENOENT
 	}
-	var ticket entrycache.Ticket
+	var lookupStart entrycache.LookupStart
 	var isCacheable bool
-	var known *node
+	var known *kernelNode
 	if fs.options.EntryCache && header.Pid != 0 {
-		known = fs.positions.get(at)
+		known = fs.directoryNodes.get(at)
 	}
 	if known != nil {
-		ticket, isCacheable = fs.entries.BeginLookup(&known.entry, entrycache.Thread(header.Pid))
+		lookupStart, isCacheable = fs.entries.BeginLookup(&known.entry, entrycache.Thread(header.Pid))
 	}
 	read, err := fs.readName(ctx, caller, at)
 	if err != nil {
@@ -56,7 +56,7 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 		return fs.toStatus(err)
 	}
 	if isCacheable && state.IsEntryLeased && nodeID(out.NodeId) == known.id {
-		out.SetEntryTimeout(fs.grantEntryTimeout(ctx, ticket, at, state.LeaseRemaining))
+		out.SetEntryTimeout(fs.grantEntryTimeout(ctx, lookupStart, at, state.LeaseRemaining))
 	}
 	n := fs.nodes.get(nodeID(out.NodeId))
 	if n.view != nil {
@@ -73,7 +73,7 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 // replyWithEntry gives the kernel a reference to a node of state.
 func (fs *fileSystem) replyWithEntry(
 	ctx context.Context, thread threadID, call systemcall.Call, caller *namespacepb.Caller,
-	at position, state metaclient.State, out *fuse.EntryOut,
+	at dentryKey, state metaclient.State, out *fuse.EntryOut,
 ) (err error) {
 	if state.IsDirectory() {
 		i := fs.lockInode(state)
@@ -115,7 +115,7 @@ func (fs *fileSystem) replyWithEntry(
 	}
 	i := fs.lockInode(state)
 	defer i.mu.Unlock()
-	var n *node
+	var n *kernelNode
 	if view != nil {
 		n = fs.selectViewNode(i, view)
 	} else {
@@ -127,9 +127,9 @@ func (fs *fileSystem) replyWithEntry(
 	return nil
 }
 
-// selectView returns a reference to a view of the regular file that thread has found at a position.
+// selectView returns a reference to a view of the regular file that thread has found at a dentry key.
 func (fs *fileSystem) selectView(
-	ctx context.Context, thread threadID, at position, state metaclient.State, kind openfile.ViewKind,
+	ctx context.Context, thread threadID, at dentryKey, state metaclient.State, kind openfile.ViewKind,
 ) (*openfile.View, error) {
 	file := fs.files.AcquireFile(state)
 	defer file.Release()
@@ -138,10 +138,10 @@ func (fs *fileSystem) selectView(
 }
 
 // selectSpecialNode returns a node for a symbolic link or a special file. The caller holds i.mu.
-func (fs *fileSystem) selectSpecialNode(i *inode, needsIsolatedNode bool, earlierNode nodeID) *node {
+func (fs *fileSystem) selectSpecialNode(i *inode, needsIsolatedNode bool, earlierNode nodeID) *kernelNode {
 	attributes := i.file.GetState().Attributes
-	index := slices.IndexFunc(i.nodes, func(n *node) bool { return !n.isPrivate })
-	isRenameHazard := index >= 0 && i.nodes[index].id == earlierNode && (!i.isChannel() || attributes.LinkCount == 1)
+	index := slices.IndexFunc(i.nodes, func(n *kernelNode) bool { return !n.isPrivate })
+	isRenameHazard := index >= 0 && i.nodes[index].id == earlierNode && (!i.isFIFOOrSocket() || attributes.LinkCount == 1)
 	if index >= 0 && !isRenameHazard && !needsIsolatedNode {
 		return i.nodes[index]
 	}
@@ -150,19 +150,19 @@ func (fs *fileSystem) selectSpecialNode(i *inode, needsIsolatedNode bool, earlie
 	return n
 }
 
-// isChannel reports whether the inode is a FIFO or a socket. Its users are
+// isFIFOOrSocket reports whether the inode is a FIFO or a socket. Its users are
 // connected only if they get the same node.
-func (i *inode) isChannel() bool {
+func (i *inode) isFIFOOrSocket() bool {
 	return i.fileType == syscall.S_IFIFO || i.fileType == syscall.S_IFSOCK
 }
 
 // fillEntry adds a kernel reference to n. The caller holds inode.mu.
-func (fs *fileSystem) fillEntry(n *node, thread threadID, out *fuse.EntryOut) {
+func (fs *fileSystem) fillEntry(n *kernelNode, thread threadID, out *fuse.EntryOut) {
 	fs.fillEntryWithAttributes(n, thread, n.getAttributes(), out)
 }
 
 func (fs *fileSystem) fillEntryWithAttributes(
-	n *node, thread threadID, attributes openfile.Attributes, out *fuse.EntryOut,
+	n *kernelNode, thread threadID, attributes openfile.Attributes, out *fuse.EntryOut,
 ) {
 	now := time.Now()
 	// Of two concurrent replies the kernel keeps the one that it processes
@@ -179,7 +179,7 @@ func (fs *fileSystem) fillEntryWithAttributes(
 }
 
 // replyWithLink gives the kernel another reference to n, which has got a new name.
-func (fs *fileSystem) replyWithLink(ctx context.Context, n *node, thread threadID, out *fuse.EntryOut) error {
+func (fs *fileSystem) replyWithLink(ctx context.Context, n *kernelNode, thread threadID, out *fuse.EntryOut) error {
 	attributes, err := n.getSettledAttributes(ctx)
 	if err == nil {
 		n.inode.mu.Lock()

@@ -20,13 +20,13 @@ import (
 type earlyRead struct {
 	nameRead
 	err  error
-	at   position
+	at   dentryKey
 	call systemcall.Call
 	path string
 }
 
 // prepareNextLookups follows the LOOKUP of directory, and makes the reads that the caller's next ones need.
-func (fs *fileSystem) prepareNextLookups(ctx *requestContext, caller *namespacepb.Caller, directory *node) {
+func (fs *fileSystem) prepareNextLookups(ctx *requestContext, caller *namespacepb.Caller, directory *kernelNode) {
 	if !directory.inode.lastRename.isRecent(ctx.startTime) {
 		return
 	}
@@ -37,11 +37,11 @@ func (fs *fileSystem) prepareNextLookups(ctx *requestContext, caller *namespacep
 		return
 	}
 	path := call.ReadSinglePath()
-	name := findNextComponent(path, directory.position.Load().name)
+	name := findNextComponent(path, directory.dentryKey.Load().name)
 	if name == "" {
 		return
 	}
-	early := &earlyRead{at: position{directory, name}, call: call, path: path}
+	early := &earlyRead{at: dentryKey{directory, name}, call: call, path: path}
 	early.nameRead, early.err = fs.readName(ctx, caller, early.at)
 	tracked := fs.threads.get(ctx.thread)
 	tracked.earlyRead = early
@@ -59,8 +59,8 @@ func findNextComponent(path, directoryName string) string {
 	return rest[0]
 }
 
-// answersLookup reports whether the read was made for the LOOKUP of a position by thread.
-func (e *earlyRead) answersLookup(thread threadID, at position) bool {
+// answersLookup reports whether the read was made for the LOOKUP of a dentry key by thread.
+func (e *earlyRead) answersLookup(thread threadID, at dentryKey) bool {
 	if e.at != at || time.Since(e.startTime) >= maxReuseAge {
 		return false
 	}

@@ -28,8 +28,8 @@ const (
 // nodeID identifies a kernel inode.
 type nodeID uint64
 
-// node is the daemon's side of a kernel inode. inode.mu guards its fields.
-type node struct {
+// kernelNode is the mount's state for one kernel inode. inode.mu guards its fields.
+type kernelNode struct {
 	id    nodeID
 	inode *inode
 
@@ -41,10 +41,10 @@ type node struct {
 	// lookupCount is the kernel's reference count. replyCount also counts forgotten references.
 	lookupCount, replyCount uint64
 
-	// position and entry belong to a directory other than the root. Reading
-	// position needs no lock.
-	position atomic.Pointer[position]
-	entry    entrycache.Entry
+	// dentryKey and entry belong to a directory other than the root. Reading
+	// dentryKey needs no lock.
+	dentryKey atomic.Pointer[dentryKey]
+	entry     entrycache.Entry
 
 	// isPrivate is set for a special file or a symbolic link if LOOKUP must not return the node again.
 	isPrivate bool
@@ -59,21 +59,21 @@ type node struct {
 }
 
 // addNode returns a new node without references or a view. The caller holds i.mu.
-func (fs *fileSystem) addNode(i *inode) *node {
-	return fs.insertNode(&node{id: nodeID(fs.lastID.Add(1)), inode: i})
+func (fs *fileSystem) addNode(i *inode) *kernelNode {
+	return fs.insertNode(&kernelNode{id: nodeID(fs.lastID.Add(1)), inode: i})
 }
 
 // selectViewNode returns the node of view, and takes over the caller's reference to view.
 // The caller holds i.mu.
-func (fs *fileSystem) selectViewNode(i *inode, view *openfile.View) *node {
+func (fs *fileSystem) selectViewNode(i *inode, view *openfile.View) *kernelNode {
 	if n := fs.nodes.get(nodeID(view.ID)); n != nil {
 		view.Release()
 		return n
 	}
-	return fs.insertNode(&node{id: nodeID(view.ID), inode: i, view: view})
+	return fs.insertNode(&kernelNode{id: nodeID(view.ID), inode: i, view: view})
 }
 
-func (fs *fileSystem) insertNode(n *node) *node {
+func (fs *fileSystem) insertNode(n *kernelNode) *kernelNode {
 	n.inode.nodes = append(n.inode.nodes, n)
 	return fs.nodes.add(n.id, n)
 }
@@ -85,7 +85,7 @@ func (fs *fileSystem) Forget(id, count uint64) {
 	go fs.dropReferences(fs.nodes.get(nodeID(id)), count)
 }
 
-func (fs *fileSystem) dropReferences(n *node, count uint64) {
+func (fs *fileSystem) dropReferences(n *kernelNode, count uint64) {
 	n.inode.mu.Lock()
 	defer n.inode.mu.Unlock()
 	n.lookupCount -= count
@@ -93,14 +93,14 @@ func (fs *fileSystem) dropReferences(n *node, count uint64) {
 }
 
 // removeIfUnused deletes an unreferenced node. The caller holds inode.mu.
-func (fs *fileSystem) removeIfUnused(n *node) {
+func (fs *fileSystem) removeIfUnused(n *kernelNode) {
 	if n.lookupCount > 0 {
 		return
 	}
 	i := n.inode
 	fs.nodes.remove(n.id)
-	if at := n.position.Load(); at != nil {
-		fs.positions.removeValue(*at, n)
+	if at := n.dentryKey.Load(); at != nil {
+		fs.directoryNodes.removeValue(*at, n)
 	}
 	i.nodes = removeElement(i.nodes, n)
 	if n.view != nil {
@@ -115,16 +115,16 @@ func (fs *fileSystem) removeIfUnused(n *node) {
 
 // isExclusiveTo reports whether no other thread can be between receiving the
 // node's attributes and using them. The caller holds inode.mu.
-func (n *node) isExclusiveTo(thread threadID, now time.Time) bool {
+func (n *kernelNode) isExclusiveTo(thread threadID, now time.Time) bool {
 	return !now.Before(n.contendedUntil) && !n.isReplyPending(thread, now)
 }
 
-func (n *node) isReplyPending(exceptThread threadID, now time.Time) bool {
+func (n *kernelNode) isReplyPending(exceptThread threadID, now time.Time) bool {
 	return n.replyThread != 0 && n.replyThread != exceptThread && now.Sub(n.replyTime) < replyProcessingTime
 }
 
 // recordReply notes that thread receives attributes. The caller holds inode.mu.
-func (n *node) recordReply(thread threadID, attributes *namespacepb.Attributes, now time.Time) {
+func (n *kernelNode) recordReply(thread threadID, attributes *namespacepb.Attributes, now time.Time) {
 	if n.isReplyPending(thread, now) {
 		n.contendedUntil = n.replyTime.Add(replyProcessingTime)
 	}

@@ -59,7 +59,7 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 }
 
 // finishRoute returns how thread, whose state was previous, has reached n for an open.
-func (n *node) finishRoute(thread threadID, previous threadState) openfile.Route {
+func (n *kernelNode) finishRoute(thread threadID, previous threadState) openfile.Route {
 	n.inode.mu.Lock()
 	defer n.inode.mu.Unlock()
 	if n.replyThread == thread {
@@ -118,7 +118,7 @@ func (fs *fileSystem) Create(_ <-chan struct{}, input *fuse.CreateIn, name strin
 	if request.IsCreator {
 		viewFlags &^= syscall.O_TRUNC
 	}
-	view, err := fs.selectView(ctx, thread, position{parent, name}, result.ToState(), getNodeRequest(viewFlags))
+	view, err := fs.selectView(ctx, thread, dentryKey{parent, name}, result.ToState(), getNodeRequest(viewFlags))
 	if err != nil {
 		return fs.toStatus(err)
 	}
@@ -154,7 +154,7 @@ func getNodeRequest(flags int) nodeRequest {
 }
 
 func (fs *fileSystem) openNode(
-	ctx context.Context, header *fuse.InHeader, n *node, request openfile.OpenRequest, out *fuse.OpenOut,
+	ctx context.Context, header *fuse.InHeader, n *kernelNode, request openfile.OpenRequest, out *fuse.OpenOut,
 ) fuse.Status {
 	if !request.IsCreator && (!fs.isRoot(header) || request.Flags&openForExec != 0) {
 		if err := fs.checkAccess(header, n.loadAttributes(), getRequiredAccess(request.Flags)); err != nil {

@@ -33,6 +33,6 @@ func (c kernelCache) CanMapDirectIO() bool {
 	return c.fs.canMapDirectIO
 }
 
-func (fs *fileSystem) invalidateAttributes(n *node) {
+func (fs *fileSystem) invalidateAttributes(n *kernelNode) {
 	kernelCache{fs}.InvalidateAttributes(uint64(n.id))
 }

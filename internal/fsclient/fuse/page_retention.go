@@ -49,7 +49,7 @@ func (r *pageRetention) getPruningRank(idleTime time.Duration) time.Duration {
 
 // retainPages records that byteCount more bytes of n are cached, and starts to create an
 // alias if n needs one. A failure only loses cached pages.
-func (fs *fileSystem) retainPages(n *node, byteCount int) {
+func (fs *fileSystem) retainPages(n *kernelNode, byteCount int) {
 	if n.pages.readBytes.Add(int64(byteCount)) < minRetainedBytes {
 		return
 	}
@@ -81,7 +81,7 @@ func lookUpInChildProcess(path string) error {
 
 // findAliasedNode returns the node whose alias a lookup names, or nil. Other users than
 // the mount's must not use an alias, which bypasses the permissions of directories.
-func (fs *fileSystem) findAliasedNode(header *fuse.InHeader, name string) *node {
+func (fs *fileSystem) findAliasedNode(header *fuse.InHeader, name string) *kernelNode {
 	suffix, hasPrefix := strings.CutPrefix(name, aliasPrefix)
 	if !hasPrefix || header.NodeId != fuse.FUSE_ROOT_ID || int(header.Uid) != os.Geteuid() {
 		return nil
@@ -94,7 +94,7 @@ func (fs *fileSystem) findAliasedNode(header *fuse.InHeader, name string) *node 
 }
 
 // replyWithAlias gives the kernel another reference to n, unless it has forgotten n.
-func (fs *fileSystem) replyWithAlias(ctx *requestContext, n *node, thread threadID, out *fuse.EntryOut) fuse.Status {
+func (fs *fileSystem) replyWithAlias(ctx *requestContext, n *kernelNode, thread threadID, out *fuse.EntryOut) fuse.Status {
 	n.inode.mu.Lock()
 	if n.lookupCount == 0 {
 		n.inode.mu.Unlock()

@@ -17,7 +17,7 @@ func TestIdleReferenceIsPrunedAfterRecentSmallFiles(t *testing.T) {
 }
 
 func TestAliasResolvesOnlyForTheUserOfTheMount(t *testing.T) {
-	fs, n := new(fileSystem), &node{id: 7}
+	fs, n := new(fileSystem), &kernelNode{id: 7}
 	fs.nodes.add(n.id, n)
 	header := &fuse.InHeader{NodeId: fuse.FUSE_ROOT_ID}
 	header.Uid = uint32(os.Geteuid())

@@ -29,7 +29,7 @@ func newEntryCache() (*entrycache.Cache, error) {
 }
 
 // beginPathRequest is beginRequest for a request that may be part of a path walk.
-func (fs *fileSystem) beginPathRequest(header *fuse.InHeader) (*requestContext, *node, error) {
+func (fs *fileSystem) beginPathRequest(header *fuse.InHeader) (*requestContext, *kernelNode, error) {
 	ctx, n := fs.beginRequest(header)
 	if !fs.options.EntryCache {
 		return ctx, n, nil
@@ -41,7 +41,7 @@ func (fs *fileSystem) beginPathRequest(header *fuse.InHeader) (*requestContext, 
 // verifyAncestors fails with ESTALE if the kernel may have reached n through a
 // cached entry that is no longer valid. That needs a pause of the daemon or of
 // the calling thread; the kernel then repeats the walk without its cache.
-func (fs *fileSystem) verifyAncestors(ctx context.Context, header *fuse.InHeader, n *node) error {
+func (fs *fileSystem) verifyAncestors(ctx context.Context, header *fuse.InHeader, n *kernelNode) error {
 	var leaseTime time.Duration
 	getLeaseTime := func() time.Duration {
 		if leaseTime == 0 {
@@ -51,7 +51,7 @@ func (fs *fileSystem) verifyAncestors(ctx context.Context, header *fuse.InHeader
 	}
 	// The bound ends a walk that concurrent renames keep in a cycle.
 	for depth := 0; depth < unix.PathMax; depth++ {
-		at := n.position.Load()
+		at := n.dentryKey.Load()
 		if at == nil {
 			break
 		}
@@ -70,21 +70,21 @@ func (fs *fileSystem) verifyAncestors(ctx context.Context, header *fuse.InHeader
 }
 
 // grantEntryTimeout returns how long the kernel may cache the entry at a
-// position, whose leases last for leaseRemaining.
-func (fs *fileSystem) grantEntryTimeout(ctx context.Context, ticket entrycache.Ticket, at position, leaseRemaining time.Duration) time.Duration {
+// dentry key, whose leases last for leaseRemaining.
+func (fs *fileSystem) grantEntryTimeout(ctx context.Context, lookupStart entrycache.LookupStart, at dentryKey, leaseRemaining time.Duration) time.Duration {
 	parent, err := fs.client.Meta.GetDirectoryPermissions(ctx, at.parent.inode.number)
 	if err != nil || parent.Attributes.Mode&searchableByAll != searchableByAll {
 		return 0
 	}
 	key := leasepb.MakeEntryKey(at.parent.inode.number, at.name)
-	return fs.entries.Grant(ticket, key, min(leaseRemaining, parent.LeaseRemaining))
+	return fs.entries.Grant(lookupStart, key, min(leaseRemaining, parent.LeaseRemaining))
 }
 
 // expireEntry fails with ESTALE if that lets a rename or rmdir of the entry at
-// a position skip the wait for the kernel's timeout. The kernel repeats a call only
+// a dentry key skip the wait for the kernel's timeout. The kernel repeats a call only
 // once, so the repetition waits even if the entry has a new grant by then.
-func (fs *fileSystem) expireEntry(header *fuse.InHeader, at position, previous threadState) error {
-	n := fs.positions.get(at)
+func (fs *fileSystem) expireEntry(header *fuse.InHeader, at dentryKey, previous threadState) error {
+	n := fs.directoryNodes.get(at)
 	if n == nil || header.Pid == 0 || !fs.entries.NeedsRetry(&n.entry, entrycache.Thread(header.Pid)) || previous.isRetry() {
 		return nil
 	}

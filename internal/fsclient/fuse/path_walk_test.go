@@ -20,13 +20,13 @@ func TestRepeatedRenameIsNotRefusedAgain(t *testing.T) {
 		const renamer, walker = 1, 2
 		start := time.Now()
 		fs := &fileSystem{entries: entrycache.New(entrycache.Clocks{ReadLeaseClock: func() time.Duration { return time.Since(start) }})}
-		at, directory := position{name: "directory"}, new(node)
-		fs.positions.replace(at, directory)
+		at, directory := dentryKey{name: "directory"}, new(kernelNode)
+		fs.directoryNodes.replace(at, directory)
 		attemptRename := func() error {
 			for timeout := time.Duration(0); timeout == 0; {
 				time.Sleep(10 * time.Millisecond)
-				if ticket, isEligible := fs.entries.BeginLookup(&directory.entry, walker); isEligible {
-					timeout = fs.entries.Grant(ticket, leasepb.MakeEntryKey(1, at.name), time.Second)
+				if lookupStart, isEligible := fs.entries.BeginLookup(&directory.entry, walker); isEligible {
+					timeout = fs.entries.Grant(lookupStart, leasepb.MakeEntryKey(1, at.name), time.Second)
 				}
 			}
 			fs.entries.Confirm(walker)

@@ -102,7 +102,7 @@ func (fs *fileSystem) getDirectoryPermissions(ctx context.Context, directory *in
 
 // getPermissions returns attributes of n whose mode, owner and ACLs are current. It
 // makes no RPC if a lease or the LOOKUP of the same system call has supplied them.
-func (fs *fileSystem) getPermissions(ctx context.Context, thread threadID, n *node) (*namespacepb.Attributes, error) {
+func (fs *fileSystem) getPermissions(ctx context.Context, thread threadID, n *kernelNode) (*namespacepb.Attributes, error) {
 	if n.inode.isDirectory() {
 		return fs.getDirectoryPermissions(ctx, n.inode)
 	}

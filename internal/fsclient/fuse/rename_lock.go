@@ -16,40 +16,40 @@ import (
 
 // prefetchRenamedNames leases both names if call, which has found directory, is a rename there.
 func (fs *fileSystem) prefetchRenamedNames(
-	ctx *requestContext, caller *namespacepb.Caller, directory *node, call systemcall.Call,
+	ctx *requestContext, caller *namespacepb.Caller, directory *kernelNode, call systemcall.Call,
 ) {
-	positions := fs.guessPositions(directory, call.ReadRenamePaths())
-	if len(positions) == 2 && call.IsReplacingRename() && fs.positions.get(positions[0]) == nil {
-		positions = positions[:1]
+	dentryKeys := fs.guessDentryKeys(directory, call.ReadRenamePaths())
+	if len(dentryKeys) == 2 && call.IsReplacingRename() && fs.directoryNodes.get(dentryKeys[0]) == nil {
+		dentryKeys = dentryKeys[:1]
 	}
 	var calls sync.WaitGroup
-	for _, at := range positions {
+	for _, at := range dentryKeys {
 		calls.Go(func() { fs.client.Meta.PrefetchName(ctx, caller, at.parent.inode.number, at.name) })
 	}
 	calls.Wait()
 }
 
-// isReplacedDestination reports whether thread looks up a position as the destination of a rename without
+// isReplacedDestination reports whether thread looks up a dentry key as the destination of a rename without
 // flags, whose source it has just found to be a regular file. If the name is reported absent, the kernel
 // sends RENAME, and the shards replace or refuse whatever is there.
-func (fs *fileSystem) isReplacedDestination(thread threadID, at position) bool {
+func (fs *fileSystem) isReplacedDestination(thread threadID, at dentryKey) bool {
 	tracked := fs.threads.get(thread)
 	source, call := tracked.lookupPosition, tracked.lookupCall
 	// An absent name would make the kernel drop its directory there, with any mounts.
-	if tracked.lastEntry.position != source || at == source || !call.IsReplacingRename() ||
-		fs.positions.get(at) != nil || call != systemcall.Wait(int(thread)) {
+	if tracked.lastEntry.dentryKey != source || at == source || !call.IsReplacingRename() ||
+		fs.directoryNodes.get(at) != nil || call != systemcall.Wait(int(thread)) {
 		return false
 	}
 	paths := call.ReadRenamePaths()
 	return filepath.Base(paths[0]) == source.name && at.isDestination(source, paths[0], paths[1])
 }
 
-// guessPositions returns the positions of those absolute paths whose directories the kernel knows,
+// guessDentryKeys returns the dentry keys of those absolute paths whose directories the kernel knows,
 // provided that one of them seems to be in directory.
-func (fs *fileSystem) guessPositions(directory *node, paths []string) (positions []position) {
+func (fs *fileSystem) guessDentryKeys(directory *kernelNode, paths []string) (dentryKeys []dentryKey) {
 	directoryPath := ""
 	for _, path := range paths {
-		if parent := filepath.Dir(path); filepath.Base(parent) == directory.position.Load().name {
+		if parent := filepath.Dir(path); filepath.Base(parent) == directory.dentryKey.Load().name {
 			directoryPath = parent
 		}
 	}
@@ -59,21 +59,21 @@ func (fs *fileSystem) guessPositions(directory *node, paths []string) (positions
 			continue
 		}
 		if parent := fs.findDirectory(directory, relativePath); parent != nil {
-			positions = append(positions, position{parent, filepath.Base(path)})
+			dentryKeys = append(dentryKeys, dentryKey{parent, filepath.Base(path)})
 		}
 	}
-	return positions
+	return dentryKeys
 }
 
 // findDirectory follows a clean relative path through the kernel's directories. It returns nil if one is unknown.
-func (fs *fileSystem) findDirectory(n *node, relativePath string) *node {
+func (fs *fileSystem) findDirectory(n *kernelNode, relativePath string) *kernelNode {
 	for name := range strings.SplitSeq(relativePath, "/") {
-		switch at := n.position.Load(); {
+		switch at := n.dentryKey.Load(); {
 		case name == ".":
 		case name == ".." && at != nil:
 			n = at.parent
 		default:
-			if n = fs.positions.get(position{n, name}); n == nil {
+			if n = fs.directoryNodes.get(dentryKey{n, name}); n == nil {
 				return nil
 			}
 		}

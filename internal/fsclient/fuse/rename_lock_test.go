@@ -8,31 +8,31 @@ import (
 
 func TestEarlyAbsenceDoesNotDropNewerDirectory(t *testing.T) {
 	fs := new(fileSystem)
-	at := position{fs.addNode(new(inode)), "job"}
+	at := dentryKey{fs.addNode(new(inode)), "job"}
 	require.True(t, fs.keepsDirectory(at, nameRead{}))
 	fs.selectDirectoryNode(&inode{number: 2}, at)
 	require.False(t, fs.keepsDirectory(at, nameRead{}))
 }
 
-func TestGuessPositions(t *testing.T) {
+func TestGuessDentryKeys(t *testing.T) {
 	fs := new(fileSystem)
-	addDirectory := func(parent *node, name string) *node {
-		return fs.selectDirectoryNode(new(inode), position{parent, name})
+	addDirectory := func(parent *kernelNode, name string) *kernelNode {
+		return fs.selectDirectoryNode(new(inode), dentryKey{parent, name})
 	}
 	root := fs.addNode(new(inode))
 	job, results := addDirectory(addDirectory(root, "work"), "job"), addDirectory(root, "results")
 	for _, test := range []struct {
 		paths    []string
-		expected []position
+		expected []dentryKey
 	}{
-		{[]string{"/mnt/work/job/a", "/mnt/results/b"}, []position{{job, "a"}, {results, "b"}}},
-		{[]string{"/mnt/results/a", "/mnt/results/b"}, []position{{results, "a"}, {results, "b"}}},
-		{[]string{"/mnt/results/a", "/mnt/b"}, []position{{results, "a"}, {root, "b"}}},
-		{[]string{"/mnt/unknown/a", "/mnt/results/b"}, []position{{results, "b"}}},
-		{[]string{"/outside/a", "/mnt/results/b"}, []position{{results, "b"}}},
+		{[]string{"/mnt/work/job/a", "/mnt/results/b"}, []dentryKey{{job, "a"}, {results, "b"}}},
+		{[]string{"/mnt/results/a", "/mnt/results/b"}, []dentryKey{{results, "a"}, {results, "b"}}},
+		{[]string{"/mnt/results/a", "/mnt/b"}, []dentryKey{{results, "a"}, {root, "b"}}},
+		{[]string{"/mnt/unknown/a", "/mnt/results/b"}, []dentryKey{{results, "b"}}},
+		{[]string{"/outside/a", "/mnt/results/b"}, []dentryKey{{results, "b"}}},
 		{[]string{"/mnt/results/deeper/a", "/mnt/work/b"}, nil},
 		{nil, nil},
 	} {
-		require.Equal(t, test.expected, fs.guessPositions(results, test.paths), "%q", test.paths)
+		require.Equal(t, test.expected, fs.guessDentryKeys(results, test.paths), "%q", test.paths)
 	}
 }

@@ -27,8 +27,8 @@ type nameRead struct {
 	isReusable bool
 }
 
-// readName returns the state at a position, as of an instant during the request's system call.
-func (fs *fileSystem) readName(ctx *requestContext, caller *namespacepb.Caller, at position) (nameRead, error) {
+// readName returns the state at a dentry key, as of an instant during the request's system call.
+func (fs *fileSystem) readName(ctx *requestContext, caller *namespacepb.Caller, at dentryKey) (nameRead, error) {
 	tracked := fs.threads.get(ctx.thread)
 	if early := tracked.earlyRead; early != nil {
 		tracked.earlyRead = nil
@@ -55,15 +55,15 @@ func (fs *fileSystem) readName(ctx *requestContext, caller *namespacepb.Caller, 
 	return nameRead{state: state, startTime: ctx.startTime, isReusable: !state.IsEntryLeased}, err
 }
 
-// keepsDirectory reports whether a reply with read leaves the kernel's directory at a position, if any.
+// keepsDirectory reports whether a reply with read leaves the kernel's directory at a dentry key, if any.
 // That may be newer than read, and getcwd fails in a directory that the kernel has dropped.
-func (fs *fileSystem) keepsDirectory(at position, read nameRead) bool {
-	known := fs.positions.get(at)
+func (fs *fileSystem) keepsDirectory(at dentryKey, read nameRead) bool {
+	known := fs.directoryNodes.get(at)
 	return known == nil || uint64(known.inode.number) == read.state.GetAttributes().GetInode()
 }
 
 // recordFileRead follows the selection of n, the node of a regular file, for the result of read.
-func (fs *fileSystem) recordFileRead(thread threadID, n *node, read nameRead) {
+func (fs *fileSystem) recordFileRead(thread threadID, n *kernelNode, read nameRead) {
 	n.inode.file.RecordLookup(read.startTime)
 	if read.isReusable && thread != 0 {
 		// The selection may have waited for a save, of which the mount keeps no record once the kernel forgets n.
@@ -74,14 +74,14 @@ func (fs *fileSystem) recordFileRead(thread threadID, n *node, read nameRead) {
 }
 
 // isOpening reports whether the thread's last LOOKUP was for the last component of a read-only
-// open that is still in progress, and was at the given position.
-func (state threadState) isOpening(at position) bool {
+// open that is still in progress, and was at the given dentry key.
+func (state threadState) isOpening(at dentryKey) bool {
 	const refusableFlags = syscall.O_ACCMODE | syscall.O_CREAT | syscall.O_TRUNC | syscall.O_NOATIME
 	flags, isOpen := state.lookupCall.GetOpenFlags()
 	if state.lookupNode == 0 || state.lookupPosition != at || !isOpen || flags&refusableFlags != 0 {
 		return false
 	}
-	path, parent := state.lookupCall.GetOpenPath(), at.parent.position.Load()
+	path, parent := state.lookupCall.GetOpenPath(), at.parent.dentryKey.Load()
 	isLastComponent := path == at.name || parent != nil && strings.HasSuffix("/"+path, "/"+parent.name+"/"+at.name)
 	return isLastComponent && !strings.Contains("/"+path, "/"+at.name+"/") && state.lookupCall.IsOpenInProgress()
 }

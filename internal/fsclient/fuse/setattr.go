@@ -48,7 +48,7 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fus
 }
 
 // truncate resizes the working copy of h, or the newest version if h is nil or read-only.
-func (fs *fileSystem) truncate(ctx context.Context, input *fuse.SetAttrIn, n *node, h *openfile.Handle, size uint64) error {
+func (fs *fileSystem) truncate(ctx context.Context, input *fuse.SetAttrIn, n *kernelNode, h *openfile.Handle, size uint64) error {
 	if size > namespacepb.MaxFileSize {
 		return syscall.EFBIG
 	}

@@ -41,7 +41,7 @@ type threadState struct {
 	// lookupNode is the last node other than a directory that the thread looked
 	// up, or 0 if the thread has since sent the request that ends a path walk.
 	lookupNode     nodeID
-	lookupPosition position
+	lookupPosition dentryKey
 	lookupTime     time.Time
 	// lookupCall tells an open by name from a stat that is followed by an open of
 	// /proc/self/fd/N or of a bind mount, which must see any save in between.
@@ -50,10 +50,10 @@ type threadState struct {
 	unleasedRead *nameRead
 	// earlyRead is what the thread's last LOOKUP has read for its next one, or nil.
 	earlyRead *earlyRead
-	// earlierNode is the last lookupNode with another position.
+	// earlierNode is the last lookupNode with another dentry key.
 	earlierNode nodeID
 	// lastEntry is what the thread's last LOOKUP found, of any type, at entryTime.
-	// earlierEntry is the last one with another position.
+	// earlierEntry is the last one with another dentry key.
 	lastEntry, earlierEntry foundEntry
 	entryTime               time.Time
 	// request is set when an OPEN, RENAME or RMDIR is answered with ESTALE, which
@@ -113,6 +113,6 @@ func (state threadState) isRetry() bool {
 
 // hasJustLookedUp reports whether the thread's last LOOKUP returned n, recently
 // enough to be part of its current system call.
-func (state threadState) hasJustLookedUp(n *node) bool {
+func (state threadState) hasJustLookedUp(n *kernelNode) bool {
 	return state.lookupNode == n.id && time.Since(state.lookupTime) < maxLookupAge
 }

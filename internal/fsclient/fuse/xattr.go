@@ -38,7 +38,7 @@ func (fs *fileSystem) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name st
 }
 
 func (fs *fileSystem) getACLXattr(
-	ctx context.Context, thread threadID, n *node, name string, buffer []byte,
+	ctx context.Context, thread threadID, n *kernelNode, name string, buffer []byte,
 ) (uint32, fuse.Status) {
 	attributes, err := fs.getPermissions(ctx, thread, n)
 	if err != nil {
@@ -52,7 +52,7 @@ func (fs *fileSystem) getACLXattr(
 
 // findAttributesWithoutXattrs returns the current attributes of n if they are known without a call,
 // and show no extended attribute and no ACL. Otherwise it returns nil.
-func (fs *fileSystem) findAttributesWithoutXattrs(thread threadID, n *node) (attributes *namespacepb.Attributes) {
+func (fs *fileSystem) findAttributesWithoutXattrs(thread threadID, n *kernelNode) (attributes *namespacepb.Attributes) {
 	if state, isLeased := fs.client.Meta.GetLeasedState(n.inode.number); isLeased && !state.IsPartial {
 		attributes = state.Attributes
 	} else if tracked := fs.threads.get(thread); tracked.hasJustLookedUp(n) && tracked.lookupCall.ReadsXattrsByPath() {

@@ -49,7 +49,7 @@ type Cache struct {
 
 	mu     sync.RWMutex
 	shards map[ids.GroupID]*shardLeases
-	// mutationCount is the number of ended mutations. It orders tickets against them.
+	// mutationCount is the number of ended mutations. It orders calls against them.
 	mutationCount uint64
 	// missCounts has the lookups that needed a call since the last grant, by entry key and by contents key.
 	missCounts map[leasepb.Key]uint32

@@ -129,8 +129,8 @@ func TestN5GrantThatOverlapsOwnMutationIsIgnored(t *testing.T) {
 	f.FinishCall(f.BeginCall(testGroup), makeStateUpdate(1))
 	require.Nil(t, f.GetState(testFile).Value)
 	f.EndMutation(mutation, nil)
-	for _, ticket := range []Ticket{before, during} {
-		f.FinishCall(ticket, makeStateUpdate(1))
+	for _, callStart := range []CallStart{before, during} {
+		f.FinishCall(callStart, makeStateUpdate(1))
 		require.Nil(t, f.GetState(testFile).Value)
 	}
 	f.FinishCall(f.BeginCall(testGroup), makeStateUpdate(1))
@@ -139,12 +139,12 @@ func TestN5GrantThatOverlapsOwnMutationIsIgnored(t *testing.T) {
 
 func TestN5GrantThatArrivesAfterItsRecallIsIgnored(t *testing.T) {
 	f := newFixture()
-	ticket := f.BeginCall(testGroup)
+	callStart := f.BeginCall(testGroup)
 	f.ApplyRecalls(testGroup, &namespacepb.LeaseUpdate{
 		Cursor:  &namespacepb.RecallCursor{Term: 1, Sequence: 1},
 		Recalls: []*namespacepb.LeaseKey{leasepb.MakeStateKey(testFile).Encode()},
 	})
-	f.FinishCall(ticket, makeStateUpdate(1))
+	f.FinishCall(callStart, makeStateUpdate(1))
 	require.Nil(t, f.GetState(testFile).Value)
 }
 

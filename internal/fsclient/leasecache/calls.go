@@ -11,9 +11,9 @@ import (
 
 const maxMissCounts = 4096
 
-// Ticket records the start of a call whose response may extend and grant leases. The
+// CallStart records the start of a call whose response may extend and grant leases. The
 // zero value requests none.
-type Ticket struct {
+type CallStart struct {
 	// Request belongs in the call's request.
 	Request *namespacepb.LeaseRequest
 
@@ -26,13 +26,13 @@ type Ticket struct {
 	contentsDirectory ids.Inode
 }
 
-// BeginCall returns the ticket for FinishCall. Call it before sending the request.
-func (c *Cache) BeginCall(group ids.GroupID) Ticket {
+// BeginCall returns the CallStart for FinishCall. Call it before sending the request.
+func (c *Cache) BeginCall(group ids.GroupID) CallStart {
 	now := c.options.ReadClock()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	shard := c.getShardLocked(group)
-	return Ticket{
+	return CallStart{
 		Request: &namespacepb.LeaseRequest{
 			Holder: c.options.HolderID, Acknowledged: shard.acknowledged, MutationCount: c.mutationCount,
 		},
@@ -42,35 +42,35 @@ func (c *Cache) BeginCall(group ids.GroupID) Ticket {
 
 // BeginLookup is BeginCall for a lookup that the cache could not answer. The more
 // lookups in a directory have needed a call, the larger the contents that it asks for.
-func (c *Cache) BeginLookup(directory ids.Inode, name string) Ticket {
-	ticket := c.BeginCall(c.options.GetShard(directory.Slot()))
+func (c *Cache) BeginLookup(directory ids.Inode, name string) CallStart {
+	callStart := c.BeginCall(c.options.GetShard(directory.Slot()))
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	// A name that is looked up again is being polled.
-	ticket.Request.IncludesAbsentName = c.countMissLocked(leasepb.MakeEntryKey(directory, name)) > 1
-	leases := ticket.shard.inodes[directory]
+	callStart.Request.IncludesAbsentName = c.countMissLocked(leasepb.MakeEntryKey(directory, name)) > 1
+	leases := callStart.shard.inodes[directory]
 	if (leases == nil || !leases.hasContents) && !c.pendingContents[directory] {
-		c.pendingContents[directory], ticket.contentsDirectory = true, directory
+		c.pendingContents[directory], callStart.contentsDirectory = true, directory
 		missCount := c.countMissLocked(leasepb.MakeContentsKey(directory))
-		ticket.Request.MaxContentsEntries = namespacepb.SmallContentsEntries * missCount * missCount
+		callStart.Request.MaxContentsEntries = namespacepb.SmallContentsEntries * missCount * missCount
 	}
-	return ticket
+	return callStart
 }
 
 // BeginListing is BeginCall for the first page of a listing that the cache could not answer.
 // A directory that is listed once, as by find, gets its contents leased only if it is small.
-func (c *Cache) BeginListing(directory ids.Inode) Ticket {
-	ticket := c.BeginCall(c.options.GetShard(directory.Slot()))
-	ticket.Request.IncludesDirectoryState, ticket.Request.MaxContentsEntries = true, namespacepb.SmallContentsEntries
+func (c *Cache) BeginListing(directory ids.Inode) CallStart {
+	callStart := c.BeginCall(c.options.GetShard(directory.Slot()))
+	callStart.Request.IncludesDirectoryState, callStart.Request.MaxContentsEntries = true, namespacepb.SmallContentsEntries
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	key := leasepb.MakeContentsKey(directory)
-	if leases := ticket.shard.inodes[directory]; c.countMissLocked(key) > 1 || leases != nil && leases.hasContents {
-		ticket.Request.MaxContentsEntries = namespacepb.MaxContentsEntries
+	if leases := callStart.shard.inodes[directory]; c.countMissLocked(key) > 1 || leases != nil && leases.hasContents {
+		callStart.Request.MaxContentsEntries = namespacepb.MaxContentsEntries
 	}
 	// A lookup after a listing is usually the first of many, as in ls -l.
 	c.missCounts[key] = namespacepb.MaxContentsEntries
-	return ticket
+	return callStart
 }
 
 // CountRefusals returns the number of recent lookups of a name since the last that leased it.
@@ -88,13 +88,13 @@ func (c *Cache) countMissLocked(key leasepb.Key) uint32 {
 	return c.missCounts[key]
 }
 
-// FinishCall applies the update in the response to a ticket's call. It must follow a
+// FinishCall applies the update in the response to the call of callStart. It must follow a
 // failed call too, with a nil update.
-func (c *Cache) FinishCall(ticket Ticket, update *namespacepb.LeaseUpdate) {
+func (c *Cache) FinishCall(callStart CallStart, update *namespacepb.LeaseUpdate) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	delete(c.pendingContents, ticket.contentsDirectory)
-	c.applyUpdateLocked(ticket, update)
+	delete(c.pendingContents, callStart.contentsDirectory)
+	c.applyUpdateLocked(callStart, update)
 }
 
 // ApplyRecalls applies an update from PollRecalls.
@@ -123,21 +123,21 @@ func (c *Cache) applyRecallsLocked(shard *shardLeases, update *namespacepb.Lease
 	return true
 }
 
-func (c *Cache) applyUpdateLocked(ticket Ticket, update *namespacepb.LeaseUpdate) {
-	shard := ticket.shard
+func (c *Cache) applyUpdateLocked(callStart CallStart, update *namespacepb.LeaseUpdate) {
+	shard := callStart.shard
 	if shard == nil || !c.applyRecallsLocked(shard, update) {
 		return
 	}
-	shard.restoreInodes(ticket, update)
+	shard.restoreInodes(callStart, update)
 	addedCount := len(update.Grants)
 	for _, grant := range update.Grants {
-		shard.applyGrant(ticket, update.Cursor.Sequence, grant)
+		shard.applyGrant(callStart, update.Cursor.Sequence, grant)
 		delete(c.missCounts, leasepb.DecodeKey(grant.Key))
 		addedCount += len(grant.Names)
 	}
 	c.trimLocked(addedCount)
-	shard.short.extend(ticket.sentAt, time.Duration(update.DurationNs))
-	shard.long.extend(ticket.sentAt, time.Duration(max(update.DurationNs, update.LongDurationNs)))
+	shard.short.extend(callStart.sentAt, time.Duration(update.DurationNs))
+	shard.long.extend(callStart.sentAt, time.Duration(max(update.DurationNs, update.LongDurationNs)))
 	shard.stableCtimeNs = update.StableCtimeNs
 	shard.isExtensionRequested.Store(false)
 	c.options.ObserveExtension(shard.group, shard.long.expiry, len(shard.unreleased) > 0)
@@ -145,7 +145,7 @@ func (c *Cache) applyUpdateLocked(ticket Ticket, update *namespacepb.LeaseUpdate
 
 // Mutation is a mutation of this client whose outcome is not known yet.
 type Mutation struct {
-	Ticket
+	CallStart
 	request *namespacepb.MutateRequest
 	// keys has the suspended keys. A directory's contents stay in use, except for the suspended names.
 	keys []leasepb.Key
@@ -165,7 +165,7 @@ func (c *Cache) BeginMutation(request *namespacepb.MutateRequest) *Mutation {
 	}
 	c.mu.Unlock()
 	c.runReleaseHook(m.keys...)
-	m.Ticket = c.BeginCall(c.options.GetShard(request.GetRoutingInode().Slot()))
+	m.CallStart = c.BeginCall(c.options.GetShard(request.GetRoutingInode().Slot()))
 	m.isMutation = true
 	for _, key := range keys {
 		m.Request.SuspendedKeys = append(m.Request.SuspendedKeys, key.Encode())
@@ -216,7 +216,7 @@ func (c *Cache) EndMutation(m *Mutation, response *namespacepb.MutateResponse) {
 		}
 	}
 	// The response's grants follow m, so they are applied before m counts as overlapping.
-	c.applyUpdateLocked(m.Ticket, response.GetLease())
+	c.applyUpdateLocked(m.CallStart, response.GetLease())
 	c.mutationCount++
 	for _, key := range m.keys {
 		shard, _ := c.findInodeLocked(key.Inode)

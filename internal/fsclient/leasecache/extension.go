@@ -39,26 +39,26 @@ func (s *shardLeases) takeRevalidationCandidates() map[ids.Inode]*inodeLeases {
 }
 
 // BeginExtension is BeginCall for an Extend call, and returns its request too.
-func (c *Cache) BeginExtension(group ids.GroupID) (Ticket, *leasepb.ExtendRequest) {
-	ticket := c.BeginCall(group)
+func (c *Cache) BeginExtension(group ids.GroupID) (CallStart, *leasepb.ExtendRequest) {
+	callStart := c.BeginCall(group)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	ticket.staleInodes = ticket.shard.takeRevalidationCandidates()
-	request := &leasepb.ExtendRequest{Group: uint32(group), Lease: ticket.Request}
-	inodes := slices.Sorted(maps.Keys(ticket.staleInodes))
+	callStart.staleInodes = callStart.shard.takeRevalidationCandidates()
+	request := &leasepb.ExtendRequest{Group: uint32(group), Lease: callStart.Request}
+	inodes := slices.Sorted(maps.Keys(callStart.staleInodes))
 	for _, inode := range inodes[:min(len(inodes), leasepb.MaxRevalidatedInodes)] {
-		hash := leasepb.HashAttributes(ticket.staleInodes[inode].getAttributes())
+		hash := leasepb.HashAttributes(callStart.staleInodes[inode].getAttributes())
 		request.StaleInodes = append(request.StaleInodes, uint64(inode))
 		request.AttributeHashes = append(request.AttributeHashes, hash)
 	}
-	return ticket, request
+	return callStart, request
 }
 
 // restoreInodes needs no check for this client's own mutations, because they cannot suspend a stable key.
-func (s *shardLeases) restoreInodes(ticket Ticket, update *namespacepb.LeaseUpdate) {
+func (s *shardLeases) restoreInodes(callStart CallStart, update *namespacepb.LeaseUpdate) {
 	for _, number := range update.RevalidatedInodes {
 		inode := ids.Inode(number)
-		leases := ticket.staleInodes[inode]
+		leases := callStart.staleInodes[inode]
 		if leases == nil || s.recalled.mayHaveEventAfter(leasepb.MakeStableKey(inode), update.Cursor.Sequence) {
 			continue
 		}

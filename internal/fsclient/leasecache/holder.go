@@ -91,9 +91,9 @@ func (h *Holder) startExtension(group ids.GroupID) {
 		return
 	}
 	h.tasks.Go(func() {
-		ticket, request := h.BeginExtension(group)
+		callStart, request := h.BeginExtension(group)
 		if update, err := leaderclient.Call(h.ctx, h.router, group, leasepb.Extend, request); err == nil {
-			h.FinishCall(ticket, update)
+			h.FinishCall(callStart, update)
 		}
 	})
 }

@@ -137,16 +137,16 @@ func (s *shardLeases) dropKey(key leasepb.Key) {
 	}
 }
 
-func (s *shardLeases) overlapsMutation(ticket Ticket, key leasepb.Key) bool {
-	return s.suspendedCounts[key] > 0 || s.mutated.mayHaveEventAfter(key, ticket.mutationCount)
+func (s *shardLeases) overlapsMutation(callStart CallStart, key leasepb.Key) bool {
+	return s.suspendedCounts[key] > 0 || s.mutated.mayHaveEventAfter(key, callStart.mutationCount)
 }
 
 // applyGrant stores a value that was granted after the recall with the given sequence.
-func (s *shardLeases) applyGrant(ticket Ticket, sequence uint64, grant *namespacepb.LeaseGrant) {
+func (s *shardLeases) applyGrant(callStart CallStart, sequence uint64, grant *namespacepb.LeaseGrant) {
 	key := leasepb.DecodeKey(grant.Key)
 	coveringKeys := [...]leasepb.Key{key, leasepb.MakeDirectoryKey(key.Inode), leasepb.MakeStableKey(key.Inode)}
 	for _, covering := range coveringKeys {
-		if s.recalled.mayHaveEventAfter(covering, sequence) || s.overlapsMutation(ticket, covering) {
+		if s.recalled.mayHaveEventAfter(covering, sequence) || s.overlapsMutation(callStart, covering) {
 			return
 		}
 	}
@@ -155,7 +155,7 @@ func (s *shardLeases) applyGrant(ticket Ticket, sequence uint64, grant *namespac
 	case key.Kind == leasepb.KindState:
 		leases.state = leasedState{
 			value: grant.State, isLong: grant.IsLong,
-			growthExpiry: ticket.sentAt + growthGrantLifetime, isWritten: ticket.isMutation,
+			growthExpiry: callStart.sentAt + growthGrantLifetime, isWritten: callStart.isMutation,
 		}
 	case key.Kind == leasepb.KindDirectory:
 		if leases.directory = (leasedState{value: grant.State, isLong: grant.IsLong}); leases.names == nil {
@@ -167,7 +167,7 @@ func (s *shardLeases) applyGrant(ticket Ticket, sequence uint64, grant *namespac
 		leases.setName(key.Name,
 			leasedName{entry: grant.Entry, isKnown: true, hasEntryLease: true, isLong: grant.IsLong})
 	case key.Kind == leasepb.KindContents:
-		s.storeContents(ticket, key.Inode, leases, grant)
+		s.storeContents(callStart, key.Inode, leases, grant)
 	}
 	leases.hasShortGrant = leases.hasShortGrant || !grant.IsLong
 	s.inodes[key.Inode] = leases
@@ -176,14 +176,14 @@ func (s *shardLeases) applyGrant(ticket Ticket, sequence uint64, grant *namespac
 // storeContents keeps the names that other leases cover, and leaves those unknown that this
 // client has changed during the call.
 func (s *shardLeases) storeContents(
-	ticket Ticket, directory ids.Inode, leases *inodeLeases, grant *namespacepb.LeaseGrant,
+	callStart CallStart, directory ids.Inode, leases *inodeLeases, grant *namespacepb.LeaseGrant,
 ) {
 	names := make(map[string]leasedName, len(grant.Names))
 	for _, name := range grant.Names {
 		names[string(name.Name)] = leasedName{entry: name.Entry, isKnown: name.Entry != nil, isLong: grant.IsLong}
 	}
 	forgetIfChanged := func(key leasepb.Key) {
-		if key.Inode == directory && key.Kind == leasepb.KindEntry && s.overlapsMutation(ticket, key) {
+		if key.Inode == directory && key.Kind == leasepb.KindEntry && s.overlapsMutation(callStart, key) {
 			names[key.Name] = leasedName{}
 		}
 	}

@@ -8,9 +8,9 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
-// channelPool issues the identities of mutations (N1). A shard stores one result
+// mutationChannelPool issues the identities of mutations (N1). A shard stores one result
 // per channel, so the pool reuses the most recently freed channel first.
-type channelPool struct {
+type mutationChannelPool struct {
 	// permits has one element per channel in use.
 	permits chan struct{}
 
@@ -22,13 +22,13 @@ type channelPool struct {
 	}
 }
 
-func newChannelPool(capacity int) *channelPool {
-	return &channelPool{permits: make(chan struct{}, capacity)}
+func newMutationChannelPool(capacity int) *mutationChannelPool {
+	return &mutationChannelPool{permits: make(chan struct{}, capacity)}
 }
 
 // acquireID returns an identity without a session, on a channel that no other
 // mutation is using. It waits while all channels are in use.
-func (p *channelPool) acquireID(ctx context.Context) (*namespacepb.MutationID, error) {
+func (p *mutationChannelPool) acquireID(ctx context.Context) (*namespacepb.MutationID, error) {
 	select {
 	case p.permits <- struct{}{}:
 	case <-ctx.Done():
@@ -46,7 +46,7 @@ func (p *channelPool) acquireID(ctx context.Context) (*namespacepb.MutationID, e
 	return id, nil
 }
 
-func (p *channelPool) releaseID(id *namespacepb.MutationID) {
+func (p *mutationChannelPool) releaseID(id *namespacepb.MutationID) {
 	p.mu.Lock()
 	p.mu.freeChannels = append(p.mu.freeChannels, id.Channel)
 	p.mu.Unlock()

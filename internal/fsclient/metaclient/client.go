@@ -54,7 +54,7 @@ type Client struct {
 	getSlotShard  func(ids.Slot) ids.GroupID
 	session       Session
 	leases        *leasecache.Holder
-	channels      *channelPool
+	channels      *mutationChannelPool
 	busyShards    busyShards
 	listings      listingTimes
 	listingCopies listingCopies
@@ -67,7 +67,7 @@ type Client struct {
 	// queuedUnlockMutex limits the queued unlocks to one mutation channel.
 	queuedUnlockMutex sync.Mutex
 	flocks            flockTable
-	// cancellations has at most MaxChannels elements per shard, because no mutation
+	// cancellations has at most MaxMutationChannels elements per shard, because no mutation
 	// starts on a shard that has one.
 	cancellations retryList[cancellation]
 
@@ -94,7 +94,7 @@ func New(options Options) *Client {
 		getSlotShard:    options.GetShard,
 		session:         options.Session,
 		leases:          leasecache.NewHolder(options.Router, options.GetShard),
-		channels:        newChannelPool(namespacepb.MaxChannels),
+		channels:        newMutationChannelPool(namespacepb.MaxMutationChannels),
 		waitsForOutage:  options.WaitsForOutage,
 		ctx:             ctx,
 		cancel:          cancel,

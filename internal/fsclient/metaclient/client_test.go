@@ -136,7 +136,7 @@ func TestMutationOfNamedSessionFailsWithIt(t *testing.T) {
 }
 
 func TestChannelsAreExclusiveAndBounded(t *testing.T) {
-	pool := newChannelPool(2)
+	pool := newMutationChannelPool(2)
 	first, err := pool.acquireID(t.Context())
 	require.NoError(t, err)
 	second, err := pool.acquireID(t.Context())
@@ -286,7 +286,7 @@ func TestN1LaterCallsFollowTheCancellationOfAFailedMutation(t *testing.T) {
 func TestN1WaitingMutationDoesNotSupersedeACancel(t *testing.T) {
 	const source, destination = 2, 3
 	client, server := newScriptedClient(t)
-	client.channels = newChannelPool(1)
+	client.channels = newMutationChannelPool(1)
 	shard := new(unreliableShard)
 	namespacepb.Mutate.Handle(server, shard.mutate)
 	renameCtx, cancelRename := context.WithCancel(t.Context())

@@ -60,9 +60,9 @@ func (c *Client) PrefetchName(ctx context.Context, caller *namespacepb.Caller, d
 		_, err := c.resolveEntry(ctx, key, func() (*namespacepb.Entry, State, error) {
 			leased := c.leases.Lookup(caller, key.Inode, name)
 			if leased.Remaining < minPrefetchedLease {
-				ticket := c.leases.BeginLookup(key.Inode, name)
-				ticket.Request.IncludesAbsentName = true
-				return c.readEntry(ctx, caller, key, ticket)
+				callStart := c.leases.BeginLookup(key.Inode, name)
+				callStart.Request.IncludesAbsentName = true
+				return c.readEntry(ctx, caller, key, callStart)
 			}
 			// Under load, a rename waits hundreds of milliseconds for the kernel's rename lock.
 			c.leases.ExtendEarly(key.Inode)
@@ -97,7 +97,7 @@ func (c *Client) resolveEntry(ctx context.Context, key leasepb.Key, readEntry fu
 			state, err = c.GetDirectoryPermissions(ctx, inode)
 		case !state.IsEntryLeased && c.leases.CountRefusals(key) > 0:
 			// The name is contended. The rename that replaces the inode would have to recall a lease on it.
-			state, err = c.readInode(ctx, inode, leasecache.Ticket{})
+			state, err = c.readInode(ctx, inode, leasecache.CallStart{})
 		default:
 			state, err = c.GetState(ctx, inode)
 		}
@@ -112,14 +112,14 @@ func (c *Client) resolveEntry(ctx context.Context, key leasepb.Key, readEntry fu
 }
 
 func (c *Client) readEntry(
-	ctx context.Context, caller *namespacepb.Caller, key leasepb.Key, ticket leasecache.Ticket,
+	ctx context.Context, caller *namespacepb.Caller, key leasepb.Key, callStart leasecache.CallStart,
 ) (*namespacepb.Entry, State, error) {
 	epoch := c.session.Epoch()
 	response, err := callVoter(ctx, c, key.Inode, namespacepb.Lookup, &namespacepb.LookupRequest{
 		Directory: uint64(key.Inode), Name: []byte(key.Name), Caller: caller,
-		Lease: ticket.Request, Options: new(namespacepb.ReadOptions),
+		Lease: callStart.Request, Options: new(namespacepb.ReadOptions),
 	})
-	if c.leases.FinishCall(ticket, response.GetLease()); err == nil && response.Entry == nil {
+	if c.leases.FinishCall(callStart, response.GetLease()); err == nil && response.Entry == nil {
 		err = fserr.FromErrno(syscall.ENOENT)
 	}
 	return response.GetEntry(), State{InodeState: response.GetState(), Epoch: epoch}, err
@@ -132,10 +132,10 @@ func (c *Client) GetDirectoryPermissions(ctx context.Context, directory ids.Inod
 		c.leaseHitCount.Inc()
 		return state, nil
 	}
-	ticket := c.leases.BeginCall(c.getShard(directory))
+	callStart := c.leases.BeginCall(c.getShard(directory))
 	// A path walk continues in the directory.
-	ticket.Request.MaxContentsEntries = namespacepb.SmallContentsEntries
-	return c.readInode(ctx, directory, ticket)
+	callStart.Request.MaxContentsEntries = namespacepb.SmallContentsEntries
+	return c.readInode(ctx, directory, callStart)
 }
 
 // GetLeasedState returns the state of inode, which may be partial, if that needs no call.
@@ -151,17 +151,17 @@ func (c *Client) getStoredState(ctx context.Context, inode ids.Inode) (State, er
 		c.leaseHitCount.Inc()
 		return state, nil
 	}
-	ticket := c.leases.BeginCall(c.getShard(inode))
-	ticket.Request.IncludesDirectoryState = true
-	return c.readInode(ctx, inode, ticket)
+	callStart := c.leases.BeginCall(c.getShard(inode))
+	callStart.Request.IncludesDirectoryState = true
+	return c.readInode(ctx, inode, callStart)
 }
 
-func (c *Client) readInode(ctx context.Context, inode ids.Inode, ticket leasecache.Ticket) (State, error) {
+func (c *Client) readInode(ctx context.Context, inode ids.Inode, callStart leasecache.CallStart) (State, error) {
 	epoch := c.session.Epoch()
 	response, err := callVoter(ctx, c, inode, namespacepb.GetInode, &namespacepb.GetInodeRequest{
-		Inode: uint64(inode), Lease: ticket.Request, Options: new(namespacepb.ReadOptions),
+		Inode: uint64(inode), Lease: callStart.Request, Options: new(namespacepb.ReadOptions),
 	})
-	c.leases.FinishCall(ticket, response.GetLease())
+	c.leases.FinishCall(callStart, response.GetLease())
 	return State{InodeState: response.GetState(), Epoch: epoch}, err
 }
 
@@ -179,10 +179,10 @@ func (c *Client) readStoredDirectory(
 		c.leaseHitCount.Inc()
 		return listing, nil
 	}
-	ticket := c.leases.BeginListing(directory)
-	request.Lease = ticket.Request
+	callStart := c.leases.BeginListing(directory)
+	request.Lease = callStart.Request
 	response, err := callVoter(ctx, c, directory, namespacepb.ReadDirectory, request)
-	c.leases.FinishCall(ticket, response.GetLease())
+	c.leases.FinishCall(callStart, response.GetLease())
 	return response, err
 }
 

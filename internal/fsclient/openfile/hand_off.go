@@ -14,7 +14,7 @@ import (
 
 // writerFacts is what isRecipient needs to know about a writable handle.
 type writerFacts struct {
-	// ancestryIndex is the position of the handle's process in the caller's ancestry: 0 for
+	// ancestryIndex is the index of the handle's process in the caller's ancestry: 0 for
 	// the caller itself, 1 for its parent, and -1 for an unrelated process.
 	ancestryIndex int
 	// isTemporaryFile is set if the handle has created the file as mkstemp(3) does.

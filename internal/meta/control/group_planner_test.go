@@ -10,8 +10,8 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
-func newLayout(founderCount, addedCount int) *controlpb.MetadataLayout {
-	layout := controlpb.NewMetadataLayout(make([]string, founderCount), 4*founderCount, 3)
+func newLayout(initialMemberCount, addedCount int) *controlpb.MetadataLayout {
+	layout := controlpb.NewMetadataLayout(make([]string, initialMemberCount), 4*initialMemberCount, 3)
 	for range addedCount {
 		layout.Nodes = append(layout.Nodes, &controlpb.MetadataNode{Id: uint32(len(layout.Nodes) + 1)})
 	}
@@ -43,10 +43,10 @@ func rebalanceFully(t *testing.T, layout *controlpb.MetadataLayout, down ...uint
 	return nil
 }
 
-func TestFoundingLayoutNeedsNoMove(t *testing.T) {
-	for _, founderCount := range []int{1, 3, 4} {
-		layout := newLayout(founderCount, 0)
-		require.Same(t, layout, rebalanceFully(t, layout).layout, "%d founders", founderCount)
+func TestInitialLayoutNeedsNoMove(t *testing.T) {
+	for _, initialMemberCount := range []int{1, 3, 4} {
+		layout := newLayout(initialMemberCount, 0)
+		require.Same(t, layout, rebalanceFully(t, layout).layout, "%d initial members", initialMemberCount)
 	}
 }
 

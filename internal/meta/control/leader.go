@@ -72,7 +72,7 @@ func (s *Service) Lead(ctx context.Context, term uint64) {
 	}
 	l.shards.term, l.shards.getElapsed = term, l.getElapsed
 	for s.view.Load().clusterMap == nil {
-		err := l.foundCluster(s.options.FoundingLayout)
+		err := l.bootstrapCluster(s.options.InitialLayout)
 		l.logFailure("log the first cluster map", err)
 		if err != nil && !ctxtime.Sleep(ctx, tickInterval) {
 			return
@@ -97,7 +97,7 @@ func (s *Service) Lead(ctx context.Context, term uint64) {
 	loops.Wait()
 }
 
-func (l *leader) foundCluster(layout *controlpb.MetadataLayout) error {
+func (l *leader) bootstrapCluster(layout *controlpb.MetadataLayout) error {
 	_, err := l.propose(l.ctx, makeMapCommand(nil, &controlpb.ClusterMap{
 		FormatVersion: controlpb.MapFormatVersion, ClusterFormat: uint32(version.NewestFormat),
 		ClusterId: rand.Text(), Version: 1, Metadata: layout,

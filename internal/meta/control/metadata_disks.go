@@ -17,7 +17,7 @@ func (t *nodeTracker) getMetadataReport(id uint32, now time.Duration) (*controlp
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	last := t.metadata[id]
-	return last.report, now-last.at <= t.upSilence
+	return last.report, now-last.at <= t.heartbeatTimeout
 }
 
 func (l *leader) checkMetadataDisks(p *problemList, current health) {

@@ -8,9 +8,9 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
-// maxUpSilence is how long a node counts as up after a heartbeat. The status
+// maxHeartbeatTimeout is how long a node counts as up after a heartbeat. The status
 // therefore shows a failure before the map does.
-const maxUpSilence = 5 * time.Second
+const maxHeartbeatTimeout = 5 * time.Second
 
 // followerReportLifetime is short, because a follower repeats its report for as long as it hears the leader.
 const followerReportLifetime = time.Second
@@ -18,7 +18,7 @@ const followerReportLifetime = time.Second
 // nodeTracker holds the heartbeats that one leader has received. Times are
 // readings of the leader's clock.
 type nodeTracker struct {
-	upSilence time.Duration
+	heartbeatTimeout time.Duration
 
 	// mu guards the remaining fields. The reports are immutable.
 	mu       sync.Mutex
@@ -39,11 +39,11 @@ type received[Report any] struct {
 
 func newNodeTracker(downTimeout time.Duration) *nodeTracker {
 	return &nodeTracker{
-		upSilence: min(downTimeout, maxUpSilence),
-		storage:   make(map[uint32]received[*controlpb.StorageReport]),
-		metadata:  make(map[uint32]received[*controlpb.MetadataHeartbeatRequest]),
-		restarts:  make(map[uint32]restartSeries),
-		groups:    make(map[uint32]received[*controlpb.GroupReport]),
+		heartbeatTimeout: min(downTimeout, maxHeartbeatTimeout),
+		storage:          make(map[uint32]received[*controlpb.StorageReport]),
+		metadata:         make(map[uint32]received[*controlpb.MetadataHeartbeatRequest]),
+		restarts:         make(map[uint32]restartSeries),
+		groups:           make(map[uint32]received[*controlpb.GroupReport]),
 
 		followedGroups: make(map[uint32]received[*controlpb.GroupReport]),
 	}
@@ -108,8 +108,8 @@ type storageHealth struct {
 	node *controlpb.StorageNode
 	// report is nil if the node's process has not reported to this leader.
 	report *controlpb.StorageReport
-	// silence is the time since the last heartbeat, or since the election.
-	silence time.Duration
+	// heartbeatAge is the time since the last heartbeat, or since the election.
+	heartbeatAge time.Duration
 	// A node is up if it has a recent heartbeat and no impairment.
 	hasHeartbeat, isUp bool
 	// isRestarting is set if the node's process keeps ending soon after it starts.
@@ -122,25 +122,25 @@ func (t *nodeTracker) getHealth(clusterMap *controlpb.ClusterMap, now time.Durat
 	result := health{clusterMap: clusterMap, storage: make([]storageHealth, len(clusterMap.GetStorageNodes()))}
 	for index, node := range clusterMap.GetStorageNodes() {
 		last, isKnown := t.storage[node.Id]
-		hasHeartbeat := isKnown && now-last.at <= t.upSilence
+		hasHeartbeat := isKnown && now-last.at <= t.heartbeatTimeout
 		result.storage[index] = storageHealth{
-			node: node, report: last.report, silence: now - last.at,
+			node: node, report: last.report, heartbeatAge: now - last.at,
 			hasHeartbeat: hasHeartbeat, isUp: hasHeartbeat && node.Impairment == "",
 			isRestarting: t.restarts[node.Id].isLoop(now),
 		}
 	}
 	for _, node := range clusterMap.GetMetadata().GetNodes() {
 		last, isKnown := t.metadata[node.Id]
-		result.isMetadataUp = append(result.isMetadataUp, isKnown && now-last.at <= t.upSilence)
+		result.isMetadataUp = append(result.isMetadataUp, isKnown && now-last.at <= t.heartbeatTimeout)
 	}
 	result.groups = make([]*controlpb.GroupReport, len(clusterMap.GetMetadata().GetGroups()))
 	for id := range result.groups {
-		if last := t.groups[uint32(id)]; now-last.at <= t.upSilence {
+		if last := t.groups[uint32(id)]; now-last.at <= t.heartbeatTimeout {
 			result.groups[id] = last.report
 		}
 		result.hasRejoiningMember = append(result.hasRejoiningMember, slices.ContainsFunc(clusterMap.Metadata.Groups[id].NodeIds, func(node uint32) bool {
 			last, isKnown := t.metadata[node]
-			return isKnown && now-last.at <= t.upSilence && !slices.Contains(last.report.SettledGroupIds, uint32(id))
+			return isKnown && now-last.at <= t.heartbeatTimeout && !slices.Contains(last.report.SettledGroupIds, uint32(id))
 		}))
 	}
 	return result

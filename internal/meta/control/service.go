@@ -40,11 +40,11 @@ const (
 type Policy struct {
 	// SessionTimeout ends a session that is not renewed. The default is 30 s.
 	SessionTimeout time.Duration
-	// DownTimeout marks a silent storage node as down in the map. The default is
+	// DownTimeout marks an unresponsive storage node as down in the map. The default is
 	// 15 s: clients avoid a slow node by themselves, and each change of state
 	// costs a map version and a repair pass.
 	DownTimeout time.Duration
-	// OutTimeout moves the blocks of a silent storage node to other nodes. The
+	// OutTimeout moves the blocks of an unresponsive storage node to other nodes. The
 	// default is 1 min.
 	OutTimeout time.Duration
 	// DomainOutTimeout replaces OutTimeout for an outage whose repair would fill the
@@ -72,8 +72,8 @@ func (p Policy) applyDefaults() Policy {
 // Options configures a Service.
 type Options struct {
 	Policy Policy
-	// FoundingLayout goes into the first map, if this node is the first leader.
-	FoundingLayout *controlpb.MetadataLayout
+	// InitialLayout goes into the first map, if this node is the first leader.
+	InitialLayout *controlpb.MetadataLayout
 	// Address is the node's own.
 	Address string
 	// Client is the node's map cache, which the service reads and updates.

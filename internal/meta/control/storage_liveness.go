@@ -115,7 +115,7 @@ type livenessUpdate struct {
 
 // updateNode marks a node down and then out, and reverses both when it returns.
 func (u livenessUpdate) updateNode(current storageHealth, fault faultRecord) {
-	hasImpairment, downtime := fault.isConfirmedImpairment(), current.silence
+	hasImpairment, downtime := fault.isConfirmedImpairment(), current.heartbeatAge
 	if hasImpairment {
 		downtime = u.now - fault.lastExcused
 	}
@@ -128,7 +128,7 @@ func (u livenessUpdate) updateNode(current storageHealth, fault faultRecord) {
 		node.Down && current.isUp:
 		u.logger.Info("storage node is up", "name", node.Name)
 		u.markUp(u.editStorageNode(node.Id))
-	case !node.Down && current.silence > u.policy.DownTimeout:
+	case !node.Down && current.heartbeatAge > u.policy.DownTimeout:
 		u.logger.Warn("storage node is down", "name", node.Name)
 		u.editStorageNode(node.Id).Down = true
 	case !node.Down || node.Out || downtime <= u.policy.OutTimeout || !u.canTakeOut:

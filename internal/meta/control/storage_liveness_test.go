@@ -29,9 +29,9 @@ func newRackFixture(t *testing.T, rackCount int) *mapFixture {
 	return f
 }
 
-func (f *mapFixture) runTicks(duration time.Duration, silent ...uint32) {
+func (f *mapFixture) runTicks(duration time.Duration, unresponsive ...uint32) {
 	for range duration / time.Second {
-		f.advanceTime(time.Second, silent...)
+		f.advanceTime(time.Second, unresponsive...)
 	}
 }
 
@@ -224,10 +224,10 @@ func TestNewLeaderKeepsAnImpairment(t *testing.T) {
 
 func TestRepairWaitsOnlyForAnOutageThatWouldFillTheCluster(t *testing.T) {
 	for name, scenario := range map[string]struct {
-		rackCount   int
-		usedPercent uint64
-		silent      []uint32
-		isDeferred  bool
+		rackCount    int
+		usedPercent  uint64
+		unresponsive []uint32
+		isDeferred   bool
 	}{
 		"rack of a full cluster":        {4, 70, []uint32{1, 5, 9}, true},
 		"rack of a cluster with space":  {4, 50, []uint32{1, 5, 9}, false},
@@ -240,15 +240,15 @@ func TestRepairWaitsOnlyForAnOutageThatWouldFillTheCluster(t *testing.T) {
 			f.editReport = func(_ uint32, report *controlpb.StorageReport) {
 				report.UsedBytes, report.AvailableBytes = scenario.usedPercent<<30, (100-scenario.usedPercent)<<30
 			}
-			f.runTicks(62*time.Second, scenario.silent...)
+			f.runTicks(62*time.Second, scenario.unresponsive...)
 			if scenario.isDeferred {
-				f.runTicks(8*time.Minute, scenario.silent...)
-				require.Equal(t, scenario.silent, f.listNodeIDs((*controlpb.StorageNode).GetIsOutDeferred))
+				f.runTicks(8*time.Minute, scenario.unresponsive...)
+				require.Equal(t, scenario.unresponsive, f.listNodeIDs((*controlpb.StorageNode).GetIsOutDeferred))
 				require.False(t, slices.ContainsFunc(f.current.StorageNodes, (*controlpb.StorageNode).GetOut))
 				require.Contains(t, f.formatStorageProblems(), "down for 10m0s")
-				f.runTicks(time.Minute, scenario.silent...)
+				f.runTicks(time.Minute, scenario.unresponsive...)
 			}
-			require.Equal(t, scenario.silent, f.listNodeIDs((*controlpb.StorageNode).GetOut))
+			require.Equal(t, scenario.unresponsive, f.listNodeIDs((*controlpb.StorageNode).GetOut))
 			require.Empty(t, f.listNodeIDs((*controlpb.StorageNode).GetIsOutDeferred))
 		})
 	}

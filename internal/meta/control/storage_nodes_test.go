@@ -64,11 +64,11 @@ func (f *mapFixture) setState(id int, state controlpb.NodeState, force bool) err
 	})
 }
 
-// advanceTime runs one tick, after a clean report of each node not in silent.
-func (f *mapFixture) advanceTime(duration time.Duration, silent ...uint32) {
+// advanceTime runs one tick, after a clean report of each node not in unresponsive.
+func (f *mapFixture) advanceTime(duration time.Duration, unresponsive ...uint32) {
 	f.leader.elapsed.Add(int64(duration))
 	for _, node := range f.current.StorageNodes {
-		if !slices.Contains(silent, node.Id) {
+		if !slices.Contains(unresponsive, node.Id) {
 			report := &controlpb.StorageReport{CleanVersion: f.current.Version, AuditedVersion: f.current.Version}
 			if f.editReport != nil {
 				f.editReport(node.Id, report)
@@ -79,7 +79,7 @@ func (f *mapFixture) advanceTime(duration time.Duration, silent ...uint32) {
 	require.NoError(f.t, f.editMap(f.leader.reconcileMap))
 }
 
-func TestSilentNodeGoesDownThenOutAndReturns(t *testing.T) {
+func TestUnresponsiveNodeGoesDownThenOutAndReturns(t *testing.T) {
 	fixture := newMapFixture(t, 6)
 	repairVersion := fixture.current.RepairVersion
 	fixture.advanceTime(20*time.Second, 1)
@@ -106,7 +106,7 @@ func TestIdleClusterLogsNothing(t *testing.T) {
 	require.Equal(t, version, fixture.current.Version)
 }
 
-func TestNoNodeGoesOutWhileMostAreSilent(t *testing.T) {
+func TestNoNodeGoesOutWhileMostAreUnresponsive(t *testing.T) {
 	fixture := newMapFixture(t, 8)
 	for range 3 {
 		fixture.advanceTime(time.Hour, 1, 2, 3, 4, 5)

@@ -3,7 +3,7 @@ package control
 import "time"
 
 // A process that crashes on a bad disk is started again by its supervisor. It is
-// then never silent for long, and never runs long enough to report a probe.
+// then never unresponsive for long, and never runs long enough to report a probe.
 const (
 	restartLoopReason = "its process keeps restarting"
 	// Starts are a loop if they are less than maxRestartGap apart for minRestartLoopDuration.

@@ -18,7 +18,7 @@ const quietPeriod = 5 * time.Second
 type offer struct {
 	table  *table
 	reader namespace.Reader
-	ticket readTicket
+	start  readStart
 	holder HolderID
 	// mutationCount is for heldLease.
 	mutationCount   uint64
@@ -51,7 +51,7 @@ func (o *offer) addName(request *namespacepb.LeaseRequest, directory ids.Inode, 
 	}
 	key := leasepb.MakeEntryKey(directory, string(name))
 	// The inode under a contended name is about to be replaced, so it is not offered either.
-	if o.table.canGrant(o.ticket, o.holder, key) {
+	if o.table.canGrant(o.start, o.holder, key) {
 		if o.addValue(key, attributes, &namespacepb.LeaseGrant{Entry: target}); target != nil {
 			o.addTarget(target, min(request.MaxContentsEntries, namespacepb.SmallContentsEntries))
 		}
@@ -63,7 +63,7 @@ func (o *offer) addName(request *namespacepb.LeaseRequest, directory ids.Inode, 
 func (o *offer) addListedNames(listing *namespacepb.ReadDirectoryResponse) {
 	directory := ids.Inode(listing.Directory.Attributes.Inode)
 	if !listing.End || len(listing.Entries) > namespacepb.SmallContentsEntries ||
-		o.table.canGrant(o.ticket, o.holder, leasepb.MakeContentsKey(directory)) {
+		o.table.canGrant(o.start, o.holder, leasepb.MakeContentsKey(directory)) {
 		return
 	}
 	for _, entry := range listing.Entries {
@@ -109,7 +109,7 @@ func (o *offer) addDirectory(directory ids.Inode, maxContentsEntries uint32) *na
 	}
 	attributes, key := state.Attributes, leasepb.MakeContentsKey(directory)
 	o.addValue(leasepb.MakeDirectoryKey(directory), attributes, &namespacepb.LeaseGrant{State: state})
-	if maxContentsEntries == 0 || !o.table.canGrant(o.ticket, o.holder, key) {
+	if maxContentsEntries == 0 || !o.table.canGrant(o.start, o.holder, key) {
 		return attributes
 	}
 	names, isComplete := o.reader.ReadLeasableNames(directory, min(maxContentsEntries, namespacepb.MaxContentsEntries))
@@ -135,7 +135,7 @@ func (l *Leader) grantValues(
 		return nil
 	}
 	o := &offer{
-		table: &l.table, ticket: l.beginRead(), reader: l.newReader(),
+		table: &l.table, start: l.beginRead(), reader: l.newReader(),
 		holder: HolderID(request.Holder), mutationCount: request.MutationCount,
 	}
 	readValues(o)
@@ -164,7 +164,7 @@ func (l *Leader) grantValues(
 		if refusedDirectories[value.key.Inode] {
 			continue
 		}
-		isGranted, isLong := l.grantLocked(o.ticket, lease, value.key, value.ctimeNs, now)
+		isGranted, isLong := l.grantLocked(o.start, lease, value.key, value.ctimeNs, now)
 		if value.grant.IsLong = isLong; isGranted {
 			update.Grants = append(update.Grants, value.grant)
 		} else if value.key.Kind == leasepb.KindDirectory {

@@ -151,42 +151,42 @@ func (t *table) getRecordLocked(key leasepb.Key) *keyRecord {
 	return record
 }
 
-// readTicket is table.releaseCount from before the read of a value that may be leased.
-type readTicket uint64
+// readStart is table.releaseCount from before the read of a value that may be leased.
+type readStart uint64
 
-func (t *table) beginRead() readTicket {
-	return readTicket(t.releaseCount.Load())
+func (t *table) beginRead() readStart {
+	return readStart(t.releaseCount.Load())
 }
 
 // isReadCurrentLocked reports whether no revocation of key has overlapped the read.
-func (t *table) isReadCurrentLocked(ticket readTicket, key leasepb.Key, now time.Duration) bool {
+func (t *table) isReadCurrentLocked(start readStart, key leasepb.Key, now time.Duration) bool {
 	record := t.records[key]
-	return t.releasedAt[getStripeIndex(key)] <= uint64(ticket) &&
+	return t.releasedAt[getStripeIndex(key)] <= uint64(start) &&
 		(record == nil || record.revocationCount == 0 && now >= record.inDoubtUntil)
 }
 
-func (t *table) canGrantLocked(ticket readTicket, id HolderID, key leasepb.Key, now time.Duration) bool {
+func (t *table) canGrantLocked(start readStart, id HolderID, key leasepb.Key, now time.Duration) bool {
 	record := t.records[key]
-	return t.isReadCurrentLocked(ticket, key, now) &&
+	return t.isReadCurrentLocked(start, key, now) &&
 		(record == nil || record.contention.allowsGrant(now, key.Kind, id))
 }
 
 // canGrant predicts the result of grantLocked, to spare the read of a large value.
-func (t *table) canGrant(ticket readTicket, id HolderID, key leasepb.Key) bool {
+func (t *table) canGrant(start readStart, id HolderID, key leasepb.Key) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.canGrantLocked(ticket, id, key, t.runtime.ReadMonotonicClock())
+	return t.canGrantLocked(start, id, key, t.runtime.ReadMonotonicClock())
 }
 
 // grantLocked records a lease on key. The key's inode had the change time ctimeNs when its value was read.
 func (t *table) grantLocked(
-	ticket readTicket, lease heldLease, key leasepb.Key, ctimeNs int64, now time.Duration,
+	start readStart, lease heldLease, key leasepb.Key, ctimeNs int64, now time.Duration,
 ) (isGranted, isLong bool) {
-	if !t.canGrantLocked(ticket, lease.holder.id, key, now) {
+	if !t.canGrantLocked(start, lease.holder.id, key, now) {
 		return false, false
 	}
 	// Every change of the ctime revokes the state key.
-	isLong = isStable(ctimeNs, t.stableCtimeNs) && t.isReadCurrentLocked(ticket, leasepb.MakeStateKey(key.Inode), now)
+	isLong = isStable(ctimeNs, t.stableCtimeNs) && t.isReadCurrentLocked(start, leasepb.MakeStateKey(key.Inode), now)
 	if isLong {
 		key = leasepb.MakeStableKey(key.Inode)
 	}

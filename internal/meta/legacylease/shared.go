@@ -46,7 +46,7 @@ func newSharedKeys() sharedKeys {
 	}
 }
 
-// hashKey is part of the log's format. A collision makes a new leader outwait a
+// hashKey is part of the log's format. A collision makes a new leader wait for the expiry of a
 // lease that does not exist.
 func hashKey(key Key) uint64 {
 	hash := fnv.New64a()

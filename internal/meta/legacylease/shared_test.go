@@ -119,7 +119,7 @@ func TestN5KeyThatChangesWhileItIsLoggedIsNotGranted(t *testing.T) {
 	})
 }
 
-func TestN5RevokeOutwaitsSilentSharedHolderOfItsOwnSession(t *testing.T) {
+func TestN5RevokeWaitsForExpiryOfUnresponsiveSharedHolderOfItsOwnSession(t *testing.T) {
 	runWithSharing(t, func(f *sharingFixture) {
 		f.shareTestKey()
 		require.Equal(f, sharedDuration, f.measureRevocation(holderSession))
@@ -164,7 +164,7 @@ func TestN5KeyIsNotGrantedAgainBeforeItsRecallIsAcknowledged(t *testing.T) {
 	})
 }
 
-func TestN5NewLeaderOutwaitsSharedLeasesOfLoggedKeysOnly(t *testing.T) {
+func TestN5NewLeaderWaitsForExpiryOfSharedLeasesOfLoggedKeysOnly(t *testing.T) {
 	runWithSharing(t, func(f *sharingFixture) {
 		f.shareTestKey()
 		f.electLeader(time.Second)

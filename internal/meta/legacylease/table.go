@@ -65,7 +65,7 @@ type Table struct {
 	seed           maphash.Seed
 	// roundSignal wakes ShareKeys.
 	roundSignal chan struct{}
-	// releaseCount is written under mu and orders tickets against revocations.
+	// releaseCount is written under mu and orders reads against revocations.
 	releaseCount atomic.Uint64
 
 	mu struct {
@@ -161,50 +161,50 @@ func (t *Table) getStripeLocked(key Key) *stripe {
 	return &t.mu.stripes[maphash.Comparable(t.seed, key)%stripeCount]
 }
 
-// Ticket records the start of a read whose result may be leased.
-type Ticket struct {
+// ReadStart records the start of a read whose result may be leased.
+type ReadStart struct {
 	term         uint64
 	releaseCount uint64
 	session      ids.SessionID
 	holderID     uint64
 }
 
-// BeginRead returns the ticket for Grant. Call it before reading the state
+// BeginRead returns the ReadStart for Grant. Call it before reading the state
 // machine, for a read that is linearizable in term. session and holderID are the
 // client's, and each may be 0.
-func (t *Table) BeginRead(term uint64, session ids.SessionID, holderID uint64) Ticket {
-	return Ticket{term: term, releaseCount: t.releaseCount.Load(), session: session, holderID: holderID}
+func (t *Table) BeginRead(term uint64, session ids.SessionID, holderID uint64) ReadStart {
+	return ReadStart{term: term, releaseCount: t.releaseCount.Load(), session: session, holderID: holderID}
 }
 
 // isReadCurrentLocked reports whether no revocation of key has overlapped the read.
-func (t *Table) isReadCurrentLocked(ticket Ticket, key Key) bool {
+func (t *Table) isReadCurrentLocked(readStart ReadStart, key Key) bool {
 	s := t.getStripeLocked(key)
-	return ticket.term == t.mu.term && s.activeCount == 0 && s.releasedAt <= ticket.releaseCount
+	return readStart.term == t.mu.term && s.activeCount == 0 && s.releasedAt <= readStart.releaseCount
 }
 
 // Outcome is the result of Grant.
 type Outcome struct {
-	// IsLeased means that the ticket's holder has a short lease on the key.
+	// IsLeased means that the read's holder has a short lease on the key.
 	IsLeased bool
 	// IsShared means that a shared holder gets the key, now or within a second.
 	IsShared bool
 }
 
-// Grant counts the ticket's client as a reader of key, and gives its holder a
+// Grant counts the read's client as a reader of key, and gives its holder a
 // short lease. The caller has read value since BeginRead, and found a directory
 // and no intent.
-func (t *Table) Grant(ticket Ticket, key Key, value leasepb.LegacyValue) Outcome {
-	if t.duration == 0 || ticket.session == 0 && ticket.holderID == 0 {
+func (t *Table) Grant(readStart ReadStart, key Key, value leasepb.LegacyValue) Outcome {
+	if t.duration == 0 || readStart.session == 0 && readStart.holderID == 0 {
 		return Outcome{}
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if !t.isReadCurrentLocked(ticket, key) {
+	if !t.isReadCurrentLocked(readStart, key) {
 		return Outcome{}
 	}
 	return Outcome{
-		IsLeased: t.grantShortLocked(t.mu.holders[ticket.holderID], key),
-		IsShared: t.nominateLocked(ticket.session, key, value),
+		IsLeased: t.grantShortLocked(t.mu.holders[readStart.holderID], key),
+		IsShared: t.nominateLocked(readStart.session, key, value),
 	}
 }
 

@@ -86,7 +86,7 @@ func TestRevokeReturnsAtAcknowledgement(t *testing.T) {
 	})
 }
 
-func TestN5RevokeOutwaitsSilentHolder(t *testing.T) {
+func TestN5RevokeWaitsForExpiryOfUnresponsiveHolder(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		require.True(f, f.grant(testKey))
 		require.Equal(f, time.Second, f.measureRevocation(otherSession))
@@ -118,17 +118,17 @@ func TestRequesterLeaseIsAwaitedOnlyByOtherSessions(t *testing.T) {
 
 func TestN5ReadThatOverlapsRevocationIsNotLeased(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
-		ticket := f.table.BeginRead(f.term, 0, f.holder)
+		readStart := f.table.BeginRead(f.term, 0, f.holder)
 		release, err := f.table.Revoke(f.Context(), f.term, otherSession, testKey)
 		require.NoError(f, err)
 		require.False(f, f.grant(testKey))
 		release()
-		require.False(f, f.table.Grant(ticket, testKey, testValue).IsLeased)
+		require.False(f, f.table.Grant(readStart, testKey, testValue).IsLeased)
 		require.True(f, f.grant(testKey))
 	})
 }
 
-func TestN5NewLeaderOutwaitsPredecessor(t *testing.T) {
+func TestN5NewLeaderWaitsForExpiryOfPredecessorLeases(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		f.term++
 		require.Equal(f, time.Second, f.measureRevocation(otherSession))

@@ -34,8 +34,8 @@ func (e *execution) setAttributes(inode *shardpb.InodeRecord, changes *namespace
 	if err := e.updatePartitions(inode, changes); err != nil {
 		return err
 	}
-	if e.isPreview() {
-		return errPreviewEnd
+	if e.isDryRun() {
+		return errDryRunEnd
 	}
 	e.advanceChangeTime(inode)
 	return e.applyChanges(inode, changes)

@@ -20,14 +20,14 @@ var (
 	errIncomplete       = errors.New("steps on other shards are not prepared")
 	errMustRestart      = errors.New("the transaction cannot commit")
 	errAffectsDirectory = errors.New("the mutation excludes directories")
-	errPreviewEnd       = errors.New("a preview reached its first change")
+	errDryRunEnd        = errors.New("a dry run reached its first change")
 )
 
-// execution is the state of one command while it is applied or previewed.
+// execution is the state of one command during Apply or DryRun.
 type execution struct {
 	Reader
 	machine *Machine
-	// batch is nil in a preview, which must not use the caches that belong to Apply either.
+	// batch is nil in a dry run, which must not use the caches that belong to Apply either.
 	batch *pebble.Batch
 	index uint64
 	now   int64
@@ -57,7 +57,7 @@ type loadedEntry struct {
 	record    *shardpb.EntryRecord
 }
 
-func (e *execution) isPreview() bool {
+func (e *execution) isDryRun() bool {
 	return e.batch == nil
 }
 
@@ -173,7 +173,7 @@ func (e *execution) updateShard(update func(shard *shardpb.ShardRecord)) error {
 // getInode returns the one copy of an inode that commands modify. After a
 // change, pass it to markDirty or touch.
 func (e *execution) getInode(number ids.Inode) (*shardpb.InodeRecord, error) {
-	if e.isPreview() {
+	if e.isDryRun() {
 		return e.ReadInode(number)
 	}
 	if inode, found := e.machine.inodes.get(number); found {
@@ -205,7 +205,7 @@ func (e *execution) deleteInode(inode *shardpb.InodeRecord) error {
 }
 
 func (e *execution) getSlot(slot ids.Slot) (*shardpb.SlotRecord, error) {
-	if !e.isPreview() && e.machine.slots[slot] != nil {
+	if !e.isDryRun() && e.machine.slots[slot] != nil {
 		return e.machine.slots[slot], nil
 	}
 	stored, err := readRecord[shardpb.SlotRecord](e.database, e.makeKey(tableSlot).addNumber(uint64(slot)))
@@ -215,7 +215,7 @@ func (e *execution) getSlot(slot ids.Slot) (*shardpb.SlotRecord, error) {
 	if stored == nil {
 		stored = new(shardpb.SlotRecord)
 	}
-	if !e.isPreview() {
+	if !e.isDryRun() {
 		e.machine.slots[slot] = stored
 	}
 	return stored, nil
@@ -251,7 +251,7 @@ func (e *execution) getEntry(parent *shardpb.InodeRecord, name []byte) (*namespa
 }
 
 func (e *execution) readEntryRecord(entryKey key) (*shardpb.EntryRecord, error) {
-	if !e.isPreview() && e.machine.names.isAbsent(entryKey) {
+	if !e.isDryRun() && e.machine.names.isAbsent(entryKey) {
 		return nil, nil
 	}
 	return readCachedRecord[shardpb.EntryRecord](e.Reader, entryKey)

@@ -12,7 +12,7 @@ import (
 // prepare checks a participant's steps and places their intents (N3).
 func (e *execution) prepare(request *shardpb.PrepareRequest) error {
 	e.caller, e.transaction, e.keepsTimestamps = request.Caller, request.Transaction, request.ExpectsRefusal
-	if !e.isPreview() {
+	if !e.isDryRun() {
 		for _, intent := range e.machine.mu.intents[request.Transaction.GetID()] {
 			if intent.Round == request.Round {
 				e.result.Prepare = &shardpb.PrepareResponse{Index: intent.Index, Steps: intent.Steps, TimeNs: intent.TimeNs}
@@ -24,7 +24,7 @@ func (e *execution) prepare(request *shardpb.PrepareRequest) error {
 		return e.fencePrediction(request.Predicted.GetGeneration())
 	}
 	response, err := e.checkSteps(request.Steps)
-	if e.result.Prepare = response; err != nil || response.ActualEntry != nil || e.isPreview() {
+	if e.result.Prepare = response; err != nil || response.ActualEntry != nil || e.isDryRun() {
 		return err
 	}
 	if request.Mode == shardpb.PrepareRequest_MODE_STAGE {

@@ -182,10 +182,10 @@ func (m *Machine) ObserveCommit() {
 	}
 }
 
-// Preview predicts, without changing anything, whether a Mutation or Prepare
+// DryRun predicts, without changing anything, whether a Mutation or Prepare
 // command would be incomplete or blocked. reader is the live database,
 // which may be stale, so the result is a hint: only Apply decides.
-func (m *Machine) Preview(reader pebble.Reader, command *shardpb.Command) *Result {
+func (m *Machine) DryRun(reader pebble.Reader, command *shardpb.Command) *Result {
 	e := &execution{Reader: m.NewReader(reader), machine: m}
 	if err := e.recordOutcome(e.execute(command)); err != nil {
 		return &Result{}

@@ -96,8 +96,8 @@ func (e *execution) executePlan() error {
 		return errMustRestart
 	case e.transaction != nil && e.transaction.Generation != e.shard.Generation:
 		return errMustRestart
-	case e.isPreview():
-		return errPreviewEnd
+	case e.isDryRun():
+		return errDryRunEnd
 	case mutation.Staging != nil:
 		return e.stagePlan()
 	}

@@ -31,8 +31,8 @@ func (e *execution) mutate(mutation *shardpb.Mutation) error {
 	}
 
 	channel, sequence := makeChannelID(request.Id), request.Id.GetSequence()
-	if e.isPreview() {
-		return e.previewMutation(request, channel)
+	if e.isDryRun() {
+		return e.dryRunMutation(request, channel)
 	}
 	var stored *shardpb.ChannelRecord
 	var err error
@@ -55,9 +55,9 @@ func (e *execution) mutate(mutation *shardpb.Mutation) error {
 	return stored.Failure.ToError()
 }
 
-// previewMutation reads the stored result only if it would spare the coordinator
+// dryRunMutation reads the stored result only if it would spare the coordinator
 // a transaction.
-func (e *execution) previewMutation(request *namespacepb.MutateRequest, channel channelID) error {
+func (e *execution) dryRunMutation(request *namespacepb.MutateRequest, channel channelID) error {
 	_, outcome := e.executeOperation(request)
 	if errors.Is(outcome, errIncomplete) {
 		if stored, err := e.findStoredResult(channel, request.Id.GetSequence()); stored != nil || err != nil {
@@ -122,8 +122,8 @@ func (e *execution) dispatchOperation(request *namespacepb.MutateRequest) (*name
 	case *namespacepb.MutateRequest_Rename:
 		return e.rename(operation.Rename)
 	}
-	if e.isPreview() && request.GetSetAttributes() == nil {
-		return nil, errPreviewEnd
+	if e.isDryRun() && request.GetSetAttributes() == nil {
+		return nil, errDryRunEnd
 	}
 	if request.GetCancel() != nil {
 		// Its stored result answers any later copy of the cancelled mutation.

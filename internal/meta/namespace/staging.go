@@ -137,7 +137,7 @@ func hasPredictedAttributes(checked, predicted *shardpb.PreparedStep) bool {
 }
 
 // fencePrediction makes a participant that has no intent of a staged transaction
-// refuse it for good.
+// refuse it permanently.
 func (e *execution) fencePrediction(generation uint64) error {
 	e.result.Prepare = &shardpb.PrepareResponse{MustYield: true}
 	return e.endGeneration(generation)

@@ -15,7 +15,7 @@ const maxCallerGroups = 65536
 // ValidateMutation makes the checks that do not depend on the state. Apply
 // relies on them, so only a mutation that passes may be proposed.
 func ValidateMutation(request *namespacepb.MutateRequest) error {
-	if id := request.Id; id.GetSession() == 0 || id.Sequence == 0 || id.Channel >= namespacepb.MaxChannels {
+	if id := request.Id; id.GetSession() == 0 || id.Sequence == 0 || id.Channel >= namespacepb.MaxMutationChannels {
 		return fserr.New(fserr.Invalid, "mutation id (session %d, channel %d, sequence %d) is out of range",
 			id.GetSession(), id.GetChannel(), id.GetSequence())
 	}

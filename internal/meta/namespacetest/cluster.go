@@ -60,9 +60,9 @@ type Shard struct {
 	term    int
 }
 
-type silentLogger struct{ pebble.Logger }
+type errorOnlyLogger struct{ pebble.Logger }
 
-func (silentLogger) Infof(string, ...any) {}
+func (errorOnlyLogger) Infof(string, ...any) {}
 
 // NewCluster returns initialized shards of the newest format.
 func NewCluster(t testing.TB, shardCount int, seed uint64) *Cluster {
@@ -78,7 +78,7 @@ func (c *Cluster) RaiseFormat() {
 
 // NewClusterWithFormat returns shards that were initialized with format.
 func NewClusterWithFormat(t testing.TB, shardCount int, seed uint64, format version.Format) *Cluster {
-	database, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), DisableWAL: true, Logger: silentLogger{pebble.DefaultLogger}})
+	database, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), DisableWAL: true, Logger: errorOnlyLogger{pebble.DefaultLogger}})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, database.Close()) })
 	c := &Cluster{T: t, Random: rand.New(rand.NewPCG(seed, 0)), Database: database}

@@ -12,11 +12,11 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
-func (l *leader) grantAttributes(ticket legacylease.Ticket, state *namespacepb.InodeState) legacylease.Outcome {
+func (l *leader) grantAttributes(readStart legacylease.ReadStart, state *namespacepb.InodeState) legacylease.Outcome {
 	if !state.GetAttributes().IsDirectory() {
 		return legacylease.Outcome{}
 	}
-	return l.legacyLeases.Grant(ticket, legacylease.AttributesKey(ids.Inode(state.Attributes.Inode)), leasepb.LegacyValue{State: state})
+	return l.legacyLeases.Grant(readStart, legacylease.AttributesKey(ids.Inode(state.Attributes.Inode)), leasepb.LegacyValue{State: state})
 }
 
 // leaseExpiries has the remaining times of the last SetLeases command on this node's

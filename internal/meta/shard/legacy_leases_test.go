@@ -26,7 +26,7 @@ func (c *cluster) restartWithLeaseDuration(leaseDuration time.Duration) {
 	}
 }
 
-func TestN5RestartWithShorterDurationOutwaitsEarlierLeases(t *testing.T) {
+func TestN5RestartWithShorterDurationWaitsForExpiryOfEarlierLeases(t *testing.T) {
 	c := startCluster(t, shard.PlacementLocal, time.Hour)
 	c.create(root, "leased", syscall.S_IFDIR)
 	renewed, err := callShard(c, root, leasepb.Renew, &leasepb.RenewRequest{Group: uint32(getGroup(root))})
@@ -50,7 +50,7 @@ func TestN5RestartWithShorterDurationOutwaitsEarlierLeases(t *testing.T) {
 }
 
 // The shared lease lasts 4.8 s, which exceeds the timeout of a call between shards.
-func TestN5CrossShardMoveOutwaitsSilentSharedHolder(t *testing.T) {
+func TestN5CrossShardMoveWaitsForExpiryOfUnresponsiveSharedHolder(t *testing.T) {
 	c := startCluster(t, shard.PlacementSpread, 600*time.Millisecond)
 	destination := c.makeRemoteDirectory()
 	c.create(root, "shared", syscall.S_IFDIR)

@@ -21,12 +21,12 @@ const maxWholePageAttempts = 16
 func (l *leader) lookup(ctx context.Context, request *namespacepb.LookupRequest) (*namespacepb.LookupResponse, error) {
 	var isShared bool
 	response, err := txn.Read(ctx, l.Driver, func(reader namespace.Reader) (*namespacepb.LookupResponse, error) {
-		ticket := l.legacyLeases.BeginRead(l.term, ids.SessionID(request.Options.GetSession()), request.LeaseHolder)
+		readStart := l.legacyLeases.BeginRead(l.term, ids.SessionID(request.Options.GetSession()), request.LeaseHolder)
 		response, err := l.Leases.Lookup(reader, request)
 		if err == nil && response.Entry.IsDirectory() {
 			key := legacylease.EntryKey(ids.Inode(request.Directory), request.Name)
-			entry := l.legacyLeases.Grant(ticket, key, leasepb.LegacyValue{Subdirectory: ids.Inode(response.Entry.Inode)})
-			attributes := l.grantAttributes(ticket, response.State)
+			entry := l.legacyLeases.Grant(readStart, key, leasepb.LegacyValue{Subdirectory: ids.Inode(response.Entry.Inode)})
+			attributes := l.grantAttributes(readStart, response.State)
 			response.EntryLeased, response.AttributesLeased, isShared = entry.IsLeased, attributes.IsLeased, entry.IsShared
 		}
 		return response, err
@@ -41,14 +41,14 @@ func (l *leader) lookup(ctx context.Context, request *namespacepb.LookupRequest)
 
 func (l *leader) getInode(ctx context.Context, request *namespacepb.GetInodeRequest) (*namespacepb.GetInodeResponse, error) {
 	return txn.Read(ctx, l.Driver, func(reader namespace.Reader) (*namespacepb.GetInodeResponse, error) {
-		ticket := l.legacyLeases.BeginRead(l.term, ids.SessionID(request.Options.GetSession()), request.LeaseHolder)
+		readStart := l.legacyLeases.BeginRead(l.term, ids.SessionID(request.Options.GetSession()), request.LeaseHolder)
 		response, err := l.Leases.GetInode(reader, request)
 		if err != nil {
 			return nil, err
 		}
 		l.grantGrowth(response.State)
 		response.Lease.CopyGrowthGrant(response.State)
-		attributes := l.grantAttributes(ticket, response.State)
+		attributes := l.grantAttributes(readStart, response.State)
 		response.AttributesLeased, response.Hints = attributes.IsLeased, makeHints(attributes.IsShared, l.countRead())
 		return response, nil
 	})

@@ -76,7 +76,7 @@ func startCluster(t *testing.T, placement shard.Placement, leaseDuration time.Du
 		NodeCount: nodeCount, GroupCount: 1 + shardCount,
 		Configure: func(index int, node *multirafttest.Node, options *multiraft.Options) {
 			options.FS = fillableFS{vfs.Default, &c.isFull}
-			router = staticRouter{addresses: options.Founders}
+			router = staticRouter{addresses: options.InitialMembers}
 			node.Endpoint.Clock.Synchronize(time.Now(), time.Now().UnixNano())
 			c.services[index] = shard.NewService(shard.Options{
 				Endpoint: node.Endpoint, Router: router, Placement: placement, LeaseDuration: c.leaseDuration, Logger: options.Logger,

@@ -93,7 +93,7 @@ func (c *coordinator) run(ctx context.Context) (*namespacepb.MutateResponse, err
 	}
 }
 
-// canSpanShards reports whether a preview is worth its cost. Without one, a
+// canSpanShards reports whether a dry run is worth its cost. Without one, a
 // mutation that does span shards would spend a log entry to find out.
 func (c *coordinator) canSpanShards() bool {
 	return c.directorySlot != nil || c.split != nil || c.mutation.Transaction != nil ||
@@ -109,7 +109,7 @@ func (c *coordinator) runAttempt(ctx context.Context) (*namespace.Result, error)
 		}
 		var result *namespace.Result
 		if c.canSpanShards() {
-			result = c.options.Machine.Preview(c.options.Database, command)
+			result = c.options.Machine.DryRun(c.options.Database, command)
 		}
 		var err error
 		if result == nil || (result.Blocker == nil && len(result.MissingSteps) == 0 && !result.AffectsDirectory) {

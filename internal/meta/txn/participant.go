@@ -14,7 +14,7 @@ import (
 // Prepare serves the call of that name. The caller has revoked the leases on
 // the entries of its steps.
 func (d *Driver) Prepare(ctx context.Context, request *shardpb.PrepareRequest) (*shardpb.PrepareResponse, error) {
-	if source := d.previewUnknownSource(request); source != nil {
+	if source := d.readUnknownSource(request); source != nil {
 		if source.IsDirectory() || request.ExpectsRefusal {
 			// The coordinator planned for a file, and must plan again.
 			return &shardpb.PrepareResponse{ActualEntry: source}, nil
@@ -24,7 +24,7 @@ func (d *Driver) Prepare(ctx context.Context, request *shardpb.PrepareRequest) (
 	}
 	command := &shardpb.Command{Action: &shardpb.Command_Prepare{Prepare: request}}
 	if request.Mode == shardpb.PrepareRequest_MODE_PREDICT {
-		return cmp.Or(d.options.Machine.Preview(d.options.Database, command).Prepare, &shardpb.PrepareResponse{MustYield: true}), nil
+		return cmp.Or(d.options.Machine.DryRun(d.options.Database, command).Prepare, &shardpb.PrepareResponse{MustYield: true}), nil
 	}
 	var holder *shardpb.Transaction
 	if request.Round > 0 {
@@ -50,16 +50,16 @@ func (d *Driver) Prepare(ctx context.Context, request *shardpb.PrepareRequest) (
 	}
 }
 
-// previewUnknownSource returns the source entry of a rename that has no hint. It
+// readUnknownSource returns the source entry of a rename that has no hint. It
 // may be stale, because the step verifies it.
-func (d *Driver) previewUnknownSource(request *shardpb.PrepareRequest) *namespacepb.Entry {
+func (d *Driver) readUnknownSource(request *shardpb.PrepareRequest) *namespacepb.Entry {
 	if len(request.Steps) == 0 {
 		return nil
 	}
 	if replace := request.Steps[0].GetReplaceEntry(); replace == nil || replace.OldEntry != nil {
 		return nil
 	}
-	return d.options.Machine.Preview(d.options.Database, &shardpb.Command{Action: &shardpb.Command_Prepare{Prepare: request}}).Prepare.GetActualEntry()
+	return d.options.Machine.DryRun(d.options.Database, &shardpb.Command{Action: &shardpb.Command_Prepare{Prepare: request}}).Prepare.GetActualEntry()
 }
 
 // Resolve serves the call of that name. When it succeeds, the transactions have

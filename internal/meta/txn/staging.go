@@ -59,8 +59,8 @@ func (c *coordinator) runStaged(ctx context.Context, steps []*shardpb.Step, comm
 			return c.options.Peers.GetSlotGroup(step.GetSlot()) == ids.GroupID(request.Group)
 		})
 	}
-	if preview := c.options.Machine.Preview(c.options.Database, command); preview.Blocker != nil || len(preview.MissingSteps) > 0 ||
-		preview.MustRestart || preview.AffectsDirectory {
+	if dryRun := c.options.Machine.DryRun(c.options.Database, command); dryRun.Blocker != nil || len(dryRun.MissingSteps) > 0 ||
+		dryRun.MustRestart || dryRun.AffectsDirectory {
 		return nil, errSequential
 	}
 

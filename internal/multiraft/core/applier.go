@@ -69,7 +69,7 @@ func (r *replica) createApplyJob() *statestore.Job {
 
 func (r *replica) completeApply(job *statestore.Job) {
 	a := &r.applier
-	r.applied = position{job.State.Term, job.State.Index}
+	r.applied = logPosition{job.State.Term, job.State.Index}
 	r.reportApplied(a.entries[:a.runningCount])
 	a.entries, a.runningCount = dropFirst(a.entries, a.runningCount), 0
 

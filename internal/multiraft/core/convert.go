@@ -24,7 +24,7 @@ func newRaftEntry(term, index uint64, entryType raftpb.EntryType, data []byte) *
 	return &block.entry
 }
 
-func newRaftSnapshot(last position, configuration *multiraftpb.Configuration) *raftpb.Snapshot {
+func newRaftSnapshot(last logPosition, configuration *multiraftpb.Configuration) *raftpb.Snapshot {
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Term: &last.term, Index: &last.index, ConfState: makeConfState(configuration)}}
 }
 

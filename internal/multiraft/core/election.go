@@ -12,7 +12,7 @@ const (
 	// without a leader.
 	electionTicks       = 12
 	electionJitterTicks = 8
-	// forgetLeaderTicks is the silence after which a replica grants votes. It is
+	// forgetLeaderTicks is the time without a message after which a replica grants votes. It is
 	// below electionTicks because the ticks of two nodes are not in phase.
 	forgetLeaderTicks = electionTicks - 2
 	// A replica that has missed suspicionTicks heartbeats writes to the leader,
@@ -108,7 +108,7 @@ func (r *replica) isFirstCandidate() bool {
 // may be unable to reach a majority.
 func (r *replica) outranksPreCandidate(preVote *multiraftpb.Message) bool {
 	return r.role == raft.StatePreCandidate && 2*r.election.elapsedTicks < r.election.timeoutTicks && r.id < preVote.From &&
-		preVote.Term == r.hardState.term+1 && r.log.getLast() == position{preVote.LogTerm, preVote.Index}
+		preVote.Term == r.hardState.term+1 && r.log.getLast() == logPosition{preVote.LogTerm, preVote.Index}
 }
 
 func (r *replica) canCampaign() bool {

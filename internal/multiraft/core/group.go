@@ -121,7 +121,7 @@ func (g *group) createReplica(id, creationID uint64, entries []*multiraftpb.Entr
 	g.scheduleKeyDeletion()
 }
 
-// deleteReplica forgets the replica for good. If it is not removed from the
+// deleteReplica forgets the replica permanently. If it is not removed from the
 // group, its keys stay until a leader proves that the group has a majority.
 func (g *group) deleteReplica(isRemoved bool) {
 	g.replica.close()

@@ -22,7 +22,7 @@ const (
 	// Each latencyTicksPerScale of a round trip add one election timeout.
 	latencyTicksPerScale = electionTicks / 3
 	maxTimeoutScale      = 16
-	// latencyExpiryTicks is the silence after which a peer's estimate is dropped.
+	// latencyExpiryTicks is the time without a message after which a peer's estimate is dropped.
 	latencyExpiryTicks = maxTimeoutScale * electionTicks
 )
 

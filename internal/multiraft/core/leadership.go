@@ -12,13 +12,13 @@ import (
 )
 
 const (
-	// silenceTicks is the time without a response after which a follower is inactive.
-	silenceTicks = 6
+	// responseTimeoutTicks is the time without a response after which a follower is inactive.
+	responseTimeoutTicks = 6
 	// stableTicks is how long the preferred leader must keep up before it gets
 	// the leadership, so that a node that keeps failing does not.
 	stableTicks = 40
 	// minTermTicks is how long a member leads before it yields to the preferred
-	// leader. A term first outwaits the leases of its predecessor, for up to 8 s, so with
+	// leader. A term first waits for the expiry of the leases of its predecessor, for up to 8 s, so with
 	// shorter terms one unstable node would delay every change that waits for that.
 	minTermTicks = 240
 )
@@ -129,7 +129,7 @@ func (l *leadership) recordResponse(id, tickCount uint64, isImpaired bool) {
 }
 
 func (f *follower) isActive(tickCount uint64) bool {
-	return f.responseTick != 0 && tickCount-f.responseTick <= silenceTicks
+	return f.responseTick != 0 && tickCount-f.responseTick <= responseTimeoutTicks
 }
 
 // deferAppend reports whether a leader's message is an empty append, and keeps it.

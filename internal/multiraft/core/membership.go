@@ -132,7 +132,7 @@ func (r *replica) planAddition(member *multiraftpb.Member) []byte {
 	case l.findFollower(learner.Id).caughtUpTicks == 0:
 		return nil
 	case voter != nil:
-		// The voter is gone for good, so its removal cannot weaken a majority.
+		// The voter is gone permanently, so its removal cannot weaken a majority.
 		return encodeChange(raftpb.ConfChangeRemoveNode, voter.Id, nil)
 	default:
 		return encodeChange(raftpb.ConfChangeAddNode, learner.Id, []byte(member.Address))
@@ -191,7 +191,7 @@ func (node *Node) receiveNotice(envelope *multiraftpb.Envelope, notice *multiraf
 		r.receiveAnnouncement(envelope.Address, notice.ReplicaId)
 	case notice.Kind == multiraftpb.Notice_KIND_REMOVAL && notice.ReplicaId == r.id:
 		// A replica with a later entry may have been added after that position.
-		if !(position{notice.LogTerm, notice.Index}).isBefore(r.log.getLast()) {
+		if !(logPosition{notice.LogTerm, notice.Index}).isBefore(r.log.getLast()) {
 			r.logger.Info("deleting a replica that was removed from its group")
 			r.group.deleteReplica(true)
 		}

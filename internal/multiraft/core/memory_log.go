@@ -23,16 +23,16 @@ type storedEntry struct {
 // memoryLog holds the retained entries of one replica, durable or not.
 type memoryLog struct {
 	// entries[i] has the index base.index+1+i.
-	base      position
+	base      logPosition
 	entries   []storedEntry
 	sizeBytes int64
 }
 
-func (log *memoryLog) getLast() position {
+func (log *memoryLog) getLast() logPosition {
 	if len(log.entries) == 0 {
 		return log.base
 	}
-	return position{log.entries[len(log.entries)-1].term, log.base.index + uint64(len(log.entries))}
+	return logPosition{log.entries[len(log.entries)-1].term, log.base.index + uint64(len(log.entries))}
 }
 
 func (log *memoryLog) getEntry(index uint64) *storedEntry {
@@ -57,7 +57,7 @@ func (log *memoryLog) appendEntries(entries []*multiraftpb.Entry) {
 func (log *memoryLog) truncateThrough(index uint64) {
 	if index > log.base.index {
 		count := index - log.base.index
-		log.base = position{log.getEntry(index).term, index}
+		log.base = logPosition{log.getEntry(index).term, index}
 		log.sizeBytes -= getSizeBytes(log.entries[:count])
 		log.entries = slices.Clone(log.entries[count:])
 	}

@@ -49,10 +49,10 @@ type Environment interface {
 // Options configures a Node.
 type Options struct {
 	Address        string
-	Founders       []string
-	FoundingGroups []GroupPlan
-	// ForbidsFounding keeps the node from founding a cluster until AllowFounding.
-	ForbidsFounding bool
+	InitialMembers []string
+	InitialGroups  []GroupPlan
+	// ForbidsBootstrap keeps the node from bootstrapping a cluster until AllowBootstrap.
+	ForbidsBootstrap bool
 	// StickyGroups do not return their leadership to the preferred leader.
 	StickyGroups []ids.GroupID
 	// Fingerprint changes when the data directory is copied.
@@ -98,8 +98,8 @@ func (node *Node) Tick() {
 	node.latencies.deleteExpired(node.tickCount)
 	node.tickPeerNodes()
 	node.tickDiskHealth()
-	if node.isAwaitingFounding() {
-		node.tickFounding()
+	if node.isAwaitingBootstrap() {
+		node.tickBootstrap()
 	}
 	for _, group := range node.sortedGroups {
 		group.markDirty()
@@ -115,7 +115,7 @@ func (node *Node) Receive(envelope *multiraftpb.Envelope) {
 		return
 	}
 	node.latencies.recordEnvelope(envelope, node.tickCount)
-	if envelope.IsProbe && !node.refusesFoundingWith(envelope) {
+	if envelope.IsProbe && !node.refusesBootstrapWith(envelope) {
 		node.answerProbe(envelope)
 	}
 	if reply := envelope.ProbeReply; reply != nil && reply.BootId == node.boot.id {
@@ -161,7 +161,7 @@ func (node *Node) Close() {
 	}
 }
 
-// GetID returns the node's id, or 0 until it has founded or joined a cluster.
+// GetID returns the node's id, or 0 until it has bootstrapped or joined a cluster.
 func (node *Node) GetID() ids.NodeID { return ids.NodeID(node.identity.Node) }
 
 // getReplica returns this node's replica of a group, or nil.

@@ -11,7 +11,7 @@ import (
 // A node's id is its identity, and its address may change. The addresses in a
 // configuration can be corrected only by a majority, which must first find its
 // members. So the address from which a node sends takes precedence, and a node
-// that lacks a leader probes the addresses in Options.Founders.
+// that lacks a leader probes the addresses in Options.InitialMembers.
 
 const (
 	// peerExpiryTicks is the time without an envelope after which a peerNode is deleted.
@@ -60,7 +60,7 @@ func (node *Node) tickPeerNodes() {
 	})
 	lacksLeader := func(g *group) bool { return g.replica != nil && g.replica.leaderID == 0 }
 	if node.tickCount%discoveryIntervalTicks == 0 && slices.ContainsFunc(node.sortedGroups, lacksLeader) {
-		for _, address := range node.options.Founders {
+		for _, address := range node.options.InitialMembers {
 			node.sendProbe(address)
 		}
 	}

@@ -17,7 +17,7 @@ func NewNode(
 	options Options, environment Environment, logState *raftlog.State,
 	readAppliedState func(ids.GroupID) (statestore.AppliedState, error),
 ) (*Node, error) {
-	if err := validateFounders(options); err != nil {
+	if err := validateInitialMembers(options); err != nil {
 		return nil, err
 	}
 	node := &Node{
@@ -54,7 +54,7 @@ func (node *Node) recoverGroup(logged *multiraftpb.ReplicaUpdate, applied states
 		applied = statestore.AppliedState{}
 		g.scheduleKeyDeletion()
 	}
-	log, isDiscarded := recoverMemoryLog(logged.Entries, position{applied.Term, applied.Index})
+	log, isDiscarded := recoverMemoryLog(logged.Entries, logPosition{applied.Term, applied.Index})
 	if log == nil || logged.Commit > log.getLast().index {
 		return fserr.New(fserr.Corrupt,
 			"the log of group %d lacks entries between the applied index %d and the commit index %d",
@@ -77,7 +77,7 @@ func (node *Node) recoverGroup(logged *multiraftpb.ReplicaUpdate, applied states
 // recoverMemoryLog returns the log that is consistent with applied, or nil if
 // entries are missing. It discards entries that end before applied or conflict
 // with it: a snapshot or a job can become durable before the log does.
-func recoverMemoryLog(entries []*multiraftpb.Entry, applied position) (log *memoryLog, isDiscarded bool) {
+func recoverMemoryLog(entries []*multiraftpb.Entry, applied logPosition) (log *memoryLog, isDiscarded bool) {
 	log = &memoryLog{base: applied}
 	switch {
 	case len(entries) == 0:
@@ -88,10 +88,10 @@ func recoverMemoryLog(entries []*multiraftpb.Entry, applied position) (log *memo
 	case entries[len(entries)-1].Index < applied.index || entries[applied.index-entries[0].Index].Term != applied.term:
 		return log, true
 	case entries[0].Index == 1:
-		log.base = position{}
+		log.base = logPosition{}
 		log.appendEntries(entries)
 	default:
-		log.base = position{entries[0].Term, entries[0].Index}
+		log.base = logPosition{entries[0].Term, entries[0].Index}
 		log.appendEntries(entries[1:])
 	}
 	return log, false

@@ -48,7 +48,7 @@ type replica struct {
 	// log.base.index <= applied.index <= hardState.commit <= log.getLast().index
 	log       *memoryLog
 	hardState hardState
-	applied   position
+	applied   logPosition
 	// checkpointIndex is applied.index as of the last segment switch.
 	checkpointIndex uint64
 	// configuration includes every change that raft has reported as committed.
@@ -79,7 +79,7 @@ type replica struct {
 	// isTrusted is true if a later report that the disk was out of date cannot
 	// concern this replica: it is new, or its floor covers all of its peers.
 	isTrusted bool
-	// creationID lets peers show the same after a restart. It is 0 for a founding replica.
+	// creationID lets peers show the same after a restart. It is 0 for an initial replica.
 	creationID uint64
 	// firstProbeTick and probeTick are the first and last tick with probes.
 	firstProbeTick, probeTick uint64
@@ -89,7 +89,7 @@ func newReplica(g *group, id uint64, state hardState, log *memoryLog, applied st
 	r := &replica{
 		node: g.node, group: g, id: id, log: log, hardState: state,
 		logger:        g.node.options.Logger.With("group", g.id, "replica", fmt.Sprintf("%x", id)),
-		applied:       position{applied.Term, applied.Index},
+		applied:       logPosition{applied.Term, applied.Index},
 		configuration: applied.Configuration,
 		reads:         readQueue{lastRoundID: g.node.generateID()},
 	}

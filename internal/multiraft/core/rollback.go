@@ -17,7 +17,7 @@ import (
 //     deletes its replicas and is invited back under new ids. It keeps a replica
 //     whose creation id the peer has not seen with a longer log: that replica is
 //     newer than the rollback, however late the report comes.
-//  2. After a start, a replica is silent until its peers have answered a probe,
+//  2. After a start, a replica sends no Raft messages until its peers have answered a probe,
 //     or for verificationTicks.
 //  3. In a copied directory there is no timeout: the replica waits for enough
 //     voters to intersect every majority. Their memory of this disk may lag
@@ -47,10 +47,10 @@ type bootState struct {
 // Its methods admit everything if it is nil.
 type voteFloor struct {
 	term uint64
-	last position
+	last logPosition
 }
 
-func (floor *voteFloor) admitsCandidate(last position) bool {
+func (floor *voteFloor) admitsCandidate(last logPosition) bool {
 	return floor == nil || !last.isBefore(floor.last)
 }
 
@@ -59,7 +59,7 @@ func (floor *voteFloor) admitsMessage(message *multiraftpb.Message) bool {
 	if floor == nil || messageType != raftpb.MsgVote && messageType != raftpb.MsgPreVote {
 		return true
 	}
-	return message.Term > floor.term && floor.admitsCandidate(position{message.LogTerm, message.Index})
+	return message.Term > floor.term && floor.admitsCandidate(logPosition{message.LogTerm, message.Index})
 }
 
 func (node *Node) startBoot(logState *raftlog.State) {
@@ -125,13 +125,13 @@ func (node *Node) admitEnvelope(envelope *multiraftpb.Envelope) bool {
 func (node *Node) answerProbe(envelope *multiraftpb.Envelope) {
 	reply := &multiraftpb.ProbeReply{BootId: envelope.BootId}
 	if envelope.ClusterId == 0 {
-		reply.Founding = node.identity.Founding
+		reply.Bootstrap = node.identity.Bootstrap
 	}
 	for r := range node.iterateReplicas {
 		r.processReady()
 		last := r.log.getLast()
 		if r.installation != nil {
-			last = position{r.installation.snapshot.State.Term, r.installation.snapshot.State.Index}
+			last = logPosition{r.installation.snapshot.State.Term, r.installation.snapshot.State.Index}
 		}
 		reply.Positions = append(reply.Positions, &multiraftpb.ReplicaPosition{
 			Group: uint32(r.group.id), ReplicaId: r.id, Term: max(r.hardState.term, last.term), LogTerm: last.term, Index: last.index,
@@ -149,8 +149,8 @@ func (node *Node) receiveProbeReply(envelope *multiraftpb.Envelope) {
 		return
 	}
 	node.boot.replies[envelope.Address] = envelope
-	if node.isAwaitingFounding() {
-		node.continueFounding()
+	if node.isAwaitingBootstrap() {
+		node.continueBootstrap()
 	}
 	for r := range node.iterateReplicas {
 		if !r.isVerified {
@@ -282,7 +282,7 @@ func (r *replica) findWitnessPosition(reply *multiraftpb.ProbeReply, peerID uint
 
 func (floor *voteFloor) raise(reported *multiraftpb.ReplicaPosition) {
 	floor.term = max(floor.term, reported.Term)
-	if last := (position{reported.LogTerm, reported.Index}); floor.last.isBefore(last) {
+	if last := (logPosition{reported.LogTerm, reported.Index}); floor.last.isBefore(last) {
 		floor.last = last
 	}
 }

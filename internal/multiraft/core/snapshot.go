@@ -85,7 +85,7 @@ func (node *Node) ReceiveSnapshot(envelope *multiraftpb.Envelope, snapshot *stat
 	r.processReady()
 	r.recordContact(message.From, envelope.Address)
 	decoded := decodeMessage(message)
-	decoded.Snapshot = newRaftSnapshot(position{snapshot.State.Term, snapshot.State.Index}, snapshot.State.Configuration)
+	decoded.Snapshot = newRaftSnapshot(logPosition{snapshot.State.Term, snapshot.State.Index}, snapshot.State.Configuration)
 	r.step(decoded)
 	if r.processReady(); r.installation == nil {
 		snapshot.Discard()
@@ -106,7 +106,7 @@ func (r *replica) completeInstallation() {
 	}
 	failProposals(r.applier.proposals, r.newUnknownOutcomeError())
 	r.installation, r.applier = nil, applier{}
-	r.applied, r.configuration = position{state.Term, state.Index}, state.Configuration
+	r.applied, r.configuration = logPosition{state.Term, state.Index}, state.Configuration
 	r.log = &memoryLog{base: r.applied}
 	r.handleReady(&installed.ready, true)
 }

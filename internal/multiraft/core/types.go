@@ -13,7 +13,7 @@ type Member struct {
 	Address string
 }
 
-// GroupPlan lists the founders that host a group at first. Nodes[0] is the
+// GroupPlan lists the initial members that host a group at first. Nodes[0] is the
 // preferred leader.
 type GroupPlan struct {
 	Group ids.GroupID
@@ -31,7 +31,7 @@ type Status struct {
 	// Leader is the zero value if no leader is known.
 	Leader Member
 	// Members and MembersVersion are the last committed arguments of SetMembers,
-	// or the founding plan and 0.
+	// or the initial plan and 0.
 	Members        []Member
 	MembersVersion uint64
 	// Voters are the nodes that vote now.
@@ -52,14 +52,14 @@ type Waiter interface {
 	Complete(result any, term uint64, err error)
 }
 
-// position identifies a log entry.
-type position struct {
+// logPosition identifies a log entry.
+type logPosition struct {
 	term, index uint64
 }
 
 // isBefore reports whether a log that ends at p is less up to date than one
 // that ends at other.
-func (p position) isBefore(other position) bool {
+func (p logPosition) isBefore(other logPosition) bool {
 	return p.term < other.term || p.term == other.term && p.index < other.index
 }
 

@@ -24,7 +24,7 @@ const (
 
 // Options configures a Cluster.
 type Options struct {
-	// NodeCount is the number of founders. The default is 1.
+	// NodeCount is the number of initial members. The default is 1.
 	NodeCount int
 	// GroupCount creates the groups 0 to GroupCount-1, with up to three replicas
 	// each. The default is 1.
@@ -53,7 +53,7 @@ type Cluster struct {
 	options Options
 }
 
-// Start founds a cluster and waits until every group has a leader.
+// Start bootstraps a cluster and waits until every group has a leader.
 func Start(t testing.TB, options Options) *Cluster {
 	options.NodeCount, options.GroupCount = cmp.Or(options.NodeCount, 1), cmp.Or(options.GroupCount, 1)
 	cluster := &Cluster{Network: rpctest.NewNetwork(t), t: t, options: options}
@@ -85,15 +85,15 @@ func (c *Cluster) StartNode(index int) {
 	options := multiraft.Options{
 		Directory:         node.Directory,
 		Address:           node.Address,
-		FoundingGroups:    PlanGroups(c.options.NodeCount, c.options.GroupCount, 3),
+		InitialGroups:     PlanGroups(c.options.NodeCount, c.options.GroupCount, 3),
 		NewStateMachine:   func(group *multiraft.Group) multiraft.StateMachine { return c.options.NewStateMachine(index, group) },
 		Logger:            slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("node", name),
 		TickInterval:      25 * time.Millisecond,
 		CacheBytes:        16 << 20,
 		LogRetentionBytes: 2 << 20,
 	}
-	for _, founder := range c.Nodes[:c.options.NodeCount] {
-		options.Founders = append(options.Founders, founder.Address)
+	for _, initialMember := range c.Nodes[:c.options.NodeCount] {
+		options.InitialMembers = append(options.InitialMembers, initialMember.Address)
 	}
 	if c.options.Configure != nil {
 		c.options.Configure(index, node, &options)
@@ -136,13 +136,13 @@ func (c *Cluster) WaitForLeaderIndex(group ids.GroupID) (leaderIndex int) {
 }
 
 // PlanGroups spreads groups 0 to groupCount-1 and their leaders evenly over the
-// founders, with min(replicaCount, founderCount) replicas each.
-func PlanGroups(founderCount, groupCount, replicaCount int) []multiraft.GroupPlan {
+// initial members, with min(replicaCount, initialMemberCount) replicas each.
+func PlanGroups(initialMemberCount, groupCount, replicaCount int) []multiraft.GroupPlan {
 	plans := make([]multiraft.GroupPlan, groupCount)
 	for group := range plans {
 		plans[group].Group = ids.GroupID(group)
-		for replica := range min(replicaCount, founderCount) {
-			plans[group].Nodes = append(plans[group].Nodes, ids.NodeID((group+replica)%founderCount+1))
+		for replica := range min(replicaCount, initialMemberCount) {
+			plans[group].Nodes = append(plans[group].Nodes, ids.NodeID((group+replica)%initialMemberCount+1))
 		}
 	}
 	return plans

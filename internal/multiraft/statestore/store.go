@@ -28,7 +28,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 )
 
-const positionBytes = 24
+const appliedStateBytes = 24
 
 // Options configures a Store.
 type Options struct {
@@ -156,14 +156,14 @@ func readAppliedState(iterator *pebble.Iterator, group ids.GroupID) (AppliedStat
 	if !iterator.First() {
 		return AppliedState{}, iterator.Error()
 	}
-	position := iterator.Value()
-	if len(position) != positionBytes {
-		return AppliedState{}, fserr.New(fserr.Corrupt, "the applied position of group %d has %d bytes", group, len(position))
+	encoded := iterator.Value()
+	if len(encoded) != appliedStateBytes {
+		return AppliedState{}, fserr.New(fserr.Corrupt, "the applied position of group %d has %d bytes", group, len(encoded))
 	}
 	state := AppliedState{
-		ReplicaID:     binary.BigEndian.Uint64(position),
-		Index:         binary.BigEndian.Uint64(position[8:]),
-		Term:          binary.BigEndian.Uint64(position[16:]),
+		ReplicaID:     binary.BigEndian.Uint64(encoded),
+		Index:         binary.BigEndian.Uint64(encoded[8:]),
+		Term:          binary.BigEndian.Uint64(encoded[16:]),
 		Configuration: new(multiraftpb.Configuration),
 	}
 	if !iterator.Next() {
@@ -175,11 +175,11 @@ func readAppliedState(iterator *pebble.Iterator, group ids.GroupID) (AppliedStat
 // writeAppliedState writes state in key order. It omits a nil Configuration.
 func writeAppliedState(set func(key, value []byte) error, group ids.GroupID, state AppliedState) error {
 	key := makeKey(group, appliedStateTag)
-	position := make([]byte, positionBytes)
-	binary.BigEndian.PutUint64(position, state.ReplicaID)
-	binary.BigEndian.PutUint64(position[8:], state.Index)
-	binary.BigEndian.PutUint64(position[16:], state.Term)
-	if err := set(key, position); err != nil || state.Configuration == nil {
+	encoded := make([]byte, appliedStateBytes)
+	binary.BigEndian.PutUint64(encoded, state.ReplicaID)
+	binary.BigEndian.PutUint64(encoded[8:], state.Index)
+	binary.BigEndian.PutUint64(encoded[16:], state.Term)
+	if err := set(key, encoded); err != nil || state.Configuration == nil {
 		return err
 	}
 	configuration, err := state.Configuration.MarshalVT()

@@ -188,19 +188,19 @@ func (index *index) get(hash block.Hash) (entry, bool, error) {
 
 // findAll visits the entry of each of blocks that exists. For the runs of
 // consecutive hashes that repair compares, it is far cheaper than get.
-func (index *index) findAll(blocks []Info, visit func(position int, existing entry)) error {
+func (index *index) findAll(blocks []Info, visit func(blockIndex int, existing entry)) error {
 	iterator, err := index.db.NewIter(nil)
 	if err != nil {
 		return err
 	}
-	for position := range blocks {
-		key := makeBlockKey(blocks[position].Hash)
+	for blockIndex := range blocks {
+		key := makeBlockKey(blocks[blockIndex].Hash)
 		var fields entryFields
 		if !iterator.SeekGE(key) {
 			err = iterator.Error() // The next seek would clear it.
 		} else if bytes.Equal(iterator.Key(), key) {
 			if err = decodeVarints(iterator.Value(), fields[:]); err == nil {
-				visit(position, fields.toEntry())
+				visit(blockIndex, fields.toEntry())
 			}
 		}
 		if err != nil {
@@ -312,12 +312,12 @@ func encodeVarints(fields ...uint64) []byte {
 }
 
 func decodeVarints(encoded []byte, fields []uint64) error {
-	for position := range fields {
+	for blockIndex := range fields {
 		field, size := binary.Uvarint(encoded)
 		if size <= 0 {
 			return errMalformedValue
 		}
-		fields[position], encoded = field, encoded[size:]
+		fields[blockIndex], encoded = field, encoded[size:]
 	}
 	return nil
 }

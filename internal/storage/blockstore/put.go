@@ -132,11 +132,11 @@ func (store *Store) RaiseStamps(blocks []Info) ([]bool, error) {
 	stamped := make([]bool, len(blocks))
 	var records []*record
 	var positions []int
-	err := store.index.findAll(blocks, func(position int, existing entry) {
-		stamped[position] = !existing.corrupt
-		if info := blocks[position]; existing.stamp < info.Stamp {
+	err := store.index.findAll(blocks, func(blockIndex int, existing entry) {
+		stamped[blockIndex] = !existing.corrupt
+		if info := blocks[blockIndex]; existing.stamp < info.Stamp {
 			records = append(records, &record{recordHeader: recordHeader{hash: info.Hash, stamp: info.Stamp}})
-			positions = append(positions, position)
+			positions = append(positions, blockIndex)
 		}
 	})
 	if err == nil {
@@ -145,8 +145,8 @@ func (store *Store) RaiseStamps(blocks []Info) ([]bool, error) {
 	if err != nil {
 		return nil, err
 	}
-	for recordIndex, position := range positions {
-		stamped[position] = stamped[position] && records[recordIndex].applied
+	for recordIndex, blockIndex := range positions {
+		stamped[blockIndex] = stamped[blockIndex] && records[recordIndex].applied
 	}
 	return stamped, nil
 }

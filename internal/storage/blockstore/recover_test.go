@@ -37,32 +37,32 @@ type acknowledgements struct {
 	stamps map[int]ids.Epoch
 }
 
-func (acknowledged *acknowledgements) set(position int, stamp ids.Epoch) {
+func (acknowledged *acknowledgements) set(blockIndex int, stamp ids.Epoch) {
 	acknowledged.mu.Lock()
 	defer acknowledged.mu.Unlock()
 	if stamp == 0 {
-		delete(acknowledged.stamps, position)
+		delete(acknowledged.stamps, blockIndex)
 	} else {
-		acknowledged.stamps[position] = stamp
+		acknowledged.stamps[blockIndex] = stamp
 	}
 }
 
-// runRandomOperation applies one operation to the block at position, which no
+// runRandomOperation applies one operation to the block at blockIndex, which no
 // other goroutine uses.
-func runRandomOperation(store *testStore, random *rand.Rand, acknowledged *acknowledgements, position int, target storagetest.Block, stamp ids.Epoch) error {
+func runRandomOperation(store *testStore, random *rand.Rand, acknowledged *acknowledgements, blockIndex int, target storagetest.Block, stamp ids.Epoch) error {
 	switch choice := random.IntN(20); {
 	case choice < 10:
 		_, err := store.Put(target.Hash, target.Data, stamp, random.IntN(2) == 0)
-		acknowledged.set(position, stamp)
+		acknowledged.set(blockIndex, stamp)
 		return err
 	case choice < 14:
 		stamped, err := store.RaiseStamps([]Info{{Hash: target.Hash, Stamp: stamp}})
 		if err == nil && stamped[0] {
-			acknowledged.set(position, stamp)
+			acknowledged.set(blockIndex, stamp)
 		}
 		return err
 	case choice < 18:
-		acknowledged.set(position, 0)
+		acknowledged.set(blockIndex, 0)
 		_, err := store.Delete([]block.Hash{target.Hash}, func(Info) bool { return true })
 		return err
 	case choice < 19:
@@ -77,8 +77,8 @@ func runRandomOperation(store *testStore, random *rand.Rand, acknowledged *ackno
 func TestCrashKeepsEveryAcknowledgedWrite(t *testing.T) {
 	const workerCount, blocksPerWorker = 4, 8
 	blocks := make([]storagetest.Block, workerCount*blocksPerWorker)
-	for position := range blocks {
-		blocks[position] = storagetest.MakeBlock(position, []int{30, 9000, 70_000, 100}[position%4]+position)
+	for blockIndex := range blocks {
+		blocks[blockIndex] = storagetest.MakeBlock(blockIndex, []int{30, 9000, 70_000, 100}[blockIndex%4]+blockIndex)
 	}
 	acknowledged := &acknowledgements{stamps: make(map[int]ids.Epoch)}
 	disk := vfs.NewCrashableMem()
@@ -107,8 +107,8 @@ func TestCrashKeepsEveryAcknowledgedWrite(t *testing.T) {
 				}
 				return nil
 			}))})
-			for position, stamp := range acknowledged.stamps {
-				store.requireBlocks(stamp, blocks[position])
+			for blockIndex, stamp := range acknowledged.stamps {
+				store.requireBlocks(stamp, blocks[blockIndex])
 			}
 			remainingCount.Store(1 + random.Int64N(400))
 			var workers sync.WaitGroup
@@ -116,8 +116,8 @@ func TestCrashKeepsEveryAcknowledgedWrite(t *testing.T) {
 				workers.Go(func() {
 					random := rand.New(rand.NewPCG(generation, uint64(worker+1)))
 					for remainingCount.Load() > 0 {
-						position := worker*blocksPerWorker + random.IntN(blocksPerWorker)
-						assert.NoError(t, runRandomOperation(store, random, acknowledged, position, blocks[position], ids.Epoch(clock.Add(1))))
+						blockIndex := worker*blocksPerWorker + random.IntN(blocksPerWorker)
+						assert.NoError(t, runRandomOperation(store, random, acknowledged, blockIndex, blocks[blockIndex], ids.Epoch(clock.Add(1))))
 					}
 				})
 			}
@@ -254,10 +254,10 @@ func TestTruncatedSegmentMarksItsLostBlocks(t *testing.T) {
 	store.putBlocks(5, blocks...)
 	path := store.files.getPath(1)
 	store.reopen(func() { require.NoError(t, os.Truncate(path, 1500)) })
-	for position, expected := range blocks {
+	for blockIndex, expected := range blocks {
 		info, err := store.Lookup(expected.Hash)
 		require.NoError(t, err)
-		require.Equal(t, position > 0, info.Corrupt)
+		require.Equal(t, blockIndex > 0, info.Corrupt)
 	}
 	_, err := store.Read(blocks[2].Hash, 0, 0)
 	fserrtest.RequireKind(t, err, fserr.Corrupt)

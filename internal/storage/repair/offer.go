@@ -125,9 +125,9 @@ func (pass *pass) offer(ctx context.Context, target recipient, assigned []assign
 		return fserr.New(fserr.Invalid, "offer of %d blocks got %d answers", len(assigned), len(response.Stored))
 	}
 	pass.recordAvailableBytes(target, response.AvailableBytes)
-	for position, offered := range assigned {
-		offered.replica.isStored = response.Stored[position]
-		offered.replica.isConfirmed = response.Stored[position] && confirm
+	for blockIndex, offered := range assigned {
+		offered.replica.isStored = response.Stored[blockIndex]
+		offered.replica.isConfirmed = response.Stored[blockIndex] && confirm
 	}
 	return nil
 }

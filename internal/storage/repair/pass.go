@@ -263,8 +263,8 @@ func (pass *pass) isDegraded(task *task) bool {
 // swept yet would restore it on those that have.
 func (pass *pass) removeGarbage(ctx context.Context, tasks []*task) []*task {
 	blocks := make([]blockstore.Info, len(tasks))
-	for position, task := range tasks {
-		blocks[position] = task.Info
+	for blockIndex, task := range tasks {
+		blocks[blockIndex] = task.Info
 	}
 	ctx, cancel := context.WithTimeout(ctx, marksTimeout)
 	defer cancel()

@@ -59,10 +59,10 @@ func (repairer *Repairer) confirmCopies(
 	isVerified := make([]bool, len(offered))
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(fetchConcurrency)
-	for position, info := range offered {
+	for blockIndex, info := range offered {
 		workers.Go(func() error {
 			err := repairer.ensureCopy(ctx, clusterMap, request, info)
-			if isVerified[position] = err == nil; fserr.Is(err, fserr.NoSpace) {
+			if isVerified[blockIndex] = err == nil; fserr.Is(err, fserr.NoSpace) {
 				return err
 			}
 			return nil
@@ -72,8 +72,8 @@ func (repairer *Repairer) confirmCopies(
 		return nil, err
 	}
 	stored, err := repairer.options.Store.RaiseStamps(offered)
-	for position := range stored {
-		stored[position] = stored[position] && isVerified[position]
+	for blockIndex := range stored {
+		stored[blockIndex] = stored[blockIndex] && isVerified[blockIndex]
 	}
 	return stored, err
 }
@@ -96,8 +96,8 @@ func (repairer *Repairer) checkOffer(ctx context.Context, request *storagepb.Off
 		return nil, nil, err
 	}
 	offered := make([]blockstore.Info, len(hashes))
-	for position, hash := range hashes {
-		offered[position] = blockstore.Info{Hash: hash, Stamp: ids.Epoch(request.Stamps[position])}
+	for blockIndex, hash := range hashes {
+		offered[blockIndex] = blockstore.Info{Hash: hash, Stamp: ids.Epoch(request.Stamps[blockIndex])}
 	}
 	if err := checkPlacement(request, offered, clusterMap); err != nil {
 		return nil, nil, err
@@ -125,8 +125,8 @@ func checkPlacement(request *storagepb.OfferRequest, offered []blockstore.Info, 
 // listGroups returns the placement groups of blocks, each once if they are in hash order.
 func listGroups(blocks []blockstore.Info) []placement.Group {
 	groups := make([]placement.Group, len(blocks))
-	for position, info := range blocks {
-		groups[position] = placement.GetGroup(info.Hash)
+	for blockIndex, info := range blocks {
+		groups[blockIndex] = placement.GetGroup(info.Hash)
 	}
 	return slices.Compact(groups)
 }

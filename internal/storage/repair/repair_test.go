@@ -68,9 +68,9 @@ type testCluster struct {
 func newTestCluster(t *testing.T, nodeCount int) *testCluster {
 	network, cluster := rpctest.NewNetwork(t), &testCluster{t: t}
 	var addresses []string
-	for position := range nodeCount {
+	for nodeIndex := range nodeCount {
 		endpoint, address := network.NewEndpoint(pki.RoleStorage)
-		cluster.nodes, addresses = append(cluster.nodes, newTestNode(t, ids.NodeID(position+1), endpoint)), append(addresses, address)
+		cluster.nodes, addresses = append(cluster.nodes, newTestNode(t, ids.NodeID(nodeIndex+1), endpoint)), append(addresses, address)
 	}
 	cluster.setMap(placementtest.NewRecord(addresses...), cluster.nodes...)
 	return cluster
@@ -330,9 +330,9 @@ func TestGarbageBlockIsNotRestored(t *testing.T) {
 func TestBlocksWithFewestCopiesAreRepairedFirst(t *testing.T) {
 	cluster, blocks := newTestCluster(t, 3), storagetest.MakeBlocks(40, 10)
 	isSingle := make(map[block.Hash]bool)
-	for position, written := range blocks {
-		putCopies(written, 1, cluster.nodes[:1+position%2]...)
-		isSingle[written.Hash] = position%2 == 0
+	for blockIndex, written := range blocks {
+		putCopies(written, 1, cluster.nodes[:1+blockIndex%2]...)
+		isSingle[written.Hash] = blockIndex%2 == 0
 	}
 	var isDoubleFetched atomic.Bool
 	cluster.nodes[0].onGet.Store(new(func(hash block.Hash) {

@@ -132,8 +132,8 @@ func (sweep *sweep) sweepGroups(ctx context.Context, groups []placement.Group, m
 		var unmarked []block.Hash
 		for _, info := range page {
 			mark := placement.GetMark(info.Hash)
-			if position, isMarked := slices.BinarySearch(marks, mark); isMarked {
-				isStored[position] = true
+			if markIndex, isMarked := slices.BinarySearch(marks, mark); isMarked {
+				isStored[markIndex] = true
 			} else if sweep.isBelowHorizon(info) && containsGroup(groups, mark.Group()) {
 				// Repair may have brought in a group whose marks were not fetched.
 				unmarked = append(unmarked, info.Hash)
@@ -143,8 +143,8 @@ func (sweep *sweep) sweepGroups(ctx context.Context, groups []placement.Group, m
 			return err
 		}
 	}
-	for position, mark := range marks {
-		if !isStored[position] && containsGroup(sweep.ownedGroups, mark.Group()) && len(sweep.result.Missing) < maxMissingCount {
+	for markIndex, mark := range marks {
+		if !isStored[markIndex] && containsGroup(sweep.ownedGroups, mark.Group()) && len(sweep.result.Missing) < maxMissingCount {
 			sweep.result.Missing = append(sweep.result.Missing, mark)
 		}
 	}

@@ -47,7 +47,7 @@ func (s *leaseScenario) newClient(id uint64, process *world.Process) *leaseClien
 	return c
 }
 
-func (c *leaseClient) finishCall(ticket leasecache.Ticket, update *namespacepb.LeaseUpdate) {
+func (c *leaseClient) finishCall(callStart leasecache.CallStart, update *namespacepb.LeaseUpdate) {
 	for _, grant := range update.GetGrants() {
 		if c.world.Counters["grant"]++; grant.IsLong {
 			c.world.Counters["long grant"]++
@@ -57,12 +57,12 @@ func (c *leaseClient) finishCall(ticket leasecache.Ticket, update *namespacepb.L
 	if c.bug == bugExtensionWithoutRecalls && update != nil {
 		update.Recalls = nil
 	}
-	c.cache.FinishCall(ticket, update)
+	c.cache.FinishCall(callStart, update)
 	c.checkCache(c)
 }
 
 func (c *leaseClient) extendLeases(group ids.GroupID) {
-	ticket, request := c.cache.BeginExtension(group)
+	callStart, request := c.cache.BeginExtension(group)
 	update, _ := raftcluster.CallLeader(c.Cluster, group,
 		serveOnShard(func(l *shardLeader) (*namespacepb.LeaseUpdate, error) {
 			if err := l.ReadIndex(l.ctx); err != nil {
@@ -70,7 +70,7 @@ func (c *leaseClient) extendLeases(group ids.GroupID) {
 			}
 			return l.Leases.Extend(request)
 		}))
-	c.finishCall(ticket, update)
+	c.finishCall(callStart, update)
 }
 
 func (c *leaseClient) pollRecalls(group ids.GroupID) {
@@ -109,10 +109,10 @@ func (c *leaseClient) Lookup(directory uint64, name string) (*namespacepb.Entry,
 	if leased.Remaining > 0 {
 		c.world.Counters["lookup from a lease"]++
 	} else {
-		ticket := c.cache.BeginLookup(ids.Inode(directory), name)
-		request := &namespacepb.LookupRequest{Directory: directory, Name: []byte(name), Lease: ticket.Request}
+		callStart := c.cache.BeginLookup(ids.Inode(directory), name)
+		request := &namespacepb.LookupRequest{Directory: directory, Name: []byte(name), Lease: callStart.Request}
 		response, err := readLeasing(c, directory, (*lease.Leader).Lookup, request)
-		if c.finishCall(ticket, response.GetLease()); err != nil {
+		if c.finishCall(callStart, response.GetLease()); err != nil {
 			return nil, err
 		}
 		leased.Entry = response.Entry
@@ -130,20 +130,20 @@ func (c *leaseClient) ReadDirectory(
 		c.world.Counters["listing from a lease"]++
 		return listing, nil
 	}
-	ticket := c.cache.BeginListing(ids.Inode(request.Directory))
-	request = &namespacepb.ReadDirectoryRequest{Directory: request.Directory, Lease: ticket.Request}
+	callStart := c.cache.BeginListing(ids.Inode(request.Directory))
+	request = &namespacepb.ReadDirectoryRequest{Directory: request.Directory, Lease: callStart.Request}
 	response, err := readLeasing(c, request.Directory, (*lease.Leader).ReadDirectory, request)
-	c.finishCall(ticket, response.GetLease())
+	c.finishCall(callStart, response.GetLease())
 	return response, err
 }
 
 // leaseState reads an inode only for its lease, whose value checkCache verifies.
 func (c *leaseClient) leaseState(inode ids.Inode) {
-	ticket := c.cache.BeginCall(c.GetSlotGroup(inode.Slot()))
-	ticket.Request.IncludesDirectoryState = true
-	request := &namespacepb.GetInodeRequest{Inode: uint64(inode), Lease: ticket.Request}
+	callStart := c.cache.BeginCall(c.GetSlotGroup(inode.Slot()))
+	callStart.Request.IncludesDirectoryState = true
+	request := &namespacepb.GetInodeRequest{Inode: uint64(inode), Lease: callStart.Request}
 	if response, err := readLeasing(c, request.Inode, (*lease.Leader).GetInode, request); err == nil {
-		c.finishCall(ticket, response.Lease)
+		c.finishCall(callStart, response.Lease)
 	}
 }
 

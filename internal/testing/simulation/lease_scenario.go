@@ -58,7 +58,7 @@ type leaseScenario struct {
 func runLeaseScenario(w *world.World) error { return runLeasesWithBug(w, noBug) }
 
 func runLeasesWithBug(w *world.World, bug plantedBug) error {
-	options := &pebble.Options{FS: vfs.NewMem(), DisableWAL: true, Logger: silentLogger{pebble.DefaultLogger}}
+	options := &pebble.Options{FS: vfs.NewMem(), DisableWAL: true, Logger: errorOnlyLogger{pebble.DefaultLogger}}
 	database, err := pebble.Open("", options)
 	if err != nil {
 		return err
@@ -92,10 +92,10 @@ func runLeasesWithBug(w *world.World, bug plantedBug) error {
 	return s.workload.CheckHistory()
 }
 
-// silentLogger drops Pebble's informational messages.
-type silentLogger struct{ pebble.Logger }
+// errorOnlyLogger drops Pebble's informational messages.
+type errorOnlyLogger struct{ pebble.Logger }
 
-func (silentLogger) Infof(string, ...any) {}
+func (errorOnlyLogger) Infof(string, ...any) {}
 
 func (s *leaseScenario) run() {
 	w := s.world

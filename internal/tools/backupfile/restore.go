@@ -33,7 +33,7 @@ type restorer struct {
 	sequences []uint64
 }
 
-// Restore loads a backup into a newly founded cluster that has never had a
+// Restore loads a backup into a newly bootstrapped cluster that has never had a
 // storage node. Only its last step gives the cluster the backup's identity and
 // so admits the storage nodes; after an error before that, it can be repeated.
 func Restore(ctx context.Context, client *controlclient.Client, input io.Reader) (Summary, error) {

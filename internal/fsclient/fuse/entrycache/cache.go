@@ -63,7 +63,7 @@ type Clocks struct {
 // Cache tracks the grants of one mount. It is safe for concurrent use.
 type Cache struct {
 	clocks Clocks
-	// releaseCount is written under mu, and orders tickets against releases.
+	// releaseCount is written under mu, and orders lookups against releases.
 	releaseCount     atomic.Uint64
 	unconfirmedCount atomic.Int32
 
@@ -115,8 +115,8 @@ func New(clocks Clocks) *Cache {
 	return c
 }
 
-// Ticket records the start of a LOOKUP whose reply may have a timeout.
-type Ticket struct {
+// LookupStart records the start of a LOOKUP whose reply may have a timeout.
+type LookupStart struct {
 	entry        *Entry
 	thread       Thread
 	timeout      time.Duration
@@ -126,7 +126,7 @@ type Ticket struct {
 
 // BeginLookup counts a LOOKUP of entry, and reports whether it may get a grant.
 // Call it before reading the leases.
-func (c *Cache) BeginLookup(entry *Entry, thread Thread) (Ticket, bool) {
+func (c *Cache) BeginLookup(entry *Entry, thread Thread) (LookupStart, bool) {
 	now := time.Now()
 	c.mu.Lock()
 	if now.Sub(entry.lastLookup) > maxLookupGap {
@@ -141,31 +141,31 @@ func (c *Cache) BeginLookup(entry *Entry, thread Thread) (Ticket, bool) {
 	}
 	c.mu.Unlock()
 	if !isEligible {
-		return Ticket{}, false
+		return LookupStart{}, false
 	}
-	return Ticket{entry, thread, timeout, c.clocks.ReadLeaseClock(), c.releaseCount.Load()}, true
+	return LookupStart{entry, thread, timeout, c.clocks.ReadLeaseClock(), c.releaseCount.Load()}, true
 }
 
 // Grant returns the timeout for the reply, which may be 0. leaseRemaining is the
 // shortest of the leases that the caller has read since BeginLookup.
-func (c *Cache) Grant(ticket Ticket, key leasepb.Key, leaseRemaining time.Duration) time.Duration {
-	timeout := min(ticket.timeout, leaseRemaining-leaseMargin-c.clocks.KernelRounding)
+func (c *Cache) Grant(lookupStart LookupStart, key leasepb.Key, leaseRemaining time.Duration) time.Duration {
+	timeout := min(lookupStart.timeout, leaseRemaining-leaseMargin-c.clocks.KernelRounding)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	previous := ticket.entry.grant.Load()
+	previous := lookupStart.entry.grant.Load()
 	switch {
-	case timeout < minTimeout, ticket.releaseCount != c.releaseCount.Load(),
-		c.mu.grantCount >= maxGrantCount, c.mu.unconfirmed[ticket.thread] != nil,
+	case timeout < minTimeout, lookupStart.releaseCount != c.releaseCount.Load(),
+		c.mu.grantCount >= maxGrantCount, c.mu.unconfirmed[lookupStart.thread] != nil,
 		previous != nil && (previous.kernelExpiry.IsZero() || previous.isLate):
 		return 0
 	case previous != nil:
 		c.removeLocked(previous)
 	}
-	g := &grant{entry: ticket.entry, key: key, timeout: timeout, leaseExpiry: ticket.leaseTime + leaseRemaining}
-	ticket.entry.grant.Store(g)
+	g := &grant{entry: lookupStart.entry, key: key, timeout: timeout, leaseExpiry: lookupStart.leaseTime + leaseRemaining}
+	lookupStart.entry.grant.Store(g)
 	c.mu.byParent[key.Inode] = append(c.mu.byParent[key.Inode], g)
 	c.mu.grantCount++
-	c.mu.unconfirmed[ticket.thread] = g
+	c.mu.unconfirmed[lookupStart.thread] = g
 	c.unconfirmedCount.Add(1)
 	return timeout
 }

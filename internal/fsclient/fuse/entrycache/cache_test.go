@@ -38,19 +38,19 @@ func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 	})
 }
 
-// useEntry looks the entry up throughout duration, and returns the last ticket.
-func (f *fixture) useEntry(duration time.Duration) (ticket Ticket, isEligible bool) {
+// useEntry looks the entry up throughout duration, and returns the last LookupStart.
+func (f *fixture) useEntry(duration time.Duration) (lookupStart LookupStart, isEligible bool) {
 	f.BeginLookup(&f.entry, testThread)
 	for range minLookupCount {
 		time.Sleep(duration / minLookupCount)
-		ticket, isEligible = f.BeginLookup(&f.entry, testThread)
+		lookupStart, isEligible = f.BeginLookup(&f.entry, testThread)
 	}
-	return ticket, isEligible
+	return lookupStart, isEligible
 }
 
 func (f *fixture) grantMaxTimeout(t *testing.T) {
-	ticket, _ := f.useEntry(timeoutDivisor * maxTimeout)
-	require.Equal(t, maxTimeout, f.Grant(ticket, testKey, testLease))
+	lookupStart, _ := f.useEntry(timeoutDivisor * maxTimeout)
+	require.Equal(t, maxTimeout, f.Grant(lookupStart, testKey, testLease))
 }
 
 func (f *fixture) isOverdue() bool {
@@ -69,10 +69,10 @@ func TestTimeoutIsAFractionOfConstantUse(t *testing.T) {
 		require.False(t, isEligible, "a short burst")
 		_, isEligible = f.useEntry(minLookupCount * 2 * maxLookupGap)
 		require.False(t, isEligible, "rare lookups")
-		ticket, isEligible := f.useEntry(400 * time.Millisecond)
+		lookupStart, isEligible := f.useEntry(400 * time.Millisecond)
 		require.True(t, isEligible)
-		require.Zero(t, f.Grant(ticket, testKey, leaseMargin), "the lease is about to expire")
-		require.Equal(t, 50*time.Millisecond, f.Grant(ticket, testKey, testLease))
+		require.Zero(t, f.Grant(lookupStart, testKey, leaseMargin), "the lease is about to expire")
+		require.Equal(t, 50*time.Millisecond, f.Grant(lookupStart, testKey, testLease))
 	})
 }
 
@@ -92,9 +92,9 @@ func TestReleaseWaitsForTheKernelsTimeout(t *testing.T) {
 
 func TestReleaseDuringLookupPreventsTheGrant(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		ticket, _ := f.useEntry(time.Second)
+		lookupStart, _ := f.useEntry(time.Second)
 		f.Release(testKey)
-		require.Zero(t, f.Grant(ticket, testKey, testLease))
+		require.Zero(t, f.Grant(lookupStart, testKey, testLease))
 	})
 }
 

@@ -1293,7 +1293,7 @@ func (x *HeartbeatResponse) GetCycle() *GCCycle {
 // that it leads. It is a long poll for a newer map.
 type MetadataHeartbeatRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 0 until the node has founded or joined the cluster.
+	// 0 until the node has bootstrapped or joined the cluster.
 	NodeId          uint32         `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	Name            string         `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Address         string         `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`

@@ -13,7 +13,7 @@ import (
 // and writes. It covers the placement function.
 const MapFormatVersion = 1
 
-// NewMetadataLayout returns the layout of a new cluster whose founding nodes
+// NewMetadataLayout returns the layout of a new cluster whose initial nodes
 // have the given addresses. Slots, replicas and preferred leaders are assigned
 // round-robin, and node ids are 1-based indexes into addresses.
 func NewMetadataLayout(addresses []string, shardCount, replicaCount int) *MetadataLayout {

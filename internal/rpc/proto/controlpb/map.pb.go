@@ -77,7 +77,7 @@ func (NodeState) EnumDescriptor() ([]byte, []int) {
 type ClusterMap struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	// Random, chosen when the cluster is founded.
+	// Random, chosen when the cluster is bootstrapped.
 	ClusterId string `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Version   uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	// 0 in a complete map. Otherwise this is a delta: it omits the metadata

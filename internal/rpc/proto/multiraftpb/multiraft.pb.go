@@ -255,7 +255,7 @@ func (x *Membership) GetMembers() []*Member {
 // Replica is a participant in a group.
 type Replica struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The node id in the high 32 bits. The low 32 bits are 0 for a founding
+	// The node id in the high 32 bits. The low 32 bits are 0 for an initial
 	// replica and random otherwise.
 	Id            uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
@@ -368,30 +368,30 @@ func (x *Configuration) GetMembership() *Membership {
 	return nil
 }
 
-// Founding is the first founder's decision to create a cluster.
-type Founding struct {
+// Bootstrap is the first initial member's decision to create a cluster.
+type Bootstrap struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// disk_ids[i] is the disk that gets the founding replicas of node i+1.
-	DiskIds       []uint64          `protobuf:"fixed64,1,rep,packed,name=disk_ids,json=diskIds,proto3" json:"disk_ids,omitempty"`
-	Groups        []*Founding_Group `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+	// disk_ids[i] is the disk that gets the initial replicas of node i+1.
+	DiskIds       []uint64           `protobuf:"fixed64,1,rep,packed,name=disk_ids,json=diskIds,proto3" json:"disk_ids,omitempty"`
+	Groups        []*Bootstrap_Group `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Founding) Reset() {
-	*x = Founding{}
+func (x *Bootstrap) Reset() {
+	*x = Bootstrap{}
 	mi := &file_multiraftpb_multiraft_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Founding) String() string {
+func (x *Bootstrap) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Founding) ProtoMessage() {}
+func (*Bootstrap) ProtoMessage() {}
 
-func (x *Founding) ProtoReflect() protoreflect.Message {
+func (x *Bootstrap) ProtoReflect() protoreflect.Message {
 	mi := &file_multiraftpb_multiraft_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -403,19 +403,19 @@ func (x *Founding) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Founding.ProtoReflect.Descriptor instead.
-func (*Founding) Descriptor() ([]byte, []int) {
+// Deprecated: Use Bootstrap.ProtoReflect.Descriptor instead.
+func (*Bootstrap) Descriptor() ([]byte, []int) {
 	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *Founding) GetDiskIds() []uint64 {
+func (x *Bootstrap) GetDiskIds() []uint64 {
 	if x != nil {
 		return x.DiskIds
 	}
 	return nil
 }
 
-func (x *Founding) GetGroups() []*Founding_Group {
+func (x *Bootstrap) GetGroups() []*Bootstrap_Group {
 	if x != nil {
 		return x.Groups
 	}
@@ -425,14 +425,14 @@ func (x *Founding) GetGroups() []*Founding_Group {
 // Identity identifies a data directory.
 type Identity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 0 until the node founds or joins a cluster.
+	// 0 until the node bootstraps or joins a cluster.
 	ClusterId uint64 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Node      uint32 `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
 	// Random. It changes when the directory is found to be out of date.
 	DiskId uint64 `protobuf:"fixed64,3,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	// The marker file's inode number and ctime at the last start.
-	Fingerprint string    `protobuf:"bytes,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	Founding    *Founding `protobuf:"bytes,5,opt,name=founding,proto3" json:"founding,omitempty"`
+	Fingerprint string     `protobuf:"bytes,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Bootstrap   *Bootstrap `protobuf:"bytes,5,opt,name=bootstrap,proto3" json:"bootstrap,omitempty"`
 	// The start_id of each start that created a replica on invitation, oldest first. None
 	// is removed while disk_id stays.
 	CreationIds []uint64 `protobuf:"fixed64,6,rep,packed,name=creation_ids,json=creationIds,proto3" json:"creation_ids,omitempty"`
@@ -501,9 +501,9 @@ func (x *Identity) GetFingerprint() string {
 	return ""
 }
 
-func (x *Identity) GetFounding() *Founding {
+func (x *Identity) GetBootstrap() *Bootstrap {
 	if x != nil {
-		return x.Founding
+		return x.Bootstrap
 	}
 	return nil
 }
@@ -1097,7 +1097,7 @@ type ProbeReply struct {
 	// The boot that is answered.
 	BootId       uint64             `protobuf:"fixed64,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	IsRolledBack bool               `protobuf:"varint,2,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
-	Founding     *Founding          `protobuf:"bytes,3,opt,name=founding,proto3" json:"founding,omitempty"`
+	Bootstrap    *Bootstrap         `protobuf:"bytes,3,opt,name=bootstrap,proto3" json:"bootstrap,omitempty"`
 	Positions    []*ReplicaPosition `protobuf:"bytes,4,rep,name=positions,proto3" json:"positions,omitempty"`
 	// With is_rolled_back: the creation_ids after the last one that was seen with a longer log.
 	IntactCreationIds []uint64 `protobuf:"fixed64,5,rep,packed,name=intact_creation_ids,json=intactCreationIds,proto3" json:"intact_creation_ids,omitempty"`
@@ -1149,9 +1149,9 @@ func (x *ProbeReply) GetIsRolledBack() bool {
 	return false
 }
 
-func (x *ProbeReply) GetFounding() *Founding {
+func (x *ProbeReply) GetBootstrap() *Bootstrap {
 	if x != nil {
-		return x.Founding
+		return x.Bootstrap
 	}
 	return nil
 }
@@ -1578,7 +1578,7 @@ func (*SnapshotPageResponse) Descriptor() ([]byte, []int) {
 	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{17}
 }
 
-type Founding_Group struct {
+type Bootstrap_Group struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	Membership    *Membership            `protobuf:"bytes,2,opt,name=membership,proto3" json:"membership,omitempty"`
@@ -1586,20 +1586,20 @@ type Founding_Group struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Founding_Group) Reset() {
-	*x = Founding_Group{}
+func (x *Bootstrap_Group) Reset() {
+	*x = Bootstrap_Group{}
 	mi := &file_multiraftpb_multiraft_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Founding_Group) String() string {
+func (x *Bootstrap_Group) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Founding_Group) ProtoMessage() {}
+func (*Bootstrap_Group) ProtoMessage() {}
 
-func (x *Founding_Group) ProtoReflect() protoreflect.Message {
+func (x *Bootstrap_Group) ProtoReflect() protoreflect.Message {
 	mi := &file_multiraftpb_multiraft_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1611,19 +1611,19 @@ func (x *Founding_Group) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Founding_Group.ProtoReflect.Descriptor instead.
-func (*Founding_Group) Descriptor() ([]byte, []int) {
+// Deprecated: Use Bootstrap_Group.ProtoReflect.Descriptor instead.
+func (*Bootstrap_Group) Descriptor() ([]byte, []int) {
 	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{5, 0}
 }
 
-func (x *Founding_Group) GetGroup() uint32 {
+func (x *Bootstrap_Group) GetGroup() uint32 {
 	if x != nil {
 		return x.Group
 	}
 	return 0
 }
 
-func (x *Founding_Group) GetMembership() *Membership {
+func (x *Bootstrap_Group) GetMembership() *Membership {
 	if x != nil {
 		return x.Membership
 	}
@@ -1656,22 +1656,22 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"\breplicas\x18\x01 \x03(\v2\x14.multiraftpb.ReplicaR\breplicas\x127\n" +
 	"\n" +
 	"membership\x18\x02 \x01(\v2\x17.multiraftpb.MembershipR\n" +
-	"membership\"\xb2\x01\n" +
-	"\bFounding\x12\x19\n" +
-	"\bdisk_ids\x18\x01 \x03(\x06R\adiskIds\x123\n" +
-	"\x06groups\x18\x02 \x03(\v2\x1b.multiraftpb.Founding.GroupR\x06groups\x1aV\n" +
+	"membership\"\xb4\x01\n" +
+	"\tBootstrap\x12\x19\n" +
+	"\bdisk_ids\x18\x01 \x03(\x06R\adiskIds\x124\n" +
+	"\x06groups\x18\x02 \x03(\v2\x1c.multiraftpb.Bootstrap.GroupR\x06groups\x1aV\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x127\n" +
 	"\n" +
 	"membership\x18\x02 \x01(\v2\x17.multiraftpb.MembershipR\n" +
-	"membership\"\xf8\x01\n" +
+	"membership\"\xfb\x01\n" +
 	"\bIdentity\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x17\n" +
 	"\adisk_id\x18\x03 \x01(\x06R\x06diskId\x12 \n" +
-	"\vfingerprint\x18\x04 \x01(\tR\vfingerprint\x121\n" +
-	"\bfounding\x18\x05 \x01(\v2\x15.multiraftpb.FoundingR\bfounding\x12!\n" +
+	"\vfingerprint\x18\x04 \x01(\tR\vfingerprint\x124\n" +
+	"\tbootstrap\x18\x05 \x01(\v2\x16.multiraftpb.BootstrapR\tbootstrap\x12!\n" +
 	"\fcreation_ids\x18\x06 \x03(\x06R\vcreationIds\x12(\n" +
 	"\x10retired_id_count\x18\a \x01(\rR\x0eretiredIdCount\"\x8c\x01\n" +
 	"\fPeerProgress\x12\x17\n" +
@@ -1734,12 +1734,12 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"\blog_term\x18\x04 \x01(\x04R\alogTerm\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x1b\n" +
 	"\tvoter_ids\x18\x06 \x03(\x04R\bvoterIds\x12\x16\n" +
-	"\x06commit\x18\a \x01(\x04R\x06commit\"\xea\x01\n" +
+	"\x06commit\x18\a \x01(\x04R\x06commit\"\xed\x01\n" +
 	"\n" +
 	"ProbeReply\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12$\n" +
-	"\x0eis_rolled_back\x18\x02 \x01(\bR\fisRolledBack\x121\n" +
-	"\bfounding\x18\x03 \x01(\v2\x15.multiraftpb.FoundingR\bfounding\x12:\n" +
+	"\x0eis_rolled_back\x18\x02 \x01(\bR\fisRolledBack\x124\n" +
+	"\tbootstrap\x18\x03 \x01(\v2\x16.multiraftpb.BootstrapR\tbootstrap\x12:\n" +
 	"\tpositions\x18\x04 \x03(\v2\x1c.multiraftpb.ReplicaPositionR\tpositions\x12.\n" +
 	"\x13intact_creation_ids\x18\x05 \x03(\x06R\x11intactCreationIds\"\x8c\x01\n" +
 	"\tReadRound\x12\x14\n" +
@@ -1805,7 +1805,7 @@ var file_multiraftpb_multiraft_proto_goTypes = []any{
 	(*Membership)(nil),           // 3: multiraftpb.Membership
 	(*Replica)(nil),              // 4: multiraftpb.Replica
 	(*Configuration)(nil),        // 5: multiraftpb.Configuration
-	(*Founding)(nil),             // 6: multiraftpb.Founding
+	(*Bootstrap)(nil),            // 6: multiraftpb.Bootstrap
 	(*Identity)(nil),             // 7: multiraftpb.Identity
 	(*PeerProgress)(nil),         // 8: multiraftpb.PeerProgress
 	(*ReplicaUpdate)(nil),        // 9: multiraftpb.ReplicaUpdate
@@ -1818,21 +1818,21 @@ var file_multiraftpb_multiraft_proto_goTypes = []any{
 	(*Envelope)(nil),             // 16: multiraftpb.Envelope
 	(*SnapshotPage)(nil),         // 17: multiraftpb.SnapshotPage
 	(*SnapshotPageResponse)(nil), // 18: multiraftpb.SnapshotPageResponse
-	(*Founding_Group)(nil),       // 19: multiraftpb.Founding.Group
+	(*Bootstrap_Group)(nil),      // 19: multiraftpb.Bootstrap.Group
 }
 var file_multiraftpb_multiraft_proto_depIdxs = []int32{
 	2,  // 0: multiraftpb.Membership.members:type_name -> multiraftpb.Member
 	4,  // 1: multiraftpb.Configuration.replicas:type_name -> multiraftpb.Replica
 	3,  // 2: multiraftpb.Configuration.membership:type_name -> multiraftpb.Membership
-	19, // 3: multiraftpb.Founding.groups:type_name -> multiraftpb.Founding.Group
-	6,  // 4: multiraftpb.Identity.founding:type_name -> multiraftpb.Founding
+	19, // 3: multiraftpb.Bootstrap.groups:type_name -> multiraftpb.Bootstrap.Group
+	6,  // 4: multiraftpb.Identity.bootstrap:type_name -> multiraftpb.Bootstrap
 	1,  // 5: multiraftpb.ReplicaUpdate.entries:type_name -> multiraftpb.Entry
 	7,  // 6: multiraftpb.LogRecord.identity:type_name -> multiraftpb.Identity
 	9,  // 7: multiraftpb.LogRecord.updates:type_name -> multiraftpb.ReplicaUpdate
 	8,  // 8: multiraftpb.LogRecord.peers:type_name -> multiraftpb.PeerProgress
 	1,  // 9: multiraftpb.Message.entries:type_name -> multiraftpb.Entry
 	0,  // 10: multiraftpb.Notice.kind:type_name -> multiraftpb.Notice.Kind
-	6,  // 11: multiraftpb.ProbeReply.founding:type_name -> multiraftpb.Founding
+	6,  // 11: multiraftpb.ProbeReply.bootstrap:type_name -> multiraftpb.Bootstrap
 	13, // 12: multiraftpb.ProbeReply.positions:type_name -> multiraftpb.ReplicaPosition
 	11, // 13: multiraftpb.Envelope.messages:type_name -> multiraftpb.Message
 	12, // 14: multiraftpb.Envelope.notices:type_name -> multiraftpb.Notice
@@ -1841,7 +1841,7 @@ var file_multiraftpb_multiraft_proto_depIdxs = []int32{
 	15, // 17: multiraftpb.Envelope.read_confirmations:type_name -> multiraftpb.ReadRound
 	16, // 18: multiraftpb.SnapshotPage.envelope:type_name -> multiraftpb.Envelope
 	5,  // 19: multiraftpb.SnapshotPage.configuration:type_name -> multiraftpb.Configuration
-	3,  // 20: multiraftpb.Founding.Group.membership:type_name -> multiraftpb.Membership
+	3,  // 20: multiraftpb.Bootstrap.Group.membership:type_name -> multiraftpb.Membership
 	21, // [21:21] is the sub-list for method output_type
 	21, // [21:21] is the sub-list for method input_type
 	21, // [21:21] is the sub-list for extension type_name

@@ -129,11 +129,11 @@ func (m *Configuration) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Founding_Group) CloneVT() *Founding_Group {
+func (m *Bootstrap_Group) CloneVT() *Bootstrap_Group {
 	if m == nil {
-		return (*Founding_Group)(nil)
+		return (*Bootstrap_Group)(nil)
 	}
-	r := new(Founding_Group)
+	r := new(Bootstrap_Group)
 	r.Group = m.Group
 	r.Membership = m.Membership.CloneVT()
 	if len(m.unknownFields) > 0 {
@@ -143,22 +143,22 @@ func (m *Founding_Group) CloneVT() *Founding_Group {
 	return r
 }
 
-func (m *Founding_Group) CloneMessageVT() proto.Message {
+func (m *Bootstrap_Group) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Founding) CloneVT() *Founding {
+func (m *Bootstrap) CloneVT() *Bootstrap {
 	if m == nil {
-		return (*Founding)(nil)
+		return (*Bootstrap)(nil)
 	}
-	r := new(Founding)
+	r := new(Bootstrap)
 	if rhs := m.DiskIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.DiskIds = tmpContainer
 	}
 	if rhs := m.Groups; rhs != nil {
-		tmpContainer := make([]*Founding_Group, len(rhs))
+		tmpContainer := make([]*Bootstrap_Group, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
@@ -171,7 +171,7 @@ func (m *Founding) CloneVT() *Founding {
 	return r
 }
 
-func (m *Founding) CloneMessageVT() proto.Message {
+func (m *Bootstrap) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -184,7 +184,7 @@ func (m *Identity) CloneVT() *Identity {
 	r.Node = m.Node
 	r.DiskId = m.DiskId
 	r.Fingerprint = m.Fingerprint
-	r.Founding = m.Founding.CloneVT()
+	r.Bootstrap = m.Bootstrap.CloneVT()
 	r.RetiredIdCount = m.RetiredIdCount
 	if rhs := m.CreationIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -379,7 +379,7 @@ func (m *ProbeReply) CloneVT() *ProbeReply {
 	r := new(ProbeReply)
 	r.BootId = m.BootId
 	r.IsRolledBack = m.IsRolledBack
-	r.Founding = m.Founding.CloneVT()
+	r.Bootstrap = m.Bootstrap.CloneVT()
 	if rhs := m.Positions; rhs != nil {
 		tmpContainer := make([]*ReplicaPosition, len(rhs))
 		for k, v := range rhs {
@@ -673,7 +673,7 @@ func (this *Configuration) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *Founding_Group) EqualVT(that *Founding_Group) bool {
+func (this *Bootstrap_Group) EqualVT(that *Bootstrap_Group) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -688,14 +688,14 @@ func (this *Founding_Group) EqualVT(that *Founding_Group) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Founding_Group) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Founding_Group)
+func (this *Bootstrap_Group) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Bootstrap_Group)
 	if !ok {
 		return false
 	}
 	return this.EqualVT(that)
 }
-func (this *Founding) EqualVT(that *Founding) bool {
+func (this *Bootstrap) EqualVT(that *Bootstrap) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -717,10 +717,10 @@ func (this *Founding) EqualVT(that *Founding) bool {
 		vy := that.Groups[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
-				p = &Founding_Group{}
+				p = &Bootstrap_Group{}
 			}
 			if q == nil {
-				q = &Founding_Group{}
+				q = &Bootstrap_Group{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -730,8 +730,8 @@ func (this *Founding) EqualVT(that *Founding) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Founding) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Founding)
+func (this *Bootstrap) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Bootstrap)
 	if !ok {
 		return false
 	}
@@ -755,7 +755,7 @@ func (this *Identity) EqualVT(that *Identity) bool {
 	if this.Fingerprint != that.Fingerprint {
 		return false
 	}
-	if !this.Founding.EqualVT(that.Founding) {
+	if !this.Bootstrap.EqualVT(that.Bootstrap) {
 		return false
 	}
 	if len(this.CreationIds) != len(that.CreationIds) {
@@ -1076,7 +1076,7 @@ func (this *ProbeReply) EqualVT(that *ProbeReply) bool {
 	if this.IsRolledBack != that.IsRolledBack {
 		return false
 	}
-	if !this.Founding.EqualVT(that.Founding) {
+	if !this.Bootstrap.EqualVT(that.Bootstrap) {
 		return false
 	}
 	if len(this.Positions) != len(that.Positions) {
@@ -1594,7 +1594,7 @@ func (m *Configuration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Founding_Group) MarshalVT() (dAtA []byte, err error) {
+func (m *Bootstrap_Group) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1607,12 +1607,12 @@ func (m *Founding_Group) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Founding_Group) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Bootstrap_Group) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Founding_Group) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Bootstrap_Group) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1642,7 +1642,7 @@ func (m *Founding_Group) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Founding) MarshalVT() (dAtA []byte, err error) {
+func (m *Bootstrap) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1655,12 +1655,12 @@ func (m *Founding) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Founding) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Bootstrap) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Founding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Bootstrap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1740,8 +1740,8 @@ func (m *Identity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x32
 	}
-	if m.Founding != nil {
-		size, err := m.Founding.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Bootstrap != nil {
+		size, err := m.Bootstrap.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -2314,8 +2314,8 @@ func (m *ProbeReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x22
 		}
 	}
-	if m.Founding != nil {
-		size, err := m.Founding.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Bootstrap != nil {
+		size, err := m.Bootstrap.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -2811,7 +2811,7 @@ func (m *Configuration) SizeVT() (n int) {
 	return n
 }
 
-func (m *Founding_Group) SizeVT() (n int) {
+func (m *Bootstrap_Group) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2828,7 +2828,7 @@ func (m *Founding_Group) SizeVT() (n int) {
 	return n
 }
 
-func (m *Founding) SizeVT() (n int) {
+func (m *Bootstrap) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2866,8 +2866,8 @@ func (m *Identity) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Founding != nil {
-		l = m.Founding.SizeVT()
+	if m.Bootstrap != nil {
+		l = m.Bootstrap.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.CreationIds) > 0 {
@@ -3096,8 +3096,8 @@ func (m *ProbeReply) SizeVT() (n int) {
 	if m.IsRolledBack {
 		n += 2
 	}
-	if m.Founding != nil {
-		l = m.Founding.SizeVT()
+	if m.Bootstrap != nil {
+		l = m.Bootstrap.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Positions) > 0 {
@@ -3853,7 +3853,7 @@ func (m *Configuration) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Founding_Group) UnmarshalVT(dAtA []byte) error {
+func (m *Bootstrap_Group) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3876,10 +3876,10 @@ func (m *Founding_Group) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Founding_Group: wiretype end group for non-group")
+			return fmt.Errorf("proto: Bootstrap_Group: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Founding_Group: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Bootstrap_Group: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3959,7 +3959,7 @@ func (m *Founding_Group) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Founding) UnmarshalVT(dAtA []byte) error {
+func (m *Bootstrap) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3982,10 +3982,10 @@ func (m *Founding) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Founding: wiretype end group for non-group")
+			return fmt.Errorf("proto: Bootstrap: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Founding: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Bootstrap: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -4069,7 +4069,7 @@ func (m *Founding) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Groups = append(m.Groups, &Founding_Group{})
+			m.Groups = append(m.Groups, &Bootstrap_Group{})
 			if err := m.Groups[len(m.Groups)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -4198,7 +4198,7 @@ func (m *Identity) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 5:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Founding", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Bootstrap", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4225,10 +4225,10 @@ func (m *Identity) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Founding == nil {
-				m.Founding = &Founding{}
+			if m.Bootstrap == nil {
+				m.Bootstrap = &Bootstrap{}
 			}
-			if err := m.Founding.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Bootstrap.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -5617,7 +5617,7 @@ func (m *ProbeReply) UnmarshalVT(dAtA []byte) error {
 			m.IsRolledBack = bool(v != 0)
 		case 3:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Founding", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Bootstrap", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -5644,10 +5644,10 @@ func (m *ProbeReply) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Founding == nil {
-				m.Founding = &Founding{}
+			if m.Bootstrap == nil {
+				m.Bootstrap = &Bootstrap{}
 			}
-			if err := m.Founding.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Bootstrap.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

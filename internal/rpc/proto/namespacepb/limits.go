@@ -17,8 +17,8 @@ const (
 	MaxXattrCount = 256
 	// MaxLockRanges bounds the ranges that one owner locks in one file (ENOLCK).
 	MaxLockRanges = 1 << 16
-	// MaxChannels bounds the concurrent mutations of a session.
-	MaxChannels = 4096
+	// MaxMutationChannels bounds the concurrent mutations of a session.
+	MaxMutationChannels = 4096
 	// MaxCommitExtents bounds the extents of one commit, and the blocks of one hold update.
 	MaxCommitExtents = 16384
 	// MaxHeldVersions bounds the versions that one hold names.

@@ -809,7 +809,7 @@ func (x *UserNamespace) GetGidRanges() []uint32 {
 type MutationID struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Session uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
-	// Below MaxChannels.
+	// Below MaxMutationChannels.
 	Channel uint32 `protobuf:"varint,2,opt,name=channel,proto3" json:"channel,omitempty"`
 	// At least 1.
 	Sequence      uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`

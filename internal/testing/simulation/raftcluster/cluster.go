@@ -28,9 +28,9 @@ const (
 // Options configures a Cluster. The seed chooses everything else.
 type Options struct {
 	GroupCount int
-	// FounderCount, if not 0, is the number of nodes, all of which are founders.
-	FounderCount    int
-	NewStateMachine func(*Replica) statestore.StateMachine
+	// InitialMemberCount, if not 0, is the number of nodes, all of which are initial members.
+	InitialMemberCount int
+	NewStateMachine    func(*Replica) statestore.StateMachine
 }
 
 // Cluster is a set of simulated metadata nodes.
@@ -39,13 +39,13 @@ type Cluster struct {
 	options        Options
 	nodes          []*Node
 	nodesByAddress map[string]*Node
-	founders       []string
+	initialMembers []string
 	plans          []core.GroupPlan
 
 	segmentBytes     int64
 	maxDiskLatency   time.Duration
 	maxRoundDuration time.Duration
-	// refusesConnections is true if a crashed node is not merely silent.
+	// refusesConnections is true if a crashed node is not merely unresponsive.
 	refusesConnections bool
 
 	leaders  map[groupTerm]string
@@ -60,10 +60,10 @@ type hintKey struct {
 	group   ids.GroupID
 }
 
-// New returns a cluster of three or five founders and up to two spare nodes.
+// New returns a cluster of three or five initial members and up to two spare nodes.
 func New(w *world.World, options Options) *Cluster {
-	founderCount := cmp.Or(options.FounderCount, world.DrawElement(w, 3, 3, 5))
-	nodeCount := cmp.Or(options.FounderCount, founderCount+w.Random.IntN(3))
+	initialMemberCount := cmp.Or(options.InitialMemberCount, world.DrawElement(w, 3, 3, 5))
+	nodeCount := cmp.Or(options.InitialMemberCount, initialMemberCount+w.Random.IntN(3))
 	c := &Cluster{
 		world: w, options: options,
 		nodesByAddress:     map[string]*Node{},
@@ -75,10 +75,10 @@ func New(w *world.World, options Options) *Cluster {
 		commands:           map[groupIndex][]byte{},
 		leaderHints:        map[hintKey]*Node{},
 	}
-	c.plans = multirafttest.PlanGroups(founderCount, options.GroupCount, world.DrawElement(w, 3, founderCount))
+	c.plans = multirafttest.PlanGroups(initialMemberCount, options.GroupCount, world.DrawElement(w, 3, initialMemberCount))
 	for index := range nodeCount {
-		if node := c.addNode(); index < founderCount {
-			c.founders = append(c.founders, node.address)
+		if node := c.addNode(); index < initialMemberCount {
+			c.initialMembers = append(c.initialMembers, node.address)
 		}
 	}
 	return c

@@ -85,14 +85,14 @@ func TestOneFormerMemberPreventsASecondBootstrap(t *testing.T) {
 		for _, formerMember := range s.nodes {
 			for _, node := range s.nodes {
 				node.crash()
-				node.disk, node.forbidsFounding = newDisk(s.World, vfs.NewCrashableMem()), node == formerMember
+				node.disk, node.forbidsBootstrap = newDisk(s.World, vfs.NewCrashableMem()), node == formerMember
 			}
 			s.Sleep(time.Second)
 			clear(s.leaders)
 			clear(s.commands)
 			s.Start()
 			s.requireNoLeader()
-			formerMember.host.core.AllowFounding()
+			formerMember.host.core.AllowBootstrap()
 			s.CheckConvergence()
 		}
 	})
@@ -104,7 +104,7 @@ func TestAllNodesChangeTheirAddressesAtOnce(t *testing.T) {
 		for index, node := range s.nodes {
 			node.crash()
 			node.address += "-renumbered"
-			s.nodesByAddress[node.address], s.founders[index] = node, node.address
+			s.nodesByAddress[node.address], s.initialMembers[index] = node, node.address
 		}
 		s.Start()
 	})

@@ -29,9 +29,9 @@ type Node struct {
 	slowUntil time.Duration
 	// hungUntil is the end of a period in which no disk operation completes.
 	hungUntil time.Duration
-	// forbidsFounding is core.Options.ForbidsFounding.
-	forbidsFounding bool
-	clockOffset     time.Duration
+	// forbidsBootstrap is core.Options.ForbidsBootstrap.
+	forbidsBootstrap bool
+	clockOffset      time.Duration
 	// applyLatency, if not 0, replaces the drawn latency of applying entries.
 	applyLatency time.Duration
 	// ignoresCreationIDs makes the node read envelopes as release 0.2.0 does.
@@ -99,9 +99,9 @@ func (n *Node) start() {
 	h.log, logState, err = raftlog.Open(n.disk, "/", c.segmentBytes)
 	world.Check(err)
 	h.core, err = core.NewNode(core.Options{
-		Address: n.address, Founders: c.founders, FoundingGroups: c.plans, Fingerprint: n.disk.fingerprint,
+		Address: n.address, InitialMembers: c.initialMembers, InitialGroups: c.plans, Fingerprint: n.disk.fingerprint,
 		SegmentBytes: c.segmentBytes, Random: c.world.Random, Logger: slog.New(&traceHandler{c.world, n.address}),
-		ForbidsFounding: n.forbidsFounding,
+		ForbidsBootstrap: n.forbidsBootstrap,
 	}, h, logState, h.store.ReadAppliedState)
 	world.Check(err)
 	h.tick()

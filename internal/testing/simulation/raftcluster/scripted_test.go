@@ -38,7 +38,7 @@ func runScript(t *testing.T, body func(s *script)) {
 	for seed := range uint64(5) {
 		w := world.New(seed, nil)
 		s := &script{World: w, Cluster: New(w, Options{
-			GroupCount: 2, FounderCount: 3,
+			GroupCount: 2, InitialMemberCount: 3,
 			NewStateMachine: func(*Replica) statestore.StateMachine { return indexMachine{} },
 		})}
 		err := w.Run(timeLimitOfScript, func() {
@@ -306,13 +306,13 @@ func TestN6RollbackRevivesNoDeletedReplica(t *testing.T) {
 	})
 }
 
-func TestN6EmptiedFounderRejoinsWithoutTheOtherFounders(t *testing.T) {
+func TestN6EmptiedInitialMemberRejoinsWithoutTheOtherInitialMembers(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.addNode().start()
 		s.addNode().start()
 		s.setMembers(0, 1, s.nodes[2:]...)
-		for _, founder := range s.nodes[:3] {
-			founder.crash()
+		for _, initialMember := range s.nodes[:3] {
+			initialMember.crash()
 		}
 		s.nodes[2].disk = newDisk(s.World, vfs.NewCrashableMem())
 		s.nodes[2].start()
@@ -337,7 +337,7 @@ func TestN6IntactMajorityRestartsUnaided(t *testing.T) {
 	})
 }
 
-// A replica is silent while it replays its log, so the leader invites its node.
+// A replica is unresponsive while it replays its log, so the leader invites its node.
 // Its log may be one of a majority, which accepting the invitation would delete.
 func TestN6IntactReplicaOutlastsASlowReplay(t *testing.T) {
 	runScript(t, func(s *script) {

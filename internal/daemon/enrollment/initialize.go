@@ -14,8 +14,8 @@ import (
 // administratorName is the name in the certificate of the administrator who creates the cluster.
 const administratorName = "admin"
 
-// Founding lists the configuration files of a new cluster.
-type Founding struct {
+// ClusterConfigs lists the configuration files of a new cluster.
+type ClusterConfigs struct {
 	AdminConfig string `json:"admin_config"`
 	// MetaConfigs[i] belongs to the i-th metadata address.
 	MetaConfigs []string `json:"meta_configs"`
@@ -36,8 +36,8 @@ func CreateAdministrator(directory string, file config.File) (*pki.Authority, st
 	return authority, configPath, err
 }
 
-// checkFounderAddress also refuses an address that can be listened on but not dialed.
-func checkFounderAddress(address string) error {
+// checkInitialMemberAddress also refuses an address that can be listened on but not dialed.
+func checkInitialMemberAddress(address string) error {
 	if err := config.CheckAddress("the metadata address list", address); err != nil {
 		return err
 	}
@@ -47,39 +47,39 @@ func checkFounderAddress(address string) error {
 	return nil
 }
 
-// FoundCluster creates an authority, an administrator and one subdirectory of
-// files per founding metadata node. Those nodes cannot join by token, because
+// InitializeCluster creates an authority, an administrator and one subdirectory of
+// files per initial metadata node. Those nodes cannot join by token, because
 // no process serves yet.
-func FoundCluster(directory string, metaAddresses []string) (Founding, error) {
+func InitializeCluster(directory string, metaAddresses []string) (ClusterConfigs, error) {
 	if len(metaAddresses) == 0 {
-		return Founding{}, errors.New("no metadata address is given")
+		return ClusterConfigs{}, errors.New("no metadata address is given")
 	}
 	for index, address := range metaAddresses {
-		if err := checkFounderAddress(address); err != nil {
-			return Founding{}, err
+		if err := checkInitialMemberAddress(address); err != nil {
+			return ClusterConfigs{}, err
 		}
 		if slices.Contains(metaAddresses[:index], address) {
-			return Founding{}, fmt.Errorf("metadata address %s is given twice", address)
+			return ClusterConfigs{}, fmt.Errorf("metadata address %s is given twice", address)
 		}
 	}
 	authority, adminConfig, err := CreateAdministrator(directory, config.File{MetaAddresses: metaAddresses})
 	if err != nil {
-		return Founding{}, err
+		return ClusterConfigs{}, err
 	}
-	founding := Founding{AdminConfig: adminConfig}
+	configs := ClusterConfigs{AdminConfig: adminConfig}
 	for index, address := range metaAddresses {
 		name := fmt.Sprintf("meta%d", index)
 		host, _, _ := net.SplitHostPort(address)
 		file := applyDefaults(config.File{MetaAddresses: metaAddresses, Address: address}, pki.RoleMeta, host)
 		member, err := NewMember(authority, pki.Principal{Name: name, Role: pki.RoleMeta}, file)
 		if err != nil {
-			return Founding{}, err
+			return ClusterConfigs{}, err
 		}
 		configPath, err := member.Save(filepath.Join(directory, name), "meta")
 		if err != nil {
-			return Founding{}, err
+			return ClusterConfigs{}, err
 		}
-		founding.MetaConfigs = append(founding.MetaConfigs, configPath)
+		configs.MetaConfigs = append(configs.MetaConfigs, configPath)
 	}
-	return founding, nil
+	return configs, nil
 }
