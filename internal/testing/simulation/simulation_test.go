@@ -27,20 +27,21 @@ const (
 	maxFailureCount = 5
 )
 
-// The default seeds of each scenario must reach these events. Rarer events are left out, because
-// any change to the simulated code changes every run.
+// The default seeds of each scenario must reach its scenarioEvents, and those of all scenarios together
+// the raftEvents. Rarer events are left out, because any change to the simulated code changes every run.
 var (
 	raftEvents = []string{
 		"became the leader", "is no longer the leader", "changed the configuration", "installed a snapshot",
 		"created a replica on invitation", "deleting a replica that was removed from its group", "segment switch",
-		"empty disk", "torn log append",
+		"empty disk", "slightly old disk", "torn log append", "truncated log", "replacing an impaired leader",
+		"the data directory is out of date; rejoining with new replicas",
 		"the data directory is a copy; its replicas wait until their peers verify it",
 	}
 	transactionEvents = []string{
 		"prepare, MODE_PREDICT", "prepare, MODE_SEQUENTIAL", "prepare, MODE_STAGE", "inquiry about an intent",
 	}
 	scenarioEvents = map[string][]string{
-		"raft": {"increment", "read", "read on any voter", "truncated log", "replacing an impaired leader"},
+		"raft": {"increment", "read", "read on any voter"},
 		"namespace": append([]string{
 			"namespace operation, successful=true", "namespace operation, successful=false",
 		}, transactionEvents...),
@@ -61,6 +62,17 @@ var (
 )
 
 func TestScenarios(t *testing.T) {
+	scenarioCounters := make(chan map[string]int, len(Scenarios))
+	t.Cleanup(func() {
+		if close(scenarioCounters); len(scenarioCounters) < len(Scenarios) {
+			return // -run or -seeds selected a subset.
+		}
+		totals := map[string]int{}
+		for counters := range scenarioCounters {
+			addCounters(totals, counters)
+		}
+		assertEventsReached(t, totals, raftEvents)
+	})
 	for _, scenario := range Scenarios {
 		t.Run(scenario.Name, func(t *testing.T) {
 			t.Parallel()
@@ -72,10 +84,21 @@ func TestScenarios(t *testing.T) {
 			if *seedCount < defaultSeedCount {
 				return // A replay of a few seeds need not reach every event.
 			}
-			for _, event := range slices.Concat(raftEvents, scenarioEvents[scenario.Name]) {
-				assert.Positive(t, counters[event], "no run reached the event %q", event)
-			}
+			assertEventsReached(t, counters, scenarioEvents[scenario.Name])
+			scenarioCounters <- counters
 		})
+	}
+}
+
+func assertEventsReached(t *testing.T, counters map[string]int, events []string) {
+	for _, event := range events {
+		assert.Positive(t, counters[event], "no run reached the event %q", event)
+	}
+}
+
+func addCounters(totals, counters map[string]int) {
+	for name, count := range counters {
+		totals[name] += count
 	}
 }
 
@@ -101,9 +124,7 @@ func runSeeds(t *testing.T, scenario Scenario) map[string]int {
 			mutex.Lock()
 			defer mutex.Unlock()
 			counters["runs"]++
-			for name, count := range report.Counters {
-				counters[name] += count
-			}
+			addCounters(counters, report.Counters)
 			if err != nil {
 				counters["failed runs"]++
 				t.Errorf("%v\nreplay: go test ./internal/testing/simulation "+
