@@ -1,6 +1,7 @@
 package shard_test
 
 import (
+	"context"
 	"syscall"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr/fserrtest"
+	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespacetest"
 	"github.com/vulcan-fs/vulcan/internal/meta/shard"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
@@ -52,4 +54,22 @@ func TestExtendRefusesInodesWithoutHashes(t *testing.T) {
 	request := &leasepb.ExtendRequest{Group: uint32(getGroup(root)), StaleInodes: []uint64{root}}
 	_, err := callShard(c, root, leasepb.Extend, request)
 	fserrtest.RequireKind(t, err, fserr.Invalid)
+}
+
+// The leader keeps its role for an election timeout after it has lost its followers.
+func TestN5LeaderInMinorityExtendsNoLease(t *testing.T) {
+	t.Parallel()
+	c, group := startCluster(t, shard.PlacementLocal, time.Second), getGroup(root)
+	request := &leasepb.ExtendRequest{Group: uint32(group), Lease: &namespacepb.LeaseRequest{Holder: 1}}
+	update, err := callShard(c, root, leasepb.Extend, request)
+	require.NoError(t, err)
+	require.Positive(t, update.DurationNs)
+
+	leaderIndex := c.WaitForLeaderIndex(group)
+	c.StopNode((leaderIndex + 1) % nodeCount)
+	c.StopNode((leaderIndex + 2) % nodeCount)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err = leaderclient.Call(ctx, c.router, group, leasepb.Extend, request)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
 }
