@@ -76,3 +76,22 @@ changes nothing. A wave of 1,500 jobs and `bench ops` on an idle 32-core machine
 
 The last row saves 4% of the CPU, and was not kept. Storage and metadata nodes have no spare processors, so on a small machine two
 fsyncs could hold them all until the monitor wakes. That cost was not measured.
+
+## The slack becomes a setting
+
+Release 0.4.0 has neither the re-execution nor the monitor thread's own slack. The systemd units, `mount.vulcan` and
+`vulcan cluster up` set 500 µs, and the node inherits it. A node that is started in another way has Linux's 50 µs.
+
+Three alternating runs on a 32-core AMD EPYC virtual machine, with `cluster up --mounts 4`:
+
+| | Re-execution, and 5 ms for the monitor | Inherited 500 µs |
+| --- | --- | --- |
+| Wave of 400 jobs at scale 0.1, thousand jobs per hour | 560, 294, 533 | 604, 553, 480 |
+| CPU of the mounts, with start-up and set-up, s | 35.7, 30.4, 29.2 | 29.7, 29.8, 34.0 |
+| Wave of 100 jobs at scale 0.05, one at a time per mount, thousand jobs per hour | 97, 84, 92 | 98, 92, 92 |
+| CPU of the mounts, with set-up, s | 8.1, 8.6, 8.6 | 8.4, 9.1, 9.1 |
+| CPU of the mounts for 200 lookups each, 20 ms apart, s | 0.36, 0.37, 0.37 | 0.55, 0.61, 0.63 |
+
+The rates do not differ beyond their ranges. The monitor's slack still saved 5% of a lightly loaded mount's CPU, and 0.3 ms
+per isolated request. That did not justify code that identifies a runtime thread by its age and resets the threads that
+inherit from it. The run with many nodes of [scale.md](scale.md), where it saved 12%, was not repeated.

@@ -30,9 +30,6 @@ func RunMount(ctx context.Context, file *config.File, onMounted func()) error {
 	}
 	heapgoal.Start()
 	return runProcess(ctx, file, pki.RoleClient|pki.RoleAdmin, func(p *process) error {
-		if err := raiseMonitorTimerSlack(ctx); err != nil {
-			p.logger.Debug("the monitor thread keeps its timer slack", "error", err)
-		}
 		clientOptions := fsclient.NewOptions(file, p.endpoint)
 		clientOptions.Logger, clientOptions.Registerer = p.logger, p.registry
 		clientOptions.WaitsForOutages = true

@@ -40,9 +40,6 @@ type process struct {
 
 // runProcess calls run with a process whose certificate has one of roles.
 func runProcess(ctx context.Context, file *config.File, roles pki.Role, run func(*process) error) error {
-	if err := raiseTimerSlack(); err != nil {
-		return err
-	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	signal.Ignore(syscall.SIGPIPE) // A closed log pipe must not end the node.

@@ -109,7 +109,7 @@ func (c *Cluster) StartNode(node Node) error {
 	command.Stdout, command.Stderr = logFile, logFile
 	command.ExtraFiles = []*os.File{pidFile} // The child inherits the lock.
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
-	if err := command.Start(); err != nil {
+	if err := startWithTimerSlack(command); err != nil {
 		return fmt.Errorf("start %s: %w", node.Name, err)
 	}
 	go command.Wait() //nolint:errcheck // This only reaps the child; its log explains an exit.
