@@ -48,7 +48,9 @@ func (c *Client) SampleActivity(ctx context.Context, duration time.Duration, lim
 		loads := make([]Load, len(counters))
 		for index, counter := range counters {
 			seconds := duration.Seconds()
-			loads[index] = Load{getName(counter.Key), float64(counter.CallCount) / seconds, float64(counter.PayloadBytes) / seconds}
+			loads[index] = Load{
+				getName(counter.Key), float64(counter.CallCount) / seconds, float64(counter.PayloadBytes) / seconds,
+			}
 		}
 		return loads
 	}

@@ -56,7 +56,9 @@ func (c *Client) Chtimes(ctx context.Context, path string, accessTime, modificat
 	return c.setAttributes(ctx, "chtimes", path, changes)
 }
 
-func (c *Client) setAttributes(ctx context.Context, operation, path string, changes *namespacepb.AttributeChanges) error {
+func (c *Client) setAttributes(
+	ctx context.Context, operation, path string, changes *namespacepb.AttributeChanges,
+) error {
 	state, err := c.resolvePath(ctx, path, followLink)
 	if err == nil {
 		_, err = c.meta.SetAttributes(ctx, c.caller, state.GetInode(), changes)

@@ -102,7 +102,9 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 		endpoint.Close()
 		return nil, convertError(err)
 	}
-	client := &Client{endpoint: endpoint, core: core, meta: core.Meta, parallelism: cmp.Or(options.Parallelism, defaultParallelism)}
+	client := &Client{
+		endpoint: endpoint, core: core, meta: core.Meta, parallelism: cmp.Or(options.Parallelism, defaultParallelism),
+	}
 	client.root.inode = ids.RootInode
 	client.files = openfile.NewTable(core, nil, options.Registerer)
 	return client.WithUser(user), nil

@@ -46,7 +46,9 @@ func (c *Client) Clone(ctx context.Context, source, destination string) (CopyRes
 	}
 	copier := &treeCopy{treeWalk: c.newTreeWalk()}
 	err = c.publishEntry(ctx, entry, func(temporary entryName) error {
-		return copier.cloneNode(ctx, treeNode{path: source, state: state}, treeNode{path: destination, entry: temporary})
+		return copier.cloneNode(ctx, treeNode{path: source, state: state}, treeNode{
+			path: destination, entry: temporary,
+		})
 	})
 	return copier.getResult(), wrapPathError("copy", destination, err)
 }
@@ -120,7 +122,9 @@ func (t *treeCopy) copyLeaf(ctx context.Context, source, destination treeNode) e
 		defer contents.Discard()
 	}
 	attributes := source.state.Attributes
-	create := &namespacepb.Create{Mode: attributes.GetType() | 0o600, Device: attributes.Device, SymlinkTarget: source.state.SymlinkTarget}
+	create := &namespacepb.Create{
+		Mode: attributes.GetType() | 0o600, Device: attributes.Device, SymlinkTarget: source.state.SymlinkTarget,
+	}
 	if isSymlink(source.state) {
 		create.Mode = attributes.Mode
 	}
@@ -192,7 +196,9 @@ func (t *treeCopy) copyXattrs(ctx context.Context, source metaclient.State, dest
 		}
 		value, err := meta.GetXattr(ctx, caller, source.GetInode(), string(name))
 		if err == nil {
-			_, err = meta.SetXattr(ctx, caller, &namespacepb.SetXattr{Inode: uint64(destination), Name: name, Value: value})
+			_, err = meta.SetXattr(ctx, caller, &namespacepb.SetXattr{
+				Inode: uint64(destination), Name: name, Value: value,
+			})
 		}
 		if err != nil && !errors.Is(err, syscall.ENODATA) {
 			return err

@@ -112,7 +112,9 @@ func (c *Client) newTreeWalk() *treeWalk {
 
 // visitChildren calls visit in parallel for the entries of node, if it is a
 // directory, and waits for all calls.
-func (w *treeWalk) visitChildren(ctx context.Context, node treeNode, visit func(context.Context, treeNode) error) error {
+func (w *treeWalk) visitChildren(
+	ctx context.Context, node treeNode, visit func(context.Context, treeNode) error,
+) error {
 	if !node.state.IsDirectory() {
 		return nil
 	}

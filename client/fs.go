@@ -25,7 +25,9 @@ var _ interface {
 } = fileSystem{}
 
 // callWithValidPath refuses the paths that io/fs forbids.
-func callWithValidPath[Result any](ctx context.Context, operation, path string, call func(context.Context, string) (Result, error)) (Result, error) {
+func callWithValidPath[Result any](
+	ctx context.Context, operation, path string, call func(context.Context, string) (Result, error),
+) (Result, error) {
 	if !fs.ValidPath(path) {
 		var zero Result
 		return zero, &fs.PathError{Op: operation, Path: path, Err: fs.ErrInvalid}

@@ -123,7 +123,9 @@ func (l *replicaLocator) locateExtents(ctx context.Context, page []*namespacepb.
 	return extents, err
 }
 
-func (l *replicaLocator) checkNode(ctx context.Context, node *placement.Node, indexes []int, page []*namespacepb.Extent, extents []Extent) {
+func (l *replicaLocator) checkNode(
+	ctx context.Context, node *placement.Node, indexes []int, page []*namespacepb.Extent, extents []Extent,
+) {
 	request := new(storagepb.CheckRequest)
 	for _, index := range indexes {
 		request.Hashes = append(request.Hashes, page[index].Hash...)

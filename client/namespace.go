@@ -14,7 +14,9 @@ import (
 
 // Mkdir creates a directory.
 func (c *Client) Mkdir(ctx context.Context, path string, permissions fs.FileMode) error {
-	return wrapPathError("mkdir", path, c.createPath(ctx, path, &namespacepb.Create{Mode: syscall.S_IFDIR | encodePermissions(permissions)}))
+	return wrapPathError("mkdir", path, c.createPath(ctx, path, &namespacepb.Create{
+		Mode: syscall.S_IFDIR | encodePermissions(permissions),
+	}))
 }
 
 // MkdirAll creates a directory and its missing ancestors. It succeeds if the
@@ -37,7 +39,9 @@ func (c *Client) MkdirAll(ctx context.Context, directoryPath string, permissions
 
 // Symlink creates a symbolic link to target at path.
 func (c *Client) Symlink(ctx context.Context, target, path string) error {
-	return wrapLinkError("symlink", target, path, c.createPath(ctx, path, &namespacepb.Create{Mode: syscall.S_IFLNK | 0o777, SymlinkTarget: []byte(target)}))
+	return wrapLinkError("symlink", target, path, c.createPath(ctx, path, &namespacepb.Create{
+		Mode: syscall.S_IFLNK | 0o777, SymlinkTarget: []byte(target),
+	}))
 }
 
 func (c *Client) createPath(ctx context.Context, path string, create *namespacepb.Create) error {
@@ -48,7 +52,9 @@ func (c *Client) createPath(ctx context.Context, path string, create *namespacep
 	return err
 }
 
-func (c *Client) createEntry(ctx context.Context, entry entryName, create *namespacepb.Create) (metaclient.Result, error) {
+func (c *Client) createEntry(
+	ctx context.Context, entry entryName, create *namespacepb.Create,
+) (metaclient.Result, error) {
 	create.Directory, create.Name = uint64(entry.directory), []byte(entry.name)
 	return c.meta.Create(ctx, c.caller, create)
 }
@@ -91,12 +97,14 @@ func (c *Client) Rename(ctx context.Context, oldPath, newPath string) error {
 
 // RenameNoReplace is Rename that fails with EEXIST if newPath exists.
 func (c *Client) RenameNoReplace(ctx context.Context, oldPath, newPath string) error {
-	return wrapLinkError("rename", oldPath, newPath, c.renamePath(ctx, oldPath, newPath, &namespacepb.Rename{NoReplace: true}))
+	return wrapLinkError("rename", oldPath, newPath,
+		c.renamePath(ctx, oldPath, newPath, &namespacepb.Rename{NoReplace: true}))
 }
 
 // Exchange swaps two existing paths atomically.
 func (c *Client) Exchange(ctx context.Context, oldPath, newPath string) error {
-	return wrapLinkError("exchange", oldPath, newPath, c.renamePath(ctx, oldPath, newPath, &namespacepb.Rename{Exchange: true}))
+	return wrapLinkError("exchange", oldPath, newPath,
+		c.renamePath(ctx, oldPath, newPath, &namespacepb.Rename{Exchange: true}))
 }
 
 func (c *Client) renamePath(ctx context.Context, oldPath, newPath string, rename *namespacepb.Rename) error {
@@ -140,7 +148,9 @@ func (c *Client) Unlink(ctx context.Context, path string) error {
 }
 
 func (c *Client) removeEntry(ctx context.Context, entry entryName, isDirectory bool) error {
-	_, err := c.meta.Remove(ctx, c.caller, &namespacepb.Remove{Directory: uint64(entry.directory), Name: []byte(entry.name), IsDirectory: isDirectory})
+	_, err := c.meta.Remove(ctx, c.caller, &namespacepb.Remove{
+		Directory: uint64(entry.directory), Name: []byte(entry.name), IsDirectory: isDirectory,
+	})
 	return err
 }
 

@@ -52,12 +52,15 @@ func (c *Client) openPath(ctx context.Context, path string, flags int, permissio
 		return c.openState(ctx, path, state, flags, false)
 	}
 	isCreated := false
-	state, err := c.newPathWalk(path).walkToEnd(ctx, followLink, func(ctx context.Context, entry entryName) (metaclient.State, error) {
-		create := &namespacepb.Create{Mode: syscall.S_IFREG | encodePermissions(permissions), OpenExisting: flags&os.O_EXCL == 0}
-		result, err := c.createEntry(ctx, entry, create)
-		isCreated = !result.GetExisted()
-		return result.ToState(), err
-	})
+	state, err := c.newPathWalk(path).walkToEnd(ctx, followLink,
+		func(ctx context.Context, entry entryName) (metaclient.State, error) {
+			create := &namespacepb.Create{
+				Mode: syscall.S_IFREG | encodePermissions(permissions), OpenExisting: flags&os.O_EXCL == 0,
+			}
+			result, err := c.createEntry(ctx, entry, create)
+			isCreated = !result.GetExisted()
+			return result.ToState(), err
+		})
 	if err != nil {
 		return nil, err
 	}
@@ -79,7 +82,9 @@ func getRequiredAccess(flags int) namespacepb.Access {
 }
 
 // openState opens an inode. The creator of a file may open it whatever its mode.
-func (c *Client) openState(ctx context.Context, path string, state metaclient.State, flags int, isCreated bool) (*File, error) {
+func (c *Client) openState(
+	ctx context.Context, path string, state metaclient.State, flags int, isCreated bool,
+) (*File, error) {
 	access := getRequiredAccess(flags)
 	isWritable := access&namespacepb.AccessWrite != 0
 	if err := checkRegularFile(state); err != nil && (isWritable || !state.IsDirectory()) {

@@ -114,7 +114,8 @@ func (p *projectChange) assignTree(ctx context.Context, node treeNode, project u
 	// A directory changes before it is listed, so that concurrent creates inherit the project.
 	if attributes.Project != project && p.mayLeaveProject(attributes) {
 		p.changedCount.Add(1)
-		_, err = p.client.meta.SetAttributes(ctx, nil, node.state.GetInode(), &namespacepb.AttributeChanges{Project: &project})
+		_, err = p.client.meta.SetAttributes(ctx, nil, node.state.GetInode(),
+			&namespacepb.AttributeChanges{Project: &project})
 	}
 	if err == nil {
 		err = p.walk.visitChildren(ctx, node, func(ctx context.Context, child treeNode) error {

@@ -79,7 +79,8 @@ func (c *Client) removeQuota(ctx context.Context, path string) error {
 	}
 	if !isProjectRoot(root.state.Attributes) {
 		// An interrupted removal has changed the root, but has left other inodes in its project.
-		if inodeCount, err := c.core.CountProjectInodes(ctx, root.state.Attributes.Inode); err != nil || inodeCount == 0 {
+		if inodeCount, err := c.core.CountProjectInodes(ctx, root.state.Attributes.Inode); err != nil ||
+			inodeCount == 0 {
 			return cmp.Or(err, ErrNoQuota)
 		}
 	}
@@ -146,13 +147,16 @@ func (c *Client) ListQuotas(ctx context.Context) ([]Quota, error) {
 	var quotas []Quota
 	usages := make(map[uint64]QuotaAmount)
 	for _, shard := range c.core.Control.Map().GetShards() {
-		response, err := leaderclient.Call(ctx, c.core.Control.Router(), shard, namespacepb.GetUsage, &namespacepb.GetUsageRequest{Group: uint32(shard)})
+		response, err := leaderclient.Call(ctx, c.core.Control.Router(), shard, namespacepb.GetUsage,
+			&namespacepb.GetUsageRequest{Group: uint32(shard)})
 		if err != nil {
 			return nil, convertError(err)
 		}
 		for _, quota := range response.Quotas {
 			usage := usages[quota.Project]
-			usages[quota.Project] = QuotaAmount{Bytes: usage.Bytes + quota.GetChargedBytes(), Files: usage.Files + quota.LocalUsage.GetInodes()}
+			usages[quota.Project] = QuotaAmount{
+				Bytes: usage.Bytes + quota.GetChargedBytes(), Files: usage.Files + quota.LocalUsage.GetInodes(),
+			}
 			limit := QuotaAmount{Bytes: quota.Limit.GetBytes(), Files: quota.Limit.GetInodes()}
 			if shard == c.getRootShard() && limit != (QuotaAmount{}) {
 				quotas = append(quotas, Quota{Inode: quota.Project, Limit: limit})
@@ -169,7 +173,8 @@ func (c *Client) ListQuotas(ctx context.Context) ([]Quota, error) {
 		if err == nil {
 			quota.Path, err = c.findReachablePath(ctx, state.GetInode())
 		}
-		if err != nil && !errors.Is(err, syscall.ENOENT) && !errors.Is(err, syscall.ESTALE) && !errors.Is(err, syscall.EACCES) {
+		if err != nil && !errors.Is(err, syscall.ENOENT) && !errors.Is(err, syscall.ESTALE) &&
+			!errors.Is(err, syscall.EACCES) {
 			return nil, convertError(err)
 		}
 		if c.isMountCall && quota.Path == "" {
@@ -220,7 +225,9 @@ func (c *Client) findDirectoryPath(ctx context.Context, directory ids.Inode) (st
 		if err != nil {
 			return "", err
 		}
-		if index := slices.IndexFunc(siblings, func(node treeNode) bool { return node.state.GetInode() == directory }); index >= 0 {
+		if index := slices.IndexFunc(siblings, func(node treeNode) bool {
+			return node.state.GetInode() == directory
+		}); index >= 0 {
 			parentPath, err := c.findDirectoryPath(ctx, reader.directory)
 			if err != nil {
 				return "", err

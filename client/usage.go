@@ -101,14 +101,18 @@ func addToSet[Element comparable](set map[Element]struct{}, element Element) boo
 }
 
 // forEachExtentPage visits the block list of the version in state, in order.
-func (c *Client) forEachExtentPage(ctx context.Context, state metaclient.State, visit func([]*namespacepb.Extent) error) error {
+func (c *Client) forEachExtentPage(
+	ctx context.Context, state metaclient.State, visit func([]*namespacepb.Extent) error,
+) error {
 	version := state.Version
 	extents, offset := version.GetExtents(), version.GetEndOffset()
 	for {
 		if err := visit(extents); err != nil || offset >= version.GetSize() {
 			return err
 		}
-		page, err := c.meta.ReadExtents(ctx, &namespacepb.ReadExtentsRequest{Inode: state.Attributes.Inode, Version: version.Number, Offset: offset})
+		page, err := c.meta.ReadExtents(ctx, &namespacepb.ReadExtentsRequest{
+			Inode: state.Attributes.Inode, Version: version.Number, Offset: offset,
+		})
 		if err != nil {
 			return err
 		}

@@ -16,7 +16,8 @@ import (
 func addRecorderFlags(command *cobra.Command, options *workload.Options, outputPath *string) {
 	flags := command.Flags()
 	flags.StringSliceVar(&options.Mounts, "mounts", nil, "comma-separated `paths` of this machine's mounts")
-	flags.StringVar(&options.RunName, "run", faulttest.DefaultRunName, "`name` that the recorders of one run share, and no earlier run used")
+	flags.StringVar(&options.RunName, "run", faulttest.DefaultRunName,
+		"`name` that the recorders of one run share, and no earlier run used")
 	flags.StringVar(outputPath, "output", "", "new history `file`")
 	_ = command.MarkFlagRequired("mounts") // The flags exist.
 	_ = command.MarkFlagRequired("output")
@@ -89,6 +90,7 @@ func newCheckCommand() *cobra.Command {
 			return err
 		},
 	}
-	command.Flags().DurationVar(&clockError, "clock-error", 0, "bound on the difference between the recorders' wall clocks when they started")
+	command.Flags().DurationVar(&clockError, "clock-error", 0,
+		"bound on the difference between the recorders' wall clocks when they started")
 	return command
 }

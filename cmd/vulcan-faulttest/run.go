@@ -21,7 +21,8 @@ func newRunCommand() *cobra.Command {
 		Use:   "run SCENARIO --dir DIRECTORY",
 		Short: "Start a private cluster on this machine, break it and check the result",
 		Long: "Start a private cluster on this machine, break it and check the result.\n" +
-			"The logs, data and histories stay in the directory.\n\nScenarios: " + strings.Join(faulttest.ListScenarios(), ", "),
+			"The logs, data and histories stay in the directory.\n\nScenarios: " +
+			strings.Join(faulttest.ListScenarios(), ", "),
 		Example:   "  vulcan-faulttest run random --vulcan bin/vulcan --dir /var/tmp/faults --duration 10m",
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
 		ValidArgs: faulttest.ListScenarios(),
@@ -29,7 +30,8 @@ func newRunCommand() *cobra.Command {
 			if !testbed.IsInSandbox() {
 				exitCode, err := testbed.RunInSandbox()
 				if exitCode != 0 {
-					return fmt.Errorf("scenario %s failed; see %s", arguments[0], filepath.Join(options.Directory, "logs"))
+					return fmt.Errorf("scenario %s failed; see %s",
+						arguments[0], filepath.Join(options.Directory, "logs"))
 				}
 				return err
 			}
@@ -57,7 +59,8 @@ func newRunCommand() *cobra.Command {
 	flags.DurationVar(&options.Retention, "retention", 0,
 		"random: keep history for this long, and check that it can be restored")
 	flags.StringSliceVar(&options.Classes, "classes", nil, "random: classes of objects in the load (default all)")
-	flags.DurationVar(&options.MaxStall, "max-stall", 0, "wave, random with tolerated faults: fail if a call takes longer")
+	flags.DurationVar(&options.MaxStall, "max-stall", 0,
+		"wave, random with tolerated faults: fail if a call takes longer")
 	_ = command.MarkFlagRequired("dir") // The flag exists.
 	return command
 }

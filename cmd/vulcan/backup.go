@@ -24,7 +24,9 @@ func newBackupCommand(options *globalOptions) *cobra.Command {
 
 // printBackup prints summary with a format that takes its id and its time.
 func (o *globalOptions) printBackup(format string, summary backupfile.Summary) error {
-	return o.printResult(summary, func(w io.Writer) { fmt.Fprintf(w, format, summary.ID, summary.Time.Format(time.RFC3339)) })
+	return o.printResult(summary, func(w io.Writer) {
+		fmt.Fprintf(w, format, summary.ID, summary.Time.Format(time.RFC3339))
+	})
 }
 
 func newBackupCreateCommand(options *globalOptions) *cobra.Command {
@@ -50,7 +52,8 @@ the cluster keeps the backup's blocks until 'vulcan backup release'.`,
 				})
 				_ = bar.Finish()
 				if err != nil && isCreated {
-					return fmt.Errorf("save backup %s, whose blocks stay held until it is released: %w", summary.ID, err)
+					return fmt.Errorf("save backup %s, whose blocks stay held until it is released: %w",
+						summary.ID, err)
 				}
 				if err != nil {
 					return err
@@ -100,7 +103,9 @@ func newBackupReleaseCommand(options *globalOptions) *cobra.Command {
 				if err := backupfile.Release(command.Context(), client, arguments[0]); err != nil {
 					return err
 				}
-				return options.printResult(map[string]string{"id": arguments[0]}, func(w io.Writer) { fmt.Fprintf(w, "Released backup %s.\n", arguments[0]) })
+				return options.printResult(map[string]string{"id": arguments[0]}, func(w io.Writer) {
+					fmt.Fprintf(w, "Released backup %s.\n", arguments[0])
+				})
 			})
 		},
 	}
@@ -153,7 +158,8 @@ backup is lost, and its blocks are collected as garbage.`,
 				if err != nil {
 					return err
 				}
-				return options.printBackup("Restored backup %s of %s. Start the storage nodes, then run 'vulcan fsck'.\n", summary)
+				return options.printBackup(
+					"Restored backup %s of %s. Start the storage nodes, then run 'vulcan fsck'.\n", summary)
 			})
 		},
 	}

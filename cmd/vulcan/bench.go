@@ -62,14 +62,16 @@ Several machines share a run if each gets the same options, --seed and
 	}
 	flags := command.Flags()
 	flags.StringSliceVar(&options.Mounts, "mounts", nil, "comma-separated `paths` of this machine's mounts")
-	flags.Float64Var(&options.Scale, "scale", 1, "factor on job counts, file counts, large file sizes and offered rates")
+	flags.Float64Var(&options.Scale, "scale", 1,
+		"factor on job counts, file counts, large file sizes and offered rates")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the data (default random)")
 	flags.IntVar(&options.JobCount, "jobs", 0, "wave, hotdir, publish: job count, independent of --scale")
 	flags.IntVar(&options.JobsPerMount, "jobs-per-mount", 0,
 		"wave, ops, publish: concurrent jobs on each mount (default 16, 8, 8)")
 	flags.IntVar(&options.StorageNodeCount, "storage-nodes", 6, "churn, peak: storage node count that sizes the load")
 	flags.DurationVar(&options.Duration, "duration", 0, "churn, peak: time under load (default 30s, 10s)")
-	flags.DurationVar(&retention, "retention", 0, "churn with --config: as in 'gc run', for the whole cluster (default: its meta.retention)")
+	flags.DurationVar(&retention, "retention", 0,
+		"churn with --config: as in 'gc run', for the whole cluster (default: its meta.retention)")
 	flags.StringSliceVar(&options.Parts, "parts", nil, "ops, hotdir, peak: run only these `parts`")
 	flags.BoolVar(&options.KeepFiles, "keep", false, "keep the run's files")
 	flags.BoolVar(&showCalls, "calls", false, "also print the latency of each kind of system call")
@@ -83,7 +85,9 @@ Several machines share a run if each gets the same options, --seed and
 }
 
 // runBench runs a workload with a progress bar, and prints its report.
-func runBench(ctx context.Context, global *globalOptions, workload string, options bench.Options, showCalls bool) error {
+func runBench(
+	ctx context.Context, global *globalOptions, workload string, options bench.Options, showCalls bool,
+) error {
 	bar := newProgressBar("", -1)
 	options.Progress = func(progress bench.Progress) {
 		if progress.Done == 0 {

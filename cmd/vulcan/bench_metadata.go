@@ -21,7 +21,9 @@ func newBenchMetadataCommand(global *globalOptions) *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			for range sessionCount {
-				session, err := client.Connect(command.Context(), client.Options{ConfigFile: global.configPath, Parallelism: options.Concurrency})
+				session, err := client.Connect(command.Context(), client.Options{
+					ConfigFile: global.configPath, Parallelism: options.Concurrency,
+				})
 				if err != nil {
 					return err
 				}
@@ -40,7 +42,8 @@ func newBenchMetadataCommand(global *globalOptions) *cobra.Command {
 	flags.IntVar(&options.Concurrency, "concurrency", 1024, "calls in flight over all sessions")
 	flags.IntVar(&options.FileCount, "files", 100_000, "files that the part \"mixed\" creates and reads")
 	flags.DurationVar(&options.Duration, "duration", 5*time.Second, "length of each part")
-	flags.StringSliceVar(&options.Parts, "parts", nil, "run only these `parts`: "+strings.Join(bench.MetadataParts, ", "))
+	flags.StringSliceVar(&options.Parts, "parts", nil,
+		"run only these `parts`: "+strings.Join(bench.MetadataParts, ", "))
 	flags.BoolVar(&options.KeepFiles, "keep", false, "keep the run's files")
 	return command
 }

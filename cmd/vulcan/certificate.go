@@ -77,9 +77,10 @@ has never seen is an error, unless --force is given.`,
 				}
 				isNode := slices.ContainsFunc(slices.Concat(status.MetadataNodes, status.StorageNodes),
 					func(node *controlpb.NodeStatus) bool { return node.Name == name })
-				return options.printResult(map[string]any{"name": name, "is_node": isNode, "is_revoked": isConfirmed}, func(w io.Writer) {
-					writeRevocation(w, name, isNode, isConfirmed)
-				})
+				return options.printResult(map[string]any{"name": name, "is_node": isNode, "is_revoked": isConfirmed},
+					func(w io.Writer) {
+						writeRevocation(w, name, isNode, isConfirmed)
+					})
 			})
 		},
 	}
@@ -102,7 +103,8 @@ func revokeName(ctx context.Context, client *controlclient.Client, request *cont
 
 func writeRevocation(w io.Writer, name string, isNode, isRevoked bool) {
 	if isNode {
-		fmt.Fprintf(w, "%q is a node of the cluster: once revoked, it counts as failed until 'vulcan node remove'.\n", name)
+		fmt.Fprintf(w, "%q is a node of the cluster: once revoked, it counts as failed until 'vulcan node remove'.\n",
+			name)
 	}
 	if isRevoked {
 		fmt.Fprintf(w, "The certificates of %q are revoked.\n", name)

@@ -29,7 +29,8 @@ func newClusterCommand(global *globalOptions) *cobra.Command {
 	command := newParentCommand("cluster", "Run many nodes on one machine, or on each of several",
 		options.newUpCommand(), options.newProcessListCommand(), options.newDownCommand(), options.newPlanCommand())
 	command.PersistentFlags().StringVar(&options.directory, "dir", "", "the cluster's `directory`")
-	command.PersistentFlags().StringVar(&options.host, "host", localcluster.LoopbackHost, "this machine's `name` in a planned cluster")
+	command.PersistentFlags().StringVar(&options.host, "host", localcluster.LoopbackHost,
+		"this machine's `name` in a planned cluster")
 	cobra.CheckErr(command.MarkPersistentFlagRequired("dir"))
 	return command
 }
@@ -100,10 +101,11 @@ adds nodes. The last line of stdout is the comma-separated mount paths.`,
 			if err := cluster.Up(ctx, nodes); err != nil {
 				return err
 			}
-			return o.printResult(map[string]any{"config": cluster.GetAdminConfigPath(), "mounts": mountPaths}, func(w io.Writer) {
-				fmt.Fprintf(w, "%d processes serve. Configuration: %s\n", len(nodes), cluster.GetAdminConfigPath())
-				fmt.Fprintln(w, strings.Join(mountPaths, ","))
-			})
+			return o.printResult(map[string]any{"config": cluster.GetAdminConfigPath(), "mounts": mountPaths},
+				func(w io.Writer) {
+					fmt.Fprintf(w, "%d processes serve. Configuration: %s\n", len(nodes), cluster.GetAdminConfigPath())
+					fmt.Fprintln(w, strings.Join(mountPaths, ","))
+				})
 		},
 	}
 	o.addCountFlags(command)

@@ -42,6 +42,7 @@ func (o *globalOptions) useControlClient(run func(*controlclient.Client) error) 
 	}
 	defer endpoint.Close()
 	return run(controlclient.New(controlclient.Options{
-		MetaAddresses: file.MetaAddresses, Endpoint: endpoint, Timeout: cmp.Or(file.Client.Timeout.Duration, adminTimeout),
+		MetaAddresses: file.MetaAddresses, Endpoint: endpoint,
+		Timeout: cmp.Or(file.Client.Timeout.Duration, adminTimeout),
 	}))
 }

@@ -28,18 +28,23 @@ func newDemoCommand(options *globalOptions) *cobra.Command {
 	return &cobra.Command{
 		Use:   "demo",
 		Short: "Run a small pipeline wave on a temporary cluster",
-		Long:  "Start a cluster under $TMPDIR, run verified pipeline jobs through its mounts,\nprint the result and delete the cluster. It needs FUSE and 4 GB of disk.",
-		Args:  cobra.NoArgs,
+		Long: "Start a cluster under $TMPDIR, run verified pipeline jobs through its mounts,\n" +
+			"print the result and delete the cluster. It needs FUSE and 4 GB of disk.",
+		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := fuse.CheckSupport(); err != nil {
 				return err
 			}
-			fmt.Fprintf(os.Stderr, "Starting %d metadata nodes, %d storage nodes and %d mounts for a wave of %d jobs.\n",
+			fmt.Fprintf(os.Stderr,
+				"Starting %d metadata nodes, %d storage nodes and %d mounts for a wave of %d jobs.\n",
 				demoSpec.Meta.Count, demoSpec.Storage.Count, demoSpec.Mount.Count, demoJobCount)
-			return localcluster.RunTemporary(command.Context(), os.TempDir(), demoSpec, func(cluster *localcluster.Cluster) error {
-				wave := bench.Options{Mounts: cluster.ListMountPaths(cluster.Nodes), Scale: demoScale, JobCount: demoJobCount}
-				return runBench(command.Context(), options, "wave", wave, false)
-			})
+			return localcluster.RunTemporary(command.Context(), os.TempDir(), demoSpec,
+				func(cluster *localcluster.Cluster) error {
+					wave := bench.Options{
+						Mounts: cluster.ListMountPaths(cluster.Nodes), Scale: demoScale, JobCount: demoJobCount,
+					}
+					return runBench(command.Context(), options, "wave", wave, false)
+				})
 		},
 	}
 }

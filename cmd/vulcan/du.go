@@ -50,7 +50,8 @@ func writeUsages(output io.Writer, usages []pathUsage) {
 	fmt.Fprintln(table, "LOGICAL\tALLOCATED\tDEDUPLICATED\tFILES\tDIRECTORIES\tPATH")
 	for _, usage := range usages {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%s\n",
-			humanize.IBytes(uint64(usage.LogicalBytes)), humanize.IBytes(uint64(usage.AllocatedBytes)), humanize.IBytes(uint64(usage.DeduplicatedBytes)),
+			humanize.IBytes(uint64(usage.LogicalBytes)), humanize.IBytes(uint64(usage.AllocatedBytes)),
+			humanize.IBytes(uint64(usage.DeduplicatedBytes)),
 			usage.FileCount, usage.DirectoryCount, formatPath(usage.Path))
 	}
 }

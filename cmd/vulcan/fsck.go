@@ -34,11 +34,14 @@ copies. The cluster stays in use. The exit code is 0 if nothing is damaged, and
 				if err != nil || report.ProblemCount == 0 {
 					return err
 				}
-				return exitError{fmt.Errorf("the file system is damaged (problems: %d)", report.ProblemCount), exitUnhealthy}
+				return exitError{
+					fmt.Errorf("the file system is damaged (problems: %d)", report.ProblemCount), exitUnhealthy,
+				}
 			})
 		},
 	}
-	command.Flags().BoolVar(&checkOptions.TrustIndex, "quick", false, "trust the storage nodes' indexes instead of rereading every copy")
+	command.Flags().BoolVar(&checkOptions.TrustIndex, "quick", false,
+		"trust the storage nodes' indexes instead of rereading every copy")
 	return command
 }
 
@@ -68,5 +71,6 @@ func writeFsckReport(w io.Writer, report *fsck.Report) {
 	for _, node := range report.UnreachableNodes {
 		fmt.Fprintf(w, "unreachable: %s\n", node)
 	}
-	fmt.Fprintf(w, "Checked %d directories, %d files and %d blocks. Problems: %d.\n", report.DirectoryCount, report.FileCount, report.BlockCount, report.ProblemCount)
+	fmt.Fprintf(w, "Checked %d directories, %d files and %d blocks. Problems: %d.\n",
+		report.DirectoryCount, report.FileCount, report.BlockCount, report.ProblemCount)
 }

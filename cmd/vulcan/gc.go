@@ -32,19 +32,22 @@ Replaced and deleted versions that are younger than the retention are kept, for
 			}
 			return options.useControlClient(func(client *controlclient.Client) error {
 				bar := newProgressBar("Collecting", -1)
-				result, err := client.CollectGarbage(command.Context(), override, func(progress controlclient.Collection) {
-					bar.Describe("Waiting for " + progress.WaitingFor)
-					_ = bar.Set64(int64(progress.DeletedCopyCount))
-				})
+				result, err := client.CollectGarbage(command.Context(), override,
+					func(progress controlclient.Collection) {
+						bar.Describe("Waiting for " + progress.WaitingFor)
+						_ = bar.Set64(int64(progress.DeletedCopyCount))
+					})
 				if _ = bar.Finish(); err != nil {
 					return err
 				}
 				return options.printResult(result, func(w io.Writer) {
-					fmt.Fprintf(w, "Deleted %d block copies (%s).\n", result.DeletedCopyCount, humanize.IBytes(result.DeletedBytes))
+					fmt.Fprintf(w, "Deleted %d block copies (%s).\n",
+						result.DeletedCopyCount, humanize.IBytes(result.DeletedBytes))
 				})
 			})
 		},
 	}
-	run.Flags().DurationVar(&retention, "retention", 0, "keep history for this long (default: the cluster's meta.retention)")
+	run.Flags().DurationVar(&retention, "retention", 0,
+		"keep history for this long (default: the cluster's meta.retention)")
 	return newParentCommand("gc", "Control garbage collection", run)
 }

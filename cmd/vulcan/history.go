@@ -45,6 +45,7 @@ func writeRevisions(output io.Writer, revisions []client.Revision) {
 		if revision.IsDiscarded {
 			status += " (discarded by a concurrent partial update)"
 		}
-		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\n", revision.ID, revision.Mode, revision.Size, revision.ModificationTime.Format(time.DateTime), status)
+		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\n",
+			revision.ID, revision.Mode, revision.Size, revision.ModificationTime.Format(time.DateTime), status)
 	}
 }

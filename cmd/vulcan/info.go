@@ -18,9 +18,10 @@ func init() {
 
 func newInfoCommand(global *globalOptions) *cobra.Command {
 	return &cobra.Command{
-		Use:     "info PATH",
-		Short:   "Show a file's version, blocks and replicas",
-		Long:    "Show a file's inode, shard and current version, its blocks, and the storage nodes\nthat have each block. \"vulcan history\" lists the earlier versions.",
+		Use:   "info PATH",
+		Short: "Show a file's version, blocks and replicas",
+		Long: "Show a file's inode, shard and current version, its blocks, and the storage nodes\n" +
+			"that have each block. \"vulcan history\" lists the earlier versions.",
 		Example: "  vulcan info /references/GRCh38.fa",
 		Args:    cobra.ExactArgs(1),
 		RunE: global.withClient(func(ctx context.Context, cluster *client.Client, arguments []string) error {
@@ -38,7 +39,8 @@ func writeLayout(output io.Writer, layout *client.Layout) {
 	defer table.Flush()
 	fmt.Fprintf(table, "inode\t%d\n", layout.Inode)
 	fmt.Fprintf(table, "shard\t%d, on %s\n", layout.Shard, strings.Join(layout.ShardReplicas, ", "))
-	fmt.Fprintf(table, "mode\t%s, uid %d, gid %d, link count %d\n", layout.Mode, layout.UID, layout.GID, layout.LinkCount)
+	fmt.Fprintf(table, "mode\t%s, uid %d, gid %d, link count %d\n",
+		layout.Mode, layout.UID, layout.GID, layout.LinkCount)
 	fmt.Fprintf(table, "modified\t%s\n", layout.ModificationTime.Format(time.RFC3339Nano))
 	if !layout.Mode.IsRegular() {
 		return
@@ -50,6 +52,7 @@ func writeLayout(output io.Writer, layout *client.Layout) {
 	}
 	fmt.Fprintln(table, "\nOFFSET\tLENGTH\tBLOCK\tREPLICAS")
 	for _, extent := range layout.Extents {
-		fmt.Fprintf(table, "%d\t%d\t%s\t%s\n", extent.Offset, extent.Length, extent.Block, strings.Join(extent.Replicas, ","))
+		fmt.Fprintf(table, "%d\t%d\t%s\t%s\n",
+			extent.Offset, extent.Length, extent.Block, strings.Join(extent.Replicas, ","))
 	}
 }

@@ -23,11 +23,13 @@ func newJoinCommand(options *globalOptions) *cobra.Command {
 		file            config.File
 	)
 	command := &cobra.Command{
-		Use:     "join TOKEN_FILE",
-		Short:   "Get this machine's credentials and configuration with a token",
-		Long:    "Exchange a token from 'vulcan token' for a certificate, and write the\nconfiguration of the token's role.",
-		Example: "  vulcan join storage.token --data-dir /srv/vulcan --failure-domain rack12\n  vulcan join /dev/stdin < client.token",
-		Args:    cobra.ExactArgs(1),
+		Use:   "join TOKEN_FILE",
+		Short: "Get this machine's credentials and configuration with a token",
+		Long: "Exchange a token from 'vulcan token' for a certificate, and write the\n" +
+			"configuration of the token's role.",
+		Example: "  vulcan join storage.token --data-dir /srv/vulcan --failure-domain rack12\n" +
+			"  vulcan join /dev/stdin < client.token",
+		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			text, err := os.ReadFile(arguments[0])
 			if err != nil {
@@ -59,11 +61,14 @@ func newJoinCommand(options *globalOptions) *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&directory, "dir", defaultConfigDirectory, "`directory` that receives the configuration")
 	flags.StringVar(&name, "name", "", "unique `name` of the node (default HOSTNAME-ROLE)")
-	flags.StringVar(&file.Address, "address", "", "`HOST:PORT` at which others reach the node (default HOSTNAME:7400 or 7401; any port for a client)")
+	flags.StringVar(&file.Address, "address", "",
+		"`HOST:PORT` at which others reach the node (default HOSTNAME:7400 or 7401; any port for a client)")
 	flags.StringArrayVar(&file.DataDirectories, "data-dir", nil,
 		"`directory` of the node's state, once per disk of a storage node (default /var/lib/vulcan/ROLE)")
-	flags.StringVar(&file.FailureDomain, "failure-domain", "", "`name` of the machine or rack that fails as one (default HOSTNAME)")
-	flags.StringVar(&file.MetricsAddress, "metrics-address", "", "`HOST:PORT` of the metrics listener (default 127.0.0.1:7410, 7411 or 7412)")
+	flags.StringVar(&file.FailureDomain, "failure-domain", "",
+		"`name` of the machine or rack that fails as one (default HOSTNAME)")
+	flags.StringVar(&file.MetricsAddress, "metrics-address", "",
+		"`HOST:PORT` of the metrics listener (default 127.0.0.1:7410, 7411 or 7412)")
 	flags.StringVar(&file.Mount.Path, "mount-path", "", "mount `directory` of a client (default /mnt/vulcan)")
 	return command
 }

@@ -35,15 +35,17 @@ func newListCommand(global *globalOptions) *cobra.Command {
 		return global.printResult(entry, func(output io.Writer) {
 			if isLong {
 				fmt.Fprintf(output, "%s %3d %5d %5d %12d %s ",
-					entry.Mode, entry.LinkCount, entry.UID, entry.GID, entry.Size, entry.ModificationTime.Format(time.DateTime))
+					entry.Mode, entry.LinkCount, entry.UID, entry.GID, entry.Size,
+					entry.ModificationTime.Format(time.DateTime))
 			}
 			fmt.Fprintln(output, formatPath(path))
 		})
 	}
 	command := &cobra.Command{
-		Use:     "ls [PATH...]",
-		Short:   "List directories, without a mount",
-		Long:    "List directories, without a mount. Paths start at the root of the file system.\nWith --json, each entry is one line.",
+		Use:   "ls [PATH...]",
+		Short: "List directories, without a mount",
+		Long: "List directories, without a mount. Paths start at the root of the file system.\n" +
+			"With --json, each entry is one line.",
 		Example: "  vulcan ls -l /runs\n  vulcan ls --recursive --json /runs/42",
 		RunE: global.withClient(func(ctx context.Context, cluster *client.Client, paths []string) error {
 			if len(paths) == 0 {
@@ -57,7 +59,8 @@ func newListCommand(global *globalOptions) *cobra.Command {
 			return nil
 		}),
 	}
-	command.Flags().BoolVarP(&isLong, "long", "l", false, "also print the mode, link count, uid, gid, size and modification time")
+	command.Flags().BoolVarP(&isLong, "long", "l", false,
+		"also print the mode, link count, uid, gid, size and modification time")
 	command.Flags().BoolVarP(&isRecursive, "recursive", "r", false, "list subdirectories too")
 	return command
 }

@@ -23,8 +23,9 @@ func newMountCommand(options *globalOptions) *cobra.Command {
 		Long: `Mount the file system at PATH, or at the configuration's mount.path, and serve
 it until it is unmounted. SIGTERM unmounts; files that are open keep working
 until they are closed. The flags add to the configuration's [mount] section.`,
-		Example: "  vulcan mount --config /etc/vulcan/mount.toml\n  vulcan mount --background --read-only --subdirectory /references /mnt/references",
-		Args:    cobra.MaximumNArgs(1),
+		Example: "  vulcan mount --config /etc/vulcan/mount.toml\n" +
+			"  vulcan mount --background --read-only --subdirectory /references /mnt/references",
+		Args: cobra.MaximumNArgs(1),
 	}
 	command.RunE = options.withConfig(func(ctx context.Context, file *config.File) error {
 		if isBackground && !daemon.IsBackgroundChild() {

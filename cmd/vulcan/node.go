@@ -17,7 +17,8 @@ func init() { registerCommand(groupAdmin, newNodeCommand) }
 
 func newNodeCommand(options *globalOptions) *cobra.Command {
 	return newParentCommand("node", "List, drain and remove storage and metadata nodes",
-		newNodeListCommand(options), newNodeDrainCommand(options), newNodeResumeCommand(options), newNodeRemoveCommand(options))
+		newNodeListCommand(options), newNodeDrainCommand(options), newNodeResumeCommand(options),
+		newNodeRemoveCommand(options))
 }
 
 func newNodeListCommand(options *globalOptions) *cobra.Command {
@@ -32,7 +33,8 @@ func newNodeListCommand(options *globalOptions) *cobra.Command {
 				if err != nil {
 					return err
 				}
-				rows := append(newNodeRows("meta", status.MetadataNodes), newNodeRows("storage", status.StorageNodes)...)
+				rows := append(newNodeRows("meta", status.MetadataNodes),
+					newNodeRows("storage", status.StorageNodes)...)
 				return options.printResult(rows, func(w io.Writer) { writeNodeRows(w, rows) })
 			})
 		},
@@ -61,9 +63,11 @@ func newNodeRows(role string, nodes []*controlpb.NodeStatus) []nodeRow {
 	rows := make([]nodeRow, len(nodes))
 	for index, node := range nodes {
 		rows[index] = nodeRow{
-			Name: node.Name, Role: role, Address: node.Address, FailureDomain: node.FailureDomain, State: formatNodeState(node.State), IsUp: node.IsUp,
-			BlockCount: node.Report.GetBlockCount(), UsedBytes: node.Report.GetUsedBytes(), AvailableBytes: node.Report.GetAvailableBytes(),
-			ReplicaCount: node.ReplicaCount, LeaderCount: node.LeaderCount,
+			Name: node.Name, Role: role, Address: node.Address, FailureDomain: node.FailureDomain,
+			State: formatNodeState(node.State), IsUp: node.IsUp,
+			BlockCount: node.Report.GetBlockCount(), UsedBytes: node.Report.GetUsedBytes(),
+			AvailableBytes: node.Report.GetAvailableBytes(),
+			ReplicaCount:   node.ReplicaCount, LeaderCount: node.LeaderCount,
 		}
 		if node.IsDrained && node.State == controlpb.NodeState_NODE_STATE_DRAINING {
 			rows[index].State = "drained"
@@ -79,9 +83,11 @@ func writeNodeRows(w io.Writer, rows []nodeRow) {
 	for _, row := range rows {
 		load := fmt.Sprintf("%d replicas, %d leaders", row.ReplicaCount, row.LeaderCount)
 		if row.Role == "storage" {
-			load = fmt.Sprintf("%d blocks, %s used, %s available", row.BlockCount, humanize.IBytes(row.UsedBytes), humanize.IBytes(row.AvailableBytes))
+			load = fmt.Sprintf("%d blocks, %s used, %s available",
+				row.BlockCount, humanize.IBytes(row.UsedBytes), humanize.IBytes(row.AvailableBytes))
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%t\t%s\n", row.Name, row.Role, row.Address, row.FailureDomain, row.State, row.IsUp, load)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%t\t%s\n",
+			row.Name, row.Role, row.Address, row.FailureDomain, row.State, row.IsUp, load)
 	}
 }
 
@@ -93,7 +99,9 @@ func newNodeDrainCommand(options *globalOptions) *cobra.Command {
 		Example: "  vulcan node drain storage4 --wait && vulcan node remove storage4",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return changeNodeState(command.Context(), options, &controlpb.SetNodeStateRequest{Name: arguments[0], State: controlpb.NodeState_NODE_STATE_DRAINING}, shouldWait)
+			return changeNodeState(command.Context(), options, &controlpb.SetNodeStateRequest{
+				Name: arguments[0], State: controlpb.NodeState_NODE_STATE_DRAINING,
+			}, shouldWait)
 		},
 	}
 	command.Flags().BoolVar(&shouldWait, "wait", false, "return when the node is drained")
@@ -107,7 +115,9 @@ func newNodeResumeCommand(options *globalOptions) *cobra.Command {
 		Example: "  vulcan node resume storage4",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return changeNodeState(command.Context(), options, &controlpb.SetNodeStateRequest{Name: arguments[0], State: controlpb.NodeState_NODE_STATE_ACTIVE}, false)
+			return changeNodeState(command.Context(), options, &controlpb.SetNodeStateRequest{
+				Name: arguments[0], State: controlpb.NodeState_NODE_STATE_ACTIVE,
+			}, false)
 		},
 	}
 }
@@ -122,14 +132,18 @@ func newNodeRemoveCommand(options *globalOptions) *cobra.Command {
 		Example: "  vulcan node remove storage4\n  vulcan node remove meta2 --force",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return changeNodeState(command.Context(), options, &controlpb.SetNodeStateRequest{Name: arguments[0], State: controlpb.NodeState_NODE_STATE_REMOVED, Force: force}, false)
+			return changeNodeState(command.Context(), options, &controlpb.SetNodeStateRequest{
+				Name: arguments[0], State: controlpb.NodeState_NODE_STATE_REMOVED, Force: force,
+			}, false)
 		},
 	}
 	command.Flags().BoolVar(&force, "force", false, "remove the node although it is not drained")
 	return command
 }
 
-func changeNodeState(ctx context.Context, options *globalOptions, request *controlpb.SetNodeStateRequest, waitUntilDrained bool) error {
+func changeNodeState(
+	ctx context.Context, options *globalOptions, request *controlpb.SetNodeStateRequest, waitUntilDrained bool,
+) error {
 	return options.useControlClient(func(client *controlclient.Client) error {
 		if _, err := controlclient.Call(ctx, client, controlpb.SetNodeState, request); err != nil {
 			return err

@@ -40,14 +40,18 @@ func newGetCommand(global *globalOptions) *cobra.Command {
 	})
 }
 
-func putPathsOrStdin(ctx context.Context, cluster *client.Client, sources []string, destination string, options transfer.Options) (client.CopyResult, error) {
+func putPathsOrStdin(
+	ctx context.Context, cluster *client.Client, sources []string, destination string, options transfer.Options,
+) (client.CopyResult, error) {
 	if len(sources) == 1 && sources[0] == "-" {
 		return transfer.PutStream(ctx, cluster, os.Stdin, destination)
 	}
 	return transfer.Put(ctx, cluster, sources, destination, options)
 }
 
-type transferFunc func(ctx context.Context, cluster *client.Client, sources []string, destination string, options transfer.Options) (client.CopyResult, error)
+type transferFunc func(
+	ctx context.Context, cluster *client.Client, sources []string, destination string, options transfer.Options,
+) (client.CopyResult, error)
 
 func addTransferRun(global *globalOptions, copyPaths transferFunc, command *cobra.Command) *cobra.Command {
 	var options transfer.Options

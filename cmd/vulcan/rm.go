@@ -23,7 +23,8 @@ func newRemoveCommand(global *globalOptions) *cobra.Command {
 				return err
 			}
 			return global.printResult(pathUsage{path, usage, newRawPath(path)}, func(output io.Writer) {
-				fmt.Fprintf(output, "%s has %s\n", formatPath(path), formatTreeSize(usage.FileCount, usage.DirectoryCount, usage.LogicalBytes))
+				fmt.Fprintf(output, "%s has %s\n",
+					formatPath(path), formatTreeSize(usage.FileCount, usage.DirectoryCount, usage.LogicalBytes))
 			})
 		}
 		if !isRecursive {
@@ -35,9 +36,10 @@ func newRemoveCommand(global *globalOptions) *cobra.Command {
 		return cluster.RemoveAll(ctx, path)
 	}
 	command := &cobra.Command{
-		Use:     "rm PATH...",
-		Short:   "Remove files and directories, without a mount",
-		Long:    "Remove files and directories, without a mount. Until the retention period ends,\n\"vulcan restore\" brings them back.",
+		Use:   "rm PATH...",
+		Short: "Remove files and directories, without a mount",
+		Long: "Remove files and directories, without a mount. Until the retention period ends,\n" +
+			"\"vulcan restore\" brings them back.",
 		Example: "  vulcan rm --recursive --dry-run /scratch/run42\n  vulcan rm --recursive /scratch/run42",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: global.withClient(func(ctx context.Context, cluster *client.Client, paths []string) error {
@@ -49,7 +51,8 @@ func newRemoveCommand(global *globalOptions) *cobra.Command {
 			return nil
 		}),
 	}
-	command.Flags().BoolVarP(&isRecursive, "recursive", "r", false, "remove directories with their contents, in parallel")
+	command.Flags().BoolVarP(&isRecursive, "recursive", "r", false,
+		"remove directories with their contents, in parallel")
 	command.Flags().BoolVar(&isDryRun, "dry-run", false, "report what each path contains, and remove nothing")
 	return command
 }

@@ -46,7 +46,8 @@ func newRootCommand(options *globalOptions) *cobra.Command {
 
 Exit codes: 0 success, 1 failure, 2 invalid command line, 10 the cluster is
 unhealthy or damaged (status, fsck), 130 cancelled.`,
-		Example:       "  vulcan demo\n  vulcan cluster up --dir /var/tmp/vulcan\n  vulcan status --config /var/tmp/vulcan/admin.toml",
+		Example: "  vulcan demo\n  vulcan cluster up --dir /var/tmp/vulcan\n" +
+			"  vulcan status --config /var/tmp/vulcan/admin.toml",
 		Version:       version.Release,
 		SilenceUsage:  true,
 		SilenceErrors: true,
@@ -57,8 +58,10 @@ unhealthy or damaged (status, fsck), 130 cancelled.`,
 			return err
 		},
 	}
-	root.PersistentFlags().StringVar(&options.configPath, "config", "", "configuration `file` (default $"+config.EnvironmentVariable+")")
-	root.PersistentFlags().BoolVar(&options.json, "json", false, "print the result to stdout, and any error to stderr, as JSON")
+	root.PersistentFlags().StringVar(&options.configPath, "config", "",
+		"configuration `file` (default $"+config.EnvironmentVariable+")")
+	root.PersistentFlags().BoolVar(&options.json, "json", false,
+		"print the result to stdout, and any error to stderr, as JSON")
 	root.AddGroup(
 		&cobra.Group{ID: groupLocal, Title: "Try and measure:"},
 		&cobra.Group{ID: groupFiles, Title: "Work with files:"},

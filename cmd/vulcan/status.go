@@ -19,16 +19,20 @@ func newStatusCommand(options *globalOptions) *cobra.Command {
 	var wait time.Duration
 	var showsDisks bool
 	command := &cobra.Command{
-		Use:     "status",
-		Short:   "Show the cluster's health, and what to do about any problem",
-		Long:    "Show the cluster's health. The exit code is 0 if the cluster is healthy and\nfully replicated, and 10 if it is not.",
+		Use:   "status",
+		Short: "Show the cluster's health, and what to do about any problem",
+		Long: "Show the cluster's health. The exit code is 0 if the cluster is healthy and\n" +
+			"fully replicated, and 10 if it is not.",
 		Example: "  vulcan status\n  vulcan status --wait 10m   # between the restarts of a rolling upgrade",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return options.useControlClient(func(client *controlclient.Client) error {
 				status, err := client.WaitUntilHealthy(command.Context(), wait)
 				if fserr.Is(err, fserr.Unavailable) {
-					return exitError{fmt.Errorf("the control group has no leader; start a majority of the metadata nodes: %w", err), exitUnhealthy}
+					return exitError{
+						fmt.Errorf("the control group has no leader; start a majority of the metadata nodes: %w", err),
+						exitUnhealthy,
+					}
 				} else if err != nil {
 					return err
 				}
@@ -40,11 +44,14 @@ func newStatusCommand(options *globalOptions) *cobra.Command {
 				if err := options.printMessage(status, writeText); err != nil || status.CountErrors() == 0 {
 					return err
 				}
-				return exitError{fmt.Errorf("the cluster is unhealthy (problems: %d)", status.CountErrors()), exitUnhealthy}
+				return exitError{
+					fmt.Errorf("the cluster is unhealthy (problems: %d)", status.CountErrors()), exitUnhealthy,
+				}
 			})
 		},
 	}
-	command.Flags().DurationVar(&wait, "wait", 2*time.Second, "how long to wait for an unhealthy cluster to become healthy")
+	command.Flags().DurationVar(&wait, "wait", 2*time.Second,
+		"how long to wait for an unhealthy cluster to become healthy")
 	command.Flags().BoolVar(&showsDisks, "disks", false, "list every disk of the storage nodes")
 	return command
 }
@@ -56,9 +63,11 @@ func writeStatus(w io.Writer, status *controlpb.Status) {
 	}
 	fmt.Fprintf(w, "Cluster:   %s (id %s, map version %d)\n", health, status.ClusterId, status.MapVersion)
 	fmt.Fprintf(w, "Metadata:  %d of %d nodes up, %d shards, %s inodes\n",
-		controlpb.CountUp(status.MetadataNodes), len(status.MetadataNodes), status.ShardCount, humanize.Comma(int64(usage.GetInodeCount())))
+		controlpb.CountUp(status.MetadataNodes), len(status.MetadataNodes), status.ShardCount,
+		humanize.Comma(int64(usage.GetInodeCount())))
 	fmt.Fprintf(w, "Storage:   %d of %d nodes up, %s used, %s available\n",
-		controlpb.CountUp(status.StorageNodes), len(status.StorageNodes), humanize.IBytes(usage.GetUsedBytes()), humanize.IBytes(usage.GetAvailableBytes()))
+		controlpb.CountUp(status.StorageNodes), len(status.StorageNodes), humanize.IBytes(usage.GetUsedBytes()),
+		humanize.IBytes(usage.GetAvailableBytes()))
 	if usableCount, totalCount := countDisks(status.StorageNodes); totalCount > len(status.StorageNodes) {
 		fmt.Fprintf(w, "Disks:     %d of %d up\n", usableCount, totalCount)
 	}

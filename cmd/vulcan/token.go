@@ -58,10 +58,11 @@ func newTokenCommand(options *globalOptions) *cobra.Command {
 			if err := recordToken(command.Context(), options, token); err != nil {
 				fmt.Fprintf(os.Stderr, "%s is valid, but the cluster has not recorded it: %v\n", name, err)
 			}
-			return options.printResult(map[string]any{"name": name, "expiry": expiry, "token": text}, func(w io.Writer) {
-				fmt.Fprintf(os.Stderr, "%s expires at %s.\n", name, expiry.Format(time.RFC3339))
-				fmt.Fprintln(w, text)
-			})
+			return options.printResult(map[string]any{"name": name, "expiry": expiry, "token": text},
+				func(w io.Writer) {
+					fmt.Fprintf(os.Stderr, "%s expires at %s.\n", name, expiry.Format(time.RFC3339))
+					fmt.Fprintln(w, text)
+				})
 		},
 	}
 	command.Flags().DurationVar(&lifetime, "lifetime", time.Hour, "how long the token is valid")

@@ -21,9 +21,10 @@ func newTopCommand(options *globalOptions) *cobra.Command {
 		limit    int
 	)
 	command := &cobra.Command{
-		Use:     "top",
-		Short:   "Show the busiest clients, users, directories and blocks",
-		Long:    "Count the calls that all nodes serve during an interval. Calls that a client's\ncache answers do not count.",
+		Use:   "top",
+		Short: "Show the busiest clients, users, directories and blocks",
+		Long: "Count the calls that all nodes serve during an interval. Calls that a client's\n" +
+			"cache answers do not count.",
 		Example: "  vulcan top --duration 10s\n  watch vulcan top",
 		Args:    cobra.NoArgs,
 		RunE: options.withClient(func(ctx context.Context, cluster *client.Client, _ []string) error {
@@ -44,7 +45,8 @@ func writeActivity(w io.Writer, activity client.Activity) {
 	writeLoads := func(heading string, loads []client.Load) {
 		fmt.Fprintf(table, "CALLS/S\tBYTES/S\t%s\n", heading)
 		for _, load := range loads {
-			fmt.Fprintf(table, "%.1f\t%s\t%s\n", load.CallsPerSecond, humanize.IBytes(uint64(load.BytesPerSecond)), formatPath(load.Name))
+			fmt.Fprintf(table, "%.1f\t%s\t%s\n",
+				load.CallsPerSecond, humanize.IBytes(uint64(load.BytesPerSecond)), formatPath(load.Name))
 		}
 		fmt.Fprintln(table)
 	}

@@ -28,13 +28,15 @@ sets client.disk_cache_directory.`,
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
 			bar := newProgressBar("reading", -1, progressbar.OptionShowBytes(true))
-			result, err := warmup.ReadTrees(command.Context(), paths, max(int(parallelism), 1), func(count int) { _ = bar.Add(count) })
+			result, err := warmup.ReadTrees(command.Context(), paths, max(int(parallelism), 1),
+				func(count int) { _ = bar.Add(count) })
 			_ = bar.Finish() // Progress output is best effort.
 			if err != nil {
 				return err
 			}
 			return global.printResult(result, func(output io.Writer) {
-				fmt.Fprintf(output, "read %s in %d files\n", humanize.IBytes(uint64(result.ByteCount)), result.FileCount)
+				fmt.Fprintf(output, "read %s in %d files\n",
+					humanize.IBytes(uint64(result.ByteCount)), result.FileCount)
 			})
 		},
 	}

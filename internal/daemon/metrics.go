@@ -29,9 +29,11 @@ func newRegistry(endpoint *rpc.Endpoint) *prometheus.Registry {
 		collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-			Name:        "vulcan_node_info",
-			Help:        "The name, role and release of the process.",
-			ConstLabels: prometheus.Labels{"name": identity.Name, "role": identity.Role.String(), "version": version.Release},
+			Name: "vulcan_node_info",
+			Help: "The name, role and release of the process.",
+			ConstLabels: prometheus.Labels{
+				"name": identity.Name, "role": identity.Role.String(), "version": version.Release,
+			},
 		}, func() float64 { return 1 }),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "vulcan_certificate_expiry_timestamp_seconds",

@@ -49,7 +49,8 @@ func runProcess(ctx context.Context, file *config.File, roles pki.Role, run func
 	}
 	defer endpoint.Close()
 	if identity := endpoint.Identity; identity.Role&roles == 0 {
-		return fmt.Errorf("credentials_file %s has the role %s, expected %s", file.CredentialsFile, identity.Role, roles)
+		return fmt.Errorf("credentials_file %s has the role %s, expected %s",
+			file.CredentialsFile, identity.Role, roles)
 	}
 	endpoint.Server.SetScopeGuard(scope.BlockGuard{}) // A metadata node replaces it.
 	logger := newLogger(file).With("process", endpoint.Identity.Name)

@@ -30,7 +30,9 @@ func (c *Client) openDataPath(options Options) (err error) {
 		}
 		source = c.diskCache
 	}
-	c.cache = blockcache.New(source, blockcache.Options{CapacityBytes: options.CacheBytes, Registerer: options.Registerer})
+	c.cache = blockcache.New(source, blockcache.Options{
+		CapacityBytes: options.CacheBytes, Registerer: options.Registerer,
+	})
 	if options.PeerAddress != "" {
 		c.cache.ServePeers(options.Endpoint.Server)
 	}

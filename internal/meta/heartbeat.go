@@ -102,7 +102,10 @@ func (n *Node) buildGroupReports(isSelected func(multiraft.Status) bool) []*cont
 		if !isSelected(status) {
 			continue
 		}
-		report := &controlpb.GroupReport{GroupId: uint32(group.GetID()), Term: status.Term, LeaderId: uint32(status.Leader.Node), IsSettled: status.IsSettled}
+		report := &controlpb.GroupReport{
+			GroupId: uint32(group.GetID()), Term: status.Term, LeaderId: uint32(status.Leader.Node),
+			IsSettled: status.IsSettled,
+		}
 		report.RequestCount = group.GetRequestCount()
 		for _, member := range status.Members {
 			report.MemberIds = append(report.MemberIds, uint32(member.Node))
@@ -134,7 +137,8 @@ func (n *Node) updateMembers(ctx context.Context) error {
 		for index, node := range plan.NodeIds {
 			members[index] = multiraft.Member{Node: ids.NodeID(node), Address: layout.FindNode(node).GetAddress()}
 		}
-		if status := group.GetStatus(); status.MembersVersion < layout.ChangedVersion && !slices.Equal(status.Members, members) {
+		if status := group.GetStatus(); status.MembersVersion < layout.ChangedVersion &&
+			!slices.Equal(status.Members, members) {
 			err = errors.Join(err, group.SetMembers(ctx, layout.ChangedVersion, members))
 		}
 	}

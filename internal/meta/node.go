@@ -112,31 +112,40 @@ func Start(options Options) (*Node, error) {
 	}
 	server := options.Endpoint.Server
 	n := &Node{options: options, previousClusterID: stored.ClusterID}
-	n.client = controlclient.New(controlclient.Options{MetaAddresses: options.MetaAddresses, Endpoint: options.Endpoint, Logger: options.Logger})
+	n.client = controlclient.New(controlclient.Options{
+		MetaAddresses: options.MetaAddresses, Endpoint: options.Endpoint, Logger: options.Logger,
+	})
 	n.marks, err = gc.NewMarkService(server, gc.MarkServiceOptions{
-		Address: options.Address, Directory: filepath.Join(options.DataDirectory, "marks"), CheckLeader: n.checkLeader, Scan: n.scanMarks,
+		Address: options.Address, Directory: filepath.Join(options.DataDirectory, "marks"),
+		CheckLeader: n.checkLeader, Scan: n.scanMarks,
 	})
 	if err != nil {
 		return nil, err
 	}
 	n.control = control.NewService(server, control.Options{
 		Policy: control.Policy{
-			SessionTimeout: options.SessionTimeout, DownTimeout: options.StorageDownTimeout, OutTimeout: options.StorageOutTimeout,
+			SessionTimeout: options.SessionTimeout, DownTimeout: options.StorageDownTimeout,
+			OutTimeout:       options.StorageOutTimeout,
 			DomainOutTimeout: options.DomainOutTimeout,
 			GCInterval:       options.GCInterval, Retention: options.Retention,
 		},
-		Address: options.Address, InitialLayout: layout, Client: n.client, Logger: options.Logger, Registerer: options.Registerer,
+		Address: options.Address, InitialLayout: layout, Client: n.client,
+		Logger: options.Logger, Registerer: options.Registerer,
 	})
 	n.shards = shard.NewService(shard.Options{
 		Endpoint: options.Endpoint, Logger: options.Logger, Registerer: options.Registerer,
 		LeaseDuration: options.LeaseDuration, Placement: options.DirectoryPlacement, Router: shardRouter{n.client},
 	})
 	server.SetScopeGuard(scope.NewMetadataGuard(n.shards.ReadProject, n.checkSessionOwner))
-	n.backups = backup.NewService(backup.Options{Address: options.Address, Endpoint: options.Endpoint, GetMap: n.client.Map})
+	n.backups = backup.NewService(backup.Options{
+		Address: options.Address, Endpoint: options.Endpoint, GetMap: n.client.Map,
+	})
 	n.host, err = multiraft.Open(options.Endpoint, multiraft.Options{
 		Directory: getRaftDirectory(options), Address: options.Address, ForbidsBootstrap: stored.ClusterID != "",
-		InitialMembers: options.MetaAddresses, InitialGroups: listGroupPlans(layout), NewStateMachine: n.newStateMachine,
-		Logger: options.Logger, Registerer: options.Registerer, TickInterval: options.TickInterval, CacheBytes: options.CacheBytes,
+		InitialMembers: options.MetaAddresses, InitialGroups: listGroupPlans(layout),
+		NewStateMachine: n.newStateMachine,
+		Logger:          options.Logger, Registerer: options.Registerer, TickInterval: options.TickInterval,
+		CacheBytes: options.CacheBytes,
 		// Every new control leader restarts the timers of dead sessions and storage nodes (G4).
 		StickyGroups: []ids.GroupID{ids.ControlGroup},
 	})
@@ -240,13 +249,18 @@ func (n *Node) checkLeader(id ids.GroupID) error {
 		status = group.GetStatus()
 	}
 	if !status.IsLeader {
-		return &fserr.Error{Kind: fserr.NotLeader, Message: fmt.Sprintf("this node does not lead group %d", id), Redirect: status.Leader.Address}
+		return &fserr.Error{
+			Kind: fserr.NotLeader, Message: fmt.Sprintf("this node does not lead group %d", id),
+			Redirect: status.Leader.Address,
+		}
 	}
 	return nil
 }
 
 func (n *Node) scanMarks(ctx context.Context, id ids.GroupID, horizon ids.Epoch, add func(placement.Mark) error) error {
-	if err := n.shards.ScanMarks(ctx, id, horizon, func(hash block.Hash) error { return add(placement.GetMark(hash)) }); err != nil {
+	if err := n.shards.ScanMarks(ctx, id, horizon, func(hash block.Hash) error {
+		return add(placement.GetMark(hash))
+	}); err != nil {
 		return err
 	}
 	return n.backups.ScanHeldMarks(ctx, id, add)

@@ -54,7 +54,8 @@ func startClusterOfSize(t *testing.T, nodeCount int, options meta.Options) *clus
 	}
 	options.MetaAddresses, options.ShardCount, options.Logger = c.addresses, 1, slog.New(slog.DiscardHandler)
 	for index, listener := range listeners {
-		options.Name, options.Address, options.DataDirectory = fmt.Sprint("meta", index), c.addresses[index], t.TempDir()
+		options.Name, options.Address, options.DataDirectory = fmt.Sprint("meta", index),
+			c.addresses[index], t.TempDir()
 		endpoint := c.network.NewIdleEndpoint(pki.Principal{Name: options.Name, Role: pki.RoleMeta})
 		options.Endpoint = endpoint
 		node, err := meta.Start(options)
@@ -74,7 +75,9 @@ func startClusterOfSize(t *testing.T, nodeCount int, options meta.Options) *clus
 
 func (c *cluster) newClient(role pki.Role) *controlclient.Client {
 	endpoint, _ := c.network.NewEndpoint(role)
-	return controlclient.New(controlclient.Options{MetaAddresses: c.addresses, Endpoint: endpoint, Logger: slog.New(slog.DiscardHandler)})
+	return controlclient.New(controlclient.Options{
+		MetaAddresses: c.addresses, Endpoint: endpoint, Logger: slog.New(slog.DiscardHandler),
+	})
 }
 
 func (c *cluster) openSession(client *controlclient.Client) *controlclient.Session {
@@ -96,7 +99,9 @@ func (c *cluster) createFile(session ids.SessionID, name string) error {
 }
 
 func (c *cluster) requireSessionEndsOnShard(session ids.SessionID) {
-	require.Eventually(c.t, func() bool { return fserr.Is(c.createFile(session, "file"), fserr.SessionExpired) }, waitTimeout, waitInterval)
+	require.Eventually(c.t, func() bool {
+		return fserr.Is(c.createFile(session, "file"), fserr.SessionExpired)
+	}, waitTimeout, waitInterval)
 }
 
 // waitForCycle returns a complete GC cycle whose epoch is above epoch.
@@ -124,7 +129,9 @@ func TestG5EndedSessionIsReplacedAndLosesItsPins(t *testing.T) {
 	session := c.openSession(c.admin)
 	endedID, pin := session.ID(), session.Pin()
 	c.waitForCycle(pin.Epoch())
-	request := &controlpb.CloseSessionRequest{SessionId: uint64(endedID), Incarnation: c.admin.Map().Record().GetIncarnation()}
+	request := &controlpb.CloseSessionRequest{
+		SessionId: uint64(endedID), Incarnation: c.admin.Map().Record().GetIncarnation(),
+	}
 	_, err := controlclient.Call(t.Context(), c.admin, controlpb.CloseSession, request)
 	require.NoError(t, err)
 
@@ -152,7 +159,9 @@ func TestG4PinHoldsHorizonAcrossFailover(t *testing.T) {
 func TestNodeWithoutControlReplicaRedirects(t *testing.T) {
 	c := startClusterOfSize(t, 4, meta.Options{})
 	replicas := c.admin.Map().GetReplicaAddresses(ids.ControlGroup)
-	other := c.addresses[slices.IndexFunc(c.addresses, func(address string) bool { return !slices.Contains(replicas, address) })]
+	other := c.addresses[slices.IndexFunc(c.addresses, func(address string) bool {
+		return !slices.Contains(replicas, address)
+	})]
 	caller, _ := c.network.NewEndpoint(pki.RoleAdmin)
 	require.Eventually(t, func() bool {
 		_, err := controlpb.GetStatus.Call(t.Context(), caller.Pool, other, &controlpb.GetStatusRequest{})
@@ -163,7 +172,8 @@ func TestNodeWithoutControlReplicaRedirects(t *testing.T) {
 func TestRevokedNameIsRefusedByEveryNode(t *testing.T) {
 	c := startCluster(t, meta.Options{})
 	endpoint := c.newClient(pki.RoleClient).Endpoint()
-	_, err := controlclient.Call(t.Context(), c.admin, controlpb.RevokeName, &controlpb.RevokeNameRequest{Name: endpoint.Identity.Name})
+	_, err := controlclient.Call(t.Context(), c.admin, controlpb.RevokeName,
+		&controlpb.RevokeNameRequest{Name: endpoint.Identity.Name})
 	require.NoError(t, err)
 	for _, address := range c.addresses {
 		require.Eventually(t, func() bool {
@@ -180,7 +190,8 @@ func TestBackupExcludesWhatFollowsItsTime(t *testing.T) {
 	_, err := c.admin.GetStatus(ctx) // It waits for the leader of the shard.
 	require.NoError(t, err)
 	backup := &backuppb.Backup{Id: 1, TimeNanoseconds: endpoint.Clock.Now() + int64(6*time.Second)}
-	prepared, err := leaderclient.Call(ctx, c.admin.Router(), 1, backuppb.Prepare, &backuppb.PrepareRequest{ShardId: 1, Backup: backup})
+	prepared, err := leaderclient.Call(ctx, c.admin.Router(), 1, backuppb.Prepare,
+		&backuppb.PrepareRequest{ShardId: 1, Backup: backup})
 	require.NoError(t, err)
 	require.NoError(t, c.createFile(session, "before-the-cut"))
 	time.Sleep(time.Until(time.Unix(0, backup.TimeNanoseconds)) - hlc.MaxLead*9/10)
@@ -188,16 +199,21 @@ func TestBackupExcludesWhatFollowsItsTime(t *testing.T) {
 	require.NoError(t, c.createFile(session, "after-the-cut"))
 
 	for held := new(backuppb.HoldResponse); !held.IsDone; {
-		held, err = backuppb.Hold.Call(ctx, endpoint.Pool, prepared.Address, &backuppb.HoldRequest{ShardId: 1, BackupId: 1})
+		held, err = backuppb.Hold.Call(ctx, endpoint.Pool, prepared.Address,
+			&backuppb.HoldRequest{ShardId: 1, BackupId: 1})
 		require.NoError(t, err)
 	}
-	page, _, err := backuppb.Read.Call(ctx, endpoint.Pool, prepared.Address, &backuppb.ReadRequest{ShardId: 1, BackupId: 1}, nil)
+	page, _, err := backuppb.Read.Call(ctx, endpoint.Pool, prepared.Address,
+		&backuppb.ReadRequest{ShardId: 1, BackupId: 1}, nil)
 	require.NoError(t, err)
 	for name, expected := range map[string]bool{"before-the-cut": true, "after-the-cut": false} {
-		require.Equal(t, expected, slices.ContainsFunc(page.Keys, func(key []byte) bool { return bytes.HasSuffix(key, []byte(name)) }), name)
+		require.Equal(t, expected, slices.ContainsFunc(page.Keys, func(key []byte) bool {
+			return bytes.HasSuffix(key, []byte(name))
+		}), name)
 	}
 
 	backup = &backuppb.Backup{Id: 2, TimeNanoseconds: backup.TimeNanoseconds}
-	_, err = leaderclient.Call(ctx, c.admin.Router(), 1, backuppb.Prepare, &backuppb.PrepareRequest{ShardId: 1, Backup: backup})
+	_, err = leaderclient.Call(ctx, c.admin.Router(), 1, backuppb.Prepare,
+		&backuppb.PrepareRequest{ShardId: 1, Backup: backup})
 	fserrtest.RequireKind(t, err, fserr.Conflict)
 }

@@ -98,7 +98,9 @@ func BenchmarkFailover(b *testing.B) {
 		require.NoError(b, err)
 		b.StopTimer()
 		cluster.StartNode(index)
-		require.Eventually(b, func() bool { return cluster.WaitForLeaderIndex(0) == 0 }, time.Minute, 10*time.Millisecond)
+		require.Eventually(b, func() bool {
+			return cluster.WaitForLeaderIndex(0) == 0
+		}, time.Minute, 10*time.Millisecond)
 		b.StartTimer()
 	}
 }

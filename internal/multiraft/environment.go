@@ -70,7 +70,8 @@ func (e *environment) SendSnapshot(transfer *core.SnapshotTransfer) {
 	e.workers.Go(func() {
 		err := e.snapshots.send(transfer)
 		if err != nil {
-			e.options.Logger.Warn("a snapshot transfer failed", "group", transfer.Group, "peer", transfer.Address, "error", err)
+			e.options.Logger.Warn("a snapshot transfer failed", "group", transfer.Group,
+				"peer", transfer.Address, "error", err)
 		}
 		e.executor.submit(func() { e.node.CompleteSnapshotTransfer(transfer, err == nil) })
 	})

@@ -137,5 +137,7 @@ func (group *Group) ReadIndexOnVoter(ctx context.Context) (term uint64, err erro
 // until Status.IsSettled. A node with an empty directory learns its id from
 // that. A member that returns with an empty or old disk needs no call.
 func (group *Group) SetMembers(ctx context.Context, version uint64, members []Member) error {
-	return group.host.runRequest(ctx, func(w core.Waiter) { group.host.node.SetMembers(group.id, version, members, w) }).err
+	return group.host.runRequest(ctx, func(w core.Waiter) {
+		group.host.node.SetMembers(group.id, version, members, w)
+	}).err
 }

@@ -133,8 +133,9 @@ func (host *Host) recoverNode() (err error) {
 		return err
 	}
 	host.node, err = core.NewNode(core.Options{
-		Address: options.Address, InitialMembers: options.InitialMembers, InitialGroups: options.InitialGroups, StickyGroups: options.StickyGroups,
-		Fingerprint: fingerprint, SegmentBytes: segmentBytes, Logger: options.Logger,
+		Address: options.Address, InitialMembers: options.InitialMembers, InitialGroups: options.InitialGroups,
+		StickyGroups: options.StickyGroups,
+		Fingerprint:  fingerprint, SegmentBytes: segmentBytes, Logger: options.Logger,
 		ForbidsBootstrap: options.ForbidsBootstrap,
 		Random:           rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}, (*environment)(host), logState, host.store.ReadAppliedState)

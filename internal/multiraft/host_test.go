@@ -54,7 +54,8 @@ func (m *listMachine) Load(reader pebble.Reader) (err error) {
 
 func (m *listMachine) Apply(batch *pebble.Batch, _ uint64, command []byte) (any, error) {
 	m.count++
-	return m.count, batch.Set(binary.BigEndian.AppendUint64(multiraft.GetKeyPrefix(m.group.GetID()), m.count), command, nil)
+	return m.count, batch.Set(binary.BigEndian.AppendUint64(multiraft.GetKeyPrefix(m.group.GetID()), m.count),
+		command, nil)
 }
 
 type testCluster struct {
@@ -70,7 +71,9 @@ func startCluster(t *testing.T, options multirafttest.Options) *testCluster {
 		options.NewStateMachine = newListMachine
 	}
 	if options.Configure == nil {
-		options.Configure = func(_ int, _ *multirafttest.Node, options *multiraft.Options) { options.LogRetentionBytes = 64 << 10 }
+		options.Configure = func(_ int, _ *multirafttest.Node, options *multiraft.Options) {
+			options.LogRetentionBytes = 64 << 10
+		}
 	}
 	return &testCluster{Cluster: multirafttest.Start(t, options), t: t}
 }
@@ -115,7 +118,8 @@ func TestConcurrentProposalsGetTheirOwnResults(t *testing.T) {
 				if fserr.Is(err, fserr.NotLeader) || fserr.Is(err, fserr.Unavailable) || !assert.NoError(t, err) {
 					return
 				}
-				value, closer, err := leader.GetDB().Get(binary.BigEndian.AppendUint64(multiraft.GetKeyPrefix(leader.GetID()), result.(uint64)))
+				value, closer, err := leader.GetDB().Get(
+					binary.BigEndian.AppendUint64(multiraft.GetKeyPrefix(leader.GetID()), result.(uint64)))
 				if assert.NoError(t, err) {
 					assert.Equal(t, command, value)
 					closer.Close()
@@ -273,11 +277,16 @@ func TestGroupMovesToNewNodes(t *testing.T) {
 		c.StartNode(index)
 		members = append(members, multiraft.Member{Node: id, Address: c.Nodes[index].Address})
 	}
-	c.waitUntil("SetMembers failed", func() bool { return c.WaitForLeader(0).SetMembers(t.Context(), 5, members) == nil })
-	c.waitUntil("the old replicas remain", func() bool {
-		return !c.Nodes[0].Host.GetGroup(0).GetStatus().HasReplica && !c.Nodes[1].Host.GetGroup(0).GetStatus().HasReplica
+	c.waitUntil("SetMembers failed", func() bool {
+		return c.WaitForLeader(0).SetMembers(t.Context(), 5, members) == nil
 	})
-	c.waitUntil("an outdated SetMembers failed", func() bool { return c.WaitForLeader(0).SetMembers(t.Context(), 4, members[:1]) == nil })
+	c.waitUntil("the old replicas remain", func() bool {
+		return !c.Nodes[0].Host.GetGroup(0).GetStatus().HasReplica &&
+			!c.Nodes[1].Host.GetGroup(0).GetStatus().HasReplica
+	})
+	c.waitUntil("an outdated SetMembers failed", func() bool {
+		return c.WaitForLeader(0).SetMembers(t.Context(), 4, members[:1]) == nil
+	})
 	require.ElementsMatch(t, []ids.NodeID{3, 70, 71}, c.WaitForLeader(0).GetStatus().Voters)
 	require.Equal(t, members, c.WaitForLeader(0).GetStatus().Members)
 	c.waitForVoter(4)
@@ -290,7 +299,9 @@ func TestGroupMovesToNewNodes(t *testing.T) {
 
 func TestFailedSyncIsNeverAcknowledged(t *testing.T) {
 	var isFailing atomic.Bool
-	c := startCluster(t, multirafttest.Options{Configure: func(_ int, _ *multirafttest.Node, options *multiraft.Options) {
+	c := startCluster(t, multirafttest.Options{Configure: func(
+		_ int, _ *multirafttest.Node, options *multiraft.Options,
+	) {
 		options.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if isFailing.Load() && operation.Kind == errorfs.OpFileSyncData {
 				return errorfs.ErrInjected
@@ -319,9 +330,12 @@ func (m *leadingMachine) Lead(ctx context.Context, _ uint64) {
 
 func TestLeadEndsWithLeadership(t *testing.T) {
 	var activeCount atomic.Int32
-	c := startCluster(t, multirafttest.Options{NodeCount: 2, NewStateMachine: func(_ int, group *multiraft.Group) multiraft.StateMachine {
-		return &leadingMachine{listMachine{group: group}, &activeCount}
-	}})
+	c := startCluster(t,
+		multirafttest.Options{NodeCount: 2, NewStateMachine: func(
+			_ int, group *multiraft.Group,
+		) multiraft.StateMachine {
+			return &leadingMachine{listMachine{group: group}, &activeCount}
+		}})
 	c.waitUntil("Lead was not called", func() bool { return activeCount.Load() == 1 })
 	c.StopNode(1 - c.WaitForLeaderIndex(0))
 	c.waitUntil("Lead was not cancelled", func() bool { return activeCount.Load() == 0 })

@@ -31,7 +31,8 @@ func newMetrics(host *Host) *metrics {
 	}
 	addGroupGauge("replicas", "Groups with a replica on this node.", func(Status) bool { return true })
 	addGroupGauge("leaders", "Groups that this node leads.", func(status Status) bool { return status.IsLeader })
-	addGroupGauge("leaderless_groups", "Replicas that know no leader.", func(status Status) bool { return status.Leader.Node == 0 })
+	addGroupGauge("leaderless_groups", "Replicas that know no leader.",
+		func(status Status) bool { return status.Leader.Node == 0 })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "disk_available_bytes", Help: "Free space on the disk."},
 		func() float64 { return float64(host.GetDiskStatus().AvailableBytes) })
 	addDiskGauge := func(name, help string, isSet func(DiskStatus) bool) {
@@ -53,9 +54,10 @@ func newMetrics(host *Host) *metrics {
 			Name: prefix + "log_append_seconds", Help: "Time to write and sync one record of the shared log.",
 			Buckets: prometheus.ExponentialBuckets(100e-6, 2, 15),
 		}),
-		appliedCommands:  newCounter("applied_commands_total", "Commands applied, as leader or follower."),
-		electionsWon:     newCounter("elections_won_total", "Terms in which this node began to serve a group."),
-		droppedEnvelopes: newCounter("dropped_envelopes_total", "Envelopes dropped because a peer was unreachable or slow."),
-		snapshotBytes:    newCounter("snapshot_sent_bytes_total", "Bytes of snapshots sent."),
+		appliedCommands: newCounter("applied_commands_total", "Commands applied, as leader or follower."),
+		electionsWon:    newCounter("elections_won_total", "Terms in which this node began to serve a group."),
+		droppedEnvelopes: newCounter("dropped_envelopes_total",
+			"Envelopes dropped because a peer was unreachable or slow."),
+		snapshotBytes: newCounter("snapshot_sent_bytes_total", "Bytes of snapshots sent."),
 	}
 }

@@ -120,7 +120,8 @@ func (incoming *incomingSnapshot) checkPage(
 		}
 	}
 	if incoming.staged == nil || page.TransferId != incoming.transferID || page.PageIndex != incoming.nextPageIndex {
-		return fserr.New(fserr.Conflict, "page %d is not the next page of the current snapshot of group %d", page.PageIndex, group)
+		return fserr.New(fserr.Conflict, "page %d is not the next page of the current snapshot of group %d",
+			page.PageIndex, group)
 	}
 	incoming.nextPageIndex++
 	return nil

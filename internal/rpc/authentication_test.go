@@ -26,7 +26,9 @@ func TestServerRefusesUntrustedCallers(t *testing.T) {
 		"another cluster": {func(c *tls.Config) {
 			c.GetClientCertificate = newFixture(t).client.tlsConfig.GetClientCertificate
 		}, "unknown certificate authority"},
-		"expired":          {func(c *tls.Config) { c.GetClientCertificate = expired.NewTLSConfig().GetClientCertificate }, "expired"},
+		"expired": {
+			func(c *tls.Config) { c.GetClientCertificate = expired.NewTLSConfig().GetClientCertificate }, "expired",
+		},
 		"another protocol": {func(c *tls.Config) { c.NextProtos = []string{"vulcan/999"} }, "no application protocol"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -52,7 +54,9 @@ func TestCallerRefusesUntrustedServers(t *testing.T) {
 
 func TestMethodChecksCallerRole(t *testing.T) {
 	f := newFixture(t)
-	customMethod.Handle(f.server.Server, func(_ context.Context, request *rawMessage) (*rawMessage, error) { return request, nil })
+	customMethod.Handle(f.server.Server, func(_ context.Context, request *rawMessage) (*rawMessage, error) {
+		return request, nil
+	})
 	_, err := customMethod.Call(t.Context(), f.client.Pool, f.address, &rawMessage{})
 	require.NoError(t, err)
 	_, err = customMethod.Call(t.Context(), f.newEndpoint("storage1", pki.RoleStorage).Pool, f.address, &rawMessage{})
@@ -74,7 +78,8 @@ func TestRevocationAppliesToEstablishedConnections(t *testing.T) {
 
 func TestConnectionEndsWhenCertificateExpires(t *testing.T) {
 	f := newFixture(t)
-	identity, err := f.authority.IssueIdentityFor(pki.Principal{Name: "short-lived", Role: pki.RoleClient}, 4*time.Second)
+	identity, err := f.authority.IssueIdentityFor(pki.Principal{Name: "short-lived", Role: pki.RoleClient},
+		4*time.Second)
 	require.NoError(t, err)
 	caller := NewEndpoint(identity)
 	defer caller.Close()

@@ -40,7 +40,8 @@ func TestConcurrentCallsGetTheirOwnResponses(t *testing.T) {
 					return err
 				}
 				defer bufpool.Put(echoed)
-				if !bytes.Equal(small.data, request.data) || !bytes.Equal(bulk.data, request.data) || !bytes.Equal(echoed, payload) {
+				if !bytes.Equal(small.data, request.data) || !bytes.Equal(bulk.data, request.data) ||
+					!bytes.Equal(echoed, payload) {
 					return fmt.Errorf("wrong response at size %d", size)
 				}
 				return nil
@@ -53,7 +54,9 @@ func TestConcurrentCallsGetTheirOwnResponses(t *testing.T) {
 func TestErrorKeepsItsFields(t *testing.T) {
 	f := newFixture(t)
 	expected := &fserr.Error{Kind: fserr.NotLeader, Errno: syscall.ENOENT, Message: "shard 3", Redirect: "host:1"}
-	customMethod.Handle(f.server.Server, func(context.Context, *rawMessage) (*rawMessage, error) { return nil, expected })
+	customMethod.Handle(f.server.Server, func(context.Context, *rawMessage) (*rawMessage, error) {
+		return nil, expected
+	})
 	_, err := customMethod.Call(t.Context(), f.client.Pool, f.address, &rawMessage{})
 	require.Equal(t, expected, err)
 }
@@ -93,9 +96,12 @@ func TestOneWayMessagesArriveInOrder(t *testing.T) {
 	const messageCount = 2000
 	f := newFixture(t)
 	received := make(chan string, messageCount)
-	oneWayMethod.Handle(f.server.Server, func(_ context.Context, message *rawMessage) { received <- string(message.data) })
+	oneWayMethod.Handle(f.server.Server, func(_ context.Context, message *rawMessage) {
+		received <- string(message.data)
+	})
 	for index := range messageCount {
-		require.NoError(t, oneWayMethod.Send(t.Context(), f.client.Pool, f.address, &rawMessage{[]byte(strconv.Itoa(index))}))
+		require.NoError(t, oneWayMethod.Send(t.Context(), f.client.Pool, f.address,
+			&rawMessage{[]byte(strconv.Itoa(index))}))
 	}
 	for index := range messageCount {
 		require.Equal(t, strconv.Itoa(index), <-received)

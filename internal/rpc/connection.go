@@ -45,7 +45,9 @@ type connection struct {
 // newConnection completes the TLS handshake; wrap is tls.Client or tls.Server.
 // It closes tcpConnection on failure.
 func newConnection(
-	ctx context.Context, tcpConnection *net.TCPConn, wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config, clock *hlc.Clock,
+	ctx context.Context, tcpConnection *net.TCPConn, wrap func(
+		net.Conn, *tls.Config,
+	) *tls.Conn, config *tls.Config, clock *hlc.Clock,
 ) (_ *connection, err error) {
 	defer func() {
 		if err != nil {

@@ -64,10 +64,13 @@ func (f *fixture) newEndpoint(name string, role pki.Role) *Endpoint {
 
 func (f *fixture) startServer(role pki.Role, address string) (*Endpoint, string) {
 	endpoint := f.newEndpoint("server0", role)
-	echoMethod.Handle(endpoint.Server, func(_ context.Context, request *rawMessage) (*rawMessage, error) { return request, nil })
-	bulkEchoMethod.Handle(endpoint.Server, func(_ context.Context, request *rawMessage, payload []byte) (*rawMessage, []byte, error) {
-		return request, append(bufpool.Get(len(payload))[:0], payload...), nil
+	echoMethod.Handle(endpoint.Server, func(_ context.Context, request *rawMessage) (*rawMessage, error) {
+		return request, nil
 	})
+	bulkEchoMethod.Handle(endpoint.Server,
+		func(_ context.Context, request *rawMessage, payload []byte) (*rawMessage, []byte, error) {
+			return request, append(bufpool.Get(len(payload))[:0], payload...), nil
+		})
 	listener, err := net.Listen("tcp", address)
 	require.NoError(f.t, err)
 	go endpoint.Server.Serve(listener)

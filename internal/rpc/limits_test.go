@@ -20,7 +20,9 @@ func TestOversizedMessagesAreRefusedBySender(t *testing.T) {
 	_, err := echoMethod.Call(t.Context(), f.client.Pool, f.address, oversized)
 	fserrtest.RequireKind(t, err, fserr.Invalid)
 
-	customMethod.Handle(f.server.Server, func(context.Context, *rawMessage) (*rawMessage, error) { return oversized, nil })
+	customMethod.Handle(f.server.Server, func(context.Context, *rawMessage) (*rawMessage, error) {
+		return oversized, nil
+	})
 	_, err = customMethod.Call(t.Context(), f.client.Pool, f.address, &rawMessage{})
 	require.ErrorContains(t, err, "exceeds the limit")
 	require.NoError(t, f.callEcho(f.client))
@@ -56,7 +58,8 @@ func TestFloodingCallerDoesNotStarveOthers(t *testing.T) {
 		return nil, ctx.Err()
 	})
 	for range maxCallsInFlight {
-		go customMethod.Call(t.Context(), f.client.Pool, f.address, &rawMessage{}) //nolint:errcheck // It ends with the test.
+		//nolint:errcheck // It ends with the test.
+		go customMethod.Call(t.Context(), f.client.Pool, f.address, &rawMessage{})
 	}
 	admitted.Wait()
 	fserrtest.RequireKind(t, f.callEcho(f.client), fserr.Overloaded)
@@ -64,7 +67,8 @@ func TestFloodingCallerDoesNotStarveOthers(t *testing.T) {
 }
 
 func FuzzFrames(f *testing.F) {
-	f.Add(encodeFrame(header{kind: frameRequest, method: echoMethod.id, messageBytes: 3, timeoutMilliseconds: 1}, []byte("abc")))
+	f.Add(encodeFrame(header{kind: frameRequest, method: echoMethod.id, messageBytes: 3, timeoutMilliseconds: 1},
+		[]byte("abc")))
 	f.Add(encodeFrame(header{kind: frameRequest, method: bulkEchoMethod.id, payloadBytes: 9}, []byte("abc")))
 	f.Add(encodeFrame(header{kind: frameCancel, callID: 1}, encodeFrame(header{kind: frameRequest, method: 77}, nil)))
 	fixture := newFixture(f)

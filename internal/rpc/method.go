@@ -72,17 +72,20 @@ func NewMethod[Request, Response any, _ messagePointer[Request], _ messagePointe
 
 // Call calls the method on the server at address. The deadline and the
 // cancellation of ctx reach the handler.
-func (m *Method[Request, Response]) Call(ctx context.Context, pool *Pool, address string, request *Request) (*Response, error) {
+func (m *Method[Request, Response]) Call(
+	ctx context.Context, pool *Pool, address string, request *Request,
+) (*Response, error) {
 	response, _, err := callMethod[Response](ctx, pool, address, &m.descriptor, any(request).(Message), nil)
 	return response, err
 }
 
 // Handle registers the method's handler.
 func (m *Method[Request, Response]) Handle(server *Server, handler func(context.Context, *Request) (*Response, error)) {
-	registerHandler(server, &m.descriptor, func(ctx context.Context, request *Request, _ []byte) (*Response, []byte, error) {
-		response, err := handler(ctx, request)
-		return response, nil, err
-	})
+	registerHandler(server, &m.descriptor,
+		func(ctx context.Context, request *Request, _ []byte) (*Response, []byte, error) {
+			response, err := handler(ctx, request)
+			return response, nil, err
+		})
 }
 
 // BulkMethod is a call whose request and response each carry a payload of raw
@@ -149,7 +152,9 @@ type OneWayMethod[Request any] struct {
 }
 
 // NewOneWayMethod defines a message that the roles in callers may send.
-func NewOneWayMethod[Request any, _ messagePointer[Request]](id MethodID, name string, callers pki.Role) *OneWayMethod[Request] {
+func NewOneWayMethod[Request any, _ messagePointer[Request]](
+	id MethodID, name string, callers pki.Role,
+) *OneWayMethod[Request] {
 	return &OneWayMethod[Request]{newDescriptor(id, name, laneOneWay, callers)}
 }
 
@@ -168,10 +173,11 @@ func (m *OneWayMethod[Request]) Send(ctx context.Context, pool *Pool, address st
 // Handle registers the message's handler. It runs on the connection's reader,
 // so later messages from the same sender wait for it.
 func (m *OneWayMethod[Request]) Handle(server *Server, handler func(context.Context, *Request)) {
-	registerHandler(server, &m.descriptor, func(ctx context.Context, request *Request, _ []byte) (*Request, []byte, error) {
-		handler(ctx, request)
-		return nil, nil, nil
-	})
+	registerHandler(server, &m.descriptor,
+		func(ctx context.Context, request *Request, _ []byte) (*Request, []byte, error) {
+			handler(ctx, request)
+			return nil, nil, nil
+		})
 }
 
 func callMethod[Response any](

@@ -74,10 +74,12 @@ func (p *Pool) waitForConnection(ctx context.Context, address string, method *de
 	err := connection.waitUntilDialed(ctx)
 	if err == nil && p.endpoint.IsRevoked(connection.peer.Name) {
 		// Unavailable, not Denied: the caller should go on to another node.
-		err = fserr.New(fserr.Unavailable, "the certificate of server %q at %s is revoked", connection.peer.Name, address)
+		err = fserr.New(fserr.Unavailable, "the certificate of server %q at %s is revoked",
+			connection.peer.Name, address)
 	}
 	if err == nil && connection.peer.Role&method.servers == 0 {
-		err = fserr.New(fserr.Denied, "server %s has the role %s, but %s needs %s", address, connection.peer.Role, method.name, method.servers)
+		err = fserr.New(fserr.Denied, "server %s has the role %s, but %s needs %s",
+			address, connection.peer.Role, method.name, method.servers)
 	}
 	if err != nil {
 		connection.release()
@@ -103,7 +105,8 @@ func (p *Pool) chooseConnection(route route) *clientConnection {
 			chosen = connection
 		}
 	}
-	canAdd := route.lane == laneBulk && len(connections) < maxBulkConnections && connections[len(connections)-1].isEstablished()
+	canAdd := route.lane == laneBulk && len(connections) < maxBulkConnections &&
+		connections[len(connections)-1].isEstablished()
 	if canAdd && chosen.userCount.Load() >= busyCallCount {
 		p.addConnectionLocked(route)
 	}

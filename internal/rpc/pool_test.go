@@ -34,5 +34,7 @@ func TestBusyRouteAddsAConnectionWithoutWaitingForIt(t *testing.T) {
 	for range busyCallCount {
 		require.Same(t, first, pool.chooseConnection(bulkRoute))
 	}
-	require.Eventually(t, func() bool { return pool.chooseConnection(bulkRoute) != first }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool {
+		return pool.chooseConnection(bulkRoute) != first
+	}, time.Minute, time.Millisecond)
 }

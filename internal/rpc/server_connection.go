@@ -64,7 +64,10 @@ func (s *Server) serveConnection(tcpConnection *net.TCPConn) {
 	context.AfterFunc(ctx, connection.close)
 	expiry := time.AfterFunc(caller.Expiry.Sub(s.endpoint.Clock.GetTime()), cancel)
 	defer expiry.Stop()
-	c := &serverConnection{connection: connection, server: s, ctx: ctx, callCtx: context.WithoutCancel(ctx), budget: semaphore.NewWeighted(connectionBudgetBytes)}
+	c := &serverConnection{
+		connection: connection, server: s, ctx: ctx, callCtx: context.WithoutCancel(ctx),
+		budget: semaphore.NewWeighted(connectionBudgetBytes),
+	}
 	c.caller = caller
 	c.mu.cancelByCallID = make(map[uint64]context.CancelFunc)
 	c.recordCallTime()
@@ -133,10 +136,12 @@ func (c *serverConnection) findHandler(h header) (*handler, error) {
 	}
 	found := value.(*handler)
 	if found.callers&c.peer.Role == 0 {
-		return nil, fserr.New(fserr.Denied, "%s needs the role %s, but %q has %s", found.name, found.callers, c.peer.Name, c.peer.Role)
+		return nil, fserr.New(fserr.Denied, "%s needs the role %s, but %q has %s",
+			found.name, found.callers, c.peer.Name, c.peer.Role)
 	}
 	if (found.lane == laneOneWay) != (h.kind == frameOneWay) || found.lane != laneBulk && h.payloadBytes > 0 {
-		return nil, fserr.New(fserr.Invalid, "%s does not take a frame of kind %d with %d payload bytes", found.name, h.kind, h.payloadBytes)
+		return nil, fserr.New(fserr.Invalid, "%s does not take a frame of kind %d with %d payload bytes",
+			found.name, h.kind, h.payloadBytes)
 	}
 	return found, nil
 }

@@ -65,7 +65,8 @@ func newSocket(connection *net.TCPConn) (*socket, error) {
 	}
 	var optionErr error
 	err = raw.Control(func(descriptor uintptr) {
-		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unacknowledgedTimeout.Milliseconds()))
+		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT,
+			int(unacknowledgedTimeout.Milliseconds()))
 	})
 	keepAliveErr := connection.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: keepAliveDelay})
 	return &socket{Conn: connection, raw: raw, isHandshaking: true}, errors.Join(err, optionErr, keepAliveErr)

@@ -36,7 +36,9 @@ func (p *Pool) sweepConnections() {
 	defer p.mu.Unlock()
 	for route, connections := range p.mu.connections {
 		first := connections[0]
-		p.deleteConnectionsLocked(route, func(c *clientConnection) bool { return p.sweepConnectionLocked(c, c == first) })
+		p.deleteConnectionsLocked(route, func(c *clientConnection) bool {
+			return p.sweepConnectionLocked(c, c == first)
+		})
 	}
 }
 

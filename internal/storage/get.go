@@ -22,7 +22,9 @@ const (
 	readThroughTimeout  = 10 * time.Second
 )
 
-func (node *Node) handleGet(ctx context.Context, request *storagepb.GetRequest, _ []byte) (*storagepb.GetResponse, []byte, error) {
+func (node *Node) handleGet(
+	ctx context.Context, request *storagepb.GetRequest, _ []byte,
+) (*storagepb.GetResponse, []byte, error) {
 	startTime := time.Now()
 	hash, err := block.HashFromBytes(request.Hash)
 	if err != nil {
@@ -33,7 +35,9 @@ func (node *Node) handleGet(ctx context.Context, request *storagepb.GetRequest, 
 	}
 	response := &storagepb.GetResponse{Load: uint32(node.activeGetCount.Add(1) - 1), MapVersion: node.getMapVersion()}
 	defer node.activeGetCount.Add(-1)
-	part := block.Range{Hash: hash, BlockLength: int(request.BlockLength), Offset: int(request.Offset), Length: int(request.Length)}
+	part := block.Range{
+		Hash: hash, BlockLength: int(request.BlockLength), Offset: int(request.Offset), Length: int(request.Length),
+	}
 	if response.IsHot = !node.hotBlocks.AdmitRead(part); response.IsHot {
 		// A node without the block must not collect its readers.
 		_, err := node.store.Lookup(hash)
@@ -48,7 +52,9 @@ func (node *Node) handleGet(ctx context.Context, request *storagepb.GetRequest, 
 	return response, payload, nil
 }
 
-func (node *Node) handleFindSource(ctx context.Context, request *storagepb.FindSourceRequest, _ []byte) (*storagepb.FindSourceResponse, []byte, error) {
+func (node *Node) handleFindSource(
+	ctx context.Context, request *storagepb.FindSourceRequest, _ []byte,
+) (*storagepb.FindSourceResponse, []byte, error) {
 	hash, err := block.HashFromBytes(request.Hash)
 	if err = cmp.Or(err, checkAddresses(request.PeerAddress)); err != nil {
 		return nil, nil, err
@@ -65,7 +71,9 @@ func (node *Node) handleFindSource(ctx context.Context, request *storagepb.FindS
 	return &storagepb.FindSourceResponse{IsFound: isFound, Address: address}, nil, nil
 }
 
-func (node *Node) handleReportTransfer(_ context.Context, request *storagepb.ReportTransferRequest, _ []byte) (*storagepb.ReportTransferResponse, []byte, error) {
+func (node *Node) handleReportTransfer(
+	_ context.Context, request *storagepb.ReportTransferRequest, _ []byte,
+) (*storagepb.ReportTransferResponse, []byte, error) {
 	hash, err := block.HashFromBytes(request.Hash)
 	if err = cmp.Or(err, checkAddresses(request.PeerAddress, request.SourceAddress)); err != nil {
 		return nil, nil, err
@@ -77,7 +85,8 @@ func (node *Node) handleReportTransfer(_ context.Context, request *storagepb.Rep
 func checkAddresses(addresses ...string) error {
 	for _, address := range addresses {
 		if len(address) > maxPeerAddressBytes {
-			return fserr.New(fserr.Invalid, "address has %d bytes, expected at most %d", len(address), maxPeerAddressBytes)
+			return fserr.New(fserr.Invalid, "address has %d bytes, expected at most %d",
+				len(address), maxPeerAddressBytes)
 		}
 	}
 	return nil
@@ -95,7 +104,9 @@ func (node *Node) newReadThroughCache() *blockcache.Cache {
 	}), blockcache.Options{})
 }
 
-func (node *Node) handleGetCached(ctx context.Context, request *storagepb.GetCachedRequest, _ []byte) (*storagepb.GetCachedResponse, []byte, error) {
+func (node *Node) handleGetCached(
+	ctx context.Context, request *storagepb.GetCachedRequest, _ []byte,
+) (*storagepb.GetCachedResponse, []byte, error) {
 	whole, err := request.GetRange()
 	if err != nil {
 		return nil, nil, err

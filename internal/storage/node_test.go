@@ -61,16 +61,20 @@ func startCluster(t *testing.T, nodeCount int) *testCluster {
 	}
 	cluster := &testCluster{t: t, pool: caller.Pool, record: placementtest.NewRecord(addresses...)}
 	cluster.record.Metadata = controlpb.NewMetadataLayout([]string{controlAddress}, 1, 1)
-	controlpb.RegisterStorage.Handle(control.Server, func(_ context.Context, request *controlpb.RegisterStorageRequest) (*controlpb.RegisterStorageResponse, error) {
-		return &controlpb.RegisterStorageResponse{NodeId: uint32(slices.Index(addresses, request.Address) + 1), Map: cluster.record}, nil
-	})
+	controlpb.RegisterStorage.Handle(control.Server,
+		func(_ context.Context, request *controlpb.RegisterStorageRequest) (*controlpb.RegisterStorageResponse, error) {
+			return &controlpb.RegisterStorageResponse{
+				NodeId: uint32(slices.Index(addresses, request.Address) + 1), Map: cluster.record,
+			}, nil
+		})
 	for _, candidate := range placementtest.NewMap(t, cluster.record).GetCandidates(placement.GetGroup(target.Hash)) {
 		node := &testNode{id: uint32(candidate.ID), disk: vfs.NewMem()}
 		var err error
 		node.Node, err = Start(Options{
 			Name: strconv.Itoa(int(node.id)), Address: candidate.Address, DataDirectories: []string{dataDirectory},
 			MetaAddresses: []string{controlAddress},
-			Endpoint:      endpoints[node.id-1], Logger: slog.New(slog.DiscardHandler), FS: errorfs.Wrap(node.disk, errorfs.InjectorFunc(node.injectFault)),
+			Endpoint:      endpoints[node.id-1], Logger: slog.New(slog.DiscardHandler),
+			FS: errorfs.Wrap(node.disk, errorfs.InjectorFunc(node.injectFault)),
 		})
 		require.NoError(t, err)
 		t.Cleanup(func() { require.NoError(t, node.Close()) })
@@ -81,7 +85,8 @@ func startCluster(t *testing.T, nodeCount int) *testCluster {
 }
 
 func (node *testNode) injectFault(operation errorfs.Op) error {
-	if onSync := node.onSync.Load(); onSync != nil && operation.Kind == errorfs.OpFileSyncData && strings.HasSuffix(operation.Path, ".segment") {
+	if onSync := node.onSync.Load(); onSync != nil && operation.Kind == errorfs.OpFileSyncData &&
+		strings.HasSuffix(operation.Path, ".segment") {
 		return (*onSync)()
 	}
 	return nil
@@ -134,7 +139,10 @@ func TestStampRereadsTheCopy(t *testing.T) {
 	node := cluster.nodes[0]
 	require.NoError(t, cluster.putTarget(node, node.id))
 	stampTarget := func() []bool {
-		request := &storagepb.StampRequest{Hashes: slices.Concat(target.Hash[:], make([]byte, block.HashSize)), Epoch: 5, MapVersion: 1, NodeId: node.id}
+		request := &storagepb.StampRequest{
+			Hashes: slices.Concat(target.Hash[:], make([]byte, block.HashSize)),
+			Epoch:  5, MapVersion: 1, NodeId: node.id,
+		}
 		response, err := storagepb.Stamp.Call(t.Context(), cluster.pool, node.options.Address, request)
 		require.NoError(t, err)
 		return response.Stamped

@@ -45,7 +45,8 @@ func (node *Node) runSweeps(ctx context.Context, member *membership) {
 		var retry <-chan time.Time
 		if cycle != nil {
 			if clusterMap := node.control.Map(); clusterMap.RepairVersion() != ownedVersion {
-				ownedGroups, ownedVersion = clusterMap.ListOwnedGroups(member.registration.NodeID()), clusterMap.RepairVersion()
+				ownedGroups, ownedVersion = clusterMap.ListOwnedGroups(member.registration.NodeID()),
+					clusterMap.RepairVersion()
 			}
 			if err := node.sweepCycle(ctx, member, cycle, ownedGroups); err != nil && ctx.Err() == nil {
 				node.options.Logger.Warn("sweep failed", "cycle", cycle.Epoch, "error", err)
@@ -67,7 +68,9 @@ func (node *Node) runSweeps(ctx context.Context, member *membership) {
 
 // sweepCycle reports a cycle as swept only when its space is back on the disk,
 // as far as the node's load justifies the copying.
-func (node *Node) sweepCycle(ctx context.Context, member *membership, cycle *controlpb.GCCycle, ownedGroups []placement.Group) error {
+func (node *Node) sweepCycle(
+	ctx context.Context, member *membership, cycle *controlpb.GCCycle, ownedGroups []placement.Group,
+) error {
 	result, err := member.sweeper.Sweep(ctx, cycle, ownedGroups)
 	node.metrics.sweptBlocks.Add(float64(result.DeletedCount))
 	node.metrics.sweptBytes.Add(float64(result.DeletedBytes))
@@ -83,7 +86,9 @@ func (node *Node) sweepCycle(ctx context.Context, member *membership, cycle *con
 	if err := node.compactForCycle(ctx, cycle); err != nil {
 		return err
 	}
-	node.lastSweep.Store(&sweepReport{epoch: cycle.Epoch, blockCount: result.DeletedCount, byteCount: result.DeletedBytes})
+	node.lastSweep.Store(&sweepReport{
+		epoch: cycle.Epoch, blockCount: result.DeletedCount, byteCount: result.DeletedBytes,
+	})
 	member.registration.SendReport()
 	return nil
 }

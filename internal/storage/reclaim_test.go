@@ -15,7 +15,9 @@ import (
 func TestCompactionIsThrottledUnlessTheDiskIsAlmostFull(t *testing.T) {
 	const blockLength, usableBlockCount = 64 << 10, 96
 	for usedPercent, isThrottlingExpected := range map[int]bool{85: true, 97: false} {
-		store, err := blockstore.Open(blockstore.Options{Directory: dataDirectory, FS: vfs.NewMem(), CapacityBytes: 8 << 20})
+		store, err := blockstore.Open(blockstore.Options{
+			Directory: dataDirectory, FS: vfs.NewMem(), CapacityBytes: 8 << 20,
+		})
 		require.NoError(t, err)
 		for index, stored := range storagetest.MakeBlocks(usableBlockCount*usedPercent/100, blockLength) {
 			_, err := store.Put(stored.Hash, stored.Data, 1, blockstore.KeepCached)

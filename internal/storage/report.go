@@ -115,15 +115,20 @@ func (node *Node) registerGauges() {
 		})
 	}
 	addGauge("blocks", "Stored blocks.", func(usage blockstore.Usage) int64 { return usage.BlockCount })
-	addGauge("live_bytes", "Disk space of the stored blocks.", func(usage blockstore.Usage) int64 { return usage.LiveBytes })
-	addGauge("garbage_bytes", "Disk space that compaction can free.", func(usage blockstore.Usage) int64 { return usage.GarbageBytes })
-	addGauge("available_bytes", "Disk space left for puts.", func(usage blockstore.Usage) int64 { return usage.AvailableBytes })
-	addGauge("capacity_bytes", "Capacity of the node.", func(usage blockstore.Usage) int64 { return usage.CapacityBytes })
+	addGauge("live_bytes", "Disk space of the stored blocks.",
+		func(usage blockstore.Usage) int64 { return usage.LiveBytes })
+	addGauge("garbage_bytes", "Disk space that compaction can free.",
+		func(usage blockstore.Usage) int64 { return usage.GarbageBytes })
+	addGauge("available_bytes", "Disk space left for puts.",
+		func(usage blockstore.Usage) int64 { return usage.AvailableBytes })
+	addGauge("capacity_bytes", "Capacity of the node.",
+		func(usage blockstore.Usage) int64 { return usage.CapacityBytes })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: metricPrefix + "degraded_blocks", Help: "Stored blocks known to have fewer than three good copies.",
 	}, func() float64 { return float64(node.buildReport().DegradedBlockCount) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: metricPrefix + "requested_blocks", Help: "Referenced blocks that the node owns, lacks and has requested from other nodes.",
+		Name: metricPrefix + "requested_blocks",
+		Help: "Referenced blocks that the node owns, lacks and has requested from other nodes.",
 	}, func() float64 { return float64(node.buildReport().RequestedBlockCount) })
 	factory.NewCounterFunc(prometheus.CounterOpts{
 		Name: metricPrefix + "get_bytes_total", Help: "Bytes served to clients and peers.",

@@ -49,7 +49,9 @@ func bindRepairer[Request, Response any](
 	}
 }
 
-func (node *Node) handlePut(ctx context.Context, request *storagepb.PutRequest, data []byte) (*storagepb.PutResponse, []byte, error) {
+func (node *Node) handlePut(
+	ctx context.Context, request *storagepb.PutRequest, data []byte,
+) (*storagepb.PutResponse, []byte, error) {
 	startTime := time.Now()
 	hash, err := block.HashFromBytes(request.Hash)
 	if err != nil {
@@ -151,7 +153,8 @@ func (node *Node) checkMapVersion(callerVersion ids.MapVersion, hashes []block.H
 	clusterMap := node.control.Map()
 	for _, hash := range hashes {
 		if group := placement.GetGroup(hash); clusterMap.IsStale(group, callerVersion) {
-			return fserr.New(fserr.StaleMap, "placement group %d changed between map versions %d and %d", group, callerVersion, clusterMap.Version())
+			return fserr.New(fserr.StaleMap, "placement group %d changed between map versions %d and %d",
+				group, callerVersion, clusterMap.Version())
 		}
 	}
 	return nil
@@ -188,7 +191,9 @@ func (node *Node) handleCheck(ctx context.Context, request *storagepb.CheckReque
 	return &storagepb.CheckResponse{Replicas: replicas}, err
 }
 
-func (node *Node) handleReportCorrupt(ctx context.Context, request *storagepb.ReportCorruptRequest) (*storagepb.ReportCorruptResponse, error) {
+func (node *Node) handleReportCorrupt(
+	ctx context.Context, request *storagepb.ReportCorruptRequest,
+) (*storagepb.ReportCorruptResponse, error) {
 	hash, err := block.HashFromBytes(request.Hash)
 	if err == nil {
 		_, err = node.checkReplicas(ctx, []block.Hash{hash}, true)

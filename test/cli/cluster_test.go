@@ -21,7 +21,9 @@ import (
 
 func listProcesses(t *testing.T, cluster *testcluster.Cluster) []localcluster.Process {
 	var processes []localcluster.Process
-	require.NoError(t, json.Unmarshal([]byte(cluster.RequireCommand("cluster", "ps", "--dir", cluster.Directory, "--json")), &processes))
+	require.NoError(t,
+		json.Unmarshal([]byte(cluster.RequireCommand("cluster", "ps", "--dir", cluster.Directory, "--json")),
+			&processes))
 	return processes
 }
 

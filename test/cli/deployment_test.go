@@ -72,7 +72,8 @@ func (d *deployment) startNode(role, configPath string) {
 
 func (d *deployment) joinMachine(role, name string) {
 	require.NoError(d.t, os.WriteFile(filepath.Join(d.directory, "token"), []byte(d.runCommand("token", role)), 0o600))
-	d.runCommand("join", "token", "--dir", name, "--name", name, "--address", d.reserveAddress(), "--metrics-address", "127.0.0.1:0")
+	d.runCommand("join", "token", "--dir", name, "--name", name, "--address",
+		d.reserveAddress(), "--metrics-address", "127.0.0.1:0")
 }
 
 // runMountHelper runs the fstab helper as mount(8) does, and captures its output. A
@@ -156,7 +157,8 @@ func TestDeployFromNothing(t *testing.T) {
 	mountPath := d.mountWithHelper(clientConfig, "rw,_netdev")
 	require.NoError(t, os.WriteFile(filepath.Join(mountPath, "file"), []byte("contents"), 0o644))
 	d.joinMachine("client", "compute2")
-	require.ErrorIs(t, os.WriteFile(filepath.Join(d.mountWithHelper("compute2/mount.toml", "ro"), "other"), nil, 0o644), syscall.EROFS)
+	require.ErrorIs(t, os.WriteFile(filepath.Join(d.mountWithHelper("compute2/mount.toml", "ro"), "other"), nil, 0o644),
+		syscall.EROFS)
 	d.joinMachine("client", "compute3")
 	d.checkMountHelperOptions("compute3/mount.toml")
 	d.joinMachine("client", "compute4")

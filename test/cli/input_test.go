@@ -20,7 +20,8 @@ func TestFileNamesAreEscaped(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{MetaCount: 1, StorageCount: 3})
 	const path, escapedPath = "/é\x1b[2J\n\xff\u202e\u009b", `/é\x1b[2J\n\xff\u202e\u009b`
-	require.Equal(t, "vulcan: open "+escapedPath+": no such file or directory\n", cluster.RunCommand("cat", path).Stderr)
+	require.Equal(t, "vulcan: open "+escapedPath+": no such file or directory\n",
+		cluster.RunCommand("cat", path).Stderr)
 
 	require.NoError(t, cluster.Connect(t).Mkdir(t.Context(), path, 0o755))
 	require.Equal(t, `"`+escapedPath+"\"\n", cluster.RequireCommand("ls"))

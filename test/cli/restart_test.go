@@ -19,7 +19,9 @@ func TestRollingRestartFailsNoJob(t *testing.T) {
 	var load errgroup.Group
 	load.Go(func() error {
 		for restarts.Err() == nil {
-			report, err := bench.Run(t.Context(), "wave", bench.Options{Mounts: cluster.Mounts, Scale: 0.01, JobCount: 100, JobsPerMount: 2})
+			report, err := bench.Run(t.Context(), "wave", bench.Options{
+				Mounts: cluster.Mounts, Scale: 0.01, JobCount: 100, JobsPerMount: 2,
+			})
 			if err == nil {
 				err = report.Err()
 			}

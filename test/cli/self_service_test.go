@@ -83,7 +83,8 @@ func (f selfServiceFixture) testRelativePaths(t *testing.T) {
 		vulcan clone run copy >/dev/null; rm -r run; vulcan restore run/ >/dev/null; cat {run,copy}/sub/*`))
 	require.Equal(t, "2001\n2001\n", f.member.requireSuccess(t, `stat -c %u scratch/{run,copy}/sub/*`))
 	withUnreadableKey := config.EnvironmentVariable + "=" + f.GetAdminConfigPath()
-	require.Contains(t, f.member.requireSuccess(t, withUnreadableKey+` vulcan du --json scratch/run`), `"logical_bytes":6`)
+	require.Contains(t, f.member.requireSuccess(t, withUnreadableKey+` vulcan du --json scratch/run`),
+		`"logical_bytes":6`)
 	f.member.requireFailure(t, `rm scratch/run/sub/*; vulcan restore scratch/run`, "--merge")
 	f.member.requireFailure(t, `vulcan du ..`, "not inside a Vulcan mount")
 	f.member.requireFailure(t, `vulcan clone scratch/run ../mount1/scratch/other`, "different mounts")

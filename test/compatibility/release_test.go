@@ -29,10 +29,11 @@ var shouldWriteFixture = flag.Bool("write-fixture", false, "add the data of this
 // and addresses, which the stored cluster map contains. Its keys are new.
 func createCluster(t *testing.T) *testcluster.Cluster {
 	tier := localcluster.Tier{Count: 3, Hosts: []string{"127.86.0.1"}}
-	return testcluster.Create(t, localcluster.Spec{Meta: tier, Storage: tier, Configure: func(_ localcluster.Node, file *config.File) {
-		file.MetricsAddress = ""
-		file.Meta.Retention = &config.Duration{Duration: 100 * 365 * 24 * time.Hour}
-	}})
+	return testcluster.Create(t,
+		localcluster.Spec{Meta: tier, Storage: tier, Configure: func(_ localcluster.Node, file *config.File) {
+			file.MetricsAddress = ""
+			file.Meta.Retention = &config.Duration{Duration: 100 * 365 * 24 * time.Hour}
+		}})
 }
 
 func TestDataOfEveryReleaseOpensWhole(t *testing.T) {

@@ -39,7 +39,10 @@ func writeSecondTree(t *testing.T, cluster *testcluster.Cluster, root string) {
 			break
 		}
 	}
-	for _, name := range []string{"source/moved", "source/replaced", "source/exchanged", "source/directory/file", "destination/replaced", "destination/exchanged"} {
+	for _, name := range []string{
+		"source/moved", "source/replaced", "source/exchanged", "source/directory/file",
+		"destination/replaced", "destination/exchanged",
+	} {
 		require.NoError(t, writer.WriteFile(ctx, root+"/"+name, []byte(name), 0o644))
 	}
 	require.NoError(t, writer.WriteFile(ctx, root+"/log", []byte("first,"), 0o644))
@@ -81,12 +84,17 @@ func commitLongAppend(t *testing.T, cluster *testcluster.Cluster, inode uint64) 
 	}
 	sendCommit := func(commit *namespacepb.Commit) uint64 {
 		commit.Inode, commit.Size = inode, appendedExtentCount
-		response, err := core.Meta.Mutate(ctx, &namespacepb.MutateRequest{Operation: &namespacepb.MutateRequest_Commit{Commit: commit}})
+		response, err := core.Meta.Mutate(ctx, &namespacepb.MutateRequest{
+			Operation: &namespacepb.MutateRequest_Commit{Commit: commit},
+		})
 		require.NoError(t, err)
 		return response.GetState().GetVersion().GetNumber()
 	}
 	draft := sendCommit(&namespacepb.Commit{Draft: true, Extents: extents[:namespacepb.MaxCommitExtents]})
-	sendCommit(&namespacepb.Commit{Mode: namespacepb.CommitMode_COMMIT_MODE_APPEND, AppendedDraft: draft, Extents: extents[namespacepb.MaxCommitExtents:]})
+	sendCommit(&namespacepb.Commit{
+		Mode: namespacepb.CommitMode_COMMIT_MODE_APPEND, AppendedDraft: draft,
+		Extents: extents[namespacepb.MaxCommitExtents:],
+	})
 }
 
 func verifySecondTree(t *testing.T, cluster *client.Client, root string) {

@@ -213,7 +213,9 @@ func (g generator) generateLockingReaders() program {
 		}
 		read := chooseOne(g, g.drawRead(0), g.drawRead(1), g.drawRangeCall(2, "pread", "splice-from", "fstat"))
 		return newStep(
-			call{Name: command, Slot: read.Slot, Flags: shared}, read, call{Name: command, Slot: read.Slot, Flags: unlock})
+			call{Name: command, Slot: read.Slot, Flags: shared}, read, call{
+				Name: command, Slot: read.Slot, Flags: unlock,
+			})
 	})
 }
 

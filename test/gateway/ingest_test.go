@@ -43,7 +43,8 @@ func BenchmarkIngest(b *testing.B) {
 					for range ingestConnectionCount {
 						seed++
 						name := fmt.Sprint("file", seed)
-						files[name], shares[name] = generateContent(seed, ingestFileBytes), target.server.connectShare(b)
+						files[name], shares[name] = generateContent(seed, ingestFileBytes),
+							target.server.connectShare(b)
 					}
 					b.StartTimer()
 					var uploads errgroup.Group

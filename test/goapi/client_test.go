@@ -111,10 +111,14 @@ func TestPathResolution(t *testing.T) {
 	f := newFixture(t)
 	ctx := t.Context()
 	f.writeText("a/b/file", "contents")
-	for name, target := range map[string]string{"relative": "a/b", "absolute": f.getPath("a/b"), "loop": "loop", "dangling": "a/new"} {
+	for name, target := range map[string]string{
+		"relative": "a/b", "absolute": f.getPath("a/b"), "loop": "loop", "dangling": "a/new",
+	} {
 		require.NoError(t, f.Symlink(ctx, target, f.getPath(name)))
 	}
-	for _, name := range []string{"a//b/./file", "relative/file", "absolute/file", "relative/../b/file", "../.." + f.getPath("a/b/file")} {
+	for _, name := range []string{
+		"a//b/./file", "relative/file", "absolute/file", "relative/../b/file", "../.." + f.getPath("a/b/file"),
+	} {
 		f.requireText(name, "contents")
 	}
 	for name, expected := range map[string]syscall.Errno{
@@ -138,7 +142,8 @@ func TestTrailingSlashRequiresDirectory(t *testing.T) {
 	require.NoError(t, f.Symlink(ctx, "directory", link))
 	for index, err := range []error{
 		f.Unlink(ctx, file+"/"), f.Remove(ctx, file+"/"), f.RemoveAll(ctx, file+"/"), f.RemoveAll(ctx, link+"/"),
-		f.Rename(ctx, file+"/", absent), f.Rename(ctx, file, absent+"/"), f.Exchange(ctx, f.getPath("directory"), link+"/"),
+		f.Rename(ctx, file+"/", absent), f.Rename(ctx, file, absent+"/"),
+		f.Exchange(ctx, f.getPath("directory"), link+"/"),
 	} {
 		require.ErrorIs(t, err, syscall.ENOTDIR, "call %d", index)
 	}

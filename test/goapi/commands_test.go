@@ -80,7 +80,10 @@ func TestPutAndGetRoundTripTree(t *testing.T) {
 
 	run := f.getPath("run")
 	require.Equal(t,
-		[]string{run + "/lane", run + "/lane/empty", run + "/lane/large", run + "/link", `"` + run + `/not UTF-8 \xff\n"`, run + "/zero", ""},
+		[]string{
+			run + "/lane", run + "/lane/empty", run + "/lane/large", run + "/link",
+			`"` + run + `/not UTF-8 \xff\n"`, run + "/zero", "",
+		},
 		strings.Split(f.requireCommand("ls", "-r", run), "\n"))
 	f.requireFailure("need a directory", "get", run+"/zero", run+"/link", destination+"/absent")
 	f.writeText("other/zero", "not empty")

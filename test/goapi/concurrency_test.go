@@ -66,7 +66,8 @@ func TestN2NameThatIsReplacedAcrossShardsNeverVanishes(t *testing.T) {
 		if index == 0 {
 			defer isDone.Store(true)
 			for round := 0; round < 150 && err == nil; round++ {
-				err = errors.Join(racer.WriteFile(ctx, temporary, []byte("whole"), 0o644), racer.Rename(ctx, temporary, target))
+				err = errors.Join(racer.WriteFile(ctx, temporary, []byte("whole"), 0o644),
+					racer.Rename(ctx, temporary, target))
 			}
 		}
 		for index != 0 && !isDone.Load() && err == nil {
@@ -182,12 +183,19 @@ func TestN5LeasedPathsAreNeverStale(t *testing.T) {
 			apply, undo func() error
 			expected    error
 		}{
-			{func() error { return f.Rename(ctx, directory, moved) }, func() error { return f.Rename(ctx, moved, directory) }, fs.ErrNotExist},
-			{func() error { return f.Chmod(ctx, directory, 0o700) }, func() error { return f.Chmod(ctx, directory, 0o750) }, fs.ErrPermission},
+			{
+				func() error { return f.Rename(ctx, directory, moved) },
+				func() error { return f.Rename(ctx, moved, directory) }, fs.ErrNotExist,
+			},
+			{
+				func() error { return f.Chmod(ctx, directory, 0o700) },
+				func() error { return f.Chmod(ctx, directory, 0o750) }, fs.ErrPermission,
+			},
 			{func() error { return f.Chown(ctx, directory, -1, 0) }, func() error { return nil }, fs.ErrPermission},
 			{func() error { return f.RemoveAll(ctx, directory) }, func() error { return nil }, fs.ErrNotExist},
 		} {
-			require.NoError(t, errors.Join(f.MkdirAll(ctx, directory+"/inner", 0o755), f.WriteFile(ctx, directory+"/inner/file", nil, 0o644)))
+			require.NoError(t, errors.Join(f.MkdirAll(ctx, directory+"/inner", 0o755),
+				f.WriteFile(ctx, directory+"/inner/file", nil, 0o644)))
 			require.NoError(t, errors.Join(f.Chmod(ctx, directory, 0o750), f.Chown(ctx, directory, 0, int(alice.GID))))
 			for range 20 {
 				require.NoError(t, statFile())

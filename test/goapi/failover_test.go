@@ -84,7 +84,9 @@ func TestN1MutationsTakeEffectOnceAcrossFailovers(t *testing.T) {
 	waitForProgress := func() {
 		for _, worker := range workers {
 			target := worker.roundCount.Load() + 3
-			require.Eventually(t, func() bool { return worker.roundCount.Load() >= target || ctx.Err() != nil }, progressTimeout, time.Millisecond)
+			require.Eventually(t, func() bool {
+				return worker.roundCount.Load() >= target || ctx.Err() != nil
+			}, progressTimeout, time.Millisecond)
 		}
 	}
 	nodes := cluster.ListNodes(localcluster.RoleMeta)
@@ -109,7 +111,9 @@ func TestN1MutationsTakeEffectOnceAcrossFailovers(t *testing.T) {
 func TestN5MinorityServesNoLeasedPathAfterExpiry(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})
-	connected, err := client.Connect(t.Context(), client.Options{ConfigFile: cluster.GetAdminConfigPath(), Timeout: 5 * time.Second})
+	connected, err := client.Connect(t.Context(), client.Options{
+		ConfigFile: cluster.GetAdminConfigPath(), Timeout: 5 * time.Second,
+	})
 	require.NoError(t, err)
 	defer connected.Close()
 	root := connected.WithUser(client.User{})

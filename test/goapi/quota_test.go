@@ -45,7 +45,9 @@ func TestSetQuotaDuringRenamesCountsExactlyTheTree(t *testing.T) {
 		})
 	}
 	project := f.getPath("project")
-	expected := client.QuotaAmount{Bytes: jobCount * entriesPerJob, Files: 1 + 2*directoryCount + jobCount*entriesPerJob*3/2}
+	expected := client.QuotaAmount{
+		Bytes: jobCount * entriesPerJob, Files: 1 + 2*directoryCount + jobCount*entriesPerJob*3/2,
+	}
 	for range 3 {
 		require.NoError(t, f.SetQuota(t.Context(), project, client.QuotaAmount{Bytes: 1 << 30}))
 		require.Equal(t, expected, getQuotaUsage(t, f.Client, project))

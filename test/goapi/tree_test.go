@@ -42,7 +42,9 @@ func TestCloneSharesBlocks(t *testing.T) {
 	require.NoError(t, f.Link(ctx, f.getPath("source/a/large"), f.getPath("source/hard-link")))
 	usage, err := f.DiskUsage(ctx, f.getPath("source"))
 	require.NoError(t, err)
-	require.Equal(t, client.Usage{FileCount: 4, DirectoryCount: 4, LogicalBytes: 12 << 20, AllocatedBytes: 10 << 20, DeduplicatedBytes: 5 << 20}, usage)
+	require.Equal(t, client.Usage{
+		FileCount: 4, DirectoryCount: 4, LogicalBytes: 12 << 20, AllocatedBytes: 10 << 20, DeduplicatedBytes: 5 << 20,
+	}, usage)
 	require.ErrorIs(t, getError(f.Clone(ctx, f.getPath("source/a"), f.getPath("source/copy"))), fs.ErrExist)
 }
 
@@ -76,7 +78,9 @@ func TestHistoryAndRestoreOfFile(t *testing.T) {
 	}
 	require.Equal(t, []string{"deleted 1", "overwritten 2", "current 3"}, summaries)
 
-	require.NoError(t, getError(f.Restore(ctx, file, client.RestoreOptions{Revision: revisions[0].ID, Destination: f.getPath("old/file")})))
+	require.NoError(t, getError(f.Restore(ctx, file, client.RestoreOptions{
+		Revision: revisions[0].ID, Destination: f.getPath("old/file"),
+	})))
 	f.requireText("old/file", "1")
 	for _, expected := range []string{"22", "333"} {
 		require.NoError(t, getError(f.Restore(ctx, file, client.RestoreOptions{})))
@@ -96,7 +100,8 @@ func TestRestoreOfTree(t *testing.T) {
 	since := f.statPath("run").ModTime().Add(time.Nanosecond)
 	require.NoError(t, f.RemoveAll(ctx, f.getPath("run")))
 
-	require.NoError(t, getError(f.Restore(ctx, f.getPath("run/a/b/output"), client.RestoreOptions{Destination: f.getPath("output")})))
+	require.NoError(t,
+		getError(f.Restore(ctx, f.getPath("run/a/b/output"), client.RestoreOptions{Destination: f.getPath("output")})))
 	f.requireText("output", "run/a/b/output")
 	result, err := f.Restore(ctx, f.getPath("run"), client.RestoreOptions{Since: since})
 	require.NoError(t, err)
@@ -125,8 +130,10 @@ func TestPrivateTreeIsUnreadableThroughHistoryRestoreAndClone(t *testing.T) {
 	require.ErrorIs(t, getError(other.Clone(ctx, directory, f.getPath("cloned"))), fs.ErrPermission)
 	for range 2 {
 		require.ErrorIs(t, getError(other.History(ctx, secret)), fs.ErrPermission)
-		require.ErrorIs(t, getError(other.Restore(ctx, secret, client.RestoreOptions{Destination: stolen + "/secret"})), fs.ErrPermission)
-		require.ErrorIs(t, getError(other.Restore(ctx, directory, client.RestoreOptions{Destination: stolen})), fs.ErrPermission)
+		require.ErrorIs(t, getError(other.Restore(ctx, secret, client.RestoreOptions{Destination: stolen + "/secret"})),
+			fs.ErrPermission)
+		require.ErrorIs(t, getError(other.Restore(ctx, directory, client.RestoreOptions{Destination: stolen})),
+			fs.ErrPermission)
 		require.ErrorIs(t, getError(f.Stat(ctx, stolen+"/secret")), fs.ErrNotExist)
 		require.NoError(t, owner.RemoveAll(ctx, directory))
 	}
@@ -147,7 +154,8 @@ func TestContentsFromPrivateTreeStayPrivateUnderPublicName(t *testing.T) {
 	options := client.RestoreOptions{Destination: f.getPath("restored")}
 	require.ErrorIs(t, getError(other.Restore(ctx, public, options)), client.ErrNoRevision)
 
-	require.NoError(t, errors.Join(owner.Remove(ctx, public), owner.WriteFile(ctx, private, []byte("secret sequel"), 0o644)))
+	require.NoError(t, errors.Join(owner.Remove(ctx, public),
+		owner.WriteFile(ctx, private, []byte("secret sequel"), 0o644)))
 	require.ErrorIs(t, getError(other.Restore(ctx, public, options)), fs.ErrNotExist)
 	require.NoError(t, owner.Remove(ctx, private))
 	require.ErrorIs(t, getError(other.Restore(ctx, public, options)), fs.ErrNotExist)
@@ -187,9 +195,12 @@ func TestQuotaEndsWithItsDirectory(t *testing.T) {
 	require.NoError(t, f.SetQuota(ctx, project, client.QuotaAmount{Bytes: 4321}))
 	require.NoError(t, f.Link(ctx, project+"/file", survivor))
 	overwriteSurvivor := func() error {
-		return errors.Join(f.WriteFile(ctx, survivor, []byte(generateText(5000)), 0o644), f.WriteFile(ctx, survivor, nil, 0o644))
+		return errors.Join(f.WriteFile(ctx, survivor, []byte(generateText(5000)), 0o644),
+			f.WriteFile(ctx, survivor, nil, 0o644))
 	}
-	require.Eventually(t, func() bool { return errors.Is(overwriteSurvivor(), syscall.EDQUOT) }, 30*time.Second, 50*time.Millisecond)
+	require.Eventually(t, func() bool {
+		return errors.Is(overwriteSurvivor(), syscall.EDQUOT)
+	}, 30*time.Second, 50*time.Millisecond)
 
 	require.NoError(t, f.RemoveAll(ctx, project))
 	quotas, err := f.ListQuotas(ctx)
@@ -209,7 +220,9 @@ func TestFailedRestoreLeavesNoEmptyDirectory(t *testing.T) {
 	require.NoError(t, f.Chmod(ctx, f.getPath("tree/nested/private"), 0o600))
 	require.NoError(t, f.RemoveAll(ctx, f.getPath("tree")))
 	for _, source := range []string{"tree", "tree/nested/private"} {
-		_, err := user.Restore(ctx, f.getPath(source), client.RestoreOptions{Destination: f.getPath("missing/ancestors/copy")})
+		_, err := user.Restore(ctx, f.getPath(source), client.RestoreOptions{
+			Destination: f.getPath("missing/ancestors/copy"),
+		})
 		require.ErrorIs(t, err, syscall.EACCES)
 		require.ErrorIs(t, getError(f.Lstat(ctx, f.getPath("missing"))), syscall.ENOENT)
 	}

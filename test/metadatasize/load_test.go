@@ -39,13 +39,19 @@ func buildExtents(fileIndex int, stamp ids.Epoch) []*namespacepb.Extent {
 	var extents []*namespacepb.Extent
 	for offset := uint64(0); offset < fileBytes; offset += block.MaxSize {
 		hash, length := block.Sum(fmt.Append(nil, fileIndex, offset)), min(block.MaxSize, fileBytes-offset)
-		extents = append(extents, &namespacepb.Extent{Offset: offset, Length: length, Hash: hash[:], BlockLength: uint32(length), Stamp: uint64(stamp)})
+		extents = append(extents, &namespacepb.Extent{
+			Offset: offset, Length: length, Hash: hash[:], BlockLength: uint32(length), Stamp: uint64(stamp),
+		})
 	}
 	return extents
 }
 
 // forEachIndex calls visit for [start, end) with callsInFlight calls at a time.
-func forEachIndex(ctx context.Context, clients []*fsclient.Client, start, end int, visit func(context.Context, *fsclient.Client, int) error) error {
+func forEachIndex(
+	ctx context.Context, clients []*fsclient.Client, start, end int, visit func(
+		context.Context, *fsclient.Client, int,
+	) error,
+) error {
 	var visitedCount atomic.Int64
 	workers, ctx := errgroup.WithContext(ctx)
 	for workerIndex := range callsInFlight {
@@ -71,20 +77,28 @@ func loadSample(ctx context.Context, client *fsclient.Client, sampleIndex int) e
 	run, sample := getSampleNames(sampleIndex)
 	directory := uint64(ids.RootInode)
 	for _, name := range []string{run, sample} {
-		result, err := client.Meta.Create(ctx, nil, &namespacepb.Create{Directory: directory, Name: []byte(name), Mode: syscall.S_IFDIR | 0o755, OpenExisting: true})
+		result, err := client.Meta.Create(ctx, nil, &namespacepb.Create{
+			Directory: directory, Name: []byte(name), Mode: syscall.S_IFDIR | 0o755, OpenExisting: true,
+		})
 		if err != nil {
 			return err
 		}
 		directory = result.Entry.Inode
 	}
 	for fileIndex := sampleIndex * filesPerSample; fileIndex < (sampleIndex+1)*filesPerSample; fileIndex++ {
-		result, err := client.Meta.Create(ctx, nil, &namespacepb.Create{Directory: directory, Name: []byte(getFileName(fileIndex)), Mode: syscall.S_IFREG | 0o644})
+		result, err := client.Meta.Create(ctx, nil, &namespacepb.Create{
+			Directory: directory, Name: []byte(getFileName(fileIndex)), Mode: syscall.S_IFREG | 0o644,
+		})
 		if err != nil {
 			return err
 		}
 		pin := client.Session.Pin()
-		commit := &namespacepb.Commit{Inode: result.Entry.Inode, Size: fileBytes, Extents: buildExtents(fileIndex, pin.Epoch())}
-		_, err = client.Meta.Mutate(ctx, &namespacepb.MutateRequest{Operation: &namespacepb.MutateRequest_Commit{Commit: commit}})
+		commit := &namespacepb.Commit{
+			Inode: result.Entry.Inode, Size: fileBytes, Extents: buildExtents(fileIndex, pin.Epoch()),
+		}
+		_, err = client.Meta.Mutate(ctx, &namespacepb.MutateRequest{
+			Operation: &namespacepb.MutateRequest_Commit{Commit: commit},
+		})
 		pin.Release()
 		if err != nil {
 			return err
@@ -105,7 +119,8 @@ func verifyRandomFile(ctx context.Context, client *fsclient.Client, fileCount in
 		}
 		inode, version = state.GetInode(), state.Version
 	}
-	if expected := buildExtents(fileIndex, 0); !slices.EqualFunc(version.GetExtents(), expected, (*namespacepb.Extent).EqualVT) {
+	if expected := buildExtents(fileIndex, 0); !slices.EqualFunc(version.GetExtents(),
+		expected, (*namespacepb.Extent).EqualVT) {
 		return fmt.Errorf("file %d has the extents %v, expected %v", fileIndex, version.GetExtents(), expected)
 	}
 	return nil

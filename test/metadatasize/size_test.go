@@ -64,9 +64,10 @@ func TestLoadedFilesSurviveRestartAndDiskReplacement(t *testing.T) {
 
 func startMeasurement(t *testing.T) *measurement {
 	m := &measurement{T: t}
-	m.cluster = testcluster.Start(t, testcluster.Options{MetaCount: metaCount, Configure: func(_ localcluster.Node, file *config.File) {
-		file.Meta.GCInterval.Duration = 24 * time.Hour // Only the measured cycles run.
-	}})
+	m.cluster = testcluster.Start(t,
+		testcluster.Options{MetaCount: metaCount, Configure: func(_ localcluster.Node, file *config.File) {
+			file.Meta.GCInterval.Duration = 24 * time.Hour // Only the measured cycles run.
+		}})
 	m.metaNodes = m.cluster.ListNodes(localcluster.RoleMeta)
 	file, err := config.Load(m.cluster.GetAdminConfigPath())
 	require.NoError(t, err)
@@ -83,18 +84,21 @@ func startMeasurement(t *testing.T) *measurement {
 }
 
 func (m *measurement) loadFiles(fileCount int) {
-	require.True(m, fileCount > m.fileCount && fileCount%filesPerSample == 0, "%d is not a multiple of %d above %d", fileCount, filesPerSample, m.fileCount)
+	require.True(m, fileCount > m.fileCount && fileCount%filesPerSample == 0, "%d is not a multiple of %d above %d",
+		fileCount, filesPerSample, m.fileCount)
 	start := time.Now()
-	require.NoError(m, forEachIndex(m.Context(), m.clients, m.fileCount/filesPerSample, fileCount/filesPerSample, loadSample))
+	require.NoError(m, forEachIndex(m.Context(), m.clients, m.fileCount/filesPerSample,
+		fileCount/filesPerSample, loadSample))
 	m.Logf("%d files: loaded at %.0f files/s", fileCount, float64(fileCount-m.fileCount)/time.Since(start).Seconds())
 	m.fileCount = fileCount
 }
 
 func (m *measurement) verifyFiles() {
 	start, verifiedCount := time.Now(), min(m.fileCount, maxVerifiedFiles)
-	require.NoError(m, forEachIndex(m.Context(), m.clients, 0, verifiedCount, func(ctx context.Context, client *fsclient.Client, _ int) error {
-		return verifyRandomFile(ctx, client, m.fileCount)
-	}))
+	require.NoError(m, forEachIndex(m.Context(), m.clients, 0, verifiedCount,
+		func(ctx context.Context, client *fsclient.Client, _ int) error {
+			return verifyRandomFile(ctx, client, m.fileCount)
+		}))
 	m.Logf("uniformly random path lookups: %.0f/s", float64(verifiedCount)/time.Since(start).Seconds())
 }
 
@@ -110,7 +114,8 @@ func (m *measurement) collectGarbage() {
 	}
 	// Two 8-byte marks are equal with a probability of about 1 in 5,000 at 40 million files.
 	require.InDelta(m, len(buildExtents(0, 0))*m.fileCount, markCount, 1)
-	m.Logf("GC cycle with %d marks: %s", markCount, time.Duration(status.Cycle.DurationNanoseconds).Round(time.Millisecond))
+	m.Logf("GC cycle with %d marks: %s",
+		markCount, time.Duration(status.Cycle.DurationNanoseconds).Round(time.Millisecond))
 }
 
 func (m *measurement) restartNodes() {
@@ -118,9 +123,10 @@ func (m *measurement) restartNodes() {
 	start := time.Now()
 	m.cluster.StartStoppedNodes()
 	// Every shard must have replayed its log to answer.
-	require.NoError(m, forEachIndex(m.Context(), m.clients, 0, callsInFlight, func(ctx context.Context, client *fsclient.Client, _ int) error {
-		return verifyRandomFile(ctx, client, m.fileCount)
-	}))
+	require.NoError(m, forEachIndex(m.Context(), m.clients, 0, callsInFlight,
+		func(ctx context.Context, client *fsclient.Client, _ int) error {
+			return verifyRandomFile(ctx, client, m.fileCount)
+		}))
 	m.Logf("restart of all nodes after SIGKILL: %s", time.Since(start).Round(time.Millisecond))
 }
 
@@ -139,7 +145,9 @@ func (m *measurement) replaceDisk() {
 	m.logResourceUse(node, "after the catch-up")
 }
 
-func (m *measurement) waitForNode(node localcluster.Node, isReached func(*controlpb.Status, *controlpb.NodeStatus) bool) {
+func (m *measurement) waitForNode(
+	node localcluster.Node, isReached func(*controlpb.Status, *controlpb.NodeStatus) bool,
+) {
 	require.Eventually(m, func() bool {
 		cluster, _ := m.clients[0].Control.GetStatus(m.Context()) // A failure lists no node.
 		for _, status := range cluster.GetMetadataNodes() {
@@ -160,7 +168,8 @@ func (m *measurement) logResourceUse(node localcluster.Node, phase string) {
 	status, statusErr := process.NewStatus()
 	counters, countersErr := process.Stat()
 	require.NoError(m, errors.Join(statusErr, countersErr))
-	m.Logf("%s %s: %d MiB resident, peak %d MiB, %.1f CPU seconds", node.Name, phase, status.VmRSS>>20, status.VmHWM>>20, counters.CPUTime())
+	m.Logf("%s %s: %d MiB resident, peak %d MiB, %.1f CPU seconds",
+		node.Name, phase, status.VmRSS>>20, status.VmHWM>>20, counters.CPUTime())
 }
 
 func (m *measurement) logDiskUse() {
@@ -175,5 +184,6 @@ func (m *measurement) logDiskUse() {
 		return nil
 	})
 	m.Logf("disk of one node: %d MiB, of which Raft log %d MiB and tables %d MiB (%d bytes per file)",
-		totalBytes>>20, bytesByExtension[".log"]>>20, bytesByExtension[".sst"]>>20, bytesByExtension[".sst"]/int64(m.fileCount))
+		totalBytes>>20, bytesByExtension[".log"]>>20, bytesByExtension[".sst"]>>20,
+		bytesByExtension[".sst"]/int64(m.fileCount))
 }

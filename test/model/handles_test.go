@@ -147,7 +147,9 @@ func (r *modelRun) changeHandle() {
 }
 
 func (r *modelRun) copyRange(destination *handle, offset int, wasFollowing bool) {
-	source := r.chooseHandle(func(h *handle) bool { return h != destination && h.owner == destination.owner && !h.isAppending() })
+	source := r.chooseHandle(func(h *handle) bool {
+		return h != destination && h.owner == destination.owner && !h.isAppending()
+	})
 	if source == nil {
 		r.checkHandleRange(destination, offset, 1)
 		return

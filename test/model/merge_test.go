@@ -50,7 +50,9 @@ func (e edits) undoesWritesOf(other edits) bool {
 
 func (h *handle) moveToNewestVersion() {
 	size := len(h.node.contents)
-	h.contents, h.unsaved = h.node.contents, unsavedChanges{saveCount: len(h.node.saves), baseSize: size, keptSize: size}
+	h.contents, h.unsaved = h.node.contents, unsavedChanges{
+		saveCount: len(h.node.saves), baseSize: size, keptSize: size,
+	}
 }
 
 func (h *handle) writeContents(data []byte, offset, sequence int) {

@@ -165,7 +165,8 @@ func (r *modelRun) checkBytes(path string, expected, actual []byte) {
 		return
 	}
 	for offset := range expected {
-		require.Equal(r, expected[offset], actual[offset], "byte %d of the %d read from %s", offset, len(expected), path)
+		require.Equal(r, expected[offset], actual[offset], "byte %d of the %d read from %s",
+			offset, len(expected), path)
 	}
 }
 

@@ -131,7 +131,9 @@ func (r *modelRun) makeSymlink() {
 		target = chooseElement(r, entryNames)
 	}
 	r.recordStep("symlink %q -> %q", path, target)
-	r.checkResult(r.client.Symlink(r.ctx, target, path), r.tree.addNode(path, &node{mode: fs.ModeSymlink | 0o777, target: target}))
+	r.checkResult(r.client.Symlink(r.ctx, target, path), r.tree.addNode(path, &node{
+		mode: fs.ModeSymlink | 0o777, target: target,
+	}))
 }
 
 func (r *modelRun) makeHardLink() {

@@ -160,7 +160,9 @@ func (t *tree) addNode(path string, n *node) errnos {
 }
 
 // createFile is open with O_CREAT.
-func (t *tree) createFile(path string, permissions fs.FileMode, isExclusive bool) (file *node, isCreated bool, failure errnos) {
+func (t *tree) createFile(
+	path string, permissions fs.FileMode, isExclusive bool,
+) (file *node, isCreated bool, failure errnos) {
 	destination, failure := t.resolveEntry(path, !isExclusive)
 	if failure != nil {
 		return nil, false, failure

@@ -54,11 +54,15 @@ func TestBackupUnderLoadSurvivesLossOfAllMetadataNodes(t *testing.T) {
 	// One worker creates names in order on different shards, and others move
 	// trees between shards.
 	getOrderedPath := func(index int) string { return fmt.Sprintf("/d%d/ordered%d", index%directoryCount, index) }
-	stops := []func() int{repeatInBackground(t, func(index int) error { return files.Symlink(ctx, "target", getOrderedPath(index)) })}
+	stops := []func() int{
+		repeatInBackground(t, func(index int) error { return files.Symlink(ctx, "target", getOrderedPath(index)) }),
+	}
 	for mover := range 8 {
 		getPath := func(index int) string { return fmt.Sprintf("/d%d/moved%d", index%directoryCount, mover) }
 		writeFiles(t, files, getPath(0), 1)
-		stops = append(stops, repeatInBackground(t, func(index int) error { return files.Rename(ctx, getPath(index), getPath(index+1)) }))
+		stops = append(stops, repeatInBackground(t, func(index int) error {
+			return files.Rename(ctx, getPath(index), getPath(index+1))
+		}))
 	}
 	path, _ := f.createBackup()
 	f.RequireCommand("fsck")
@@ -78,7 +82,9 @@ func TestBackupUnderLoadSurvivesLossOfAllMetadataNodes(t *testing.T) {
 	f.StartStoppedNodes()
 	f.requireHealthy()
 	f.collectGarbage("--retention", "0s")
-	f.waitUntil("the blocks saved after the backup are collected", func() bool { return f.countBlockCopies() == 3*(50+8) })
+	f.waitUntil("the blocks saved after the backup are collected", func() bool {
+		return f.countBlockCopies() == 3*(50+8)
+	})
 	f.requireFiles("/data", 50)
 	_, err := staleClient.Stat(ctx, "/data/0")
 	require.Error(t, err, "a client of the lost metadata must not use the restored one")

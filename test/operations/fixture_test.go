@@ -42,7 +42,10 @@ func configureNode(_ localcluster.Node, file *config.File) {
 }
 
 func (f fixture) growCluster(metaCount, storageCount int) {
-	added, err := f.Grow(localcluster.Spec{Meta: localcluster.Tier{Count: metaCount}, Storage: localcluster.Tier{Count: storageCount}, Configure: configureNode})
+	added, err := f.Grow(localcluster.Spec{
+		Meta: localcluster.Tier{Count: metaCount}, Storage: localcluster.Tier{Count: storageCount},
+		Configure: configureNode,
+	})
 	require.NoError(f.t, err)
 	for _, node := range added {
 		require.NoError(f.t, f.StartNode(node))
@@ -103,7 +106,8 @@ func (f fixture) listNodes() map[string]nodeRow {
 
 // collectGarbage returns the number of block copies that a collection deleted.
 func (f fixture) collectGarbage(arguments ...string) int {
-	return decodeOutput[map[string]int](f.t, f.RequireCommand(append([]string{"gc", "run", "--json"}, arguments...)...))["deleted_copies"]
+	return decodeOutput[map[string]int](f.t,
+		f.RequireCommand(append([]string{"gc", "run", "--json"}, arguments...)...))["deleted_copies"]
 }
 
 // generateContents returns one block's worth of bytes that depend on path.

@@ -48,9 +48,10 @@ func TestCollectionKeepsLiveRetainedAndOpenData(t *testing.T) {
 
 func TestCollectionRunsByItselfAcrossFailovers(t *testing.T) {
 	t.Parallel()
-	f := fixture{testcluster.Start(t, testcluster.Options{StorageCount: 3, Configure: func(_ localcluster.Node, file *config.File) {
-		file.Meta.GCInterval.Duration, file.Meta.Retention = 100*time.Millisecond, &config.Duration{}
-	}}), t}
+	f := fixture{testcluster.Start(t,
+		testcluster.Options{StorageCount: 3, Configure: func(_ localcluster.Node, file *config.File) {
+			file.Meta.GCInterval.Duration, file.Meta.Retention = 100*time.Millisecond, &config.Duration{}
+		}}), t}
 	files := f.Connect(t)
 	stopWriter := f.startWriter("/live")
 	for _, node := range f.ListNodes(localcluster.RoleMeta) {
@@ -66,9 +67,10 @@ func TestCollectionRunsByItselfAcrossFailovers(t *testing.T) {
 
 func TestLostMarksAreReplacedWithoutWaitingForInterval(t *testing.T) {
 	t.Parallel()
-	f := fixture{testcluster.Start(t, testcluster.Options{StorageCount: 4, Configure: func(_ localcluster.Node, file *config.File) {
-		file.Meta.GCInterval.Duration = time.Hour
-	}}), t}
+	f := fixture{testcluster.Start(t,
+		testcluster.Options{StorageCount: 4, Configure: func(_ localcluster.Node, file *config.File) {
+			file.Meta.GCInterval.Duration = time.Hour
+		}}), t}
 	files := f.Connect(t)
 	writeFiles(t, files, "/deleted", 20)
 	require.NoError(t, files.RemoveAll(t.Context(), "/deleted"))

@@ -34,7 +34,9 @@ func TestDeadStorageNodesAreReplacedByRepair(t *testing.T) {
 	f.waitUntil("the nodes are down", func() bool { return !f.listNodes()["storage0"].Up })
 	f.requireHealthy()
 	require.Contains(t, f.RequireCommand("status"), "other nodes own their blocks")
-	f.waitUntil("a dead node can be removed", func() bool { return f.RunCommand("node", "remove", "storage0").ExitCode == 0 })
+	f.waitUntil("a dead node can be removed", func() bool {
+		return f.RunCommand("node", "remove", "storage0").ExitCode == 0
+	})
 
 	// Both return with empty disks: one as a new node, and one under its old id.
 	f.StartStoppedNodes()
@@ -80,7 +82,9 @@ func TestFsckNamesDegradedAndLostFiles(t *testing.T) {
 		require.Len(t, problems, 1)
 		require.Equal(t, expected, problems[0].Kind)
 		require.Equal(t, "/data/0", problems[0].Path)
-		f.waitUntil("status is unhealthy", func() bool { return f.RunCommand("status", "--wait", "0s").ExitCode == exitUnhealthy })
+		f.waitUntil("status is unhealthy", func() bool {
+			return f.RunCommand("status", "--wait", "0s").ExitCode == exitUnhealthy
+		})
 	}
 	f.destroyNodes(f.getNode("storage0"))
 	requireDamage(fsck.KindDegraded)

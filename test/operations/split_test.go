@@ -121,7 +121,9 @@ func TestSplitDirectory(t *testing.T) {
 
 	// History has the entries of the directory and of its partitions.
 	beforeRemoval := time.Now().Format(time.RFC3339Nano)
-	runForEachIndex(t, 0, linkCount, func(index int) error { return api.Remove(t.Context(), fmt.Sprint("/run/link", index)) })
+	runForEachIndex(t, 0, linkCount, func(index int) error {
+		return api.Remove(t.Context(), fmt.Sprint("/run/link", index))
+	})
 	requireEntryCount(subdirectoryCount + 1)
 	require.ErrorIs(t, syscall.Rmdir(run), syscall.ENOTEMPTY)
 	require.NoError(t, os.RemoveAll(otherRun))

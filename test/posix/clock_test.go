@@ -62,7 +62,8 @@ func TestWallClockStepsAffectNothing(t *testing.T) {
 	cluster, mountPaths := startClockCluster(t)
 	var wrongNodes []localcluster.Node
 	for role, offset := range map[localcluster.Role]time.Duration{
-		localcluster.RoleMeta: 3650 * day, localcluster.RoleStorage: -3650 * day, localcluster.RoleMount: 25 * time.Hour,
+		localcluster.RoleMeta: 3650 * day, localcluster.RoleStorage: -3650 * day,
+		localcluster.RoleMount: 25 * time.Hour,
 	} {
 		node := cluster.ListNodes(role)[0]
 		cluster.SetClockOffset(node, offset)

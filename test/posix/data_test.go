@@ -105,7 +105,8 @@ func testManyFilesOpenForWriting(t *testing.T, f fixture) {
 	require.Less(t, f.readMetric(t, 0, "vulcan_client_write_buffer_bytes"), fileCount*200*kibibyte)
 	for index, file := range files {
 		require.NoError(t, file.Close())
-		require.Equal(t, strings.Repeat(fmt.Sprintln("read of barcode", index), writeCount), loadFile(t, fmt.Sprintf("%s/%d", f.b, index)))
+		require.Equal(t, strings.Repeat(fmt.Sprintln("read of barcode", index), writeCount),
+			loadFile(t, fmt.Sprintf("%s/%d", f.b, index)))
 	}
 }
 

@@ -35,7 +35,9 @@ func writeAcrossExpiry(t *testing.T, f fixture, content string, action func()) e
 	uploadedBytes := f.readMetric(t, 0, uploadedBytesMetric)
 	writer := openFile(t, f.a+"/file", os.O_WRONLY|os.O_TRUNC)
 	writeString(t, writer, content)
-	waitUntil(t, "the first block is uploaded", func() bool { return f.readMetric(t, 0, uploadedBytesMetric) > uploadedBytes })
+	waitUntil(t, "the first block is uploaded", func() bool {
+		return f.readMetric(t, 0, uploadedBytesMetric) > uploadedBytes
+	})
 
 	// The second mount gets this lock when the session of the first has ended.
 	lock := openFile(t, f.a+"/lock", os.O_RDWR|os.O_CREATE)

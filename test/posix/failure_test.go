@@ -106,7 +106,9 @@ func testLockThatIsClosedDuringAnOutageEnds(t *testing.T, f fixture) {
 	require.NoError(t, holder.Close())
 	time.Sleep(clientTimeout + time.Second) // Outlasts any attempt that RELEASE makes.
 	f.StartStoppedNodes()
-	waitUntil(t, "the lock is free", func() bool { return setRangeLock(waiter, unix.F_SETLK, unix.F_WRLCK, 0, 0) == nil })
+	waitUntil(t, "the lock is free", func() bool {
+		return setRangeLock(waiter, unix.F_SETLK, unix.F_WRLCK, 0, 0) == nil
+	})
 }
 
 func testHandleThatLostItsLockCannotCommit(t *testing.T, f fixture) {

@@ -101,7 +101,8 @@ func requirePrograms(t *testing.T, programs ...string) {
 func runShell(t *testing.T, directory, script string, arguments ...string) string {
 	t.Helper()
 	script = `cd "$0"; ` + script
-	command := exec.CommandContext(t.Context(), "bash", append([]string{"-euo", "pipefail", "-c", script, directory}, arguments...)...)
+	command := exec.CommandContext(t.Context(), "bash",
+		append([]string{"-euo", "pipefail", "-c", script, directory}, arguments...)...)
 	var stderr bytes.Buffer
 	command.Stderr = &stderr
 	output, err := command.Output()

@@ -218,7 +218,8 @@ func runSQLiteWriters(t *testing.T, directories ...string) {
 	runShell(t, "/", `
 		for directory in "$@"; do
 			for i in $(seq 20); do
-				echo 'BEGIN IMMEDIATE; UPDATE counter SET n = n + 1; INSERT INTO filler VALUES (randomblob(3000)); COMMIT;'
+				echo 'BEGIN IMMEDIATE; UPDATE counter SET n = n + 1;' \
+					'INSERT INTO filler VALUES (randomblob(3000)); COMMIT;'
 				echo 'PRAGMA wal_checkpoint;'
 			done | sqlite3 -bail -cmd '.timeout 60000' "$directory/db" > /dev/null &
 			pids+=($!)
@@ -228,8 +229,9 @@ func runSQLiteWriters(t *testing.T, directories ...string) {
 
 const (
 	// The filler makes the database large enough to use the page cache.
-	sqliteSchema = "CREATE TABLE counter (n); INSERT INTO counter VALUES (0); CREATE TABLE filler AS SELECT zeroblob(1100000) data;"
-	sqliteCheck  = `sqlite3 db 'SELECT n FROM counter; PRAGMA integrity_check'`
+	sqliteSchema = "CREATE TABLE counter (n); INSERT INTO counter VALUES (0); " +
+		"CREATE TABLE filler AS SELECT zeroblob(1100000) data;"
+	sqliteCheck = `sqlite3 db 'SELECT n FROM counter; PRAGMA integrity_check'`
 )
 
 func testSQLiteCounterFromTwoMounts(t *testing.T, f fixture) {
@@ -249,7 +251,9 @@ func testSQLiteCounterFromTwoMounts(t *testing.T, f fixture) {
 
 func testSQLiteRereadsPagesFromThePageCache(t *testing.T, f fixture) {
 	requirePrograms(t, "sqlite3")
-	runShell(t, f.a, `sqlite3 db 'CREATE TABLE t AS SELECT random() key, zeroblob(100) FROM generate_series(1, 20000); CREATE INDEX i ON t (key)'`)
+	runShell(t, f.a,
+		`sqlite3 db 'CREATE TABLE t AS SELECT random() key, zeroblob(100) FROM generate_series(1, 20000); `+
+			`CREATE INDEX i ON t (key)'`)
 	initialCount := f.countRequests(t, 1, "read")
 	require.Equal(t, "ok\n", runShell(t, f.b, `sqlite3 db 'PRAGMA cache_size = 10; PRAGMA integrity_check'`))
 	require.Less(t, f.countRequests(t, 1, "read")-initialCount, 5000)
@@ -296,7 +300,8 @@ func connectSQLite(t *testing.T, arguments ...string) (runQuery func(string) str
 func testReadOnlySQLiteWALConnectionMixesNoTransactions(t *testing.T, f fixture) {
 	const query, checkpoint = "SELECT * FROM a, b", "PRAGMA wal_checkpoint(TRUNCATE)"
 	requirePrograms(t, "sqlite3")
-	runShell(t, f.a, `sqlite3 db 'PRAGMA journal_mode = WAL; CREATE TABLE a AS SELECT 0 n; CREATE TABLE b AS SELECT 0 n'`)
+	runShell(t, f.a,
+		`sqlite3 db 'PRAGMA journal_mode = WAL; CREATE TABLE a AS SELECT 0 n; CREATE TABLE b AS SELECT 0 n'`)
 	write, _ := connectSQLite(t, f.a+"/db")
 	read, disconnectReader := connectSQLite(t, "-readonly", f.a+"/db")
 	require.Equal(t, "0|0", read(query))
@@ -333,7 +338,8 @@ func testLMDBOnOneMountOnly(t *testing.T, f fixture) {
 	}
 
 	// Each user of a database holds this lock.
-	require.NoError(t, setRangeLock(openFile(t, f.a+"/directory/lock.mdb", os.O_RDWR), unix.F_SETLK, unix.F_RDLCK, 0, 1))
+	require.NoError(t, setRangeLock(openFile(t, f.a+"/directory/lock.mdb", os.O_RDWR),
+		unix.F_SETLK, unix.F_RDLCK, 0, 1))
 	require.Contains(t, runShell(t, f.b, `! mdb_load -T directory 2>&1`), "No locks available")
 	require.NoError(t, setRangeLock(openFile(t, f.a+"/samples-lock", os.O_RDWR), unix.F_SETLK, unix.F_RDLCK, 0, 1))
 	require.Contains(t, runShell(t, f.b, `! mdb_load -T -n samples 2>&1`), "No locks available")

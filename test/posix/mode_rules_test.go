@@ -21,7 +21,10 @@ func testEveryKindOfWriteRemovesSetID(t *testing.T, f fixture) {
 		}
 	}
 	for name, write := range map[string]func() error{
-		"write":        editOpenFile(func(descriptor int) error { _, err := unix.Write(descriptor, []byte("x")); return err }),
+		"write": editOpenFile(func(descriptor int) error {
+			_, err := unix.Write(descriptor, []byte("x"))
+			return err
+		}),
 		"fallocate":    editOpenFile(func(descriptor int) error { return unix.Fallocate(descriptor, 0, 0, 1) }),
 		"ftruncate":    editOpenFile(func(descriptor int) error { return unix.Ftruncate(descriptor, 1) }),
 		"truncate":     func() error { return otherUser.run(func() error { return os.Truncate(a, 1) }) },

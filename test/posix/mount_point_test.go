@@ -118,7 +118,8 @@ func checkUnsharedMappingFailsItsSave(t *testing.T, f fixture, directory string)
 	}
 	var results []error
 	for index, mapping := range mappings {
-		results = append(results, errors.Join(unix.Msync(mapping, unix.MS_SYNC), unix.Munmap(mapping), files[index].Close()))
+		results = append(results,
+			errors.Join(unix.Msync(mapping, unix.MS_SYNC), unix.Munmap(mapping), files[index].Close()))
 	}
 	require.NoError(t, results[0])
 	require.ErrorIs(t, results[1], unix.EIO)

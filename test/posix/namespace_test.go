@@ -67,7 +67,9 @@ func testLoserOfCreateRaceOpensWinner(t *testing.T, f fixture) {
 	for round := range 50 {
 		var group errgroup.Group
 		for _, directory := range []string{f.a, f.b} {
-			group.Go(func() error { return os.WriteFile(fmt.Sprintf("%s/%d", directory, round), []byte("same"), 0o644) })
+			group.Go(func() error {
+				return os.WriteFile(fmt.Sprintf("%s/%d", directory, round), []byte("same"), 0o644)
+			})
 		}
 		require.NoError(t, group.Wait())
 		require.Equal(t, "same", loadFile(t, fmt.Sprintf("%s/%d", f.a, round)))
@@ -137,7 +139,8 @@ func testLoserOfExclusiveRenameFindsNoSource(t *testing.T, f fixture) {
 			}
 			go func() {
 				time.Sleep(time.Duration(index*round) * 10 * time.Microsecond)
-				results <- unix.Renameat2(descriptor, sourcePath, unix.AT_FDCWD, directory+destination, unix.RENAME_NOREPLACE)
+				results <- unix.Renameat2(descriptor, sourcePath, unix.AT_FDCWD,
+					directory+destination, unix.RENAME_NOREPLACE)
 			}()
 		}
 		require.ElementsMatch(t, []error{nil, unix.ENOENT}, []error{<-results, <-results}, "round %d", round)
@@ -169,7 +172,8 @@ func testMovedDirectoriesNeverGiveESTALE(t *testing.T, f fixture) {
 	runShell(t, f.a, "mkdir -p 0/moving 1 2")
 	for round := range 20 {
 		directory := []string{f.a, f.b}[round%2]
-		require.NoError(t, unix.Rename(fmt.Sprintf("%s/%d/moving", directory, round%3), fmt.Sprintf("%s/%d/moving", directory, (round+1)%3)))
+		require.NoError(t, unix.Rename(fmt.Sprintf("%s/%d/moving", directory, round%3),
+			fmt.Sprintf("%s/%d/moving", directory, (round+1)%3)))
 		openFile(t, fmt.Sprintf("%s/%d/moving", directory, (round+1)%3), os.O_RDONLY)
 	}
 }
@@ -201,7 +205,8 @@ func testRenameFlags(t *testing.T, f fixture) {
 	require.Equal(t, "21", runShell(t, f.a, "cat first directory/second"))
 
 	// mv first tries RENAME_NOREPLACE onto the directory, which must keep its dentry.
-	require.Equal(t, f.a+"/directory\n", runShell(t, f.a, `cd directory; mv "$0/first" "$0/directory"; readlink /proc/self/cwd`))
+	require.Equal(t, f.a+"/directory\n",
+		runShell(t, f.a, `cd directory; mv "$0/first" "$0/directory"; readlink /proc/self/cwd`))
 }
 
 func testDirectoryCannotMoveIntoItself(t *testing.T, f fixture) {

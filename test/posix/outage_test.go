@@ -113,7 +113,9 @@ func testSaveOfKilledWriterKeepsNewerVersion(t *testing.T, f fixture) {
 	// A version that consists of a hole needs no storage node.
 	require.NoError(t, os.Truncate(restartedB, 3))
 	f.StartStoppedNodes()
-	waitUntil(t, "the save without a conflict is committed", func() bool { return loadFile(t, untouchedB) == "+appended" })
+	waitUntil(t, "the save without a conflict is committed", func() bool {
+		return loadFile(t, untouchedB) == "+appended"
+	})
 	waitUntil(t, "the other save has ended", func() bool {
 		return f.readMetric(t, 0, "vulcan_client_discarded_saves_total") > 0
 	})
@@ -133,7 +135,8 @@ func startAppender(t *testing.T, path string) appender { return startWriter(t, "
 // startWriter is startAppender with any mode of perl's open.
 func startWriter(t *testing.T, mode, path string) appender {
 	requirePrograms(t, "perl")
-	const script = `open(my $file, $ARGV[1], $ARGV[0]) or die; syswrite($file, "+appended") or die; close(STDOUT); <STDIN>`
+	const script = `open(my $file, $ARGV[1], $ARGV[0]) or die; syswrite($file, "+appended") or die; ` +
+		`close(STDOUT); <STDIN>`
 	command := exec.CommandContext(t.Context(), "perl", "-e", script, path, mode)
 	input, err := command.StdinPipe()
 	require.NoError(t, err)

@@ -15,7 +15,9 @@ func TestReferenceStaysInThePageCacheUntilItsBytesChange(t *testing.T) {
 	content := strings.Repeat(makeRandomContent(4*mebibyte), 17)
 	saveFile(t, a, content)
 	requireSameBytes(t, content, loadFile(t, b))
-	waitUntil(t, "the reference has an alias", func() bool { return f.readMetric(t, 1, "vulcan_mount_aliases_total") > 0 })
+	waitUntil(t, "the reference has an alias", func() bool {
+		return f.readMetric(t, 1, "vulcan_mount_aliases_total") > 0
+	})
 	readBytes := f.readMetric(t, 1, readBytesMetric)
 
 	for _, script := range []string{"touch reference", ": <> reference", ": >> reference", "chmod 600 reference"} {

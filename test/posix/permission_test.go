@@ -94,7 +94,10 @@ func testFileModesAndSupplementaryGroups(t *testing.T, f fixture) {
 	require.ErrorIs(t, member.run(func() error { return os.Truncate(b, 0) }), unix.EACCES)
 	require.ErrorIs(t, member.run(func() error { return unix.Access(b, unix.W_OK) }), unix.EACCES)
 	require.ErrorIs(t, otherUser.open(b, os.O_RDONLY), unix.EACCES)
-	require.ErrorIs(t, otherUser.run(func() error { _, err := unix.Getxattr(b, "user.name", nil); return err }), unix.EACCES)
+	require.ErrorIs(t, otherUser.run(func() error {
+		_, err := unix.Getxattr(b, "user.name", nil)
+		return err
+	}), unix.EACCES)
 	require.ErrorIs(t, otherUser.open(b+".new", os.O_WRONLY|os.O_CREATE), unix.EACCES)
 	require.Equal(t, "content", loadFile(t, a))
 }
@@ -124,7 +127,8 @@ func testSetgidDirectoryAndUmask(t *testing.T, f fixture) {
 	defer unix.Umask(unix.Umask(0o027))
 	require.NoError(t, member.run(func() error { return os.Mkdir(f.a+"/project/run", 0o777) }))
 	require.NoError(t, member.open(f.a+"/project/run/file", os.O_WRONLY|os.O_CREATE))
-	require.Equal(t, "2750 1002 5000\n640 1002 5000\n", runShell(t, f.b, "stat -c '%a %u %g' project/run project/run/file"))
+	require.Equal(t, "2750 1002 5000\n640 1002 5000\n",
+		runShell(t, f.b, "stat -c '%a %u %g' project/run project/run/file"))
 }
 
 func testStickyDirectory(t *testing.T, f fixture) {
@@ -167,7 +171,9 @@ func testExecuteNeedsPermission(t *testing.T, f fixture) {
 	run := func(mode os.FileMode) error {
 		require.NoError(t, os.Chmod(f.a+"/true", mode))
 		command := exec.Command(f.b + "/true")
-		command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: uint32(otherUser.id), Gid: uint32(otherUser.id)}}
+		command.SysProcAttr = &syscall.SysProcAttr{
+			Credential: &syscall.Credential{Uid: uint32(otherUser.id), Gid: uint32(otherUser.id)},
+		}
 		return command.Run()
 	}
 	require.ErrorIs(t, run(0o744), unix.EACCES)
@@ -208,7 +214,8 @@ func TestMountOptions(t *testing.T) {
 	})
 	require.NoError(t, cluster.Up(t.Context(), cluster.Nodes[:len(cluster.Nodes)-1]))
 	full, readOnly, squashed, subdirectory := cluster.Mounts[0], cluster.Mounts[1], cluster.Mounts[2], cluster.Mounts[3]
-	runShell(t, full, "mkdir -p projects/one; echo -n data > projects/one/file; mkdir -m 700 private; mkdir -m 777 public")
+	runShell(t, full,
+		"mkdir -p projects/one; echo -n data > projects/one/file; mkdir -m 700 private; mkdir -m 777 public")
 	cluster.StartStoppedNodes()
 
 	t.Run("ReadOnly", func(t *testing.T) {

@@ -75,8 +75,10 @@ func testGitCloneAndFsck(t *testing.T, f fixture) {
 	const setUp = `export GIT_CONFIG_GLOBAL=/dev/null GIT_{AUTHOR,COMMITTER}_{NAME,EMAIL}=test; `
 	source := makeSourceTree(t)
 	runShell(t, source, setUp+`git init -q; git add .; git commit -qm first`)
-	runShell(t, f.a, setUp+`git clone -q "file://$1" clone; cd clone; echo change >> tree/zero; git commit -qam second; git gc -q`, source)
-	require.Equal(t, "second\nfirst\n", runShell(t, f.b+"/clone", setUp+`git fsck --full --strict; git status --short; git log --format=%s`))
+	runShell(t, f.a, setUp+
+		`git clone -q "file://$1" clone; cd clone; echo change >> tree/zero; git commit -qam second; git gc -q`, source)
+	require.Equal(t, "second\nfirst\n",
+		runShell(t, f.b+"/clone", setUp+`git fsck --full --strict; git status --short; git log --format=%s`))
 }
 
 func testTarPreservesEverything(t *testing.T, f fixture) {
@@ -110,7 +112,8 @@ func testBowtie2MatchesLocalRun(t *testing.T, f fixture) {
 		bowtie2 --quiet --mm -x index -1 reads_1.fq.gz -2 reads_2.fq.gz -S aligned.sam
 		samtools sort -m 1M -o sorted.bam aligned.sam
 		samtools index sorted.bam`
-	const summary = `samtools view sorted.bam | sha256sum; samtools idxstats sorted.bam; samtools view -c sorted.bam 'gi|9626243|ref|NC_001416.1|:100-9000'`
+	const summary = `samtools view sorted.bam | sha256sum; samtools idxstats sorted.bam; ` +
+		`samtools view -c sorted.bam 'gi|9626243|ref|NC_001416.1|:100-9000'`
 	local := t.TempDir()
 	runShell(t, local, pipeline, bowtie2Examples)
 	runShell(t, f.a, pipeline, bowtie2Examples)
@@ -125,7 +128,8 @@ func testSnakemakeAlternatesMounts(t *testing.T, f fixture) {
 	cacheDirectory := t.TempDir()
 	runWorkflow := func(first, second string) string {
 		return runShell(t, first, `XDG_CACHE_HOME="$5" snakemake --snakefile "$1" --cores 2 --latency-wait 0 \
-			--config first="$2" second="$3" examples="$4" 2>&1`, snakefile, first, second, bowtie2Examples, cacheDirectory)
+			--config first="$2" second="$3" examples="$4" 2>&1`, snakefile, first,
+			second, bowtie2Examples, cacheDirectory)
 	}
 	local := t.TempDir()
 	runWorkflow(local, local)

@@ -33,7 +33,8 @@ func TestRestoreReturnsTreeAsItWasBeforeItsDeletion(t *testing.T) {
 			relative, err := filepath.Rel(f.Mounts[0], directory)
 			require.NoError(t, err)
 			f.RequireCommand("restore", "/"+relative+"/tree")
-			require.ElementsMatch(t, []string{"tree/database", "tree/a/1", "tree/a/b/2"}, runScript("find tree -type f"))
+			require.ElementsMatch(t, []string{"tree/database", "tree/a/1", "tree/a/b/2"},
+				runScript("find tree -type f"))
 		})
 	}
 }

@@ -142,7 +142,9 @@ func testOpenReadsReplacedNameOnce(t *testing.T, f fixture) {
 		replaceFile(t, b, "")
 		statReadCount += f.countMetadataCalls(t, "read", func() { statPath(t, a) })
 		replaceFile(t, b, "")
-		openReadCount += f.countMetadataCalls(t, "read", func() { require.NoError(t, openFile(t, a, os.O_RDONLY).Close()) })
+		openReadCount += f.countMetadataCalls(t, "read", func() {
+			require.NoError(t, openFile(t, a, os.O_RDONLY).Close())
+		})
 	}
 	require.Less(t, openReadCount, statReadCount)
 }

@@ -23,7 +23,8 @@ func TestF4AppendOfSeveralRequestsStaysContiguous(t *testing.T) {
 			}
 			var appenders errgroup.Group
 			for _, fillByte := range []byte(fillBytes) {
-				file, record := openFile(t, a, os.O_WRONLY|os.O_APPEND|flags), bytes.Repeat([]byte{fillByte}, recordBytes)
+				file := openFile(t, a, os.O_WRONLY|os.O_APPEND|flags)
+				record := bytes.Repeat([]byte{fillByte}, recordBytes)
 				appenders.Go(func() error {
 					for range recordCount / 2 {
 						if _, err := file.Write(record); err != nil {

@@ -115,7 +115,8 @@ func testConcurrentRewritesAreNeverMixed(t *testing.T, f fixture) {
 				if info, err := os.Stat(path); err != nil || info.Size() < 20_000 {
 					return fmt.Errorf("stat gave %v: %w", info, err)
 				}
-				if content, err := os.ReadFile(path); err != nil || len(content) == 0 || !bytes.Equal(content, makeVersion(content[0])) {
+				if content, err := os.ReadFile(path); err != nil || len(content) == 0 ||
+					!bytes.Equal(content, makeVersion(content[0])) {
 					return fmt.Errorf("read %d bytes that are not one whole version: %w", len(content), err)
 				}
 			}
@@ -222,7 +223,8 @@ func testReopenAfterIdenticalFailedOpenRevalidates(t *testing.T, f fixture) {
 		writeString(t, writer, "new")
 		for _, path := range []string{b + "/", fmt.Sprint("/proc/self/fd/", openFile(t, b, unix.O_PATH).Fd())} {
 			copy(pathBuffer, path+"\x00")
-			descriptor, _, errno := unix.Syscall6(unix.SYS_OPENAT, 0, uintptr(unsafe.Pointer(&pathBuffer[0])), unix.O_CLOEXEC, 0, 0, 0)
+			descriptor, _, errno := unix.Syscall6(unix.SYS_OPENAT, 0, uintptr(unsafe.Pointer(&pathBuffer[0])),
+				unix.O_CLOEXEC, 0, 0, 0)
 			if path == b+"/" {
 				require.Equal(t, unix.ENOTDIR, errno)
 				require.NoError(t, writer.Close())

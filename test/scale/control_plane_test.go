@@ -146,16 +146,20 @@ func (f *fixture) waitUntilReconnected() {
 		clusterMap, err := control.RefreshMap(ctx)
 		if err == nil {
 			request := &namespacepb.GetInodeRequest{Inode: uint64(ids.RootInode)}
-			_, err = leaderclient.Call(ctx, control.Router(), clusterMap.GetShard(ids.RootInode.Slot()), namespacepb.GetInode, request)
+			_, err = leaderclient.Call(ctx, control.Router(), clusterMap.GetShard(ids.RootInode.Slot()),
+				namespacepb.GetInode, request)
 		}
 		return err
 	})
-	f.waitForStatus(func(status *controlpb.Status) bool { return controlpb.CountUp(status.StorageNodes) == *storageCount })
+	f.waitForStatus(func(status *controlpb.Status) bool {
+		return controlpb.CountUp(status.StorageNodes) == *storageCount
+	})
 }
 
 func (f *fixture) changeMap() {
 	control := f.clients[0].Control
-	_, err := controlclient.Call(f.t.Context(), control, controlpb.RevokeName, &controlpb.RevokeNameRequest{Name: "unused"})
+	_, err := controlclient.Call(f.t.Context(), control, controlpb.RevokeName,
+		&controlpb.RevokeNameRequest{Name: "unused"})
 	require.NoError(f.t, err)
 	f.runParallel(*clientCount, *clientCount, func(ctx context.Context, index int) error {
 		for {
@@ -218,12 +222,16 @@ func (f *fixture) measureIdleLoad() {
 	for _, tier := range []struct {
 		name  string
 		nodes []localcluster.Node
-	}{{"the control leader", metaNodes[:1]}, {"another metadata node", metaNodes[1:]}, {"a storage node", f.ListNodes(localcluster.RoleStorage)}} {
+	}{
+		{"the control leader", metaNodes[:1]}, {"another metadata node", metaNodes[1:]},
+		{"a storage node", f.ListNodes(localcluster.RoleStorage)},
+	} {
 		before, _ := f.sampleProcesses(tier.nodes)
 		start := time.Now()
 		time.Sleep(*idleTime)
 		after, residentBytes := f.sampleProcesses(tier.nodes)
 		f.t.Logf("idle, %s: %.4f cores, %s resident", tier.name,
-			(after-before)/time.Since(start).Seconds()/float64(len(tier.nodes)), humanize.IBytes(uint64(residentBytes/len(tier.nodes))))
+			(after-before)/time.Since(start).Seconds()/float64(len(tier.nodes)),
+			humanize.IBytes(uint64(residentBytes/len(tier.nodes))))
 	}
 }

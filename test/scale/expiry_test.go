@@ -15,9 +15,10 @@ import (
 // Each return of the leadership to the paused node would restart the expiry timer.
 func TestG4SessionExpiresWhileOneNodeKeepsPausing(t *testing.T) {
 	const sessionTimeout = 20 * time.Second
-	f := &fixture{t: t, Cluster: testcluster.Start(t, testcluster.Options{Configure: func(_ localcluster.Node, file *config.File) {
-		file.Meta.SessionTimeout.Duration = sessionTimeout
-	}})}
+	f := &fixture{t: t, Cluster: testcluster.Start(t,
+		testcluster.Options{Configure: func(_ localcluster.Node, file *config.File) {
+			file.Meta.SessionTimeout.Duration = sessionTimeout
+		}})}
 	f.connectClients(2)
 	f.clients[1].Control.Endpoint().Close()
 	preferredLeader, start := f.ListNodes(localcluster.RoleMeta)[0], time.Now()

@@ -123,7 +123,9 @@ func (f *fixture) findRootLeader() (leader localcluster.Node, isFound bool) {
 }
 
 func (f *fixture) createPopularDirectory(client *fsclient.Client) ids.Inode {
-	create := &namespacepb.Create{Directory: uint64(ids.RootInode), Name: []byte(popularName), Mode: syscall.S_IFDIR | 0o755}
+	create := &namespacepb.Create{
+		Directory: uint64(ids.RootInode), Name: []byte(popularName), Mode: syscall.S_IFDIR | 0o755,
+	}
 	result, err := client.Meta.Create(f.t.Context(), nil, create)
 	require.NoError(f.t, err)
 	return ids.Inode(result.Entry.Inode)

@@ -35,7 +35,9 @@ func TestCopiesOnFallbackCandidatesAreNotReportedAsMissing(t *testing.T) {
 // addFilesByOwner saves count files of 200 kB that node owns, or does not own.
 func (f *fixture) addFilesByOwner(count int, node localcluster.Node, isOwned bool) {
 	file, endpoint := f.NewAdminEndpoint(f.t)
-	clusterMap, err := controlclient.New(controlclient.Options{MetaAddresses: file.MetaAddresses, Endpoint: endpoint}).RefreshMap(f.t.Context())
+	clusterMap, err := controlclient.New(controlclient.Options{
+		MetaAddresses: file.MetaAddresses, Endpoint: endpoint,
+	}).RefreshMap(f.t.Context())
 	require.NoError(f.t, err)
 	for seed := 0; count > 0; seed++ {
 		added := storagetest.MakeBlock(seed, 200_000)

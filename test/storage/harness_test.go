@@ -36,14 +36,18 @@ type fixture struct {
 }
 
 func startFixture(t *testing.T, storageCount int, configure func(*config.File)) *fixture {
-	cluster := testcluster.Start(t, testcluster.Options{MetaCount: 1, StorageCount: storageCount, Configure: func(_ localcluster.Node, file *config.File) {
+	cluster := testcluster.Start(t, testcluster.Options{MetaCount: 1, StorageCount: storageCount, Configure: func(
+		_ localcluster.Node, file *config.File,
+	) {
 		// Without GC cycles, no audit hides a failure of repair.
 		file.Meta.GCInterval.Duration = time.Hour
 		if configure != nil {
 			configure(file)
 		}
 	}})
-	return &fixture{Cluster: cluster, t: t, client: cluster.Connect(t), nodes: cluster.ListNodes(localcluster.RoleStorage)}
+	return &fixture{
+		Cluster: cluster, t: t, client: cluster.Connect(t), nodes: cluster.ListNodes(localcluster.RoleStorage),
+	}
 }
 
 func getFilePath(file storagetest.Block) string { return "/" + file.Hash.String() }
@@ -110,7 +114,8 @@ func (f *fixture) sumDiskBytes() (total int64) {
 
 func sumMetric(t require.TestingT, name string, nodes ...localcluster.Node) (total float64) {
 	for _, node := range nodes {
-		match := regexp.MustCompile(`(?m)^` + name + `(?:\{.*\})? (\S+)$`).FindStringSubmatch(testcluster.ScrapeMetrics(t, node))
+		match := regexp.MustCompile(`(?m)^` + name + `(?:\{.*\})? (\S+)$`).FindStringSubmatch(
+			testcluster.ScrapeMetrics(t, node))
 		require.NotNil(t, match, "%s has no metric %s", node.Name, name)
 		value, err := strconv.ParseFloat(match[1], 64)
 		require.NoError(t, err)

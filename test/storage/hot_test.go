@@ -29,5 +29,6 @@ func TestMountsServeAHotFileToEachOther(t *testing.T) {
 		})
 	}
 	readers.Wait()
-	require.Positive(t, sumMetric(t, "vulcan_client_cache_peer_bytes_total", cluster.ListNodes(localcluster.RoleMount)...))
+	require.Positive(t, sumMetric(t, "vulcan_client_cache_peer_bytes_total",
+		cluster.ListNodes(localcluster.RoleMount)...))
 }

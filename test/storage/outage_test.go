@@ -79,7 +79,9 @@ func TestSavesContinueWithoutOneOfThreeRacksAndRegainTheirSpread(t *testing.T) {
 			file.FailureDomain = "rack" + racks[node.Name]
 		},
 	})
-	f := &fixture{Cluster: cluster, t: t, client: cluster.Connect(t), nodes: cluster.ListNodes(localcluster.RoleStorage)}
+	f := &fixture{
+		Cluster: cluster, t: t, client: cluster.Connect(t), nodes: cluster.ListNodes(localcluster.RoleStorage),
+	}
 	require.NoError(t, f.KillNodes(f.nodes[:2]))
 	f.addFiles(20)
 	f.waitForStatus("only 2 of the 3 failure domains")
@@ -87,7 +89,8 @@ func TestSavesContinueWithoutOneOfThreeRacksAndRegainTheirSpread(t *testing.T) {
 	f.StartStoppedNodes()
 	require.EventuallyWithT(t, func(attempt *assert.CollectT) {
 		for first := 0; first < len(f.nodes); first += 2 {
-			require.EqualValues(attempt, len(f.files), sumMetric(attempt, "vulcan_storage_blocks", f.nodes[first:first+2]...))
+			require.EqualValues(attempt, len(f.files),
+				sumMetric(attempt, "vulcan_storage_blocks", f.nodes[first:first+2]...))
 		}
 	}, waitTimeout, pollInterval)
 	f.waitForThreeCopies(f.nodes...)

@@ -96,7 +96,8 @@ func TestEveryNodeCanBeReplacedByDraining(t *testing.T) {
 func (f *fixture) waitForFetchedBlocks(count int) {
 	f.t.Helper()
 	require.EventuallyWithT(f.t, func(attempt *assert.CollectT) {
-		require.EqualValues(attempt, count, sumMetric(attempt, "vulcan_storage_repair_fetched_blocks_total", f.nodes...))
+		require.EqualValues(attempt, count,
+			sumMetric(attempt, "vulcan_storage_repair_fetched_blocks_total", f.nodes...))
 	}, waitTimeout, pollInterval)
 }
 

@@ -71,7 +71,8 @@ func HashFromBytes(encoded []byte) (Hash, error) {
 // HashesFromBytes splits concatenated hashes, the wire form of a hash list.
 func HashesFromBytes(encoded []byte) ([]Hash, error) {
 	if len(encoded)%HashSize != 0 {
-		return nil, fserr.New(fserr.Invalid, "hash list has %d bytes, expected a multiple of %d", len(encoded), HashSize)
+		return nil, fserr.New(fserr.Invalid, "hash list has %d bytes, expected a multiple of %d",
+			len(encoded), HashSize)
 	}
 	hashes := make([]Hash, len(encoded)/HashSize)
 	for index := range hashes {

@@ -12,7 +12,9 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/fserr/fserrtest"
 )
 
-var testLengths = []int{1, 1024, serialWriteSize + 1, GroupSize, GroupSize + 1, 3 * GroupSize, 5*GroupSize - 7, MaxSize - 1, MaxSize}
+var testLengths = []int{
+	1, 1024, serialWriteSize + 1, GroupSize, GroupSize + 1, 3 * GroupSize, 5*GroupSize - 7, MaxSize - 1, MaxSize,
+}
 
 func makeData(length int) []byte {
 	data := make([]byte, length)
@@ -69,7 +71,9 @@ func TestVerifyPayloadRejectsDamage(t *testing.T) {
 
 func TestCheckRangeRejectsUnverifiableRanges(t *testing.T) {
 	const blockLength = 2*GroupSize + 10
-	for _, invalid := range [][2]int{{0, 0}, {1, GroupSize}, {0, 10}, {2 * GroupSize, 11}, {-GroupSize, GroupSize}, {3 * GroupSize, GroupSize}} {
+	for _, invalid := range [][2]int{
+		{0, 0}, {1, GroupSize}, {0, 10}, {2 * GroupSize, 11}, {-GroupSize, GroupSize}, {3 * GroupSize, GroupSize},
+	} {
 		require.True(t, fserr.Is(CheckRange(invalid[0], invalid[1], blockLength), fserr.Invalid), "range %v", invalid)
 	}
 }

@@ -56,7 +56,8 @@ func AlignRange(offset, length, blockLength int) (alignedOffset, alignedLength i
 // non-empty, inside a block of blockLength bytes and aligned as by AlignRange.
 func CheckRange(offset, length, blockLength int) error {
 	if offset >= 0 && length > 0 && offset <= blockLength-length {
-		if alignedOffset, alignedLength := AlignRange(offset, length, blockLength); alignedOffset == offset && alignedLength == length {
+		if alignedOffset, alignedLength := AlignRange(offset, length, blockLength); alignedOffset == offset &&
+			alignedLength == length {
 			return nil
 		}
 	}
@@ -78,7 +79,8 @@ func VerifyRange(hash Hash, blockLength, offset int, data, tree []byte) error {
 	// when the range includes the last group.
 	if len(tree) != TreeSize(blockLength) || binary.LittleEndian.Uint64(tree) != uint64(blockLength) ||
 		!bao.VerifyChunk(data, tree, groupShift, uint64(offset), hash) {
-		return fserr.New(fserr.Corrupt, "block %s: %d bytes at offset %d do not match the hash", hash, len(data), offset)
+		return fserr.New(fserr.Corrupt, "block %s: %d bytes at offset %d do not match the hash",
+			hash, len(data), offset)
 	}
 	return nil
 }
@@ -88,7 +90,8 @@ func VerifyRange(hash Hash, blockLength, offset int, data, tree []byte) error {
 // followed by the hash tree unless the range is the whole block.
 func VerifyPayload(hash Hash, blockLength, offset, length int, payload []byte) ([]byte, error) {
 	if expected := PayloadSize(blockLength, length); len(payload) != expected {
-		return nil, fserr.New(fserr.Corrupt, "block %s: payload has %d bytes, expected %d", hash, len(payload), expected)
+		return nil, fserr.New(fserr.Corrupt, "block %s: payload has %d bytes, expected %d",
+			hash, len(payload), expected)
 	}
 	if err := VerifyRange(hash, blockLength, offset, payload[:length], payload[length:]); err != nil {
 		return nil, err

@@ -22,7 +22,8 @@ func Write(path string, contents []byte, permissions fs.FileMode) error {
 // WriteWith replaces the file at path with the output of write, unless that fails.
 func WriteWith(path string, permissions fs.FileMode, write func(io.Writer) error) error {
 	directoryPath := filepath.Dir(path)
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(directoryPath), renameio.WithPermissions(permissions))
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(directoryPath),
+		renameio.WithPermissions(permissions))
 	if err != nil {
 		return err
 	}

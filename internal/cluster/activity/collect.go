@@ -15,7 +15,9 @@ const responseTimeout = 5 * time.Second
 
 // Collect samples the nodes at addresses at the same time. It returns the limit
 // busiest keys of each kind, and the addresses that did not answer.
-func Collect(ctx context.Context, pool *rpc.Pool, addresses []string, duration time.Duration, limit int) (*nodepb.Activity, []string, error) {
+func Collect(
+	ctx context.Context, pool *rpc.Pool, addresses []string, duration time.Duration, limit int,
+) (*nodepb.Activity, []string, error) {
 	if err := checkDuration(duration); err != nil {
 		return nil, nil, err
 	}

@@ -42,7 +42,8 @@ func (t table) addAll(counters []*nodepb.Counter) {
 
 func (t table) listBusiest(limit int) []*nodepb.Counter {
 	counters := slices.SortedFunc(maps.Values(t), func(a, b *nodepb.Counter) int {
-		return cmp.Or(cmp.Compare(b.CallCount, a.CallCount), cmp.Compare(b.PayloadBytes, a.PayloadBytes), bytes.Compare(a.Key, b.Key))
+		return cmp.Or(cmp.Compare(b.CallCount, a.CallCount), cmp.Compare(b.PayloadBytes, a.PayloadBytes),
+			bytes.Compare(a.Key, b.Key))
 	})
 	return counters[:min(limit, len(counters))]
 }

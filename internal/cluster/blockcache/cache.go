@@ -132,7 +132,8 @@ func New(source Source, options Options) *Cache {
 			Name: "vulcan_client_cache_peer_bytes_total", Help: "Bytes of hot blocks served to other mounts.",
 		}),
 		missBytes: factory.NewCounter(prometheus.CounterOpts{
-			Name: "vulcan_client_cache_miss_bytes_total", Help: "Bytes that the memory block cache fetched, read-ahead included.",
+			Name: "vulcan_client_cache_miss_bytes_total",
+			Help: "Bytes that the memory block cache fetched, read-ahead included.",
 		}),
 	}
 	c.nominalCapacityBytes.Store(cmp.Or(options.CapacityBytes, defaultCapacityBytes))
@@ -140,7 +141,9 @@ func New(source Source, options Options) *Cache {
 	c.promotionBudget = newPromotionBudget(c.GetCapacityBytes())
 	c.mu.streams = make(map[*Stream]struct{})
 	c.mu.blocks = make(map[block.Hash][]*fragment)
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "vulcan_client_cache_bytes", Help: "Size of the memory block cache."},
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "vulcan_client_cache_bytes", Help: "Size of the memory block cache.",
+	},
 		func() float64 { return float64(c.GetCachedBytes()) })
 	return c
 }

@@ -167,7 +167,9 @@ func TestPrefetchIsBoundedAndCloseEndsIt(t *testing.T) {
 }
 
 func openTestDisk(t *testing.T, source Source, directory string, capacityBytes int64) *Disk {
-	disk, err := OpenDisk(source, DiskOptions{Directory: directory, CapacityBytes: capacityBytes, Logger: slog.New(slog.DiscardHandler)})
+	disk, err := OpenDisk(source, DiskOptions{
+		Directory: directory, CapacityBytes: capacityBytes, Logger: slog.New(slog.DiscardHandler),
+	})
 	require.NoError(t, err)
 	t.Cleanup(func() { disk.Close() })
 	return disk

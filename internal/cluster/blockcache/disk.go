@@ -84,7 +84,8 @@ func OpenDisk(source Source, options DiskOptions) (*Disk, error) {
 			Name: "vulcan_client_disk_cache_hit_bytes_total", Help: "Bytes read from the disk block cache.",
 		}),
 		errors: factory.NewCounter(prometheus.CounterOpts{
-			Name: "vulcan_client_disk_cache_errors_total", Help: "Cache files that were damaged or could not be written.",
+			Name: "vulcan_client_disk_cache_errors_total",
+			Help: "Cache files that were damaged or could not be written.",
 		}),
 	}
 	d.mu.entries = make(map[block.Hash]*list.Element)

@@ -22,21 +22,24 @@ const peerLoadTimeout = time.Second
 // never starts a fetch for a peer.
 func (c *Cache) ServePeers(server *rpc.Server) {
 	storagepb.HandleProbes(server)
-	storagepb.GetCached.Handle(server, func(ctx context.Context, request *storagepb.GetCachedRequest, _ []byte) (*storagepb.GetCachedResponse, []byte, error) {
-		whole, err := request.GetRange()
-		if err != nil {
-			return nil, nil, err
-		}
-		found := c.acquireFragment(whole)
-		if found == nil {
-			return nil, nil, fserr.New(fserr.NotFound, "block %s is not cached", whole.Hash)
-		}
-		ctx, cancel := context.WithTimeout(ctx, peerLoadTimeout)
-		defer cancel()
-		data, err := found.copyAndRelease(ctx, whole)
-		c.peerBytes.Add(float64(len(data)))
-		return &storagepb.GetCachedResponse{}, data, err
-	})
+	storagepb.GetCached.Handle(server,
+		func(
+			ctx context.Context, request *storagepb.GetCachedRequest, _ []byte,
+		) (*storagepb.GetCachedResponse, []byte, error) {
+			whole, err := request.GetRange()
+			if err != nil {
+				return nil, nil, err
+			}
+			found := c.acquireFragment(whole)
+			if found == nil {
+				return nil, nil, fserr.New(fserr.NotFound, "block %s is not cached", whole.Hash)
+			}
+			ctx, cancel := context.WithTimeout(ctx, peerLoadTimeout)
+			defer cancel()
+			data, err := found.copyAndRelease(ctx, whole)
+			c.peerBytes.Add(float64(len(data)))
+			return &storagepb.GetCachedResponse{}, data, err
+		})
 }
 
 // newPromotionBudget allows twice the capacity at once, and the capacity again in each

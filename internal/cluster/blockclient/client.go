@@ -102,7 +102,9 @@ func (c *Client) Put(ctx context.Context, hash block.Hash, data []byte, epoch id
 			return c.puts.sortByHealth(clusterMap.GetCandidates(placement.GetGroup(hash)))
 		},
 		call: func(ctx context.Context, version ids.MapVersion, node *placement.Node) ([]byte, error) {
-			request := &storagepb.PutRequest{Hash: hash[:], Epoch: uint64(epoch), MapVersion: uint64(version), NodeId: uint32(node.ID)}
+			request := &storagepb.PutRequest{
+				Hash: hash[:], Epoch: uint64(epoch), MapVersion: uint64(version), NodeId: uint32(node.ID),
+			}
 			_, _, err := storagepb.Put.Call(ctx, c.options.Pool, node.Address, request, data)
 			return nil, err
 		},
@@ -128,7 +130,9 @@ func (c *Client) Stamp(ctx context.Context, hash block.Hash, blockLength int, ep
 			return c.stamps.sortByHealth(clusterMap.GetCandidates(placement.GetGroup(hash)))
 		},
 		call: func(ctx context.Context, version ids.MapVersion, node *placement.Node) ([]byte, error) {
-			request := &storagepb.StampRequest{Hashes: hash[:], Epoch: uint64(epoch), MapVersion: uint64(version), NodeId: uint32(node.ID)}
+			request := &storagepb.StampRequest{
+				Hashes: hash[:], Epoch: uint64(epoch), MapVersion: uint64(version), NodeId: uint32(node.ID),
+			}
 			response, err := storagepb.Stamp.Call(ctx, c.options.Pool, node.Address, request)
 			if err == nil && !slices.Equal(response.Stamped, []bool{true}) {
 				err = fserr.New(fserr.NotFound, "node %s has no copy", node.Name)
@@ -190,7 +194,9 @@ func (c *Client) Get(ctx context.Context, part block.Range) ([]byte, error) {
 
 // fetchFromNode gets part from one node and verifies it. With acceptsRedirect it
 // may fail with block.ErrHot.
-func (c *Client) fetchFromNode(ctx context.Context, node *placement.Node, part block.Range, acceptsRedirect bool) ([]byte, error) {
+func (c *Client) fetchFromNode(
+	ctx context.Context, node *placement.Node, part block.Range, acceptsRedirect bool,
+) ([]byte, error) {
 	request := &storagepb.GetRequest{Hash: part.Hash[:], Offset: uint32(part.Offset), Length: uint32(part.Length)}
 	if acceptsRedirect {
 		request.BlockLength = uint32(part.BlockLength)
@@ -219,6 +225,7 @@ func (c *Client) reportCorruptCopy(ctx context.Context, node *placement.Node, ha
 	// The report must outlive a hedge that finds a good copy.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reportTimeout)
 	defer cancel()
-	_, err := storagepb.ReportCorrupt.Call(ctx, c.options.Pool, node.Address, &storagepb.ReportCorruptRequest{Hash: hash[:]})
+	_, err := storagepb.ReportCorrupt.Call(ctx, c.options.Pool, node.Address,
+		&storagepb.ReportCorruptRequest{Hash: hash[:]})
 	c.options.Logger.Warn("replica failed verification", "block", hash, "node", node.Name, "report_error", err)
 }

@@ -45,7 +45,9 @@ func TestCallsSucceedWithTwoFaultyOwners(t *testing.T) {
 			require.NoError(t, cluster.client.Put(t.Context(), whole.Hash, data, 7))
 			require.GreaterOrEqual(t, len(cluster.listStampedIndexes(whole.Hash, 7)), placement.CopyCount)
 			cluster.requireGet(whole, data)
-			cluster.requireGet(block.Range{Hash: whole.Hash, BlockLength: len(data), Offset: block.GroupSize, Length: block.GroupSize}, data)
+			cluster.requireGet(block.Range{
+				Hash: whole.Hash, BlockLength: len(data), Offset: block.GroupSize, Length: block.GroupSize,
+			}, data)
 		})
 	}
 }
@@ -162,7 +164,10 @@ func checkPutWithStaleMap(t *testing.T, formerOwnerDelay time.Duration) {
 		node.update(func() { node.minMapVersion = cluster.record.Version })
 	}
 	cluster.nodes[0].setFault(func(ctx context.Context) error { ctxtime.Sleep(ctx, formerOwnerDelay); return nil })
-	cluster.nodes[3].setFault(func(ctx context.Context) error { ctxtime.Sleep(ctx, 2*formerOwnerDelay); return ctx.Err() })
+	cluster.nodes[3].setFault(func(ctx context.Context) error {
+		ctxtime.Sleep(ctx, 2*formerOwnerDelay)
+		return ctx.Err()
+	})
 	data, whole := makeBlock(1, 100)
 	require.NoError(t, cluster.client.Put(t.Context(), whole.Hash, data, 1))
 	require.Subset(t, cluster.listStampedIndexes(whole.Hash, 1), []int{1, 2, 3})

@@ -76,7 +76,9 @@ func (n *fakeNode) update(change func()) {
 	change()
 }
 
-func (n *fakeNode) put(ctx context.Context, request *storagepb.PutRequest, payload []byte) (*storagepb.PutResponse, []byte, error) {
+func (n *fakeNode) put(
+	ctx context.Context, request *storagepb.PutRequest, payload []byte,
+) (*storagepb.PutResponse, []byte, error) {
 	n.putCount.Add(1)
 	if err := n.runFault(ctx); err != nil {
 		return nil, nil, err
@@ -104,7 +106,9 @@ func (n *fakeNode) stamp(ctx context.Context, request *storagepb.StampRequest) (
 	return &storagepb.StampResponse{Stamped: []bool{n.blocks[hash] != nil}}, nil
 }
 
-func (n *fakeNode) get(ctx context.Context, request *storagepb.GetRequest, _ []byte) (*storagepb.GetResponse, []byte, error) {
+func (n *fakeNode) get(
+	ctx context.Context, request *storagepb.GetRequest, _ []byte,
+) (*storagepb.GetResponse, []byte, error) {
 	n.getCount.Add(1)
 	if err := n.runFault(ctx); err != nil {
 		return nil, nil, err
@@ -158,10 +162,11 @@ func (c *fakeCluster) startNodes(count int) (addresses []string) {
 		storagepb.Stamp.Handle(endpoint.Server, node.stamp)
 		storagepb.Get.Handle(endpoint.Server, node.get)
 		storagepb.Probe.Handle(endpoint.Server, node.probe)
-		storagepb.ReportCorrupt.Handle(endpoint.Server, func(context.Context, *storagepb.ReportCorruptRequest) (*storagepb.ReportCorruptResponse, error) {
-			node.reportCount.Add(1)
-			return new(storagepb.ReportCorruptResponse), nil
-		})
+		storagepb.ReportCorrupt.Handle(endpoint.Server,
+			func(context.Context, *storagepb.ReportCorruptRequest) (*storagepb.ReportCorruptResponse, error) {
+				node.reportCount.Add(1)
+				return new(storagepb.ReportCorruptResponse), nil
+			})
 		c.nodes, addresses = append(c.nodes, node), append(addresses, address)
 	}
 	return addresses

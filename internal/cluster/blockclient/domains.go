@@ -46,7 +46,8 @@ func (q *quorum) isInLostDomain(node *placement.Node) bool {
 func (q *quorum) findLostDomains(now time.Time) {
 	q.lostDomains = nil
 	// With a domain for each candidate, no copy can take the place of another domain's.
-	if count := q.clusterMap.DomainCount(); q.requiredCount == 1 || count < q.requiredCount || count >= q.candidateCount {
+	if count := q.clusterMap.DomainCount(); q.requiredCount == 1 ||
+		count < q.requiredCount || count >= q.candidateCount {
 		return
 	}
 	isDown := func(node *placement.Node) bool { return node.Down }

@@ -102,8 +102,13 @@ func TestEarlyAcknowledgementDoesNotMakeTypicalOnesLate(t *testing.T) {
 	cluster := newFakeCluster(t, placement.CopyCount, longTimeout)
 	tracker, clusterMap := cluster.client.puts, cluster.Map()
 	tracker.medianLatencies[0] = median
-	q := &quorum{operation: operation{byteCount: 1, requiredCount: placement.CopyCount, tracker: tracker}, client: cluster.client, clusterMap: clusterMap}
-	q.recordResult(&attempt{node: clusterMap.GetStorageNode(1), mapVersion: clusterMap.Version(), startTime: time.Now()})
+	q := &quorum{
+		operation: operation{byteCount: 1, requiredCount: placement.CopyCount, tracker: tracker},
+		client:    cluster.client, clusterMap: clusterMap,
+	}
+	q.recordResult(&attempt{
+		node: clusterMap.GetStorageNode(1), mapVersion: clusterMap.Version(), startTime: time.Now(),
+	})
 	require.Greater(t, q.getLateDelay(), median)
 }
 

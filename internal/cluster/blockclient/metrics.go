@@ -21,11 +21,16 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	}
 	labels := []string{"operation"}
 	return &metrics{
-		putBytes:       factory.NewCounter(makeCounterOptions("put_bytes_total", "Bytes of the blocks that were made durable, counted once per block.")),
-		fetchedBytes:   factory.NewCounter(makeCounterOptions("fetched_bytes_total", "Payload bytes received in answer to gets.")),
-		corruptCopies:  factory.NewCounter(makeCounterOptions("corrupt_copies_total", "Fetched copies that failed verification.")),
-		hedges:         factory.NewCounterVec(makeCounterOptions("hedges_total", "Attempts that were slow enough to justify trying a further node."), labels),
-		failedAttempts: factory.NewCounterVec(makeCounterOptions("failed_attempts_total", "Attempts on one node that failed."), labels),
+		putBytes: factory.NewCounter(makeCounterOptions("put_bytes_total",
+			"Bytes of the blocks that were made durable, counted once per block.")),
+		fetchedBytes: factory.NewCounter(makeCounterOptions("fetched_bytes_total",
+			"Payload bytes received in answer to gets.")),
+		corruptCopies: factory.NewCounter(makeCounterOptions("corrupt_copies_total",
+			"Fetched copies that failed verification.")),
+		hedges: factory.NewCounterVec(makeCounterOptions("hedges_total",
+			"Attempts that were slow enough to justify trying a further node."), labels),
+		failedAttempts: factory.NewCounterVec(makeCounterOptions("failed_attempts_total",
+			"Attempts on one node that failed."), labels),
 		callSeconds: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "vulcan_client_block_call_seconds",
 			Help:    "Duration of block calls, with retries.",

@@ -95,7 +95,9 @@ func cancelAfterObservedTime(ctx context.Context, timeout time.Duration, cancel 
 
 // watchServer returns a context for a call to address, which ends after timeout
 // or when the server fails a probe.
-func (p *prober) watchServer(ctx context.Context, address string, timeout time.Duration) (context.Context, context.CancelFunc) {
+func (p *prober) watchServer(
+	ctx context.Context, address string, timeout time.Duration,
+) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	go func() {
 		for delay := firstProbeDelay; ctxtime.Sleep(ctx, delay); delay = recheckInterval {

@@ -154,7 +154,9 @@ func (q *quorum) beginPass(clusterMap *placement.Map) {
 	q.clusterMap = clusterMap
 	candidates := q.listNodes(clusterMap)
 	q.candidateCount, q.refusalCount, q.nextPassTime = len(candidates), 0, time.Time{}
-	q.succeeded = slices.DeleteFunc(q.succeeded, func(done *placement.Node) bool { return isAcknowledgementStale(done, candidates) })
+	q.succeeded = slices.DeleteFunc(q.succeeded, func(done *placement.Node) bool {
+		return isAcknowledgementStale(done, candidates)
+	})
 	q.untried = slices.DeleteFunc(candidates, func(node *placement.Node) bool {
 		return containsNode(q.succeeded, node) ||
 			slices.ContainsFunc(q.inFlight, func(a *attempt) bool { return a.node.ID == node.ID })
@@ -274,7 +276,8 @@ func (q *quorum) recordResult(finished *attempt) {
 		}
 	}
 	// A write may be acknowledged after a pass with a newer map has begun.
-	isOutdated := q.requiredCount > 1 && finished.mapVersion != q.clusterMap.Version() && isAcknowledgementStale(finished.node, q.listNodes(q.clusterMap))
+	isOutdated := q.requiredCount > 1 && finished.mapVersion != q.clusterMap.Version() &&
+		isAcknowledgementStale(finished.node, q.listNodes(q.clusterMap))
 	if !isOutdated && q.addsCopy(finished.node, q.succeeded) {
 		q.succeeded = append(q.succeeded, finished.node)
 	}

@@ -60,7 +60,9 @@ func (g *redirectedGet) fetchBlock(ctx context.Context, owner *placement.Node) (
 
 // followRedirects returns the block and the address of its source. With neither
 // data nor an error, the owner itself is the source.
-func (g *redirectedGet) followRedirects(ctx context.Context, owner *placement.Node) (data []byte, source string, err error) {
+func (g *redirectedGet) followRedirects(
+	ctx context.Context, owner *placement.Node,
+) (data []byte, source string, err error) {
 	request := &storagepb.FindSourceRequest{Hash: g.whole.Hash[:], PeerAddress: g.client.options.PeerAddress}
 	// Hung sources, the cache node included, leave half of the get's time for the owner.
 	maxTimeout := g.client.options.Timeout / 2 / (peerFailureLimit + 1)
@@ -90,7 +92,9 @@ func (g *redirectedGet) followRedirects(ctx context.Context, owner *placement.No
 	}
 }
 
-func (g *redirectedGet) findSource(ctx context.Context, owner *placement.Node, request *storagepb.FindSourceRequest) (*storagepb.FindSourceResponse, error) {
+func (g *redirectedGet) findSource(
+	ctx context.Context, owner *placement.Node, request *storagepb.FindSourceRequest,
+) (*storagepb.FindSourceResponse, error) {
 	ctx, cancel := g.client.prober.watchServer(ctx, owner.Address, sourceTimeout)
 	defer cancel()
 	response, _, err := storagepb.FindSource.Call(ctx, g.client.options.Pool, owner.Address, request, nil)
@@ -119,6 +123,8 @@ func (g *redirectedGet) fetchFromCache(ctx context.Context, address string, time
 func (g *redirectedGet) reportTransfer(owner *placement.Node, source string) {
 	ctx, cancel := context.WithTimeout(context.Background(), sourceTimeout)
 	defer cancel()
-	request := &storagepb.ReportTransferRequest{Hash: g.whole.Hash[:], PeerAddress: g.client.options.PeerAddress, SourceAddress: source}
+	request := &storagepb.ReportTransferRequest{
+		Hash: g.whole.Hash[:], PeerAddress: g.client.options.PeerAddress, SourceAddress: source,
+	}
 	_, _, _ = storagepb.ReportTransfer.Call(ctx, g.client.options.Pool, owner.Address, request, nil)
 }

@@ -35,17 +35,23 @@ func newHotCluster(t *testing.T) *hotCluster {
 	var callCount atomic.Int32
 	for _, node := range c.nodes {
 		node.update(func() { node.blocks[c.whole.Hash], node.isHot = c.data, true })
-		storagepb.FindSource.Handle(node.endpoint.Server, func(ctx context.Context, _ *storagepb.FindSourceRequest, _ []byte) (*storagepb.FindSourceResponse, []byte, error) {
-			sources := *c.sources.Load()
-			if response := sources[min(int(callCount.Add(1)), len(sources))-1]; response != nil {
-				return response, nil, nil
-			}
-			return nil, nil, pauseForever(ctx)
-		})
-		storagepb.ReportTransfer.Handle(node.endpoint.Server, func(_ context.Context, request *storagepb.ReportTransferRequest, _ []byte) (*storagepb.ReportTransferResponse, []byte, error) {
-			c.reportedSources <- request.SourceAddress
-			return new(storagepb.ReportTransferResponse), nil, nil
-		})
+		storagepb.FindSource.Handle(node.endpoint.Server,
+			func(
+				ctx context.Context, _ *storagepb.FindSourceRequest, _ []byte,
+			) (*storagepb.FindSourceResponse, []byte, error) {
+				sources := *c.sources.Load()
+				if response := sources[min(int(callCount.Add(1)), len(sources))-1]; response != nil {
+					return response, nil, nil
+				}
+				return nil, nil, pauseForever(ctx)
+			})
+		storagepb.ReportTransfer.Handle(node.endpoint.Server,
+			func(
+				_ context.Context, request *storagepb.ReportTransferRequest, _ []byte,
+			) (*storagepb.ReportTransferResponse, []byte, error) {
+				c.reportedSources <- request.SourceAddress
+				return new(storagepb.ReportTransferResponse), nil, nil
+			})
 	}
 	return c
 }
@@ -54,10 +60,13 @@ func newHotCluster(t *testing.T) *hotCluster {
 func (c *hotCluster) startPeer(handler peerHandler) *storagepb.FindSourceResponse {
 	endpoint, address := c.network.NewEndpoint(pki.RoleClient)
 	storagepb.HandleProbes(endpoint.Server)
-	storagepb.GetCached.Handle(endpoint.Server, func(ctx context.Context, _ *storagepb.GetCachedRequest, _ []byte) (*storagepb.GetCachedResponse, []byte, error) {
-		data, err := handler(ctx)
-		return new(storagepb.GetCachedResponse), slices.Clone(data), err
-	})
+	storagepb.GetCached.Handle(endpoint.Server,
+		func(
+			ctx context.Context, _ *storagepb.GetCachedRequest, _ []byte,
+		) (*storagepb.GetCachedResponse, []byte, error) {
+			data, err := handler(ctx)
+			return new(storagepb.GetCachedResponse), slices.Clone(data), err
+		})
 	return &storagepb.FindSourceResponse{IsFound: true, Address: address}
 }
 

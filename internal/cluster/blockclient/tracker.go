@@ -215,6 +215,7 @@ func (t *nodeTracker) sortByLoad(owners []*placement.Node, blockLength int) {
 		return 1
 	}
 	slices.SortStableFunc(owners, func(a, b *placement.Node) int {
-		return cmp.Or(t.getHealthRankLocked(a, now)-t.getHealthRankLocked(b, now), getLoad(a)-getLoad(b), countHandshakes(a)-countHandshakes(b))
+		return cmp.Or(t.getHealthRankLocked(a, now)-t.getHealthRankLocked(b, now),
+			getLoad(a)-getLoad(b), countHandshakes(a)-countHandshakes(b))
 	})
 }

@@ -117,7 +117,8 @@ func correctClock(clock *hlc.Clock, samples []sample, sourceCount int) {
 	local := copyClock(clock)
 	var wallCorrections, clusterCorrections []time.Duration
 	for _, s := range samples {
-		wallCorrections = append(wallCorrections, s.computeCorrection(local.GetPhysicalAt, s.reading.WallTimeNanoseconds))
+		wallCorrections = append(wallCorrections,
+			s.computeCorrection(local.GetPhysicalAt, s.reading.WallTimeNanoseconds))
 		if clusterNs := s.reading.ClusterTimeNanoseconds; clusterNs != 0 {
 			clusterCorrections = append(clusterCorrections, s.computeCorrection(local.GetPhysicalAt, clusterNs))
 		}

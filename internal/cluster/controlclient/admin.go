@@ -57,7 +57,9 @@ func (c *Client) WaitUntilDrained(ctx context.Context, name string) error {
 			return err
 		}
 		nodes := slices.Concat(status.StorageNodes, status.MetadataNodes)
-		index := slices.IndexFunc(nodes, func(node *controlpb.NodeStatus) bool { return node.Name == name || node.Address == name })
+		index := slices.IndexFunc(nodes, func(node *controlpb.NodeStatus) bool {
+			return node.Name == name || node.Address == name
+		})
 		if index < 0 || nodes[index].State != controlpb.NodeState_NODE_STATE_DRAINING {
 			return fserr.New(fserr.Conflict, "node %q is no longer draining", name)
 		}
@@ -79,7 +81,9 @@ type Collection struct {
 // CollectGarbage runs GC cycles until what was garbage at the call is deleted
 // from every storage node that is up. A nil retention selects the cluster's.
 // It calls reportProgress about once per second.
-func (c *Client) CollectGarbage(ctx context.Context, retention *time.Duration, reportProgress func(Collection)) (Collection, error) {
+func (c *Client) CollectGarbage(
+	ctx context.Context, retention *time.Duration, reportProgress func(Collection),
+) (Collection, error) {
 	status, err := c.GetStatus(ctx)
 	if err != nil {
 		return Collection{}, err
@@ -96,7 +100,8 @@ func (c *Client) CollectGarbage(ctx context.Context, retention *time.Duration, r
 			return result, err
 		}
 		// A new leader's totals start at 0.
-		if previous != nil && response.SweptBlockCount >= previous.SweptBlockCount && response.SweptBytes >= previous.SweptBytes {
+		if previous != nil && response.SweptBlockCount >= previous.SweptBlockCount &&
+			response.SweptBytes >= previous.SweptBytes {
 			result.DeletedCopyCount += response.SweptBlockCount - previous.SweptBlockCount
 			result.DeletedBytes += response.SweptBytes - previous.SweptBytes
 		}

@@ -177,7 +177,9 @@ func (c *Client) GetUsage(ctx context.Context) (*controlpb.Usage, error) {
 
 // Call calls a method of the control leader. It follows redirects and retries
 // transient failures until the client's timeout.
-func Call[Request, Response any](ctx context.Context, c *Client, method *rpc.Method[Request, Response], request *Request) (*Response, error) {
+func Call[Request, Response any](
+	ctx context.Context, c *Client, method *rpc.Method[Request, Response], request *Request,
+) (*Response, error) {
 	return leaderclient.Call(ctx, c.router, ids.ControlGroup, method, request)
 }
 
@@ -186,7 +188,8 @@ func Poll[Request, Response any, RequestPointer interface {
 	*Request
 	GetWaitNanoseconds() int64
 }](ctx context.Context, c *Client, method *rpc.Method[Request, Response], request RequestPointer) (*Response, error) {
-	return leaderclient.CallLongPoll(ctx, c.router, ids.ControlGroup, method, request, time.Duration(request.GetWaitNanoseconds()))
+	return leaderclient.CallLongPoll(ctx, c.router, ids.ControlGroup, method, request,
+		time.Duration(request.GetWaitNanoseconds()))
 }
 
 // listReplicas returns the addresses of the replicas of group. For the control

@@ -23,7 +23,8 @@ func (c *Client) WaitForClusterVersion(ctx context.Context, format version.Forma
 		case <-changed:
 		case <-ctx.Done():
 			return fserr.New(fserr.Unavailable,
-				"the cluster version is %d, and release %s needs %d; upgrade the servers that 'vulcan status' names first",
+				"the cluster version is %d, and release %s needs %d; "+
+					"upgrade the servers that 'vulcan status' names first",
 				actual, version.Release, format)
 		}
 	}

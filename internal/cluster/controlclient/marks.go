@@ -26,7 +26,9 @@ const (
 //
 // The result takes 8 bytes per live block of the groups, and the call makes at
 // least one RPC per shard: ask for many groups at once, up to a memory budget.
-func (c *Client) FetchMarks(ctx context.Context, cycle *controlpb.GCCycle, groups []placement.Group) ([]placement.Mark, error) {
+func (c *Client) FetchMarks(
+	ctx context.Context, cycle *controlpb.GCCycle, groups []placement.Group,
+) ([]placement.Mark, error) {
 	if err := c.checkCoverage(ctx, cycle); err != nil {
 		return nil, err
 	}
@@ -64,12 +66,15 @@ func (c *Client) checkCoverage(ctx context.Context, cycle *controlpb.GCCycle) er
 		return ids.GroupID(marks.ShardId) == shard
 	}
 	if shards := clusterMap.GetShards(); !slices.EqualFunc(cycle.Shards, shards, isShard) {
-		return fserr.New(fserr.Invalid, "GC cycle %d lists %d shards, expected shards 1 to %d", cycle.Epoch, len(cycle.Shards), len(shards))
+		return fserr.New(fserr.Invalid, "GC cycle %d lists %d shards, expected shards 1 to %d",
+			cycle.Epoch, len(cycle.Shards), len(shards))
 	}
 	return nil
 }
 
-func (c *Client) fetchShardMarks(ctx context.Context, shard *controlpb.ShardMarks, request *controlpb.GetMarksRequest) ([]placement.Mark, error) {
+func (c *Client) fetchShardMarks(
+	ctx context.Context, shard *controlpb.ShardMarks, request *controlpb.GetMarksRequest,
+) ([]placement.Mark, error) {
 	var marks []placement.Mark
 	for shard.MarkCount > 0 {
 		request.Offset = uint64(len(marks))

@@ -95,12 +95,16 @@ func (s *Session) Close() error {
 	<-s.done
 	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
 	defer cancel()
-	_, err := Call(ctx, s.client, controlpb.CloseSession, &controlpb.CloseSessionRequest{SessionId: uint64(s.ID()), Incarnation: s.incarnation})
+	_, err := Call(ctx, s.client, controlpb.CloseSession, &controlpb.CloseSessionRequest{
+		SessionId: uint64(s.ID()), Incarnation: s.incarnation,
+	})
 	return err
 }
 
 func (s *Session) open(ctx context.Context) error {
-	response, err := Call(ctx, s.client, controlpb.OpenSession, &controlpb.OpenSessionRequest{Name: s.name, Nonce: rand.Uint64(), Incarnation: s.incarnation})
+	response, err := Call(ctx, s.client, controlpb.OpenSession, &controlpb.OpenSessionRequest{
+		Name: s.name, Nonce: rand.Uint64(), Incarnation: s.incarnation,
+	})
 	if err != nil {
 		return err
 	}

@@ -37,7 +37,8 @@ func Call[Request, Response any](
 
 // CallLongPoll is Call for a request that a healthy leader holds for up to wait.
 func CallLongPoll[Request, Response any](
-	ctx context.Context, router *Router, group ids.GroupID, method *rpc.Method[Request, Response], request *Request, wait time.Duration,
+	ctx context.Context, router *Router, group ids.GroupID, method *rpc.Method[Request, Response],
+	request *Request, wait time.Duration,
 ) (*Response, error) {
 	result := newCall(router, group, method, request, wait).retry(ctx, nil)
 	return result.response, result.err
@@ -186,7 +187,8 @@ func (c *call[Request, Response]) chooseNextAddress(s *search, retryIndex int, e
 		if classified.Kind == fserr.Overloaded {
 			return s.previous
 		}
-		if redirect := classified.Redirect; redirect != "" && redirect != s.previous && !slices.Contains(s.pending, redirect) {
+		if redirect := classified.Redirect; redirect != "" && redirect != s.previous &&
+			!slices.Contains(s.pending, redirect) {
 			return redirect
 		}
 	}
@@ -212,7 +214,9 @@ func (c *call[Request, Response]) waitBeforeRetry(ctx context.Context, retryInde
 
 func (c *call[Request, Response]) describeFailure(lastErr error) error {
 	if lastErr == nil {
-		return fserr.New(fserr.Unavailable, "no replica of group %d is known, or none answered within %s", c.group, c.router.options.Timeout)
+		return fserr.New(fserr.Unavailable, "no replica of group %d is known, or none answered within %s",
+			c.group, c.router.options.Timeout)
 	}
-	return fserr.New(fserr.Unavailable, "no leader of group %d answered (timeout %s): %v", c.group, c.router.options.Timeout, lastErr)
+	return fserr.New(fserr.Unavailable, "no leader of group %d answered (timeout %s): %v",
+		c.group, c.router.options.Timeout, lastErr)
 }

@@ -49,10 +49,11 @@ func startFakeGroup(t *testing.T, options Options, behaviors ...behavior) *fakeG
 		endpoints[index], group.addresses[index] = network.NewEndpoint(pki.RoleMeta)
 	}
 	for index, behave := range behaviors {
-		leasepb.Renew.Handle(endpoints[index].Server, func(ctx context.Context, _ *leasepb.RenewRequest) (*leasepb.RenewResponse, error) {
-			group.callCounts[index].Add(1)
-			return &leasepb.RenewResponse{Holder: uint64(index)}, behave(ctx, group.addresses)
-		})
+		leasepb.Renew.Handle(endpoints[index].Server,
+			func(ctx context.Context, _ *leasepb.RenewRequest) (*leasepb.RenewResponse, error) {
+				group.callCounts[index].Add(1)
+				return &leasepb.RenewResponse{Holder: uint64(index)}, behave(ctx, group.addresses)
+			})
 	}
 	options.Pool = network.NewIdleEndpoint(pki.Principal{Name: "client", Role: pki.RoleClient}).Pool
 	if options.GetReplicas == nil {
@@ -82,7 +83,8 @@ func TestCallFollowsRedirectAndRemembersLeader(t *testing.T) {
 }
 
 func TestCallFailsOverPastTwoUnresponsiveNodes(t *testing.T) {
-	group := startFakeGroup(t, Options{}, blockUntilCancelled, blockUntilCancelled, redirectTo(0), redirectTo(1), answerAsLeader)
+	group := startFakeGroup(t, Options{}, blockUntilCancelled, blockUntilCancelled,
+		redirectTo(0), redirectTo(1), answerAsLeader)
 	group.requireLeader(t, 4)
 	require.True(t, group.router.getNode(group.addresses[0]).isSuspect.Load())
 	require.True(t, group.router.getNode(group.addresses[1]).isSuspect.Load())
@@ -107,14 +109,17 @@ func TestSlowLeaderKeepsItsCall(t *testing.T) {
 }
 
 func TestDefiniteErrorIsNotRetried(t *testing.T) {
-	group := startFakeGroup(t, Options{}, func(context.Context, []string) error { return syscall.ENOENT }, answerAsLeader)
+	group := startFakeGroup(t, Options{},
+		func(context.Context, []string) error { return syscall.ENOENT }, answerAsLeader)
 	_, err := group.callLeader(t.Context())
 	require.ErrorIs(t, err, syscall.ENOENT)
 	require.EqualValues(t, 1, group.callCounts[0].Load())
 }
 
 func TestCallTimesOutWithoutLeader(t *testing.T) {
-	for _, behaviors := range [][]behavior{{blockUntilCancelled}, {blockUntilCancelled, redirectTo(0)}, {redirectTo(1), redirectTo(0)}} {
+	for _, behaviors := range [][]behavior{
+		{blockUntilCancelled}, {blockUntilCancelled, redirectTo(0)}, {redirectTo(1), redirectTo(0)},
+	} {
 		_, err := startFakeGroup(t, Options{Timeout: 100 * time.Millisecond}, behaviors...).callLeader(t.Context())
 		fserrtest.RequireKind(t, err, fserr.Unavailable)
 	}

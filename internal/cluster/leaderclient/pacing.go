@@ -34,7 +34,8 @@ func (r *Router) chooseProbe(s *search) string {
 		return ""
 	}
 	group := r.getGroup(s.group)
-	if leader := group.leader.Load(); leader != nil && leader.time.After(s.previousEnd) && !slices.Contains(s.pending, leader.address) {
+	if leader := group.leader.Load(); leader != nil && leader.time.After(s.previousEnd) &&
+		!slices.Contains(s.pending, leader.address) {
 		return leader.address
 	}
 	now, next := time.Now(), group.nextProbe.Load()

@@ -173,7 +173,8 @@ func readPartitions[Result any](
 ) (layout *namespacepb.PartitionLayout, results []Result, err error) {
 	err = r.retryWithLayouts(ctx, func() (err error) {
 		layout = cmp.Or(r.findLayout(directory), &namespacepb.PartitionLayout{Directory: directory})
-		results, err = readEach(r, layout.ListInodes(), func(inode uint64) (Result, error) { return read(inode, layout) })
+		results, err = readEach(r, layout.ListInodes(),
+			func(inode uint64) (Result, error) { return read(inode, layout) })
 		return err
 	}, directory)
 	return layout, results, err

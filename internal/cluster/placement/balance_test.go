@@ -37,7 +37,9 @@ func TestBalancedWeightsEvenOwnershipAndGrowthMovesFewCopies(t *testing.T) {
 	movedCount := 0
 	for group := range placement.Group(placement.GroupCount) {
 		previous := listIDs(before.GetOwners(group))
-		movedCount += len(slices.DeleteFunc(after.GetOwners(group), func(owner *placement.Node) bool { return slices.Contains(previous, owner.ID) }))
+		movedCount += len(slices.DeleteFunc(after.GetOwners(group), func(owner *placement.Node) bool {
+			return slices.Contains(previous, owner.ID)
+		}))
 	}
 	movedFraction := float64(movedCount) / (placement.GroupCount * placement.CopyCount)
 	t.Logf("moved %.2f%% of the copies", 100*movedFraction)

@@ -100,7 +100,8 @@ func (m *Map) Apply(update *controlpb.ClusterMap) (*Map, error) {
 
 func validateLayout(metadata *controlpb.MetadataLayout) error {
 	if len(metadata.GetSlotShards()) != ids.SlotCount {
-		return fserr.New(fserr.Invalid, "cluster map assigns %d slots, expected %d", len(metadata.GetSlotShards()), ids.SlotCount)
+		return fserr.New(fserr.Invalid, "cluster map assigns %d slots, expected %d",
+			len(metadata.GetSlotShards()), ids.SlotCount)
 	}
 	for slot, shard := range metadata.SlotShards {
 		if shard == 0 || int(shard) >= len(metadata.Groups) {

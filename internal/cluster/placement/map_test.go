@@ -50,7 +50,8 @@ func TestPlacementFunctionIsStable(t *testing.T) {
 	clusterMap := placementtest.NewMap(t, newRecord(600, 40))
 	require.Equal(t, placement.Group(0x048d), placement.GetGroup([32]byte{0x12, 0x34}))
 	require.Equal(t, "[237 141 233 152 404 154 163 258 206 412]", fmt.Sprint(listIDs(clusterMap.GetCandidates(0))))
-	require.Equal(t, "[197 524 336 109 173 462 271 438 313 586]", fmt.Sprint(listIDs(clusterMap.GetCandidates(placement.GroupCount-1))))
+	require.Equal(t, "[197 524 336 109 173 462 271 438 313 586]",
+		fmt.Sprint(listIDs(clusterMap.GetCandidates(placement.GroupCount-1))))
 }
 
 func TestCandidatesAreDistinctAndSpreadOverDomains(t *testing.T) {
@@ -58,10 +59,12 @@ func TestCandidatesAreDistinctAndSpreadOverDomains(t *testing.T) {
 		clusterMap := placementtest.NewMap(t, newRecord(size.nodeCount, size.domainCount))
 		for group := placement.Group(0); group < placement.GroupCount; group += 61 {
 			candidates := clusterMap.GetCandidates(group)
-			require.Len(t, slices.Compact(slices.Sorted(slices.Values(listIDs(candidates)))), min(size.nodeCount, placement.CandidateCount))
+			require.Len(t, slices.Compact(slices.Sorted(slices.Values(listIDs(candidates)))),
+				min(size.nodeCount, placement.CandidateCount))
 			require.Equal(t, candidates[:min(size.nodeCount, placement.CopyCount)], clusterMap.GetOwners(group))
 			for index := range min(len(candidates), clusterMap.DomainCount()) {
-				require.False(t, slices.ContainsFunc(candidates[:index], candidates[index].SharesDomain), "size %v, group %d", size, group)
+				require.False(t, slices.ContainsFunc(candidates[:index], candidates[index].SharesDomain),
+					"size %v, group %d", size, group)
 			}
 		}
 	}
@@ -94,7 +97,8 @@ func TestFivePercentGrowthMovesFivePercentOfCopies(t *testing.T) {
 	}
 	movedFraction := float64(movedCount) / (placement.GroupCount * placement.CopyCount)
 	counts := slices.Sorted(maps.Values(countOwnedGroups(before)))
-	t.Logf("moved %.2f%% of the copies; groups per node: minimum %d, median %d, maximum %d", 100*movedFraction, counts[0], counts[300], counts[599])
+	t.Logf("moved %.2f%% of the copies; groups per node: minimum %d, median %d, maximum %d",
+		100*movedFraction, counts[0], counts[300], counts[599])
 	require.InDelta(t, 30.0/630, movedFraction, 0.005)
 }
 
@@ -108,7 +112,8 @@ func TestB3HoldersCoverEveryMapSinceClean(t *testing.T) {
 	clean := placementtest.NewMap(t, cleanRecord)
 	for group := range placement.Group(200) {
 		for _, record := range []*controlpb.ClusterMap{first, second, third} {
-			require.Subset(t, listIDs(latest.GetHolders(group)), listIDs(placementtest.NewMap(t, record).GetCandidates(group)))
+			require.Subset(t, listIDs(latest.GetHolders(group)),
+				listIDs(placementtest.NewMap(t, record).GetCandidates(group)))
 		}
 		require.Equal(t, clean.GetCandidates(group), clean.GetHolders(group))
 	}
@@ -119,7 +124,8 @@ func TestB3PutIsStaleOnlyIfItsGroupChanged(t *testing.T) {
 	second := placementtest.SetWeight(first, 1, 0)
 	before, after := placementtest.NewMap(t, first), placementtest.NewMap(t, second)
 	for group := range placement.Group(500) {
-		require.Equal(t, slices.Contains(listIDs(before.GetCandidates(group)), 1), after.IsStale(group, before.Version()))
+		require.Equal(t, slices.Contains(listIDs(before.GetCandidates(group)), 1),
+			after.IsStale(group, before.Version()))
 		require.False(t, after.IsStale(group, after.Version()))
 	}
 	// Without the history, no earlier version can be shown to be equivalent.
@@ -170,7 +176,8 @@ func BenchmarkGetCandidates(b *testing.B) {
 
 func TestListOwnedGroupsAgreesWithGetOwners(t *testing.T) {
 	for _, domainCount := range []int{0, 1, 2, 3, 7} {
-		clusterMap := placementtest.NewMap(t, placementtest.SetWeight(placementtest.SetWeight(newRecord(20, domainCount), 1, 0), 2, 5))
+		clusterMap := placementtest.NewMap(t,
+			placementtest.SetWeight(placementtest.SetWeight(newRecord(20, domainCount), 1, 0), 2, 5))
 		expected := make(map[ids.NodeID][]placement.Group)
 		for group := range placement.Group(placement.GroupCount) {
 			for _, owner := range clusterMap.GetOwners(group) {

@@ -138,7 +138,9 @@ func (f *File) Validate() error {
 	for _, address := range f.MetaAddresses {
 		problems = append(problems, CheckAddress("meta_addresses", address))
 	}
-	for _, optional := range [][2]string{{"address", f.Address}, {"listen_address", f.ListenAddress}, {"metrics_address", f.MetricsAddress}} {
+	for _, optional := range [][2]string{
+		{"address", f.Address}, {"listen_address", f.ListenAddress}, {"metrics_address", f.MetricsAddress},
+	} {
 		if key, address := optional[0], optional[1]; address != "" {
 			problems = append(problems, CheckAddress(key, address))
 		}

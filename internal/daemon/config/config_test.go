@@ -27,7 +27,10 @@ func TestFileReadsTheSameHoweverItWasSaved(t *testing.T) {
 	} {
 		file, err := parseFile([]byte(variant))
 		require.NoError(t, err, name)
-		require.Equal(t, &File{MetaAddresses: []string{"a:7400"}, CredentialsFile: "node.pem", Storage: Storage{Capacity: ByteSize{2 << 30}}}, file, name)
+		require.Equal(t, &File{
+			MetaAddresses: []string{"a:7400"}, CredentialsFile: "node.pem",
+			Storage: Storage{Capacity: ByteSize{2 << 30}},
+		}, file, name)
 	}
 }
 
@@ -67,7 +70,10 @@ func TestDurationUnits(t *testing.T) {
 func TestSavedFileLoadsWithPathsRelativeToIt(t *testing.T) {
 	directory := t.TempDir()
 	path := filepath.Join(directory, "node.toml")
-	file := File{MetaAddresses: []string{"a:1"}, CredentialsFile: "node.pem", DataDirectory: "/data", Storage: Storage{Capacity: ByteSize{12345}}}
+	file := File{
+		MetaAddresses: []string{"a:1"}, CredentialsFile: "node.pem", DataDirectory: "/data",
+		Storage: Storage{Capacity: ByteSize{12345}},
+	}
 	require.NoError(t, file.Save(path))
 	contents, err := os.ReadFile(path)
 	require.NoError(t, err)

@@ -49,7 +49,8 @@ func (i issuer) issueCertificate(ctx context.Context, request *nodepb.CertifyReq
 	if caller.Role == pki.RoleToken {
 		// The control group has no record of this name, because it was certified before any node ran.
 		if request.Name == administratorName && caller.GrantedRole != pki.RoleAdmin {
-			return nil, fserr.New(fserr.Denied, "the name %q is reserved for an administrator; choose another", request.Name)
+			return nil, fserr.New(fserr.Denied, "the name %q is reserved for an administrator; choose another",
+				request.Name)
 		}
 		holder.Principal = pki.Principal{Name: request.Name, Role: caller.GrantedRole, Scope: caller.Scope}
 	}

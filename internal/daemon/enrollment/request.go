@@ -102,7 +102,8 @@ func requestIdentity(
 	var failures []error
 	for _, address := range metaAddresses {
 		callContext, cancel := context.WithTimeout(ctx, requestTimeout)
-		response, err := nodepb.Certify.Call(callContext, endpoint.Pool, address, &nodepb.CertifyRequest{Name: name, PublicKey: publicKey})
+		response, err := nodepb.Certify.Call(callContext, endpoint.Pool, address,
+			&nodepb.CertifyRequest{Name: name, PublicKey: publicKey})
 		cancel()
 		if fserr.Is(err, fserr.Unavailable) {
 			failures = append(failures, err)

@@ -44,7 +44,9 @@ func NewToken(
 	if lifetime <= 0 || lifetime > MaxTokenLifetime {
 		return nil, fmt.Errorf("token lifetime %s is not between 0 and %s", lifetime, MaxTokenLifetime)
 	}
-	principal := pki.Principal{Name: "token-" + strings.ToLower(rand.Text()[:10]), Role: pki.RoleToken, GrantedRole: role}
+	principal := pki.Principal{
+		Name: "token-" + strings.ToLower(rand.Text()[:10]), Role: pki.RoleToken, GrantedRole: role,
+	}
 	principal.Scope = scope
 	identity, err := authority.IssueIdentityFor(principal, lifetime)
 	if err != nil {
@@ -65,7 +67,8 @@ func (t *Token) Encode() (string, error) {
 
 // DecodeToken reverses Token.Encode, ignoring white space and a byte order mark.
 func DecodeToken(text string) (*Token, error) {
-	body, hasPrefix := strings.CutPrefix(strings.Join(strings.Fields(strings.TrimPrefix(text, "\ufeff")), ""), tokenPrefix)
+	body, hasPrefix := strings.CutPrefix(strings.Join(strings.Fields(strings.TrimPrefix(text, "\ufeff")), ""),
+		tokenPrefix)
 	if !hasPrefix {
 		return nil, fmt.Errorf("the join token does not start with %q", tokenPrefix)
 	}
@@ -79,7 +82,8 @@ func DecodeToken(text string) (*Token, error) {
 		return nil, fmt.Errorf("the join token is damaged: %w", err)
 	}
 	if expiry := identity.GetExpiry(); time.Now().After(expiry) {
-		return nil, fmt.Errorf("the join token expired at %s; create another with 'vulcan token'", expiry.Format(time.RFC3339))
+		return nil, fmt.Errorf("the join token expired at %s; create another with 'vulcan token'",
+			expiry.Format(time.RFC3339))
 	}
 	return &Token{MetaAddresses: encoded.MetaAddresses, Identity: identity}, nil
 }

@@ -103,7 +103,9 @@ func (c *blockListCache) addPage(owner *blockList, fetched page, capacityBytes i
 	index := owner.searchPages(fetched.start)
 	if index < len(owner.pages) && owner.pages[index].start < fetched.end {
 		fetched.end = owner.pages[index].start
-		count := sort.Search(len(fetched.extents), func(index int) bool { return fetched.extents[index].offset >= fetched.end })
+		count := sort.Search(len(fetched.extents), func(index int) bool {
+			return fetched.extents[index].offset >= fetched.end
+		})
 		fetched.extents = slices.Clone(fetched.extents[:count])
 	}
 	added := &cachedPage{page: fetched, owner: owner}

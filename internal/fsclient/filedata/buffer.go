@@ -63,7 +63,8 @@ func (w *Writer) writeWithinChunk(ctx context.Context, data []byte, offset int64
 			budget.sealExcessBuffers()
 			return err
 		}
-		if _, err := w.uploadingBytes.WaitUntil(ctx, func(count int64) bool { return count < maxUploadingBytes }); err != nil {
+		if _, err := w.uploadingBytes.WaitUntil(ctx,
+			func(count int64) bool { return count < maxUploadingBytes }); err != nil {
 			return err
 		}
 		if spare, err = budget.allocateBuffer(ctx, requiredBytes); err != nil {
@@ -74,7 +75,9 @@ func (w *Writer) writeWithinChunk(ctx context.Context, data []byte, offset int64
 
 // tryWriteLocked writes data, taking *spare if the chunk's buffer has to grow.
 // If *spare is too small, it writes nothing and returns the required size.
-func (w *Writer) tryWriteLocked(data []byte, offset int64, kind changeKind, spare *[]byte) (requiredBytes int, err error) {
+func (w *Writer) tryWriteLocked(
+	data []byte, offset int64, kind changeKind, spare *[]byte,
+) (requiredBytes int, err error) {
 	if w.err != nil {
 		return 0, w.err
 	}

@@ -84,7 +84,8 @@ type fakePin struct {
 func newFakeCluster() *fakeCluster {
 	return &fakeCluster{
 		sessionID: 1, epoch: 1, reservations: map[uint64]int64{},
-		pins: map[*fakePin]bool{}, blocks: map[block.Hash]*fakeBlock{}, files: map[uint64]*fakeFile{}, holds: map[uint64]*fakeHold{},
+		pins: map[*fakePin]bool{}, blocks: map[block.Hash]*fakeBlock{}, files: map[uint64]*fakeFile{},
+		holds: map[uint64]*fakeHold{},
 	}
 }
 
@@ -168,7 +169,8 @@ func (c *fakeCluster) collectGarbage() {
 	}
 	for inode, file := range c.files {
 		maps.DeleteFunc(file.versions, func(number uint64, version *fakeVersion) bool {
-			return number != 0 && version != file.newest && version.retiredEpoch < c.fence && !isHeld[[2]uint64{inode, number}]
+			return number != 0 && version != file.newest && version.retiredEpoch < c.fence &&
+				!isHeld[[2]uint64{inode, number}]
 		})
 		if file.unlinkEpoch != 0 && file.unlinkEpoch < c.fence && !isInodeHeld[inode] {
 			clear(file.versions)
@@ -179,7 +181,9 @@ func (c *fakeCluster) collectGarbage() {
 			}
 		}
 	}
-	maps.DeleteFunc(c.blocks, func(hash block.Hash, stored *fakeBlock) bool { return stored.stamp < c.fence && !marks[hash] })
+	maps.DeleteFunc(c.blocks, func(hash block.Hash, stored *fakeBlock) bool {
+		return stored.stamp < c.fence && !marks[hash]
+	})
 }
 
 func (c *fakeCluster) Put(_ context.Context, hash block.Hash, data []byte, epoch ids.Epoch) error {
@@ -256,20 +260,28 @@ func (f *fakeFile) describeVersion(inode uint64, v *fakeVersion) *namespacepb.In
 	}
 	extents, end := v.getPage(0, fakeFirstPageExtents)
 	return &namespacepb.InodeState{
-		Attributes: &namespacepb.Attributes{Inode: inode, Size: v.size, LinkCount: linkCount, AllocatedBytes: allocatedBytes},
-		Version:    &namespacepb.Version{Number: v.number, Size: v.size, ExtendsFrom: v.extendsFrom, Extents: extents, EndOffset: end},
+		Attributes: &namespacepb.Attributes{
+			Inode: inode, Size: v.size, LinkCount: linkCount, AllocatedBytes: allocatedBytes,
+		},
+		Version: &namespacepb.Version{
+			Number: v.number, Size: v.size, ExtendsFrom: v.extendsFrom, Extents: extents, EndOffset: end,
+		},
 	}
 }
 
 func (v *fakeVersion) getPage(offset uint64, limit int) ([]*namespacepb.Extent, uint64) {
-	first, _ := slices.BinarySearchFunc(v.extents, offset+1, func(e *namespacepb.Extent, end uint64) int { return cmp.Compare(e.GetEndOffset(), end) })
+	first, _ := slices.BinarySearchFunc(v.extents, offset+1, func(e *namespacepb.Extent, end uint64) int {
+		return cmp.Compare(e.GetEndOffset(), end)
+	})
 	if first+limit >= len(v.extents) {
 		return v.extents[first:], v.size
 	}
 	return v.extents[first : first+limit], v.extents[first+limit].Offset
 }
 
-func (c *fakeCluster) ReadExtents(_ context.Context, request *namespacepb.ReadExtentsRequest) (*namespacepb.ReadExtentsResponse, error) {
+func (c *fakeCluster) ReadExtents(
+	_ context.Context, request *namespacepb.ReadExtentsRequest,
+) (*namespacepb.ReadExtentsResponse, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	version := c.files[request.Inode].versions[request.Version]
@@ -281,7 +293,9 @@ func (c *fakeCluster) ReadExtents(_ context.Context, request *namespacepb.ReadEx
 	return &namespacepb.ReadExtentsResponse{Extents: extents, EndOffset: end, Size: version.size}, nil
 }
 
-func (c *fakeCluster) Mutate(_ context.Context, request *namespacepb.MutateRequest) (*namespacepb.MutateResponse, error) {
+func (c *fakeCluster) Mutate(
+	_ context.Context, request *namespacepb.MutateRequest,
+) (*namespacepb.MutateResponse, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if session := request.Id.GetSession(); session != 0 && session != uint64(c.sessionID) {
@@ -352,7 +366,9 @@ func (c *fakeCluster) commitLocked(commit *namespacepb.Commit) (*namespacepb.Ino
 		return nil, err
 	}
 	file.lastNumber++
-	created := &fakeVersion{number: file.lastNumber, size: commit.Size, extendsFrom: file.lastNumber, retiredEpoch: c.epoch}
+	created := &fakeVersion{
+		number: file.lastNumber, size: commit.Size, extendsFrom: file.lastNumber, retiredEpoch: c.epoch,
+	}
 	edits := commit.Extents
 	if isAppend {
 		if commit.AppendedDraft != 0 {

@@ -44,7 +44,8 @@ func (w *Writer) compactChunks(ctx context.Context) {
 	defer cancel()
 	for _, chunkStart := range chunkStarts[:min(len(chunkStarts), maxCompactedChunks)] {
 		if err := w.compactChunk(ctx, chunkStart, status.ExtendsBase); err != nil {
-			w.store.options.Logger.Debug("skipped the merging of small extents", "inode", status.Base.Inode, "offset", chunkStart, "error", err)
+			w.store.options.Logger.Debug("skipped the merging of small extents", "inode",
+				status.Base.Inode, "offset", chunkStart, "error", err)
 			return
 		}
 	}

@@ -205,7 +205,9 @@ func (l *layout) planRead(ctx context.Context, buffer []byte) ([]blockcache.Requ
 		clear(buffer[filled : next.offset-l.start])
 		filled = next.end() - l.start
 		if !next.isInMemory {
-			requests = append(requests, blockcache.Request{Range: next.getBlockRange(), Destination: buffer[next.offset-l.start : filled]})
+			requests = append(requests, blockcache.Request{
+				Range: next.getBlockRange(), Destination: buffer[next.offset-l.start : filled],
+			})
 		}
 		return true
 	})

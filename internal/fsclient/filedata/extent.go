@@ -79,7 +79,9 @@ func (e extent) getData() []byte { return e.source.data[e.blockOffset:][:e.lengt
 
 // getBlockRange returns the range of an extent whose source is stored.
 func (e extent) getBlockRange() block.Range {
-	return block.Range{Hash: e.source.hash, BlockLength: e.source.length, Offset: int(e.blockOffset), Length: int(e.length)}
+	return block.Range{
+		Hash: e.source.hash, BlockLength: e.source.length, Offset: int(e.blockOffset), Length: int(e.length),
+	}
 }
 
 // encode returns the extent for a commit whose offsets are relative to origin.
@@ -96,14 +98,17 @@ func decodeExtents(records []*namespacepb.Extent) ([]savedExtent, error) {
 	extents := make([]savedExtent, len(records))
 	var previousEnd uint64
 	for index, record := range records {
-		if len(record.Hash) != block.HashSize || record.Offset < previousEnd || record.Length == 0 || record.BlockLength > block.MaxSize ||
+		if len(record.Hash) != block.HashSize || record.Offset < previousEnd || record.Length == 0 ||
+			record.BlockLength > block.MaxSize ||
 			record.BlockOffset > record.BlockLength || record.Length > uint64(record.BlockLength-record.BlockOffset) {
-			return nil, fserr.New(fserr.Corrupt, "block list has the invalid extent {%v} after offset %d", record, previousEnd)
+			return nil, fserr.New(fserr.Corrupt, "block list has the invalid extent {%v} after offset %d",
+				record, previousEnd)
 		}
 		previousEnd = record.GetEndOffset()
 		extents[index] = savedExtent{
 			offset: int64(record.Offset), length: int32(record.Length),
-			hash: block.Hash(record.Hash), blockOffset: int32(record.BlockOffset), blockLength: int32(record.BlockLength),
+			hash: block.Hash(record.Hash), blockOffset: int32(record.BlockOffset),
+			blockLength: int32(record.BlockLength),
 		}
 	}
 	return extents, nil
@@ -204,7 +209,8 @@ func (o *overlay) removeRange(start, end int64) {
 // was joined to the preceding extent.
 func (o *overlay) insertExtent(inserted extent) (isJoined bool) {
 	if o.tree == nil {
-		o.tree = btree.NewWithFreeListG(overlayDegree, func(a, b extent) bool { return a.offset < b.offset }, overlayFreeList)
+		o.tree = btree.NewWithFreeListG(overlayDegree,
+			func(a, b extent) bool { return a.offset < b.offset }, overlayFreeList)
 	}
 	o.dataBytes += inserted.addReferences(1)
 	o.removeRange(inserted.offset, inserted.end())

@@ -109,7 +109,9 @@ func (m *fileModel) replaceReader(w *modelWriter) {
 	index := m.random.IntN(len(m.readers))
 	m.readers[index].Close()
 	if m.random.IntN(2) == 0 {
-		m.readers[index] = &modelReader{Reader: m.openReader(testInode), visible: m.saved, version: m.cluster.lookUp(testInode)}
+		m.readers[index] = &modelReader{
+			Reader: m.openReader(testInode), visible: m.saved, version: m.cluster.lookUp(testInode),
+		}
 	} else {
 		m.readers[index] = &modelReader{Reader: w.OpenReader(), visible: slices.Clone(w.data), followed: w}
 	}
@@ -171,7 +173,10 @@ func TestRandomOperationsMatchTheModel(t *testing.T) {
 		}
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			m := &fileModel{testStore: newTestStore(t, newFakeCluster(), 1), random: rand.New(rand.NewPCG(seed, 0)), maxSize: maxSize}
+			m := &fileModel{
+				testStore: newTestStore(t, newFakeCluster(), 1), random: rand.New(rand.NewPCG(seed, 0)),
+				maxSize: maxSize,
+			}
 			for range 2 {
 				m.writers = append(m.writers, &modelWriter{Writer: m.openWriter(testInode)})
 			}

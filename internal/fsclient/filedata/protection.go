@@ -297,7 +297,8 @@ func (p *protection) releaseHold(ctx context.Context) error {
 	session := p.mu.holdSession
 	p.mu.Unlock()
 	if session == p.store.session.ID() {
-		if err := p.sendUpdate(ctx, session, &namespacepb.UpdateHold{Release: true}); err != nil && !isVersionLost(err) {
+		if err := p.sendUpdate(ctx, session, &namespacepb.UpdateHold{Release: true}); err != nil &&
+			!isVersionLost(err) {
 			return err
 		}
 	}
@@ -308,7 +309,9 @@ func (p *protection) releaseHold(ctx context.Context) error {
 func (p *protection) sendUpdate(ctx context.Context, session ids.SessionID, update *namespacepb.UpdateHold) error {
 	update.Inode, update.HoldId = uint64(p.version.Inode), p.holdID
 	p.store.metrics.holdUpdates.Inc()
-	_, err := p.store.mutate(ctx, session, &namespacepb.MutateRequest{Operation: &namespacepb.MutateRequest_UpdateHold{UpdateHold: update}})
+	_, err := p.store.mutate(ctx, session, &namespacepb.MutateRequest{
+		Operation: &namespacepb.MutateRequest_UpdateHold{UpdateHold: update},
+	})
 	return err
 }
 

@@ -47,7 +47,9 @@ func (s *countingStore) addFile(inode, size uint64, blockLength uint32) *Reader 
 		hash := make([]byte, block.HashSize)
 		binary.LittleEndian.PutUint64(hash, version.size+inode)
 		version.extents = append(version.extents,
-			&namespacepb.Extent{Offset: version.size, Length: uint64(blockLength), Hash: hash, BlockLength: blockLength})
+			&namespacepb.Extent{
+				Offset: version.size, Length: uint64(blockLength), Hash: hash, BlockLength: blockLength,
+			})
 	}
 	return s.openReader(inode)
 }
@@ -82,7 +84,8 @@ func TestScanIsDetectedAcrossReadersAndOutOfOrder(t *testing.T) {
 		}
 		for offset := start; offset < chunkCount*chunkSize; offset += batchLength * kernelReadBytes {
 			for _, index := range random.Perm(batchLength) {
-				store.readRegion(readers[random.IntN(len(readers))], offset+int64(index)*kernelReadBytes, kernelReadBytes)
+				store.readRegion(readers[random.IntN(len(readers))],
+					offset+int64(index)*kernelReadBytes, kernelReadBytes)
 			}
 		}
 		require.LessOrEqual(t, store.getAmplification(), 1.0)

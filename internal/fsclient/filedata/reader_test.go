@@ -32,7 +32,9 @@ func TestSequentialReadFetchesEachBlockOnceAndAhead(t *testing.T) {
 		store.requireRange(reader, data, first, readBytes)
 		store.requireRange(reader, data, second, readBytes)
 		if offset == chunkSize {
-			require.Eventually(t, func() bool { return store.cluster.getCounters().getCount == chunkCount }, waitTimeout, pollPeriod)
+			require.Eventually(t, func() bool {
+				return store.cluster.getCounters().getCount == chunkCount
+			}, waitTimeout, pollPeriod)
 		}
 	}
 	require.Equal(t, chunkCount, store.cluster.getCounters().getCount)
@@ -74,7 +76,9 @@ func TestSeekFindsHolesAndUnsavedData(t *testing.T) {
 	store.write(writer, []byte("x"), farOffset)
 	require.NoError(t, writer.Truncate(size))
 
-	requireSeeks := func(seek func(context.Context, int64) (int64, error), expectedOffsets map[int64]int64, failingOffset int64) {
+	requireSeeks := func(seek func(
+		context.Context, int64,
+	) (int64, error), expectedOffsets map[int64]int64, failingOffset int64) {
 		for offset, expected := range expectedOffsets {
 			actual, err := seek(t.Context(), offset)
 			require.NoError(t, err)

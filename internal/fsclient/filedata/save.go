@@ -199,7 +199,9 @@ func (p *commitPlan) recordResponse(commit *namespacepb.Commit, response *namesp
 
 // commitReplacement publishes one whole version.
 func (p *commitPlan) commitReplacement(ctx context.Context) (*namespacepb.InodeState, error) {
-	commit := &namespacepb.Commit{Mode: namespacepb.CommitMode_COMMIT_MODE_REPLACE, Size: uint64(p.size), PreservesBase: p.preservesBase}
+	commit := &namespacepb.Commit{
+		Mode: namespacepb.CommitMode_COMMIT_MODE_REPLACE, Size: uint64(p.size), PreservesBase: p.preservesBase,
+	}
 	// A file that was truncated to 0 does not depend on its base at all.
 	if p.keepSize > 0 || p.base.Size == 0 {
 		commit.BaseVersion = p.base.ID
@@ -239,10 +241,13 @@ func (p *commitPlan) commitAppend(ctx context.Context) (*namespacepb.InodeState,
 			appended = append(appended, next.clip(origin, p.size))
 		}
 	}
-	commit := &namespacepb.Commit{Mode: namespacepb.CommitMode_COMMIT_MODE_APPEND, BaseVersion: p.base.ID, Size: uint64(p.size - origin)}
+	commit := &namespacepb.Commit{
+		Mode: namespacepb.CommitMode_COMMIT_MODE_APPEND, BaseVersion: p.base.ID, Size: uint64(p.size - origin),
+	}
 	if len(appended) > namespacepb.MaxCommitExtents {
 		var err error
-		if commit.AppendedDraft, appended, err = p.storeDraft(ctx, &namespacepb.Commit{Size: commit.Size}, appended, origin); err != nil {
+		if commit.AppendedDraft, appended, err = p.storeDraft(ctx, &namespacepb.Commit{Size: commit.Size},
+			appended, origin); err != nil {
 			return nil, err
 		}
 	}
@@ -281,7 +286,9 @@ func encodeExtents(extents []extent, origin int64) []*namespacepb.Extent {
 // sendCommit calls encode, which sets the extents of commit with their current
 // stamps, and sends it. If the shard's fence has passed them, as after a session
 // expiry, it stamps the blocks again and repeats (G5).
-func (p *commitPlan) sendCommit(ctx context.Context, commit *namespacepb.Commit, extents []extent, encode func()) (*namespacepb.InodeState, error) {
+func (p *commitPlan) sendCommit(
+	ctx context.Context, commit *namespacepb.Commit, extents []extent, encode func(),
+) (*namespacepb.InodeState, error) {
 	store := p.base.store
 	commit.Inode, commit.HoldId = uint64(p.base.Inode), p.base.protection.holdID
 	commit.ReservationId = p.reservationID
@@ -321,7 +328,9 @@ func listSources(extents []extent) []*blockSource {
 }
 
 // mutate sends request, under the given session unless that is 0.
-func (s *Store) mutate(ctx context.Context, session ids.SessionID, request *namespacepb.MutateRequest) (*namespacepb.MutateResponse, error) {
+func (s *Store) mutate(
+	ctx context.Context, session ids.SessionID, request *namespacepb.MutateRequest,
+) (*namespacepb.MutateResponse, error) {
 	if session != 0 {
 		request.Id = &namespacepb.MutationID{Session: uint64(session)}
 	}

@@ -131,7 +131,9 @@ func (v *openVersion) visitExtents(ctx context.Context, start, end int64, visit 
 			return false, err
 		}
 		limit := min(end, current.end)
-		first := sort.Search(len(current.extents), func(index int) bool { return current.extents[index].getEnd() > start })
+		first := sort.Search(len(current.extents), func(index int) bool {
+			return current.extents[index].getEnd() > start
+		})
 		for _, next := range current.extents[first:] {
 			if next.offset >= limit {
 				break

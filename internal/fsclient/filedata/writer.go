@@ -233,7 +233,8 @@ func (w *Writer) Rebase(ctx context.Context, newer Version) (bool, error) {
 	defer w.operationMu.Unlock()
 	status := w.GetStatus()
 	if newer.Inode != status.Base.Inode {
-		return false, fserr.New(fserr.Invalid, "rebase a working copy of inode %d onto inode %d", status.Base.Inode, newer.Inode)
+		return false, fserr.New(fserr.Invalid, "rebase a working copy of inode %d onto inode %d",
+			status.Base.Inode, newer.Inode)
 	}
 	if isCurrent := newer.ID <= status.Base.ID; isCurrent || status.Dirty {
 		return isCurrent, nil

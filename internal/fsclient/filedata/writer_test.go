@@ -60,7 +60,8 @@ func TestThousandsOfIdleWritersShareBoundedMemory(t *testing.T) {
 	}
 	for round := range roundCount {
 		for index, writer := range writers {
-			store.write(writer, makeData(uint64(index), roundCount*writeBytes)[round*writeBytes:][:writeBytes], round*writeBytes)
+			store.write(writer, makeData(uint64(index), roundCount*writeBytes)[round*writeBytes:][:writeBytes],
+				round*writeBytes)
 			require.LessOrEqual(t, store.buffers.allocatedBytes.Load(), int64(minWriteBufferBytes))
 		}
 	}
@@ -232,7 +233,8 @@ func TestF4AppendOfSeveralCommitsIsOneVersion(t *testing.T) {
 	_, err := plan.run(t.Context())
 	require.NoError(t, err)
 	store.requireSaved(testInode, append([]byte("other"), data...))
-	require.EqualValues(t, 2, store.cluster.counters.draftCount, "only the last of the three commits publishes a version")
+	require.EqualValues(t, 2, store.cluster.counters.draftCount,
+		"only the last of the three commits publishes a version")
 }
 
 func TestCommitCarriesTheTimeOfTheLastWrite(t *testing.T) {

@@ -104,7 +104,9 @@ func fillAttributes(attributes *namespacepb.Attributes, out *fuse.Attr) {
 		Rdev:    attributes.Device,
 		Blksize: preferredIOBytes,
 	}
-	atime, mtime, ctime := time.Unix(0, attributes.AtimeNs), time.Unix(0, attributes.MtimeNs), time.Unix(0, attributes.CtimeNs)
+	atime := time.Unix(0, attributes.AtimeNs)
+	mtime := time.Unix(0, attributes.MtimeNs)
+	ctime := time.Unix(0, attributes.CtimeNs)
 	out.SetTimes(&atime, &mtime, &ctime)
 }
 

@@ -19,7 +19,8 @@ import (
 // and for which the kernel certainly sends a CREATE if it is reported absent.
 func (fs *fileSystem) isCreatedName(ctx *requestContext, caller *namespacepb.Caller, at dentryKey) bool {
 	directory := at.parent.inode
-	if !directory.lastCreate.isRecent(ctx.startTime) || fs.options.KernelPermissions || fs.directoryNodes.get(at) != nil ||
+	if !directory.lastCreate.isRecent(ctx.startTime) || fs.options.KernelPermissions ||
+		fs.directoryNodes.get(at) != nil ||
 		fs.client.Meta.IsNameLeased(caller, directory.number, at.name) || fs.threads.get(ctx.thread).isRetry() {
 		return false
 	}

@@ -26,11 +26,17 @@ func (fs *fileSystem) Mknod(_ <-chan struct{}, input *fuse.MknodIn, name string,
 }
 
 // Symlink creates a symbolic link.
-func (fs *fileSystem) Symlink(_ <-chan struct{}, header *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
-	return fs.createInode(header, name, &namespacepb.Create{Mode: syscall.S_IFLNK | 0o777, SymlinkTarget: []byte(target)}, out)
+func (fs *fileSystem) Symlink(
+	_ <-chan struct{}, header *fuse.InHeader, target, name string, out *fuse.EntryOut,
+) fuse.Status {
+	return fs.createInode(header, name, &namespacepb.Create{
+		Mode: syscall.S_IFLNK | 0o777, SymlinkTarget: []byte(target),
+	}, out)
 }
 
-func (fs *fileSystem) createInode(header *fuse.InHeader, name string, create *namespacepb.Create, out *fuse.EntryOut) fuse.Status {
+func (fs *fileSystem) createInode(
+	header *fuse.InHeader, name string, create *namespacepb.Create, out *fuse.EntryOut,
+) fuse.Status {
 	ctx, parent := fs.beginRequest(header)
 	defer ctx.finish()
 	create.Directory, create.Name = uint64(parent.inode.number), []byte(name)
@@ -40,7 +46,8 @@ func (fs *fileSystem) createInode(header *fuse.InHeader, name string, create *na
 		return fs.toStatus(err)
 	}
 	at := dentryKey{parent, name}
-	return fs.toStatus(fs.replyWithEntry(ctx, threadID(header.Pid), systemcall.Call{}, caller, at, result.ToState(), out))
+	return fs.toStatus(fs.replyWithEntry(ctx, threadID(header.Pid), systemcall.Call{},
+		caller, at, result.ToState(), out))
 }
 
 // Readlink returns the target of a symbolic link, which never changes.
@@ -99,7 +106,8 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, input *fuse.RenameIn, sourceName
 	header := &input.InHeader
 	ctx, sourceParent, err := fs.beginPathRequest(header)
 	defer ctx.finish()
-	source, destination := dentryKey{sourceParent, sourceName}, dentryKey{fs.nodes.get(nodeID(input.Newdir)), destinationName}
+	source := dentryKey{sourceParent, sourceName}
+	destination := dentryKey{fs.nodes.get(nodeID(input.Newdir)), destinationName}
 	previous := fs.finishPathWalk(threadID(input.Pid), requestVersionNode)
 	if input.Flags&^(unix.RENAME_NOREPLACE|unix.RENAME_EXCHANGE) != 0 {
 		return fuse.EINVAL

@@ -40,7 +40,9 @@ func (fs *fileSystem) recordFoundEntry(thread threadID, found foundEntry) foundE
 // The kernel gives EEXIST by itself if it finds both names, even if they never
 // existed at once. If the destination is reported absent, it sends RENAME, and the
 // shards decide.
-func (fs *fileSystem) shouldHideRenameDestination(ctx context.Context, thread threadID, call systemcall.Call, found foundEntry) bool {
+func (fs *fileSystem) shouldHideRenameDestination(
+	ctx context.Context, thread threadID, call systemcall.Call, found foundEntry,
+) bool {
 	source := fs.recordFoundEntry(thread, found)
 	if source.inode == found.inode && call == (systemcall.Call{}) {
 		call = systemcall.Wait(int(thread))

@@ -22,6 +22,7 @@ func TestOnlyTheLastComponentIsTheDestination(t *testing.T) {
 		{"file", "done/task/done/task"}:    false,
 		{"done//task", "other/done2/task"}: false,
 	} {
-		require.Equal(t, expected, dentryKey{parent, "task"}.isDestination(dentryKey{sourceParent, "task"}, paths[0], paths[1]), "%q", paths)
+		require.Equal(t, expected,
+			dentryKey{parent, "task"}.isDestination(dentryKey{sourceParent, "task"}, paths[0], paths[1]), "%q", paths)
 	}
 }

@@ -141,7 +141,8 @@ func (fs *fileSystem) selectView(
 func (fs *fileSystem) selectSpecialNode(i *inode, needsIsolatedNode bool, earlierNode nodeID) *kernelNode {
 	attributes := i.file.GetState().Attributes
 	index := slices.IndexFunc(i.nodes, func(n *kernelNode) bool { return !n.isPrivate })
-	isRenameHazard := index >= 0 && i.nodes[index].id == earlierNode && (!i.isFIFOOrSocket() || attributes.LinkCount == 1)
+	isRenameHazard := index >= 0 && i.nodes[index].id == earlierNode &&
+		(!i.isFIFOOrSocket() || attributes.LinkCount == 1)
 	if index >= 0 && !isRenameHazard && !needsIsolatedNode {
 		return i.nodes[index]
 	}

@@ -32,15 +32,19 @@ func newMetrics(registerer prometheus.Registerer, fs *fileSystem) *metrics {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	newGauge := func(name, help string, size *atomic.Int64) {
-		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(size.Load()) })
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help},
+			func() float64 { return float64(size.Load()) })
 	}
 	newGauge("vulcan_mount_nodes", "FUSE nodes that the kernel has not forgotten.", &fs.nodes.size)
 	newGauge("vulcan_mount_open_files", "Open file handles.", &fs.fileHandles.size)
 	m := &metrics{
-		ioErrorCount:   newCounter("vulcan_mount_io_errors_total", "Requests that failed with EIO."),
-		openRetryCount: newCounter("vulcan_mount_open_retries_total", "Opens that the kernel repeated to get another node."),
-		earlyReadCount: newCounter("vulcan_mount_early_reads_total", "Lookups that were read before the kernel sent them."),
-		aliasCount:     newCounter("vulcan_mount_aliases_total", "Dentries created to retain the cached pages of a large file."),
+		ioErrorCount: newCounter("vulcan_mount_io_errors_total", "Requests that failed with EIO."),
+		openRetryCount: newCounter("vulcan_mount_open_retries_total",
+			"Opens that the kernel repeated to get another node."),
+		earlyReadCount: newCounter("vulcan_mount_early_reads_total",
+			"Lookups that were read before the kernel sent them."),
+		aliasCount: newCounter("vulcan_mount_aliases_total",
+			"Dentries created to retain the cached pages of a large file."),
 	}
 	requests := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "vulcan_mount_requests_total", Help: "FUSE requests by operation.",

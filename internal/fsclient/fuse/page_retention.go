@@ -94,7 +94,9 @@ func (fs *fileSystem) findAliasedNode(header *fuse.InHeader, name string) *kerne
 }
 
 // replyWithAlias gives the kernel another reference to n, unless it has forgotten n.
-func (fs *fileSystem) replyWithAlias(ctx *requestContext, n *kernelNode, thread threadID, out *fuse.EntryOut) fuse.Status {
+func (fs *fileSystem) replyWithAlias(
+	ctx *requestContext, n *kernelNode, thread threadID, out *fuse.EntryOut,
+) fuse.Status {
 	n.inode.mu.Lock()
 	if n.lookupCount == 0 {
 		n.inode.mu.Unlock()

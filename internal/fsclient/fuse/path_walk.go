@@ -25,7 +25,9 @@ func newEntryCache() (*entrycache.Cache, error) {
 		return nil, fmt.Errorf("read the length of the kernel's tick: %w", err)
 	}
 	// The kernel rounds a timeout up to ticks, and counts from the current tick.
-	return entrycache.New(entrycache.Clocks{ReadLeaseClock: leasecache.ReadBootClock, KernelRounding: 2 * time.Duration(tick.Nano())}), nil
+	return entrycache.New(entrycache.Clocks{
+		ReadLeaseClock: leasecache.ReadBootClock, KernelRounding: 2 * time.Duration(tick.Nano()),
+	}), nil
 }
 
 // beginPathRequest is beginRequest for a request that may be part of a path walk.
@@ -57,7 +59,8 @@ func (fs *fileSystem) verifyAncestors(ctx context.Context, header *fuse.InHeader
 		}
 		if fs.entries.IsOverdue(&n.entry, getLeaseTime) {
 			state, err := fs.client.Meta.Lookup(ctx, fs.getCaller(header), at.parent.inode.number, at.name)
-			if errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.EACCES) || err == nil && state.GetInode() != n.inode.number {
+			if errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.EACCES) ||
+				err == nil && state.GetInode() != n.inode.number {
 				return syscall.ESTALE
 			}
 			if err != nil {
@@ -71,7 +74,9 @@ func (fs *fileSystem) verifyAncestors(ctx context.Context, header *fuse.InHeader
 
 // grantEntryTimeout returns how long the kernel may cache the entry at a
 // dentry key, whose leases last for leaseRemaining.
-func (fs *fileSystem) grantEntryTimeout(ctx context.Context, lookupStart entrycache.LookupStart, at dentryKey, leaseRemaining time.Duration) time.Duration {
+func (fs *fileSystem) grantEntryTimeout(
+	ctx context.Context, lookupStart entrycache.LookupStart, at dentryKey, leaseRemaining time.Duration,
+) time.Duration {
 	parent, err := fs.client.Meta.GetDirectoryPermissions(ctx, at.parent.inode.number)
 	if err != nil || parent.Attributes.Mode&searchableByAll != searchableByAll {
 		return 0
@@ -85,7 +90,8 @@ func (fs *fileSystem) grantEntryTimeout(ctx context.Context, lookupStart entryca
 // once, so the repetition waits even if the entry has a new grant by then.
 func (fs *fileSystem) expireEntry(header *fuse.InHeader, at dentryKey, previous threadState) error {
 	n := fs.directoryNodes.get(at)
-	if n == nil || header.Pid == 0 || !fs.entries.NeedsRetry(&n.entry, entrycache.Thread(header.Pid)) || previous.isRetry() {
+	if n == nil || header.Pid == 0 || !fs.entries.NeedsRetry(&n.entry, entrycache.Thread(header.Pid)) ||
+		previous.isRetry() {
 		return nil
 	}
 	fs.finishPathWalk(threadID(header.Pid), requestPrivateNode)

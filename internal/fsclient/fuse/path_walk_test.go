@@ -19,7 +19,11 @@ func TestRepeatedRenameIsNotRefusedAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const renamer, walker = 1, 2
 		start := time.Now()
-		fs := &fileSystem{entries: entrycache.New(entrycache.Clocks{ReadLeaseClock: func() time.Duration { return time.Since(start) }})}
+		fs := &fileSystem{
+			entries: entrycache.New(entrycache.Clocks{
+				ReadLeaseClock: func() time.Duration { return time.Since(start) },
+			}),
+		}
 		at, directory := dentryKey{name: "directory"}, new(kernelNode)
 		fs.directoryNodes.replace(at, directory)
 		attemptRename := func() error {
@@ -30,7 +34,8 @@ func TestRepeatedRenameIsNotRefusedAgain(t *testing.T) {
 				}
 			}
 			fs.entries.Confirm(walker)
-			return fs.expireEntry(&fuse.InHeader{Caller: fuse.Caller{Pid: renamer}}, at, fs.finishPathWalk(renamer, requestVersionNode))
+			return fs.expireEntry(&fuse.InHeader{Caller: fuse.Caller{Pid: renamer}}, at,
+				fs.finishPathWalk(renamer, requestVersionNode))
 		}
 		require.ErrorIs(t, attemptRename(), syscall.ESTALE)
 		require.NoError(t, attemptRename())

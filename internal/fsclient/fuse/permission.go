@@ -71,7 +71,9 @@ func (fs *fileSystem) needsKernelCheck(header *fuse.InHeader, attributes *namesp
 }
 
 // checkAccess returns EACCES unless attributes grant all of access to the request.
-func (fs *fileSystem) checkAccess(header *fuse.InHeader, attributes *namespacepb.Attributes, access namespacepb.Access) error {
+func (fs *fileSystem) checkAccess(
+	header *fuse.InHeader, attributes *namespacepb.Attributes, access namespacepb.Access,
+) error {
 	if !fs.getCaller(header).HasAccess(attributes, access) {
 		return syscall.EACCES
 	}
@@ -80,7 +82,9 @@ func (fs *fileSystem) checkAccess(header *fuse.InHeader, attributes *namespacepb
 
 // checkDirectoryAccess is checkAccess for a directory. It makes no RPC while
 // the client has a lease on the directory's mode and owner (N5).
-func (fs *fileSystem) checkDirectoryAccess(ctx context.Context, header *fuse.InHeader, directory *inode, access namespacepb.Access) error {
+func (fs *fileSystem) checkDirectoryAccess(
+	ctx context.Context, header *fuse.InHeader, directory *inode, access namespacepb.Access,
+) error {
 	if fs.isRoot(header) {
 		return nil
 	}
@@ -102,7 +106,9 @@ func (fs *fileSystem) getDirectoryPermissions(ctx context.Context, directory *in
 
 // getPermissions returns attributes of n whose mode, owner and ACLs are current. It
 // makes no RPC if a lease or the LOOKUP of the same system call has supplied them.
-func (fs *fileSystem) getPermissions(ctx context.Context, thread threadID, n *kernelNode) (*namespacepb.Attributes, error) {
+func (fs *fileSystem) getPermissions(
+	ctx context.Context, thread threadID, n *kernelNode,
+) (*namespacepb.Attributes, error) {
 	if n.inode.isDirectory() {
 		return fs.getDirectoryPermissions(ctx, n.inode)
 	}

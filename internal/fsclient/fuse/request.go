@@ -41,7 +41,9 @@ type killWatch struct {
 
 // beginRequest returns the context and the node of a request. The caller defers the context's finish.
 func (fs *fileSystem) beginRequest(header *fuse.InHeader) (*requestContext, *kernelNode) {
-	r := &requestContext{metrics: fs.metrics, opcode: header.Opcode, thread: threadID(header.Pid), startTime: time.Now()}
+	r := &requestContext{
+		metrics: fs.metrics, opcode: header.Opcode, thread: threadID(header.Pid), startTime: time.Now(),
+	}
 	return r, fs.nodes.get(nodeID(header.NodeId))
 }
 

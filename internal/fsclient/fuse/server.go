@@ -136,7 +136,8 @@ func Start(client *fsclient.Client, options Options) (*Server, error) {
 	server.coversDeadMount = hasDeadMount && countVulcanMounts(path) > 1
 	if options.ReadAheadBytes != 0 {
 		if err := setReadAhead(path, options.ReadAheadBytes); err != nil {
-			return nil, errors.Join(fmt.Errorf("set the read-ahead of %q to %d bytes: %w", path, options.ReadAheadBytes, err), server.Unmount())
+			return nil, errors.Join(fmt.Errorf("set the read-ahead of %q to %d bytes: %w",
+				path, options.ReadAheadBytes, err), server.Unmount())
 		}
 	}
 	return server, nil
@@ -240,7 +241,8 @@ func checkSupport(device string, isRoot bool) error {
 		return nil
 	}
 	if _, err := exec.LookPath(fusermountProgram); err != nil {
-		return fmt.Errorf("a user other than root needs %s to mount: install the fuse3 package: %w", fusermountProgram, err)
+		return fmt.Errorf("a user other than root needs %s to mount: install the fuse3 package: %w",
+			fusermountProgram, err)
 	}
 	return nil
 }

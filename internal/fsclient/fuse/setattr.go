@@ -48,7 +48,9 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fus
 }
 
 // truncate resizes the working copy of h, or the newest version if h is nil or read-only.
-func (fs *fileSystem) truncate(ctx context.Context, input *fuse.SetAttrIn, n *kernelNode, h *openfile.Handle, size uint64) error {
+func (fs *fileSystem) truncate(
+	ctx context.Context, input *fuse.SetAttrIn, n *kernelNode, h *openfile.Handle, size uint64,
+) error {
 	if size > namespacepb.MaxFileSize {
 		return syscall.EFBIG
 	}
@@ -87,7 +89,9 @@ func (fs *fileSystem) changeAttributes(
 
 // changeReclaimedAttributes changes an inode that only the mount still has, such
 // as a removed working directory.
-func (i *inode) changeReclaimedAttributes(caller *namespacepb.Caller, changes *namespacepb.AttributeChanges, now int64) error {
+func (i *inode) changeReclaimedAttributes(
+	caller *namespacepb.Caller, changes *namespacepb.AttributeChanges, now int64,
+) error {
 	i.mu.Lock()
 	defer i.mu.Unlock()
 	state := i.file.GetState()

@@ -13,7 +13,9 @@ import (
 )
 
 // GetXAttr reads an extended attribute.
-func (fs *fileSystem) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name string, buffer []byte) (uint32, fuse.Status) {
+func (fs *fileSystem) GetXAttr(
+	_ <-chan struct{}, header *fuse.InHeader, name string, buffer []byte,
+) (uint32, fuse.Status) {
 	ctx, n, err := fs.beginPathRequest(header)
 	defer ctx.finish()
 	if err != nil {

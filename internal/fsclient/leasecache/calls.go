@@ -61,7 +61,8 @@ func (c *Cache) BeginLookup(directory ids.Inode, name string) CallStart {
 // A directory that is listed once, as by find, gets its contents leased only if it is small.
 func (c *Cache) BeginListing(directory ids.Inode) CallStart {
 	callStart := c.BeginCall(c.options.GetShard(directory.Slot()))
-	callStart.Request.IncludesDirectoryState, callStart.Request.MaxContentsEntries = true, namespacepb.SmallContentsEntries
+	callStart.Request.IncludesDirectoryState, callStart.Request.MaxContentsEntries = true,
+		namespacepb.SmallContentsEntries
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	key := leasepb.MakeContentsKey(directory)

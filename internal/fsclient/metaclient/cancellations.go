@@ -24,8 +24,12 @@ type cancellation struct {
 // cancelMutation cancels request in the background, until the client closes.
 func (c *Client) cancelMutation(request *namespacepb.MutateRequest) {
 	inode := request.GetRoutingInode()
-	pending := &cancellation{shard: c.getShard(inode), sourceDirectory: ids.Inode(request.GetRename().GetSourceDirectory())}
-	cancel := &namespacepb.MutateRequest{Id: request.Id, Operation: &namespacepb.MutateRequest_Cancel{Cancel: &namespacepb.Cancel{Inode: uint64(inode)}}}
+	pending := &cancellation{
+		shard: c.getShard(inode), sourceDirectory: ids.Inode(request.GetRename().GetSourceDirectory()),
+	}
+	cancel := &namespacepb.MutateRequest{
+		Id: request.Id, Operation: &namespacepb.MutateRequest_Cancel{Cancel: &namespacepb.Cancel{Inode: uint64(inode)}},
+	}
 	c.cancellations.startCall(c.ctx, pending, func() error {
 		// Any refusal is sufficient: a later sequence or the session's end also excludes request.
 		_, err := leaderclient.Call(c.ctx, c.router, pending.shard, namespacepb.Mutate, cancel)
@@ -40,7 +44,8 @@ func (c *Client) waitForCancellations(ctx context.Context, inode ids.Inode) erro
 		return other.shard == c.getShard(inode) || other.sourceDirectory == inode
 	})
 	if err != nil {
-		return fserr.New(fserr.Unavailable, "an earlier mutation that may concern inode %d is not cancelled yet: %v", inode, err)
+		return fserr.New(fserr.Unavailable,
+			"an earlier mutation that may concern inode %d is not cancelled yet: %v", inode, err)
 	}
 	return nil
 }

@@ -53,7 +53,9 @@ func newScriptedClient(t *testing.T) (*Client, *rpc.Server) {
 
 // scriptReplies answers successive calls with replies, each an error or a
 // response, and repeats the last. The result returns the requests so far.
-func scriptReplies[Request, Response any](server *rpc.Server, method *rpc.Method[Request, Response], replies ...any) func() []*Request {
+func scriptReplies[Request, Response any](
+	server *rpc.Server, method *rpc.Method[Request, Response], replies ...any,
+) func() []*Request {
 	var mu sync.Mutex
 	var requests []*Request
 	method.Handle(server, func(_ context.Context, request *Request) (*Response, error) {
@@ -78,7 +80,9 @@ func newFileEntry(inode uint64) *namespacepb.Entry {
 }
 
 func newFileState(inode uint64, linkCount uint32) *namespacepb.InodeState {
-	return &namespacepb.InodeState{Attributes: &namespacepb.Attributes{Inode: inode, Mode: syscall.S_IFREG, LinkCount: linkCount}}
+	return &namespacepb.InodeState{
+		Attributes: &namespacepb.Attributes{Inode: inode, Mode: syscall.S_IFREG, LinkCount: linkCount},
+	}
 }
 
 var (
@@ -89,7 +93,8 @@ var (
 
 func TestN1RetriesKeepTheirIdentity(t *testing.T) {
 	client, server := newScriptedClient(t)
-	getRequests := scriptReplies(server, namespacepb.Mutate, errTransport, fserr.New(fserr.NotLeader, "election"), &namespacepb.MutateResponse{})
+	getRequests := scriptReplies(server, namespacepb.Mutate, errTransport,
+		fserr.New(fserr.NotLeader, "election"), &namespacepb.MutateResponse{})
 	for range 2 {
 		_, err := client.Remove(t.Context(), nil, testRemove)
 		require.NoError(t, err)
@@ -113,7 +118,8 @@ func TestN1RefusedMutationMovesToReplacementSession(t *testing.T) {
 
 func TestN1UnknownOutcomeIsNotRetriedInReplacementSession(t *testing.T) {
 	client, server := newScriptedClient(t)
-	getRequests := scriptReplies(server, namespacepb.Mutate, errTransport, errSessionExpired, &namespacepb.MutateResponse{})
+	getRequests := scriptReplies(server, namespacepb.Mutate, errTransport,
+		errSessionExpired, &namespacepb.MutateResponse{})
 	_, err := client.Remove(t.Context(), nil, testRemove)
 	fserrtest.RequireKind(t, err, fserr.Unavailable)
 	// A Cancel follows in the background.
@@ -178,7 +184,9 @@ func TestN2CreateRaceLoserCreatesAgainIfWinnerIsDeleted(t *testing.T) {
 		&namespacepb.MutateResponse{Existed: true, Entry: newFileEntry(2)},
 		&namespacepb.MutateResponse{Entry: newFileEntry(3), State: newFileState(3, 1)})
 	scriptReplies(server, namespacepb.GetInode, &namespacepb.GetInodeResponse{State: newFileState(2, 0)})
-	result, err := client.Create(t.Context(), nil, &namespacepb.Create{Directory: 1, Name: []byte("name"), OpenExisting: true})
+	result, err := client.Create(t.Context(), nil, &namespacepb.Create{
+		Directory: 1, Name: []byte("name"), OpenExisting: true,
+	})
 	require.NoError(t, err)
 	require.False(t, result.Existed)
 	require.EqualValues(t, 3, result.ToState().GetInode())
@@ -187,9 +195,13 @@ func TestN2CreateRaceLoserCreatesAgainIfWinnerIsDeleted(t *testing.T) {
 func TestListingFetchesStatesFromOtherShards(t *testing.T) {
 	client, server := newScriptedClient(t)
 	scriptReplies(server, namespacepb.ReadDirectory, &namespacepb.ReadDirectoryResponse{
-		Entries: []*namespacepb.DirectoryEntry{{Entry: newFileEntry(2)}, {Entry: newFileEntry(3)}, {Entry: newFileEntry(4)}},
+		Entries: []*namespacepb.DirectoryEntry{
+			{Entry: newFileEntry(2)}, {Entry: newFileEntry(3)}, {Entry: newFileEntry(4)},
+		},
 	})
-	scriptReplies(server, namespacepb.GetInodes, &namespacepb.GetInodesResponse{States: []*namespacepb.InodeState{newFileState(2, 1), newFileState(3, 0)}})
+	scriptReplies(server, namespacepb.GetInodes, &namespacepb.GetInodesResponse{
+		States: []*namespacepb.InodeState{newFileState(2, 1), newFileState(3, 0)},
+	})
 	scriptReplies(server, namespacepb.GetInode, &namespacepb.GetInodeResponse{State: newFileState(4, 1)})
 	page, err := client.ReadDirectory(t.Context(), &namespacepb.ReadDirectoryRequest{Directory: 1, WithStates: true})
 	require.NoError(t, err)
@@ -201,7 +213,8 @@ func TestListingFetchesStatesFromOtherShards(t *testing.T) {
 func TestWaitLockRetriesAfterConflictEnds(t *testing.T) {
 	client, server := newScriptedClient(t)
 	getRequests := scriptReplies(server, namespacepb.Mutate, syscall.EAGAIN, &namespacepb.MutateResponse{})
-	scriptReplies(server, namespacepb.TestLock, &namespacepb.TestLockResponse{Conflict: &namespacepb.Lock{}}, &namespacepb.TestLockResponse{})
+	scriptReplies(server, namespacepb.TestLock, &namespacepb.TestLockResponse{Conflict: &namespacepb.Lock{}},
+		&namespacepb.TestLockResponse{})
 	_, err := client.WaitLock(t.Context(), 2, &namespacepb.Lock{})
 	require.NoError(t, err)
 	require.Len(t, getRequests(), 2)
@@ -211,11 +224,12 @@ func TestWaitLockIsInterruptible(t *testing.T) {
 	client, server := newScriptedClient(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	scriptReplies(server, namespacepb.Mutate, syscall.EAGAIN)
-	namespacepb.TestLock.Handle(server, func(ctx context.Context, _ *namespacepb.TestLockRequest) (*namespacepb.TestLockResponse, error) {
-		cancel()
-		<-ctx.Done()
-		return nil, ctx.Err()
-	})
+	namespacepb.TestLock.Handle(server,
+		func(ctx context.Context, _ *namespacepb.TestLockRequest) (*namespacepb.TestLockResponse, error) {
+			cancel()
+			<-ctx.Done()
+			return nil, ctx.Err()
+		})
 	_, err := client.WaitLock(ctx, 2, &namespacepb.Lock{})
 	require.ErrorIs(t, err, syscall.EINTR)
 }
@@ -226,7 +240,9 @@ type unreliableShard struct {
 	lost, cancelled atomic.Pointer[namespacepb.MutationID]
 }
 
-func (s *unreliableShard) mutate(_ context.Context, request *namespacepb.MutateRequest) (*namespacepb.MutateResponse, error) {
+func (s *unreliableShard) mutate(
+	_ context.Context, request *namespacepb.MutateRequest,
+) (*namespacepb.MutateResponse, error) {
 	switch {
 	case request.GetRename() != nil:
 		s.lost.Store(request.Id)
@@ -291,7 +307,9 @@ func TestN1WaitingMutationDoesNotSupersedeACancel(t *testing.T) {
 	namespacepb.Mutate.Handle(server, shard.mutate)
 	renameCtx, cancelRename := context.WithCancel(t.Context())
 	go func() {
-		_, _ = client.Rename(renameCtx, nil, &namespacepb.Rename{SourceDirectory: source, DestinationDirectory: destination})
+		_, _ = client.Rename(renameCtx, nil, &namespacepb.Rename{
+			SourceDirectory: source, DestinationDirectory: destination,
+		})
 	}()
 	require.Eventually(t, func() bool { return shard.lost.Load() != nil }, time.Minute, time.Millisecond)
 	time.AfterFunc(200*time.Millisecond, cancelRename)

@@ -13,7 +13,9 @@ func TestBusyHintAllowsFollowersOfThatShardOnly(t *testing.T) {
 	client, server := newScriptedClient(t)
 	busy, other := ids.MakeInode(1, 1), ids.MakeInode(2, 1)
 	getRequests := scriptReplies(server, namespacepb.GetInode,
-		&namespacepb.GetInodeResponse{}, &namespacepb.GetInodeResponse{Hints: &namespacepb.ReadHints{IsLeaderBusy: true}}, &namespacepb.GetInodeResponse{})
+		&namespacepb.GetInodeResponse{}, &namespacepb.GetInodeResponse{
+			Hints: &namespacepb.ReadHints{IsLeaderBusy: true},
+		}, &namespacepb.GetInodeResponse{})
 	var allowed []bool
 	for index, inode := range []ids.Inode{busy, busy, busy, other} {
 		_, err := client.GetState(t.Context(), inode)

@@ -41,7 +41,8 @@ func (c *Client) addRenameHints(rename *namespacepb.Rename) {
 		if leased.Remaining > 0 {
 			rename.SourceHint = leased.Entry
 		}
-		rename.SourceDirectoryHint = cmp.Or(c.getLeasedAttributes(partition), c.getLeasedAttributes(rename.SourceDirectory))
+		rename.SourceDirectoryHint = cmp.Or(c.getLeasedAttributes(partition),
+			c.getLeasedAttributes(rename.SourceDirectory))
 	}
 	if rename.SourceHint.IsDirectory() {
 		rename.MovedDirectoryHint = c.getLeasedAttributes(rename.SourceHint.Inode)

@@ -114,7 +114,8 @@ func (c *Client) updateCopy(
 	waitCtx, cancel := context.WithTimeout(ctx, c.router.Timeout())
 	defer cancel()
 	if err := kept.updatePermit.Acquire(waitCtx, 1); err != nil {
-		return partition.Listing{}, fserr.New(fserr.Unavailable, "wait for a listing of directory %d: %v", directory, err)
+		return partition.Listing{}, fserr.New(fserr.Unavailable, "wait for a listing of directory %d: %v",
+			directory, err)
 	}
 	defer kept.updatePermit.Release(1)
 	if kept.isTooLarge {

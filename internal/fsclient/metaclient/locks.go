@@ -72,7 +72,9 @@ func (c *Client) WaitLock(ctx context.Context, inode ids.Inode, lock *namespacep
 }
 
 // GetConflictingLock returns a lock that conflicts with lock, or nil (F_GETLK).
-func (c *Client) GetConflictingLock(ctx context.Context, inode ids.Inode, lock *namespacepb.Lock) (*namespacepb.Lock, error) {
+func (c *Client) GetConflictingLock(
+	ctx context.Context, inode ids.Inode, lock *namespacepb.Lock,
+) (*namespacepb.Lock, error) {
 	return c.GetLastingConflict(ctx, inode, lock, 0)
 }
 
@@ -86,7 +88,9 @@ func (c *Client) GetLastingConflict(
 func (c *Client) testLock(
 	ctx context.Context, inode ids.Inode, lock *namespacepb.Lock, wait time.Duration, waitedMs *uint64,
 ) (*namespacepb.Lock, error) {
-	request := &namespacepb.TestLockRequest{Inode: uint64(inode), Lock: lock.CloneVT(), WaitMs: uint32(wait.Milliseconds())}
+	request := &namespacepb.TestLockRequest{
+		Inode: uint64(inode), Lock: lock.CloneVT(), WaitMs: uint32(wait.Milliseconds()),
+	}
 	request.Lock.Session, request.WaitedMs = uint64(c.session.ID()), waitedMs
 	response, err := leaderclient.CallLongPoll(ctx, c.router, c.getShard(inode), namespacepb.TestLock, request, wait)
 	return response.GetConflict(), err

@@ -84,7 +84,9 @@ func (c *Client) IsNameLeased(caller *namespacepb.Caller, directory ids.Inode, n
 // resolveEntry completes readEntry with the inode's state if that is on another
 // shard. If a concurrent rename or unlink has deleted the inode, the name may
 // refer to another one by now, so it repeats readEntry (N2).
-func (c *Client) resolveEntry(ctx context.Context, key leasepb.Key, readEntry func() (*namespacepb.Entry, State, error)) (State, error) {
+func (c *Client) resolveEntry(
+	ctx context.Context, key leasepb.Key, readEntry func() (*namespacepb.Entry, State, error),
+) (State, error) {
 	var deletedInode ids.Inode
 	for danglingCount := 0; danglingCount < maxDanglingReads; danglingCount++ {
 		entry, state, err := readEntry()
@@ -101,14 +103,16 @@ func (c *Client) resolveEntry(ctx context.Context, key leasepb.Key, readEntry fu
 		default:
 			state, err = c.GetState(ctx, inode)
 		}
-		if isDeleted := errors.Is(err, syscall.ESTALE) || err == nil && state.Attributes.GetLinkCount() == 0; !isDeleted {
+		if isDeleted := errors.Is(err, syscall.ESTALE) ||
+			err == nil && state.Attributes.GetLinkCount() == 0; !isDeleted {
 			return state, err
 		}
 		if inode != deletedInode {
 			deletedInode, danglingCount = inode, 0
 		}
 	}
-	return State{}, fserr.New(fserr.Corrupt, "entry %q in directory %d names the deleted inode %d", key.Name, key.Inode, deletedInode)
+	return State{}, fserr.New(fserr.Corrupt, "entry %q in directory %d names the deleted inode %d",
+		key.Name, key.Inode, deletedInode)
 }
 
 func (c *Client) readEntry(

@@ -53,7 +53,9 @@ func (c *Client) Create(ctx context.Context, caller *namespacepb.Caller, create 
 // Link adds a name for an inode.
 func (c *Client) Link(ctx context.Context, caller *namespacepb.Caller, link *namespacepb.Link) (Result, error) {
 	c.addLinkHints(link)
-	return c.mutate(ctx, &namespacepb.MutateRequest{Caller: caller, Operation: &namespacepb.MutateRequest_Link{Link: link}})
+	return c.mutate(ctx, &namespacepb.MutateRequest{
+		Caller: caller, Operation: &namespacepb.MutateRequest_Link{Link: link},
+	})
 }
 
 // Remove is unlink or rmdir.
@@ -63,14 +65,18 @@ func (c *Client) Remove(ctx context.Context, caller *namespacepb.Caller, remove 
 		remove.Remover = new(namespacepb.Remover)
 	}
 	remove.Remover.ListingAgeNs = int64(c.listings.getAge(remove.Directory))
-	return c.mutate(ctx, &namespacepb.MutateRequest{Caller: caller, Operation: &namespacepb.MutateRequest_Remove{Remove: remove}})
+	return c.mutate(ctx, &namespacepb.MutateRequest{
+		Caller: caller, Operation: &namespacepb.MutateRequest_Remove{Remove: remove},
+	})
 }
 
 // Rename is renameat2. It sets rename.TouchesSource and the hints.
 func (c *Client) Rename(ctx context.Context, caller *namespacepb.Caller, rename *namespacepb.Rename) (Result, error) {
 	rename.TouchesSource = true
 	c.addRenameHints(rename)
-	result, err := c.mutate(ctx, &namespacepb.MutateRequest{Caller: caller, Operation: &namespacepb.MutateRequest_Rename{Rename: rename}})
+	result, err := c.mutate(ctx, &namespacepb.MutateRequest{
+		Caller: caller, Operation: &namespacepb.MutateRequest_Rename{Rename: rename},
+	})
 	if err != nil || result.Existed {
 		return result, err
 	}
@@ -92,16 +98,26 @@ func (c *Client) Rename(ctx context.Context, caller *namespacepb.Caller, rename 
 }
 
 // SetAttributes is chmod, chown and utimens.
-func (c *Client) SetAttributes(ctx context.Context, caller *namespacepb.Caller, inode ids.Inode, changes *namespacepb.AttributeChanges) (Result, error) {
-	operation := &namespacepb.MutateRequest_SetAttributes{SetAttributes: &namespacepb.SetAttributes{Inode: uint64(inode), Changes: changes}}
+func (c *Client) SetAttributes(
+	ctx context.Context, caller *namespacepb.Caller, inode ids.Inode, changes *namespacepb.AttributeChanges,
+) (Result, error) {
+	operation := &namespacepb.MutateRequest_SetAttributes{
+		SetAttributes: &namespacepb.SetAttributes{Inode: uint64(inode), Changes: changes},
+	}
 	return c.mutate(ctx, &namespacepb.MutateRequest{Caller: caller, Operation: operation})
 }
 
 // Truncate sets the size of the newest version of a file. The shard does not
 // check permissions for it.
-func (c *Client) Truncate(ctx context.Context, caller *namespacepb.Caller, inode ids.Inode, size uint64) (Result, error) {
-	commit := &namespacepb.Commit{Inode: uint64(inode), Mode: namespacepb.CommitMode_COMMIT_MODE_EDIT_NEWEST, KeepSize: &size, Size: size}
-	return c.mutate(ctx, &namespacepb.MutateRequest{Caller: caller, Operation: &namespacepb.MutateRequest_Commit{Commit: commit}})
+func (c *Client) Truncate(
+	ctx context.Context, caller *namespacepb.Caller, inode ids.Inode, size uint64,
+) (Result, error) {
+	commit := &namespacepb.Commit{
+		Inode: uint64(inode), Mode: namespacepb.CommitMode_COMMIT_MODE_EDIT_NEWEST, KeepSize: &size, Size: size,
+	}
+	return c.mutate(ctx, &namespacepb.MutateRequest{
+		Caller: caller, Operation: &namespacepb.MutateRequest_Commit{Commit: commit},
+	})
 }
 
 // Mutate sends any mutation, and does not modify request. If request.Id names a
@@ -132,7 +148,9 @@ func (c *Client) mutateShard(ctx context.Context, request *namespacepb.MutateReq
 }
 
 // mutateInSession sends request under a new identity, which all retries share.
-func (c *Client) mutateInSession(ctx context.Context, session ids.SessionID, request *namespacepb.MutateRequest) (Result, error) {
+func (c *Client) mutateInSession(
+	ctx context.Context, session ids.SessionID, request *namespacepb.MutateRequest,
+) (Result, error) {
 	if err := c.checkSession(ctx, session, request); err != nil {
 		return Result{}, err
 	}

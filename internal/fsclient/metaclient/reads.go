@@ -16,7 +16,9 @@ import (
 const maxParallelShardReads = 16
 
 // ReadExtents calls namespacepb.ReadExtents.
-func (c *Client) ReadExtents(ctx context.Context, request *namespacepb.ReadExtentsRequest) (*namespacepb.ReadExtentsResponse, error) {
+func (c *Client) ReadExtents(
+	ctx context.Context, request *namespacepb.ReadExtentsRequest,
+) (*namespacepb.ReadExtentsResponse, error) {
 	return callShard(ctx, c, ids.Inode(request.Inode), namespacepb.ReadExtents, request)
 }
 

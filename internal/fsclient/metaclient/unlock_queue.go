@@ -37,7 +37,8 @@ func (c *Client) waitForQueuedUnlocks(ctx context.Context, inode ids.Inode, lock
 		return unlock.inode == inode && unlock.lock.Class == lock.Class && unlock.lock.Owner == lock.Owner
 	})
 	if err != nil {
-		return fserr.New(fserr.Unavailable, "an earlier unlock of inode %d by owner %d is not answered: %v", inode, lock.Owner, err)
+		return fserr.New(fserr.Unavailable, "an earlier unlock of inode %d by owner %d is not answered: %v",
+			inode, lock.Owner, err)
 	}
 	return nil
 }

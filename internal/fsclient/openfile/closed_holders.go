@@ -45,7 +45,9 @@ func (holders ClosedHolders) WaitForRelease(ctx context.Context) (isAnyReleased 
 	deadline := time.Now().Add(unlockTimeout)
 	for _, holder := range holders {
 		isReleased := func() bool { return holder.handle.file.getHeldLock(holder.owner) == nil }
-		mayClose := func() bool { return holder.handle.isClosing.Load() || time.Since(holder.flushTime) < releaseTimeout }
+		mayClose := func() bool {
+			return holder.handle.isClosing.Load() || time.Since(holder.flushTime) < releaseTimeout
+		}
 		for !isReleased() && mayClose() && ctx.Err() == nil && time.Now().Before(deadline) {
 			time.Sleep(releasePollInterval)
 		}

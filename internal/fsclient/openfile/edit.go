@@ -27,10 +27,11 @@ type change struct {
 // WriteAt writes data at offset.
 func (h *Handle) WriteAt(ctx context.Context, actor Actor, data []byte, offset int64) error {
 	write := func() error {
-		return h.edit(ctx, change{actor: actor, offset: offset, blocksPages: !h.usesDirectIO}, func(w *workingCopy) error {
-			w.recordWrite(offset, int64(len(data)))
-			return w.writer.WriteAt(ctx, data, offset)
-		})
+		return h.edit(ctx, change{actor: actor, offset: offset, blocksPages: !h.usesDirectIO},
+			func(w *workingCopy) error {
+				w.recordWrite(offset, int64(len(data)))
+				return w.writer.WriteAt(ctx, data, offset)
+			})
 	}
 	if err := write(); err != nil || !h.storeInMappedPages(data, offset) {
 		return err

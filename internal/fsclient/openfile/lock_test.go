@@ -33,19 +33,20 @@ func TestCloseEndsLockOfWaitThatTimedOut(t *testing.T) {
 	network := rpctest.NewNetwork(t)
 	shard, address := network.NewEndpoint(pki.RoleMeta)
 	var hasRefused, isHeld atomic.Bool
-	namespacepb.Mutate.Handle(shard.Server, func(_ context.Context, request *namespacepb.MutateRequest) (*namespacepb.MutateResponse, error) {
-		switch lock := request.GetSetLock().GetLock(); {
-		case lock == nil:
-		case lock.Type == namespacepb.LockType_LOCK_TYPE_UNLOCK:
-			isHeld.Store(false)
-		case !hasRefused.Swap(true):
-			return nil, fserr.FromErrno(syscall.EAGAIN)
-		default:
-			isHeld.Store(true)
-			return nil, fserr.New(fserr.Unavailable, "the response was lost")
-		}
-		return &namespacepb.MutateResponse{}, nil
-	})
+	namespacepb.Mutate.Handle(shard.Server,
+		func(_ context.Context, request *namespacepb.MutateRequest) (*namespacepb.MutateResponse, error) {
+			switch lock := request.GetSetLock().GetLock(); {
+			case lock == nil:
+			case lock.Type == namespacepb.LockType_LOCK_TYPE_UNLOCK:
+				isHeld.Store(false)
+			case !hasRefused.Swap(true):
+				return nil, fserr.FromErrno(syscall.EAGAIN)
+			default:
+				isHeld.Store(true)
+				return nil, fserr.New(fserr.Unavailable, "the response was lost")
+			}
+			return &namespacepb.MutateResponse{}, nil
+		})
 	meta := metaclient.New(metaclient.Options{
 		Router: leaderclient.New(leaderclient.Options{
 			Pool:        network.NewIdleEndpoint(pki.Principal{Name: "client", Role: pki.RoleClient}).Pool,

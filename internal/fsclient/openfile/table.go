@@ -59,7 +59,9 @@ func (t *Table) AcquireFile(state metaclient.State) *File {
 	for number := state.GetInode(); ; {
 		f := t.FindFile(number)
 		if f == nil {
-			entry, _ := t.files.LoadOrStore(number, &File{table: t, number: number, newest: state, replaceTime: time.Now()})
+			entry, _ := t.files.LoadOrStore(number, &File{
+				table: t, number: number, newest: state, replaceTime: time.Now(),
+			})
 			f = entry.(*File)
 		}
 		f.mu.Lock()

@@ -46,7 +46,10 @@ type capture struct {
 }
 
 func newCapture(m *machine, backup *backuppb.Backup, term uint64, cancel context.CancelFunc) *capture {
-	c := &capture{machine: m, backup: backup, term: term, cancel: cancel, holdRequested: make(chan struct{}), held: make(chan struct{})}
+	c := &capture{
+		machine: m, backup: backup, term: term, cancel: cancel, holdRequested: make(chan struct{}),
+		held: make(chan struct{}),
+	}
 	c.startHold = sync.OnceFunc(func() { close(c.holdRequested) })
 	c.idleTimer = time.AfterFunc(captureIdleTimeout, cancel)
 	return c
@@ -84,12 +87,15 @@ func (c *capture) logMarks(ctx context.Context) error {
 			return err
 		}
 		// A release waits for held, so it follows this entry in the log.
-		err := proposeCommand(context.WithoutCancel(ctx), c.group, c.term, &backuppb.Command{Action: &backuppb.Command_AddMarks{AddMarks: chunk}})
+		err := proposeCommand(context.WithoutCancel(ctx), c.group, c.term, &backuppb.Command{
+			Action: &backuppb.Command_AddMarks{AddMarks: chunk},
+		})
 		chunk.Index, chunk.Marks = chunk.Index+1, chunk.Marks[:0]
 		return err
 	}
 	err := c.ScanMarks(c.snapshot, 0, func(hash block.Hash) error {
-		if chunk.Marks = binary.BigEndian.AppendUint64(chunk.Marks, uint64(placement.GetMark(hash))); len(chunk.Marks) < chunkBytes {
+		if chunk.Marks = binary.BigEndian.AppendUint64(chunk.Marks,
+			uint64(placement.GetMark(hash))); len(chunk.Marks) < chunkBytes {
 			return nil
 		}
 		return logChunk()

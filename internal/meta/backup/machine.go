@@ -78,10 +78,11 @@ func scanRange(reader pebble.Reader, start, end []byte, visit func(key, value []
 }
 
 func (m *machine) readRestoreState(reader pebble.Reader) (state *backuppb.RestoreState, err error) {
-	err = scanRange(reader, m.makeKey(restoreStateTag), m.makeKey(restoreStateTag+1), func(_, value []byte) (bool, error) {
-		state = new(backuppb.RestoreState)
-		return false, state.UnmarshalVT(value)
-	})
+	err = scanRange(reader, m.makeKey(restoreStateTag), m.makeKey(restoreStateTag+1),
+		func(_, value []byte) (bool, error) {
+			state = new(backuppb.RestoreState)
+			return false, state.UnmarshalVT(value)
+		})
 	return state, err
 }
 
@@ -101,7 +102,9 @@ func (m *machine) Apply(batch *pebble.Batch, index uint64, encoded []byte) (any,
 	}
 	if encoded[0] != commandTag {
 		if m.restore.GetIsImporting() {
-			return &namespace.Result{Err: fserr.New(fserr.Unavailable, "shard %d is being restored from a backup", m.group.GetID())}, nil
+			return &namespace.Result{
+				Err: fserr.New(fserr.Unavailable, "shard %d is being restored from a backup", m.group.GetID()),
+			}, nil
 		}
 		return m.StateMachine.Apply(batch, m.restore.GetIndexOffset()+index, encoded)
 	}
@@ -121,14 +124,16 @@ func (m *machine) Apply(batch *pebble.Batch, index uint64, encoded []byte) (any,
 	case *backuppb.Command_Restore:
 		return m.applyRestoreStep(batch, action.Restore)
 	}
-	return nil, fmt.Errorf("backup command %d of shard %d has an action that this release does not know", index, m.group.GetID())
+	return nil, fmt.Errorf("backup command %d of shard %d has an action that this release does not know",
+		index, m.group.GetID())
 }
 
 func (m *machine) addMarks(batch *pebble.Batch, chunk *backuppb.MarkChunk) error {
 	description, err := chunk.Backup.MarshalVT()
 	return errors.Join(err,
 		batch.Set(m.makeBackupKey(backupTag, chunk.Backup.Id), description, nil),
-		batch.Set(binary.BigEndian.AppendUint32(m.makeBackupKey(marksTag, chunk.Backup.Id), chunk.Index), chunk.Marks, nil),
+		batch.Set(binary.BigEndian.AppendUint32(m.makeBackupKey(marksTag, chunk.Backup.Id), chunk.Index),
+			chunk.Marks, nil),
 	)
 }
 
@@ -137,8 +142,10 @@ func (m *machine) applyRestoreStep(batch *pebble.Batch, step *backuppb.RestoreSt
 	if isSameRestore && step.Sequence < m.restore.NextSequence {
 		return nil, nil
 	}
-	if _, isClear := step.Action.(*backuppb.RestoreStep_Clear); !isClear && (!isSameRestore || step.Sequence != m.restore.NextSequence) {
-		return fserr.New(fserr.Conflict, "step %d of restore %016x is out of order on shard %d", step.Sequence, step.RestoreId, m.group.GetID()), nil
+	if _, isClear := step.Action.(*backuppb.RestoreStep_Clear); !isClear &&
+		(!isSameRestore || step.Sequence != m.restore.NextSequence) {
+		return fserr.New(fserr.Conflict, "step %d of restore %016x is out of order on shard %d",
+			step.Sequence, step.RestoreId, m.group.GetID()), nil
 	}
 	var err error
 	switch action := step.Action.(type) {

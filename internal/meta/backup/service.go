@@ -119,7 +119,9 @@ func (s *Service) ScanHeldMarks(ctx context.Context, shardID ids.GroupID, visit 
 	})
 }
 
-func (s *Service) prepareCapture(ctx context.Context, request *backuppb.PrepareRequest) (*backuppb.PrepareResponse, error) {
+func (s *Service) prepareCapture(
+	ctx context.Context, request *backuppb.PrepareRequest,
+) (*backuppb.PrepareResponse, error) {
 	if request.Backup == nil {
 		return nil, fserr.New(fserr.Invalid, "the request has no backup")
 	}
@@ -145,7 +147,8 @@ func (s *Service) prepareCapture(ctx context.Context, request *backuppb.PrepareR
 	if m.clock.Latest() > request.Backup.TimeNanoseconds {
 		cancel()
 		<-current.held
-		return nil, fserr.New(fserr.Conflict, "the clock of shard %d has passed the time of the backup", request.ShardId)
+		return nil, fserr.New(fserr.Conflict, "the clock of shard %d has passed the time of the backup",
+			request.ShardId)
 	}
 	return response, nil
 }
@@ -158,7 +161,8 @@ func (s *Service) findCapture(shardID uint32, backupID uint64) (*capture, error)
 			return current, nil
 		}
 	}
-	return nil, fserr.New(fserr.Conflict, "this node is not taking backup %016x of shard %d; it restarted, or another backup began", backupID, shardID)
+	return nil, fserr.New(fserr.Conflict,
+		"this node is not taking backup %016x of shard %d; it restarted, or another backup began", backupID, shardID)
 }
 
 func (s *Service) holdBlocks(_ context.Context, request *backuppb.HoldRequest) (*backuppb.HoldResponse, error) {
@@ -167,7 +171,8 @@ func (s *Service) holdBlocks(_ context.Context, request *backuppb.HoldRequest) (
 		return nil, err
 	}
 	if current.clock.Latest() <= current.backup.TimeNanoseconds {
-		return nil, fserr.New(fserr.Invalid, "the caller's clock has not passed the time of backup %016x", request.BackupId)
+		return nil, fserr.New(fserr.Invalid, "the caller's clock has not passed the time of backup %016x",
+			request.BackupId)
 	}
 	current.startHold()
 	select {
@@ -190,7 +195,8 @@ func (s *Service) readPage(_ context.Context, request *backuppb.ReadRequest, _ [
 	select {
 	case <-current.held:
 	default:
-		return nil, nil, fserr.New(fserr.Invalid, "backup %016x of shard %d is not held yet", request.BackupId, request.ShardId)
+		return nil, nil, fserr.New(fserr.Invalid, "backup %016x of shard %d is not held yet",
+			request.BackupId, request.ShardId)
 	}
 	page, err := current.readPage(request.AfterKey)
 	if err == nil && len(page.Keys) == 0 {
@@ -212,7 +218,9 @@ func (s *Service) listBackups(ctx context.Context, request *backuppb.ListRequest
 	})
 }
 
-func (s *Service) releaseBackup(ctx context.Context, request *backuppb.ReleaseRequest) (*backuppb.ReleaseResponse, error) {
+func (s *Service) releaseBackup(
+	ctx context.Context, request *backuppb.ReleaseRequest,
+) (*backuppb.ReleaseResponse, error) {
 	m, term, err := s.confirmLeadership(ctx, request.ShardId)
 	if err != nil {
 		return nil, err
@@ -221,7 +229,9 @@ func (s *Service) releaseBackup(ctx context.Context, request *backuppb.ReleaseRe
 		current.cancel()
 		<-current.held
 	}
-	return &backuppb.ReleaseResponse{}, proposeCommand(ctx, m.group, term, &backuppb.Command{Action: &backuppb.Command_Release{Release: request.BackupId}})
+	return &backuppb.ReleaseResponse{}, proposeCommand(ctx, m.group, term, &backuppb.Command{
+		Action: &backuppb.Command_Release{Release: request.BackupId},
+	})
 }
 
 func (s *Service) restoreShard(ctx context.Context, step *backuppb.RestoreStep) (*backuppb.RestoreResponse, error) {
@@ -230,7 +240,8 @@ func (s *Service) restoreShard(ctx context.Context, step *backuppb.RestoreStep) 
 		return nil, err
 	}
 	isReserved := func(key []byte) bool { return len(key) == 0 || key[0] < firstExportedTag || key[0] == endTag }
-	if page := step.GetWrite(); len(page.GetKeys()) != len(page.GetValues()) || slices.ContainsFunc(page.GetKeys(), isReserved) {
+	if page := step.GetWrite(); len(page.GetKeys()) != len(page.GetValues()) ||
+		slices.ContainsFunc(page.GetKeys(), isReserved) {
 		return nil, fserr.New(fserr.Invalid, "step %d of the restore has a malformed page", step.Sequence)
 	}
 	clusterMap := s.options.GetMap()
@@ -240,5 +251,7 @@ func (s *Service) restoreShard(ctx context.Context, step *backuppb.RestoreStep) 
 	if err := clusterMap.Record().CheckUnused(); err != nil {
 		return nil, err
 	}
-	return &backuppb.RestoreResponse{}, proposeCommand(ctx, m.group, term, &backuppb.Command{Action: &backuppb.Command_Restore{Restore: step}})
+	return &backuppb.RestoreResponse{}, proposeCommand(ctx, m.group, term, &backuppb.Command{
+		Action: &backuppb.Command_Restore{Restore: step},
+	})
 }

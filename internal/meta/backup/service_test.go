@@ -55,7 +55,9 @@ func TestG2MarkScanThatOutlastsItsReplicaFails(t *testing.T) {
 	m, term, err := services[leaderIndex].confirmLeadership(t.Context(), shardID)
 	require.NoError(t, err)
 	chunk := &backuppb.MarkChunk{Backup: &backuppb.Backup{Id: 1}, Marks: make([]byte, 8)}
-	require.NoError(t, proposeCommand(t.Context(), m.group, term, &backuppb.Command{Action: &backuppb.Command_AddMarks{AddMarks: chunk}}))
+	require.NoError(t, proposeCommand(t.Context(), m.group, term, &backuppb.Command{
+		Action: &backuppb.Command_AddMarks{AddMarks: chunk},
+	}))
 	var others []multiraft.Member
 	for index, node := range cluster.Nodes {
 		if index != leaderIndex {

@@ -45,7 +45,9 @@ type PageStore interface {
 
 // Read returns the first limit extents that end after offset, and whether
 // more follow. The caller must not modify them. A nil root is an empty list.
-func Read(pages PageReader, root *shardpb.Page, offset uint64, limit int) (extents []*namespacepb.Extent, hasMore bool, err error) {
+func Read(
+	pages PageReader, root *shardpb.Page, offset uint64, limit int,
+) (extents []*namespacepb.Extent, hasMore bool, err error) {
 	r := listReader{pages: pages, offset: offset, limit: limit}
 	err = r.readPage(root)
 	return r.extents, r.hasMore, err

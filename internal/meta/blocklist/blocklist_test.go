@@ -132,7 +132,8 @@ func TestVersionsMatchModelAndReleaseAllPages(t *testing.T) {
 			require.NoError(t, err)
 			versions = append(versions, modelVersion{root, overlayExtents(slices.Clone(parent.sources), edits)})
 			if random.IntN(4) == 0 {
-				versions = append(versions, concatenateVersions(t, store, parent, versions[len(versions)-1], random.Uint64N(modelSize)))
+				versions = append(versions,
+					concatenateVersions(t, store, parent, versions[len(versions)-1], random.Uint64N(modelSize)))
 			}
 			if index := random.IntN(len(versions)); len(versions) > 5 {
 				require.NoError(t, Release(store, versions[index].root))
@@ -181,7 +182,8 @@ func TestEditCostIsLogarithmic(t *testing.T) {
 func TestAdjacentSlicesOfOneBlockAreJoined(t *testing.T) {
 	hash := []byte("block")
 	root, err := Edit(newMemoryStore(), nil, []*namespacepb.Extent{
-		{Offset: 0, Length: 3, Hash: hash}, {Offset: 3, Length: 2, Hash: hash, BlockOffset: 3}, {Offset: 5, Length: 5, Hash: hash},
+		{Offset: 0, Length: 3, Hash: hash}, {Offset: 3, Length: 2, Hash: hash, BlockOffset: 3},
+		{Offset: 5, Length: 5, Hash: hash},
 	})
 	require.NoError(t, err)
 	require.Len(t, root.Extents, 2)

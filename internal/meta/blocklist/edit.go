@@ -59,7 +59,9 @@ func buildRoot(pages PageStore, level []*shardpb.Page) (_ *shardpb.Page, err err
 
 // editPage returns the unstored pages that replace page, at the same height.
 // Every edit erases its range, and those that start in [low, high) are inserted.
-func editPage(pages PageStore, page *shardpb.Page, edits []*namespacepb.Extent, low, high uint64) ([]*shardpb.Page, error) {
+func editPage(
+	pages PageStore, page *shardpb.Page, edits []*namespacepb.Extent, low, high uint64,
+) ([]*shardpb.Page, error) {
 	if len(page.GetChildren()) == 0 {
 		return splitExtents(editLeaf(page.GetExtents(), edits, low, high)), nil
 	}
@@ -81,7 +83,8 @@ func editPage(pages PageStore, page *shardpb.Page, edits []*namespacepb.Extent, 
 
 // editChild appends the references that replace reference to output.
 func editChild(
-	pages PageStore, output []*shardpb.PageReference, reference *shardpb.PageReference, edits []*namespacepb.Extent, low, high uint64,
+	pages PageStore, output []*shardpb.PageReference, reference *shardpb.PageReference,
+	edits []*namespacepb.Extent, low, high uint64,
 ) ([]*shardpb.PageReference, error) {
 	if len(edits) == 0 {
 		return append(output, reference), pages.AddReference(reference.Page)
@@ -147,7 +150,8 @@ func joinSlices(extents []*namespacepb.Extent) []*namespacepb.Extent {
 	for _, extent := range extents {
 		if len(joined) > 0 {
 			last := joined[len(joined)-1]
-			if last.GetEndOffset() == extent.Offset && uint64(last.BlockOffset)+last.Length == uint64(extent.BlockOffset) &&
+			if last.GetEndOffset() == extent.Offset &&
+				uint64(last.BlockOffset)+last.Length == uint64(extent.BlockOffset) &&
 				bytes.Equal(last.Hash, extent.Hash) {
 				last.Length += extent.Length
 				continue
@@ -181,7 +185,9 @@ func splitEvenly[Item any](items []Item, maxItems int, newPage func([]Item) *sha
 }
 
 // createPages stores level and appends its references to output.
-func createPages(pages PageStore, output []*shardpb.PageReference, level []*shardpb.Page) ([]*shardpb.PageReference, error) {
+func createPages(
+	pages PageStore, output []*shardpb.PageReference, level []*shardpb.Page,
+) ([]*shardpb.PageReference, error) {
 	for _, page := range level {
 		id, err := pages.CreatePage(page)
 		if err != nil {
@@ -191,7 +197,8 @@ func createPages(pages PageStore, output []*shardpb.PageReference, level []*shar
 		if count := len(page.Children); count > 0 {
 			reference.StartOffset, reference.EndOffset = page.Children[0].StartOffset, page.Children[count-1].EndOffset
 		} else {
-			reference.StartOffset, reference.EndOffset = page.Extents[0].Offset, page.Extents[len(page.Extents)-1].GetEndOffset()
+			reference.StartOffset, reference.EndOffset = page.Extents[0].Offset,
+				page.Extents[len(page.Extents)-1].GetEndOffset()
 		}
 		output = append(output, reference)
 	}

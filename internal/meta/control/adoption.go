@@ -16,7 +16,9 @@ const adoptionMargin = 1 << 32
 // adoptCluster completes a restore: the cluster takes the identity and the
 // storage nodes of the lost one. Its counters jump past all that the lost one
 // can have used, which also ends every session in the restored shards.
-func (l *leader) adoptCluster(ctx context.Context, request *controlpb.AdoptClusterRequest) (*controlpb.AdoptClusterResponse, error) {
+func (l *leader) adoptCluster(
+	ctx context.Context, request *controlpb.AdoptClusterRequest,
+) (*controlpb.AdoptClusterResponse, error) {
 	if request.Map.GetClusterId() == "" {
 		return nil, fserr.New(fserr.Invalid, "the map of the backup has no cluster id")
 	}
@@ -41,7 +43,11 @@ func (l *leader) adoptCluster(ctx context.Context, request *controlpb.AdoptClust
 		return l.shards.AdvanceEpoch(ctx, shard, ids.Epoch(floor), 0)
 	})
 	if err == nil {
-		_, err = l.propose(ctx, &controlpb.Command{Operation: &controlpb.Command_AdoptCluster{AdoptCluster: &controlpb.Adoption{Map: request.Map, Floor: floor}}})
+		_, err = l.propose(ctx, &controlpb.Command{
+			Operation: &controlpb.Command_AdoptCluster{
+				AdoptCluster: &controlpb.Adoption{Map: request.Map, Floor: floor},
+			},
+		})
 	}
 	return &controlpb.AdoptClusterResponse{}, err
 }

@@ -25,7 +25,8 @@ func (l *leader) runBalancer() {
 	for ctxtime.Sleep(l.ctx, balanceInterval) {
 		current := l.getHealth()
 		version := current.clusterMap.RepairVersion
-		if version == previousVersion && version != balancedVersion && slices.ContainsFunc(current.storage, needsBalancing) {
+		if version == previousVersion && version != balancedVersion &&
+			slices.ContainsFunc(current.storage, needsBalancing) {
 			err := l.balanceWeights(current.clusterMap)
 			l.logFailure("balance the storage nodes", err)
 			if err == nil {

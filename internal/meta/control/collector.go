@@ -43,7 +43,9 @@ func (l *leader) RaiseHorizon(ctx context.Context) (ids.Epoch, error) {
 		horizon, holder = l.computeHorizon()
 		return holder == 0
 	})
-	_, err := l.propose(ctx, &controlpb.Command{Operation: &controlpb.Command_RaiseHorizon{RaiseHorizon: uint64(horizon)}})
+	_, err := l.propose(ctx, &controlpb.Command{
+		Operation: &controlpb.Command_RaiseHorizon{RaiseHorizon: uint64(horizon)},
+	})
 	return horizon, err
 }
 
@@ -67,7 +69,9 @@ func (l *leader) runCollector() {
 		if duration = time.Since(start); err == nil {
 			cycle.DurationNanoseconds, cycle.IsRequested = int64(duration), isRequested
 			cycle.MapVersion = mapVersion
-			_, err = l.propose(l.ctx, &controlpb.Command{Operation: &controlpb.Command_CompleteCycle{CompleteCycle: cycle}})
+			_, err = l.propose(l.ctx, &controlpb.Command{
+				Operation: &controlpb.Command_CompleteCycle{CompleteCycle: cycle},
+			})
 		}
 		l.metrics.recordCycle(duration, err)
 		if err == nil {
@@ -132,7 +136,9 @@ func (h health) findUnswept(epoch uint64) *controlpb.StorageNode {
 }
 
 // pollCollection serves one long poll of a manual collection.
-func (l *leader) pollCollection(ctx context.Context, request *controlpb.RunGCRequest) (*controlpb.RunGCResponse, error) {
+func (l *leader) pollCollection(
+	ctx context.Context, request *controlpb.RunGCRequest,
+) (*controlpb.RunGCResponse, error) {
 	retention := l.policy.Retention
 	if request.RetentionNanoseconds != nil {
 		retention = time.Duration(*request.RetentionNanoseconds)

@@ -159,7 +159,9 @@ func (p *groupPlanner) countDomains(members []uint32) int {
 	count := 0
 	for index, id := range members {
 		domain := p.layout.FindNode(id).FailureDomain
-		if domain == "" || !slices.ContainsFunc(members[:index], func(other uint32) bool { return p.layout.FindNode(other).FailureDomain == domain }) {
+		if domain == "" || !slices.ContainsFunc(members[:index], func(other uint32) bool {
+			return p.layout.FindNode(other).FailureDomain == domain
+		}) {
 			count++
 		}
 	}
@@ -176,7 +178,8 @@ func (p *groupPlanner) balanceReplicas(members []uint32) []uint32 {
 		if candidate == nil {
 			return nil
 		}
-		domainCount, loadGap := p.countDomains(candidate), p.replicaCounts[source]-p.replicaCounts[candidate[len(candidate)-1]]
+		domainCount := p.countDomains(candidate)
+		loadGap := p.replicaCounts[source] - p.replicaCounts[candidate[len(candidate)-1]]
 		if cmp.Or(cmp.Compare(domainCount, bestDomainCount), cmp.Compare(loadGap, bestLoadGap)) > 0 {
 			best, bestDomainCount, bestLoadGap = candidate, domainCount, loadGap
 		}
@@ -187,7 +190,9 @@ func (p *groupPlanner) balanceReplicas(members []uint32) []uint32 {
 // balanceLeaders returns members with a preferred leader that leads fewer groups, or nil.
 // It overloads no node, and so does not undo the moves of relieveNode while their load lasts.
 func (p *groupPlanner) balanceLeaders(group int, members []uint32) []uint32 {
-	target := slices.MinFunc(members, func(a, b uint32) int { return cmp.Compare(p.leaderCounts[a], p.leaderCounts[b]) })
+	target := slices.MinFunc(members, func(a, b uint32) int {
+		return cmp.Compare(p.leaderCounts[a], p.leaderCounts[b])
+	})
 	if p.leaderCounts[members[0]]-p.leaderCounts[target] <= 1 || p.load.isPinned(group) ||
 		p.nodeRates[target]+p.load.getRate(group) > p.overloadRate/overloadFactor {
 		return nil

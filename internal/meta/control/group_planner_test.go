@@ -34,7 +34,9 @@ func rebalanceFully(t *testing.T, layout *controlpb.MetadataLayout, down ...uint
 			return newGroupPlanner(current.clusterMap.Metadata, current, new(leaderLoad))
 		}
 		for id, group := range editor.next.Metadata.Groups {
-			added := slices.DeleteFunc(slices.Clone(group.NodeIds), func(node uint32) bool { return slices.Contains(current.groups[id].MemberIds, node) })
+			added := slices.DeleteFunc(slices.Clone(group.NodeIds), func(node uint32) bool {
+				return slices.Contains(current.groups[id].MemberIds, node)
+			})
 			require.LessOrEqual(t, len(added), 1, "group %d gains several replicas in one step", id)
 		}
 		current.clusterMap = editor.next

@@ -130,7 +130,9 @@ func (l *leader) reconcileMap(editor *mapEditor) error {
 	return nil
 }
 
-func (l *leader) setNodeState(ctx context.Context, request *controlpb.SetNodeStateRequest) (*controlpb.SetNodeStateResponse, error) {
+func (l *leader) setNodeState(
+	ctx context.Context, request *controlpb.SetNodeStateRequest,
+) (*controlpb.SetNodeStateResponse, error) {
 	if _, isKnown := controlpb.NodeState_name[int32(request.State)]; !isKnown || request.Name == "" {
 		return nil, fserr.New(fserr.Invalid, "node name %q or state %d is invalid", request.Name, request.State)
 	}
@@ -153,15 +155,19 @@ func (l *leader) setNodeState(ctx context.Context, request *controlpb.SetNodeSta
 
 // checkStateChange applies the rules that both roles share. otherActiveCount
 // is the number of other active nodes of the role.
-func checkStateChange(request *controlpb.SetNodeStateRequest, state controlpb.NodeState, isDrained bool, otherActiveCount int) error {
+func checkStateChange(
+	request *controlpb.SetNodeStateRequest, state controlpb.NodeState, isDrained bool, otherActiveCount int,
+) error {
 	const minActiveCount = 3
 	switch {
 	case request.State == state:
 		return nil
 	case state == stateRemoved:
-		return fserr.New(fserr.Invalid, "node %q was removed; start it with a new data directory to add it again", request.Name)
+		return fserr.New(fserr.Invalid, "node %q was removed; start it with a new data directory to add it again",
+			request.Name)
 	case request.State == stateDraining && otherActiveCount < minActiveCount:
-		return fserr.New(fserr.Invalid, "draining node %q would leave %d active nodes of its role, expected at least %d; add a node first",
+		return fserr.New(fserr.Invalid,
+			"draining node %q would leave %d active nodes of its role, expected at least %d; add a node first",
 			request.Name, otherActiveCount, minActiveCount)
 	case request.State == stateRemoved && !isDrained && !request.Force:
 		return fserr.New(fserr.Conflict, "node %q still holds data; drain it first, or force the removal", request.Name)

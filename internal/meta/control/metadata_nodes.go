@@ -8,7 +8,9 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
-func (l *leader) receiveMetadataHeartbeat(ctx context.Context, request *controlpb.MetadataHeartbeatRequest) (*controlpb.GetMapResponse, error) {
+func (l *leader) receiveMetadataHeartbeat(
+	ctx context.Context, request *controlpb.MetadataHeartbeatRequest,
+) (*controlpb.GetMapResponse, error) {
 	if err := checkNewestFormat(l.getMap(), request.Name, request.NewestFormat); err != nil {
 		return nil, err
 	}
@@ -97,14 +99,17 @@ func (h health) isGroupSettled(id int) bool {
 // node. A group without a report may have one.
 func (h health) isMetadataDrained(id uint32) bool {
 	for groupID, group := range h.clusterMap.Metadata.Groups {
-		if report := h.groups[groupID]; report == nil || slices.Contains(group.NodeIds, id) || slices.Contains(report.VoterIds, id) {
+		if report := h.groups[groupID]; report == nil || slices.Contains(group.NodeIds, id) ||
+			slices.Contains(report.VoterIds, id) {
 			return false
 		}
 	}
 	return true
 }
 
-func (e *mapEditor) setMetadataState(node *controlpb.MetadataNode, request *controlpb.SetNodeStateRequest, current health) error {
+func (e *mapEditor) setMetadataState(
+	node *controlpb.MetadataNode, request *controlpb.SetNodeStateRequest, current health,
+) error {
 	otherActiveCount := 0
 	for _, other := range e.next.Metadata.Nodes {
 		if other != node && other.State == stateActive {
@@ -121,7 +126,8 @@ func (e *mapEditor) setMetadataState(node *controlpb.MetadataNode, request *cont
 				id, request.Name)
 		}
 	}
-	if err := checkStateChange(request, node.State, current.isMetadataDrained(node.Id), otherActiveCount); err != nil || node.State == request.State {
+	if err := checkStateChange(request, node.State, current.isMetadataDrained(node.Id), otherActiveCount); err != nil ||
+		node.State == request.State {
 		return err
 	}
 	e.editMetadata().FindNode(node.Id).State = request.State

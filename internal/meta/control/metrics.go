@@ -19,16 +19,40 @@ var statusGauges = []struct {
 	{describeGauge("map_version", "Version of the cluster map."), (*controlpb.Status).GetMapVersion},
 	{describeGauge("gc_epoch", "Current GC epoch."), (*controlpb.Status).GetEpoch},
 	{describeGauge("gc_horizon", "Lowest epoch of any session at the last GC cycle."), (*controlpb.Status).GetHorizon},
-	{describeGauge("sessions", "Live client sessions."), func(s *controlpb.Status) uint64 { return uint64(s.SessionCount) }},
-	{describeGauge("problems", "Conditions that make the cluster unhealthy."), func(s *controlpb.Status) uint64 { return uint64(s.CountErrors()) }},
-	{describeGauge("storage_nodes", "Storage nodes that are not removed."), func(s *controlpb.Status) uint64 { return uint64(len(s.StorageNodes)) }},
-	{describeGauge("storage_nodes_up", "Storage nodes with a recent heartbeat and no impairment."), func(s *controlpb.Status) uint64 { return uint64(controlpb.CountUp(s.StorageNodes)) }},
-	{describeGauge("storage_nodes_needed", "Storage nodes that are down and may hold needed copies."), countNeededNodes},
+	{
+		describeGauge("sessions", "Live client sessions."),
+		func(s *controlpb.Status) uint64 { return uint64(s.SessionCount) },
+	},
+	{
+		describeGauge("problems", "Conditions that make the cluster unhealthy."),
+		func(s *controlpb.Status) uint64 { return uint64(s.CountErrors()) },
+	},
+	{describeGauge("storage_nodes", "Storage nodes that are not removed."), func(s *controlpb.Status) uint64 {
+		return uint64(len(s.StorageNodes))
+	}},
+	{
+		describeGauge("storage_nodes_up", "Storage nodes with a recent heartbeat and no impairment."),
+		func(s *controlpb.Status) uint64 { return uint64(controlpb.CountUp(s.StorageNodes)) },
+	},
+	{
+		describeGauge("storage_nodes_needed", "Storage nodes that are down and may hold needed copies."),
+		countNeededNodes,
+	},
 	{describeGauge("unavailable_blocks", "Blocks without a reachable copy, once per owner."), countUnavailableBlocks},
-	{describeGauge("metadata_nodes", "Metadata nodes that are not removed."), func(s *controlpb.Status) uint64 { return uint64(len(s.MetadataNodes)) }},
-	{describeGauge("metadata_nodes_up", "Metadata nodes with a recent heartbeat."), func(s *controlpb.Status) uint64 { return uint64(controlpb.CountUp(s.MetadataNodes)) }},
-	{describeGauge("capacity_bytes", "Logical capacity of the cluster."), func(s *controlpb.Status) uint64 { return s.Usage.CapacityBytes }},
-	{describeGauge("available_bytes", "Logical bytes that can still be written."), func(s *controlpb.Status) uint64 { return s.Usage.AvailableBytes }},
+	{describeGauge("metadata_nodes", "Metadata nodes that are not removed."), func(s *controlpb.Status) uint64 {
+		return uint64(len(s.MetadataNodes))
+	}},
+	{describeGauge("metadata_nodes_up", "Metadata nodes with a recent heartbeat."), func(s *controlpb.Status) uint64 {
+		return uint64(controlpb.CountUp(s.MetadataNodes))
+	}},
+	{
+		describeGauge("capacity_bytes", "Logical capacity of the cluster."),
+		func(s *controlpb.Status) uint64 { return s.Usage.CapacityBytes },
+	},
+	{
+		describeGauge("available_bytes", "Logical bytes that can still be written."),
+		func(s *controlpb.Status) uint64 { return s.Usage.AvailableBytes },
+	},
 	{describeGauge("inodes", "Linked inodes."), func(s *controlpb.Status) uint64 { return s.Usage.InodeCount }},
 }
 
@@ -50,15 +74,23 @@ type metrics struct {
 func newMetrics(registerer prometheus.Registerer, service *Service) *metrics {
 	factory := promauto.With(registerer)
 	result := &metrics{
-		service:         service,
-		expiredSessions: factory.NewCounter(prometheus.CounterOpts{Name: metricPrefix + "expired_sessions_total", Help: "Sessions that were not renewed, or lagged."}),
-		cycles:          factory.NewCounterVec(prometheus.CounterOpts{Name: metricPrefix + "gc_cycles_total", Help: "GC cycles by result."}, []string{"result"}),
-		cycleSeconds:    factory.NewGauge(prometheus.GaugeOpts{Name: metricPrefix + "gc_cycle_seconds", Help: "Duration of the last GC cycle, without the sweep."}),
+		service: service,
+		expiredSessions: factory.NewCounter(prometheus.CounterOpts{
+			Name: metricPrefix + "expired_sessions_total", Help: "Sessions that were not renewed, or lagged.",
+		}),
+		cycles: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: metricPrefix + "gc_cycles_total", Help: "GC cycles by result.",
+		}, []string{"result"}),
+		cycleSeconds: factory.NewGauge(prometheus.GaugeOpts{
+			Name: metricPrefix + "gc_cycle_seconds", Help: "Duration of the last GC cycle, without the sweep.",
+		}),
 		discardedHistoryBytes: factory.NewCounter(prometheus.CounterOpts{
-			Name: metricPrefix + "history_discarded_bytes_total", Help: "History discarded early because space was low.",
+			Name: metricPrefix + "history_discarded_bytes_total",
+			Help: "History discarded early because space was low.",
 		}),
 		discardedHistoryItems: factory.NewCounter(prometheus.CounterOpts{
-			Name: metricPrefix + "history_discarded_items_total", Help: "Items of history discarded early for lack of space.",
+			Name: metricPrefix + "history_discarded_items_total",
+			Help: "Items of history discarded early for lack of space.",
 		}),
 	}
 	if registerer != nil {
@@ -88,7 +120,8 @@ func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 	if current := m.service.leader.Load(); current != nil {
 		status := current.buildStatus()
 		for _, gauge := range statusGauges {
-			samples <- prometheus.MustNewConstMetric(gauge.description, prometheus.GaugeValue, float64(gauge.getValue(status)))
+			samples <- prometheus.MustNewConstMetric(gauge.description, prometheus.GaugeValue,
+				float64(gauge.getValue(status)))
 		}
 	}
 }

@@ -138,10 +138,12 @@ func (t *nodeTracker) getHealth(clusterMap *controlpb.ClusterMap, now time.Durat
 		if last := t.groups[uint32(id)]; now-last.at <= t.heartbeatTimeout {
 			result.groups[id] = last.report
 		}
-		result.hasRejoiningMember = append(result.hasRejoiningMember, slices.ContainsFunc(clusterMap.Metadata.Groups[id].NodeIds, func(node uint32) bool {
-			last, isKnown := t.metadata[node]
-			return isKnown && now-last.at <= t.heartbeatTimeout && !slices.Contains(last.report.SettledGroupIds, uint32(id))
-		}))
+		result.hasRejoiningMember = append(result.hasRejoiningMember,
+			slices.ContainsFunc(clusterMap.Metadata.Groups[id].NodeIds, func(node uint32) bool {
+				last, isKnown := t.metadata[node]
+				return isKnown && now-last.at <= t.heartbeatTimeout &&
+					!slices.Contains(last.report.SettledGroupIds, uint32(id))
+			}))
 	}
 	return result
 }

@@ -32,7 +32,9 @@ func (l *leader) deleteOrphanedQuotas() error {
 			continue
 		}
 		directory, err := l.shards.getAttributes(l.ctx, ids.Inode(quota.Project))
-		request := &namespacepb.SetQuotaRequest{Group: uint32(rootShard), Quota: &namespacepb.Quota{Project: quota.Project}}
+		request := &namespacepb.SetQuotaRequest{
+			Group: uint32(rootShard), Quota: &namespacepb.Quota{Project: quota.Project},
+		}
 		switch {
 		case errors.Is(err, syscall.ESTALE):
 			err = l.shards.setQuota(l.ctx, request)

@@ -75,7 +75,9 @@ func (t *sessionTracker) forgetSessions(sessions []uint64) {
 // computeHorizon returns the lowest epoch of the live sessions, and a session
 // that has it if it is below epoch. A session that has not reported to this
 // leader counts as loggedHorizon (G4).
-func (t *sessionTracker) computeHorizon(live []ids.SessionID, epoch, loggedHorizon ids.Epoch) (horizon ids.Epoch, holder ids.SessionID) {
+func (t *sessionTracker) computeHorizon(
+	live []ids.SessionID, epoch, loggedHorizon ids.Epoch,
+) (horizon ids.Epoch, holder ids.SessionID) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	horizon = epoch

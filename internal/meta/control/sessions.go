@@ -31,7 +31,9 @@ func checkLength(parameter, value string) error {
 	return nil
 }
 
-func (l *leader) openSession(ctx context.Context, request *controlpb.OpenSessionRequest) (*controlpb.OpenSessionResponse, error) {
+func (l *leader) openSession(
+	ctx context.Context, request *controlpb.OpenSessionRequest,
+) (*controlpb.OpenSessionResponse, error) {
 	if err := l.checkIncarnation(ctx, request.Incarnation); err != nil {
 		return nil, err
 	}
@@ -52,7 +54,9 @@ func (l *leader) openSession(ctx context.Context, request *controlpb.OpenSession
 	return response, nil
 }
 
-func (l *leader) renewSession(ctx context.Context, request *controlpb.RenewSessionRequest) (*controlpb.RenewSessionResponse, error) {
+func (l *leader) renewSession(
+	ctx context.Context, request *controlpb.RenewSessionRequest,
+) (*controlpb.RenewSessionResponse, error) {
 	if err := l.checkIncarnation(ctx, request.Incarnation); err != nil {
 		return nil, err
 	}
@@ -72,10 +76,14 @@ func (l *leader) renewSession(ctx context.Context, request *controlpb.RenewSessi
 	if err != nil {
 		return nil, err
 	}
-	return &controlpb.RenewSessionResponse{Epoch: uint64(current.epoch), Map: current.clusterMap.GetDelta(request.KnownMapVersion)}, nil
+	return &controlpb.RenewSessionResponse{
+		Epoch: uint64(current.epoch), Map: current.clusterMap.GetDelta(request.KnownMapVersion),
+	}, nil
 }
 
-func (l *leader) closeSession(ctx context.Context, request *controlpb.CloseSessionRequest) (*controlpb.CloseSessionResponse, error) {
+func (l *leader) closeSession(
+	ctx context.Context, request *controlpb.CloseSessionRequest,
+) (*controlpb.CloseSessionResponse, error) {
 	if err := l.checkIncarnation(ctx, request.Incarnation); err != nil {
 		return nil, err
 	}
@@ -84,7 +92,9 @@ func (l *leader) closeSession(ctx context.Context, request *controlpb.CloseSessi
 
 func (l *leader) endSessions(ctx context.Context, sessions []uint64) error {
 	defer watch.Notify(l.sessionEnded)
-	_, err := l.propose(ctx, &controlpb.Command{Operation: &controlpb.Command_EndSessions{EndSessions: &controlpb.SessionList{Ids: sessions}}})
+	_, err := l.propose(ctx, &controlpb.Command{
+		Operation: &controlpb.Command_EndSessions{EndSessions: &controlpb.SessionList{Ids: sessions}},
+	})
 	return err
 }
 
@@ -128,6 +138,8 @@ func (l *leader) propagateSessionEnds(ended []uint64, endedBelow ids.SessionID) 
 		return err
 	}
 	l.sessions.forgetSessions(ended)
-	_, err = l.propose(l.ctx, &controlpb.Command{Operation: &controlpb.Command_ForgetSessions{ForgetSessions: &controlpb.SessionList{Ids: ended}}})
+	_, err = l.propose(l.ctx, &controlpb.Command{
+		Operation: &controlpb.Command_ForgetSessions{ForgetSessions: &controlpb.SessionList{Ids: ended}},
+	})
 	return err
 }

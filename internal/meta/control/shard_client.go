@@ -43,12 +43,16 @@ func (c *shardClient) Reclaim(ctx context.Context, shard ids.GroupID, retention 
 	return response.GetMore(), err
 }
 
-func (c *shardClient) BuildMarks(ctx context.Context, shard ids.GroupID, epoch, horizon ids.Epoch) (*controlpb.ShardMarks, error) {
+func (c *shardClient) BuildMarks(
+	ctx context.Context, shard ids.GroupID, epoch, horizon ids.Epoch,
+) (*controlpb.ShardMarks, error) {
 	request := &controlpb.BuildMarksRequest{
-		CycleEpoch: uint64(epoch), ShardId: uint32(shard), Horizon: uint64(horizon), WaitNanoseconds: int64(buildMarksWait),
+		CycleEpoch: uint64(epoch), ShardId: uint32(shard), Horizon: uint64(horizon),
+		WaitNanoseconds: int64(buildMarksWait),
 	}
 	for {
-		response, err := leaderclient.CallLongPoll(ctx, c.client.Router(), shard, controlpb.BuildMarks, request, buildMarksWait)
+		response, err := leaderclient.CallLongPoll(ctx, c.client.Router(), shard,
+			controlpb.BuildMarks, request, buildMarksWait)
 		if err != nil || response.Marks != nil {
 			return response.GetMarks(), err
 		}
@@ -61,19 +65,23 @@ func (c *shardClient) probeMarks(ctx context.Context, cycle *controlpb.GCCycle) 
 	defer cancel()
 	return c.ForEach(ctx, func(ctx context.Context, shard ids.GroupID) error {
 		marks := cycle.Shards[shard-1]
-		_, _, err := controlpb.GetMarks.Call(ctx, c.client.Endpoint().Pool, marks.Address, &controlpb.GetMarksRequest{SetId: marks.SetId}, nil)
+		_, _, err := controlpb.GetMarks.Call(ctx, c.client.Endpoint().Pool, marks.Address,
+			&controlpb.GetMarksRequest{SetId: marks.SetId}, nil)
 		return err
 	})
 }
 
-func (c *shardClient) endSessions(ctx context.Context, shard ids.GroupID, sessions []uint64, endedBelow ids.SessionID) error {
+func (c *shardClient) endSessions(
+	ctx context.Context, shard ids.GroupID, sessions []uint64, endedBelow ids.SessionID,
+) error {
 	request := &namespacepb.EndSessionsRequest{Group: uint32(shard), Sessions: sessions, EndedBelow: uint64(endedBelow)}
 	_, err := leaderclient.Call(ctx, c.client.Router(), shard, namespacepb.EndSessions, request)
 	return err
 }
 
 func (c *shardClient) getUsage(ctx context.Context, shard ids.GroupID) (*namespacepb.GetUsageResponse, error) {
-	return leaderclient.Call(ctx, c.client.Router(), shard, namespacepb.GetUsage, &namespacepb.GetUsageRequest{Group: uint32(shard)})
+	return leaderclient.Call(ctx, c.client.Router(), shard, namespacepb.GetUsage,
+		&namespacepb.GetUsageRequest{Group: uint32(shard)})
 }
 
 func (c *shardClient) setQuota(ctx context.Context, request *namespacepb.SetQuotaRequest) error {
@@ -83,6 +91,7 @@ func (c *shardClient) setQuota(ctx context.Context, request *namespacepb.SetQuot
 
 func (c *shardClient) getAttributes(ctx context.Context, inode ids.Inode) (*namespacepb.Attributes, error) {
 	request := &namespacepb.GetInodeRequest{Inode: uint64(inode)}
-	response, err := leaderclient.Call(ctx, c.client.Router(), c.client.Map().GetShard(inode.Slot()), namespacepb.GetInode, request)
+	response, err := leaderclient.Call(ctx, c.client.Router(), c.client.Map().GetShard(inode.Slot()),
+		namespacepb.GetInode, request)
 	return response.GetState().GetAttributes(), err
 }

@@ -104,7 +104,8 @@ func (s *state) Load(reader pebble.Reader) error {
 		return err
 	}
 	if !version.Format(counters.FormatVersion).IsSupported() {
-		return fmt.Errorf("control state has format version %d, expected 1 to %d", counters.FormatVersion, version.NewestFormat)
+		return fmt.Errorf("control state has format version %d, expected 1 to %d",
+			counters.FormatVersion, version.NewestFormat)
 	}
 	s.lastSessionID, s.adoptionEpoch = ids.SessionID(counters.LastSessionId), counters.AdoptionEpoch
 	s.observeMap(clusterMap)
@@ -167,7 +168,8 @@ func (s *state) writeCounters(batch *pebble.Batch) error {
 func (s *state) updateMap(batch *pebble.Batch, delta *controlpb.ClusterMap) (any, error) {
 	next := s.view.Load()
 	if current := next.clusterMap.GetVersion(); delta.BaseVersion != current {
-		return fserr.New(fserr.Unavailable, "map update has base version %d, but the map has version %d", delta.BaseVersion, current), nil
+		return fserr.New(fserr.Unavailable, "map update has base version %d, but the map has version %d",
+			delta.BaseVersion, current), nil
 	}
 	var refusal error
 	if next.clusterMap, refusal = next.clusterMap.ApplyDelta(delta); refusal != nil {
@@ -180,7 +182,8 @@ func (s *state) updateMap(batch *pebble.Batch, delta *controlpb.ClusterMap) (any
 
 func (s *state) raiseClusterVersion(batch *pebble.Batch, delta *controlpb.ClusterMap) (any, error) {
 	if format := delta.GetClusterVersion(); !format.IsSupported() {
-		return nil, fmt.Errorf("the cluster version is %d, and this program supports 1 to %d", format, version.NewestFormat)
+		return nil, fmt.Errorf("the cluster version is %d, and this program supports 1 to %d",
+			format, version.NewestFormat)
 	}
 	refusal, err := s.updateMap(batch, delta)
 	return refusal, errors.Join(err, s.writeCounters(batch))
@@ -192,14 +195,18 @@ func (s *state) adoptCluster(batch *pebble.Batch, adoption *controlpb.Adoption) 
 		return refusal, nil
 	}
 	// The marks of the new cluster's earlier cycles would make every block garbage.
-	next := view{clusterMap: buildAdoptedMap(current.clusterMap, adoption), epoch: ids.Epoch(adoption.Floor), horizon: current.horizon}
+	next := view{
+		clusterMap: buildAdoptedMap(current.clusterMap, adoption), epoch: ids.Epoch(adoption.Floor),
+		horizon: current.horizon,
+	}
 	s.lastSessionID, s.adoptionEpoch = ids.SessionID(adoption.Floor-1), adoption.Floor
 	clear(s.sessions)
 	clear(s.nonces)
 	s.observeMap(next.clusterMap)
 	s.view.Store(next)
 	return nil, errors.Join(
-		batch.DeleteRange(makeKey(sessionTag), makeKey(sessionTag+1), nil), writeRecord(batch, makeKey(mapTag), next.clusterMap), s.writeCounters(batch),
+		batch.DeleteRange(makeKey(sessionTag), makeKey(sessionTag+1), nil),
+		writeRecord(batch, makeKey(mapTag), next.clusterMap), s.writeCounters(batch),
 	)
 }
 

@@ -41,7 +41,9 @@ func (f *stateFixture) applyCommand(command *controlpb.Command) any {
 }
 
 func (f *stateFixture) openSession(nonce uint64) uint64 {
-	command := &controlpb.Command{Operation: &controlpb.Command_OpenSession{OpenSession: &controlpb.OpenSessionRequest{Nonce: nonce}}}
+	command := &controlpb.Command{
+		Operation: &controlpb.Command_OpenSession{OpenSession: &controlpb.OpenSessionRequest{Nonce: nonce}},
+	}
 	return f.applyCommand(command).(*controlpb.OpenSessionResponse).SessionId
 }
 
@@ -58,7 +60,9 @@ func TestSessionIsOpenedOnceAndItsIDNeverReused(t *testing.T) {
 	require.Equal(t, list.Ids, ended)
 	require.EqualValues(t, 1, forgottenBelow)
 
-	fixture.applyCommand(&controlpb.Command{Operation: &controlpb.Command_ForgetSessions{ForgetSessions: &controlpb.SessionList{Ids: []uint64{1, 2}}}})
+	fixture.applyCommand(&controlpb.Command{
+		Operation: &controlpb.Command_ForgetSessions{ForgetSessions: &controlpb.SessionList{Ids: []uint64{1, 2}}},
+	})
 	require.Equal(t, []ids.SessionID{1}, fixture.listLiveSessions())
 	require.EqualValues(t, 3, fixture.openSession(30))
 }
@@ -81,7 +85,8 @@ func TestMapUpdateNeedsCurrentBase(t *testing.T) {
 	}
 	require.Nil(t, updateMap(first))
 	require.Nil(t, updateMap(second.GetDelta(first.Version)))
-	require.ErrorContains(t, updateMap(placementtest.AddNodes(first, "c").GetDelta(first.Version)).(error), "base version 1")
+	require.ErrorContains(t, updateMap(placementtest.AddNodes(first, "c").GetDelta(first.Version)).(error),
+		"base version 1")
 	require.True(t, second.EqualVT(fixture.view.Load().clusterMap))
 }
 

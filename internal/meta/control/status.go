@@ -47,7 +47,8 @@ func (l *leader) buildStatus() *controlpb.Status {
 	problems.checkDrains(slices.Concat(status.MetadataNodes, status.StorageNodes))
 	l.checkHistory(&problems, current)
 	if failure := l.gcFailure.Load(); failure != nil {
-		problems.addWarning("the last GC cycle failed: "+*failure, "cycles are retried; check the metadata nodes if this persists")
+		problems.addWarning("the last GC cycle failed: "+*failure,
+			"cycles are retried; check the metadata nodes if this persists")
 	}
 	status.Problems = problems
 	return status
@@ -90,7 +91,8 @@ func (h health) listStorageNodes() []*controlpb.NodeStatus {
 	for _, storage := range h.storage {
 		if node := storage.node; node.State != stateRemoved {
 			nodes = append(nodes, &controlpb.NodeStatus{
-				Id: node.Id, Name: node.Name, Address: node.Address, FailureDomain: node.FailureDomain, State: node.State,
+				Id: node.Id, Name: node.Name, Address: node.Address,
+				FailureDomain: node.FailureDomain, State: node.State,
 				IsUp: storage.isUp, IsDrained: storage.isDrained(h.clusterMap.CleanVersion), Report: storage.report,
 			})
 		}
@@ -145,7 +147,8 @@ func (p *problemList) checkMetadata(current health) {
 	reportNames(p.addError, "metadata groups have no leader", leaderless, "restart a majority of their replicas")
 	reportNames(p.addError, "metadata groups are moving or rebuilding a replica", unsettled, "wait")
 	if size := getTargetGroupSize(layout); size < int(layout.GetReplicaCount()) {
-		p.addWarning(fmt.Sprintf("metadata groups have %d of %d replicas", size, layout.ReplicaCount), "add metadata nodes")
+		p.addWarning(fmt.Sprintf("metadata groups have %d of %d replicas", size, layout.ReplicaCount),
+			"add metadata nodes")
 	}
 }
 

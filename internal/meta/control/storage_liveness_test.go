@@ -128,7 +128,8 @@ var probeScenarios = map[string]probeScenario{
 		expectedDown: []uint32{3, 6, 9, 12}, expectedProblem: "impaired: storage3 ",
 	},
 	"cut between two racks of three": {
-		rackCount: 3, isAffected: func(source, target uint32) bool { return source%3+target%3 == 1 }, latency: failedTransfer,
+		rackCount: 3, isAffected: func(source, target uint32) bool { return source%3+target%3 == 1 },
+		latency:         failedTransfer,
 		expectedProblem: "transfers between storage nodes fail",
 	},
 	"all transfers fail": {

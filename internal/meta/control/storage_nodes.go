@@ -22,7 +22,9 @@ const (
 	capacityTolerance = 20
 )
 
-func (l *leader) registerStorage(ctx context.Context, request *controlpb.RegisterStorageRequest) (*controlpb.RegisterStorageResponse, error) {
+func (l *leader) registerStorage(
+	ctx context.Context, request *controlpb.RegisterStorageRequest,
+) (*controlpb.RegisterStorageResponse, error) {
 	if err := checkIdentity(request.Name, request.Address, request.FailureDomain); err != nil {
 		return nil, err
 	}
@@ -53,10 +55,13 @@ func checkIdentity(name, address, failureDomain string) error {
 	if name == "" || address == "" {
 		return fserr.New(fserr.Invalid, "node has name %q and address %q, expected both to be set", name, address)
 	}
-	return errors.Join(checkLength("node name", name), checkLength("address", address), checkLength("failure domain", failureDomain))
+	return errors.Join(checkLength("node name", name), checkLength("address", address),
+		checkLength("failure domain", failureDomain))
 }
 
-func (l *leader) receiveStorageHeartbeat(ctx context.Context, request *controlpb.HeartbeatRequest) (*controlpb.HeartbeatResponse, error) {
+func (l *leader) receiveStorageHeartbeat(
+	ctx context.Context, request *controlpb.HeartbeatRequest,
+) (*controlpb.HeartbeatResponse, error) {
 	if err := l.checkIncarnation(ctx, request.Incarnation); err != nil {
 		return nil, err
 	}
@@ -69,7 +74,8 @@ func (l *leader) receiveStorageHeartbeat(ctx context.Context, request *controlpb
 	l.nodes.recordStorage(request.NodeId, request.Report, l.getElapsed())
 	wait := min(request.WaitNanoseconds, int64(l.policy.DownTimeout/pollsPerTimeout))
 	current, err := l.waitForView(ctx, wait, func(current view) bool {
-		return current.clusterMap.GetVersion() > request.KnownMapVersion || current.cycle.GetEpoch() > request.KnownCycleEpoch
+		return current.clusterMap.GetVersion() > request.KnownMapVersion ||
+			current.cycle.GetEpoch() > request.KnownCycleEpoch
 	})
 	if err != nil {
 		return nil, err
@@ -89,7 +95,8 @@ func checkRegistration(clusterMap *controlpb.ClusterMap, request *controlpb.Hear
 	case node.State == stateRemoved:
 		return fserr.New(fserr.Invalid, "storage node %q was removed; stop its process", node.Name)
 	case node.Address != request.Address:
-		return fserr.New(fserr.Invalid, "storage node %q is registered at %s, not at %s", node.Name, node.Address, request.Address)
+		return fserr.New(fserr.Invalid, "storage node %q is registered at %s, not at %s",
+			node.Name, node.Address, request.Address)
 	default:
 		return checkNewestFormat(clusterMap, node.Name, request.Report.GetNewestFormat())
 	}
@@ -116,7 +123,8 @@ func (e *mapEditor) registerStorage(request *controlpb.RegisterStorageRequest) (
 	}
 	node := e.editStorageNode(known.Id)
 	node.Address, node.FailureDomain = request.Address, request.FailureDomain
-	if max(node.CapacityBytes, request.CapacityBytes)-min(node.CapacityBytes, request.CapacityBytes) > node.CapacityBytes/capacityTolerance {
+	if max(node.CapacityBytes, request.CapacityBytes)-min(node.CapacityBytes, request.CapacityBytes) >
+		node.CapacityBytes/capacityTolerance {
 		node.CapacityBytes, node.BalancedWeight = request.CapacityBytes, 0
 	}
 	node.DiskId, node.MountPoint, node.RegisteredVersion = request.DiskId, request.MountPoint, e.next.Version
@@ -134,8 +142,9 @@ func checkDisk(known *controlpb.StorageNode, request *controlpb.RegisterStorageR
 		known.GetDiskId() == "" && request.ClusterId != ""
 	switch {
 	case known.GetState() == stateRemoved && request.ClusterId != "":
-		return fserr.New(fserr.Invalid, "storage node %q was removed; keep its data directory until 'vulcan fsck' passes, "+
-			"or run 'vulcan node resume %s' to add it again with its blocks", request.Name, request.Name)
+		return fserr.New(fserr.Invalid,
+			"storage node %q was removed; keep its data directory until 'vulcan fsck' passes, "+
+				"or run 'vulcan node resume %s' to add it again with its blocks", request.Name, request.Name)
 	case known == nil || known.State == stateRemoved || isSameDisk:
 	case known.Address != request.Address && (!known.Out || !known.IsEvacuated):
 		return fserr.New(fserr.Invalid, "the name %q belongs to the storage node at %s, which has another disk; "+
@@ -162,7 +171,8 @@ func (e *mapEditor) updateWeight(node *controlpb.StorageNode) {
 	if node.State == stateActive && !node.Out {
 		change.Weight, change.FailureDomain = placement.GetActiveWeight(node), node.FailureDomain
 	}
-	if current := node.GetWeightAt(e.next.Version); current.GetWeight() == change.Weight && current.GetFailureDomain() == change.FailureDomain {
+	if current := node.GetWeightAt(e.next.Version); current.GetWeight() == change.Weight &&
+		current.GetFailureDomain() == change.FailureDomain {
 		return
 	}
 	atClean := node.GetWeightAt(e.next.CleanVersion)

@@ -30,7 +30,9 @@ func newMapFixture(t *testing.T, storageCount int) *mapFixture {
 		policy: policy, nodes: newNodeTracker(policy.DownTimeout), logger: slog.New(slog.DiscardHandler),
 	}}
 	for index := range storageCount {
-		require.NoError(t, fixture.register(&controlpb.RegisterStorageRequest{Name: fmt.Sprint("storage", index+1), CapacityBytes: 1 << 40}))
+		require.NoError(t, fixture.register(&controlpb.RegisterStorageRequest{
+			Name: fmt.Sprint("storage", index+1), CapacityBytes: 1 << 40,
+		}))
 	}
 	fixture.advanceTime(time.Second)
 	return fixture
@@ -127,11 +129,14 @@ func TestB3HistoryWaitsForDownNode(t *testing.T) {
 
 func TestRestartKeepsIDAndWeight(t *testing.T) {
 	fixture := newMapFixture(t, 3)
-	require.NoError(t, fixture.register(&controlpb.RegisterStorageRequest{Name: "storage2", Address: "moved", CapacityBytes: 1<<40 + 1<<30}))
+	require.NoError(t, fixture.register(&controlpb.RegisterStorageRequest{
+		Name: "storage2", Address: "moved", CapacityBytes: 1<<40 + 1<<30,
+	}))
 	require.Len(t, fixture.current.StorageNodes, 3)
 	require.Len(t, fixture.current.StorageNodes[1].Weights, 1)
 	require.Equal(t, fixture.current.Version, fixture.current.RepairVersion)
-	require.ErrorContains(t, checkRegistration(fixture.current, &controlpb.HeartbeatRequest{NodeId: 2, Address: "old"}), "registered at moved")
+	require.ErrorContains(t, checkRegistration(fixture.current, &controlpb.HeartbeatRequest{NodeId: 2, Address: "old"}),
+		"registered at moved")
 }
 
 func TestDiskOfAnotherClusterIsRefused(t *testing.T) {
@@ -148,7 +153,8 @@ func TestNodeIsRemovedOnlyOnceDrained(t *testing.T) {
 	fixture.advanceTime(time.Second)
 	require.NoError(t, fixture.setState(1, stateRemoved, false))
 
-	require.ErrorContains(t, fixture.register(&controlpb.RegisterStorageRequest{Name: "storage1", ClusterId: "test"}), "was removed")
+	require.ErrorContains(t, fixture.register(&controlpb.RegisterStorageRequest{Name: "storage1", ClusterId: "test"}),
+		"was removed")
 	require.NoError(t, fixture.register(&controlpb.RegisterStorageRequest{Name: "storage1"}))
 	require.Len(t, fixture.current.StorageNodes, 5)
 }
@@ -169,14 +175,17 @@ func TestB3BalancedWeightsKeepOldHoldersAndSurviveAFailure(t *testing.T) {
 		}
 	}
 
-	index := slices.IndexFunc(f.current.StorageNodes, func(node *controlpb.StorageNode) bool { return node.BalancedWeight != 0 })
+	index := slices.IndexFunc(f.current.StorageNodes,
+		func(node *controlpb.StorageNode) bool { return node.BalancedWeight != 0 })
 	lowered := f.current.StorageNodes[index]
 	for range 2 {
 		f.advanceTime(time.Hour, lowered.Id)
 	}
 	require.True(t, f.current.StorageNodes[index].Out)
 	require.Nil(t, placementtest.NewMap(t, f.current).BalanceWeights(t.Context()))
-	require.NoError(t, f.register(&controlpb.RegisterStorageRequest{Name: lowered.Name, CapacityBytes: lowered.CapacityBytes}))
+	require.NoError(t, f.register(&controlpb.RegisterStorageRequest{
+		Name: lowered.Name, CapacityBytes: lowered.CapacityBytes,
+	}))
 	require.Equal(t, lowered.BalancedWeight, f.current.StorageNodes[index].GetWeightAt(f.current.Version).Weight)
 	require.NoError(t, f.register(&controlpb.RegisterStorageRequest{Name: lowered.Name, CapacityBytes: 1 << 30}))
 	require.EqualValues(t, 1024, f.current.StorageNodes[index].GetWeightAt(f.current.Version).Weight)

@@ -30,11 +30,13 @@ func (p *problemList) checkWritableNodes(current health) {
 		}
 	}
 	if writableCount < placement.CopyCount {
-		p.addError(fmt.Sprintf("%d storage nodes accept writes, but a save needs %d", writableCount, placement.CopyCount),
+		p.addError(fmt.Sprintf("%d storage nodes accept writes, but a save needs %d",
+			writableCount, placement.CopyCount),
 			"start or add storage nodes")
 	} else if len(domains) < placement.CopyCount {
 		p.addWarning(
-			fmt.Sprintf("storage nodes are up in only %d of the %d failure domains that the copies of a block should span",
+			fmt.Sprintf(
+				"storage nodes are up in only %d of the %d failure domains that the copies of a block should span",
 				len(domains), placement.CopyCount),
 			"start or add storage nodes in further domains, or correct their failure_domain")
 	}
@@ -67,9 +69,11 @@ func (p *problemList) checkDownNodes(current health, policy Policy) {
 		outlook = "; too few nodes are up to take over their blocks, so keep their disks"
 	}
 	reportNames(p.addError, "storage nodes are down", down, "restart them"+outlook)
-	reportNames(p.addError, "storage nodes are impaired", impaired, "check their disks, links, MTU and firewalls"+outlook)
+	reportNames(p.addError, "storage nodes are impaired", impaired,
+		"check their disks, links, MTU and firewalls"+outlook)
 	reportNames(p.addError, "storage nodes are down, and their blocks would fill the others", deferred, fmt.Sprintf(
-		"restart them, or add storage nodes; until they have been down for %s, only blocks with one copy left are repaired",
+		"restart them, or add storage nodes; "+
+			"until they have been down for %s, only blocks with one copy left are repaired",
 		policy.DomainOutTimeout))
 	addUnaudited := p.addError
 	if current.clusterMap.GetClusterVersion() < version.Format2 {
@@ -142,8 +146,10 @@ func (p *problemList) checkRepair(current health) {
 	}
 	if unavailableCount > 0 {
 		p.addError(
-			fmt.Sprintf("%d blocks have no copy on any storage node that is up, counted once per owner", unavailableCount),
-			"start the storage nodes that are down or were removed, with their disks; 'vulcan fsck' names the affected files")
+			fmt.Sprintf("%d blocks have no copy on any storage node that is up, counted once per owner",
+				unavailableCount),
+			"start the storage nodes that are down or were removed, with their disks; "+
+				"'vulcan fsck' names the affected files")
 	}
 	reportNames(p.addError, "storage nodes report a fault", faults, "read their logs, and check their disks")
 	reportNames(p.addError, "repair is in progress on storage nodes", repairing, "wait")

@@ -71,7 +71,9 @@ func (l *leader) sumUsage(current health) *controlpb.Usage {
 	if !l.getMap().RefusesWrites() {
 		usage.AvailableBytes = freeBytes - min(freeBytes, reserveBytes)
 	}
-	usage.CapacityBytes = current.sumStorableBytes(func(storage storageHealth) uint64 { return storage.node.CapacityBytes })
+	usage.CapacityBytes = current.sumStorableBytes(func(storage storageHealth) uint64 {
+		return storage.node.CapacityBytes
+	})
 	usage.CapacityBytes = max(usage.CapacityBytes, usage.UsedBytes+usage.AvailableBytes)
 	return usage
 }
@@ -145,9 +147,12 @@ func planQuotaUpdates(reports []*namespacepb.GetUsageResponse, rootShard ids.Gro
 			remote := &namespacepb.Usage{
 				Bytes: total.Bytes - quota.GetChargedBytes(), Inodes: total.Inodes - quota.GetLocalUsage().GetInodes(),
 			}
-			if !isSameUsage(quota.GetLimit(), limit) || isRemoteUsageStale(quota.GetRemoteUsage(), remote, total, limit) {
+			if !isSameUsage(quota.GetLimit(), limit) ||
+				isRemoteUsageStale(quota.GetRemoteUsage(), remote, total, limit) {
 				updates[index] = append(updates[index], &namespacepb.SetQuotaRequest{
-					Group: uint32(shard), Quota: &namespacepb.Quota{Project: project, Limit: limit, RemoteUsage: remote}, KeepLimit: shard == rootShard,
+					Group: uint32(shard), Quota: &namespacepb.Quota{
+						Project: project, Limit: limit, RemoteUsage: remote,
+					}, KeepLimit: shard == rootShard,
 				})
 			}
 		}

@@ -11,12 +11,15 @@ import (
 // newUsageReport describes project 7 on one shard, in bytes.
 func newUsageReport(limit, local, remote int64) *namespacepb.GetUsageResponse {
 	return &namespacepb.GetUsageResponse{Quotas: []*namespacepb.Quota{{
-		Project: 7, Limit: &namespacepb.Usage{Bytes: limit}, LocalUsage: &namespacepb.Usage{Bytes: local}, RemoteUsage: &namespacepb.Usage{Bytes: remote},
+		Project: 7, Limit: &namespacepb.Usage{Bytes: limit}, LocalUsage: &namespacepb.Usage{Bytes: local},
+		RemoteUsage: &namespacepb.Usage{Bytes: remote},
 	}}}
 }
 
 func TestLimitAndUsageReachEveryShard(t *testing.T) {
-	updates := planQuotaUpdates([]*namespacepb.GetUsageResponse{newUsageReport(0, 30, 0), newUsageReport(100, 50, 0), {}}, 2)
+	updates := planQuotaUpdates([]*namespacepb.GetUsageResponse{
+		newUsageReport(0, 30, 0), newUsageReport(100, 50, 0), {},
+	}, 2)
 	for index, expectedRemote := range []int64{50, 30, 80} {
 		require.Len(t, updates[index], 1)
 		require.Equal(t, expectedRemote, updates[index][0].Quota.RemoteUsage.Bytes)
@@ -26,8 +29,12 @@ func TestLimitAndUsageReachEveryShard(t *testing.T) {
 }
 
 func TestSmallChangeIsLoggedOnlyNearLimit(t *testing.T) {
-	require.Empty(t, planQuotaUpdates([]*namespacepb.GetUsageResponse{newUsageReport(1000, 1, 50), newUsageReport(1000, 51, 1)}, 1)[0])
-	require.Len(t, planQuotaUpdates([]*namespacepb.GetUsageResponse{newUsageReport(52, 1, 50), newUsageReport(52, 51, 1)}, 1)[0], 1)
+	require.Empty(t, planQuotaUpdates([]*namespacepb.GetUsageResponse{
+		newUsageReport(1000, 1, 50), newUsageReport(1000, 51, 1),
+	}, 1)[0])
+	require.Len(t, planQuotaUpdates([]*namespacepb.GetUsageResponse{
+		newUsageReport(52, 1, 50), newUsageReport(52, 51, 1),
+	}, 1)[0], 1)
 }
 
 func TestRemovedLimitIsCleared(t *testing.T) {

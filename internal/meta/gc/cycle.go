@@ -92,5 +92,7 @@ func RunCycle(
 	if err != nil {
 		return nil, fmt.Errorf("mark at horizon %d: %w", horizon, err)
 	}
-	return &controlpb.GCCycle{Epoch: uint64(epoch), Horizon: uint64(horizon), Shards: marks, RetentionNanoseconds: int64(retention)}, nil
+	return &controlpb.GCCycle{
+		Epoch: uint64(epoch), Horizon: uint64(horizon), Shards: marks, RetentionNanoseconds: int64(retention),
+	}, nil
 }

@@ -54,7 +54,9 @@ func (c *recordingCluster) Reclaim(_ context.Context, shard ids.GroupID, _ time.
 	return shard == 1 && isFirstCall, c.recordStep("%d: reclaim", shard)
 }
 
-func (c *recordingCluster) BuildMarks(_ context.Context, shard ids.GroupID, _, horizon ids.Epoch) (*controlpb.ShardMarks, error) {
+func (c *recordingCluster) BuildMarks(
+	_ context.Context, shard ids.GroupID, _, horizon ids.Epoch,
+) (*controlpb.ShardMarks, error) {
 	return &controlpb.ShardMarks{ShardId: uint32(shard)}, c.recordStep("%d: mark at %d", shard, horizon)
 }
 

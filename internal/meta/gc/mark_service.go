@@ -80,8 +80,11 @@ func (s *MarkService) Close() {
 	s.builders.Wait()
 }
 
-func (s *MarkService) buildMarks(ctx context.Context, request *controlpb.BuildMarksRequest) (*controlpb.BuildMarksResponse, error) {
-	set, err := s.findOrStartSet(ids.GroupID(request.ShardId), ids.Epoch(request.CycleEpoch), ids.Epoch(request.Horizon))
+func (s *MarkService) buildMarks(
+	ctx context.Context, request *controlpb.BuildMarksRequest,
+) (*controlpb.BuildMarksResponse, error) {
+	set, err := s.findOrStartSet(ids.GroupID(request.ShardId), ids.Epoch(request.CycleEpoch),
+		ids.Epoch(request.Horizon))
 	if err != nil {
 		return nil, err
 	}
@@ -167,7 +170,9 @@ func (s *MarkService) findMarks(setID uint64) (*markFile, error) {
 	return nil, fserr.New(fserr.NotFound, "mark set %016x is not on metadata node %s", setID, s.options.Address)
 }
 
-func (s *MarkService) getMarks(_ context.Context, request *controlpb.GetMarksRequest, _ []byte) (*controlpb.GetMarksResponse, []byte, error) {
+func (s *MarkService) getMarks(
+	_ context.Context, request *controlpb.GetMarksRequest, _ []byte,
+) (*controlpb.GetMarksResponse, []byte, error) {
 	marks, err := s.findMarks(request.SetId)
 	if err != nil {
 		return nil, nil, err
@@ -175,12 +180,14 @@ func (s *MarkService) getMarks(_ context.Context, request *controlpb.GetMarksReq
 	response := &controlpb.GetMarksResponse{}
 	for index, group := range request.Groups {
 		if group >= placement.GroupCount || index > 0 && group <= request.Groups[index-1] {
-			return nil, nil, fserr.New(fserr.Invalid, "groups[%d] is %d, expected ascending values below %d", index, group, placement.GroupCount)
+			return nil, nil, fserr.New(fserr.Invalid, "groups[%d] is %d, expected ascending values below %d",
+				index, group, placement.GroupCount)
 		}
 		response.TotalCount += marks.getSectionLength(int(group))
 	}
 	if request.Offset > response.TotalCount {
-		return nil, nil, fserr.New(fserr.Invalid, "offset is %d, expected at most %d", request.Offset, response.TotalCount)
+		return nil, nil, fserr.New(fserr.Invalid, "offset is %d, expected at most %d",
+			request.Offset, response.TotalCount)
 	}
 	page := bufpool.Get(int(min(response.TotalCount-request.Offset, pageMarkCount)) * placement.MarkSize)
 	if err := readPage(marks, request.Groups, request.Offset, page); err != nil {

@@ -92,12 +92,16 @@ func newMarkFixture(t *testing.T, markCount int) *markFixture {
 	record := placementtest.NewRecord()
 	record.Metadata = controlpb.NewMetadataLayout([]string{address}, 2, 1)
 	storageEndpoint, _ := network.NewEndpoint(pki.RoleStorage)
-	fixture.client = controlclient.New(controlclient.Options{Endpoint: storageEndpoint, InitialMap: placementtest.NewMap(t, record)})
+	fixture.client = controlclient.New(controlclient.Options{
+		Endpoint: storageEndpoint, InitialMap: placementtest.NewMap(t, record),
+	})
 	return fixture
 }
 
 func (f *markFixture) buildMarks(t *testing.T, epoch uint64, shard uint32) (*controlpb.ShardMarks, error) {
-	response, err := f.service.buildMarks(t.Context(), &controlpb.BuildMarksRequest{CycleEpoch: epoch, ShardId: shard, WaitNanoseconds: int64(time.Minute)})
+	response, err := f.service.buildMarks(t.Context(), &controlpb.BuildMarksRequest{
+		CycleEpoch: epoch, ShardId: shard, WaitNanoseconds: int64(time.Minute),
+	})
 	return response.GetMarks(), err
 }
 
@@ -124,7 +128,8 @@ func TestFetchReturnsMarksOfAllShardsAcrossPages(t *testing.T) {
 	actual, err := fixture.client.FetchMarks(t.Context(), fixture.buildCycle(t, 1), listEvenGroups())
 	require.NoError(t, err)
 	expected := collectMarks(t, generateMarks(1, fixture.markCount), generateMarks(2, fixture.markCount))
-	require.True(t, slices.Equal(slices.DeleteFunc(expected, func(mark placement.Mark) bool { return mark.Group()%2 == 1 }), actual))
+	require.True(t, slices.Equal(slices.DeleteFunc(expected,
+		func(mark placement.Mark) bool { return mark.Group()%2 == 1 }), actual))
 }
 
 func TestG2FailedScanYieldsNoMarks(t *testing.T) {

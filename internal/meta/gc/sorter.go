@@ -72,7 +72,8 @@ func (f *markFile) readSection(section int, buffer []byte) ([]byte, error) {
 		return nil, err
 	}
 	if checksum := crc32.Checksum(buffer, checksumTable); checksum != f.checksums[section] {
-		return nil, fserr.New(fserr.Corrupt, "section %d of the marks has checksum %08x, expected %08x", section, checksum, f.checksums[section])
+		return nil, fserr.New(fserr.Corrupt, "section %d of the marks has checksum %08x, expected %08x",
+			section, checksum, f.checksums[section])
 	}
 	return buffer, nil
 }
@@ -104,7 +105,9 @@ func writeRuns(runs *markFile, runLength int, scan func(add func(placement.Mark)
 	var run []placement.Mark
 	flushRun := func() error {
 		slices.Sort(run)
-		err := runs.appendSections(slices.Compact(run), rangeCount, func(mark placement.Mark) int { return int(mark >> (64 - rangeBits)) })
+		err := runs.appendSections(slices.Compact(run), rangeCount, func(mark placement.Mark) int {
+			return int(mark >> (64 - rangeBits))
+		})
 		run = run[:0]
 		return err
 	}
@@ -135,7 +138,9 @@ func mergeRuns(runs, result *markFile) error {
 			marks = placement.DecodeMarks(marks, encoded)
 		}
 		slices.Sort(marks)
-		err := result.appendSections(slices.Compact(marks), groupsPerRange, func(mark placement.Mark) int { return int(mark.Group()) % groupsPerRange })
+		err := result.appendSections(slices.Compact(marks), groupsPerRange, func(mark placement.Mark) int {
+			return int(mark.Group()) % groupsPerRange
+		})
 		if err != nil {
 			return err
 		}

@@ -41,7 +41,8 @@ func listMutationKeys(reader namespace.Reader, mutation *shardpb.Mutation) []lea
 	request := mutation.Request
 	keys := leasepb.ListMutationKeys(request)
 	if setLock := request.GetSetLock(); setLock != nil && len(keys) > 0 && !setLock.Lock.IsSaveLock() {
-		if inode, err := reader.ReadInode(request.GetRoutingInode()); err == nil && inode.Attributes.WasLockedExclusively {
+		if inode, err := reader.ReadInode(request.GetRoutingInode()); err == nil &&
+			inode.Attributes.WasLockedExclusively {
 			return nil
 		}
 	}

@@ -78,7 +78,11 @@ func (h *holder) wakeRenewal() {
 // duration after its previous response. Two such periods fit in one duration. They
 // include the call's latency: if that lengthened them, an overloaded leader's leases
 // would lapse and turn into yet more reads (journal/scale.md).
-func (t *Table) Renew(ctx context.Context, request *leasepb.RenewRequest, confirmLeadership func(context.Context) (term uint64, err error)) (*leasepb.RenewResponse, error) {
+func (t *Table) Renew(
+	ctx context.Context, request *leasepb.RenewRequest, confirmLeadership func(
+		context.Context,
+	) (term uint64, err error),
+) (*leasepb.RenewResponse, error) {
 	if t.duration == 0 {
 		return &leasepb.RenewResponse{}, nil
 	}
@@ -198,7 +202,9 @@ func (t *Table) finishRenewal(h *holder, grantSequence uint64) *leasepb.RenewRes
 		Grants: t.listGrantsLocked(h, grantSequence), HasSharedKeys: len(t.mu.shared.grants) > 0,
 	}
 	for _, l := range h.recalled {
-		response.Recalls = append(response.Recalls, &leasepb.Recall{Sequence: l.sequence, Directory: uint64(l.key.Directory), Name: []byte(l.key.Name)})
+		response.Recalls = append(response.Recalls, &leasepb.Recall{
+			Sequence: l.sequence, Directory: uint64(l.key.Directory), Name: []byte(l.key.Name),
+		})
 	}
 	for _, grant := range response.Grants {
 		h.grantSequence = max(h.grantSequence, grant.Sequence)

@@ -30,7 +30,9 @@ type readerCounts struct {
 // advanceWindow starts a window of the given length if the current one has ended.
 func (r *readerCounts) advanceWindow(length time.Duration) {
 	if now := time.Now(); !now.Before(r.windowEnd) {
-		*r = readerCounts{windowEnd: now.Add(length), sessions: make(map[ids.SessionID]struct{}), keys: make(map[Key]uint64)}
+		*r = readerCounts{
+			windowEnd: now.Add(length), sessions: make(map[ids.SessionID]struct{}), keys: make(map[Key]uint64),
+		}
 	}
 }
 

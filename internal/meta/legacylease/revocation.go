@@ -13,7 +13,9 @@ import (
 //
 // The caller proposes its mutation in term, and calls release exactly once,
 // when the mutation has been applied or can no longer commit in that term.
-func (t *Table) Revoke(ctx context.Context, term uint64, requester ids.SessionID, keys ...Key) (release func(), err error) {
+func (t *Table) Revoke(
+	ctx context.Context, term uint64, requester ids.SessionID, keys ...Key,
+) (release func(), err error) {
 	awaited, predecessorDeadline, err := t.beginRevocation(term, requester, keys)
 	if err != nil {
 		return nil, err
@@ -26,7 +28,9 @@ func (t *Table) Revoke(ctx context.Context, term uint64, requester ids.SessionID
 	return release, nil
 }
 
-func (t *Table) beginRevocation(term uint64, requester ids.SessionID, keys []Key) (awaited []*lease, predecessorDeadline time.Time, err error) {
+func (t *Table) beginRevocation(
+	term uint64, requester ids.SessionID, keys []Key,
+) (awaited []*lease, predecessorDeadline time.Time, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if err := t.checkTermLocked(term); err != nil {
@@ -50,7 +54,9 @@ func (t *Table) beginRevocation(term uint64, requester ids.SessionID, keys []Key
 	return awaited, predecessorDeadline, nil
 }
 
-func (t *Table) awaitRevocation(ctx context.Context, term uint64, awaited []*lease, predecessorDeadline time.Time) error {
+func (t *Table) awaitRevocation(
+	ctx context.Context, term uint64, awaited []*lease, predecessorDeadline time.Time,
+) error {
 	if len(awaited) == 0 && time.Now().After(predecessorDeadline) {
 		return nil
 	}

@@ -27,7 +27,9 @@ type sharingFixture struct {
 
 func runWithSharing(t *testing.T, test func(f *sharingFixture)) {
 	runWithFixture(t, func(inner *fixture) {
-		f := &sharingFixture{fixture: inner, request: leasepb.RenewRequest{IsShared: true, Session: uint64(holderSession)}}
+		f := &sharingFixture{
+			fixture: inner, request: leasepb.RenewRequest{IsShared: true, Session: uint64(holderSession)},
+		}
 		f.loggedRecord.Store(new(Record))
 		f.startSharing()
 		f.renewShared()
@@ -55,7 +57,8 @@ func (f *sharingFixture) electLeader(duration time.Duration) {
 
 // renewShared renews the shared holder, whose next renewal acknowledges the response.
 func (f *sharingFixture) renewShared() *leasepb.RenewResponse {
-	response, err := f.table.Renew(f.Context(), &f.request, func(context.Context) (uint64, error) { return f.term, nil })
+	response, err := f.table.Renew(f.Context(), &f.request,
+		func(context.Context) (uint64, error) { return f.term, nil })
 	require.NoError(f, err)
 	f.request.Holder = response.Holder
 	for _, recall := range response.Recalls {

@@ -98,7 +98,10 @@ type stripe struct {
 
 // NewTable returns an empty table. A duration of 0 disables leases.
 func NewTable(duration time.Duration) *Table {
-	table := &Table{duration: duration, sharedDuration: sharedDurationFactor * duration, seed: maphash.MakeSeed(), roundSignal: make(chan struct{}, 1)}
+	table := &Table{
+		duration: duration, sharedDuration: sharedDurationFactor * duration, seed: maphash.MakeSeed(),
+		roundSignal: make(chan struct{}, 1),
+	}
 	table.mu.shared = newSharedKeys()
 	table.mu.holders = make(map[uint64]*holder)
 	table.mu.leases = make(map[Key]map[*holder]*lease)

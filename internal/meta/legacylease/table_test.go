@@ -45,7 +45,9 @@ func runWithFixture(t *testing.T, test func(f *fixture)) {
 }
 
 func (f *fixture) renew(acknowledgedSequence uint64) *leasepb.RenewResponse {
-	request := &leasepb.RenewRequest{Session: uint64(holderSession), Holder: f.holder, AcknowledgedSequence: acknowledgedSequence}
+	request := &leasepb.RenewRequest{
+		Session: uint64(holderSession), Holder: f.holder, AcknowledgedSequence: acknowledgedSequence,
+	}
 	response, err := f.table.Renew(f.Context(), request, func(context.Context) (uint64, error) { return f.term, nil })
 	require.NoError(f, err)
 	return response
@@ -136,7 +138,8 @@ func TestN5NewLeaderWaitsForExpiryOfPredecessorLeases(t *testing.T) {
 		staleHolder := f.holder
 		f.holder = f.renew(0).Holder
 		require.NotEqual(f, staleHolder, f.holder)
-		require.False(f, f.table.Grant(f.table.BeginRead(f.term-1, 0, f.holder), AttributesKey(ids.RootInode), testValue).IsLeased)
+		require.False(f, f.table.Grant(f.table.BeginRead(f.term-1, 0, f.holder),
+			AttributesKey(ids.RootInode), testValue).IsLeased)
 	})
 }
 
@@ -151,9 +154,10 @@ func TestTermChangeFailsPendingRevocation(t *testing.T) {
 
 func TestN5DeposedLeaderDoesNotRenew(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
-		_, err := f.table.Renew(f.Context(), &leasepb.RenewRequest{Holder: f.holder}, func(context.Context) (uint64, error) {
-			return 0, fserr.New(fserr.NotLeader, "no quorum")
-		})
+		_, err := f.table.Renew(f.Context(), &leasepb.RenewRequest{Holder: f.holder},
+			func(context.Context) (uint64, error) {
+				return 0, fserr.New(fserr.NotLeader, "no quorum")
+			})
 		fserrtest.RequireKind(f, err, fserr.NotLeader)
 	})
 }

@@ -11,7 +11,9 @@ import (
 
 // checkDirectory checks that the result of reading an inode is a directory that
 // has not been removed and that grants access.
-func checkDirectory(directory *shardpb.InodeRecord, readErr error, caller *namespacepb.Caller, access namespacepb.Access) error {
+func checkDirectory(
+	directory *shardpb.InodeRecord, readErr error, caller *namespacepb.Caller, access namespacepb.Access,
+) error {
 	switch {
 	case isReclaimed(readErr):
 		return fserr.FromErrno(syscall.ENOENT)

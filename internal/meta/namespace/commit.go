@@ -25,7 +25,9 @@ type versionEdit struct {
 	extendsNewest bool
 }
 
-func (e *execution) commit(inode *shardpb.InodeRecord, commit *namespacepb.Commit) (*namespacepb.MutateResponse, error) {
+func (e *execution) commit(
+	inode *shardpb.InodeRecord, commit *namespacepb.Commit,
+) (*namespacepb.MutateResponse, error) {
 	if err := checkRegularFile(inode); err != nil {
 		return nil, err
 	}
@@ -59,7 +61,9 @@ func (e *execution) commit(inode *shardpb.InodeRecord, commit *namespacepb.Commi
 	inode.LastPage = pages.lastPage
 	inode.LastVersion++
 	e.markDirty(inode)
-	version := &shardpb.VersionRecord{Number: inode.LastVersion, Size: edit.size, ExtendsFrom: inode.LastVersion, Root: root}
+	version := &shardpb.VersionRecord{
+		Number: inode.LastVersion, Size: edit.size, ExtendsFrom: inode.LastVersion, Root: root,
+	}
 	response := e.describeCommit(previous, commit)
 	if commit.Draft {
 		response.State, err = e.storeDraft(inode, version, edit.extendsNewest)
@@ -94,7 +98,8 @@ func (e *execution) resolveEdit(inode *shardpb.InodeRecord, commit *namespacepb.
 	if commit.Mode == namespacepb.CommitMode_COMMIT_MODE_APPEND {
 		draft, err := e.readVersion(inode, commit.AppendedDraft)
 		if err == nil && draft.GetSize() > commit.Size {
-			err = fserr.New(fserr.Invalid, "appended_draft %d has %d bytes, more than size %d", draft.Number, draft.Size, commit.Size)
+			err = fserr.New(fserr.Invalid, "appended_draft %d has %d bytes, more than size %d",
+				draft.Number, draft.Size, commit.Size)
 		}
 		return resolveAppend(newest, draft, commit), err
 	}
@@ -115,7 +120,8 @@ func (e *execution) resolveEdit(inode *shardpb.InodeRecord, commit *namespacepb.
 	}
 	baseExtendsNewest := edit.base.GetNumber() == newest.GetNumber() ||
 		(edit.base != nil && edit.base.DraftExtends != nil && *edit.base.DraftExtends == newest.GetNumber())
-	keepsPrefix := edit.keepSize >= newest.GetSize() && (len(edit.extents) == 0 || edit.extents[0].Offset >= newest.GetSize())
+	keepsPrefix := edit.keepSize >= newest.GetSize() &&
+		(len(edit.extents) == 0 || edit.extents[0].Offset >= newest.GetSize())
 	claimsPrefix := commit.PreservesBase && !isMerged && edit.size >= newest.GetSize()
 	edit.extendsNewest = newest.GetSize() == 0 || (baseExtendsNewest && (keepsPrefix || claimsPrefix))
 	return edit, nil
@@ -195,7 +201,8 @@ func (e *execution) checkFence(pages *pageStore, edit versionEdit, holdID uint64
 }
 
 func (e *execution) makeFencedError(hash []byte, stamp uint64) error {
-	return fserr.New(fserr.Fenced, "block %x has stamp %d, below the fence %d of shard %d", hash, stamp, e.shard.Fence, e.machine.group)
+	return fserr.New(fserr.Fenced, "block %x has stamp %d, below the fence %d of shard %d",
+		hash, stamp, e.shard.Fence, e.machine.group)
 }
 
 // hasBlockAt reports whether version has the block of extent at an overlapping offset.

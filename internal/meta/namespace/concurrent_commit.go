@@ -37,7 +37,9 @@ func getLockedRangeDepth(newest *shardpb.VersionRecord, commit *namespacepb.Comm
 
 // describeCommit returns the response to commit, without a state. Responses are stored, so
 // their fields depend on the shard's format.
-func (e *execution) describeCommit(newest *shardpb.VersionRecord, commit *namespacepb.Commit) *namespacepb.MutateResponse {
+func (e *execution) describeCommit(
+	newest *shardpb.VersionRecord, commit *namespacepb.Commit,
+) *namespacepb.MutateResponse {
 	if !e.isAtLeast(version.Format2) {
 		return new(namespacepb.MutateResponse)
 	}

@@ -91,7 +91,9 @@ func scanValues(reader pebble.Reader, keys keyRange, visit func(k key, value []b
 }
 
 // scanRecords is scanValues for records, which visit may retain.
-func scanRecords[T any, P recordPointer[T]](reader pebble.Reader, keys keyRange, visit func(k key, value P) error) error {
+func scanRecords[T any, P recordPointer[T]](
+	reader pebble.Reader, keys keyRange, visit func(k key, value P) error,
+) error {
 	return scanValues(reader, keys, func(k key, value []byte) error {
 		decoded, err := decodeRecord[T, P](k, value)
 		if err != nil {

@@ -34,7 +34,9 @@ func newUnlink(directory uint64, name string) *namespacepb.Remove {
 
 func endSessions(c *namespacetest.Client, request *namespacepb.EndSessionsRequest) {
 	for _, shard := range c.Shards {
-		require.NoError(c.T, shard.Apply(&shardpb.Command{Action: &shardpb.Command_EndSessions{EndSessions: request}}).Err)
+		require.NoError(c.T, shard.Apply(&shardpb.Command{
+			Action: &shardpb.Command_EndSessions{EndSessions: request},
+		}).Err)
 	}
 }
 
@@ -104,8 +106,12 @@ func TestLookupThatRacesReplacingRenameRereadsEntry(t *testing.T) {
 	c.CreateFile(root, "file")
 	replacement := c.CreateFile(root, "temporary")
 	c.Shards[0].ChangeLeader() // Empties the caches.
-	database := &interruptedReader{Reader: c.Database, interrupt: func() { c.Mutate(namespacetest.NewRename(root, "temporary", root, "file")) }}
-	response, err := c.Shards[0].Machine.NewReader(database).Lookup(&namespacepb.LookupRequest{Directory: root, Name: []byte("file")})
+	database := &interruptedReader{Reader: c.Database, interrupt: func() {
+		c.Mutate(namespacetest.NewRename(root, "temporary", root, "file"))
+	}}
+	response, err := c.Shards[0].Machine.NewReader(database).Lookup(&namespacepb.LookupRequest{
+		Directory: root, Name: []byte("file"),
+	})
 	require.NoError(t, err)
 	require.Equal(t, replacement, response.State.Attributes.Inode)
 }
@@ -140,7 +146,9 @@ func TestSpecialFilesKeepTheirTypes(t *testing.T) {
 		require.Equal(t, []uint32{fileType | 0o600, 7}, []uint32{attributes.Mode, attributes.Device})
 		require.ErrorIs(t, c.TryMutate(&namespacepb.Commit{Inode: attributes.Inode}), syscall.EINVAL)
 	}
-	state := c.Mutate(&namespacepb.Create{Directory: root, Name: []byte("link"), Mode: syscall.S_IFLNK, SymlinkTarget: []byte("target")}).State
+	state := c.Mutate(&namespacepb.Create{
+		Directory: root, Name: []byte("link"), Mode: syscall.S_IFLNK, SymlinkTarget: []byte("target"),
+	}).State
 	require.Equal(t, "target", string(state.SymlinkTarget))
 	require.EqualValues(t, 6, state.Attributes.Size)
 }
@@ -158,14 +166,32 @@ func TestMalformedMutationsAreRefused(t *testing.T) {
 		{newCreate(root, "untyped", 0o644), syscall.EINVAL},
 		{newCreate(0, "a", syscall.S_IFREG), syscall.EINVAL},
 		{&namespacepb.Link{Directory: root, Name: []byte("a")}, syscall.EINVAL},
-		{&namespacepb.Link{Directory: root, Name: []byte("a"), Entry: &namespacepb.Entry{Inode: root, Type: syscall.S_IFREG}}, syscall.EPERM},
+		{
+			&namespacepb.Link{
+				Directory: root, Name: []byte("a"), Entry: &namespacepb.Entry{Inode: root, Type: syscall.S_IFREG},
+			}, syscall.EPERM,
+		},
 		{&namespacepb.SetAttributes{Inode: root}, syscall.EINVAL},
 		{&namespacepb.SetLock{Inode: root}, syscall.EINVAL},
 		{&namespacepb.Commit{Inode: root, Size: namespacepb.MaxFileSize + 1}, syscall.EFBIG},
-		{&namespacepb.Commit{Inode: root, Size: 9, Extents: []*namespacepb.Extent{{Offset: 5, Length: 1<<64 - 1}}}, syscall.EINVAL},
-		{&namespacepb.Commit{Inode: root, Size: 9, Extents: []*namespacepb.Extent{{Length: 5}, {Offset: 4, Length: 1}}}, syscall.EINVAL},
-		{&namespacepb.Commit{Inode: root, Size: 9, Extents: []*namespacepb.Extent{{Length: 5, Hash: hash, BlockLength: 4}}}, syscall.EINVAL},
-		{&namespacepb.UpdateHold{Inode: root, HoldId: 1, AddBlocks: []*namespacepb.StampedBlock{{Hash: hash[1:]}}}, syscall.EINVAL},
+		{
+			&namespacepb.Commit{Inode: root, Size: 9, Extents: []*namespacepb.Extent{{Offset: 5, Length: 1<<64 - 1}}},
+			syscall.EINVAL,
+		},
+		{
+			&namespacepb.Commit{
+				Inode: root, Size: 9, Extents: []*namespacepb.Extent{{Length: 5}, {Offset: 4, Length: 1}},
+			}, syscall.EINVAL,
+		},
+		{
+			&namespacepb.Commit{
+				Inode: root, Size: 9, Extents: []*namespacepb.Extent{{Length: 5, Hash: hash, BlockLength: 4}},
+			}, syscall.EINVAL,
+		},
+		{
+			&namespacepb.UpdateHold{Inode: root, HoldId: 1, AddBlocks: []*namespacepb.StampedBlock{{Hash: hash[1:]}}},
+			syscall.EINVAL,
+		},
 	} {
 		require.Equal(t, testCase.expected, fserr.ToErrno(c.TryMutate(testCase.operation)), "%v", testCase.operation)
 	}
@@ -217,13 +243,17 @@ func TestOwnershipRules(t *testing.T) {
 	c := newClient(t, 1)
 	alice, bob := newUser(c, 1000, 50), newUser(c, 1001)
 	file := alice.CreateFile(c.MakeDirectory(root, "shared", 0), "file")
-	require.ErrorIs(t, bob.TryMutate(newChange(file, &namespacepb.AttributeChanges{Mode: new(uint32(0o777))})), syscall.EPERM)
+	require.ErrorIs(t, bob.TryMutate(newChange(file, &namespacepb.AttributeChanges{Mode: new(uint32(0o777))})),
+		syscall.EPERM)
 	require.ErrorIs(t, bob.TryMutate(newChange(file, &namespacepb.AttributeChanges{MtimeNow: true})), syscall.EACCES)
-	require.ErrorIs(t, alice.TryMutate(newChange(file, &namespacepb.AttributeChanges{Uid: new(uint32(1001))})), syscall.EPERM)
-	require.ErrorIs(t, alice.TryMutate(newChange(file, &namespacepb.AttributeChanges{Gid: new(uint32(51))})), syscall.EPERM)
+	require.ErrorIs(t, alice.TryMutate(newChange(file, &namespacepb.AttributeChanges{Uid: new(uint32(1001))})),
+		syscall.EPERM)
+	require.ErrorIs(t, alice.TryMutate(newChange(file, &namespacepb.AttributeChanges{Gid: new(uint32(51))})),
+		syscall.EPERM)
 	before := alice.Mutate(newChange(file, &namespacepb.AttributeChanges{Mode: new(uint32(0o6777))})).State.Attributes
 	bob.Mutate(newChange(file, &namespacepb.AttributeChanges{MtimeNow: true}))
-	require.ErrorIs(t, bob.TryMutate(newChange(file, &namespacepb.AttributeChanges{MtimeNs: new(int64(1))})), syscall.EPERM)
+	require.ErrorIs(t, bob.TryMutate(newChange(file, &namespacepb.AttributeChanges{MtimeNs: new(int64(1))})),
+		syscall.EPERM)
 	after := alice.Mutate(newChange(file, &namespacepb.AttributeChanges{Gid: new(uint32(50))})).State.Attributes
 	require.EqualValues(t, syscall.S_IFREG|0o777, after.Mode)
 	require.Greater(t, after.CtimeNs, before.CtimeNs)
@@ -235,7 +265,8 @@ func TestXattrs(t *testing.T) {
 	require.ErrorIs(t, c.TryMutate(&namespacepb.SetXattr{Inode: file, Name: name, MustExist: true}), syscall.ENODATA)
 	c.Mutate(&namespacepb.SetXattr{Inode: file, Name: name})
 	require.ErrorIs(t, c.TryMutate(&namespacepb.SetXattr{Inode: file, Name: name, MustCreate: true}), syscall.EEXIST)
-	require.EqualValues(t, 1, c.Mutate(&namespacepb.SetXattr{Inode: file, Name: name, Value: []byte("v")}).State.Attributes.XattrCount)
+	require.EqualValues(t, 1,
+		c.Mutate(&namespacepb.SetXattr{Inode: file, Name: name, Value: []byte("v")}).State.Attributes.XattrCount)
 	reader := c.Shards[0].NewReader()
 	value, err := reader.GetXattr(&namespacepb.GetXattrRequest{Inode: file, Name: name})
 	require.NoError(t, err)
@@ -249,11 +280,17 @@ func TestXattrs(t *testing.T) {
 }
 
 func TestLocksConflictByRangeAndEndWithSession(t *testing.T) {
-	const shared, exclusive, unlock = namespacepb.LockType_LOCK_TYPE_SHARED, namespacepb.LockType_LOCK_TYPE_EXCLUSIVE, namespacepb.LockType_LOCK_TYPE_UNLOCK
+	const (
+		shared    = namespacepb.LockType_LOCK_TYPE_SHARED
+		exclusive = namespacepb.LockType_LOCK_TYPE_EXCLUSIVE
+		unlock    = namespacepb.LockType_LOCK_TYPE_UNLOCK
+	)
 	a := newClient(t, 1)
 	b, file := a.NewClient(), a.CreateFile(root, "file")
 	setLock := func(c *namespacetest.Client, lockType namespacepb.LockType, start, end uint64) error {
-		return c.TryMutate(&namespacepb.SetLock{Inode: file, Lock: &namespacepb.Lock{Owner: 1, Type: lockType, Start: start, End: end}})
+		return c.TryMutate(&namespacepb.SetLock{
+			Inode: file, Lock: &namespacepb.Lock{Owner: 1, Type: lockType, Start: start, End: end},
+		})
 	}
 	require.NoError(t, setLock(a, exclusive, 0, 99))
 	require.NoError(t, setLock(a, shared, 10, 19))
@@ -263,7 +300,9 @@ func TestLocksConflictByRangeAndEndWithSession(t *testing.T) {
 	require.ErrorIs(t, setLock(b, shared, 19, 20), syscall.EAGAIN)
 	require.ErrorIs(t, setLock(b, exclusive, 15, 15), syscall.EAGAIN)
 	require.ErrorIs(t, setLock(a, exclusive, 15, 15), syscall.EAGAIN)
-	b.Mutate(&namespacepb.SetLock{Inode: file, Lock: &namespacepb.Lock{Type: exclusive, Class: namespacepb.LockClass_LOCK_CLASS_FLOCK}})
+	b.Mutate(&namespacepb.SetLock{
+		Inode: file, Lock: &namespacepb.Lock{Type: exclusive, Class: namespacepb.LockClass_LOCK_CLASS_FLOCK},
+	})
 
 	endSessions(a, &namespacepb.EndSessionsRequest{Sessions: []uint64{uint64(a.Session)}})
 	require.NoError(t, setLock(b, exclusive, 0, 1<<64-1))

@@ -43,7 +43,8 @@ func (m *Machine) CountEntryChanges(request *namespacepb.MutateRequest) uint32 {
 		return m.entryChanges.counters[getCounterIndex(directory, name)].Load()
 	}
 	if rename := request.GetRename(); rename != nil {
-		return load(rename.SourceDirectory, rename.SourceName) + load(rename.DestinationDirectory, rename.DestinationName)
+		return load(rename.SourceDirectory, rename.SourceName) +
+			load(rename.DestinationDirectory, rename.DestinationName)
 	}
 	if remove := request.GetRemove(); remove != nil {
 		return load(remove.Directory, remove.Name)

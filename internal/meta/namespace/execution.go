@@ -99,7 +99,8 @@ func (e *execution) execute(command *shardpb.Command) error {
 	case *shardpb.Command_SetLeases:
 		e.result.SetLeases = action.SetLeases
 		return e.updateShard(func(shard *shardpb.ShardRecord) {
-			shard.SharedKeyHashes, shard.LeaseDurationNs = action.SetLeases.SharedKeyHashes, action.SetLeases.LeaseDurationNs
+			shard.SharedKeyHashes, shard.LeaseDurationNs = action.SetLeases.SharedKeyHashes,
+				action.SetLeases.LeaseDurationNs
 		})
 	default:
 		return fmt.Errorf("unknown action %T", action)
@@ -138,7 +139,8 @@ func (e *execution) flush() error {
 		}
 	}
 	for _, slot := range e.dirtySlots {
-		if err := writeRecord(e.batch, e.makeKey(tableSlot).addNumber(uint64(slot)), e.machine.slots[slot]); err != nil {
+		if err := writeRecord(e.batch, e.makeKey(tableSlot).addNumber(uint64(slot)),
+			e.machine.slots[slot]); err != nil {
 			return err
 		}
 	}

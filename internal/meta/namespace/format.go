@@ -15,7 +15,8 @@ func (m *Machine) GetFormat() version.Format {
 // entry carries the shard's format version, or the higher one that the command
 // introduces, so that a program without that version stops before applying it.
 func (m *Machine) EncodeCommand(command *shardpb.Command, timeNs int64) ([]byte, error) {
-	command.FormatVersion = max(uint32(m.GetFormat()), command.GetRaiseFormat(), command.GetInitialize().GetFormatVersion())
+	command.FormatVersion = max(uint32(m.GetFormat()), command.GetRaiseFormat(),
+		command.GetInitialize().GetFormatVersion())
 	command.TimeNs = timeNs
 	return command.MarshalVT()
 }

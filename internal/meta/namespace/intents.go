@@ -15,7 +15,9 @@ func (e *execution) prepare(request *shardpb.PrepareRequest) error {
 	if !e.isDryRun() {
 		for _, intent := range e.machine.mu.intents[request.Transaction.GetID()] {
 			if intent.Round == request.Round {
-				e.result.Prepare = &shardpb.PrepareResponse{Index: intent.Index, Steps: intent.Steps, TimeNs: intent.TimeNs}
+				e.result.Prepare = &shardpb.PrepareResponse{
+					Index: intent.Index, Steps: intent.Steps, TimeNs: intent.TimeNs,
+				}
 				return nil
 			}
 		}
@@ -39,7 +41,9 @@ func (e *execution) prepare(request *shardpb.PrepareRequest) error {
 		}
 	}
 	response.Index, response.TimeNs = e.index, e.getHistoryTime()
-	return e.placeIntents(&shardpb.IntentRecord{Transaction: request.Transaction, Round: request.Round, Index: e.index, Steps: response.Steps})
+	return e.placeIntents(&shardpb.IntentRecord{
+		Transaction: request.Transaction, Round: request.Round, Index: e.index, Steps: response.Steps,
+	})
 }
 
 // checkSteps returns the steps up to the first that fails. The state of each other
@@ -53,7 +57,9 @@ func (e *execution) checkSteps(steps []*shardpb.Step) (*shardpb.PrepareResponse,
 		}
 		if refusal := asRefusal(err); refusal != nil {
 			// The decider relies on the earlier steps to choose the error, so they need their intents.
-			response.Steps, e.keepsTimestamps = append(response.Steps, &shardpb.PreparedStep{Step: step, Failure: shardpb.NewFailure(refusal)}), true
+			response.Steps, e.keepsTimestamps = append(response.Steps, &shardpb.PreparedStep{
+				Step: step, Failure: shardpb.NewFailure(refusal),
+			}), true
 			break
 		}
 		if err != nil {

@@ -20,7 +20,9 @@ import (
 // maxCombinedLockRanges is namespacepb.MaxLockRanges under format 1.
 const maxCombinedLockRanges = 4096
 
-var heldLockTypes = [...]namespacepb.LockType{namespacepb.LockType_LOCK_TYPE_EXCLUSIVE, namespacepb.LockType_LOCK_TYPE_SHARED}
+var heldLockTypes = [...]namespacepb.LockType{
+	namespacepb.LockType_LOCK_TYPE_EXCLUSIVE, namespacepb.LockType_LOCK_TYPE_SHARED,
+}
 
 // makeLockKey returns the key of the row that has the range of holder at start.
 func (space keyspace) makeLockKey(holder lockHolder, start uint64, isCombined bool) key {

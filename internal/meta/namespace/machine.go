@@ -158,8 +158,9 @@ func (m *Machine) Apply(batch *pebble.Batch, index uint64, encoded []byte) (any,
 		return nil, fmt.Errorf("decode command %d of shard %d: %w", index, m.group, err)
 	}
 	if !version.Format(command.FormatVersion).IsSupported() {
-		return nil, fmt.Errorf("command %d of shard %d has format version %d, and this program supports versions 1 to %d",
-			index, m.group, command.FormatVersion, version.NewestFormat)
+		return nil,
+			fmt.Errorf("command %d of shard %d has format version %d, and this program supports versions 1 to %d",
+				index, m.group, command.FormatVersion, version.NewestFormat)
 	}
 	e := &execution{Reader: m.NewReader(batch), machine: m, batch: batch, index: index, now: command.TimeNs}
 	err := e.recordOutcome(e.execute(command))

@@ -29,7 +29,8 @@ func (e *execution) findEntry(number uint64, name []byte) (*shardpb.InodeRecord,
 
 func (e *execution) addEntryStep(replace *shardpb.ReplaceEntry) (*namespacepb.Attributes, error) {
 	directory, err := e.addStep(&shardpb.Step{Action: &shardpb.Step_ReplaceEntry{ReplaceEntry: replace}})
-	if err == nil && replace.OldEntry != nil && directory.GetMode()&syscall.S_ISVTX != 0 && !e.caller.IsOwner(directory) {
+	if err == nil && replace.OldEntry != nil && directory.GetMode()&syscall.S_ISVTX != 0 &&
+		!e.caller.IsOwner(directory) {
 		_, err = e.addStep(&shardpb.Step{Action: &shardpb.Step_CheckOwner{CheckOwner: replace.OldEntry.Inode}})
 	}
 	return directory, err
@@ -60,7 +61,9 @@ func (e *execution) create(create *namespacepb.Create) (*namespacepb.MutateRespo
 		return nil, err
 	case existing != nil && create.OpenExisting:
 		state, err := e.getPlannedState(existing.Inode)
-		return &namespacepb.MutateResponse{State: state, Entry: existing, Directory: directory.Attributes.CloneVT(), Existed: true}, err
+		return &namespacepb.MutateResponse{
+			State: state, Entry: existing, Directory: directory.Attributes.CloneVT(), Existed: true,
+		}, err
 	case existing != nil:
 		return nil, fserr.FromErrno(syscall.EEXIST)
 	}
@@ -76,12 +79,16 @@ func (e *execution) create(create *namespacepb.Create) (*namespacepb.MutateRespo
 			return nil, err
 		}
 	}
-	created, err := e.addStep(&shardpb.Step{Action: &shardpb.Step_CreateInode{CreateInode: e.describeNewInode(directory, create)}})
+	created, err := e.addStep(&shardpb.Step{
+		Action: &shardpb.Step_CreateInode{CreateInode: e.describeNewInode(directory, create)},
+	})
 	if err != nil {
 		return nil, err
 	}
 	entry := &namespacepb.Entry{Inode: created.GetInode(), Type: create.Mode & syscall.S_IFMT}
-	if _, err := e.addEntryStep(&shardpb.ReplaceEntry{Directory: create.Directory, Name: create.Name, NewEntry: entry}); err != nil {
+	if _, err := e.addEntryStep(&shardpb.ReplaceEntry{
+		Directory: create.Directory, Name: create.Name, NewEntry: entry,
+	}); err != nil {
 		return nil, err
 	}
 	return e.finishOperation(directory, entry)
@@ -113,7 +120,9 @@ func (e *execution) link(link *namespacepb.Link) (*namespacepb.MutateResponse, e
 	if existing != nil {
 		return nil, fserr.FromErrno(syscall.EEXIST)
 	}
-	if _, err := e.addEntryStep(&shardpb.ReplaceEntry{Directory: link.Directory, Name: link.Name, NewEntry: link.Entry}); err != nil {
+	if _, err := e.addEntryStep(&shardpb.ReplaceEntry{
+		Directory: link.Directory, Name: link.Name, NewEntry: link.Entry,
+	}); err != nil {
 		return nil, err
 	}
 	if _, err := e.addStep(&shardpb.Step{Action: &shardpb.Step_AddLink{AddLink: link.Entry}}); err != nil {
@@ -131,7 +140,8 @@ func (e *execution) remove(remove *namespacepb.Remove) (*namespacepb.MutateRespo
 		return nil, fserr.FromErrno(syscall.ENOENT)
 	}
 	deletion := &shardpb.ReplaceEntry{
-		Directory: remove.Directory, Name: remove.Name, OldEntry: entry, IsDeletion: true, Remover: e.describeRemover(remove),
+		Directory: remove.Directory, Name: remove.Name, OldEntry: entry, IsDeletion: true,
+		Remover: e.describeRemover(remove),
 	}
 	if _, err := e.addEntryStep(deletion); err != nil {
 		return nil, err
@@ -151,7 +161,8 @@ func (e *execution) rename(rename *namespacepb.Rename) (*namespacepb.MutateRespo
 	switch {
 	case err != nil:
 		return nil, err
-	case e.plan.mutation.ExcludesDirectories && (target.IsDirectory() || (source.IsDirectory() && e.IsLocal(ids.Inode(rename.SourceDirectory)))):
+	case e.plan.mutation.ExcludesDirectories &&
+		(target.IsDirectory() || (source.IsDirectory() && e.IsLocal(ids.Inode(rename.SourceDirectory)))):
 		return nil, errAffectsDirectory
 	case sourceDirectory != nil && sourceDirectory.PartitionOf != rename.SourcePartitionOf:
 		return nil, fserr.New(fserr.Invalid, "source_partition_of is %d, expected %d",
@@ -166,7 +177,8 @@ func (e *execution) rename(rename *namespacepb.Rename) (*namespacepb.MutateRespo
 			return nil, errIncomplete
 		}
 		return &namespacepb.MutateResponse{
-			Entry: source, Directory: directory.Attributes.CloneVT(), SourceDirectory: sourceDirectory.CloneVT(), Existed: true,
+			Entry: source, Directory: directory.Attributes.CloneVT(),
+			SourceDirectory: sourceDirectory.CloneVT(), Existed: true,
 		}, nil
 	case sourceDirectory != nil && !e.allowsRename(sourceDirectory.Project, directory.Attributes.Project):
 		return nil, fserr.FromErrno(syscall.EXDEV)
@@ -184,7 +196,8 @@ func (e *execution) rename(rename *namespacepb.Rename) (*namespacepb.MutateRespo
 	if err != nil {
 		return nil, err
 	}
-	if moved := ids.Inode(source.Inode); rename.TouchesSource && e.IsLocal(moved) && !e.IsLocal(ids.Inode(rename.SourceDirectory)) {
+	if moved := ids.Inode(source.Inode); rename.TouchesSource && e.IsLocal(moved) &&
+		!e.IsLocal(ids.Inode(rename.SourceDirectory)) {
 		inode, err := e.getInode(moved)
 		if err != nil {
 			return nil, err
@@ -241,7 +254,8 @@ func (e *execution) planRenameDestination(
 	}
 	isDeletion := target != nil && !rename.Exchange
 	_, err := e.addEntryStep(&shardpb.ReplaceEntry{
-		Directory: rename.DestinationDirectory, Name: rename.DestinationName, OldEntry: target, NewEntry: source, IsDeletion: isDeletion,
+		Directory: rename.DestinationDirectory, Name: rename.DestinationName, OldEntry: target,
+		NewEntry: source, IsDeletion: isDeletion,
 	})
 	if err != nil || !isDeletion {
 		return err

@@ -144,7 +144,9 @@ func (e *execution) updatePartitions(inode *shardpb.InodeRecord, changes *namesp
 			Partition: partition, Mode: changed.Mode, Uid: changed.Uid, Gid: changed.Gid, Project: changed.Project,
 			AccessAcl: changed.AccessAcl, DefaultAcl: changed.DefaultAcl, ClearsMtime: setsMtime,
 		}
-		if _, err := e.addStep(&shardpb.Step{Action: &shardpb.Step_UpdatePartition{UpdatePartition: update}}); err != nil {
+		if _, err := e.addStep(&shardpb.Step{
+			Action: &shardpb.Step_UpdatePartition{UpdatePartition: update},
+		}); err != nil {
 			return err
 		}
 	}
@@ -152,7 +154,8 @@ func (e *execution) updatePartitions(inode *shardpb.InodeRecord, changes *namesp
 }
 
 func applyPartitionUpdate(partition *namespacepb.Attributes, update *shardpb.UpdatePartition) {
-	partition.Mode, partition.Uid, partition.Gid, partition.Project = update.Mode, update.Uid, update.Gid, update.Project
+	partition.Mode, partition.Uid, partition.Gid, partition.Project = update.Mode,
+		update.Uid, update.Gid, update.Project
 	partition.AccessAcl, partition.DefaultAcl = update.AccessAcl, update.DefaultAcl
 	if update.ClearsMtime {
 		partition.MtimeNs = 0
@@ -183,7 +186,8 @@ func CombinePartitions(
 			break
 		}
 		combined.LinkCount += partition.LinkCount - emptyLinkCount
-		combined.CtimeNs, entryChangeNs = max(combined.CtimeNs, partition.CtimeNs), max(entryChangeNs, partition.MtimeNs)
+		combined.CtimeNs, entryChangeNs = max(combined.CtimeNs, partition.CtimeNs),
+			max(entryChangeNs, partition.MtimeNs)
 	}
 	// Only utimensat puts an mtime after the ctime, and a later change of an entry overrides that.
 	if entryChangeNs != 0 && (entryChangeNs > directory.MtimeNs || directory.MtimeNs > directory.CtimeNs) {

@@ -35,5 +35,6 @@ func TestLinkXattrAndDeviceRulesBeginWithFormat2(t *testing.T) {
 
 func TestShardRefusesMalformedACL(t *testing.T) {
 	changes := &namespacepb.AttributeChanges{DefaultAcl: &namespacepb.ACLChange{Value: []byte("u::rwx")}}
-	require.ErrorIs(t, newClient(t, 1).TryMutate(&namespacepb.SetAttributes{Inode: root, Changes: changes}), syscall.EINVAL)
+	require.ErrorIs(t, newClient(t, 1).TryMutate(&namespacepb.SetAttributes{Inode: root, Changes: changes}),
+		syscall.EINVAL)
 }

@@ -147,7 +147,9 @@ func findPreparedState(steps []*shardpb.PreparedStep, number uint64) *namespacep
 }
 
 // finishOperation executes the plan, and describes entry and directory as they are afterwards.
-func (e *execution) finishOperation(directory *shardpb.InodeRecord, entry *namespacepb.Entry) (*namespacepb.MutateResponse, error) {
+func (e *execution) finishOperation(
+	directory *shardpb.InodeRecord, entry *namespacepb.Entry,
+) (*namespacepb.MutateResponse, error) {
 	if err := e.executePlan(); err != nil {
 		return nil, err
 	}

@@ -54,7 +54,9 @@ func (e *execution) recordMove(moved *namespacepb.Entry, source, destination *na
 			continue
 		}
 		moveKey := e.makeKey(tableMove).addNumber(change.Root).addNumber(moved.Inode)
-		move := &namespacepb.Move{Inode: moved.Inode, DestinationDirectory: destination.GetVisibleInode(), TimeNs: e.now}
+		move := &namespacepb.Move{
+			Inode: moved.Inode, DestinationDirectory: destination.GetVisibleInode(), TimeNs: e.now,
+		}
 		if err := writeRecord(e.batch, moveKey, move); err != nil {
 			return err
 		}

@@ -14,7 +14,9 @@ func TestQuotaCountsExtendedAttributesAndHeldUnlinkedFiles(t *testing.T) {
 	f := newFile(t)
 	project := f.MakeDirectory(root, "project", 0)
 	f.Mutate(newChange(project, &namespacepb.AttributeChanges{Project: &project}))
-	request := &namespacepb.SetQuotaRequest{Quota: &namespacepb.Quota{Project: project, Limit: &namespacepb.Usage{Bytes: 10}}}
+	request := &namespacepb.SetQuotaRequest{
+		Quota: &namespacepb.Quota{Project: project, Limit: &namespacepb.Usage{Bytes: 10}},
+	}
 	f.shard.Apply(&shardpb.Command{Action: &shardpb.Command_SetQuota{SetQuota: request}})
 	f.inode = f.CreateFile(project, "file")
 	requireUsedBytes := func(expected int64) {

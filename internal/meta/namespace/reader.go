@@ -121,7 +121,9 @@ func (r Reader) readVersion(inode *shardpb.InodeRecord, number uint64) (*shardpb
 // makeState returns an inode's state with at most extentLimit extents, and none
 // that would need another read. It shares the record's attributes.
 func makeState(inode *shardpb.InodeRecord, extentLimit int) *namespacepb.InodeState {
-	state := &namespacepb.InodeState{Attributes: inode.Attributes, SymlinkTarget: inode.SymlinkTarget, Parent: inode.Parent}
+	state := &namespacepb.InodeState{
+		Attributes: inode.Attributes, SymlinkTarget: inode.SymlinkTarget, Parent: inode.Parent,
+	}
 	if inode.Attributes.GetType() == syscall.S_IFREG {
 		state.Version = makeVersion(inode.Newest, extentLimit)
 	}
@@ -129,7 +131,9 @@ func makeState(inode *shardpb.InodeRecord, extentLimit int) *namespacepb.InodeSt
 }
 
 func makeVersion(stored *shardpb.VersionRecord, extentLimit int) *namespacepb.Version {
-	version := &namespacepb.Version{Number: stored.GetNumber(), Size: stored.GetSize(), ExtendsFrom: stored.GetExtendsFrom()}
+	version := &namespacepb.Version{
+		Number: stored.GetNumber(), Size: stored.GetSize(), ExtendsFrom: stored.GetExtendsFrom(),
+	}
 	extents := stored.GetRoot().GetExtents()
 	version.Extents = slices.Clip(extents[:min(len(extents), extentLimit)])
 	hasMore := len(version.Extents) < len(extents) || len(stored.GetRoot().GetChildren()) > 0
@@ -210,7 +214,8 @@ func (r Reader) Lookup(request *namespacepb.LookupRequest) (*namespacepb.LookupR
 		return nil, err
 	}
 	if !request.Caller.IsPrivileged() {
-		if _, err := r.readDirectory(ids.Inode(request.Directory), request.Caller, namespacepb.AccessExecute); err != nil {
+		if _, err := r.readDirectory(ids.Inode(request.Directory), request.Caller,
+			namespacepb.AccessExecute); err != nil {
 			return nil, err
 		}
 	}
@@ -232,7 +237,8 @@ func (r Reader) Lookup(request *namespacepb.LookupRequest) (*namespacepb.LookupR
 		}
 		// The entry was replaced or removed between the two reads (N2).
 		if entry.EqualVT(unlinked) {
-			return nil, fserr.New(fserr.Corrupt, "entry %q of directory %d names the unlinked inode %d", request.Name, request.Directory, entry.Inode)
+			return nil, fserr.New(fserr.Corrupt, "entry %q of directory %d names the unlinked inode %d",
+				request.Name, request.Directory, entry.Inode)
 		}
 		unlinked = entry
 	}
@@ -260,7 +266,9 @@ func (r Reader) readEntry(directory ids.Inode, name []byte) (*namespacepb.Entry,
 	return nil, fserr.FromErrno(syscall.ENOENT)
 }
 
-func (r Reader) readDirectory(number ids.Inode, caller *namespacepb.Caller, access namespacepb.Access) (*shardpb.InodeRecord, error) {
+func (r Reader) readDirectory(
+	number ids.Inode, caller *namespacepb.Caller, access namespacepb.Access,
+) (*shardpb.InodeRecord, error) {
 	directory, err := r.ReadInode(number)
 	return directory, checkDirectory(directory, err, caller, access)
 }
@@ -279,7 +287,9 @@ func (r Reader) ReadDirectory(request *namespacepb.ReadDirectoryRequest) (*names
 			var entry *namespacepb.Entry
 			if entry, blocker = r.staged.resolveEntry(stored); blocker == nil {
 				if entry != nil {
-					response.Entries = append(response.Entries, &namespacepb.DirectoryEntry{Name: slices.Clone(k[inodeKeyLength:]), Entry: entry})
+					response.Entries = append(response.Entries, &namespacepb.DirectoryEntry{
+						Name: slices.Clone(k[inodeKeyLength:]), Entry: entry,
+					})
 				}
 				return nil
 			}
@@ -291,7 +301,8 @@ func (r Reader) ReadDirectory(request *namespacepb.ReadDirectoryRequest) (*names
 		return nil, err
 	}
 	directory, err := r.ReadListedDirectory(number, request.Caller, request.IsPartitionRead)
-	if err == nil && request.WithStates && request.Caller.CheckAccess(directory.Attributes, namespacepb.AccessExecute) == nil {
+	if err == nil && request.WithStates &&
+		request.Caller.CheckAccess(directory.Attributes, namespacepb.AccessExecute) == nil {
 		err = r.addStates(response.Entries)
 	}
 	if err != nil {
@@ -332,7 +343,9 @@ func (r Reader) ReadExtents(request *namespacepb.ReadExtentsRequest) (*namespace
 	limit := clampLimit(request.Limit, namespacepb.MaxPageExtents)
 	extents, hasMore, err := blocklist.Read(r.newPageReader(getNumber(inode)), version.GetRoot(), request.Offset, limit)
 	size := version.GetSize()
-	return &namespacepb.ReadExtentsResponse{Extents: extents, EndOffset: getEndOffset(extents, hasMore, size), Size: size}, err
+	return &namespacepb.ReadExtentsResponse{
+		Extents: extents, EndOffset: getEndOffset(extents, hasMore, size), Size: size,
+	}, err
 }
 
 // GetXattr implements the call of that name.
@@ -364,10 +377,11 @@ func (r Reader) ListXattrs(request *namespacepb.ListXattrsRequest) (*namespacepb
 			response.Names = append(response.Names, []byte(name))
 		}
 	}
-	return response, scanValues(r.database, r.makeInodeKey(tableXattr, number).getPrefixRange(), func(k key, _ []byte) error {
-		response.Names = append(response.Names, slices.Clone(k[inodeKeyLength:]))
-		return nil
-	})
+	return response, scanValues(r.database, r.makeInodeKey(tableXattr, number).getPrefixRange(),
+		func(k key, _ []byte) error {
+			response.Names = append(response.Names, slices.Clone(k[inodeKeyLength:]))
+			return nil
+		})
 }
 
 // ReadAncestors implements the call of that name. It is blocked by the move

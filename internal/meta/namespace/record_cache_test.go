@@ -31,7 +31,8 @@ func TestCachedReadsNeverSeePartOfBatch(t *testing.T) {
 				value, err := records.read(database, keys[index%2])
 				number, _ := binary.Uvarint(value)
 				if err != nil || number < highest || number == garbage {
-					return fmt.Errorf("read %d after %d, with error %v", number, highest, err) //nolint:errorlint // err may be nil.
+					//nolint:errorlint // err may be nil.
+					return fmt.Errorf("read %d after %d, with error %v", number, highest, err)
 				}
 				highest = number
 			}
@@ -42,7 +43,8 @@ func TestCachedReadsNeverSeePartOfBatch(t *testing.T) {
 		batch := database.NewBatch()
 		for _, written := range []uint64{garbage, number} {
 			for index, k := range keys {
-				value := append(binary.AppendUvarint(nil, written), make([]byte, int(number)%(3+index)*maxCachedBytes/2)...)
+				value := append(binary.AppendUvarint(nil, written),
+					make([]byte, int(number)%(3+index)*maxCachedBytes/2)...)
 				records.recordWrite(k, value)
 				require.NoError(t, batch.Set(k, value, nil))
 			}

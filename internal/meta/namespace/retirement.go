@@ -186,5 +186,6 @@ func (e *execution) reclaimInode(inode *shardpb.InodeRecord) error {
 }
 
 func (e *execution) releaseBlockList(inode *shardpb.InodeRecord, version *shardpb.VersionRecord) error {
-	return blocklist.Release(&pageStore{pageReader: e.newPageReader(getNumber(inode)), batch: e.batch}, version.GetRoot())
+	return blocklist.Release(&pageStore{pageReader: e.newPageReader(getNumber(inode)), batch: e.batch},
+		version.GetRoot())
 }

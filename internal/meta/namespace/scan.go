@@ -14,7 +14,9 @@ import (
 
 // scanPage visits up to MaxPageEntries records whose keys are prefix and a
 // suffix above cursor. It returns the next cursor, or nil after the last record.
-func scanPage[T any, P recordPointer[T]](reader pebble.Reader, prefix key, cursor []byte, visit func(k key, value P)) (next []byte, err error) {
+func scanPage[T any, P recordPointer[T]](
+	reader pebble.Reader, prefix key, cursor []byte, visit func(k key, value P),
+) (next []byte, err error) {
 	visitedCount := 0
 	err = scanRecords(reader, prefix.getRangeAfter(cursor), func(k key, value P) error {
 		visit(k, value)
@@ -28,24 +30,32 @@ func scanPage[T any, P recordPointer[T]](reader pebble.Reader, prefix key, curso
 }
 
 // ScanInodes implements the call of that name.
-func (r Reader) ScanInodes(request *namespacepb.ScanInodesRequest) (response *namespacepb.ScanInodesResponse, err error) {
+func (r Reader) ScanInodes(
+	request *namespacepb.ScanInodesRequest,
+) (response *namespacepb.ScanInodesResponse, err error) {
 	response = &namespacepb.ScanInodesResponse{}
-	response.Cursor, err = scanPage(r.database, r.makeKey(tableInode), request.Cursor, func(_ key, inode *shardpb.InodeRecord) {
-		response.Inodes = append(response.Inodes, &namespacepb.ScannedInode{
-			State: makeState(inode, shortPageExtents), EntryCount: inode.EntryCount, HasIntent: r.checkInodeIntents(inode) != nil,
+	response.Cursor, err = scanPage(r.database, r.makeKey(tableInode), request.Cursor,
+		func(_ key, inode *shardpb.InodeRecord) {
+			response.Inodes = append(response.Inodes, &namespacepb.ScannedInode{
+				State: makeState(inode, shortPageExtents), EntryCount: inode.EntryCount,
+				HasIntent: r.checkInodeIntents(inode) != nil,
+			})
 		})
-	})
 	return response, err
 }
 
 // ScanEntries implements the call of that name.
-func (r Reader) ScanEntries(request *namespacepb.ScanEntriesRequest) (response *namespacepb.ScanEntriesResponse, err error) {
+func (r Reader) ScanEntries(
+	request *namespacepb.ScanEntriesRequest,
+) (response *namespacepb.ScanEntriesResponse, err error) {
 	response = &namespacepb.ScanEntriesResponse{}
-	response.Cursor, err = scanPage(r.database, r.makeKey(tableEntry), request.Cursor, func(k key, stored *shardpb.EntryRecord) {
-		response.Entries = append(response.Entries, &namespacepb.ScannedEntry{
-			Directory: uint64(k.getInode()), Name: slices.Clone(k[inodeKeyLength:]), Entry: stored.Entry, HasIntent: stored.Intent != nil,
+	response.Cursor, err = scanPage(r.database, r.makeKey(tableEntry), request.Cursor,
+		func(k key, stored *shardpb.EntryRecord) {
+			response.Entries = append(response.Entries, &namespacepb.ScannedEntry{
+				Directory: uint64(k.getInode()), Name: slices.Clone(k[inodeKeyLength:]),
+				Entry: stored.Entry, HasIntent: stored.Intent != nil,
+			})
 		})
-	})
 	return response, err
 }
 
@@ -76,13 +86,16 @@ func (r Reader) ListVersions(request *namespacepb.ListVersionsRequest) (*namespa
 // ScanMarks visits every hash in the shard's versions, pages and holds, with no
 // filter (G3) and with duplicates. It fails with the kind Unavailable unless the
 // snapshot was taken after the fence reached minimumFence.
-func (m *Machine) ScanMarks(snapshot *pebble.Snapshot, minimumFence ids.Epoch, visit func(hash block.Hash) error) error {
+func (m *Machine) ScanMarks(
+	snapshot *pebble.Snapshot, minimumFence ids.Epoch, visit func(hash block.Hash) error,
+) error {
 	shard, err := readRecord[shardpb.ShardRecord](snapshot, m.makeKey(tableShard))
 	if err != nil {
 		return err
 	}
 	if shard == nil || ids.Epoch(shard.Fence) < minimumFence {
-		return fserr.New(fserr.Unavailable, "this replica of shard %d has fence %d, below %d", m.group, shard.GetFence(), minimumFence)
+		return fserr.New(fserr.Unavailable, "this replica of shard %d has fence %d, below %d",
+			m.group, shard.GetFence(), minimumFence)
 	}
 	visitPage := func(_ key, page *shardpb.Page) error {
 		for _, extent := range page.GetExtents() {

@@ -21,7 +21,9 @@ import (
 // stagePlan places intents for the local steps of a complete plan.
 func (e *execution) stagePlan() error {
 	mutation := e.plan.mutation
-	intent := &shardpb.IntentRecord{Transaction: e.transaction, Index: e.index, Staging: mutation.Staging, Mutation: mutation.Request.Id}
+	intent := &shardpb.IntentRecord{
+		Transaction: e.transaction, Index: e.index, Staging: mutation.Staging, Mutation: mutation.Request.Id,
+	}
 	for _, step := range e.plan.local {
 		intent.Steps = append(intent.Steps, &shardpb.PreparedStep{Step: step})
 	}
@@ -63,7 +65,9 @@ func (e *execution) decide(decide *shardpb.Decide) error {
 	staging := intent.Staging
 	for _, further := range decide.FurtherPrepared {
 		staging = staging.Next
-		decision.Committed = append(decision.Committed, &shardpb.IntentID{Group: staging.Participant, Index: further.Index})
+		decision.Committed = append(decision.Committed, &shardpb.IntentID{
+			Group: staging.Participant, Index: further.Index,
+		})
 		decision.TimeNs = max(decision.TimeNs, further.TimeNs)
 	}
 	return e.commitTransaction(decision)
@@ -165,7 +169,9 @@ func (r Reader) WithStagedView(view StagedView) Reader {
 }
 
 // resolveEntry returns the target of a name, nil if it is absent, or a blocker.
-func (view StagedView) resolveEntry(stored *shardpb.EntryRecord) (entry *namespacepb.Entry, blocker *shardpb.Transaction) {
+func (view StagedView) resolveEntry(
+	stored *shardpb.EntryRecord,
+) (entry *namespacepb.Entry, blocker *shardpb.Transaction) {
 	if stored.Intent != nil {
 		if change, isKnown := view.Changes[stored.Intent.GetID()]; change.HasTakenEffect {
 			if stored.Entry.EqualVT(change.NewEntry) {

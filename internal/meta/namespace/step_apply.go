@@ -39,7 +39,9 @@ func (e *execution) beginStep(step *shardpb.Step, intent *shardpb.Transaction) (
 }
 
 // finishStep completes or reverts what beginStep began on inode.
-func (e *execution) finishStep(step *shardpb.Step, inode *shardpb.InodeRecord, intent *shardpb.Transaction, isCommitted bool) error {
+func (e *execution) finishStep(
+	step *shardpb.Step, inode *shardpb.InodeRecord, intent *shardpb.Transaction, isCommitted bool,
+) error {
 	e.markDirty(inode)
 	switch action := step.Action.(type) {
 	case *shardpb.Step_ReplaceEntry:
@@ -98,8 +100,10 @@ func (e *execution) allocateInode(create *shardpb.CreateInode) (*shardpb.InodeRe
 func (e *execution) insertInode(number ids.Inode, create *shardpb.CreateInode) error {
 	inode := &shardpb.InodeRecord{
 		Attributes: &namespacepb.Attributes{
-			Inode: uint64(number), Mode: create.Mode, Uid: create.Uid, Gid: create.Gid, Device: create.Device, LinkCount: 1,
-			Project: create.Project, Size: uint64(len(create.SymlinkTarget)), AtimeNs: e.now, MtimeNs: e.now, CtimeNs: e.now,
+			Inode: uint64(number), Mode: create.Mode, Uid: create.Uid, Gid: create.Gid,
+			Device: create.Device, LinkCount: 1,
+			Project: create.Project, Size: uint64(len(create.SymlinkTarget)),
+			AtimeNs: e.now, MtimeNs: e.now, CtimeNs: e.now,
 			AccessAcl: create.AccessAcl, DefaultAcl: create.DefaultAcl,
 		},
 		SymlinkTarget: create.SymlinkTarget, Parent: create.Parent, Depth: create.Depth,
@@ -116,7 +120,9 @@ func (e *execution) insertInode(number ids.Inode, create *shardpb.CreateInode) e
 	return e.addUsage(inode, 0, 1)
 }
 
-func (e *execution) beginReplaceEntry(directory *shardpb.InodeRecord, replace *shardpb.ReplaceEntry, intent *shardpb.Transaction) error {
+func (e *execution) beginReplaceEntry(
+	directory *shardpb.InodeRecord, replace *shardpb.ReplaceEntry, intent *shardpb.Transaction,
+) error {
 	e.machine.entryChanges.recordChange(replace.Directory, replace.Name)
 	if replace.NewEntry != nil {
 		e.result.Placements = append(e.result.Placements, replace)
@@ -173,7 +179,9 @@ func (e *execution) rewriteOldEntry(entryKey key, replace *shardpb.ReplaceEntry,
 	if err != nil {
 		return err
 	}
-	return e.writeCachedRecord(entryKey, &shardpb.EntryRecord{Entry: replace.OldEntry, Intent: intent, LinkedNs: linkedNs})
+	return e.writeCachedRecord(entryKey, &shardpb.EntryRecord{
+		Entry: replace.OldEntry, Intent: intent, LinkedNs: linkedNs,
+	})
 }
 
 // getLinkIntents returns the inode's list of pending changes in the direction of delta.
@@ -196,7 +204,9 @@ func (e *execution) beginLinkChange(inode *shardpb.InodeRecord, delta int, inten
 }
 
 // finishLinkChange reverts an aborted increment, or applies a committed decrement.
-func (e *execution) finishLinkChange(inode *shardpb.InodeRecord, delta int, intent *shardpb.Transaction, isCommitted bool) error {
+func (e *execution) finishLinkChange(
+	inode *shardpb.InodeRecord, delta int, intent *shardpb.Transaction, isCommitted bool,
+) error {
 	if intents := getLinkIntents(inode, delta); delta != 0 && intent != nil {
 		if index := slices.IndexFunc(*intents, intent.EqualVT); index >= 0 {
 			*intents = slices.Delete(*intents, index, index+1)

@@ -101,7 +101,8 @@ func (e *execution) checkAddLink(inode *shardpb.InodeRecord, entry *namespacepb.
 		!e.caller.ToCredentials().MayLink(attributes.ToFile()) && e.isAtLeast(version.Format2):
 		return fserr.FromErrno(syscall.EPERM)
 	case attributes.GetType() != entry.Type:
-		return fserr.New(fserr.Invalid, "inode %d has type %#o, not %#o", attributes.Inode, attributes.GetType(), entry.Type)
+		return fserr.New(fserr.Invalid, "inode %d has type %#o, not %#o",
+			attributes.Inode, attributes.GetType(), entry.Type)
 	case attributes.LinkCount >= namespacepb.MaxLinkCount:
 		return fserr.FromErrno(syscall.EMLINK)
 	}

@@ -61,13 +61,15 @@ func validateCount(field string, count, maxCount int) error {
 func validateCreate(create *namespacepb.Create) error {
 	fileType := create.Mode &^ namespacepb.PermissionBits
 	switch fileType {
-	case syscall.S_IFREG, syscall.S_IFDIR, syscall.S_IFLNK, syscall.S_IFIFO, syscall.S_IFSOCK, syscall.S_IFCHR, syscall.S_IFBLK:
+	case syscall.S_IFREG, syscall.S_IFDIR, syscall.S_IFLNK, syscall.S_IFIFO,
+		syscall.S_IFSOCK, syscall.S_IFCHR, syscall.S_IFBLK:
 	default:
 		return fserr.New(fserr.Invalid, "mode %#o has no valid file type", create.Mode)
 	}
 	switch targetLength := len(create.SymlinkTarget); {
 	case fileType != syscall.S_IFLNK && targetLength > 0:
-		return fserr.New(fserr.Invalid, "symlink_target is set, but mode %#o is not that of a symbolic link", create.Mode)
+		return fserr.New(fserr.Invalid, "symlink_target is set, but mode %#o is not that of a symbolic link",
+			create.Mode)
 	case fileType == syscall.S_IFLNK && targetLength == 0:
 		return fserr.FromErrno(syscall.ENOENT)
 	case targetLength > namespacepb.MaxSymlinkLength:
@@ -105,7 +107,8 @@ func validateCommit(commit *namespacepb.Commit) error {
 	case commit.Size > namespacepb.MaxFileSize:
 		return fserr.FromErrno(syscall.EFBIG)
 	case commit.Draft && commit.Mode != namespacepb.CommitMode_COMMIT_MODE_REPLACE,
-		(len(commit.MergedExtents) > 0 || commit.AppendedDraft != 0) && commit.Mode != namespacepb.CommitMode_COMMIT_MODE_APPEND:
+		(len(commit.MergedExtents) > 0 || commit.AppendedDraft != 0) &&
+			commit.Mode != namespacepb.CommitMode_COMMIT_MODE_APPEND:
 		return fserr.New(fserr.Invalid, "commit mode %s excludes draft, merged_extents or appended_draft", commit.Mode)
 	case commit.Changes.GetAccessAcl() != nil, commit.Changes.GetDefaultAcl() != nil:
 		return fserr.New(fserr.Invalid, "a commit cannot change an ACL")
@@ -119,14 +122,16 @@ func validateCommit(commit *namespacepb.Commit) error {
 func validateExtents(field string, extents []*namespacepb.Extent, size uint64) error {
 	var previousEnd uint64
 	for index, extent := range extents {
-		if extent.GetLength() == 0 || extent.Offset < previousEnd || extent.Offset > size || extent.Length > size-extent.Offset {
+		if extent.GetLength() == 0 || extent.Offset < previousEnd || extent.Offset > size ||
+			extent.Length > size-extent.Offset {
 			return fserr.New(fserr.Invalid, "%s[%d] (offset %d, length %d) is empty or outside [%d, %d)",
 				field, index, extent.GetOffset(), extent.GetLength(), previousEnd, size)
 		}
 		previousEnd = extent.GetEndOffset()
 		if len(extent.Hash) > 0 && (len(extent.Hash) != block.HashSize || extent.BlockLength > block.MaxSize ||
 			uint64(extent.BlockOffset)+extent.Length > uint64(extent.BlockLength)) {
-			return fserr.New(fserr.Invalid, "%s[%d] (hash of %d bytes, block_offset %d, length %d, block_length %d) is not a slice of a block",
+			return fserr.New(fserr.Invalid,
+				"%s[%d] (hash of %d bytes, block_offset %d, length %d, block_length %d) is not a slice of a block",
 				field, index, len(extent.Hash), extent.BlockOffset, extent.Length, extent.BlockLength)
 		}
 	}
@@ -139,7 +144,8 @@ func validateHold(update *namespacepb.UpdateHold) error {
 	}
 	for index, added := range update.AddBlocks {
 		if len(added.GetHash()) != block.HashSize {
-			return fserr.New(fserr.Invalid, "add_blocks[%d] has a hash of %d bytes, expected %d", index, len(added.GetHash()), block.HashSize)
+			return fserr.New(fserr.Invalid, "add_blocks[%d] has a hash of %d bytes, expected %d",
+				index, len(added.GetHash()), block.HashSize)
 		}
 	}
 	return cmp.Or(validateCount("versions", len(update.Versions), namespacepb.MaxHeldVersions),
@@ -160,7 +166,8 @@ func validateXattr(set *namespacepb.SetXattr) error {
 
 // ValidateLock checks the lock of a SetLock or TestLock call.
 func ValidateLock(lock *namespacepb.Lock) error {
-	if lock == nil || namespacepb.LockType_name[int32(lock.Type)] == "" || namespacepb.LockClass_name[int32(lock.Class)] == "" ||
+	if lock == nil || namespacepb.LockType_name[int32(lock.Type)] == "" ||
+		namespacepb.LockClass_name[int32(lock.Class)] == "" ||
 		getLockRange(lock).Start > getLockRange(lock).End {
 		return fserr.New(fserr.Invalid, "lock (type %d, class %d, start %d, end %d) is absent or out of range",
 			lock.GetType(), lock.GetClass(), lock.GetStart(), lock.GetEnd())

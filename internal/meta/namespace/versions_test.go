@@ -44,7 +44,12 @@ func makeHash(content string) []byte {
 }
 
 func (f *file) makeExtents(offset uint64, content string) []*namespacepb.Extent {
-	return []*namespacepb.Extent{{Offset: offset, Length: uint64(len(content)), Hash: makeHash(content), BlockLength: uint32(len(content)), Stamp: f.epoch}}
+	return []*namespacepb.Extent{
+		{
+			Offset: offset, Length: uint64(len(content)), Hash: makeHash(content),
+			BlockLength: uint32(len(content)), Stamp: f.epoch,
+		},
+	}
 }
 
 func (f *file) commit(commit *namespacepb.Commit) *namespacepb.Version {
@@ -84,8 +89,14 @@ func (f *file) requireContent(expected string, version *namespacepb.Version) {
 // runCycle advances the epoch, fences at horizon and reclaims.
 func (f *file) runCycle(horizon uint64, retention time.Duration) {
 	f.epoch++
-	f.shard.Apply(&shardpb.Command{Action: &shardpb.Command_AdvanceEpoch{AdvanceEpoch: &namespacepb.AdvanceEpochRequest{Epoch: f.epoch, Fence: horizon}}})
-	reclaim := &shardpb.Command{Action: &shardpb.Command_Reclaim{Reclaim: &namespacepb.ReclaimRequest{RetentionNs: int64(retention)}}}
+	f.shard.Apply(&shardpb.Command{
+		Action: &shardpb.Command_AdvanceEpoch{
+			AdvanceEpoch: &namespacepb.AdvanceEpochRequest{Epoch: f.epoch, Fence: horizon},
+		},
+	})
+	reclaim := &shardpb.Command{
+		Action: &shardpb.Command_Reclaim{Reclaim: &namespacepb.ReclaimRequest{RetentionNs: int64(retention)}},
+	}
 	reclaim.GetReclaim().Uptime = &namespacepb.LeaderUptime{Term: f.term, ElapsedNs: int64(f.uptime)}
 	for hasMore := true; hasMore; {
 		hasMore = f.shard.Apply(reclaim).Reclaim.More
@@ -119,7 +130,9 @@ func TestLastCommitWinsAsWholeVersion(t *testing.T) {
 	f := newFile(t)
 	first := f.overwrite("abcdef")
 	second := f.commit(&namespacepb.Commit{BaseVersion: first.Number, Size: 6, Extents: f.makeExtents(1, "XX")})
-	third := f.commit(&namespacepb.Commit{BaseVersion: first.Number, Size: 8, KeepSize: new(uint64(2)), Extents: f.makeExtents(3, "Y")})
+	third := f.commit(&namespacepb.Commit{
+		BaseVersion: first.Number, Size: 8, KeepSize: new(uint64(2)), Extents: f.makeExtents(3, "Y"),
+	})
 	f.requireContent("abcdef", first)
 	f.requireContent("aXXdef", second)
 	f.requireContent("ab.Y....", third)
@@ -127,7 +140,9 @@ func TestLastCommitWinsAsWholeVersion(t *testing.T) {
 	require.EqualValues(t, 3, f.GetAttributes(f.inode).AllocatedBytes)
 
 	f.requireContent("a", f.commit(&namespacepb.Commit{Mode: namespacepb.CommitMode_COMMIT_MODE_EDIT_NEWEST, Size: 1}))
-	f.requireContent("a...", f.commit(&namespacepb.Commit{Mode: namespacepb.CommitMode_COMMIT_MODE_EDIT_NEWEST, Size: 4}))
+	f.requireContent("a...", f.commit(&namespacepb.Commit{
+		Mode: namespacepb.CommitMode_COMMIT_MODE_EDIT_NEWEST, Size: 4,
+	}))
 	f.CheckStructure()
 }
 
@@ -135,11 +150,17 @@ func TestOnlyExtensionKeepsLineage(t *testing.T) {
 	f := newFile(t)
 	first := f.overwrite("ab")
 	grown := f.commit(&namespacepb.Commit{BaseVersion: first.Number, Size: 3, Extents: f.makeExtents(2, "c")})
-	draft := f.commit(&namespacepb.Commit{BaseVersion: grown.Number, Size: 4, Extents: f.makeExtents(3, "d"), Draft: true})
+	draft := f.commit(&namespacepb.Commit{
+		BaseVersion: grown.Number, Size: 4, Extents: f.makeExtents(3, "d"), Draft: true,
+	})
 	require.EqualValues(t, 3, f.GetAttributes(f.inode).Size)
-	published := f.commit(&namespacepb.Commit{BaseVersion: draft.Number, Size: 5, Extents: f.makeExtents(0, "abcde"), PreservesBase: true})
+	published := f.commit(&namespacepb.Commit{
+		BaseVersion: draft.Number, Size: 5, Extents: f.makeExtents(0, "abcde"), PreservesBase: true,
+	})
 	require.True(t, published.Extends(first.Number))
-	fromOldBase := f.commit(&namespacepb.Commit{BaseVersion: first.Number, Size: 9, Extents: f.makeExtents(8, "z"), PreservesBase: true})
+	fromOldBase := f.commit(&namespacepb.Commit{
+		BaseVersion: first.Number, Size: 9, Extents: f.makeExtents(8, "z"), PreservesBase: true,
+	})
 	require.False(t, fromOldBase.Extends(published.Number))
 }
 
@@ -149,7 +170,10 @@ func TestAppendsLoseNothingAndMergeTails(t *testing.T) {
 		merged, appended := f.makeExtents(0, tail+added), f.makeExtents(0, tail+added)
 		merged[0].Length = uint64(len(tail))
 		appended[0].BlockOffset, appended[0].Length = uint32(len(tail)), uint64(len(added))
-		return f.commit(&namespacepb.Commit{Mode: appendMode, BaseVersion: base.Number, Size: uint64(len(added)), Extents: appended, MergedExtents: merged})
+		return f.commit(&namespacepb.Commit{
+			Mode: appendMode, BaseVersion: base.Number, Size: uint64(len(added)),
+			Extents: appended, MergedExtents: merged,
+		})
 	}
 	first := f.overwrite("a")
 	second := appendWithMerge(first, "a", "b")
@@ -177,7 +201,9 @@ func TestAppendedDraftFollowsTheNewestVersion(t *testing.T) {
 		f.requireContent(expected+"other", other)
 		tooShort := &namespacepb.Commit{Inode: f.inode, Mode: appendMode, AppendedDraft: number, Size: draft.Size - 1}
 		require.True(t, fserr.Is(f.TryMutate(tooShort), fserr.Invalid))
-		version := f.commit(&namespacepb.Commit{Mode: appendMode, AppendedDraft: number, Size: draft.Size + 3, Extents: f.makeExtents(draft.Size, "end")})
+		version := f.commit(&namespacepb.Commit{
+			Mode: appendMode, AppendedDraft: number, Size: draft.Size + 3, Extents: f.makeExtents(draft.Size, "end"),
+		})
 		expected += "other" + content + "end"
 		f.collectGarbage()
 		f.requireContent(expected, version)
@@ -194,9 +220,14 @@ func TestFenceRefusesOldStamps(t *testing.T) {
 	stale := func(offset uint64, content string, holdID uint64) *namespacepb.Commit {
 		extents := f.makeExtents(offset, content)
 		extents[0].Stamp = 0
-		return &namespacepb.Commit{Inode: f.inode, BaseVersion: first.Number, Size: 20, Extents: extents, HoldId: holdID}
+		return &namespacepb.Commit{
+			Inode: f.inode, BaseVersion: first.Number, Size: 20, Extents: extents, HoldId: holdID,
+		}
 	}
-	hold := &namespacepb.UpdateHold{Inode: f.inode, HoldId: 1, Versions: []uint64{first.Number}, AddBlocks: []*namespacepb.StampedBlock{{Hash: makeHash("held")}}}
+	hold := &namespacepb.UpdateHold{
+		Inode: f.inode, HoldId: 1, Versions: []uint64{first.Number},
+		AddBlocks: []*namespacepb.StampedBlock{{Hash: makeHash("held")}},
+	}
 	f.Mutate(hold)
 	f.collectGarbage()
 
@@ -223,8 +254,10 @@ func TestMarkListsRetiredVersionsUntilTheyAreDeleted(t *testing.T) {
 
 	f.collectGarbage()
 	f.requireMarks("new")
-	fserrtest.RequireKind(t, f.TryMutate(&namespacepb.Commit{Inode: f.inode, BaseVersion: old.Number, Size: 3}), fserr.NotFound)
-	fserrtest.RequireKind(t, f.TryMutate(&namespacepb.UpdateHold{Inode: f.inode, HoldId: 1, Versions: []uint64{old.Number}}), fserr.NotFound)
+	fserrtest.RequireKind(t, f.TryMutate(&namespacepb.Commit{Inode: f.inode, BaseVersion: old.Number, Size: 3}),
+		fserr.NotFound)
+	fserrtest.RequireKind(t,
+		f.TryMutate(&namespacepb.UpdateHold{Inode: f.inode, HoldId: 1, Versions: []uint64{old.Number}}), fserr.NotFound)
 }
 
 func TestMarkBeforeFenceFails(t *testing.T) {
@@ -238,7 +271,10 @@ func TestHoldKeepsUnlinkedFileUntilReleaseOrSessionEnd(t *testing.T) {
 		read := f.overwrite("read")
 		f.overwrite("newest")
 		f.Mutate(&namespacepb.SetXattr{Inode: f.inode, Name: []byte("user.a")})
-		f.Mutate(&namespacepb.UpdateHold{Inode: f.inode, HoldId: 1, Versions: []uint64{read.Number}, AddBlocks: []*namespacepb.StampedBlock{{Hash: makeHash("uploaded")}}})
+		f.Mutate(&namespacepb.UpdateHold{
+			Inode: f.inode, HoldId: 1, Versions: []uint64{read.Number},
+			AddBlocks: []*namespacepb.StampedBlock{{Hash: makeHash("uploaded")}},
+		})
 		f.Mutate(newUnlink(root, "file"))
 		f.collectGarbage()
 		f.collectGarbage()
@@ -276,7 +312,9 @@ func TestCollectionLeavesNoKeys(t *testing.T) {
 	for index := range 3000 {
 		line := fmt.Sprint(index, ",")
 		expected += line
-		version = f.commit(&namespacepb.Commit{Mode: appendMode, Size: uint64(len(line)), Extents: f.makeExtents(0, line)})
+		version = f.commit(&namespacepb.Commit{
+			Mode: appendMode, Size: uint64(len(line)), Extents: f.makeExtents(0, line),
+		})
 	}
 	f.collectGarbage()
 	f.requireContent(expected, version)
@@ -324,14 +362,21 @@ func TestQuotaCountsAllShardsAndRefusesOnlyGrowth(t *testing.T) {
 	f := newFile(t)
 	project := f.MakeDirectory(root, "project", 0)
 	f.Mutate(newChange(project, &namespacepb.AttributeChanges{Project: &project}))
-	quota := &namespacepb.Quota{Project: project, Limit: &namespacepb.Usage{Bytes: 10, Inodes: 3}, RemoteUsage: &namespacepb.Usage{Bytes: 4, Inodes: 1}}
-	f.shard.Apply(&shardpb.Command{Action: &shardpb.Command_SetQuota{SetQuota: &namespacepb.SetQuotaRequest{Quota: quota}}})
+	quota := &namespacepb.Quota{
+		Project: project, Limit: &namespacepb.Usage{Bytes: 10, Inodes: 3},
+		RemoteUsage: &namespacepb.Usage{Bytes: 4, Inodes: 1},
+	}
+	f.shard.Apply(&shardpb.Command{
+		Action: &shardpb.Command_SetQuota{SetQuota: &namespacepb.SetQuotaRequest{Quota: quota}},
+	})
 	f.inode = f.CreateFile(project, "file")
 	require.ErrorIs(t, f.TryMutate(newCreate(project, "other", syscall.S_IFREG)), syscall.EDQUOT)
 	require.ErrorIs(t, f.TryMutate(namespacetest.NewRename(root, "file", project, "other")), syscall.EXDEV)
 
 	f.overwrite("123456")
-	require.ErrorIs(t, f.TryMutate(&namespacepb.Commit{Inode: f.inode, Mode: appendMode, Size: 1, Extents: f.makeExtents(0, "7")}), syscall.EDQUOT)
+	require.ErrorIs(t, f.TryMutate(&namespacepb.Commit{
+		Inode: f.inode, Mode: appendMode, Size: 1, Extents: f.makeExtents(0, "7"),
+	}), syscall.EDQUOT)
 	f.requireMarks("123456")
 	f.requireContent("abcdef", f.overwrite("abcdef"))
 	f.Mutate(newUnlink(project, "file"))

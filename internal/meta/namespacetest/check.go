@@ -28,7 +28,8 @@ func CheckStructure(t require.TestingT, shards []namespace.Reader) {
 	entryCounts := make(map[uint64]uint64)
 	for _, scanned := range entries {
 		require.False(t, scanned.HasIntent, "entry %q", scanned.Name)
-		require.NotZero(t, inodes[scanned.Directory].GetState().GetAttributes().GetLinkCount(), "directory of entry %q", scanned.Name)
+		require.NotZero(t, inodes[scanned.Directory].GetState().GetAttributes().GetLinkCount(),
+			"directory of entry %q", scanned.Name)
 		target := inodes[scanned.Entry.Inode].GetState()
 		require.Equal(t, scanned.Entry.Type, target.GetAttributes().GetType(), "type of entry %q", scanned.Name)
 		entryCounts[scanned.Directory]++
@@ -80,7 +81,9 @@ func checkPartitions(
 	}
 	for _, scanned := range entries {
 		directory := inodes[scanned.Directory].State.Attributes.GetVisibleInode()
-		index := slices.IndexFunc(shards, func(shard namespace.Reader) bool { return shard.IsLocal(ids.Inode(directory)) })
+		index := slices.IndexFunc(shards, func(shard namespace.Reader) bool {
+			return shard.IsLocal(ids.Inode(directory))
+		})
 		layout, err := shards[index].GetPartitionLayout(&namespacepb.GetPartitionLayoutRequest{Directory: directory})
 		require.NoError(t, err)
 		require.Equal(t, layout.LocateName(scanned.Name), scanned.Directory, "partition of entry %q", scanned.Name)
@@ -88,7 +91,9 @@ func checkPartitions(
 	return partitions
 }
 
-func scanAll(t require.TestingT, shards []namespace.Reader) (inodes map[uint64]*namespacepb.ScannedInode, entries []*namespacepb.ScannedEntry) {
+func scanAll(
+	t require.TestingT, shards []namespace.Reader,
+) (inodes map[uint64]*namespacepb.ScannedInode, entries []*namespacepb.ScannedEntry) {
 	inodes = make(map[uint64]*namespacepb.ScannedInode)
 	for _, shard := range shards {
 		for page := (*namespacepb.ScanInodesResponse)(nil); page == nil || page.Cursor != nil; {

@@ -79,12 +79,16 @@ func (c *Client) NewRequest(operation any) *namespacepb.MutateRequest {
 }
 
 // SendOnce makes one attempt, whose outcome may be unknown.
-func (c *Client) SendOnce(request *namespacepb.MutateRequest, directorySlot *uint32) (*namespacepb.MutateResponse, error) {
+func (c *Client) SendOnce(
+	request *namespacepb.MutateRequest, directorySlot *uint32,
+) (*namespacepb.MutateResponse, error) {
 	if err := namespace.ValidateMutation(request); err != nil {
 		return nil, err
 	}
 	return callPeer(c.Cluster, c.GetShard(request.GetRoutingInode()),
-		func(driver *txn.Driver, ctx context.Context, request *namespacepb.MutateRequest) (*namespacepb.MutateResponse, error) {
+		func(
+			driver *txn.Driver, ctx context.Context, request *namespacepb.MutateRequest,
+		) (*namespacepb.MutateResponse, error) {
 			return driver.Mutate(ctx, request, directorySlot)
 		}, request)
 }
@@ -120,21 +124,28 @@ func (c *Client) MakeDirectory(parent uint64, name string, shardIndex int) uint6
 // CreateFile creates a regular file with mode 0644.
 func (c *Client) CreateFile(directory uint64, name string) uint64 {
 	c.T.Helper()
-	return c.Mutate(&namespacepb.Create{Directory: directory, Name: []byte(name), Mode: syscall.S_IFREG | 0o644}).Entry.Inode
+	return c.Mutate(&namespacepb.Create{
+		Directory: directory, Name: []byte(name), Mode: syscall.S_IFREG | 0o644,
+	}).Entry.Inode
 }
 
 // Read performs a linearizable read on the shard of inode.
-func Read[Request, Response any](c *Cluster, inode uint64, read func(namespace.Reader, *Request) (*Response, error), request *Request) (*Response, error) {
+func Read[Request, Response any](
+	c *Cluster, inode uint64, read func(namespace.Reader, *Request) (*Response, error), request *Request,
+) (*Response, error) {
 	return retryUntilDefinite(func() (*Response, error) {
-		return txn.Read(context.Background(), c.GetShard(ids.Inode(inode)).Driver, func(reader namespace.Reader) (*Response, error) {
-			return read(reader, request)
-		})
+		return txn.Read(context.Background(), c.GetShard(ids.Inode(inode)).Driver,
+			func(reader namespace.Reader) (*Response, error) {
+				return read(reader, request)
+			})
 	})
 }
 
 // Lookup returns the target of a name.
 func (c *Client) Lookup(directory uint64, name string) (*namespacepb.Entry, error) {
-	response, err := Read(c.Cluster, directory, namespace.Reader.Lookup, &namespacepb.LookupRequest{Directory: directory, Name: []byte(name), Caller: c.Caller})
+	response, err := Read(c.Cluster, directory, namespace.Reader.Lookup, &namespacepb.LookupRequest{
+		Directory: directory, Name: []byte(name), Caller: c.Caller,
+	})
 	return response.GetEntry(), err
 }
 
@@ -154,7 +165,9 @@ func (c *Cluster) GetAttributes(inode uint64) *namespacepb.Attributes {
 }
 
 // NewRename returns a rename without flags or hint.
-func NewRename(sourceDirectory uint64, sourceName string, destinationDirectory uint64, destinationName string) *namespacepb.Rename {
+func NewRename(
+	sourceDirectory uint64, sourceName string, destinationDirectory uint64, destinationName string,
+) *namespacepb.Rename {
 	return &namespacepb.Rename{
 		SourceDirectory: sourceDirectory, SourceName: []byte(sourceName),
 		DestinationDirectory: destinationDirectory, DestinationName: []byte(destinationName),

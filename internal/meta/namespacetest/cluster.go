@@ -78,7 +78,9 @@ func (c *Cluster) RaiseFormat() {
 
 // NewClusterWithFormat returns shards that were initialized with format.
 func NewClusterWithFormat(t testing.TB, shardCount int, seed uint64, format version.Format) *Cluster {
-	database, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), DisableWAL: true, Logger: errorOnlyLogger{pebble.DefaultLogger}})
+	database, err := pebble.Open("", &pebble.Options{
+		FS: vfs.NewMem(), DisableWAL: true, Logger: errorOnlyLogger{pebble.DefaultLogger},
+	})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, database.Close()) })
 	c := &Cluster{T: t, Random: rand.New(rand.NewPCG(seed, 0)), Database: database}
@@ -165,7 +167,8 @@ func (c *Cluster) Recover() {
 	for _, shard := range c.Shards {
 		for _, decision := range shard.Machine.ListDecisions() {
 			isOwn := func(intent *shardpb.IntentID) bool { return ids.GroupID(intent.Group) == shard.Group }
-			require.True(c.T, slices.ContainsFunc(decision.Committed, isOwn), "decision %v outlasted two passes", decision)
+			require.True(c.T, slices.ContainsFunc(decision.Committed, isOwn),
+				"decision %v outlasted two passes", decision)
 		}
 	}
 	c.recoverTwice()
@@ -193,7 +196,8 @@ func (s *Shard) ChangeLeader() {
 	s.term++
 	require.NoError(c.T, s.Machine.Load(c.Database))
 	s.Driver = txn.NewDriver(txn.Options{
-		Group: s.Group, Machine: s.Machine, Database: c.Database, Log: termLog{shard: s, term: s.term}, Peers: peers{c}, Runtime: c,
+		Group: s.Group, Machine: s.Machine, Database: c.Database, Log: termLog{shard: s, term: s.term},
+		Peers: peers{c}, Runtime: c,
 	})
 }
 
@@ -299,15 +303,21 @@ func (p peers) Resolve(_ context.Context, request *shardpb.ResolveRequest) (*sha
 func (p peers) ResolveLater(group ids.GroupID, decision *shardpb.Decision) {
 	if !p.DropsDecisions {
 		p.Go(func() {
-			_, _ = p.Resolve(context.Background(), &shardpb.ResolveRequest{Group: uint32(group), Decisions: []*shardpb.Decision{decision}})
+			_, _ = p.Resolve(context.Background(), &shardpb.ResolveRequest{
+				Group: uint32(group), Decisions: []*shardpb.Decision{decision},
+			})
 		})
 	}
 }
 
-func (p peers) GetDecision(_ context.Context, request *shardpb.GetDecisionRequest) (*shardpb.GetDecisionResponse, error) {
+func (p peers) GetDecision(
+	_ context.Context, request *shardpb.GetDecisionRequest,
+) (*shardpb.GetDecisionResponse, error) {
 	return callPeer(p.Cluster, p.Shards[request.Transaction.Decider-1], (*txn.Driver).GetDecision, request)
 }
 
-func (p peers) ReadAncestors(_ context.Context, request *shardpb.ReadAncestorsRequest) (*shardpb.ReadAncestorsResponse, error) {
+func (p peers) ReadAncestors(
+	_ context.Context, request *shardpb.ReadAncestorsRequest,
+) (*shardpb.ReadAncestorsResponse, error) {
 	return callPeer(p.Cluster, p.GetShard(ids.Inode(request.Directory)), (*txn.Driver).ReadAncestors, request)
 }

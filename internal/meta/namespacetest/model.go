@@ -42,7 +42,9 @@ var namespaceModel = porcupine.Model{
 		next, result := maps.Clone(state.(tree)), output.(outcome)
 		errnos, isExpected := next.execute(input, result)
 		if len(errnos) > 0 {
-			return slices.ContainsFunc(errnos, func(errno syscall.Errno) bool { return errors.Is(result.err, errno) }), state
+			return slices.ContainsFunc(errnos, func(errno syscall.Errno) bool {
+				return errors.Is(result.err, errno)
+			}), state
 		}
 		return result.err == nil && isExpected, next
 	},
@@ -109,7 +111,8 @@ func (t tree) rename(rename *namespacepb.Rename, failIf func(bool, syscall.Errno
 	if source.inode == 0 || source == target {
 		return source
 	}
-	failIf(t.isAncestor(source.inode, to.directory) || (rename.Exchange && t.isAncestor(target.inode, from.directory)), syscall.EINVAL)
+	failIf(t.isAncestor(source.inode, to.directory) || (rename.Exchange && t.isAncestor(target.inode, from.directory)),
+		syscall.EINVAL)
 	if rename.Exchange {
 		t[from] = target
 	} else {

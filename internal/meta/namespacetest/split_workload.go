@@ -42,7 +42,9 @@ func (w *Workload) RunOperationWithSplits(client *PartitionClient) (kind string,
 
 func (c *PartitionClient) listPageByPage(directory uint64) (entries []*namespacepb.DirectoryEntry, err error) {
 	for afterName := []byte(nil); ; afterName = entries[len(entries)-1].Name {
-		page, err := c.ReadDirectory(&namespacepb.ReadDirectoryRequest{Directory: directory, AfterName: afterName, Limit: 1})
+		page, err := c.ReadDirectory(&namespacepb.ReadDirectoryRequest{
+			Directory: directory, AfterName: afterName, Limit: 1,
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -69,7 +71,9 @@ func (w *Workload) recordListing(directory uint64, list func(uint64) ([]*namespa
 			result.err = fmt.Errorf("the listing has the surplus entries %v", entries)
 		}
 		lookup := &namespacepb.LookupRequest{Directory: directory, Name: []byte{name}}
-		w.history = append(w.history, porcupine.Operation{Input: lookup, Call: callTime, Output: result, Return: returnTime})
+		w.history = append(w.history, porcupine.Operation{
+			Input: lookup, Call: callTime, Output: result, Return: returnTime,
+		})
 	}
 	return err
 }

@@ -54,7 +54,8 @@ func (w *Workload) CheckHistory() error {
 	longest := slices.MaxFunc(info.PartialLinearizations()[0], func(a, b []int) int { return len(a) - len(b) })
 	for index := max(len(longest)-contextCount, 0); index < min(len(longest)+contextCount, len(w.history)); index++ {
 		operation := w.history[index]
-		description += fmt.Sprintf("\nlinearized=%t [%d, %d] %s", slices.Contains(longest, index), operation.Call, operation.Return,
+		description += fmt.Sprintf("\nlinearized=%t [%d, %d] %s",
+			slices.Contains(longest, index), operation.Call, operation.Return,
 			namespaceModel.DescribeOperation(operation.Input, operation.Output))
 	}
 	return fmt.Errorf("the history is not linearizable:%s", description)
@@ -74,7 +75,9 @@ func (w *Workload) chooseOperation() any {
 	case choice < 3 && len(w.directories) < 6:
 		return &namespacepb.Create{Directory: directory, Name: name, Mode: syscall.S_IFDIR}
 	case choice < 4 || len(w.entries) == 0:
-		return &namespacepb.Create{Directory: directory, Name: name, Mode: chooseFrom(w, []uint32{syscall.S_IFREG, syscall.S_IFDIR})}
+		return &namespacepb.Create{
+			Directory: directory, Name: name, Mode: chooseFrom(w, []uint32{syscall.S_IFREG, syscall.S_IFDIR}),
+		}
 	case choice < 6:
 		if entry := chooseFrom(w, w.entries); !entry.IsDirectory() {
 			return &namespacepb.Link{Directory: directory, Name: name, Entry: entry}
@@ -83,7 +86,9 @@ func (w *Workload) chooseOperation() any {
 	case choice < 8:
 		return &namespacepb.Remove{Directory: directory, Name: name, IsDirectory: choice == 7}
 	case choice < 16:
-		rename := &namespacepb.Rename{SourceDirectory: directory, SourceName: name, NoReplace: choice == 8, Exchange: choice == 9 || choice == 10}
+		rename := &namespacepb.Rename{
+			SourceDirectory: directory, SourceName: name, NoReplace: choice == 8, Exchange: choice == 9 || choice == 10,
+		}
 		if rename.DestinationDirectory, rename.DestinationName = w.chooseName(); w.random.IntN(2) == 0 {
 			rename.SourceHint = chooseFrom(w, w.entries)
 		}
@@ -118,7 +123,9 @@ func (w *Workload) recordOperation(caller Caller, input any) error {
 	default:
 		result = w.mutate(caller, caller.NewRequest(operation))
 	}
-	w.history = append(w.history, porcupine.Operation{Input: input, Call: callTime, Output: result, Return: w.countEvent()})
+	w.history = append(w.history, porcupine.Operation{
+		Input: input, Call: callTime, Output: result, Return: w.countEvent(),
+	})
 	return result.err
 }
 
@@ -147,7 +154,9 @@ func (w *Workload) mutate(caller Caller, request *namespacepb.MutateRequest) out
 	}
 	for _, attributes := range []*namespacepb.Attributes{response.State.GetAttributes(), response.ReplacedAttributes} {
 		if attributes.IsDirectory() && attributes.LinkCount == 0 {
-			w.directories = slices.DeleteFunc(w.directories, func(directory uint64) bool { return directory == attributes.Inode })
+			w.directories = slices.DeleteFunc(w.directories, func(directory uint64) bool {
+				return directory == attributes.Inode
+			})
 		}
 	}
 	return outcome{entry: response.Entry}

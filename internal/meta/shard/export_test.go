@@ -14,7 +14,9 @@ func (s *Service) LookupAfterDelay(ctx context.Context, request *namespacepb.Loo
 	if err != nil {
 		return err
 	}
-	_, err = serveRead(func(reader namespace.Reader, request *namespacepb.LookupRequest) (*namespacepb.LookupResponse, error) {
+	_, err = serveRead(func(
+		reader namespace.Reader, request *namespacepb.LookupRequest,
+	) (*namespacepb.LookupResponse, error) {
 		delay()
 		return reader.Lookup(request)
 	}).serve(ctx, l, request)

@@ -15,7 +15,9 @@ import (
 
 // followerRead reads from a follower's state. needsLeader means that the client
 // requests a lease on the result, and the leader must grant it or count the reader.
-type followerRead[Request, Response any] func(r *replica, request *Request) (response *Response, needsLeader bool, err error)
+type followerRead[Request, Response any] func(
+	r *replica, request *Request,
+) (response *Response, needsLeader bool, err error)
 
 // registerVoterRead is register for a read that a follower serves too, if the
 // request allows that.
@@ -61,12 +63,15 @@ func readOnFollower[Request, Response any](
 	}
 	response, needsLeader, err = read(r, request)
 	if status := r.group.GetStatus(); !status.HasReplica || status.Term != term {
-		return nil, false, fserr.New(fserr.Unavailable, "term %d of shard %d ended during the call", term, r.group.GetID())
+		return nil, false, fserr.New(fserr.Unavailable, "term %d of shard %d ended during the call",
+			term, r.group.GetID())
 	}
 	return response, needsLeader || namespace.IsIntentError(err) || fserr.Is(err, fserr.Corrupt), err
 }
 
-func (r *replica) lookupOnFollower(request *namespacepb.LookupRequest) (_ *namespacepb.LookupResponse, needsLeader bool, _ error) {
+func (r *replica) lookupOnFollower(
+	request *namespacepb.LookupRequest,
+) (_ *namespacepb.LookupResponse, needsLeader bool, _ error) {
 	response, err := r.NewReader(r.group.GetDB()).Lookup(request)
 	r.grantGrowth(response.GetState())
 	if err != nil || request.Options.Session == 0 || !response.Entry.IsDirectory() {
@@ -76,7 +81,9 @@ func (r *replica) lookupOnFollower(request *namespacepb.LookupRequest) (_ *names
 	return response, needsLeader, nil
 }
 
-func (r *replica) getInodeOnFollower(request *namespacepb.GetInodeRequest) (_ *namespacepb.GetInodeResponse, needsLeader bool, _ error) {
+func (r *replica) getInodeOnFollower(
+	request *namespacepb.GetInodeRequest,
+) (_ *namespacepb.GetInodeResponse, needsLeader bool, _ error) {
 	state, err := r.NewReader(r.group.GetDB()).GetInode(ids.Inode(request.Inode))
 	r.grantGrowth(state)
 	response := &namespacepb.GetInodeResponse{State: state}
@@ -87,7 +94,9 @@ func (r *replica) getInodeOnFollower(request *namespacepb.GetInodeRequest) (_ *n
 	return response, needsLeader, nil
 }
 
-func (r *replica) readDirectoryOnFollower(request *namespacepb.ReadDirectoryRequest) (*namespacepb.ReadDirectoryResponse, bool, error) {
+func (r *replica) readDirectoryOnFollower(
+	request *namespacepb.ReadDirectoryRequest,
+) (*namespacepb.ReadDirectoryResponse, bool, error) {
 	response, err := r.NewReader(r.group.GetDB()).ReadDirectory(request)
 	return response, false, err
 }

@@ -21,11 +21,15 @@ import (
 )
 
 func newFollowerLookup(directory uint64, name string) *namespacepb.LookupRequest {
-	return &namespacepb.LookupRequest{Directory: directory, Name: []byte(name), Options: &namespacepb.ReadOptions{AllowsFollower: true}}
+	return &namespacepb.LookupRequest{
+		Directory: directory, Name: []byte(name), Options: &namespacepb.ReadOptions{AllowsFollower: true},
+	}
 }
 
 // lookupOnNode asks one node only, and repeats the call while that has no leader.
-func (c *cluster) lookupOnNode(ctx context.Context, index int, request *namespacepb.LookupRequest) (*namespacepb.LookupResponse, error) {
+func (c *cluster) lookupOnNode(
+	ctx context.Context, index int, request *namespacepb.LookupRequest,
+) (*namespacepb.LookupResponse, error) {
 	for {
 		response, err := namespacepb.Lookup.Call(ctx, c.Nodes[index].Endpoint.Pool, c.Nodes[index].Address, request)
 		if ctx.Err() != nil || !fserr.Is(err, fserr.NotLeader) && !fserr.Is(err, fserr.Unavailable) {
@@ -61,7 +65,9 @@ func TestFollowerAnswersOnlyWithMajorityAndPermission(t *testing.T) {
 	follower, request := c.Nodes[followerIndex], newFollowerLookup(root, "file")
 	_, err := c.lookupOnNode(t.Context(), followerIndex, request)
 	require.NoError(t, err)
-	_, err = namespacepb.Lookup.Call(t.Context(), follower.Endpoint.Pool, follower.Address, &namespacepb.LookupRequest{Directory: root, Name: request.Name})
+	_, err = namespacepb.Lookup.Call(t.Context(), follower.Endpoint.Pool, follower.Address, &namespacepb.LookupRequest{
+		Directory: root, Name: request.Name,
+	})
 	fserrtest.RequireKind(t, err, fserr.NotLeader)
 
 	c.StopNode(leaderIndex)
@@ -104,7 +110,9 @@ func TestN2FollowerLeavesEntryWithoutInodeToLeader(t *testing.T) {
 
 	// The file is the last row of the inode table, whose tag is 'i'.
 	database, prefix := c.Nodes[followerIndex].Host.GetDB(), statestore.GetKeyPrefix(getGroup(root))
-	inodes, err := database.NewIter(&pebble.IterOptions{LowerBound: fmt.Appendf(nil, "%si", prefix), UpperBound: fmt.Appendf(nil, "%sj", prefix)})
+	inodes, err := database.NewIter(&pebble.IterOptions{
+		LowerBound: fmt.Appendf(nil, "%si", prefix), UpperBound: fmt.Appendf(nil, "%sj", prefix),
+	})
 	require.NoError(t, err)
 	require.True(t, inodes.Last())
 	require.NoError(t, database.Delete(inodes.Key(), pebble.NoSync))

@@ -40,7 +40,8 @@ func routeByGroup[Request any](getGroup func(*Request) uint32) route[Request] {
 
 // registerHandler serves method on leaders, and records its latency under the label name.
 func registerHandler[Request, Response any](
-	s *Service, name string, method *rpc.Method[Request, Response], getGroup route[Request], handle handler[Request, Response],
+	s *Service, name string, method *rpc.Method[Request, Response], getGroup route[Request],
+	handle handler[Request, Response],
 ) {
 	method.Handle(s.options.Endpoint.Server, bindToLeader(s, name, getGroup, handle))
 }
@@ -63,9 +64,13 @@ func bindToLeader[Request, Response any](
 }
 
 // serveRead makes a method of namespace.Reader a linearizable call.
-func serveRead[Request, Response any](read func(namespace.Reader, *Request) (*Response, error)) handler[Request, Response] {
+func serveRead[Request, Response any](
+	read func(namespace.Reader, *Request) (*Response, error),
+) handler[Request, Response] {
 	return func(l *leader, ctx context.Context, request *Request) (*Response, error) {
-		return txn.Read(ctx, l.Driver, func(reader namespace.Reader) (*Response, error) { return read(reader, request) })
+		return txn.Read(ctx, l.Driver, func(reader namespace.Reader) (*Response, error) {
+			return read(reader, request)
+		})
 	}
 }
 
@@ -77,13 +82,16 @@ func (s *Service) registerClientMethods() {
 		routeByInode((*namespacepb.LookupRequest).GetDirectory), (*leader).lookup, (*replica).lookupOnFollower)
 	registerVoterRead(s, "get_inode", namespacepb.GetInode,
 		routeByInode((*namespacepb.GetInodeRequest).GetInode), (*leader).getInode, (*replica).getInodeOnFollower)
-	registerHandler(s, "get_inodes", namespacepb.GetInodes, routeByInode(getFirstInode), serveRead(namespace.Reader.GetInodes))
+	registerHandler(s, "get_inodes", namespacepb.GetInodes, routeByInode(getFirstInode),
+		serveRead(namespace.Reader.GetInodes))
 	registerVoterRead(s, "read_directory", namespacepb.ReadDirectory,
-		routeByInode((*namespacepb.ReadDirectoryRequest).GetDirectory), (*leader).readDirectory, (*replica).readDirectoryOnFollower)
+		routeByInode((*namespacepb.ReadDirectoryRequest).GetDirectory), (*leader).readDirectory,
+		(*replica).readDirectoryOnFollower)
 	registerHandler(s, "read_changes", namespacepb.ReadChanges,
 		routeByInode((*namespacepb.ReadChangesRequest).GetDirectory), (*leader).readChanges)
 	registerHandler(s, "get_partition_layout", namespacepb.GetPartitionLayout,
-		routeByInode((*namespacepb.GetPartitionLayoutRequest).GetDirectory), serveRead(namespace.Reader.GetPartitionLayout))
+		routeByInode((*namespacepb.GetPartitionLayoutRequest).GetDirectory),
+		serveRead(namespace.Reader.GetPartitionLayout))
 	registerHandler(s, "get_split_directory", namespacepb.GetSplitDirectory,
 		routeByInode((*namespacepb.GetInodeRequest).GetInode), (*leader).getSplitDirectory)
 	registerHandler(s, "read_extents", namespacepb.ReadExtents,
@@ -92,10 +100,12 @@ func (s *Service) registerClientMethods() {
 		routeByInode((*namespacepb.GetXattrRequest).GetInode), serveRead(namespace.Reader.GetXattr))
 	registerHandler(s, "list_xattrs", namespacepb.ListXattrs,
 		routeByInode((*namespacepb.ListXattrsRequest).GetInode), serveRead(namespace.Reader.ListXattrs))
-	registerHandler(s, "test_lock", namespacepb.TestLock, routeByInode((*namespacepb.TestLockRequest).GetInode), (*leader).testLock)
+	registerHandler(s, "test_lock", namespacepb.TestLock,
+		routeByInode((*namespacepb.TestLockRequest).GetInode), (*leader).testLock)
 	registerHandler(s, "list_versions", namespacepb.ListVersions,
 		routeByInode((*namespacepb.ListVersionsRequest).GetInode), serveRead(namespace.Reader.ListVersions))
-	registerHandler(s, "list_deleted", namespacepb.ListDeleted, routeByInode((*namespacepb.ListDeletedRequest).GetDirectory), (*leader).listDeleted)
+	registerHandler(s, "list_deleted", namespacepb.ListDeleted,
+		routeByInode((*namespacepb.ListDeletedRequest).GetDirectory), (*leader).listDeleted)
 	registerHandler(s, "list_name_spans", namespacepb.ListNameSpans,
 		routeByInode((*namespacepb.ListNameSpansRequest).GetDirectory), serveRead(namespace.Reader.ListNameSpans))
 	registerHandler(s, "get_past_inode", namespacepb.GetPastInode,
@@ -107,8 +117,10 @@ func (s *Service) registerClientMethods() {
 	registerHandler(s, "extend_leases", leasepb.Extend,
 		routeByGroup((*leasepb.ExtendRequest).GetGroup), (*leader).extendLeases)
 	leasepb.PollRecalls.Handle(s.options.Endpoint.Server, s.pollRecalls)
-	registerHandler(s, "renew_leases", leasepb.Renew, routeByGroup((*leasepb.RenewRequest).GetGroup), (*leader).renewLeases)
-	registerHandler(s, "release_leases", leasepb.Release, routeByGroup((*leasepb.ReleaseRequest).GetGroup), (*leader).releaseLeases)
+	registerHandler(s, "renew_leases", leasepb.Renew, routeByGroup((*leasepb.RenewRequest).GetGroup),
+		(*leader).renewLeases)
+	registerHandler(s, "release_leases", leasepb.Release, routeByGroup((*leasepb.ReleaseRequest).GetGroup),
+		(*leader).releaseLeases)
 }
 
 func getFirstInode(request *namespacepb.GetInodesRequest) uint64 {
@@ -119,16 +131,21 @@ func getFirstInode(request *namespacepb.GetInodesRequest) uint64 {
 }
 
 func (s *Service) registerAdminMethods() {
-	registerHandler(s, "advance_epoch", namespacepb.AdvanceEpoch, routeByGroup((*namespacepb.AdvanceEpochRequest).GetGroup), (*leader).advanceEpoch)
+	registerHandler(s, "advance_epoch", namespacepb.AdvanceEpoch,
+		routeByGroup((*namespacepb.AdvanceEpochRequest).GetGroup), (*leader).advanceEpoch)
 	registerHandler(s, "raise_format", namespacepb.RaiseFormat,
 		routeByGroup((*namespacepb.RaiseFormatRequest).GetGroup), (*leader).raiseFormat)
-	registerHandler(s, "end_sessions", namespacepb.EndSessions, routeByGroup((*namespacepb.EndSessionsRequest).GetGroup), (*leader).endSessions)
-	registerHandler(s, "reclaim", namespacepb.Reclaim, routeByGroup((*namespacepb.ReclaimRequest).GetGroup), (*leader).reclaim)
-	registerHandler(s, "set_quota", namespacepb.SetQuota, routeByGroup((*namespacepb.SetQuotaRequest).GetGroup), (*leader).setQuota)
+	registerHandler(s, "end_sessions", namespacepb.EndSessions,
+		routeByGroup((*namespacepb.EndSessionsRequest).GetGroup), (*leader).endSessions)
+	registerHandler(s, "reclaim", namespacepb.Reclaim, routeByGroup((*namespacepb.ReclaimRequest).GetGroup),
+		(*leader).reclaim)
+	registerHandler(s, "set_quota", namespacepb.SetQuota,
+		routeByGroup((*namespacepb.SetQuotaRequest).GetGroup), (*leader).setQuota)
 	registerHandler(s, "list_moves", namespacepb.ListMoves,
 		routeByGroup((*namespacepb.ListMovesRequest).GetGroup), serveRead(namespace.Reader.ListMoves))
 	registerHandler(s, "list_project_histories", namespacepb.ListProjectHistories,
-		routeByGroup((*namespacepb.ListProjectHistoriesRequest).GetGroup), serveRead(namespace.Reader.ListProjectHistories))
+		routeByGroup((*namespacepb.ListProjectHistoriesRequest).GetGroup),
+		serveRead(namespace.Reader.ListProjectHistories))
 	registerHandler(s, "check_history", namespacepb.CheckHistory,
 		routeByGroup((*namespacepb.CheckHistoryRequest).GetGroup), serveRead(namespace.Reader.CheckHistory))
 	registerHandler(s, "scan_inodes", namespacepb.ScanInodes,
@@ -141,7 +158,8 @@ func (s *Service) registerPeerMethods() {
 	registerHandler(s, "prepare", shardpb.Prepare, routeByGroup((*shardpb.PrepareRequest).GetGroup), (*leader).prepare)
 	registerHandler(s, "resolve", shardpb.Resolve, routeByGroup((*shardpb.ResolveRequest).GetGroup), (*leader).resolve)
 	registerHandler(s, "get_decision", shardpb.GetDecision,
-		routeByGroup(func(request *shardpb.GetDecisionRequest) uint32 { return request.Transaction.GetDecider() }), (*leader).getDecision)
+		routeByGroup(func(request *shardpb.GetDecisionRequest) uint32 { return request.Transaction.GetDecider() }),
+		(*leader).getDecision)
 	registerHandler(s, "read_ancestors", shardpb.ReadAncestors,
 		routeByInode((*shardpb.ReadAncestorsRequest).GetDirectory), (*leader).readAncestors)
 }

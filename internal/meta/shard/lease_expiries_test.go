@@ -29,14 +29,18 @@ func TestN5LoggedExpiriesEndAtAnUnknownTermOrRecord(t *testing.T) {
 		_, err = r.Apply(batch, 1, encoded)
 		require.NoError(t, err)
 	}
-	getExpiry := func(term uint64) time.Time { return (&leader{replica: r, term: term}).getLeaseRecord().Expiries[hash] }
+	getExpiry := func(term uint64) time.Time {
+		return (&leader{replica: r, term: term}).getLeaseRecord().Expiries[hash]
+	}
 	bitmap := shardpb.MakeSlotBitmap(func(ids.Slot) bool { return true })
 	applyCommand(shardpb.MakeInitialize(bitmap, version.NewestFormat))
 
 	for name, invalidate := range map[string]func(){
 		"snapshot": func() { require.NoError(t, r.Load(batch)) },
 		"entry without expiries": func() {
-			applyCommand(&shardpb.Command{Action: &shardpb.Command_SetLeases{SetLeases: &shardpb.SetLeases{SharedKeyHashes: []uint64{hash}}}})
+			applyCommand(&shardpb.Command{
+				Action: &shardpb.Command_SetLeases{SetLeases: &shardpb.SetLeases{SharedKeyHashes: []uint64{hash}}},
+			})
 		},
 	} {
 		start := time.Now()

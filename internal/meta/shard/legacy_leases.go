@@ -16,7 +16,8 @@ func (l *leader) grantAttributes(readStart legacylease.ReadStart, state *namespa
 	if !state.GetAttributes().IsDirectory() {
 		return legacylease.Outcome{}
 	}
-	return l.legacyLeases.Grant(readStart, legacylease.AttributesKey(ids.Inode(state.Attributes.Inode)), leasepb.LegacyValue{State: state})
+	return l.legacyLeases.Grant(readStart, legacylease.AttributesKey(ids.Inode(state.Attributes.Inode)),
+		leasepb.LegacyValue{State: state})
 }
 
 // leaseExpiries has the remaining times of the last SetLeases command on this node's
@@ -36,7 +37,9 @@ func newLeaseExpiries(command *shardpb.SetLeases) *leaseExpiries {
 
 func (l *leader) getLeaseRecord() legacylease.Record {
 	shard := l.GetShardRecord()
-	record := legacylease.Record{Duration: time.Duration(shard.GetLeaseDurationNs()), SharedKeyHashes: shard.GetSharedKeyHashes()}
+	record := legacylease.Record{
+		Duration: time.Duration(shard.GetLeaseDurationNs()), SharedKeyHashes: shard.GetSharedKeyHashes(),
+	}
 	// The leader of a term in between may have granted the keys again (N5).
 	if expiries := l.leaseExpiries.Load(); expiries != nil && expiries.term+1 >= l.term {
 		record.Expiries = expiries.byHash
@@ -47,11 +50,13 @@ func (l *leader) getLeaseRecord() legacylease.Record {
 // logLeaseRecord makes record what the next leader gets from getLeaseRecord.
 func (l *leader) logLeaseRecord(ctx context.Context, record legacylease.Record) error {
 	logged := l.getLeaseRecord()
-	if logged.Duration == record.Duration && slices.Equal(logged.SharedKeyHashes, record.SharedKeyHashes) && len(logged.Expiries)+len(record.Expiries) == 0 {
+	if logged.Duration == record.Duration && slices.Equal(logged.SharedKeyHashes, record.SharedKeyHashes) &&
+		len(logged.Expiries)+len(record.Expiries) == 0 {
 		return nil
 	}
 	setLeases := &shardpb.SetLeases{
-		SharedKeyHashes: record.SharedKeyHashes, LeaseDurationNs: int64(record.Duration), Term: l.term, RemainingNs: make(map[uint64]int64),
+		SharedKeyHashes: record.SharedKeyHashes, LeaseDurationNs: int64(record.Duration),
+		Term: l.term, RemainingNs: make(map[uint64]int64),
 	}
 	for hash, expiry := range record.Expiries {
 		setLeases.RemainingNs[hash] = int64(time.Until(expiry))

@@ -56,7 +56,9 @@ func TestN5CrossShardMoveWaitsForExpiryOfUnresponsiveSharedHolder(t *testing.T) 
 	c.create(root, "shared", syscall.S_IFDIR)
 	for isShared := false; !isShared; {
 		options := &namespacepb.ReadOptions{Session: c.lastSession.Add(1)}
-		found, err := callShard(c, root, namespacepb.Lookup, &namespacepb.LookupRequest{Directory: root, Name: []byte("shared"), Options: options})
+		found, err := callShard(c, root, namespacepb.Lookup, &namespacepb.LookupRequest{
+			Directory: root, Name: []byte("shared"), Options: options,
+		})
 		require.NoError(t, err)
 		isShared = found.Hints.GetIsShared()
 	}

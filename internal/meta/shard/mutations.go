@@ -90,7 +90,8 @@ func (l *leader) prepare(ctx context.Context, request *shardpb.PrepareRequest) (
 	for _, step := range request.Steps {
 		// The step fails unless the entry is its old_entry, and only a directory's is leased.
 		if replace := step.GetReplaceEntry(); replace.GetOldEntry().IsDirectory() {
-			release, err := l.legacyLeases.Revoke(ctx, l.term, ids.SessionID(request.Session), legacylease.EntryKey(step.GetInode(), replace.Name))
+			release, err := l.legacyLeases.Revoke(ctx, l.term, ids.SessionID(request.Session),
+				legacylease.EntryKey(step.GetInode(), replace.Name))
 			if err != nil {
 				return nil, err
 			}
@@ -109,19 +110,27 @@ func (l *leader) resolve(ctx context.Context, request *shardpb.ResolveRequest) (
 	return l.Driver.Resolve(ctx, request)
 }
 
-func (l *leader) getDecision(ctx context.Context, request *shardpb.GetDecisionRequest) (*shardpb.GetDecisionResponse, error) {
+func (l *leader) getDecision(
+	ctx context.Context, request *shardpb.GetDecisionRequest,
+) (*shardpb.GetDecisionResponse, error) {
 	return l.Driver.GetDecision(ctx, request)
 }
 
-func (l *leader) advanceEpoch(ctx context.Context, request *namespacepb.AdvanceEpochRequest) (*namespacepb.AdvanceEpochResponse, error) {
-	if _, err := l.Execute(ctx, &shardpb.Command{Action: &shardpb.Command_AdvanceEpoch{AdvanceEpoch: request}}); err != nil {
+func (l *leader) advanceEpoch(
+	ctx context.Context, request *namespacepb.AdvanceEpochRequest,
+) (*namespacepb.AdvanceEpochResponse, error) {
+	if _, err := l.Execute(ctx, &shardpb.Command{
+		Action: &shardpb.Command_AdvanceEpoch{AdvanceEpoch: request},
+	}); err != nil {
 		return nil, err
 	}
 	shard := l.GetShardRecord()
 	return &namespacepb.AdvanceEpochResponse{Epoch: shard.GetEpoch(), Fence: shard.GetFence()}, nil
 }
 
-func (l *leader) reclaim(ctx context.Context, request *namespacepb.ReclaimRequest) (*namespacepb.ReclaimResponse, error) {
+func (l *leader) reclaim(
+	ctx context.Context, request *namespacepb.ReclaimRequest,
+) (*namespacepb.ReclaimResponse, error) {
 	result, err := l.Execute(ctx, &shardpb.Command{Action: &shardpb.Command_Reclaim{Reclaim: request}})
 	if err != nil {
 		return nil, err
@@ -130,7 +139,9 @@ func (l *leader) reclaim(ctx context.Context, request *namespacepb.ReclaimReques
 	return result.Reclaim, nil
 }
 
-func (l *leader) setQuota(ctx context.Context, request *namespacepb.SetQuotaRequest) (*namespacepb.SetQuotaResponse, error) {
+func (l *leader) setQuota(
+	ctx context.Context, request *namespacepb.SetQuotaRequest,
+) (*namespacepb.SetQuotaResponse, error) {
 	if request.Quota.GetProject() == 0 && request.ProjectChange.GetRoot() == 0 {
 		return nil, fserr.New(fserr.Invalid, "the quota has no project")
 	}

@@ -37,7 +37,8 @@ type peers struct {
 
 func newPeers(service *Service) *peers {
 	p := &peers{service: service, router: leaderclient.New(leaderclient.Options{
-		Pool: service.options.Endpoint.Pool, GetReplicas: service.options.Router.GetReplicaAddresses, Timeout: peerTimeout,
+		Pool: service.options.Endpoint.Pool, GetReplicas: service.options.Router.GetReplicaAddresses,
+		Timeout:    peerTimeout,
 		IsImpaired: service.options.Router.IsImpaired,
 	})}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
@@ -54,10 +55,12 @@ func (p *peers) close() {
 
 // callLeader calls the leader of group, without RPC if it is on this node.
 func callLeader[Request, Response any](
-	ctx context.Context, p *peers, group ids.GroupID, method *rpc.Method[Request, Response], handle handler[Request, Response], request *Request,
+	ctx context.Context, p *peers, group ids.GroupID, method *rpc.Method[Request, Response],
+	handle handler[Request, Response], request *Request,
 ) (*Response, error) {
 	if l, err := p.service.getLeader(group); err == nil {
-		if response, err := handle.serve(ctx, l, request); !fserr.Is(err, fserr.NotLeader) && !fserr.Is(err, fserr.Unavailable) {
+		if response, err := handle.serve(ctx, l, request); !fserr.Is(err, fserr.NotLeader) &&
+			!fserr.Is(err, fserr.Unavailable) {
 			return response, err
 		}
 	}
@@ -80,12 +83,17 @@ func (p *peers) Resolve(ctx context.Context, request *shardpb.ResolveRequest) (*
 	return callLeader(ctx, p, ids.GroupID(request.Group), shardpb.Resolve, (*leader).resolve, request)
 }
 
-func (p *peers) GetDecision(ctx context.Context, request *shardpb.GetDecisionRequest) (*shardpb.GetDecisionResponse, error) {
+func (p *peers) GetDecision(
+	ctx context.Context, request *shardpb.GetDecisionRequest,
+) (*shardpb.GetDecisionResponse, error) {
 	p.service.metrics.intentInquiries.Inc()
-	return callLeader(ctx, p, ids.GroupID(request.Transaction.Decider), shardpb.GetDecision, (*leader).getDecision, request)
+	return callLeader(ctx, p, ids.GroupID(request.Transaction.Decider),
+		shardpb.GetDecision, (*leader).getDecision, request)
 }
 
-func (p *peers) ReadAncestors(ctx context.Context, request *shardpb.ReadAncestorsRequest) (*shardpb.ReadAncestorsResponse, error) {
+func (p *peers) ReadAncestors(
+	ctx context.Context, request *shardpb.ReadAncestorsRequest,
+) (*shardpb.ReadAncestorsResponse, error) {
 	group := p.service.getInodeGroup(ids.Inode(request.Directory))
 	return callLeader(ctx, p, group, shardpb.ReadAncestors, (*leader).readAncestors, request)
 }
@@ -108,7 +116,8 @@ func (p *peers) ResolveLater(group ids.GroupID, decision *shardpb.Decision) {
 func (p *peers) sendDecisions(group ids.GroupID) {
 	for decisions := p.takeUnsent(group); len(decisions) > 0; decisions = p.takeUnsent(group) {
 		if _, err := p.Resolve(p.ctx, &shardpb.ResolveRequest{Group: uint32(group), Decisions: decisions}); err != nil {
-			p.service.options.Logger.Debug("left decisions to recovery", "shard", group, "count", len(decisions), "error", err)
+			p.service.options.Logger.Debug("left decisions to recovery", "shard", group,
+				"count", len(decisions), "error", err)
 		}
 	}
 }

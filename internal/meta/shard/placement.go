@@ -83,5 +83,6 @@ func (l *leader) shouldSpread(parent ids.Inode) bool {
 	}
 	// If the read fails, so does the mutation, with the right error.
 	directory, err := l.NewReader(l.group.GetDB()).ReadInode(parent)
-	return err == nil && (directory.Depth < maxSpreadDepth || directory.Attributes.LinkCount >= 2+maxLocalSubdirectories)
+	return err == nil &&
+		(directory.Depth < maxSpreadDepth || directory.Attributes.LinkCount >= 2+maxLocalSubdirectories)
 }

@@ -25,9 +25,12 @@ func (l *leader) lookup(ctx context.Context, request *namespacepb.LookupRequest)
 		response, err := l.Leases.Lookup(reader, request)
 		if err == nil && response.Entry.IsDirectory() {
 			key := legacylease.EntryKey(ids.Inode(request.Directory), request.Name)
-			entry := l.legacyLeases.Grant(readStart, key, leasepb.LegacyValue{Subdirectory: ids.Inode(response.Entry.Inode)})
+			entry := l.legacyLeases.Grant(readStart, key, leasepb.LegacyValue{
+				Subdirectory: ids.Inode(response.Entry.Inode),
+			})
 			attributes := l.grantAttributes(readStart, response.State)
-			response.EntryLeased, response.AttributesLeased, isShared = entry.IsLeased, attributes.IsLeased, entry.IsShared
+			response.EntryLeased, response.AttributesLeased, isShared = entry.IsLeased,
+				attributes.IsLeased, entry.IsShared
 		}
 		return response, err
 	})
@@ -39,7 +42,9 @@ func (l *leader) lookup(ctx context.Context, request *namespacepb.LookupRequest)
 	return response, err
 }
 
-func (l *leader) getInode(ctx context.Context, request *namespacepb.GetInodeRequest) (*namespacepb.GetInodeResponse, error) {
+func (l *leader) getInode(
+	ctx context.Context, request *namespacepb.GetInodeRequest,
+) (*namespacepb.GetInodeResponse, error) {
 	return txn.Read(ctx, l.Driver, func(reader namespace.Reader) (*namespacepb.GetInodeResponse, error) {
 		readStart := l.legacyLeases.BeginRead(l.term, ids.SessionID(request.Options.GetSession()), request.LeaseHolder)
 		response, err := l.Leases.GetInode(reader, request)
@@ -54,12 +59,15 @@ func (l *leader) getInode(ctx context.Context, request *namespacepb.GetInodeRequ
 	})
 }
 
-func (l *leader) readDirectory(ctx context.Context, request *namespacepb.ReadDirectoryRequest) (*namespacepb.ReadDirectoryResponse, error) {
+func (l *leader) readDirectory(
+	ctx context.Context, request *namespacepb.ReadDirectoryRequest,
+) (*namespacepb.ReadDirectoryResponse, error) {
 	attemptCount := 0
 	return txn.Read(ctx, l.Driver, func(reader namespace.Reader) (*namespacepb.ReadDirectoryResponse, error) {
 		response, err := l.Leases.ReadDirectory(reader, request)
 		attemptCount++
-		if errors.As(err, new(*namespace.BlockedError)) && attemptCount >= maxWholePageAttempts && len(response.GetEntries()) > 0 {
+		if errors.As(err, new(*namespace.BlockedError)) && attemptCount >= maxWholePageAttempts &&
+			len(response.GetEntries()) > 0 {
 			err = nil
 		}
 		if err == nil {
@@ -69,10 +77,14 @@ func (l *leader) readDirectory(ctx context.Context, request *namespacepb.ReadDir
 	})
 }
 
-func (l *leader) listDeleted(ctx context.Context, request *namespacepb.ListDeletedRequest) (*namespacepb.ListDeletedResponse, error) {
+func (l *leader) listDeleted(
+	ctx context.Context, request *namespacepb.ListDeletedRequest,
+) (*namespacepb.ListDeletedResponse, error) {
 	return l.Driver.ListDeleted(ctx, request)
 }
 
-func (l *leader) readAncestors(ctx context.Context, request *shardpb.ReadAncestorsRequest) (*shardpb.ReadAncestorsResponse, error) {
+func (l *leader) readAncestors(
+	ctx context.Context, request *shardpb.ReadAncestorsRequest,
+) (*shardpb.ReadAncestorsResponse, error) {
 	return l.Driver.ReadAncestors(ctx, request)
 }

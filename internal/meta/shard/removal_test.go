@@ -35,6 +35,7 @@ func TestN2ReadThatOutlastsItsReplicaFails(t *testing.T) {
 			return errors.Is(err, syscall.ESTALE)
 		}, time.Minute, 10*time.Millisecond)
 	}
-	err := c.services[leaderIndex].LookupAfterDelay(t.Context(), &namespacepb.LookupRequest{Directory: root, Name: []byte("file")}, removeReplica)
+	err := c.services[leaderIndex].LookupAfterDelay(t.Context(),
+		&namespacepb.LookupRequest{Directory: root, Name: []byte("file")}, removeReplica)
 	fserrtest.RequireKind(t, err, fserr.Unavailable)
 }

@@ -150,7 +150,9 @@ func (s *Service) getInodeGroup(inode ids.Inode) ids.GroupID {
 // shard, taken after its fence reached minimumFence. A hash may be visited more
 // than once. The replica need not lead; if it lags, ScanMarks waits briefly and
 // then fails with the kind Unavailable. After any error the marks are incomplete.
-func (s *Service) ScanMarks(ctx context.Context, group ids.GroupID, minimumFence ids.Epoch, visit func(hash block.Hash) error) error {
+func (s *Service) ScanMarks(
+	ctx context.Context, group ids.GroupID, minimumFence ids.Epoch, visit func(hash block.Hash) error,
+) error {
 	r, err := s.getReplica(group)
 	if err != nil {
 		return err

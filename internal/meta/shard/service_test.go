@@ -79,10 +79,13 @@ func startCluster(t *testing.T, placement shard.Placement, leaseDuration time.Du
 			router = staticRouter{addresses: options.InitialMembers}
 			node.Endpoint.Clock.Synchronize(time.Now(), time.Now().UnixNano())
 			c.services[index] = shard.NewService(shard.Options{
-				Endpoint: node.Endpoint, Router: router, Placement: placement, LeaseDuration: c.leaseDuration, Logger: options.Logger,
+				Endpoint: node.Endpoint, Router: router, Placement: placement,
+				LeaseDuration: c.leaseDuration, Logger: options.Logger,
 				LongLeases: lease.LongLeaseOptions{StablePeriod: time.Millisecond, MinHolderCount: 1},
 			})
-			options.NewStateMachine = func(group *multiraft.Group) multiraft.StateMachine { return c.services[index].NewStateMachine(group) }
+			options.NewStateMachine = func(group *multiraft.Group) multiraft.StateMachine {
+				return c.services[index].NewStateMachine(group)
+			}
 		},
 	})
 	t.Cleanup(func() {
@@ -95,7 +98,9 @@ func startCluster(t *testing.T, placement shard.Placement, leaseDuration time.Du
 	return c
 }
 
-func callShard[Request, Response any](c *cluster, inode uint64, method *rpc.Method[Request, Response], request *Request) (*Response, error) {
+func callShard[Request, Response any](
+	c *cluster, inode uint64, method *rpc.Method[Request, Response], request *Request,
+) (*Response, error) {
 	return leaderclient.Call(c.t.Context(), c.router, getGroup(inode), method, request)
 }
 
@@ -115,7 +120,8 @@ func (c *cluster) create(directory uint64, name string, fileType uint32) uint64 
 // makeRemoteDirectory needs PlacementSpread. It returns a directory on another shard than the root's.
 func (c *cluster) makeRemoteDirectory() uint64 {
 	for index := 0; ; index++ {
-		if directory := c.create(root, fmt.Sprint("remote", index), syscall.S_IFDIR); getGroup(directory) != getGroup(root) {
+		if directory := c.create(root, fmt.Sprint("remote", index),
+			syscall.S_IFDIR); getGroup(directory) != getGroup(root) {
 			return directory
 		}
 	}
@@ -135,7 +141,8 @@ func TestCrossShardRenamesSurviveLeaderFailure(t *testing.T) {
 				if index == renameCount/3 {
 					isRunning <- struct{}{}
 				}
-				if _, err := c.tryMutate(namespacetest.NewRename(directories[index%2], name, directories[1-index%2], name)); err != nil {
+				if _, err := c.tryMutate(namespacetest.NewRename(directories[index%2], name,
+					directories[1-index%2], name)); err != nil {
 					return err
 				}
 			}
@@ -145,7 +152,8 @@ func TestCrossShardRenamesSurviveLeaderFailure(t *testing.T) {
 	<-isRunning
 	c.StopNode(c.WaitForLeaderIndex(getGroup(root)))
 	require.NoError(t, workers.Wait())
-	listing, err := callShard(c, directories[1], namespacepb.ReadDirectory, &namespacepb.ReadDirectoryRequest{Directory: directories[1]})
+	listing, err := callShard(c, directories[1], namespacepb.ReadDirectory,
+		&namespacepb.ReadDirectoryRequest{Directory: directories[1]})
 	require.NoError(t, err)
 	require.Empty(t, listing.Entries)
 }
@@ -158,7 +166,9 @@ func TestLeaderInMinorityRefusesLookup(t *testing.T) {
 	c.StopNode((leaderIndex + 2) % nodeCount)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
-	_, err := leaderclient.Call(ctx, c.router, getGroup(root), namespacepb.Lookup, &namespacepb.LookupRequest{Directory: root, Name: []byte("file")})
+	_, err := leaderclient.Call(ctx, c.router, getGroup(root), namespacepb.Lookup, &namespacepb.LookupRequest{
+		Directory: root, Name: []byte("file"),
+	})
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 }
 
@@ -217,7 +227,8 @@ func TestOnlyChangesOfDirectoriesWaitForPredecessorLeases(t *testing.T) {
 		request := namespacetest.WrapOperation(operation)
 		request.Id = &namespacepb.MutationID{Session: c.lastSession.Add(1), Sequence: 1}
 		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
-		_, err := leaderclient.Call(ctx, c.router, getGroup(uint64(request.GetRoutingInode())), namespacepb.Mutate, request)
+		_, err := leaderclient.Call(ctx, c.router, getGroup(uint64(request.GetRoutingInode())),
+			namespacepb.Mutate, request)
 		cancel()
 		require.ErrorIs(t, err, context.DeadlineExceeded, "%v", operation)
 	}
@@ -227,13 +238,17 @@ func TestLockWaitEndsWithUnlock(t *testing.T) {
 	c := startCluster(t, shard.PlacementLocal, -1)
 	file := c.create(root, "file", syscall.S_IFREG)
 	setLock := func(sequence uint64, lockType namespacepb.LockType) {
-		request := namespacetest.WrapOperation(&namespacepb.SetLock{Inode: file, Lock: &namespacepb.Lock{Type: lockType}})
+		request := namespacetest.WrapOperation(&namespacepb.SetLock{
+			Inode: file, Lock: &namespacepb.Lock{Type: lockType},
+		})
 		request.Id = &namespacepb.MutationID{Session: 1 << 32, Sequence: sequence}
 		_, err := callShard(c, file, namespacepb.Mutate, request)
 		require.NoError(t, err)
 	}
 	setLock(1, namespacepb.LockType_LOCK_TYPE_EXCLUSIVE)
-	test := &namespacepb.TestLockRequest{Inode: file, Lock: &namespacepb.Lock{Type: namespacepb.LockType_LOCK_TYPE_SHARED}, WaitMs: 10}
+	test := &namespacepb.TestLockRequest{
+		Inode: file, Lock: &namespacepb.Lock{Type: namespacepb.LockType_LOCK_TYPE_SHARED}, WaitMs: 10,
+	}
 	response, err := callShard(c, file, namespacepb.TestLock, test)
 	require.NoError(t, err)
 	require.EqualValues(t, 1<<32, response.Conflict.GetSession())
@@ -253,7 +268,9 @@ func TestEveryReplicaListsMarksAfterItsFence(t *testing.T) {
 	c := startCluster(t, shard.PlacementLocal, -1)
 	hash := block.Hash{1}
 	extents := []*namespacepb.Extent{{Length: 1, Hash: hash[:], BlockLength: 1}}
-	_, err := c.tryMutate(&namespacepb.Commit{Inode: c.create(root, "file", syscall.S_IFREG), Size: 1, Extents: extents})
+	_, err := c.tryMutate(&namespacepb.Commit{
+		Inode: c.create(root, "file", syscall.S_IFREG), Size: 1, Extents: extents,
+	})
 	require.NoError(t, err)
 	leader := c.Nodes[c.WaitForLeaderIndex(getGroup(root))]
 	_, err = namespacepb.AdvanceEpoch.Call(t.Context(), c.Nodes[0].Endpoint.Pool, leader.Address,

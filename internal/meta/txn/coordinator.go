@@ -48,7 +48,9 @@ type coordinator struct {
 
 // Mutate executes a mutation that has passed namespace.ValidateMutation.
 // directorySlot, if not nil, is the slot of the directory that it creates.
-func (d *Driver) Mutate(ctx context.Context, request *namespacepb.MutateRequest, directorySlot *uint32) (*namespacepb.MutateResponse, error) {
+func (d *Driver) Mutate(
+	ctx context.Context, request *namespacepb.MutateRequest, directorySlot *uint32,
+) (*namespacepb.MutateResponse, error) {
 	return (&coordinator{Driver: d, request: request, directorySlot: directorySlot, backoff: d.newBackoff()}).run(ctx)
 }
 
@@ -58,7 +60,9 @@ var ErrAffectsDirectory = errors.New("the rename affects a directory's entry")
 // RenameFiles is Mutate for a rename whose leases on this shard were not revoked.
 // If it would change the entry of a directory there, it has no effect and fails
 // with ErrAffectsDirectory. The request may then be passed to Mutate.
-func (d *Driver) RenameFiles(ctx context.Context, request *namespacepb.MutateRequest) (*namespacepb.MutateResponse, error) {
+func (d *Driver) RenameFiles(
+	ctx context.Context, request *namespacepb.MutateRequest,
+) (*namespacepb.MutateResponse, error) {
 	return (&coordinator{Driver: d, request: request, excludesDirectories: true, backoff: d.newBackoff()}).run(ctx)
 }
 
@@ -70,7 +74,8 @@ func (c *coordinator) run(ctx context.Context) (*namespacepb.MutateResponse, err
 	}()
 	for {
 		c.mutation = &shardpb.Mutation{
-			Request: c.request, DirectorySlot: c.directorySlot, ExcludesDirectories: c.excludesDirectories, Split: c.split,
+			Request: c.request, DirectorySlot: c.directorySlot,
+			ExcludesDirectories: c.excludesDirectories, Split: c.split,
 		}
 		c.participants = c.participants[:0]
 		result, err := c.runAttempt(ctx)
@@ -190,7 +195,9 @@ func (c *coordinator) newPrepareRequest(steps []*shardpb.Step) (*shardpb.Prepare
 	if group == ids.ControlGroup {
 		return nil, fserr.New(fserr.Unavailable, "the shard of slot %d is not known yet", steps[0].GetSlot())
 	}
-	steps = slices.DeleteFunc(steps, func(step *shardpb.Step) bool { return c.options.Peers.GetSlotGroup(step.GetSlot()) != group })
+	steps = slices.DeleteFunc(steps, func(step *shardpb.Step) bool {
+		return c.options.Peers.GetSlotGroup(step.GetSlot()) != group
+	})
 	if c.mutation.Transaction == nil {
 		c.beginTransaction()
 	}
@@ -220,7 +227,8 @@ func (c *coordinator) prepareSteps(ctx context.Context, steps []*shardpb.Step, e
 		c.setSourceHint(response.ActualEntry)
 		return errNewHint
 	}
-	if source := response.Steps[0].Step.GetReplaceEntry().GetOldEntry(); source != nil && c.request.GetRename().GetSourceHint() == nil {
+	if source := response.Steps[0].Step.GetReplaceEntry().GetOldEntry(); source != nil &&
+		c.request.GetRename().GetSourceHint() == nil {
 		c.setSourceHint(source)
 	}
 	c.mutation.ExpectsRefusal = c.mutation.ExpectsRefusal || expectsRefusal
@@ -266,7 +274,9 @@ func asUnavailable(err error) error {
 
 // checkMove returns the prepared step, or a failed copy if the move would put
 // the directory under itself (N4).
-func (c *coordinator) checkMove(ctx context.Context, prepared *shardpb.PreparedStep, move *shardpb.MoveDirectory) (*shardpb.PreparedStep, error) {
+func (c *coordinator) checkMove(
+	ctx context.Context, prepared *shardpb.PreparedStep, move *shardpb.MoveDirectory,
+) (*shardpb.PreparedStep, error) {
 	path, errno, err := c.walkAncestors(ctx, move)
 	if err != nil {
 		return nil, err
@@ -293,12 +303,16 @@ func (c *coordinator) checkMove(ctx context.Context, prepared *shardpb.PreparedS
 
 // walkAncestors follows parent pointers from the move's destination. errno is 0
 // if it reached the root.
-func (c *coordinator) walkAncestors(ctx context.Context, move *shardpb.MoveDirectory) (path []*shardpb.Ancestor, errno syscall.Errno, err error) {
+func (c *coordinator) walkAncestors(
+	ctx context.Context, move *shardpb.MoveDirectory,
+) (path []*shardpb.Ancestor, errno syscall.Errno, err error) {
 	for next := move.NewParent; ids.Inode(next) != ids.RootInode; {
 		if len(path) >= namespace.MaxDirectoryDepth {
 			return path, syscall.ELOOP, nil
 		}
-		response, err := c.options.Peers.ReadAncestors(ctx, &shardpb.ReadAncestorsRequest{Directory: next, Transaction: c.mutation.Transaction})
+		response, err := c.options.Peers.ReadAncestors(ctx, &shardpb.ReadAncestorsRequest{
+			Directory: next, Transaction: c.mutation.Transaction,
+		})
 		if err != nil {
 			return nil, 0, asUnavailable(err)
 		}

@@ -25,7 +25,9 @@ type splitFixture struct {
 
 func newSplitFixture(t *testing.T) splitFixture {
 	client := namespacetest.NewCluster(t, 3, 1).NewClient()
-	return splitFixture{client, namespacetest.NewPartitionClient(client), client.MakeDirectory(namespacetest.Root, "run", 1)}
+	return splitFixture{
+		client, namespacetest.NewPartitionClient(client), client.MakeDirectory(namespacetest.Root, "run", 1),
+	}
 }
 
 func (f splitFixture) splitDirectory() {
@@ -82,7 +84,9 @@ func TestChmodAppliesToPartitionsThatLackItsDecision(t *testing.T) {
 	f := newSplitFixture(t)
 	f.splitDirectory()
 	f.DropsDecisions = true
-	f.Mutate(&namespacepb.SetAttributes{Inode: f.directory, Changes: &namespacepb.AttributeChanges{Mode: new(uint32(0o700))}})
+	f.Mutate(&namespacepb.SetAttributes{
+		Inode: f.directory, Changes: &namespacepb.AttributeChanges{Mode: new(uint32(0o700))},
+	})
 	f.Caller = &namespacepb.Caller{Uid: 5, Gid: 5, CheckPermissions: true}
 	for index := range 16 {
 		_, err := f.routed.Lookup(f.directory, fmt.Sprint("absent", index))
@@ -106,7 +110,9 @@ func TestMtimeOfSplitDirectory(t *testing.T) {
 	require.Equal(t, before.MtimeNs, getAttributes().MtimeNs)
 	require.Equal(t, before.CtimeNs, getAttributes().CtimeNs)
 	for index, mtimeNs := range []int64{-5, 1, 1 << 60} {
-		f.Mutate(&namespacepb.SetAttributes{Inode: f.directory, Changes: &namespacepb.AttributeChanges{MtimeNs: &mtimeNs}})
+		f.Mutate(&namespacepb.SetAttributes{
+			Inode: f.directory, Changes: &namespacepb.AttributeChanges{MtimeNs: &mtimeNs},
+		})
 		require.Equal(t, mtimeNs, getAttributes().MtimeNs)
 		startNs := f.Now()
 		f.createFiles(index, index+1)

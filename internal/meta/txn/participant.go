@@ -24,7 +24,8 @@ func (d *Driver) Prepare(ctx context.Context, request *shardpb.PrepareRequest) (
 	}
 	command := &shardpb.Command{Action: &shardpb.Command_Prepare{Prepare: request}}
 	if request.Mode == shardpb.PrepareRequest_MODE_PREDICT {
-		return cmp.Or(d.options.Machine.DryRun(d.options.Database, command).Prepare, &shardpb.PrepareResponse{MustYield: true}), nil
+		return cmp.Or(d.options.Machine.DryRun(d.options.Database, command).Prepare,
+			&shardpb.PrepareResponse{MustYield: true}), nil
 	}
 	var holder *shardpb.Transaction
 	if request.Round > 0 {
@@ -59,7 +60,8 @@ func (d *Driver) readUnknownSource(request *shardpb.PrepareRequest) *namespacepb
 	if replace := request.Steps[0].GetReplaceEntry(); replace == nil || replace.OldEntry != nil {
 		return nil
 	}
-	return d.options.Machine.DryRun(d.options.Database, &shardpb.Command{Action: &shardpb.Command_Prepare{Prepare: request}}).Prepare.GetActualEntry()
+	return d.options.Machine.DryRun(d.options.Database,
+		&shardpb.Command{Action: &shardpb.Command_Prepare{Prepare: request}}).Prepare.GetActualEntry()
 }
 
 // Resolve serves the call of that name. When it succeeds, the transactions have
@@ -75,7 +77,9 @@ func (d *Driver) Resolve(ctx context.Context, request *shardpb.ResolveRequest) (
 }
 
 func (d *Driver) proposeResolve(ctx context.Context, decisions []*shardpb.Decision) error {
-	result, err := d.options.Log.Propose(ctx, &shardpb.Command{Action: &shardpb.Command_Resolve{Resolve: &shardpb.ResolveRequest{Decisions: decisions}}})
+	result, err := d.options.Log.Propose(ctx, &shardpb.Command{
+		Action: &shardpb.Command_Resolve{Resolve: &shardpb.ResolveRequest{Decisions: decisions}},
+	})
 	if err != nil {
 		return err
 	}
@@ -83,7 +87,9 @@ func (d *Driver) proposeResolve(ctx context.Context, decisions []*shardpb.Decisi
 }
 
 // GetDecision serves the call of that name.
-func (d *Driver) GetDecision(ctx context.Context, request *shardpb.GetDecisionRequest) (*shardpb.GetDecisionResponse, error) {
+func (d *Driver) GetDecision(
+	ctx context.Context, request *shardpb.GetDecisionRequest,
+) (*shardpb.GetDecisionResponse, error) {
 	// A coordinator finishes after its commit is applied, so read in this order.
 	state := d.getAttemptState(request.Transaction)
 	if decision := d.options.Machine.GetDecision(request.Transaction); decision != nil || state == attemptActive {
@@ -92,7 +98,9 @@ func (d *Driver) GetDecision(ctx context.Context, request *shardpb.GetDecisionRe
 	if state != attemptUnknown {
 		return &shardpb.GetDecisionResponse{Decision: &shardpb.Decision{Transaction: request.Transaction}}, nil
 	}
-	result, err := d.options.Log.Propose(ctx, &shardpb.Command{Action: &shardpb.Command_Abort{Abort: request.Transaction}})
+	result, err := d.options.Log.Propose(ctx, &shardpb.Command{
+		Action: &shardpb.Command_Abort{Abort: request.Transaction},
+	})
 	if err == nil && result.Staging != nil {
 		result, err = d.recoverStaged(ctx, request.Transaction, result.Staging)
 	}
@@ -103,13 +111,16 @@ func (d *Driver) GetDecision(ctx context.Context, request *shardpb.GetDecisionRe
 }
 
 // ReadAncestors serves the call of that name.
-func (d *Driver) ReadAncestors(ctx context.Context, request *shardpb.ReadAncestorsRequest) (*shardpb.ReadAncestorsResponse, error) {
+func (d *Driver) ReadAncestors(
+	ctx context.Context, request *shardpb.ReadAncestorsRequest,
+) (*shardpb.ReadAncestorsResponse, error) {
 	if err := d.options.Log.ReadIndex(ctx); err != nil {
 		return nil, err
 	}
-	response, err := retryRead(ctx, d, request.Transaction, func(reader namespace.Reader) (*shardpb.ReadAncestorsResponse, error) {
-		return reader.ReadAncestors(request)
-	})
+	response, err := retryRead(ctx, d, request.Transaction,
+		func(reader namespace.Reader) (*shardpb.ReadAncestorsResponse, error) {
+			return reader.ReadAncestors(request)
+		})
 	if errors.Is(err, errYielded) {
 		return &shardpb.ReadAncestorsResponse{MustYield: true}, nil
 	}
@@ -118,7 +129,9 @@ func (d *Driver) ReadAncestors(ctx context.Context, request *shardpb.ReadAncesto
 
 // Read performs a linearizable read (N2). It repeats read after each intent
 // that it meets has been resolved.
-func Read[Response any](ctx context.Context, d *Driver, read func(namespace.Reader) (*Response, error)) (*Response, error) {
+func Read[Response any](
+	ctx context.Context, d *Driver, read func(namespace.Reader) (*Response, error),
+) (*Response, error) {
 	if err := d.options.Log.ReadIndex(ctx); err != nil {
 		return nil, err
 	}

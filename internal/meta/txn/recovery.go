@@ -26,7 +26,9 @@ func (d *Driver) Recover(ctx context.Context) error {
 		return !seenBefore[transaction.GetID()]
 	}
 	intents := slices.DeleteFunc(d.options.Machine.ListIntents(), isNew)
-	decisions := slices.DeleteFunc(d.options.Machine.ListDecisions(), func(decision *shardpb.Decision) bool { return isNew(decision.Transaction) })
+	decisions := slices.DeleteFunc(d.options.Machine.ListDecisions(), func(decision *shardpb.Decision) bool {
+		return isNew(decision.Transaction)
+	})
 
 	pass := &recoveryPass{Driver: d, failures: make(map[ids.GroupID]error)}
 	var err error
@@ -88,12 +90,16 @@ func (p *recoveryPass) retireDecisions(ctx context.Context, decisions []*shardpb
 	}
 	for _, group := range slices.Sorted(maps.Keys(decisionsByGroup)) {
 		if group != p.options.Group && p.failures[group] == nil {
-			_, p.failures[group] = p.options.Peers.Resolve(ctx, &shardpb.ResolveRequest{Group: uint32(group), Decisions: decisionsByGroup[group]})
+			_, p.failures[group] = p.options.Peers.Resolve(ctx, &shardpb.ResolveRequest{
+				Group: uint32(group), Decisions: decisionsByGroup[group],
+			})
 		}
 	}
 	forget := &shardpb.ForgetDecisions{}
 	for _, decision := range decisions {
-		if !slices.ContainsFunc(decision.Committed, func(intent *shardpb.IntentID) bool { return p.failures[ids.GroupID(intent.Group)] != nil }) {
+		if !slices.ContainsFunc(decision.Committed, func(intent *shardpb.IntentID) bool {
+			return p.failures[ids.GroupID(intent.Group)] != nil
+		}) {
 			forget.Transactions = append(forget.Transactions, decision.Transaction)
 		}
 	}

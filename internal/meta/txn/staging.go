@@ -45,7 +45,9 @@ func (c *coordinator) canStage(result *namespace.Result) bool {
 }
 
 // runStaged returns the result of a staged attempt, or errSequential.
-func (c *coordinator) runStaged(ctx context.Context, steps []*shardpb.Step, command *shardpb.Command) (*namespace.Result, error) {
+func (c *coordinator) runStaged(
+	ctx context.Context, steps []*shardpb.Step, command *shardpb.Command,
+) (*namespace.Result, error) {
 	c.isSequential = true
 	var requests []*shardpb.PrepareRequest
 	for staging := &c.mutation.Staging; len(steps) > 0; staging = &(*staging).Next {
@@ -59,7 +61,8 @@ func (c *coordinator) runStaged(ctx context.Context, steps []*shardpb.Step, comm
 			return c.options.Peers.GetSlotGroup(step.GetSlot()) == ids.GroupID(request.Group)
 		})
 	}
-	if dryRun := c.options.Machine.DryRun(c.options.Database, command); dryRun.Blocker != nil || len(dryRun.MissingSteps) > 0 ||
+	if dryRun := c.options.Machine.DryRun(c.options.Database, command); dryRun.Blocker != nil ||
+		len(dryRun.MissingSteps) > 0 ||
 		dryRun.MustRestart || dryRun.AffectsDirectory {
 		return nil, errSequential
 	}
@@ -133,7 +136,9 @@ func (c *coordinator) predictSteps(ctx context.Context, steps []*shardpb.Step) (
 }
 
 func haveAllIntents(prepared []*shardpb.PrepareResponse) bool {
-	return !slices.ContainsFunc(prepared, func(response *shardpb.PrepareResponse) bool { return response.GetIndex() == 0 })
+	return !slices.ContainsFunc(prepared, func(response *shardpb.PrepareResponse) bool {
+		return response.GetIndex() == 0
+	})
 }
 
 // newDecide returns a commit if every participant has its intents, and otherwise an abort.
@@ -156,12 +161,15 @@ func (c *coordinator) finishStagedCommit(ctx context.Context) {
 }
 
 // recoverStaged decides a staged transaction that has no coordinator.
-func (d *Driver) recoverStaged(ctx context.Context, transaction *shardpb.Transaction, staging *shardpb.Staging) (*namespace.Result, error) {
+func (d *Driver) recoverStaged(
+	ctx context.Context, transaction *shardpb.Transaction, staging *shardpb.Staging,
+) (*namespace.Result, error) {
 	var prepared []*shardpb.PrepareResponse
 	for ; staging != nil && haveAllIntents(prepared); staging = staging.Next {
 		response, err := d.options.Peers.Prepare(ctx, &shardpb.PrepareRequest{
 			Group: staging.Participant, Transaction: transaction,
-			Mode: shardpb.PrepareRequest_MODE_FENCE, Predicted: &shardpb.PrepareResponse{Generation: staging.Generation},
+			Mode:      shardpb.PrepareRequest_MODE_FENCE,
+			Predicted: &shardpb.PrepareResponse{Generation: staging.Generation},
 		})
 		if err != nil {
 			return nil, asUnavailable(err)
@@ -211,7 +219,9 @@ func readPastStaged[Response any](
 
 // ListDeleted serves the call of that name. A staged mutation returns before its
 // Decide entry records the entry that it deleted, so the read waits for those.
-func (d *Driver) ListDeleted(ctx context.Context, request *namespacepb.ListDeletedRequest) (*namespacepb.ListDeletedResponse, error) {
+func (d *Driver) ListDeleted(
+	ctx context.Context, request *namespacepb.ListDeletedRequest,
+) (*namespacepb.ListDeletedResponse, error) {
 	if err := d.options.Log.ReadIndex(ctx); err != nil {
 		return nil, err
 	}

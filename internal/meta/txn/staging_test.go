@@ -20,7 +20,9 @@ func isDecide(command *shardpb.Command) bool { return command.GetDecide() != nil
 
 // sendWithoutCommands sends request once, and returns the selected commands
 // instead of logging them.
-func (f *fixture) sendWithoutCommands(request *namespacepb.MutateRequest, selectors ...func(*shardpb.Command) bool) (held []*shardpb.Command, err error) {
+func (f *fixture) sendWithoutCommands(
+	request *namespacepb.MutateRequest, selectors ...func(*shardpb.Command) bool,
+) (held []*shardpb.Command, err error) {
 	f.BeforePropose = func(_ *namespacetest.Shard, command *shardpb.Command) error {
 		for _, isSelected := range selectors {
 			if isSelected(command) {
@@ -69,7 +71,9 @@ func TestStagedNameBlocksRemovalOfItsDirectory(t *testing.T) {
 	f := newFixture(t)
 	_, err := f.sendWithoutCommands(f.NewRequest(f.newRename()), isDecide)
 	require.NoError(t, err)
-	require.ErrorIs(t, f.TryMutate(&namespacepb.Remove{Directory: root, Name: []byte("destination"), IsDirectory: true}), syscall.ENOTEMPTY)
+	require.ErrorIs(t, f.TryMutate(&namespacepb.Remove{
+		Directory: root, Name: []byte("destination"), IsDirectory: true,
+	}), syscall.ENOTEMPTY)
 	f.CheckStructure()
 }
 
@@ -89,7 +93,9 @@ func TestStickyBitThatFollowsThePredictionIsObeyed(t *testing.T) {
 	f.Caller = &namespacepb.Caller{Uid: 1000, Gid: 1000, CheckPermissions: true}
 	f.BeforePropose = func(*namespacetest.Shard, *shardpb.Command) error {
 		f.BeforePropose = nil
-		administrator.Mutate(&namespacepb.SetAttributes{Inode: f.source, Changes: &namespacepb.AttributeChanges{Mode: new(uint32(0o1777))}})
+		administrator.Mutate(&namespacepb.SetAttributes{
+			Inode: f.source, Changes: &namespacepb.AttributeChanges{Mode: new(uint32(0o1777))},
+		})
 		return nil
 	}
 	require.ErrorIs(t, f.TryMutate(f.newRename()), syscall.EPERM)
@@ -174,7 +180,8 @@ func TestDeletedEntriesIncludeTheTargetOfAStagedRename(t *testing.T) {
 	replaced := f.CreateFile(f.destination, "file")
 	_, err := f.sendWithoutCommands(f.NewRequest(f.newRename()), isDecide)
 	require.NoError(t, err)
-	deleted, err := f.Shards[2].Driver.ListDeleted(t.Context(), &namespacepb.ListDeletedRequest{Directory: f.destination})
+	deleted, err := f.Shards[2].Driver.ListDeleted(t.Context(),
+		&namespacepb.ListDeletedRequest{Directory: f.destination})
 	require.NoError(t, err)
 	require.Len(t, deleted.Entries, 1)
 	require.Equal(t, replaced, deleted.Entries[0].Entry.Inode)
@@ -212,7 +219,9 @@ func TestEntryThatFollowsThePredictionPreventsRmdir(t *testing.T) {
 		creator.CreateFile(f.destination, "late")
 		return nil
 	}
-	require.ErrorIs(t, f.TryMutate(&namespacepb.Remove{Directory: root, Name: []byte("destination"), IsDirectory: true}), syscall.ENOTEMPTY)
+	require.ErrorIs(t, f.TryMutate(&namespacepb.Remove{
+		Directory: root, Name: []byte("destination"), IsDirectory: true,
+	}), syscall.ENOTEMPTY)
 	require.Equal(t, linkCount, f.GetAttributes(root).LinkCount)
 	f.CheckStructure()
 }

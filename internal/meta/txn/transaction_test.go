@@ -82,7 +82,8 @@ func TestReaderThatMeetsCommittedIntentSeesTheRename(t *testing.T) {
 	f.DropsDecisions = true
 	f.Mutate(f.newRename())
 	require.Len(t, f.Shards[0].Machine.ListIntents(), 1)
-	listing, err := namespacetest.Read(f.Cluster, f.source, namespace.Reader.ReadDirectory, &namespacepb.ReadDirectoryRequest{Directory: f.source})
+	listing, err := namespacetest.Read(f.Cluster, f.source, namespace.Reader.ReadDirectory,
+		&namespacepb.ReadDirectoryRequest{Directory: f.source})
 	require.NoError(t, err)
 	require.Empty(t, listing.Entries)
 	f.requireFileIn(f.destination)
@@ -129,7 +130,9 @@ func TestLateDuplicatePrepareChangesLinkCountOnce(t *testing.T) {
 		}
 		return nil
 	}
-	f.Mutate(&namespacepb.Link{Directory: f.destination, Name: []byte("link"), Entry: &namespacepb.Entry{Inode: f.file, Type: syscall.S_IFREG}})
+	f.Mutate(&namespacepb.Link{
+		Directory: f.destination, Name: []byte("link"), Entry: &namespacepb.Entry{Inode: f.file, Type: syscall.S_IFREG},
+	})
 	f.Run()
 	require.NotZero(t, f.Shards[0].Apply(prepare).Prepare.Index)
 	f.CheckStructure()
@@ -147,9 +150,13 @@ func TestStatAfterRemoteUnlinkSeesLowerLinkCount(t *testing.T) {
 
 func TestListingOmitsStateThatTransactionIsChanging(t *testing.T) {
 	f := newFixture(t)
-	link := &namespacepb.Link{Directory: f.destination, Name: []byte("file"), Entry: &namespacepb.Entry{Inode: f.file, Type: syscall.S_IFREG}}
+	link := &namespacepb.Link{
+		Directory: f.destination, Name: []byte("file"), Entry: &namespacepb.Entry{Inode: f.file, Type: syscall.S_IFREG},
+	}
 	f.interruptCommit(link)
-	listing, err := f.Shards[0].NewReader().ReadDirectory(&namespacepb.ReadDirectoryRequest{Directory: f.source, WithStates: true})
+	listing, err := f.Shards[0].NewReader().ReadDirectory(&namespacepb.ReadDirectoryRequest{
+		Directory: f.source, WithStates: true,
+	})
 	require.NoError(t, err)
 	require.Nil(t, listing.Entries[0].State)
 	require.EqualValues(t, 1, f.GetAttributes(f.file).LinkCount)
@@ -157,7 +164,9 @@ func TestListingOmitsStateThatTransactionIsChanging(t *testing.T) {
 
 func TestLastUnlinkWaitsForPendingLink(t *testing.T) {
 	f := newFixture(t)
-	commit := f.interruptCommit(&namespacepb.Link{Directory: f.destination, Name: []byte("file"), Entry: &namespacepb.Entry{Inode: f.file, Type: syscall.S_IFREG}})
+	commit := f.interruptCommit(&namespacepb.Link{
+		Directory: f.destination, Name: []byte("file"), Entry: &namespacepb.Entry{Inode: f.file, Type: syscall.S_IFREG},
+	})
 	require.Zero(t, f.Mutate(&namespacepb.Remove{Directory: f.source, Name: []byte("file")}).State.Attributes.LinkCount)
 	require.True(t, f.Shards[2].Apply(commit).MustRestart)
 	f.CheckStructure()
@@ -167,7 +176,9 @@ func TestRemoveIntentBlocksCreate(t *testing.T) {
 	f := newFixture(t)
 	commit := f.interruptCommit(&namespacepb.Remove{Directory: root, Name: []byte("destination"), IsDirectory: true})
 	create := f.NewRequest(&namespacepb.Create{Directory: f.destination, Name: []byte("late"), Mode: syscall.S_IFREG})
-	require.NotNil(t, f.Shards[2].Apply(&shardpb.Command{Action: &shardpb.Command_Mutation{Mutation: &shardpb.Mutation{Request: create}}}).Blocker)
+	require.NotNil(t, f.Shards[2].Apply(&shardpb.Command{
+		Action: &shardpb.Command_Mutation{Mutation: &shardpb.Mutation{Request: create}},
+	}).Blocker)
 	require.NoError(t, f.Shards[1].Apply(commit).Err)
 	_, err := f.Send(create, nil)
 	require.ErrorIs(t, err, syscall.ENOENT)
@@ -214,7 +225,8 @@ func TestConcurrentMovesCloseNoCycle(t *testing.T) {
 		refusedCount := 0
 		for index := range children {
 			cluster.Go(func() {
-				err := cluster.NewClient().TryMutate(namespacetest.NewRename(root, fmt.Sprint(index), children[(index+1)%len(children)], "moved"))
+				err := cluster.NewClient().TryMutate(namespacetest.NewRename(root, fmt.Sprint(index),
+					children[(index+1)%len(children)], "moved"))
 				if errors.Is(err, syscall.EINVAL) {
 					refusedCount++
 				} else {

@@ -45,7 +45,8 @@ func (r *replica) enqueueCommitted(entries []*raftpb.Entry) {
 // createApplyJob returns the job for the next entries, or nil.
 func (r *replica) createApplyJob() *statestore.Job {
 	a := &r.applier
-	if len(a.entries) == 0 || r.leadership == nil && !a.isDue && len(r.reads.rounds) == 0 && len(a.entries) < maxJobEntryCount {
+	if len(a.entries) == 0 ||
+		r.leadership == nil && !a.isDue && len(r.reads.rounds) == 0 && len(a.entries) < maxJobEntryCount {
 		return nil
 	}
 	a.runningCount = min(len(a.entries), maxJobEntryCount)

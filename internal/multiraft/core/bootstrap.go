@@ -87,7 +87,9 @@ func (node *Node) continueBootstrap() {
 	for _, plan := range options.InitialGroups {
 		membership, err := planMembership(options.InitialMembers, plan)
 		assertSuccess(err)
-		bootstrap.Groups = append(bootstrap.Groups, &multiraftpb.Bootstrap_Group{Group: uint32(plan.Group), Membership: membership})
+		bootstrap.Groups = append(bootstrap.Groups, &multiraftpb.Bootstrap_Group{
+			Group: uint32(plan.Group), Membership: membership,
+		})
 	}
 	node.joinBootstrap(node.generateID(), bootstrap)
 }
@@ -107,10 +109,13 @@ func (node *Node) joinBootstrap(clusterID uint64, bootstrap *multiraftpb.Bootstr
 		}
 		var entries []*multiraftpb.Entry
 		addChange := func(data []byte) {
-			entries = append(entries, &multiraftpb.Entry{Term: 1, Index: uint64(len(entries) + 1), Type: int32(raftpb.EntryConfChange), Data: data})
+			entries = append(entries, &multiraftpb.Entry{
+				Term: 1, Index: uint64(len(entries) + 1), Type: int32(raftpb.EntryConfChange), Data: data,
+			})
 		}
 		for _, member := range members {
-			addChange(encodeChange(raftpb.ConfChangeAddNode, makeReplicaID(ids.NodeID(member.Node), 0), []byte(member.Address)))
+			addChange(encodeChange(raftpb.ConfChangeAddNode, makeReplicaID(ids.NodeID(member.Node), 0),
+				[]byte(member.Address)))
 		}
 		addChange(encodeMembershipChange(planned.Membership))
 		node.getOrCreateGroup(ids.GroupID(planned.Group)).createReplica(makeReplicaID(ids.NodeID(id), 0), 0, entries)

@@ -40,12 +40,15 @@ func (r *replica) applyConfigurationChange(entry *raftpb.Entry) {
 		membership := new(multiraftpb.Membership)
 		assertSuccess(membership.UnmarshalVT(change.Context))
 		setMembership(r.configuration, membership)
-		r.contacts = slices.DeleteFunc(r.contacts, func(known contact) bool { return findReplica(r.configuration, known.id) != nil })
+		r.contacts = slices.DeleteFunc(r.contacts, func(known contact) bool {
+			return findReplica(r.configuration, known.id) != nil
+		})
 		return
 	}
 	id := change.GetNodeId()
 	r.logger.Debug("changed the configuration", "change", change.GetType(), "subject", fmt.Sprintf("%x", id))
-	r.configuration.Replicas = slices.DeleteFunc(r.configuration.Replicas, func(peer *multiraftpb.Replica) bool { return peer.Id == id })
+	r.configuration.Replicas = slices.DeleteFunc(r.configuration.Replicas,
+		func(peer *multiraftpb.Replica) bool { return peer.Id == id })
 	if change.GetType() != raftpb.ConfChangeRemoveNode {
 		r.configuration.Replicas = append(r.configuration.Replicas, &multiraftpb.Replica{
 			Id: id, Address: string(change.Context), IsLearner: change.GetType() == raftpb.ConfChangeAddLearnerNode,

@@ -20,12 +20,17 @@ func newRaftEntry(term, index uint64, entryType raftpb.EntryType, data []byte) *
 		term, index uint64
 		entryType   raftpb.EntryType
 	}{term: term, index: index, entryType: entryType}
-	block.entry.Term, block.entry.Index, block.entry.Type, block.entry.Data = &block.term, &block.index, &block.entryType, data
+	block.entry.Term, block.entry.Index, block.entry.Type, block.entry.Data = &block.term,
+		&block.index, &block.entryType, data
 	return &block.entry
 }
 
 func newRaftSnapshot(last logPosition, configuration *multiraftpb.Configuration) *raftpb.Snapshot {
-	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Term: &last.term, Index: &last.index, ConfState: makeConfState(configuration)}}
+	return &raftpb.Snapshot{
+		Metadata: &raftpb.SnapshotMetadata{
+			Term: &last.term, Index: &last.index, ConfState: makeConfState(configuration),
+		},
+	}
 }
 
 func encodeEntries(entries []*raftpb.Entry) []*multiraftpb.Entry {
@@ -36,7 +41,8 @@ func encodeEntries(entries []*raftpb.Entry) []*multiraftpb.Entry {
 	encoded := make([]*multiraftpb.Entry, len(entries))
 	for i, entry := range entries {
 		encoded[i] = &block[i]
-		block[i].Term, block[i].Index, block[i].Type, block[i].Data = entry.GetTerm(), entry.GetIndex(), int32(entry.GetType()), entry.Data
+		block[i].Term, block[i].Index, block[i].Type, block[i].Data = entry.GetTerm(),
+			entry.GetIndex(), int32(entry.GetType()), entry.Data
 	}
 	return encoded
 }
@@ -59,7 +65,9 @@ func decodeMessage(message *multiraftpb.Message) *raftpb.Message {
 		Entries: make([]*raftpb.Entry, len(message.Entries)),
 	}
 	for i, entry := range message.Entries {
-		decoded.Entries[i] = &raftpb.Entry{Term: &entry.Term, Index: &entry.Index, Type: (*raftpb.EntryType)(&entry.Type), Data: entry.Data}
+		decoded.Entries[i] = &raftpb.Entry{
+			Term: &entry.Term, Index: &entry.Index, Type: (*raftpb.EntryType)(&entry.Type), Data: entry.Data,
+		}
 	}
 	return decoded
 }

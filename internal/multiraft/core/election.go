@@ -51,7 +51,8 @@ func (r *replica) resetElectionTimer() {
 // report is harmless: replicas that still hear the leader refuse pre-votes.
 func (node *Node) ReportConnectionRefused(address string) {
 	for r := range node.iterateReplicas {
-		if r.processReady(); r.isParticipating() && r.leadership == nil && r.leaderID != 0 && r.getAddress(r.leaderID) == address {
+		if r.processReady(); r.isParticipating() && r.leadership == nil && r.leaderID != 0 &&
+			r.getAddress(r.leaderID) == address {
 			assertSuccess(r.raft.ForgetLeader())
 			r.processReady()
 			r.election.earlyCount = earlyElectionCount
@@ -107,7 +108,8 @@ func (r *replica) isFirstCandidate() bool {
 // otherwise split the vote. It holds for half a timeout only, because this replica
 // may be unable to reach a majority.
 func (r *replica) outranksPreCandidate(preVote *multiraftpb.Message) bool {
-	return r.role == raft.StatePreCandidate && 2*r.election.elapsedTicks < r.election.timeoutTicks && r.id < preVote.From &&
+	return r.role == raft.StatePreCandidate && 2*r.election.elapsedTicks < r.election.timeoutTicks &&
+		r.id < preVote.From &&
 		preVote.Term == r.hardState.term+1 && r.log.getLast() == logPosition{preVote.LogTerm, preVote.Index}
 }
 

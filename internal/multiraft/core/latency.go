@@ -66,7 +66,9 @@ func (t latencyTable) getEchoTick(address string, tickCount uint64) uint64 {
 }
 
 func (t latencyTable) deleteExpired(tickCount uint64) {
-	maps.DeleteFunc(t, func(_ string, peer *peerLatency) bool { return tickCount-peer.receiveTick > latencyExpiryTicks })
+	maps.DeleteFunc(t, func(_ string, peer *peerLatency) bool {
+		return tickCount-peer.receiveTick > latencyExpiryTicks
+	})
 }
 
 // isTimeoutTick reports whether the current tick counts toward the timeouts of

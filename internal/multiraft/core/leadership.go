@@ -75,7 +75,9 @@ func (r *replica) isServing() bool {
 
 func (r *replica) beginLeadership() {
 	r.logger.Info("became the leader", "term", r.hardState.term)
-	r.leadership = &leadership{term: r.hardState.term, startTick: r.node.tickCount, announcements: map[ids.NodeID]uint64{}}
+	r.leadership = &leadership{
+		term: r.hardState.term, startTick: r.node.tickCount, announcements: map[ids.NodeID]uint64{},
+	}
 	r.updateFollowers()
 	r.updateFullness()
 }
@@ -219,7 +221,8 @@ func (r *replica) getCatchUpIndex() uint64 {
 func (r *replica) chooseSuccessor() uint64 {
 	members := r.configuration.Membership.Members
 	if findMember(r.configuration, getNodeOf(r.id)) != nil {
-		if r.node.tickCount-r.leadership.startTick < minTermTicks || slices.Contains(r.node.options.StickyGroups, r.group.id) {
+		if r.node.tickCount-r.leadership.startTick < minTermTicks ||
+			slices.Contains(r.node.options.StickyGroups, r.group.id) {
 			return 0
 		}
 		members = members[:1]

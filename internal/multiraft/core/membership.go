@@ -40,7 +40,8 @@ func (node *Node) SetMembers(group ids.GroupID, version uint64, members []Member
 	switch {
 	case r == nil:
 	case len(r.leadership.queuedChanges) >= maxQueuedChangeCount:
-		waiter.Complete(nil, 0, fserr.New(fserr.Overloaded, "group %d has %d queued membership changes", group, maxQueuedChangeCount))
+		waiter.Complete(nil, 0, fserr.New(fserr.Overloaded, "group %d has %d queued membership changes",
+			group, maxQueuedChangeCount))
 	default:
 		r.leadership.queueChange(encodeMembershipChange(membership), waiter)
 	}
@@ -52,11 +53,16 @@ func makeMembership(version uint64, members []Member) (*multiraftpb.Membership, 
 	}
 	membership := &multiraftpb.Membership{Version: version}
 	for i, member := range members {
-		isRepeated := slices.ContainsFunc(members[:i], func(other Member) bool { return other.Node == member.Node || other.Address == member.Address })
+		isRepeated := slices.ContainsFunc(members[:i], func(other Member) bool {
+			return other.Node == member.Node || other.Address == member.Address
+		})
 		if member.Node == 0 || member.Address == "" || isRepeated {
-			return nil, fserr.New(fserr.Invalid, "members[%d] has an empty or repeated node %d or address %q", i, member.Node, member.Address)
+			return nil, fserr.New(fserr.Invalid, "members[%d] has an empty or repeated node %d or address %q",
+				i, member.Node, member.Address)
 		}
-		membership.Members = append(membership.Members, &multiraftpb.Member{Node: uint32(member.Node), Address: member.Address})
+		membership.Members = append(membership.Members, &multiraftpb.Member{
+			Node: uint32(member.Node), Address: member.Address,
+		})
 	}
 	return membership, nil
 }
@@ -126,7 +132,8 @@ func (r *replica) planAddition(member *multiraftpb.Member) []byte {
 		return encodeChange(raftpb.ConfChangeAddLearnerNode, announcedID, []byte(member.Address))
 	case learner == nil:
 		return nil
-	case voter != nil && (voter.Id == r.id || l.findFollower(voter.Id).responseTick > l.findFollower(learner.Id).responseTick):
+	case voter != nil &&
+		(voter.Id == r.id || l.findFollower(voter.Id).responseTick > l.findFollower(learner.Id).responseTick):
 		// The learner came from a delayed announcement.
 		return encodeChange(raftpb.ConfChangeRemoveNode, learner.Id, nil)
 	case l.findFollower(learner.Id).caughtUpTicks == 0:
@@ -164,7 +171,9 @@ func (r *replica) planRemoval() []byte {
 }
 
 func (r *replica) announceTo(address string) {
-	r.node.outbox.addNotice(address, &multiraftpb.Notice{Kind: multiraftpb.Notice_KIND_ANNOUNCEMENT, Group: uint32(r.group.id), ReplicaId: r.id})
+	r.node.outbox.addNotice(address, &multiraftpb.Notice{
+		Kind: multiraftpb.Notice_KIND_ANNOUNCEMENT, Group: uint32(r.group.id), ReplicaId: r.id,
+	})
 }
 
 // announceToPeers lets a replica without a leader learn that it was removed.
@@ -204,9 +213,11 @@ func (r *replica) receiveAnnouncement(address string, id uint64) {
 		if r.leadership != nil {
 			r.leadership.announcements[getNodeOf(id)] = id
 		}
-	case findReplica(r.configuration, id) == nil && len(r.applier.entries) == 0 && r.node.tickCount-r.configurationTick >= removalDelayTicks:
+	case findReplica(r.configuration, id) == nil && len(r.applier.entries) == 0 &&
+		r.node.tickCount-r.configurationTick >= removalDelayTicks:
 		r.node.outbox.addNotice(address, &multiraftpb.Notice{
-			Kind: multiraftpb.Notice_KIND_REMOVAL, Group: uint32(r.group.id), ReplicaId: id, LogTerm: r.applied.term, Index: r.applied.index,
+			Kind: multiraftpb.Notice_KIND_REMOVAL, Group: uint32(r.group.id), ReplicaId: id,
+			LogTerm: r.applied.term, Index: r.applied.index,
 		})
 	}
 }

@@ -68,7 +68,9 @@ func (log *memoryLog) getEntriesAfter(index uint64) []*multiraftpb.Entry {
 	var entries []*multiraftpb.Entry
 	for _, stored := range log.entries[index-log.base.index:] {
 		index++
-		entries = append(entries, &multiraftpb.Entry{Term: stored.term, Index: index, Type: int32(stored.entryType), Data: stored.data})
+		entries = append(entries, &multiraftpb.Entry{
+			Term: stored.term, Index: index, Type: int32(stored.entryType), Data: stored.data,
+		})
 	}
 	return entries
 }
@@ -85,7 +87,9 @@ type raftStorage replica
 
 func (s *raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	state := s.hardState
-	return &raftpb.HardState{Term: &state.term, Vote: &state.vote, Commit: &state.commit}, makeConfState(s.configuration), nil
+	return &raftpb.HardState{
+		Term: &state.term, Vote: &state.vote, Commit: &state.commit,
+	}, makeConfState(s.configuration), nil
 }
 
 func (s *raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {

@@ -185,7 +185,8 @@ func (node *Node) getOrCreateGroup(id ids.GroupID) *group {
 	if node.groups[id] == nil {
 		created := &group{node: node, id: id}
 		node.groups[id] = created
-		index, _ := slices.BinarySearchFunc(node.sortedGroups, id, func(g *group, id ids.GroupID) int { return int(g.id) - int(id) })
+		index, _ := slices.BinarySearchFunc(node.sortedGroups, id,
+			func(g *group, id ids.GroupID) int { return int(g.id) - int(id) })
 		node.sortedGroups = slices.Insert(node.sortedGroups, index, created)
 	}
 	return node.groups[id]

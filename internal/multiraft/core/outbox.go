@@ -50,7 +50,8 @@ func (node *Node) sendEnvelopes() {
 	if node.writer.durableSequence >= node.boot.identitySequence {
 		for _, item := range node.outbox.items {
 			if item.address != "" {
-				item.envelope.Tick, item.envelope.EchoTick = node.tickCount, node.latencies.getEchoTick(item.address, node.tickCount)
+				item.envelope.Tick, item.envelope.EchoTick = node.tickCount,
+					node.latencies.getEchoTick(item.address, node.tickCount)
 				node.environment.Send(item.address, node.addSenderFields(item.envelope))
 			}
 		}
@@ -62,7 +63,8 @@ func (node *Node) sendEnvelopes() {
 // MergeEnvelopes moves the content of later, the next envelope to the same peer,
 // into earlier. It changes nothing and reports false if they must stay apart.
 func MergeEnvelopes(earlier, later *multiraftpb.Envelope) bool {
-	if later.IsProbe || later.ProbeReply != nil || later.BootId != earlier.BootId || later.ClusterId != earlier.ClusterId ||
+	if later.IsProbe || later.ProbeReply != nil || later.BootId != earlier.BootId ||
+		later.ClusterId != earlier.ClusterId ||
 		later.RetiredIdCount != earlier.RetiredIdCount ||
 		len(earlier.Messages)+len(earlier.ReadQueries)+len(earlier.ReadConfirmations) >= maxMergedMessageCount ||
 		earlier.SizeVT()+later.SizeVT() > envelopeTargetBytes {
@@ -70,16 +72,20 @@ func MergeEnvelopes(earlier, later *multiraftpb.Envelope) bool {
 	}
 	earlier.Sequence, earlier.Tick, earlier.EchoTick = later.Sequence, later.Tick, later.EchoTick
 	earlier.CreationIds, earlier.IsStalled, earlier.Fullness = later.CreationIds, later.IsStalled, later.Fullness
-	earlier.Messages, earlier.Notices = append(earlier.Messages, later.Messages...), append(earlier.Notices, later.Notices...)
+	earlier.Messages, earlier.Notices = append(earlier.Messages, later.Messages...),
+		append(earlier.Notices, later.Notices...)
 	earlier.ReadQueries = append(earlier.ReadQueries, later.ReadQueries...)
 	earlier.ReadConfirmations = append(earlier.ReadConfirmations, later.ReadConfirmations...)
 	return true
 }
 
 func (node *Node) addSenderFields(envelope *multiraftpb.Envelope) *multiraftpb.Envelope {
-	envelope.ClusterId, envelope.DiskId, envelope.Address = node.identity.ClusterId, node.identity.DiskId, node.options.Address
+	envelope.ClusterId, envelope.DiskId, envelope.Address = node.identity.ClusterId,
+		node.identity.DiskId, node.options.Address
 	envelope.Node, envelope.IsStalled, envelope.Fullness = node.identity.Node, node.isStalled, uint32(node.fullness)
-	envelope.BootId, envelope.BootSequence, envelope.Sequence = node.boot.id, node.boot.sequence, node.writer.durableSequence
-	envelope.StartId, envelope.CreationIds, envelope.RetiredIdCount = node.boot.startID, node.identity.CreationIds, node.identity.RetiredIdCount
+	envelope.BootId, envelope.BootSequence, envelope.Sequence = node.boot.id,
+		node.boot.sequence, node.writer.durableSequence
+	envelope.StartId, envelope.CreationIds, envelope.RetiredIdCount = node.boot.startID,
+		node.identity.CreationIds, node.identity.RetiredIdCount
 	return envelope
 }

@@ -28,7 +28,9 @@ type peerDisk struct {
 func newPeerTable(logged map[uint64]*multiraftpb.PeerProgress) peerTable {
 	table := peerTable{disks: map[uint64]*peerDisk{}}
 	for id, progress := range logged {
-		table.disks[id] = &peerDisk{bootID: progress.BootId, sequence: progress.Sequence, coversCreationIDs: progress.CoversCreationIds}
+		table.disks[id] = &peerDisk{
+			bootID: progress.BootId, sequence: progress.Sequence, coversCreationIDs: progress.CoversCreationIds,
+		}
 	}
 	return table
 }
@@ -51,7 +53,9 @@ func (t *peerTable) recordEnvelope(envelope *multiraftpb.Envelope, tickCount uin
 	if rolledBackIDCount <= int(envelope.RetiredIdCount) {
 		return nil
 	}
-	return &multiraftpb.ProbeReply{BootId: envelope.BootId, IsRolledBack: true, IntactCreationIds: envelope.CreationIds[rolledBackIDCount-1:]}
+	return &multiraftpb.ProbeReply{
+		BootId: envelope.BootId, IsRolledBack: true, IntactCreationIds: envelope.CreationIds[rolledBackIDCount-1:],
+	}
 }
 
 // recordProgress reports false if another boot had a longer log under id than bootID found.
@@ -98,7 +102,9 @@ func (t *peerTable) takeChanges() (changes []*multiraftpb.PeerProgress) {
 	for _, id := range t.changed {
 		if disk := t.disks[id]; disk != nil {
 			disk.isChanged = false
-			changes = append(changes, &multiraftpb.PeerProgress{DiskId: id, BootId: disk.bootID, Sequence: disk.sequence, CoversCreationIds: disk.coversCreationIDs})
+			changes = append(changes, &multiraftpb.PeerProgress{
+				DiskId: id, BootId: disk.bootID, Sequence: disk.sequence, CoversCreationIds: disk.coversCreationIDs,
+			})
 		}
 	}
 	t.changed = t.changed[:0]

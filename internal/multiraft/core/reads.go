@@ -99,7 +99,9 @@ func (r *replica) startReadRound() {
 		return
 	}
 	q.lastRoundID++
-	q.rounds = append(q.rounds, readRound{id: q.lastRoundID, startTick: r.node.tickCount, waiters: q.queued, index: r.getReadableIndex()})
+	q.rounds = append(q.rounds, readRound{
+		id: q.lastRoundID, startTick: r.node.tickCount, waiters: q.queued, index: r.getReadableIndex(),
+	})
 	q.queued = nil
 	r.sendReadQueries(r.isNeededForRead)
 }
@@ -130,7 +132,8 @@ func (r *replica) sendReadQueries(isSelected func(id uint64) bool) {
 		if peer.Id != r.id && !peer.IsLearner && isSelected(peer.Id) {
 			envelope := r.node.outbox.getItem(r.getAddress(peer.Id)).envelope
 			envelope.ReadQueries = append(envelope.ReadQueries, &multiraftpb.ReadRound{
-				Group: uint32(r.group.id), To: peer.Id, From: r.id, Term: r.hardState.term, RoundId: r.reads.lastRoundID,
+				Group: uint32(r.group.id), To: peer.Id, From: r.id, Term: r.hardState.term,
+				RoundId: r.reads.lastRoundID,
 			})
 		}
 	}
@@ -143,7 +146,9 @@ func (r *replica) answerReadQuery(address string, query *multiraftpb.ReadRound) 
 	if r.hardState.term > query.Term {
 		return
 	}
-	confirmation := &multiraftpb.ReadRound{Group: query.Group, To: query.From, From: r.id, Term: query.Term, RoundId: query.RoundId}
+	confirmation := &multiraftpb.ReadRound{
+		Group: query.Group, To: query.From, From: r.id, Term: query.Term, RoundId: query.RoundId,
+	}
 	if r.leadership != nil && r.hardState.term == query.Term {
 		confirmation.Commit = r.getReadableIndex()
 		r.releaseDeferredAppend(r.leadership.findFollower(query.From))
@@ -155,7 +160,9 @@ func (r *replica) answerReadQuery(address string, query *multiraftpb.ReadRound) 
 // receiveReadConfirmation counts a confirmation for its round and all earlier ones.
 func (r *replica) receiveReadConfirmation(confirmation *multiraftpb.ReadRound) {
 	rounds := r.reads.rounds
-	for i := range slices.IndexFunc(rounds, func(round readRound) bool { return round.id == confirmation.RoundId }) + 1 {
+	for i := range slices.IndexFunc(rounds, func(round readRound) bool {
+		return round.id == confirmation.RoundId
+	}) + 1 {
 		round := &rounds[i]
 		if round.index == 0 {
 			round.index = confirmation.Commit
@@ -193,7 +200,8 @@ func (r *replica) completeReads() {
 // needs no timeout, because it steps down when it has no majority.
 func (r *replica) tickReads() {
 	switch rounds := r.reads.rounds; {
-	case r.installation != nil, len(rounds) > 0 && r.leadership == nil && r.node.tickCount-rounds[0].startTick >= followerReadTimeoutTicks:
+	case r.installation != nil, len(rounds) > 0 && r.leadership == nil &&
+		r.node.tickCount-rounds[0].startTick >= followerReadTimeoutTicks:
 		r.failReads()
 	case len(rounds) > 0 && !r.isConfirmed(&rounds[len(rounds)-1]):
 		r.sendReadQueries(func(uint64) bool { return true })

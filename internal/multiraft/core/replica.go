@@ -177,7 +177,8 @@ func (r *replica) receiveMessage(address string, message *multiraftpb.Message) {
 		if messageType == raftpb.MsgApp && r.node.getAppendTicks() >= appendRefusalTicks {
 			return
 		}
-		if len(message.Entries) > 0 && (r.node.writer.isBacklogged() || r.hardState.commit-r.applied.index > maxUnappliedEntryCount) {
+		if len(message.Entries) > 0 &&
+			(r.node.writer.isBacklogged() || r.hardState.commit-r.applied.index > maxUnappliedEntryCount) {
 			return
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:

@@ -28,7 +28,8 @@ type proposal struct {
 // the log only in that term.
 func (node *Node) Propose(group ids.GroupID, term uint64, command []byte, waiter Waiter) {
 	if len(command) == 0 || len(command) > MaxCommandBytes {
-		waiter.Complete(nil, 0, fserr.New(fserr.Invalid, "the command has %d bytes, expected 1 to %d", len(command), MaxCommandBytes))
+		waiter.Complete(nil, 0, fserr.New(fserr.Invalid, "the command has %d bytes, expected 1 to %d",
+			len(command), MaxCommandBytes))
 		return
 	}
 	r := node.getLeader(group, waiter)
@@ -63,7 +64,8 @@ func (node *Node) getLeader(group ids.GroupID, waiter Waiter) *replica {
 }
 
 func (r *replica) newNotLeaderError() error {
-	err := fserr.New(fserr.NotLeader, "node %d does not lead group %d in the required term", getNodeOf(r.id), r.group.id)
+	err := fserr.New(fserr.NotLeader, "node %d does not lead group %d in the required term",
+		getNodeOf(r.id), r.group.id)
 	if r.leaderID != 0 && r.leaderID != r.id {
 		err.Redirect = r.getAddress(r.leaderID)
 	}
@@ -71,7 +73,8 @@ func (r *replica) newNotLeaderError() error {
 }
 
 func (r *replica) newUnknownOutcomeError() error {
-	return fserr.New(fserr.Unavailable, "node %d lost the leadership of group %d with the proposal in its log", getNodeOf(r.id), r.group.id)
+	return fserr.New(fserr.Unavailable, "node %d lost the leadership of group %d with the proposal in its log",
+		getNodeOf(r.id), r.group.id)
 }
 
 func failProposals(proposals []*proposal, err error) {

@@ -63,7 +63,9 @@ func (floor *voteFloor) admitsMessage(message *multiraftpb.Message) bool {
 }
 
 func (node *Node) startBoot(logState *raftlog.State) {
-	node.boot = bootState{id: node.generateID(), sequence: logState.Sequence, replies: map[string]*multiraftpb.Envelope{}}
+	node.boot = bootState{
+		id: node.generateID(), sequence: logState.Sequence, replies: map[string]*multiraftpb.Envelope{},
+	}
 	node.boot.startID, node.identity = node.boot.id, logState.Identity
 	node.boot.isCopied = node.identity.GetFingerprint() != node.options.Fingerprint
 	if node.identity == nil || node.identity.ClusterId == 0 && node.boot.isCopied {
@@ -134,7 +136,8 @@ func (node *Node) answerProbe(envelope *multiraftpb.Envelope) {
 			last = logPosition{r.installation.snapshot.State.Term, r.installation.snapshot.State.Index}
 		}
 		reply.Positions = append(reply.Positions, &multiraftpb.ReplicaPosition{
-			Group: uint32(r.group.id), ReplicaId: r.id, Term: max(r.hardState.term, last.term), LogTerm: last.term, Index: last.index,
+			Group: uint32(r.group.id), ReplicaId: r.id, Term: max(r.hardState.term, last.term),
+			LogTerm: last.term, Index: last.index,
 			VoterIds: makeConfState(r.configuration).Voters, Commit: r.hardState.commit,
 		})
 	}
@@ -144,7 +147,8 @@ func (node *Node) answerProbe(envelope *multiraftpb.Envelope) {
 
 func (node *Node) receiveProbeReply(envelope *multiraftpb.Envelope) {
 	if envelope.ProbeReply.IsRolledBack {
-		node.options.Logger.Warn("the data directory is out of date; rejoining with new replicas", "peer", envelope.Address)
+		node.options.Logger.Warn("the data directory is out of date; rejoining with new replicas",
+			"peer", envelope.Address)
 		node.retireDisk(envelope.ProbeReply.IntactCreationIds)
 		return
 	}
@@ -216,13 +220,14 @@ func (r *replica) checkAcknowledgedIndex(heartbeat *multiraftpb.Message) bool {
 	if r.processReady(); heartbeat.Commit <= r.log.getLast().index || heartbeat.Term < r.hardState.term {
 		return true
 	}
-	r.logger.Warn("the log lacks acknowledged entries; rejoining with a new replica", "acknowledged_index", heartbeat.Commit)
+	r.logger.Warn("the log lacks acknowledged entries; rejoining with a new replica",
+		"acknowledged_index", heartbeat.Commit)
 	r.group.deleteReplica(false)
 	return false
 }
 
-// verify probes the voters that have not answered, and ends the replica's
-// silence when enough have.
+// verify probes the voters that have not answered, and lets the replica
+// send Raft messages when enough have.
 func (r *replica) verify() {
 	node := r.node
 	if r.applied.index < r.hardState.commit {
@@ -261,7 +266,9 @@ func (r *replica) verify() {
 		// A majority with this replica has at least (peerCount+1)/2 of the peers.
 		r.isVerified, r.isTrusted, r.floor = true, witnessCount == peerCount, floor
 		if floor.term > r.hardState.term {
-			r.step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &witnessID, To: &r.id, Term: &floor.term})
+			r.step(&raftpb.Message{
+				Type: raftpb.MsgHeartbeatResp.Enum(), From: &witnessID, To: &r.id, Term: &floor.term,
+			})
 		}
 	}
 }

@@ -27,20 +27,27 @@ func (transfer *SnapshotTransfer) CreateFirstPage(state statestore.AppliedState)
 	envelope := transfer.envelope.CloneVT()
 	message := envelope.Messages[0]
 	if state.ReplicaID != message.From || state.Term > message.Term {
-		return nil, fmt.Errorf("the leadership of group %d in term %d ended before its snapshot was taken", transfer.Group, message.Term)
+		return nil, fmt.Errorf("the leadership of group %d in term %d ended before its snapshot was taken",
+			transfer.Group, message.Term)
 	}
 	message.LogTerm, message.Index = state.Term, state.Index
-	return &multiraftpb.SnapshotPage{Envelope: envelope, Configuration: state.Configuration, TransferId: transfer.id}, nil
+	return &multiraftpb.SnapshotPage{
+		Envelope: envelope, Configuration: state.Configuration, TransferId: transfer.id,
+	}, nil
 }
 
 // ParseSnapshotPage returns the state that the receiver of page stages.
 func ParseSnapshotPage(page *multiraftpb.SnapshotPage) (ids.GroupID, statestore.AppliedState, error) {
 	messages := page.GetEnvelope().GetMessages()
-	if len(messages) != 1 || raftpb.MessageType(messages[0].Type) != raftpb.MsgSnap || page.Configuration.GetMembership() == nil {
-		return 0, statestore.AppliedState{}, fserr.New(fserr.Invalid, "page %d of a snapshot lacks its message or configuration", page.PageIndex)
+	if len(messages) != 1 || raftpb.MessageType(messages[0].Type) != raftpb.MsgSnap ||
+		page.Configuration.GetMembership() == nil {
+		return 0, statestore.AppliedState{}, fserr.New(fserr.Invalid,
+			"page %d of a snapshot lacks its message or configuration", page.PageIndex)
 	}
 	message := messages[0]
-	state := statestore.AppliedState{ReplicaID: message.To, Index: message.Index, Term: message.LogTerm, Configuration: page.Configuration}
+	state := statestore.AppliedState{
+		ReplicaID: message.To, Index: message.Index, Term: message.LogTerm, Configuration: page.Configuration,
+	}
 	return ids.GroupID(message.Group), state, nil
 }
 
@@ -48,7 +55,9 @@ func (r *replica) startSnapshotTransfer(message *raftpb.Message) {
 	node := r.node
 	node.environment.SendSnapshot(&SnapshotTransfer{
 		Group: r.group.id, Address: r.getAddress(message.GetTo()), id: node.generateID(),
-		envelope: node.addSenderFields(&multiraftpb.Envelope{Messages: []*multiraftpb.Message{encodeMessage(r.group.id, message)}}),
+		envelope: node.addSenderFields(&multiraftpb.Envelope{
+			Messages: []*multiraftpb.Message{encodeMessage(r.group.id, message)},
+		}),
 	})
 }
 
@@ -85,7 +94,8 @@ func (node *Node) ReceiveSnapshot(envelope *multiraftpb.Envelope, snapshot *stat
 	r.processReady()
 	r.recordContact(message.From, envelope.Address)
 	decoded := decodeMessage(message)
-	decoded.Snapshot = newRaftSnapshot(logPosition{snapshot.State.Term, snapshot.State.Index}, snapshot.State.Configuration)
+	decoded.Snapshot = newRaftSnapshot(logPosition{snapshot.State.Term, snapshot.State.Index},
+		snapshot.State.Configuration)
 	r.step(decoded)
 	if r.processReady(); r.installation == nil {
 		snapshot.Discard()

@@ -91,7 +91,10 @@ func (r *replica) getStatus() Status {
 		return Status{}
 	}
 	membership := r.configuration.GetMembership()
-	status := Status{HasReplica: membership != nil, IsLeader: r.isServing(), Term: r.hardState.term, MembersVersion: membership.GetVersion()}
+	status := Status{
+		HasReplica: membership != nil, IsLeader: r.isServing(), Term: r.hardState.term,
+		MembersVersion: membership.GetVersion(),
+	}
 	status.Fullness = r.getFullness()
 	if r.leaderID != 0 {
 		status.Leader = Member{getNodeOf(r.leaderID), r.getAddress(r.leaderID)}

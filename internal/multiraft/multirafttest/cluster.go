@@ -83,11 +83,14 @@ func (c *Cluster) StartNode(index int) {
 	name := fmt.Sprintf("meta%d", index+1)
 	node.Endpoint = c.Network.NewIdleEndpoint(pki.Principal{Name: name, Role: pki.RoleMeta})
 	options := multiraft.Options{
-		Directory:         node.Directory,
-		Address:           node.Address,
-		InitialGroups:     PlanGroups(c.options.NodeCount, c.options.GroupCount, 3),
-		NewStateMachine:   func(group *multiraft.Group) multiraft.StateMachine { return c.options.NewStateMachine(index, group) },
-		Logger:            slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("node", name),
+		Directory:     node.Directory,
+		Address:       node.Address,
+		InitialGroups: PlanGroups(c.options.NodeCount, c.options.GroupCount, 3),
+		NewStateMachine: func(group *multiraft.Group) multiraft.StateMachine {
+			return c.options.NewStateMachine(index, group)
+		},
+		Logger: slog.New(slog.NewTextHandler(c.t.Output(),
+			&slog.HandlerOptions{Level: slog.LevelWarn})).With("node", name),
 		TickInterval:      25 * time.Millisecond,
 		CacheBytes:        16 << 20,
 		LogRetentionBytes: 2 << 20,

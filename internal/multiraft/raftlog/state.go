@@ -53,7 +53,8 @@ func (state *State) addRecord(record *multiraftpb.LogRecord) error {
 	for _, update := range record.Updates {
 		for offset, entry := range update.Entries {
 			if expected := update.Entries[0].Index + uint64(offset); entry.Index != expected {
-				return newCorruptionError("group %d has entry %d where %d is expected", update.Group, entry.Index, expected)
+				return newCorruptionError("group %d has entry %d where %d is expected",
+					update.Group, entry.Index, expected)
 			}
 		}
 		group := ids.GroupID(update.Group)
@@ -70,7 +71,8 @@ func mergeEntries(existing, added []*multiraftpb.Entry) []*multiraftpb.Entry {
 	if len(added) == 0 {
 		return existing
 	}
-	if len(existing) == 0 || added[0].Index < existing[0].Index || added[0].Index-existing[0].Index > uint64(len(existing)) {
+	if len(existing) == 0 || added[0].Index < existing[0].Index ||
+		added[0].Index-existing[0].Index > uint64(len(existing)) {
 		return added
 	}
 	return append(existing[:added[0].Index-existing[0].Index], added...)

@@ -100,7 +100,8 @@ func (staged *StagedSnapshot) AddPage(page []byte) error {
 		key, rest, hasKey := cutField(page)
 		value, rest, hasValue := cutField(rest)
 		if !hasKey || !hasValue || !bytes.HasPrefix(key, prefix) {
-			return fserr.New(fserr.Invalid, "a snapshot page of group %d has a truncated or foreign key %q", staged.group, key)
+			return fserr.New(fserr.Invalid, "a snapshot page of group %d has a truncated or foreign key %q",
+				staged.group, key)
 		}
 		if staged.writtenBytes >= staged.store.stagedFileBytes {
 			boundary := bytes.Clone(key)
@@ -144,7 +145,8 @@ func (staged *StagedSnapshot) openTable(startKey []byte) error {
 		return err
 	}
 	staged.paths = append(staged.paths, path)
-	staged.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), store.options.MakeWriterOptions(0, store.db.TableFormat()))
+	staged.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file),
+		store.options.MakeWriterOptions(0, store.db.TableFormat()))
 	staged.startKey, staged.writtenBytes = startKey, 0
 	return nil
 }

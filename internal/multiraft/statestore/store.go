@@ -86,7 +86,8 @@ func Open(options Options) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the database in %s: %w", options.Directory, classifyOpenError(err))
 	}
-	if err := errors.Join(options.FS.RemoveAll(store.stagingDirectory), options.FS.MkdirAll(store.stagingDirectory, 0o700)); err != nil {
+	if err := errors.Join(options.FS.RemoveAll(store.stagingDirectory),
+		options.FS.MkdirAll(store.stagingDirectory, 0o700)); err != nil {
 		return nil, errors.Join(err, store.db.Close())
 	}
 	return store, nil
@@ -148,7 +149,9 @@ func (store *Store) ReadAppliedState(group ids.GroupID) (AppliedState, error) {
 }
 
 func (store *Store) newGroupIterator(group ids.GroupID) (*pebble.Iterator, error) {
-	return store.db.NewIter(&pebble.IterOptions{LowerBound: makeKey(group, appliedStateTag), UpperBound: makeKey(group, endTag)})
+	return store.db.NewIter(&pebble.IterOptions{
+		LowerBound: makeKey(group, appliedStateTag), UpperBound: makeKey(group, endTag),
+	})
 }
 
 // readAppliedState reads the first two keys of a group.
@@ -158,7 +161,8 @@ func readAppliedState(iterator *pebble.Iterator, group ids.GroupID) (AppliedStat
 	}
 	encoded := iterator.Value()
 	if len(encoded) != appliedStateBytes {
-		return AppliedState{}, fserr.New(fserr.Corrupt, "the applied position of group %d has %d bytes", group, len(encoded))
+		return AppliedState{}, fserr.New(fserr.Corrupt, "the applied position of group %d has %d bytes",
+			group, len(encoded))
 	}
 	state := AppliedState{
 		ReplicaID:     binary.BigEndian.Uint64(encoded),

@@ -25,7 +25,9 @@ func (m setMachine) Apply(batch *pebble.Batch, _ uint64, command []byte) (any, e
 }
 
 func newTestOptions(files vfs.FS) Options {
-	return Options{FS: files, Directory: "/", CacheBytes: 1 << 20, MemTableBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler)}
+	return Options{
+		FS: files, Directory: "/", CacheBytes: 1 << 20, MemTableBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler),
+	}
 }
 
 func openTestStore(t *testing.T, files vfs.FS) *Store {
@@ -37,7 +39,11 @@ func openTestStore(t *testing.T, files vfs.FS) *Store {
 }
 
 func addKeys(t *testing.T, store *Store, group ids.GroupID, keys ...string) {
-	job := &Job{Group: group, State: AppliedState{ReplicaID: 1, Index: uint64(len(keys)), Term: 1, Configuration: new(multiraftpb.Configuration)}}
+	job := &Job{
+		Group: group, State: AppliedState{
+			ReplicaID: 1, Index: uint64(len(keys)), Term: 1, Configuration: new(multiraftpb.Configuration),
+		},
+	}
 	for _, key := range keys {
 		job.Commands = append(job.Commands, Command{Data: []byte(key)})
 	}
@@ -45,7 +51,9 @@ func addKeys(t *testing.T, store *Store, group ids.GroupID, keys ...string) {
 }
 
 func listKeys(t *testing.T, reader pebble.Reader, group ids.GroupID) (keys []string) {
-	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: GetKeyPrefix(group), UpperBound: makeKey(group, endTag)})
+	iterator, err := reader.NewIter(&pebble.IterOptions{
+		LowerBound: GetKeyPrefix(group), UpperBound: makeKey(group, endTag),
+	})
 	require.NoError(t, err)
 	for iterator.First(); iterator.Valid(); iterator.Next() {
 		keys = append(keys, string(iterator.Value()))

@@ -23,7 +23,8 @@ func newIdentity(key crypto.PrivateKey, certificate, authority *x509.Certificate
 		return nil, err
 	}
 	if err := certificate.CheckSignatureFrom(authority); err != nil {
-		return nil, fmt.Errorf("certificate of %q is not signed by %q: %w", principal.Name, authority.Subject.CommonName, err)
+		return nil, fmt.Errorf("certificate of %q is not signed by %q: %w",
+			principal.Name, authority.Subject.CommonName, err)
 	}
 	identity := &Identity{Principal: principal, authority: authority}
 	identity.keyPair.Store(&tls.Certificate{Certificate: [][]byte{certificate.Raw}, PrivateKey: key, Leaf: certificate})
@@ -71,12 +72,14 @@ func (i *Identity) NewTLSConfig() *tls.Config {
 	authorities := x509.NewCertPool()
 	authorities.AddCert(i.authority)
 	return &tls.Config{
-		MinVersion:           tls.VersionTLS13,
-		GetCertificate:       func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return i.keyPair.Load(), nil },
-		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return i.keyPair.Load(), nil },
-		ServerName:           serverName,
-		RootCAs:              authorities,
-		ClientCAs:            authorities,
-		ClientAuth:           tls.RequireAndVerifyClientCert,
+		MinVersion:     tls.VersionTLS13,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return i.keyPair.Load(), nil },
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return i.keyPair.Load(), nil
+		},
+		ServerName: serverName,
+		RootCAs:    authorities,
+		ClientCAs:  authorities,
+		ClientAuth: tls.RequireAndVerifyClientCert,
 	}
 }

@@ -47,7 +47,8 @@ func DecodeIdentity(contents []byte) (*Identity, error) {
 		return nil, err
 	}
 	if len(keyPair.Certificate) != 2 {
-		return nil, fmt.Errorf("found %d certificates, expected the holder's and the authority's", len(keyPair.Certificate))
+		return nil, fmt.Errorf("found %d certificates, expected the holder's and the authority's",
+			len(keyPair.Certificate))
 	}
 	authority, err := x509.ParseCertificate(keyPair.Certificate[1])
 	if err != nil {

@@ -100,7 +100,8 @@ func BenchmarkRead(b *testing.B) {
 		b.Run(fmt.Sprintf("bytes=%d", length), func(b *testing.B) {
 			b.SetBytes(int64(length))
 			for b.Loop() {
-				payload, err := store.Read(blocks[rand.IntN(len(blocks))].Hash, rand.IntN(block.MaxSize/length)*length, length)
+				payload, err := store.Read(blocks[rand.IntN(len(blocks))].Hash,
+					rand.IntN(block.MaxSize/length)*length, length)
 				require.NoError(b, err)
 				bufpool.Put(payload)
 			}

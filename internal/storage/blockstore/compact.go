@@ -23,7 +23,9 @@ const (
 // large ones. It rewrites every segment that is mostly garbage, and then the next
 // emptiest ones until at most maxGarbageBytes remain. It works on a full store.
 // It calls pace with the size of each copy; pace may delay or stop it.
-func (store *Store) Compact(ctx context.Context, maxGarbageBytes int64, pace func(ctx context.Context, byteCount int) error) error {
+func (store *Store) Compact(
+	ctx context.Context, maxGarbageBytes int64, pace func(ctx context.Context, byteCount int) error,
+) error {
 	store.compacting.Lock()
 	defer store.compacting.Unlock()
 	if err := store.acquire(); err != nil {
@@ -82,7 +84,9 @@ func selectVictims(segments map[segmentID]segmentState, maxGarbageBytes int64) [
 	return victims
 }
 
-func (store *Store) compactRound(ctx context.Context, victims []segmentID, pace func(context.Context, int) error) error {
+func (store *Store) compactRound(
+	ctx context.Context, victims []segmentID, pace func(context.Context, int) error,
+) error {
 	store.sealSegments(func(id segmentID) bool { return slices.Contains(victims, id) })
 	liveBlocks, err := store.index.listLiveBlocks(victims)
 	if err != nil {
@@ -112,7 +116,9 @@ func (store *Store) sealSegments(isSelected func(segmentID) bool) {
 	}
 }
 
-func (store *Store) relocateBlocks(ctx context.Context, blocks []liveBlock, pace func(context.Context, int) error) error {
+func (store *Store) relocateBlocks(
+	ctx context.Context, blocks []liveBlock, pace func(context.Context, int) error,
+) error {
 	for len(blocks) > 0 {
 		var count, byteCount int
 		for ; count < min(len(blocks), maxRelocationCount) && byteCount < maxRelocationBytes; count++ {

@@ -96,7 +96,8 @@ func (store *Store) punchSegment(pending []entry) error {
 	var punchedBytes int64
 	if store.index.getSegment(id).liveCount > 0 { // Otherwise compaction removes the whole file.
 		var err error
-		if punchedBytes, err = store.files.punchHoles(id, pending); err != nil && !errors.Is(err, errors.ErrUnsupported) {
+		if punchedBytes, err = store.files.punchHoles(id, pending); err != nil &&
+			!errors.Is(err, errors.ErrUnsupported) {
 			store.options.Logger.Warn("punching a hole failed; compaction copies instead", "segment", id, "error", err)
 		}
 	}

@@ -123,14 +123,16 @@ func openIndex(fileSystem vfs.FS, path string, logger pebbleLogger, onDamage fun
 }
 
 func (index *index) loadSegments() error {
-	return index.scanRange([]byte{segmentKeyPrefix}, []byte{segmentKeyPrefix + 1}, func(key, value []byte) (bool, error) {
-		var fields [4]uint64
-		err := decodeVarints(append(slices.Clone(value), 0), fields[:]) // Release 0.3.0 omits the last field.
-		index.setSegmentLocked(segmentID(binary.BigEndian.Uint64(key[1:])), segmentState{
-			size: int64(fields[0]), liveBytes: int64(fields[1]), liveCount: int64(fields[2]), punchedBytes: int64(fields[3]),
+	return index.scanRange([]byte{segmentKeyPrefix}, []byte{segmentKeyPrefix + 1},
+		func(key, value []byte) (bool, error) {
+			var fields [4]uint64
+			err := decodeVarints(append(slices.Clone(value), 0), fields[:]) // Release 0.3.0 omits the last field.
+			index.setSegmentLocked(segmentID(binary.BigEndian.Uint64(key[1:])), segmentState{
+				size: int64(fields[0]), liveBytes: int64(fields[1]), liveCount: int64(fields[2]),
+				punchedBytes: int64(fields[3]),
+			})
+			return true, err
 		})
-		return true, err
-	})
 }
 
 // setSegmentLocked replaces a segment's state in memory. The zero state removes it.
@@ -283,7 +285,8 @@ func encodeEntry(entry entry) []byte {
 	if entry.corrupt {
 		corrupt = 1
 	}
-	return encodeVarints(uint64(entry.segment), uint64(entry.offset), uint64(entry.length), uint64(entry.stamp), corrupt)
+	return encodeVarints(uint64(entry.segment), uint64(entry.offset),
+		uint64(entry.length), uint64(entry.stamp), corrupt)
 }
 
 func readEntry(reader pebble.Reader, hash block.Hash) (entry, bool, error) {

@@ -21,7 +21,8 @@ func (store *Store) ListGroups() ([]placement.Group, error) {
 		return nil, err
 	}
 	var groups []placement.Group
-	for next := placement.Group(0); next < placement.GroupCount && iterator.SeekGE(makeBlockKey(getFirstHash(next.FirstMark()))); next++ {
+	for next := placement.Group(0); next < placement.GroupCount &&
+		iterator.SeekGE(makeBlockKey(getFirstHash(next.FirstMark()))); next++ {
 		next = placement.GetGroup(block.Hash(iterator.Key()[1:]))
 		groups = append(groups, next)
 	}
@@ -65,7 +66,9 @@ type Pager struct {
 
 // NewPager returns a Pager at the start of firstGroup. It does no I/O.
 func (store *Store) NewPager(firstGroup, lastGroup placement.Group, pageSize int) *Pager {
-	return &Pager{store: store, nextHash: getFirstHash(firstGroup.FirstMark()), lastGroup: lastGroup, pageSize: pageSize}
+	return &Pager{
+		store: store, nextHash: getFirstHash(firstGroup.FirstMark()), lastGroup: lastGroup, pageSize: pageSize,
+	}
 }
 
 // IsFinished reports whether ReadPage has returned the last page or an error.

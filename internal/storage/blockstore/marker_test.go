@@ -20,7 +20,9 @@ func TestFailedMarkerSyncOfOpenIndexFailsOnlyItsStore(t *testing.T) {
 		return nil
 	})}
 	// The store stays open, because Close can hang after a fatal error.
-	store, err := Open(Options{Directory: "/store", FS: errorfs.Wrap(vfs.NewMem(), injector), SurvivesFatalErrors: true})
+	store, err := Open(Options{
+		Directory: "/store", FS: errorfs.Wrap(vfs.NewMem(), injector), SurvivesFatalErrors: true,
+	})
 	require.NoError(t, err)
 	injector.On()
 	// A format upgrade calls Marker.Move as a rotation does, but needs no manifest of 128 MiB.

@@ -158,7 +158,8 @@ func (store *Store) setCorrupt(hash block.Hash, verified location, corrupt bool)
 		return update.set(hash, existing)
 	})
 	if err == nil && isChanged && corrupt {
-		store.options.Logger.Warn("block is corrupt", "hash", hash, "segment", verified.segment, "offset", verified.offset)
+		store.options.Logger.Warn("block is corrupt", "hash", hash, "segment",
+			verified.segment, "offset", verified.offset)
 		if store.options.OnCorrupt != nil {
 			store.options.OnCorrupt(hash)
 		}

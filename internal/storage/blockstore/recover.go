@@ -89,7 +89,8 @@ func (store *Store) discardIndex() error {
 		return err
 	}
 	if _, err := fs.Stat(store.getIndexPath()); err == nil {
-		if err := errors.Join(fs.Rename(store.getIndexPath(), discarded), syncDirectory(fs, store.options.Directory)); err != nil {
+		if err := errors.Join(fs.Rename(store.getIndexPath(), discarded),
+			syncDirectory(fs, store.options.Directory)); err != nil {
 			return err
 		}
 	}
@@ -131,7 +132,8 @@ func (store *Store) recoverIndex() (err error) {
 	store.files.lastID.Store(uint64(lastID))
 
 	replay := &replay{store: store, isRebuild: !isComplete, earlyStamps: make(map[block.Hash]ids.Epoch)}
-	if err := errors.Join(replay.replaySegments(indexed, sizes), store.markTruncatedBlocks(indexed, sizes)); err != nil {
+	if err := errors.Join(replay.replaySegments(indexed, sizes),
+		store.markTruncatedBlocks(indexed, sizes)); err != nil {
 		return err
 	}
 	if !isComplete {
@@ -249,7 +251,8 @@ func (replay *replay) replaySegments(indexed map[segmentID]segmentState, sizes m
 }
 
 func (replay *replay) replaySegment(start location, end int64) error {
-	file, err := replay.store.options.FS.OpenReadWrite(replay.store.files.getPath(start.segment), vfs.WriteCategoryUnspecified)
+	file, err := replay.store.options.FS.OpenReadWrite(replay.store.files.getPath(start.segment),
+		vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -260,7 +263,8 @@ func (replay *replay) replaySegment(start location, end int64) error {
 		return err
 	}
 	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
-		if err := unix.Fadvise(int(descriptor), start.offset&^int64(unix.Getpagesize()-1), 0, unix.FADV_DONTNEED); err != nil {
+		if err := unix.Fadvise(int(descriptor), start.offset&^int64(unix.Getpagesize()-1),
+			0, unix.FADV_DONTNEED); err != nil {
 			return err
 		}
 	}
@@ -275,7 +279,8 @@ func (replay *replay) addRecord(header recordHeader, at location) error {
 		header.stamp = max(header.stamp, replay.store.stampFloor)
 	}
 	replay.recordCount++
-	if replay.pending = append(replay.pending, &record{recordHeader: header, at: at}); len(replay.pending) < replayBatchCount {
+	if replay.pending = append(replay.pending,
+		&record{recordHeader: header, at: at}); len(replay.pending) < replayBatchCount {
 		return nil
 	}
 	return replay.applyPending()

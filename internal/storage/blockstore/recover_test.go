@@ -49,7 +49,10 @@ func (acknowledged *acknowledgements) set(blockIndex int, stamp ids.Epoch) {
 
 // runRandomOperation applies one operation to the block at blockIndex, which no
 // other goroutine uses.
-func runRandomOperation(store *testStore, random *rand.Rand, acknowledged *acknowledgements, blockIndex int, target storagetest.Block, stamp ids.Epoch) error {
+func runRandomOperation(
+	store *testStore, random *rand.Rand, acknowledged *acknowledgements, blockIndex int,
+	target storagetest.Block, stamp ids.Epoch,
+) error {
 	switch choice := random.IntN(20); {
 	case choice < 10:
 		_, err := store.Put(target.Hash, target.Data, stamp, random.IntN(2) == 0)
@@ -98,15 +101,18 @@ func TestCrashKeepsEveryAcknowledgedWrite(t *testing.T) {
 			crash := func() {
 				acknowledged.mu.Lock()
 				defer acknowledged.mu.Unlock()
-				crashed, stampsAtCrash = running.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: random.IntN(3) * 50, RNG: random}), maps.Clone(acknowledged.stamps)
+				crashed, stampsAtCrash = running.CrashClone(vfs.CrashCloneCfg{
+					UnsyncedDataPercent: random.IntN(3) * 50, RNG: random,
+				}), maps.Clone(acknowledged.stamps)
 			}
 			crashOnce := sync.OnceFunc(crash)
-			store := openStore(t, Options{SegmentBytes: 300_000, FS: errorfs.Wrap(running, errorfs.InjectorFunc(func(errorfs.Op) error {
-				if remainingCount.Add(-1) == 0 {
-					crashOnce()
-				}
-				return nil
-			}))})
+			store := openStore(t,
+				Options{SegmentBytes: 300_000, FS: errorfs.Wrap(running, errorfs.InjectorFunc(func(errorfs.Op) error {
+					if remainingCount.Add(-1) == 0 {
+						crashOnce()
+					}
+					return nil
+				}))})
 			for blockIndex, stamp := range acknowledged.stamps {
 				store.requireBlocks(stamp, blocks[blockIndex])
 			}
@@ -117,7 +123,8 @@ func TestCrashKeepsEveryAcknowledgedWrite(t *testing.T) {
 					random := rand.New(rand.NewPCG(generation, uint64(worker+1)))
 					for remainingCount.Load() > 0 {
 						blockIndex := worker*blocksPerWorker + random.IntN(blocksPerWorker)
-						assert.NoError(t, runRandomOperation(store, random, acknowledged, blockIndex, blocks[blockIndex], ids.Epoch(clock.Add(1))))
+						assert.NoError(t, runRandomOperation(store, random, acknowledged, blockIndex,
+							blocks[blockIndex], ids.Epoch(clock.Add(1))))
 					}
 				})
 			}
@@ -136,12 +143,14 @@ func TestFailedIOIsNeverAcknowledged(t *testing.T) {
 		disk := vfs.NewCrashableMem()
 		var operationCount atomic.Int64
 		var isArmed atomic.Bool
-		store := openStore(t, Options{SegmentBytes: 100_000, FS: errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if isArmed.Load() && strings.Contains(operation.Path, segmentDirectoryName) && operationCount.Add(1) == failedIndex {
-				return syscall.EIO
-			}
-			return nil
-		}))})
+		store := openStore(t, Options{SegmentBytes: 100_000, FS: errorfs.Wrap(disk,
+			errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if isArmed.Load() && strings.Contains(operation.Path, segmentDirectoryName) &&
+					operationCount.Add(1) == failedIndex {
+					return syscall.EIO
+				}
+				return nil
+			}))})
 		isArmed.Store(true)
 		var acknowledged []storagetest.Block
 		for _, written := range blocks {
@@ -164,7 +173,8 @@ func TestFailedIOIsNeverAcknowledged(t *testing.T) {
 func TestFailedSyncSealsTheSegment(t *testing.T) {
 	var syncCount atomic.Int64
 	store := openStore(t, Options{FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if strings.HasSuffix(operation.Path, segmentSuffix) && operation.Kind == errorfs.OpFileSyncData && syncCount.Add(1) == 1 {
+		if strings.HasSuffix(operation.Path, segmentSuffix) && operation.Kind == errorfs.OpFileSyncData &&
+			syncCount.Add(1) == 1 {
 			return syscall.EIO
 		}
 		return nil
@@ -303,12 +313,13 @@ func FuzzScanRecords(f *testing.F) {
 	f.Fuzz(func(t *testing.T, damaged []byte) {
 		segment := appendRecord(bytes.Clone(damaged), []byte("intact"))
 		var end int64
-		require.NoError(t, scanRecords(bytes.NewReader(segment), location{1, 0}, int64(len(segment)), func(header recordHeader, at location) error {
-			require.GreaterOrEqual(t, at.offset, end)
-			end = at.offset + getRecordSize(header.length)
-			require.LessOrEqual(t, end, int64(len(segment)))
-			return nil
-		}))
+		require.NoError(t, scanRecords(bytes.NewReader(segment), location{1, 0}, int64(len(segment)),
+			func(header recordHeader, at location) error {
+				require.GreaterOrEqual(t, at.offset, end)
+				end = at.offset + getRecordSize(header.length)
+				require.LessOrEqual(t, end, int64(len(segment)))
+				return nil
+			}))
 		// A valid header of a cut-off record may claim the intact one as its body.
 		require.Greater(t, end, int64(len(damaged)))
 	})

@@ -41,7 +41,8 @@ func computeSpaceLimits(options Options) (spaceLimits, error) {
 		limits.capacityBytes = options.CapacityBytes
 	}
 	if limits.segmentBytes == 0 {
-		limits.segmentBytes = min(max(min(limits.capacityBytes, diskBytes)/minSegmentCount, minSegmentBytes), maxSegmentBytes)
+		limits.segmentBytes = min(max(min(limits.capacityBytes, diskBytes)/minSegmentCount, minSegmentBytes),
+			maxSegmentBytes)
 	}
 	limits.largeBatchBytes = min(max(limits.segmentBytes/8, maxBatchBytes), maxLargeBatchBytes)
 	// A segment exceeds segmentBytes by at most its last append.

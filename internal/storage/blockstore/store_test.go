@@ -156,7 +156,9 @@ func TestRaiseStampsAcknowledgesOnlyGoodCopies(t *testing.T) {
 	storagetest.FlipBit(t, fs, testDirectory, blocks[1].Data, 0)
 	_, err := store.Verify(blocks[1].Hash)
 	fserrtest.RequireKind(t, err, fserr.Corrupt)
-	stamped, err := store.RaiseStamps([]Info{{Hash: blocks[0].Hash, Stamp: 4}, {Hash: blocks[1].Hash, Stamp: 4}, {Hash: blocks[2].Hash, Stamp: 4}})
+	stamped, err := store.RaiseStamps([]Info{
+		{Hash: blocks[0].Hash, Stamp: 4}, {Hash: blocks[1].Hash, Stamp: 4}, {Hash: blocks[2].Hash, Stamp: 4},
+	})
 	require.NoError(t, err)
 	require.Equal(t, []bool{true, false, false}, stamped)
 	store.requireBlocks(4, blocks[0])
@@ -221,7 +223,8 @@ func TestListingCoversEveryBlockInOrder(t *testing.T) {
 	var expectedHashes, listed []block.Hash
 	var expectedGroups []placement.Group
 	for _, written := range blocks {
-		expectedHashes, expectedGroups = append(expectedHashes, written.Hash), append(expectedGroups, placement.GetGroup(written.Hash))
+		expectedHashes, expectedGroups = append(expectedHashes, written.Hash),
+			append(expectedGroups, placement.GetGroup(written.Hash))
 		isStored, err := store.HasMark(placement.GetMark(written.Hash))
 		require.NoError(t, err)
 		require.True(t, isStored)

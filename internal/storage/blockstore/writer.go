@@ -56,7 +56,9 @@ func createSegment(files *segmentFiles, mode writeMode, buffer []byte) (*segment
 	if mode == writeDirect && !enableDirectIO(file) {
 		mode = writeCached
 	}
-	return &segmentWriter{id: id, file: file, mode: mode, size: segmentHeaderSize, chunk: append(buffer[:0], encodeSegmentHeader()...)}, nil
+	return &segmentWriter{
+		id: id, file: file, mode: mode, size: segmentHeaderSize, chunk: append(buffer[:0], encodeSegmentHeader()...),
+	}, nil
 }
 
 func enableDirectIO(file vfs.File) bool {
@@ -151,7 +153,8 @@ func (writer *segmentWriter) writeChunk() {
 func (writer *segmentWriter) startWriteback() {
 	if writer.mode == writeCached {
 		adviseKernel(writer.file, func(descriptor int) error {
-			return unix.SyncFileRange(descriptor, writer.chunkOffset, int64(len(writer.chunk)), unix.SYNC_FILE_RANGE_WRITE)
+			return unix.SyncFileRange(descriptor, writer.chunkOffset, int64(len(writer.chunk)),
+				unix.SYNC_FILE_RANGE_WRITE)
 		})
 	}
 }

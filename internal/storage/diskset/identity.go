@@ -51,7 +51,9 @@ func selectIdentity(disks []*disk) (Identity, error) {
 		if err := disk.checkCluster(shared.ClusterID); err != nil {
 			return shared, err
 		}
-		shared = Identity{cmp.Or(shared.ClusterID, disk.identity.ClusterID), cmp.Or(shared.DiskID, disk.identity.DiskID)}
+		shared = Identity{
+			cmp.Or(shared.ClusterID, disk.identity.ClusterID), cmp.Or(shared.DiskID, disk.identity.DiskID),
+		}
 	}
 	if shared.DiskID != "" {
 		return shared, nil
@@ -73,7 +75,8 @@ func (disk *disk) adoptIdentity(identity Identity) error {
 		return err
 	}
 	return errors.Join(
-		disk.slot.writeMarker(diskMarkerName, identity.DiskID), disk.slot.writeMarker(clusterMarkerName, identity.ClusterID))
+		disk.slot.writeMarker(diskMarkerName, identity.DiskID),
+		disk.slot.writeMarker(clusterMarkerName, identity.ClusterID))
 }
 
 func (slot *slot) writeMarker(name, value string) error {

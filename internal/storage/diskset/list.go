@@ -72,7 +72,9 @@ func (set *Set) listCopies(firstGroup, lastGroup placement.Group, pageSize int) 
 	return func(yield func([]storedCopy, error) bool) {
 		var cursors []*diskCursor
 		for _, disk := range set.attached.Load() {
-			cursors = append(cursors, &diskCursor{disk: disk, pager: disk.store.NewPager(firstGroup, lastGroup, pageSize)})
+			cursors = append(cursors, &diskCursor{
+				disk: disk, pager: disk.store.NewPager(firstGroup, lastGroup, pageSize),
+			})
 		}
 		var copies []storedCopy
 		for {

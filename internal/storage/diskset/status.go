@@ -52,7 +52,8 @@ func (set *Set) ListDisks() []DiskStatus {
 			status.DiskCondition = disk.prober.GetCondition()
 			refreshes.Go(func() { status.Usage, status.usageErr = disk.refreshUsage() })
 		} else {
-			status.Fault, status.CapacityBytes = *slot.fault.Load(), set.inventory.getEntry(slot.directory).CapacityBytes
+			status.Fault, status.CapacityBytes = *slot.fault.Load(),
+				set.inventory.getEntry(slot.directory).CapacityBytes
 		}
 	}
 	refreshes.Wait()

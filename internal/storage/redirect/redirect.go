@@ -109,7 +109,9 @@ func (t *Tracker) AdmitRead(part block.Range) bool {
 
 // FindSource returns the address from which reader should fetch a hot block, or
 // "" for this node. It waits for a free source until ctx ends or maxWait passes.
-func (t *Tracker) FindSource(ctx context.Context, hash block.Hash, reader Reader, clusterMap *placement.Map) (address string, isFound bool) {
+func (t *Tracker) FindSource(
+	ctx context.Context, hash block.Hash, reader Reader, clusterMap *placement.Map,
+) (address string, isFound bool) {
 	now := time.Now()
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -41,7 +41,9 @@ func runSimulation(t *testing.T, run func(*simulation)) {
 		addresses[index] = fmt.Sprintf("storage-%d:7400", index)
 	}
 	clusterMap := placementtest.NewMap(t, placementtest.NewRecord(addresses...))
-	synctest.Test(t, func(t *testing.T) { run(&simulation{t: t, clusterMap: clusterMap, sources: map[string]string{}}) })
+	synctest.Test(t, func(t *testing.T) {
+		run(&simulation{t: t, clusterMap: clusterMap, sources: map[string]string{}})
+	})
 }
 
 func (s *simulation) findSource(reader Reader) (string, bool) {
@@ -102,7 +104,9 @@ func TestEachHostReceivesTheBlockOnce(t *testing.T) {
 	const hostCount = 250
 	runSimulation(t, func(s *simulation) {
 		s.startReaders(hostCount, getTransferTime).Wait()
-		require.Equal(t, hostCount, s.countTransfers(func(reader, source string) bool { return getHostName(reader) != getHostName(source) }))
+		require.Equal(t, hostCount, s.countTransfers(func(reader, source string) bool {
+			return getHostName(reader) != getHostName(source)
+		}))
 	})
 }
 
@@ -119,7 +123,8 @@ func TestSlowSourceDelaysOnlyItsOwnReaders(t *testing.T) {
 			return transferTime
 		})
 		time.Sleep(2 * hostTimeout)
-		require.GreaterOrEqual(t, s.countTransfers(func(_, _ string) bool { return true }), readerCount-2*slotsPerSource)
+		require.GreaterOrEqual(t, s.countTransfers(func(_, _ string) bool { return true }),
+			readerCount-2*slotsPerSource)
 		readers.Wait()
 	})
 }

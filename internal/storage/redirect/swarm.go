@@ -62,7 +62,8 @@ func (s *swarm) takeSource(readerHost *host, reader Reader, now time.Time) (addr
 		readerHost.progressTime = now
 		return address, nil
 	}
-	if reader.Address != readerHost.delegateAddress && !reader.HasFailed && now.Sub(readerHost.progressTime) < hostTimeout {
+	if reader.Address != readerHost.delegateAddress && !reader.HasFailed &&
+		now.Sub(readerHost.progressTime) < hostTimeout {
 		return "", &readerHost.local
 	}
 	readerHost.delegateAddress, readerHost.progressTime = reader.Address, now

@@ -139,7 +139,9 @@ func (repairer *Repairer) planRequests(missing []placement.Mark) map[*placement.
 }
 
 // HandleRequestRepair serves storagepb.RequestRepair.
-func (repairer *Repairer) HandleRequestRepair(_ context.Context, request *storagepb.RequestRepairRequest) (*storagepb.RequestRepairResponse, error) {
+func (repairer *Repairer) HandleRequestRepair(
+	_ context.Context, request *storagepb.RequestRepairRequest,
+) (*storagepb.RequestRepairResponse, error) {
 	for _, group := range request.Groups {
 		if group >= placement.GroupCount {
 			return nil, fserr.New(fserr.Invalid, "placement group %d is not below %d", group, placement.GroupCount)
@@ -148,7 +150,9 @@ func (repairer *Repairer) HandleRequestRepair(_ context.Context, request *storag
 	}
 	isAbsent := func(mark uint64) bool { return !repairer.hasMark(placement.Mark(mark)) }
 	stored := slices.DeleteFunc(request.Marks, isAbsent)
-	return &storagepb.RequestRepairResponse{StoredMarks: stored, CycleEpoch: uint64(repairer.options.GetCycleEpoch())}, nil
+	return &storagepb.RequestRepairResponse{
+		StoredMarks: stored, CycleEpoch: uint64(repairer.options.GetCycleEpoch()),
+	}, nil
 }
 
 func (repairer *Repairer) hasMark(mark placement.Mark) bool {

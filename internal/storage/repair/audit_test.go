@@ -27,7 +27,9 @@ func TestBlockIsUnavailableOnlyIfAllHoldersDenyItInTheSameCycle(t *testing.T) {
 			holder.options.GetCycleEpoch = func() ids.Epoch { return scenario.holderEpoch }
 			storagepb.RequestRepair.Handle(holder.endpoint.Server, holder.HandleRequestRepair)
 			scenario.prepareHolder(holder)
-			owner.requestRepair(t.Context(), Audit{Missing: []placement.Mark{placement.GetMark(target.Hash)}, CycleEpoch: 1})
+			owner.requestRepair(t.Context(), Audit{
+				Missing: []placement.Mark{placement.GetMark(target.Hash)}, CycleEpoch: 1,
+			})
 			require.Equal(t, scenario.expectedCount, owner.GetStatus().UnavailableCount)
 		})
 	}

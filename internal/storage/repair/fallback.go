@@ -63,5 +63,7 @@ func (pass *pass) isRedundant(task *task, candidate *placement.Node) bool {
 // finished. It has all its copies, and readers find this one without an older map (B3).
 func (pass *pass) isWaitingForSpace(task *task) bool {
 	return task.isCandidate && task.isMissingOnOwner() && task.countCopies() >= placement.CopyCount &&
-		!slices.ContainsFunc(task.owners, func(owner replica) bool { return !owner.isStored && !pass.lacksSpace(task, owner) })
+		!slices.ContainsFunc(task.owners, func(owner replica) bool {
+			return !owner.isStored && !pass.lacksSpace(task, owner)
+		})
 }

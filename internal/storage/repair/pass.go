@@ -302,7 +302,8 @@ func (pass *pass) dropSurplus(tasks []*task) error {
 	isUnconfirmed := func(owner replica) bool { return !owner.isConfirmed }
 	confirmed := make(map[block.Hash]*task)
 	for _, task := range tasks {
-		if task.isSurplus && len(task.owners) == placement.CopyCount && !slices.ContainsFunc(task.owners, isUnconfirmed) {
+		if task.isSurplus && len(task.owners) == placement.CopyCount &&
+			!slices.ContainsFunc(task.owners, isUnconfirmed) {
 			confirmed[task.Hash] = task
 		}
 	}

@@ -25,7 +25,9 @@ const (
 )
 
 // HandleOffer serves storagepb.Offer, the recipient's side of a pass.
-func (repairer *Repairer) HandleOffer(ctx context.Context, request *storagepb.OfferRequest) (*storagepb.OfferResponse, error) {
+func (repairer *Repairer) HandleOffer(
+	ctx context.Context, request *storagepb.OfferRequest,
+) (*storagepb.OfferResponse, error) {
 	offered, clusterMap, err := repairer.checkOffer(ctx, request)
 	if err != nil {
 		return nil, err
@@ -80,7 +82,9 @@ func (repairer *Repairer) confirmCopies(
 
 // checkOffer decodes an offer, and refuses it unless this node places the blocks
 // as the caller does and, unless it is a fallback, owns them (B4).
-func (repairer *Repairer) checkOffer(ctx context.Context, request *storagepb.OfferRequest) ([]blockstore.Info, *placement.Map, error) {
+func (repairer *Repairer) checkOffer(
+	ctx context.Context, request *storagepb.OfferRequest,
+) ([]blockstore.Info, *placement.Map, error) {
 	hashes, err := storagepb.DecodeBatch(request.Hashes)
 	if err != nil {
 		return nil, nil, err
@@ -159,10 +163,13 @@ func (repairer *Repairer) ensureCopy(
 }
 
 // fetchBlock stores a good copy from source or another holder and returns its length.
-func (repairer *Repairer) fetchBlock(ctx context.Context, clusterMap *placement.Map, source *placement.Node, offered blockstore.Info) (int, error) {
-	holders := slices.DeleteFunc(clusterMap.GetHolders(placement.GetGroup(offered.Hash)), func(holder *placement.Node) bool {
-		return holder == source || holder.Down
-	})
+func (repairer *Repairer) fetchBlock(
+	ctx context.Context, clusterMap *placement.Map, source *placement.Node, offered blockstore.Info,
+) (int, error) {
+	holders := slices.DeleteFunc(clusterMap.GetHolders(placement.GetGroup(offered.Hash)),
+		func(holder *placement.Node) bool {
+			return holder == source || holder.Down
+		})
 	sourceIndex := 0
 	if source != nil && source.Down {
 		sourceIndex = len(holders) // An impaired node still makes offers, and may have the last copy.
@@ -195,8 +202,10 @@ func (repairer *Repairer) fetchFrom(ctx context.Context, holder *placement.Node,
 		return 0, err
 	}
 	defer bufpool.Put(data)
-	if _, err = repairer.options.Store.Put(offered.Hash, data, offered.Stamp, blockstore.BypassCache); fserr.Is(err, fserr.Corrupt) {
-		_, reportErr := storagepb.ReportCorrupt.Call(ctx, pool, holder.Address, &storagepb.ReportCorruptRequest{Hash: offered.Hash[:]})
+	if _, err = repairer.options.Store.Put(offered.Hash, data, offered.Stamp,
+		blockstore.BypassCache); fserr.Is(err, fserr.Corrupt) {
+		_, reportErr := storagepb.ReportCorrupt.Call(ctx, pool, holder.Address,
+			&storagepb.ReportCorruptRequest{Hash: offered.Hash[:]})
 		return 0, errors.Join(err, reportErr)
 	} else if err != nil {
 		return 0, err

@@ -150,7 +150,9 @@ type Repairer struct {
 // New returns a Repairer.
 func New(options Options) *Repairer {
 	newCounter := func(name, help string) prometheus.Counter {
-		return promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{Name: "vulcan_storage_repair_" + name, Help: help})
+		return promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{
+			Name: "vulcan_storage_repair_" + name, Help: help,
+		})
 	}
 	return &Repairer{
 		warnings:       rate.Sometimes{Interval: warningInterval},

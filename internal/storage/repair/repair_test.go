@@ -70,7 +70,8 @@ func newTestCluster(t *testing.T, nodeCount int) *testCluster {
 	var addresses []string
 	for nodeIndex := range nodeCount {
 		endpoint, address := network.NewEndpoint(pki.RoleStorage)
-		cluster.nodes, addresses = append(cluster.nodes, newTestNode(t, ids.NodeID(nodeIndex+1), endpoint)), append(addresses, address)
+		cluster.nodes, addresses = append(cluster.nodes, newTestNode(t, ids.NodeID(nodeIndex+1), endpoint)),
+			append(addresses, address)
 	}
 	cluster.setMap(placementtest.NewRecord(addresses...), cluster.nodes...)
 	return cluster
@@ -79,26 +80,31 @@ func newTestCluster(t *testing.T, nodeCount int) *testCluster {
 func newTestNode(t *testing.T, id ids.NodeID, endpoint *rpc.Endpoint) *testNode {
 	node := &testNode{t: t, endpoint: endpoint, disk: vfs.NewMem()}
 	var err error
-	node.store, err = blockstore.Open(blockstore.Options{Directory: dataDirectory, CapacityBytes: capacityBytes, FS: errorfs.Wrap(node.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if onRead := node.onRead.Load(); onRead != nil && operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".segment") {
-			(*onRead)()
-		}
-		return nil
-	}))})
+	node.store, err = blockstore.Open(
+		blockstore.Options{Directory: dataDirectory, CapacityBytes: capacityBytes, FS: errorfs.Wrap(node.disk,
+			errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if onRead := node.onRead.Load(); onRead != nil && operation.Kind == errorfs.OpFileReadAt &&
+					strings.HasSuffix(operation.Path, ".segment") {
+					(*onRead)()
+				}
+				return nil
+			}))})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, node.store.Close()) })
 	node.Repairer = New(Options{
-		NodeID: id, Store: node.store, Maps: node, Pool: endpoint.Pool, Throttle: throttle.New(1), Logger: slog.New(slog.DiscardHandler),
+		NodeID: id, Store: node.store, Maps: node, Pool: endpoint.Pool, Throttle: throttle.New(1),
+		Logger:      slog.New(slog.DiscardHandler),
 		FindGarbage: func(context.Context, []blockstore.Info) (map[block.Hash]bool, error) { return node.garbage, nil },
 	})
 	storagepb.Offer.Handle(endpoint.Server, node.HandleOffer)
-	storagepb.Get.Handle(endpoint.Server, func(_ context.Context, request *storagepb.GetRequest, _ []byte) (*storagepb.GetResponse, []byte, error) {
-		if onGet := node.onGet.Load(); onGet != nil {
-			(*onGet)(block.Hash(request.Hash))
-		}
-		data, err := node.store.Read(block.Hash(request.Hash), 0, 0)
-		return &storagepb.GetResponse{}, data, err
-	})
+	storagepb.Get.Handle(endpoint.Server,
+		func(_ context.Context, request *storagepb.GetRequest, _ []byte) (*storagepb.GetResponse, []byte, error) {
+			if onGet := node.onGet.Load(); onGet != nil {
+				(*onGet)(block.Hash(request.Hash))
+			}
+			data, err := node.store.Read(block.Hash(request.Hash), 0, 0)
+			return &storagepb.GetResponse{}, data, err
+		})
 	return node
 }
 
@@ -111,7 +117,8 @@ func (cluster *testCluster) setMap(record *controlpb.ClusterMap, nodes ...*testN
 
 // getCandidates returns the candidates of target under the latest map.
 func (cluster *testCluster) getCandidates(target storagetest.Block) (nodes []*testNode) {
-	for _, candidate := range placementtest.NewMap(cluster.t, cluster.record).GetCandidates(placement.GetGroup(target.Hash)) {
+	for _, candidate := range placementtest.NewMap(cluster.t,
+		cluster.record).GetCandidates(placement.GetGroup(target.Hash)) {
 		nodes = append(nodes, cluster.nodes[candidate.ID-1])
 	}
 	return nodes
@@ -189,7 +196,8 @@ func TestNextCandidateHoldsTheCopyOfAFullOwnerUntilItHasSpace(t *testing.T) {
 		require.Equal(t, Status{CleanVersion: 1}, holder.GetStatus())
 	}
 
-	_, err := fullOwner.store.Delete(slices.Collect(maps.Keys(fullOwner.garbage)), func(blockstore.Info) bool { return true })
+	_, err := fullOwner.store.Delete(slices.Collect(maps.Keys(fullOwner.garbage)),
+		func(blockstore.Info) bool { return true })
 	require.NoError(t, err)
 	require.NoError(t, fullOwner.store.Compact(t.Context(), 0, func(context.Context, int) error { return nil }))
 	require.True(t, candidates[4].runOnePass())
@@ -289,7 +297,10 @@ func TestDropIsVoidIfTheMapChangedAfterConfirmation(t *testing.T) {
 	putCopies(target, 1, candidates...)
 	surplusNode := candidates[3]
 	current := newPass(surplusNode.Repairer, surplusNode.getMap())
-	tasks := []*task{newTask(blockstore.Info{Hash: target.Hash, Stamp: 1}, surplusNode.getMap().GetCandidates(placement.GetGroup(target.Hash)), surplusNode.options.NodeID)}
+	tasks := []*task{
+		newTask(blockstore.Info{Hash: target.Hash, Stamp: 1},
+			surplusNode.getMap().GetCandidates(placement.GetGroup(target.Hash)), surplusNode.options.NodeID),
+	}
 	current.queryOwners(t.Context(), tasks, true)
 	for _, owner := range tasks[0].owners {
 		require.True(t, owner.isConfirmed)
@@ -304,7 +315,9 @@ func TestOnlyTheAddressedOwnerConfirms(t *testing.T) {
 	cluster := newTestCluster(t, 4)
 	candidates := cluster.getCandidates(target)
 	putCopies(target, 1, candidates...)
-	request := &storagepb.OfferRequest{NodeId: uint32(candidates[3].options.NodeID), MapVersion: 1, Hashes: target.Hash[:], Stamps: []uint64{1}}
+	request := &storagepb.OfferRequest{
+		NodeId: uint32(candidates[3].options.NodeID), MapVersion: 1, Hashes: target.Hash[:], Stamps: []uint64{1},
+	}
 	_, err := candidates[3].HandleOffer(t.Context(), request)
 	require.ErrorContains(t, err, "does not own")
 	_, err = candidates[0].HandleOffer(t.Context(), request)

@@ -36,7 +36,8 @@ func (pass *pass) spreadCopies(ctx context.Context, tasks []*task) {
 			eligible = append(eligible, &task.fallbacks[index])
 		}
 		eligible = slices.DeleteFunc(eligible, func(target *replica) bool {
-			return pass.isUnreachable(target.recipient) || pass.lacksSpace(task, *target) || pass.isRedundant(task, target.Node)
+			return pass.isUnreachable(target.recipient) || pass.lacksSpace(task, *target) ||
+				pass.isRedundant(task, target.Node)
 		})
 		if len(eligible) > 0 {
 			selector := binary.BigEndian.Uint64(task.Hash[placement.MarkSize:])

@@ -43,9 +43,10 @@ type scrubber struct {
 
 // Run scrubs until ctx ends. The store reports the corrupt copies that it finds.
 func Run(ctx context.Context, options Options) {
-	scrubber := scrubber{Options: options, scrubbedBytes: promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{
-		Name: "vulcan_storage_scrubbed_bytes_total", Help: "Bytes that the scrubber has verified.",
-	})}
+	scrubber := scrubber{Options: options, scrubbedBytes: promauto.With(options.Registerer).NewCounter(
+		prometheus.CounterOpts{
+			Name: "vulcan_storage_scrubbed_bytes_total", Help: "Bytes that the scrubber has verified.",
+		})}
 	for ctxtime.Sleep(ctx, min(options.Period/2, maxPause)) {
 		if err := options.Disks.ForEachDisk(ctx, scrubber.scrubDisk); err != nil && ctx.Err() == nil {
 			options.Logger.Warn("scrub pass failed", "error", err)
@@ -60,7 +61,8 @@ func (scrubber *scrubber) scrubDisk(ctx context.Context, store *blockstore.Store
 		return err
 	}
 	costBytes := float64(usage.LiveBytes + usage.BlockCount*seekCostBytes)
-	limiter := rate.NewLimiter(rate.Limit(max(costBytes/scrubber.Period.Seconds(), minBytesPerSecond)), block.MaxSize+seekCostBytes)
+	limiter := rate.NewLimiter(rate.Limit(max(costBytes/scrubber.Period.Seconds(), minBytesPerSecond)),
+		block.MaxSize+seekCostBytes)
 	for info, err := range store.ListInDiskOrder() {
 		if err != nil {
 			return err

@@ -60,7 +60,9 @@ func (result Result) IsTruncated() bool { return len(result.Missing) == maxMissi
 
 // Sweep deletes the garbage of cycle and audits ownedGroups, which must be
 // ascending. After an error, the result covers the groups that were swept.
-func (sweeper Sweeper) Sweep(ctx context.Context, cycle *controlpb.GCCycle, ownedGroups []placement.Group) (Result, error) {
+func (sweeper Sweeper) Sweep(
+	ctx context.Context, cycle *controlpb.GCCycle, ownedGroups []placement.Group,
+) (Result, error) {
 	groups, err := sweeper.Store.ListGroups()
 	if err != nil {
 		return Result{}, err
@@ -90,7 +92,9 @@ func (sweeper Sweeper) Sweep(ctx context.Context, cycle *controlpb.GCCycle, owne
 
 // FindGarbage returns those of blocks that a sweep of cycle deletes. blocks must be in
 // hash order.
-func (sweeper Sweeper) FindGarbage(ctx context.Context, cycle *controlpb.GCCycle, blocks []blockstore.Info) (map[block.Hash]bool, error) {
+func (sweeper Sweeper) FindGarbage(
+	ctx context.Context, cycle *controlpb.GCCycle, blocks []blockstore.Info,
+) (map[block.Hash]bool, error) {
 	horizon := ids.Epoch(cycle.GetHorizon())
 	var groups []placement.Group
 	for _, info := range blocks {
@@ -144,7 +148,8 @@ func (sweep *sweep) sweepGroups(ctx context.Context, groups []placement.Group, m
 		}
 	}
 	for markIndex, mark := range marks {
-		if !isStored[markIndex] && containsGroup(sweep.ownedGroups, mark.Group()) && len(sweep.result.Missing) < maxMissingCount {
+		if !isStored[markIndex] && containsGroup(sweep.ownedGroups, mark.Group()) &&
+			len(sweep.result.Missing) < maxMissingCount {
 			sweep.result.Missing = append(sweep.result.Missing, mark)
 		}
 	}

@@ -40,7 +40,9 @@ func newFixture(t *testing.T) *fixture {
 	return result
 }
 
-func (fixture *fixture) FetchMarks(_ context.Context, _ *controlpb.GCCycle, groups []placement.Group) ([]placement.Mark, error) {
+func (fixture *fixture) FetchMarks(
+	_ context.Context, _ *controlpb.GCCycle, groups []placement.Group,
+) ([]placement.Mark, error) {
 	require.True(fixture.t, slices.IsSorted(groups))
 	if err := fixture.beforeFetch(); err != nil {
 		return nil, err
@@ -77,7 +79,9 @@ func TestSweepDeletesOnlyUnmarkedBlocksBelowTheHorizon(t *testing.T) {
 		fixture.marked = blocks[300:600]
 		fixture.putBlocks(horizon-1, blocks[:600]...)
 		fixture.putBlocks(horizon, recent...)
-		result, err := fixture.Sweep(t.Context(), &controlpb.GCCycle{Horizon: horizon, Shards: []*controlpb.ShardMarks{{MarkCount: markCount}}}, nil)
+		result, err := fixture.Sweep(t.Context(), &controlpb.GCCycle{
+			Horizon: horizon, Shards: []*controlpb.ShardMarks{{MarkCount: markCount}},
+		}, nil)
 		require.NoError(t, err)
 		require.Equal(t, Result{DeletedCount: 300, DeletedBytes: 3000}, result)
 		fixture.requireStored(false, garbage...)
@@ -125,7 +129,9 @@ func TestAuditFindsMissingBlocksOfOwnedGroupsOnly(t *testing.T) {
 	fixture.marked = storagetest.MakeBlocks(3, 10)
 	stored, missing := fixture.marked[0], fixture.marked[1]
 	fixture.putBlocks(1, stored)
-	owned := slices.Sorted(slices.Values([]placement.Group{placement.GetGroup(stored.Hash), placement.GetGroup(missing.Hash)}))
+	owned := slices.Sorted(slices.Values([]placement.Group{
+		placement.GetGroup(stored.Hash), placement.GetGroup(missing.Hash),
+	}))
 	result, err := fixture.Sweep(t.Context(), cycle, owned)
 	require.NoError(t, err)
 	require.Equal(t, []placement.Mark{placement.GetMark(missing.Hash)}, result.Missing)
@@ -134,7 +140,9 @@ func TestAuditFindsMissingBlocksOfOwnedGroupsOnly(t *testing.T) {
 func TestFindGarbageAgreesWithTheSweep(t *testing.T) {
 	fixture, blocks := newFixture(t), storagetest.MakeBlocks(3, 10)
 	fixture.marked = blocks[:1]
-	infos := []blockstore.Info{{Hash: blocks[0].Hash, Stamp: 1}, {Hash: blocks[1].Hash, Stamp: 1}, {Hash: blocks[2].Hash, Stamp: horizon}}
+	infos := []blockstore.Info{
+		{Hash: blocks[0].Hash, Stamp: 1}, {Hash: blocks[1].Hash, Stamp: 1}, {Hash: blocks[2].Hash, Stamp: horizon},
+	}
 	slices.SortFunc(infos, func(left, right blockstore.Info) int { return left.Hash.Compare(right.Hash) })
 	garbage, err := fixture.FindGarbage(t.Context(), cycle, infos)
 	require.NoError(t, err)

@@ -24,8 +24,9 @@ const (
 
 // runBench runs "vulcan bench" and calls disturb meanwhile. It returns the report even if jobs failed.
 func (s *session) runBench(disturb func() error, mountPaths []string, arguments ...string) (*bench.Report, error) {
-	command := s.NewCommand(s.ctx, append([]string{"bench", "--json", "--keep", "--mounts", strings.Join(mountPaths, ","),
-		"--seed", fmt.Sprint(s.options.Seed), "--scale", fmt.Sprint(s.options.Scale)}, arguments...)...)
+	command := s.NewCommand(s.ctx,
+		append([]string{"bench", "--json", "--keep", "--mounts", strings.Join(mountPaths, ","),
+			"--seed", fmt.Sprint(s.options.Seed), "--scale", fmt.Sprint(s.options.Scale)}, arguments...)...)
 	var stdout, stderr bytes.Buffer
 	command.Stdout, command.Stderr = &stdout, &stderr
 	if err := command.Start(); err != nil {
@@ -115,7 +116,8 @@ func (s *session) runChurn() error {
 			func() error { return testbed.Sleep(s.ctx, 2*sessionTimeout) },
 			s.Resume,
 		)
-	}, s.MountPaths, "churn", "--config", s.GetAdminConfigPath(), "--duration", s.options.Duration.String(), "--storage-nodes", fmt.Sprint(len(s.Storage)))
+	}, s.MountPaths, "churn", "--config", s.GetAdminConfigPath(), "--duration", s.options.Duration.String(),
+		"--storage-nodes", fmt.Sprint(len(s.Storage)))
 	if err != nil {
 		return err
 	}
@@ -128,7 +130,8 @@ func (s *session) runChurn() error {
 		}
 	}
 	if ratio, found := report.Figures["disk_use_over_three_live_copies"]; !found || ratio > maxDiskUseRatio {
-		err = fmt.Errorf("disk use is %.3g times three copies of the live bytes, expected at most %v", ratio, maxDiskUseRatio)
+		err = fmt.Errorf("disk use is %.3g times three copies of the live bytes, expected at most %v",
+			ratio, maxDiskUseRatio)
 	}
 	return errors.Join(err, s.RunCommand(s.ctx, "fsck"))
 }

@@ -31,12 +31,16 @@ func (s *session) runCorruption() error {
 		return func() error {
 			var group errgroup.Group
 			for index, content := range contents {
-				group.Go(func() error { return action(filepath.Join(s.MountPaths[mountIndex], fmt.Sprint(index)), content) })
+				group.Go(func() error {
+					return action(filepath.Join(s.MountPaths[mountIndex], fmt.Sprint(index)), content)
+				})
 			}
 			return group.Wait()
 		}
 	}
-	damageAndRead := func(damage func([]testbed.Node, *rand.Rand) error, storage []testbed.Node, check func(string, []byte) error) func() error {
+	damageAndRead := func(damage func(
+		[]testbed.Node, *rand.Rand,
+	) error, storage []testbed.Node, check func(string, []byte) error) func() error {
 		return func() error {
 			return runSteps(
 				func() error { return s.Kill(s.Mounts) },
@@ -64,7 +68,8 @@ func (s *session) runCorruption() error {
 		damageAndRead(s.FlipBits, s.Storage[3:5], checkContent), s.waitUntilRepaired,
 		damageAndRead(s.FlipBits, s.Storage, checkContentOrEIO),
 		func() error {
-			fmt.Fprintf(s.options.Output, "with every replica damaged, %d of %d files gave EIO\n", failureCount.Load(), len(contents))
+			fmt.Fprintf(s.options.Output, "with every replica damaged, %d of %d files gave EIO\n",
+				failureCount.Load(), len(contents))
 			if failureCount.Load() == 0 {
 				return errors.New("no read failed, so the damage missed the blocks")
 			}

@@ -59,8 +59,10 @@ var faults = map[string]fault{
 	"slow-link":    {inject: (*session).slowOneLink},
 	"metadata-mtu": {inject: (*session).dropLargeMetadataPackets},
 
-	"kill-all":        {breaksMount: true, inject: func(s *session) error { return s.Kill(s.Nodes) }},
-	"kill-mount":      {breaksMount: true, inject: func(s *session) error { return s.Kill(s.chooseNodes(s.Mounts, 1)) }},
+	"kill-all": {breaksMount: true, inject: func(s *session) error { return s.Kill(s.Nodes) }},
+	"kill-mount": {breaksMount: true, inject: func(s *session) error {
+		return s.Kill(s.chooseNodes(s.Mounts, 1))
+	}},
 	"pause-mount":     {breaksMount: true, inject: (*session).pauseMountPastSession},
 	"partition-mount": {breaksMount: true, inject: (*session).partitionMountWithMinority},
 	"restart-mount":   {breaksMount: true, inject: (*session).restartMountRepeatedly},

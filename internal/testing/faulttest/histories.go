@@ -31,7 +31,9 @@ func AuditHistories(ctx context.Context, options workload.Options, paths []strin
 	if err != nil {
 		return err
 	}
-	return writeHistory(outputPath, func(writer *history.Writer) error { return workload.Audit(ctx, options, recorded, writer) })
+	return writeHistory(outputPath, func(writer *history.Writer) error {
+		return workload.Audit(ctx, options, recorded, writer)
+	})
 }
 
 // CheckHistories merges and checks the histories at paths, and prints the result.

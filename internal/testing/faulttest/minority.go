@@ -39,7 +39,8 @@ func (s *session) runMinority() error {
 			if err := os.Mkdir(directory, 0o755); err != nil {
 				return err
 			}
-			return errors.Join(os.WriteFile(directory+"/file", []byte("old"), 0o644), checkContent(directory+"/file", []byte("old")))
+			return errors.Join(os.WriteFile(directory+"/file", []byte("old"), 0o644),
+				checkContent(directory+"/file", []byte("old")))
 		}),
 		forEachDirectory(0, acquireLeases),
 		func() error { return s.CutLinks(minority, testbed.Exclude(s.Meta, minority)) },

@@ -44,7 +44,8 @@ func (s *session) checkWorkloadDuring(disturb func() error, isTolerated bool) er
 	if faultErr == nil {
 		faultErr = runSteps(s.restartMounts, func() error {
 			paths = append(paths, auditPath)
-			return AuditHistories(s.ctx, workload.Options{Mounts: s.MountPaths, RunName: DefaultRunName}, paths[:1], auditPath)
+			return AuditHistories(s.ctx, workload.Options{Mounts: s.MountPaths, RunName: DefaultRunName},
+				paths[:1], auditPath)
 		})
 	}
 	operations, err := history.Load(paths...)
@@ -85,7 +86,8 @@ func (s *session) startRecorder(path string) (stop func() error, err error) {
 			}
 			return nil
 		case <-time.After(testbed.RecoveryTimeout):
-			return errors.Join(fmt.Errorf("a call of the recorder has not returned after %v", testbed.RecoveryTimeout), s.dumpStacks())
+			return errors.Join(fmt.Errorf("a call of the recorder has not returned after %v", testbed.RecoveryTimeout),
+				s.dumpStacks())
 		}
 	}, nil
 }

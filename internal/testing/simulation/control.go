@@ -72,7 +72,9 @@ func (l *controlLeader) propose(command *controlpb.Command) (any, error) {
 
 func (l *controlLeader) expireSessions() (err error) {
 	if expired := l.FindExpiredSessions(l.scenario.world.Now(), sessionTimeout); len(expired) > 0 {
-		_, err = l.propose(&controlpb.Command{Operation: &controlpb.Command_EndSessions{EndSessions: &controlpb.SessionList{Ids: expired}}})
+		_, err = l.propose(&controlpb.Command{
+			Operation: &controlpb.Command_EndSessions{EndSessions: &controlpb.SessionList{Ids: expired}},
+		})
 	}
 	return err
 }
@@ -84,11 +86,15 @@ func (l *controlLeader) propagateSessionEnds() error {
 	}
 	err := l.ForEach(l.ctx, func(_ context.Context, shard ids.GroupID) error {
 		request := &namespacepb.EndSessionsRequest{Sessions: ended, EndedBelow: uint64(endedBelow)}
-		_, err := l.scenario.execute(shard, &shardpb.Command{Action: &shardpb.Command_EndSessions{EndSessions: request}})
+		_, err := l.scenario.execute(shard, &shardpb.Command{
+			Action: &shardpb.Command_EndSessions{EndSessions: request},
+		})
 		return err
 	})
 	if err == nil {
-		_, err = l.propose(&controlpb.Command{Operation: &controlpb.Command_ForgetSessions{ForgetSessions: &controlpb.SessionList{Ids: ended}}})
+		_, err = l.propose(&controlpb.Command{
+			Operation: &controlpb.Command_ForgetSessions{ForgetSessions: &controlpb.SessionList{Ids: ended}},
+		})
 	}
 	return err
 }
@@ -137,7 +143,9 @@ func (l *controlLeader) Reclaim(_ context.Context, shard ids.GroupID, retention 
 }
 
 // BuildMarks keeps the marks in the scenario, in place of the mark service.
-func (l *controlLeader) BuildMarks(_ context.Context, shard ids.GroupID, _, horizon ids.Epoch) (*controlpb.ShardMarks, error) {
+func (l *controlLeader) BuildMarks(
+	_ context.Context, shard ids.GroupID, _, horizon ids.Epoch,
+) (*controlpb.ShardMarks, error) {
 	s := l.scenario
 	return callPeer(s.metadata, shard, func(leader *shardLeader) (*controlpb.ShardMarks, error) {
 		snapshot := leader.replica.GetDB().NewSnapshot()
@@ -148,28 +156,35 @@ func (l *controlLeader) BuildMarks(_ context.Context, shard ids.GroupID, _, hori
 			return nil
 		})
 		s.markSets = append(s.markSets, marks)
-		return &controlpb.ShardMarks{ShardId: uint32(shard), MarkCount: uint64(len(marks)), SetId: uint64(len(s.markSets) - 1)}, err
+		return &controlpb.ShardMarks{
+			ShardId: uint32(shard), MarkCount: uint64(len(marks)), SetId: uint64(len(s.markSets) - 1),
+		}, err
 	})
 }
 
 // FetchMarks implements sweep.MarkSource. It takes long enough for puts to race
 // the sweep.
-func (s *gcScenario) FetchMarks(_ context.Context, cycle *controlpb.GCCycle, groups []placement.Group) (marks []placement.Mark, err error) {
+func (s *gcScenario) FetchMarks(
+	_ context.Context, cycle *controlpb.GCCycle, groups []placement.Group,
+) (marks []placement.Mark, err error) {
 	s.world.Sleep(s.world.DrawDuration(0, world.DrawElement(s.world, 10*time.Millisecond, time.Second)))
 	for _, shard := range cycle.Shards {
 		marks = append(marks, s.markSets[shard.SetId]...)
 	}
 	slices.Sort(marks)
-	return slices.DeleteFunc(slices.Compact(marks), func(mark placement.Mark) bool { return !slices.Contains(groups, mark.Group()) }), nil
+	return slices.DeleteFunc(slices.Compact(marks), func(mark placement.Mark) bool {
+		return !slices.Contains(groups, mark.Group())
+	}), nil
 }
 
 // callControl runs handler on the control leader, until the result is definite.
 func callControl[Response any](s *gcScenario, handler func(*controlLeader) (Response, error)) (Response, error) {
-	return raftcluster.CallLeaderUntilDone(s.Cluster, ids.ControlGroup, func(replica *raftcluster.Replica) (response Response, err error) {
-		l := replica.Machine.(*controlReplica).leader
-		if l == nil || l.ctx.Err() != nil {
-			return response, replica.NewNotLeaderError()
-		}
-		return handler(l)
-	})
+	return raftcluster.CallLeaderUntilDone(s.Cluster, ids.ControlGroup,
+		func(replica *raftcluster.Replica) (response Response, err error) {
+			l := replica.Machine.(*controlReplica).leader
+			if l == nil || l.ctx.Err() != nil {
+				return response, replica.NewNotLeaderError()
+			}
+			return handler(l)
+		})
 }

@@ -67,7 +67,9 @@ func (c *gcClient) openSession() {
 	})
 	world.Check(err)
 	response := result.(*controlpb.OpenSessionResponse)
-	c.session = &gcSession{id: ids.SessionID(response.SessionId), epoch: ids.Epoch(response.Epoch), pins: map[uint32]ids.Epoch{}}
+	c.session = &gcSession{
+		id: ids.SessionID(response.SessionId), epoch: ids.Epoch(response.Epoch), pins: map[uint32]ids.Epoch{},
+	}
 }
 
 func (c *gcClient) renewSession() {
@@ -89,7 +91,9 @@ func (c *gcClient) renewSession() {
 	}
 }
 
-func (c *gcClient) mutate(session *gcSession, channel uint32, operation any, directorySlot *uint32) (*namespacepb.MutateResponse, error) {
+func (c *gcClient) mutate(
+	session *gcSession, channel uint32, operation any, directorySlot *uint32,
+) (*namespacepb.MutateResponse, error) {
 	c.lastID++
 	request := namespacetest.WrapOperation(operation)
 	request.Id = &namespacepb.MutationID{Session: uint64(session.id), Channel: channel, Sequence: c.lastID}
@@ -112,7 +116,8 @@ func (c *gcClient) runOperations(channel uint32) {
 		o := &gcOperation{gcClient: c, session: c.session, channel: channel, epoch: c.session.epoch}
 		o.session.pins[channel] = o.epoch
 		err := o.run(world.DrawElement(w, s.directories...), []byte{world.DrawElement[byte](w, 'a', 'b', 'c')})
-		w.Requiref(err == nil || s.endedSessions[o.session.id], "an operation on inode %d of the live session %d failed: %v", o.inode, o.session.id, err)
+		w.Requiref(err == nil || s.endedSessions[o.session.id],
+			"an operation on inode %d of the live session %d failed: %v", o.inode, o.session.id, err)
 		delete(o.session.pins, channel)
 		if o.holdID != 0 {
 			// This fails only if the session has ended, and the hold with it.
@@ -166,9 +171,10 @@ func (o *gcOperation) keepOpen(hold *namespacepb.UpdateHold) error {
 
 func (o *gcOperation) readFile() error {
 	s := o.scenario
-	state, err := readShard(s.metadata, o.inode, func(reader namespace.Reader, _ *struct{}) (*namespacepb.InodeState, error) {
-		return reader.GetInode(ids.Inode(o.inode))
-	}, nil)
+	state, err := readShard(s.metadata, o.inode,
+		func(reader namespace.Reader, _ *struct{}) (*namespacepb.InodeState, error) {
+			return reader.GetInode(ids.Inode(o.inode))
+		}, nil)
 	if err == nil {
 		err = o.keepOpen(&namespacepb.UpdateHold{Versions: []uint64{state.Version.GetNumber()}})
 	}
@@ -214,11 +220,14 @@ func (o *gcOperation) writeFile() error {
 // putBlock stores data on three nodes, and returns their lowest stamp.
 func (o *gcOperation) putBlock(hash block.Hash, data []byte) ids.Epoch {
 	s, lowestStamp := o.scenario, ids.Epoch(math.MaxUint64)
-	candidates := slices.Concat(s.storageNodes[int(hash[0])%storageNodeCount:], s.storageNodes[:int(hash[0])%storageNodeCount])
+	candidates := slices.Concat(s.storageNodes[int(hash[0])%storageNodeCount:],
+		s.storageNodes[:int(hash[0])%storageNodeCount])
 	for len(candidates) > storageNodeCount-copyCount {
 		node := candidates[0]
 		candidates = candidates[1:]
-		stamp, err := world.Call(s.world, node, 200*time.Millisecond, func() (ids.Epoch, error) { return node.store.Put(hash, data, o.epoch, blockstore.KeepCached) })
+		stamp, err := world.Call(s.world, node, 200*time.Millisecond, func() (ids.Epoch, error) {
+			return node.store.Put(hash, data, o.epoch, blockstore.KeepCached)
+		})
 		if err != nil {
 			candidates = append(candidates, node)
 			s.world.Sleep(20 * time.Millisecond)

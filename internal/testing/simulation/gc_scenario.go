@@ -49,7 +49,10 @@ type gcScenario struct {
 }
 
 func runGCScenario(w *world.World) error {
-	s := &gcScenario{savedVersions: map[uint64]*namespacepb.Version{}, removedFiles: map[uint64]bool{}, endedSessions: map[ids.SessionID]bool{}}
+	s := &gcScenario{
+		savedVersions: map[uint64]*namespacepb.Version{}, removedFiles: map[uint64]bool{},
+		endedSessions: map[ids.SessionID]bool{},
+	}
 	s.metadata = newMetadata(w, 1+w.Random.IntN(2), func(replica *raftcluster.Replica) statestore.StateMachine {
 		return &controlReplica{SteppedState: control.NewSteppedState(), scenario: s, replica: replica}
 	})
@@ -86,7 +89,8 @@ func (s *gcScenario) run() {
 		return !slices.ContainsFunc(s.clients, func(client *gcClient) bool { return client.activeCount > 0 })
 	})
 	w.Requiref(isIdle, "a client's call did not end")
-	w.Requiref(w.WaitUntil(time.Minute, func() bool { w.Sleep(time.Second); return s.findGarbage() == "" }), "%s", s.findGarbage())
+	w.Requiref(w.WaitUntil(time.Minute, func() bool { w.Sleep(time.Second); return s.findGarbage() == "" }), "%s",
+		s.findGarbage())
 	s.isCollectionOver = true
 	s.CheckConvergence()
 	s.checkSavedFiles("the run")
@@ -98,7 +102,9 @@ func (s *gcScenario) makeDirectories() {
 	for len(s.directories) < s.shardCount {
 		client.openSession()
 		slot := uint32(len(s.directories))
-		create := &namespacepb.Create{Directory: uint64(ids.RootInode), Name: fmt.Append(nil, client.session.id), Mode: syscall.S_IFDIR}
+		create := &namespacepb.Create{
+			Directory: uint64(ids.RootInode), Name: fmt.Append(nil, client.session.id), Mode: syscall.S_IFDIR,
+		}
 		if response, err := client.mutate(client.session, 0, create, &slot); err == nil {
 			s.directories = append(s.directories, response.Entry.Inode)
 		}
@@ -132,7 +138,8 @@ func (s *gcScenario) checkVersion(inode uint64, version *namespacepb.Version, ev
 				count++
 			}
 		}
-		s.world.Requiref(count >= copyCount, "after %s, block %x of version %d of inode %d has %d copies", event, extent.Hash[:4], version.Number, inode, count)
+		s.world.Requiref(count >= copyCount, "after %s, block %x of version %d of inode %d has %d copies",
+			event, extent.Hash[:4], version.Number, inode, count)
 	}
 }
 

@@ -39,7 +39,9 @@ func runSplitScenario(w *world.World) error {
 
 func (s *namespaceScenario) runAndCheck(w *world.World) error {
 	s.workload, s.activeCount = namespacetest.NewWorkload(w.Random), namespaceClientCount
-	s.metadata = newMetadata(w, 2+w.Random.IntN(2), func(*raftcluster.Replica) statestore.StateMachine { return control.NewSteppedState() })
+	s.metadata = newMetadata(w, 2+w.Random.IntN(2), func(*raftcluster.Replica) statestore.StateMachine {
+		return control.NewSteppedState()
+	})
 	defer s.Close()
 	if err := w.Run(timeLimit, s.run); err != nil {
 		return err
@@ -123,11 +125,15 @@ type namespaceClient struct {
 }
 
 func (c *namespaceClient) Lookup(directory uint64, name string) (*namespacepb.Entry, error) {
-	response, err := readShard(c.metadata, directory, namespace.Reader.Lookup, &namespacepb.LookupRequest{Directory: directory, Name: []byte(name)})
+	response, err := readShard(c.metadata, directory, namespace.Reader.Lookup, &namespacepb.LookupRequest{
+		Directory: directory, Name: []byte(name),
+	})
 	return response.GetEntry(), err
 }
 
-func (c *namespaceClient) ReadDirectory(request *namespacepb.ReadDirectoryRequest) (*namespacepb.ReadDirectoryResponse, error) {
+func (c *namespaceClient) ReadDirectory(
+	request *namespacepb.ReadDirectoryRequest,
+) (*namespacepb.ReadDirectoryResponse, error) {
 	return readShard(c.metadata, request.Directory, namespace.Reader.ReadDirectory, request)
 }
 
@@ -138,7 +144,9 @@ func (c *namespaceClient) NewRequest(operation any) *namespacepb.MutateRequest {
 	return request
 }
 
-func (c *namespaceClient) Send(request *namespacepb.MutateRequest, directorySlot *uint32) (*namespacepb.MutateResponse, error) {
+func (c *namespaceClient) Send(
+	request *namespacepb.MutateRequest, directorySlot *uint32,
+) (*namespacepb.MutateResponse, error) {
 	return c.mutate(request, directorySlot)
 }
 

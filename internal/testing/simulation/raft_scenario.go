@@ -68,7 +68,9 @@ func runRaftScenario(w *world.World) error {
 	defer s.cluster.Close()
 	return w.Run(timeLimit, func() {
 		s.cluster.Start()
-		for client, call := range slices.Repeat([]func(ids.GroupID) error{s.increment, s.readOnLeader, s.readOnVoter}, 2) {
+		for client, call := range slices.Repeat([]func(
+			ids.GroupID,
+		) error{s.increment, s.readOnLeader, s.readOnVoter}, 2) {
 			w.NewProcess(fmt.Sprint("client", client)).Go(func() { s.runClient(call) })
 		}
 		s.cluster.InjectFaults(faultPeriod)
@@ -140,6 +142,7 @@ func (s *raftScenario) checkRead(
 func (s *raftScenario) recordCount(operation string, group ids.GroupID, count, minimum uint64) {
 	s.world.Counters[operation]++
 	s.world.Tracef("%s of group %d: %d", operation, group, count)
-	s.world.Requiref(count >= minimum, "a %s of group %d returned %d, expected at least %d", operation, group, count, minimum)
+	s.world.Requiref(count >= minimum, "a %s of group %d returned %d, expected at least %d",
+		operation, group, count, minimum)
 	s.histories[group].highestCount = max(s.histories[group].highestCount, count)
 }

@@ -40,7 +40,9 @@ type metadata struct {
 	leaseSettings leaseSettings
 }
 
-func newMetadata(w *world.World, shardCount int, newControl func(*raftcluster.Replica) statestore.StateMachine) *metadata {
+func newMetadata(
+	w *world.World, shardCount int, newControl func(*raftcluster.Replica) statestore.StateMachine,
+) *metadata {
 	m := &metadata{world: w, shardCount: shardCount, observedIndexes: map[ids.GroupID]uint64{}}
 	m.Cluster = raftcluster.New(w, raftcluster.Options{
 		GroupCount: 1 + shardCount,
@@ -121,7 +123,9 @@ func (l *shardLeader) RunConcurrently(first, second func()) {
 func (l *shardLeader) RunInBackground(task func()) { l.metadata.world.GetCurrentProcess().Go(task) }
 
 // serveOnShard adapts a handler of a shard's leader to raftcluster.CallLeader.
-func serveOnShard[Response any](handler func(*shardLeader) (Response, error)) func(*raftcluster.Replica) (Response, error) {
+func serveOnShard[Response any](
+	handler func(*shardLeader) (Response, error),
+) func(*raftcluster.Replica) (Response, error) {
 	return func(replica *raftcluster.Replica) (response Response, err error) {
 		l := replica.Machine.(*shardReplica).leader
 		if l == nil || l.ctx.Err() != nil {
@@ -132,9 +136,12 @@ func serveOnShard[Response any](handler func(*shardLeader) (Response, error)) fu
 }
 
 // callPeer calls a shard on behalf of another metadata node.
-func callPeer[Response any](m *metadata, group ids.GroupID, handler func(*shardLeader) (Response, error)) (response Response, err error) {
+func callPeer[Response any](
+	m *metadata, group ids.GroupID, handler func(*shardLeader) (Response, error),
+) (response Response, err error) {
 	for range peerAttemptCount {
-		if response, err = raftcluster.CallLeader(m.Cluster, group, serveOnShard(handler)); !raftcluster.IsTransient(err) {
+		if response, err = raftcluster.CallLeader(m.Cluster, group,
+			serveOnShard(handler)); !raftcluster.IsTransient(err) {
 			return response, err
 		}
 	}
@@ -142,7 +149,9 @@ func callPeer[Response any](m *metadata, group ids.GroupID, handler func(*shardL
 }
 
 // mutate retries request, under its identity, until its result is definite.
-func (m *metadata) mutate(request *namespacepb.MutateRequest, directorySlot *uint32) (*namespacepb.MutateResponse, error) {
+func (m *metadata) mutate(
+	request *namespacepb.MutateRequest, directorySlot *uint32,
+) (*namespacepb.MutateResponse, error) {
 	world.Check(namespace.ValidateMutation(request))
 	return raftcluster.CallLeaderUntilDone(m.Cluster, m.GetSlotGroup(request.GetRoutingInode().Slot()),
 		serveOnShard(func(l *shardLeader) (*namespacepb.MutateResponse, error) {
@@ -154,11 +163,12 @@ func (m *metadata) mutate(request *namespacepb.MutateRequest, directorySlot *uin
 func readShard[Request, Response any](
 	m *metadata, inode uint64, read func(namespace.Reader, *Request) (*Response, error), request *Request,
 ) (*Response, error) {
-	return raftcluster.CallLeaderUntilDone(m.Cluster, m.GetSlotGroup(ids.Inode(inode).Slot()), serveOnShard(func(l *shardLeader) (*Response, error) {
-		return txn.Read(l.ctx, l.Driver, func(reader namespace.Reader) (*Response, error) {
-			return read(reader, request)
-		})
-	}))
+	return raftcluster.CallLeaderUntilDone(m.Cluster, m.GetSlotGroup(ids.Inode(inode).Slot()),
+		serveOnShard(func(l *shardLeader) (*Response, error) {
+			return txn.Read(l.ctx, l.Driver, func(reader namespace.Reader) (*Response, error) {
+				return read(reader, request)
+			})
+		}))
 }
 
 // execute logs a command that no intent can block.
@@ -191,19 +201,27 @@ func (m *metadata) Resolve(_ context.Context, request *shardpb.ResolveRequest) (
 func (m *metadata) ResolveLater(group ids.GroupID, decision *shardpb.Decision) {
 	m.world.GetCurrentProcess().Go(func() {
 		m.world.Sleep(m.world.DrawDuration(0, 50*time.Millisecond))
-		_, _ = m.Resolve(context.Background(), &shardpb.ResolveRequest{Group: uint32(group), Decisions: []*shardpb.Decision{decision}})
+		_, _ = m.Resolve(context.Background(), &shardpb.ResolveRequest{
+			Group: uint32(group), Decisions: []*shardpb.Decision{decision},
+		})
 	})
 }
 
-func (m *metadata) GetDecision(_ context.Context, request *shardpb.GetDecisionRequest) (*shardpb.GetDecisionResponse, error) {
-	return callPeer(m, ids.GroupID(request.Transaction.Decider), func(l *shardLeader) (*shardpb.GetDecisionResponse, error) {
-		m.world.Counters["inquiry about an intent"]++
-		return l.Driver.GetDecision(l.ctx, request.CloneVT())
-	})
+func (m *metadata) GetDecision(
+	_ context.Context, request *shardpb.GetDecisionRequest,
+) (*shardpb.GetDecisionResponse, error) {
+	return callPeer(m, ids.GroupID(request.Transaction.Decider),
+		func(l *shardLeader) (*shardpb.GetDecisionResponse, error) {
+			m.world.Counters["inquiry about an intent"]++
+			return l.Driver.GetDecision(l.ctx, request.CloneVT())
+		})
 }
 
-func (m *metadata) ReadAncestors(_ context.Context, request *shardpb.ReadAncestorsRequest) (*shardpb.ReadAncestorsResponse, error) {
-	return callPeer(m, m.GetSlotGroup(ids.Inode(request.Directory).Slot()), func(l *shardLeader) (*shardpb.ReadAncestorsResponse, error) {
-		return l.Driver.ReadAncestors(l.ctx, request.CloneVT())
-	})
+func (m *metadata) ReadAncestors(
+	_ context.Context, request *shardpb.ReadAncestorsRequest,
+) (*shardpb.ReadAncestorsResponse, error) {
+	return callPeer(m, m.GetSlotGroup(ids.Inode(request.Directory).Slot()),
+		func(l *shardLeader) (*shardpb.ReadAncestorsResponse, error) {
+			return l.Driver.ReadAncestors(l.ctx, request.CloneVT())
+		})
 }

@@ -26,7 +26,9 @@ func runWithSharedCluster(m *testing.M) (err error) {
 		return err
 	}
 	defer os.RemoveAll(directory)
-	cluster, err := localcluster.Create(directory, localcluster.Spec{Meta: localcluster.Tier{Count: 3}, Storage: localcluster.Tier{Count: 4}})
+	cluster, err := localcluster.Create(directory, localcluster.Spec{
+		Meta: localcluster.Tier{Count: 3}, Storage: localcluster.Tier{Count: 4},
+	})
 	if err != nil {
 		return err
 	}
@@ -36,7 +38,8 @@ func runWithSharedCluster(m *testing.M) (err error) {
 	defer func() { err = errors.Join(err, cluster.Down(cluster.Nodes)) }()
 	ctx, cancel := context.WithTimeout(context.Background(), startTimeout)
 	defer cancel()
-	if err := errors.Join(cluster.Up(ctx, cluster.Nodes), os.Setenv(config.EnvironmentVariable, cluster.GetAdminConfigPath())); err != nil {
+	if err := errors.Join(cluster.Up(ctx, cluster.Nodes),
+		os.Setenv(config.EnvironmentVariable, cluster.GetAdminConfigPath())); err != nil {
 		return err
 	}
 	if m.Run() != 0 {

@@ -50,7 +50,8 @@ func openFile(input io.Reader) (*fileReader, error) {
 		return nil, fmt.Errorf("read the header of the backup: %w", err)
 	}
 	if !version.Format(file.header.FormatVersion).IsSupported() {
-		return nil, fmt.Errorf("the backup has format version %d, expected 1 to %d", file.header.FormatVersion, version.NewestFormat)
+		return nil, fmt.Errorf("the backup has format version %d, expected 1 to %d",
+			file.header.FormatVersion, version.NewestFormat)
 	}
 	if file.getShardCount() < 1 {
 		return nil, errors.New("the header of the backup lists no shard")

@@ -35,7 +35,8 @@ func List(ctx context.Context, client *controlclient.Client) ([]Summary, error) 
 	}
 	shardBackups := make([][]*backuppb.Backup, len(clusterMap.GetShards()))
 	err = client.ForEachShard(ctx, func(ctx context.Context, shard ids.GroupID) error {
-		response, err := leaderclient.Call(ctx, client.Router(), shard, backuppb.List, &backuppb.ListRequest{ShardId: uint32(shard)})
+		response, err := leaderclient.Call(ctx, client.Router(), shard, backuppb.List,
+			&backuppb.ListRequest{ShardId: uint32(shard)})
 		shardBackups[shard-1] = response.GetBackups()
 		return err
 	})
@@ -71,7 +72,9 @@ func Release(ctx context.Context, client *controlclient.Client, id string) error
 
 func releaseBackup(ctx context.Context, client *controlclient.Client, id uint64) error {
 	return client.ForEachShard(ctx, func(ctx context.Context, shard ids.GroupID) error {
-		_, err := leaderclient.Call(ctx, client.Router(), shard, backuppb.Release, &backuppb.ReleaseRequest{ShardId: uint32(shard), BackupId: id})
+		_, err := leaderclient.Call(ctx, client.Router(), shard, backuppb.Release, &backuppb.ReleaseRequest{
+			ShardId: uint32(shard), BackupId: id,
+		})
 		return err
 	})
 }

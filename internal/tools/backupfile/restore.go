@@ -45,10 +45,14 @@ func Restore(ctx context.Context, client *controlclient.Client, input io.Reader)
 		return Summary{}, err
 	}
 	r := &restorer{client: client, id: rand.Uint64(), sequences: make([]uint64, file.getShardCount())}
-	err = r.sendToAllShards(ctx, &backuppb.RestoreStep{Action: &backuppb.RestoreStep_Clear{Clear: file.header.IndexOffset + indexOffsetStep}})
+	err = r.sendToAllShards(ctx, &backuppb.RestoreStep{
+		Action: &backuppb.RestoreStep_Clear{Clear: file.header.IndexOffset + indexOffsetStep},
+	})
 	if err == nil {
 		err = file.readPages(func(page *backuppb.Page) error {
-			return r.sendStep(ctx, ids.GroupID(page.ShardId), &backuppb.RestoreStep{Action: &backuppb.RestoreStep_Write{Write: page}})
+			return r.sendStep(ctx, ids.GroupID(page.ShardId), &backuppb.RestoreStep{
+				Action: &backuppb.RestoreStep_Write{Write: page},
+			})
 		})
 	}
 	if err == nil {
@@ -58,7 +62,9 @@ func Restore(ctx context.Context, client *controlclient.Client, input io.Reader)
 		err = r.sendToAllShards(ctx, &backuppb.RestoreStep{Action: &backuppb.RestoreStep_Activate{Activate: true}})
 	}
 	if err == nil {
-		_, err = controlclient.Call(ctx, client, controlpb.AdoptCluster, &controlpb.AdoptClusterRequest{Map: file.header.Map, Epoch: file.header.Epoch})
+		_, err = controlclient.Call(ctx, client, controlpb.AdoptCluster, &controlpb.AdoptClusterRequest{
+			Map: file.header.Map, Epoch: file.header.Epoch,
+		})
 	}
 	return newSummary(file.header.Backup), err
 }
@@ -69,7 +75,8 @@ func checkDestination(ctx context.Context, client *controlclient.Client, file *f
 		return err
 	}
 	if shardCount := len(clusterMap.GetShards()); shardCount != file.getShardCount() {
-		return fmt.Errorf("the cluster has %d shards; found it with meta.shard_count = %d, as in the backup", shardCount, file.getShardCount())
+		return fmt.Errorf("the cluster has %d shards; found it with meta.shard_count = %d, as in the backup",
+			shardCount, file.getShardCount())
 	}
 	if actual := clusterMap.Record().GetClusterVersion(); uint32(actual) < file.header.FormatVersion {
 		return fmt.Errorf("the cluster version is %d, and the backup needs %d; upgrade the metadata nodes",

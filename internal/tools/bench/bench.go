@@ -132,7 +132,8 @@ func (o *Options) validate(selected workload) error {
 	case o.WorkerCount > 1 && o.Seed == 0:
 		return fmt.Errorf("worker-count=%d requires the same nonzero seed on every worker", o.WorkerCount)
 	case len(o.ManagerAddresses) > 0 && (o.WorkerCount < 2 || len(o.ManagerAddresses) != o.WorkerCount):
-		return fmt.Errorf("manager-addresses has %d addresses, expected one for each of at least 2 workers (worker-count=%d)",
+		return fmt.Errorf(
+			"manager-addresses has %d addresses, expected one for each of at least 2 workers (worker-count=%d)",
 			len(o.ManagerAddresses), o.WorkerCount)
 	case selected.checks != "" && (o.Seed == 0 || o.WorkerCount > 1):
 		return errors.New("a check runs on one worker and requires the seed of the kept run")

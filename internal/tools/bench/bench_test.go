@@ -16,7 +16,9 @@ import (
 
 // newOptions returns a small run on three clients of one local directory.
 func newOptions(t *testing.T) Options {
-	return Options{Mounts: slices.Repeat([]string{t.TempDir()}, 3), Scale: 0.02, Seed: 7, Duration: 300 * time.Millisecond}
+	return Options{
+		Mounts: slices.Repeat([]string{t.TempDir()}, 3), Scale: 0.02, Seed: 7, Duration: 300 * time.Millisecond,
+	}
 }
 
 func getRoot(options Options, workload string) string {
@@ -126,7 +128,10 @@ func TestWrongAnswersFailRun(t *testing.T) {
 		{"hot file", "hotfile", "all_readers", "hot.idx", flipLastBit, "differs from the saved content"},
 		{"merged file", "large-files", "merge", "merge_7", flipLastBit, "differs from the saved content"},
 		{"region", "large-files", "regions", "alignments_1", flipEveryPage, "differs from the saved content"},
-		{"second claim", "publish", "publish", publishDirectory, createSibling("/claim3"), "19 exclusive creates of 20"},
+		{
+			"second claim", "publish", "publish", publishDirectory, createSibling("/claim3"),
+			"19 exclusive creates of 20",
+		},
 		{"lost module", "single-caller", "du", "tree/*/*/module1.py", os.Remove, `printed "59"`},
 		{"churned file", "churn", stageVerify, "0/*", flipLastBit, "differs from the saved content"},
 	}

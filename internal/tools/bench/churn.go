@@ -72,23 +72,32 @@ func runChurn(r *runner) error {
 	return runSteps(
 		func() (err error) { usedBefore, err = c.collectGarbage(); return err },
 		func() error {
-			return r.setUp(min(fanOut, len(c.uploaders)), func(c *client, index int) error { return c.makeDirectory(fmt.Sprint(index)) })
+			return r.setUp(min(fanOut, len(c.uploaders)), func(c *client, index int) error {
+				return c.makeDirectory(fmt.Sprint(index))
+			})
 		},
 		func() error { return r.measureBatch("churn", len(c.uploaders), len(c.uploaders), c.runUploader) },
 		func() (err error) { usedAfter, err = c.collectGarbage(); return err },
 		r.workers.waitForAll,
 		func() error {
-			return r.verify(len(c.uploaders), func(_ *client, index int) error { return c.uploaders[index].verifyAll() })
+			return r.verify(len(c.uploaders), func(_ *client, index int) error {
+				return c.uploaders[index].verifyAll()
+			})
 		},
 		func() (err error) {
-			workers, err = gather(r.workers, churnTotals{c.writtenBytes.Load(), c.liveBytes.Load(), c.unreadableCount.Load()})
+			workers, err = gather(r.workers, churnTotals{
+				c.writtenBytes.Load(), c.liveBytes.Load(), c.unreadableCount.Load(),
+			})
 			return err
 		},
 	)
 }
 
 func (c *churn) runUploader(p *phase, client *client, index int) error {
-	u := &uploader{churn: c, index: index, client: client, random: c.newRandom(fmt.Sprint("uploader", index)), saved: map[string]file{}}
+	u := &uploader{
+		churn: c, index: index, client: client, random: c.newRandom(fmt.Sprint("uploader", index)),
+		saved: map[string]file{},
+	}
 	c.uploaders[index] = u
 	if index%uploadsPerStorageNode == 0 {
 		size := int64(maxUploadSize)

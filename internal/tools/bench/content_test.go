@@ -30,7 +30,9 @@ func TestContentIsIndependentOfCallBoundaries(t *testing.T) {
 }
 
 func TestContentIsIncompressibleAndDistinct(t *testing.T) {
-	data := bytes.Join([][]byte{generateContent(1, 1, mebibyte), generateContent(1, 2, mebibyte), generateContent(2, 1, mebibyte)}, nil)
+	data := bytes.Join([][]byte{
+		generateContent(1, 1, mebibyte), generateContent(1, 2, mebibyte), generateContent(2, 1, mebibyte),
+	}, nil)
 	pages := map[string]bool{}
 	for offset := 0; offset < len(data); offset += contentPageSize {
 		pages[string(data[offset:offset+contentPageSize])] = true

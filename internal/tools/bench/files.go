@@ -193,7 +193,8 @@ func compareListing(path string, actual, required, allowed listing) error {
 	}
 	for name, isDirectory := range actual {
 		if expected, found := allowed[name]; !found || expected != isDirectory {
-			return newWrongAnswer("the listing of %s has the unexpected entry %q (directory=%t)", path, name, isDirectory)
+			return newWrongAnswer("the listing of %s has the unexpected entry %q (directory=%t)",
+				path, name, isDirectory)
 		}
 	}
 	return nil

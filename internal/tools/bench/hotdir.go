@@ -82,7 +82,9 @@ func (p publication) run() error {
 	return runSteps(
 		func() error { return p.makeDirectories(p.name) },
 		makeEach(p.targetCount, p.getTarget),
-		makeEach(min(controlDirectoryCount, workDirectoryCount), func(job int) string { return path.Dir(p.getWorkDirectory(job)) }),
+		makeEach(min(controlDirectoryCount, workDirectoryCount), func(job int) string {
+			return path.Dir(p.getWorkDirectory(job))
+		}),
 		makeEach(workDirectoryCount, p.getWorkDirectory),
 		func() error { return p.measureEach(p.name, p.jobCount, p.jobCount, p.publish) },
 		func() error { return p.verify(p.targetCount, p.verifyTarget) },

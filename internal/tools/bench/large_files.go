@@ -177,7 +177,8 @@ func (l *largeFiles) measureMerge() error {
 		for offset := int64(0); offset < mergeFileSize; offset += streamCallSize {
 			for index := 0; index < len(opened) && err == nil; index++ {
 				err = p.timeOperation(streamCallSize, func() error {
-					return opened[index].verifyRange(files[c.mountIndex+index*l.mountCount].content, offset, streamCallSize)
+					return opened[index].verifyRange(files[c.mountIndex+index*l.mountCount].content,
+						offset, streamCallSize)
 				})
 			}
 		}

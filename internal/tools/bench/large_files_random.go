@@ -44,7 +44,9 @@ func (l *largeFiles) measureRegions() error {
 			for _, region := range random.Perm(regionCount) {
 				start := int64(region)*regionDistance + random.Int64N(maxRegionSize)
 				size := minRegionSize + random.Int64N(maxRegionSize-minRegionSize)
-				err := p.timeOperation(size, func() error { return d.verifyRegion(f.content, start, start+size, regionCallSize) })
+				err := p.timeOperation(size, func() error {
+					return d.verifyRegion(f.content, start, start+size, regionCallSize)
+				})
 				if err != nil {
 					return err
 				}
@@ -68,8 +70,11 @@ func (l *largeFiles) measureHugeFile() error {
 	readPages := func(p *phase, c *client, index int) error {
 		random := l.newRandom(fmt.Sprint(f.path, index))
 		return c.withOpenFile(f.path, unix.O_RDONLY, func(d descriptor) error {
-			for _, offset := range chooseOffsets(random, f.size, hugeFilePageDistance, l.scaleCount(hugeFileReadCount)) {
-				err := p.timeOperation(smallCallSize, func() error { return d.verifyRange(f.content, offset, smallCallSize) })
+			for _, offset := range chooseOffsets(random, f.size, hugeFilePageDistance,
+				l.scaleCount(hugeFileReadCount)) {
+				err := p.timeOperation(smallCallSize, func() error {
+					return d.verifyRange(f.content, offset, smallCallSize)
+				})
 				if err != nil {
 					return err
 				}

@@ -71,7 +71,9 @@ func RunMetadata(ctx context.Context, options MetadataOptions) (*Report, error) 
 	}
 	report := &Report{Workload: "metadata", Scale: 1, Seed: uint64(rand.Uint32()), WorkerCount: 1}
 	run := &metadataRun{MetadataOptions: options, root: fmt.Sprintf("/bench-metadata-%d", report.Seed)}
-	for index, runPart := range []func(context.Context) error{run.measureLatency, run.measureMixed, run.measureHotCreate} {
+	for index, runPart := range []func(
+		context.Context,
+	) error{run.measureLatency, run.measureMixed, run.measureHotCreate} {
 		if slices.Contains(options.Parts, MetadataParts[index]) {
 			if err := runPart(ctx); err != nil {
 				return nil, fmt.Errorf("part %s: %w", MetadataParts[index], err)
@@ -89,11 +91,17 @@ func RunMetadata(ctx context.Context, options MetadataOptions) (*Report, error) 
 
 // runWorkers repeats iterate on each worker until it returns false, and sets
 // the elapsed time of phases.
-func (r *metadataRun) runWorkers(ctx context.Context, workerCount int, iterate func(context.Context, *metadataWorker) (bool, error), phases ...*phase) error {
+func (r *metadataRun) runWorkers(
+	ctx context.Context, workerCount int, iterate func(
+		context.Context, *metadataWorker,
+	) (bool, error), phases ...*phase,
+) error {
 	group, ctx := errgroup.WithContext(ctx)
 	start := time.Now()
 	for index := range workerCount {
-		worker := &metadataWorker{Client: r.Sessions[index%len(r.Sessions)], index: index, random: rand.New(rand.NewPCG(rand.Uint64(), 0))}
+		worker := &metadataWorker{
+			Client: r.Sessions[index%len(r.Sessions)], index: index, random: rand.New(rand.NewPCG(rand.Uint64(), 0)),
+		}
 		group.Go(func() error {
 			// A context that all workers shared would be a contended lock.
 			ctx, cancel := context.WithCancel(ctx)
@@ -161,7 +169,9 @@ func (r *metadataRun) measureLatency(ctx context.Context) error {
 		{r.addPhase("create"), func(w *metadataWorker) error { return w.createEmptyFile(ctx, work+"/new", w.step) }},
 		{r.addPhase("rename"), func(w *metadataWorker) error { return w.Rename(ctx, work+"/new", work+"/file") }},
 		{r.addPhase("stat"), func(w *metadataWorker) error { return w.verifyFile(ctx, work+"/file", w.step) }},
-		{r.addPhase("rename across directories"), func(w *metadataWorker) error { return w.Rename(ctx, work+"/file", published) }},
+		{r.addPhase("rename across directories"), func(w *metadataWorker) error {
+			return w.Rename(ctx, work+"/file", published)
+		}},
 		{r.addPhase("unlink after rename"), func(w *metadataWorker) error { return w.Unlink(ctx, published) }},
 		{r.addPhase("directory rename"), func(w *metadataWorker) error { return w.Rename(ctx, work, published) }},
 		{r.addPhase("rmdir after rename"), func(w *metadataWorker) error { return w.Remove(ctx, published) }},
@@ -187,10 +197,13 @@ func (r *metadataRun) measureMixed(ctx context.Context) error {
 	}
 	getPath := func(index int) string { return fmt.Sprintf("%s/file%d", directories[index%len(directories)], index) }
 	load := r.addPhase("create in 256 directories")
-	err = r.runWorkers(ctx, min(r.Concurrency, r.FileCount), func(ctx context.Context, w *metadataWorker) (bool, error) {
-		index := w.step*r.Concurrency + w.index
-		return index+r.Concurrency < r.FileCount, load.timeOperation(0, func() error { return w.createEmptyFile(ctx, getPath(index), index) })
-	}, load)
+	err = r.runWorkers(ctx, min(r.Concurrency, r.FileCount),
+		func(ctx context.Context, w *metadataWorker) (bool, error) {
+			index := w.step*r.Concurrency + w.index
+			return index+r.Concurrency < r.FileCount, load.timeOperation(0, func() error {
+				return w.createEmptyFile(ctx, getPath(index), index)
+			})
+		}, load)
 	if err != nil {
 		return err
 	}

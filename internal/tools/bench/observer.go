@@ -123,7 +123,8 @@ func (r *runner) collectGarbage() (usedBytes float64, err error) {
 		return 0, nil
 	}
 	observer := r.options.Storage
-	if _, err := observer.Control.CollectGarbage(r.ctx, observer.Retention, func(controlclient.Collection) {}); err != nil {
+	if _, err := observer.Control.CollectGarbage(r.ctx, observer.Retention,
+		func(controlclient.Collection) {}); err != nil {
 		return 0, fmt.Errorf("collect garbage: %w", err)
 	}
 	for previous := ^uint64(0); ; {

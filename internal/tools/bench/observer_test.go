@@ -14,6 +14,7 @@ func TestNodesThatTakeTurnsAreBalancedOnlyOverTheWholePhase(t *testing.T) {
 	report := &Report{Figures: map[string]float64{}}
 	load.setFigures(report, 2, 800)
 	require.Equal(t, map[string]float64{
-		"busiest_storage_node_over_mean": 1, "busiest_storage_node_second_over_mean": 2, "storage_bytes_over_read_bytes": 0.25,
+		"busiest_storage_node_over_mean": 1, "busiest_storage_node_second_over_mean": 2,
+		"storage_bytes_over_read_bytes": 0.25,
 	}, report.Figures)
 }

@@ -71,7 +71,9 @@ func (o namespaceOps) getListing(prefix string, directory int) listing {
 
 // measureFiles runs a phase with one operation per file. A distance of 0 selects the mount
 // that created the file.
-func (o namespaceOps) measureFiles(name string, distance int, operation func(c *client, directory, index int) error) error {
+func (o namespaceOps) measureFiles(
+	name string, distance int, operation func(c *client, directory, index int) error,
+) error {
 	return o.measureBatch(name, o.directoryCount, o.jobsPerMount, func(p *phase, c *client, directory int) error {
 		if distance > 0 {
 			c = o.getOtherClient(c, distance)
@@ -123,7 +125,8 @@ func (o namespaceOps) measureReads() error {
 		},
 		func() error {
 			return o.measureFiles("open", 2, func(c *client, directory, index int) error {
-				return c.withOpenFile(o.getFile("file", directory, index).path, unix.O_RDONLY, func(descriptor) error { return nil })
+				return c.withOpenFile(o.getFile("file", directory, index).path, unix.O_RDONLY,
+					func(descriptor) error { return nil })
 			})
 		},
 		func() error {
@@ -133,7 +136,8 @@ func (o namespaceOps) measureReads() error {
 		},
 		func() error {
 			return o.measureEach("readdir", o.directoryCount, o.jobsPerMount, func(c *client, directory int) error {
-				return o.getOtherClient(c, 4).verifyListing(formatOpsDirectory(directory), o.getListing("file", directory))
+				return o.getOtherClient(c, 4).verifyListing(formatOpsDirectory(directory),
+					o.getListing("file", directory))
 			})
 		},
 		func() error {
@@ -198,7 +202,8 @@ func (o namespaceOps) measureRemovals() error {
 		},
 		func() error {
 			return o.measureEach("rm_rf", o.directoryCount, o.jobsPerMount, func(c *client, directory int) error {
-				return o.getOtherClient(c, 1).removeVerified(formatOpsDirectory(directory), o.getListing("renamed", directory))
+				return o.getOtherClient(c, 1).removeVerified(formatOpsDirectory(directory),
+					o.getListing("renamed", directory))
 			})
 		},
 		func() error {

@@ -70,7 +70,9 @@ func (o streamOps) listOffsets() []int64 {
 func (o streamOps) write(p *phase, c *client, f file, flags int, offsets []int64) error {
 	return c.withOpenFile(f.path, flags, func(d descriptor) error {
 		for _, offset := range offsets {
-			err := p.timeOperation(o.callSize, func() error { return d.writeRange(f.content, offset, offset+o.callSize, o.callSize) })
+			err := p.timeOperation(o.callSize, func() error {
+				return d.writeRange(f.content, offset, offset+o.callSize, o.callSize)
+			})
 			if err != nil {
 				return err
 			}
@@ -83,7 +85,9 @@ func (o streamOps) write(p *phase, c *client, f file, flags int, offsets []int64
 func (o streamOps) read(p *phase, c *client, path string, getExpected func(offset int64) content) error {
 	return c.withOpenFile(path, unix.O_RDONLY, func(d descriptor) error {
 		for _, offset := range o.listOffsets() {
-			err := p.timeOperation(o.callSize, func() error { return d.verifyRange(getExpected(offset), offset, o.callSize) })
+			err := p.timeOperation(o.callSize, func() error {
+				return d.verifyRange(getExpected(offset), offset, o.callSize)
+			})
 			if err != nil {
 				return err
 			}

@@ -61,7 +61,8 @@ func runPeak(r *runner) error {
 		if !r.options.includesPart(part) {
 			return 0
 		}
-		return int(math.Ceil(ratePerNode * float64(r.options.StorageNodeCount) * r.options.Scale * p.duration.Seconds()))
+		return int(
+			math.Ceil(ratePerNode * float64(r.options.StorageNodeCount) * r.options.Scale * p.duration.Seconds()))
 	}
 	p.metadataCount = countOperations(partMetadata, metadataOperationsPerSecond)
 	p.writeCount = countOperations(partWrite, writtenBytesPerSecond/peakFileSize)
@@ -143,7 +144,8 @@ func (p *peak) offerLoads() error {
 	p.summarize = func(report *Report) {
 		for _, l := range loads {
 			offeredRate := float64(l.count) / p.duration.Seconds()
-			report.setRatio(l.phase.name+"_achieved_over_offered", report.GetPhase(l.phase.name).RatePerSecond, offeredRate)
+			report.setRatio(l.phase.name+"_achieved_over_offered",
+				report.GetPhase(l.phase.name).RatePerSecond, offeredRate)
 		}
 	}
 	return p.measure(func() error {

@@ -33,7 +33,9 @@ type publisher struct {
 }
 
 func runPublish(r *runner) error {
-	p := &publisher{runner: r, count: max(cmp.Or(r.options.JobCount, r.scaleCount(publicationCount)), publishedNameCount)}
+	p := &publisher{
+		runner: r, count: max(cmp.Or(r.options.JobCount, r.scaleCount(publicationCount)), publishedNameCount),
+	}
 	directories := []string{publishDirectory}
 	for mountIndex := range r.mountCount {
 		directories = append(directories, formatStagingDirectory(mountIndex))
@@ -41,10 +43,13 @@ func runPublish(r *runner) error {
 	return runSteps(
 		func() error { return r.makeDirectories(directories...) },
 		func() error {
-			return r.setUp(publishedNameCount, func(c *client, index int) error { return p.publishFile(c, index, index) })
+			return r.setUp(publishedNameCount, func(c *client, index int) error {
+				return p.publishFile(c, index, index)
+			})
 		},
 		func() error {
-			return r.measureEach("publish", p.count, cmp.Or(r.options.JobsPerMount, publishJobsPerMount), p.runPublication)
+			return r.measureEach("publish", p.count, cmp.Or(r.options.JobsPerMount, publishJobsPerMount),
+				p.runPublication)
 		},
 		p.verifyClaims,
 	)

@@ -263,7 +263,9 @@ func (r *runner) measure(run func() error, phases ...*phase) error {
 }
 
 // measureBatch runs a timed phase whose items record their own operations.
-func (r *runner) measureBatch(name string, itemCount, jobsPerMount int, visit func(p *phase, c *client, index int) error) error {
+func (r *runner) measureBatch(
+	name string, itemCount, jobsPerMount int, visit func(p *phase, c *client, index int) error,
+) error {
 	p := r.recorder.addPhase(name)
 	return r.measure(func() error {
 		return r.forEach(name, itemCount, jobsPerMount, func(c *client, index int) error {
@@ -274,7 +276,9 @@ func (r *runner) measureBatch(name string, itemCount, jobsPerMount int, visit fu
 }
 
 // measureEach runs a timed phase in which each item is one operation.
-func (r *runner) measureEach(name string, itemCount, jobsPerMount int, operation func(c *client, index int) error) error {
+func (r *runner) measureEach(
+	name string, itemCount, jobsPerMount int, operation func(c *client, index int) error,
+) error {
 	return r.measureBatch(name, itemCount, jobsPerMount, func(p *phase, c *client, index int) error {
 		return p.timeOperation(0, func() error { return operation(c, index) })
 	})

@@ -111,9 +111,11 @@ func (s *singleCaller) buildArchive() ([]byte, error) {
 			addFile(directory+"/__init__.py", "")
 		}
 		name, value := fmt.Sprintf("%s/module%d", directory, index), random.Uint64()
-		addFile(name+".py", strings.Repeat(fmt.Sprintf("# %d\n", value), random.IntN(400))+fmt.Sprintln("VALUE =", value))
+		addFile(name+".py",
+			strings.Repeat(fmt.Sprintf("# %d\n", value), random.IntN(400))+fmt.Sprintln("VALUE =", value))
 		if index%importStride == 0 {
-			fmt.Fprintf(&program, "from %s import VALUE\ncount += VALUE == %d\n", strings.ReplaceAll(name, "/", "."), value)
+			fmt.Fprintf(&program, "from %s import VALUE\ncount += VALUE == %d\n",
+				strings.ReplaceAll(name, "/", "."), value)
 		}
 	}
 	addFile("main.py", program.String()+"print(count)\n")

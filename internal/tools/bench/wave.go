@@ -47,10 +47,12 @@ func newWave(r *runner, scale float64, jobCount int) *wave {
 	random := r.newRandom("wave")
 	for index := range softwareFileCount {
 		directory := formatSoftwareDirectory(index, softwareDepth-1)
-		w.software = append(w.software, r.newFile(fmt.Sprintf("%s/module%d.py", directory, index), 512+random.Int64N(16*kibibyte)))
+		w.software = append(w.software,
+			r.newFile(fmt.Sprintf("%s/module%d.py", directory, index), 512+random.Int64N(16*kibibyte)))
 	}
 	for index, size := range referenceSizes {
-		w.references = append(w.references, r.newFile(fmt.Sprintf("references/genome%d.idx", index), scaleSize(size, scale)))
+		w.references = append(w.references,
+			r.newFile(fmt.Sprintf("references/genome%d.idx", index), scaleSize(size, scale)))
 	}
 	// Shuffled ranks instead of independent draws give every seed the same mix of jobs.
 	jobCount = cmp.Or(jobCount, max(1, int(math.Round(waveJobCount*scale))))
@@ -143,14 +145,15 @@ func runWave(r *runner) error {
 		if r.isCoordinator() {
 			background.Go(func() { r.recorder.recordFailure(w.watchRunDirectory(ctx, listingPhase)) })
 		}
-		return r.forEach("wave", len(w.jobs), cmp.Or(r.options.JobsPerMount, waveJobsPerMount), func(c *client, index int) error {
-			err := jobPhase.timeOperation(0, func() error { return w.runJob(w.jobs[index], c) })
-			if err == nil {
-				w.completions.recordCompletion()
-			}
-			r.recorder.recordFailure(err)
-			return nil
-		})
+		return r.forEach("wave", len(w.jobs), cmp.Or(r.options.JobsPerMount, waveJobsPerMount),
+			func(c *client, index int) error {
+				err := jobPhase.timeOperation(0, func() error { return w.runJob(w.jobs[index], c) })
+				if err == nil {
+					w.completions.recordCompletion()
+				}
+				r.recorder.recordFailure(err)
+				return nil
+			})
 	}, jobPhase, sequencerPhase, listingPhase)
 	stopBackground()
 	background.Wait()

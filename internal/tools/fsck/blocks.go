@@ -60,7 +60,8 @@ type fileDamage struct {
 func newBlockChecker(source *clusterSource, client *controlclient.Client, verify bool) *blockChecker {
 	return &blockChecker{
 		source: source, client: client, verify: verify,
-		batch: make(map[block.Hash]*checkedBlock), damaged: make(map[ids.Inode]*fileDamage), unreachable: make(map[ids.NodeID]string),
+		batch: make(map[block.Hash]*checkedBlock), damaged: make(map[ids.Inode]*fileDamage),
+		unreachable: make(map[ids.NodeID]string),
 	}
 }
 
@@ -96,7 +97,8 @@ func (c *blockChecker) addFile(ctx context.Context, state *namespacepb.InodeStat
 
 func (c *blockChecker) addBlock(ctx context.Context, inode ids.Inode, extent *namespacepb.Extent) error {
 	if len(extent.Hash) != len(block.Hash{}) {
-		return fserr.New(fserr.Corrupt, "inode %d has a hash of %d bytes at offset %d", inode, len(extent.Hash), extent.Offset)
+		return fserr.New(fserr.Corrupt, "inode %d has a hash of %d bytes at offset %d",
+			inode, len(extent.Hash), extent.Offset)
 	}
 	hash := block.Hash(extent.Hash)
 	added := c.batch[hash]
@@ -128,7 +130,9 @@ func (c *blockChecker) checkBatch(ctx context.Context) error {
 		if err := c.countCopies(ctx, pending, getNodes); err != nil {
 			return err
 		}
-		pending = slices.DeleteFunc(pending, func(checked *checkedBlock) bool { return checked.copyCount >= placement.CopyCount })
+		pending = slices.DeleteFunc(pending, func(checked *checkedBlock) bool {
+			return checked.copyCount >= placement.CopyCount
+		})
 	}
 	for _, checked := range pending {
 		for _, inode := range checked.files {
@@ -146,7 +150,9 @@ func (c *blockChecker) checkBatch(ctx context.Context) error {
 	return nil
 }
 
-func (c *blockChecker) countCopies(ctx context.Context, blocks []*checkedBlock, getNodes func(placement.Group) []*placement.Node) error {
+func (c *blockChecker) countCopies(
+	ctx context.Context, blocks []*checkedBlock, getNodes func(placement.Group) []*placement.Node,
+) error {
 	blocksByNode := make(map[*placement.Node][]*checkedBlock)
 	for _, checked := range blocks {
 		for _, node := range getNodes(placement.GetGroup(checked.hash)) {
@@ -229,10 +235,13 @@ func (c *blockChecker) confirmDamage(ctx context.Context) ([]Problem, error) {
 
 func (d *fileDamage) describe(inode ids.Inode) Problem {
 	if d.worst == nil {
-		return Problem{Kind: KindStructure, Inode: inode, Description: "the block list of the newest version is missing"}
+		return Problem{
+			Kind: KindStructure, Inode: inode, Description: "the block list of the newest version is missing",
+		}
 	}
 	problem := Problem{Kind: KindDegraded, Inode: inode, Description: fmt.Sprintf(
-		"%d blocks have fewer than %d good copies; block %s has %d", d.blockCount, placement.CopyCount, d.worst.hash, d.worst.copyCount)}
+		"%d blocks have fewer than %d good copies; block %s has %d",
+		d.blockCount, placement.CopyCount, d.worst.hash, d.worst.copyCount)}
 	if d.worst.copyCount == 0 {
 		problem.Kind = KindLost
 	}

@@ -119,7 +119,8 @@ func Check(ctx context.Context, client *controlclient.Client, options Options) (
 	problems = slices.Concat(problems, blockProblems, historyProblems)
 	// Reverse order of kind puts structure and lost before degraded.
 	slices.SortFunc(problems, func(a, b Problem) int {
-		return cmp.Or(cmp.Compare(b.Kind, a.Kind), cmp.Compare(a.Inode, b.Inode), cmp.Compare(a.Description, b.Description))
+		return cmp.Or(cmp.Compare(b.Kind, a.Kind), cmp.Compare(a.Inode, b.Inode),
+			cmp.Compare(a.Description, b.Description))
 	})
 	report.ProblemCount = len(problems)
 	report.Problems = append([]Problem{}, problems[:min(len(problems), maxProblemCount)]...)
@@ -149,14 +150,18 @@ func confirmFindings(ctx context.Context, source namespaceSource, findings map[f
 	}
 	var problems []Problem
 	for confirmed := range findings {
-		problems = append(problems, Problem{Kind: KindStructure, Inode: confirmed.inode, Description: confirmed.description})
+		problems = append(problems, Problem{
+			Kind: KindStructure, Inode: confirmed.inode, Description: confirmed.description,
+		})
 	}
 	return problems, nil
 }
 
 // dropChangedFindings deletes each finding whose inode's ctime differs from that
 // in changeTimes, and records the ctime of the others.
-func dropChangedFindings(ctx context.Context, source namespaceSource, findings map[finding]bool, changeTimes map[finding]int64) error {
+func dropChangedFindings(
+	ctx context.Context, source namespaceSource, findings map[finding]bool, changeTimes map[finding]int64,
+) error {
 	for candidate := range findings {
 		state, err := source.getInode(ctx, candidate.inode)
 		if err != nil && !errors.Is(err, syscall.ESTALE) {

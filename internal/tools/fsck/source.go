@@ -26,7 +26,9 @@ type clusterSource struct {
 
 func (s *clusterSource) listShards() []ids.GroupID { return s.client.Map().GetShards() }
 
-func (s *clusterSource) scanInodes(ctx context.Context, shard ids.GroupID, visit func(*namespacepb.ScannedInode) error) error {
+func (s *clusterSource) scanInodes(
+	ctx context.Context, shard ids.GroupID, visit func(*namespacepb.ScannedInode) error,
+) error {
 	for cursor := []byte(nil); ; {
 		request := &namespacepb.ScanInodesRequest{Group: uint32(shard), Cursor: cursor}
 		page, err := leaderclient.Call(ctx, s.client.Router(), shard, namespacepb.ScanInodes, request)
@@ -44,7 +46,9 @@ func (s *clusterSource) scanInodes(ctx context.Context, shard ids.GroupID, visit
 	}
 }
 
-func (s *clusterSource) scanEntries(ctx context.Context, shard ids.GroupID, visit func(*namespacepb.ScannedEntry)) error {
+func (s *clusterSource) scanEntries(
+	ctx context.Context, shard ids.GroupID, visit func(*namespacepb.ScannedEntry),
+) error {
 	for cursor := []byte(nil); ; {
 		request := &namespacepb.ScanEntriesRequest{Group: uint32(shard), Cursor: cursor}
 		page, err := leaderclient.Call(ctx, s.client.Router(), shard, namespacepb.ScanEntries, request)
@@ -62,11 +66,15 @@ func (s *clusterSource) scanEntries(ctx context.Context, shard ids.GroupID, visi
 
 func (s *clusterSource) getInode(ctx context.Context, inode ids.Inode) (*namespacepb.InodeState, error) {
 	request := &namespacepb.GetInodeRequest{Inode: uint64(inode)}
-	response, err := leaderclient.Call(ctx, s.client.Router(), s.client.Map().GetShard(inode.Slot()), namespacepb.GetInode, request)
+	response, err := leaderclient.Call(ctx, s.client.Router(), s.client.Map().GetShard(inode.Slot()),
+		namespacepb.GetInode, request)
 	return response.GetState(), err
 }
 
-func (s *clusterSource) readExtents(ctx context.Context, inode ids.Inode, version, offset uint64) (*namespacepb.ReadExtentsResponse, error) {
+func (s *clusterSource) readExtents(
+	ctx context.Context, inode ids.Inode, version, offset uint64,
+) (*namespacepb.ReadExtentsResponse, error) {
 	request := &namespacepb.ReadExtentsRequest{Inode: uint64(inode), Version: version, Offset: offset}
-	return leaderclient.Call(ctx, s.client.Router(), s.client.Map().GetShard(inode.Slot()), namespacepb.ReadExtents, request)
+	return leaderclient.Call(ctx, s.client.Router(), s.client.Map().GetShard(inode.Slot()),
+		namespacepb.ReadExtents, request)
 }

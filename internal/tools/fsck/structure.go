@@ -57,7 +57,9 @@ type finding struct {
 }
 
 // scanStructure scans every shard, and calls visit for each linked inode other than a partition.
-func scanStructure(ctx context.Context, source namespaceSource, visit func(*namespacepb.InodeState) error) (*structure, error) {
+func scanStructure(
+	ctx context.Context, source namespaceSource, visit func(*namespacepb.InodeState) error,
+) (*structure, error) {
 	result := &structure{directories: make(map[ids.Inode]*directory), unbalanced: make(map[typedInode]linkBalance)}
 	for _, shard := range source.listShards() {
 		err := source.scanInodes(ctx, shard, func(inode *namespacepb.ScannedInode) error {
@@ -133,9 +135,11 @@ func (s *structure) addEntry(scanned *namespacepb.ScannedEntry) {
 func (s *structure) listFindings() map[finding]bool {
 	findings := make(map[finding]bool)
 	for key, balance := range s.unbalanced {
-		description := fmt.Sprintf("the link count is %d, but %d entries name the inode", balance.linkCount, balance.entryCount)
+		description := fmt.Sprintf("the link count is %d, but %d entries name the inode",
+			balance.linkCount, balance.entryCount)
 		if balance.linkCount == 0 {
-			description = fmt.Sprintf("%d entries of type %#o have no matching inode or link", balance.entryCount, key.fileType)
+			description = fmt.Sprintf("%d entries of type %#o have no matching inode or link",
+				balance.entryCount, key.fileType)
 		}
 		findings[finding{key.inode, description}] = true
 	}
@@ -155,15 +159,18 @@ func (s *structure) checkDirectory(inode ids.Inode, record *directory) string {
 	}
 	switch {
 	case !record.isLinked:
-		return fmt.Sprintf("the directory has no inode, but it has %d names and %d entries", record.nameCount, record.entryCount)
+		return fmt.Sprintf("the directory has no inode, but it has %d names and %d entries",
+			record.nameCount, record.entryCount)
 	case record.nameCount != expectedNameCount:
 		return fmt.Sprintf("the directory has %d names, expected %d", record.nameCount, expectedNameCount)
 	case expectedNameCount > 0 && record.parent != record.namedIn:
 		return fmt.Sprintf("the parent is inode %d, but the name is in inode %d", record.parent, record.namedIn)
 	case record.storedEntryCount != record.entryCount:
-		return fmt.Sprintf("the entry count is %d, but the directory has %d entries", record.storedEntryCount, record.entryCount)
+		return fmt.Sprintf("the entry count is %d, but the directory has %d entries",
+			record.storedEntryCount, record.entryCount)
 	case uint64(record.linkCount) != 2+record.subdirectoryCount:
-		return fmt.Sprintf("the link count is %d, but the directory has %d subdirectories", record.linkCount, record.subdirectoryCount)
+		return fmt.Sprintf("the link count is %d, but the directory has %d subdirectories",
+			record.linkCount, record.subdirectoryCount)
 	case s.isOwnAncestor(inode):
 		return "the directory is its own ancestor"
 	}

@@ -19,7 +19,9 @@ type fakeNamespace struct {
 
 func (n *fakeNamespace) listShards() []ids.GroupID { return []ids.GroupID{1, 2} }
 
-func (n *fakeNamespace) scanInodes(_ context.Context, shard ids.GroupID, visit func(*namespacepb.ScannedInode) error) error {
+func (n *fakeNamespace) scanInodes(
+	_ context.Context, shard ids.GroupID, visit func(*namespacepb.ScannedInode) error,
+) error {
 	for _, inode := range n.inodes {
 		if shard == 1 {
 			if err := visit(inode); err != nil {
@@ -48,7 +50,11 @@ func (n *fakeNamespace) getInode(_ context.Context, inode ids.Inode) (*namespace
 
 func (n *fakeNamespace) addLink(parent uint64, name string, inode uint64, fileType uint32) {
 	if n.inodes[inode] == nil {
-		n.inodes[inode] = &namespacepb.ScannedInode{State: &namespacepb.InodeState{Attributes: &namespacepb.Attributes{Inode: inode, Mode: fileType}, Parent: parent}}
+		n.inodes[inode] = &namespacepb.ScannedInode{
+			State: &namespacepb.InodeState{
+				Attributes: &namespacepb.Attributes{Inode: inode, Mode: fileType}, Parent: parent,
+			},
+		}
 	}
 	n.inodes[inode].State.Attributes.LinkCount++
 	if fileType == syscall.S_IFDIR {
@@ -57,7 +63,9 @@ func (n *fakeNamespace) addLink(parent uint64, name string, inode uint64, fileTy
 	if name == "" {
 		return
 	}
-	n.entries[name] = &namespacepb.ScannedEntry{Directory: parent, Name: []byte(name), Entry: &namespacepb.Entry{Inode: inode, Type: fileType}}
+	n.entries[name] = &namespacepb.ScannedEntry{
+		Directory: parent, Name: []byte(name), Entry: &namespacepb.Entry{Inode: inode, Type: fileType},
+	}
 	n.inodes[parent].EntryCount++
 	if fileType == syscall.S_IFDIR {
 		n.inodes[parent].State.Attributes.LinkCount++
@@ -90,14 +98,30 @@ func TestIntactNamespaceHasNoFinding(t *testing.T) {
 
 func TestDamageIsReportedWithItsPath(t *testing.T) {
 	for expected, damage := range map[string]func(*fakeNamespace){
-		"/a/b/file: 1 entries of type 0100000 have no matching inode or link": func(n *fakeNamespace) { delete(n.inodes, 4) },
-		"/link1: the link count is 2, but 1 entries name the inode":           func(n *fakeNamespace) { delete(n.entries, "link2") },
-		"<inode 2>: the directory has 0 names, expected 1":                    func(n *fakeNamespace) { delete(n.entries, "a") },
-		"/a/b: the directory has no inode, but it has 1 names and 2 entries":  func(n *fakeNamespace) { delete(n.inodes, 3) },
-		"/a/b: the parent is inode 1, but the name is in inode 2":             func(n *fakeNamespace) { n.inodes[3].State.Parent = 1 },
-		"/a: the entry count is 9, but the directory has 1 entries":           func(n *fakeNamespace) { n.inodes[2].EntryCount = 9 },
-		"/: the link count is 9, but the directory has 1 subdirectories":      func(n *fakeNamespace) { n.inodes[1].State.Attributes.LinkCount = 9 },
-		"<inode 3>/a/b/a: the directory is its own ancestor":                  func(n *fakeNamespace) { n.entries["a"].Directory, n.inodes[2].State.Parent = 3, 3 },
+		"/a/b/file: 1 entries of type 0100000 have no matching inode or link": func(n *fakeNamespace) {
+			delete(n.inodes, 4)
+		},
+		"/link1: the link count is 2, but 1 entries name the inode": func(n *fakeNamespace) {
+			delete(n.entries, "link2")
+		},
+		"<inode 2>: the directory has 0 names, expected 1": func(n *fakeNamespace) {
+			delete(n.entries, "a")
+		},
+		"/a/b: the directory has no inode, but it has 1 names and 2 entries": func(n *fakeNamespace) {
+			delete(n.inodes, 3)
+		},
+		"/a/b: the parent is inode 1, but the name is in inode 2": func(n *fakeNamespace) {
+			n.inodes[3].State.Parent = 1
+		},
+		"/a: the entry count is 9, but the directory has 1 entries": func(n *fakeNamespace) {
+			n.inodes[2].EntryCount = 9
+		},
+		"/: the link count is 9, but the directory has 1 subdirectories": func(n *fakeNamespace) {
+			n.inodes[1].State.Attributes.LinkCount = 9
+		},
+		"<inode 3>/a/b/a: the directory is its own ancestor": func(n *fakeNamespace) {
+			n.entries["a"].Directory, n.inodes[2].State.Parent = 3, 3
+		},
 	} {
 		t.Run(expected, func(t *testing.T) {
 			t.Parallel()
@@ -145,7 +169,9 @@ type renamingNamespace struct {
 	*fakeNamespace
 }
 
-func (n *renamingNamespace) scanEntries(ctx context.Context, shard ids.GroupID, visit func(*namespacepb.ScannedEntry)) error {
+func (n *renamingNamespace) scanEntries(
+	ctx context.Context, shard ids.GroupID, visit func(*namespacepb.ScannedEntry),
+) error {
 	n.inodes[4].State.Attributes.CtimeNs++
 	return n.fakeNamespace.scanEntries(ctx, shard, visit)
 }

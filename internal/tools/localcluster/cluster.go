@@ -93,7 +93,8 @@ func Open(directory string) (*Cluster, error) {
 		return nil, fmt.Errorf("parse %s: %w", cluster.getManifestPath(), err)
 	}
 	if saved.Version != manifestVersion {
-		return nil, fmt.Errorf("%s has version %d, expected %d", cluster.getManifestPath(), saved.Version, manifestVersion)
+		return nil, fmt.Errorf("%s has version %d, expected %d",
+			cluster.getManifestPath(), saved.Version, manifestVersion)
 	}
 	cluster.Nodes = saved.Nodes
 	return cluster, nil

@@ -86,7 +86,8 @@ func (c *Cluster) assignNodes(spec Spec) ([]Node, error) {
 	}{{spec.Meta, RoleMeta, 1}, {spec.Storage, RoleStorage, minStorageCount}, {spec.Mount, RoleMount, 0}} {
 		existingCount := len(c.ListNodes(tier.role))
 		if minCount := max(tier.minCount, existingCount); tier.Count < minCount || tier.Count > maxNodeCount {
-			return nil, fmt.Errorf("%s count %d is not between %d and %d", tier.role, tier.Count, minCount, maxNodeCount)
+			return nil, fmt.Errorf("%s count %d is not between %d and %d",
+				tier.role, tier.Count, minCount, maxNodeCount)
 		}
 		for index := existingCount; index < tier.Count; index++ {
 			node := Node{Name: fmt.Sprintf("%s%d", tier.role, index), Role: tier.role, Host: LoopbackHost}
@@ -98,7 +99,8 @@ func (c *Cluster) assignNodes(spec Spec) ([]Node, error) {
 			if err := cmp.Or(portErr, metricsPortErr); err != nil {
 				return nil, err
 			}
-			node.Address, node.MetricsAddress = net.JoinHostPort(node.Host, port), net.JoinHostPort(LoopbackHost, metricsPort)
+			node.Address, node.MetricsAddress = net.JoinHostPort(node.Host, port),
+				net.JoinHostPort(LoopbackHost, metricsPort)
 			nodes = append(nodes, node)
 		}
 	}
@@ -107,7 +109,9 @@ func (c *Cluster) assignNodes(spec Spec) ([]Node, error) {
 	return added, nil
 }
 
-var certificateRoles = map[Role]pki.Role{RoleMeta: pki.RoleMeta, RoleStorage: pki.RoleStorage, RoleMount: pki.RoleClient}
+var certificateRoles = map[Role]pki.Role{
+	RoleMeta: pki.RoleMeta, RoleStorage: pki.RoleStorage, RoleMount: pki.RoleClient,
+}
 
 // saveNodes writes the credentials and configuration of nodes, then the manifest.
 func (c *Cluster) saveNodes(nodes []Node, spec Spec) error {
@@ -134,7 +138,9 @@ func (c *Cluster) saveNodes(nodes []Node, spec Spec) error {
 		if spec.Configure != nil {
 			spec.Configure(node, &file)
 		}
-		member, err := enrollment.NewMember(authority, pki.Principal{Name: node.Name, Role: certificateRoles[node.Role]}, file)
+		member, err := enrollment.NewMember(authority, pki.Principal{
+			Name: node.Name, Role: certificateRoles[node.Role],
+		}, file)
 		if err != nil {
 			return err
 		}

@@ -37,7 +37,8 @@ func (c *Cluster) ListProcesses(nodes []Node) ([]Process, error) {
 		}
 		processes[index] = Process{
 			Name: node.Name, Role: node.Role, PID: pid, Address: node.Address,
-			DataDirectory: c.GetDataDirectory(node), MountPath: c.GetMountPath(node), MetricsAddress: node.MetricsAddress,
+			DataDirectory: c.GetDataDirectory(node), MountPath: c.GetMountPath(node),
+			MetricsAddress: node.MetricsAddress,
 		}
 	}
 	return processes, nil

@@ -35,7 +35,8 @@ func (c *Cluster) Up(ctx context.Context, nodes []Node) error {
 	defer endpoint.Close()
 	launch := &launchProgress{cluster: c, pending: slices.Clone(nodes), isStarted: make(map[string]bool)}
 	launch.control = controlclient.New(controlclient.Options{
-		MetaAddresses: adminFile.MetaAddresses, Endpoint: endpoint, Timeout: probeTimeout, Logger: slog.New(slog.DiscardHandler),
+		MetaAddresses: adminFile.MetaAddresses, Endpoint: endpoint, Timeout: probeTimeout,
+		Logger: slog.New(slog.DiscardHandler),
 	})
 	for {
 		// A node that was killed just before the call may be seen running at
@@ -73,7 +74,8 @@ func (l *launchProgress) startMissingNodes(ctx context.Context) error {
 		case l.isRemoved(ctx, node):
 			l.pending = filterNodes(l.pending, func(other Node) bool { return other != node })
 		default:
-			err = fmt.Errorf("%s exited; %s ends with:\n%s", node.Name, l.cluster.GetLogPath(node), l.cluster.readLogTail(node))
+			err = fmt.Errorf("%s exited; %s ends with:\n%s",
+				node.Name, l.cluster.GetLogPath(node), l.cluster.readLogTail(node))
 		}
 		if err != nil {
 			return err

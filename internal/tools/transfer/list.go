@@ -15,7 +15,11 @@ const listPageEntries = 1024
 // List visits the entries of the directory root in name order, or root itself
 // if it is not a directory. With isRecursive, a subdirectory's entries follow
 // it. Memory use does not grow with the size of a directory.
-func List(ctx context.Context, cluster *client.Client, root string, isRecursive bool, visit func(path string, info fs.FileInfo) error) error {
+func List(
+	ctx context.Context, cluster *client.Client, root string, isRecursive bool, visit func(
+		path string, info fs.FileInfo,
+	) error,
+) error {
 	info, err := cluster.Lstat(ctx, root)
 	if err != nil {
 		return err
@@ -33,7 +37,9 @@ func List(ctx context.Context, cluster *client.Client, root string, isRecursive 
 	return listDirectory(ctx, cluster, root, visitEntry)
 }
 
-func listDirectory(ctx context.Context, cluster *client.Client, directoryPath string, visit func(string, fs.FileInfo) error) error {
+func listDirectory(
+	ctx context.Context, cluster *client.Client, directoryPath string, visit func(string, fs.FileInfo) error,
+) error {
 	directory, err := cluster.Open(ctx, directoryPath)
 	if err != nil {
 		return err

@@ -34,17 +34,23 @@ type Options struct {
 // if that is a directory, and otherwise the only source to destination itself.
 // It keeps permission bits, modification times and the symbolic links in trees,
 // merges directories, and replaces each file as a whole.
-func Put(ctx context.Context, cluster *client.Client, sources []string, destination string, options Options) (client.CopyResult, error) {
+func Put(
+	ctx context.Context, cluster *client.Client, sources []string, destination string, options Options,
+) (client.CopyResult, error) {
 	return copyPaths(ctx, localVolume{}, clusterVolume{cluster}, sources, destination, options)
 }
 
 // Get is Put in the other direction.
-func Get(ctx context.Context, cluster *client.Client, sources []string, destination string, options Options) (client.CopyResult, error) {
+func Get(
+	ctx context.Context, cluster *client.Client, sources []string, destination string, options Options,
+) (client.CopyResult, error) {
 	return copyPaths(ctx, clusterVolume{cluster}, localVolume{}, sources, destination, options)
 }
 
 // PutStream saves everything that source yields as one version of destination.
-func PutStream(ctx context.Context, cluster *client.Client, source io.Reader, destination string) (client.CopyResult, error) {
+func PutStream(
+	ctx context.Context, cluster *client.Client, source io.Reader, destination string,
+) (client.CopyResult, error) {
 	byteCount, err := clusterVolume{cluster}.SaveFile(ctx, destination, source, 0o644)
 	return client.CopyResult{FileCount: 1, Bytes: byteCount}, err
 }
@@ -75,14 +81,17 @@ type copier struct {
 	fileCount, directoryCount, byteCount atomic.Int64
 }
 
-func copyPaths(ctx context.Context, from, to volume, sources []string, destination string, options Options) (client.CopyResult, error) {
+func copyPaths(
+	ctx context.Context, from, to volume, sources []string, destination string, options Options,
+) (client.CopyResult, error) {
 	destinationInfo, err := to.Stat(ctx, destination)
 	isIntoDirectory := err == nil && destinationInfo.IsDir()
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return client.CopyResult{}, err
 	}
 	if len(sources) > 1 && !isIntoDirectory {
-		return client.CopyResult{}, fmt.Errorf("%d sources need a directory as the destination, and %q is not one", len(sources), destination)
+		return client.CopyResult{}, fmt.Errorf("%d sources need a directory as the destination, and %q is not one",
+			len(sources), destination)
 	}
 	c := &copier{from: from, to: to, options: options, pool: forkjoin.NewPool(options.Parallelism)}
 	err = c.pool.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
@@ -104,7 +113,9 @@ func copyPaths(ctx context.Context, from, to volume, sources []string, destinati
 		}
 		return nil
 	})
-	return client.CopyResult{FileCount: c.fileCount.Load(), DirectoryCount: c.directoryCount.Load(), Bytes: c.byteCount.Load()}, err
+	return client.CopyResult{
+		FileCount: c.fileCount.Load(), DirectoryCount: c.directoryCount.Load(), Bytes: c.byteCount.Load(),
+	}, err
 }
 
 func (c *copier) copyEntry(ctx context.Context, source, destination string, info fs.FileInfo) error {
@@ -116,7 +127,8 @@ func (c *copier) copyEntry(ctx context.Context, source, destination string, info
 	case fs.ModeSymlink:
 		return c.copySymlink(ctx, source, destination)
 	default:
-		return fmt.Errorf("%q has the mode %s: only files, directories and symbolic links can be copied", source, info.Mode())
+		return fmt.Errorf("%q has the mode %s: only files, directories and symbolic links can be copied",
+			source, info.Mode())
 	}
 }
 

@@ -40,7 +40,9 @@ func (v clusterVolume) OpenStream(ctx context.Context, path string) (io.ReadClos
 	return v.Open(ctx, path)
 }
 
-func (v clusterVolume) SaveFile(ctx context.Context, path string, contents io.Reader, permissions fs.FileMode) (int64, error) {
+func (v clusterVolume) SaveFile(
+	ctx context.Context, path string, contents io.Reader, permissions fs.FileMode,
+) (int64, error) {
 	file, err := v.OpenFile(ctx, path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, permissions)
 	if err != nil {
 		return 0, err
@@ -94,7 +96,9 @@ func (localVolume) Chtimes(_ context.Context, path string, accessTime, modificat
 	return os.Chtimes(path, accessTime, modificationTime)
 }
 
-func (localVolume) SaveFile(_ context.Context, path string, contents io.Reader, permissions fs.FileMode) (int64, error) {
+func (localVolume) SaveFile(
+	_ context.Context, path string, contents io.Reader, permissions fs.FileMode,
+) (int64, error) {
 	// The rename below would replace a device such as /dev/null.
 	if existing, err := os.Stat(path); err == nil && !existing.Mode().IsRegular() {
 		return 0, fmt.Errorf("%q exists with the mode %s, and is not a regular file", path, existing.Mode())

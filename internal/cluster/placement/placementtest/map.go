@@ -46,7 +46,9 @@ func AddNodes(record *controlpb.ClusterMap, addresses ...string) *controlpb.Clus
 func SetWeight(record *controlpb.ClusterMap, nodeID int, weight uint64) *controlpb.ClusterMap {
 	next := advanceVersion(record)
 	node := next.StorageNodes[nodeID-1]
-	node.Weights = append(node.Weights, &controlpb.WeightChange{Version: next.Version, Weight: weight, FailureDomain: node.FailureDomain})
+	node.Weights = append(node.Weights, &controlpb.WeightChange{
+		Version: next.Version, Weight: weight, FailureDomain: node.FailureDomain,
+	})
 	node.ChangedVersion = next.Version
 	return next
 }

@@ -161,7 +161,9 @@ func (c *Cache) Grant(lookupStart LookupStart, key leasepb.Key, leaseRemaining t
 	case previous != nil:
 		c.removeLocked(previous)
 	}
-	g := &grant{entry: lookupStart.entry, key: key, timeout: timeout, leaseExpiry: lookupStart.leaseTime + leaseRemaining}
+	g := &grant{
+		entry: lookupStart.entry, key: key, timeout: timeout, leaseExpiry: lookupStart.leaseTime + leaseRemaining,
+	}
 	lookupStart.entry.grant.Store(g)
 	c.mu.byParent[key.Inode] = append(c.mu.byParent[key.Inode], g)
 	c.mu.grantCount++
@@ -294,7 +296,8 @@ func (c *Cache) removeLocked(g *grant) {
 	}
 	c.mu.grantCount--
 	parent := g.key.Inode
-	if c.mu.byParent[parent] = slices.DeleteFunc(c.mu.byParent[parent], func(other *grant) bool { return other == g }); len(c.mu.byParent[parent]) == 0 {
+	if c.mu.byParent[parent] = slices.DeleteFunc(c.mu.byParent[parent],
+		func(other *grant) bool { return other == g }); len(c.mu.byParent[parent]) == 0 {
 		delete(c.mu.byParent, parent)
 	}
 }

@@ -83,7 +83,8 @@ func TestReleaseWaitsForTheKernelsTimeout(t *testing.T) {
 			f.grantMaxTimeout(t)
 			time.AfterFunc(replyDelay, func() { f.Confirm(testThread) })
 			require.Zero(t, f.measureRelease(leasepb.MakeEntryKey(testKey.Inode, "sibling")))
-			require.InDelta(t, float64(replyDelay+maxTimeout+testRounding), f.measureRelease(key), float64(pollInterval))
+			require.InDelta(t, float64(replyDelay+maxTimeout+testRounding),
+				f.measureRelease(key), float64(pollInterval))
 			time.Sleep(testLease)
 			require.False(t, f.isOverdue())
 		})

@@ -13,7 +13,8 @@ import (
 
 func TestAmbiguousCallIsUnknown(t *testing.T) {
 	parseCall := func(number, flags, programCounter int) Call {
-		return parseLine(1, fmt.Appendf(nil, "%d 0xffffff9c 0x5000 %#x 0x0 0x0 0x0 0x7ffc0000 %#x\n", number, flags, programCounter))
+		return parseLine(1, fmt.Appendf(nil, "%d 0xffffff9c 0x5000 %#x 0x0 0x0 0x0 0x7ffc0000 %#x\n",
+			number, flags, programCounter))
 	}
 	require.NotZero(t, parseCall(unix.SYS_OPENAT, 0, 0x4000))
 	require.Equal(t, parseCall(unix.SYS_OPENAT, 0, 0x4000), parseCall(unix.SYS_OPENAT, 0, 0x4000))
@@ -38,7 +39,10 @@ func TestOnlyAnOpenWithFlagsInRegistersIsIdentified(t *testing.T) {
 			descriptors <- descriptor
 		}()
 		thread := <-threads
-		require.Eventually(t, func() bool { call = Wait(thread); return call.number == number }, time.Minute, time.Millisecond)
+		require.Eventually(t, func() bool {
+			call = Wait(thread)
+			return call.number == number
+		}, time.Minute, time.Millisecond)
 		peer, err := unix.Open(path, unix.O_WRONLY, 0)
 		require.NoError(t, err)
 		require.NoError(t, unix.Close(<-descriptors))
@@ -46,6 +50,10 @@ func TestOnlyAnOpenWithFlagsInRegistersIsIdentified(t *testing.T) {
 		require.False(t, call.IsOpenInProgress())
 		return call
 	}
-	require.Equal(t, path, inspectOpen(unix.SYS_OPENAT, func() (int, error) { return unix.Open(path, unix.O_RDONLY, 0) }).path)
-	require.Empty(t, inspectOpen(unix.SYS_OPENAT2, func() (int, error) { return unix.Openat2(unix.AT_FDCWD, path, new(unix.OpenHow)) }).path)
+	require.Equal(t, path, inspectOpen(unix.SYS_OPENAT, func() (int, error) {
+		return unix.Open(path, unix.O_RDONLY, 0)
+	}).path)
+	require.Empty(t, inspectOpen(unix.SYS_OPENAT2, func() (int, error) {
+		return unix.Openat2(unix.AT_FDCWD, path, new(unix.OpenHow))
+	}).path)
 }

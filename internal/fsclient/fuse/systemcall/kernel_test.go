@@ -12,7 +12,8 @@ import (
 
 func TestReleasesBeforeTheExecUpdateLockAreNotInspected(t *testing.T) {
 	for release, expected := range map[string]bool{
-		"4.18.0-553.el8_10.x86_64": false, "5.6.19": false, "": false, "5.7.0": true, "5.14.0-427.el9": true, "6.1-rc1": true,
+		"4.18.0-553.el8_10.x86_64": false, "5.6.19": false, "": false, "5.7.0": true,
+		"5.14.0-427.el9": true, "6.1-rc1": true,
 	} {
 		require.Equal(t, expected, releaseHasExecUpdateLock(release), release)
 	}

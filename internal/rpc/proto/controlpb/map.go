@@ -17,7 +17,9 @@ const MapFormatVersion = 1
 // have the given addresses. Slots, replicas and preferred leaders are assigned
 // round-robin, and node ids are 1-based indexes into addresses.
 func NewMetadataLayout(addresses []string, shardCount, replicaCount int) *MetadataLayout {
-	layout := &MetadataLayout{ChangedVersion: 1, ReplicaCount: uint32(replicaCount), SlotShards: make([]uint32, ids.SlotCount)}
+	layout := &MetadataLayout{
+		ChangedVersion: 1, ReplicaCount: uint32(replicaCount), SlotShards: make([]uint32, ids.SlotCount),
+	}
 	for index, address := range addresses {
 		layout.Nodes = append(layout.Nodes, &MetadataNode{Id: uint32(index + 1), Address: address})
 	}
@@ -100,11 +102,13 @@ func (x *ClusterMap) RefusesWrites() bool { return x.GetIsFull() || x.GetIsMetad
 func (x *ClusterMap) ApplyDelta(delta *ClusterMap) (*ClusterMap, error) {
 	switch {
 	case delta.GetFormatVersion() != MapFormatVersion:
-		return nil, fserr.New(fserr.Invalid, "cluster map has format version %d, expected %d", delta.GetFormatVersion(), MapFormatVersion)
+		return nil, fserr.New(fserr.Invalid, "cluster map has format version %d, expected %d",
+			delta.GetFormatVersion(), MapFormatVersion)
 	case x != nil && delta.ClusterId != x.ClusterId && delta.ReplacedClusterId != x.ClusterId:
 		return nil, fserr.New(fserr.Invalid, "cluster map has cluster id %q, expected %q", delta.ClusterId, x.ClusterId)
 	case delta.BaseVersion > x.GetVersion():
-		return nil, fserr.New(fserr.Invalid, "cluster map delta has base version %d, expected at most %d", delta.BaseVersion, x.GetVersion())
+		return nil, fserr.New(fserr.Invalid, "cluster map delta has base version %d, expected at most %d",
+			delta.BaseVersion, x.GetVersion())
 	}
 	result := delta.CopyHeader()
 	if result.Metadata = delta.Metadata; result.Metadata == nil {
@@ -118,7 +122,8 @@ func (x *ClusterMap) ApplyDelta(delta *ClusterMap) (*ClusterMap, error) {
 		case node.Id != 0 && int(node.Id) <= count:
 			result.StorageNodes[node.Id-1] = node
 		default:
-			return nil, fserr.New(fserr.Invalid, "cluster map has storage node id %d, expected 1 to %d", node.Id, count+1)
+			return nil, fserr.New(fserr.Invalid, "cluster map has storage node id %d, expected 1 to %d",
+				node.Id, count+1)
 		}
 	}
 	return result, nil

@@ -19,18 +19,21 @@ var (
 	GetMap          = rpc.NewMethod[GetMapRequest, GetMapResponse](400, "control.GetMap", allRoles)
 	OpenSession     = rpc.NewMethod[OpenSessionRequest, OpenSessionResponse](401, "control.OpenSession", clientRoles)
 	CloseSession    = rpc.NewMethod[CloseSessionRequest, CloseSessionResponse](403, "control.CloseSession", clientRoles)
-	RegisterStorage = rpc.NewMethod[RegisterStorageRequest, RegisterStorageResponse](404, "control.RegisterStorage", pki.RoleStorage)
-	Heartbeat       = rpc.NewMethod[HeartbeatRequest, HeartbeatResponse](405, "control.Heartbeat", pki.RoleStorage)
-	GetUsage        = rpc.NewMethod[GetUsageRequest, Usage](406, "control.GetUsage", clientRoles)
+	RegisterStorage = rpc.NewMethod[RegisterStorageRequest, RegisterStorageResponse](404,
+		"control.RegisterStorage", pki.RoleStorage)
+	Heartbeat = rpc.NewMethod[HeartbeatRequest, HeartbeatResponse](405, "control.Heartbeat", pki.RoleStorage)
+	GetUsage  = rpc.NewMethod[GetUsageRequest, Usage](406, "control.GetUsage", clientRoles)
 
 	// RenewSession tells a client of replaced metadata to stop.
 	RenewSession = rpc.NewMethod[RenewSessionRequest, RenewSessionResponse](402, "control.RenewSession", clientRoles).
 			CheckingClusterItself()
 
-	MetadataHeartbeat = rpc.NewMethod[MetadataHeartbeatRequest, GetMapResponse](407, "control.MetadataHeartbeat", pki.RoleMeta)
+	MetadataHeartbeat = rpc.NewMethod[MetadataHeartbeatRequest, GetMapResponse](407,
+		"control.MetadataHeartbeat", pki.RoleMeta)
 
 	ReportClock   = rpc.NewMethod[ReportClockRequest, nodepb.ClockReading](415, "control.ReportClock", allRoles)
-	RelayRenewals = rpc.NewMethod[RelayRenewalsRequest, RelayRenewalsResponse](416, "control.RelayRenewals", pki.RoleMeta)
+	RelayRenewals = rpc.NewMethod[RelayRenewalsRequest, RelayRenewalsResponse](416,
+		"control.RelayRenewals", pki.RoleMeta)
 
 	CheckSessionFormats = rpc.NewMethod[CheckSessionFormatsRequest, CheckSessionFormatsResponse](
 		418, "control.CheckSessionFormats", pki.RoleMeta)

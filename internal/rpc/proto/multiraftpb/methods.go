@@ -10,5 +10,6 @@ import (
 // not join these groups, uses the ids 100 and 101.
 var (
 	Deliver          = rpc.NewOneWayMethod[Envelope](102, "multiraft.Deliver", pki.RoleMeta)
-	SendSnapshotPage = rpc.NewBulkMethod[SnapshotPage, SnapshotPageResponse](103, "multiraft.SendSnapshotPage", pki.RoleMeta).ServedBy(pki.RoleMeta)
+	SendSnapshotPage = rpc.NewBulkMethod[SnapshotPage, SnapshotPageResponse](103,
+		"multiraft.SendSnapshotPage", pki.RoleMeta).ServedBy(pki.RoleMeta)
 )

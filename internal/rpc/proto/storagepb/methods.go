@@ -38,7 +38,8 @@ var (
 	FindSource = rpc.NewBulkMethod[FindSourceRequest, FindSourceResponse](622, "storage.FindSource", clientRoles)
 
 	// ReportTransfer releases that source and makes the caller one.
-	ReportTransfer = rpc.NewBulkMethod[ReportTransferRequest, ReportTransferResponse](623, "storage.ReportTransfer", clientRoles)
+	ReportTransfer = rpc.NewBulkMethod[ReportTransferRequest, ReportTransferResponse](623,
+		"storage.ReportTransfer", clientRoles)
 
 	// GetCached returns a whole hot block, unverified. A storage node reads it
 	// through from an owner. A mount answers NotFound unless it has the block.
@@ -46,14 +47,16 @@ var (
 			ServedBy(clientRoles | pki.RoleStorage)
 
 	// Probe does nothing. Every server of Get or GetCached answers it.
-	Probe = rpc.NewMethod[ProbeRequest, ProbeResponse](621, "storage.Probe", readerRoles).ServedBy(clientRoles | pki.RoleStorage)
+	Probe = rpc.NewMethod[ProbeRequest, ProbeResponse](621, "storage.Probe",
+		readerRoles).ServedBy(clientRoles | pki.RoleStorage)
 
 	// Check returns the state of the node's copy of each block.
 	Check = rpc.NewMethod[CheckRequest, CheckResponse](503, "storage.Check", readerRoles)
 
 	// ReportCorrupt tells a node that its copy failed verification. The node
 	// verifies the copy itself and, if it is bad, replaces it from a peer.
-	ReportCorrupt = rpc.NewMethod[ReportCorruptRequest, ReportCorruptResponse](504, "storage.ReportCorrupt", readerRoles)
+	ReportCorrupt = rpc.NewMethod[ReportCorruptRequest, ReportCorruptResponse](504,
+		"storage.ReportCorrupt", readerRoles)
 )
 
 // HandleProbes makes server answer Probe.
@@ -68,7 +71,8 @@ var (
 	Offer = rpc.NewMethod[OfferRequest, OfferResponse](510, "storage.Offer", pki.RoleStorage)
 
 	// RequestRepair asks a node to offer its blocks of some groups to their owners.
-	RequestRepair = rpc.NewMethod[RequestRepairRequest, RequestRepairResponse](511, "storage.RequestRepair", pki.RoleStorage)
+	RequestRepair = rpc.NewMethod[RequestRepairRequest, RequestRepairResponse](511,
+		"storage.RequestRepair", pki.RoleStorage)
 )
 
 // Echo returns its payload. Storage nodes test with it that blocks pass between them.

@@ -131,7 +131,9 @@ func checkObject(class Class, operations []*Operation, clocks []clock) string {
 		times := timeline{clocks, share}
 		intervals := make([]porcupine.Operation, len(operations))
 		for index, operation := range operations {
-			intervals[index] = porcupine.Operation{Input: operation, Call: times.getStart(operation), Return: times.getEnd(operation)}
+			intervals[index] = porcupine.Operation{
+				Input: operation, Call: times.getStart(operation), Return: times.getEnd(operation),
+			}
 		}
 		return intervals
 	}
@@ -147,7 +149,8 @@ func checkObject(class Class, operations []*Operation, clocks []clock) string {
 	case porcupine.Ok:
 		return ""
 	case porcupine.Unknown:
-		return fmt.Sprintf("undecided: no linearization of %d operations found within %v", len(operations), searchTimeout)
+		return fmt.Sprintf("undecided: no linearization of %d operations found within %v",
+			len(operations), searchTimeout)
 	default:
 		return describeViolation(model, intervals)
 	}
@@ -240,7 +243,8 @@ func (r *Result) WriteText(output io.Writer) {
 	}
 	fmt.Fprintf(output, "answered operations: %d on %d objects, %v\n", total, r.ObjectCount, r.AnswerCounts)
 	fmt.Fprintf(output, "failed operations: %v\n", r.FailureCounts)
-	fmt.Fprintf(output, "longest call: %v, in %v %v\n", r.Slowest.LongestCall.Round(time.Millisecond), r.Slowest.Object, r.Slowest)
+	fmt.Fprintf(output, "longest call: %v, in %v %v\n",
+		r.Slowest.LongestCall.Round(time.Millisecond), r.Slowest.Object, r.Slowest)
 	if r.ClockUncertainty > 0 {
 		fmt.Fprintf(output, "clock uncertainty: %v\n", r.ClockUncertainty)
 	}

@@ -53,13 +53,22 @@ func TestCheckDecidesHistories(t *testing.T) {
 		{"ENOSPC creates a file", ClassFiles, []Operation{refusedCreate, lookUp(0, 7)}, "not linearizable"},
 		{"stale listing", ClassFiles, []Operation{create, {Kind: List, Values: []uint64{0, 0}}}, "not linearizable"},
 		{"inode learned late", ClassDirectories, []Operation{{Kind: Create}, lookUp(0, 8), lookUp(0, 8)}, ""},
-		{"inode changes", ClassDirectories, []Operation{{Kind: Create}, lookUp(0, 8), lookUp(0, 9)}, "not linearizable"},
-		{"nested moves", ClassTree, []Operation{move(0, TreeRoot, 1), move(1, TreeRoot, 2), {Kind: List, Index: 1, Value: 1}}, ""},
+		{
+			"inode changes", ClassDirectories, []Operation{{Kind: Create}, lookUp(0, 8), lookUp(0, 9)},
+			"not linearizable",
+		},
+		{
+			"nested moves", ClassTree,
+			[]Operation{move(0, TreeRoot, 1), move(1, TreeRoot, 2), {Kind: List, Index: 1, Value: 1}}, "",
+		},
 		{"cycle", ClassTree, []Operation{move(0, TreeRoot, 1), move(1, TreeRoot, 0)}, "not linearizable"},
 		{"lost directory", ClassTree, []Operation{{Kind: List, Index: TreeRoot, Value: 15}}, "not linearizable"},
 		{"stale open", ClassOverwritten, []Operation{write(5), write(6), read(5)}, "not linearizable"},
 		{"failed save appears late", ClassOverwritten, []Operation{write(5), failedWrite, read(5), read(6)}, ""},
-		{"failed save is undone", ClassOverwritten, []Operation{write(5), failedWrite, read(6), read(5)}, "not linearizable"},
+		{
+			"failed save is undone", ClassOverwritten, []Operation{write(5), failedWrite, read(6), read(5)},
+			"not linearizable",
+		},
 		{"lost file", ClassSaved, []Operation{write(5), read(ValueAbsent)}, "not linearizable"},
 		{"mixed versions", ClassSaved, []Operation{{Kind: Read, Corruption: "mixed"}}, "wrong data"},
 		{"EIO during faults", ClassSaved, []Operation{write(5), {Kind: Read, Failure: "EIO"}}, ""},
@@ -89,9 +98,14 @@ func TestCausalityNarrowsClockError(t *testing.T) {
 	// The second recorder's clock is 40 ms behind.
 	makeOperation := func(fileIndex int, kind Kind, value uint64, milliseconds int64) Operation {
 		start := (1000 + milliseconds - 40*int64(fileIndex)) * int64(time.Millisecond)
-		return Operation{fileIndex: fileIndex, Kind: kind, Value: value, Start: start, End: start + int64(time.Millisecond)}
+		return Operation{
+			fileIndex: fileIndex, Kind: kind, Value: value, Start: start, End: start + int64(time.Millisecond),
+		}
 	}
-	operations := []Operation{makeOperation(0, Write, 5, 0), makeOperation(1, Read, 5, 2), makeOperation(1, Write, 6, 100), makeOperation(0, Read, 6, 102), makeOperation(0, Write, 7, 200)}
+	operations := []Operation{
+		makeOperation(0, Write, 5, 0), makeOperation(1, Read, 5, 2), makeOperation(1, Write, 6, 100),
+		makeOperation(0, Read, 6, 102), makeOperation(0, Write, 7, 200),
+	}
 	require.Error(t, checkSequence(ClassOverwritten, 0, operations...).Err())
 	result := checkSequence(ClassOverwritten, time.Second, operations...)
 	require.NoError(t, result.Err())
@@ -117,7 +131,9 @@ func TestLoadKeepsMutationsOfKilledRecorder(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "history")
 	writer, err := NewWriter(path)
 	require.NoError(t, err)
-	finished, unfinished, cut := &Operation{Kind: Write, Value: 5}, &Operation{Kind: Write, Value: 6}, &Operation{Kind: Read}
+	finished := &Operation{Kind: Write, Value: 5}
+	unfinished := &Operation{Kind: Write, Value: 6}
+	cut := &Operation{Kind: Read}
 	writer.Begin(finished)
 	writer.Begin(unfinished)
 	writer.Finish(finished)

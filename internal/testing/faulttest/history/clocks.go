@@ -74,7 +74,8 @@ func computeMaxClockOffsets(operations []*Operation, count int, clockError time.
 	}
 	for _, effect := range operations {
 		cause := causes[fact{effect.Object, effect.Value}]
-		if cause != nil && !effect.Kind.isMutation() && !effect.isUnknown() && !effect.IsAudit && cause.fileIndex != effect.fileIndex {
+		if cause != nil && !effect.Kind.isMutation() && !effect.isUnknown() && !effect.IsAudit &&
+			cause.fileIndex != effect.fileIndex {
 			bound := &maxLead[cause.fileIndex][effect.fileIndex]
 			*bound = min(*bound, effect.End-cause.Start+int64(driftAllowance))
 		}

@@ -145,5 +145,6 @@ func (o *Operation) String() string {
 		end = formatTime(o.End)
 	}
 	return fmt.Sprintf("%s to %s %s %s index=%d target=%d value=%d values=%v %s%s%s", formatTime(o.Start), end,
-		o.Mount, o.Kind, o.Index, o.Target, o.Value, o.Values[:min(len(o.Values), NameCount)], o.Refusal, o.Failure, o.Corruption)
+		o.Mount, o.Kind, o.Index, o.Target, o.Value, o.Values[:min(len(o.Values), NameCount)],
+		o.Refusal, o.Failure, o.Corruption)
 }

@@ -39,7 +39,9 @@ func (t *Testbed) EraseDisks(nodes []Node) error {
 // CopyDisks saves the data directories of stopped nodes for RestoreDisks.
 func (t *Testbed) CopyDisks(nodes []Node) error {
 	t.logger.Info("copy disks", "nodes", listNames(nodes))
-	return forEach(nodes, func(node Node) error { return runTool("cp", "-a", t.GetDataDirectory(node), t.getCopyPath(node)) })
+	return forEach(nodes, func(node Node) error {
+		return runTool("cp", "-a", t.GetDataDirectory(node), t.getCopyPath(node))
+	})
 }
 
 // RestoreDisks replaces the data of stopped nodes with what CopyDisks saved.
@@ -52,7 +54,8 @@ func (t *Testbed) RestoreDisks(nodes []Node) error {
 		if err := runTool("cp", "-a", t.getCopyPath(node)+"/.", t.GetDataDirectory(node)); err != nil {
 			return err
 		}
-		return errors.Join(runTool("sync", "--file-system", t.GetDataDirectory(node)), os.RemoveAll(t.getCopyPath(node)))
+		return errors.Join(runTool("sync", "--file-system", t.GetDataDirectory(node)),
+			os.RemoveAll(t.getCopyPath(node)))
 	})
 }
 
@@ -60,7 +63,8 @@ func (t *Testbed) RestoreDisks(nodes []Node) error {
 // disk cache. The node may be running, so files may vanish.
 func (t *Testbed) damageBlockFiles(node Node, damage func(file *os.File, size int64) error) error {
 	return filepath.WalkDir(t.GetDataDirectory(node), func(path string, entry fs.DirEntry, err error) error {
-		holdsBlocks := err == nil && entry.Type().IsRegular() && (filepath.Ext(path) == ".segment" || t.GetMountPath(node) != "")
+		holdsBlocks := err == nil && entry.Type().IsRegular() &&
+			(filepath.Ext(path) == ".segment" || t.GetMountPath(node) != "")
 		if holdsBlocks {
 			err = damageFile(path, damage)
 		}
@@ -88,7 +92,8 @@ func damageFile(path string, damage func(file *os.File, size int64) error) error
 func (t *Testbed) FlipBits(nodes []Node, random *rand.Rand) error {
 	t.logger.Info("flip bits", "nodes", listNames(nodes))
 	flip := func(file *os.File, size int64) error {
-		for offset := random.Int64N(min(size, flipInterval)); offset < size; offset += 1 + random.Int64N(2*flipInterval) {
+		for offset := random.Int64N(min(size, flipInterval)); offset < size; offset += 1 +
+			random.Int64N(2*flipInterval) {
 			var data [1]byte
 			if length, _ := file.ReadAt(data[:], offset); length == 0 {
 				return nil // The node has truncated the file.

@@ -54,7 +54,8 @@ func (t *Testbed) DropPackets(senders, receivers []Node) error {
 	var rules []string
 	for _, sender := range senders {
 		for _, receiver := range receivers {
-			rules = append(rules, fmt.Sprintf("rule add priority 100 from %s to %s blackhole", sender.Host, receiver.Host))
+			rules = append(rules, fmt.Sprintf("rule add priority 100 from %s to %s blackhole",
+				sender.Host, receiver.Host))
 		}
 	}
 	t.networkRepairs.addCommand("ip", "rule", "flush", "priority", "100")

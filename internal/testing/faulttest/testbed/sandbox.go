@@ -34,7 +34,8 @@ func newSandboxCommand(arguments ...string) *exec.Cmd {
 // CheckSandboxSupport returns an error if this user cannot create a sandbox.
 func CheckSandboxSupport() error {
 	if err := runCommand(newSandboxCommand("true")); err != nil {
-		return fmt.Errorf("fault injection needs util-linux, iproute2, and root or unprivileged user namespaces: %w", err)
+		return fmt.Errorf("fault injection needs util-linux, iproute2, and root or unprivileged user namespaces: %w",
+			err)
 	}
 	return nil
 }

@@ -93,7 +93,8 @@ func Start(ctx context.Context, options Options) (*Testbed, error) {
 		logger:     options.Logger,
 	}
 	cluster.GetCommandPrefix = func(node Node) []string {
-		return append(clockoffset.GetCommandPrefix(t.getClockOffsetPath(node)), "nsenter", "--net=/run/netns/"+node.Host)
+		return append(clockoffset.GetCommandPrefix(t.getClockOffsetPath(node)),
+			"nsenter", "--net=/run/netns/"+node.Host)
 	}
 	if options.UseLoopDisks {
 		if err := forEach(t.ListServers(), t.createLoopDisk); err != nil {
@@ -227,7 +228,8 @@ func (t *Testbed) WaitUntilSucceeds(ctx context.Context, arguments ...string) er
 	start := time.Now()
 	err := WaitUntil(ctx, func() error { return t.RunCommand(ctx, arguments...) })
 	if err == nil {
-		t.logger.Info("succeeded", "command", strings.Join(arguments, " "), "after", time.Since(start).Round(time.Millisecond))
+		t.logger.Info("succeeded", "command", strings.Join(arguments, " "), "after",
+			time.Since(start).Round(time.Millisecond))
 	}
 	return err
 }

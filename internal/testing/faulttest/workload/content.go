@@ -43,7 +43,8 @@ func identifyContent(data []byte) (uint64, error) {
 	}
 	value := binary.LittleEndian.Uint64(data)
 	if len(data) != getSize(value) {
-		return value, newCorruption("the file has %d bytes, but its first bytes belong to a version of %d", len(data), getSize(value))
+		return value, newCorruption("the file has %d bytes, but its first bytes belong to a version of %d",
+			len(data), getSize(value))
 	}
 	expected := generateContent(value)
 	if bytes.Equal(data, expected) {

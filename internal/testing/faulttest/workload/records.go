@@ -86,7 +86,8 @@ func (w *worker) incrementCounter() {
 			return w.timeCall(func() error { return unix.Flock(descriptor, operation) })
 		}
 		err := lock(unix.LOCK_EX | unix.LOCK_NB)
-		for attempt := 1; attempt < lockAttemptCount && errors.Is(err, unix.EAGAIN) && w.pause(2*time.Millisecond); attempt++ {
+		for attempt := 1; attempt < lockAttemptCount && errors.Is(err, unix.EAGAIN) &&
+			w.pause(2*time.Millisecond); attempt++ {
 			err = lock(unix.LOCK_EX | unix.LOCK_NB)
 		}
 		if err != nil {

@@ -115,26 +115,28 @@ func (w *worker) linkFile(sourcePath string, value uint64) bool {
 func (w *worker) copyFile(sourcePath string, value uint64) (isSaved bool) {
 	w.recordFailure(w.withOpenFile(sourcePath, unix.O_RDONLY, func(source int) error {
 		target, isCreated := w.createFile()
-		isSaved = isCreated && w.record(history.Operation{Kind: history.Write, Value: value}, func(*history.Operation) error {
-			err := w.timeCall(func() error {
-				length, err := unix.CopyFileRange(source, nil, target, nil, getSize(value), 0)
-				if err == nil && length != getSize(value) {
-					return newCorruption("copy_file_range copied %d of %d bytes", length, getSize(value))
-				}
-				return err
+		isSaved = isCreated &&
+			w.record(history.Operation{Kind: history.Write, Value: value}, func(*history.Operation) error {
+				err := w.timeCall(func() error {
+					length, err := unix.CopyFileRange(source, nil, target, nil, getSize(value), 0)
+					if err == nil && length != getSize(value) {
+						return newCorruption("copy_file_range copied %d of %d bytes", length, getSize(value))
+					}
+					return err
+				})
+				return cmp.Or(err, w.close(target))
 			})
-			return cmp.Or(err, w.close(target))
-		})
 		return nil
 	}))
 	return isSaved
 }
 
 func (w *worker) createFile() (descriptor int, isCreated bool) {
-	isCreated = w.record(history.Operation{Kind: history.Initialize, Value: history.ValueEmpty}, func(*history.Operation) (err error) {
-		descriptor, err = w.open(w.getPath(0), unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL)
-		return err
-	})
+	isCreated = w.record(history.Operation{Kind: history.Initialize, Value: history.ValueEmpty},
+		func(*history.Operation) (err error) {
+			descriptor, err = w.open(w.getPath(0), unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL)
+			return err
+		})
 	return descriptor, isCreated
 }
 

@@ -73,7 +73,9 @@ func (w *worker) stepTree() {
 	}
 	moved, target := found[1+rand.IntN(len(found)-1)], found[rand.IntN(len(found))]
 	if target.index != moved.parent {
-		move := history.Operation{Kind: history.Move, Index: moved.index, Value: uint64(moved.parent), Target: target.index}
+		move := history.Operation{
+			Kind: history.Move, Index: moved.index, Value: uint64(moved.parent), Target: target.index,
+		}
 		w.record(move, func(*history.Operation) error {
 			return w.rename(moved.path, fmt.Sprint(target.path, "/", moved.index), 0)
 		}, unix.ENOENT, unix.EINVAL)

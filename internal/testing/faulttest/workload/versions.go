@@ -56,7 +56,8 @@ func (w *worker) stepVersions() {
 	case w.object.Class == history.ClassReplaced:
 		w.replaceVersion(value)
 	default:
-		descriptor, err := w.open(w.getPath(0), unix.O_WRONLY|[]int{0, unix.O_TRUNC, unix.O_TRUNC | unix.O_CREAT}[rand.IntN(3)])
+		descriptor, err := w.open(w.getPath(0),
+			unix.O_WRONLY|[]int{0, unix.O_TRUNC, unix.O_TRUNC | unix.O_CREAT}[rand.IntN(3)])
 		w.recordFailure(err)
 		if err == nil {
 			w.saveVersion(descriptor, value, rand.N(5*time.Millisecond))

@@ -83,7 +83,9 @@ func (w *worker) getTemporaryPath() string {
 
 // record runs perform as one operation, and reports whether it succeeded. perform fills
 // in the result. The errnos in refusals are answers; any other is a failure.
-func (w *worker) record(operation history.Operation, perform func(*history.Operation) error, refusals ...unix.Errno) bool {
+func (w *worker) record(
+	operation history.Operation, perform func(*history.Operation) error, refusals ...unix.Errno,
+) bool {
 	operation.Mount, operation.Object, operation.IsAudit = w.label, w.object, w.isAudit
 	w.history.Begin(&operation)
 	err := perform(&operation)

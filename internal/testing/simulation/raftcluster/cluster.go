@@ -75,7 +75,8 @@ func New(w *world.World, options Options) *Cluster {
 		commands:           map[groupIndex][]byte{},
 		leaderHints:        map[hintKey]*Node{},
 	}
-	c.plans = multirafttest.PlanGroups(initialMemberCount, options.GroupCount, world.DrawElement(w, 3, initialMemberCount))
+	c.plans = multirafttest.PlanGroups(initialMemberCount, options.GroupCount,
+		world.DrawElement(w, 3, initialMemberCount))
 	for index := range nodeCount {
 		if node := c.addNode(); index < initialMemberCount {
 			c.initialMembers = append(c.initialMembers, node.address)
@@ -150,13 +151,15 @@ func CallLeaderUntilDone[T any](c *Cluster, group ids.GroupID, handler func(*Rep
 
 // IsTransient reports whether a call that failed with err should be repeated.
 func IsTransient(err error) bool {
-	return err != nil && slices.Contains([]fserr.Kind{fserr.NotLeader, fserr.Unavailable, fserr.Overloaded}, fserr.Classify(err).Kind)
+	return err != nil &&
+		slices.Contains([]fserr.Kind{fserr.NotLeader, fserr.Unavailable, fserr.Overloaded}, fserr.Classify(err).Kind)
 }
 
 // FindLeader returns the replica that leads in the highest term, or nil.
 func (c *Cluster) FindLeader(group ids.GroupID) (leader *Replica) {
 	for _, node := range c.nodes {
-		if r := node.GetReplica(group); r != nil && r.status.IsLeader && (leader == nil || r.status.Term > leader.status.Term) {
+		if r := node.GetReplica(group); r != nil && r.status.IsLeader &&
+			(leader == nil || r.status.Term > leader.status.Term) {
 			leader = r
 		}
 	}
@@ -172,7 +175,8 @@ func (c *Cluster) findSettledReplicas(group ids.GroupID) (replicas []*Replica) {
 	}
 	for _, member := range leader.status.Members {
 		r := c.nodesByAddress[member.Address].GetReplica(group)
-		if r == nil || !r.status.IsSettled || r.status.Leader != leader.status.Leader || r.status.Term != leader.status.Term ||
+		if r == nil || !r.status.IsSettled || r.status.Leader != leader.status.Leader ||
+			r.status.Term != leader.status.Term ||
 			r.status.MembersVersion != leader.status.MembersVersion {
 			return nil
 		}
@@ -184,8 +188,12 @@ func (c *Cluster) findSettledReplicas(group ids.GroupID) (replicas []*Replica) {
 // isDurablySettled reports whether every group is settled, and would be after a
 // power loss.
 func (c *Cluster) isDurablySettled() bool {
-	isWriting := slices.ContainsFunc(c.nodes, func(n *Node) bool { return n.host != nil && (n.host.appendRecord != nil || n.host.isRoundScheduled) })
-	return !isWriting && !slices.ContainsFunc(c.plans, func(plan core.GroupPlan) bool { return c.findSettledReplicas(plan.Group) == nil })
+	isWriting := slices.ContainsFunc(c.nodes, func(n *Node) bool {
+		return n.host != nil && (n.host.appendRecord != nil || n.host.isRoundScheduled)
+	})
+	return !isWriting && !slices.ContainsFunc(c.plans, func(plan core.GroupPlan) bool {
+		return c.findSettledReplicas(plan.Group) == nil
+	})
 }
 
 // CheckConvergence requires that every group regains all of its replicas, and
@@ -195,11 +203,14 @@ func (c *Cluster) CheckConvergence() {
 		var replicas []*Replica
 		isConverged := c.world.WaitUntil(recoveryTimeout, func() bool {
 			replicas = c.findSettledReplicas(plan.Group)
-			return replicas != nil && !slices.ContainsFunc(replicas, func(r *Replica) bool { return r.getAppliedIndex() != replicas[0].getAppliedIndex() })
+			return replicas != nil && !slices.ContainsFunc(replicas, func(r *Replica) bool {
+				return r.getAppliedIndex() != replicas[0].getAppliedIndex()
+			})
 		})
 		c.world.Requiref(isConverged, "group %d did not converge:%s", plan.Group, c.describeGroup(plan.Group))
 		for _, r := range replicas {
-			c.world.Requiref(r.hashKeys() == replicas[0].hashKeys(), "%s and %s differ in group %d", r.Node.address, replicas[0].Node.address, plan.Group)
+			c.world.Requiref(r.hashKeys() == replicas[0].hashKeys(), "%s and %s differ in group %d",
+				r.Node.address, replicas[0].Node.address, plan.Group)
 		}
 	}
 }

@@ -211,7 +211,8 @@ func (h *host) RunJob(job *statestore.Job) {
 	if latency := h.applyLatency; job.Kind == statestore.JobApply && latency != 0 {
 		drawLatency = func() time.Duration { return latency }
 	}
-	h.runDiskTask(drawLatency, func() error { return h.replicas[job.Group].runJob(job) }, func() { h.core.CompleteJob(job) })
+	h.runDiskTask(drawLatency, func() error { return h.replicas[job.Group].runJob(job) },
+		func() { h.core.CompleteJob(job) })
 }
 
 func (h *host) FlushState() {

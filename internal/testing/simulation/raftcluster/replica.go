@@ -104,7 +104,8 @@ func (r *Replica) setStatus(status core.Status) {
 		return
 	}
 	c, key := r.Node.cluster, groupTerm{r.Group, status.Term}
-	c.world.Requiref(c.leaders[key] == "", "%s and %s both led group %d in term %d", c.leaders[key], r.Node.address, r.Group, status.Term)
+	c.world.Requiref(c.leaders[key] == "", "%s and %s both led group %d in term %d",
+		c.leaders[key], r.Node.address, r.Group, status.Term)
 	c.leaders[key] = r.Node.address
 	if leader, ok := r.Machine.(multiraft.Leader); ok {
 		var ctx context.Context
@@ -127,7 +128,8 @@ func (r *Replica) runJob(job *statestore.Job) error {
 			c.commands[key] = command.Data
 		}
 		c.world.Requiref(bytes.Equal(c.commands[key], command.Data),
-			"%s applied another command at index %d of group %d than an earlier replica", r.Node.address, command.Index, r.Group)
+			"%s applied another command at index %d of group %d than an earlier replica",
+			r.Node.address, command.Index, r.Group)
 	}
 	return r.host.store.RunJob(job, r.Machine)
 }

@@ -174,7 +174,8 @@ func TestN6LateRollbackReportSparesNewReplicas(t *testing.T) {
 		node.crash()
 		unblock()
 		node.start()
-		s.Requiref(s.WaitUntil(10*time.Second, func() bool { return s.FindLeader(0) != nil }), "two intact replicas elected no leader")
+		s.Requiref(s.WaitUntil(10*time.Second, func() bool { return s.FindLeader(0) != nil }),
+			"two intact replicas elected no leader")
 		s.nodes[0].start()
 	})
 }
@@ -213,7 +214,8 @@ func TestN6LateRollbackReportDeletesOnlyOlderReplicas(t *testing.T) {
 		s.nodes[1].start()
 		s.commit(0)
 		s.Sleep(3 * time.Second)
-		s.Requiref(s.Counters["created a replica on invitation"] == creationCount+1, "the old replica of group 1 was not replaced")
+		s.Requiref(s.Counters["created a replica on invitation"] == creationCount+1,
+			"the old replica of group 1 was not replaced")
 		s.nodes[2].start()
 	})
 }
@@ -316,7 +318,8 @@ func TestN6EmptiedInitialMemberRejoinsWithoutTheOtherInitialMembers(t *testing.T
 		}
 		s.nodes[2].disk = newDisk(s.World, vfs.NewCrashableMem())
 		s.nodes[2].start()
-		s.Requiref(s.WaitUntil(10*time.Second, func() bool { return s.findSettledReplicas(0) != nil }), "node 2 did not rejoin group 0")
+		s.Requiref(s.WaitUntil(10*time.Second, func() bool { return s.findSettledReplicas(0) != nil }),
+			"node 2 did not rejoin group 0")
 		s.nodes[0].start()
 		s.nodes[1].start()
 	})
@@ -366,7 +369,9 @@ func TestCutOffLeaderRefusesReadsAndIsReplaced(t *testing.T) {
 			s.blockLink(leader.Node, peer, 10*time.Second)
 			s.blockLink(peer, leader.Node, 10*time.Second)
 		}
-		_, err := world.Call(s.World, leader.Node, 3*time.Second, func() (uint64, error) { return leader.ReadIndex(context.Background()) })
+		_, err := world.Call(s.World, leader.Node, 3*time.Second, func() (uint64, error) {
+			return leader.ReadIndex(context.Background())
+		})
 		s.Requiref(fserr.Is(err, fserr.NotLeader), "the read returned %v", err)
 		s.commit(0)
 		s.Requiref(s.Now()-start < 3*time.Second, "the failover took %s", s.Now()-start)
@@ -429,7 +434,8 @@ func TestFollowerReadSeesTheLastCommit(t *testing.T) {
 			s.commit(0)
 			world.Check(s.readOnVoter(node))
 			appliedIndex := node.GetReplica(0).getAppliedIndex()
-			s.Requiref(appliedIndex >= s.lastIndexes[0], "%s read at index %d, expected %d", node.address, appliedIndex, s.lastIndexes[0])
+			s.Requiref(appliedIndex >= s.lastIndexes[0], "%s read at index %d, expected %d",
+				node.address, appliedIndex, s.lastIndexes[0])
 		}
 	})
 }
