@@ -164,9 +164,10 @@ func (o *clusterOptions) newPlanCommand() *cobra.Command {
 to every host, and run 'vulcan cluster up --host NAME' on all of them at once.
 Nodes on one host share a failure domain. The directory holds every key, so use
 'vulcan init' and 'vulcan join' for production.`,
-		Example: "  vulcan cluster plan --dir plan --meta-hosts a,b,c --storage 12 --storage-hosts d,e,f --mounts 8 --mount-hosts g,h",
-		Args:    cobra.NoArgs,
-		RunE:    func(command *cobra.Command, _ []string) error { return o.createOrGrowCluster(command) },
+		Example: "  vulcan cluster plan --dir plan --meta-hosts a,b,c --storage 12 --storage-hosts d,e,f " +
+			"--mounts 8 --mount-hosts g,h",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return o.createOrGrowCluster(command) },
 	}
 	o.addCountFlags(command)
 	command.Flags().StringSliceVar(&o.spec.Meta.Hosts, "meta-hosts", nil, "`hosts` of the metadata nodes")

@@ -78,11 +78,11 @@ func (s writeStyle) planRewrite(writer actor, letter rune) (steps []func(), firs
 }
 
 // requireOneOf fails with a short description unless content is one of expected.
-func (f fixture) requireOneOf(expected []string, content string, situation ...any) {
+func (f fixture) requireOneOf(expected []string, content string, description ...any) {
 	f.Helper()
 	if !slices.Contains(expected, content) {
 		require.Failf(f, "not a whole version", "read %d bytes with the runs %q: %v",
-			len(content), slices.Compact([]byte(content)), situation)
+			len(content), slices.Compact([]byte(content)), description)
 	}
 }
 

@@ -91,7 +91,7 @@ func TestPastStateKeepsItsPermissions(t *testing.T) {
 	}
 }
 
-func TestRestoreCommandChangesNothingUnasked(t *testing.T) {
+func TestRestoreCommandChangesNothingUnrequested(t *testing.T) {
 	f := newFixture(t)
 	tree := f.getPath("tree")
 	f.writeText("tree/journal", "stale")

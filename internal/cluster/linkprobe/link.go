@@ -1,5 +1,5 @@
-// Package linkprobe measures the links from a client or a metadata node to the metadata
-// nodes, and reports the results to them. Package control decides who is to blame.
+// Package linkprobe measures the links from a client or a metadata node to the metadata nodes, and reports
+// the results to them. Package control decides which node is faulty.
 package linkprobe
 
 import (

@@ -246,8 +246,8 @@ func (p *commitPlan) commitAppend(ctx context.Context) (*namespacepb.InodeState,
 	}
 	if len(appended) > namespacepb.MaxCommitExtents {
 		var err error
-		if commit.AppendedDraft, appended, err = p.storeDraft(ctx, &namespacepb.Commit{Size: commit.Size},
-			appended, origin); err != nil {
+		commit.AppendedDraft, appended, err = p.storeDraft(ctx, &namespacepb.Commit{Size: commit.Size}, appended, origin)
+		if err != nil {
 			return nil, err
 		}
 	}

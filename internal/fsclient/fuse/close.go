@@ -8,7 +8,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
 )
 
-// Flush arrives for every close of a descriptor, including duplicates.
+// Flush arrives forevery close of a descriptor, including duplicates.
 func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status {
 	ctx, _ := fs.beginRequest(&input.InHeader)
 	defer ctx.finish()
@@ -23,7 +23,8 @@ func (fs *fileSystem) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status 
 	return fs.toStatus(fs.fileHandles.get(input.Fh).Sync(ctx))
 }
 
-// finishEdit follows a change other than a write, whose result is editErr. On a gateway it saves the change.
+// finishEdit completes a change other than a write, whose result is editErr. On a gateway it saves the
+// change.
 func (fs *fileSystem) finishEdit(ctx context.Context, h *openfile.Handle, editErr error) error {
 	if editErr != nil || !fs.options.IsGateway {
 		return editErr
@@ -31,7 +32,7 @@ func (fs *fileSystem) finishEdit(ctx context.Context, h *openfile.Handle, editEr
 	return h.SyncWithLockedPages(ctx)
 }
 
-// Release arrives some time after the last descriptor and mapping are gone.
+// Release serves RELEASE, which the kernel sends some time after the last descriptor and mapping are gone.
 func (fs *fileSystem) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
 	input.Pid = 0 // No thread waits for it.
 	ctx, _ := fs.beginRequest(&input.InHeader)

@@ -13,9 +13,9 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
-// directoryHandle is a cursor over a listing. It holds one page, and resumes
-// after the page's last name, so an entry that exists throughout the listing
-// appears exactly once. An offset is the count of entries before a position.
+// directoryHandle is a cursor over a listing. It holds one page, and resumes after the page's last name, so
+// an entry that exists throughout the listing appears exactly once. An offset is the number of preceding
+// entries.
 type directoryHandle struct {
 	// call is nil unless a request of package mountcall was submitted through this handle.
 	call atomic.Pointer[mountCall]

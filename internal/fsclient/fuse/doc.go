@@ -2,6 +2,10 @@
 //
 // # Nodes
 //
+// In this package, as in the FUSE protocol, a node is a kernel inode (kernelNode), not a
+// member of the cluster. Words in capitals, such as LOOKUP, are FUSE requests. Labels such
+// as F3 and N2 name the guarantees in docs/guarantees.md.
+//
 // The kernel has one page cache and one file size per FUSE node id, so a regular
 // file has one node per openfile.View. They all report the same st_ino. Package
 // openfile has the rules for views and handles, and for notifying the kernel.

@@ -116,7 +116,8 @@ func (fs *fileSystem) toStatus(err error) fuse.Status {
 	return fuse.Status(errno)
 }
 
-// runMaintenance looks after open files and bounds the memory of the tables, until stopped is closed.
+// runMaintenance runs the periodic work of open files and bounds the memory of the tables, until stopped is
+// closed.
 func (fs *fileSystem) runMaintenance(stopped <-chan struct{}) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()

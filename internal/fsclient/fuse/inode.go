@@ -30,7 +30,7 @@ type inode struct {
 	nodes     []*kernelNode
 }
 
-// eventTime is when something last happened. The zero value means never.
+// eventTime is the time of the last occurrence of an event. The zero value means never.
 type eventTime struct{ atomic.Pointer[time.Time] }
 
 // isRecent reports whether the event is likely enough to recur that LOOKUPs inspect their system calls for it.

@@ -92,8 +92,8 @@ func (fs *fileSystem) replyWithEntry(
 	if err != nil {
 		return err
 	}
-	// If both lookups of a rename give one node, the kernel reports success and sends no
-	// RENAME. But another mount may have moved the file between them, so they never do.
+	// If both lookups of a rename give one node, the kernel reports success and sends no RENAME. But another
+	// mount may have moved the file between them, so the two lookups must return different nodes.
 	if tracked.lookupPosition != at {
 		tracked.earlierNode = tracked.lookupNode
 	}
@@ -166,8 +166,8 @@ func (fs *fileSystem) fillEntryWithAttributes(
 	n *kernelNode, thread threadID, attributes openfile.Attributes, out *fuse.EntryOut,
 ) {
 	now := time.Now()
-	// Of two concurrent replies the kernel keeps the one that it processes
-	// first, which may be the older. Voiding both makes stat send GETATTR.
+	// Of two concurrent replies the kernel keeps the one that it processes first, which may be the older.
+	// Invalidating both makes stat send GETATTR.
 	if !n.inode.isDirectory() && attributes.CtimeNs != n.replyCtime && !n.isExclusiveTo(thread, now) {
 		fs.invalidateAttributes(n)
 	}

@@ -25,7 +25,8 @@ type earlyRead struct {
 	path string
 }
 
-// prepareNextLookups follows the LOOKUP of directory, and makes the reads that the caller's next ones need.
+// prepareNextLookups runs after the LOOKUP of directory, and makes the reads that the caller's next LOOKUPs
+// need.
 func (fs *fileSystem) prepareNextLookups(ctx *requestContext, caller *namespacepb.Caller, directory *kernelNode) {
 	if !directory.inode.lastRename.isRecent(ctx.startTime) {
 		return

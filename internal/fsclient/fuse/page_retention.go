@@ -21,7 +21,8 @@ import (
 // Only a lookup creates a dentry, and a child process makes it. A thread of the mount would wait
 // uninterruptibly for the reply, so that a mount that was killed meanwhile could never exit.
 const (
-	// minRetainedBytes is where reading the pages again costs far more than a process.
+	// minRetainedBytes is the cached size from which reading the pages again costs far more than the child
+	// process that creates an alias.
 	minRetainedBytes = 64 << 20
 	// After aliasRenewalInterval, the next use of a node creates its alias again.
 	aliasRenewalInterval = time.Minute

@@ -62,7 +62,8 @@ func (fs *fileSystem) keepsDirectory(at dentryKey, read nameRead) bool {
 	return known == nil || uint64(known.inode.number) == read.state.GetAttributes().GetInode()
 }
 
-// recordFileRead follows the selection of n, the node of a regular file, for the result of read.
+// recordFileRead records the result of read after the LOOKUP has selected n, the node of a regular file, for
+// it.
 func (fs *fileSystem) recordFileRead(thread threadID, n *kernelNode, read nameRead) {
 	n.inode.file.RecordLookup(read.startTime)
 	if read.isReusable && thread != 0 {

@@ -19,8 +19,8 @@ const killCheckInterval = 250 * time.Millisecond
 // requestContext is the context of one request. It ends only if the caller is
 // killed meanwhile, because the kernel does not let a thread die before the reply.
 //
-// FUSE's INTERRUPT cannot serve. It is sent once, for any signal, although a handled
-// signal must not fail a call, and it is never sent for the close of an exiting thread.
+// FUSE's INTERRUPT request cannot detect the kill. It is sent once, for any signal, although a handled signal
+// must not fail a call, and it is never sent for the close of an exiting thread.
 type requestContext struct {
 	metrics    *metrics
 	opcode     uint32

@@ -8,8 +8,8 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
-// checkSpecialFileLookup enforces the mode of a FIFO, socket or device. The kernel
-// opens those without a request, so the LOOKUP before is the only occasion.
+// checkSpecialFileLookup enforces the mode of a FIFO, socket or device. The kernel opens those without a
+// request, so only the preceding LOOKUP can check the mode.
 //
 // It returns EACCES if the thread is in an open that the mode forbids. Any other call
 // must succeed, as stat does, but may lead to an open that the mount cannot inspect.

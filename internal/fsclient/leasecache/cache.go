@@ -1,5 +1,5 @@
-// Package leasecache is the client's end of leases (N5). Package lease, the
-// leader's end, states the protocol's invariants.
+// Package leasecache is the client side of the lease protocol (N5 in docs/guarantees.md). Package lease, the
+// leader side, states the protocol's invariants.
 //
 // The cache never returns a stale value, because:
 //
@@ -128,7 +128,8 @@ func (c *Cache) getShardLocked(group ids.GroupID) *shardLeases {
 	return c.shards[group]
 }
 
-// findInodeLocked returns nil for what the cache does not have. A read lock is sufficient.
+// findInodeLocked returns the leases of inode and of its shard. Each result is nil if the cache does not have
+// it. A read lock is sufficient.
 func (c *Cache) findInodeLocked(inode ids.Inode) (*shardLeases, *inodeLeases) {
 	shard := c.shards[c.options.GetShard(inode.Slot())]
 	if shard == nil {

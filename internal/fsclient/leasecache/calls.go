@@ -14,7 +14,7 @@ const maxMissCounts = 4096
 // CallStart records the start of a call whose response may extend and grant leases. The
 // zero value requests none.
 type CallStart struct {
-	// Request belongs in the call's request.
+	// Request is the lease request that the caller must send with the call.
 	Request *namespacepb.LeaseRequest
 
 	shard         *shardLeases

@@ -10,7 +10,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
-// getAttributes returns those of the inode's state or, failing that, of its directory lease. If the
+// getAttributes returns the attributes of the inode's state or, failing that, of its directory lease. If the
 // inode still has them, it has not changed since an instant at which all of its values were leased.
 func (l *inodeLeases) getAttributes() *namespacepb.Attributes {
 	return cmp.Or(l.state.value, l.directory.value).GetAttributes()
@@ -54,7 +54,8 @@ func (c *Cache) BeginExtension(group ids.GroupID) (CallStart, *leasepb.ExtendReq
 	return callStart, request
 }
 
-// restoreInodes needs no check for this client's own mutations, because they cannot suspend a stable key.
+// restoreInodes restores the leases of the inodes that update has revalidated. It needs no check for this
+// client's own mutations, because they cannot suspend a stable key.
 func (s *shardLeases) restoreInodes(callStart CallStart, update *namespacepb.LeaseUpdate) {
 	for _, number := range update.RevalidatedInodes {
 		inode := ids.Inode(number)

@@ -29,7 +29,7 @@ type shardLeases struct {
 	staleInodes map[ids.Inode]*inodeLeases
 	// stableCtimeNs is from the latest update, and scannedStableCtimeNs its value at the latest Extend call.
 	stableCtimeNs, scannedStableCtimeNs int64
-	// long never ends before short.
+	// short and long are the terms of the short and the long leases. long never ends before short.
 	short, long          leaseTerm
 	isExtensionRequested atomic.Bool
 
@@ -37,7 +37,7 @@ type shardLeases struct {
 	// hooks have run too. unreleased has the keys in between. Cursors are immutable.
 	cursor, acknowledged *namespacepb.RecallCursor
 	unreleased           []leasepb.Key
-	// recalled has the sequences of recalls.
+	// recalled has the sequence number of the latest recall of each key.
 	recalled recentKeys
 
 	// suspendedCounts has the number of this client's mutations in flight, by key. mutated
@@ -46,7 +46,7 @@ type shardLeases struct {
 	mutated         recentKeys
 }
 
-// leaseTerm has readings of Options.ReadClock.
+// leaseTerm holds the times at which leases expire and are extended, as readings of Options.ReadClock.
 type leaseTerm struct {
 	expiry time.Duration
 	// A lease that is used after extensionTime, or prefetched after earlyExtensionTime, is

@@ -8,8 +8,9 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
-// mutationChannelPool issues the identities of mutations (N1). A shard stores one result
-// per channel, so the pool reuses the most recently freed channel first.
+// mutationChannelPool issues the identities of mutations (N1). A mutation channel is a numbered sequence of a
+// session's mutations, of which at most one is in flight. A shard stores one result per channel, so the pool
+// reuses the most recently freed channel first.
 type mutationChannelPool struct {
 	// permits has one element per channel in use.
 	permits chan struct{}

@@ -16,7 +16,7 @@ const busyHintDuration = 5 * time.Second
 
 // busyShards remembers the shards whose leaders asked for follower reads.
 type busyShards struct {
-	// deadlines maps a ids.GroupID to a time.Time.
+	// deadlines maps an ids.GroupID to a time.Time.
 	deadlines sync.Map
 }
 

@@ -164,7 +164,7 @@ func (c *Client) mutateInSession(
 	}
 	defer c.channels.releaseID(id)
 	id.Session = uint64(session)
-	// In this order, because the channel may be that of a mutation which has just
+	// The order of these steps matters, because the mutation channel may be that of a mutation which has just
 	// failed. A later sequence would end its Cancel while a staged rename is undecided.
 	err = c.waitForCancellations(ctx, request.GetRoutingInode())
 	for c.keepsWaiting(ctx, request, err) {

@@ -10,8 +10,8 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
-// Programs see ACLs as extended attributes, but the shards keep them in Attributes,
-// so that a permission check needs no further call. This file translates.
+// Programs see ACLs as extended attributes, but the shards keep them in Attributes, so that a permission
+// check needs no further call. This file converts between the two representations.
 
 // GetXattr returns the value of an extended attribute, or ENODATA.
 func (c *Client) GetXattr(

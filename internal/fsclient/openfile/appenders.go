@@ -38,7 +38,8 @@ func (f *File) listAppendersLocked() (appenders []*workingCopy, hasHiddenBytes b
 	return appenders, hasHiddenBytes
 }
 
-// revealAppends precedes the lookup for a reader or for stat.
+// revealAppends saves the appends that readers cannot see yet. It runs before the lookup for a reader or for
+// stat.
 func (f *File) revealAppends(ctx context.Context) {
 	f.mu.Lock()
 	appenders, hasHiddenBytes := f.listAppendersLocked()

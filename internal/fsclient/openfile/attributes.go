@@ -14,7 +14,8 @@ const MaxAttributeAge = 100 * time.Millisecond
 // Attributes are an inode's newest attributes, with the size and times of particular bytes.
 type Attributes struct {
 	*namespacepb.Attributes
-	// IsCacheable is set if they may be used until Age, the time since they were read, is MaxAttributeAge.
+	// IsCacheable is set if the caller may use the attributes until Age reaches MaxAttributeAge. Age is the
+	// time since they were read.
 	IsCacheable bool
 	Age         time.Duration
 }

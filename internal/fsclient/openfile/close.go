@@ -18,8 +18,8 @@ const (
 	CloseDelay = 25 * time.Millisecond
 )
 
-// Flush follows each close(2) of a descriptor of the handle, duplicates included. It saves
-// (F3), and ends the fcntl locks of closer.
+// Flush saves the handle's changes (F3) and releases the fcntl locks of closer. It is called for each
+// close(2) of a descriptor of the handle, duplicates included.
 func (h *Handle) Flush(ctx context.Context, closer Actor) error {
 	f, owner := h.file, lockOwner{id: closer.LockOwner}
 	h.isFlushed.Store(true)
@@ -35,7 +35,7 @@ func (h *Handle) Flush(ctx context.Context, closer Actor) error {
 		if h.IsWritable() {
 			err = cmp.Or(err, h.Sync(ctx))
 		}
-		// The client repeats an unlock that fails, so that is no error of the close.
+		// The client repeats an unlock that fails, so the close does not report that failure.
 		_ = f.releaseLocks(ctx, func(candidate lockOwner, _ *heldLock) bool { return candidate == owner })
 		return err
 	})

@@ -23,8 +23,8 @@ type closedHolder struct {
 // ClosedHolders are lock owners of this client whose Close may be queued or running.
 type ClosedHolders []closedHolder
 
-// ListClosedHolders returns those that may conflict with lock. It must precede the lock call, so
-// that it includes a holder whose unlock completes between the shard's decision and its reply.
+// ListClosedHolders returns the closed holders whose locks may conflict with lock. It must precede the lock
+// call, so that it includes a holder whose unlock completes between the shard's decision and its reply.
 func (f *File) ListClosedHolders(lock *namespacepb.Lock) (holders ClosedHolders) {
 	f.mu.Lock()
 	defer f.mu.Unlock()

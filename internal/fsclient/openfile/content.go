@@ -58,9 +58,9 @@ func (c content) extends(older content) bool {
 	}
 }
 
-// isExtensionVisible reports whether all readers on the mount see the unsaved changes of
-// status, whose writer last saved the version savedID (F5). A positional write past the
-// end of another writer's version may begin a backward rewrite, so it stays invisible.
+// isExtensionVisible reports whether all readers on the mount see the unsaved changes of status, whose writer
+// last saved the version savedID (F5). A positional write past the end of another writer's version may begin
+// a backward rewrite, so readers do not see it before it is saved.
 func isExtensionVisible(status filedata.Status, savedID uint64) bool {
 	return status.ExtendsBase && (!status.HasPositionalChange || status.Base.Size == 0 || status.Base.ID == savedID)
 }

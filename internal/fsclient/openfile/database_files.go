@@ -18,7 +18,7 @@ type databaseRole uint8
 
 const (
 	roleNone databaseRole = iota
-	// roleLog is SQLite's write-ahead log, which counts as mapped from the start (row 2).
+	// roleLog is SQLite's write-ahead log, which counts as mapped from the start (exception 2).
 	roleLog
 	// Every user of a database maps its SQLite index or LMDB lock file. A mapping cannot span
 	// machines, so only one mount at a time may hold the database's locks on it.
@@ -71,7 +71,7 @@ func (f *File) SetName(directory ids.Inode, name string) {
 	}
 }
 
-// mountOwner owns the lock that keeps other mounts off a database.
+// mountOwner owns the lock that excludes other mounts from a database.
 var mountOwner = lockOwner{class: namespacepb.LockClass_LOCK_CLASS_MOUNT}
 
 // isCoordinatingDatabase reports whether the file is in use as a database's shared memory. No other
@@ -80,7 +80,8 @@ func (f *File) isCoordinatingDatabase() bool {
 	return f.getHeldLock(mountOwner) != nil
 }
 
-// confirmMountLock follows the grant of lock, whose previous holder may have created a database.
+// confirmMountLock checks again, after lock was granted, whether the file needs the mount lock, because the
+// previous holder of lock may have created a database.
 func (f *File) confirmMountLock(ctx context.Context, lock *namespacepb.Lock) error {
 	if evaluate(f, func() bool { return f.role != roleLMDBLock }) {
 		return nil
@@ -90,8 +91,8 @@ func (f *File) confirmMountLock(ctx context.Context, lock *namespacepb.Lock) err
 	return f.acquireMountLock(ctx, lock)
 }
 
-// acquireMountLock precedes each lock call. It fails with ENOLCK if lock belongs to a database that
-// another mount uses. The caller holds lockMu.
+// acquireMountLock takes the lock of mountOwner if lock requires it, and runs before each lock call. It fails
+// with ENOLCK if lock belongs to a database that another mount uses. The caller holds lockMu.
 func (f *File) acquireMountLock(ctx context.Context, lock *namespacepb.Lock) error {
 	role := evaluate(f, func() databaseRole { return f.role })
 	if !needsMountLock(role, lock) || f.isCoordinatingDatabase() {

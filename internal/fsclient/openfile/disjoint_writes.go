@@ -8,7 +8,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
 )
 
-// Row 3. A save applies its changes to the newest version instead of its base, if only this client
+// Exception 3 of the package comment. A save applies its changes to the newest version instead of its base, if only this client
 // has saved in between, and none of those writers has changed a byte that this one has changed.
 // Ranges count from the open, not from the last save, or two rewriters that call fsync would mix.
 
@@ -149,7 +149,7 @@ func (w *workingCopy) recordFootprintLocked(previous filedata.Status, saved *fil
 	f.saves = f.saves.addSave(save, baseIDs)
 }
 
-// mergeDisjointSaves moves the unsaved changes onto the newest version if the row applies. The
+// mergeDisjointSaves moves the unsaved changes onto the newest version if exception 3 applies. The
 // caller holds w.mu and File.saveMu.
 func (w *workingCopy) mergeDisjointSaves(ctx context.Context) error {
 	f := w.file

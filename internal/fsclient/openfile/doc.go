@@ -8,6 +8,17 @@
 //   - A Handle is an open file description on a view. A reader sees the view's immutable
 //     content (F1). Any other handle has a working copy.
 //
+// # Terms
+//
+//   - A version is the immutable content of a file that a shard has committed.
+//   - A working copy is a base version plus a writer's unsaved changes. It is dirty if it
+//     has such changes, and clean otherwise.
+//   - A save uploads the changes of a working copy and commits them as a new version.
+//   - A preview is the unsaved bytes of a working copy that has only extended its file.
+//     Readers on the same mount see them.
+//
+// Labels such as F1 and N2 name the guarantees in docs/guarantees.md.
+//
 // # The rule
 //
 // Every writable open has a private working copy, and the last save wins as a whole

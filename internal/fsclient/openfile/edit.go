@@ -62,7 +62,7 @@ func (h *Handle) Append(ctx context.Context, actor Actor, data []byte) error {
 	})
 }
 
-// Truncate cuts or zero-extends the working copy.
+// Truncate shortens or zero-extends the working copy.
 func (h *Handle) Truncate(ctx context.Context, actor Actor, size int64) error {
 	return h.edit(ctx, change{actor: actor, offset: size, blocksPages: true}, func(w *workingCopy) error {
 		// The stores to a mapping cannot fail, so the call that makes room for them reserves their quota.
@@ -81,11 +81,11 @@ type Allocation struct {
 	Offset, Length int64
 	// KeepsSize forbids extending the file to the end of the range. Zeroes clears the range.
 	KeepsSize, Zeroes bool
-	// Reserves promises the quota to fill the range.
+	// Reserves is set if the call must reserve enough quota to fill the range.
 	Reserves bool
 }
 
-// Allocate serves request.
+// Allocate implements fallocate(2) on the working copy.
 func (h *Handle) Allocate(ctx context.Context, actor Actor, request Allocation) error {
 	offset := int64(appendOffset)
 	if request.Zeroes {
@@ -183,7 +183,8 @@ func (h *Handle) edit(ctx context.Context, c change, apply func(*workingCopy) er
 	return err
 }
 
-// recordEditLocked follows an edit through a handle of view, whose pages the kernel updates itself.
+// recordEditLocked updates the state of w after an edit through a handle of view. The kernel updates the
+// cached pages of that view itself.
 func (w *workingCopy) recordEditLocked(c change, view *View) {
 	previous := w.status
 	w.status = w.writer.GetStatus()

@@ -8,7 +8,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 )
 
-// Row 1. A writer hands a file off to the processes that it starts after its last write, and
+// Exception 1 of the package comment. A writer hands a file off to the processes that it starts after its last write, and
 // to their descendants. These recipients read its unsaved bytes, and it reads what they save.
 // They never share a working copy, or two children of an idle parent would mix their versions.
 
@@ -31,12 +31,12 @@ func isRecipient(writer writerFacts, getStart func(index int) procfs.Instant) bo
 	return writer.ancestryIndex > 0 && getStart(writer.ancestryIndex-1).IsAfter(writer.lastEdit)
 }
 
-// handOffState is a working copy's part in hand-offs.
+// handOffState holds the fields of a working copy that track its hand-offs.
 type handOffState struct {
 	// lastEdit is the open or the last change by a process. editCount also counts writeback.
 	lastEdit  procfs.Instant
 	editCount uint64
-	// sources have handed the file off to the copy's opener.
+	// sources are the working copies that have handed the file off to the copy's opener.
 	sources []handOff
 	// isSuperseded is set if a recipient has saved a version that follows all of the copy's edits.
 	isSuperseded bool
@@ -119,12 +119,12 @@ func (f *File) findHandedOffCopy(thread procfs.ThreadID) *workingCopy {
 	return source
 }
 
-// acceptHandOffs precedes a writable open. Unless that truncates, it edits the bytes of the
-// writers that have handed the file off, so those are saved first.
+// acceptHandOffs runs before a writable open, and saves the working copies that were handed off to the
+// opener, because the new handle will edit their bytes. An open that truncates needs no such save.
 func (v *View) acceptHandOffs(ctx context.Context, request OpenRequest) []handOff {
 	f := v.file
 	isRelevant := func(h *Handle) bool {
-		// An open that joins the writer's mapping shares its bytes anyway (row 2).
+		// An open that joins the writer's mapping shares its bytes anyway (exception 2).
 		return !h.view.mapping.isShared() || h.view != v && f.role == roleNone
 	}
 	handOffs := f.findHandOffs(request.Thread, isRelevant)
@@ -155,12 +155,12 @@ func (w *workingCopy) saveForRecipient(ctx context.Context, editCount uint64) er
 	if err := w.save(ctx); err != nil {
 		return err
 	}
-	// The recipient has seen the writes so far, so only later ones conflict with its own (row 3).
+	// The recipient has seen the writes so far, so only later ones conflict with its own (exception 3).
 	w.footprint = w.footprint.cloneWithoutRanges()
 	return nil
 }
 
-// supersedeSourcesLocked follows a save of w.
+// supersedeSourcesLocked records a save of w in the working copies that handed the file off to w's opener.
 func (w *workingCopy) supersedeSourcesLocked() {
 	for _, accepted := range w.handOff.sources {
 		if source := accepted.source; source != w && source.handOff.editCount == accepted.editCount {

@@ -88,7 +88,8 @@ func (h *Handle) GetWriteState() (size int64, isAppendPositional bool) {
 	return status.Size, replacesFile && !mayHaveOtherSize
 }
 
-// getReader needs File.mu or View.readerMu. It returns nil after Close.
+// getReader returns the reader of the handle's content, or nil after Close. The caller holds File.mu or
+// View.readerMu.
 func (h *Handle) getReader() *filedata.Reader {
 	if h.reader != nil {
 		return h.reader
@@ -112,7 +113,8 @@ func (h *Handle) getCopyLocked(isForPages bool) *workingCopy {
 	return h.copy
 }
 
-// useCopy runs use with the mutex of acquireCopy's result held. If that is nil, it gives EBADF.
+// useCopy runs use with the mutex of acquireCopy's result held. It returns EBADF if the handle has no working
+// copy.
 func (h *Handle) useCopy(ctx context.Context, isForPages bool, use func(*workingCopy) error) error {
 	for {
 		w := h.acquireCopy(isForPages)

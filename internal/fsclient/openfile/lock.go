@@ -51,7 +51,7 @@ type LockRequest struct {
 	BeginWait func() (context.Context, context.CancelFunc)
 }
 
-// SetLock serves request (F6).
+// SetLock takes, converts or releases the lock that request describes (F6).
 func (h *Handle) SetLock(ctx context.Context, request LockRequest) error {
 	if request.Lock.Type == namespacepb.LockType_LOCK_TYPE_UNLOCK {
 		copies := evaluate(h.file, h.listCopiesLocked)

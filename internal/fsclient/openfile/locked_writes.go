@@ -11,7 +11,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
-// Row 4. Taking a lock moves a working copy to the newest version, and ending one saves it (F6).
+// Exception 4 of the package comment. Taking a lock moves a working copy to the newest version, and ending one saves it (F6).
 // If exclusive fcntl locks cover all unsaved changes, the shard applies them to the newest version,
 // provided that every version in between was saved in the same way.
 
@@ -52,8 +52,8 @@ func (w *workingCopy) findCoveringLocks() filedata.RangeSet {
 	return locked
 }
 
-// saveLockedWrites precedes the end of owner's locks, if any, through h. An fcntl lock may have
-// been taken through another handle, which is saved too.
+// saveLockedWrites saves the writes that owner made under its locks, before h releases those locks. An fcntl
+// lock may have been taken through another handle, which is saved too.
 func (h *Handle) saveLockedWrites(ctx context.Context, owner lockOwner) (err error) {
 	f := h.file
 	held := f.getHeldLock(owner)
@@ -71,7 +71,8 @@ func (h *Handle) saveLockedWrites(ctx context.Context, owner lockOwner) (err err
 	return err
 }
 
-// refreshLockedWriter follows the grant of lock in session.
+// refreshLockedWriter moves the handle's working copy to the newest version after lock was granted in
+// session.
 func (h *Handle) refreshLockedWriter(ctx context.Context, lock *namespacepb.Lock, session ids.SessionID) error {
 	f := h.file
 	defer f.SynchronizeViews(ctx)
@@ -97,8 +98,8 @@ func (h *Handle) refreshLockedWriter(ctx context.Context, lock *namespacepb.Lock
 	})
 }
 
-// saveAtLock leaves w clean. It drops an O_TRUNC that another writer's save has made obsolete, as
-// when all ranks of a parallel job open their output with that flag. The caller holds w.mu.
+// saveAtLock saves w, so that it has no unsaved changes. It drops an O_TRUNC that another writer's save has
+// made obsolete, as when all ranks of a parallel job open their output with that flag. The caller holds w.mu.
 func (w *workingCopy) saveAtLock(ctx context.Context) error {
 	if err := w.saveOrYield(ctx, true); err != nil || !w.writer.GetStatus().Dirty {
 		return err

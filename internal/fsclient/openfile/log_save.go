@@ -8,7 +8,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
 )
 
-// Row 6. A working copy that has only extended its file, by a little text, is saved periodically,
+// Exception 6 of the package comment. A working copy that has only extended its file, by a little text, is saved periodically,
 // so that other machines can follow a job's log. That save never replaces another writer's version.
 
 const (

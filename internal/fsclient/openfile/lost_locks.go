@@ -154,7 +154,7 @@ func (l *lockHolders) checkThreads(threads []procfs.ThreadID, session ids.Sessio
 		if h == nil {
 			return nil
 		}
-		// After a Flush, the Close may be on its way.
+		// After a Flush, the kernel may already have queued the Close.
 		if !h.isFlushed.Load() || waitTime >= releaseTimeout {
 			return fmt.Errorf("the process or an ancestor lost its lock on inode %d when a session expired, "+
 				"and must close that file first: %w", h.file.number, syscall.EIO)
@@ -168,8 +168,8 @@ func (l *lockHolders) checkSession(ctx context.Context, session ids.SessionID) e
 	return l.checkThreads(getThreads(ctx), session)
 }
 
-// admitEditor precedes an edit by thread, which is 0 for a writeback, through h. A refusal fails
-// the next save too, which would otherwise publish the edits before it. The caller holds w.mu.
+// admitEditor checks for a lost lock before thread edits w through h. thread is 0 for a writeback. A refusal
+// fails the next save too, which would otherwise publish the edits before it. The caller holds w.mu.
 func (w *workingCopy) admitEditor(h *Handle, thread procfs.ThreadID) error {
 	if thread == 0 {
 		thread = h.opener

@@ -9,7 +9,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
 )
 
-// Row 2. Mappings are coherent only within one view, and an open does not say whether it will
+// Exception 2 of the package comment. Mappings are coherent only within one view, and an open does not say whether it will
 // be mapped. So the read-write opens of one version share an update view, on which each uses
 // direct I/O and a private working copy. The first read of a page reveals a mapping. From then
 // on the view's pages show one working copy, which its handles join.
@@ -21,7 +21,8 @@ func needsUpdateView(flags int) bool {
 	return access == syscall.O_RDWR || access == syscall.O_WRONLY && flags&syscall.O_DSYNC != 0
 }
 
-// canJoinMapping also accepts O_TRUNC, which starts a new update view.
+// canJoinMapping reports whether an open with these flags may share a mapping. Unlike needsUpdateView, it
+// accepts O_TRUNC, which starts a new update view.
 func canJoinMapping(flags int) bool {
 	return needsUpdateView(flags &^ syscall.O_TRUNC)
 }
@@ -125,7 +126,8 @@ func (v *View) catchUpMapping(ctx context.Context) error {
 	})
 }
 
-// advanceGroupsLocked follows a save of w, which does not outdate the views of its own handles.
+// advanceGroupsLocked updates groupVersionID after a save of w, so that the save does not outdate the views
+// of w's own handles.
 func (w *workingCopy) advanceGroupsLocked() {
 	for _, h := range w.file.handles {
 		if h.copy == w || h.view.mapping.copy == w {
@@ -157,7 +159,8 @@ func (h *Handle) chooseMappedCopyLocked() *workingCopy {
 	return h.copy
 }
 
-// beginMapping precedes each read of pages, and reports whether they show a working copy.
+// beginMapping runs before each read of pages. It chooses the working copy that the view's pages show, if
+// they need one, and reports whether they show a working copy.
 func (h *Handle) beginMapping(ctx context.Context, offset int64) (bool, error) {
 	f, v := h.file, h.view
 	f.mu.Lock()
@@ -229,7 +232,7 @@ func (h *Handle) joinMappingLocked() {
 	}
 }
 
-// prepareMapping precedes an open, and reports whether its view counts as mapped from the start.
+// prepareMapping runs before an open, and reports whether its view counts as mapped from the start.
 func (v *View) prepareMapping(ctx context.Context, request OpenRequest) bool {
 	f := v.file
 	if f.table.cache == nil || !canJoinMapping(request.Flags) {
@@ -256,8 +259,9 @@ func (h *Handle) chooseCachingLocked(isMappedFromStart bool) {
 	h.usesDirectIO = h.copy != v.mapping.copy || h.flags&syscall.O_APPEND != 0
 }
 
-// storeInMappedPages follows a direct write, and reports whether it had to act. A page fault during
-// the write may have cached the old bytes, whose writeback would undo the write.
+// storeInMappedPages copies the bytes of a direct write into the page cache if the view is mapped, and
+// reports whether it is. A page fault during the write may have cached the old bytes, whose writeback would
+// undo the write.
 func (h *Handle) storeInMappedPages(data []byte, offset int64) bool {
 	isMapped := func() bool { return h.copy != nil && h.copy == h.view.mapping.copy }
 	if !h.usesDirectIO || len(data) == 0 || !evaluate(h.file, isMapped) {

@@ -10,7 +10,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 )
 
-// Row 2 before Linux 6.6, where a handle with direct I/O cannot have a shared mapping, and the
+// Exception 2 before Linux 6.6, where a handle with direct I/O cannot have a shared mapping, and the
 // page reads of a cached handle do not reveal one.
 //
 // The first read-write open of a version is cached, so it can be mapped. A second one shares its

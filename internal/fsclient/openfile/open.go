@@ -281,8 +281,8 @@ func (h *Handle) detachLocked() {
 	v.releaseLocked()
 }
 
-// endWritingLocked follows the close of v's last writer, whose copy was w. If the kernel knows
-// the saved size, the next lookup can return v, which spares the kernel a new inode.
+// endWritingLocked updates v after the close of v's last writer, whose copy was w. If the kernel knows the
+// saved size, the next lookup can return v, which spares the kernel a new inode.
 func (v *View) endWritingLocked(w *workingCopy) {
 	v.endMappingLocked()
 	if v.hasReadersLocked() {

@@ -57,7 +57,8 @@ func (v *View) invalidateAttributes() {
 	}
 }
 
-// recordContentChangeLocked precedes the change of v.content to next.
+// recordContentChangeLocked records which parts of the kernel's cache become stale when v.content changes to
+// next. It must run before that change.
 func (v *View) recordContentChangeLocked(next content) {
 	v.cache.isSizeUnknown = true
 	switch size := v.content.getSize(); {
@@ -231,7 +232,8 @@ func (v *View) synchronize(ctx context.Context) {
 	}
 	if state.staleCopyOffset != nil {
 		cache.InvalidatePages(v.ID, *state.staleCopyOffset, 0)
-		// The mark has stayed so that a concurrent caller does not return while stale pages exist.
+		// The pages have stayed marked as stale until now, so that a concurrent caller does not return while
+		// stale pages exist.
 		f.mu.Lock()
 		if v.cache.staleCopyOffset == state.staleCopyOffset {
 			v.cache.staleCopyOffset = nil

@@ -35,7 +35,7 @@ func (p *pendingAttributes) recordEdit(caller *namespacepb.Caller) {
 // chooseModifyTime returns the mtime for a save at now, or nil for the time of the commit.
 //
 // Other clients see the old bytes until the commit. With an earlier mtime, what they build from
-// those would count as up to date for ever. So only a time that the program has set survives a late
+// those would count as up to date forever. So only a time that the program has set survives a late
 // save. A prompt save keeps the time of the last write if the program has seen it, or if the file is
 // new: an index must not be older than the data file that is closed just after it.
 func chooseModifyTime(pending pendingAttributes, status filedata.Status, now int64) *int64 {

@@ -32,7 +32,8 @@ type saveLock struct {
 	lastWritebackTime     time.Time
 }
 
-// beginWriteback precedes a writeback to v, and end must follow it.
+// beginWriteback announces a pending save, if necessary, before a writeback to v. The caller must call end
+// after the writeback.
 func (v *View) beginWriteback(ctx context.Context) (end func()) {
 	f := v.file
 	held := evaluate(f, func() *saveLock {

@@ -104,8 +104,8 @@ func (h *Handle) hasStaleContentLocked() bool {
 	return slices.Contains(h.view.handles, h) && !h.view.content.equals(h.file.getContentLocked())
 }
 
-// saveSQLiteCheckpoint precedes an unlock. SQLite does not sync the database after every
-// checkpoint, but the next read-only open needs its pages.
+// saveSQLiteCheckpoint saves the database before a lock on its index is released. SQLite does not sync the
+// database after every checkpoint, but the next read-only open needs its pages.
 func (f *File) saveSQLiteCheckpoint(ctx context.Context, unlock *namespacepb.Lock) error {
 	if !isSQLiteCheckpointLock(unlock) {
 		return nil

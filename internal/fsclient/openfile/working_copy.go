@@ -189,7 +189,7 @@ func (w *workingCopy) resetTo(ctx context.Context, base metaclient.State) error 
 	return nil
 }
 
-// recordReset follows the writer's change to a clean copy of base. The caller holds w.mu.
+// recordReset updates the state of w after w.writer has become a clean copy of base. The caller holds w.mu.
 func (w *workingCopy) recordReset(base metaclient.State) {
 	w.footprint = new(footprint)
 	w.file.mu.Lock()
@@ -198,7 +198,8 @@ func (w *workingCopy) recordReset(base metaclient.State) {
 	w.recordNewBaseLocked(base)
 }
 
-// recordNewBaseLocked follows the writer's move to a version with the bytes of other writers.
+// recordNewBaseLocked updates the state of w after w.writer has moved to a version with the bytes of other
+// writers.
 func (w *workingCopy) recordNewBaseLocked(base metaclient.State) {
 	previousSize := w.status.Size
 	w.base, w.status, w.preview = base, w.writer.GetStatus(), nil

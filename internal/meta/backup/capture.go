@@ -94,8 +94,8 @@ func (c *capture) logMarks(ctx context.Context) error {
 		return err
 	}
 	err := c.ScanMarks(c.snapshot, 0, func(hash block.Hash) error {
-		if chunk.Marks = binary.BigEndian.AppendUint64(chunk.Marks,
-			uint64(placement.GetMark(hash))); len(chunk.Marks) < chunkBytes {
+		chunk.Marks = binary.BigEndian.AppendUint64(chunk.Marks, uint64(placement.GetMark(hash)))
+		if len(chunk.Marks) < chunkBytes {
 			return nil
 		}
 		return logChunk()

@@ -59,7 +59,7 @@ func (e *mapEditor) rebalanceGroups(current health, load *leaderLoad) (movedShar
 		}
 	}
 	for _, node := range planner.layout.Nodes {
-		if id, planned := planner.relieveNode(node.Id, current); planned != nil {
+		if id, planned := planner.offloadNode(node.Id, current); planned != nil {
 			applyPlan(id, planned)
 			movedShards = append(movedShards, id)
 		}
@@ -188,7 +188,7 @@ func (p *groupPlanner) balanceReplicas(members []uint32) []uint32 {
 }
 
 // balanceLeaders returns members with a preferred leader that leads fewer groups, or nil.
-// It overloads no node, and so does not undo the moves of relieveNode while their load lasts.
+// It overloads no node, and so does not undo the moves of offloadNode while their load lasts.
 func (p *groupPlanner) balanceLeaders(group int, members []uint32) []uint32 {
 	target := slices.MinFunc(members, func(a, b uint32) int {
 		return cmp.Compare(p.leaderCounts[a], p.leaderCounts[b])

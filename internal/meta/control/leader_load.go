@@ -108,9 +108,9 @@ func (p *groupPlanner) measureLoad(current health) {
 	p.load.overloadTimes = overloadTimes
 }
 
-// relieveNode returns the shard, and its members, whose change of leader relieves an overloaded
+// offloadNode returns the shard, and its members, whose change of leader relieves an overloaded
 // node most. It returns nil members if none does enough, as when one shard is all of the load.
-func (p *groupPlanner) relieveNode(source uint32, current health) (bestGroup int, members []uint32) {
+func (p *groupPlanner) offloadNode(source uint32, current health) (bestGroup int, members []uint32) {
 	if startTime, isOverloaded := p.load.overloadTimes[source]; !isOverloaded || p.load.now-startTime < overloadDelay {
 		return 0, nil
 	}

@@ -24,16 +24,16 @@ const (
 	nodeConfirmationDelay   = 1500 * time.Millisecond
 	clientConfirmationDelay = 6 * time.Second
 	// A fault that shows only under load vanishes with the leaderships. So each impairment within
-	// relapseInterval of the previous one doubles recoveryDelay, up to maxRelapseCount times.
-	relapseInterval = 10 * time.Minute
-	maxRelapseCount = 5
+	// recurrenceInterval of the previous one doubles recoveryDelay, up to maxRecurrenceCount times.
+	recurrenceInterval = 10 * time.Minute
+	maxRecurrenceCount = 5
 )
 
 // linkMonitor collects the reports of links, and damps the faults that they show. Every
 // metadata node has one, because the control leader itself may be the node that is cut off.
 // Its clock counts calls of update, so that a pause of the process confirms no fault.
 type linkMonitor struct {
-	verdict watch.Value[linkVerdict]
+	diagnosis watch.Value[linkDiagnosis]
 
 	// mu guards the remaining fields.
 	mu      sync.Mutex
@@ -57,12 +57,12 @@ func (k observerKey) getWitnessRank() uint32 { return crc32.ChecksumIEEE([]byte(
 
 type nodeHistory struct {
 	// These are the last times at which the node had no fault, had one or was down, and was impaired in the map.
-	faultlessAt, unhealthyAt, impairedAt time.Duration
-	relapseCount                         int
+	faultFreeAt, unhealthyAt, impairedAt time.Duration
+	recurrenceCount                      int
 }
 
-// linkVerdict is immutable.
-type linkVerdict struct {
+// linkDiagnosis is immutable.
+type linkDiagnosis struct {
 	// impairments has the nodes that the map should mark. recoveringIDs are those without a present fault.
 	impairments               map[uint32]metadataFault
 	runningIDs, recoveringIDs []uint32
@@ -101,21 +101,21 @@ func (m *linkMonitor) admitWitnessLocked(rank uint32) (isAdmitted bool) {
 	return index < witnessCount
 }
 
-// update advances the clock by tickInterval and publishes a verdict.
-func (m *linkMonitor) update(clusterMap *controlpb.ClusterMap, controlLeaderID uint32, leaderIDs []uint32) linkVerdict {
+// update advances the clock by tickInterval and publishes a diagnosis.
+func (m *linkMonitor) update(clusterMap *controlpb.ClusterMap, controlLeaderID uint32, leaderIDs []uint32) linkDiagnosis {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.now += tickInterval
 	m.selectWitnessesLocked()
 	analysis := newLinkAnalysis(clusterMap.Metadata, m.listObservationsLocked(), leaderIDs)
-	verdict := m.judgeNodesLocked(analysis, analysis.findFaults(controlLeaderID))
-	verdict.cutClients, verdict.slowClients = m.confirmClientFaultsLocked(analysis.findClientFaults())
-	verdict.failedStorageLinks = listFailedStorageLinks(clusterMap, analysis.clients)
+	diagnosis := m.diagnoseNodesLocked(analysis, analysis.findFaults(controlLeaderID))
+	diagnosis.cutClients, diagnosis.slowClients = m.confirmClientFaultsLocked(analysis.findClientFaults())
+	diagnosis.failedStorageLinks = listFailedStorageLinks(clusterMap, analysis.clients)
 	for _, id := range analysis.soundIDs {
-		verdict.relayedCutClients = append(verdict.relayedCutClients, analysis.nodeReports[id].GetCutClients()...)
+		diagnosis.relayedCutClients = append(diagnosis.relayedCutClients, analysis.nodeReports[id].GetCutClients()...)
 	}
-	m.verdict.Store(verdict)
-	return verdict
+	m.diagnosis.Store(diagnosis)
+	return diagnosis
 }
 
 // selectWitnessesLocked also forgets the observers that have stopped.
@@ -144,9 +144,9 @@ func (m *linkMonitor) listObservationsLocked() (observations []observation) {
 	return observations
 }
 
-// judgeNodesLocked marks at most a minority: if more nodes look bad, the cause is elsewhere.
-func (m *linkMonitor) judgeNodesLocked(analysis *linkAnalysis, faults []metadataFault) linkVerdict {
-	verdict := linkVerdict{impairments: make(map[uint32]metadataFault), runningIDs: analysis.runningIDs}
+// diagnoseNodesLocked marks at most a minority: if more nodes look bad, the cause is elsewhere.
+func (m *linkMonitor) diagnoseNodesLocked(analysis *linkAnalysis, faults []metadataFault) linkDiagnosis {
+	diagnosis := linkDiagnosis{impairments: make(map[uint32]metadataFault), runningIDs: analysis.runningIDs}
 	var marked, unmarked, recovering []metadataFault
 	nodeCount := 0
 	for _, node := range analysis.layout.Nodes {
@@ -155,31 +155,31 @@ func (m *linkMonitor) judgeNodesLocked(analysis *linkAnalysis, faults []metadata
 		}
 		nodeCount++
 		index := slices.IndexFunc(faults, func(fault metadataFault) bool { return fault.nodeID == node.Id })
-		history := cmp.Or(m.nodes[node.Id], &nodeHistory{faultlessAt: m.now, unhealthyAt: m.now})
+		history := cmp.Or(m.nodes[node.Id], &nodeHistory{faultFreeAt: m.now, unhealthyAt: m.now})
 		m.nodes[node.Id] = history
 		history.recordState(m.now, index >= 0, slices.Contains(analysis.runningIDs, node.Id), node.Impairment != "")
 		switch {
 		case node.Impairment == "":
-			if m.now-history.faultlessAt > nodeConfirmationDelay {
+			if m.now-history.faultFreeAt > nodeConfirmationDelay {
 				unmarked = append(unmarked, faults[index])
 			}
 		case index >= 0:
 			marked = append(marked, faults[index])
-		case m.now-history.unhealthyAt < recoveryDelay<<history.relapseCount:
+		case m.now-history.unhealthyAt < recoveryDelay<<history.recurrenceCount:
 			recovering = append(recovering, metadataFault{nodeID: node.Id, reason: node.Impairment})
-			verdict.recoveringIDs = append(verdict.recoveringIDs, node.Id)
+			diagnosis.recoveringIDs = append(diagnosis.recoveringIDs, node.Id)
 		}
 	}
 	candidates := slices.Concat(marked, unmarked, recovering)
 	for _, fault := range candidates[:min(len(candidates), (nodeCount-1)/2)] {
-		verdict.impairments[fault.nodeID] = fault
+		diagnosis.impairments[fault.nodeID] = fault
 	}
-	return verdict
+	return diagnosis
 }
 
 func (h *nodeHistory) recordState(now time.Duration, hasFault, isRunning, isImpaired bool) {
 	if !hasFault {
-		h.faultlessAt = now
+		h.faultFreeAt = now
 	}
 	if hasFault || !isRunning {
 		h.unhealthyAt = now
@@ -187,10 +187,10 @@ func (h *nodeHistory) recordState(now time.Duration, hasFault, isRunning, isImpa
 	if !isImpaired {
 		return
 	}
-	if gap := now - h.impairedAt; h.impairedAt == 0 || gap > relapseInterval {
-		h.relapseCount = 0
+	if gap := now - h.impairedAt; h.impairedAt == 0 || gap > recurrenceInterval {
+		h.recurrenceCount = 0
 	} else if gap > tickInterval {
-		h.relapseCount = min(h.relapseCount+1, maxRelapseCount)
+		h.recurrenceCount = min(h.recurrenceCount+1, maxRecurrenceCount)
 	}
 	h.impairedAt = now
 }

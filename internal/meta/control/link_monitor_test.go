@@ -87,7 +87,7 @@ func (f *linkFixture) runTicks(duration time.Duration, scenario linkScenario) (i
 func (f *linkFixture) formatProblems() (text string) {
 	var problems problemList
 	current := health{clusterMap: f.current, isMetadataUp: make([]bool, len(f.current.Metadata.Nodes))}
-	problems.checkLinks(current, f.links.verdict.Load())
+	problems.checkLinks(current, f.links.diagnosis.Load())
 	for _, problem := range problems {
 		text += problem.Description + "\n"
 	}
@@ -173,11 +173,11 @@ func TestLinkReportsMarkOnlyTheImpairedNodes(t *testing.T) {
 	}
 }
 
-func TestEachRelapseDoublesTheRecoveryDelay(t *testing.T) {
+func TestEachRecurrenceDoublesTheRecoveryDelay(t *testing.T) {
 	f := newLinkFixture(3)
-	for relapseCount := range 3 {
+	for recurrenceCount := range 3 {
 		require.NotEmpty(t, f.runTicks(5*time.Second, linkScenarios["slow disk"]))
-		require.NotEmpty(t, f.runTicks(recoveryDelay<<relapseCount-time.Second, linkScenario{}))
+		require.NotEmpty(t, f.runTicks(recoveryDelay<<recurrenceCount-time.Second, linkScenario{}))
 		require.Empty(t, f.runTicks(2*time.Second, linkScenario{}))
 	}
 }
@@ -208,5 +208,5 @@ func TestAnotherNodeNamesAClientThatCannotReachTheControlLeader(t *testing.T) {
 	f.links.recordReport(observerKey{nodeID: 2}, report)
 	f.links.update(f.current, 1, nil)
 	require.Contains(t, f.formatProblems(), "fail: mount100 (to meta1)")
-	require.Empty(t, f.links.verdict.Load().cutClients, "a relayed fault must not circulate")
+	require.Empty(t, f.links.diagnosis.Load().cutClients, "a relayed fault must not circulate")
 }

@@ -11,7 +11,7 @@ import (
 // This file interprets the probes of metadata nodes (package linkprobe). A bad link has
 // two ends, so an observer's word counts only if its links to other nodes are good.
 const (
-	minAccuserCount = 2
+	minReporterCount = 2
 	// A disk is slow if its fastest append takes minSlowAppendLatency, and slowFactor times the median.
 	minSlowAppendLatency = 50 * time.Millisecond
 )
@@ -147,11 +147,11 @@ func (a *linkAnalysis) getOwnLatency(id uint32) int64 {
 	return 0
 }
 
-// findFaults returns the nodes that should not lead, those with the strongest evidence first.
-// A node that is blamed explains its bad links, and so neither accuses nor excuses another.
+// findFaults returns the nodes that should not lead, those with the strongest evidence first. A faulty node
+// explains its own bad links, so they are no evidence about any other node.
 func (a *linkAnalysis) findFaults(controlLeaderID uint32) (faults []metadataFault) {
 	for {
-		fault := cmp.Or(a.findMostAccusedNode(), a.findSlowDisk(), a.findBadLink(controlLeaderID))
+		fault := cmp.Or(a.findMostReportedNode(), a.findSlowDisk(), a.findBadLink(controlLeaderID))
 		if fault.nodeID == 0 {
 			return faults
 		}
@@ -160,21 +160,21 @@ func (a *linkAnalysis) findFaults(controlLeaderID uint32) (faults []metadataFaul
 	}
 }
 
-func (a *linkAnalysis) findMostAccusedNode() (fault metadataFault) {
+func (a *linkAnalysis) findMostReportedNode() (fault metadataFault) {
 	observers := slices.Clone(a.clientLinks)
 	for _, id := range a.soundIDs {
 		observers = append(observers, a.nodeLinks[id])
 	}
-	maxAccuserCount := minAccuserCount - 1
+	maxReporterCount := minReporterCount - 1
 	for _, id := range a.soundIDs {
-		accuserCount, worstState := 0, linkGood
+		reporterCount, worstState := 0, linkGood
 		for _, links := range observers {
 			if links[id] > linkGood && a.hasMostlyGoodLinks(links, id) {
-				accuserCount, worstState = accuserCount+1, max(worstState, links[id])
+				reporterCount, worstState = reporterCount+1, max(worstState, links[id])
 			}
 		}
-		if accuserCount > maxAccuserCount {
-			maxAccuserCount = accuserCount
+		if reporterCount > maxReporterCount {
+			maxReporterCount = reporterCount
 			fault = metadataFault{id, linkStateReasons[worstState], worstState == linkSlow}
 		}
 	}
@@ -208,7 +208,7 @@ func (a *linkAnalysis) findSlowDisk() metadataFault {
 	return metadataFault{}
 }
 
-// findBadLink blames one end of a link between two nodes, because transactions need a link
+// findBadLink attributes a bad link between two nodes to one of them, because transactions need a link
 // between any two leaders. It prefers the end that costs the fewest changes.
 func (a *linkAnalysis) findBadLink(controlLeaderID uint32) metadataFault {
 	getCost := func(id uint32) int {

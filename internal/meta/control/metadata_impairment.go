@@ -50,7 +50,7 @@ func (s *Service) receiveLinkReport(
 // ProbeLinks probes the metadata nodes, and reports the results to them, until ctx ends.
 func (s *Service) ProbeLinks(ctx context.Context, host *multiraft.Host) {
 	linkprobe.RunOnMetadataNode(ctx, s.options.Client, func() *controlpb.ReportLinksRequest {
-		cutClients := s.links.verdict.Load().cutClients
+		cutClients := s.links.diagnosis.Load().cutClients
 		return &controlpb.ReportLinksRequest{
 			CutClients: cutClients[:min(len(cutClients), maxListedNames)],
 			NodeId:     uint32(host.GetNodeID()), DiskLatencyNanoseconds: int64(host.GetMinAppendLatency()),
@@ -59,7 +59,7 @@ func (s *Service) ProbeLinks(ctx context.Context, host *multiraft.Host) {
 }
 
 // MonitorLinks tells host which nodes are impaired, until ctx ends. They are those of the map,
-// or those of this node's verdict while the control leader, who writes the map, is impaired or missing.
+// or those of this node's diagnosis while the control leader, who writes the map, is impaired or missing.
 func (s *Service) MonitorLinks(ctx context.Context, host *multiraft.Host) {
 	for ctxtime.Sleep(ctx, tickInterval) {
 		current := s.options.Client.Map()
@@ -74,12 +74,12 @@ func (s *Service) MonitorLinks(ctx context.Context, host *multiraft.Host) {
 				controlLeaderID = leaderID
 			}
 		}
-		verdict := s.links.update(current.Record(), controlLeaderID, leaderIDs)
+		diagnosis := s.links.update(current.Record(), controlLeaderID, leaderIDs)
 		var impairedIDs []ids.NodeID
 		for _, node := range current.Record().Metadata.Nodes {
 			isImpaired := node.Impairment != ""
-			if controlLeaderID == 0 || verdict.impairments[controlLeaderID].nodeID != 0 {
-				isImpaired = verdict.impairments[node.Id].nodeID != 0
+			if controlLeaderID == 0 || diagnosis.impairments[controlLeaderID].nodeID != 0 {
+				isImpaired = diagnosis.impairments[node.Id].nodeID != 0
 			}
 			if isImpaired {
 				impairedIDs = append(impairedIDs, ids.NodeID(node.Id))
@@ -89,14 +89,14 @@ func (s *Service) MonitorLinks(ctx context.Context, host *multiraft.Host) {
 	}
 }
 
-// reconcileMetadataImpairments copies this node's verdict into the map. A changed reason costs no map version.
+// reconcileMetadataImpairments copies this node's diagnosis into the map. A changed reason costs no map version.
 func (l *leader) reconcileMetadataImpairments(editor *mapEditor) {
-	verdict := l.links.verdict.Load()
-	if verdict.impairments == nil {
+	diagnosis := l.links.diagnosis.Load()
+	if diagnosis.impairments == nil {
 		return
 	}
 	for _, node := range editor.next.Metadata.Nodes {
-		reason := verdict.impairments[node.Id].reason
+		reason := diagnosis.impairments[node.Id].reason
 		if (reason == "") == (node.Impairment == "") {
 			continue
 		}
@@ -109,16 +109,16 @@ func (l *leader) reconcileMetadataImpairments(editor *mapEditor) {
 }
 
 // checkLinks marks the impaired nodes that run as up in current: one may lack only its link to this leader.
-func (p *problemList) checkLinks(current health, verdict linkVerdict) {
+func (p *problemList) checkLinks(current health, diagnosis linkDiagnosis) {
 	var faulty, distant, recovering []string
 	for index, node := range current.clusterMap.GetMetadata().GetNodes() {
-		fault, isImpaired := verdict.impairments[node.Id]
-		if !isImpaired || !current.isMetadataUp[index] && !slices.Contains(verdict.runningIDs, node.Id) {
+		fault, isImpaired := diagnosis.impairments[node.Id]
+		if !isImpaired || !current.isMetadataUp[index] && !slices.Contains(diagnosis.runningIDs, node.Id) {
 			continue
 		}
 		current.isMetadataUp[index] = true
 		switch label := node.Name + " (" + fault.reason + ")"; {
-		case slices.Contains(verdict.recoveringIDs, node.Id):
+		case slices.Contains(diagnosis.recoveringIDs, node.Id):
 			recovering = append(recovering, label)
 		case fault.mayBeDistance:
 			distant = append(distant, label)
@@ -131,13 +131,13 @@ func (p *problemList) checkLinks(current health, verdict linkVerdict) {
 	reportNames(p.addWarning, "metadata nodes are distant or impaired, and others lead their groups", distant, action)
 	reportNames(p.addWarning, "metadata nodes were impaired recently", recovering,
 		"wait; their leaderships return by themselves")
-	cutClients := slices.Concat(verdict.cutClients, verdict.relayedCutClients)
+	cutClients := slices.Concat(diagnosis.cutClients, diagnosis.relayedCutClients)
 	slices.Sort(cutClients)
 	reportNames(p.addError, "links from clients to metadata nodes fail", slices.Compact(cutClients),
 		"check the links, MTU and firewalls between them")
-	reportNames(p.addWarning, "links from clients are slow or lose packets", verdict.slowClients,
+	reportNames(p.addWarning, "links from clients are slow or lose packets", diagnosis.slowClients,
 		"check the load, links, MTU and firewalls of those machines")
-	reportNames(p.addWarning, "storage nodes cannot be reached from clients", verdict.failedStorageLinks,
+	reportNames(p.addWarning, "storage nodes cannot be reached from clients", diagnosis.failedStorageLinks,
 		"check the links, MTU and firewalls between them")
 }
 

@@ -12,7 +12,7 @@ import (
 // therefore shows a failure before the map does.
 const maxHeartbeatTimeout = 5 * time.Second
 
-// followerReportLifetime is short, because a follower repeats its report for as long as it hears the leader.
+// followerReportLifetime is short, because a follower repeats its report for as long as it gets heartbeats.
 const followerReportLifetime = time.Second
 
 // nodeTracker holds the heartbeats that one leader has received. Times are

@@ -9,7 +9,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
-func TestGroupIsNotLeaderlessWhileAFollowerHearsItsLeader(t *testing.T) {
+func TestGroupIsNotLeaderlessWhileAFollowerReceivesHeartbeats(t *testing.T) {
 	tracker, clusterMap := newNodeTracker(time.Minute), &controlpb.ClusterMap{Metadata: newLayout(3, 0)}
 	followed := []*controlpb.GroupReport{{GroupId: 1, LeaderId: 2}}
 	tracker.recordMetadata(3, &controlpb.MetadataHeartbeatRequest{FollowedGroups: followed}, time.Minute)

@@ -24,7 +24,7 @@ func (l *leader) buildStatus() *controlpb.Status {
 	counters, current := l.state.view.Load(), l.getHealth()
 	l.nodes.addFollowerReports(current, l.getElapsed())
 	var problems problemList
-	problems.checkLinks(current, l.links.verdict.Load())
+	problems.checkLinks(current, l.links.diagnosis.Load())
 	status := &controlpb.Status{
 		ClusterId:       current.clusterMap.GetClusterId(),
 		MapVersion:      current.clusterMap.GetVersion(),

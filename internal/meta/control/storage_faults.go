@@ -9,8 +9,8 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
-// This file interprets the probes that storage nodes report (package probe). It
-// blames a node only by comparison with the others, so that load is no fault.
+// This file interprets the probes that storage nodes report (package probe). It marks a node as faulty only
+// by comparison with the others, so that load is no fault.
 const (
 	// A probe is slow if it takes slowFactor times as long as on the median node.
 	slowFactor = 10
@@ -41,7 +41,7 @@ const (
 	faultLoad
 	// faultLoss is a node whose links lose packets, but are still fast enough.
 	faultLoss
-	// faultLink is a failed transfer for which neither end is to blame.
+	// faultLink is a failed transfer that cannot be attributed to either node.
 	faultLink
 )
 
@@ -175,7 +175,7 @@ func getMedian[Number int64 | uint64](values []Number) Number {
 // findNodeFault returns the worst fault of a node, or nil. A node that does about
 // its share of the work may be slow, and one that does far more may time out.
 func (a *probeAnalysis) findNodeFault(probed *probedNode) *storageFault {
-	excuseLoadAbove := func(limit uint64, kind faultKind, reason string) *storageFault {
+	newFaultWithLoadLimit := func(limit uint64, kind faultKind, reason string) *storageFault {
 		if probed.report.GetLoadBytesPerSecond() > max(limit, minLoadBytesPerSecond) {
 			kind = faultLoad
 		}
@@ -191,25 +191,25 @@ func (a *probeAnalysis) findNodeFault(probed *probedNode) *storageFault {
 	switch {
 	case probed.report.GetDiskFault() != "":
 		return &storageFault{faultDisk, fmt.Sprintf("%.200s", probed.report.DiskFault)}
-	case a.isAccused(probed, hasFailed):
-		return excuseLoadAbove(2*a.medianLoad, faultUnreachable, "its transfers with other storage nodes fail")
-	case a.isAccused(probed, isSlow):
-		return excuseLoadAbove(a.medianLoad/2, faultSlow, "its test transfers take over "+formatLimit(a.transferLimit))
+	case a.hasBadTransfers(probed, hasFailed):
+		return newFaultWithLoadLimit(2*a.medianLoad, faultUnreachable, "its transfers with other storage nodes fail")
+	case a.hasBadTransfers(probed, isSlow):
+		return newFaultWithLoadLimit(a.medianLoad/2, faultSlow, "its test transfers take over "+formatLimit(a.transferLimit))
 	case probed.report.GetDiskLatencyNanoseconds() > a.diskLimit:
-		return excuseLoadAbove(a.medianLoad/2, faultSlow, "a write to its disk takes over "+formatLimit(a.diskLimit))
-	case a.isAccused(probed, isLossy):
+		return newFaultWithLoadLimit(a.medianLoad/2, faultSlow, "a write to its disk takes over "+formatLimit(a.diskLimit))
+	case a.hasBadTransfers(probed, isLossy):
 		return &storageFault{faultLoss, linkStateReasons[linkLossy]}
 	}
 	return nil
 }
 
-// isAccused reports whether, in either direction, a node's transfers are bad with
+// hasBadTransfers reports whether, in either direction, a node's transfers are bad with
 // several failure domains and with most of those that it is probed with. A peer
 // counts only if it has a good transfer in the same role with some node.
-func (a *probeAnalysis) isAccused(probed *probedNode, isBad func(transfer) bool) bool {
+func (a *probeAnalysis) hasBadTransfers(probed *probedNode, isBad func(transfer) bool) bool {
 	isGood := func(result transfer) bool { return !isBad(result) }
 	for side, peerSide := range [...]direction{outgoing: incoming, incoming: outgoing} {
-		witnesses, defenders := make(map[domainKey]bool), make(map[domainKey]bool)
+		witnesses, goodDomains := make(map[domainKey]bool), make(map[domainKey]bool)
 		for _, result := range probed.transfers[side] {
 			domain := getDomainKey(result.peer.node)
 			if a.hasFewDomains {
@@ -219,10 +219,10 @@ func (a *probeAnalysis) isAccused(probed *probedNode, isBad func(transfer) bool)
 				witnesses[domain] = true
 			}
 			if isGood(result) {
-				defenders[domain] = true
+				goodDomains[domain] = true
 			}
 		}
-		if count := len(witnesses) - len(defenders); count >= minWitnessDomainCount && count > len(defenders) {
+		if count := len(witnesses) - len(goodDomains); count >= minWitnessDomainCount && count > len(goodDomains) {
 			return true
 		}
 	}

@@ -18,13 +18,13 @@ const (
 	recoveryDelay = 15 * time.Second
 )
 
-// faultRecord is a fault with the times, on the leader's clock, of its first and last sighting.
+// faultRecord is a fault with the times, on the leader's clock, of its first and last observation.
 type faultRecord struct {
 	storageFault
 	firstSeen, lastSeen time.Duration
-	// lastExcused is the last sighting at which the fault was no impairment, or firstSeen.
-	lastExcused time.Duration
-	isPresent   bool
+	// lastUnimpaired is the last observation at which the fault was no impairment, or firstSeen.
+	lastUnimpaired time.Duration
+	isPresent      bool
 }
 
 // hasLasted reports whether the fault has been present for faultConfirmationDelay after start.
@@ -35,7 +35,7 @@ func (r faultRecord) hasLasted(start time.Duration) bool {
 // isConfirmedImpairment reports whether the node counts as down. A node confirms a
 // fault of its disk itself.
 func (r faultRecord) isConfirmedImpairment() bool {
-	return r.hasLasted(r.lastExcused) || r.isPresent && r.kind == faultDisk
+	return r.hasLasted(r.lastUnimpaired) || r.isPresent && r.kind == faultDisk
 }
 
 // faultRecords is immutable.
@@ -58,11 +58,11 @@ func (records faultRecords) trackFaults(storage []storageHealth, now time.Durati
 		return isImpaired(subject) && !fault.kind.isImpairment()
 	})
 	for subject, fault := range faults {
-		record := faultRecord{storageFault: fault, firstSeen: now, lastSeen: now, lastExcused: now, isPresent: true}
+		record := faultRecord{storageFault: fault, firstSeen: now, lastSeen: now, lastUnimpaired: now, isPresent: true}
 		if previous, isKnown := records[subject]; isKnown {
 			record.firstSeen = previous.firstSeen
 			if fault.kind.isImpairment() {
-				record.lastExcused = previous.lastExcused
+				record.lastUnimpaired = previous.lastUnimpaired
 			}
 		}
 		next[subject] = record
@@ -117,7 +117,7 @@ type livenessUpdate struct {
 func (u livenessUpdate) updateNode(current storageHealth, fault faultRecord) {
 	hasImpairment, downtime := fault.isConfirmedImpairment(), current.heartbeatAge
 	if hasImpairment {
-		downtime = u.now - fault.lastExcused
+		downtime = u.now - fault.lastUnimpaired
 	}
 	switch node := current.node; {
 	case node.Impairment == "" && hasImpairment:

@@ -53,7 +53,7 @@ func (f *mapFixture) formatStorageProblems() (text string) {
 	return text
 }
 
-// probeScenario describes the probes of a cluster, and the verdict that they must get.
+// probeScenario describes the probes of a cluster, and the diagnosis that they must get.
 type probeScenario struct {
 	rackCount int
 	// The transfers that isAffected selects take latency, and the others 1 ms.

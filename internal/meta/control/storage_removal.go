@@ -30,8 +30,8 @@ func (e *mapEditor) setStorageState(current storageHealth, request *controlpb.Se
 		return fserr.New(fserr.Conflict, "node %q still holds data, possibly the last copy of some blocks; "+
 			"start it with its disk, or wait until 'vulcan status' reports that other nodes own its blocks", node.Name)
 	}
-	if err := checkStateChange(request, node.State, current.isDrained(e.next.CleanVersion),
-		otherActiveCount); err != nil {
+	err := checkStateChange(request, node.State, current.isDrained(e.next.CleanVersion), otherActiveCount)
+	if err != nil {
 		return err
 	}
 	node = e.editStorageNode(node.Id)

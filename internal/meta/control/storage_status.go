@@ -64,13 +64,13 @@ func (p *problemList) checkDownNodes(current health, policy Policy) {
 			down = append(down, label)
 		}
 	}
-	outlook := fmt.Sprintf("; otherwise their blocks are copied to other nodes after %s", policy.OutTimeout)
+	consequence := fmt.Sprintf("; otherwise their blocks are copied to other nodes after %s", policy.OutTimeout)
 	if !canTakeNodesOut(current.storage) {
-		outlook = "; too few nodes are up to take over their blocks, so keep their disks"
+		consequence = "; too few nodes are up to take over their blocks, so keep their disks"
 	}
-	reportNames(p.addError, "storage nodes are down", down, "restart them"+outlook)
+	reportNames(p.addError, "storage nodes are down", down, "restart them"+consequence)
 	reportNames(p.addError, "storage nodes are impaired", impaired,
-		"check their disks, links, MTU and firewalls"+outlook)
+		"check their disks, links, MTU and firewalls"+consequence)
 	reportNames(p.addError, "storage nodes are down, and their blocks would fill the others", deferred, fmt.Sprintf(
 		"restart them, or add storage nodes; "+
 			"until they have been down for %s, only blocks with one copy left are repaired",

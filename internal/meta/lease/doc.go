@@ -1,5 +1,5 @@
-// Package lease is the shard leader's end of leases (N5). A lease lets a client answer a
-// lookup, a stat or a listing without a call. Package leasecache is the client's end.
+// Package lease is the shard leader's side of the lease protocol (N5 in docs/guarantees.md). A lease lets a
+// client answer a lookup, a stat or a listing without a call. Package leasecache is the client side.
 //
 // A holder's leases on one shard share one expiry. Each of its reads and mutations extends
 // that expiry, and may grant further keys. A holder that makes no call sends nothing: its

@@ -9,8 +9,8 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
-// quietPeriod is how long a directory must be unchanged before a lookup leases an absent
-// name unasked. In a directory that is changing, another client may be about to create it.
+// quietPeriod is how long a directory must be unchanged before a lookup leases an absent name that the client
+// has not requested. In a directory that is changing, another client may be about to create it.
 const quietPeriod = 5 * time.Second
 
 // offer collects the values that one response may lease. Leases are optional, so a value

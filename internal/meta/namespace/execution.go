@@ -139,8 +139,8 @@ func (e *execution) flush() error {
 		}
 	}
 	for _, slot := range e.dirtySlots {
-		if err := writeRecord(e.batch, e.makeKey(tableSlot).addNumber(uint64(slot)),
-			e.machine.slots[slot]); err != nil {
+		err := writeRecord(e.batch, e.makeKey(tableSlot).addNumber(uint64(slot)), e.machine.slots[slot])
+		if err != nil {
 			return err
 		}
 	}

@@ -214,8 +214,8 @@ func (r Reader) Lookup(request *namespacepb.LookupRequest) (*namespacepb.LookupR
 		return nil, err
 	}
 	if !request.Caller.IsPrivileged() {
-		if _, err := r.readDirectory(ids.Inode(request.Directory), request.Caller,
-			namespacepb.AccessExecute); err != nil {
+		_, err := r.readDirectory(ids.Inode(request.Directory), request.Caller, namespacepb.AccessExecute)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -64,7 +64,7 @@ func (r *replica) tickTakeover() {
 			delayTicks += takeoverTicks
 		}
 	}
-	if r.election.impairedLeaderTicks++; r.election.impairedLeaderTicks == delayTicks && r.hearsMajority() {
+	if r.election.impairedLeaderTicks++; r.election.impairedLeaderTicks == delayTicks && r.canReachMajority() {
 		r.logger.Warn("replacing an impaired leader", "leader", getNodeOf(r.leaderID))
 		// As in a transfer, the voters grant this campaign although they hear a leader.
 		// No read depends on their refusal (N2).
@@ -72,7 +72,7 @@ func (r *replica) tickTakeover() {
 			Type: raftpb.MsgTimeoutNow.Enum(), From: new(r.leaderID), To: new(r.id), Term: new(r.hardState.term),
 		})
 	}
-	// Followers do not talk to each other, so hearsMajority needs answers to probes.
+	// Followers do not talk to each other, so canReachMajority needs answers to probes.
 	if r.election.impairedLeaderTicks == delayTicks-takeoverTicks+1 {
 		for _, peer := range r.configuration.Replicas {
 			if peer.Id != r.id {
@@ -82,9 +82,9 @@ func (r *replica) tickTakeover() {
 	}
 }
 
-// hearsMajority stands in for the pre-vote that a takeover skips: a replica that cannot
+// canReachMajority stands in for the pre-vote that a takeover skips: a replica that cannot
 // win must not end the term of a leader that works.
-func (r *replica) hearsMajority() bool {
+func (r *replica) canReachMajority() bool {
 	heardCount := 0
 	for _, peer := range r.configuration.Replicas {
 		if _, isHeard := r.node.peerNodes[getNodeOf(peer.Id)]; !peer.IsLearner && (isHeard || peer.Id == r.id) {

@@ -279,8 +279,8 @@ func (replay *replay) addRecord(header recordHeader, at location) error {
 		header.stamp = max(header.stamp, replay.store.stampFloor)
 	}
 	replay.recordCount++
-	if replay.pending = append(replay.pending,
-		&record{recordHeader: header, at: at}); len(replay.pending) < replayBatchCount {
+	replay.pending = append(replay.pending, &record{recordHeader: header, at: at})
+	if len(replay.pending) < replayBatchCount {
 		return nil
 	}
 	return replay.applyPending()

@@ -34,8 +34,8 @@ func (index *index) update(change func(*indexUpdate) error) error {
 		}
 	}
 	if update.highestStamp > index.highestStamp {
-		if err := update.batch.Set([]byte(highestStampKey), encodeVarints(uint64(update.highestStamp)),
-			nil); err != nil {
+		err := update.batch.Set([]byte(highestStampKey), encodeVarints(uint64(update.highestStamp)), nil)
+		if err != nil {
 			return err
 		}
 	}

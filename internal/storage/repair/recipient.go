@@ -202,8 +202,8 @@ func (repairer *Repairer) fetchFrom(ctx context.Context, holder *placement.Node,
 		return 0, err
 	}
 	defer bufpool.Put(data)
-	if _, err = repairer.options.Store.Put(offered.Hash, data, offered.Stamp,
-		blockstore.BypassCache); fserr.Is(err, fserr.Corrupt) {
+	_, err = repairer.options.Store.Put(offered.Hash, data, offered.Stamp, blockstore.BypassCache)
+	if fserr.Is(err, fserr.Corrupt) {
 		_, reportErr := storagepb.ReportCorrupt.Call(ctx, pool, holder.Address,
 			&storagepb.ReportCorruptRequest{Hash: offered.Hash[:]})
 		return 0, errors.Join(err, reportErr)

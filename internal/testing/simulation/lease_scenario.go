@@ -27,11 +27,11 @@ const (
 	toleratedDrift = 0.015
 )
 
-// plantedBug breaks one assumption of the protocol, to show that the scenario detects that.
-type plantedBug int
+// injectedBug breaks one assumption of the protocol, to show that the scenario detects that.
+type injectedBug int
 
 const (
-	noBug plantedBug = iota
+	noBug injectedBug = iota
 	bugExcessiveDrift
 	bugExtensionWithoutRecalls
 	bugUnloggedDuration
@@ -42,7 +42,7 @@ const (
 // and each response that every unexpired value in every cache equals the committed state.
 type leaseScenario struct {
 	*metadata
-	bug      plantedBug
+	bug      injectedBug
 	workload *namespacetest.Workload
 	clients  []*leaseClient
 	// references has, by shard, a machine that applies each entry to referenceDatabase when
@@ -57,7 +57,7 @@ type leaseScenario struct {
 
 func runLeaseScenario(w *world.World) error { return runLeasesWithBug(w, noBug) }
 
-func runLeasesWithBug(w *world.World, bug plantedBug) error {
+func runLeasesWithBug(w *world.World, bug injectedBug) error {
 	options := &pebble.Options{FS: vfs.NewMem(), DisableWAL: true, Logger: errorOnlyLogger{pebble.DefaultLogger}}
 	database, err := pebble.Open("", options)
 	if err != nil {

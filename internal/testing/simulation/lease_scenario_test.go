@@ -8,9 +8,9 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/testing/simulation/world"
 )
 
-func TestLeaseScenarioDetectsPlantedBugs(t *testing.T) {
+func TestLeaseScenarioDetectsInjectedBugs(t *testing.T) {
 	const maxSeedCount = 500
-	for name, bug := range map[string]plantedBug{
+	for name, bug := range map[string]injectedBug{
 		"excessive drift":           bugExcessiveDrift,
 		"extension without recalls": bugExtensionWithoutRecalls,
 		"new leader without a wait": bugUnloggedDuration,

@@ -140,8 +140,8 @@ func callPeer[Response any](
 	m *metadata, group ids.GroupID, handler func(*shardLeader) (Response, error),
 ) (response Response, err error) {
 	for range peerAttemptCount {
-		if response, err = raftcluster.CallLeader(m.Cluster, group,
-			serveOnShard(handler)); !raftcluster.IsTransient(err) {
+		response, err = raftcluster.CallLeader(m.Cluster, group, serveOnShard(handler))
+		if !raftcluster.IsTransient(err) {
 			return response, err
 		}
 	}

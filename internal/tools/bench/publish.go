@@ -16,8 +16,8 @@ const (
 	publicationCount    = 4000
 	publishJobsPerMount = 8
 	publishedNameCount  = 64
-	// claimantCount is the number of consecutive publications, on different mounts, that race for one claim file.
-	claimantCount = 4
+	// contenderCount is the number of consecutive publications, on different mounts, that race for one claim file.
+	contenderCount = 4
 	// A publication starts with its index, from which a reader derives the size and the remaining bytes.
 	publicationHeaderSize = 8
 
@@ -69,7 +69,7 @@ func (p *publisher) runPublication(c *client, index int) error {
 	names := rand.NewZipf(p.newRandom(fmt.Sprint("names", index)), 1.1, 1, publishedNameCount-1)
 	readName := func() error { return p.verifyPublished(c, int(names.Uint64())) }
 	return runSteps(
-		func() error { return p.createClaim(c, index/claimantCount) },
+		func() error { return p.createClaim(c, index/contenderCount) },
 		func() error { return p.publishFile(c, index, int(names.Uint64())) },
 		readName, readName,
 	)
@@ -121,7 +121,7 @@ func (p *publisher) verifyPublished(c *client, nameIndex int) error {
 // verifyClaims expects as many successful exclusive creates as there are claim files.
 func (p *publisher) verifyClaims() error {
 	counts, err := gather(p.workers, p.wonClaimCount.Load())
-	expected := int64(p.count+claimantCount-1) / claimantCount
+	expected := int64(p.count+contenderCount-1) / contenderCount
 	if actual := computeSum(counts); err == nil && p.isCoordinator() && actual != expected {
 		p.recorder.recordFailure(newWrongAnswer("%d exclusive creates of %d names succeeded", actual, expected))
 	}

@@ -144,8 +144,8 @@ func (j *job) writeOutputs(c *client) error {
 	}
 	err := c.withOpenFile(output.path, createFlags, func(d descriptor) error {
 		for start := int64(0); start < output.size; start += outputSyncSize {
-			if err := d.writeRange(output.content, start, min(start+outputSyncSize, output.size),
-				outputWriteSize); err != nil {
+			err := d.writeRange(output.content, start, min(start+outputSyncSize, output.size), outputWriteSize)
+			if err != nil {
 				return err
 			}
 			if err := d.syncData(); err != nil {

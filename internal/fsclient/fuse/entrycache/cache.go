@@ -296,8 +296,8 @@ func (c *Cache) removeLocked(g *grant) {
 	}
 	c.mu.grantCount--
 	parent := g.key.Inode
-	if c.mu.byParent[parent] = slices.DeleteFunc(c.mu.byParent[parent],
-		func(other *grant) bool { return other == g }); len(c.mu.byParent[parent]) == 0 {
+	c.mu.byParent[parent] = slices.DeleteFunc(c.mu.byParent[parent], func(other *grant) bool { return other == g })
+	if len(c.mu.byParent[parent]) == 0 {
 		delete(c.mu.byParent, parent)
 	}
 }

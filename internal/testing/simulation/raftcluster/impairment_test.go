@@ -8,8 +8,8 @@ import (
 
 const impairmentDuration = 30 * time.Second
 
-func (s *script) markImpaired(impaired *Node, informed ...*Node) {
-	for _, node := range informed {
+func (s *script) markImpaired(impaired *Node, observers ...*Node) {
+	for _, node := range observers {
 		node.host.setImpairedNodesAfter(0, impaired.id)
 		node.host.setImpairedNodesAfter(impairmentDuration)
 	}
