@@ -60,6 +60,13 @@ type Shard struct {
 	term    int
 }
 
+// OpenMemoryDatabase returns an empty in-memory database for shards.
+func OpenMemoryDatabase() (*pebble.DB, error) {
+	options := &pebble.Options{FS: vfs.NewMem(), DisableWAL: true, Logger: errorOnlyLogger{pebble.DefaultLogger}}
+	return pebble.Open("", options)
+}
+
+// errorOnlyLogger drops Pebble's informational messages.
 type errorOnlyLogger struct{ pebble.Logger }
 
 func (errorOnlyLogger) Infof(string, ...any) {}
@@ -78,9 +85,7 @@ func (c *Cluster) RaiseFormat() {
 
 // NewClusterWithFormat returns shards that were initialized with format.
 func NewClusterWithFormat(t testing.TB, shardCount int, seed uint64, format version.Format) *Cluster {
-	database, err := pebble.Open("", &pebble.Options{
-		FS: vfs.NewMem(), DisableWAL: true, Logger: errorOnlyLogger{pebble.DefaultLogger},
-	})
+	database, err := OpenMemoryDatabase()
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, database.Close()) })
 	c := &Cluster{T: t, Random: rand.New(rand.NewPCG(seed, 0)), Database: database}

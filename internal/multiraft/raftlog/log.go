@@ -26,6 +26,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
+	"github.com/vulcan-fs/vulcan/internal/base/dirsync"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 )
@@ -95,7 +96,7 @@ func (log *Log) open(fileSystem vfs.FS, directory string, segmentBytes int64) (*
 			return nil, fmt.Errorf("create segment %d: %w", index, err)
 		}
 	}
-	if err := syncDirectory(fileSystem, directory); err != nil {
+	if err := dirsync.Sync(fileSystem, directory); err != nil {
 		return nil, err
 	}
 	if parsed[1].getLastSequence() > parsed[0].getLastSequence() {
@@ -180,14 +181,6 @@ func (s *segment) writeHeader() error {
 		return err
 	}
 	return s.file.SyncData()
-}
-
-func syncDirectory(fileSystem vfs.FS, directory string) error {
-	file, err := fileSystem.OpenDir(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
 }
 
 // Append makes record durable. If switchesSegment is true, record becomes the

@@ -11,6 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/base/dirsync"
 )
 
 const (
@@ -86,7 +88,7 @@ func (files *segmentFiles) create() (segmentID, vfs.File, error) {
 	if err != nil {
 		return 0, nil, err
 	}
-	if err := syncDirectory(files.fs, files.directory); err != nil {
+	if err := dirsync.Sync(files.fs, files.directory); err != nil {
 		return 0, nil, errors.Join(err, file.Close(), files.fs.Remove(files.getPath(id)))
 	}
 	return id, file, nil
@@ -139,7 +141,7 @@ func (files *segmentFiles) remove(ids []segmentID) error {
 			reader.release() // The last close frees the extents, which is too slow for the lock.
 		}
 	}
-	return syncDirectory(files.fs, files.directory)
+	return dirsync.Sync(files.fs, files.directory)
 }
 
 func (files *segmentFiles) close() {
@@ -148,14 +150,6 @@ func (files *segmentFiles) close() {
 	for id := range files.readers {
 		files.evictLocked(id)
 	}
-}
-
-func syncDirectory(fileSystem vfs.FS, path string) error {
-	directory, err := fileSystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
 
 // makeDurableDirectory creates path and its missing ancestors, and syncs the
@@ -170,5 +164,5 @@ func makeDurableDirectory(fileSystem vfs.FS, path string) error {
 	if err := fileSystem.MkdirAll(path, 0o700); err != nil {
 		return err
 	}
-	return syncDirectory(fileSystem, parent)
+	return dirsync.Sync(fileSystem, parent)
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
+	"github.com/vulcan-fs/vulcan/internal/base/dirsync"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/base/watch"
@@ -90,7 +91,7 @@ func (store *Store) discardIndex() error {
 	}
 	if _, err := fs.Stat(store.getIndexPath()); err == nil {
 		if err := errors.Join(fs.Rename(store.getIndexPath(), discarded),
-			syncDirectory(fs, store.options.Directory)); err != nil {
+			dirsync.Sync(fs, store.options.Directory)); err != nil {
 			return err
 		}
 	}

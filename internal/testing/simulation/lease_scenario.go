@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/meta/control"
@@ -58,8 +57,7 @@ type leaseScenario struct {
 func runLeaseScenario(w *world.World) error { return runLeasesWithBug(w, noBug) }
 
 func runLeasesWithBug(w *world.World, bug injectedBug) error {
-	options := &pebble.Options{FS: vfs.NewMem(), DisableWAL: true, Logger: errorOnlyLogger{pebble.DefaultLogger}}
-	database, err := pebble.Open("", options)
+	database, err := namespacetest.OpenMemoryDatabase()
 	if err != nil {
 		return err
 	}
@@ -91,11 +89,6 @@ func runLeasesWithBug(w *world.World, bug injectedBug) error {
 	}
 	return s.workload.CheckHistory()
 }
-
-// errorOnlyLogger drops Pebble's informational messages.
-type errorOnlyLogger struct{ pebble.Logger }
-
-func (errorOnlyLogger) Infof(string, ...any) {}
 
 func (s *leaseScenario) run() {
 	w := s.world
