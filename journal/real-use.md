@@ -7,7 +7,7 @@ the code ran other tools, and counted every difference with exit code 0.
 
 ## Method
 
-Each of 30 shell scripts ran four times: twice on a local disk, once on one mount, and once with its steps alternating between
+Each of 32 shell scripts ran four times: twice on a local disk, once on one mount, and once with its steps alternating between
 two mounts. Bind mounts gave every run the same paths. Each file that was identical in both local runs was compared by mode,
 size and hash, through the second mount. Databases and archives that embed times were compared by their dumps or extracted files.
 The cluster had 3 metadata and 3 storage nodes on one overloaded machine. Inputs were at most 90 MiB.
