@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"errors"
 	"syscall"
 
@@ -24,6 +25,8 @@ func (l *Leader) Lookup(
 	if err == nil {
 		response.Lease = l.grantValues(request.Lease, func(o *offer) {
 			o.addName(request.Lease, ids.Inode(request.Directory), request.Name)
+			minRequestCount := cmp.Or(l.options.PopularRequestCount, defaultPopularRequestCount)
+			o.addPopularSubtree(ids.Inode(request.Directory), minRequestCount)
 		})
 	}
 	return response, err

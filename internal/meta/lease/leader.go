@@ -25,6 +25,9 @@ type Options struct {
 	// ContentionPeriod is how long a key must stay unchanged before its recalls stop counting
 	// against further grants. The default is 5 s.
 	ContentionPeriod time.Duration
+	// PopularRequestCount is the number of requests for a directory's contents from which a lookup
+	// in an ancestor prefetches them. The default is 33.
+	PopularRequestCount int
 	// Machine has applied all entries of earlier terms to Database.
 	Machine  *namespace.Machine
 	Database pebble.Reader

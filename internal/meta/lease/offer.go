@@ -24,17 +24,21 @@ type offer struct {
 	mutationCount   uint64
 	values          []offeredValue
 	unchangedInodes []unchangedInode
+	// isPrefetching means that the client has not requested the values that follow.
+	isPrefetching bool
 }
 
 type offeredValue struct {
-	key     leasepb.Key
-	ctimeNs int64
-	grant   *namespacepb.LeaseGrant
+	key          leasepb.Key
+	ctimeNs      int64
+	grant        *namespacepb.LeaseGrant
+	isPrefetched bool
 }
 
 func (o *offer) addValue(key leasepb.Key, attributes *namespacepb.Attributes, grant *namespacepb.LeaseGrant) {
 	grant.Key = key.Encode()
-	o.values = append(o.values, offeredValue{key: key, ctimeNs: attributes.CtimeNs, grant: grant})
+	o.values = append(o.values,
+		offeredValue{key: key, ctimeNs: attributes.CtimeNs, grant: grant, isPrefetched: o.isPrefetching})
 }
 
 // addName offers a name, its directory and, if it is on this shard, its inode.
@@ -167,6 +171,9 @@ func (l *Leader) grantValues(
 		isGranted, isLong := l.grantLocked(o.start, lease, value.key, value.ctimeNs, now)
 		if value.grant.IsLong = isLong; isGranted {
 			update.Grants = append(update.Grants, value.grant)
+			if value.key.Kind == leasepb.KindContents && !value.isPrefetched {
+				l.recordContentsRequestLocked(value.key.Inode, isLong)
+			}
 		} else if value.key.Kind == leasepb.KindDirectory {
 			refusedDirectories[value.key.Inode] = true
 		}

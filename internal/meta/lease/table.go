@@ -52,6 +52,8 @@ type keyRecord struct {
 	holders []heldLease
 	// isBroadcast means that any holder may have the lease. holders is then empty.
 	isBroadcast bool
+	// contentsRequestCount is the number of grants of contents since the last recall, prefetches excluded.
+	contentsRequestCount int
 	// attributeHash, if not 0, belongs to the inode of a stable key that was revalidated and not recalled since.
 	attributeHash uint64
 	// pending has the recalls that may be unacknowledged.
@@ -223,7 +225,7 @@ func (t *table) recallLocked(record *keyRecord, isKept func(heldLease) bool, now
 			leases = append(leases, heldLease{holder: h, mutationCount: math.MaxUint64})
 		}
 	}
-	record.holders, record.isBroadcast, record.attributeHash = nil, false, 0
+	record.holders, record.isBroadcast, record.attributeHash, record.contentsRequestCount = nil, false, 0, 0
 	if len(leases) == 0 {
 		return
 	}

@@ -64,6 +64,7 @@ func (m *metadata) getLeasePolicy() lease.Options {
 				m.world.Counters["wait for an unresponsive holder"]++
 			}
 		},
+		PopularRequestCount: 2, // The scenario has too few clients for the default.
 		LongLeases: lease.LongLeaseOptions{
 			StablePeriod: settings.stablePeriod, MinHolderCount: settings.minHolderCount,
 		},

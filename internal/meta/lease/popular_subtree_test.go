@@ -1,0 +1,100 @@
+package lease
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/leasecache"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// createBinaryTree returns the paths, relative to directory, of the ten files in each leaf.
+func (f *fixture) createBinaryTree(directory uint64, depth int) (paths [][]string) {
+	if depth == 0 {
+		for index := range 10 {
+			name := fmt.Sprint("module", index)
+			f.client.CreateFile(directory, name)
+			paths = append(paths, []string{name})
+		}
+		return paths
+	}
+	for _, name := range []string{"package0", "package1"} {
+		for _, path := range f.createBinaryTree(f.client.MakeDirectory(directory, name, 0), depth-1) {
+			paths = append(paths, append([]string{name}, path...))
+		}
+	}
+	return paths
+}
+
+// resolveWithEmptyCache returns the size of each lookup response that a new client needs for paths.
+func (f *fixture) resolveWithEmptyCache(holder uint64, paths [][]string) (responseSizes []int) {
+	cache := leasecache.NewCache(leasecache.Options{
+		HolderID: holder, ReadClock: f.ReadMonotonicClock, GetShard: func(ids.Slot) ids.GroupID { return 1 },
+		RequestExtension: func(ids.GroupID) {}, ObserveExtension: func(ids.GroupID, time.Duration, bool) {},
+	})
+	for _, index := range rand.New(rand.NewPCG(holder, 0)).Perm(len(paths)) {
+		inode := ids.RootInode
+		for _, name := range paths[index] {
+			entry := cache.Lookup(nil, inode, name).Entry
+			if entry == nil {
+				callStart := cache.BeginLookup(inode, name)
+				response, err := f.Lookup(f.newReader(),
+					&namespacepb.LookupRequest{Directory: uint64(inode), Name: []byte(name), Lease: callStart.Request})
+				require.NoError(f, err)
+				cache.FinishCall(callStart, response.Lease)
+				entry, responseSizes = response.Entry, append(responseSizes, response.SizeVT())
+			}
+			inode = ids.Inode(entry.Inode)
+		}
+	}
+	return responseSizes
+}
+
+func (f *fixture) makePathsPopular(paths [][]string) {
+	for holder := range uint64(defaultPopularRequestCount) {
+		f.resolveWithEmptyCache(100+holder, paths)
+	}
+}
+
+func TestPopularTreeNeedsOneLookup(t *testing.T) {
+	f := newFixture(t, version.NewestFormat)
+	paths := f.createBinaryTree(root, 5)
+	firstSizes := f.resolveWithEmptyCache(1, paths)
+	require.Len(t, firstSizes, 42)
+	f.makePathsPopular(paths)
+	popularSizes := f.resolveWithEmptyCache(2, paths)
+	require.Len(t, popularSizes, 1)
+	t.Logf("response sizes: %v for the first client, %v for a later one", firstSizes, popularSizes)
+}
+
+func TestPrefetchIsBounded(t *testing.T) {
+	f := newFixture(t, version.NewestFormat)
+	paths := f.createBinaryTree(root, 8)
+	f.options.PopularRequestCount = 1
+	f.resolveWithEmptyCache(1, paths)
+	responseSizes := f.resolveWithEmptyCache(2, paths)
+	require.Greater(t, len(responseSizes), 1)
+	require.InEpsilon(t, maxPrefetchedBytes, responseSizes[0], 0.1)
+}
+
+func TestRecallResetsPopularity(t *testing.T) {
+	f := newFixture(t, version.NewestFormat)
+	f.makePathsPopular(f.createBinaryTree(root, 1))
+	entry, err := f.client.Lookup(root, "package1")
+	require.NoError(t, err)
+	key := leasepb.MakeContentsKey(ids.Inode(entry.Inode))
+	require.Contains(t, f.leaseName(1, "package0"), key)
+
+	f.measureMutation(&namespacepb.Create{Directory: entry.Inode, Name: []byte("new"), Mode: syscall.S_IFREG})
+	f.advanceClock(defaultContentionPeriod)
+	require.True(t, f.canGrant(f.beginRead(), 2, key))
+	require.NotContains(t, f.leaseName(2, "package0"), key)
+}
