@@ -37,10 +37,11 @@ type admission struct {
 		// runningCounts has the running calls of this generation and of the previous one.
 		runningCounts [2]int
 		// turns lists each connection that has queuedCalls once.
-		turns        []*serverConnection
-		queuedCount  int
-		refusedCount uint64
-		isMonitoring bool
+		turns          []*serverConnection
+		queuedCount    int
+		refusedCount   uint64
+		submittedCount uint64
+		isMonitoring   bool
 	}
 }
 
@@ -67,6 +68,7 @@ func (a *admission) checkCapacity(connection *serverConnection) error {
 // submitCall starts call when its turn comes. finishCall must follow its handler.
 func (a *admission) submitCall(call *serverCall) {
 	a.mu.Lock()
+	a.mu.submittedCount++
 	if a.mu.queuedCount == 0 && a.hasCapacityLocked() {
 		a.countCallLocked(call)
 		a.mu.Unlock()
@@ -156,4 +158,11 @@ func (s *Server) GetAdmissionCounts() (queuedCount int, refusedCount uint64) {
 	s.admission.mu.Lock()
 	defer s.admission.mu.Unlock()
 	return s.admission.mu.queuedCount, s.admission.mu.refusedCount
+}
+
+// GetLimitedCallCount returns the number of calls that have been submitted to the admission limit.
+func (s *Server) GetLimitedCallCount() uint64 {
+	s.admission.mu.Lock()
+	defer s.admission.mu.Unlock()
+	return s.admission.mu.submittedCount
 }

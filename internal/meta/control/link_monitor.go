@@ -56,6 +56,8 @@ type observerKey struct {
 func (k observerKey) getWitnessRank() uint32 { return crc32.ChecksumIEEE([]byte(k.clientName)) }
 
 type nodeHistory struct {
+	// The node's call rate explains its latency until busyUntil.
+	busyUntil time.Duration
 	// These are the last times at which the node had no fault, had one or was down, and was impaired in the map.
 	faultFreeAt, unhealthyAt, impairedAt time.Duration
 	recurrenceCount                      int
@@ -107,7 +109,7 @@ func (m *linkMonitor) update(clusterMap *controlpb.ClusterMap, controlLeaderID u
 	defer m.mu.Unlock()
 	m.now += tickInterval
 	m.selectWitnessesLocked()
-	analysis := newLinkAnalysis(clusterMap.Metadata, m.listObservationsLocked(), leaderIDs)
+	analysis := newLinkAnalysis(clusterMap.Metadata, m.listObservationsLocked(), leaderIDs, m.findBusyNodesLocked())
 	diagnosis := m.diagnoseNodesLocked(analysis, analysis.findFaults(controlLeaderID))
 	diagnosis.cutClients, diagnosis.slowClients = m.confirmClientFaultsLocked(analysis.findClientFaults())
 	diagnosis.failedStorageLinks = listFailedStorageLinks(clusterMap, analysis.clients)

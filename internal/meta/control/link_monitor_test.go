@@ -22,6 +22,7 @@ type linkScenario struct {
 	isAffected            func(source, target uint32) bool
 	editLink              func(*controlpb.LinkReport)
 	stoppedID, slowDiskID uint32
+	callRates             map[uint32]int64
 
 	expectedImpaired []uint32
 	expectedProblem  string
@@ -46,6 +47,7 @@ func (f *linkFixture) sendReport(source uint32, scenario linkScenario) {
 	if source < firstClient {
 		report.NodeId, report.DiskLatencyNanoseconds, key = source, int64(time.Millisecond), observerKey{nodeID: source}
 	}
+	report.CallsPerSecond = scenario.callRates[source]
 	if source == scenario.slowDiskID {
 		report.DiskLatencyNanoseconds = int64(100 * time.Millisecond)
 	}
@@ -146,6 +148,19 @@ var linkScenarios = map[string]linkScenario{
 	"overloaded node": {
 		nodeCount: 3, editLink: setLatency(time.Second), isAffected: func(_, target uint32) bool { return target == 2 },
 	},
+	"delayed node with a high call rate": {
+		nodeCount: 3, isAffected: selectLinksOf(2), editLink: setLatency(200 * time.Millisecond),
+		callRates: map[uint32]int64{1: 2300, 2: 7000, 3: 2300},
+	},
+	"delayed node with a typical call rate": {
+		nodeCount: 3, isAffected: selectLinksOf(2), editLink: setLatency(200 * time.Millisecond),
+		callRates:        map[uint32]int64{1: 5000, 2: 7000, 3: 5000},
+		expectedImpaired: []uint32{2}, expectedProblem: "distant or impaired",
+	},
+	"unreachable node with a high call rate": {
+		nodeCount: 3, isAffected: selectLinksOf(2), editLink: failLink, callRates: map[uint32]int64{2: 7000},
+		expectedImpaired: []uint32{2}, expectedProblem: "are impaired",
+	},
 	"slow network": {
 		nodeCount: 3, editLink: setLatency(time.Second),
 		isAffected: func(source, target uint32) bool { return source != target },
@@ -209,4 +224,19 @@ func TestAnotherNodeNamesAClientThatCannotReachTheControlLeader(t *testing.T) {
 	f.links.update(f.current, 1, nil)
 	require.Contains(t, f.formatProblems(), "fail: mount100 (to meta1)")
 	require.Empty(t, f.links.diagnosis.Load().cutClients, "a relayed fault must not circulate")
+}
+
+func TestCallRateExplainsLatencyForBusyRetention(t *testing.T) {
+	f, scenario := newLinkFixture(3), linkScenarios["delayed node with a high call rate"]
+	require.Empty(t, f.runTicks(5*time.Second, scenario))
+	scenario.callRates = nil
+	require.Empty(t, f.runTicks(busyRetention, scenario))
+	require.Equal(t, []uint32{2}, f.runTicks(2*nodeConfirmationDelay, scenario))
+}
+
+func TestRateMeterDividesByElapsedTime(t *testing.T) {
+	var meter rateMeter
+	start := time.Now()
+	require.Zero(t, meter.measureRate(500, start))
+	require.Equal(t, int64(1000), meter.measureRate(2500, start.Add(2*time.Second)))
 }

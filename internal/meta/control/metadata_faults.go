@@ -54,16 +54,20 @@ type linkAnalysis struct {
 	nodeLinks   map[uint32]map[uint32]linkState
 	clients     []observation
 	clientLinks []map[uint32]linkState
+	// isBusy has the nodes whose call rate explains the latency of their links.
+	isBusy map[uint32]bool
 	// runningIDs are the nodes that show a sign of life, in ascending order. The others
 	// are down, which Raft handles. soundIDs are those of them without a fault so far.
 	runningIDs, soundIDs []uint32
 }
 
 // newLinkAnalysis takes leaderIDs, the nodes that are known to lead a group.
-func newLinkAnalysis(layout *controlpb.MetadataLayout, observations []observation, leaderIDs []uint32) *linkAnalysis {
+func newLinkAnalysis(
+	layout *controlpb.MetadataLayout, observations []observation, leaderIDs []uint32, isBusy map[uint32]bool,
+) *linkAnalysis {
 	a := &linkAnalysis{
 		layout: layout, nodeReports: make(map[uint32]*controlpb.ReportLinksRequest),
-		nodeLinks: make(map[uint32]map[uint32]linkState),
+		nodeLinks: make(map[uint32]map[uint32]linkState), isBusy: isBusy,
 	}
 	isRunning := make(map[uint32]bool)
 	for _, observed := range observations {
@@ -128,6 +132,8 @@ func (a *linkAnalysis) classifyLinks(report *controlpb.ReportLinksRequest, typic
 			states[id] = linkFailed
 		case link.Segments.IsLossy():
 			states[id] = linkLossy
+		case a.isBusy[id] || a.isBusy[report.NodeId]:
+			states[id] = linkGood
 		case link.MinLatencyNanoseconds > int64(controlpb.MinSlowLinkLatency)+2*(typicalLatency+a.getOwnLatency(id)):
 			states[id] = linkSlow
 		default:

@@ -49,11 +49,14 @@ func (s *Service) receiveLinkReport(
 
 // ProbeLinks probes the metadata nodes, and reports the results to them, until ctx ends.
 func (s *Service) ProbeLinks(ctx context.Context, host *multiraft.Host) {
+	var callMeter rateMeter
+	server := s.options.Client.Endpoint().Server
 	linkprobe.RunOnMetadataNode(ctx, s.options.Client, func() *controlpb.ReportLinksRequest {
 		cutClients := s.links.diagnosis.Load().cutClients
 		return &controlpb.ReportLinksRequest{
 			CutClients: cutClients[:min(len(cutClients), maxListedNames)],
 			NodeId:     uint32(host.GetNodeID()), DiskLatencyNanoseconds: int64(host.GetMinAppendLatency()),
+			CallsPerSecond: callMeter.measureRate(server.GetLimitedCallCount(), time.Now()),
 		}
 	})
 }

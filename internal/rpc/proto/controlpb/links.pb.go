@@ -240,9 +240,11 @@ type ReportLinksRequest struct {
 	// The storage nodes with which a client's transfers keep failing.
 	UnreachableStorageIds []uint32 `protobuf:"varint,5,rep,packed,name=unreachable_storage_ids,json=unreachableStorageIds,proto3" json:"unreachable_storage_ids,omitempty"`
 	// A metadata node's descriptions of clients with a failed link, which may be that to the receiver.
-	CutClients    []string `protobuf:"bytes,6,rep,name=cut_clients,json=cutClients,proto3" json:"cut_clients,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CutClients []string `protobuf:"bytes,6,rep,name=cut_clients,json=cutClients,proto3" json:"cut_clients,omitempty"`
+	// The rate of the client calls that a metadata node has received since its previous report.
+	CallsPerSecond int64 `protobuf:"varint,7,opt,name=calls_per_second,json=callsPerSecond,proto3" json:"calls_per_second,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReportLinksRequest) Reset() {
@@ -317,6 +319,13 @@ func (x *ReportLinksRequest) GetCutClients() []string {
 	return nil
 }
 
+func (x *ReportLinksRequest) GetCallsPerSecond() int64 {
+	if x != nil {
+		return x.CallsPerSecond
+	}
+	return 0
+}
+
 type ReportLinksResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The client should keep probing all metadata nodes.
@@ -381,7 +390,7 @@ const file_controlpb_links_proto_rawDesc = "" +
 	"has_failed\x18\x02 \x01(\bR\thasFailed\x126\n" +
 	"\x17min_latency_nanoseconds\x18\x03 \x01(\x03R\x15minLatencyNanoseconds\x128\n" +
 	"\x18mean_latency_nanoseconds\x18\x04 \x01(\x03R\x16meanLatencyNanoseconds\x129\n" +
-	"\bsegments\x18\x05 \x01(\v2\x1d.vulcan.control.SegmentCountsR\bsegments\"\x8f\x02\n" +
+	"\bsegments\x18\x05 \x01(\v2\x1d.vulcan.control.SegmentCountsR\bsegments\"\xb9\x02\n" +
 	"\x12ReportLinksRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1b\n" +
 	"\thost_name\x18\x02 \x01(\tR\bhostName\x120\n" +
@@ -389,7 +398,8 @@ const file_controlpb_links_proto_rawDesc = "" +
 	"\x18disk_latency_nanoseconds\x18\x04 \x01(\x03R\x16diskLatencyNanoseconds\x126\n" +
 	"\x17unreachable_storage_ids\x18\x05 \x03(\rR\x15unreachableStorageIds\x12\x1f\n" +
 	"\vcut_clients\x18\x06 \x03(\tR\n" +
-	"cutClients\"4\n" +
+	"cutClients\x12(\n" +
+	"\x10calls_per_second\x18\a \x01(\x03R\x0ecallsPerSecond\"4\n" +
 	"\x13ReportLinksResponse\x12\x1d\n" +
 	"\n" +
 	"is_witness\x18\x01 \x01(\bR\tisWitnessB:Z8github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpbb\x06proto3"

@@ -98,6 +98,7 @@ func (m *ReportLinksRequest) CloneVT() *ReportLinksRequest {
 	r.NodeId = m.NodeId
 	r.HostName = m.HostName
 	r.DiskLatencyNanoseconds = m.DiskLatencyNanoseconds
+	r.CallsPerSecond = m.CallsPerSecond
 	if rhs := m.Links; rhs != nil {
 		tmpContainer := make([]*LinkReport, len(rhs))
 		for k, v := range rhs {
@@ -277,6 +278,9 @@ func (this *ReportLinksRequest) EqualVT(that *ReportLinksRequest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.CallsPerSecond != that.CallsPerSecond {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -514,6 +518,11 @@ func (m *ReportLinksRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CallsPerSecond != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CallsPerSecond))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.CutClients) > 0 {
 		for iNdEx := len(m.CutClients) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.CutClients[iNdEx])
@@ -714,6 +723,9 @@ func (m *ReportLinksRequest) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.CallsPerSecond != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CallsPerSecond))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1328,6 +1340,25 @@ func (m *ReportLinksRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CutClients = append(m.CutClients, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallsPerSecond", wireType)
+			}
+			m.CallsPerSecond = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CallsPerSecond |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
