@@ -190,7 +190,8 @@ func (host *Host) runTicker() {
 	}
 }
 
-// failRequestsAtStop spares each request a wait on a channel that all share.
+// failRequestsAtStop fails all pending requests when the host stops, so that requests need not wait on one
+// shared channel.
 func (host *Host) failRequestsAtStop() {
 	<-host.ctx.Done()
 	host.executor.close()

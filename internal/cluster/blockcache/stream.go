@@ -100,7 +100,8 @@ func (c *Cache) unprotectFragmentLocked(released *fragment) {
 	}
 }
 
-// advanceStreamLocked follows a read of covering up to the block offset readEnd.
+// advanceStreamLocked records a read of covering up to the block offset readEnd, and allows the eviction of
+// the fragments that its stream has passed.
 func (c *Cache) advanceStreamLocked(covering *fragment, readEnd int) {
 	stream := covering.stream
 	if stream == nil {

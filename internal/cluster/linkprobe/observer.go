@@ -140,7 +140,8 @@ func (o *observer) addResults(request *controlpb.ReportLinksRequest) *controlpb.
 	return request
 }
 
-// broadcastReport does not wait, so that a bad link delays no report on another.
+// broadcastReport sends request to each metadata node. It does not wait, so that a bad link delays no report
+// on another.
 func (o *observer) broadcastReport(ctx context.Context, request *controlpb.ReportLinksRequest) {
 	for _, node := range o.listMetadataTargets(witnessSchedule) {
 		o.workers.Go(func() {

@@ -83,7 +83,7 @@ func (l Listing) applyResponses(
 	return Listing{Entries: mergeChanges(kept, changes), Parent: responses[0].Parent, cursors: cursors}
 }
 
-// mergeChanges does not modify entries.
+// mergeChanges returns the sorted entries with changes applied. It does not modify entries.
 func mergeChanges(entries, changes []*namespacepb.DirectoryEntry) []*namespacepb.DirectoryEntry {
 	if len(changes) == 0 {
 		return entries

@@ -36,7 +36,7 @@ func CreateAdministrator(directory string, file config.File) (*pki.Authority, st
 	return authority, configPath, err
 }
 
-// checkInitialMemberAddress also refuses an address that can be listened on but not dialed.
+// checkInitialMemberAddress returns an error if address is malformed, or can be listened on but not dialed.
 func checkInitialMemberAddress(address string) error {
 	if err := config.CheckAddress("the metadata address list", address); err != nil {
 		return err

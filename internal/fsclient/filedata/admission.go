@@ -132,7 +132,8 @@ func (w *Writer) estimateAllocatedBytesLocked(offset, length int64) int64 {
 	return min(min(byteCount, size)+length, max(size, end))
 }
 
-// rebaseReservationLocked must follow each change of the base version.
+// rebaseReservationLocked bases the quota reservation on w.version. Call it after each change of that
+// version.
 func (w *Writer) rebaseReservationLocked() {
 	w.reservation.rebase(w.version, w.estimateAllocatedBytesLocked(0, 0))
 }

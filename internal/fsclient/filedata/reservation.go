@@ -189,8 +189,8 @@ func (r *reservation) cancelRenewalLocked() {
 	}
 }
 
-// beginCallLocked returns a request that records acceptedBytes and gives up the
-// rest of the grant. The caller holds callPermit.
+// beginCallLocked returns a request that records acceptedBytes and releases the rest of the grant. The caller
+// holds callPermit.
 func (r *reservation) beginCallLocked() *namespacepb.ReserveRequest {
 	r.store.metrics.reservationCalls.Inc()
 	r.mu.isRecorded, r.mu.grantedBytes = true, r.mu.acceptedBytes

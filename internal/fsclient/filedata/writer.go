@@ -210,7 +210,7 @@ const (
 	changeNone
 )
 
-// recordChangeLocked must precede any change of the bytes from offset on.
+// recordChangeLocked marks the writer as dirty. Call it before any change of the bytes from offset on.
 func (w *Writer) recordChangeLocked(offset int64, kind changeKind) {
 	if kind == changeNone {
 		return

@@ -10,10 +10,10 @@ import (
 // with ESTALE and its repetition.
 const anonymousRetryTimeout = threadIdleTimeout
 
-// anonymousRetries stands in for threadState.request for the threads outside the mount's PID
-// namespace, which all have the id 0. They share the node and page cache of a file until one
-// of them needs its own node. Its OPEN then fails with ESTALE, and because its next LOOKUP
-// is indistinguishable from the others, all of them get private nodes of that file.
+// anonymousRetries replaces threadState.request for the threads outside the mount's PID namespace, which all
+// have the id 0. They share the node and page cache of a file until one of them needs its own node. Its OPEN
+// then fails with ESTALE, and because its next LOOKUP is indistinguishable from the others, all of them get
+// private nodes of that file.
 type anonymousRetries struct {
 	requestTimes table[ids.Inode, *time.Time]
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
 )
 
-// Flush arrives forevery close of a descriptor, including duplicates.
+// Flush serves FLUSH, which the kernel sends for every close of a descriptor, including duplicates.
 func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status {
 	ctx, _ := fs.beginRequest(&input.InHeader)
 	defer ctx.finish()

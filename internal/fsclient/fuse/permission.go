@@ -13,7 +13,7 @@ import (
 )
 
 // The mount does not use default_permissions, with which the kernel sends a
-// GETATTR forevery path component. It checks opens itself. The shards check
+// GETATTR for every path component. It checks opens itself. The shards check
 // mutations atomically, and lookups unless leases answer them.
 
 const (

@@ -114,7 +114,8 @@ func (f *File) ObserveRead(state metaclient.State, startTime time.Time) {
 	f.observeReadLocked(state, startTime)
 }
 
-// observeReadLocked also corrects an earlier state of the same ctime, whose link count may be a prediction.
+// observeReadLocked implements ObserveRead. It also corrects an earlier state of the same ctime, whose link
+// count may be a prediction.
 func (f *File) observeReadLocked(state metaclient.State, startTime time.Time) {
 	f.observeLocked(state)
 	known, read := f.newest.Attributes, state.Attributes

@@ -33,9 +33,9 @@ type privateCopyFacts struct {
 	isUsed, hasUnsavedChanges bool
 }
 
-// shouldJoinMapping reports whether a handle gives up its private copy for the mapped one,
-// which had the version firstID when it was mapped and has currentID now. It must neither
-// lose sight of its own bytes nor mix the version that it has read with another.
+// shouldJoinMapping reports whether a handle replaces its private copy with the mapped one, which had the
+// version firstID when it was mapped and has currentID now. The handle must still read its own writes, and
+// must not mix the version that it has read with another.
 func shouldJoinMapping(private privateCopyFacts, firstID, currentID uint64) bool {
 	return !private.hasUnsavedChanges && private.baseID <= currentID && (!private.isUsed || private.baseID >= firstID)
 }

@@ -117,8 +117,8 @@ func (w *workingCopy) saveOrYield(ctx context.Context, truncationYields bool) er
 	return nil
 }
 
-// saveTruncations precedes an open with O_APPEND, whose save would otherwise make the
-// truncation of an earlier open obsolete, and so bring back the old bytes.
+// saveTruncations saves pending truncations before an open with O_APPEND. The appender's save would otherwise
+// make the truncation of an earlier open obsolete, and so bring back the old bytes.
 func (f *File) saveTruncations(ctx context.Context, flags int) {
 	if flags&(syscall.O_APPEND|syscall.O_TRUNC) != syscall.O_APPEND || f.table.cache == nil {
 		return
@@ -181,7 +181,8 @@ func (w *workingCopy) commit(ctx context.Context, options filedata.SaveOptions) 
 	return err
 }
 
-// recordSaveLocked follows a commit of all changes but the last unsavedBytes. The caller holds w.mu.
+// recordSaveLocked updates the state of w after a commit of all changes but the last unsavedBytes. The caller
+// holds w.mu.
 func (w *workingCopy) recordSaveLocked(saved *filedata.SaveResult, unsavedBytes int64) {
 	f, previous := w.file, w.status
 	state := metaclient.State{InodeState: saved.State, Epoch: saved.Version.Epoch}

@@ -28,7 +28,7 @@ func IsKilled(thread ThreadID) bool {
 	if err != nil || !IsAvailable() {
 		return false
 	}
-	// An exiting thread gives up its memory before it closes its descriptors.
+	// An exiting thread releases its memory before it closes its descriptors.
 	if isKilled := hasFatalSignal(status); isKilled || bytes.Contains(status, []byte("\nVmSize:")) {
 		return isKilled
 	}

@@ -18,8 +18,8 @@ const (
 	overloadFactor = 1.5
 	// A move must lower the higher load of its two nodes to maxRemainingLoad of the source's.
 	maxRemainingLoad = 0.85
-	// A node gives up a leader after it has been overloaded for overloadDelay, and a group
-	// that has moved stays for minLeaderResidence.
+	// A node transfers the leadership of one group after it has been overloaded for overloadDelay, and a
+	// group that has moved stays for minLeaderResidence.
 	overloadDelay      = 3 * time.Second
 	minLeaderResidence = time.Minute
 )

@@ -11,8 +11,8 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
-// getMetadataReport returns a node's last heartbeat to this leader, or nil, and whether
-// the node may be running. It may until the leader has waited for a heartbeat in vain.
+// getMetadataReport returns a node's last heartbeat to this leader, or nil, and whether the node may be
+// running. That is assumed until the heartbeat timeout expires.
 func (t *nodeTracker) getMetadataReport(id uint32, now time.Duration) (*controlpb.MetadataHeartbeatRequest, bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -151,8 +151,8 @@ func (l *Leader) waitUntil(ctx context.Context, deadline time.Duration) error {
 	return nil
 }
 
-// ObserveResult must get the result of each command that is applied during the term,
-// before the database shows its effect.
+// ObserveResult records the entries that a command has placed. Call it with the result of each command that
+// is applied during the term, before the database shows its effect.
 func (l *Leader) ObserveResult(result *namespace.Result) {
 	for _, replace := range result.Placements {
 		l.recordPlacement(leasepb.MakeEntryKey(ids.Inode(replace.Directory), string(replace.Name)), replace.NewEntry)

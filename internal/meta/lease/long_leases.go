@@ -37,8 +37,8 @@ type SuspensionTimer struct {
 	suspendedAt atomic.Int64
 }
 
-// ObserveRecord must get the shard's record after the replica has loaded its state, and
-// after each SetLongLeases command.
+// ObserveRecord restarts the timer, or clears it if the shard grants long leases. Call it with the shard's
+// record after the replica has loaded its state, and after each SetLongLeases command.
 func (s *SuspensionTimer) ObserveRecord(shard *shardpb.ShardRecord, now time.Duration) {
 	if shard.GetLongLeases().GetIsGranting() {
 		now = 0

@@ -78,7 +78,8 @@ func (q *Queues) RemoveWaiter(waiter *Waiter) (wasWoken bool) {
 	return wasWoken
 }
 
-// ObserveSetLock follows every SetLock of session, whatever its result.
+// ObserveSetLock removes the offer for lock, and wakes the waiters that can proceed. Call it after every
+// SetLock of session, whatever its result.
 func (q *Queues) ObserveSetLock(inode ids.Inode, session ids.SessionID, lock *namespacepb.Lock) {
 	q.updateQueue(inode, func(file *queue) {
 		file.offers = slices.DeleteFunc(file.offers, func(offer *namespacepb.Lock) bool {
@@ -92,7 +93,8 @@ func (q *Queues) ObserveSetLock(inode ids.Inode, session ids.SessionID, lock *na
 	})
 }
 
-// ObserveSessionEnd follows the release of locks on any files.
+// ObserveSessionEnd wakes the waiters that can proceed after the end of a session has released locks on any
+// files.
 func (q *Queues) ObserveSessionEnd() {
 	q.mu.Lock()
 	defer q.mu.Unlock()

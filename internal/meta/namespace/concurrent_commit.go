@@ -72,7 +72,7 @@ func chooseChangeTime(previous, shardTime, requested int64) int64 {
 	return max(requested, previous+1)
 }
 
-// recordPendingSave follows a call for lock, and makes the attributes show whether a save lock is held.
+// recordPendingSave runs after a call for lock, and makes the attributes show whether a save lock is held.
 func (e *execution) recordPendingSave(inode *shardpb.InodeRecord, lock *namespacepb.Lock) {
 	if lock.IsSaveLock() {
 		conflict := e.machine.FindLockConflict(getNumber(inode), namespacepb.NewSaveLockProbe())

@@ -27,8 +27,8 @@ func (c *entryChanges) recordChange(directory uint64, name []byte) {
 	c.pending = append(c.pending, getCounterIndex(directory, name))
 }
 
-// publishChanges follows the commit of the batch, so that a change which a read
-// misses is counted after that read.
+// publishChanges increments the counters of the pending changes. It runs after the commit of the batch, so
+// that a change which a read misses is counted after that read.
 func (c *entryChanges) publishChanges() {
 	for _, index := range c.pending {
 		c.counters[index].Add(1)

@@ -46,7 +46,8 @@ func (e *execution) checkQuota(project uint64, addedBytes, addedInodes int64) er
 	return nil
 }
 
-// checkCommitQuota never refuses bytes that a client has accepted under a reservation.
+// checkCommitQuota checks that addedBytes fit in the project's quota. It never refuses bytes that a client
+// has accepted under a reservation.
 func (e *execution) checkCommitQuota(inode *shardpb.InodeRecord, commit *namespacepb.Commit, addedBytes int64) error {
 	if commit.ReservationId != 0 {
 		return nil

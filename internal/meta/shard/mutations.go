@@ -77,7 +77,8 @@ func (l *leader) listRevokedKeys(request *namespacepb.MutateRequest) []legacylea
 	return nil
 }
 
-// mayBeDirectory needs no ReadIndex, because the type of an inode never changes.
+// mayBeDirectory reports whether the inode is a directory or cannot be read locally. It needs no ReadIndex,
+// because the type of an inode never changes.
 func (l *leader) mayBeDirectory(number ids.Inode) bool {
 	inode, err := l.NewReader(l.group.GetDB()).ReadInode(number)
 	return err != nil || inode.Attributes.IsDirectory()

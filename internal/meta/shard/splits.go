@@ -99,7 +99,8 @@ func (l *leader) runSplits(ctx context.Context) {
 	}
 }
 
-// shouldSplit spares a directory of one page, whose listing thus stays that of one instant.
+// shouldSplit reports whether a directory is hot or large enough to be partitioned. A directory of one page
+// is never split, so its listing stays atomic.
 func (l *leader) shouldSplit(number ids.Inode, added additions) bool {
 	reader := l.NewReader(l.group.GetDB())
 	directory, err := reader.ReadInode(number)

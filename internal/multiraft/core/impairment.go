@@ -82,8 +82,8 @@ func (r *replica) tickTakeover() {
 	}
 }
 
-// canReachMajority stands in for the pre-vote that a takeover skips: a replica that cannot
-// win must not end the term of a leader that works.
+// canReachMajority replaces the pre-vote that a takeover skips: a replica that cannot win must not end the
+// term of a leader that works.
 func (r *replica) canReachMajority() bool {
 	heardCount := 0
 	for _, peer := range r.configuration.Replicas {

@@ -120,7 +120,8 @@ func (l *leadership) findFollower(id uint64) *follower {
 	return nil
 }
 
-// recordResponse does not count an impaired voter, so that no read round depends on it alone.
+// recordResponse records that the follower id responded at tickCount. It does not count an impaired voter, so
+// that no read round depends on it alone.
 func (l *leadership) recordResponse(id, tickCount uint64, isImpaired bool) {
 	if f := l.findFollower(id); f != nil && f.responseTick != tickCount {
 		f.responseTick, f.responseRank = tickCount, l.responseCount
@@ -247,7 +248,7 @@ func (r *replica) continueTransfer() {
 	}
 }
 
-// tickTransfer gives up a transfer at the time when the raft library does.
+// tickTransfer aborts a transfer at the time when the raft library does.
 func (r *replica) tickTransfer() {
 	l := r.leadership
 	if l.transfer.elapsedTicks++; l.transfer.elapsedTicks >= electionTicks {

@@ -15,7 +15,7 @@ const (
 	maxLargeBatchBytes = 16 << 20
 )
 
-// record is a record on its way to a segment and then into the index.
+// record is a record to be written to a segment and then added to the index.
 type record struct {
 	recordHeader
 	tree, data []byte

@@ -184,8 +184,8 @@ func (store *Store) removeSegments(ctx context.Context, sealed []segmentID) erro
 	})
 }
 
-// raiseStampFloor precedes the removal of segments, which may hold the only
-// record of a stamp. A rebuild raises every stamp to the floor.
+// raiseStampFloor stores the highest stamp as the floor. It runs before the removal of segments, which may
+// hold the only record of a stamp. A rebuild raises every stamp to the floor.
 func (store *Store) raiseStampFloor() error {
 	highest := store.index.getHighestStamp()
 	if highest <= store.stampFloor {

@@ -45,7 +45,8 @@ func (update *indexUpdate) scheduleHole(dead entry) error {
 	return update.batch.Set(makePendingHoleKey(dead.location), encodeVarints(uint64(dead.length)), nil)
 }
 
-// cancelHoles must accompany the removal of a segment, whose id can be reused after a restart.
+// cancelHoles deletes the pending holes of the segment id. It must accompany the removal of a segment, whose
+// id can be reused after a restart.
 func (update *indexUpdate) cancelHoles(id segmentID) error {
 	return update.batch.DeleteRange(makePendingHoleKey(location{id, 0}), makePendingHoleKey(location{id + 1, 0}), nil)
 }

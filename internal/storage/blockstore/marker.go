@@ -16,8 +16,8 @@ func MoveMarker(marker *atomicfs.Marker, value string) (err error) {
 	return marker.Move(value)
 }
 
-// recoverSyncFailure must be deferred. Marker.Move, which pebble.Open calls too, panics if
-// the sync of its directory fails. That would stop the node's other disks.
+// recoverSyncFailure converts a panic with an errno into *result, and must be deferred. Marker.Move, which
+// pebble.Open calls too, panics if the sync of its directory fails. That would stop the node's other disks.
 func recoverSyncFailure(result *error) {
 	failure := recover()
 	if err, isError := failure.(error); isError && errors.As(err, new(syscall.Errno)) {

@@ -58,7 +58,8 @@ func (store *Store) ProbeDisk() error {
 	return err
 }
 
-// handleFatalError never returns, because Pebble must not continue after a fatal error.
+// handleFatalError records err, or panics without Options.SurvivesFatalErrors. It never returns, because
+// Pebble must not continue after a fatal error.
 func (store *Store) handleFatalError(err error) {
 	if !store.options.SurvivesFatalErrors {
 		panic(err)

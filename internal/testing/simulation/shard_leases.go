@@ -8,7 +8,8 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
-// signalPollInterval stands in for a wait on a channel, which a task cannot block on.
+// signalPollInterval is the period of the polling that replaces a wait on a channel, which a task cannot
+// block on.
 const signalPollInterval = 3 * time.Millisecond
 
 // leaseSettings has the parameters of a run's leases.

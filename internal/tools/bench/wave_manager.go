@@ -14,8 +14,8 @@ const managerPollInterval = 100 * time.Millisecond
 type manager interface {
 	// prepareJob creates the work directory and starts to poll it.
 	prepareJob() error
-	// finishJob follows the job's exit. Unless the job has failed, it verifies the results and removes the work
-	// directory.
+	// finishJob runs after the job's exit. Unless the job has failed, it verifies the results and removes the
+	// work directory.
 	finishJob(hasFailed bool) error
 }
 
