@@ -150,6 +150,26 @@ One run on 32 cores, with 3 metadata nodes (commit e63309f). `cluster up` took 2
 `vulcan bench wave --scale 0.1 --jobs 2032 --jobs-per-mount 2` ran at 384,123 jobs an hour, with a p50 of 3.9 s, a p99 of 5.7 s, no failed
 job and no wrong answer. Afterwards `status` was healthy and `fsck` found no problem.
 
+## Before 0.4.0: the software tree's shard
+
+A full-size wave of 81,280 jobs ran at 4.9 million an hour, with 1,145 of 3,100 ms per job in `stat`. One shard, evidently the software
+tree's, served about 150 lookups per mount at 100 to 190 ms. The full size was not part of the checks of the two changes below.
+
+16. **A cold mount needed 42 lookups for the tree's 63 directories,** because a response had the contents of two at most. The tree was
+    too young for long leases, so each leader change discarded all of that. Follower reads do not help: they grant no lease.
+    A lookup now prefetches the descendants that 33 requests have made popular. On one machine with 40 mounts, a `stat` of each of the
+    300 files took 45 lookups and inode reads per mount before, and 5 after, from the 34th mount on. In the unit test, one response of
+    33 kB replaces 42. An unconditional prefetch was not tried: it would lease other jobs' work directories, and add recalls.
+    Short leases still cost each active mount a call per second until the tree is a minute old.
+17. **The overload counted as delay.** Two successive leaders of that shard were each declared impaired twice in 28 s, and each move
+    repeated item 16. The guess that a node's probe of itself covers its load was wrong. That probe bypasses the network's queues, and
+    counts as 0 if its report is 1.5 s late; the logs do not show which applied. Nodes now report their call rate, and the latency of one
+    above twice the median is ignored for 10 s. The cost is that such a node keeps its leaderships with a real delay too.
+    Still open: the same logs have two metadata nodes impaired for packet loss, and six storage nodes for slow transfers.
+18. **Unexplained: one directory rename of 7.1 s in `hotdir`.** That is the duration of a long lease, but those cover only inodes that
+    are unchanged for a minute, and the phase creates all that it changes just before. TCP's retransmission of a handshake after 1, 2
+    and 4 s would also fit. Neither was verified.
+
 ## Where the design was wrong
 
 It assumed that directory leases keep the root's shard cool. They cost one renewal stream per client on that one leader, and they fail in
