@@ -1,6 +1,82 @@
 # Independent audits of the promises
 
-Each release had its own auditor, recorder and checker: [0.3.0](#release-030), [0.2.0](#release-020) and [0.1.0](#release-010).
+Each release had its own auditor, recorder and checker: [0.4.0](#release-040), [0.3.0](#release-030),
+[0.2.0](#release-020) and [0.1.0](#release-010).
+
+## Release 0.4.0
+
+A model that wrote none of the system found two wrong answers from `stat`, and no lost data, stale name, stale content or
+cycle. Both are fixed and have tests.
+
+### Method
+
+The recorder is new, and not in the repository. It runs 3 metadata nodes, 5 storage nodes and 4 mounts on the harness's
+testbed. One mount has a project-scoped certificate, or is of release 0.3.0. Every few seconds it pauses or cuts off a
+mount, kills or pauses three servers, isolates a metadata node with or without a mount, or kills all metadata nodes.
+
+Its main check is differential. Each of about 20 small trees gets one sequence of 17 kinds of change, as root or as a user,
+on changing mounts and on a local directory. All mounts keep reading it. Each `stat`, read, listing and `getxattr` must
+give the local directory's answer for a state that existed during the call. The harness compares only inode numbers and
+contents, which is why it had missed both faults.
+
+### Promises
+
+| Promise | Checked by | Violations |
+| --- | --- | --- |
+| Durability, whole versions, no wrong bytes, appends, times, history, `status` | `random --faults all --retention 10s` | 0 |
+| Safe garbage collection; a minority refuses; no call fails in an upgrade or beside a faulty mount | `churn`, `minority`, `upgrade`, six `wave-mount-*` without rates | 0 |
+| A lease is never stale; a change of mode, owner or ACL is in force on return | Trees that change every 20 ms to 5 s, and with 270 further sessions after 80 s without a change | 1 |
+| A split changes no answer, and a listing has each entry once | Trees whose directory splits during the run | 1 |
+| A rename makes no cycle | 2 to 4 mounts move directories into each other at once, beside `mkdir` and `rmdir` | 0 |
+| Locks exclude, and their holders see the newest version | Counters under shared and exclusive `flock` and range locks | 0 |
+| Disjoint ranges and shared mappings merge | Four opens on one mount, read elsewhere after each `fsync` | 0 |
+| A quota saves every accepted byte, and its overshoot is bounded | Two mounts fill 4 MiB. In a partition they stored 1.98 times that, within the stated bound | 0 |
+| A restore gives the tree of one instant | Random trees, compared by contents, modes, owners and ACLs | 0 |
+| A scope allows everything inside its projects, and nothing outside | The scoped mount ran the same load, and got `EACCES` elsewhere | 0 |
+
+### Violations
+
+1. **A wrong link count persisted on one mount**, 7 times in 135 s. A transaction advances the ctime when it prepares, and
+   lowers the link count when it resolves. The mount ordered states by ctime, so it kept one that it had seen in between.
+2. **`stat` of a split directory returned an mtime that had been replaced.** The leader read the directory, a concurrent
+   `utimensat` cleared the mtimes of the partitions, and the leader then read those. It now reads the directory again
+   afterwards, which costs one more round trip to a majority.
+
+The manual now states three limits that the audit met: a rename between two links of one file, the link count of a split
+directory during a rename, and `ENOSPC` when one of three failure domains is full. When two errors apply to a call, a mount
+may report `ENOTDIR` or `EISDIR` where a local disk reports `EACCES`. POSIX allows that.
+
+### Changed tests
+
+| Test | Verdict |
+| --- | --- |
+| The deleted tests of `leasecache` | **Weaker.** Three of four planted bugs passed the simulator and the unit tests. Three new tests now catch them |
+| The extension of a lease by a leader without a majority | **Untested** in the new protocol. It has a test now |
+| `TestInterruptedRestoreCanBeRepeated` | **Weaker:** `Merge` would have completed a partly published tree. It runs without it again |
+| The G4 timer test | **Weaker:** it had lost the session at exactly the timeout. Restored |
+| A full rack, moved to `full-cluster` | Accepted, because `df` and the placement count failure domains. But that fault permits any failure, not only `ENOSPC` |
+| `shared_leases_test.go` | As strict, but now only for the protocol of 0.3.0. The simulator and `shard/leases_test.go` cover long leases |
+| Three corrections of the simulator's lease check | Right. After a rename that changes nothing, a stale name is detected at the next resolution, not at its intent |
+| `minority`, `TestOutages` | As strict as leases allow: a refusal is required from one lease duration on. `minority` forbids a stale answer before that |
+| The moved tests of `lease`, `shard` and adopted versions; failure domains; `TestFullStoresGiveENOSPC`; `writeAcrossExpiry`; the clock and backup tests; `TestRestoreOfTree` | As strict |
+
+### Runs
+
+| Commit | Run | Operations | Result |
+| --- | --- | --: | --- |
+| 5bb0dd0 | `upgrade` | 140,095 | Passed, as did `minority` and `churn` |
+| 5bb0dd0 | `random --faults all` | 1,076,487 | One search was undecided, because 41 creates with `ENOSPC` counted as unknown outcomes. The checker now requires that they have no effect, and the same history is linearizable |
+| 421fb12 | The recorder, three runs | 750,000 reads | Both violations |
+| 2d2ed46 | The recorder, two runs | 875,000 reads, 22,000 changes | Passed, as did `minority` and a short `random` |
+
+### What the audit got wrong or cannot see
+
+- The recorder at first missed a planted server bug that waits 1 s instead of 7 s for a long lease, because a cut-off mount
+  stopped answering within 1 s. A short lease on a directory becomes long only if the mount has the directory's current
+  attributes, and a new entry outdates those without a recall. Such an ancestor keeps its short lease, which costs calls but
+  no correctness, and is not fixed. With one `stat` of each ancestor, the recorder reported 44 stale answers from that server.
+- The recorder skews no clock and expires no session. A read that overlaps a change and matches no state is only listed,
+  because a path walk is not atomic.
 
 ## Release 0.3.0
 
