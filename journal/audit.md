@@ -68,6 +68,7 @@ may report `ENOTDIR` or `EISDIR` where a local disk reports `EACCES`. POSIX allo
 | 5bb0dd0 | `random --faults all` | 1,076,487 | One search was undecided, because 41 creates with `ENOSPC` counted as unknown outcomes. The checker now requires that they have no effect, and the same history is linearizable |
 | 421fb12 | The recorder, three runs | 750,000 reads | Both violations |
 | 2d2ed46 | The recorder, two runs | 875,000 reads, 22,000 changes | Passed, as did `minority` and a short `random` |
+| a2a12a4 | Long leases: a cut-off holder, then one with a killed metadata node | 351,000 reads, 587 changes | Passed |
 
 ### What the audit got wrong or cannot see
 
