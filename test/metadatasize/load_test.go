@@ -119,8 +119,8 @@ func verifyRandomFile(ctx context.Context, client *fsclient.Client, fileCount in
 		}
 		inode, version = state.GetInode(), state.Version
 	}
-	if expected := buildExtents(fileIndex, 0); !slices.EqualFunc(version.GetExtents(),
-		expected, (*namespacepb.Extent).EqualVT) {
+	expected := buildExtents(fileIndex, 0)
+	if !slices.EqualFunc(version.GetExtents(), expected, (*namespacepb.Extent).EqualVT) {
 		return fmt.Errorf("file %d has the extents %v, expected %v", fileIndex, version.GetExtents(), expected)
 	}
 	return nil

@@ -63,8 +63,8 @@ func (w *Writer) writeWithinChunk(ctx context.Context, data []byte, offset int64
 			budget.sealExcessBuffers()
 			return err
 		}
-		if _, err := w.uploadingBytes.WaitUntil(ctx,
-			func(count int64) bool { return count < maxUploadingBytes }); err != nil {
+		isBelowLimit := func(count int64) bool { return count < maxUploadingBytes }
+		if _, err := w.uploadingBytes.WaitUntil(ctx, isBelowLimit); err != nil {
 			return err
 		}
 		if spare, err = budget.allocateBuffer(ctx, requiredBytes); err != nil {

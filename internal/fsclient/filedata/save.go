@@ -246,7 +246,8 @@ func (p *commitPlan) commitAppend(ctx context.Context) (*namespacepb.InodeState,
 	}
 	if len(appended) > namespacepb.MaxCommitExtents {
 		var err error
-		commit.AppendedDraft, appended, err = p.storeDraft(ctx, &namespacepb.Commit{Size: commit.Size}, appended, origin)
+		commit.AppendedDraft, appended, err = p.storeDraft(ctx,
+			&namespacepb.Commit{Size: commit.Size}, appended, origin)
 		if err != nil {
 			return nil, err
 		}

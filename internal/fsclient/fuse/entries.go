@@ -46,8 +46,8 @@ func (fs *fileSystem) createInode(
 		return fs.toStatus(err)
 	}
 	at := dentryKey{parent, name}
-	return fs.toStatus(fs.replyWithEntry(ctx, threadID(header.Pid), systemcall.Call{},
-		caller, at, result.ToState(), out))
+	return fs.toStatus(
+		fs.replyWithEntry(ctx, threadID(header.Pid), systemcall.Call{}, caller, at, result.ToState(), out))
 }
 
 // Readlink returns the target of a symbolic link, which never changes.

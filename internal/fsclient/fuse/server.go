@@ -136,8 +136,8 @@ func Start(client *fsclient.Client, options Options) (*Server, error) {
 	server.coversDeadMount = hasDeadMount && countVulcanMounts(path) > 1
 	if options.ReadAheadBytes != 0 {
 		if err := setReadAhead(path, options.ReadAheadBytes); err != nil {
-			return nil, errors.Join(fmt.Errorf("set the read-ahead of %q to %d bytes: %w",
-				path, options.ReadAheadBytes, err), server.Unmount())
+			err = fmt.Errorf("set the read-ahead of %q to %d bytes: %w", path, options.ReadAheadBytes, err)
+			return nil, errors.Join(err, server.Unmount())
 		}
 	}
 	return server, nil

@@ -104,7 +104,9 @@ func (m *linkMonitor) admitWitnessLocked(rank uint32) (isAdmitted bool) {
 }
 
 // update advances the clock by tickInterval and publishes a diagnosis.
-func (m *linkMonitor) update(clusterMap *controlpb.ClusterMap, controlLeaderID uint32, leaderIDs []uint32) linkDiagnosis {
+func (m *linkMonitor) update(
+	clusterMap *controlpb.ClusterMap, controlLeaderID uint32, leaderIDs []uint32,
+) linkDiagnosis {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.now += tickInterval

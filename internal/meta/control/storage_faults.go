@@ -194,9 +194,11 @@ func (a *probeAnalysis) findNodeFault(probed *probedNode) *storageFault {
 	case a.hasBadTransfers(probed, hasFailed):
 		return newFaultWithLoadLimit(2*a.medianLoad, faultUnreachable, "its transfers with other storage nodes fail")
 	case a.hasBadTransfers(probed, isSlow):
-		return newFaultWithLoadLimit(a.medianLoad/2, faultSlow, "its test transfers take over "+formatLimit(a.transferLimit))
+		return newFaultWithLoadLimit(a.medianLoad/2, faultSlow,
+			"its test transfers take over "+formatLimit(a.transferLimit))
 	case probed.report.GetDiskLatencyNanoseconds() > a.diskLimit:
-		return newFaultWithLoadLimit(a.medianLoad/2, faultSlow, "a write to its disk takes over "+formatLimit(a.diskLimit))
+		return newFaultWithLoadLimit(a.medianLoad/2, faultSlow,
+			"a write to its disk takes over "+formatLimit(a.diskLimit))
 	case a.hasBadTransfers(probed, isLossy):
 		return &storageFault{faultLoss, linkStateReasons[linkLossy]}
 	}

@@ -30,8 +30,8 @@ func (p *problemList) checkWritableNodes(current health) {
 		}
 	}
 	if writableCount < placement.CopyCount {
-		p.addError(fmt.Sprintf("%d storage nodes accept writes, but a save needs %d",
-			writableCount, placement.CopyCount),
+		p.addError(
+			fmt.Sprintf("%d storage nodes accept writes, but a save needs %d", writableCount, placement.CopyCount),
 			"start or add storage nodes")
 	} else if len(domains) < placement.CopyCount {
 		p.addWarning(

@@ -128,8 +128,8 @@ func TestFetchReturnsMarksOfAllShardsAcrossPages(t *testing.T) {
 	actual, err := fixture.client.FetchMarks(t.Context(), fixture.buildCycle(t, 1), listEvenGroups())
 	require.NoError(t, err)
 	expected := collectMarks(t, generateMarks(1, fixture.markCount), generateMarks(2, fixture.markCount))
-	require.True(t, slices.Equal(slices.DeleteFunc(expected,
-		func(mark placement.Mark) bool { return mark.Group()%2 == 1 }), actual))
+	hasOddGroup := func(mark placement.Mark) bool { return mark.Group()%2 == 1 }
+	require.True(t, slices.Equal(slices.DeleteFunc(expected, hasOddGroup), actual))
 }
 
 func TestG2FailedScanYieldsNoMarks(t *testing.T) {

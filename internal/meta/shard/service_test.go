@@ -120,8 +120,8 @@ func (c *cluster) create(directory uint64, name string, fileType uint32) uint64 
 // makeRemoteDirectory needs PlacementSpread. It returns a directory on another shard than the root's.
 func (c *cluster) makeRemoteDirectory() uint64 {
 	for index := 0; ; index++ {
-		if directory := c.create(root, fmt.Sprint("remote", index),
-			syscall.S_IFDIR); getGroup(directory) != getGroup(root) {
+		directory := c.create(root, fmt.Sprint("remote", index), syscall.S_IFDIR)
+		if getGroup(directory) != getGroup(root) {
 			return directory
 		}
 	}
@@ -141,8 +141,8 @@ func TestCrossShardRenamesSurviveLeaderFailure(t *testing.T) {
 				if index == renameCount/3 {
 					isRunning <- struct{}{}
 				}
-				if _, err := c.tryMutate(namespacetest.NewRename(directories[index%2], name,
-					directories[1-index%2], name)); err != nil {
+				rename := namespacetest.NewRename(directories[index%2], name, directories[1-index%2], name)
+				if _, err := c.tryMutate(rename); err != nil {
 					return err
 				}
 			}

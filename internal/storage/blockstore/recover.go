@@ -264,8 +264,8 @@ func (replay *replay) replaySegment(start location, end int64) error {
 		return err
 	}
 	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
-		if err := unix.Fadvise(int(descriptor), start.offset&^int64(unix.Getpagesize()-1),
-			0, unix.FADV_DONTNEED); err != nil {
+		pageOffset := start.offset &^ int64(unix.Getpagesize()-1)
+		if err := unix.Fadvise(int(descriptor), pageOffset, 0, unix.FADV_DONTNEED); err != nil {
 			return err
 		}
 	}

@@ -173,8 +173,8 @@ func (slot *slot) openStore() (*disk, error) {
 	if err := errors.Join(err, usageErr, opened.store.ProbeDisk()); err != nil {
 		return nil, errors.Join(err, opened.store.Close())
 	}
-	if err := slot.set.inventory.saveEntry(slot.directory,
-		inventoryEntry{mountPoint, usage.CapacityBytes}); err != nil {
+	entry := inventoryEntry{mountPoint, usage.CapacityBytes}
+	if err := slot.set.inventory.saveEntry(slot.directory, entry); err != nil {
 		slot.logger.Warn("cannot record the mount point of the disk", "error", err)
 	}
 	opened.lastUsage.Store(&usage)

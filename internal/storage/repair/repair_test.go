@@ -117,8 +117,8 @@ func (cluster *testCluster) setMap(record *controlpb.ClusterMap, nodes ...*testN
 
 // getCandidates returns the candidates of target under the latest map.
 func (cluster *testCluster) getCandidates(target storagetest.Block) (nodes []*testNode) {
-	for _, candidate := range placementtest.NewMap(cluster.t,
-		cluster.record).GetCandidates(placement.GetGroup(target.Hash)) {
+	placementMap := placementtest.NewMap(cluster.t, cluster.record)
+	for _, candidate := range placementMap.GetCandidates(placement.GetGroup(target.Hash)) {
 		nodes = append(nodes, cluster.nodes[candidate.ID-1])
 	}
 	return nodes

@@ -70,8 +70,8 @@ func (l *largeFiles) measureHugeFile() error {
 	readPages := func(p *phase, c *client, index int) error {
 		random := l.newRandom(fmt.Sprint(f.path, index))
 		return c.withOpenFile(f.path, unix.O_RDONLY, func(d descriptor) error {
-			for _, offset := range chooseOffsets(random, f.size, hugeFilePageDistance,
-				l.scaleCount(hugeFileReadCount)) {
+			offsets := chooseOffsets(random, f.size, hugeFilePageDistance, l.scaleCount(hugeFileReadCount))
+			for _, offset := range offsets {
 				err := p.timeOperation(smallCallSize, func() error {
 					return d.verifyRange(f.content, offset, smallCallSize)
 				})

@@ -123,8 +123,8 @@ func (r *runner) collectGarbage() (usedBytes float64, err error) {
 		return 0, nil
 	}
 	observer := r.options.Storage
-	if _, err := observer.Control.CollectGarbage(r.ctx, observer.Retention,
-		func(controlclient.Collection) {}); err != nil {
+	ignoreProgress := func(controlclient.Collection) {}
+	if _, err := observer.Control.CollectGarbage(r.ctx, observer.Retention, ignoreProgress); err != nil {
 		return 0, fmt.Errorf("collect garbage: %w", err)
 	}
 	for previous := ^uint64(0); ; {

@@ -68,8 +68,8 @@ func (f *tearingFile) WriteAt(data []byte, offset int64) (int, error) {
 	f.disk.hasTorn = probability < 1
 	for start := 0; start < len(data); start += sectorBytes {
 		if f.disk.world.DrawChance(probability) {
-			if _, err := f.File.WriteAt(data[start:min(start+sectorBytes, len(data))],
-				offset+int64(start)); err != nil {
+			sector := data[start:min(start+sectorBytes, len(data))]
+			if _, err := f.File.WriteAt(sector, offset+int64(start)); err != nil {
 				return 0, err
 			}
 		}

@@ -36,8 +36,8 @@ func (c *Cluster) InjectFaults(duration time.Duration, extraFaults ...func()) {
 	w.Network.FaultProbability = world.DrawElement(w, 0, 0.002, 0.03)
 	maxInterval := world.DrawElement(w, 500*time.Millisecond, 2*time.Second, 4*time.Second)
 	for end := w.Now() + duration; w.Now() < end; {
-		for next := w.Now() + w.DrawDuration(0, maxInterval); w.Now() < next; w.Sleep(w.DrawDuration(0,
-			50*time.Millisecond)) {
+		next := w.Now() + w.DrawDuration(0, maxInterval)
+		for ; w.Now() < next; w.Sleep(w.DrawDuration(0, 50*time.Millisecond)) {
 			c.faults.hasIntactDisks = c.faults.hasIntactDisks || c.isDurablySettled()
 		}
 		world.DrawElement(w, faults...)()
