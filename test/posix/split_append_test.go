@@ -47,3 +47,30 @@ func TestF4AppendOfSeveralRequestsStaysContiguous(t *testing.T) {
 		})
 	}
 }
+
+// Each call has fewer bytes than its arguments say, or a first request that is small.
+func TestSynchronousAppendIsSavedAfterItsLastRequest(t *testing.T) {
+	requirePrograms(t, "python3")
+	const program = `
+import ctypes, mmap, os, resource, sys
+other, call = sys.argv[1:]
+size = 2 << 20
+def write_beyond_size_limit():
+    resource.setrlimit(resource.RLIMIT_FSIZE, (size, size))
+    return os.write(descriptor, mmap.mmap(-1, 2 * size))
+def write_partly_unreadable_buffer():
+    buffer = mmap.mmap(-1, 2 * size)
+    address = ctypes.addressof(ctypes.c_char.from_buffer(buffer))
+    assert ctypes.CDLL(None).mprotect(ctypes.c_void_p(address + size), ctypes.c_size_t(size), 0) == 0
+    return os.write(descriptor, buffer)
+def write_fragmented_vector():
+    return os.writev(descriptor, [b"x"] * 256 + [mmap.mmap(-1, size - 256)])
+descriptor = os.open(call, os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_DSYNC)
+print(globals()[call](), os.path.getsize(other + "/" + call))`
+	f := newFixture(t, startCluster(t))
+	for _, call := range []string{"write_beyond_size_limit", "write_partly_unreadable_buffer", "write_fragmented_vector"} {
+		t.Run(call, func(t *testing.T) {
+			require.Equal(t, "2097152 2097152\n", runShell(t, f.a, `python3 -c "$@"`, program, f.b, call))
+		})
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/systemcall"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -78,7 +79,7 @@ func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte)
 		err = h.WriteBack(ctx, data, offset)
 	case isAppend(h, input):
 		actor := fs.getActor(&input.InHeader, input.LockOwner)
-		expectsMoreParts, err = h.AppendPart(ctx, actor, data, fs.readCallLength(input))
+		expectsMoreParts, err = h.AppendPart(ctx, actor, data, fs.readCallLength(h, input))
 	default:
 		err = h.WriteAt(ctx, fs.getActor(&input.InHeader, input.LockOwner), data, offset)
 	}
@@ -107,12 +108,24 @@ func isAppend(h *openfile.Handle, input *fuse.WriteIn) bool {
 
 // readCallLength returns the length of the system call that sent a direct write, or 0 if it is
 // unknown or the request is small. The kernel ends a request at a number of user pages, so
-// those of an unaligned buffer or of a vector are below the maximum size.
-func (fs *fileSystem) readCallLength(input *fuse.WriteIn) int64 {
-	if int(input.Size) < fs.options.limits.requestBytes/2 {
+// those of an unaligned buffer or of a vector are below the maximum size. With O_DSYNC every
+// request is counted, because the last one must be recognized.
+//
+// It also returns 0 if RLIMIT_FSIZE or EFAULT ends the call after this request.
+func (fs *fileSystem) readCallLength(h *openfile.Handle, input *fuse.WriteIn) int64 {
+	if int(input.Size) < fs.options.limits.requestBytes/2 && input.Flags&syscall.O_DSYNC == 0 {
 		return 0
 	}
-	return systemcall.Wait(int(input.Pid)).ReadWriteLength()
+	call := systemcall.Wait(int(input.Pid))
+	callLength, sentBytes := call.ReadWriteLength(), h.GetPartialAppendBytes()+int64(input.Size)
+	if sentBytes >= callLength {
+		return callLength
+	}
+	if input.Offset+uint64(input.Size) >= procfs.ReadFileSizeLimit(threadID(input.Pid)) ||
+		h.UsesDirectIO() && !call.IsWrittenByteReadable(uint64(sentBytes)) {
+		return 0
+	}
+	return callLength
 }
 
 // Lseek serves SEEK_DATA and SEEK_HOLE.

@@ -78,6 +78,9 @@ func (h *Handle) runVisibleAppend(ctx context.Context, write func() error) error
 	return write()
 }
 
+// GetPartialAppendBytes returns the length of the earlier parts of the append in progress, or 0.
+func (h *Handle) GetPartialAppendBytes() int64 { return h.partialAppendBytes.Load() }
+
 // AppendPart is Append for the next part of a system call that writes callLength bytes, or for its
 // last part if callLength is 0. The kernel's inode lock serializes the system calls of one handle.
 func (h *Handle) AppendPart(
