@@ -44,11 +44,11 @@ func TestFollowingAGrowingFileDoesNotDeadlock(t *testing.T) {
 	requireNoDeadlock(t, f, &group)
 }
 
-// RELEASE and read-ahead share the kernel's 256 background slots. While the mount
+// RELEASE and read-ahead share the kernel's background slots. While the mount
 // is paused, the READ of a page queues behind many RELEASE requests of its file,
 // and a GETATTR that invalidates that page queues ahead of them.
 func TestBurstOfClosesOfAGrowingFileDoesNotDeadlock(t *testing.T) {
-	const closeCount = 600
+	const closeCount, backgroundSlotCount = 600, 256
 	requireRoot(t)
 	f := newFixture(t, startCluster(t))
 	a, b := f.getPaths("log")
@@ -81,7 +81,14 @@ func TestBurstOfClosesOfAGrowingFileDoesNotDeadlock(t *testing.T) {
 		// An ordinary read would skip its read-ahead on a congested connection.
 		{1, func() error { return unix.Fadvise(reader, 0, 0, unix.FADV_WILLNEED) }},
 	}
-	countWaitingRequests := makeWaitingRequestCounter(t, f.a)
+	connectionDirectory := mountConnectionDirectory(t, f.a)
+	// The mount's own limit exceeds closeCount, so the READ would not queue behind any RELEASE.
+	saveFile(t, connectionDirectory+"/max_background", fmt.Sprint(backgroundSlotCount))
+	countWaitingRequests := func() (count int) {
+		_, err := fmt.Sscan(loadFile(t, connectionDirectory+"/waiting"), &count)
+		require.NoError(t, err)
+		return count
+	}
 	var group errgroup.Group
 	runWhilePaused(t, f, 0, func() {
 		for index, step := range steps {
@@ -95,18 +102,12 @@ func TestBurstOfClosesOfAGrowingFileDoesNotDeadlock(t *testing.T) {
 	requireNoDeadlock(t, f, &group)
 }
 
-// makeWaitingRequestCounter returns a function that reads the kernel's number of unanswered
-// requests to the mount that contains path.
-func makeWaitingRequestCounter(t *testing.T, path string) func() int {
+// mountConnectionDirectory returns the fusectl directory of the mount that contains path.
+func mountConnectionDirectory(t *testing.T, path string) string {
 	controlDirectory := t.TempDir()
 	require.NoError(t, unix.Mount("none", controlDirectory, "fusectl", 0, ""))
 	t.Cleanup(func() { require.NoError(t, unix.Unmount(controlDirectory, unix.MNT_DETACH)) })
-	counterPath := fmt.Sprintf("%s/%d/waiting", controlDirectory, unix.Minor(statPath(t, path).Dev))
-	return func() (count int) {
-		_, err := fmt.Sscan(loadFile(t, counterPath), &count)
-		require.NoError(t, err)
-		return count
-	}
+	return fmt.Sprintf("%s/%d", controlDirectory, unix.Minor(statPath(t, path).Dev))
 }
 
 // The descriptors of a large SQLite database use the page cache, as do all read-write
