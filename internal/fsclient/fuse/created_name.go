@@ -27,9 +27,10 @@ func (fs *fileSystem) isCreatedName(ctx *requestContext, caller *namespacepb.Cal
 	call := systemcall.Read(int(ctx.thread))
 	flags, _ := call.GetOpenFlags()
 	isSticky := at.parent.loadAttributes().Mode&syscall.S_ISVTX != 0
-	// In another mount namespace the path may be read-only, and the kernel then sends no CREATE.
+	// An absent name would detach a mount on it. That test also excludes other mount namespaces,
+	// where the path may be read-only, so that the kernel sends no CREATE.
 	return expectsNewFile(flags, isSticky) && at.hasPath(fs.options.Path, call.ReadAbsoluteOpenPath()) &&
-		procfs.SharesMountNamespace(ctx.thread)
+		!procfs.MayBeMountPoint(ctx.thread, at.name)
 }
 
 // expectsNewFile reports whether an open with flags can do without the kernel's knowledge of an existing

@@ -22,7 +22,8 @@ type earlyRead struct {
 	err  error
 	at   dentryKey
 	call systemcall.Call
-	path string
+	// prefix is the part of path that ends at the dentry key.
+	path, prefix string
 }
 
 // prepareNextLookups runs after the LOOKUP of directory, and makes the reads that the caller's next LOOKUPs
@@ -33,31 +34,33 @@ func (fs *fileSystem) prepareNextLookups(ctx *requestContext, caller *namespacep
 	}
 	call := systemcall.Read(int(ctx.thread))
 	fs.prefetchRenamedNames(ctx, caller, directory, call)
-	// With EntryCache a later call may skip the directory's LOOKUP. A new file may need no read at all.
-	if flags, _ := call.GetOpenFlags(); fs.options.EntryCache || expectsNewFile(flags, false) {
+	// A new file may need no read at all.
+	if flags, _ := call.GetOpenFlags(); expectsNewFile(flags, false) {
 		return
 	}
 	path := call.ReadSinglePath()
-	name := findNextComponent(path, directory.dentryKey.Load().name)
-	if name == "" {
+	prefix, name := findNextComponent(path, directory.dentryKey.Load().name)
+	at := dentryKey{directory, name}
+	if name == "" || !fs.walksThroughParent(ctx.thread, call, prefix, at) {
 		return
 	}
-	early := &earlyRead{at: dentryKey{directory, name}, call: call, path: path}
+	early := &earlyRead{at: at, call: call, path: path, prefix: prefix}
 	early.nameRead, early.err = fs.readName(ctx, caller, early.at)
 	tracked := fs.threads.get(ctx.thread)
 	tracked.earlyRead = early
 	fs.threads.set(ctx.thread, tracked)
 }
 
-// findNextComponent returns the name that follows the only occurrence of directoryName in path, or "".
-func findNextComponent(path, directoryName string) string {
+// findNextComponent returns the name that follows the only occurrence of directoryName in path, or "",
+// and the prefix of path that ends with that name.
+func findNextComponent(path, directoryName string) (prefix, name string) {
 	names := strings.Split(path, "/")
 	index := slices.Index(names, directoryName)
 	rest := names[index+1:]
 	if index < 0 || len(rest) == 0 || slices.Contains(rest, directoryName) || rest[0] == "." || rest[0] == ".." {
-		return ""
+		return "", ""
 	}
-	return rest[0]
+	return strings.Join(names[:index+2], "/"), rest[0]
 }
 
 // answersLookup reports whether the read was made for the LOOKUP of a dentry key by thread.

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/systemcall"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -41,7 +42,8 @@ func (fs *fileSystem) isReplacedDestination(thread threadID, at dentryKey) bool 
 		return false
 	}
 	paths := call.ReadRenamePaths()
-	return filepath.Base(paths[0]) == source.name && at.isDestination(source, paths[0], paths[1])
+	return filepath.Base(paths[0]) == source.name && at.isDestination(source, paths[0], paths[1]) &&
+		!procfs.MayBeMountPoint(thread, at.name)
 }
 
 // guessDentryKeys returns the dentry keys of those absolute paths whose directories the kernel knows,

@@ -5,7 +5,9 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/systemcall"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -13,8 +15,8 @@ import (
 // name up again, under the directory's lock. Names that other mounts keep replacing have no lease, so
 // that would be a second read, during which this mount cannot change the directory.
 //
-// Two calls of stat look like one that repeats its LOOKUP. But the kernel cannot refuse a plain
-// read-only open of a regular file by itself, so until the OPEN arrives the thread is in the same call.
+// Two calls of stat look like one that repeats its LOOKUP. A plain read-only open normally ends with
+// an OPEN, but a security module can refuse it earlier, so walksThroughParent has to hold too.
 
 // maxReuseAge bounds the wait for the directory's lock after which the name is read again.
 const maxReuseAge = 2 * time.Second
@@ -33,7 +35,8 @@ func (fs *fileSystem) readName(ctx *requestContext, caller *namespacepb.Caller, 
 	if early := tracked.earlyRead; early != nil {
 		tracked.earlyRead = nil
 		fs.threads.set(ctx.thread, tracked)
-		if fs.keepsDirectory(at, early.nameRead) && early.answersLookup(ctx.thread, at) {
+		if fs.keepsDirectory(at, early.nameRead) && early.answersLookup(ctx.thread, at) &&
+			fs.walksThroughParent(ctx.thread, early.call, early.prefix, at) {
 			fs.metrics.earlyReadCount.Inc()
 			return early.nameRead, early.err
 		}
@@ -42,7 +45,8 @@ func (fs *fileSystem) readName(ctx *requestContext, caller *namespacepb.Caller, 
 		tracked.unleasedRead = nil
 		fs.threads.set(ctx.thread, tracked)
 		if !fs.options.KernelPermissions && time.Since(previous.startTime) < maxReuseAge &&
-			fs.keepsDirectory(at, *previous) && tracked.isOpening(at) {
+			fs.keepsDirectory(at, *previous) && tracked.isOpening(at) &&
+			fs.walksThroughParent(ctx.thread, tracked.lookupCall, tracked.lookupCall.GetOpenPath(), at) {
 			return *previous, nil
 		}
 	}
@@ -79,10 +83,15 @@ func (fs *fileSystem) recordFileRead(thread threadID, n *kernelNode, read nameRe
 func (state threadState) isOpening(at dentryKey) bool {
 	const refusableFlags = syscall.O_ACCMODE | syscall.O_CREAT | syscall.O_TRUNC | syscall.O_NOATIME
 	flags, isOpen := state.lookupCall.GetOpenFlags()
-	if state.lookupNode == 0 || state.lookupPosition != at || !isOpen || flags&refusableFlags != 0 {
-		return false
-	}
-	path, parent := state.lookupCall.GetOpenPath(), at.parent.dentryKey.Load()
-	isLastComponent := path == at.name || parent != nil && strings.HasSuffix("/"+path, "/"+parent.name+"/"+at.name)
-	return isLastComponent && !strings.Contains("/"+path, "/"+at.name+"/") && state.lookupCall.IsOpenInProgress()
+	return state.lookupNode != 0 && state.lookupPosition == at && isOpen && flags&refusableFlags == 0 &&
+		state.lookupCall.IsOpenInProgress()
+}
+
+// walksThroughParent reports whether prefix, with which the path of call begins, ends at a dentry key
+// and makes the kernel look up the key's parent first. That LOOKUP discards the thread's earlier reads,
+// so none of them belongs to an earlier call with the same arguments. A bind mount, a directory
+// descriptor or a cached entry would skip it.
+func (fs *fileSystem) walksThroughParent(thread threadID, call systemcall.Call, prefix string, at dentryKey) bool {
+	return !fs.options.EntryCache && at.parent.dentryKey.Load() != nil && strings.Contains(prefix, "/") &&
+		at.hasPath(fs.options.Path, call.MakePrefixAbsolute(prefix)) && procfs.SharesMountNamespace(thread)
 }

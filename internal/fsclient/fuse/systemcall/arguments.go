@@ -35,9 +35,15 @@ func (c Call) GetOpenFlags() (flags int, isOpen bool) {
 func (c Call) GetOpenPath() string { return c.path }
 
 // ReadAbsoluteOpenPath is GetOpenPath, after the path of the directory to which it is relative.
-func (c Call) ReadAbsoluteOpenPath() string {
-	index := openPathIndexes[c.number]
-	return c.makeAbsolutePath(c.path, index, index > 0)
+func (c Call) ReadAbsoluteOpenPath() string { return c.MakePrefixAbsolute(c.path) }
+
+// MakePrefixAbsolute completes prefix, with which the result of ReadSinglePath begins.
+func (c Call) MakePrefixAbsolute(prefix string) string {
+	index, isOpen := openPathIndexes[c.number]
+	if !isOpen {
+		index = singlePathIndexes[c.number]
+	}
+	return c.makeAbsolutePath(prefix, index, index > 0)
 }
 
 // makeAbsolutePath completes path, which is the argument at index. With hasDescriptor, a directory precedes it.

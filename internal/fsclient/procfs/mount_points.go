@@ -1,0 +1,45 @@
+package procfs
+
+import (
+	"path/filepath"
+	"sync"
+
+	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
+)
+
+// mountPoints caches the last components of the mount points in the process's mount namespace.
+var mountPoints struct {
+	sync.Mutex
+	// names is nil if the mount table has to be read.
+	names map[string]bool
+}
+
+// openMountTable returns a descriptor for which poll reports POLLPRI once after each change of the mount
+// table. It is not an os.File, because the runtime's poller would consume that event.
+var openMountTable = sync.OnceValues(func() (int, error) {
+	return unix.Open("/proc/self/mountinfo", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+})
+
+// MayBeMountPoint reports false only if no mount point in the mount namespace of thread ends with name.
+func MayBeMountPoint(thread ThreadID, name string) bool {
+	descriptor, err := openMountTable()
+	if err != nil || !SharesMountNamespace(thread) {
+		return true
+	}
+	mountPoints.Lock()
+	defer mountPoints.Unlock()
+	eventCount, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLPRI}}, 0)
+	if err != nil || eventCount > 0 || mountPoints.names == nil {
+		mountPoints.names = nil
+		mounts, err := mountinfo.GetMounts(nil)
+		if err != nil {
+			return true
+		}
+		mountPoints.names = make(map[string]bool, len(mounts))
+		for _, mount := range mounts {
+			mountPoints.names[filepath.Base(mount.Mountpoint)] = true
+		}
+	}
+	return mountPoints.names[name]
+}
