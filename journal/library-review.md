@@ -185,5 +185,6 @@ until the first trim, and was 209 MiB after the third. `mkdir` worked again afte
 ### Remaining risks
 
 - A split append can still be interleaved if its call cannot be inspected, or if it is a `writev` of hundreds of small buffers.
-- If `EFAULT` or `RLIMIT_FSIZE` shortens a large `O_DSYNC` append, its bytes are saved only by the next write, `fsync` or `close`.
+- The mount predicts whether `EFAULT` or `RLIMIT_FSIZE` shortens a large `O_DSYNC` append. If another thread unmaps the buffer or
+  raises the limit during the call, its bytes may be saved only by the next `fsync` or `close`.
 - Below a memory limit of 512 MiB, requests have 32 KiB. `fuse_dev_do_read` then refuses a larger extended attribute with `E2BIG`.

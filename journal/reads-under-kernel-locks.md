@@ -11,9 +11,9 @@ Counts are from two mounts on one machine. Each change needs the caller's system
 | Change | Gain | Cost |
 | --- | --- | --- |
 | The LOOKUP of a directory with a recent rename leases the rename's names | With the next row, none of 1,066 LOOKUPs under the lock read in `wave` and `publish`, and 26 of 2,001 in `hotdir`. Not counted alone | One read of `/proc` per LOOKUP of such a directory |
-| The destination of a file's plain rename is reported absent, and the shards decide | `publish`: 7.5 to 4.1 reads per publication | A mount on that file is detached, where a local disk gives `EBUSY` |
+| The destination of a file's plain rename is reported absent, and the shards decide | `publish`: 7.5 to 4.1 reads per publication | A poll of the mount table, because an absent name would detach a mount on it. Off in other mount namespaces |
 | So is the unleased name of an open with `O_CREAT` and `O_EXCL` or `O_TRUNC` | One round trip under the directory's lock instead of two | A name in use costs a mutation instead of a read, so a rewrite turns it off until the next new file |
-| The kernel's repeated LOOKUP of a replaced name uses the first one's result, in a read-only open | One read instead of two. A first bound of 50 ms was shorter than the queue at the lock on separate machines | None found |
+| The kernel's repeated LOOKUP of a replaced name uses the first one's result, in a read-only open | One read instead of two. A first bound of 50 ms was shorter than the queue at the lock on separate machines | See the failures below |
 | The LOOKUP of a directory with a recent rename reads the next component of any other call | No read under that directory's lock, for which a rename waits with the rename lock held | Two inspections per call |
 | `fstat` within 100 ms of the LOOKUP, or of a create, makes no call | One read per file that stdio or Python opens, where no lease answers | None: the bound was already 100 ms |
 | A chown or chmod to the current values is part of the next save | `single-caller`, 600 modules: 8,507 to 7,898 mutations | A read, unless the state is leased |
@@ -22,6 +22,10 @@ Counts are from two mounts on one machine. Each change needs the caller's system
 
 **Failure.** The repeated LOOKUP first reused the shard's answer. But the first LOOKUP may go on to wait for the save of an unmapped
 file, and the kernel may forget the file between the two, so the open missed that save. It now reuses the state that was replied.
+
+**Failure.** Both kinds of reuse could answer a thread's next, identical call. A `stat` that entered the directory through a bind mount
+found a removed name, and so did an open after one that the kernel had refused without an OPEN. Both now need a path that spells out
+the parent from the mount point, in the mount's own namespace, because the parent's LOOKUP discards earlier reads. Other paths read again.
 
 With leases and before the read of the next component, on one idle 32-core machine (medians of three alternating runs):
 
