@@ -8,9 +8,9 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
 )
 
-// Exception 3 of the package comment. A save applies its changes to the newest version instead of its base, if only this client
-// has saved in between, and none of those writers has changed a byte that this one has changed.
-// Ranges count from the open, not from the last save, or two rewriters that call fsync would mix.
+// Exception 3 of the package comment. A save applies its changes to the newest version instead of its base,
+// if only this client has saved in between, and none of those writers has changed a byte that this one has
+// changed. Ranges count from the open, not from the last save, or two rewriters that call fsync would mix.
 
 const (
 	// A footprint with more than maxFootprintRanges ranges counts as one range that spans them.

@@ -8,8 +8,8 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 )
 
-// Exception 1 of the package comment. A writer hands a file off to the processes that it starts after its last write, and
-// to their descendants. These recipients read its unsaved bytes, and it reads what they save.
+// Exception 1 of the package comment. A writer hands a file off to the processes that it starts after its
+// last write, and to their descendants. These recipients read its unsaved bytes, and it reads what they save.
 // They never share a working copy, or two children of an idle parent would mix their versions.
 
 // writerFacts is what isRecipient needs to know about a writable handle.

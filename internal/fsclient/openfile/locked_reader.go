@@ -6,8 +6,9 @@ import (
 	"syscall"
 )
 
-// Exception 5 of the package comment. A reader that is granted a lock moves to the newest version. All readers of a view move
-// together, so each reader of a file that was ever locked exclusively gets its own view.
+// Exception 5 of the package comment. A reader that is granted a lock moves to the newest version. All
+// readers of a view move together, so each reader of a file that was ever locked exclusively gets its own
+// view.
 
 // isReservedForLocks reports whether a view with readerCount readers must not get another.
 func isReservedForLocks(wasLockedExclusively bool, readerCount int) bool {

@@ -11,9 +11,9 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
-// Exception 4 of the package comment. Taking a lock moves a working copy to the newest version, and ending one saves it (F6).
-// If exclusive fcntl locks cover all unsaved changes, the shard applies them to the newest version,
-// provided that every version in between was saved in the same way.
+// Exception 4 of the package comment. Taking a lock moves a working copy to the newest version, and ending
+// one saves it (F6). If exclusive fcntl locks cover all unsaved changes, the shard applies them to the newest
+// version, provided that every version in between was saved in the same way.
 
 // areChangesLocked reports whether locked covers every range of changed.
 func areChangesLocked(changed, locked filedata.RangeSet) bool {

@@ -8,8 +8,9 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
 )
 
-// Exception 6 of the package comment. A working copy that has only extended its file, by a little text, is saved periodically,
-// so that other machines can follow a job's log. That save never replaces another writer's version.
+// Exception 6 of the package comment. A working copy that has only extended its file, by a little text, is
+// saved periodically, so that other machines can follow a job's log. That save never replaces another
+// writer's version.
 
 const (
 	logSaveInterval = 30 * time.Second

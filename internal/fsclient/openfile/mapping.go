@@ -9,10 +9,10 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
 )
 
-// Exception 2 of the package comment. Mappings are coherent only within one view, and an open does not say whether it will
-// be mapped. So the read-write opens of one version share an update view, on which each uses
-// direct I/O and a private working copy. The first read of a page reveals a mapping. From then
-// on the view's pages show one working copy, which its handles join.
+// Exception 2 of the package comment. Mappings are coherent only within one view, and an open does not say
+// whether it will be mapped. So the read-write opens of one version share an update view, on which each uses
+// direct I/O and a private working copy. The first read of a page reveals a mapping. From then on the view's
+// pages show one working copy, which its handles join.
 
 // needsUpdateView reports whether an open with these flags belongs on the current update view.
 // LMDB commits through a second, synchronous open.
