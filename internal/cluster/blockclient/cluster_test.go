@@ -89,7 +89,7 @@ func (n *fakeNode) put(
 		return nil, nil, fserr.New(fserr.StaleMap, "map version %d", request.MapVersion)
 	}
 	hash := block.Hash(request.Hash)
-	n.blocks[hash], n.stamps[hash] = slices.Clone(payload), request.Epoch
+	n.blocks[hash], n.stamps[hash] = slices.Clone(payload), max(n.stamps[hash], request.Epoch)
 	return new(storagepb.PutResponse), nil, nil
 }
 
@@ -101,7 +101,7 @@ func (n *fakeNode) stamp(ctx context.Context, request *storagepb.StampRequest) (
 	defer n.mu.Unlock()
 	hash := block.Hash(request.Hashes)
 	if n.blocks[hash] != nil {
-		n.stamps[hash] = request.Epoch
+		n.stamps[hash] = max(n.stamps[hash], request.Epoch)
 	}
 	return &storagepb.StampResponse{Stamped: []bool{n.blocks[hash] != nil}}, nil
 }
