@@ -68,7 +68,8 @@ def write_fragmented_vector():
 descriptor = os.open(call, os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_DSYNC)
 print(globals()[call](), os.path.getsize(other + "/" + call))`
 	f := newFixture(t, startCluster(t))
-	for _, call := range []string{"write_beyond_size_limit", "write_partly_unreadable_buffer", "write_fragmented_vector"} {
+	calls := []string{"write_beyond_size_limit", "write_partly_unreadable_buffer", "write_fragmented_vector"}
+	for _, call := range calls {
 		t.Run(call, func(t *testing.T) {
 			require.Equal(t, "2097152 2097152\n", runShell(t, f.a, `python3 -c "$@"`, program, f.b, call))
 		})
