@@ -6,6 +6,7 @@ linters:
     - depguard # imports point downward
     - errorlint # wrapped errors are matched with errors.Is and errors.As
     - gocognit # functions stay readable
+    - lll # lines have at most 120 columns
     - misspell
     - nolintlint # every suppression names its linter and its reason
     - revive # exported names have comments
@@ -13,6 +14,9 @@ linters:
   settings:
     gocognit:
       min-complexity: 30
+    lll:
+      line-length: 120
+      tab-width: 4
     nolintlint:
       require-explanation: true
       require-specific: true

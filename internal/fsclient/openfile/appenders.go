@@ -9,8 +9,9 @@ import (
 // one working copy, and only on top of the newest version. So if a file that is being read has other
 // unsaved appends, those are saved. A file without readers causes no such saves.
 
-// hasOnlyWholeAppendsLocked is false during an append that the kernel has split into several requests.
-// A save between them would let the bytes of another appender land inside one write.
+// hasOnlyWholeAppendsLocked reports whether all unsaved changes are complete appends. It is false during an
+// append that the kernel has split into several requests. A save between them would let the bytes of another
+// appender land inside one write.
 func (w *workingCopy) hasOnlyWholeAppendsLocked() bool {
 	hasPartialAppend := func(h *Handle) bool { return h.copy == w && h.partialAppendBytes.Load() != 0 }
 	return w.status.Dirty && !w.status.HasPositionalChange && w.failure == nil &&
