@@ -147,3 +147,19 @@ func (c *Cache) NeedsRevalidation(inode ids.Inode) bool {
 	shard, leases := c.findInodeLocked(inode)
 	return leases != nil && c.options.ReadClock() >= shard.short.expiry
 }
+
+// HasExpiredLeases reports whether a call to the leader of inode's shard would renew short leases.
+func (c *Cache) HasExpiredLeases(inode ids.Inode) bool {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	shard, _ := c.findInodeLocked(inode)
+	return shard != nil && len(shard.inodes) > 0 && c.options.ReadClock() >= shard.short.expiry
+}
+
+// HasManyHolders reports whether inode's shard grants long leases, which it does only with hundreds of clients.
+func (c *Cache) HasManyHolders(inode ids.Inode) bool {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	shard, _ := c.findInodeLocked(inode)
+	return shard != nil && shard.stableCtimeNs != 0
+}

@@ -56,6 +56,7 @@ type Client struct {
 	leases        *leasecache.Holder
 	channels      *mutationChannelPool
 	busyShards    busyShards
+	readSlots     readSlots
 	listings      listingTimes
 	listingCopies listingCopies
 	partitions    *partition.Router

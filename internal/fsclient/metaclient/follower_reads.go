@@ -14,7 +14,10 @@ import (
 // busyHintDuration is how long reads go to all replicas after a leader's hint.
 const busyHintDuration = 5 * time.Second
 
-// busyShards remembers the shards whose leaders asked for follower reads.
+// slowReadLatency is the latency from which a shard with many clients counts as busy without a hint.
+const slowReadLatency = 200 * time.Millisecond
+
+// busyShards remembers the shards whose leaders are overloaded.
 type busyShards struct {
 	// deadlines maps an ids.GroupID to a time.Time.
 	deadlines sync.Map
@@ -43,17 +46,20 @@ func callVoter[Request, Response any, Read namespacepb.VoterRead[Request], Hinte
 	group, options, call := c.getShard(inode), Read(request).GetOptions(), leaderclient.Call[Request, Response]
 	options.SupportsPartitions = true
 	// Only the leader extends leases, and that saves the further reads of the whole shard.
-	options.AllowsFollower = c.busyShards.contains(group) && !c.leases.NeedsRevalidation(inode)
+	options.AllowsFollower = c.busyShards.contains(group) && !c.leases.NeedsRevalidation(inode) &&
+		!c.leases.HasExpiredLeases(inode)
 	if options.AllowsFollower {
 		call = leaderclient.CallAnyVoter
 	}
-	defer c.observeRead(time.Now())
+	start := time.Now()
+	defer c.observeRead(start)
 	if err := c.waitForCancellations(ctx, inode); err != nil {
 		return nil, err
 	}
 	response, err := call(ctx, c.router, group, method, request)
 	hints := Hinted(response).GetHints()
-	if hints.GetIsLeaderBusy() {
+	// A leader that is saturated by large replies, or has just been elected, serves too few reads to give the hint.
+	if hints.GetIsLeaderBusy() || time.Since(start) >= slowReadLatency && c.leases.HasManyHolders(inode) {
 		c.busyShards.add(group)
 	}
 	return response, err

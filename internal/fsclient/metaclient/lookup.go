@@ -26,6 +26,10 @@ func (c *Client) lookupStoredName(
 		// A leased version is the newest at an instant after this, so a pin at epoch keeps it.
 		epoch := c.session.Epoch()
 		leased := c.leases.Lookup(caller, directory, name)
+		if leased.Remaining == 0 && c.isShardBusy(directory) {
+			defer c.acquireReadSlot(ctx, directory)()
+			leased = c.leases.Lookup(caller, directory, name)
+		}
 		if leased.Remaining == 0 {
 			return c.readEntry(ctx, caller, key, c.leases.BeginLookup(directory, name))
 		}
@@ -132,14 +136,7 @@ func (c *Client) readEntry(
 // GetDirectoryPermissions returns a state of directory that may be partial. It
 // takes a lease, so that later calls need no round trip.
 func (c *Client) GetDirectoryPermissions(ctx context.Context, directory ids.Inode) (State, error) {
-	if state, isLeased := c.GetLeasedState(directory); isLeased {
-		c.leaseHitCount.Inc()
-		return state, nil
-	}
-	callStart := c.leases.BeginCall(c.getShard(directory))
-	// A path walk continues in the directory.
-	callStart.Request.MaxContentsEntries = namespacepb.SmallContentsEntries
-	return c.readInode(ctx, directory, callStart)
+	return c.getInodeState(ctx, directory, true)
 }
 
 // GetLeasedState returns the state of inode, which may be partial, if that needs no call.
@@ -151,12 +148,27 @@ func (c *Client) GetLeasedState(inode ids.Inode) (state State, isLeased bool) {
 
 // getStoredState is GetState without the partitions of a split directory.
 func (c *Client) getStoredState(ctx context.Context, inode ids.Inode) (State, error) {
-	if state, isLeased := c.GetLeasedState(inode); isLeased && !state.IsPartial {
+	return c.getInodeState(ctx, inode, false)
+}
+
+func (c *Client) getInodeState(ctx context.Context, inode ids.Inode, allowsPartial bool) (State, error) {
+	isSufficient := func(state State) bool { return state.IsCached() && (allowsPartial || !state.IsPartial) }
+	state, _ := c.GetLeasedState(inode)
+	if !isSufficient(state) && c.isShardBusy(inode) {
+		defer c.acquireReadSlot(ctx, inode)()
+		state, _ = c.GetLeasedState(inode)
+	}
+	if isSufficient(state) {
 		c.leaseHitCount.Inc()
 		return state, nil
 	}
 	callStart := c.leases.BeginCall(c.getShard(inode))
-	callStart.Request.IncludesDirectoryState = true
+	if allowsPartial {
+		// A path walk continues in the directory.
+		callStart.Request.MaxContentsEntries = namespacepb.SmallContentsEntries
+	} else {
+		callStart.Request.IncludesDirectoryState = true
+	}
 	return c.readInode(ctx, inode, callStart)
 }
 
