@@ -70,6 +70,9 @@ may report `ENOTDIR` or `EISDIR` where a local disk reports `EACCES`. POSIX allo
 | 2d2ed46 | The recorder, two runs | 875,000 reads, 22,000 changes | Passed, as did `minority` and a short `random` |
 | a2a12a4 | Long leases: a cut-off holder, then one with a killed metadata node | 351,000 reads, 587 changes | Passed |
 
+The audit's recorders, `minority` and `random` ran again on 94ef78b, after the last fix of a wrong answer, and passed.
+[separate-machines.md](separate-machines.md#power-loss) has the power losses, which the system's author ran.
+
 ### What the audit got wrong or cannot see
 
 - The recorder at first missed a planted server bug that waits 1 s instead of 7 s for a long lease, because a cut-off mount

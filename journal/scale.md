@@ -110,7 +110,7 @@ With 30 metadata nodes instead of 3, a mount made the same number of calls for j
 The slack needs `CAP_SYS_NICE`; without it a mount keeps 500 µs. In 17 alternating runs of `bench ops` on a busy machine, the median rates with it
 were between 8% lower (`open`, `stat_absent`) and 5% higher (`create`). The later probe can add 0.2 s to a lone call that meets a paused node.
 
-0.2.0 and 12b0511 then ran alternately in the two layouts of [docs/scale.md](../docs/scale.md#all-nodes-with-a-tenth-of-the-mounts):
+0.2.0 and 12b0511 then ran alternately in the two layouts of [figures-0.3.0.md](figures-0.3.0.md#all-nodes-with-a-tenth-of-the-mounts):
 
 | 16 jobs per mount: three runs, or their median | Small, 0.2.0 | Small, 12b0511 | Large, 0.2.0 | Large, 12b0511 |
 | --- | --: | --: | --: | --: |
