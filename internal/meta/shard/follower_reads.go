@@ -66,7 +66,8 @@ func readOnFollower[Request, Response any](
 		return nil, false, fserr.New(fserr.Unavailable, "term %d of shard %d ended during the call",
 			term, r.group.GetID())
 	}
-	return response, needsLeader || namespace.IsIntentError(err) || fserr.Is(err, fserr.Corrupt), err
+	needsLeader = needsLeader || namespace.IsIntentError(err) || fserr.Is(err, fserr.Corrupt)
+	return response, needsLeader, convertTableDamage(err)
 }
 
 func (r *replica) lookupOnFollower(

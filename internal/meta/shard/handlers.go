@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
@@ -24,7 +26,16 @@ func (handle handler[Request, Response]) serve(ctx context.Context, l *leader, r
 	if status := l.group.GetStatus(); (!status.IsLeader || status.Term != l.term) && !fserr.Is(err, fserr.NotLeader) {
 		return nil, fserr.New(fserr.Unavailable, "term %d of shard %d ended during the call", l.term, l.group.GetID())
 	}
-	return response, err
+	return response, convertTableDamage(err)
+}
+
+// convertTableDamage makes the client retry a call that has met a damaged table. The node stops after such an
+// error, and another replica then answers.
+func convertTableDamage(err error) error {
+	if err != nil && fserr.Classify(err).Kind == fserr.Internal && pebble.IsCorruptionError(err) {
+		return fserr.New(fserr.Unavailable, "this replica's database is damaged: %v", err)
+	}
+	return err
 }
 
 // route returns the shard that serves a request.
