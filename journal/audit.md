@@ -73,6 +73,10 @@ may report `ENOTDIR` or `EISDIR` where a local disk reports `EACCES`. POSIX allo
 The audit's recorders, `minority` and `random` ran again on 94ef78b, after the last fix of a wrong answer, and passed.
 [separate-machines.md](separate-machines.md#power-loss) has the power losses, which the system's author ran.
 
+**One run failed and is not resolved:** `random --faults all --duration 240s` on 6eef233 reported wrong data in three files. Each was a new file whose
+last write of 1,000 bytes gave `ENOSPC` under `full-cluster`, and which kept the 4,198,304 bytes accepted before. [space.md](../docs/space.md) specifies that,
+but the harness accepts only the whole content or none. The check is unchanged. It should record the accepted length and demand exactly that prefix.
+
 ### What the audit got wrong or cannot see
 
 - The recorder at first missed a planted server bug that waits 1 s instead of 7 s for a long lease, because a cut-off mount
