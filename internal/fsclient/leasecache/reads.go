@@ -139,15 +139,6 @@ func (c *Cache) ListDirectory(caller *namespacepb.Caller, directory ids.Inode) *
 	return listing
 }
 
-// NeedsRevalidation reports whether the cache has values of inode whose leases have
-// expired. One call to the leader makes those of the whole shard usable again.
-func (c *Cache) NeedsRevalidation(inode ids.Inode) bool {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	shard, leases := c.findInodeLocked(inode)
-	return leases != nil && c.options.ReadClock() >= shard.short.expiry
-}
-
 // HasExpiredLeases reports whether a call to the leader of inode's shard would renew short leases.
 func (c *Cache) HasExpiredLeases(inode ids.Inode) bool {
 	c.mu.RLock()

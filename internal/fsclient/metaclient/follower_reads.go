@@ -46,8 +46,7 @@ func callVoter[Request, Response any, Read namespacepb.VoterRead[Request], Hinte
 	group, options, call := c.getShard(inode), Read(request).GetOptions(), leaderclient.Call[Request, Response]
 	options.SupportsPartitions = true
 	// Only the leader extends leases, and that saves the further reads of the whole shard.
-	options.AllowsFollower = c.busyShards.contains(group) && !c.leases.NeedsRevalidation(inode) &&
-		!c.leases.HasExpiredLeases(inode)
+	options.AllowsFollower = c.busyShards.contains(group) && !c.leases.HasExpiredLeases(inode)
 	if options.AllowsFollower {
 		call = leaderclient.CallAnyVoter
 	}
