@@ -237,7 +237,9 @@ type EndSessionsRequest struct {
 	Sessions []uint64               `protobuf:"varint,2,rep,packed,name=sessions,proto3" json:"sessions,omitempty"`
 	// Optional: every session below this id has ended too. It lets the shard
 	// forget the individual ids.
-	EndedBelow    uint64 `protobuf:"varint,3,opt,name=ended_below,json=endedBelow,proto3" json:"ended_below,omitempty"`
+	EndedBelow uint64 `protobuf:"varint,3,opt,name=ended_below,json=endedBelow,proto3" json:"ended_below,omitempty"`
+	// Format 2: the locks of `sessions` stay, because other shards may still accept their mutations.
+	KeepsLocks    bool `protobuf:"varint,4,opt,name=keeps_locks,json=keepsLocks,proto3" json:"keeps_locks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -293,8 +295,17 @@ func (x *EndSessionsRequest) GetEndedBelow() uint64 {
 	return 0
 }
 
+func (x *EndSessionsRequest) GetKeepsLocks() bool {
+	if x != nil {
+		return x.KeepsLocks
+	}
+	return false
+}
+
 type EndSessionsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// keeps_locks has kept a lock, which a request without it must release.
+	HasKeptLocks  bool `protobuf:"varint,1,opt,name=has_kept_locks,json=hasKeptLocks,proto3" json:"has_kept_locks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -327,6 +338,13 @@ func (x *EndSessionsResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use EndSessionsResponse.ProtoReflect.Descriptor instead.
 func (*EndSessionsResponse) Descriptor() ([]byte, []int) {
 	return file_namespacepb_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *EndSessionsResponse) GetHasKeptLocks() bool {
+	if x != nil {
+		return x.HasKeptLocks
+	}
+	return false
 }
 
 // Reclaim deletes a bounded number of the versions, inodes and deleted entries
@@ -1157,13 +1175,16 @@ const file_namespacepb_admin_proto_rawDesc = "" +
 	"\x05fence\x18\x03 \x01(\x04R\x05fence\"B\n" +
 	"\x14AdvanceEpochResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05fence\x18\x02 \x01(\x04R\x05fence\"g\n" +
+	"\x05fence\x18\x02 \x01(\x04R\x05fence\"\x88\x01\n" +
 	"\x12EndSessionsRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1a\n" +
 	"\bsessions\x18\x02 \x03(\x04R\bsessions\x12\x1f\n" +
 	"\vended_below\x18\x03 \x01(\x04R\n" +
-	"endedBelow\"\x15\n" +
-	"\x13EndSessionsResponse\"\xb4\x01\n" +
+	"endedBelow\x12\x1f\n" +
+	"\vkeeps_locks\x18\x04 \x01(\bR\n" +
+	"keepsLocks\";\n" +
+	"\x13EndSessionsResponse\x12$\n" +
+	"\x0ehas_kept_locks\x18\x01 \x01(\bR\fhasKeptLocks\"\xb4\x01\n" +
 	"\x0eReclaimRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12!\n" +
 	"\fretention_ns\x18\x02 \x01(\x03R\vretentionNs\x126\n" +

@@ -97,6 +97,7 @@ func (m *EndSessionsRequest) CloneVT() *EndSessionsRequest {
 	r := new(EndSessionsRequest)
 	r.Group = m.Group
 	r.EndedBelow = m.EndedBelow
+	r.KeepsLocks = m.KeepsLocks
 	if rhs := m.Sessions; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -118,6 +119,7 @@ func (m *EndSessionsResponse) CloneVT() *EndSessionsResponse {
 		return (*EndSessionsResponse)(nil)
 	}
 	r := new(EndSessionsResponse)
+	r.HasKeptLocks = m.HasKeptLocks
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -520,6 +522,9 @@ func (this *EndSessionsRequest) EqualVT(that *EndSessionsRequest) bool {
 	if this.EndedBelow != that.EndedBelow {
 		return false
 	}
+	if this.KeepsLocks != that.KeepsLocks {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -534,6 +539,9 @@ func (this *EndSessionsResponse) EqualVT(that *EndSessionsResponse) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
+		return false
+	}
+	if this.HasKeptLocks != that.HasKeptLocks {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1110,6 +1118,16 @@ func (m *EndSessionsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeepsLocks {
+		i--
+		if m.KeepsLocks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.EndedBelow != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndedBelow))
 		i--
@@ -1172,6 +1190,16 @@ func (m *EndSessionsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasKeptLocks {
+		i--
+		if m.HasKeptLocks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -2006,6 +2034,9 @@ func (m *EndSessionsRequest) SizeVT() (n int) {
 	if m.EndedBelow != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndedBelow))
 	}
+	if m.KeepsLocks {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2016,6 +2047,9 @@ func (m *EndSessionsResponse) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.HasKeptLocks {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2773,6 +2807,26 @@ func (m *EndSessionsRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsLocks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsLocks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2824,6 +2878,26 @@ func (m *EndSessionsResponse) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: EndSessionsResponse: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasKeptLocks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasKeptLocks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1128,7 +1128,9 @@ type TestLockRequest struct {
 	// callers that exclude each other, a release wakes only the one that has waited longest.
 	WaitedMs *uint64 `protobuf:"varint,4,opt,name=waited_ms,json=waitedMs,proto3,oneof" json:"waited_ms,omitempty"`
 	// Asks only whether the owner of lock holds it.
-	ConfirmsLock  bool `protobuf:"varint,5,opt,name=confirms_lock,json=confirmsLock,proto3" json:"confirms_lock,omitempty"`
+	ConfirmsLock bool `protobuf:"varint,5,opt,name=confirms_lock,json=confirmsLock,proto3" json:"confirms_lock,omitempty"`
+	// If set, the call only records the notice, and has no lock.
+	CloseNotice   *CloseNotice `protobuf:"bytes,6,opt,name=close_notice,json=closeNotice,proto3" json:"close_notice,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1198,19 +1200,83 @@ func (x *TestLockRequest) GetConfirmsLock() bool {
 	return false
 }
 
+func (x *TestLockRequest) GetCloseNotice() *CloseNotice {
+	if x != nil {
+		return x.CloseNotice
+	}
+	return nil
+}
+
+// CloseNotice announces that a descriptor of a locked file was closed, so an unlock may follow.
+// The leader keeps it in memory, until it is withdrawn or is not repeated for CloseNoticeTimeout.
+type CloseNotice struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random.
+	Id            uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	IsWithdrawn   bool   `protobuf:"varint,2,opt,name=is_withdrawn,json=isWithdrawn,proto3" json:"is_withdrawn,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CloseNotice) Reset() {
+	*x = CloseNotice{}
+	mi := &file_namespacepb_reads_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CloseNotice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CloseNotice) ProtoMessage() {}
+
+func (x *CloseNotice) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_reads_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CloseNotice.ProtoReflect.Descriptor instead.
+func (*CloseNotice) Descriptor() ([]byte, []int) {
+	return file_namespacepb_reads_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *CloseNotice) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *CloseNotice) GetIsWithdrawn() bool {
+	if x != nil {
+		return x.IsWithdrawn
+	}
+	return false
+}
+
 type TestLockResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent if the lock could be taken.
 	Conflict *Lock `protobuf:"bytes,1,opt,name=conflict,proto3" json:"conflict,omitempty"`
 	// With confirms_lock: the inode, if the lock is held.
-	State         *InodeState `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	State *InodeState `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	// With a conflict, and without waited_ms: the file's close notices before the lock was tested.
+	CloseNoticeIds []uint64 `protobuf:"fixed64,3,rep,packed,name=close_notice_ids,json=closeNoticeIds,proto3" json:"close_notice_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TestLockResponse) Reset() {
 	*x = TestLockResponse{}
-	mi := &file_namespacepb_reads_proto_msgTypes[18]
+	mi := &file_namespacepb_reads_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1288,7 @@ func (x *TestLockResponse) String() string {
 func (*TestLockResponse) ProtoMessage() {}
 
 func (x *TestLockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_reads_proto_msgTypes[18]
+	mi := &file_namespacepb_reads_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1301,7 @@ func (x *TestLockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TestLockResponse.ProtoReflect.Descriptor instead.
 func (*TestLockResponse) Descriptor() ([]byte, []int) {
-	return file_namespacepb_reads_proto_rawDescGZIP(), []int{18}
+	return file_namespacepb_reads_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TestLockResponse) GetConflict() *Lock {
@@ -1248,6 +1314,13 @@ func (x *TestLockResponse) GetConflict() *Lock {
 func (x *TestLockResponse) GetState() *InodeState {
 	if x != nil {
 		return x.State
+	}
+	return nil
+}
+
+func (x *TestLockResponse) GetCloseNoticeIds() []uint64 {
+	if x != nil {
+		return x.CloseNoticeIds
 	}
 	return nil
 }
@@ -1265,7 +1338,7 @@ type ListVersionsRequest struct {
 
 func (x *ListVersionsRequest) Reset() {
 	*x = ListVersionsRequest{}
-	mi := &file_namespacepb_reads_proto_msgTypes[19]
+	mi := &file_namespacepb_reads_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1350,7 @@ func (x *ListVersionsRequest) String() string {
 func (*ListVersionsRequest) ProtoMessage() {}
 
 func (x *ListVersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_reads_proto_msgTypes[19]
+	mi := &file_namespacepb_reads_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1363,7 @@ func (x *ListVersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVersionsRequest.ProtoReflect.Descriptor instead.
 func (*ListVersionsRequest) Descriptor() ([]byte, []int) {
-	return file_namespacepb_reads_proto_rawDescGZIP(), []int{19}
+	return file_namespacepb_reads_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListVersionsRequest) GetInode() uint64 {
@@ -1321,7 +1394,7 @@ type RetainedVersion struct {
 
 func (x *RetainedVersion) Reset() {
 	*x = RetainedVersion{}
-	mi := &file_namespacepb_reads_proto_msgTypes[20]
+	mi := &file_namespacepb_reads_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1406,7 @@ func (x *RetainedVersion) String() string {
 func (*RetainedVersion) ProtoMessage() {}
 
 func (x *RetainedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_reads_proto_msgTypes[20]
+	mi := &file_namespacepb_reads_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1419,7 @@ func (x *RetainedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedVersion.ProtoReflect.Descriptor instead.
 func (*RetainedVersion) Descriptor() ([]byte, []int) {
-	return file_namespacepb_reads_proto_rawDescGZIP(), []int{20}
+	return file_namespacepb_reads_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RetainedVersion) GetNumber() uint64 {
@@ -1394,7 +1467,7 @@ type ListVersionsResponse struct {
 
 func (x *ListVersionsResponse) Reset() {
 	*x = ListVersionsResponse{}
-	mi := &file_namespacepb_reads_proto_msgTypes[21]
+	mi := &file_namespacepb_reads_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1479,7 @@ func (x *ListVersionsResponse) String() string {
 func (*ListVersionsResponse) ProtoMessage() {}
 
 func (x *ListVersionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_reads_proto_msgTypes[21]
+	mi := &file_namespacepb_reads_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1492,7 @@ func (x *ListVersionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVersionsResponse.ProtoReflect.Descriptor instead.
 func (*ListVersionsResponse) Descriptor() ([]byte, []int) {
-	return file_namespacepb_reads_proto_rawDescGZIP(), []int{21}
+	return file_namespacepb_reads_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListVersionsResponse) GetVersions() []*RetainedVersion {
@@ -1452,7 +1525,7 @@ type ListDeletedRequest struct {
 
 func (x *ListDeletedRequest) Reset() {
 	*x = ListDeletedRequest{}
-	mi := &file_namespacepb_reads_proto_msgTypes[22]
+	mi := &file_namespacepb_reads_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1537,7 @@ func (x *ListDeletedRequest) String() string {
 func (*ListDeletedRequest) ProtoMessage() {}
 
 func (x *ListDeletedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_reads_proto_msgTypes[22]
+	mi := &file_namespacepb_reads_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1550,7 @@ func (x *ListDeletedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeletedRequest.ProtoReflect.Descriptor instead.
 func (*ListDeletedRequest) Descriptor() ([]byte, []int) {
-	return file_namespacepb_reads_proto_rawDescGZIP(), []int{22}
+	return file_namespacepb_reads_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListDeletedRequest) GetDirectory() uint64 {
@@ -1519,7 +1592,7 @@ type DeletedEntry struct {
 
 func (x *DeletedEntry) Reset() {
 	*x = DeletedEntry{}
-	mi := &file_namespacepb_reads_proto_msgTypes[23]
+	mi := &file_namespacepb_reads_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +1604,7 @@ func (x *DeletedEntry) String() string {
 func (*DeletedEntry) ProtoMessage() {}
 
 func (x *DeletedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_reads_proto_msgTypes[23]
+	mi := &file_namespacepb_reads_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +1617,7 @@ func (x *DeletedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletedEntry.ProtoReflect.Descriptor instead.
 func (*DeletedEntry) Descriptor() ([]byte, []int) {
-	return file_namespacepb_reads_proto_rawDescGZIP(), []int{23}
+	return file_namespacepb_reads_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DeletedEntry) GetName() []byte {
@@ -1579,7 +1652,7 @@ type ListDeletedResponse struct {
 
 func (x *ListDeletedResponse) Reset() {
 	*x = ListDeletedResponse{}
-	mi := &file_namespacepb_reads_proto_msgTypes[24]
+	mi := &file_namespacepb_reads_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1591,7 +1664,7 @@ func (x *ListDeletedResponse) String() string {
 func (*ListDeletedResponse) ProtoMessage() {}
 
 func (x *ListDeletedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_reads_proto_msgTypes[24]
+	mi := &file_namespacepb_reads_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1604,7 +1677,7 @@ func (x *ListDeletedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeletedResponse.ProtoReflect.Descriptor instead.
 func (*ListDeletedResponse) Descriptor() ([]byte, []int) {
-	return file_namespacepb_reads_proto_rawDescGZIP(), []int{24}
+	return file_namespacepb_reads_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListDeletedResponse) GetEntries() []*DeletedEntry {
@@ -1701,18 +1774,23 @@ const file_namespacepb_reads_proto_rawDesc = "" +
 	"\x11ListXattrsRequest\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\"*\n" +
 	"\x12ListXattrsResponse\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\fR\x05names\"\xc1\x01\n" +
+	"\x05names\x18\x01 \x03(\fR\x05names\"\x83\x02\n" +
 	"\x0fTestLockRequest\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12*\n" +
 	"\x04lock\x18\x02 \x01(\v2\x16.vulcan.namespace.LockR\x04lock\x12\x17\n" +
 	"\await_ms\x18\x03 \x01(\rR\x06waitMs\x12 \n" +
 	"\twaited_ms\x18\x04 \x01(\x04H\x00R\bwaitedMs\x88\x01\x01\x12#\n" +
-	"\rconfirms_lock\x18\x05 \x01(\bR\fconfirmsLockB\f\n" +
+	"\rconfirms_lock\x18\x05 \x01(\bR\fconfirmsLock\x12@\n" +
+	"\fclose_notice\x18\x06 \x01(\v2\x1d.vulcan.namespace.CloseNoticeR\vcloseNoticeB\f\n" +
 	"\n" +
-	"_waited_ms\"z\n" +
+	"_waited_ms\"@\n" +
+	"\vCloseNotice\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
+	"\fis_withdrawn\x18\x02 \x01(\bR\visWithdrawn\"\xa4\x01\n" +
 	"\x10TestLockResponse\x122\n" +
 	"\bconflict\x18\x01 \x01(\v2\x16.vulcan.namespace.LockR\bconflict\x122\n" +
-	"\x05state\x18\x02 \x01(\v2\x1c.vulcan.namespace.InodeStateR\x05state\"P\n" +
+	"\x05state\x18\x02 \x01(\v2\x1c.vulcan.namespace.InodeStateR\x05state\x12(\n" +
+	"\x10close_notice_ids\x18\x03 \x03(\x06R\x0ecloseNoticeIds\"P\n" +
 	"\x13ListVersionsRequest\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12#\n" +
 	"\rafter_version\x18\x02 \x01(\x04R\fafterVersion\"\x9c\x01\n" +
@@ -1752,7 +1830,7 @@ func file_namespacepb_reads_proto_rawDescGZIP() []byte {
 	return file_namespacepb_reads_proto_rawDescData
 }
 
-var file_namespacepb_reads_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_namespacepb_reads_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_namespacepb_reads_proto_goTypes = []any{
 	(*ReadOptions)(nil),           // 0: vulcan.namespace.ReadOptions
 	(*ReadHints)(nil),             // 1: vulcan.namespace.ReadHints
@@ -1772,58 +1850,60 @@ var file_namespacepb_reads_proto_goTypes = []any{
 	(*ListXattrsRequest)(nil),     // 15: vulcan.namespace.ListXattrsRequest
 	(*ListXattrsResponse)(nil),    // 16: vulcan.namespace.ListXattrsResponse
 	(*TestLockRequest)(nil),       // 17: vulcan.namespace.TestLockRequest
-	(*TestLockResponse)(nil),      // 18: vulcan.namespace.TestLockResponse
-	(*ListVersionsRequest)(nil),   // 19: vulcan.namespace.ListVersionsRequest
-	(*RetainedVersion)(nil),       // 20: vulcan.namespace.RetainedVersion
-	(*ListVersionsResponse)(nil),  // 21: vulcan.namespace.ListVersionsResponse
-	(*ListDeletedRequest)(nil),    // 22: vulcan.namespace.ListDeletedRequest
-	(*DeletedEntry)(nil),          // 23: vulcan.namespace.DeletedEntry
-	(*ListDeletedResponse)(nil),   // 24: vulcan.namespace.ListDeletedResponse
-	(*Caller)(nil),                // 25: vulcan.namespace.Caller
-	(*LeaseRequest)(nil),          // 26: vulcan.namespace.LeaseRequest
-	(*Entry)(nil),                 // 27: vulcan.namespace.Entry
-	(*InodeState)(nil),            // 28: vulcan.namespace.InodeState
-	(*LeaseUpdate)(nil),           // 29: vulcan.namespace.LeaseUpdate
-	(*Extent)(nil),                // 30: vulcan.namespace.Extent
-	(*Lock)(nil),                  // 31: vulcan.namespace.Lock
+	(*CloseNotice)(nil),           // 18: vulcan.namespace.CloseNotice
+	(*TestLockResponse)(nil),      // 19: vulcan.namespace.TestLockResponse
+	(*ListVersionsRequest)(nil),   // 20: vulcan.namespace.ListVersionsRequest
+	(*RetainedVersion)(nil),       // 21: vulcan.namespace.RetainedVersion
+	(*ListVersionsResponse)(nil),  // 22: vulcan.namespace.ListVersionsResponse
+	(*ListDeletedRequest)(nil),    // 23: vulcan.namespace.ListDeletedRequest
+	(*DeletedEntry)(nil),          // 24: vulcan.namespace.DeletedEntry
+	(*ListDeletedResponse)(nil),   // 25: vulcan.namespace.ListDeletedResponse
+	(*Caller)(nil),                // 26: vulcan.namespace.Caller
+	(*LeaseRequest)(nil),          // 27: vulcan.namespace.LeaseRequest
+	(*Entry)(nil),                 // 28: vulcan.namespace.Entry
+	(*InodeState)(nil),            // 29: vulcan.namespace.InodeState
+	(*LeaseUpdate)(nil),           // 30: vulcan.namespace.LeaseUpdate
+	(*Extent)(nil),                // 31: vulcan.namespace.Extent
+	(*Lock)(nil),                  // 32: vulcan.namespace.Lock
 }
 var file_namespacepb_reads_proto_depIdxs = []int32{
-	25, // 0: vulcan.namespace.LookupRequest.caller:type_name -> vulcan.namespace.Caller
+	26, // 0: vulcan.namespace.LookupRequest.caller:type_name -> vulcan.namespace.Caller
 	0,  // 1: vulcan.namespace.LookupRequest.options:type_name -> vulcan.namespace.ReadOptions
-	26, // 2: vulcan.namespace.LookupRequest.lease:type_name -> vulcan.namespace.LeaseRequest
-	27, // 3: vulcan.namespace.LookupResponse.entry:type_name -> vulcan.namespace.Entry
-	28, // 4: vulcan.namespace.LookupResponse.state:type_name -> vulcan.namespace.InodeState
+	27, // 2: vulcan.namespace.LookupRequest.lease:type_name -> vulcan.namespace.LeaseRequest
+	28, // 3: vulcan.namespace.LookupResponse.entry:type_name -> vulcan.namespace.Entry
+	29, // 4: vulcan.namespace.LookupResponse.state:type_name -> vulcan.namespace.InodeState
 	1,  // 5: vulcan.namespace.LookupResponse.hints:type_name -> vulcan.namespace.ReadHints
-	29, // 6: vulcan.namespace.LookupResponse.lease:type_name -> vulcan.namespace.LeaseUpdate
+	30, // 6: vulcan.namespace.LookupResponse.lease:type_name -> vulcan.namespace.LeaseUpdate
 	0,  // 7: vulcan.namespace.GetInodeRequest.options:type_name -> vulcan.namespace.ReadOptions
-	26, // 8: vulcan.namespace.GetInodeRequest.lease:type_name -> vulcan.namespace.LeaseRequest
-	28, // 9: vulcan.namespace.GetInodeResponse.state:type_name -> vulcan.namespace.InodeState
+	27, // 8: vulcan.namespace.GetInodeRequest.lease:type_name -> vulcan.namespace.LeaseRequest
+	29, // 9: vulcan.namespace.GetInodeResponse.state:type_name -> vulcan.namespace.InodeState
 	1,  // 10: vulcan.namespace.GetInodeResponse.hints:type_name -> vulcan.namespace.ReadHints
-	29, // 11: vulcan.namespace.GetInodeResponse.lease:type_name -> vulcan.namespace.LeaseUpdate
-	28, // 12: vulcan.namespace.GetInodesResponse.states:type_name -> vulcan.namespace.InodeState
-	25, // 13: vulcan.namespace.ReadDirectoryRequest.caller:type_name -> vulcan.namespace.Caller
+	30, // 11: vulcan.namespace.GetInodeResponse.lease:type_name -> vulcan.namespace.LeaseUpdate
+	29, // 12: vulcan.namespace.GetInodesResponse.states:type_name -> vulcan.namespace.InodeState
+	26, // 13: vulcan.namespace.ReadDirectoryRequest.caller:type_name -> vulcan.namespace.Caller
 	0,  // 14: vulcan.namespace.ReadDirectoryRequest.options:type_name -> vulcan.namespace.ReadOptions
-	26, // 15: vulcan.namespace.ReadDirectoryRequest.lease:type_name -> vulcan.namespace.LeaseRequest
-	27, // 16: vulcan.namespace.DirectoryEntry.entry:type_name -> vulcan.namespace.Entry
-	28, // 17: vulcan.namespace.DirectoryEntry.state:type_name -> vulcan.namespace.InodeState
+	27, // 15: vulcan.namespace.ReadDirectoryRequest.lease:type_name -> vulcan.namespace.LeaseRequest
+	28, // 16: vulcan.namespace.DirectoryEntry.entry:type_name -> vulcan.namespace.Entry
+	29, // 17: vulcan.namespace.DirectoryEntry.state:type_name -> vulcan.namespace.InodeState
 	9,  // 18: vulcan.namespace.ReadDirectoryResponse.entries:type_name -> vulcan.namespace.DirectoryEntry
-	28, // 19: vulcan.namespace.ReadDirectoryResponse.directory:type_name -> vulcan.namespace.InodeState
+	29, // 19: vulcan.namespace.ReadDirectoryResponse.directory:type_name -> vulcan.namespace.InodeState
 	1,  // 20: vulcan.namespace.ReadDirectoryResponse.hints:type_name -> vulcan.namespace.ReadHints
-	29, // 21: vulcan.namespace.ReadDirectoryResponse.lease:type_name -> vulcan.namespace.LeaseUpdate
-	30, // 22: vulcan.namespace.ReadExtentsResponse.extents:type_name -> vulcan.namespace.Extent
-	25, // 23: vulcan.namespace.GetXattrRequest.caller:type_name -> vulcan.namespace.Caller
-	31, // 24: vulcan.namespace.TestLockRequest.lock:type_name -> vulcan.namespace.Lock
-	31, // 25: vulcan.namespace.TestLockResponse.conflict:type_name -> vulcan.namespace.Lock
-	28, // 26: vulcan.namespace.TestLockResponse.state:type_name -> vulcan.namespace.InodeState
-	20, // 27: vulcan.namespace.ListVersionsResponse.versions:type_name -> vulcan.namespace.RetainedVersion
-	25, // 28: vulcan.namespace.ListDeletedRequest.caller:type_name -> vulcan.namespace.Caller
-	27, // 29: vulcan.namespace.DeletedEntry.entry:type_name -> vulcan.namespace.Entry
-	23, // 30: vulcan.namespace.ListDeletedResponse.entries:type_name -> vulcan.namespace.DeletedEntry
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	30, // 21: vulcan.namespace.ReadDirectoryResponse.lease:type_name -> vulcan.namespace.LeaseUpdate
+	31, // 22: vulcan.namespace.ReadExtentsResponse.extents:type_name -> vulcan.namespace.Extent
+	26, // 23: vulcan.namespace.GetXattrRequest.caller:type_name -> vulcan.namespace.Caller
+	32, // 24: vulcan.namespace.TestLockRequest.lock:type_name -> vulcan.namespace.Lock
+	18, // 25: vulcan.namespace.TestLockRequest.close_notice:type_name -> vulcan.namespace.CloseNotice
+	32, // 26: vulcan.namespace.TestLockResponse.conflict:type_name -> vulcan.namespace.Lock
+	29, // 27: vulcan.namespace.TestLockResponse.state:type_name -> vulcan.namespace.InodeState
+	21, // 28: vulcan.namespace.ListVersionsResponse.versions:type_name -> vulcan.namespace.RetainedVersion
+	26, // 29: vulcan.namespace.ListDeletedRequest.caller:type_name -> vulcan.namespace.Caller
+	28, // 30: vulcan.namespace.DeletedEntry.entry:type_name -> vulcan.namespace.Entry
+	24, // 31: vulcan.namespace.ListDeletedResponse.entries:type_name -> vulcan.namespace.DeletedEntry
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_reads_proto_init() }
@@ -1840,7 +1920,7 @@ func file_namespacepb_reads_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_reads_proto_rawDesc), len(file_namespacepb_reads_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2117,7 +2117,9 @@ type IntentRecord struct {
 	Staging  *Staging                `protobuf:"bytes,5,opt,name=staging,proto3" json:"staging,omitempty"`
 	Mutation *namespacepb.MutationID `protobuf:"bytes,6,opt,name=mutation,proto3" json:"mutation,omitempty"`
 	// Format 2: when the intents were placed.
-	TimeNs        int64 `protobuf:"fixed64,15,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	TimeNs int64 `protobuf:"fixed64,15,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	// With Staging.restores_mtimes: one element for each directory of the steps.
+	MtimeChanges  []*MtimeChange `protobuf:"bytes,16,rep,name=mtime_changes,json=mtimeChanges,proto3" json:"mtime_changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2201,6 +2203,74 @@ func (x *IntentRecord) GetTimeNs() int64 {
 	return 0
 }
 
+func (x *IntentRecord) GetMtimeChanges() []*MtimeChange {
+	if x != nil {
+		return x.MtimeChanges
+	}
+	return nil
+}
+
+// MtimeChange records how the placement of intents changed the mtime of a directory.
+type MtimeChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Directory     uint64                 `protobuf:"varint,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	OldMtimeNs    int64                  `protobuf:"fixed64,2,opt,name=old_mtime_ns,json=oldMtimeNs,proto3" json:"old_mtime_ns,omitempty"`
+	NewMtimeNs    int64                  `protobuf:"fixed64,3,opt,name=new_mtime_ns,json=newMtimeNs,proto3" json:"new_mtime_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MtimeChange) Reset() {
+	*x = MtimeChange{}
+	mi := &file_shardpb_records_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MtimeChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MtimeChange) ProtoMessage() {}
+
+func (x *MtimeChange) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_records_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MtimeChange.ProtoReflect.Descriptor instead.
+func (*MtimeChange) Descriptor() ([]byte, []int) {
+	return file_shardpb_records_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *MtimeChange) GetDirectory() uint64 {
+	if x != nil {
+		return x.Directory
+	}
+	return 0
+}
+
+func (x *MtimeChange) GetOldMtimeNs() int64 {
+	if x != nil {
+		return x.OldMtimeNs
+	}
+	return 0
+}
+
+func (x *MtimeChange) GetNewMtimeNs() int64 {
+	if x != nil {
+		return x.NewMtimeNs
+	}
+	return 0
+}
+
 // Staging names the participants of a transaction whose parts are logged in parallel.
 type Staging struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -2208,14 +2278,16 @@ type Staging struct {
 	// The participant places its intents only in this generation.
 	Generation uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Format 2: the next participant, if any.
-	Next          *Staging `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Next *Staging `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
+	// Format 2: an abort restores the mtimes of the decider's directories.
+	RestoresMtimes bool `protobuf:"varint,4,opt,name=restores_mtimes,json=restoresMtimes,proto3" json:"restores_mtimes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Staging) Reset() {
 	*x = Staging{}
-	mi := &file_shardpb_records_proto_msgTypes[24]
+	mi := &file_shardpb_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2227,7 +2299,7 @@ func (x *Staging) String() string {
 func (*Staging) ProtoMessage() {}
 
 func (x *Staging) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[24]
+	mi := &file_shardpb_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2240,7 +2312,7 @@ func (x *Staging) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staging.ProtoReflect.Descriptor instead.
 func (*Staging) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{24}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Staging) GetParticipant() uint32 {
@@ -2264,6 +2336,13 @@ func (x *Staging) GetNext() *Staging {
 	return nil
 }
 
+func (x *Staging) GetRestoresMtimes() bool {
+	if x != nil {
+		return x.RestoresMtimes
+	}
+	return false
+}
+
 // IntentID names an IntentRecord. A duplicate Prepare that arrives after the
 // resolution gets another index, so it is never committed.
 type IntentID struct {
@@ -2276,7 +2355,7 @@ type IntentID struct {
 
 func (x *IntentID) Reset() {
 	*x = IntentID{}
-	mi := &file_shardpb_records_proto_msgTypes[25]
+	mi := &file_shardpb_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2288,7 +2367,7 @@ func (x *IntentID) String() string {
 func (*IntentID) ProtoMessage() {}
 
 func (x *IntentID) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[25]
+	mi := &file_shardpb_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2301,7 +2380,7 @@ func (x *IntentID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentID.ProtoReflect.Descriptor instead.
 func (*IntentID) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{25}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *IntentID) GetGroup() uint32 {
@@ -2332,7 +2411,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_shardpb_records_proto_msgTypes[26]
+	mi := &file_shardpb_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2423,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[26]
+	mi := &file_shardpb_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2436,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{26}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Decision) GetTransaction() *Transaction {
@@ -2585,7 +2664,7 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\x15new_parent_move_count\x18\x05 \x01(\x04H\x00R\x12newParentMoveCount\x88\x01\x01\x12\x1f\n" +
 	"\vis_reserved\x18\x06 \x01(\bR\n" +
 	"isReservedB\x18\n" +
-	"\x16_new_parent_move_count\"\xad\x02\n" +
+	"\x16_new_parent_move_count\"\xed\x02\n" +
 	"\fIntentRecord\x12;\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x19.vulcan.shard.TransactionR\vtransaction\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12\x14\n" +
@@ -2593,13 +2672,21 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\x05steps\x18\x04 \x03(\v2\x1a.vulcan.shard.PreparedStepR\x05steps\x12/\n" +
 	"\astaging\x18\x05 \x01(\v2\x15.vulcan.shard.StagingR\astaging\x128\n" +
 	"\bmutation\x18\x06 \x01(\v2\x1c.vulcan.namespace.MutationIDR\bmutation\x12\x17\n" +
-	"\atime_ns\x18\x0f \x01(\x10R\x06timeNs\"v\n" +
+	"\atime_ns\x18\x0f \x01(\x10R\x06timeNs\x12>\n" +
+	"\rmtime_changes\x18\x10 \x03(\v2\x19.vulcan.shard.MtimeChangeR\fmtimeChanges\"o\n" +
+	"\vMtimeChange\x12\x1c\n" +
+	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12 \n" +
+	"\fold_mtime_ns\x18\x02 \x01(\x10R\n" +
+	"oldMtimeNs\x12 \n" +
+	"\fnew_mtime_ns\x18\x03 \x01(\x10R\n" +
+	"newMtimeNs\"\x9f\x01\n" +
 	"\aStaging\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12)\n" +
-	"\x04next\x18\x03 \x01(\v2\x15.vulcan.shard.StagingR\x04next\"6\n" +
+	"\x04next\x18\x03 \x01(\v2\x15.vulcan.shard.StagingR\x04next\x12'\n" +
+	"\x0frestores_mtimes\x18\x04 \x01(\bR\x0erestoresMtimes\"6\n" +
 	"\bIntentID\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x96\x01\n" +
@@ -2620,7 +2707,7 @@ func file_shardpb_records_proto_rawDescGZIP() []byte {
 	return file_shardpb_records_proto_rawDescData
 }
 
-var file_shardpb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_shardpb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_shardpb_records_proto_goTypes = []any{
 	(*ShardRecord)(nil),                // 0: vulcan.shard.ShardRecord
 	(*LongLeases)(nil),                 // 1: vulcan.shard.LongLeases
@@ -2646,24 +2733,25 @@ var file_shardpb_records_proto_goTypes = []any{
 	(*MoveDirectory)(nil),              // 21: vulcan.shard.MoveDirectory
 	(*PreparedStep)(nil),               // 22: vulcan.shard.PreparedStep
 	(*IntentRecord)(nil),               // 23: vulcan.shard.IntentRecord
-	(*Staging)(nil),                    // 24: vulcan.shard.Staging
-	(*IntentID)(nil),                   // 25: vulcan.shard.IntentID
-	(*Decision)(nil),                   // 26: vulcan.shard.Decision
-	(*namespacepb.ProjectChange)(nil),  // 27: vulcan.namespace.ProjectChange
-	(*namespacepb.LeaderUptime)(nil),   // 28: vulcan.namespace.LeaderUptime
-	(*namespacepb.Attributes)(nil),     // 29: vulcan.namespace.Attributes
-	(*namespacepb.Extent)(nil),         // 30: vulcan.namespace.Extent
-	(*namespacepb.Entry)(nil),          // 31: vulcan.namespace.Entry
-	(*namespacepb.MutateResponse)(nil), // 32: vulcan.namespace.MutateResponse
-	(*namespacepb.Remover)(nil),        // 33: vulcan.namespace.Remover
-	(*namespacepb.InodeState)(nil),     // 34: vulcan.namespace.InodeState
-	(*namespacepb.MutationID)(nil),     // 35: vulcan.namespace.MutationID
+	(*MtimeChange)(nil),                // 24: vulcan.shard.MtimeChange
+	(*Staging)(nil),                    // 25: vulcan.shard.Staging
+	(*IntentID)(nil),                   // 26: vulcan.shard.IntentID
+	(*Decision)(nil),                   // 27: vulcan.shard.Decision
+	(*namespacepb.ProjectChange)(nil),  // 28: vulcan.namespace.ProjectChange
+	(*namespacepb.LeaderUptime)(nil),   // 29: vulcan.namespace.LeaderUptime
+	(*namespacepb.Attributes)(nil),     // 30: vulcan.namespace.Attributes
+	(*namespacepb.Extent)(nil),         // 31: vulcan.namespace.Extent
+	(*namespacepb.Entry)(nil),          // 32: vulcan.namespace.Entry
+	(*namespacepb.MutateResponse)(nil), // 33: vulcan.namespace.MutateResponse
+	(*namespacepb.Remover)(nil),        // 34: vulcan.namespace.Remover
+	(*namespacepb.InodeState)(nil),     // 35: vulcan.namespace.InodeState
+	(*namespacepb.MutationID)(nil),     // 36: vulcan.namespace.MutationID
 }
 var file_shardpb_records_proto_depIdxs = []int32{
-	27, // 0: vulcan.shard.ShardRecord.project_changes:type_name -> vulcan.namespace.ProjectChange
-	28, // 1: vulcan.shard.ShardRecord.last_uptime:type_name -> vulcan.namespace.LeaderUptime
+	28, // 0: vulcan.shard.ShardRecord.project_changes:type_name -> vulcan.namespace.ProjectChange
+	29, // 1: vulcan.shard.ShardRecord.last_uptime:type_name -> vulcan.namespace.LeaderUptime
 	1,  // 2: vulcan.shard.ShardRecord.long_leases:type_name -> vulcan.shard.LongLeases
-	29, // 3: vulcan.shard.InodeRecord.attributes:type_name -> vulcan.namespace.Attributes
+	30, // 3: vulcan.shard.InodeRecord.attributes:type_name -> vulcan.namespace.Attributes
 	16, // 4: vulcan.shard.InodeRecord.unlink_intents:type_name -> vulcan.shard.Transaction
 	16, // 5: vulcan.shard.InodeRecord.link_intents:type_name -> vulcan.shard.Transaction
 	4,  // 6: vulcan.shard.InodeRecord.newest:type_name -> vulcan.shard.VersionRecord
@@ -2671,11 +2759,11 @@ var file_shardpb_records_proto_depIdxs = []int32{
 	16, // 8: vulcan.shard.InodeRecord.remove_intent:type_name -> vulcan.shard.Transaction
 	16, // 9: vulcan.shard.InodeRecord.update_intent:type_name -> vulcan.shard.Transaction
 	5,  // 10: vulcan.shard.VersionRecord.root:type_name -> vulcan.shard.Page
-	30, // 11: vulcan.shard.Page.extents:type_name -> vulcan.namespace.Extent
+	31, // 11: vulcan.shard.Page.extents:type_name -> vulcan.namespace.Extent
 	6,  // 12: vulcan.shard.Page.children:type_name -> vulcan.shard.PageReference
-	31, // 13: vulcan.shard.EntryRecord.entry:type_name -> vulcan.namespace.Entry
+	32, // 13: vulcan.shard.EntryRecord.entry:type_name -> vulcan.namespace.Entry
 	16, // 14: vulcan.shard.EntryRecord.intent:type_name -> vulcan.shard.Transaction
-	32, // 15: vulcan.shard.ChannelRecord.response:type_name -> vulcan.namespace.MutateResponse
+	33, // 15: vulcan.shard.ChannelRecord.response:type_name -> vulcan.namespace.MutateResponse
 	9,  // 16: vulcan.shard.ChannelRecord.failure:type_name -> vulcan.shard.Failure
 	16, // 17: vulcan.shard.ChannelRecord.intent:type_name -> vulcan.shard.Transaction
 	12, // 18: vulcan.shard.LockRecord.ranges:type_name -> vulcan.shard.LockRange
@@ -2683,27 +2771,28 @@ var file_shardpb_records_proto_depIdxs = []int32{
 	14, // 20: vulcan.shard.HistoryBatch.items:type_name -> vulcan.shard.RetiredItem
 	19, // 21: vulcan.shard.Step.replace_entry:type_name -> vulcan.shard.ReplaceEntry
 	20, // 22: vulcan.shard.Step.create_inode:type_name -> vulcan.shard.CreateInode
-	31, // 23: vulcan.shard.Step.add_link:type_name -> vulcan.namespace.Entry
+	32, // 23: vulcan.shard.Step.add_link:type_name -> vulcan.namespace.Entry
 	21, // 24: vulcan.shard.Step.move_directory:type_name -> vulcan.shard.MoveDirectory
 	18, // 25: vulcan.shard.Step.update_partition:type_name -> vulcan.shard.UpdatePartition
-	31, // 26: vulcan.shard.ReplaceEntry.old_entry:type_name -> vulcan.namespace.Entry
-	31, // 27: vulcan.shard.ReplaceEntry.new_entry:type_name -> vulcan.namespace.Entry
-	33, // 28: vulcan.shard.ReplaceEntry.remover:type_name -> vulcan.namespace.Remover
+	32, // 26: vulcan.shard.ReplaceEntry.old_entry:type_name -> vulcan.namespace.Entry
+	32, // 27: vulcan.shard.ReplaceEntry.new_entry:type_name -> vulcan.namespace.Entry
+	34, // 28: vulcan.shard.ReplaceEntry.remover:type_name -> vulcan.namespace.Remover
 	17, // 29: vulcan.shard.PreparedStep.step:type_name -> vulcan.shard.Step
-	34, // 30: vulcan.shard.PreparedStep.state:type_name -> vulcan.namespace.InodeState
+	35, // 30: vulcan.shard.PreparedStep.state:type_name -> vulcan.namespace.InodeState
 	9,  // 31: vulcan.shard.PreparedStep.failure:type_name -> vulcan.shard.Failure
 	16, // 32: vulcan.shard.IntentRecord.transaction:type_name -> vulcan.shard.Transaction
 	22, // 33: vulcan.shard.IntentRecord.steps:type_name -> vulcan.shard.PreparedStep
-	24, // 34: vulcan.shard.IntentRecord.staging:type_name -> vulcan.shard.Staging
-	35, // 35: vulcan.shard.IntentRecord.mutation:type_name -> vulcan.namespace.MutationID
-	24, // 36: vulcan.shard.Staging.next:type_name -> vulcan.shard.Staging
-	16, // 37: vulcan.shard.Decision.transaction:type_name -> vulcan.shard.Transaction
-	25, // 38: vulcan.shard.Decision.committed:type_name -> vulcan.shard.IntentID
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	25, // 34: vulcan.shard.IntentRecord.staging:type_name -> vulcan.shard.Staging
+	36, // 35: vulcan.shard.IntentRecord.mutation:type_name -> vulcan.namespace.MutationID
+	24, // 36: vulcan.shard.IntentRecord.mtime_changes:type_name -> vulcan.shard.MtimeChange
+	25, // 37: vulcan.shard.Staging.next:type_name -> vulcan.shard.Staging
+	16, // 38: vulcan.shard.Decision.transaction:type_name -> vulcan.shard.Transaction
+	26, // 39: vulcan.shard.Decision.committed:type_name -> vulcan.shard.IntentID
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_shardpb_records_proto_init() }
@@ -2729,7 +2818,7 @@ func file_shardpb_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shardpb_records_proto_rawDesc), len(file_shardpb_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
