@@ -167,6 +167,9 @@ type LeaseRequest struct {
 	// The number of the client's mutations that had ended when this call began. A delayed copy
 	// of a mutation has a lower count than the calls after it, and suspends none of their leases.
 	MutationCount uint64 `protobuf:"varint,7,opt,name=mutation_count,json=mutationCount,proto3" json:"mutation_count,omitempty"`
+	// GetInode only: if not 0, asks for the file's reader key. It is the latest cluster time at
+	// which the client had the file open for reading.
+	ReadTimeNs    int64 `protobuf:"fixed64,8,opt,name=read_time_ns,json=readTimeNs,proto3" json:"read_time_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -246,6 +249,13 @@ func (x *LeaseRequest) GetIncludesDirectoryState() bool {
 func (x *LeaseRequest) GetMutationCount() uint64 {
 	if x != nil {
 		return x.MutationCount
+	}
+	return 0
+}
+
+func (x *LeaseRequest) GetReadTimeNs() int64 {
+	if x != nil {
+		return x.ReadTimeNs
 	}
 	return 0
 }
@@ -496,7 +506,7 @@ const file_namespacepb_leases_proto_rawDesc = "" +
 	"\fRecallCursor\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\"\n" +
 	"\fregistration\x18\x02 \x01(\x04R\fregistration\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xf2\x02\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\x94\x03\n" +
 	"\fLeaseRequest\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\x06R\x06holder\x12B\n" +
 	"\facknowledged\x18\x02 \x01(\v2\x1e.vulcan.namespace.RecallCursorR\facknowledged\x12A\n" +
@@ -504,7 +514,9 @@ const file_namespacepb_leases_proto_rawDesc = "" +
 	"\x14max_contents_entries\x18\x04 \x01(\rR\x12maxContentsEntries\x120\n" +
 	"\x14includes_absent_name\x18\x05 \x01(\bR\x12includesAbsentName\x128\n" +
 	"\x18includes_directory_state\x18\x06 \x01(\bR\x16includesDirectoryState\x12%\n" +
-	"\x0emutation_count\x18\a \x01(\x04R\rmutationCount\"\xd3\x02\n" +
+	"\x0emutation_count\x18\a \x01(\x04R\rmutationCount\x12 \n" +
+	"\fread_time_ns\x18\b \x01(\x10R\n" +
+	"readTimeNs\"\xd3\x02\n" +
 	"\vLeaseUpdate\x126\n" +
 	"\x06cursor\x18\x01 \x01(\v2\x1e.vulcan.namespace.RecallCursorR\x06cursor\x124\n" +
 	"\arecalls\x18\x02 \x03(\v2\x1a.vulcan.namespace.LeaseKeyR\arecalls\x12\x1f\n" +

@@ -73,6 +73,7 @@ func (m *LeaseRequest) CloneVT() *LeaseRequest {
 	r.IncludesAbsentName = m.IncludesAbsentName
 	r.IncludesDirectoryState = m.IncludesDirectoryState
 	r.MutationCount = m.MutationCount
+	r.ReadTimeNs = m.ReadTimeNs
 	if rhs := m.SuspendedKeys; rhs != nil {
 		tmpContainer := make([]*LeaseKey, len(rhs))
 		for k, v := range rhs {
@@ -268,6 +269,9 @@ func (this *LeaseRequest) EqualVT(that *LeaseRequest) bool {
 		return false
 	}
 	if this.MutationCount != that.MutationCount {
+		return false
+	}
+	if this.ReadTimeNs != that.ReadTimeNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -545,6 +549,12 @@ func (m *LeaseRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReadTimeNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReadTimeNs))
+		i--
+		dAtA[i] = 0x41
 	}
 	if m.MutationCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MutationCount))
@@ -914,6 +924,9 @@ func (m *LeaseRequest) SizeVT() (n int) {
 	}
 	if m.MutationCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MutationCount))
+	}
+	if m.ReadTimeNs != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1428,6 +1441,16 @@ func (m *LeaseRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadTimeNs", wireType)
+			}
+			m.ReadTimeNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReadTimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -942,9 +942,12 @@ type Commit struct {
 	ExpectedVersion *uint64 `protobuf:"varint,15,opt,name=expected_version,json=expectedVersion,proto3,oneof" json:"expected_version,omitempty"`
 	// If not 0, the new ctime, or the previous ctime plus 1 if that is later. A client
 	// sends the ctime that fstat has already reported for these changes.
-	CtimeNs       int64 `protobuf:"fixed64,16,opt,name=ctime_ns,json=ctimeNs,proto3" json:"ctime_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CtimeNs int64 `protobuf:"fixed64,16,opt,name=ctime_ns,json=ctimeNs,proto3" json:"ctime_ns,omitempty"`
+	// The mtime in changes is the time of the last write. If another client has read the file
+	// since then, the leader removes it and ctime_ns before it logs the commit. Apply ignores this field.
+	IsMtimeTentative bool `protobuf:"varint,17,opt,name=is_mtime_tentative,json=isMtimeTentative,proto3" json:"is_mtime_tentative,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
@@ -1087,6 +1090,13 @@ func (x *Commit) GetCtimeNs() int64 {
 		return x.CtimeNs
 	}
 	return 0
+}
+
+func (x *Commit) GetIsMtimeTentative() bool {
+	if x != nil {
+		return x.IsMtimeTentative
+	}
+	return false
 }
 
 // UpdateHold creates, changes or releases a hold of the session, which keeps the
@@ -1505,7 +1515,7 @@ const file_namespacepb_mutations_proto_rawDesc = "" +
 	"\x13source_partition_of\x182 \x01(\x04R\x11sourcePartitionOf\"c\n" +
 	"\rSetAttributes\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12<\n" +
-	"\achanges\x18\x02 \x01(\v2\".vulcan.namespace.AttributeChangesR\achanges\"\x96\x05\n" +
+	"\achanges\x18\x02 \x01(\v2\".vulcan.namespace.AttributeChangesR\achanges\"\xc4\x05\n" +
 	"\x06Commit\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x120\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x1c.vulcan.namespace.CommitModeR\x04mode\x12!\n" +
@@ -1523,7 +1533,8 @@ const file_namespacepb_mutations_proto_rawDesc = "" +
 	"\x0ereservation_id\x18\r \x01(\x06R\rreservationId\x12&\n" +
 	"\x0fis_locked_range\x18\x0e \x01(\bR\risLockedRange\x12.\n" +
 	"\x10expected_version\x18\x0f \x01(\x04H\x01R\x0fexpectedVersion\x88\x01\x01\x12\x19\n" +
-	"\bctime_ns\x18\x10 \x01(\x10R\actimeNsB\f\n" +
+	"\bctime_ns\x18\x10 \x01(\x10R\actimeNs\x12,\n" +
+	"\x12is_mtime_tentative\x18\x11 \x01(\bR\x10isMtimeTentativeB\f\n" +
 	"\n" +
 	"_keep_sizeB\x13\n" +
 	"\x11_expected_version\"\xf8\x01\n" +

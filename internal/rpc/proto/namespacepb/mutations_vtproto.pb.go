@@ -311,6 +311,7 @@ func (m *Commit) CloneVT() *Commit {
 	r.ReservationId = m.ReservationId
 	r.IsLockedRange = m.IsLockedRange
 	r.CtimeNs = m.CtimeNs
+	r.IsMtimeTentative = m.IsMtimeTentative
 	if rhs := m.KeepSize; rhs != nil {
 		tmpVal := *rhs
 		r.KeepSize = &tmpVal
@@ -1055,6 +1056,9 @@ func (this *Commit) EqualVT(that *Commit) bool {
 		return false
 	}
 	if this.CtimeNs != that.CtimeNs {
+		return false
+	}
+	if this.IsMtimeTentative != that.IsMtimeTentative {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2045,6 +2049,18 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsMtimeTentative {
+		i--
+		if m.IsMtimeTentative {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.CtimeNs != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CtimeNs))
@@ -2888,6 +2904,9 @@ func (m *Commit) SizeVT() (n int) {
 	}
 	if m.CtimeNs != 0 {
 		n += 10
+	}
+	if m.IsMtimeTentative {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5349,6 +5368,26 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CtimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsMtimeTentative", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsMtimeTentative = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
