@@ -89,7 +89,9 @@ type Remover struct {
 	// 0 if unknown.
 	ProcessId uint32 `protobuf:"varint,2,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	// How long before the removal the session last began to list the directory. 0 if unknown.
-	ListingAgeNs  int64 `protobuf:"varint,3,opt,name=listing_age_ns,json=listingAgeNs,proto3" json:"listing_age_ns,omitempty"`
+	ListingAgeNs int64 `protobuf:"varint,3,opt,name=listing_age_ns,json=listingAgeNs,proto3" json:"listing_age_ns,omitempty"`
+	// The process had created the file, as a database does its journal. False if unknown.
+	IsCreator     bool `protobuf:"varint,4,opt,name=is_creator,json=isCreator,proto3" json:"is_creator,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -143,6 +145,13 @@ func (x *Remover) GetListingAgeNs() int64 {
 		return x.ListingAgeNs
 	}
 	return 0
+}
+
+func (x *Remover) GetIsCreator() bool {
+	if x != nil {
+		return x.IsCreator
+	}
+	return false
 }
 
 // NameSpan is the period during which a name referred to one inode.
@@ -994,12 +1003,14 @@ var File_namespacepb_history_proto protoreflect.FileDescriptor
 
 const file_namespacepb_history_proto_rawDesc = "" +
 	"\n" +
-	"\x19namespacepb/history.proto\x12\x10vulcan.namespace\x1a\x17namespacepb/types.proto\"h\n" +
+	"\x19namespacepb/history.proto\x12\x10vulcan.namespace\x1a\x17namespacepb/types.proto\"\x87\x01\n" +
 	"\aRemover\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x02 \x01(\rR\tprocessId\x12$\n" +
-	"\x0elisting_age_ns\x18\x03 \x01(\x03R\flistingAgeNs\"\xe6\x01\n" +
+	"\x0elisting_age_ns\x18\x03 \x01(\x03R\flistingAgeNs\x12\x1d\n" +
+	"\n" +
+	"is_creator\x18\x04 \x01(\bR\tisCreator\"\xe6\x01\n" +
 	"\bNameSpan\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12-\n" +
 	"\x05entry\x18\x02 \x01(\v2\x17.vulcan.namespace.EntryR\x05entry\x12\x15\n" +

@@ -28,6 +28,7 @@ func (m *Remover) CloneVT() *Remover {
 	r.Session = m.Session
 	r.ProcessId = m.ProcessId
 	r.ListingAgeNs = m.ListingAgeNs
+	r.IsCreator = m.IsCreator
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -348,6 +349,9 @@ func (this *Remover) EqualVT(that *Remover) bool {
 		return false
 	}
 	if this.ListingAgeNs != that.ListingAgeNs {
+		return false
+	}
+	if this.IsCreator != that.IsCreator {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -768,6 +772,16 @@ func (m *Remover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsCreator {
+		i--
+		if m.IsCreator {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.ListingAgeNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ListingAgeNs))
@@ -1524,6 +1538,9 @@ func (m *Remover) SizeVT() (n int) {
 	if m.ListingAgeNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ListingAgeNs))
 	}
+	if m.IsCreator {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1893,6 +1910,26 @@ func (m *Remover) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCreator", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCreator = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
