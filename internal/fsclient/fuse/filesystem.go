@@ -59,7 +59,11 @@ func newFileSystem(ctx context.Context, client *fsclient.Client, options Options
 	}
 	client.Meta.SetLeaseReleaseHook(entries.Release)
 	fs := &fileSystem{RawFileSystem: fuse.NewDefaultRawFileSystem(), client: client, options: options, entries: entries}
-	fs.files = openfile.NewTable(client, kernelCache{fs}, options.Registerer)
+	newTable := openfile.NewTable
+	if options.IsGateway {
+		newTable = openfile.NewGatewayTable
+	}
+	fs.files = newTable(client, kernelCache{fs}, options.Registerer)
 	state, err := client.Meta.GetDirectoryPermissions(ctx, ids.RootInode)
 	if err != nil {
 		return nil, fmt.Errorf("read the root directory: %w", err)

@@ -161,6 +161,9 @@ func (h *Handle) stat(ctx context.Context, reportsTimes bool) (Attributes, error
 		return h.view.statContent(ctx)
 	}
 	defer w.release()
+	if err := w.followSharedGrowth(ctx); err != nil {
+		return Attributes{}, err
+	}
 	needsRefresh := evaluate(f, func() bool {
 		isOld := time.Since(w.refreshTime) >= MaxAttributeAge
 		if isOld {

@@ -130,7 +130,7 @@ func (h *Handle) joinLockingCopy(ctx context.Context) error {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		if !isJoinedLocked(w) {
-			w.replaceLocked(f.lockingCopy)
+			w.replaceLocked(f.lockingCopy, func(*Handle) bool { return true })
 		}
 		return nil
 	}
@@ -140,11 +140,11 @@ func (h *Handle) joinLockingCopy(ctx context.Context) error {
 	return h.useCopy(ctx, false, join)
 }
 
-// replaceLocked makes all handles and views of w use next instead.
-func (w *workingCopy) replaceLocked(next *workingCopy) {
+// replaceLocked makes the handles that isSelected accepts, and their views, use next instead of w.
+func (w *workingCopy) replaceLocked(next *workingCopy, isSelected func(*Handle) bool) {
 	for _, h := range w.file.handles {
 		for _, reference := range []**workingCopy{&h.copy, &h.view.mapping.copy} {
-			if *reference == w {
+			if *reference == w && isSelected(h) {
 				*reference = next.retainLocked()
 				w.releaseLocked()
 			}

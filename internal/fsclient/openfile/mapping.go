@@ -253,7 +253,7 @@ func (h *Handle) chooseCachingLocked(isMappedFromStart bool) {
 	case len(v.handles) > 0:
 	case isMappedFromStart:
 		v.setMappedCopyLocked(h.copy)
-	default:
+	case !h.file.table.isGateway:
 		h.assumeMappingLocked()
 	}
 	h.usesDirectIO = h.copy != v.mapping.copy || h.flags&syscall.O_APPEND != 0

@@ -94,7 +94,7 @@ func (v *View) Open(ctx context.Context, request OpenRequest) (*Handle, error) {
 	h.recordUser(request.Thread)
 	prepared := preparedOpen{OpenRequest: request}
 	isIndependent := func() bool { return v.chooseOpenActionLocked(request) == openIndependently }
-	if h.IsWritable() && !request.IsCreator && evaluate(v.file, isIndependent) {
+	if h.IsWritable() && !request.IsCreator && !v.file.table.isGateway && evaluate(v.file, isIndependent) {
 		prepared.handOffs = v.acceptHandOffs(ctx, request)
 		v.file.saveTruncations(ctx, request.Flags)
 	}
@@ -113,6 +113,9 @@ func (v *View) Open(ctx context.Context, request OpenRequest) (*Handle, error) {
 		err = repeatWhileStale(ctx, attach) // The readers of an older version may already be closed.
 	} else {
 		err = attach()
+	}
+	if err == nil {
+		err = h.catchUpSharedCopy(ctx, prepared)
 	}
 	if err == nil && request.isTruncating() {
 		err = h.truncateAtOpen(ctx, request.Actor)
@@ -169,7 +172,7 @@ func (v *View) attachLocked(ctx context.Context, h *Handle, request preparedOpen
 	case action == joinWriter:
 		writers := slices.DeleteFunc(slices.Clone(v.handles), func(other *Handle) bool { return other.isReader })
 		h.copy = cmp.Or(v.findHandleLocked(request.Thread, writers), writers[0]).copy.retainLocked()
-	case h.IsWritable():
+	case h.IsWritable() || f.table.isGateway:
 		err = v.attachWriterLocked(ctx, h, request)
 	default:
 		err = v.attachReaderLocked(ctx, h, request.OpenRequest)
@@ -221,7 +224,7 @@ func (v *View) attachReaderLocked(ctx context.Context, h *Handle, request OpenRe
 }
 
 func (v *View) attachWriterLocked(ctx context.Context, h *Handle, request preparedOpen) (err error) {
-	if h.copy, err = v.file.addCopyLocked(ctx, request); err != nil {
+	if h.copy, err = v.file.acquireCopyForOpenLocked(ctx, request); err != nil {
 		return err
 	}
 	if request.Flags&syscall.O_TRUNC != 0 && v.file.table.cache == nil {
@@ -250,7 +253,7 @@ func (v *View) attachWriterLocked(ctx context.Context, h *Handle, request prepar
 
 func (h *Handle) truncateAtOpen(ctx context.Context, actor Actor) error {
 	// An unsaved truncation would make the first save replace what others append (F4).
-	isSavedAtOnce := h.flags&syscall.O_APPEND != 0
+	isSavedAtOnce := h.flags&syscall.O_APPEND != 0 || h.file.table.isGateway
 	truncation := change{actor: actor, isOpenTruncation: !isSavedAtOnce}
 	err := h.edit(ctx, truncation, func(w *workingCopy) error { return w.truncate(0) })
 	if err == nil && isSavedAtOnce {

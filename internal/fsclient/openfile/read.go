@@ -53,6 +53,9 @@ func (h *Handle) Read(
 	ctx context.Context, thread procfs.ThreadID, buffer []byte, offset int64,
 ) (filedata.BorrowedBytes, error) {
 	h.recordUser(thread)
+	if err := h.prepareSharedRead(ctx, offset+int64(len(buffer))); err != nil {
+		return filedata.BorrowedBytes{}, err
+	}
 	return h.borrowAt(ctx, buffer, offset, false)
 }
 

@@ -25,6 +25,8 @@ type Table struct {
 	// bytes, and its readers move only when they take a lock.
 	cache              PageCache
 	discardedSaveCount prometheus.Counter
+	// isGateway is set if all handles of a file share a working copy; see gateway.go.
+	isGateway bool
 
 	// files maps an ids.Inode to its *File. openFiles is the set of those with handles.
 	files, openFiles sync.Map

@@ -169,7 +169,12 @@ func (w *workingCopy) prepareRead(ctx context.Context, offset int64) error {
 // rebase moves a clean working copy to the newest version that the client knows of. The
 // caller holds w.mu.
 func (w *workingCopy) rebase(ctx context.Context) error {
-	newest, status := w.file.GetState(), w.writer.GetStatus()
+	return w.rebaseOnto(ctx, w.file.GetState())
+}
+
+// rebaseOnto is rebase for a caller that has examined the state newest.
+func (w *workingCopy) rebaseOnto(ctx context.Context, newest metaclient.State) error {
+	status := w.writer.GetStatus()
 	if status.Dirty || status.Base.ID >= newest.Version.GetNumber() {
 		return nil
 	}

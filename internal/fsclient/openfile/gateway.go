@@ -1,0 +1,133 @@
+package openfile
+
+import (
+	"context"
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/vulcan-fs/vulcan/internal/fsclient"
+)
+
+// A gateway counts as one writer. SMB clients coordinate through Samba's share modes and locks, and expect
+// each handle to see the writes of the others. So all handles of a file, read-only ones too, share one
+// working copy, and use direct I/O.
+//
+// Between the gateway and other clients, the last save still wins as a whole (F2). An open after another
+// client's save gets a working copy of that version. Older read-only handles keep theirs, so that a download
+// is no mix of the two. Older writable handles move with a writable open, or they would undo its writes.
+
+// NewGatewayTable is NewTable for a mount that Samba exports.
+func NewGatewayTable(client *fsclient.Client, cache PageCache, registerer prometheus.Registerer) *Table {
+	t := NewTable(client, cache, registerer)
+	t.isGateway = true
+	return t
+}
+
+// hasWritersLocked reports whether a handle can still change w.
+func (w *workingCopy) hasWritersLocked() bool {
+	return slices.ContainsFunc(w.file.handles, func(h *Handle) bool {
+		return h.copy == w && h.IsWritable() && !h.isClosing.Load()
+	})
+}
+
+func (w *workingCopy) hasNewestBaseLocked() bool {
+	return w.status.Base.ID == w.file.getNewestIDLocked()
+}
+
+// findSharedCopyLocked returns a gateway's usable working copy that isSelectedLocked accepts, or nil.
+func (f *File) findSharedCopyLocked(isSelectedLocked func(*workingCopy) bool) *workingCopy {
+	if !f.table.isGateway {
+		return nil
+	}
+	for _, w := range f.copies {
+		if w.failure == nil && isSelectedLocked(w) {
+			return w
+		}
+	}
+	return nil
+}
+
+// acquireCopyForOpenLocked returns a reference to the working copy of a new handle. On a gateway that copy
+// may be outdated until catchUpSharedCopy.
+func (f *File) acquireCopyForOpenLocked(ctx context.Context, request preparedOpen) (*workingCopy, error) {
+	if w := f.findSharedCopyLocked((*workingCopy).hasWritersLocked); w != nil {
+		return w.retainLocked(), nil
+	}
+	return f.acquireNewestCopyLocked(ctx, request)
+}
+
+// acquireNewestCopyLocked returns a reference to a working copy of the newest version.
+func (f *File) acquireNewestCopyLocked(ctx context.Context, request preparedOpen) (*workingCopy, error) {
+	if w := f.findSharedCopyLocked((*workingCopy).hasNewestBaseLocked); w != nil {
+		return w.retainLocked(), nil
+	}
+	return f.addCopyLocked(ctx, request)
+}
+
+// catchUpSharedCopy makes a gateway's new handle see the newest version or a later one.
+func (h *Handle) catchUpSharedCopy(ctx context.Context, request preparedOpen) error {
+	f := h.file
+	isCurrent := func() bool { return h.copy.hasNewestBaseLocked() }
+	if !f.table.isGateway {
+		return nil
+	}
+	if !h.IsWritable() {
+		// The client has the size of this version, so its first read must not move to another.
+		defer func() { evaluate(f, func() *workingCopy { return h.copy }).writer.MarkUsed() }()
+	}
+	if evaluate(f, isCurrent) {
+		return nil
+	}
+	return h.useCopy(ctx, false, func(w *workingCopy) error {
+		// Unsaved changes would replace the newest version anyway.
+		if err := w.save(ctx); err != nil {
+			return err
+		}
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if isCurrent() {
+			return nil
+		}
+		next, err := f.acquireNewestCopyLocked(ctx, request)
+		if err != nil {
+			return err
+		}
+		defer next.releaseLocked()
+		w.replaceLocked(next, func(other *Handle) bool { return other == h || h.IsWritable() && other.IsWritable() })
+		return nil
+	})
+}
+
+// prepareSharedRead looks for appended bytes before a gateway's read that ends at the offset end. With
+// direct I/O the kernel does not ask for the size.
+func (h *Handle) prepareSharedRead(ctx context.Context, end int64) error {
+	if !h.file.table.isGateway || end <= h.GetSize() {
+		return nil
+	}
+	w := h.acquireCopy(false)
+	defer w.release()
+	return w.followSharedGrowth(ctx)
+}
+
+// followSharedGrowth lets a gateway's working copy without writers follow what other clients append (F1).
+func (w *workingCopy) followSharedGrowth(ctx context.Context) error {
+	f := w.file
+	if !f.table.isGateway || evaluate(f, w.hasWritersLocked) {
+		return nil
+	}
+	if _, err := f.refreshUnlessRecent(ctx); err != nil {
+		return err
+	}
+	defer f.SynchronizeViews(ctx)
+	return w.runExclusively(ctx, func() error {
+		f.mu.Lock()
+		newest := f.newest
+		canFollow := !w.hasWritersLocked() && newSavedContent(newest).extends(newSavedContent(w.base))
+		f.mu.Unlock()
+		if !canFollow {
+			return nil
+		}
+		return w.rebaseOnto(ctx, newest)
+	})
+}

@@ -1,0 +1,168 @@
+package gateway
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/hirochachacha/go-smb2"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+)
+
+// maxSharedFileBytes exceeds the size of every file of TestHandlesOfOneFile.
+const maxSharedFileBytes = 1 << 20
+
+// sharedFile is one file, as SMB clients and another mount reach it.
+type sharedFile struct {
+	t                *testing.T
+	server           *sambaServer
+	name, remotePath string
+}
+
+// openHandle opens the file on a new connection.
+func (f sharedFile) openHandle(flags int) *smb2.File {
+	handle, err := f.server.connectShare(f.t).OpenFile(f.name, flags, 0o666)
+	require.NoError(f.t, err)
+	return handle
+}
+
+func (f sharedFile) writeText(handle *smb2.File, text string, offset int64) {
+	_, err := handle.WriteAt([]byte(text), offset)
+	require.NoError(f.t, err)
+}
+
+func (f sharedFile) saveRemotely(flags int, text string) {
+	file, err := os.OpenFile(f.remotePath, os.O_WRONLY|flags, 0o666)
+	require.NoError(f.t, err)
+	_, err = file.WriteString(text)
+	require.NoError(f.t, errors.Join(err, file.Chmod(0o777), file.Close()))
+}
+
+func (f sharedFile) readRemotely() string {
+	content, err := os.ReadFile(f.remotePath)
+	require.NoError(f.t, err)
+	return string(content)
+}
+
+func readText(t require.TestingT, handle *smb2.File) string {
+	buffer := make([]byte, maxSharedFileBytes)
+	count, err := handle.ReadAt(buffer, 0)
+	if !errors.Is(err, io.EOF) {
+		require.NoError(t, err)
+	}
+	return string(buffer[:count])
+}
+
+func TestHandlesOfOneFile(t *testing.T) {
+	t.Parallel()
+	_, gatewayPath, readerPath := startCluster(t)
+	server := startSamba(t, gatewayPath, getPackagedSettings(t))
+	for name, check := range map[string]func(*testing.T, sharedFile){
+		"OverlappingEdits":          checkOverlappingEdits,
+		"ConcurrentOpensAndWrites":  checkConcurrentOpensAndWrites,
+		"ReaderDuringRemoteRewrite": checkReaderDuringRemoteRewrite,
+		"ReaderDuringRemoteAppend":  checkReaderDuringRemoteAppend,
+		"WriterDuringRemoteRewrite": checkWriterDuringRemoteRewrite,
+		"WritersAroundRemoteSave":   checkWritersAroundRemoteSave,
+	} {
+		t.Run(name, func(t *testing.T) {
+			file := sharedFile{t, server, name, filepath.Join(readerPath, name)}
+			file.saveRemotely(os.O_CREATE, "AAAA")
+			check(t, file)
+		})
+	}
+}
+
+// checkOverlappingEdits compares every handle and the other mount with a model after each random edit.
+func checkOverlappingEdits(t *testing.T, file sharedFile) {
+	const editCount, maxEditBytes = 40, 100_000
+	handles := []*smb2.File{file.openHandle(os.O_RDONLY), file.openHandle(os.O_RDWR), file.openHandle(os.O_RDWR)}
+	model, random := make([]byte, maxSharedFileBytes), rand.New(rand.NewPCG(1, 1))
+	size := copy(model, "AAAA")
+	for index := range editCount {
+		writer, offset := handles[1+random.IntN(2)], random.IntN(maxEditBytes)
+		if random.IntN(4) == 0 {
+			require.NoError(t, writer.Truncate(int64(offset)))
+			size = offset
+			clear(model[size:])
+		} else {
+			data := generateContent(byte(index), 1+random.IntN(maxEditBytes))
+			file.writeText(writer, string(data), int64(offset))
+			size = max(size, offset+copy(model[offset:], data))
+		}
+		require.True(t, file.readRemotely() == string(model[:size]), "the other mount differs after edit %d", index)
+		for handleIndex, handle := range handles {
+			require.True(t, readText(t, handle) == string(model[:size]),
+				"handle %d differs after edit %d", handleIndex, index)
+		}
+	}
+}
+
+// checkConcurrentOpensAndWrites has each writer update a common header and its own records.
+func checkConcurrentOpensAndWrites(t *testing.T, file sharedFile) {
+	const writerCount, recordCount, recordBytes = 4, 64, 1000
+	expected := generateContent(1, (1+recordCount)*recordBytes)
+	var writers errgroup.Group
+	for writerIndex := range writerCount {
+		share := file.server.connectShare(t)
+		writers.Go(func() error {
+			for record := 1 + writerIndex; record <= recordCount; record += writerCount {
+				handle, err := share.OpenFile(file.name, os.O_WRONLY, 0o666)
+				if err != nil {
+					return err
+				}
+				_, recordErr := handle.WriteAt(expected[record*recordBytes:][:recordBytes], int64(record*recordBytes))
+				_, headerErr := handle.WriteAt(expected[:recordBytes], 0)
+				if err := errors.Join(recordErr, headerErr, handle.Close()); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	require.NoError(t, writers.Wait())
+	require.True(t, bytes.Equal(expected, []byte(file.readRemotely())), "an acknowledged record is missing")
+}
+
+func checkReaderDuringRemoteRewrite(t *testing.T, file sharedFile) {
+	reader := file.openHandle(os.O_RDONLY)
+	file.saveRemotely(os.O_TRUNC, "CCCCCC")
+	require.Equal(t, "CCCCCC", readText(t, file.openHandle(os.O_RDONLY)))
+	file.writeText(file.openHandle(os.O_WRONLY), "G", 0)
+	require.Equal(t, "GCCCCC", file.readRemotely())
+	require.Equal(t, "AAAA", readText(t, reader))
+}
+
+func checkReaderDuringRemoteAppend(t *testing.T, file sharedFile) {
+	reader := file.openHandle(os.O_RDONLY)
+	require.Equal(t, "AAAA", readText(t, reader))
+	file.saveRemotely(os.O_APPEND, "CC")
+	require.EventuallyWithT(t, func(attempt *assert.CollectT) {
+		require.Equal(attempt, "AAAACC", readText(attempt, reader))
+	}, startTimeout, pollInterval)
+}
+
+// checkWriterDuringRemoteRewrite expects that the later of the two writers wins as a whole.
+func checkWriterDuringRemoteRewrite(t *testing.T, file sharedFile) {
+	writer := file.openHandle(os.O_WRONLY)
+	file.writeText(writer, "GG", 0)
+	file.saveRemotely(os.O_TRUNC, "CCCCCC")
+	require.Equal(t, "CCCCCC", readText(t, file.openHandle(os.O_RDONLY)))
+	file.writeText(writer, "GG", 2)
+	require.Equal(t, "GGGG", file.readRemotely())
+}
+
+func checkWritersAroundRemoteSave(t *testing.T, file sharedFile) {
+	earlierWriter := file.openHandle(os.O_WRONLY)
+	file.writeText(earlierWriter, "G", 0)
+	file.saveRemotely(os.O_TRUNC, "CCCCCC")
+	file.writeText(file.openHandle(os.O_WRONLY), "TTT", 1)
+	file.writeText(earlierWriter, "G", 2)
+	require.Equal(t, "CTGTCC", file.readRemotely())
+}
