@@ -49,7 +49,7 @@ type Result struct {
 //
 //   - the operations on each object are linearizable, which includes open-after-save and,
 //     through the audit's reads, durability;
-//   - no read returned anything but one whole version;
+//   - no read returned anything but one whole version, or the prefix that a Write saved;
 //   - each acknowledged append is in its log once, and in order;
 //   - no call failed with an errno that a fault cannot explain, and no audit read failed.
 //
@@ -60,9 +60,7 @@ func Check(operations []*Operation, clockError time.Duration) *Result {
 	byObject := map[Object][]*Operation{}
 	for _, operation := range operations {
 		result.addOperation(operation)
-		// A create that gives ENOSPC must have no effect. As an unknown outcome, each would double the search.
-		mayHaveEffect := operation.Kind.isMutation() && (operation.Kind != Create || operation.Failure != "ENOSPC")
-		if operation.Corruption == "" && (mayHaveEffect || !operation.isUnknown()) {
+		if operation.Corruption == "" && (operation.mayHaveEffect() || !operation.isUnknown()) {
 			byObject[operation.Object] = append(byObject[operation.Object], operation)
 		}
 	}

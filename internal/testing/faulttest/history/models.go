@@ -1,6 +1,7 @@
 package history
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/anishathalye/porcupine"
@@ -24,12 +25,12 @@ var models = map[Class]porcupine.Model{
 	ClassFiles:       newModel(names{}, (*names).step),
 	ClassDirectories: newModel(names{}, (*names).step),
 	ClassTree:        newModel(newTree(), (*tree).step),
-	ClassOverwritten: newModel(register(ValueAbsent), (*register).step),
-	ClassReplaced:    newModel(register(ValueAbsent), (*register).step),
-	ClassSaved:       newModel(register(ValueAbsent), (*register).step),
-	ClassTimed:       newModel(register(ValueAbsent), (*register).step),
-	ClassRetained:    newModel(register(ValueAbsent), (*register).step),
-	ClassCounter:     newModel(register(0), (*register).step),
+	ClassOverwritten: newModel(register{value: ValueAbsent}, (*register).step),
+	ClassReplaced:    newModel(register{value: ValueAbsent}, (*register).step),
+	ClassSaved:       newModel(register{value: ValueAbsent}, (*register).step),
+	ClassTimed:       newModel(register{value: ValueAbsent}, (*register).step),
+	ClassRetained:    newModel(register{value: ValueAbsent}, (*register).step),
+	ClassCounter:     newModel(register{}, (*register).step),
 }
 
 // names holds the inode number at each name, or 0.
@@ -132,15 +133,25 @@ func (t *tree) contains(ancestor, directory int) bool {
 }
 
 // register holds the value of a file's newest version.
-type register uint64
+type register struct {
+	value        uint64
+	prefixLength int
+}
+
+func (r register) String() string {
+	if r.prefixLength == 0 {
+		return fmt.Sprint(r.value)
+	}
+	return fmt.Sprintf("%d[:%d]", r.value, r.prefixLength)
+}
 
 func (r *register) step(operation *Operation) bool {
-	value := register(operation.Value)
+	value := register{operation.Value, operation.PrefixLength}
 	switch operation.Kind {
 	case Read:
 		return *r == value
 	case Initialize:
-		if *r == ValueAbsent {
+		if r.value == ValueAbsent {
 			*r = value
 		}
 	case Write:
@@ -149,7 +160,7 @@ func (r *register) step(operation *Operation) bool {
 		if *r != value {
 			return operation.isUnknown()
 		}
-		*r++
+		r.value++
 	}
 	return true
 }

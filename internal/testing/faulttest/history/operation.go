@@ -111,6 +111,8 @@ type Operation struct {
 	Target int      `json:"target,omitempty"`
 	Value  uint64   `json:"value,omitempty"`
 	Values []uint64 `json:"values,omitempty"`
+	// PrefixLength, if not 0, limits a Read or Write to that many leading bytes of the content Value.
+	PrefixLength int `json:"prefix_length,omitempty"`
 
 	// Start and End are nanoseconds since the Unix epoch, advanced by a monotonic clock.
 	// End is 0 if the operation never returned.
@@ -123,6 +125,8 @@ type Operation struct {
 	Refusal string `json:"refusal,omitempty"`
 	// Failure is the errno of a call that gave no answer, such as EIO.
 	Failure string `json:"failure,omitempty"`
+	// IsWriteRefused means that Failure is the ENOSPC of a write call, so the operation must have no effect.
+	IsWriteRefused bool `json:"write_refused,omitempty"`
 	// IsFailureExpected is set by a caller of Check whose fault explains Failure, as a full cluster does ENOSPC.
 	IsFailureExpected bool `json:"-"`
 	// Corruption describes a result that no client ever wrote, such as a mix of two versions.
@@ -138,13 +142,18 @@ func (o *Operation) isUnknown() bool {
 	return o.End == 0 || o.Failure != ""
 }
 
+// mayHaveEffect is false for a read, and for a create or a write call that gave ENOSPC.
+func (o *Operation) mayHaveEffect() bool {
+	return o.Kind.isMutation() && !o.IsWriteRefused && (o.Kind != Create || o.Failure != "ENOSPC")
+}
+
 func (o *Operation) String() string {
 	formatTime := func(nanoseconds int64) string { return time.Unix(0, nanoseconds).UTC().Format("15:04:05.000000") }
 	end := "never"
 	if o.End != 0 {
 		end = formatTime(o.End)
 	}
-	return fmt.Sprintf("%s to %s %s %s index=%d target=%d value=%d values=%v %s%s%s", formatTime(o.Start), end,
-		o.Mount, o.Kind, o.Index, o.Target, o.Value, o.Values[:min(len(o.Values), NameCount)],
+	return fmt.Sprintf("%s to %s %s %s index=%d target=%d value=%v values=%v %s%s%s", formatTime(o.Start), end,
+		o.Mount, o.Kind, o.Index, o.Target, register{o.Value, o.PrefixLength}, o.Values[:min(len(o.Values), NameCount)],
 		o.Refusal, o.Failure, o.Corruption)
 }

@@ -33,27 +33,33 @@ func generateContent(value uint64) []byte {
 	return data[:getSize(value)]
 }
 
-// identifyContent returns the value of data, which must be one whole version.
-func identifyContent(data []byte) (uint64, error) {
+// identifyContent returns the value of data, which must be one version or a prefix of one. prefixLength is 0
+// for a whole version. Different data never has the same result.
+func identifyContent(data []byte) (value uint64, prefixLength int, err error) {
 	if len(data) == 0 {
-		return history.ValueEmpty, nil
+		return history.ValueEmpty, 0, nil
 	}
+	var header [valueSize]byte
+	copy(header[:], data)
+	value = binary.LittleEndian.Uint64(header[:])
 	if len(data) < valueSize {
-		return 0, newCorruption("the file has only %d bytes", len(data))
+		return value, len(data), nil
 	}
-	value := binary.LittleEndian.Uint64(data)
-	if len(data) != getSize(value) {
-		return value, newCorruption("the file has %d bytes, but its first bytes belong to a version of %d",
+	if len(data) > getSize(value) {
+		return value, 0, newCorruption("the file has %d bytes, but its first bytes belong to a version of %d",
 			len(data), getSize(value))
 	}
+	if len(data) < getSize(value) {
+		prefixLength = len(data)
+	}
 	expected := generateContent(value)
-	if bytes.Equal(data, expected) {
-		return value, nil
+	if bytes.HasPrefix(expected, data) {
+		return value, prefixLength, nil
 	}
 	offset := 0
 	for data[offset] == expected[offset] {
 		offset++
 	}
-	return value, newCorruption("the file of %d bytes differs from its version at offset %d: % x, expected % x",
+	return value, 0, newCorruption("the file of %d bytes differs from its version at offset %d: % x, expected % x",
 		len(data), offset, data[offset:min(offset+8, len(data))], expected[offset:min(offset+8, len(data))])
 }

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"cmp"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -20,6 +21,8 @@ const (
 	// maxHoldTime is the longest that a slow reader or writer keeps a file open. It spans many
 	// garbage collection cycles of a test cluster.
 	maxHoldTime = 6 * time.Second
+	// createFlags open a new file.
+	createFlags = unix.O_WRONLY | unix.O_CREAT | unix.O_EXCL
 )
 
 type savedFile struct {
@@ -119,6 +122,9 @@ func (w *worker) copyFile(sourcePath string, value uint64) (isSaved bool) {
 			w.record(history.Operation{Kind: history.Write, Value: value}, func(*history.Operation) error {
 				err := w.timeCall(func() error {
 					length, err := unix.CopyFileRange(source, nil, target, nil, getSize(value), 0)
+					if errors.Is(err, unix.ENOSPC) {
+						return refusedWriteError{}
+					}
 					if err == nil && length != getSize(value) {
 						return newCorruption("copy_file_range copied %d of %d bytes", length, getSize(value))
 					}
@@ -134,7 +140,7 @@ func (w *worker) copyFile(sourcePath string, value uint64) (isSaved bool) {
 func (w *worker) createFile() (descriptor int, isCreated bool) {
 	isCreated = w.record(history.Operation{Kind: history.Initialize, Value: history.ValueEmpty},
 		func(*history.Operation) (err error) {
-			descriptor, err = w.open(w.getPath(0), unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL)
+			descriptor, err = w.open(w.getPath(0), createFlags)
 			return err
 		})
 	return descriptor, isCreated
@@ -142,7 +148,7 @@ func (w *worker) createFile() (descriptor int, isCreated bool) {
 
 func (w *worker) createAndSaveFile(value uint64, pause time.Duration) (isSaved bool) {
 	descriptor, isCreated := w.createFile()
-	return isCreated && w.saveVersion(descriptor, value, pause)
+	return isCreated && w.saveVersion(descriptor, createFlags, value, pause)
 }
 
 func (w *worker) saveNewFile(value uint64, pause time.Duration) {

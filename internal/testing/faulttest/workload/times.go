@@ -56,7 +56,8 @@ func checkModificationTime(mtime, previous, start, end int64) error {
 }
 
 func (w *worker) rewriteFile(value uint64) (isSaved bool) {
-	descriptor, err := w.open(w.getPath(0), unix.O_WRONLY|unix.O_TRUNC)
+	const flags = unix.O_WRONLY | unix.O_TRUNC
+	descriptor, err := w.open(w.getPath(0), flags)
 	w.recordFailure(err)
-	return err == nil && w.saveVersion(descriptor, value, 0)
+	return err == nil && w.saveVersion(descriptor, flags, value, 0)
 }

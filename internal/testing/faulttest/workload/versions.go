@@ -2,6 +2,7 @@ package workload
 
 import (
 	"cmp"
+	"errors"
 	"math/rand/v2"
 	"os"
 	"time"
@@ -41,11 +42,22 @@ func (w *worker) prepareVersions() error {
 	return w.unlink(temporaryPath, 0)
 }
 
+// saveTemporaryFile saves value as a new object in a random top directory. That object enters the
+// history only if a write is refused, because the caller otherwise renames it.
 func (w *worker) saveTemporaryFile(value uint64) (path string, err error) {
-	path = w.getTemporaryPath()
-	return path, w.withOpenFile(path, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL, func(descriptor int) error {
-		return w.writeAt(descriptor, generateContent(value), 0)
-	})
+	defer func(original history.Object) { w.object = original }(w.object)
+	w.object.ID = rand.Uint64()
+	path, data := w.getPath(0), generateContent(value)
+	descriptor, err := w.open(path, createFlags)
+	if err != nil {
+		return path, err
+	}
+	err = w.writeAt(descriptor, data, 0)
+	if refusal, isRefused := errors.AsType[refusedWriteError](err); isRefused {
+		w.closeAfterRefusal(descriptor, createFlags, data[:refusal.acceptedLength])
+		return path, err
+	}
+	return path, cmp.Or(err, w.close(descriptor))
 }
 
 func (w *worker) stepVersions() {
@@ -56,11 +68,11 @@ func (w *worker) stepVersions() {
 	case w.object.Class == history.ClassReplaced:
 		w.replaceVersion(value)
 	default:
-		descriptor, err := w.open(w.getPath(0),
-			unix.O_WRONLY|[]int{0, unix.O_TRUNC, unix.O_TRUNC | unix.O_CREAT}[rand.IntN(3)])
+		flags := unix.O_WRONLY | []int{0, unix.O_TRUNC, unix.O_TRUNC | unix.O_CREAT}[rand.IntN(3)]
+		descriptor, err := w.open(w.getPath(0), flags)
 		w.recordFailure(err)
 		if err == nil {
-			w.saveVersion(descriptor, value, rand.N(5*time.Millisecond))
+			w.saveVersion(descriptor, flags, value, rand.N(5*time.Millisecond))
 		}
 	}
 	if w.getVersionSize() > blockSize {
@@ -80,14 +92,17 @@ func (w *worker) replaceVersion(value uint64) {
 
 // saveVersion writes a version, with a pause before its last bytes, and closes the file.
 // The recorded operation starts with those bytes, and ends when fsync or close returns.
-func (w *worker) saveVersion(descriptor int, value uint64, pause time.Duration) bool {
+func (w *worker) saveVersion(descriptor, openFlags int, value uint64, pause time.Duration) bool {
 	data := generateContent(value)
 	split := len(data) - min(len(data)/2, 1000)
 	err := w.writeAt(descriptor, data[:split], 0)
 	w.pause(pause)
-	return w.record(history.Operation{Kind: history.Write, Value: value}, func(operation *history.Operation) error {
+	isSaved := w.record(history.Operation{Kind: history.Write, Value: value}, func(operation *history.Operation) error {
 		if err == nil {
 			err = w.writeAt(descriptor, data[split:], split)
+		}
+		if errors.As(err, new(refusedWriteError)) {
+			return err
 		}
 		if err != nil || rand.IntN(2) == 0 {
 			return cmp.Or(err, w.close(descriptor))
@@ -96,6 +111,10 @@ func (w *worker) saveVersion(descriptor int, value uint64, pause time.Duration) 
 		operation.End = w.history.Now()
 		return cmp.Or(err, w.close(descriptor))
 	})
+	if refusal, isRefused := errors.AsType[refusedWriteError](err); isRefused {
+		w.closeAfterRefusal(descriptor, openFlags, data[:refusal.acceptedLength])
+	}
+	return isSaved
 }
 
 func (w *worker) auditVersion() {
@@ -113,7 +132,7 @@ func (w *worker) readVersion(interrupt func()) {
 		}
 		data, err := w.readInTwoParts(descriptor, interrupt)
 		if err = cmp.Or(err, w.close(descriptor)); err == nil {
-			operation.Value, err = identifyContent(data)
+			operation.Value, operation.PrefixLength, err = identifyContent(data)
 		}
 		return err
 	})

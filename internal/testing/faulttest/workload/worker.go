@@ -98,6 +98,7 @@ func (w *worker) record(
 		operation.Refusal = unix.ErrnoName(errno)
 	default:
 		operation.Failure, w.hasFailed = unix.ErrnoName(errno), true
+		operation.IsWriteRefused = errors.As(err, new(refusedWriteError))
 		operation.End = w.history.Now() // The call that failed may have followed the End that perform set.
 	}
 	operation.LongestCall, w.longestCall = w.longestCall, 0
@@ -168,7 +169,10 @@ func (w *worker) withOpenFile(path string, flags int, use func(descriptor int) e
 func (w *worker) writeAt(descriptor int, data []byte, offset int) error {
 	return w.timeCall(func() error {
 		for written := 0; written < len(data); {
-			length, err := unix.Pwrite(descriptor, data[written:], int64(offset+written))
+			length, err := w.pwrite(descriptor, data[written:], int64(offset+written))
+			if errors.Is(err, unix.ENOSPC) {
+				return refusedWriteError{acceptedLength: offset + written}
+			}
 			if err != nil {
 				return err
 			}

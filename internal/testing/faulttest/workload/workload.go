@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/vulcan-fs/vulcan/client"
 	"github.com/vulcan-fs/vulcan/internal/testing/faulttest/history"
@@ -92,6 +93,8 @@ type recorder struct {
 	options Options
 	history *history.Writer
 	host    string
+	// pwrite is unix.Pwrite, except in tests that simulate a full disk.
+	pwrite func(descriptor int, data []byte, offset int64) (int, error)
 
 	saved, deleted, timed, retained savedFiles
 }
@@ -101,7 +104,7 @@ func newRecorder(ctx context.Context, options Options, writer *history.Writer) (
 		return nil, errors.New("mounts is empty")
 	}
 	host, err := os.Hostname()
-	return &recorder{ctx: ctx, options: options, history: writer, host: host}, err
+	return &recorder{ctx: ctx, options: options, history: writer, host: host, pwrite: unix.Pwrite}, err
 }
 
 func (r *recorder) getTopDirectory(index uint64) string {

@@ -25,6 +25,11 @@ func recordAndCheck(t *testing.T, damage func(directory string), classes ...hist
 
 // checkLocalDirectory checks the history that record writes, and its audit.
 func checkLocalDirectory(t *testing.T, record func(Options, *history.Writer)) *history.Result {
+	return history.Check(recordLocalDirectory(t, record), 0)
+}
+
+// recordLocalDirectory returns the operations that record writes, and those of its audit.
+func recordLocalDirectory(t *testing.T, record func(Options, *history.Writer)) []*history.Operation {
 	t.Parallel()
 	directory, path := t.TempDir(), filepath.Join(t.TempDir(), "history")
 	options := Options{Mounts: []string{directory, directory}, RunName: "test"}
@@ -41,7 +46,7 @@ func checkLocalDirectory(t *testing.T, record func(Options, *history.Writer)) *h
 	require.NoError(t, writer.Close())
 	recorded, err = history.Load(path, path+".audit")
 	require.NoError(t, err)
-	return history.Check(recorded, 0)
+	return recorded
 }
 
 func TestLocalDirectoryKeepsPromisesThatItShares(t *testing.T) {
@@ -96,14 +101,15 @@ func TestAuditFindsLostData(t *testing.T) {
 func TestIdentifyContentRejectsMixedVersions(t *testing.T) {
 	first, second := newValue(9001), newValue(9001)
 	data := generateContent(first)
-	value, err := identifyContent(data)
+	value, prefixLength, err := identifyContent(data)
 	require.NoError(t, err)
 	require.Equal(t, first, value)
+	require.Zero(t, prefixLength)
 
-	_, err = identifyContent(data[:4096])
-	require.ErrorContains(t, err, "has 4096 bytes")
+	_, _, err = identifyContent(append(generateContent(first), 0))
+	require.ErrorContains(t, err, "has 9002 bytes")
 	copy(data[4096:], generateContent(second)[4096:])
-	_, err = identifyContent(data)
+	_, _, err = identifyContent(data)
 	require.ErrorContains(t, err, "differs from its version")
 }
 
