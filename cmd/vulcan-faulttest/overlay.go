@@ -12,7 +12,7 @@ import (
 func newOverlayCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:     "overlay DIRECTORY",
-		Short:   "Write the build overlay that the fault clock-step needs, and print the flag for go build",
+		Short:   "Write the build overlay that the clock faults need, and print the flag for go build",
 		Example: `  go build "$(bin/vulcan-faulttest overlay bin)" -o bin/vulcan-test ./cmd/vulcan`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, arguments []string) error {

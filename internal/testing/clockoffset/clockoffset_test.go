@@ -25,7 +25,7 @@ func main() {
 }
 `
 
-func TestOffsetStepsOnlyTheWallClockOfARunningProcess(t *testing.T) {
+func TestClocksOfARunningProcessAreAdjustedSeparately(t *testing.T) {
 	directory := t.TempDir()
 	executable, offsetPath := filepath.Join(directory, "printer"), filepath.Join(directory, "offset")
 	require.NoError(t, os.WriteFile(executable+".go", []byte(clockPrinterSource), 0o644))
@@ -51,6 +51,26 @@ func TestOffsetStepsOnlyTheWallClockOfARunningProcess(t *testing.T) {
 		require.NoError(t, err)
 		require.InDelta(t, time.Now().Add(offset).Unix(), wallSeconds, 600)
 		require.InDelta(t, 0, elapsedSeconds, 600)
+	}
+	// Each reading lies between two readings of the true clock, so the bounds hold under any load.
+	readClock := func() (before time.Time, elapsedSeconds float64, after time.Time) {
+		before = time.Now()
+		fmt.Fprintln(stdin)
+		_, err := fmt.Fscan(stdout, new(float64), &elapsedSeconds)
+		require.NoError(t, err)
+		return before, elapsedSeconds, time.Now()
+	}
+	var previousSeconds float64
+	for _, rate := range []float64{1.5, 0.5, 1} {
+		require.NoError(t, SetDrift(offsetPath, int64((rate-1)*1e6)))
+		earliestStart, startSeconds, latestStart := readClock()
+		require.GreaterOrEqual(t, startSeconds, previousSeconds)
+		time.Sleep(200 * time.Millisecond)
+		earliestEnd, endSeconds, latestEnd := readClock()
+		trueSeconds := (endSeconds - startSeconds) / rate
+		require.Greater(t, trueSeconds, 0.99*earliestEnd.Sub(latestStart).Seconds(), "rate %v", rate)
+		require.Less(t, trueSeconds, 1.01*latestEnd.Sub(earliestStart).Seconds(), "rate %v", rate)
+		previousSeconds = endSeconds
 	}
 	require.NoError(t, stdin.Close())
 	require.NoError(t, command.Wait())

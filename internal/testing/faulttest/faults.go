@@ -47,6 +47,7 @@ var faults = map[string]fault{
 	"truncation": {isTolerated: true, losesCopies: true, inject: (*session).truncateFiles},
 
 	"clock-step":    {isTolerated: true, needsClockOverlay: true, inject: (*session).stepClock},
+	"clock-rate":    {isTolerated: true, needsClockOverlay: true, inject: (*session).driftClocksRandomly},
 	"domain-outage": {isTolerated: true, losesCopies: true, needsRacks: true, inject: (*session).failOneDomain},
 	"storage-mtu":   {isTolerated: true, losesCopies: true, inject: (*session).dropLargeStoragePackets},
 	"truncated-log": {isTolerated: true, losesCopies: true, inject: (*session).truncateLog},
@@ -66,6 +67,8 @@ var faults = map[string]fault{
 	"pause-mount":     {breaksMount: true, inject: (*session).pauseMountPastSession},
 	"partition-mount": {breaksMount: true, inject: (*session).partitionMountWithMinority},
 	"restart-mount":   {breaksMount: true, inject: (*session).restartMountRepeatedly},
+	"clock-rate-partition": {breaksMount: true, needsClockOverlay: true,
+		inject: (*session).partitionMountWithSlowClock},
 
 	"truncated-majority": {losesCopies: true, inject: (*session).formTruncatedMajority},
 	"lose-last-holders":  {losesCopies: true, inject: (*session).stopLastHolders},
@@ -103,17 +106,6 @@ func selectFaults(names []string) []string {
 
 func (s *session) sleepUpTo(limit time.Duration) error {
 	return testbed.Sleep(s.ctx, time.Duration(s.random.Int64N(int64(limit))))
-}
-
-// stepClock gives one process of any role a wrong time of day.
-func (s *session) stepClock() error {
-	const year = 365 * 24 * time.Hour
-	target := s.chooseNodes(chooseValue(s, s.Meta, s.Meta, s.Storage, s.Mounts), 1)
-	offset := chooseValue(s, time.Hour, 25*time.Hour, 10*year) * chooseValue[time.Duration](s, 1, -1)
-	return runSteps(
-		func() error { return s.StepClocks(target, offset) },
-		func() error { return s.waitUntilStatusNames(target, "clock") },
-	)
 }
 
 func (s *session) partitionOneWay() error {

@@ -76,6 +76,8 @@ type scenario struct {
 	// configure is nil for a scenario that measures the default settings.
 	configure      func(testbed.Node, *config.File)
 	needsLoopDisks bool
+	// throttledRole is testbed.Options.ThrottledRole.
+	throttledRole localcluster.Role
 }
 
 var scenarios = addPartialFaultScenarios(map[string]scenario{
@@ -91,6 +93,9 @@ var scenarios = addPartialFaultScenarios(map[string]scenario{
 	"wave-slow":      {run: newWaveScenario((*session).slowOneStorageNode)},
 	"wave-repair":    {run: newWaveScenario((*session).repairAndCollect)},
 	"wave-overload":  {run: (*session).runOverload, configure: discardHistory},
+
+	"wave-meta-slow-disk":    newSlowDiskScenario(localcluster.RoleMeta),
+	"wave-storage-slow-disk": newSlowDiskScenario(localcluster.RoleStorage),
 })
 
 // ListScenarios returns the names that Run accepts.
@@ -153,7 +158,7 @@ func Run(ctx context.Context, name string, options Options) error {
 	bed, err := testbed.Start(ctx, testbed.Options{
 		Directory: options.Directory, Executable: cmp.Or(options.OldExecutable, options.Executable),
 		MetaCount: options.MetaCount, StorageCount: options.StorageCount, MountCount: options.MountCount,
-		Configure:    configure,
+		Configure: configure, ThrottledRole: selected.throttledRole,
 		UseLoopDisks: selected.needsLoopDisks || isAnySelected(func(f fault) bool { return f.needsLoopDisks }),
 		Logger:       slog.New(slog.NewTextHandler(options.Output, nil)),
 	})

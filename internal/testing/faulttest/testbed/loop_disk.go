@@ -25,28 +25,36 @@ func (t *Testbed) getImagePath(node Node) string {
 }
 
 func (t *Testbed) createLoopDisk(node Node) error {
+	if err := t.formatImage(node); err != nil {
+		return err
+	}
+	return t.mountNewImage(node, t.getImagePath(node))
+}
+
+func (t *Testbed) formatImage(node Node) error {
 	if err := os.MkdirAll(t.GetDataDirectory(node), 0o700); err != nil {
 		return err
 	}
-	err := runTool("mkfs.ext4", "-q", "-m0", "-E", "lazy_journal_init=1", t.getImagePath(node), loopDiskSize)
-	if err != nil {
-		return err
-	}
-	if err := t.mountLoopDisk(node); err != nil {
+	return runTool("mkfs.ext4", "-q", "-m0", "-E", "lazy_journal_init=1", t.getImagePath(node), loopDiskSize)
+}
+
+// mountNewImage also removes lost+found, so that the data directory is empty.
+func (t *Testbed) mountNewImage(node Node, imagePath string) error {
+	if err := t.mountImage(node, imagePath); err != nil {
 		return err
 	}
 	return removeContents(t.GetDataDirectory(node))
 }
 
-func (t *Testbed) mountLoopDisk(node Node) error {
-	return runTool("mount", "-o", "loop,discard,noinit_itable", t.getImagePath(node), t.GetDataDirectory(node))
+func (t *Testbed) mountImage(node Node, imagePath string) error {
+	return runTool("mount", "-o", "loop,discard,noinit_itable", imagePath, t.GetDataDirectory(node))
 }
 
 func (t *Testbed) remountLoopDisk(node Node) error {
 	if err := unix.Unmount(t.GetDataDirectory(node), 0); err != nil {
 		return fmt.Errorf("unmount the loop disk: %w", err)
 	}
-	return t.mountLoopDisk(node)
+	return t.mountImage(node, t.getImagePath(node))
 }
 
 // withLoopDisk calls use with a descriptor of the root of a node's disk. The faults of this file

@@ -46,7 +46,10 @@ type Options struct {
 	// UseLoopDisks puts each server's data on its own loop device, which CutPower, FailDisks,
 	// FreezeDisks and FillDisks need. It requires root.
 	UseLoopDisks bool
-	Logger       *slog.Logger
+	// ThrottledRole, if set, gives the first server of that role the disk that ThrottleDisk needs.
+	// It requires root, and excludes UseLoopDisks.
+	ThrottledRole localcluster.Role
+	Logger        *slog.Logger
 }
 
 // Testbed is a running cluster in which every node has its own network namespace.
@@ -58,6 +61,8 @@ type Testbed struct {
 
 	logger         *slog.Logger
 	paused, killed []Node
+	// throttledImages has the disks that ThrottleDisk can slow down, by node name.
+	throttledImages map[string]*throttledImage
 
 	networkRepairs, diskRepairs, clockRepairs repairList
 }
@@ -98,6 +103,11 @@ func Start(ctx context.Context, options Options) (*Testbed, error) {
 	}
 	if options.UseLoopDisks {
 		if err := forEach(t.ListServers(), t.createLoopDisk); err != nil {
+			return nil, err
+		}
+	}
+	if options.ThrottledRole != "" {
+		if err := t.createThrottledDisk(cluster.ListNodes(options.ThrottledRole)[0]); err != nil {
 			return nil, err
 		}
 	}
