@@ -42,6 +42,8 @@ type Endpoint struct {
 	// MetaAddresses holds the addresses of the control group in the process's
 	// latest cluster map, for code that has no map of its own.
 	MetaAddresses watch.Value[[]string]
+	// AllMetaAddresses holds those of all metadata nodes, which are the proxies and targets of tunnels.
+	AllMetaAddresses watch.Value[[]string]
 
 	tlsConfig *tls.Config
 	// clusterTag is a hash of the id given to BindCluster, or 0 before that.
@@ -90,6 +92,10 @@ func (e *Endpoint) ListRevokedNames() []string {
 // IsRevoked reports whether the certificates of name are revoked.
 func (e *Endpoint) IsRevoked(name string) bool {
 	return (*e.revokedNames.Load())[name]
+}
+
+func (e *Endpoint) isMetadataNode(address string) bool {
+	return slices.Contains(e.AllMetaAddresses.Load(), address)
 }
 
 // Close fails the calls in flight, closes all connections and waits for the

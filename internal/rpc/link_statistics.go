@@ -20,12 +20,12 @@ type LinkStatistics struct {
 // segmentCounters are the cumulative counters of one connection, which wrap around.
 type segmentCounters struct{ sent, lost uint32 }
 
-// TakeLinkStatistics sums the open connections to address, since the previous call for it.
+// TakeLinkStatistics sums the open direct connections to address, since the previous call for it.
 func (p *Pool) TakeLinkStatistics(address string) (sum LinkStatistics) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, lane := range []lane{laneSmall, laneBulk, laneOneWay} {
-		for _, c := range p.mu.connections[route{address, lane}] {
+		for _, c := range p.mu.connections[route{address: address, lane: lane}] {
 			info := c.readTCPInfo()
 			if info == nil {
 				continue

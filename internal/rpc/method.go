@@ -43,6 +43,8 @@ type descriptor struct {
 	isUntagged bool
 	// isLimited is set by WithAdmissionLimit.
 	isLimited bool
+	// isDirect is set by WithoutTunnel.
+	isDirect bool
 }
 
 func (d *descriptor) makeHeader(kind frameKind, pool *Pool) header {
@@ -105,6 +107,12 @@ func NewBulkMethod[Request, Response any, _ messagePointer[Request], _ messagePo
 // default is metadata and storage nodes.
 func (m *BulkMethod[Request, Response]) ServedBy(servers pki.Role) *BulkMethod[Request, Response] {
 	m.servers = servers
+	return m
+}
+
+// WithoutTunnel makes calls of the method use the direct path even if it is broken.
+func (m *BulkMethod[Request, Response]) WithoutTunnel() *BulkMethod[Request, Response] {
+	m.isDirect = true
 	return m
 }
 
@@ -197,17 +205,22 @@ func callMethod[Response any](
 	defer reply.release()
 
 	if reply.kind == frameError {
-		remoteError := new(fserr.Error)
-		if err := (*errorMessage)(remoteError).UnmarshalVT(reply.message); err != nil {
-			return nil, nil, err
-		}
-		return nil, nil, remoteError
+		return nil, nil, decodeError(reply.message)
 	}
 	response := new(Response)
 	if err := any(response).(Message).UnmarshalVT(reply.message); err != nil {
 		return nil, nil, fserr.New(fserr.Internal, "decode the response to %s from %s: %v", method.name, address, err)
 	}
 	return response, responsePayload, nil
+}
+
+// decodeError returns the error in the message of a frameError.
+func decodeError(message []byte) error {
+	remoteError := new(fserr.Error)
+	if err := (*errorMessage)(remoteError).UnmarshalVT(message); err != nil {
+		return err
+	}
+	return remoteError
 }
 
 func registerHandler[Request, Response any](

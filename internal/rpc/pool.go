@@ -30,6 +30,9 @@ type Pool struct {
 	// ctx ends when the pool closes.
 	ctx    context.Context
 	cancel context.CancelFunc
+	// proxyByTarget maps the address of each node that is reached through a tunnel to that of the proxy.
+	// pathChecks has the addresses whose path is being checked.
+	proxyByTarget, pathChecks sync.Map
 
 	mu struct {
 		sync.Mutex
@@ -40,6 +43,8 @@ type Pool struct {
 type route struct {
 	address string
 	lane    lane
+	// proxyAddress is empty unless the connections are tunnels.
+	proxyAddress string
 }
 
 func newPool(endpoint *Endpoint) *Pool {
@@ -70,7 +75,11 @@ func (p *Pool) acquireConnection(ctx context.Context, address string, method *de
 
 // waitForConnection is acquireConnection, but ctx matters only if it must wait.
 func (p *Pool) waitForConnection(ctx context.Context, address string, method *descriptor) (*clientConnection, error) {
-	connection := p.chooseConnection(route{address, method.lane})
+	route := p.getRoute(address, method.lane)
+	if method.isDirect {
+		route.proxyAddress = ""
+	}
+	connection := p.chooseConnection(route)
 	err := connection.waitUntilDialed(ctx)
 	if err == nil && p.endpoint.IsRevoked(connection.peer.Name) {
 		// Unavailable, not Denied: the caller should go on to another node.
@@ -125,15 +134,19 @@ func (p *Pool) addConnectionLocked(route route) []*clientConnection {
 // ConnectBulk makes sure that a bulk call to address needs no handshake. It counts as a use of the connection.
 func (p *Pool) ConnectBulk(ctx context.Context, address string) (hasDialed bool, err error) {
 	hasDialed = !p.IsBulkConnected(address)
-	connection := p.chooseConnection(route{address, laneBulk})
+	return hasDialed, p.connectRoute(ctx, route{address: address, lane: laneBulk})
+}
+
+func (p *Pool) connectRoute(ctx context.Context, route route) error {
+	connection := p.chooseConnection(route)
 	defer connection.release()
-	return hasDialed, connection.waitUntilDialed(ctx)
+	return connection.waitUntilDialed(ctx)
 }
 
 // WaitForBulkDial reports whether bulk calls to address are waiting for a dial,
 // and if so waits for its result. It starts no dial.
 func (p *Pool) WaitForBulkDial(ctx context.Context, address string) (wasDialing bool, err error) {
-	first := p.getFirstBulkConnection(address)
+	first := p.getFirstConnection(route{address: address, lane: laneBulk})
 	if first == nil || first.isEstablished() {
 		return false, nil
 	}
@@ -142,14 +155,14 @@ func (p *Pool) WaitForBulkDial(ctx context.Context, address string) (wasDialing 
 
 // IsBulkConnected reports whether a bulk call to address would need no handshake.
 func (p *Pool) IsBulkConnected(address string) bool {
-	first := p.getFirstBulkConnection(address)
+	first := p.getFirstConnection(route{address: address, lane: laneBulk})
 	return first != nil && first.isEstablished()
 }
 
-func (p *Pool) getFirstBulkConnection(address string) *clientConnection {
+func (p *Pool) getFirstConnection(route route) *clientConnection {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if connections := p.mu.connections[route{address, laneBulk}]; len(connections) > 0 {
+	if connections := p.mu.connections[route]; len(connections) > 0 {
 		return connections[0]
 	}
 	return nil
@@ -157,9 +170,12 @@ func (p *Pool) getFirstBulkConnection(address string) *clientConnection {
 
 // runConnection dials, and then reads responses until the connection fails.
 func (p *Pool) runConnection(route route, c *clientConnection) {
-	c.connection, c.dialErr = p.dial(route.address)
+	c.connection, c.dialErr = p.dial(route)
 	close(c.dialed)
 	if c.dialErr != nil {
+		if route == p.getRoute(route.address, laneSmall) {
+			p.startPathCheck(route, true)
+		}
 		time.Sleep(redialDelay)
 		p.removeConnection(route, c)
 		return
@@ -172,13 +188,18 @@ func (p *Pool) runConnection(route route, c *clientConnection) {
 	c.failCalls(err)
 }
 
-func (p *Pool) dial(address string) (*connection, error) {
-	tcpConnection, err := Dial(p.ctx, "tcp", address)
+func (p *Pool) dial(route route) (_ *connection, err error) {
+	var tcpConnection net.Conn
+	if route.proxyAddress == "" {
+		tcpConnection, err = Dial(p.ctx, "tcp", route.address)
+	} else {
+		tcpConnection, err = p.dialTunnel(route.proxyAddress, route.address)
+	}
 	if err != nil {
 		return nil, err
 	}
 	config := p.endpoint.tlsConfig.Clone()
-	config.ClientSessionCache = addressSessionCache{p.sessions, address}
+	config.ClientSessionCache = addressSessionCache{p.sessions, route.address}
 	return newConnection(p.ctx, tcpConnection.(*net.TCPConn), tls.Client, config, p.endpoint.Clock)
 }
 

@@ -14,7 +14,7 @@ func TestCallsShareTheDialOfAServerThatIsSlowToHandshake(t *testing.T) {
 	unresponsive, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer unresponsive.Close()
-	bulkRoute := route{unresponsive.Addr().String(), laneBulk}
+	bulkRoute := route{address: unresponsive.Addr().String(), lane: laneBulk}
 	first := pool.chooseConnection(bulkRoute)
 	for range maxBulkConnections * busyCallCount {
 		require.Same(t, first, pool.chooseConnection(bulkRoute))
@@ -28,7 +28,7 @@ func TestCallsShareTheDialOfAServerThatIsSlowToHandshake(t *testing.T) {
 
 func TestBusyRouteAddsAConnectionWithoutWaitingForIt(t *testing.T) {
 	f := newFixture(t)
-	pool, bulkRoute := f.client.Pool, route{f.address, laneBulk}
+	pool, bulkRoute := f.client.Pool, route{address: f.address, lane: laneBulk}
 	first := pool.chooseConnection(bulkRoute)
 	require.NoError(t, first.waitUntilDialed(t.Context()))
 	for range busyCallCount {

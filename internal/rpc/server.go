@@ -36,6 +36,7 @@ type Server struct {
 	workers         workerPool
 	admission       admission
 	connectionLimit *connectionLimit
+	tunnelSlots     *semaphore.Weighted
 	startTime       time.Time
 
 	// closeMutex orders the start of a connection against Close.
@@ -57,6 +58,10 @@ func newServer(endpoint *Endpoint) *Server {
 	}
 	server.admission.startCall, server.admission.getCPUTime = server.workers.dispatch, getProcessCPUTime
 	server.ctx, server.cancel = context.WithCancel(context.Background())
+	if endpoint.Identity.Role == pki.RoleMeta {
+		server.tunnelSlots = semaphore.NewWeighted(int64(server.connectionLimit.maxCount / connectionsPerTunnel))
+		server.register(&handler{descriptor: &tunnelMethod})
+	}
 	return server
 }
 

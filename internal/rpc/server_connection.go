@@ -178,6 +178,9 @@ func (c *serverConnection) admitCall(h header) error {
 	if refusal != nil {
 		return errors.Join(c.discardBody(h), c.writeError(c.ctx, h.callID, refusal))
 	}
+	if handler.descriptor == &tunnelMethod {
+		return c.serveTunnel(h)
+	}
 
 	// A caller that does not read its responses gets no further ones produced.
 	if err := c.socket.waitForQueueSpace(c.ctx); err != nil {

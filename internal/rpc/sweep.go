@@ -13,7 +13,7 @@ const (
 	// node. A client that makes one call per second reaches each of 600 nodes only
 	// every few minutes, and a handshake costs as much CPU as dozens of calls.
 	nodeIdleTimeout = 30 * time.Minute
-	// idleTimeout closes a route's further connections, and those to other clients.
+	// idleTimeout closes a route's further connections, tunnels, and those to other clients.
 	idleTimeout = time.Minute
 )
 
@@ -37,12 +37,12 @@ func (p *Pool) sweepConnections() {
 	for route, connections := range p.mu.connections {
 		first := connections[0]
 		p.deleteConnectionsLocked(route, func(c *clientConnection) bool {
-			return p.sweepConnectionLocked(c, c == first)
+			return p.sweepConnectionLocked(c, c == first && route.proxyAddress == "")
 		})
 	}
 }
 
-func (p *Pool) sweepConnectionLocked(c *clientConnection, isFirstOfRoute bool) (isClosed bool) {
+func (p *Pool) sweepConnectionLocked(c *clientConnection, isFirstDirect bool) (isClosed bool) {
 	c.unusedTime += sweepInterval
 	if c.unusedTime <= sweepInterval || !c.isEstablished() {
 		return false
@@ -52,7 +52,7 @@ func (p *Pool) sweepConnectionLocked(c *clientConnection, isFirstOfRoute bool) (
 		return false
 	}
 	timeout := idleTimeout
-	if isFirstOfRoute && c.peer.Role&(pki.RoleStorage|pki.RoleMeta) != 0 {
+	if isFirstDirect && c.peer.Role&(pki.RoleStorage|pki.RoleMeta) != 0 {
 		timeout = nodeIdleTimeout
 	}
 	if c.unusedTime <= timeout {

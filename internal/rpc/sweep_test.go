@@ -15,7 +15,8 @@ import (
 func TestSweepKeepsOneConnectionPerNodeLonger(t *testing.T) {
 	f := newFixture(t)
 	_, mountAddress := f.startServer(pki.RoleClient, "127.0.0.1:0")
-	pool, nodeRoute, mountRoute := f.client.Pool, route{f.address, laneBulk}, route{mountAddress, laneBulk}
+	pool := f.client.Pool
+	nodeRoute, mountRoute := route{address: f.address, lane: laneBulk}, route{address: mountAddress, lane: laneBulk}
 	for _, route := range []route{nodeRoute, nodeRoute, mountRoute} {
 		pool.mu.Lock()
 		connections := pool.addConnectionLocked(route)
@@ -43,7 +44,7 @@ func TestSweepPingsTheServerOfAWaitingCall(t *testing.T) {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
 	defer listener.Close()
-	waiting := f.client.Pool.chooseConnection(route{listener.Addr().String(), laneSmall})
+	waiting := f.client.Pool.chooseConnection(route{address: listener.Addr().String(), lane: laneSmall})
 	accepted, err := listener.AcceptTCP()
 	require.NoError(t, err)
 	defer accepted.Close()

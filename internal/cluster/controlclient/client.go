@@ -126,6 +126,13 @@ func (c *Client) ApplyMap(update *controlpb.ClusterMap) error {
 func (c *Client) installMap(next *placement.Map) {
 	c.endpoint.AddRevokedNames(next.Record().RevokedNames)
 	c.endpoint.MetaAddresses.Store(next.GetReplicaAddresses(ids.ControlGroup))
+	var addresses []string
+	for _, node := range next.Record().GetMetadata().GetNodes() {
+		if node.State != controlpb.NodeState_NODE_STATE_REMOVED {
+			addresses = append(addresses, node.Address)
+		}
+	}
+	c.endpoint.AllMetaAddresses.Store(addresses)
 	c.clusterMap.Store(next)
 }
 

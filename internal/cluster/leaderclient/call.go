@@ -115,6 +115,9 @@ func (c *call[Request, Response]) retry(ctx context.Context, pending []string) r
 	s := search{group: c.group, pending: pending, start: c.start, previousEnd: c.start}
 	var lastErr error
 	for retryIndex, address := 0, c.chooseFirstAddress(&s); ; retryIndex++ {
+		for _, overdueAddress := range pending {
+			c.router.options.Pool.CheckPath(overdueAddress)
+		}
 		var attempted result[Response]
 		if address != "" {
 			if attempted = c.attempt(ctx, address, pending); attempted.isDefinite() {

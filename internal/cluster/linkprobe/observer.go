@@ -72,14 +72,24 @@ func RunOnClient(ctx context.Context, client *controlclient.Client, hostName str
 		}
 		targets := o.listMetadataTargets(witnessSchedule)
 		if !isWitness {
-			all := o.listMetadataTargets(backgroundSchedule)
-			targets = []target{all[targetIndex%len(all)]}
+			targets = []target{o.chooseBackgroundTarget(targetIndex)}
 		}
 		if interval = backgroundReportInterval; o.isWitness.Load() {
 			interval = witnessReportInterval
 		}
 		o.setTargets(ctx, append(targets, o.listStorageTargets(listSuspects())...))
 	}
+}
+
+// chooseBackgroundTarget prefers a node that the client reaches only through a tunnel, so that status names that link.
+func (o *observer) chooseBackgroundTarget(defaultIndex int) target {
+	targets := o.listMetadataTargets(backgroundSchedule)
+	for _, candidate := range targets {
+		if o.client.Endpoint().Pool.IsTunneled(candidate.address) {
+			return candidate
+		}
+	}
+	return targets[defaultIndex%len(targets)]
 }
 
 func isSuspect(request *controlpb.ReportLinksRequest) bool {

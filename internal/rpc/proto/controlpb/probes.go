@@ -21,7 +21,7 @@ const (
 var (
 	// ProbeLink is served by every metadata and storage node.
 	ProbeLink = rpc.NewBulkMethod[ProbeLinkRequest, ProbeLinkResponse](
-		470, "control.ProbeLink", clientRoles|pki.RoleMeta)
+		470, "control.ProbeLink", clientRoles|pki.RoleMeta).WithoutTunnel()
 	// ReportLinks is served by every metadata node, so that it does not depend on the link to a leader.
 	ReportLinks = rpc.NewMethod[ReportLinksRequest, ReportLinksResponse](
 		471, "control.ReportLinks", clientRoles|pki.RoleMeta)
