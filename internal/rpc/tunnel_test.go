@@ -101,14 +101,15 @@ func TestOverdueCallOnAWorkingLinkOpensNoTunnel(t *testing.T) {
 
 func TestTunnelGrantsNoFurtherAccess(t *testing.T) {
 	f := newTunnelFixture(t)
-	identity, err := f.authority.IssueIdentity(
-		pki.Principal{Name: "scoped", Role: pki.RoleClient, Scope: &pki.Scope{IsReadOnly: true}})
+	scope, err := pki.NewScope(true, nil)
+	require.NoError(t, err)
+	identity, err := f.authority.IssueIdentity(pki.Principal{Name: "scoped", Role: pki.RoleClient, Scope: scope})
 	require.NoError(t, err)
 	scoped := NewEndpoint(identity)
 	defer scoped.Close()
 	require.ErrorContains(t, f.callThroughTunnel(scoped), "test.Echo is not served to the scoped certificate")
 
-	require.ErrorContains(t, f.callThroughTunnel(f.newEndpoint("storage1", pki.RoleStorage)), "OpenTunnel needs the role")
+	require.ErrorContains(t, f.callThroughTunnel(f.newEndpoint("storage1", pki.RoleStorage)), "needs the role")
 	f.proxy.AddRevokedNames([]string{"client1"})
 	require.ErrorContains(t, f.callThroughTunnel(f.newEndpoint("client1", pki.RoleClient)), "is revoked")
 

@@ -43,6 +43,11 @@ func TestMinorityRefusesOpensAndWrites(t *testing.T) {
 	runScenario(t, "minority")
 }
 
+func TestMountWithCutLinksKeepsWorking(t *testing.T) {
+	t.Parallel()
+	runScenario(t, "mount-links --mounts 4")
+}
+
 func TestCorruptionIsDetectedAndRepaired(t *testing.T) {
 	runScenario(t, "corruption")
 }

@@ -83,6 +83,7 @@ type scenario struct {
 var scenarios = addPartialFaultScenarios(map[string]scenario{
 	"random":         {run: (*session).runRandomFaults, configure: shortenTimers},
 	"minority":       {run: (*session).runMinority, configure: shortenTimers},
+	"mount-links":    {run: (*session).runMountLinks, configure: configureMountLinks},
 	"corruption":     {run: (*session).runCorruption, configure: shortenTimers},
 	"churn":          {run: (*session).runChurn, configure: shortenTimers},
 	"upgrade":        {run: (*session).runUpgrade, configure: shortenTimers},
