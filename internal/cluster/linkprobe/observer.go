@@ -93,10 +93,8 @@ func (o *observer) chooseBackgroundTarget(defaultIndex int) target {
 }
 
 func isSuspect(request *controlpb.ReportLinksRequest) bool {
-	isBad := func(l *controlpb.LinkReport) bool {
-		return l.HasFailed || l.Segments.IsLossy() || l.MinLatencyNanoseconds >= int64(controlpb.MinSlowLinkLatency)
-	}
-	return len(request.UnreachableStorageIds) > 0 || slices.ContainsFunc(request.Links, isBad)
+	return len(request.UnreachableStorageIds) > 0 ||
+		slices.ContainsFunc(request.Links, (*controlpb.LinkReport).IsDegraded)
 }
 
 func (o *observer) listMetadataTargets(schedule schedule) (targets []target) {

@@ -1,34 +1,70 @@
 package control
 
-import "time"
+import (
+	"time"
 
-// A node that serves far more calls than the others delays its probes and reports. Its leaderships
-// would take that load to the next node, so its latency is no evidence of a fault.
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+)
+
+// A node that serves far more calls than the others fills the queues of its link, which delays and drops
+// its probes and reports. Its leaderships would take that load to the next node, so that is no fault.
 const (
 	// A node is busy above minBusyRate calls a second and busyRateFactor times the median.
 	busyRateFactor = 2
 	// A node stays busy for busyRetention, because its queues drain and its reports may be late.
 	busyRetention = 10 * time.Second
+	// The calls that a busy node has received show for reachableRetention that clients reach it.
+	reachableRetention = 4 * time.Second
 )
 
-// findBusyNodesLocked returns the set of nodes that have been busy within busyRetention.
-func (m *linkMonitor) findBusyNodesLocked() map[uint32]bool {
+// loadEvidence tells the effects of load from faults. Its fields are sets.
+type loadEvidence struct {
+	// isBusy has the nodes whose call rate explains latency and packet loss, and isReachable those
+	// whose call rate is recent enough to explain timeouts.
+	isBusy, isReachable map[uint32]bool
+	isPersistent        map[*controlpb.LinkReport]bool
+}
+
+func (m *linkMonitor) collectLoadEvidenceLocked() loadEvidence {
 	var rates []int64
-	rateByNode := make(map[uint32]int64)
 	for key, last := range m.reports {
 		if key.nodeID != 0 {
-			rates, rateByNode[key.nodeID] = append(rates, last.report.CallsPerSecond), last.report.CallsPerSecond
+			rates = append(rates, last.report.CallsPerSecond)
 		}
 	}
 	rateLimit := max(minBusyRate, busyRateFactor*getLowerMedian(rates))
-	isBusy := make(map[uint32]bool)
+	evidence := loadEvidence{make(map[uint32]bool), make(map[uint32]bool), m.findPersistentLinksLocked()}
 	for id, history := range m.nodes {
-		if rateByNode[id] > rateLimit {
-			history.busyUntil = m.now + busyRetention
+		if last := m.reports[observerKey{nodeID: id}]; last.report.GetCallsPerSecond() > rateLimit {
+			history.busyUntil, history.reachableUntil = m.now+busyRetention, last.at+reachableRetention
 		}
-		isBusy[id] = m.now < history.busyUntil
+		evidence.isBusy[id], evidence.isReachable[id] = m.now < history.busyUntil, m.now < history.reachableUntil
 	}
-	return isBusy
+	return evidence
+}
+
+// findSaturatedNodes returns the set of nodes whose load explains failed probes. Saturation
+// affects several links of a node, unlike one cut link.
+func (a *linkAnalysis) findSaturatedNodes() map[uint32]bool {
+	isSaturated := make(map[uint32]bool)
+	for _, id := range a.runningIDs {
+		isDegraded := func(_ uint32, link *controlpb.LinkReport) bool { return link.NodeId == id && link.IsDegraded() }
+		isSaturated[id] = a.isReachable[id] && a.countLinkReports(isDegraded) >= minReporterCount
+	}
+	return isSaturated
+}
+
+// listLossyBusyNodes returns the names of the busy nodes with persistent packet loss, whose cause is unknown.
+func (a *linkAnalysis) listLossyBusyNodes() (names []string) {
+	for _, id := range a.soundIDs {
+		isLossy := func(sourceID uint32, link *controlpb.LinkReport) bool {
+			return (sourceID == id || link.NodeId == id) && !link.HasFailed && a.isPersistent[link]
+		}
+		if a.isBusy[id] && a.countLinkReports(isLossy) >= minReporterCount {
+			names = append(names, a.layout.FindNode(id).Name)
+		}
+	}
+	return names
 }
 
 // rateMeter converts the readings of a counter into rates.

@@ -44,6 +44,8 @@ type linkMonitor struct {
 	nodes        map[uint32]*nodeHistory
 	// clientFaultTimes has the start of each client's present fault.
 	clientFaultTimes map[string]time.Duration
+	// linkConditionTimes has the start of each present condition.
+	linkConditionTimes map[linkCondition]time.Duration
 }
 
 // observerKey has one of its fields set.
@@ -56,8 +58,8 @@ type observerKey struct {
 func (k observerKey) getWitnessRank() uint32 { return crc32.ChecksumIEEE([]byte(k.clientName)) }
 
 type nodeHistory struct {
-	// The node's call rate explains its latency until busyUntil.
-	busyUntil time.Duration
+	// The node is in the sets of loadEvidence until these times.
+	busyUntil, reachableUntil time.Duration
 	// These are the last times at which the node had no fault, had one or was down, and was impaired in the map.
 	faultFreeAt, unhealthyAt, impairedAt time.Duration
 	recurrenceCount                      int
@@ -69,7 +71,7 @@ type linkDiagnosis struct {
 	impairments               map[uint32]metadataFault
 	runningIDs, recoveringIDs []uint32
 	// These are sorted descriptions.
-	cutClients, slowClients, failedStorageLinks []string
+	cutClients, slowClients, failedStorageLinks, lossyBusyNodes []string
 	// relayedCutClients are the cutClients of the sound nodes, whose reports may not reach this one.
 	relayedCutClients []string
 }
@@ -111,10 +113,12 @@ func (m *linkMonitor) update(
 	defer m.mu.Unlock()
 	m.now += tickInterval
 	m.selectWitnessesLocked()
-	analysis := newLinkAnalysis(clusterMap.Metadata, m.listObservationsLocked(), leaderIDs, m.findBusyNodesLocked())
+	evidence := m.collectLoadEvidenceLocked()
+	analysis := newLinkAnalysis(clusterMap.Metadata, m.listObservationsLocked(), leaderIDs, evidence)
 	diagnosis := m.diagnoseNodesLocked(analysis, analysis.findFaults(controlLeaderID))
 	diagnosis.cutClients, diagnosis.slowClients = m.confirmClientFaultsLocked(analysis.findClientFaults())
 	diagnosis.failedStorageLinks = listFailedStorageLinks(clusterMap, analysis.clients)
+	diagnosis.lossyBusyNodes = analysis.listLossyBusyNodes()
 	for _, id := range analysis.soundIDs {
 		diagnosis.relayedCutClients = append(diagnosis.relayedCutClients, analysis.nodeReports[id].GetCutClients()...)
 	}

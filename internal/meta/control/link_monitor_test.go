@@ -13,7 +13,7 @@ import (
 )
 
 // In a linkFixture, the observers from firstClient on are clients.
-const firstClient, clientCount = 100, 4
+const firstClient = 100
 
 // linkScenario edits the reports of a healthy cluster. Node 1 leads the control group.
 type linkScenario struct {
@@ -30,7 +30,8 @@ type linkScenario struct {
 
 type linkFixture struct {
 	*leader
-	current *controlpb.ClusterMap
+	current     *controlpb.ClusterMap
+	clientCount uint32
 }
 
 func newLinkFixture(nodeCount int) *linkFixture {
@@ -39,7 +40,7 @@ func newLinkFixture(nodeCount int) *linkFixture {
 		node.Name = fmt.Sprint("meta", node.Id)
 	}
 	l := &leader{links: newLinkMonitor(), logger: slog.New(slog.DiscardHandler)}
-	return &linkFixture{l, &controlpb.ClusterMap{Version: 1, Metadata: layout}}
+	return &linkFixture{l, &controlpb.ClusterMap{Version: 1, Metadata: layout}, 4}
 }
 
 func (f *linkFixture) sendReport(source uint32, scenario linkScenario) {
@@ -69,7 +70,7 @@ func (f *linkFixture) runTicks(duration time.Duration, scenario linkScenario) (i
 		for _, node := range f.current.Metadata.Nodes {
 			f.sendReport(node.Id, scenario)
 		}
-		for index := range uint32(clientCount) {
+		for index := range f.clientCount {
 			f.sendReport(firstClient+index, scenario)
 		}
 		f.links.update(f.current, 1, nil)

@@ -11,7 +11,11 @@ import (
 // This file interprets the probes of metadata nodes (package linkprobe). A bad link has
 // two ends, so an observer's word counts only if its links to other nodes are good.
 const (
-	minReporterCount = 2
+	// A fault needs one reporter in observersPerReporter observers, within these limits. Each reporter
+	// of the median node requires noiseFactor more, because congestion produces those for every node.
+	minReporterCount, maxReporterCount = 2, witnessCount / 2
+	observersPerReporter               = 4
+	noiseFactor                        = 2
 	// A disk is slow if its fastest append takes minSlowAppendLatency, and slowFactor times the median.
 	minSlowAppendLatency = 50 * time.Millisecond
 )
@@ -48,14 +52,15 @@ type metadataFault struct {
 
 // linkAnalysis holds the state of every link that was probed.
 type linkAnalysis struct {
-	layout *controlpb.MetadataLayout
+	loadEvidence
+	layout       *controlpb.MetadataLayout
+	observations []observation
 	// nodeReports and nodeLinks are keyed by node id. nodeLinks is symmetric.
 	nodeReports map[uint32]*controlpb.ReportLinksRequest
 	nodeLinks   map[uint32]map[uint32]linkState
 	clients     []observation
 	clientLinks []map[uint32]linkState
-	// isBusy has the nodes whose call rate explains the latency of their links.
-	isBusy map[uint32]bool
+	isSaturated map[uint32]bool
 	// runningIDs are the nodes that show a sign of life, in ascending order. The others
 	// are down, which Raft handles. soundIDs are those of them without a fault so far.
 	runningIDs, soundIDs []uint32
@@ -63,11 +68,11 @@ type linkAnalysis struct {
 
 // newLinkAnalysis takes leaderIDs, the nodes that are known to lead a group.
 func newLinkAnalysis(
-	layout *controlpb.MetadataLayout, observations []observation, leaderIDs []uint32, isBusy map[uint32]bool,
+	layout *controlpb.MetadataLayout, observations []observation, leaderIDs []uint32, evidence loadEvidence,
 ) *linkAnalysis {
 	a := &linkAnalysis{
 		layout: layout, nodeReports: make(map[uint32]*controlpb.ReportLinksRequest),
-		nodeLinks: make(map[uint32]map[uint32]linkState), isBusy: isBusy,
+		nodeLinks: make(map[uint32]map[uint32]linkState), loadEvidence: evidence, observations: observations,
 	}
 	isRunning := make(map[uint32]bool)
 	for _, observed := range observations {
@@ -87,7 +92,7 @@ func newLinkAnalysis(
 			a.nodeLinks[node.Id] = make(map[uint32]linkState)
 		}
 	}
-	a.soundIDs = slices.Clone(a.runningIDs)
+	a.soundIDs, a.isSaturated = slices.Clone(a.runningIDs), a.findSaturatedNodes()
 	for _, source := range a.runningIDs {
 		report := a.nodeReports[source]
 		for target, state := range a.classifyLinks(report, getTypicalLatency(report)) {
@@ -128,12 +133,12 @@ func (a *linkAnalysis) classifyLinks(report *controlpb.ReportLinksRequest, typic
 	for _, link := range report.GetLinks() {
 		switch id := link.NodeId; {
 		case id == report.NodeId || a.nodeLinks[id] == nil:
-		case link.HasFailed:
+		case link.HasFailed && (a.isPersistent[link] || !a.isSaturated[id] && !a.isSaturated[report.NodeId]):
 			states[id] = linkFailed
-		case link.Segments.IsLossy():
-			states[id] = linkLossy
 		case a.isBusy[id] || a.isBusy[report.NodeId]:
 			states[id] = linkGood
+		case link.Segments.IsLossy():
+			states[id] = linkLossy
 		case link.MinLatencyNanoseconds > int64(controlpb.MinSlowLinkLatency)+2*(typicalLatency+a.getOwnLatency(id)):
 			states[id] = linkSlow
 		default:
@@ -167,22 +172,39 @@ func (a *linkAnalysis) findFaults(controlLeaderID uint32) (faults []metadataFaul
 }
 
 func (a *linkAnalysis) findMostReportedNode() (fault metadataFault) {
-	observers := slices.Clone(a.clientLinks)
+	var observers []map[uint32]linkState
+	for index, client := range a.clients {
+		if len(client.Links) > 1 {
+			observers = append(observers, a.clientLinks[index])
+		}
+	}
 	for _, id := range a.soundIDs {
 		observers = append(observers, a.nodeLinks[id])
 	}
-	maxReporterCount := minReporterCount - 1
+	var badLinkCounts []int64
+	highestCount := 0
 	for _, id := range a.soundIDs {
-		reporterCount, worstState := 0, linkGood
+		badLinkCount, reporterCount, worstState := int64(0), 0, linkGood
 		for _, links := range observers {
-			if links[id] > linkGood && a.hasMostlyGoodLinks(links, id) {
+			if links[id] <= linkGood {
+				continue
+			}
+			if badLinkCount++; a.hasMostlyGoodLinks(links, id) {
 				reporterCount, worstState = reporterCount+1, max(worstState, links[id])
 			}
 		}
-		if reporterCount > maxReporterCount {
-			maxReporterCount = reporterCount
+		if badLinkCounts = append(badLinkCounts, badLinkCount); reporterCount > highestCount {
+			highestCount = reporterCount
 			fault = metadataFault{id, linkStateReasons[worstState], worstState == linkSlow}
 		}
+	}
+	requiredCount := min(len(observers)/observersPerReporter, maxReporterCount)
+	if len(a.soundIDs) > maxReporterCount {
+		// With fewer nodes, the links of the faulty ones would determine the median.
+		requiredCount += noiseFactor * int(getLowerMedian(badLinkCounts))
+	}
+	if highestCount < max(requiredCount, minReporterCount) {
+		return metadataFault{}
 	}
 	return fault
 }
@@ -233,9 +255,10 @@ func (a *linkAnalysis) findBadLink(controlLeaderID uint32) metadataFault {
 				blamed, other = second, first
 			}
 			switch subject := "its link to " + a.layout.FindNode(other).Name; {
-			case state == linkFailed:
+			case state == linkFailed && (!a.hasLossElsewhere(first, second) || a.isPersistentLink(first, second)):
 				return metadataFault{nodeID: blamed, reason: subject + " fails"}
-			case state == linkLossy && a.hasMostlyGoodLinks(a.nodeLinks[other], blamed):
+			case state == linkLossy && a.hasMostlyGoodLinks(a.nodeLinks[other], blamed) &&
+				!a.hasLossElsewhere(first, second) && a.isPersistentLink(first, second):
 				return metadataFault{nodeID: blamed, reason: subject + " loses packets"}
 			}
 		}

@@ -134,6 +134,8 @@ func (p *problemList) checkLinks(current health, diagnosis linkDiagnosis) {
 	reportNames(p.addWarning, "metadata nodes are distant or impaired, and others lead their groups", distant, action)
 	reportNames(p.addWarning, "metadata nodes were impaired recently", recovering,
 		"wait; their leaderships return by themselves")
+	reportNames(p.addWarning, "metadata nodes lose packets under a high load", diagnosis.lossyBusyNodes,
+		"check their load and links")
 	cutClients := slices.Concat(diagnosis.cutClients, diagnosis.relayedCutClients)
 	slices.Sort(cutClients)
 	reportNames(p.addError, "links from clients to metadata nodes fail", slices.Compact(cutClients),

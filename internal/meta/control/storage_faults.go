@@ -24,6 +24,10 @@ const (
 	// slowly in both directions. A round trip above maxDistanceRoundTrip is a queue instead.
 	roundTripsPerTransfer = 10
 	maxDistanceRoundTrip  = 300 * time.Millisecond
+	// The cluster is congested if one test transfer in transfersPerDelayed is delayed, and more than
+	// minDelayedCount, which two faulty nodes could cause.
+	transfersPerDelayed = 20
+	minDelayedCount     = 24
 )
 
 type faultKind int
@@ -54,6 +58,8 @@ type faultSubject struct{ nodeID, peerID uint32 }
 type storageFault struct {
 	kind   faultKind
 	reason string
+	// mayBeCongestion is set if the cluster has been congested at any time since the fault began.
+	mayBeCongestion bool
 }
 
 // direction is a node's side of a test transfer.
@@ -84,6 +90,7 @@ type probeAnalysis struct {
 	medianLoad               uint64
 	// With hasFewDomains, each node is a witness of its own.
 	hasFewDomains bool
+	isCongested   bool
 }
 
 // findStorageFaults returns what the latest reports show, however briefly.
@@ -101,12 +108,12 @@ func findStorageFaults(storage []storageHealth) map[faultSubject]storageFault {
 		case fault.kind == faultUnreachable && 2*counts[faultUnreachable] > len(analysis.nodes):
 			delete(faults, subject) // The network is partitioned, so the links are named instead.
 		case fault.kind == faultSlow && counts[faultSlow] > max(len(analysis.nodes)/nodesPerSlowNode, 1):
-			faults[subject] = storageFault{faultLoad, fault.reason}
+			faults[subject] = storageFault{faultLoad, fault.reason, fault.mayBeCongestion}
 		}
 	}
 	for _, current := range storage {
 		if current.isRestarting {
-			faults[faultSubject{nodeID: current.node.Id}] = storageFault{faultRestarts, restartLoopReason}
+			faults[faultSubject{nodeID: current.node.Id}] = storageFault{kind: faultRestarts, reason: restartLoopReason}
 		}
 	}
 	analysis.addLinkFaults(faults)
@@ -133,7 +140,25 @@ func newProbeAnalysis(storage []storageHealth) *probeAnalysis {
 		}
 	}
 	analysis.computeLimits()
+	analysis.detectCongestion()
 	return analysis
+}
+
+// isSlowerThan reports whether the transfer exceeds limit by more nanoseconds than distance explains.
+func (t transfer) isSlowerThan(limit int64) bool {
+	return t.LatencyNanoseconds > limit+roundTripsPerTransfer*min(t.RoundTripNanoseconds, int64(maxDistanceRoundTrip))
+}
+
+func (a *probeAnalysis) detectCongestion() {
+	totalCount, delayedCount := 0, 0
+	for _, probed := range a.nodes {
+		for _, result := range probed.transfers[outgoing] {
+			if totalCount++; probed.isUp && !result.HasFailed && result.isSlowerThan(int64(controlpb.MinSlowLatency)) {
+				delayedCount++
+			}
+		}
+	}
+	a.isCongested = delayedCount > max(totalCount/transfersPerDelayed, minDelayedCount)
 }
 
 func (a *probeAnalysis) computeLimits() {
@@ -172,27 +197,28 @@ func getMedian[Number int64 | uint64](values []Number) Number {
 	return values[len(values)/2]
 }
 
-// findNodeFault returns the worst fault of a node, or nil. A node that does about
-// its share of the work may be slow, and one that does far more may time out.
+// findNodeFault returns the worst fault of a node, or nil. A node that does about its share of the
+// work may be slow. It may time out if the cluster is congested, or if it does far more.
 func (a *probeAnalysis) findNodeFault(probed *probedNode) *storageFault {
 	newFaultWithLoadLimit := func(limit uint64, kind faultKind, reason string) *storageFault {
 		if probed.report.GetLoadBytesPerSecond() > max(limit, minLoadBytesPerSecond) {
 			kind = faultLoad
 		}
-		return &storageFault{kind, reason}
+		return &storageFault{kind, reason, a.isCongested}
 	}
-	isSlow := func(result transfer) bool {
-		distance := roundTripsPerTransfer * min(result.RoundTripNanoseconds, int64(maxDistanceRoundTrip))
-		return result.LatencyNanoseconds > a.transferLimit+distance
-	}
+	isSlow := func(result transfer) bool { return result.isSlowerThan(a.transferLimit) }
 	hasFailed := func(result transfer) bool { return result.HasFailed && result.LatencyNanoseconds > a.transferLimit }
 	isLossy := func(result transfer) bool { return result.Segments.IsLossy() }
 	formatLimit := func(limit int64) string { return time.Duration(limit).Round(time.Millisecond).String() }
 	switch {
 	case probed.report.GetDiskFault() != "":
-		return &storageFault{faultDisk, fmt.Sprintf("%.200s", probed.report.DiskFault)}
+		return &storageFault{kind: faultDisk, reason: fmt.Sprintf("%.200s", probed.report.DiskFault)}
 	case a.hasBadTransfers(probed, hasFailed):
-		return newFaultWithLoadLimit(2*a.medianLoad, faultUnreachable, "its transfers with other storage nodes fail")
+		loadLimit := 2 * a.medianLoad
+		if a.isCongested {
+			loadLimit = a.medianLoad / 2
+		}
+		return newFaultWithLoadLimit(loadLimit, faultUnreachable, "its transfers with other storage nodes fail")
 	case a.hasBadTransfers(probed, isSlow):
 		return newFaultWithLoadLimit(a.medianLoad/2, faultSlow,
 			"its test transfers take over "+formatLimit(a.transferLimit))
@@ -200,7 +226,7 @@ func (a *probeAnalysis) findNodeFault(probed *probedNode) *storageFault {
 		return newFaultWithLoadLimit(a.medianLoad/2, faultSlow,
 			"a write to its disk takes over "+formatLimit(a.diskLimit))
 	case a.hasBadTransfers(probed, isLossy):
-		return &storageFault{faultLoss, linkStateReasons[linkLossy]}
+		return &storageFault{kind: faultLoss, reason: linkStateReasons[linkLossy]}
 	}
 	return nil
 }
@@ -241,7 +267,7 @@ func (a *probeAnalysis) addLinkFaults(faults map[faultSubject]storageFault) {
 		for _, result := range source.transfers[outgoing] {
 			if target := result.peer; result.HasFailed && isSound(source) && isSound(target) {
 				link := faultSubject{source.node.Id, target.node.Id}
-				faults[link] = storageFault{faultLink, source.node.Name + " to " + target.node.Name}
+				faults[link] = storageFault{kind: faultLink, reason: source.node.Name + " to " + target.node.Name}
 			}
 		}
 	}

@@ -13,6 +13,9 @@ import (
 const (
 	// faultConfirmationDelay outlasts the old results that peers report after a pause.
 	faultConfirmationDelay = 6 * time.Second
+	// In a congested cluster some healthy node is always stalled, so a fault is
+	// reported as early, but takes congestedConfirmationDelay to become an impairment.
+	congestedConfirmationDelay = 18 * time.Second
 	// recoveryDelay is how long an impaired node must show no fault. It also gives a
 	// new leader time to collect reports.
 	recoveryDelay = 15 * time.Second
@@ -35,6 +38,9 @@ func (r faultRecord) hasLasted(start time.Duration) bool {
 // isConfirmedImpairment reports whether the node counts as down. A node confirms a
 // fault of its disk itself.
 func (r faultRecord) isConfirmedImpairment() bool {
+	if r.mayBeCongestion {
+		return r.isPresent && r.lastSeen-r.lastUnimpaired >= congestedConfirmationDelay
+	}
 	return r.hasLasted(r.lastUnimpaired) || r.isPresent && r.kind == faultDisk
 }
 
@@ -63,6 +69,9 @@ func (records faultRecords) trackFaults(storage []storageHealth, now time.Durati
 			record.firstSeen = previous.firstSeen
 			if fault.kind.isImpairment() {
 				record.lastUnimpaired = previous.lastUnimpaired
+			}
+			if previous.mayBeCongestion && fault.kind >= faultUnreachable {
+				record.mayBeCongestion = true
 			}
 		}
 		next[subject] = record

@@ -34,3 +34,8 @@ var (
 func (c *SegmentCounts) IsLossy() bool {
 	return c.GetLostCount() >= max(minLostCount, c.GetSentCount()/segmentsPerLoss)
 }
+
+// IsDegraded reports whether the link has failed, is lossy, or may count as slow.
+func (r *LinkReport) IsDegraded() bool {
+	return r.HasFailed || r.Segments.IsLossy() || r.MinLatencyNanoseconds >= int64(MinSlowLinkLatency)
+}
