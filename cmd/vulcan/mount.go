@@ -21,8 +21,11 @@ func newMountCommand(options *globalOptions) *cobra.Command {
 		Use:   "mount [PATH]",
 		Short: "Mount the file system, in the foreground",
 		Long: `Mount the file system at PATH, or at the configuration's mount.path, and serve
-it until it is unmounted. SIGTERM unmounts; files that are open keep working
-until they are closed. The flags add to the configuration's [mount] section.`,
+it until it is unmounted. The flags add to the configuration's [mount] section.
+
+SIGINT (Ctrl-C) unmounts. After SIGTERM, PATH gives ENOTCONN until the next start
+or umount, so that no job saves to the local disk beneath it. In both cases, files
+that are open keep working until they are closed.`,
 		Example: "  vulcan mount --config /etc/vulcan/mount.toml\n" +
 			"  vulcan mount --background --read-only --subdirectory /references /mnt/references",
 		Args: cobra.MaximumNArgs(1),

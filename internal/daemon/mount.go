@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"os/signal"
 
 	"github.com/vulcan-fs/vulcan/internal/base/heapgoal"
 	"github.com/vulcan-fs/vulcan/internal/base/memorybudget"
@@ -19,8 +20,9 @@ import (
 )
 
 // RunMount serves a mount until it is unmounted. It calls onMounted once the
-// mount serves. When ctx ends it unmounts, and goes on serving the files that
-// are still open, so that their writes are saved.
+// mount serves. When ctx ends it stops, but goes on serving the files that are
+// still open, so that their writes are saved. Unless SIGINT ended ctx, the mount
+// point stays covered, because running jobs would save to the local disk beneath it.
 func RunMount(ctx context.Context, file *config.File, onMounted func()) error {
 	if file.Mount.Path == "" {
 		return errors.New("no mount point: pass a path or set the key mount.path")
@@ -28,6 +30,9 @@ func RunMount(ctx context.Context, file *config.File, onMounted func()) error {
 	if err := os.Mkdir(file.Mount.Path, 0o755); err != nil && !errors.Is(err, fs.ErrExist) {
 		return fmt.Errorf("create the mount point: %w", err)
 	}
+	interrupts := make(chan os.Signal, 1)
+	signal.Notify(interrupts, os.Interrupt)
+	defer signal.Stop(interrupts)
 	heapgoal.Start()
 	return runProcess(ctx, file, pki.RoleClient|pki.RoleAdmin, func(p *process) error {
 		clientOptions := fsclient.NewOptions(file, p.endpoint)
@@ -78,7 +83,11 @@ func RunMount(ctx context.Context, file *config.File, onMounted func()) error {
 		p.logger.Info("mounted", "path", file.Mount.Path)
 		onMounted()
 		stop := context.AfterFunc(ctx, func() {
-			if err := server.Unmount(); err != nil {
+			signal.Stop(interrupts) // This waits for a signal that is being delivered.
+			if len(interrupts) == 0 {
+				p.logger.Info("the mount point gives ENOTCONN until the next start or umount", "path", file.Mount.Path)
+				server.Stop()
+			} else if err := server.Unmount(); err != nil {
 				p.logger.Error("unmount failed", "error", err)
 			}
 		})

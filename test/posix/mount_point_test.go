@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -44,8 +45,8 @@ func testRestartNeverUncoversTheMountPoint(t *testing.T, f fixture) {
 			}
 		}
 	})
-	for range 3 {
-		restartKilledMount(t, f, f.getMountNode(0))
+	for _, signal := range slices.Repeat([]syscall.Signal{syscall.SIGKILL, syscall.SIGTERM}, 3) {
+		restartMount(t, f, f.getMountNode(0), signal)
 	}
 	require.Zero(t, absentCount.Load())
 	require.Equal(t, "saved", loadFile(t, a))
@@ -59,9 +60,9 @@ func testRestartNeverUncoversTheMountPoint(t *testing.T, f fixture) {
 	require.ErrorIs(t, err, unix.ESTALE)
 }
 
-// restartKilledMount leaves the dead mount to the new process, as systemd does.
-func restartKilledMount(t *testing.T, f fixture, node localcluster.Node) {
-	require.NoError(t, f.SignalNode(node, syscall.SIGKILL))
+// restartMount leaves the dead mount to the new process, as systemd does.
+func restartMount(t *testing.T, f fixture, node localcluster.Node, signal syscall.Signal) {
+	require.NoError(t, f.SignalNode(node, signal))
 	waitUntil(t, "the mount process has exited", func() bool {
 		pid, err := f.GetPID(node)
 		require.NoError(t, err)
@@ -88,8 +89,9 @@ func testMountInItsOwnPIDNamespaceHonoursGroups(t *testing.T, f fixture) {
 	mount.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWPID | syscall.CLONE_NEWNS}
 	require.NoError(t, mount.Start())
 	defer func() {
-		require.NoError(t, mount.Process.Signal(syscall.SIGTERM))
+		require.NoError(t, mount.Process.Signal(syscall.SIGINT))
 		require.NoError(t, mount.Wait())
+		require.ErrorIs(t, unix.Access(path+"/cohort", unix.F_OK), unix.ENOENT, "SIGINT must unmount")
 	}()
 	runShell(t, f.a, `
 		install -g 5000 -m 640 /dev/null granted; install -g 5000 -m 604 /dev/null denied

@@ -1,6 +1,7 @@
 package posix
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"strings"
@@ -8,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
 )
 
 func TestTerminatedMountExitsAfterLastCloseDespiteAnotherNamespace(t *testing.T) {
@@ -24,13 +27,17 @@ func TestTerminatedMountExitsAfterLastCloseDespiteAnotherNamespace(t *testing.T)
 	writer := openFile(t, a, os.O_WRONLY|os.O_CREATE)
 
 	require.NoError(t, f.SignalNode(f.getMountNode(0), syscall.SIGTERM))
-	waitUntil(t, "the mount point is detached", func() bool {
+	waitUntil(t, "the mount refuses new paths", func() bool {
 		_, err := os.Stat(f.a)
-		return os.IsNotExist(err)
+		return errors.Is(err, syscall.ENOTCONN)
 	})
 	waitUntil(t, "the mount has decided not to exit", func() bool {
 		return strings.Contains(loadFile(t, f.GetLogPath(f.getMountNode(0))), "waits until its open files are closed")
 	})
+	successor := exec.Command(testcluster.BuildExecutable(t), "mount", "--config", f.GetAdminConfigPath(), f.Mounts[0])
+	require.NoError(t, successor.Start())
+	defer func() { require.NoError(t, errors.Join(successor.Process.Signal(syscall.SIGINT), successor.Wait())) }()
+	waitUntil(t, "the successor serves", func() bool { return syscall.Access(f.a, syscall.F_OK) == nil })
 	writeString(t, writer, "written after SIGTERM")
 	require.NoError(t, writer.Close())
 	waitUntil(t, "the mount process has exited", func() bool {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 	"syscall"
@@ -15,10 +16,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A killed process leaves a dead mount, which fails every call with ENOTCONN. Its
-// successor must not uncover the directory beneath even briefly: jobs would miss
-// their files and save new ones to the local disk. So the successor mounts at a
-// staging directory, and replaceDeadMount then exchanges the two.
+// A stopped or killed process leaves a dead mount, which fails every call with ENOTCONN.
+// Its successor must not uncover the directory beneath even briefly: jobs would miss
+// their files and save new ones to the local disk. So the successor creates a mount
+// that is attached nowhere, and replaceDeadMount then exchanges the two.
 
 const (
 	fileSystemName = "vulcan"
@@ -121,51 +122,89 @@ func countVulcanMounts(path string) (count int) {
 	return count
 }
 
-// mountOverDeadMount calls mount with a staging directory, and moves the result to
-// path. After a failure the dead mount still covers path.
-func mountOverDeadMount(path string, mount func(directory string) error) error {
-	if os.Geteuid() != 0 {
-		// fusermount3 can neither move a mount nor mount over a dead one.
+// canMoveMounts reports whether this process is root on Linux 5.2 or later. fusermount3
+// can neither move a mount nor mount over a dead one.
+func canMoveMounts() bool {
+	descriptor, err := unix.OpenTree(unix.AT_FDCWD, "/", unix.OPEN_TREE_CLOEXEC)
+	return err == nil && unix.Close(descriptor) == nil && os.Geteuid() == 0
+}
+
+// mountOnBareDirectory detaches any dead mounts at path and calls mount. It returns some of
+// the local names that the mount hides, which jobs may have saved while path was uncovered.
+func mountOnBareDirectory(path string, mount func() error) (hiddenNames []string, _ error) {
+	const maxNameCount = 10
+	if err := detachDeadMounts(path); err != nil {
+		return nil, err
+	}
+	directory, openErr := os.Open(path)
+	if openErr != nil {
+		return nil, mount() // A mount point need not be readable.
+	}
+	defer directory.Close()
+	if err := mount(); err != nil {
+		return nil, err
+	}
+	hiddenNames, _ = directory.Readdirnames(maxNameCount) // An empty directory gives io.EOF.
+	return hiddenNames, nil
+}
+
+// replaceDeadMount calls mount, which mounts at path, in a private mount namespace, and moves the
+// result to path. After a failure or a kill, a dead mount still covers path and nothing else remains.
+// If the kernel rejects beneathFlag, as before Linux 6.5, one dead mount stays beneath the new one.
+func replaceDeadMount(path string, mount func() error, beneathFlag int) error {
+	var tree int
+	err := runInPrivateMountNamespace(func() (err error) {
 		if err := detachDeadMounts(path); err != nil {
 			return err
 		}
-		return mount(path)
-	}
-	stagingPath, err := os.MkdirTemp("", "vulcan-mount")
+		if err := mount(); err != nil {
+			return err
+		}
+		tree, err = unix.OpenTree(unix.AT_FDCWD, path, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
+		return os.NewSyscallError("open_tree", err)
+	})
 	if err != nil {
-		return fmt.Errorf("create a staging directory: %w", err)
-	}
-	defer os.Remove(stagingPath)
-	if err := mount(stagingPath); err != nil {
 		return err
 	}
-	return errors.Join(replaceDeadMount(path, stagingPath, attachBeneath), detachTopMount(stagingPath))
-}
-
-// replaceDeadMount shows the mount at stagingPath at path too. If attach fails, as
-// before Linux 6.5, one dead mount stays beneath until the new one is unmounted.
-func replaceDeadMount(path, stagingPath string, attach func(source, target string) error) error {
+	defer unix.Close(tree)
 	for range countVulcanMounts(path) - 1 {
 		if err := detachTopMount(path); err != nil {
 			return err
 		}
 	}
-	if attach(stagingPath, path) == nil {
+	const flags = unix.MOVE_MOUNT_F_EMPTY_PATH | unix.MOVE_MOUNT_T_SYMLINKS
+	if unix.MoveMount(tree, "", unix.AT_FDCWD, path, flags|beneathFlag) == nil {
 		return detachTopMount(path)
 	}
-	if err := unix.Mount(stagingPath, path, "", unix.MS_BIND, ""); err != nil {
+	if err := unix.MoveMount(tree, "", unix.AT_FDCWD, path, flags); err != nil {
 		return fmt.Errorf("cover the dead mount at %q: %w", path, err)
 	}
 	return nil
 }
 
-// attachBeneath inserts a copy of the mount at source beneath the top mount at target.
-func attachBeneath(source, target string) error {
-	tree, err := unix.OpenTree(unix.AT_FDCWD, source, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
-	if err != nil {
-		return err
-	}
-	defer unix.Close(tree)
-	const flags = unix.MOVE_MOUNT_F_EMPTY_PATH | unix.MOVE_MOUNT_T_SYMLINKS | moveMountBeneath
-	return unix.MoveMount(tree, "", unix.AT_FDCWD, target, flags)
+// errNoPrivateNamespace is the result of runInPrivateMountNamespace in a chroot, or under a seccomp filter.
+var errNoPrivateNamespace = errors.New("cannot create a private mount namespace")
+
+// runInPrivateMountNamespace calls run on a thread that exits afterwards, with its namespace.
+func runInPrivateMountNamespace(run func() error) error {
+	result := make(chan error)
+	go func() {
+		runtime.LockOSThread()
+		if unix.Gettid() == unix.Getpid() {
+			// The main thread never exits, and /proc/self shows its namespace.
+			defer runtime.UnlockOSThread()
+			result <- runInPrivateMountNamespace(run)
+			return
+		}
+		err := unix.Unshare(unix.CLONE_NEWNS)
+		if err == nil {
+			err = unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, "")
+		}
+		if err != nil {
+			result <- fmt.Errorf("%w: %w", errNoPrivateNamespace, err)
+			return
+		}
+		result <- run()
+	}()
+	return <-result
 }

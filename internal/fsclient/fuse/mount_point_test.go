@@ -1,6 +1,7 @@
 package fuse
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"testing"
@@ -18,15 +19,47 @@ func addDeadMount(t *testing.T, path string) {
 }
 
 func TestOldKernelKeepsOneDeadMountUntilDetach(t *testing.T) {
-	path, stagingPath := t.TempDir(), t.TempDir()
-	require.NoError(t, os.WriteFile(stagingPath+"/file", nil, 0o644))
+	path := t.TempDir()
 	addDeadMount(t, path)
 	addDeadMount(t, path)
-	require.NoError(t, replaceDeadMount(path, stagingPath, func(_, _ string) error { return unix.EINVAL }))
+	const unknownFlag = 1 << 30
+	require.NoError(t, replaceDeadMount(path, func() error { return mountFileSystemWithFile(path) }, unknownFlag))
 	require.FileExists(t, path+"/file")
 	require.NoError(t, detachTopMount(path))
 	require.Equal(t, 1, countVulcanMounts(path))
 	addDeadMount(t, path)
 	require.NoError(t, Detach(path))
 	require.Zero(t, countVulcanMounts(path))
+}
+
+func mountFileSystemWithFile(path string) error {
+	if err := unix.Mount("tmpfs", path, "tmpfs", 0, ""); err != nil {
+		return err
+	}
+	return os.WriteFile(path+"/file", nil, 0o644)
+}
+
+// replaceDeadMount has no cleanup code, so a failure leaves the same mounts as a kill.
+func TestInterruptedReplacementLeavesOnlyTheDeadMount(t *testing.T) {
+	path, temporaryDirectory := t.TempDir(), t.TempDir()
+	t.Setenv("TMPDIR", temporaryDirectory)
+	addDeadMount(t, path)
+	mountAndFail := func() error { return cmp.Or(mountFileSystemWithFile(path), error(unix.EINTR)) }
+	require.ErrorIs(t, replaceDeadMount(path, mountAndFail, moveMountBeneath), unix.EINTR)
+	require.True(t, isDeadMount(path))
+	require.NoError(t, detachTopMount(path))
+	for _, directory := range []string{path, temporaryDirectory} {
+		require.NoError(t, os.Remove(directory), "the directory must be empty and no mount point")
+	}
+}
+
+func TestMountOnBareDirectoryReportsFilesSavedWhileItWasUncovered(t *testing.T) {
+	path := t.TempDir()
+	addDeadMount(t, path)
+	hiddenNames, err := mountOnBareDirectory(path, func() error {
+		require.NoError(t, os.WriteFile(path+"/output", nil, 0o644))
+		return mountFileSystemWithFile(path)
+	})
+	require.NoError(t, cmp.Or(err, Detach(path)))
+	require.Equal(t, []string{"output"}, hiddenNames)
 }

@@ -84,16 +84,16 @@ type Options struct {
 // Server serves one mount.
 type Server struct {
 	path string
-	fs   *fileSystem
+	fs   *stoppableFileSystem
 	// coversDeadMount is set if the mount of a killed process remains beneath this one.
 	coversDeadMount bool
-	// detached is closed by Unmount, and stopped when the kernel ends the connection.
-	detached chan struct{}
+	// stopping is closed by Stop, and stopped when the kernel ends the connection.
+	stopping chan struct{}
 	stopped  chan struct{}
 }
 
 // Start mounts the client's namespace and returns once the mount serves requests.
-// It replaces a mount that a killed process left at options.Path.
+// It replaces a mount that a stopped or killed process left at options.Path.
 func Start(client *fsclient.Client, options Options) (*Server, error) {
 	if options.Logger == nil {
 		options.Logger = slog.Default()
@@ -124,13 +124,11 @@ func Start(client *fsclient.Client, options Options) (*Server, error) {
 		return nil, err
 	}
 	fs.lastID.Store(chooseFirstNodeID())
-	server := &Server{path: path, fs: fs, detached: make(chan struct{}), stopped: make(chan struct{})}
-	if hasDeadMount {
-		err = mountOverDeadMount(path, server.mountAt)
-	} else {
-		err = server.mountAt(path)
+	server := &Server{
+		path: path, fs: &stoppableFileSystem{fileSystem: fs},
+		stopping: make(chan struct{}), stopped: make(chan struct{}),
 	}
-	if err != nil {
+	if err := server.attachMount(hasDeadMount); err != nil {
 		return nil, fmt.Errorf("mount at %q: %w", path, err)
 	}
 	server.coversDeadMount = hasDeadMount && countVulcanMounts(path) > 1
@@ -143,9 +141,26 @@ func Start(client *fsclient.Client, options Options) (*Server, error) {
 	return server, nil
 }
 
-// mountAt mounts the file system at directory, and returns once it serves requests.
-func (s *Server) mountAt(directory string) error {
-	fuseServer, err := newFUSEServer(s.fs, directory, s.fs.options)
+// attachMount mounts the file system, and keeps the mount point covered meanwhile if this process can.
+func (s *Server) attachMount(hasDeadMount bool) error {
+	if hasDeadMount && canMoveMounts() {
+		err := replaceDeadMount(s.path, s.mountAndServe, moveMountBeneath)
+		if !errors.Is(err, errNoPrivateNamespace) {
+			return err
+		}
+		s.fs.options.Logger.Warn("the mount point is uncovered while its dead mount is replaced", "error", err)
+	}
+	hiddenNames, err := mountOnBareDirectory(s.path, s.mountAndServe)
+	if len(hiddenNames) > 0 {
+		s.fs.options.Logger.Error("the mount hides files on the local disk, which are not in Vulcan; "+
+			"unmount it to move them", "path", s.path, "names", fmt.Sprintf("%q", hiddenNames))
+	}
+	return err
+}
+
+// mountAndServe mounts the file system in the calling thread's namespace, and returns once it serves requests.
+func (s *Server) mountAndServe() error {
+	fuseServer, err := newFUSEServer(s.fs, s.path, s.fs.options)
 	if err != nil {
 		return err
 	}
@@ -155,7 +170,7 @@ func (s *Server) mountAt(directory string) error {
 		fuseServer.Serve()
 	}()
 	if err := fuseServer.WaitMount(); err != nil {
-		return errors.Join(err, detachTopMount(directory))
+		return errors.Join(err, detachTopMount(s.path))
 	}
 	return nil
 }
@@ -167,7 +182,7 @@ func (s *Server) mountAt(directory string) error {
 // monitor thread takes it away. go-fuse allows one reader more than the GOMAXPROCS
 // that it sees here, so by default they can hold all processors, and the responses
 // of other nodes wait (journal/scheduler-overhead.md).
-func newFUSEServer(fs *fileSystem, path string, options Options) (*fuse.Server, error) {
+func newFUSEServer(fs fuse.RawFileSystem, path string, options Options) (*fuse.Server, error) {
 	processorCount := runtime.GOMAXPROCS(waitingReaderCount - 1)
 	defer runtime.GOMAXPROCS(processorCount + waitingReaderCount)
 	return fuse.NewServer(fs, path, buildMountOptions(options))
@@ -183,9 +198,9 @@ func setReadAhead(path string, byteCount int64) error {
 	return os.WriteFile(setting, fmt.Append(nil, byteCount>>10), 0)
 }
 
-// Wait returns when the file system has been unmounted and its last file is closed.
-// After Unmount it does not wait for copies of the mount in other mount
-// namespaces, which give ENOTCONN once the process has exited.
+// Wait returns when the file system has been stopped or unmounted and its last file is closed.
+// After Stop or Unmount it does not wait for copies of the mount in other mount
+// namespaces, which give ENOTCONN.
 func (s *Server) Wait() {
 	select {
 	case <-s.stopped:
@@ -195,7 +210,7 @@ func (s *Server) Wait() {
 			}
 		}
 		return
-	case <-s.detached:
+	case <-s.stopping:
 	}
 	ticker := time.NewTicker(drainPollInterval)
 	defer ticker.Stop()
@@ -208,21 +223,28 @@ func (s *Server) Wait() {
 				return
 			}
 			if isFirstCheck {
-				s.fs.options.Logger.Info("the mount is detached and waits until its open files are closed")
+				s.fs.options.Logger.Info("the mount is stopping and waits until its open files are closed")
 			}
 		}
 	}
 }
 
-// Unmount detaches the mount point. Open files keep working until they are
-// closed, which Wait reports. It must be called at most once.
+// Stop makes new paths into the mount give ENOTCONN, and leaves the mount point covered.
+// Open files keep working until they are closed, which Wait reports.
+func (s *Server) Stop() {
+	if !s.fs.isStopping.Swap(true) {
+		close(s.stopping)
+	}
+}
+
+// Unmount is like Stop, but uncovers the mount point.
 func (s *Server) Unmount() error {
 	select {
 	case <-s.stopped:
 		return nil
 	default:
 	}
-	defer close(s.detached)
+	defer s.Stop()
 	return Detach(s.path)
 }
 
