@@ -33,6 +33,8 @@ type coordinator struct {
 	isSequential bool
 	// queuedName is set once the rename has entered the queue of its destination.
 	queuedName *destinationName
+	// isCountedAsStaged is set while Driver.stagedCounts includes the mutation.
+	isCountedAsStaged bool
 
 	// The current attempt.
 	mutation *shardpb.Mutation
@@ -127,7 +129,7 @@ func (c *coordinator) runAttempt(ctx context.Context) (*namespace.Result, error)
 			err = c.waitInRenameQueue(ctx)
 		case result.Blocker != nil:
 			err = c.waitOrYield(ctx, c.mutation.Transaction, result.Blocker, &c.backoff)
-		case c.canStage(result):
+		case c.canStage(result) && c.acquireStagingSlot():
 			return c.runStaged(ctx, result.MissingSteps, command)
 		case len(result.MissingSteps) > 0:
 			err = c.prepareSteps(ctx, result.MissingSteps, result.ExpectsRefusal)
@@ -154,6 +156,7 @@ func (c *coordinator) proposeCommit(ctx context.Context, command *shardpb.Comman
 // finishAttempt tells the participants the outcome, if it is known. If not,
 // they learn it from the decider's log when they next meet the intents.
 func (c *coordinator) finishAttempt(result *namespace.Result) {
+	c.releaseStagingSlot()
 	transaction := c.mutation.Transaction
 	if transaction == nil {
 		return

@@ -95,6 +95,8 @@ type Driver struct {
 		stagedChanges map[shardpb.TransactionID]namespace.StagedChange
 		participants  map[ids.GroupID]participantState
 		renameQueues  map[destinationName][]*coordinator
+		// stagedCounts has the number of staged mutations in progress, by directory.
+		stagedCounts map[ids.Inode]int
 	}
 
 	// seenBefore belongs to Recover: the intents and decisions of its last pass.
@@ -118,6 +120,7 @@ func NewDriver(options Options) *Driver {
 	driver.mu.stagedChanges = make(map[shardpb.TransactionID]namespace.StagedChange)
 	driver.mu.participants = make(map[ids.GroupID]participantState)
 	driver.mu.renameQueues = make(map[destinationName][]*coordinator)
+	driver.mu.stagedCounts = make(map[ids.Inode]int)
 	return driver
 }
 

@@ -162,6 +162,10 @@ func retryRead[Response any](
 // waitForAll returns when the database shows the resolution of all transactions.
 func (d *Driver) waitForAll(ctx context.Context, transactions []*shardpb.Transaction, retry *backoff) error {
 	for _, transaction := range transactions {
+		// waitOrYield would sleep once for each resolved transaction, and a hot directory has hundreds.
+		if !d.options.Machine.HasIntent(transaction) {
+			continue
+		}
 		if err := d.waitOrYield(ctx, nil, transaction, retry); err != nil {
 			return err
 		}
