@@ -31,8 +31,11 @@ type ExtendRequest struct {
 	// registration, or have short ones. At most MaxRevalidatedInodes, and the HashAttributes of each.
 	StaleInodes     []uint64 `protobuf:"varint,3,rep,packed,name=stale_inodes,json=staleInodes,proto3" json:"stale_inodes,omitempty"`
 	AttributeHashes []uint64 `protobuf:"fixed64,4,rep,packed,name=attribute_hashes,json=attributeHashes,proto3" json:"attribute_hashes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The key of a directory or of a subdirectory's name whose short lease needed this call. The leader
+	// grants it again, with a long lease if it is popular.
+	UsedKey       *namespacepb.LeaseKey `protobuf:"bytes,5,opt,name=used_key,json=usedKey,proto3" json:"used_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExtendRequest) Reset() {
@@ -93,6 +96,104 @@ func (x *ExtendRequest) GetAttributeHashes() []uint64 {
 	return nil
 }
 
+func (x *ExtendRequest) GetUsedKey() *namespacepb.LeaseKey {
+	if x != nil {
+		return x.UsedKey
+	}
+	return nil
+}
+
+// ExtendBatchRequest has the extensions of one holder on several shards, or those that a node relays to another.
+type ExtendBatchRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most MaxBatchedExtensions, each with only its group and lease.
+	Extensions    []*ExtendRequest `protobuf:"bytes,1,rep,name=extensions,proto3" json:"extensions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExtendBatchRequest) Reset() {
+	*x = ExtendBatchRequest{}
+	mi := &file_leasepb_lease_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExtendBatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExtendBatchRequest) ProtoMessage() {}
+
+func (x *ExtendBatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_leasepb_lease_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExtendBatchRequest.ProtoReflect.Descriptor instead.
+func (*ExtendBatchRequest) Descriptor() ([]byte, []int) {
+	return file_leasepb_lease_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ExtendBatchRequest) GetExtensions() []*ExtendRequest {
+	if x != nil {
+		return x.Extensions
+	}
+	return nil
+}
+
+type ExtendBatchResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each extension. It is empty if that one has failed.
+	Updates       []*namespacepb.LeaseUpdate `protobuf:"bytes,1,rep,name=updates,proto3" json:"updates,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExtendBatchResponse) Reset() {
+	*x = ExtendBatchResponse{}
+	mi := &file_leasepb_lease_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExtendBatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExtendBatchResponse) ProtoMessage() {}
+
+func (x *ExtendBatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_leasepb_lease_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExtendBatchResponse.ProtoReflect.Descriptor instead.
+func (*ExtendBatchResponse) Descriptor() ([]byte, []int) {
+	return file_leasepb_lease_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ExtendBatchResponse) GetUpdates() []*namespacepb.LeaseUpdate {
+	if x != nil {
+		return x.Updates
+	}
+	return nil
+}
+
 // PollRecallsRequest acknowledges recalls, and waits without a timeout until a
 // mutation on any shard that the node leads waits for the holder. It extends no lease.
 type PollRecallsRequest struct {
@@ -108,7 +209,7 @@ type PollRecallsRequest struct {
 
 func (x *PollRecallsRequest) Reset() {
 	*x = PollRecallsRequest{}
-	mi := &file_leasepb_lease_proto_msgTypes[1]
+	mi := &file_leasepb_lease_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -120,7 +221,7 @@ func (x *PollRecallsRequest) String() string {
 func (*PollRecallsRequest) ProtoMessage() {}
 
 func (x *PollRecallsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasepb_lease_proto_msgTypes[1]
+	mi := &file_leasepb_lease_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -133,7 +234,7 @@ func (x *PollRecallsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollRecallsRequest.ProtoReflect.Descriptor instead.
 func (*PollRecallsRequest) Descriptor() ([]byte, []int) {
-	return file_leasepb_lease_proto_rawDescGZIP(), []int{1}
+	return file_leasepb_lease_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PollRecallsRequest) GetHolder() uint64 {
@@ -167,7 +268,7 @@ type PollRecallsResponse struct {
 
 func (x *PollRecallsResponse) Reset() {
 	*x = PollRecallsResponse{}
-	mi := &file_leasepb_lease_proto_msgTypes[2]
+	mi := &file_leasepb_lease_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -179,7 +280,7 @@ func (x *PollRecallsResponse) String() string {
 func (*PollRecallsResponse) ProtoMessage() {}
 
 func (x *PollRecallsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasepb_lease_proto_msgTypes[2]
+	mi := &file_leasepb_lease_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -192,7 +293,7 @@ func (x *PollRecallsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollRecallsResponse.ProtoReflect.Descriptor instead.
 func (*PollRecallsResponse) Descriptor() ([]byte, []int) {
-	return file_leasepb_lease_proto_rawDescGZIP(), []int{2}
+	return file_leasepb_lease_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PollRecallsResponse) GetUpdates() map[uint32]*namespacepb.LeaseUpdate {
@@ -223,7 +324,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_leasepb_lease_proto_msgTypes[3]
+	mi := &file_leasepb_lease_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -235,7 +336,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasepb_lease_proto_msgTypes[3]
+	mi := &file_leasepb_lease_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -248,7 +349,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_leasepb_lease_proto_rawDescGZIP(), []int{3}
+	return file_leasepb_lease_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RenewRequest) GetGroup() uint32 {
@@ -314,7 +415,7 @@ type RenewResponse struct {
 
 func (x *RenewResponse) Reset() {
 	*x = RenewResponse{}
-	mi := &file_leasepb_lease_proto_msgTypes[4]
+	mi := &file_leasepb_lease_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -326,7 +427,7 @@ func (x *RenewResponse) String() string {
 func (*RenewResponse) ProtoMessage() {}
 
 func (x *RenewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasepb_lease_proto_msgTypes[4]
+	mi := &file_leasepb_lease_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -339,7 +440,7 @@ func (x *RenewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewResponse.ProtoReflect.Descriptor instead.
 func (*RenewResponse) Descriptor() ([]byte, []int) {
-	return file_leasepb_lease_proto_rawDescGZIP(), []int{4}
+	return file_leasepb_lease_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RenewResponse) GetHolder() uint64 {
@@ -394,7 +495,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_leasepb_lease_proto_msgTypes[5]
+	mi := &file_leasepb_lease_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -406,7 +507,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_leasepb_lease_proto_msgTypes[5]
+	mi := &file_leasepb_lease_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -419,7 +520,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_leasepb_lease_proto_rawDescGZIP(), []int{5}
+	return file_leasepb_lease_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Grant) GetSequence() uint64 {
@@ -470,7 +571,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_leasepb_lease_proto_msgTypes[6]
+	mi := &file_leasepb_lease_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +583,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_leasepb_lease_proto_msgTypes[6]
+	mi := &file_leasepb_lease_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +596,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_leasepb_lease_proto_rawDescGZIP(), []int{6}
+	return file_leasepb_lease_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Recall) GetSequence() uint64 {
@@ -530,7 +631,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_leasepb_lease_proto_msgTypes[7]
+	mi := &file_leasepb_lease_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -542,7 +643,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasepb_lease_proto_msgTypes[7]
+	mi := &file_leasepb_lease_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -555,7 +656,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_leasepb_lease_proto_rawDescGZIP(), []int{7}
+	return file_leasepb_lease_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReleaseRequest) GetGroup() uint32 {
@@ -580,7 +681,7 @@ type ReleaseResponse struct {
 
 func (x *ReleaseResponse) Reset() {
 	*x = ReleaseResponse{}
-	mi := &file_leasepb_lease_proto_msgTypes[8]
+	mi := &file_leasepb_lease_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +693,7 @@ func (x *ReleaseResponse) String() string {
 func (*ReleaseResponse) ProtoMessage() {}
 
 func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasepb_lease_proto_msgTypes[8]
+	mi := &file_leasepb_lease_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,19 +706,26 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_leasepb_lease_proto_rawDescGZIP(), []int{8}
+	return file_leasepb_lease_proto_rawDescGZIP(), []int{10}
 }
 
 var File_leasepb_lease_proto protoreflect.FileDescriptor
 
 const file_leasepb_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x13leasepb/lease.proto\x12\fvulcan.lease\x1a\x18namespacepb/leases.proto\x1a\x17namespacepb/types.proto\"\xa9\x01\n" +
+	"\x13leasepb/lease.proto\x12\fvulcan.lease\x1a\x18namespacepb/leases.proto\x1a\x17namespacepb/types.proto\"\xe0\x01\n" +
 	"\rExtendRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x124\n" +
 	"\x05lease\x18\x02 \x01(\v2\x1e.vulcan.namespace.LeaseRequestR\x05lease\x12!\n" +
 	"\fstale_inodes\x18\x03 \x03(\x04R\vstaleInodes\x12)\n" +
-	"\x10attribute_hashes\x18\x04 \x03(\x06R\x0fattributeHashes\"\x84\x02\n" +
+	"\x10attribute_hashes\x18\x04 \x03(\x06R\x0fattributeHashes\x125\n" +
+	"\bused_key\x18\x05 \x01(\v2\x1a.vulcan.namespace.LeaseKeyR\ausedKey\"Q\n" +
+	"\x12ExtendBatchRequest\x12;\n" +
+	"\n" +
+	"extensions\x18\x01 \x03(\v2\x1b.vulcan.lease.ExtendRequestR\n" +
+	"extensions\"N\n" +
+	"\x13ExtendBatchResponse\x127\n" +
+	"\aupdates\x18\x01 \x03(\v2\x1d.vulcan.namespace.LeaseUpdateR\aupdates\"\x84\x02\n" +
 	"\x12PollRecallsRequest\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\x06R\x06holder\x12V\n" +
 	"\facknowledged\x18\x02 \x03(\v22.vulcan.lease.PollRecallsRequest.AcknowledgedEntryR\facknowledged\x12\x1d\n" +
@@ -671,38 +779,44 @@ func file_leasepb_lease_proto_rawDescGZIP() []byte {
 	return file_leasepb_lease_proto_rawDescData
 }
 
-var file_leasepb_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_leasepb_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_leasepb_lease_proto_goTypes = []any{
 	(*ExtendRequest)(nil),            // 0: vulcan.lease.ExtendRequest
-	(*PollRecallsRequest)(nil),       // 1: vulcan.lease.PollRecallsRequest
-	(*PollRecallsResponse)(nil),      // 2: vulcan.lease.PollRecallsResponse
-	(*RenewRequest)(nil),             // 3: vulcan.lease.RenewRequest
-	(*RenewResponse)(nil),            // 4: vulcan.lease.RenewResponse
-	(*Grant)(nil),                    // 5: vulcan.lease.Grant
-	(*Recall)(nil),                   // 6: vulcan.lease.Recall
-	(*ReleaseRequest)(nil),           // 7: vulcan.lease.ReleaseRequest
-	(*ReleaseResponse)(nil),          // 8: vulcan.lease.ReleaseResponse
-	nil,                              // 9: vulcan.lease.PollRecallsRequest.AcknowledgedEntry
-	nil,                              // 10: vulcan.lease.PollRecallsResponse.UpdatesEntry
-	(*namespacepb.LeaseRequest)(nil), // 11: vulcan.namespace.LeaseRequest
-	(*namespacepb.InodeState)(nil),   // 12: vulcan.namespace.InodeState
-	(*namespacepb.RecallCursor)(nil), // 13: vulcan.namespace.RecallCursor
-	(*namespacepb.LeaseUpdate)(nil),  // 14: vulcan.namespace.LeaseUpdate
+	(*ExtendBatchRequest)(nil),       // 1: vulcan.lease.ExtendBatchRequest
+	(*ExtendBatchResponse)(nil),      // 2: vulcan.lease.ExtendBatchResponse
+	(*PollRecallsRequest)(nil),       // 3: vulcan.lease.PollRecallsRequest
+	(*PollRecallsResponse)(nil),      // 4: vulcan.lease.PollRecallsResponse
+	(*RenewRequest)(nil),             // 5: vulcan.lease.RenewRequest
+	(*RenewResponse)(nil),            // 6: vulcan.lease.RenewResponse
+	(*Grant)(nil),                    // 7: vulcan.lease.Grant
+	(*Recall)(nil),                   // 8: vulcan.lease.Recall
+	(*ReleaseRequest)(nil),           // 9: vulcan.lease.ReleaseRequest
+	(*ReleaseResponse)(nil),          // 10: vulcan.lease.ReleaseResponse
+	nil,                              // 11: vulcan.lease.PollRecallsRequest.AcknowledgedEntry
+	nil,                              // 12: vulcan.lease.PollRecallsResponse.UpdatesEntry
+	(*namespacepb.LeaseRequest)(nil), // 13: vulcan.namespace.LeaseRequest
+	(*namespacepb.LeaseKey)(nil),     // 14: vulcan.namespace.LeaseKey
+	(*namespacepb.LeaseUpdate)(nil),  // 15: vulcan.namespace.LeaseUpdate
+	(*namespacepb.InodeState)(nil),   // 16: vulcan.namespace.InodeState
+	(*namespacepb.RecallCursor)(nil), // 17: vulcan.namespace.RecallCursor
 }
 var file_leasepb_lease_proto_depIdxs = []int32{
-	11, // 0: vulcan.lease.ExtendRequest.lease:type_name -> vulcan.namespace.LeaseRequest
-	9,  // 1: vulcan.lease.PollRecallsRequest.acknowledged:type_name -> vulcan.lease.PollRecallsRequest.AcknowledgedEntry
-	10, // 2: vulcan.lease.PollRecallsResponse.updates:type_name -> vulcan.lease.PollRecallsResponse.UpdatesEntry
-	6,  // 3: vulcan.lease.RenewResponse.recalls:type_name -> vulcan.lease.Recall
-	5,  // 4: vulcan.lease.RenewResponse.grants:type_name -> vulcan.lease.Grant
-	12, // 5: vulcan.lease.Grant.state:type_name -> vulcan.namespace.InodeState
-	13, // 6: vulcan.lease.PollRecallsRequest.AcknowledgedEntry.value:type_name -> vulcan.namespace.RecallCursor
-	14, // 7: vulcan.lease.PollRecallsResponse.UpdatesEntry.value:type_name -> vulcan.namespace.LeaseUpdate
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	13, // 0: vulcan.lease.ExtendRequest.lease:type_name -> vulcan.namespace.LeaseRequest
+	14, // 1: vulcan.lease.ExtendRequest.used_key:type_name -> vulcan.namespace.LeaseKey
+	0,  // 2: vulcan.lease.ExtendBatchRequest.extensions:type_name -> vulcan.lease.ExtendRequest
+	15, // 3: vulcan.lease.ExtendBatchResponse.updates:type_name -> vulcan.namespace.LeaseUpdate
+	11, // 4: vulcan.lease.PollRecallsRequest.acknowledged:type_name -> vulcan.lease.PollRecallsRequest.AcknowledgedEntry
+	12, // 5: vulcan.lease.PollRecallsResponse.updates:type_name -> vulcan.lease.PollRecallsResponse.UpdatesEntry
+	8,  // 6: vulcan.lease.RenewResponse.recalls:type_name -> vulcan.lease.Recall
+	7,  // 7: vulcan.lease.RenewResponse.grants:type_name -> vulcan.lease.Grant
+	16, // 8: vulcan.lease.Grant.state:type_name -> vulcan.namespace.InodeState
+	17, // 9: vulcan.lease.PollRecallsRequest.AcknowledgedEntry.value:type_name -> vulcan.namespace.RecallCursor
+	15, // 10: vulcan.lease.PollRecallsResponse.UpdatesEntry.value:type_name -> vulcan.namespace.LeaseUpdate
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_leasepb_lease_proto_init() }
@@ -716,7 +830,7 @@ func file_leasepb_lease_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasepb_lease_proto_rawDesc), len(file_leasepb_lease_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

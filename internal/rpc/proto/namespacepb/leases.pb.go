@@ -167,6 +167,8 @@ type LeaseRequest struct {
 	// The number of the client's mutations that had ended when this call began. A delayed copy
 	// of a mutation has a lower count than the calls after it, and suspends none of their leases.
 	MutationCount uint64 `protobuf:"varint,7,opt,name=mutation_count,json=mutationCount,proto3" json:"mutation_count,omitempty"`
+	// Lookup only: if the name is popular, asks for the other popular names in its directory.
+	IncludesPopularNames bool `protobuf:"varint,15,opt,name=includes_popular_names,json=includesPopularNames,proto3" json:"includes_popular_names,omitempty"`
 	// GetInode only: if not 0, asks for the file's reader key. It is the latest cluster time at
 	// which the client had the file open for reading.
 	ReadTimeNs    int64 `protobuf:"fixed64,8,opt,name=read_time_ns,json=readTimeNs,proto3" json:"read_time_ns,omitempty"`
@@ -251,6 +253,13 @@ func (x *LeaseRequest) GetMutationCount() uint64 {
 		return x.MutationCount
 	}
 	return 0
+}
+
+func (x *LeaseRequest) GetIncludesPopularNames() bool {
+	if x != nil {
+		return x.IncludesPopularNames
+	}
+	return false
 }
 
 func (x *LeaseRequest) GetReadTimeNs() int64 {
@@ -370,8 +379,10 @@ type LeaseGrant struct {
 	// The value of an entry key. It is absent if the name is.
 	Entry *Entry `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
 	// The value of a contents key.
-	Names         []*LeasedName `protobuf:"bytes,4,rep,name=names,proto3" json:"names,omitempty"`
-	IsLong        bool          `protobuf:"varint,5,opt,name=is_long,json=isLong,proto3" json:"is_long,omitempty"`
+	Names  []*LeasedName `protobuf:"bytes,4,rep,name=names,proto3" json:"names,omitempty"`
+	IsLong bool          `protobuf:"varint,5,opt,name=is_long,json=isLong,proto3" json:"is_long,omitempty"`
+	// The call has not checked the caller's permission to read the value.
+	IsUnchecked   bool `protobuf:"varint,15,opt,name=is_unchecked,json=isUnchecked,proto3" json:"is_unchecked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -441,6 +452,13 @@ func (x *LeaseGrant) GetIsLong() bool {
 	return false
 }
 
+func (x *LeaseGrant) GetIsUnchecked() bool {
+	if x != nil {
+		return x.IsUnchecked
+	}
+	return false
+}
+
 type LeasedName struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -506,7 +524,7 @@ const file_namespacepb_leases_proto_rawDesc = "" +
 	"\fRecallCursor\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\"\n" +
 	"\fregistration\x18\x02 \x01(\x04R\fregistration\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\x94\x03\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xca\x03\n" +
 	"\fLeaseRequest\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\x06R\x06holder\x12B\n" +
 	"\facknowledged\x18\x02 \x01(\v2\x1e.vulcan.namespace.RecallCursorR\facknowledged\x12A\n" +
@@ -514,7 +532,8 @@ const file_namespacepb_leases_proto_rawDesc = "" +
 	"\x14max_contents_entries\x18\x04 \x01(\rR\x12maxContentsEntries\x120\n" +
 	"\x14includes_absent_name\x18\x05 \x01(\bR\x12includesAbsentName\x128\n" +
 	"\x18includes_directory_state\x18\x06 \x01(\bR\x16includesDirectoryState\x12%\n" +
-	"\x0emutation_count\x18\a \x01(\x04R\rmutationCount\x12 \n" +
+	"\x0emutation_count\x18\a \x01(\x04R\rmutationCount\x124\n" +
+	"\x16includes_popular_names\x18\x0f \x01(\bR\x14includesPopularNames\x12 \n" +
 	"\fread_time_ns\x18\b \x01(\x10R\n" +
 	"readTimeNs\"\xd3\x02\n" +
 	"\vLeaseUpdate\x126\n" +
@@ -525,14 +544,15 @@ const file_namespacepb_leases_proto_rawDesc = "" +
 	"\x10long_duration_ns\x18\x04 \x01(\x03R\x0elongDurationNs\x124\n" +
 	"\x06grants\x18\x05 \x03(\v2\x1c.vulcan.namespace.LeaseGrantR\x06grants\x12-\n" +
 	"\x12revalidated_inodes\x18\x06 \x03(\x04R\x11revalidatedInodes\x12&\n" +
-	"\x0fstable_ctime_ns\x18\a \x01(\x10R\rstableCtimeNs\"\xea\x01\n" +
+	"\x0fstable_ctime_ns\x18\a \x01(\x10R\rstableCtimeNs\"\x8d\x02\n" +
 	"\n" +
 	"LeaseGrant\x12,\n" +
 	"\x03key\x18\x01 \x01(\v2\x1a.vulcan.namespace.LeaseKeyR\x03key\x122\n" +
 	"\x05state\x18\x02 \x01(\v2\x1c.vulcan.namespace.InodeStateR\x05state\x12-\n" +
 	"\x05entry\x18\x03 \x01(\v2\x17.vulcan.namespace.EntryR\x05entry\x122\n" +
 	"\x05names\x18\x04 \x03(\v2\x1c.vulcan.namespace.LeasedNameR\x05names\x12\x17\n" +
-	"\ais_long\x18\x05 \x01(\bR\x06isLong\"O\n" +
+	"\ais_long\x18\x05 \x01(\bR\x06isLong\x12!\n" +
+	"\fis_unchecked\x18\x0f \x01(\bR\visUnchecked\"O\n" +
 	"\n" +
 	"LeasedName\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12-\n" +

@@ -73,6 +73,7 @@ func (m *LeaseRequest) CloneVT() *LeaseRequest {
 	r.IncludesAbsentName = m.IncludesAbsentName
 	r.IncludesDirectoryState = m.IncludesDirectoryState
 	r.MutationCount = m.MutationCount
+	r.IncludesPopularNames = m.IncludesPopularNames
 	r.ReadTimeNs = m.ReadTimeNs
 	if rhs := m.SuspendedKeys; rhs != nil {
 		tmpContainer := make([]*LeaseKey, len(rhs))
@@ -140,6 +141,7 @@ func (m *LeaseGrant) CloneVT() *LeaseGrant {
 	r.State = m.State.CloneVT()
 	r.Entry = m.Entry.CloneVT()
 	r.IsLong = m.IsLong
+	r.IsUnchecked = m.IsUnchecked
 	if rhs := m.Names; rhs != nil {
 		tmpContainer := make([]*LeasedName, len(rhs))
 		for k, v := range rhs {
@@ -274,6 +276,9 @@ func (this *LeaseRequest) EqualVT(that *LeaseRequest) bool {
 	if this.ReadTimeNs != that.ReadTimeNs {
 		return false
 	}
+	if this.IncludesPopularNames != that.IncludesPopularNames {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -388,6 +393,9 @@ func (this *LeaseGrant) EqualVT(that *LeaseGrant) bool {
 		}
 	}
 	if this.IsLong != that.IsLong {
+		return false
+	}
+	if this.IsUnchecked != that.IsUnchecked {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -549,6 +557,16 @@ func (m *LeaseRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IncludesPopularNames {
+		i--
+		if m.IncludesPopularNames {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.ReadTimeNs != 0 {
 		i -= 8
@@ -750,6 +768,16 @@ func (m *LeaseGrant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsUnchecked {
+		i--
+		if m.IsUnchecked {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.IsLong {
 		i--
 		if m.IsLong {
@@ -928,6 +956,9 @@ func (m *LeaseRequest) SizeVT() (n int) {
 	if m.ReadTimeNs != 0 {
 		n += 9
 	}
+	if m.IncludesPopularNames {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -999,6 +1030,9 @@ func (m *LeaseGrant) SizeVT() (n int) {
 		}
 	}
 	if m.IsLong {
+		n += 2
+	}
+	if m.IsUnchecked {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1451,6 +1485,26 @@ func (m *LeaseRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReadTimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludesPopularNames", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludesPopularNames = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1943,6 +1997,26 @@ func (m *LeaseGrant) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLong = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnchecked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnchecked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

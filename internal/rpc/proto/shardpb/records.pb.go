@@ -202,14 +202,16 @@ func (x *ShardRecord) GetLongLeases() *LongLeases {
 // LongLeases tells a new leader which long leases may exist (N5).
 type LongLeases struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// No inode with a later ctime has one.
+	// No inode with a later ctime has one, except on the keys in popular_key_hashes.
 	StableCtimeNs int64 `protobuf:"fixed64,1,opt,name=stable_ctime_ns,json=stableCtimeNs,proto3" json:"stable_ctime_ns,omitempty"`
 	// 0 if there are none.
 	DurationNs int64 `protobuf:"varint,2,opt,name=duration_ns,json=durationNs,proto3" json:"duration_ns,omitempty"`
 	// If false, no leader grants or extends one until it has logged another record.
-	IsGranting    bool `protobuf:"varint,3,opt,name=is_granting,json=isGranting,proto3" json:"is_granting,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsGranting bool `protobuf:"varint,3,opt,name=is_granting,json=isGranting,proto3" json:"is_granting,omitempty"`
+	// The sorted results of leasepb.Key.Hash.
+	PopularKeyHashes []uint32 `protobuf:"fixed32,4,rep,packed,name=popular_key_hashes,json=popularKeyHashes,proto3" json:"popular_key_hashes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LongLeases) Reset() {
@@ -261,6 +263,13 @@ func (x *LongLeases) GetIsGranting() bool {
 		return x.IsGranting
 	}
 	return false
+}
+
+func (x *LongLeases) GetPopularKeyHashes() []uint32 {
+	if x != nil {
+		return x.PopularKeyHashes
+	}
+	return nil
 }
 
 type SlotRecord struct {
@@ -2489,14 +2498,15 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\vlast_uptime\x18* \x01(\v2\x1e.vulcan.namespace.LeaderUptimeR\n" +
 	"lastUptime\x129\n" +
 	"\vlong_leases\x18< \x01(\v2\x18.vulcan.shard.LongLeasesR\n" +
-	"longLeases\"v\n" +
+	"longLeases\"\xa4\x01\n" +
 	"\n" +
 	"LongLeases\x12&\n" +
 	"\x0fstable_ctime_ns\x18\x01 \x01(\x10R\rstableCtimeNs\x12\x1f\n" +
 	"\vduration_ns\x18\x02 \x01(\x03R\n" +
 	"durationNs\x12\x1f\n" +
 	"\vis_granting\x18\x03 \x01(\bR\n" +
-	"isGranting\"\x98\x01\n" +
+	"isGranting\x12,\n" +
+	"\x12popular_key_hashes\x18\x04 \x03(\aR\x10popularKeyHashes\"\x98\x01\n" +
 	"\n" +
 	"SlotRecord\x12!\n" +
 	"\flast_counter\x18\x01 \x01(\x04R\vlastCounter\x12\x1d\n" +

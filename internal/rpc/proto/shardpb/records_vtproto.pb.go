@@ -75,6 +75,11 @@ func (m *LongLeases) CloneVT() *LongLeases {
 	r.StableCtimeNs = m.StableCtimeNs
 	r.DurationNs = m.DurationNs
 	r.IsGranting = m.IsGranting
+	if rhs := m.PopularKeyHashes; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.PopularKeyHashes = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -910,6 +915,15 @@ func (this *LongLeases) EqualVT(that *LongLeases) bool {
 	}
 	if this.IsGranting != that.IsGranting {
 		return false
+	}
+	if len(this.PopularKeyHashes) != len(that.PopularKeyHashes) {
+		return false
+	}
+	for i, vx := range this.PopularKeyHashes {
+		vy := that.PopularKeyHashes[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2239,6 +2253,15 @@ func (m *LongLeases) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.PopularKeyHashes) > 0 {
+		for iNdEx := len(m.PopularKeyHashes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 4
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.PopularKeyHashes[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PopularKeyHashes)*4))
+		i--
+		dAtA[i] = 0x22
 	}
 	if m.IsGranting {
 		i--
@@ -4290,6 +4313,9 @@ func (m *LongLeases) SizeVT() (n int) {
 	if m.IsGranting {
 		n += 2
 	}
+	if len(m.PopularKeyHashes) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.PopularKeyHashes)*4)) + len(m.PopularKeyHashes)*4
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5612,6 +5638,58 @@ func (m *LongLeases) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsGranting = bool(v != 0)
+		case 4:
+			if wireType == 5 {
+				var v uint32
+				if (iNdEx + 4) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+				iNdEx += 4
+				m.PopularKeyHashes = append(m.PopularKeyHashes, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 4
+				if elementCount != 0 && len(m.PopularKeyHashes) == 0 {
+					m.PopularKeyHashes = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					if (iNdEx + 4) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+					iNdEx += 4
+					m.PopularKeyHashes = append(m.PopularKeyHashes, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field PopularKeyHashes", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
