@@ -1,4 +1,4 @@
-package lease
+package lease_test
 
 import (
 	"context"
@@ -11,7 +11,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/base/version"
-	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
+	"github.com/vulcan-fs/vulcan/internal/meta/lease"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespacetest"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
@@ -20,77 +20,45 @@ import (
 
 const (
 	root         = namespacetest.Root
-	longDuration = LongDurationFactor * DefaultDuration
+	longDuration = lease.LongDurationFactor * lease.DefaultDuration
 )
 
 // fixture is the leader of one shard, whose holders never acknowledge. Waits advance its clock.
 type fixture struct {
 	*testing.T
-	*Leader
-	cluster    *namespacetest.Cluster
-	client     *namespacetest.Client
-	suspension SuspensionTimer
-	now        time.Duration
-	// beforeApply, if not nil, runs once between a revocation and the application of its command.
-	beforeApply func()
+	*lease.Leader
+	cluster *namespacetest.Cluster
+	client  *namespacetest.Client
 }
 
 func newFixture(t *testing.T, format version.Format) *fixture {
-	f := &fixture{T: t, cluster: namespacetest.NewClusterWithFormat(t, 1, 1, format), now: time.Hour}
+	f := &fixture{T: t, cluster: namespacetest.NewClusterWithFormat(t, 1, 1, format)}
 	f.client = f.cluster.NewClient()
+	f.cluster.Shards[0].LeaseDuration = lease.DefaultDuration
 	f.startTerm()
-	setLeases := &shardpb.Command_SetLeases{SetLeases: &shardpb.SetLeases{LeaseDurationNs: int64(DefaultDuration)}}
-	f.cluster.GetShard(ids.RootInode).Apply(&shardpb.Command{Action: setLeases})
 	return f
 }
 
-func (f *fixture) Now() int64                        { return f.cluster.Now() }
-func (f *fixture) ReadMonotonicClock() time.Duration { return f.now }
-
-func (f *fixture) WaitForSignal(_ context.Context, _ <-chan struct{}, timeout time.Duration) error {
-	f.advanceClock(timeout)
-	return nil
-}
-
-func (f *fixture) advanceClock(duration time.Duration) {
-	f.now += duration
-	f.cluster.AdvanceClock(duration)
-}
-
 func (f *fixture) startTerm() {
-	shard := f.cluster.GetShard(ids.RootInode)
-	f.Leader = NewLeader(Options{
-		Term: uint64(f.now), Duration: DefaultDuration, Machine: shard.Machine, Database: f.cluster.Database,
-		Runtime:      f,
-		NotifyHolder: func(HolderID) {}, Suspension: &f.suspension,
-		Propose: func(_ context.Context, command *shardpb.Command) (*namespace.Result, error) {
-			if hook := f.beforeApply; hook != nil {
-				f.beforeApply = nil
-				hook()
-			}
-			result := shard.Apply(command)
-			if f.ObserveResult(result); result.HasSetLongLeases {
-				f.suspension.ObserveRecord(shard.Machine.GetShardRecord(), f.now)
-			}
-			return result, nil
-		},
-	})
+	shard := f.cluster.Shards[0]
+	shard.StartTerm()
+	f.Leader = shard.Leases
 	require.NoError(f, f.RunMaintenance(f.Context()))
 }
 
 // measureMutation returns how long a mutation by a client without leases waits.
 func (f *fixture) measureMutation(operation any) time.Duration {
-	start, mutation := f.now, &shardpb.Mutation{Request: f.cluster.NewClient().NewRequest(operation)}
+	start, mutation := f.cluster.ReadMonotonicClock(), &shardpb.Mutation{Request: f.cluster.NewClient().NewRequest(operation)}
 	result, err := f.Propose(f.Context(), &shardpb.Command{Action: &shardpb.Command_Mutation{Mutation: mutation}})
 	require.NoError(f, err)
 	require.NoError(f, result.Err)
-	return f.now - start
+	return f.cluster.ReadMonotonicClock() - start
 }
 
 // leaseName returns the grants of a lookup in the root directory.
 func (f *fixture) leaseName(holder uint64, name string) map[leasepb.Key]*namespacepb.LeaseGrant {
 	request := &namespacepb.LeaseRequest{Holder: holder, IncludesAbsentName: true, MaxContentsEntries: 4}
-	response, err := f.Lookup(f.newReader(),
+	response, err := f.Lookup(f.cluster.Shards[0].NewReader(),
 		&namespacepb.LookupRequest{Directory: root, Name: []byte(name), Lease: request})
 	require.NoError(f, err)
 	grants := make(map[leasepb.Key]*namespacepb.LeaseGrant)
@@ -108,7 +76,7 @@ func TestN5DeadHolderCostsOneDuration(t *testing.T) {
 	f := newFixture(t, version.NewestFormat)
 	file := f.client.CreateFile(root, "file")
 	f.leaseName(1, "file")
-	require.Equal(t, DefaultDuration, f.measureMutation(newCreate("other")))
+	require.Equal(t, lease.DefaultDuration, f.measureMutation(newCreate("other")))
 	require.Zero(t, f.measureMutation(&namespacepb.Commit{Inode: file}))
 }
 
@@ -118,14 +86,16 @@ func TestFormat1ShardGrantsNothing(t *testing.T) {
 
 func TestN5RemovalBlocksTargetThatWasCreatedAfterItsRevocation(t *testing.T) {
 	f := newFixture(t, version.NewestFormat)
-	f.beforeApply = func() {
+	f.cluster.BeforePropose = func(*namespacetest.Shard, *shardpb.Command) error {
+		f.cluster.BeforePropose = nil
 		f.measureMutation(newCreate("file"))
 		entry, err := f.client.Lookup(root, "file")
 		require.NoError(t, err)
 		request := &namespacepb.GetInodeRequest{Inode: entry.Inode, Lease: &namespacepb.LeaseRequest{Holder: 1}}
-		response, err := f.GetInode(f.newReader(), request)
+		response, err := f.GetInode(f.cluster.Shards[0].NewReader(), request)
 		require.NoError(t, err)
 		require.Empty(t, response.Lease.Grants)
+		return nil
 	}
 	f.measureMutation(&namespacepb.Remove{Directory: root, Name: []byte("file")})
 }
@@ -133,9 +103,8 @@ func TestN5RemovalBlocksTargetThatWasCreatedAfterItsRevocation(t *testing.T) {
 func TestN5ValueThatWasReadBeforeAMutationIsNotGranted(t *testing.T) {
 	f := newFixture(t, version.NewestFormat)
 	file := f.client.CreateFile(root, "file")
-	update := f.grantValues(&namespacepb.LeaseRequest{Holder: 1}, func(o *offer) {
-		o.addState(ids.Inode(file))
-		require.Len(t, o.values, 1)
+	update := f.GrantState(&namespacepb.LeaseRequest{Holder: 1}, ids.Inode(file), func(valueCount int) {
+		require.Equal(t, 1, valueCount)
 		f.measureMutation(&namespacepb.Commit{Inode: file})
 	})
 	require.Empty(t, update.Grants)
@@ -150,17 +119,17 @@ func TestContendedKeysAreNotLeasedUntilTheyStayUnchanged(t *testing.T) {
 	require.Contains(t, f.leaseName(1, "file"), name)
 	f.measureMutation(&namespacepb.Remove{Directory: root, Name: []byte("file")})
 	require.NotContains(t, f.leaseName(1, "file"), name)
-	f.advanceClock(defaultContentionPeriod)
+	f.cluster.AdvanceClock(lease.DefaultContentionPeriod)
 	require.Contains(t, f.leaseName(1, "file"), contents)
 	require.Contains(t, f.leaseName(1, "file"), name)
 }
 
-// startLongLeases gives ManyHolders holders a long lease on a file, and returns its inode.
+// startLongLeases gives lease.ManyHolders holders a long lease on a file, and returns its inode.
 func (f *fixture) startLongLeases() uint64 {
 	file := f.client.CreateFile(root, "stable")
-	f.advanceClock(2 * DefaultStablePeriod)
+	f.cluster.AdvanceClock(2 * lease.DefaultStablePeriod)
 	for _, isLong := range []bool{false, true} {
-		for holder := range uint64(ManyHolders) {
+		for holder := range uint64(lease.ManyHolders) {
 			require.Equal(f, isLong, f.leaseName(holder+1, "stable")[leasepb.MakeStateKey(ids.Inode(file))].IsLong)
 		}
 		require.NoError(f, f.RunMaintenance(f.Context()))
@@ -172,23 +141,28 @@ func TestN5OnlyTheFirstChangeOfAStableInodeWaitsForLongLeases(t *testing.T) {
 	f := newFixture(t, version.NewestFormat)
 	commit := &namespacepb.Commit{Inode: f.startLongLeases()}
 	require.Equal(t, longDuration, f.measureMutation(commit))
-	for holder := range HolderID(ManyHolders) {
+	for holder := range lease.HolderID(lease.ManyHolders) {
 		require.NotNil(t, f.PollRecalls(holder+1, nil))
 	}
 	f.leaseName(1, "stable")
-	require.LessOrEqual(t, f.measureMutation(commit), DefaultDuration)
+	require.LessOrEqual(t, f.measureMutation(commit), lease.DefaultDuration)
 }
 
 func TestN5SuccessiveLeadersShareOneWaitForLongLeases(t *testing.T) {
 	f := newFixture(t, version.NewestFormat)
-	stable, recent := f.startLongLeases(), f.client.CreateFile(root, "recent")
-	failureTime := f.now
+	stable := f.startLongLeases()
+	// A create through the leader would wait until the long leases have expired.
+	mutation := &shardpb.Mutation{Request: f.client.NewRequest(newCreate("recent"))}
+	f.cluster.Shards[0].Apply(&shardpb.Command{Action: &shardpb.Command_Mutation{Mutation: mutation}})
+	recent, err := f.client.Lookup(root, "recent")
+	require.NoError(t, err)
+	failureTime := f.cluster.ReadMonotonicClock()
 	for range 3 {
 		f.startTerm()
-		require.Equal(t, DefaultDuration, f.measureMutation(&namespacepb.Commit{Inode: recent}))
+		require.Equal(t, lease.DefaultDuration, f.measureMutation(&namespacepb.Commit{Inode: recent.Inode}))
 	}
 	f.measureMutation(&namespacepb.Commit{Inode: stable})
-	require.Equal(t, longDuration, f.now-failureTime)
+	require.Equal(t, longDuration, f.cluster.ReadMonotonicClock()-failureTime)
 }
 
 func TestN5EvictedKeyIsStillAwaited(t *testing.T) {
@@ -197,16 +171,16 @@ func TestN5EvictedKeyIsStillAwaited(t *testing.T) {
 		f.client.CreateFile(root, fmt.Sprint("file", index))
 	}
 	f.leaseName(1, "evicted")
-	for index := range maxLeasedKeys {
+	for index := range lease.MaxLeasedKeys {
 		f.leaseName(2, fmt.Sprint(index))
 	}
-	f.leaseName(2, fmt.Sprint(maxLeasedKeys-1))
-	require.Equal(t, maxLeasedKeys, f.leased.Len())
-	require.Equal(t, DefaultDuration, f.measureMutation(newCreate("evicted")))
-	f.advanceClock(2 * holderRetention)
+	f.leaseName(2, fmt.Sprint(lease.MaxLeasedKeys-1))
+	require.Equal(t, lease.MaxLeasedKeys, f.CountLeasedKeys())
+	require.Equal(t, lease.DefaultDuration, f.measureMutation(newCreate("evicted")))
+	f.cluster.AdvanceClock(2 * lease.HolderRetention)
 	require.NoError(t, f.RunMaintenance(t.Context()))
-	require.Len(t, f.records, maxLeasedKeys)
-	require.Empty(t, f.holders)
+	require.Equal(t, lease.MaxLeasedKeys, f.CountRecords())
+	require.Zero(t, f.CountHolders())
 }
 
 func TestN5NameWithAnIntentIsNotLeasable(t *testing.T) {
@@ -227,9 +201,7 @@ func TestN5NameWithAnIntentIsNotLeasable(t *testing.T) {
 
 func TestN5KeysOfAProposalInDoubtAreNotGranted(t *testing.T) {
 	f := newFixture(t, version.NewestFormat)
-	f.options.Propose = func(context.Context, *shardpb.Command) (*namespace.Result, error) {
-		return nil, context.Canceled
-	}
+	f.cluster.BeforePropose = func(*namespacetest.Shard, *shardpb.Command) error { return context.Canceled }
 	mutation := &shardpb.Mutation{Request: f.client.NewRequest(newCreate("file"))}
 	_, err := f.Propose(t.Context(), &shardpb.Command{Action: &shardpb.Command_Mutation{Mutation: mutation}})
 	require.Error(t, err)
@@ -238,18 +210,18 @@ func TestN5KeysOfAProposalInDoubtAreNotGranted(t *testing.T) {
 }
 
 func TestN5DelayedMutationWaitsForItsOwnClientsNewerLease(t *testing.T) {
-	for grantMutationCount, expected := range []time.Duration{0, DefaultDuration} {
+	for grantMutationCount, expected := range []time.Duration{0, lease.DefaultDuration} {
 		f := newFixture(t, version.NewestFormat)
 		file := ids.Inode(f.client.CreateFile(root, "file"))
 		read := &namespacepb.LeaseRequest{Holder: 1, MutationCount: uint64(grantMutationCount)}
-		require.Len(t, f.grantValues(read, func(o *offer) { o.addState(file) }).Grants, 1)
-		ctx := WithRequester(t.Context(), &namespacepb.LeaseRequest{
+		require.Len(t, f.GrantState(read, file, func(int) {}).Grants, 1)
+		ctx := lease.WithRequester(t.Context(), &namespacepb.LeaseRequest{
 			Holder: 1, SuspendedKeys: []*namespacepb.LeaseKey{leasepb.MakeStateKey(file).Encode()},
 		})
 		mutation := &shardpb.Mutation{Request: f.client.NewRequest(&namespacepb.Commit{Inode: uint64(file)})}
-		start := f.now
+		start := f.cluster.ReadMonotonicClock()
 		_, err := f.Propose(ctx, &shardpb.Command{Action: &shardpb.Command_Mutation{Mutation: mutation}})
 		require.NoError(t, err)
-		require.Equal(t, expected, f.now-start)
+		require.Equal(t, expected, f.cluster.ReadMonotonicClock()-start)
 	}
 }

@@ -1,4 +1,4 @@
-package lease
+package lease_test
 
 import (
 	"fmt"
@@ -12,6 +12,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/leasecache"
+	"github.com/vulcan-fs/vulcan/internal/meta/lease"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
@@ -37,7 +38,8 @@ func (f *fixture) createBinaryTree(directory uint64, depth int) (paths [][]strin
 // resolveWithEmptyCache returns the size of each lookup response that a new client needs for paths.
 func (f *fixture) resolveWithEmptyCache(holder uint64, paths [][]string) (responseSizes []int) {
 	cache := leasecache.NewCache(leasecache.Options{
-		HolderID: holder, ReadClock: f.ReadMonotonicClock, GetShard: func(ids.Slot) ids.GroupID { return 1 },
+		HolderID: holder, ReadClock: f.cluster.ReadMonotonicClock,
+		GetShard:         func(ids.Slot) ids.GroupID { return 1 },
 		RequestExtension: func(ids.GroupID) {}, ObserveExtension: func(ids.GroupID, time.Duration, bool) {},
 	})
 	for _, index := range rand.New(rand.NewPCG(holder, 0)).Perm(len(paths)) {
@@ -46,7 +48,7 @@ func (f *fixture) resolveWithEmptyCache(holder uint64, paths [][]string) (respon
 			entry := cache.Lookup(nil, inode, name).Entry
 			if entry == nil {
 				callStart := cache.BeginLookup(inode, name)
-				response, err := f.Lookup(f.newReader(),
+				response, err := f.Lookup(f.cluster.Shards[0].NewReader(),
 					&namespacepb.LookupRequest{Directory: uint64(inode), Name: []byte(name), Lease: callStart.Request})
 				require.NoError(f, err)
 				cache.FinishCall(callStart, response.Lease)
@@ -59,7 +61,7 @@ func (f *fixture) resolveWithEmptyCache(holder uint64, paths [][]string) (respon
 }
 
 func (f *fixture) makePathsPopular(paths [][]string) {
-	for holder := range uint64(defaultPopularRequestCount) {
+	for holder := range uint64(lease.DefaultPopularRequestCount) {
 		f.resolveWithEmptyCache(100+holder, paths)
 	}
 }
@@ -78,11 +80,11 @@ func TestPopularTreeNeedsOneLookup(t *testing.T) {
 func TestPrefetchIsBounded(t *testing.T) {
 	f := newFixture(t, version.NewestFormat)
 	paths := f.createBinaryTree(root, 8)
-	f.options.PopularRequestCount = 1
+	f.SetPopularRequestCount(1)
 	f.resolveWithEmptyCache(1, paths)
 	responseSizes := f.resolveWithEmptyCache(2, paths)
 	require.Greater(t, len(responseSizes), 1)
-	require.InEpsilon(t, maxPrefetchedBytes, responseSizes[0], 0.1)
+	require.InEpsilon(t, lease.MaxPrefetchedBytes, responseSizes[0], 0.1)
 }
 
 func TestRecallResetsPopularity(t *testing.T) {
@@ -94,7 +96,7 @@ func TestRecallResetsPopularity(t *testing.T) {
 	require.Contains(t, f.leaseName(1, "package0"), key)
 
 	f.measureMutation(&namespacepb.Create{Directory: entry.Inode, Name: []byte("new"), Mode: syscall.S_IFREG})
-	f.advanceClock(defaultContentionPeriod)
-	require.True(t, f.canGrant(f.beginRead(), 2, key))
+	f.cluster.AdvanceClock(lease.DefaultContentionPeriod)
+	require.True(t, f.CanGrant(2, key))
 	require.NotContains(t, f.leaseName(2, "package0"), key)
 }

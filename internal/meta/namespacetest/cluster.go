@@ -1,5 +1,5 @@
-// Package namespacetest runs the production state machines and transaction
-// drivers of several shards in memory, without Raft or RPC. One seed determines
+// Package namespacetest runs the production replicas and leaders
+// of several shards in memory, without Raft or RPC. One seed determines
 // every interleaving and fault.
 package namespacetest
 
@@ -17,7 +17,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/base/version"
-	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
+	"github.com/vulcan-fs/vulcan/internal/meta/shardleader"
 	"github.com/vulcan-fs/vulcan/internal/meta/txn"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
@@ -46,18 +46,9 @@ type Cluster struct {
 	scheduler   scheduler
 	now         int64
 	lastSession ids.SessionID
-}
-
-// Shard is one shard with its current leader.
-type Shard struct {
-	Group   ids.GroupID
-	Machine *namespace.Machine
-	Driver  *txn.Driver
-	// Index is the number of log entries applied.
-	Index uint64
-
-	cluster *Cluster
-	term    int
+	// elapsedTime is the sum of the calls of AdvanceClock.
+	elapsedTime   time.Duration
+	initialFormat version.Format
 }
 
 // OpenMemoryDatabase returns an empty in-memory database for shards.
@@ -88,16 +79,18 @@ func NewClusterWithFormat(t testing.TB, shardCount int, seed uint64, format vers
 	database, err := OpenMemoryDatabase()
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, database.Close()) })
-	c := &Cluster{T: t, Random: rand.New(rand.NewPCG(seed, 0)), Database: database}
+	source := rand.NewPCG(seed, 0)
+	c := &Cluster{T: t, Random: rand.New(source), Database: database, initialFormat: format}
 	c.scheduler.random = c.Random
 	for index := range shardCount {
-		shard := &Shard{Group: ids.GroupID(index + 1), cluster: c}
-		shard.Machine = namespace.NewMachine(shard.Group)
-		shard.ChangeLeader()
-		bitmap := shardpb.MakeSlotBitmap(func(slot ids.Slot) bool { return int(slot)%shardCount == index })
-		shard.Apply(shardpb.MakeInitialize(bitmap, format))
-		c.Shards = append(c.Shards, shard)
+		group := ids.GroupID(index + 1)
+		replica := shardleader.NewReplica(group, c.ReadMonotonicClock)
+		c.Shards = append(c.Shards, &Shard{Group: group, Machine: replica.Machine, cluster: c, replica: replica})
 	}
+	for _, shard := range c.Shards {
+		shard.ChangeLeader()
+	}
+	source.Seed(seed, 0) // The interleaving of a seed does not depend on the proposals of the initialization.
 	return c
 }
 
@@ -127,9 +120,26 @@ func (c *Cluster) Now() int64 {
 	return c.now
 }
 
-// AdvanceClock moves the clock forward.
+// AdvanceClock moves both clocks forward.
 func (c *Cluster) AdvanceClock(duration time.Duration) {
 	c.now += int64(duration)
+	c.elapsedTime += duration
+}
+
+// ReadMonotonicClock implements lease.Runtime.
+func (c *Cluster) ReadMonotonicClock() time.Duration {
+	return time.Hour + c.elapsedTime
+}
+
+// WaitForSignal implements lease.Runtime. It lets other tasks run once, and then skips to the timeout.
+func (c *Cluster) WaitForSignal(ctx context.Context, signal <-chan struct{}, timeout time.Duration) error {
+	c.Yield()
+	select {
+	case <-signal:
+	default:
+		c.AdvanceClock(timeout)
+	}
+	return ctx.Err()
 }
 
 // Sleep implements txn.Runtime.
@@ -194,38 +204,6 @@ func (c *Cluster) recoverTwice() {
 	}
 }
 
-// ChangeLeader discards everything that the shard has in memory. Calls that are
-// running on the old leader can no longer propose or confirm reads.
-func (s *Shard) ChangeLeader() {
-	c := s.cluster
-	s.term++
-	require.NoError(c.T, s.Machine.Load(c.Database))
-	s.Driver = txn.NewDriver(txn.Options{
-		Group: s.Group, Machine: s.Machine, Database: c.Database, Log: termLog{shard: s, term: s.term},
-		Peers: peers{c}, Runtime: c,
-	})
-}
-
-// Apply appends a command to the shard's log and applies it.
-func (s *Shard) Apply(command *shardpb.Command) *namespace.Result {
-	c := s.cluster
-	encoded, err := s.Machine.EncodeCommand(command, c.Now())
-	require.NoError(c.T, err)
-	batch := c.Database.NewIndexedBatch()
-	defer batch.Close()
-	s.Index++
-	result, err := s.Machine.Apply(batch, s.Index, encoded)
-	require.NoError(c.T, err)
-	require.NoError(c.T, batch.Commit(pebble.NoSync))
-	s.Machine.ObserveCommit()
-	return result.(*namespace.Result)
-}
-
-// NewReader returns a reader that resolves no intents.
-func (s *Shard) NewReader() namespace.Reader {
-	return s.Machine.NewReader(s.cluster.Database)
-}
-
 // callUnreliably runs call between two yields, subject to FaultProbability.
 func callUnreliably[Response any](c *Cluster, call func() (*Response, error)) (*Response, error) {
 	c.Yield()
@@ -242,41 +220,7 @@ func callUnreliably[Response any](c *Cluster, call func() (*Response, error)) (*
 	return nil, fserr.New(fserr.Unavailable, "injected fault")
 }
 
-// termLog implements txn.Log.
-type termLog struct {
-	shard *Shard
-	term  int
-}
-
-func (l termLog) checkTerm() error {
-	if l.term != l.shard.term {
-		return fserr.New(fserr.NotLeader, "term %d has ended", l.term)
-	}
-	return nil
-}
-
-func (l termLog) Propose(_ context.Context, command *shardpb.Command) (*namespace.Result, error) {
-	c := l.shard.cluster
-	if c.BeforePropose != nil {
-		if err := c.BeforePropose(l.shard, command); err != nil {
-			return nil, err
-		}
-	}
-	command = command.CloneVT()
-	return callUnreliably(c, func() (*namespace.Result, error) {
-		if err := l.checkTerm(); err != nil {
-			return nil, err
-		}
-		return l.shard.Apply(command), nil
-	})
-}
-
-func (l termLog) ReadIndex(context.Context) error {
-	l.shard.cluster.Yield()
-	return l.checkTerm()
-}
-
-// peers implements txn.Peers.
+// peers implements txn.Peers and shardleader.ClusterMap.
 type peers struct {
 	*Cluster
 }
@@ -294,6 +238,10 @@ func callPeer[Request, Response any](
 
 func (p peers) GetSlotGroup(slot ids.Slot) ids.GroupID {
 	return p.GetShard(ids.MakeInode(slot, 1)).Group
+}
+
+func (p peers) GetClusterVersion() version.Format {
+	return p.initialFormat
 }
 
 func (p peers) Prepare(_ context.Context, request *shardpb.PrepareRequest) (*shardpb.PrepareResponse, error) {

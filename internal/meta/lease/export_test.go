@@ -1,0 +1,36 @@
+package lease
+
+import (
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// The tests are in package lease_test, because their cluster imports this package.
+const (
+	DefaultContentionPeriod    = defaultContentionPeriod
+	DefaultPopularRequestCount = defaultPopularRequestCount
+	HolderRetention            = holderRetention
+	MaxLeasedKeys              = maxLeasedKeys
+	MaxPrefetchedBytes         = maxPrefetchedBytes
+)
+
+func (l *Leader) CountLeasedKeys() int { return l.leased.Len() }
+func (l *Leader) CountRecords() int    { return len(l.records) }
+func (l *Leader) CountHolders() int    { return len(l.holders) }
+
+func (l *Leader) SetPopularRequestCount(count int) { l.options.PopularRequestCount = count }
+
+func (l *Leader) CanGrant(id HolderID, key leasepb.Key) bool {
+	return l.canGrant(l.beginRead(), id, key)
+}
+
+// GrantState calls afterRead between the read of the inode's state and its grant.
+func (l *Leader) GrantState(
+	request *namespacepb.LeaseRequest, inode ids.Inode, afterRead func(valueCount int),
+) *namespacepb.LeaseUpdate {
+	return l.grantValues(request, func(o *offer) {
+		o.addState(inode)
+		afterRead(len(o.values))
+	})
+}
