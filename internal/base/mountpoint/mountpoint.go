@@ -36,10 +36,12 @@ func Find(directory string) (resolved, mountPoint string, err error) {
 // the file system that this mount used to cover. directory and mountPoint are
 // the results of Find.
 func IsUnmounted(previousMountPoint, directory, mountPoint string) bool {
-	return isWithin(directory, previousMountPoint) && !isWithin(mountPoint, previousMountPoint)
+	return IsWithin(directory, previousMountPoint) && !IsWithin(mountPoint, previousMountPoint)
 }
 
-func isWithin(path, ancestor string) bool {
+// IsWithin reports whether path is ancestor or lies below it. It compares the cleaned paths, and
+// follows no symbolic link.
+func IsWithin(path, ancestor string) bool {
 	relative, err := filepath.Rel(ancestor, path)
 	return err == nil && filepath.IsLocal(relative)
 }

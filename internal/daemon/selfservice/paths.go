@@ -11,6 +11,8 @@ import (
 	"syscall"
 
 	"github.com/moby/sys/mountinfo"
+
+	"github.com/vulcan-fs/vulcan/internal/base/mountpoint"
 )
 
 const fileSystemType = "fuse.vulcan"
@@ -39,10 +41,6 @@ func resolvePath(path string) (string, error) {
 	return filepath.Join(resolvedParent, name), err
 }
 
-func isWithin(path, ancestor string) bool {
-	return strings.HasPrefix(path+"/", strings.TrimSuffix(ancestor, "/")+"/")
-}
-
 func listMountPoints() ([]string, error) {
 	mounts, err := mountinfo.GetMounts(mountinfo.FSTypeFilter(fileSystemType))
 	var mountPoints []string
@@ -61,7 +59,7 @@ func findMountPoint(path string) (string, error) {
 	}
 	deepest := new(mountinfo.Info)
 	for _, mount := range mounts {
-		if isWithin(path, mount.Mountpoint) && len(mount.Mountpoint) >= len(deepest.Mountpoint) {
+		if mountpoint.IsWithin(path, mount.Mountpoint) && len(mount.Mountpoint) >= len(deepest.Mountpoint) {
 			deepest = mount
 		}
 	}
@@ -88,7 +86,7 @@ func openCommonAncestor(paths []string) (*os.File, error) {
 	directory, err := os.OpenFile(ancestor, flags, 0)
 	for name := range strings.SplitSeq(strings.TrimPrefix(source, ancestor), "/") {
 		ancestor = filepath.Join(ancestor, name)
-		if !errors.Is(err, fs.ErrPermission) || !isWithin(destination, ancestor) {
+		if !errors.Is(err, fs.ErrPermission) || !mountpoint.IsWithin(destination, ancestor) {
 			break
 		}
 		directory, err = os.OpenFile(ancestor, flags, 0)
