@@ -10,9 +10,9 @@ import (
 )
 
 // CopyRange copies up to length bytes from sourceOffset of source to offset,
-// and returns the count, which is short only at the end of source. It shares
-// blocks instead of transferring them, and holes remain holes. If source is w,
-// ranges that overlap give EINVAL.
+// and returns the count, which is short only at the end of source or with an error.
+// It shares blocks instead of transferring them, and holes remain holes. If source
+// is w, ranges that overlap give EINVAL.
 func (w *Writer) CopyRange(ctx context.Context, source Source, sourceOffset, offset, length int64) (int64, error) {
 	if err := checkRange(offset, 0); err != nil {
 		return 0, err
@@ -33,13 +33,14 @@ func (w *Writer) CopyRange(ctx context.Context, source Source, sourceOffset, off
 		if source == Source(w) && max(offset-sourceOffset, sourceOffset-offset) < length {
 			err = fserr.FromErrno(syscall.EINVAL)
 		} else {
-			err = w.copyLayout(ctx, source, &taken, offset-sourceOffset)
+			var count int64
+			count, err = w.copyLayout(ctx, source, &taken, offset-sourceOffset)
+			copied += count
 		}
 		taken.release()
 		if err != nil {
 			return copied, err
 		}
-		copied += taken.end - taken.start
 	}
 	return copied, nil
 }
@@ -50,29 +51,29 @@ func isWorthSharing(e extent) bool {
 	return !e.isInMemory && (e.length >= block.GroupSize || e.length == int64(e.source.length))
 }
 
-// copyLayout copies a prefix of taken to its offsets plus shift, and sets
-// taken.end to the end of that prefix.
-func (w *Writer) copyLayout(ctx context.Context, source Source, taken *layout, shift int64) error {
+// copyLayout copies a prefix of taken to its offsets plus shift, and returns the
+// length of that prefix, also with an error.
+func (w *Writer) copyLayout(ctx context.Context, source Source, taken *layout, shift int64) (int64, error) {
 	extents, err := taken.listExtents(ctx)
 	if err != nil || taken.start == taken.end {
-		return err
+		return 0, err
 	}
 	if err := checkRange(taken.start+shift, taken.end-taken.start); err != nil {
-		return err
+		return 0, err
 	}
 	shared, err := w.stampSharedBlocks(ctx, extents)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer addBlockReferences(shared, -1)
 	position := taken.start
 	for _, next := range append(extents, extent{offset: taken.end}) {
 		if next.offset > position {
 			if err := w.insertExtent(extent{offset: position + shift, length: next.offset - position}); err != nil {
-				return err
+				return position - taken.start, err
 			}
+			position = next.offset
 		}
-		position = next.end()
 		switch {
 		case next.length == 0:
 		case isWorthSharing(next):
@@ -84,10 +85,11 @@ func (w *Writer) copyLayout(ctx context.Context, source Source, taken *layout, s
 			err = w.copyBytes(ctx, source, next, shift)
 		}
 		if err != nil {
-			return err
+			return position - taken.start, err
 		}
+		position += next.length
 	}
-	return nil
+	return position - taken.start, nil
 }
 
 // stampSharedBlocks protects the blocks that a copy of extents shares as if
