@@ -2,12 +2,10 @@ package probe
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
-	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/cluster/linkprobe"
@@ -40,10 +38,7 @@ type PeerProber struct {
 	nodeID ids.NodeID
 	maps   MapSource
 	pool   *rpc.Pool
-
-	// mu guards peers and their results.
-	mu    sync.Mutex
-	peers map[process]*peer
+	peers  linkprobe.Runner[process, *peer]
 }
 
 // process identifies one run of a peer, so that a restart discards its results.
@@ -54,7 +49,11 @@ type process struct {
 }
 
 type peer struct {
-	cancel    context.CancelFunc
+	process
+	pool *rpc.Pool
+
+	// mu guards the remaining fields.
+	mu        sync.Mutex
 	latencies samples
 	losses    linkprobe.LossWindow
 	roundTrip time.Duration
@@ -62,33 +61,32 @@ type peer struct {
 
 // NewPeerProber returns a prober for the storage node nodeID that has not started.
 func NewPeerProber(nodeID ids.NodeID, maps MapSource, pool *rpc.Pool) *PeerProber {
-	return &PeerProber{nodeID: nodeID, maps: maps, pool: pool, peers: make(map[process]*peer)}
+	return &PeerProber{nodeID: nodeID, maps: maps, pool: pool}
 }
 
 // ListReports returns the results for the peers that have been probed often enough.
 func (p *PeerProber) ListReports() (reports []*controlpb.TransferReport) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for target, state := range p.peers {
+	for _, state := range p.peers.ListProbers() {
+		state.mu.Lock()
 		if latency := state.latencies.getMedian(); latency > 0 {
 			reports = append(reports, &controlpb.TransferReport{
-				PeerId: uint32(target.id), LatencyNanoseconds: int64(latency), HasFailed: latency >= transferTimeout,
+				PeerId: uint32(state.id), LatencyNanoseconds: int64(latency), HasFailed: latency >= transferTimeout,
 				Segments: state.losses.SumCounts(), RoundTripNanoseconds: int64(state.roundTrip),
 			})
 		}
+		state.mu.Unlock()
 	}
 	return reports
 }
 
 // Run probes until ctx ends.
 func (p *PeerProber) Run(ctx context.Context) {
-	var workers sync.WaitGroup
-	defer workers.Wait()
+	defer p.peers.Wait()
 	for ctx.Err() == nil {
 		clusterMap, mapChanged := p.maps.WatchMap()
 		// Nodes of release 0.3.0 do not serve storagepb.Echo.
 		if clusterMap.Record().GetClusterVersion() >= version.Format2 {
-			p.updatePeers(ctx, clusterMap, &workers)
+			p.updatePeers(ctx, clusterMap)
 		}
 		select {
 		case <-ctx.Done():
@@ -97,55 +95,36 @@ func (p *PeerProber) Run(ctx context.Context) {
 	}
 }
 
-func (p *PeerProber) updatePeers(ctx context.Context, clusterMap *placement.Map, workers *sync.WaitGroup) {
+func (p *PeerProber) updatePeers(ctx context.Context, clusterMap *placement.Map) {
 	var targets []process
 	for _, node := range clusterMap.ListProbePeers(p.nodeID) {
 		targets = append(targets, process{node.ID, node.Address, node.RegisteredVersion})
 	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for target, state := range p.peers {
-		if !slices.Contains(targets, target) {
-			state.cancel()
-			delete(p.peers, target)
-		}
-	}
-	for _, target := range targets {
-		if p.peers[target] == nil {
-			ctx, cancel := context.WithCancel(ctx)
-			state := &peer{cancel: cancel}
-			p.peers[target] = state
-			workers.Go(func() { p.probePeer(ctx, target, state) })
-		}
-	}
+	p.peers.SetTargets(ctx, targets, func(target process) *peer { return &peer{process: target, pool: p.pool} })
 }
 
-func (p *PeerProber) probePeer(ctx context.Context, target process, state *peer) {
-	for ctx.Err() == nil {
-		startTime := time.Now()
-		latency := p.measureTransfer(ctx, target)
-		statistics := p.pool.TakeLinkStatistics(target.address)
-		p.mu.Lock()
-		state.latencies.addDuration(latency)
-		state.losses.AddStatistics(time.Now(), statistics)
-		state.roundTrip = statistics.MinRoundTrip
-		latencies := state.latencies
-		p.mu.Unlock()
-		interval := transferInterval
-		median := latencies.getMedian()
-		if median == 0 || max(latency, median) >= controlpb.MinSlowLatency || statistics.LostSegmentCount > 0 {
-			interval = suspectInterval
-		}
-		ctxtime.Sleep(ctx, interval-time.Since(startTime))
+// RunProbe implements linkprobe.Prober.
+func (p *peer) RunProbe(ctx context.Context) (interval time.Duration) {
+	latency := p.measureTransfer(ctx)
+	statistics := p.pool.TakeLinkStatistics(p.address)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.latencies.addDuration(latency)
+	p.losses.AddStatistics(time.Now(), statistics)
+	p.roundTrip = statistics.MinRoundTrip
+	median := p.latencies.getMedian()
+	if median == 0 || max(latency, median) >= controlpb.MinSlowLatency || statistics.LostSegmentCount > 0 {
+		return suspectInterval
 	}
+	return transferInterval
 }
 
 // measureTransfer returns the duration of one transfer, or transferTimeout if it fails.
-func (p *PeerProber) measureTransfer(ctx context.Context, target process) time.Duration {
+func (p *peer) measureTransfer(ctx context.Context) time.Duration {
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
-	startTime, request := time.Now(), &storagepb.EchoRequest{NodeId: uint32(target.id)}
-	_, echoed, err := storagepb.Echo.Call(ctx, p.pool, target.address, request, transferPayload[:])
+	startTime, request := time.Now(), &storagepb.EchoRequest{NodeId: uint32(p.id)}
+	_, echoed, err := storagepb.Echo.Call(ctx, p.pool, p.address, request, transferPayload[:])
 	bufpool.Put(echoed)
 	if err != nil {
 		return transferTimeout
