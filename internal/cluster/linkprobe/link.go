@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
-	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
@@ -57,7 +56,7 @@ type target struct {
 type link struct {
 	target
 	startTime time.Time
-	cancel    context.CancelFunc
+	pool      *rpc.Pool
 
 	// mu guards the remaining fields.
 	mu        sync.Mutex
@@ -71,21 +70,19 @@ type success struct {
 	latency time.Duration
 }
 
-func (l *link) runProbes(ctx context.Context, pool *rpc.Pool) {
-	for ctx.Err() == nil {
-		startTime := time.Now()
-		probeCtx, cancel := context.WithTimeout(ctx, probeTimeout)
-		request := new(controlpb.ProbeLinkRequest)
-		_, echoed, err := controlpb.ProbeLink.Call(probeCtx, pool, l.address, request, probePayload[:])
-		cancel()
-		bufpool.Put(echoed)
-		latency, interval := time.Since(startTime), l.interval
-		l.recordProbe(time.Now(), latency, err, pool.TakeLinkStatistics(l.address))
-		if err != nil || latency >= controlpb.MinSlowLinkLatency {
-			interval = l.suspectInterval
-		}
-		ctxtime.Sleep(ctx, interval-latency)
+// RunProbe implements Prober.
+func (l *link) RunProbe(ctx context.Context) (interval time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	startTime := time.Now()
+	_, echoed, err := controlpb.ProbeLink.Call(ctx, l.pool, l.address, new(controlpb.ProbeLinkRequest), probePayload[:])
+	bufpool.Put(echoed)
+	latency := time.Since(startTime)
+	l.recordProbe(time.Now(), latency, err, l.pool.TakeLinkStatistics(l.address))
+	if err != nil || latency >= controlpb.MinSlowLinkLatency {
+		return l.suspectInterval
 	}
+	return l.interval
 }
 
 func (l *link) recordProbe(now time.Time, latency time.Duration, err error, statistics rpc.LinkStatistics) {

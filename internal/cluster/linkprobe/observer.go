@@ -30,7 +30,7 @@ const (
 // observer runs the probes of one process. Only one goroutine calls its methods.
 type observer struct {
 	client  *controlclient.Client
-	links   map[target]*link
+	links   Runner[target, *link]
 	workers sync.WaitGroup
 	// isWitness is the latest answer to a report.
 	isWitness atomic.Bool
@@ -41,7 +41,8 @@ type observer struct {
 func RunOnMetadataNode(
 	ctx context.Context, client *controlclient.Client, newRequest func() *controlpb.ReportLinksRequest,
 ) {
-	o := &observer{client: client, links: make(map[target]*link)}
+	o := &observer{client: client}
+	defer o.links.Wait()
 	defer o.workers.Wait()
 	for ctxtime.Sleep(ctx, witnessReportInterval) {
 		// Nodes of release 0.3.0 serve no probes.
@@ -57,7 +58,8 @@ func RunOnMetadataNode(
 // nodes. The others probe one, rarely, which reveals a fault of their own link. Each also
 // probes the storage nodes that listSuspects returns.
 func RunOnClient(ctx context.Context, client *controlclient.Client, hostName string, listSuspects func() []ids.NodeID) {
-	o := &observer{client: client, links: make(map[target]*link)}
+	o := &observer{client: client}
+	defer o.links.Wait()
 	defer o.workers.Wait()
 	var reportTime time.Time
 	targetIndex, interval, wasSuspect := rand.Int(), witnessReportInterval, false
@@ -118,25 +120,14 @@ func (o *observer) listStorageTargets(suspects []ids.NodeID) (targets []target) 
 }
 
 func (o *observer) setTargets(ctx context.Context, targets []target) {
-	for previous, l := range o.links {
-		if !slices.Contains(targets, previous) {
-			l.cancel()
-			delete(o.links, previous)
-		}
-	}
-	for _, added := range targets {
-		if o.links[added] == nil {
-			ctx, cancel := context.WithCancel(ctx)
-			l := &link{target: added, startTime: time.Now(), cancel: cancel}
-			o.links[added] = l
-			o.workers.Go(func() { l.runProbes(ctx, o.client.Endpoint().Pool) })
-		}
-	}
+	o.links.SetTargets(ctx, targets, func(added target) *link {
+		return &link{target: added, startTime: time.Now(), pool: o.client.Endpoint().Pool}
+	})
 }
 
 // addResults adds the results of the probes to request, and returns it.
 func (o *observer) addResults(request *controlpb.ReportLinksRequest) *controlpb.ReportLinksRequest {
-	for _, l := range o.links {
+	for _, l := range o.links.ListProbers() {
 		switch report := l.buildReport(time.Now()); {
 		case report == nil:
 		case !l.isStorage:
