@@ -48,7 +48,8 @@ func (f *fixture) startTerm() {
 
 // measureMutation returns how long a mutation by a client without leases waits.
 func (f *fixture) measureMutation(operation any) time.Duration {
-	start, mutation := f.cluster.ReadMonotonicClock(), &shardpb.Mutation{Request: f.cluster.NewClient().NewRequest(operation)}
+	start := f.cluster.ReadMonotonicClock()
+	mutation := &shardpb.Mutation{Request: f.cluster.NewClient().NewRequest(operation)}
 	result, err := f.Propose(f.Context(), &shardpb.Command{Action: &shardpb.Command_Mutation{Mutation: mutation}})
 	require.NoError(f, err)
 	require.NoError(f, result.Err)
