@@ -12,15 +12,20 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
-// listChangedKeys returns the keys of reader's shard that command may outdate, except those
+// listChangedKeys returns the keys of this shard that command may outdate, except those
 // of the inodes to which its names refer. Each inode in the result has its state key in it.
-func listChangedKeys(reader namespace.Reader, command *shardpb.Command) (keys []leasepb.Key) {
+func (l *Leader) listChangedKeys(command *shardpb.Command) (keys []leasepb.Key) {
+	reader := l.newReader()
 	switch action := command.Action.(type) {
 	case *shardpb.Command_Mutation:
 		keys = listMutationKeys(reader, action.Mutation)
 	case *shardpb.Command_Prepare:
 		for _, step := range action.Prepare.Steps {
 			keys = append(keys, listStepKeys(step)...)
+		}
+	case *shardpb.Command_Decide:
+		for _, directory := range l.options.Machine.ListRestoredDirectories(action.Decide) {
+			keys = append(keys, leasepb.MakeStateKey(directory))
 		}
 	case *shardpb.Command_RepairTimes:
 		for _, inode := range action.RepairTimes.Inodes {

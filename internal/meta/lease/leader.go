@@ -95,7 +95,7 @@ func GetRequester(ctx context.Context) *namespacepb.LeaseRequest {
 // Propose revokes the leases that command may outdate, and then calls Options.Propose.
 // All commands of the term must pass through it.
 func (l *Leader) Propose(ctx context.Context, command *shardpb.Command) (*namespace.Result, error) {
-	keys := listChangedKeys(l.newReader(), command)
+	keys := l.listChangedKeys(command)
 	if len(keys) == 0 {
 		return l.options.Propose(ctx, command)
 	}

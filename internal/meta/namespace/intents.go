@@ -79,9 +79,16 @@ func (e *execution) placeIntents(intent *shardpb.IntentRecord) error {
 		if prepared.Failure != nil {
 			continue
 		}
+		mtimeChange, err := e.addMtimeChange(intent, prepared.Step)
+		if err != nil {
+			return err
+		}
 		inode, err := e.beginPreparedStep(prepared, intent.Transaction)
 		if err != nil {
 			return err
+		}
+		if mtimeChange != nil {
+			mtimeChange.NewMtimeNs = inode.Attributes.MtimeNs
 		}
 		prepared.State = e.predictState(prepared.Step, inode)
 	}

@@ -51,6 +51,9 @@ func (e *execution) decide(decide *shardpb.Decide) error {
 	}
 	decision := &shardpb.Decision{Transaction: decide.Transaction}
 	if decide.Prepared.GetIndex() == 0 {
+		if err := e.restoreMtimes(intent); err != nil {
+			return err
+		}
 		e.result.Decision = decision
 		return e.resolve(decision)
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // The decider of a staged mutation plans with a prediction of the participant's answer, which the
-// participant verifies. A wrong prediction costs an aborted attempt, and that advances the mtime of
+// participant verifies. A wrong prediction costs an aborted attempt, and that advances the ctime of
 // the decider's directory. So a step that can fail is predicted without a call only if the client's
 // hints show that it will succeed.
 

@@ -102,6 +102,57 @@ func TestRefusalThatTheHintsShowKeepsTimestamps(t *testing.T) {
 	require.True(t, before.EqualVT(f.GetAttributes(f.destination)))
 }
 
+func TestRefusalAfterAStaleHintKeepsTheMtime(t *testing.T) {
+	f, empty := newWarmFixture(t)
+	operations := map[any]error{
+		f.newHintedRename(f.source, "file", f.destination): syscall.ENOENT,
+		&namespacepb.Remove{
+			Directory: f.destination, Name: []byte("empty"), IsDirectory: true, EmptyDirectoryHint: empty,
+		}: syscall.ENOTEMPTY,
+		&namespacepb.Link{
+			Directory: f.destination, Name: []byte("link"), AttributesHint: f.GetAttributes(f.file),
+			Entry: &namespacepb.Entry{Inode: f.file, Type: syscall.S_IFREG},
+		}: syscall.ENOENT,
+	}
+	f.CreateFile(empty, "file")
+	f.Mutate(&namespacepb.Remove{Directory: f.source, Name: []byte("file")})
+	expectedMtimeNs := f.GetAttributes(f.destination).MtimeNs
+	for operation, expectedErr := range operations {
+		require.ErrorIs(t, f.TryMutate(operation), expectedErr)
+		require.Equal(t, expectedMtimeNs, f.GetAttributes(f.destination).MtimeNs, "%T", operation)
+	}
+	f.CheckStructure()
+}
+
+func TestOverlappingAbortsRestoreOnlyTheirOwnMtimes(t *testing.T) {
+	for _, hasLaterChange := range []bool{false, true} {
+		for firstIndex := range 2 {
+			f, _ := newWarmFixture(t)
+			expectedMtimeNs := f.GetAttributes(f.destination).MtimeNs
+			var requests []*namespacepb.MutateRequest
+			for _, name := range []string{"a", "b"} {
+				f.CreateFile(f.source, name)
+				requests = append(requests, f.NewClient().NewRequest(f.newHintedRename(f.source, name, f.destination)))
+				f.Mutate(&namespacepb.Remove{Directory: f.source, Name: []byte(name)})
+			}
+			var aborts []*shardpb.Command
+			for _, request := range requests {
+				held, err := f.sendWithoutCommands(request, isDecide)
+				require.Error(t, err)
+				aborts = append(aborts, held...)
+			}
+			if hasLaterChange {
+				f.CreateFile(f.destination, "later")
+				expectedMtimeNs = f.GetAttributes(f.destination).MtimeNs
+			}
+			f.Shards[2].Apply(aborts[firstIndex])
+			f.Shards[2].ChangeLeader()
+			f.Shards[2].Apply(aborts[1-firstIndex])
+			require.Equal(t, expectedMtimeNs, f.GetAttributes(f.destination).MtimeNs)
+		}
+	}
+}
+
 func TestReservedInodeIsCreatedOnce(t *testing.T) {
 	f, _ := newWarmFixture(t)
 	var prepare *shardpb.Command

@@ -61,6 +61,7 @@ func (c *coordinator) runStaged(
 			return c.options.Peers.GetSlotGroup(step.GetSlot()) == ids.GroupID(request.Group)
 		})
 	}
+	c.mutation.Staging.RestoresMtimes = c.hasFormat2()
 	if dryRun := c.options.Machine.DryRun(c.options.Database, command); dryRun.Blocker != nil ||
 		len(dryRun.MissingSteps) > 0 ||
 		dryRun.MustRestart || dryRun.AffectsDirectory {
@@ -225,11 +226,16 @@ func (d *Driver) ListDeleted(
 	if err := d.options.Log.ReadIndex(ctx); err != nil {
 		return nil, err
 	}
-	undecided := slices.DeleteFunc(d.options.Machine.ListIntents(), func(transaction *shardpb.Transaction) bool {
-		return ids.GroupID(transaction.Decider) != d.options.Group
-	})
-	if err := d.waitForAll(ctx, undecided, new(d.newBackoff())); err != nil {
+	if err := d.WaitForDecisions(ctx); err != nil {
 		return nil, err
 	}
 	return d.options.Machine.NewReader(d.options.Database).ListDeleted(request)
+}
+
+// WaitForDecisions waits until this shard has decided those of its transactions that now have intents on it.
+func (d *Driver) WaitForDecisions(ctx context.Context) error {
+	undecided := slices.DeleteFunc(d.options.Machine.ListIntents(), func(transaction *shardpb.Transaction) bool {
+		return ids.GroupID(transaction.Decider) != d.options.Group
+	})
+	return d.waitForAll(ctx, undecided, new(d.newBackoff()))
 }
