@@ -19,6 +19,11 @@ const (
 func (l *leader) testLock(
 	ctx context.Context, request *namespacepb.TestLockRequest,
 ) (*namespacepb.TestLockResponse, error) {
+	if request.CloseNotice != nil {
+		l.closeNotices.RecordNotice(ids.Inode(request.Inode), request.CloseNotice)
+		// A deposed leader must redirect the notice.
+		return &namespacepb.TestLockResponse{}, l.ReadIndex(ctx)
+	}
 	if err := namespace.ValidateLock(request.Lock); err != nil {
 		return nil, err
 	}
@@ -35,12 +40,17 @@ func (l *leader) testLock(
 	if request.WaitMs > 0 && l.waitForLock(ctx, request) {
 		return &namespacepb.TestLockResponse{}, nil
 	}
-	conflict := l.FindLockConflict(ids.Inode(request.Inode), request.Lock)
-	if conflict == nil && request.WaitedMs != nil {
-		// An older waiter is about to take the lock.
-		conflict = &namespacepb.Lock{Class: request.Lock.Class, Type: namespacepb.LockType_LOCK_TYPE_EXCLUSIVE}
+	// The notices are read first, because a client withdraws one after its unlock.
+	response := new(namespacepb.TestLockResponse)
+	if request.WaitedMs == nil {
+		response.CloseNoticeIds = l.closeNotices.ListIDs(ids.Inode(request.Inode))
 	}
-	return &namespacepb.TestLockResponse{Conflict: conflict}, ctx.Err()
+	response.Conflict = l.FindLockConflict(ids.Inode(request.Inode), request.Lock)
+	if response.Conflict == nil && request.WaitedMs != nil {
+		// An older waiter is about to take the lock.
+		response.Conflict = &namespacepb.Lock{Class: request.Lock.Class, Type: namespacepb.LockType_LOCK_TYPE_EXCLUSIVE}
+	}
+	return response, ctx.Err()
 }
 
 // confirmLock reads the inode first, so the lock was held when the inode had the returned state.

@@ -44,10 +44,11 @@ type replica struct {
 type leader struct {
 	*replica
 	*shardleader.Leader
-	term       uint64
-	lockQueues *lockqueue.Queues
-	readRate   readRate
-	activity   directoryActivity
+	term         uint64
+	lockQueues   *lockqueue.Queues
+	closeNotices *lockqueue.CloseNotices
+	readRate     readRate
+	activity     directoryActivity
 
 	partitionReads partitionReads
 
@@ -70,6 +71,7 @@ func (r *replica) Lead(ctx context.Context, term uint64) {
 	if l.BeginTerm(ctx, r.service.options.Router, l.logLeaseDuration) != nil {
 		return
 	}
+	l.closeNotices = lockqueue.NewCloseNotices()
 	r.leader.Store(l)
 	defer r.leader.Store(nil)
 	var loops sync.WaitGroup
@@ -80,6 +82,7 @@ func (r *replica) Lead(ctx context.Context, term uint64) {
 	loops.Go(func() { r.legacyLeases.ShareKeys(ctx, term, l.logLeaseRecord) })
 	for ctxtime.Sleep(ctx, recoveryInterval) {
 		l.reservations.RemoveExpired(time.Now())
+		l.closeNotices.RemoveExpired(time.Now())
 	}
 }
 
