@@ -7,6 +7,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 // adoptionMargin covers the epochs, sessions and map versions that the lost
@@ -37,7 +38,8 @@ func (l *leader) adoptCluster(
 	request.Map.RevokedNames = mergeNames(request.Map.RevokedNames, l.getMap().RevokedNames)
 	floor := max(uint64(time.Now().UnixMilli()), max(request.Epoch, request.Map.Version)+adoptionMargin)
 	err := l.shards.ForEach(ctx, func(ctx context.Context, shard ids.GroupID) error {
-		if err := l.shards.endSessions(ctx, shard, nil, ids.SessionID(floor)); err != nil {
+		end := &namespacepb.EndSessionsRequest{Group: uint32(shard), EndedBelow: floor}
+		if _, err := l.shards.EndSessions(ctx, end); err != nil {
 			return err
 		}
 		return l.shards.AdvanceEpoch(ctx, shard, ids.Epoch(floor), 0)

@@ -14,9 +14,6 @@ import (
 
 const (
 	maxNameBytes = 255
-	// sessionEndTimeout bounds a round, so that an unavailable shard delays the
-	// release of locks on the other shards by no more than this.
-	sessionEndTimeout = 3 * time.Second
 	// sessionEndInterval batches the ends of short-lived sessions, each round of
 	// which costs a log entry on every shard.
 	sessionEndInterval = 100 * time.Millisecond
@@ -129,11 +126,7 @@ func (l *leader) runSessionEnds() {
 }
 
 func (l *leader) propagateSessionEnds(ended []uint64, endedBelow ids.SessionID) error {
-	ctx, cancel := context.WithTimeout(l.ctx, sessionEndTimeout)
-	defer cancel()
-	err := l.shards.ForEach(ctx, func(ctx context.Context, shard ids.GroupID) error {
-		return l.shards.endSessions(ctx, shard, ended, endedBelow)
-	})
+	err := EndSessionsOnShards(l.ctx, l.shards, ended, endedBelow)
 	if err != nil {
 		return err
 	}

@@ -16,7 +16,7 @@ const (
 	probeTimeout   = 5 * time.Second
 )
 
-// shardClient calls the leaders of the shards. It implements gc.Shards.
+// shardClient calls the leaders of the shards. It implements gc.Shards and SessionShards.
 type shardClient struct {
 	client *controlclient.Client
 	// term and getElapsed give the control leader's uptime, by which history ages.
@@ -71,12 +71,12 @@ func (c *shardClient) probeMarks(ctx context.Context, cycle *controlpb.GCCycle) 
 	})
 }
 
-func (c *shardClient) endSessions(
-	ctx context.Context, shard ids.GroupID, sessions []uint64, endedBelow ids.SessionID,
-) error {
-	request := &namespacepb.EndSessionsRequest{Group: uint32(shard), Sessions: sessions, EndedBelow: uint64(endedBelow)}
-	_, err := leaderclient.Call(ctx, c.client.Router(), shard, namespacepb.EndSessions, request)
-	return err
+func (c *shardClient) EndSessions(
+	ctx context.Context, request *namespacepb.EndSessionsRequest,
+) (*namespacepb.EndSessionsResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, sessionEndTimeout)
+	defer cancel()
+	return leaderclient.Call(ctx, c.client.Router(), ids.GroupID(request.Group), namespacepb.EndSessions, request)
 }
 
 func (c *shardClient) getUsage(ctx context.Context, shard ids.GroupID) (*namespacepb.GetUsageResponse, error) {

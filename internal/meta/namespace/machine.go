@@ -107,6 +107,8 @@ type Result struct {
 	Reclaim  *namespacepb.ReclaimResponse
 	// ResumeKey is set if an EndSessions command must be repeated with this key.
 	ResumeKey []byte
+	// HasKeptLocks means that an EndSessions command with KeepsLocks met a lock.
+	HasKeptLocks bool
 	// SetLeases is the command, if it is one.
 	SetLeases *shardpb.SetLeases
 	// HasSetLongLeases means that the command replaced ShardRecord.LongLeases.

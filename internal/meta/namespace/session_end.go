@@ -21,6 +21,8 @@ type sessionEnd struct {
 	// Earlier commands of the same request have deleted the rows below resumeKey.
 	resumeKey key
 	rowCount  int
+	// keepsLocks may be set only for ranges of one session, whose locks are its last rows.
+	keepsLocks bool
 }
 
 func (e *execution) checkSessionIsLive() error {
@@ -60,6 +62,7 @@ func (e *execution) endSessions(request *namespacepb.EndSessionsRequest, resumeK
 	if err := end.endSessionsBelow(request.EndedBelow); err != nil || e.result.ResumeKey != nil {
 		return err
 	}
+	end.keepsLocks = request.KeepsLocks && e.isAtLeast(version.Format2)
 	for _, session := range slices.Sorted(slices.Values(request.Sessions)) {
 		if session < e.shard.EndedBelow {
 			continue
@@ -128,6 +131,10 @@ func (e *sessionEnd) recordEndedRange(first, last uint64) error {
 func (e *sessionEnd) deleteRows(rows keyRange) error {
 	const rowOffset = tableKeyLength + numberLength
 	return scanValues(e.batch, rows, func(row key, _ []byte) error {
+		if e.keepsLocks && bytes.HasPrefix(row[rowOffset:], []byte{sessionRowOwned, byte(tableLock)}) {
+			e.result.HasKeptLocks = true
+			return errStopScan
+		}
 		if e.rowCount++; e.rowCount > maxEndedRows && e.isAtLeast(version.Format2) {
 			e.result.ResumeKey = slices.Clone(row)
 			return errStopScan

@@ -32,7 +32,7 @@ type controlReplica struct {
 	leader *controlLeader
 }
 
-// controlLeader implements gc.Control and gc.Shards for one term.
+// controlLeader implements gc.Control, gc.Shards and control.SessionShards for one term.
 type controlLeader struct {
 	*controlReplica
 	control.SteppedLeader
@@ -84,19 +84,29 @@ func (l *controlLeader) propagateSessionEnds() error {
 	if len(ended) == 0 {
 		return nil
 	}
-	err := l.ForEach(l.ctx, func(_ context.Context, shard ids.GroupID) error {
-		request := &namespacepb.EndSessionsRequest{Sessions: ended, EndedBelow: uint64(endedBelow)}
-		_, err := l.scenario.execute(shard, &shardpb.Command{
-			Action: &shardpb.Command_EndSessions{EndSessions: request},
-		})
-		return err
-	})
+	err := control.EndSessionsOnShards(l.ctx, l, ended, endedBelow)
 	if err == nil {
 		_, err = l.propose(&controlpb.Command{
 			Operation: &controlpb.Command_ForgetSessions{ForgetSessions: &controlpb.SessionList{Ids: ended}},
 		})
 	}
 	return err
+}
+
+func (l *controlLeader) EndSessions(
+	_ context.Context, request *namespacepb.EndSessionsRequest,
+) (*namespacepb.EndSessionsResponse, error) {
+	s, shard := l.scenario, ids.GroupID(request.Group)
+	if s.bug == bugReleaseInFirstRound {
+		request.KeepsLocks = false
+	}
+	if s.bug == bugReleaseBeforeDecisions {
+		result, err := s.execute(shard, &shardpb.Command{Action: &shardpb.Command_EndSessions{EndSessions: request}})
+		return &namespacepb.EndSessionsResponse{HasKeptLocks: err == nil && result.HasKeptLocks}, err
+	}
+	return callPeer(s.metadata, shard, func(leader *shardLeader) (*namespacepb.EndSessionsResponse, error) {
+		return leader.EndSessions(leader.ctx, request.CloneVT())
+	})
 }
 
 func (l *controlLeader) runCycle() error {

@@ -32,6 +32,7 @@ const (
 // at all times (B1, G1 to G5), and that all other blocks go in the end.
 type gcScenario struct {
 	*metadata
+	bug          injectedBug
 	storageNodes []*storageNode
 	clients      []*gcClient
 	// contents has the few blocks that exist, so that most puts are duplicates.
@@ -48,14 +49,20 @@ type gcScenario struct {
 	isEnding, isCollectionOver bool
 }
 
-func runGCScenario(w *world.World) error {
+// newGCScenario returns a scenario without storage nodes.
+func newGCScenario(w *world.World, shardCount int) *gcScenario {
 	s := &gcScenario{
 		savedVersions: map[uint64]*namespacepb.Version{}, removedFiles: map[uint64]bool{},
 		endedSessions: map[ids.SessionID]bool{},
 	}
-	s.metadata = newMetadata(w, 1+w.Random.IntN(2), func(replica *raftcluster.Replica) statestore.StateMachine {
+	s.metadata = newMetadata(w, shardCount, func(replica *raftcluster.Replica) statestore.StateMachine {
 		return &controlReplica{SteppedState: control.NewSteppedState(), scenario: s, replica: replica}
 	})
+	return s
+}
+
+func runGCScenario(w *world.World) error {
+	s := newGCScenario(w, 1+w.Random.IntN(2))
 	defer s.Close()
 	s.observeResult = s.recordResult
 	for index := range world.DrawElement(w, 8, 24, 64) {
@@ -84,16 +91,20 @@ func (s *gcScenario) run() {
 	pauseClient := func() { world.DrawElement(w, s.clients...).pause(w.DrawDuration(0, 3*sessionTimeout)) }
 	s.InjectFaults(faultPeriod, crashStorage, crashStorage, pauseClient, pauseClient, pauseClient)
 
-	s.isEnding = true
-	isIdle := w.WaitUntil(time.Minute, func() bool {
-		return !slices.ContainsFunc(s.clients, func(client *gcClient) bool { return client.activeCount > 0 })
-	})
-	w.Requiref(isIdle, "a client's call did not end")
+	s.stopClients()
 	w.Requiref(w.WaitUntil(time.Minute, func() bool { w.Sleep(time.Second); return s.findGarbage() == "" }), "%s",
 		s.findGarbage())
 	s.isCollectionOver = true
 	s.CheckConvergence()
 	s.checkSavedFiles("the run")
+}
+
+func (s *gcScenario) stopClients() {
+	s.isEnding = true
+	isIdle := s.world.WaitUntil(time.Minute, func() bool {
+		return !slices.ContainsFunc(s.clients, func(client *gcClient) bool { return client.activeCount > 0 })
+	})
+	s.world.Requiref(isIdle, "a client's call did not end")
 }
 
 // makeDirectories creates one directory on each shard.

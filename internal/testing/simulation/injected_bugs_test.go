@@ -9,23 +9,37 @@ import (
 )
 
 func TestLeaseScenarioDetectsInjectedBugs(t *testing.T) {
-	const maxSeedCount = 500
-	for name, bug := range map[string]injectedBug{
+	requireDetection(t, runLeasesWithBug, `client \d+ (resolves|has the state)`, map[string]injectedBug{
 		"excessive drift":           bugExcessiveDrift,
 		"extension without recalls": bugExtensionWithoutRecalls,
 		"new leader without a wait": bugUnloggedDuration,
-	} {
+	})
+}
+
+func TestLockScenarioDetectsInjectedBugs(t *testing.T) {
+	requireDetection(t, runLocksWithBug, "under the lock of session", map[string]injectedBug{
+		"release in the first round":     bugReleaseInFirstRound,
+		"release during a staged rename": bugReleaseBeforeDecisions,
+	})
+}
+
+// requireDetection requires, for each of bugs, a seed that fails with expectedPattern and passes without the bug.
+func requireDetection(
+	t *testing.T, run func(*world.World, injectedBug) error, expectedPattern string, bugs map[string]injectedBug,
+) {
+	const maxSeedCount = 500
+	for name, bug := range bugs {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			for seed := range uint64(maxSeedCount) {
-				if err := runLeasesWithBug(world.New(seed, nil), bug); err != nil {
-					require.Regexp(t, `client \d+ (resolves|has the state)`, err.Error())
-					require.NoError(t, runLeasesWithBug(world.New(seed, nil), noBug))
+				if err := run(world.New(seed, nil), bug); err != nil {
+					require.Regexp(t, expectedPattern, err.Error())
+					require.NoError(t, run(world.New(seed, nil), noBug))
 					t.Logf("seed %d: %v", seed, err)
 					return
 				}
 			}
-			t.Errorf("none of %d seeds found a stale value", maxSeedCount)
+			t.Errorf("none of %d seeds detected the bug", maxSeedCount)
 		})
 	}
 }

@@ -34,6 +34,8 @@ const (
 	bugExcessiveDrift
 	bugExtensionWithoutRecalls
 	bugUnloggedDuration
+	bugReleaseInFirstRound
+	bugReleaseBeforeDecisions
 )
 
 // leaseScenario runs the namespace workload and changes of inodes through lease caches, with

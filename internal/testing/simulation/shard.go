@@ -38,6 +38,8 @@ type metadata struct {
 	observedIndexes map[ids.GroupID]uint64
 	// leaseSettings has the duration 0, which grants no lease, unless a scenario changes it.
 	leaseSettings leaseSettings
+	// maxPeerDelay, if not 0, bounds a further delay of some calls between metadata nodes.
+	maxPeerDelay time.Duration
 }
 
 func newMetadata(
@@ -139,6 +141,9 @@ func serveOnShard[Response any](
 func callPeer[Response any](
 	m *metadata, group ids.GroupID, handler func(*shardLeader) (Response, error),
 ) (response Response, err error) {
+	if m.maxPeerDelay > 0 && m.world.DrawChance(0.2) {
+		m.world.Sleep(m.world.DrawDuration(0, m.maxPeerDelay))
+	}
 	for range peerAttemptCount {
 		response, err = raftcluster.CallLeader(m.Cluster, group, serveOnShard(handler))
 		if !raftcluster.IsTransient(err) {

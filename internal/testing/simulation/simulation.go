@@ -30,6 +30,7 @@ var Scenarios = []Scenario{
 	{"split", runSplitScenario},
 	{"gc", runGCScenario},
 	{"leases", runLeaseScenario},
+	{"locks", runLockScenario},
 }
 
 // Report describes a run.

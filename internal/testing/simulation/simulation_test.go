@@ -54,6 +54,7 @@ var (
 			"GC cycle", "commit", "fenced commit", "expired session", "file read", "hold", "storage crash",
 			"swept block",
 		},
+		"locks": {"checked lock", "lost lock", "expired session", "prepare, MODE_STAGE"},
 		"leases": append([]string{
 			"grant", "long grant", "lookup from a lease", "listing from a lease", "revalidated inode", "paused holder",
 			"wait for a recall", "wait for an unresponsive holder", "mutation with an unknown outcome",
