@@ -2,6 +2,7 @@ package posix
 
 import (
 	"bufio"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -38,6 +39,13 @@ func startJob(t *testing.T, directory, script string) (resume func() string) {
 	}
 }
 
+// makeOrphanScript returns a job that locks name.lock and starts, through launcher, a process without a
+// parent and without the lock's descriptor. That process overwrites name after the resume.
+func makeOrphanScript(name, launcher string) string {
+	return fmt.Sprintf(`exec 9>%[1]s.lock 8<&0; flock 9
+		(%[2]s bash -c 'wait_for_resume; cp stale %[1]s || echo refused' <&8 9>&- &) | cat`, name, launcher)
+}
+
 func TestF6FormerLockHolderChangesNothingUntilItClosesTheLock(t *testing.T) {
 	requirePrograms(t, "bash", "flock", "perl")
 	f := newFixture(t, testcluster.Start(t, testcluster.Options{
@@ -52,6 +60,10 @@ func TestF6FormerLockHolderChangesNothingUntilItClosesTheLock(t *testing.T) {
 			refused, "newer"},
 		{"unsaved", `flock unsaved.lock perl -e 'open F, "+<unsaved"; syswrite F, "stale"; syswrite STDOUT, "\n";
 			<STDIN>; close F or print "refused\n"'`, refused, "newer"},
+		{"orphan", makeOrphanScript("orphan", ""), refused, "newer"},
+		{"daemon", makeOrphanScript("daemon", "setsid"), refused, "newer"},
+		{"exited", `exec 9>exited.lock 8<&0; flock 9; { wait_for_resume <&8; cp stale exited || echo refused; } &`,
+			refused, "newer"},
 		{"closed", `exec 9>closed.lock; flock 9; wait_for_resume; exec 9>&-; printf later >closed`, "", "later"},
 		{"unlocked", `exec 9<stale; flock 9; flock -u 9; wait_for_resume; printf later >unlocked`, "", "later"},
 		{"unrelated", `wait_for_resume; printf later >unrelated`, "", "later"},

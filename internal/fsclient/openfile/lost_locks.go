@@ -32,27 +32,57 @@ type lockHolders struct {
 type lockHolder struct {
 	// sessions has the session in which each owner took the first of its present locks.
 	sessions map[lockOwner]ids.SessionID
-	// processes took a lock or share the handle. Its first element is 0 if the client cannot
-	// identify callers, as in the Go API. It is empty until the first lock call.
-	processes []procfs.ThreadID
+	// processes took a lock or share the handle. Its first element is the zero value if the client
+	// cannot identify callers, as in the Go API.
+	processes []procfs.Ancestor
 	// lastThread made the last lock call, so its process is in processes.
 	lastThread procfs.ThreadID
 }
 
 type threadsKey struct{}
 
-// WithThreads returns a context for changes that are made on behalf of threads.
-func WithThreads(ctx context.Context, threads ...procfs.ThreadID) context.Context {
-	return context.WithValue(ctx, threadsKey{}, threads)
+// threadList is the value of threadsKey.
+type threadList struct {
+	threads []procfs.ThreadID
+	parent  context.Context
 }
 
+// WithThreads returns a context for changes that are made on behalf of threads.
+func WithThreads(ctx context.Context, threads ...procfs.ThreadID) context.Context {
+	return context.WithValue(ctx, threadsKey{}, threadList{threads, ctx})
+}
+
+// getThreads returns the argument of WithThreads. If all editors of a file have exited, it
+// adds the thread that saves it, which has inherited their descriptor.
 func getThreads(ctx context.Context) []procfs.ThreadID {
-	threads, _ := ctx.Value(threadsKey{}).([]procfs.ThreadID)
-	return threads
+	list, isSet := ctx.Value(threadsKey{}).(threadList)
+	isRunning := func(thread procfs.ThreadID) bool { return !procfs.HasExited(thread) }
+	if !isSet || slices.ContainsFunc(list.threads, isRunning) {
+		return list.threads
+	}
+	return slices.Concat(list.threads, getThreads(list.parent))
+}
+
+// readProcesses returns the processes that hold the lock of request, or nil if they are recorded already.
+// It takes their exec locks, so the caller must not hold mu.
+func (l *lockHolders) readProcesses(h *Handle, request LockRequest) []procfs.Ancestor {
+	l.mu.Lock()
+	isRecorded := l.holders[h] != nil && l.holders[h].lastThread == request.Thread
+	l.mu.Unlock()
+	if isRecorded {
+		return nil
+	}
+	processes := []procfs.Ancestor{procfs.ReadAncestor(request.Thread)}
+	// After `exec 9>file; flock 9` the caller exits, and the shell that opened the file has the lock.
+	if request.Lock.Class == namespacepb.LockClass_LOCK_CLASS_FLOCK && h.opener != request.Thread {
+		processes = append(processes, procfs.ReadAncestor(h.opener))
+	}
+	return processes
 }
 
 // addLock records that request was granted through h in session.
 func (l *lockHolders) addLock(h *Handle, request LockRequest, session ids.SessionID) {
+	processes := l.readProcesses(h, request)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	holder := l.holders[h]
@@ -63,26 +93,18 @@ func (l *lockHolders) addLock(h *Handle, request LockRequest, session ids.Sessio
 		}
 		l.holders[h] = holder
 	}
-	if len(holder.processes) == 0 || request.Thread != holder.lastThread {
-		if holder.lastThread = request.Thread; len(holder.sessions) == 0 {
-			holder.processes = nil
-		}
-		holder.addProcess(request.Thread)
-		// After `exec 9>file; flock 9` the caller exits, and the shell that opened the file has the lock.
-		if request.Lock.Class == namespacepb.LockClass_LOCK_CLASS_FLOCK {
-			holder.addProcess(h.opener)
+	if holder.lastThread = request.Thread; processes != nil && len(holder.sessions) == 0 {
+		holder.processes = nil
+	}
+	for _, process := range processes {
+		if !slices.Contains(holder.processes, process) {
+			holder.processes = append(holder.processes, process)
 		}
 	}
 	if owner := getOwner(request.Lock); holder.sessions[owner] == 0 {
 		holder.sessions[owner] = session
 	}
 	l.oldestSession.Store(min(l.oldestSession.Load(), uint64(session)))
-}
-
-func (holder *lockHolder) addProcess(thread procfs.ThreadID) {
-	if process := procfs.GetProcess(thread); !slices.Contains(holder.processes, process) {
-		holder.processes = append(holder.processes, process)
-	}
 }
 
 // removeOwner records that owner has released its last lock on the file of handles, in session.
@@ -106,13 +128,13 @@ func (l *lockHolders) removeHandle(h *Handle) {
 }
 
 // listFormerHolders returns the processes of each handle that has a lock of a session before session.
-func (l *lockHolders) listFormerHolders(session ids.SessionID) map[*Handle][]procfs.ThreadID {
+func (l *lockHolders) listFormerHolders(session ids.SessionID) map[*Handle][]procfs.Ancestor {
 	if uint64(session) <= l.oldestSession.Load() {
 		return nil
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	former := make(map[*Handle][]procfs.ThreadID)
+	former := make(map[*Handle][]procfs.Ancestor)
 	for h, holder := range l.holders {
 		for _, lockSession := range holder.sessions {
 			if lockSession < session {
@@ -126,31 +148,29 @@ func (l *lockHolders) listFormerHolders(session ids.SessionID) map[*Handle][]pro
 	return former
 }
 
-// findLostLock returns a handle through which a process of threads, or an ancestor, lost a lock
-// before session. It returns nil if there is none.
-func (l *lockHolders) findLostLock(threads []procfs.ThreadID, session ids.SessionID) *Handle {
+// findLostLock returns a handle through which a process among the threads of ctx, or a possible ancestor,
+// lost a lock before session. It returns nil if there is none.
+func (l *lockHolders) findLostLock(ctx context.Context, session ids.SessionID) *Handle {
 	former := l.listFormerHolders(session)
 	if len(former) == 0 {
 		return nil
 	}
-	var ancestry []procfs.ThreadID
-	for _, thread := range threads {
-		ancestry = append(ancestry, procfs.ListAncestry(thread)...)
-	}
-	isAncestor := func(process procfs.ThreadID) bool { return slices.Contains(ancestry, process) }
+	threads := getThreads(ctx)
+	isIdentified := slices.ContainsFunc(threads, func(id procfs.ThreadID) bool { return procfs.HasThread(id, id) })
+	mayBeAncestor := func(a procfs.Ancestor) bool { return slices.ContainsFunc(threads, a.MayHaveDescendant) }
 	for h, processes := range former {
 		// An unidentified caller may be an unidentified holder.
-		if slices.ContainsFunc(processes, isAncestor) || processes[0] == 0 && len(ancestry) == 0 {
+		if slices.ContainsFunc(processes, mayBeAncestor) || processes[0].Process == 0 && !isIdentified {
 			return h
 		}
 	}
 	return nil
 }
 
-// checkThreads returns an error if findLostLock finds a lock.
-func (l *lockHolders) checkThreads(threads []procfs.ThreadID, session ids.SessionID) error {
+// checkSession returns an error if findLostLock finds a lock. It is the metaclient.SessionCheck of a table's client.
+func (l *lockHolders) checkSession(ctx context.Context, session ids.SessionID) error {
 	for waitTime := time.Duration(0); ; waitTime += CloseDelay {
-		h := l.findLostLock(threads, session)
+		h := l.findLostLock(ctx, session)
 		if h == nil {
 			return nil
 		}
@@ -163,19 +183,14 @@ func (l *lockHolders) checkThreads(threads []procfs.ThreadID, session ids.Sessio
 	}
 }
 
-// checkSession is the metaclient.SessionCheck of a table's client.
-func (l *lockHolders) checkSession(ctx context.Context, session ids.SessionID) error {
-	return l.checkThreads(getThreads(ctx), session)
-}
-
 // admitEditor checks for a lost lock before thread edits w through h. thread is 0 for a writeback. A refusal
 // fails the next save too, which would otherwise publish the edits before it. The caller holds w.mu.
 func (w *workingCopy) admitEditor(h *Handle, thread procfs.ThreadID) error {
 	if thread == 0 {
 		thread = h.opener
 	}
-	f := w.file
-	if err := f.table.lockHolders.checkThreads([]procfs.ThreadID{thread}, f.table.client.Session.ID()); err != nil {
+	f, ctx := w.file, WithThreads(context.Background(), thread)
+	if err := f.table.lockHolders.checkSession(ctx, f.table.client.Session.ID()); err != nil {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		w.failure, w.preview = err, nil

@@ -39,15 +39,6 @@ func AreSeparateProcesses(first, second ThreadID) bool {
 	return first != second && !HasThread(first, second) && HasThread(first, first) && HasThread(second, second)
 }
 
-// GetProcess returns the process of thread, or 0 if that is unknown.
-func GetProcess(thread ThreadID) ThreadID {
-	if thread == 0 || !IsAvailable() {
-		return 0
-	}
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", thread))
-	return parseStatusField(status, "\nTgid:")
-}
-
 // ListAncestry returns the process of thread, its parent, and so on.
 func ListAncestry(thread ThreadID) (processes []ThreadID) {
 	for next := thread; next != 0 && len(processes) < maxAncestryLength && IsAvailable(); {

@@ -1,0 +1,104 @@
+package procfs
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+)
+
+// The kernel gives an orphan to the nearest ancestor that is a subreaper, or to the init process of its PID
+// namespace, and keeps no record of its first parent. So its descent can be ruled out, but not established.
+
+// startTimeout bounds the wait for the exec lock of a process.
+const startTimeout = time.Second
+
+// Ancestor has what identifies the descendants of a process, also after it has exited.
+type Ancestor struct {
+	// Process is 0 if the process is not visible.
+	Process      ThreadID
+	start        Instant
+	processGroup ThreadID
+	cgroups      string
+}
+
+// processStatus is a part of /proc/PID/status.
+type processStatus struct {
+	id, parent, processGroup, session ThreadID
+	isInit                            bool
+}
+
+func readProcessFile(thread ThreadID, name string) (content []byte) {
+	if thread != 0 && IsAvailable() {
+		content, _ = os.ReadFile(fmt.Sprintf("/proc/%d/%s", thread, name))
+	}
+	return content
+}
+
+// readStatus returns the zero value if thread is not visible.
+func readStatus(thread ThreadID) processStatus {
+	status := readProcessFile(thread, "status")
+	// The NS fields have one id per PID namespace, from that of this process inwards.
+	splitField := func(name string) [][]byte {
+		_, rest, _ := bytes.Cut(status, []byte("\n"+name+":\t"))
+		line, _, _ := bytes.Cut(rest, []byte("\n"))
+		return bytes.Split(line, []byte("\t"))
+	}
+	parseID := func(name string) ThreadID { return parseStatusField(splitField(name)[0], "") }
+	ids := splitField("NStgid")
+	return processStatus{
+		id: parseID("Tgid"), parent: parseID("PPid"), processGroup: parseID("NSpgid"), session: parseID("NSsid"),
+		isInit: string(ids[len(ids)-1]) == "1",
+	}
+}
+
+// IsExiting reports whether thread has released its memory in exit, and may not have closed all its files yet.
+func IsExiting(thread ThreadID) bool {
+	status := readProcessFile(thread, "status")
+	return len(status) > 0 && !slices.ContainsFunc([]string{"\nVmSize:", "\nState:\tZ", "\nState:\tX"},
+		func(field string) bool { return bytes.Contains(status, []byte(field)) })
+}
+
+// ReadAncestor describes the process of thread. It takes the exec lock.
+func ReadAncestor(thread ThreadID) Ancestor {
+	status := readStatus(thread)
+	if status.id == 0 {
+		return Ancestor{}
+	}
+	return Ancestor{status.id, ReadStart(status.id), status.processGroup, string(readProcessFile(status.id, "cgroup"))}
+}
+
+// MayHaveDescendant reports whether thread belongs to a, to a descendant, or to a process that cannot be
+// distinguished from an orphaned descendant.
+func (a Ancestor) MayHaveDescendant(thread ThreadID) bool {
+	child := readStatus(thread)
+	for depth := 0; a.Process != 0 && child.id != 0 && depth < maxAncestryLength; depth++ {
+		parent := readStatus(child.parent)
+		if child.id == a.Process || a.mayHaveOrphan(child, parent) {
+			return true
+		}
+		child = parent
+	}
+	return false
+}
+
+func (a Ancestor) mayHaveOrphan(child, parent processStatus) bool {
+	// Nothing shows that parent is a subreaper, except that child has not inherited its session or process group.
+	mayBeAdopted := parent.isInit || child.session != parent.session ||
+		child.processGroup != parent.processGroup && child.processGroup == a.processGroup
+	if !mayBeAdopted || child.parent == 0 || string(readProcessFile(child.id, "cgroup")) != a.cgroups {
+		return false
+	}
+	// The caller may hold a mutex for which an execve waits, with the exec lock.
+	isStartInOrder := make(chan bool, 1)
+	go func() {
+		isStartInOrder <- ReadStart(child.id).IsAfter(a.start) && a.start.IsAfter(ReadStart(parent.id))
+	}()
+	select {
+	case isInOrder := <-isStartInOrder:
+		return isInOrder
+	case <-time.After(startTimeout):
+		return true
+	}
+}
