@@ -11,5 +11,10 @@ func TestWaveSurvivesASlowMetadataDisk(t *testing.T) {
 
 func TestDriftingClocksGiveNoStaleAnswer(t *testing.T) {
 	t.Parallel()
-	runScenario(t, "random --duration 0 --classes replaced,timed --faults clock-rate,clock-rate-partition")
+	runScenario(t, "minority-drift")
+}
+
+func TestDriftingClocksFailNoCall(t *testing.T) {
+	t.Parallel()
+	runScenario(t, "random --duration 0 --classes replaced,timed --faults clock-rate")
 }

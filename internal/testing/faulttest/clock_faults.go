@@ -38,8 +38,14 @@ func (s *session) driftClocksRandomly() error {
 	)
 }
 
-// partitionMountWithSlowClock is the worst case for leases: a holder that gets no recall considers
+// runMinorityWithDrift is the worst case for leases: a holder that gets no recall considers
 // them valid for longest, and the leaders consider them expired soonest.
+func (s *session) runMinorityWithDrift() error {
+	return runSteps(func() error { return s.driftClocksApart(s.Mounts) }, s.runMinority)
+}
+
+// partitionMountWithSlowClock lets the servers end a session sooner than its mount expects. It rarely
+// tests the expiry of a lease, because the mount's workers block in their first uncached call.
 func (s *session) partitionMountWithSlowClock() error {
 	return runSteps(
 		func() error { return s.driftClocksApart(s.Mounts) },

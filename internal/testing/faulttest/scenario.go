@@ -74,8 +74,8 @@ type session struct {
 type scenario struct {
 	run func(*session) error
 	// configure is nil for a scenario that measures the default settings.
-	configure      func(testbed.Node, *config.File)
-	needsLoopDisks bool
+	configure                         func(testbed.Node, *config.File)
+	needsLoopDisks, needsClockOverlay bool
 	// throttledRole is testbed.Options.ThrottledRole.
 	throttledRole localcluster.Role
 }
@@ -97,6 +97,8 @@ var scenarios = addPartialFaultScenarios(map[string]scenario{
 
 	"wave-meta-slow-disk":    newSlowDiskScenario(localcluster.RoleMeta),
 	"wave-storage-slow-disk": newSlowDiskScenario(localcluster.RoleStorage),
+
+	"minority-drift": {run: (*session).runMinorityWithDrift, configure: shortenTimers, needsClockOverlay: true},
 })
 
 // ListScenarios returns the names that Run accepts.
@@ -137,7 +139,7 @@ func Run(ctx context.Context, name string, options Options) error {
 		return name == "random" &&
 			slices.ContainsFunc(selectFaults(options.Faults), func(name string) bool { return matches(faults[name]) })
 	}
-	if isAnySelected(func(f fault) bool { return f.needsClockOverlay }) {
+	if selected.needsClockOverlay || isAnySelected(func(f fault) bool { return f.needsClockOverlay }) {
 		if err := clockoffset.CheckExecutable(options.Executable); err != nil {
 			return fmt.Errorf("%w; see 'vulcan-faulttest overlay --help'", err)
 		}
