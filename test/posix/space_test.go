@@ -20,6 +20,7 @@ const projectLimitBytes = 10 * mebibyte
 func TestQuotas(t *testing.T) {
 	runCases(t, startCluster(t),
 		testWriteGivesEDQUOTAndAcceptedBytesAreSaved,
+		testRefusedCopyReportsTheAcceptedBytes,
 		testConcurrentWritersStayWithinOvershootBound,
 		testUnlinkedFileCountsUntilItIsClosed,
 		testPreallocationReservesQuota,
@@ -66,6 +67,26 @@ func testWriteGivesEDQUOTAndAcceptedBytesAreSaved(t *testing.T, f fixture) {
 		previous = directory + "/file"
 		saveFile(t, previous, makeRandomContent(projectLimitBytes))
 	}
+}
+
+func testRefusedCopyReportsTheAcceptedBytes(t *testing.T, f fixture) {
+	a, b := f.createProject(t)
+	sourcePath, _ := f.getPaths("source")
+	content := makeRandomContent(projectLimitBytes + mebibyte)
+	saveFile(t, sourcePath, content)
+	source, target := openFile(t, sourcePath, os.O_RDONLY), openFile(t, a+"/copy", os.O_WRONLY|os.O_CREATE)
+	acceptedBytes := 0
+	for {
+		count, err := unix.CopyFileRange(int(source.Fd()), nil, int(target.Fd()), nil, len(content), 0)
+		if err != nil {
+			require.ErrorIs(t, err, unix.EDQUOT)
+			break
+		}
+		require.Positive(t, count)
+		acceptedBytes += count
+	}
+	require.NoError(t, target.Close())
+	requireSameBytes(t, content[:acceptedBytes], loadFile(t, b+"/copy"))
 }
 
 func testConcurrentWritersStayWithinOvershootBound(t *testing.T, f fixture) {

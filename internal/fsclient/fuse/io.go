@@ -173,5 +173,8 @@ func (fs *fileSystem) CopyFileRange(_ <-chan struct{}, input *fuse.CopyFileRange
 	source, destination := fs.fileHandles.get(input.FhIn), fs.fileHandles.get(input.FhOut)
 	actor := fs.getActor(&input.InHeader, 0)
 	count, err := destination.CopyRange(ctx, actor, source, int64(input.OffIn), int64(input.OffOut), length)
+	if count > 0 {
+		err = nil // An error would claim that nothing was copied. The call for the remainder reports it.
+	}
 	return uint32(count), fs.toStatus(fs.finishEdit(ctx, destination, err))
 }
