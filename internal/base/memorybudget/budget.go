@@ -36,17 +36,28 @@ func (b Budget) GetRequestBytes() int64 { return int64(b) / 8 * 3 }
 // executable, the kernel's thread stacks and its socket buffers.
 func (b Budget) getRuntimeBytes() int64 { return int64(b) / 16 * 13 }
 
-// ReadBudget returns the lowest memory limit of the process's cgroup and its ancestors.
-// With an error it returns Unlimited.
+// environmentBudget is the budget whose share for the Go runtime is GOMEMLIMIT.
+var environmentBudget = deriveBudget(debug.SetMemoryLimit(-1))
+
+// deriveBudget is the inverse of getRuntimeBytes.
+func deriveBudget(runtimeBytes int64) Budget {
+	if runtimeBytes >= Unlimited.getRuntimeBytes() {
+		return Unlimited
+	}
+	return Budget(runtimeBytes / 13 * 16)
+}
+
+// ReadBudget returns the lowest memory limit of the process's cgroup, its ancestors and the
+// environment. With an error it returns that of the environment.
 func ReadBudget() (Budget, error) {
 	limitBytes, err := memlimit.FromCgroup()
 	switch {
 	case err == nil:
-		return Budget(limitBytes), nil
+		return min(Budget(limitBytes), environmentBudget), nil
 	case errors.Is(err, memlimit.ErrNoLimit), errors.Is(err, memlimit.ErrNoCgroup):
-		return Unlimited, nil
+		return environmentBudget, nil
 	default:
-		return Unlimited, err
+		return environmentBudget, err
 	}
 }
 
@@ -63,7 +74,7 @@ func WatchBudget(ctx context.Context, logger *slog.Logger, apply func(context.Co
 			continue
 		}
 		current = next
-		logger.Info("applying the memory limit of the cgroup", "limit_bytes", int64(current))
+		logger.Info("applying the memory limit", "limit_bytes", int64(current))
 		if os.Getenv("GOMEMLIMIT") == "" {
 			debug.SetMemoryLimit(current.getRuntimeBytes())
 		}

@@ -32,9 +32,10 @@ type fileSystem struct {
 	entries *entrycache.Cache
 	files   *openfile.Table
 
-	// kernel and canMapDirectIO are set by Init, before the first request.
-	kernel         *fuse.Server
+	// These fields are set by Init, before the first request.
+	kernel         kernelConnection
 	canMapDirectIO bool
+	gate           requestGate
 
 	// lastID supplies node ids and handle ids, which are never reused.
 	lastID           atomic.Uint64
@@ -91,7 +92,8 @@ func (fs *fileSystem) String() string {
 
 // Init records what the kernel supports.
 func (fs *fileSystem) Init(server *fuse.Server) {
-	fs.kernel = server
+	fs.kernel = kernelConnection{server, fs}
+	fs.gate.attachTo(server, fs.options.limits)
 	fs.canMapDirectIO = server.KernelSettings().Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
 }
 

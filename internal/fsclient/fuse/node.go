@@ -35,8 +35,9 @@ type kernelNode struct {
 
 	// view is set for a regular file, and has the same id.
 	view *openfile.View
-	// pages needs no lock.
-	pages pageRetention
+	// pages and readCount, the number of READ requests in progress, need no lock.
+	pages     pageRetention
+	readCount atomic.Int64
 
 	// lookupCount is the kernel's reference count. replyCount also counts forgotten references.
 	lookupCount, replyCount uint64

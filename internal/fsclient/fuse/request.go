@@ -22,8 +22,10 @@ const killCheckInterval = 250 * time.Millisecond
 // FUSE's INTERRUPT request cannot detect the kill. It is sent once, for any signal, although a handled signal
 // must not fail a call, and it is never sent for the close of an exiting thread.
 type requestContext struct {
-	metrics    *metrics
+	fs         *fileSystem
+	node       *kernelNode
 	opcode     uint32
+	length     uint32
 	thread     threadID
 	startTime  time.Time
 	isFinished atomic.Bool
@@ -42,9 +44,11 @@ type killWatch struct {
 // beginRequest returns the context and the node of a request. The caller defers the context's finish.
 func (fs *fileSystem) beginRequest(header *fuse.InHeader) (*requestContext, *kernelNode) {
 	r := &requestContext{
-		metrics: fs.metrics, opcode: header.Opcode, thread: threadID(header.Pid), startTime: time.Now(),
+		fs: fs, node: fs.nodes.get(nodeID(header.NodeId)), opcode: header.Opcode, length: header.Length,
+		thread: threadID(header.Pid), startTime: time.Now(),
 	}
-	return r, fs.nodes.get(nodeID(header.NodeId))
+	fs.gate.countRequest(r, 1)
+	return r, r.node
 }
 
 func (r *requestContext) Deadline() (time.Time, bool) { return time.Time{}, false }
@@ -94,5 +98,6 @@ func (r *requestContext) finish() {
 	if watch := r.watch.Load(); watch != nil {
 		watch.firstCheck.Stop()
 	}
-	r.metrics.recordRequest(r.opcode, r.startTime)
+	r.fs.gate.countRequest(r, -1)
+	r.fs.metrics.recordRequest(r.opcode, r.startTime)
 }

@@ -295,8 +295,6 @@ func buildMountOptions(options Options) *fuse.MountOptions {
 		AllowOther:        isRoot || options.AllowOther,
 		MaxWrite:          options.limits.requestBytes,
 		MaxBackground:     options.limits.backgroundCount,
-		// At this bound go-fuse stops reading requests.
-		MaxInflightRequestBytes: options.limits.totalBytes,
 		// Locks that the kernel keeps would not exclude across node ids.
 		EnableLocks:          true,
 		EnableSymlinkCaching: true,
