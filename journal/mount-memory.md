@@ -19,9 +19,18 @@ counted the FUSE requests: go-fuse holds an input buffer of the largest request 
 
 The first design stopped reading at 255 requests of 1 MiB, and the second at 1,024 smaller ones. The kernel has one queue, so at the
 bound every call waits, also on healthy files. Worse, a WRITE can wait for the kernel to drop a page whose READ is still queued. If
-all admitted WRITEs wait behind that one, as appenders to one file that is being read can, the mount deadlocks. This follows from the
-code and was not reproduced. The bound is now at least 3,072 requests, close to where the alternative is the OOM killer. Removing the
-case needs a bound that can be raised while a notification is in progress, which go-fuse does not offer.
+all admitted WRITEs wait behind that one, as appenders to one file that is being read can, the mount deadlocks. Raising the bound to
+3,072 requests did not remove that: 3,200 appends to 400 files, queued ahead of the files' READs, deadlocked the mount at the first
+attempt (`TestAppendsBeyondTheMemoryBudgetDoNotDeadlock`, aborted after 60 s; it now takes 8 s).
+
+| Option | Outcome |
+| --- | --- |
+| No bound | Not built: it replaces the deadlock with the OOM killer |
+| Near the bound, answer a WRITE before its invalidation | Not built: `sendfile` would miss an acknowledged append, and other requests also wait for pages |
+| Reserve slots for READs | Impossible: any number of WRITEs can be ahead of the READ |
+| Admit more while a notification is 100 ms old and its node has no READ in progress | Chosen. go-fuse's bound is constant, so the mount blocks in the allocator of its unexported buffer pool, found by reflection |
+
+While the exception applies, each further queued WRITE costs one buffer beyond the budget.
 
 ## Results
 

@@ -34,12 +34,13 @@ after. The attribute itself needs no RPC, but the second lookup must be lineariz
 | **The same, only if the parent mount is shared** | Chosen: that is how a mount reaches processes outside its container |
 
 Such callers all have thread id 0, so 0.3.0 gave each lookup a private node, and a second read of a 64 MiB reference
-fetched all of it from the mount again. They now share a file's node until one opens it for writing.
+fetched all of it from the mount again. They now share a file's node until one needs a newer version.
 
-Their read-write opens still get separate nodes, so workers that filled a mapped matrix left 23 to 34 of 64 rows zero,
+Their read-write opens got separate nodes, so workers that filled a mapped matrix left 23 to 34 of 64 rows zero,
 without an error. Giving all their lookups the node of the read-write opens, once one needed it, failed: readers that
-landed there got `ESTALE`, and the whole-version checks fell from 17 to 11 of 18. The save of such a mapping is
-conditional instead, so the loss is an `EIO`.
+landed there got `ESTALE`, and the whole-version checks fell from 17 to 11 of 18. A conditional save turned that loss
+into `EIO`, but a child still read its parent's file without the unsaved bytes, and nothing identifies either process. Such a mount
+now starts only read-only. A shared parent mount is only evidence, so each writable open with thread id 0 also gives `EPERM`.
 
 ## FIFOs
 

@@ -6,10 +6,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/vulcan-fs/vulcan/internal/base/posix"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
@@ -18,24 +15,6 @@ import (
 
 // FUSE sends only a caller's user and primary group. This file reads the rest from
 // /proc, using no file that takes the exec lock of the waiting thread.
-
-// initialPIDNamespaceInode is the kernel's PROC_PID_INIT_INO.
-const initialPIDNamespaceInode = 0xEFFFFFFC
-
-// expectsInvisibleCallers reports whether a mount at path will serve processes
-// whose groups /proc does not show. That is so if the mount propagates out of a
-// container, as that of a Kubernetes mount pod does.
-func expectsInvisibleCallers(path string) bool {
-	var namespace unix.Stat_t
-	if !procfs.IsAvailable() {
-		return true
-	}
-	if unix.Stat("/proc/self/ns/pid", &namespace) == nil && namespace.Ino == initialPIDNamespaceInode {
-		return false
-	}
-	parent, err := findContainingMount(path)
-	return err != nil || strings.Contains(parent.Optional, "shared:")
-}
 
 // readCaller returns the credentials of a thread whose request carries uid and gid.
 // If /proc does not show the thread, fallback says how to treat its groups.

@@ -38,8 +38,8 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 	defer ctx.finish()
 	thread := threadID(input.Pid)
 	previous := fs.finishPathWalk(thread, requestVersionNode)
-	if thread == 0 && openfile.IsWritable(int(input.Flags)) && fs.anonymousRetries.requestPrivateNodes(n.inode.number) {
-		return fuse.Status(syscall.ESTALE)
+	if err := fs.checkOpenerIsVisible(&input.InHeader, input.Flags); err != nil {
+		return fs.toStatus(err)
 	}
 	request := openfile.OpenRequest{
 		Flags:         int(input.Flags),
@@ -83,6 +83,9 @@ func (fs *fileSystem) Create(_ <-chan struct{}, input *fuse.CreateIn, name strin
 	defer ctx.finish()
 	thread := threadID(input.Pid)
 	fs.finishPathWalk(thread, requestVersionNode)
+	if err := fs.checkOpenerIsVisible(&input.InHeader, input.Flags); err != nil {
+		return fs.toStatus(err)
+	}
 	result, err := fs.client.Meta.Create(ctx, fs.getCaller(&input.InHeader), &namespacepb.Create{
 		Directory:    uint64(parent.inode.number),
 		Name:         []byte(name),

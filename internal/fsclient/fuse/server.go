@@ -112,10 +112,8 @@ func Start(client *fsclient.Client, options Options) (*Server, error) {
 			return nil, err
 		}
 	}
-	if !options.KernelPermissions && expectsInvisibleCallers(path) {
-		options.KernelPermissions = true
-		options.Logger.Info("kernel_permissions is on, because /proc does not show the groups of all callers; " +
-			"path lookups are faster in the host's PID namespace")
+	if err := adaptToPIDNamespace(&options); err != nil {
+		return nil, err
 	}
 	budget, _ := memorybudget.ReadBudget() // WatchBudget logs the error.
 	options.limits = chooseRequestLimits(budget)

@@ -46,20 +46,20 @@ func (f *File) runDetached(ctx context.Context, copies []*workingCopy, work func
 	return ctx.Err()
 }
 
-// saveUnlessOrphaned is saveWriter that fails with filedata.ErrConflict if the save has lost its
+// saveUnlessOrphaned is Writer.Save that fails with filedata.ErrConflict if the save has lost its
 // caller and would replace a version that was unknown then. The caller holds w.mu.
 func (w *workingCopy) saveUnlessOrphaned(
 	ctx context.Context, options filedata.SaveOptions,
 ) (*filedata.SaveResult, error) {
 	f := w.file
 	if f.table.cache == nil || options.IsConditional || options.LockedRanges != nil {
-		return w.saveWriter(ctx, options)
+		return w.writer.Save(ctx, options)
 	}
 	options.ExpectedID = new(evaluate(f, f.getNewestIDLocked))
 	if versionID := w.orphan.versionID.Load(); versionID != nil {
 		options.ExpectedID = new(max(*versionID, evaluate(f, func() uint64 { return w.savedID })))
 	}
-	saved, err := w.saveWriter(ctx, options)
+	saved, err := w.writer.Save(ctx, options)
 	if !errors.Is(err, filedata.ErrConflict) {
 		return saved, err
 	}
@@ -72,5 +72,5 @@ func (w *workingCopy) saveUnlessOrphaned(
 		return nil, err
 	}
 	options.ExpectedID = nil
-	return w.saveWriter(ctx, options)
+	return w.writer.Save(ctx, options)
 }

@@ -162,7 +162,6 @@ func (h *Handle) edit(ctx context.Context, c change, apply func(*workingCopy) er
 			w.preview = nil
 			f.mu.Unlock()
 		}
-		w.hasUnsharedMapping = w.hasUnsharedMapping || c.isWriteback && h.opener == 0
 		err := apply(w)
 		f.mu.Lock()
 		defer f.mu.Unlock()

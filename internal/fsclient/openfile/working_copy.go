@@ -25,8 +25,6 @@ type workingCopy struct {
 	footprint *footprint
 	// editors are threads on whose behalf the unsaved changes were made.
 	editors []procfs.ThreadID
-	// hasUnsharedMapping is set once a thread without an id has stored to a mapping. mu guards it.
-	hasUnsharedMapping bool
 
 	// File.mu guards the remaining fields.
 
