@@ -1,6 +1,8 @@
 package lease
 
 import (
+	"time"
+
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
@@ -13,6 +15,7 @@ const (
 	HolderRetention            = holderRetention
 	MaxLeasedKeys              = maxLeasedKeys
 	MaxPrefetchedBytes         = maxPrefetchedBytes
+	RestrictionDuration        = restrictionDuration
 )
 
 func (l *Leader) CountLeasedKeys() int { return l.leased.Len() }
@@ -23,6 +26,10 @@ func (l *Leader) SetPopularRequestCount(count int) { l.options.PopularRequestCou
 
 func (l *Leader) CanGrant(id HolderID, key leasepb.Key) bool {
 	return l.canGrant(l.beginRead(), id, key)
+}
+
+func (l *Leader) RecordRecallWait(id HolderID, latency time.Duration) {
+	l.recordRecallWait(l.holders[id], l.runtime.ReadMonotonicClock()-latency)
 }
 
 // GrantState calls afterRead between the read of the inode's state and its grant.

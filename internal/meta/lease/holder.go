@@ -34,7 +34,8 @@ type holder struct {
 	// progress, if not nil, closes at the next acknowledgement or at the removal.
 	progress chan struct{}
 	// isRemoved means that the client uses no lease of this registration.
-	isRemoved bool
+	isRemoved     bool
+	recallHistory recallHistory
 }
 
 // recall is one element of holder.recalls.

@@ -118,10 +118,14 @@ func (r *revocation) waitForRecalls(ctx context.Context) error {
 	for _, awaited := range r.awaited {
 		t.notifyHolder(awaited.holder.id)
 	}
+	start := t.runtime.ReadMonotonicClock()
 	for _, awaited := range r.awaited {
-		for signal, timeout := t.watchRecall(awaited); signal != nil; signal, timeout = t.watchRecall(awaited) {
+		for signal, timeout := t.watchRecall(awaited); signal != nil; {
 			if err := t.runtime.WaitForSignal(ctx, signal, timeout); err != nil {
 				return err
+			}
+			if signal, timeout = t.watchRecall(awaited); signal == nil {
+				t.recordRecallWait(awaited.holder, start)
 			}
 		}
 	}

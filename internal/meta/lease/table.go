@@ -44,6 +44,8 @@ type table struct {
 	releasedAt [stripeCount]uint64
 	// stableCtimeNs is the logged bound for long leases, or 0 while none is granted or extended.
 	stableCtimeNs int64
+	// medianRecallLatency is an estimate over all holders, or 0 before the first recall.
+	medianRecallLatency time.Duration
 }
 
 // keyRecord exists while a key is leased, is being revoked, or was recalled recently.
@@ -184,7 +186,7 @@ func (t *table) canGrant(start readStart, id HolderID, key leasepb.Key) bool {
 func (t *table) grantLocked(
 	start readStart, lease heldLease, key leasepb.Key, ctimeNs int64, now time.Duration,
 ) (isGranted, isLong bool) {
-	if !t.canGrantLocked(start, lease.holder.id, key, now) {
+	if !t.canGrantLocked(start, lease.holder.id, key, now) || t.isRestrictedLocked(lease.holder, ctimeNs, now) {
 		return false, false
 	}
 	// Every change of the ctime revokes the state key.

@@ -1,0 +1,58 @@
+package lease
+
+import (
+	"cmp"
+	"time"
+)
+
+// Each lease of a client with a bad link delays another client's change. A holder whose acknowledgements
+// keep taking far longer than the shard's median therefore gets no new lease on an inode that has changed
+// within DefaultStablePeriod. Overload raises the median, so it does not withdraw the leases that relieve it.
+const (
+	// A recall is late after lateRecallFactor times the median plus lateRecallMargin.
+	lateRecallFactor = 4
+	lateRecallMargin = 15 * time.Millisecond
+	// The estimate of the median starts at initialRecallLatency. Each sample moves it by 1/medianStepDivisor of itself.
+	initialRecallLatency = 2 * time.Millisecond
+	medianStepDivisor    = 16
+	// A late recall adds lateRecallScore to the holder's score, and another subtracts 1. The
+	// restriction starts at restrictionScore, and ends after restrictionDuration or at half that score.
+	lateRecallScore     = 2
+	restrictionScore    = 3 * lateRecallScore
+	restrictionDuration = 30 * time.Second
+)
+
+// recallHistory summarizes how long mutations have waited for one holder.
+type recallHistory struct {
+	score                           int
+	lastSampleTime, restrictedUntil time.Duration
+}
+
+// recordRecallWait records that a mutation has waited for h since start. Waits that overlap count once,
+// because one stall prolongs them all.
+func (t *table) recordRecallWait(h *holder, start time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now, history := t.runtime.ReadMonotonicClock(), &h.recallHistory
+	if start < history.lastSampleTime {
+		return
+	}
+	latency, median := now-start, cmp.Or(t.medianRecallLatency, initialRecallLatency)
+	t.medianRecallLatency = median + time.Duration(cmp.Compare(latency, median))*(median/medianStepDivisor+1)
+	history.lastSampleTime = now
+	if latency > lateRecallFactor*median+lateRecallMargin {
+		history.score = min(history.score+lateRecallScore, restrictionScore)
+	} else {
+		history.score = max(history.score-1, 0)
+	}
+	if history.score == restrictionScore {
+		history.restrictedUntil = now + restrictionDuration
+	} else if history.score <= restrictionScore/2 {
+		history.restrictedUntil = 0
+	}
+}
+
+// isRestrictedLocked reports whether h gets no lease on an inode with the change time ctimeNs.
+func (t *table) isRestrictedLocked(h *holder, ctimeNs int64, now time.Duration) bool {
+	return now < h.recallHistory.restrictedUntil && t.runtime.Now()-ctimeNs < int64(DefaultStablePeriod)
+}
