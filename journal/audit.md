@@ -73,9 +73,41 @@ may report `ENOTDIR` or `EISDIR` where a local disk reports `EACCES`. POSIX allo
 The audit's recorders, `minority` and `random` ran again on 94ef78b, after the last fix of a wrong answer, and passed.
 [separate-machines.md](separate-machines.md#power-loss) has the power losses, which the system's author ran.
 
-**One run failed and is not resolved:** `random --faults all --duration 240s` on 6eef233 reported wrong data in three files. Each was a new file whose
-last write of 1,000 bytes gave `ENOSPC` under `full-cluster`, and which kept the 4,198,304 bytes accepted before. [space.md](../docs/space.md) specifies that,
-but the harness accepts only the whole content or none. The check is unchanged. It should record the accepted length and demand exactly that prefix.
+### A wrong check of `ENOSPC`
+
+`random --faults all --duration 240s --seed 633198764` on 6eef233 reported wrong data in three new files. The last write of each
+gave `ENOSPC`, and each kept the 4,198,304 bytes accepted before. [space.md](../docs/space.md) specifies that. The harness accepted the whole content or
+none, which was also too lax: it passed a file that held refused bytes, and a refused rewrite that took effect.
+
+Now a refused write must have no effect, a new file whose `close` succeeds must hold exactly the accepted bytes, and the
+`close` of a refused rewrite must fail.
+
+| Run with the new check | Operations | `ENOSPC` | Prefixes audited | Violations |
+| --- | --- | --- | --- | --- |
+| The failed command | 330,878 | 259 | 0 | 0 |
+| All 35 faults once, 10 s retention | 655,845 | 156 | Not counted | 0 |
+| `full-cluster` only, two runs | 83,457 | 9,649 | 1 | 0 |
+| A variant, not committed, that leaves 500 to 1,000 MiB per storage disk and stalls four times as many uploads | 37,335 | 251 | 14 | 0 |
+
+A saved prefix is rare under `full-cluster`. The fault also takes the write reserve, so `close` usually fails too.
+
+Working out what a refused `copy_file_range` must leave found a fault of the product. Under a quota of 10 MiB, a copy of
+11 MiB returned only `EDQUOT`, and `close` then saved 8 MiB. It now returns the short count first.
+
+### Clock rates and slow disks
+
+The build overlay scales the runtime's monotonic clock and the boot clock of leases. A planted drift of 40% each way passed
+`random` with `clock-rate-partition`, probably because the workers of a cut-off mount block in their first uncached call and never
+read from a lease. `minority-drift` polls leased names. It reported a stale open in both runs at 10% each way, and passed
+both at 1.45%.
+
+For slow disks, a cgroup limit would need changes outside the sandbox, so the harness serves the loop image through FUSE.
+Single runs on a shared machine, at 20 operations/s:
+
+| Disk of | Named after | Longest call | Jobs per hour | With the node killed |
+| --- | --- | --- | --- | --- |
+| A metadata node | 5.4 s | 1.1 s | 139,000 | 128,000 |
+| A storage node | 12.5 s | 0.3 s | 154,000 | 147,000 |
 
 ### What the audit got wrong or cannot see
 
