@@ -22,6 +22,8 @@ func TestLocks(t *testing.T) {
 		testRangeLocksExcludeAcrossMounts,
 		testCloseOfAnyDescriptorEndsRangeLocks,
 		testSharedFlockOnReadOnlyDescriptors,
+		testClosedLockIsFreeOnEveryMount,
+		testNonBlockingLockWaitsForADelayedUnlock,
 		testFlockExcludesAcrossVersionsOnOneMount,
 		testLockRefreshesAndUnlockSaves,
 		testLockShowsAppendsToAReader,
@@ -91,7 +93,7 @@ func testSharedFlockOnReadOnlyDescriptors(t *testing.T, f fixture) {
 		require.ErrorIs(t, tryFlock(writer, unix.LOCK_EX), unix.EAGAIN)
 		require.NoError(t, reader.Close())
 	}
-	waitUntil(t, "the writer has the lock", func() bool { return tryFlock(writer, unix.LOCK_EX) == nil })
+	require.NoError(t, tryFlock(writer, unix.LOCK_EX))
 }
 
 func testFlockExcludesAcrossVersionsOnOneMount(t *testing.T, f fixture) {

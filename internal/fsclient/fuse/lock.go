@@ -2,7 +2,6 @@ package fuse
 
 import (
 	"context"
-	"errors"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -48,20 +47,9 @@ func (fs *fileSystem) GetLk(_ <-chan struct{}, input *fuse.LkIn, out *fuse.LkOut
 
 // SetLk serves F_SETLK, and flock with LOCK_NB.
 func (fs *fileSystem) SetLk(_ <-chan struct{}, input *fuse.LkIn) fuse.Status {
-	ctx, n := fs.beginRequest(&input.InHeader)
+	ctx, _ := fs.beginRequest(&input.InHeader)
 	defer ctx.finish()
-	holders := n.inode.file.ListClosedHolders(toLock(input))
-	err := fs.setLock(ctx, input, func() (context.Context, context.CancelFunc) {
-		// The kernel sends the RELEASE that ends a flock lock after close has returned.
-		return context.WithTimeout(ctx, openfile.CloseDelay)
-	})
-	if errors.Is(err, syscall.EINTR) {
-		if !holders.WaitForRelease(ctx) {
-			return fuse.EAGAIN
-		}
-		err = fs.setLock(ctx, input, nil)
-	}
-	return fs.toStatus(err)
+	return fs.toStatus(fs.setLock(ctx, input, nil))
 }
 
 // SetLkw serves the blocking lock calls, which a signal interrupts.

@@ -3,6 +3,7 @@ package metaclient
 import (
 	"context"
 	"errors"
+	"slices"
 	"syscall"
 	"time"
 
@@ -12,8 +13,12 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
-// lockPollWait bounds how long a lock waiter stays on a leader that has failed.
-const lockPollWait = time.Second
+const (
+	// lockPollWait bounds how long a lock waiter stays on a leader that has failed.
+	lockPollWait = time.Second
+	// closePollWait is how often a lock call checks whether the close notices that it waits for have ended.
+	closePollWait = 25 * time.Millisecond
+)
 
 // SetLock takes, converts or releases a lock, and fails with EAGAIN on a
 // conflict. The lock lasts as long as Result.Session, and the result has the
@@ -59,14 +64,14 @@ func (c *Client) WaitLock(ctx context.Context, inode ids.Inode, lock *namespacep
 			return result, err
 		}
 		for hasConflict := true; hasConflict; {
-			conflict, err := c.testLock(ctx, inode, lock, lockPollWait, new(uint64(time.Since(start).Milliseconds())))
+			response, err := c.testLock(ctx, inode, lock, lockPollWait, new(uint64(time.Since(start).Milliseconds())))
 			if ctx.Err() != nil {
 				return Result{}, syscall.EINTR
 			}
 			if err != nil {
 				return Result{}, err
 			}
-			hasConflict = conflict != nil
+			hasConflict = response.Conflict != nil
 		}
 	}
 }
@@ -82,16 +87,40 @@ func (c *Client) GetConflictingLock(
 func (c *Client) GetLastingConflict(
 	ctx context.Context, inode ids.Inode, lock *namespacepb.Lock, wait time.Duration,
 ) (*namespacepb.Lock, error) {
-	return c.testLock(ctx, inode, lock, wait, nil)
+	response, err := c.testLock(ctx, inode, lock, wait, nil)
+	return response.GetConflict(), err
+}
+
+// GetConflictAfterCloses is GetLastingConflict that also waits for the close notices which the file has
+// after wait. It thus ignores a lock whose last descriptor was closed before the call.
+func (c *Client) GetConflictAfterCloses(
+	ctx context.Context, inode ids.Inode, lock *namespacepb.Lock, wait time.Duration,
+) (*namespacepb.Lock, error) {
+	response, err := c.testLock(ctx, inode, lock, wait, nil)
+	awaitedIDs, deadline := response.GetCloseNoticeIds(), time.Now().Add(namespacepb.CloseNoticeTimeout)
+	isAwaited := func(id uint64) bool { return slices.Contains(awaitedIDs, id) }
+	for response.GetConflict() != nil && slices.ContainsFunc(response.CloseNoticeIds, isAwaited) &&
+		time.Now().Before(deadline) {
+		response, err = c.testLock(ctx, inode, lock, closePollWait, nil)
+	}
+	return response.GetConflict(), err
+}
+
+// SendCloseNotice adds, repeats or withdraws the namespacepb.CloseNotice with id, which must not be 0.
+func (c *Client) SendCloseNotice(ctx context.Context, inode ids.Inode, id uint64, isWithdrawn bool) error {
+	request := &namespacepb.TestLockRequest{
+		Inode: uint64(inode), CloseNotice: &namespacepb.CloseNotice{Id: id, IsWithdrawn: isWithdrawn},
+	}
+	_, err := leaderclient.Call(ctx, c.router, c.getShard(inode), namespacepb.TestLock, request)
+	return err
 }
 
 func (c *Client) testLock(
 	ctx context.Context, inode ids.Inode, lock *namespacepb.Lock, wait time.Duration, waitedMs *uint64,
-) (*namespacepb.Lock, error) {
+) (*namespacepb.TestLockResponse, error) {
 	request := &namespacepb.TestLockRequest{
 		Inode: uint64(inode), Lock: lock.CloneVT(), WaitMs: uint32(wait.Milliseconds()),
 	}
 	request.Lock.Session, request.WaitedMs = uint64(c.session.ID()), waitedMs
-	response, err := leaderclient.CallLongPoll(ctx, c.router, c.getShard(inode), namespacepb.TestLock, request, wait)
-	return response.GetConflict(), err
+	return leaderclient.CallLongPoll(ctx, c.router, c.getShard(inode), namespacepb.TestLock, request, wait)
 }

@@ -23,10 +23,10 @@ const (
 func (h *Handle) Flush(ctx context.Context, closer Actor) error {
 	f, owner := h.file, lockOwner{id: closer.LockOwner}
 	h.isFlushed.Store(true)
-	if h.hasRequestedLock.Load() {
-		h.lockFlushTime.Store(new(time.Now()))
-	}
 	hasLocks := f.getHeldLock(owner) != nil
+	if hasLocks || h.hasRequestedLock.Load() {
+		defer h.announceClose(closer)
+	}
 	if !hasLocks && (!h.needsSave() || h.isUnrelatedProcess(closer)) {
 		return nil
 	}

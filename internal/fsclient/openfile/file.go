@@ -58,7 +58,9 @@ type File struct {
 	wasLockedExclusively bool
 	// saveLock is nil unless this client has announced a save. pendingSaveState is the last state
 	// with HasPendingSave, or nil once a lookup has waited for that save.
-	saveLock         *saveLock
+	saveLock *saveLock
+	// closeNotice is the latest notice of a close that left a lock, or nil.
+	closeNotice      *closeNotice
 	pendingSaveState *namespacepb.InodeState
 	// role and sqliteDatabase follow from the name under which the file was last found.
 	role           databaseRole

@@ -52,8 +52,6 @@ type Handle struct {
 	openerUseTime atomic.Int64
 	// These are set by the first Flush, by the start of Close, and by the first lock call.
 	isFlushed, isClosing, hasRequestedLock atomic.Bool
-	// lockFlushTime is the time of the last Flush after a lock call, or nil.
-	lockFlushTime atomic.Pointer[time.Time]
 	// partialAppendBytes is the length so far of an append whose further requests are expected, or 0.
 	partialAppendBytes atomic.Int64
 	// writebackCount counts the writes of mapped pages since the last save, or the last

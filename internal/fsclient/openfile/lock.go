@@ -94,22 +94,27 @@ func (h *Handle) setLock(ctx context.Context, request LockRequest) error {
 	return h.refreshLockedWriter(ctx, lock, result.Session)
 }
 
-// GetConflictingLock returns a lock that conflicts with lock, or nil (F_GETLK). It ignores one that
-// ends within CloseDelay, because its descriptor may already be closed.
+// GetConflictingLock returns a lock that conflicts with lock, or nil (F_GETLK). It waits for the unlocks of
+// announced closes. A mount also waits for CloseDelay, because nothing announces the Close after munmap.
 func (f *File) GetConflictingLock(ctx context.Context, lock *namespacepb.Lock) (*namespacepb.Lock, error) {
-	holders := f.ListClosedHolders(lock)
-	conflict, err := f.table.client.Meta.GetLastingConflict(ctx, f.number, lock, CloseDelay)
-	if conflict != nil && holders.WaitForRelease(ctx) {
-		return f.table.client.Meta.GetConflictingLock(ctx, f.number, lock)
+	wait := CloseDelay
+	if f.table.cache == nil {
+		wait = 0
 	}
-	return conflict, err
+	return f.table.client.Meta.GetConflictAfterCloses(ctx, f.number, lock, wait)
 }
 
 func (h *Handle) acquireLock(ctx context.Context, request LockRequest) (metaclient.Result, error) {
 	f := h.file
 	result, err := h.tryLock(ctx, request)
-	if !errors.Is(err, syscall.EAGAIN) || request.BeginWait == nil {
+	if !errors.Is(err, syscall.EAGAIN) {
 		return result, err
+	}
+	if request.BeginWait == nil {
+		if conflict, testErr := f.GetConflictingLock(ctx, request.Lock); conflict != nil || testErr != nil {
+			return result, cmp.Or(testErr, err)
+		}
+		return h.tryLock(ctx, request)
 	}
 	waitCtx, cancel := request.BeginWait()
 	defer cancel()
@@ -140,9 +145,9 @@ func (h *Handle) tryLock(ctx context.Context, request LockRequest) (metaclient.R
 	case !errors.Is(err, syscall.EAGAIN):
 	case !wasHeld:
 		f.forgetLock(owner)
-	case owner.class == namespacepb.LockClass_LOCK_CLASS_FLOCK && request.BeginWait != nil:
-		// As on Linux, a conversion releases the old lock before it waits. Otherwise two readers
-		// that both upgrade would wait forever.
+	case owner.class == namespacepb.LockClass_LOCK_CLASS_FLOCK && (request.BeginWait != nil || f.table.cache != nil):
+		// As on Linux, a conversion releases the old lock before it waits or fails. Otherwise two readers
+		// that both upgrade would wait forever. A non-blocking call of the Go API keeps the old lock.
 		err = cmp.Or(f.unlock(ctx, owner.newLock(namespacepb.LockType_LOCK_TYPE_UNLOCK)), err)
 	}
 	return result, err

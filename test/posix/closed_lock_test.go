@@ -1,0 +1,51 @@
+package posix
+
+import (
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func testClosedLockIsFreeOnEveryMount(t *testing.T, f fixture) {
+	a, b := f.getPaths("lock")
+	for _, tryLock := range []func(*os.File) error{
+		func(file *os.File) error { return tryFlock(file, unix.LOCK_EX) },
+		func(file *os.File) error { return setRangeLock(file, unix.F_OFD_SETLK, unix.F_WRLCK, 0, 0) },
+	} {
+		for _, path := range slices.Repeat([]string{a, a, b}, 10) {
+			file := openFile(t, path, os.O_RDWR|os.O_CREATE)
+			require.NoError(t, tryLock(file))
+			require.NoError(t, file.Close())
+		}
+	}
+}
+
+// A mapping delays the kernel's report of the close until the mount is paused, which delays the unlock.
+func testNonBlockingLockWaitsForADelayedUnlock(t *testing.T, f fixture) {
+	// After maxReportDelay the mount may assume that the mapping stays, so such an attempt shows nothing.
+	const maxReportDelay, unlockDelay = 200 * time.Millisecond, 1500 * time.Millisecond
+	a, b := f.getPaths("lock")
+	saveFile(t, a, "content")
+	contender, result := openFile(t, b, os.O_RDONLY), make(chan error, 1)
+	waitUntil(t, "the mount is paused soon after the close", func() (isInTime bool) {
+		holder := openFile(t, a, os.O_RDONLY)
+		require.NoError(t, unix.Flock(int(holder.Fd()), unix.LOCK_EX))
+		mapping, err := unix.Mmap(int(holder.Fd()), 0, 1, unix.PROT_READ, unix.MAP_PRIVATE)
+		require.NoError(t, err)
+		closeTime := time.Now()
+		require.NoError(t, holder.Close())
+		runWhilePaused(t, f, 0, func() {
+			require.NoError(t, unix.Munmap(mapping))
+			if isInTime = time.Since(closeTime) < maxReportDelay; isInTime {
+				go func() { result <- tryFlock(contender, unix.LOCK_EX) }()
+				time.Sleep(unlockDelay)
+			}
+		})
+		return isInTime
+	})
+	require.NoError(t, <-result)
+}
