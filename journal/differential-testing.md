@@ -27,9 +27,8 @@ Two differences remain, because the kernel decides before the mount is asked:
 - The offset after an `O_APPEND` write comes from the kernel's size, which is stale after the adoption of a shorter version
   (`HandOff`, seed 345). No notification lowers it. The mount could `stat` its own file, but a mount that is killed while
   it waits for itself might never exit, so that was not built.
-- An open file description lock ends at RELEASE, after `close` has returned. Calls on the holder's mount wait for it, because
-  that mount has seen the FLUSH. Other mounts wait only 25 ms (`Locks`, seed 1568, under load). Telling the shard of each FLUSH
-  would let them wait longer, for one more round trip in each close of a locked file.
+- An open file description lock ends at RELEASE, after `close` has returned. Another mount still saw it (`Locks`, seed 1568,
+  under load), until [close notices](lock-scaling.md#locks-that-end-at-close).
 
 **A wrong guess:** that the local result is deterministic. After a child with a mapping had exited, a local `flock` gave
 `EAGAIN` once in about 1,500 programs, apparently because the mapping still held the description. Children of programs that lock now unmap first.

@@ -21,3 +21,20 @@ per held range. Shared ranges overlap, so one tree groups ranges by the bit leng
 **Shared holders.** A client's shared `flock`s on a file share one stored lock. Joining without any call would grant a lock under an expired
 session, so a joiner confirms it with a read, which also returns the newest version. Keeping the lock after its last holder would help
 opens that do not overlap, but another client's `LOCK_EX | LOCK_NB` would then fail without a holder. Such opens still log two entries each.
+
+## Locks that end at close
+
+A `flock` or open file description lock ends at RELEASE, for which `close` and exit do not wait. FLUSH is synchronous, but does not say
+whether it is the last. Eight processes locked and closed files through two mounts in turn, at a load average of 320.
+
+| Option | Result |
+| --- | --- |
+| A non-blocking call waits 25 ms | 4 false conflicts in 1,200 calls |
+| Unlock at FLUSH | The exit of any child would end its parent's lock |
+| The contender asks the holder's mount | Free without contention, but every holder needs a standing call to each shard |
+| FLUSH logs a mark | Two more entries per locked open, which undoes the sharing above |
+| **FLUSH leaves a notice in the leader's memory** | Chosen. No false conflict in 1,200 calls. The close of a locked file waits for one unlogged call, and a second follows |
+
+The notices replaced a separate wait on the holder's own mount. A call waits only for the notices that it saw first, and a notice takes
+further closes for 250 ms, so a holder that keeps forking delays a refusal by about 0.5 s. A new leader reports a notice on every file
+for 1 s, in which the clients repeat theirs. An exit saves all its files before it queues any RELEASE, so the 250 ms start after it.

@@ -19,6 +19,11 @@ Within one shard a mutation takes 2 and 1, which is the bound for a replicated l
 the first from earlier responses, and the client sends the second from its lease. Always assuming success would be simpler, but an aborted
 attempt advances the parent's mtime, and a failing `rmdir` is routine. So a step that can fail needs a hint that shows its success.
 
+A stale hint still aborts: the loser of a claim by `rename` got `ENOENT`, and its destination directory a new mtime, which `make` acts on.
+Setting the mtime at the decision would make a `stat` after each successful call wait for that entry. So the abort, which precedes the
+reply, restores it, and first recalls the directory's leases. A `stat` during the failing call can see the other mtime. The ctime stays
+advanced, because clients order states by it. So does a participant's mtime, whose abort follows the reply.
+
 **mkdir** needs the inode's number before the participant has logged it.
 
 | Option | Verdict |

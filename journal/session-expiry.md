@@ -27,15 +27,44 @@ way to save. `/proc` ancestry is read only while a lost lock exists.
 The first version returned the error kind of an expired session. The client then waited 60 s for a replacement of the
 healthy session before it failed the save.
 
-A window remains: shards log the end of a session independently, so a shard that is slow or unavailable can accept a save
-under the old session after another shard has released the lock. Closing it needs all shards to confirm before any lock
-moves, which would let one unavailable shard keep every dead client's locks.
+**Slow shards.** Shards logged the end of a session independently, so one could accept a save after another had released the lock.
+
+| Option | Result |
+| --- | --- |
+| A save carries a deadline | It depends on clocks, and an entry can commit long after the leader's check |
+| The next holder passes a token to each shard that it uses | Its reads would have to be logged, and the jobs that it starts on other mounts have no token |
+| **All shards refuse the session before any releases a lock** | Chosen. Only shards with locks log a second entry. While a shard has no majority, no dead client's lock moves |
+
+That was not enough: a staged rename takes effect when its participant logs its intent, and a participant checks no session. The first
+round therefore also waits for the shard's staged mutations. The `locks` simulation finds either omission with its second seed. Without
+long delays between shards it needed 18 seeds for the first.
+
+**Orphans.** The kernel forgets an orphan's first parent.
+
+| Option | Result |
+| --- | --- |
+| Follow fork events | It costs an event for each fork on the machine, and they can be lost |
+| Mark the holder with an inherited resource limit | Exact, but it changes the user's process, and two mounts would overwrite each other's marks |
+| Look for the lock's descriptor | Python's `subprocess` closes it |
+| **Refuse each process that may be an orphan of the holder** | Chosen. It is younger than the holder, in its cgroup, and has an older parent that is an init process or has another session or process group |
+
+An unrelated process that fits gets `EIO` while the lost lock stays open. Nothing in `/proc` identifies a subreaper, so an orphan that shares
+its session is missed, unless it has the holder's process group and the subreaper has not.
 
 ## Ending sessions
 
 One entry deleted all rows, with a linear search of the dirty inodes per hold: 28 s at 80,000 holds. An entry now deletes
 512 rows and returns the key at which the next resumes. Restarting each entry at the session's first key would be quadratic
 again, in tombstones. A session's channels sort before its locks, so it is refused before any of its locks moves.
+
+On real processes, a mount with 80,000 open files on one shard was killed, with a session timeout of 8 s, while another mount called `utimensat`
+on that shard. These are single runs, side by side at a load average of 300, before the second round was added.
+
+| | 0.3.0 | 0.4.0 |
+| --- | --- | --- |
+| Longest call | 57.6 s | 0.81 s; the next longest 0.18 s |
+| From the kill until its lock moved | 64.7 s | 12.0 s |
+| Of 5.8 MB of holds, growth of the metadata that remained | 253 bytes | 353 bytes |
 
 One key per ended session remained while any older session lived, which a mount does for months. Session ids are
 consecutive, so adjacent ended ids merge into ranges, and the live sessions bound their number.
