@@ -8,6 +8,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/vulcan-fs/vulcan/internal/base/sliceedit"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/entrycache"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
@@ -103,7 +104,7 @@ func (fs *fileSystem) removeIfUnused(n *kernelNode) {
 	if at := n.dentryKey.Load(); at != nil {
 		fs.directoryNodes.removeValue(*at, n)
 	}
-	i.nodes = removeElement(i.nodes, n)
+	i.nodes = sliceedit.RemoveElement(i.nodes, n)
 	if n.view != nil {
 		n.view.Release()
 	}
@@ -160,8 +161,4 @@ func (fs *fileSystem) pruneNodes() {
 			return
 		}
 	}
-}
-
-func removeElement[T comparable](elements []T, element T) []T {
-	return slices.DeleteFunc(elements, func(candidate T) bool { return candidate == element })
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -187,8 +186,4 @@ func evaluate[T any](f *File, get func() T) T {
 
 func toVersion(state metaclient.State) filedata.Version {
 	return filedata.NewVersion(state.InodeState, state.Epoch)
-}
-
-func removeElement[T comparable](elements []T, element T) []T {
-	return slices.DeleteFunc(elements, func(candidate T) bool { return candidate == element })
 }

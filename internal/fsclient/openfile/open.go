@@ -6,6 +6,7 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/vulcan-fs/vulcan/internal/base/sliceedit"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
 )
 
@@ -265,8 +266,8 @@ func (h *Handle) truncateAtOpen(ctx context.Context, actor Actor) error {
 // detachLocked ends h without saving.
 func (h *Handle) detachLocked() {
 	f, v, w := h.file, h.view, h.copy
-	v.handles = removeElement(v.handles, h)
-	if f.handles = removeElement(f.handles, h); len(f.handles) == 0 {
+	v.handles = sliceedit.RemoveElement(v.handles, h)
+	if f.handles = sliceedit.RemoveElement(f.handles, h); len(f.handles) == 0 {
 		f.table.openFiles.Delete(f)
 	}
 	if !h.isReader {

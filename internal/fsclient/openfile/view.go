@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/vulcan-fs/vulcan/internal/base/sliceedit"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 )
@@ -165,7 +166,7 @@ func (v *View) Release() {
 
 func (v *View) releaseLocked() {
 	if v.referenceCount--; v.referenceCount == 0 {
-		v.file.views = removeElement(v.file.views, v)
+		v.file.views = sliceedit.RemoveElement(v.file.views, v)
 		v.file.releaseLocked()
 	}
 }

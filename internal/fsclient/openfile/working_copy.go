@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/sliceedit"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
@@ -98,7 +99,7 @@ func (w *workingCopy) releaseLocked() {
 	if f.lockingCopy == w {
 		f.lockingCopy = nil
 	}
-	if f.copies = removeElement(f.copies, w); len(f.copies) == 0 {
+	if f.copies = sliceedit.RemoveElement(f.copies, w); len(f.copies) == 0 {
 		f.saves = nil
 	}
 	w.status.Dirty, w.handOff.sources = false, nil
