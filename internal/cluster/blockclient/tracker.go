@@ -19,6 +19,8 @@ const (
 	failureThreshold = 2
 	minAvoidance     = 100 * time.Millisecond
 	maxAvoidance     = 5 * time.Second
+	// maxFailureCount failures give maxAvoidance.
+	maxFailureCount = 5
 
 	// loadLifetime is how long a node's report of its load stays relevant.
 	loadLifetime = 200 * time.Millisecond
@@ -53,7 +55,7 @@ type nodeState struct {
 	inFlightCount int
 	reportedLoad  int
 	reportTime    time.Time
-	// failureCount counts consecutive failed or late attempts.
+	// failureCount counts the failed or late attempts that recordRecovery has not cancelled.
 	failureCount    int
 	lastFailureTime time.Time
 	avoidUntil      time.Time
@@ -109,7 +111,7 @@ func (t *nodeTracker) recordFailure(id ids.NodeID, startTime, now time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if state := t.getStateLocked(id); startTime.After(state.lastFailureTime) {
-		state.failureCount++
+		state.failureCount = min(state.failureCount+1, maxFailureCount)
 		state.lastFailureTime = now
 		state.extendAvoidance(now)
 	}
@@ -130,12 +132,16 @@ func (t *nodeTracker) isHung(id ids.NodeID, now time.Time) bool {
 	return now.Before(t.getStateLocked(id).hungUntil)
 }
 
-// recordRecovery notes an answer that was not late.
+// recordRecovery notes an answer that was not late. Beyond failureThreshold it cancels only
+// one failure and allows the next trial at once, because some calls pass a lossy link in time.
 func (t *nodeTracker) recordRecovery(id ids.NodeID) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	state := t.getStateLocked(id)
-	state.failureCount, state.avoidUntil = 0, time.Time{}
+	state.avoidUntil = time.Time{}
+	if state.failureCount--; state.failureCount < failureThreshold {
+		state.failureCount = 0
+	}
 }
 
 func (t *nodeTracker) recordLoad(id ids.NodeID, load int) {
