@@ -23,6 +23,9 @@ const (
 	// A fault must be present for these durations, in addition to the window of the probes.
 	nodeConfirmationDelay   = 1500 * time.Millisecond
 	clientConfirmationDelay = 6 * time.Second
+	// A client's saturated link is slow only at times. So a gap does not restart the
+	// confirmation, but deducts 1/clientGapDivisor of its length.
+	clientGapDivisor = 4
 	// A fault that shows only under load vanishes with the leaderships. So each impairment within
 	// recurrenceInterval of the previous one doubles recoveryDelay, up to maxRecurrenceCount times.
 	recurrenceInterval = 10 * time.Minute
@@ -42,8 +45,8 @@ type linkMonitor struct {
 	// witnessRanks are the lowest ranks of the clients in reports, in ascending order.
 	witnessRanks []uint32
 	nodes        map[uint32]*nodeHistory
-	// clientFaultTimes has the start of each client's present fault.
-	clientFaultTimes map[string]time.Duration
+	// clientFaultDurations has the time for which each client has had a fault, less the deductions for gaps.
+	clientFaultDurations map[string]time.Duration
 	// linkConditionTimes has the start of each present condition.
 	linkConditionTimes map[linkCondition]time.Duration
 }
@@ -204,18 +207,23 @@ func (h *nodeHistory) recordState(now time.Duration, hasFault, isRunning, isImpa
 }
 
 func (m *linkMonitor) confirmClientFaultsLocked(faults map[string]clientFault) (cut, slow []string) {
-	startTimes := make(map[string]time.Duration)
+	durations := make(map[string]time.Duration)
+	for name, duration := range m.clientFaultDurations {
+		if duration -= tickInterval / clientGapDivisor; duration > 0 {
+			durations[name] = duration
+		}
+	}
 	for _, name := range slices.Sorted(maps.Keys(faults)) {
-		startTimes[name] = cmp.Or(m.clientFaultTimes[name], m.now)
+		durations[name] = min(m.clientFaultDurations[name]+tickInterval, 2*clientConfirmationDelay)
 		switch label := name + " (to " + strings.Join(faults[name].nodeNames, ", ") + ")"; {
-		case m.now-startTimes[name] < clientConfirmationDelay:
+		case durations[name] <= clientConfirmationDelay:
 		case faults[name].state == linkFailed:
 			cut = append(cut, label)
 		default:
 			slow = append(slow, label)
 		}
 	}
-	m.clientFaultTimes = startTimes
+	m.clientFaultDurations = durations
 	return cut, slow
 }
 

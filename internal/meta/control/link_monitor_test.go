@@ -227,6 +227,16 @@ func TestAnotherNodeNamesAClientThatCannotReachTheControlLeader(t *testing.T) {
 	require.Empty(t, f.links.diagnosis.Load().cutClients, "a relayed fault must not circulate")
 }
 
+func TestIntermittentlySlowClientIsNamed(t *testing.T) {
+	f := newLinkFixture(3)
+	for range 3 {
+		require.Empty(t, f.formatProblems())
+		f.runTicks(3*time.Second, linkScenario{})
+		f.runTicks(3*time.Second, linkScenarios["two delayed clients"])
+	}
+	require.Contains(t, f.formatProblems(), "mount100")
+}
+
 func TestCallRateExplainsLatencyForBusyRetention(t *testing.T) {
 	f, scenario := newLinkFixture(3), linkScenarios["delayed node with a high call rate"]
 	require.Empty(t, f.runTicks(5*time.Second, scenario))
