@@ -60,6 +60,49 @@ The probes cost a metadata node 12 KiB each way per second and observer. By calc
 - A client's failed link was a warning, so `status` was healthy while that client got `EIO`. If the link was that to the control
   leader, the report did not arrive either. The other nodes now relay it.
 
-## Not solved
+## One client cut from one node
 
-A client that alone cannot reach a metadata node cannot use its shards. That needs a relay that preserves the client's identity.
+| Option | Verdict |
+| --- | --- |
+| Another node forwards each call and asserts the caller's identity | Scope, audit, revocation and admission would each need a second path. Not built |
+| Move the leaders | One client could then move them. Not built |
+| Another node forwards the TCP connection, and TLS stays end to end | Chosen. Nothing above the connection pool knows of it |
+
+The trigger is a failed dial or three consecutive TCP timeouts, never a call's latency: 2,540 clients must not send a saturated leader
+new handshakes. Probes stay on the direct path, so the link is still named. In `mount-links`, with each direction of the cut, the
+longest round of seven file operations took 1.8 to 2.7 s, the fastest recall of each directory at most 7 ms, and `status` named the links after 9 s.
+Blocks are not tunnelled, since a cut rack would send its data through the metadata nodes. With only three storage nodes, a client that is cut from one cannot save.
+
+## False impairments at full size
+
+The logs of the healthy full-size runs show three rules firing. They do not have the reports, so the causes are inferred, and
+`overload_test.go` models them. The old rules impaired a node in that model when one link in 1,000 was bad at a time.
+
+| Logged | Inferred cause | Change |
+| --- | --- | --- |
+| One lossy link, once | There are 435 links, and one burst stays in the window for 8 s | It must last 16 s, with no loss between other nodes |
+| Failed probes, six times on the three replicas of the hot shard | The call rate excused only delay, and any 2 of 45 observers sufficed | Calls that arrive show that the node is reachable. The quorum grows with the observers and with the median node's bad links |
+| Failed transfers, on eight storage nodes | Only twice the median load excused a timeout, which a saturated machine cannot reach | While 5% of all test transfers are slow, half the median excuses it, and an impairment takes 18 s instead of 6 |
+
+The costs: a busy node with real packet loss gets only a warning, and two disjoint lossy links get none. The full size was not run again.
+
+## Noise and real loss in the rate comparisons
+
+At a load average of 200 to 400 the ratio of rates was 0.67 to 1.95, so the table counts the healthy nodes' waits per 100 jobs, from their
+histograms. One run per figure; the figure with the node killed is in brackets.
+
+| Fault | Count | Before | After |
+| --- | --- | --- | --- |
+| Mount, 40 ms and 3% loss | Recalls over 24 ms | 62 (0.3) | 1.7 (1.5) |
+| Mount, 1 Mbit/s | Recalls over 219 ms | 13 (0) | 1.2 (0), 0.7 (0) |
+| Mount, 30% loss | The same | 0.5 (0) | 0 (0) |
+| Storage node, 30% loss | Block calls over 410 ms | 5.6 (0) | 0 (0) |
+| Storage node, 40 ms and 3% loss | Hedges | 15 (2) | 11 (14) |
+| Metadata node, 40 ms and 3% loss | Metadata calls over 219 ms | 0 (0) | 0 (0) |
+
+Two causes were real. A slow mount kept taking leases on what others were about to change; a shard now refuses those after three late
+recalls. A fixed threshold would withdraw all leases under overload, so lateness is relative to the median. And one timely answer
+made a client trust a lossy storage node again; it now takes up to four consecutive trials.
+
+After the first change, `status` once needed 32 s to name the mount at 1 Mbit/s, probably because its link was no longer always saturated and each
+fast probe restarted the confirmation. With gaps only deducted, it took 10 to 12 s.
