@@ -165,7 +165,7 @@ tree's, served about 150 lookups per mount at 100 to 190 ms. The full size was n
     repeated item 16. The guess that a node's probe of itself covers its load was wrong. That probe bypasses the network's queues, and
     counts as 0 if its report is 1.5 s late; the logs do not show which applied. Nodes now report their call rate, and the latency of one
     above twice the median is ignored for 10 s. The cost is that such a node keeps its leaderships with a real delay too.
-    Still open: the same logs have two metadata nodes impaired for packet loss, and six storage nodes for slow transfers.
+    The same logs have two metadata nodes impaired for packet loss, and six storage nodes for slow transfers ([leadership.md](leadership.md)).
 18. **Unexplained: one directory rename of 7.1 s in `hotdir`.** That is the duration of a long lease, but those cover only inodes that
     are unchanged for a minute, and the phase creates all that it changes just before. TCP's retransmission of a handshake after 1, 2
     and 4 s would also fit. Neither was verified.
