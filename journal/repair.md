@@ -50,3 +50,17 @@ A pass now asks the other holders before it counts a block as degraded, and give
 then reported only the two down nodes. Offers return the free space, so a full owner no longer fetches blocks only to refuse them.
 
 B4 is unchanged: a fallback's copy never justifies a drop. A drain therefore waits for a full owner.
+
+## A node that keeps restarting
+
+Eight storage processes had 60,000 small blocks. One was started on an empty directory, while another was killed and restarted every 0.7 s.
+The figures are blocks fetched per second in three alternating runs, up to 15,000 blocks or 40 s. Both releases ran side by side at a load
+average of 300.
+
+| | 0.3.0 | 0.4.0 |
+| --- | --- | --- |
+| No restarts | 707; 1,916; 1,031 | 614; 1,451; 874 |
+| Restarts | 59; 42; 57 | 313; 296; 470 |
+
+Whether the remaining factor of 2 to 5 is more than competition for the processors is not known. In a second series of 0.4.0, the rates were
+706 and 471 without restarts, 310 and 405 with them, and 1,904 and 376 with that node merely stopped.
