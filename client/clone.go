@@ -23,9 +23,12 @@ type CopyResult struct {
 	Bytes          int64 `json:"bytes"`
 	// Instant is when a restored tree had this state.
 	Instant time.Time `json:"instant,omitzero"`
-	// EarlierRemovalCount is the number of entries that were removed from a tree in the minute
-	// before an Instant that Restore chose. They are taken for separate deletions.
+	// EarlierRemovalCount is the number of entries in OmittedDeletions.
 	EarlierRemovalCount int64 `json:"earlier_removal_count,omitzero"`
+	// OmittedDeletions has, newest first, what a tree lacks because Restore chose Instant. Unless it
+	// is empty, a deletion by several commands may be undone only in part. The last of at most ten
+	// elements includes all older ones. Files that a process created and removed by name do not count.
+	OmittedDeletions []Deletion `json:"omitted_deletions,omitzero"`
 }
 
 // Clone copies a file or a tree to destination, which must not exist. The copy

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -26,13 +27,18 @@ const (
 	maxDeletionPause = time.Minute
 )
 
-// removal is an unlink or rmdir.
+// removal is an unlink, an rmdir or, with isRename, a move out of the tree.
 type removal struct {
+	directory ids.Inode
+	// path is relative to the tree.
+	path       string
 	start, end namespacepb.Instant
 	process    processID
 	// listedNs is when the remover's session listed the entry, or 0 if it did not.
-	listedNs    int64
-	isDirectory bool
+	listedNs              int64
+	isDirectory, isRename bool
+	// isTemporary is set if the file's creator removed it without a listing, as a database does its journal.
+	isTemporary bool
 	// isReclaimed marks the last record of a directory that is no longer retained. Only end is known.
 	isReclaimed bool
 }
@@ -42,15 +48,17 @@ type processID struct {
 	number  uint32
 }
 
-func newRemoval(span *namespacepb.NameSpan) removal {
+func newRemoval(directory ids.Inode, entryPath string, span *namespacepb.NameSpan) removal {
 	remover := span.Remover
 	result := removal{
+		directory: directory, path: entryPath, isRename: span.Cause == namespacepb.EndCause_END_CAUSE_RENAMED,
 		start: span.GetStart(), end: span.GetEnd(), isDirectory: span.Entry.IsDirectory(),
 		process: processID{remover.GetSession(), remover.GetProcessId()},
 	}
 	if ageNs := remover.GetListingAgeNs(); ageNs > 0 && span.EndNs-ageNs > span.StartNs {
 		result.listedNs = span.EndNs - ageNs
 	}
+	result.isTemporary = remover.GetIsCreator() && result.listedNs == 0
 	return result
 }
 
@@ -58,13 +66,20 @@ func newRemoval(span *namespacepb.NameSpan) removal {
 func (w *treeWalk) listRemovals(ctx context.Context, root ids.Inode) ([]removal, error) {
 	var mutex sync.Mutex
 	var removals []removal
-	addRemoval := func(added removal) {
+	// lastNames has each inode's last name in the tree. A rename from any other stayed within the tree.
+	lastNames := make(map[uint64]removal)
+	recordSpan := func(span *namespacepb.NameSpan, added removal) {
 		mutex.Lock()
 		defer mutex.Unlock()
-		removals = append(removals, added)
+		if last, exists := lastNames[span.Entry.Inode]; !exists || last.start.Before(added.start) {
+			lastNames[span.Entry.Inode] = added
+		}
+		if span.EndNs != 0 && !added.isRename && span.Cause != namespacepb.EndCause_END_CAUSE_REPLACED {
+			removals = append(removals, added)
+		}
 	}
-	var visitDirectory func(context.Context, ids.Inode) error
-	visitDirectory = func(ctx context.Context, directory ids.Inode) error {
+	var visitDirectory func(context.Context, ids.Inode, string) error
+	visitDirectory = func(ctx context.Context, directory ids.Inode, directoryPath string) error {
 		history, err := w.client.readDirectoryHistory(ctx, entryName{directory: directory})
 		if directory != root && (errors.Is(err, ErrHistoryIncomplete) || errors.Is(err, syscall.EACCES)) {
 			return nil // The restore reports this directory if it needs it.
@@ -73,25 +88,30 @@ func (w *treeWalk) listRemovals(ctx context.Context, root ids.Inode) ([]removal,
 		}
 		if sinceNs := history.completeSinceNs; sinceNs != 0 {
 			end := namespacepb.Instant{TimeNs: sinceNs, IsBeforeUpgrade: sinceNs <= history.upgradedNs}
-			addRemoval(removal{end: end, isReclaimed: true})
+			mutex.Lock()
+			removals = append(removals, removal{end: end, isReclaimed: true})
+			mutex.Unlock()
 		}
 		return w.pool.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
 			for _, span := range slices.Concat(history.endedSpans, history.openSpans) {
-				if span.Cause == namespacepb.EndCause_END_CAUSE_RENAMED ||
-					strings.HasPrefix(string(span.Name), temporaryPrefix) {
+				if strings.HasPrefix(string(span.Name), temporaryPrefix) {
 					continue
 				}
-				if span.EndNs != 0 && span.Cause != namespacepb.EndCause_END_CAUSE_REPLACED {
-					addRemoval(newRemoval(span))
-				}
-				if span.Entry.IsDirectory() {
-					group.Go(func() error { return visitDirectory(ctx, ids.Inode(span.Entry.Inode)) })
+				entry := newRemoval(directory, path.Join(directoryPath, string(span.Name)), span)
+				recordSpan(span, entry)
+				if entry.isDirectory && !entry.isRename {
+					group.Go(func() error { return visitDirectory(ctx, ids.Inode(span.Entry.Inode), entry.path) })
 				}
 			}
 			return nil
 		})
 	}
-	err := visitDirectory(ctx, root)
+	err := visitDirectory(ctx, root, "")
+	for _, last := range lastNames {
+		if last.isRename {
+			removals = append(removals, last)
+		}
+	}
 	slices.SortFunc(removals, func(a, b removal) int { return b.end.Compare(a.end) })
 	return removals, err
 }

@@ -76,3 +76,10 @@ func (c *Client) filterReachableRevisions(ctx context.Context, revisions []Revis
 	}
 	return reachable, nil
 }
+
+// wasListable reports whether the user certainly could list directory at instant.
+func (c *Client) wasListable(ctx context.Context, directory ids.Inode, instant namespacepb.Instant) bool {
+	state, err := c.readPastState(ctx, uint64(directory), instant, namespacepb.AccessRead)
+	node := treeNode{entry: entryName{directory, "."}, state: state}
+	return err == nil && c.newPastAccessChecker().checkReachable(ctx, node, instant) == nil
+}

@@ -51,7 +51,8 @@ func (e *RestoreError) Unwrap() []error { return e.Failures }
 // It needs permission to read the source, and an administrator's credentials for quotas.
 //
 // A tree is restored as it was at one instant: by default, just before its last
-// deletion began. Missing ancestors of the destination are created with mode 0700. If
+// deletion began. Check CopyResult.OmittedDeletions for what it had lost by then.
+// Missing ancestors of the destination are created with mode 0700. If
 // a file is restored over an existing file, it becomes that file's new version. Each
 // new file or tree appears when it is complete, or lacks only what a *RestoreError lists.
 func (c *Client) Restore(ctx context.Context, path string, options RestoreOptions) (CopyResult, error) {
@@ -69,7 +70,10 @@ func (c *Client) Restore(ctx context.Context, path string, options RestoreOption
 	restore.restoreQuotas(ctx)
 	result := restore.getResult()
 	if source.state.IsDirectory() {
-		result.Instant, result.EarlierRemovalCount = time.Unix(0, restore.instant.TimeNs), restore.earlierRemovalCount
+		result.Instant, result.OmittedDeletions = time.Unix(0, restore.instant.TimeNs), restore.omittedDeletions
+		for _, omitted := range result.OmittedDeletions {
+			result.EarlierRemovalCount += int64(omitted.EntryCount)
+		}
 	}
 	return result, restore.getFailures()
 }
@@ -127,15 +131,18 @@ func (t *treeRestore) resolveChosenInstant(ctx context.Context, path string) (tr
 // deletion in it began. It returns the directory as it was then.
 func (t *treeRestore) inferInstant(ctx context.Context, revision Revision) (source treeNode, err error) {
 	source, t.instant = revision.node, revision.end.GetPrevious()
-	if revision.Status != RevisionRenamed {
-		removals, err := t.listRemovals(ctx, source.state.GetInode())
-		if err != nil {
-			return treeNode{}, err
-		}
-		if isCurrent := revision.Status == RevisionCurrent; !t.rewindDeletion(removals, isCurrent) && isCurrent {
-			return treeNode{}, ErrNoRevision
-		}
+	removals, err := t.listRemovals(ctx, source.state.GetInode())
+	if err != nil {
+		return treeNode{}, err
 	}
+	isCurrent, isRenamed := revision.Status == RevisionCurrent, revision.Status == RevisionRenamed
+	removals = slices.DeleteFunc(removals, func(r removal) bool {
+		return time.Unix(0, r.end.TimeNs).Before(t.options.Since) || isRenamed && t.instant.Before(r.end)
+	})
+	if !isRenamed && !t.rewindDeletion(removals, isCurrent) && isCurrent {
+		return treeNode{}, ErrNoRevision
+	}
+	t.omittedDeletions = t.listOmittedDeletions(ctx, removals)
 	if err := t.client.newPastAccessChecker().checkReachable(ctx, source, t.instant); err != nil {
 		return treeNode{}, err
 	}
@@ -146,23 +153,17 @@ func (t *treeRestore) inferInstant(ctx context.Context, revision Revision) (sour
 
 // rewindDeletion sets the instant before the last deletion, and reports whether there is one.
 func (t *treeRestore) rewindDeletion(removals []removal, isCurrent bool) bool {
-	since := t.options.Since
-	removals = slices.DeleteFunc(removals, func(r removal) bool { return time.Unix(0, r.end.TimeNs).Before(since) })
+	removals = slices.DeleteFunc(slices.Clone(removals), func(r removal) bool { return r.isRename })
 	if isCurrent && !slices.ContainsFunc(removals, func(r removal) bool { return !r.isReclaimed }) {
 		return false
 	}
 	count := countDeletionRemovals(removals)
-	if isCurrent && !since.IsZero() {
+	if isCurrent && !t.options.Since.IsZero() {
 		count = max(count, countUndoableRemovals(removals))
 	}
 	if count == 0 {
 		return false
 	}
 	t.instant = removals[count-1].end.GetPrevious()
-	for _, earlier := range removals[count:] {
-		if !earlier.isReclaimed && time.Duration(t.instant.TimeNs-earlier.end.TimeNs).Abs() <= maxDeletionPause {
-			t.earlierRemovalCount++
-		}
-	}
 	return true
 }

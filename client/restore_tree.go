@@ -24,9 +24,9 @@ var errNothingRestored = errors.New("no file could be restored")
 // treeRestore is one Restore.
 type treeRestore struct {
 	treeCopy
-	options             RestoreOptions
-	instant             namespacepb.Instant
-	earlierRemovalCount int64
+	options          RestoreOptions
+	instant          namespacepb.Instant
+	omittedDeletions []Deletion
 
 	mu struct {
 		sync.Mutex

@@ -40,8 +40,19 @@ The remover's process alone fails for a program that commits and then removes th
 listing alone fails when someone runs `ls` during the deletion. So a removal records its process and the age of the mount's
 last listing of the directory. An earlier removal belongs to the deletion if it shares two of three signs: the same process,
 a time after the deletion's first listing, and a pause of at most 1 s. An entry that no listing showed never joins a recursive
-deletion. This remains an inference. A wrong one still gives a tree that existed, and the command prints the instant and how
-many nearby removals it left alone.
+deletion. This remains an inference, but a wrong one still gives a tree that existed.
+
+No inference can separate `rm *.bam; rm -r run` (one mistake) from `rm withdrawn.bam; rm -r run` (a decision, then a mistake).
+
+| Option | Result |
+| --- | --- |
+| Print a count of the removals in the minute before, and exit with 0 | The first design. Scripts, and deletions with a longer pause, got a partial tree silently |
+| Join nearby deletions | Returns the withdrawn file |
+| Refuse until the user gives `--at` | Any tree in use would need two commands |
+| Undo the last deletion, list all other retained ones with their times, and exit with 3 | Chosen. Moves out of the tree are listed too |
+
+Every SQLite commit would then count as a deletion. A short lifetime does not identify a journal, since a transaction can
+last for hours. So the mount marks a removal by the file's creator, which is not reported unless a listing had shown the file.
 
 ## Retention and low space
 

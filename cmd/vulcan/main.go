@@ -16,6 +16,7 @@ import (
 const (
 	exitFailure   = 1
 	exitUsage     = 2
+	exitOmitted   = 3
 	exitUnhealthy = 10
 	exitCancelled = 130
 )

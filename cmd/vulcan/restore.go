@@ -33,7 +33,8 @@ default, just before its last deletion began. No data is copied.
 
 A file that is restored over an existing one becomes its new version, and the
 version that it replaces stays in the history. Each file that cannot be restored
-is reported, and the exit code is then 1.` + selfServiceHelp,
+is reported, and the exit code is then 1. If the tree lacks what other deletions
+removed, they are listed, each with the time for --at, and the exit code is 3.` + selfServiceHelp,
 		Example: `  vulcan restore /runs/42
   vulcan restore /runs/42/samples.csv --revision 8195.3 --to /runs/42/samples.old
   vulcan restore /runs/42 --at "2027-01-07 13:52:00" --to /runs/42.old
@@ -99,8 +100,11 @@ func runRestore(
 		return err
 	}
 	slices.Sort(report.Paths)
-	if err := global.printResult(report, report.writeText); err != nil || !isIncomplete {
+	if err := global.printResult(report, report.writeText); err != nil {
 		return err
+	}
+	if !isIncomplete {
+		return report.checkOmissions()
 	}
 	for _, failure := range incomplete.Failures {
 		pathErr, _ := errors.AsType[*fs.PathError](failure)
@@ -122,8 +126,28 @@ func (r restoreReport) writeText(output io.Writer) {
 		summary += " as of " + r.Instant.Format(time.RFC3339Nano)
 	}
 	fmt.Fprintln(output, summary)
-	if r.EarlierRemovalCount > 0 {
-		fmt.Fprintf(output, "left out %s deleted separately in the minute before; --at selects an earlier time\n",
-			english.Plural(int(r.EarlierRemovalCount), "entry", "entries"))
+	for _, deletion := range r.OmittedDeletions {
+		fmt.Fprintln(output, "omitted", formatDeletion(deletion))
 	}
+}
+
+func formatDeletion(deletion client.Deletion) string {
+	instant := deletion.Instant.Format(time.RFC3339Nano)
+	if deletion.EntryCount == 0 {
+		return "entries removed until " + instant + ", which are no longer retained"
+	}
+	text := english.Plural(deletion.EntryCount, "entry", "entries") + " removed after " + instant
+	if deletion.ExamplePath != "" {
+		text += ", such as " + formatPath(deletion.ExamplePath)
+	}
+	return text
+}
+
+func (r restoreReport) checkOmissions() error {
+	if len(r.OmittedDeletions) == 0 {
+		return nil
+	}
+	return exitError{errors.New("the tree may be partial, because only its last deletion is undone; " +
+		"if an omitted one was a mistake too, repeat the command with --at and its time, and with --to or --merge"),
+		exitOmitted}
 }

@@ -44,8 +44,8 @@ func newRootCommand(options *globalOptions) *cobra.Command {
 		Short: "A shared POSIX file system over immutable, content-addressed blocks",
 		Long: `Vulcan is a shared POSIX file system over immutable, content-addressed blocks.
 
-Exit codes: 0 success, 1 failure, 2 invalid command line, 10 the cluster is
-unhealthy or damaged (status, fsck), 130 cancelled.`,
+Exit codes: 0 success, 1 failure, 2 invalid command line, 3 restore omitted other
+deletions, 10 the cluster is unhealthy or damaged (status, fsck), 130 cancelled.`,
 		Example: "  vulcan demo\n  vulcan cluster up --dir /var/tmp/vulcan\n" +
 			"  vulcan status --config /var/tmp/vulcan/admin.toml",
 		Version:       version.Release,

@@ -128,3 +128,19 @@ func TestRestoreKeepsNestedQuotas(t *testing.T) {
 		f.requireQuota(f.getPath(name), limit)
 	}
 }
+
+func TestOmittedDeletionHidesNameThatWasPrivate(t *testing.T) {
+	f := newFixture(t)
+	ctx, tree := t.Context(), f.getPath("tree")
+	require.NoError(t, f.Mkdir(ctx, tree, 0o700))
+	f.writeText("tree/secret", "secret")
+	require.NoError(t, errors.Join(f.Remove(ctx, tree+"/secret"), f.Chmod(ctx, tree, 0o755)))
+	f.writeText("tree/public", "public")
+	require.NoError(t, f.RemoveAll(ctx, tree))
+	for user, expectedPath := range map[*client.Client]string{f.Client: "secret", f.WithUser(bob): ""} {
+		result, err := user.Restore(ctx, tree, client.RestoreOptions{DryRun: true})
+		require.NoError(t, err)
+		require.EqualValues(t, 1, result.EarlierRemovalCount)
+		require.Equal(t, expectedPath, result.OmittedDeletions[0].ExamplePath)
+	}
+}

@@ -1,8 +1,7 @@
 package posix
 
 import (
-	"os/exec"
-	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -22,19 +21,47 @@ func TestRestoreReturnsTreeAsItWasBeforeItsDeletion(t *testing.T) {
 		"renamed":     "mv tree trash; rm -r trash",
 	} {
 		t.Run(name, func(t *testing.T) {
-			directory, _ := f.getPaths(name)
-			runScript := func(script string) []string {
-				output, err := exec.Command("sh", "-ec", `mkdir -p "$0"; cd "$0"; `+script, directory).CombinedOutput()
-				require.NoError(t, err, "%s", output)
-				return strings.Fields(string(output))
-			}
-			runScript(`mkdir -p tree/a/b tree/empty; touch tree/database tree/a/1 tree/a/b/2 tree/withdrawn
-				touch tree/journal tree/empty/lock; rm tree/journal tree/empty/lock; rm tree/withdrawn;` + deletion)
-			relative, err := filepath.Rel(f.Mounts[0], directory)
-			require.NoError(t, err)
-			f.RequireCommand("restore", "/"+relative+"/tree")
-			require.ElementsMatch(t, []string{"tree/database", "tree/a/1", "tree/a/b/2"},
-				runScript("find tree -type f"))
+			runShell(t, f.a, "mkdir "+name+"; cd "+name+`
+				mkdir -p tree/a/b tree/empty; touch tree/database tree/a/1 tree/a/b/2 tree/withdrawn
+				touch tree/journal tree/empty/lock; rm tree/journal tree/empty/lock; rm tree/withdrawn;`+deletion)
+			result := f.RunCommand("restore", f.getNamespacePath(name+"/tree"))
+			require.Equal(t, exitCodeOmitted, result.ExitCode, result.Stderr)
+			require.Regexp(t, "(?s)omitted 1 entry .* withdrawn\n.* journal\n$", result.Stdout)
+			require.ElementsMatch(t, []string{"database", "a/1", "a/b/2"}, findFiles(t, f.a+"/"+name+"/tree"))
 		})
 	}
+}
+
+const exitCodeOmitted = 3
+
+func findFiles(t *testing.T, directory string) []string {
+	return strings.Fields(runShell(t, directory, `find . -type f -printf '%P\n'`))
+}
+
+func TestRestoreReportsOmittedDeletions(t *testing.T) {
+	runCases(t, startCluster(t),
+		testReportedTimeUndoesDeletionBySeveralCommands,
+		testJournalsAndInternalRenamesAreNotReported,
+	)
+}
+
+func testReportedTimeUndoesDeletionBySeveralCommands(t *testing.T, f fixture) {
+	runShell(t, f.a, `mkdir -p tree/a tree/b; touch tree/moved tree/a/1 tree/b/2 tree/last
+		mv tree/moved trash; rm trash; rm tree/a/1; rm -r tree/b; rm -r tree`)
+	result := f.RunCommand("restore", f.getNamespacePath("tree"))
+	require.Equal(t, exitCodeOmitted, result.ExitCode, result.Stderr)
+	require.Equal(t, []string{"last"}, findFiles(t, f.a+"/tree"))
+
+	match := regexp.MustCompile(`b/2\n.*a/1\n.* after (\S+), such as moved\n$`).FindStringSubmatch(result.Stdout)
+	require.NotNil(t, match, result.Stdout)
+	f.RequireCommand("restore", f.getNamespacePath("tree"), "--at", match[1], "--merge")
+	require.ElementsMatch(t, []string{"moved", "a/1", "b/2", "last"}, findFiles(t, f.a+"/tree"))
+}
+
+func testJournalsAndInternalRenamesAreNotReported(t *testing.T, f fixture) {
+	requirePrograms(t, "sqlite3")
+	runShell(t, f.a, `mkdir -p tree/staging; touch tree/staging/part; mv tree/staging/part tree/output
+		mv tree/staging tree/done; sqlite3 tree/database 'create table t(c); insert into t values (1)'; rm -r tree`)
+	f.RequireCommand("restore", f.getNamespacePath("tree"))
+	require.ElementsMatch(t, []string{"database", "output"}, findFiles(t, f.a+"/tree"))
 }

@@ -103,6 +103,7 @@ func (e *execution) describeRemover(remove *namespacepb.Remove) *namespacepb.Rem
 	sent := remove.Remover
 	return &namespacepb.Remover{
 		Session: uint64(e.session), ProcessId: sent.GetProcessId(), ListingAgeNs: sent.GetListingAgeNs(),
+		IsCreator: sent.GetIsCreator(),
 	}
 }
 

@@ -1,0 +1,67 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// Nothing tells the first command of a mistaken deletion from a deliberate one before
+// it. So a restore undoes only the last deletion, and reports all the others.
+
+const (
+	maxOmittedDeletionCount = 10
+	// Every old tree has reclaimed history, which is reported only up to this long before the instant.
+	maxReclaimedRemovalAge = time.Hour
+)
+
+// Deletion describes entries that were removed from a tree, or moved out of it, together.
+type Deletion struct {
+	// Instant precedes the deletion, so as RestoreOptions.At it undoes it.
+	Instant time.Time `json:"instant"`
+	// EntryCount is 0 if the history of the entries has been reclaimed.
+	EntryCount int `json:"entry_count"`
+	// ExamplePath is relative to the tree. It is empty unless the user could list it at Instant.
+	ExamplePath string `json:"example_path,omitzero"`
+}
+
+// isOmittedAt reports whether a user could miss the removed entry in the tree of instant.
+func (r removal) isOmittedAt(instant namespacepb.Instant) bool {
+	isEarlier := !instant.Before(r.end)
+	if r.isReclaimed {
+		return isEarlier && time.Duration(instant.TimeNs-r.end.TimeNs).Abs() <= maxReclaimedRemovalAge
+	}
+	return !r.isTemporary && (isEarlier || instant.Before(r.start))
+}
+
+// listOmittedDeletions groups the removals, which are sorted newest first, that the restore does not undo.
+func (t *treeRestore) listOmittedDeletions(ctx context.Context, removals []removal) (deletions []Deletion) {
+	removals = slices.DeleteFunc(removals, func(r removal) bool { return !r.isOmittedAt(t.instant) })
+	for len(removals) > 0 {
+		count := len(removals)
+		if len(deletions) < maxOmittedDeletionCount-1 {
+			count = countDeletionRemovals(removals)
+		}
+		deletions, removals = append(deletions, t.describeDeletion(ctx, removals[:count])), removals[count:]
+	}
+	return deletions
+}
+
+func (t *treeRestore) describeDeletion(ctx context.Context, removals []removal) Deletion {
+	var result Deletion
+	first := removals[0]
+	for _, candidate := range removals {
+		if !candidate.isReclaimed {
+			first = candidate
+			result.EntryCount++
+		}
+	}
+	instant := first.end.GetPrevious()
+	result.Instant = time.Unix(0, instant.TimeNs)
+	if !first.isReclaimed && t.client.wasListable(ctx, first.directory, instant) {
+		result.ExamplePath = first.path
+	}
+	return result
+}
