@@ -153,7 +153,9 @@ func (t *treeRestore) inferInstant(ctx context.Context, revision Revision) (sour
 
 // rewindDeletion sets the instant before the last deletion, and reports whether there is one.
 func (t *treeRestore) rewindDeletion(removals []removal, isCurrent bool) bool {
-	removals = slices.DeleteFunc(slices.Clone(removals), func(r removal) bool { return r.isRename })
+	removals = slices.DeleteFunc(slices.Clone(removals), func(r removal) bool {
+		return r.isRename || isCurrent && r.isTransactionEnd()
+	})
 	if isCurrent && !slices.ContainsFunc(removals, func(r removal) bool { return !r.isReclaimed }) {
 		return false
 	}

@@ -162,7 +162,7 @@ func (t *treeRestore) restoreChildren(
 		t.addFailure(source.path, err)
 	}
 	return t.pool.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
-		for _, span := range history.listSpansAt(t.instant) {
+		for _, span := range t.rejectOldJournals(ctx, history.listSpansAt(t.instant), source, destination) {
 			name := string(span.Name)
 			if strings.HasPrefix(name, temporaryPrefix) {
 				continue

@@ -42,6 +42,7 @@ func TestRestoreReportsOmittedDeletions(t *testing.T) {
 	runCases(t, startCluster(t),
 		testReportedTimeUndoesDeletionBySeveralCommands,
 		testJournalsAndInternalRenamesAreNotReported,
+		testMergeAddsNoJournalToLiveDatabase,
 	)
 }
 
@@ -64,4 +65,15 @@ func testJournalsAndInternalRenamesAreNotReported(t *testing.T, f fixture) {
 		mv tree/staging tree/done; sqlite3 tree/database 'create table t(c); insert into t values (1)'; rm -r tree`)
 	f.RequireCommand("restore", f.getNamespacePath("tree"))
 	require.ElementsMatch(t, []string{"database", "output"}, findFiles(t, f.a+"/tree"))
+}
+
+func testMergeAddsNoJournalToLiveDatabase(t *testing.T, f fixture) {
+	requirePrograms(t, "sqlite3")
+	runShell(t, f.a, `touch sheet; sqlite3 database 'create table t(c); begin; insert into t values (1)' \
+		'.system rm sheet' 'commit; insert into t values (2)'`)
+	result := f.RunCommand("restore", f.getNamespacePath(""), "--merge")
+	require.Equal(t, 1, result.ExitCode)
+	require.Contains(t, result.Stderr, "database-journal: its database exists")
+	require.ElementsMatch(t, []string{"database", "sheet"}, findFiles(t, f.a))
+	require.Equal(t, "2\n", runShell(t, f.a, `sqlite3 database 'select count(*) from t'`))
 }

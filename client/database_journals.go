@@ -1,0 +1,55 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// SQLite applies any journal that it finds beside a database. A merge that added an
+// old one to a newer database would roll back or corrupt committed transactions.
+
+var errDatabaseExists = errors.New("its database exists and may be newer; restore this file by its own path if not")
+
+// cutJournalSuffix returns the name of the database to which the file name belongs.
+func cutJournalSuffix(name string) (databaseName string, isJournal bool) {
+	for _, suffix := range []string{"-journal", "-wal", "-shm"} {
+		if databaseName, isJournal = strings.CutSuffix(name, suffix); isJournal {
+			return databaseName, databaseName != ""
+		}
+	}
+	return "", false
+}
+
+// isTransactionEnd reports whether a database made the removal, which is then no deletion to undo.
+func (r removal) isTransactionEnd() bool {
+	_, isJournal := cutJournalSuffix(r.path)
+	return isJournal && r.isTemporary
+}
+
+// rejectOldJournals removes from spans, and reports, the journals whose databases exist in destination.
+func (t *treeRestore) rejectOldJournals(
+	ctx context.Context, spans []*namespacepb.NameSpan, source, destination treeNode,
+) []*namespacepb.NameSpan {
+	return slices.DeleteFunc(spans, func(span *namespacepb.NameSpan) bool {
+		name := string(span.Name)
+		databaseName, isJournal := cutJournalSuffix(name)
+		// A directory that a dry run would create has no state.
+		if !isJournal || span.Entry.IsDirectory() || destination.state.InodeState == nil {
+			return false
+		}
+		_, err := t.client.lookupEntry(ctx, destination.getChild(databaseName).entry)
+		if errors.Is(err, syscall.ENOENT) {
+			return false
+		}
+		if _, journalErr := t.client.lookupEntry(ctx, destination.getChild(name).entry); journalErr != nil {
+			t.addFailure(source.getChild(name).path, cmp.Or(err, errDatabaseExists))
+		}
+		return true
+	})
+}
