@@ -1,4 +1,5 @@
 # Prometheus alert rules. docs/operations.md has a runbook for each alert.
+# Only the control leader exports the cluster-wide gauges. Without max, each election would restart an alert's "for".
 groups:
   - name: vulcan
     rules:
@@ -13,7 +14,7 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.instance }} has replicas that know no leader." }
       - alert: VulcanMetadataNodeDown
-        expr: vulcan_control_metadata_nodes_up < vulcan_control_metadata_nodes
+        expr: max by (job) (vulcan_control_metadata_nodes_up) < max by (job) (vulcan_control_metadata_nodes)
         for: 5m
         labels: { severity: critical }
         annotations: { summary: A metadata node is down. }
@@ -38,27 +39,32 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "The metadata disk of {{ $labels.instance }} has damaged files." }
       - alert: VulcanStorageNodeDown
-        expr: vulcan_control_storage_nodes_up < vulcan_control_storage_nodes
+        expr: max by (job) (vulcan_control_storage_nodes_up) < max by (job) (vulcan_control_storage_nodes)
         for: 10m
         labels: { severity: warning }
         annotations: { summary: A storage node is down or impaired. }
       - alert: VulcanStorageRedundancyLow
-        expr: vulcan_control_storage_nodes_needed >= 2
+        expr: max by (job) (vulcan_control_storage_nodes_needed) >= 2
         for: 2m
         labels: { severity: critical }
         annotations: { summary: Several storage nodes are down and their blocks are not yet repaired. }
       - alert: VulcanBlocksUnavailable
-        expr: vulcan_control_unavailable_blocks > 0
+        expr: max by (job) (vulcan_control_unavailable_blocks) > 0
         for: 1m
         labels: { severity: critical }
         annotations: { summary: Saved blocks have no copy on any storage node that is up. }
       - alert: VulcanUnhealthy
-        expr: vulcan_control_problems > 0
+        expr: max by (job) (vulcan_control_problems) > 0
         for: 2h
         labels: { severity: warning }
         annotations: { summary: "vulcan status has reported a problem for two hours." }
+      - alert: VulcanWarningPersists
+        expr: max by (job) (vulcan_control_warnings) > 0
+        for: 6h
+        labels: { severity: warning }
+        annotations: { summary: "vulcan status has warned for six hours, for example of too few failure domains." }
       - alert: VulcanSpaceLow
-        expr: vulcan_control_available_bytes / vulcan_control_capacity_bytes < 0.2
+        expr: max by (job) (vulcan_control_available_bytes) / max by (job) (vulcan_control_capacity_bytes) < 0.2
         for: 15m
         labels: { severity: warning }
         annotations: { summary: "Less than 20% of the space is available. History is trimmed at 15%." }
@@ -78,6 +84,10 @@ groups:
         expr: increase(vulcan_client_failed_writers_total[10m]) > 0 or increase(vulcan_mount_io_errors_total[10m]) > 0
         labels: { severity: critical }
         annotations: { summary: "Applications on {{ $labels.instance }} got I/O errors." }
+      - alert: VulcanSavesDiscarded
+        expr: increase(vulcan_client_discarded_saves_total[1h]) > 0
+        labels: { severity: warning }
+        annotations: { summary: "A partial update on {{ $labels.instance }} discarded another writer's save." }
       - alert: VulcanGarbageCollectionStalled
         expr: changes(max(vulcan_control_gc_horizon)[10m:1m]) == 0
         for: 4h

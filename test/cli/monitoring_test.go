@@ -70,3 +70,12 @@ func TestDashboardAndAlertsUseExportedMetrics(t *testing.T) {
 		}
 	}
 }
+
+func TestAlertsCoverSilentLossesAndSurviveElections(t *testing.T) {
+	rules, err := os.ReadFile("../../packaging/monitoring/alerts.yml")
+	require.NoError(t, err)
+	require.NotRegexp(t, `[^(]vulcan_control_`, string(rules), "a gauge of the control leader must be aggregated")
+	for _, metricName := range []string{"vulcan_control_warnings", "vulcan_client_discarded_saves_total"} {
+		require.Contains(t, string(rules), metricName)
+	}
+}

@@ -27,6 +27,10 @@ var statusGauges = []struct {
 		describeGauge("problems", "Conditions that make the cluster unhealthy."),
 		func(s *controlpb.Status) uint64 { return uint64(s.CountErrors()) },
 	},
+	{
+		describeGauge("warnings", "Conditions that need attention, but leave the cluster healthy."),
+		func(s *controlpb.Status) uint64 { return uint64(len(s.Problems) - s.CountErrors()) },
+	},
 	{describeGauge("storage_nodes", "Storage nodes that are not removed."), func(s *controlpb.Status) uint64 {
 		return uint64(len(s.StorageNodes))
 	}},
