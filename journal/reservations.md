@@ -29,7 +29,14 @@ The reports between shards are a second old, which is wrong in both directions: 
 `rm big; write` fails. Near the limit a leader now records the reservation and then asks all other shards, so that of two
 concurrent writers at least one sees the other. Asking always would cost each call as many more as there are shards.
 
-Stores to a mapping cannot fail, so they are accepted beyond the quota. Refusing their writeback would lose them silently.
+A mapping reserved only at its own `ftruncate`, so stores into a file from `truncate -s` could exceed the quota without a bound.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse the writeback | It loses stores silently |
+| Reserve all holes at the first page fault | A large sparse file could not be mapped at all |
+| Refuse page faults once a writeback has exceeded the quota | The overshoot is the kernel's limit on dirty pages, per mount |
+| Reserve each hole as it enters the page cache of a working copy | Chosen. A refusal raises `SIGBUS`, as on a local disk. FUSE does not tell a load from a store, so loads reserve too |
 
 We first let every descriptor save what it had accepted, as a local disk does. The fault harness then found a rewrite whose
 refused write left an empty version in place of the saved one. Now only a working copy that extends its file saves.

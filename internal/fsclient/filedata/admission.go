@@ -27,16 +27,34 @@ func (w *Writer) Reserve(ctx context.Context, offset, length int64) error {
 	}
 	w.operationMu.Lock()
 	defer w.operationMu.Unlock()
+	return w.reserveRange(ctx, offset, length)
+}
+
+// reserveRange is Reserve for a caller that holds operationMu.
+func (w *Writer) reserveRange(ctx context.Context, offset, length int64) error {
 	if err := w.checkFreeSpace(ctx); err != nil {
 		return err
 	}
+	end := offset + length
+	if w.reservedRanges.Contains(offset, end) {
+		return nil
+	}
 	// The range may overlap an earlier one, but the file cannot exceed its size.
-	byteCount := max(w.estimateAllocatedBytes(offset, length), w.reservation.getPreallocatedBytes()+length)
-	return w.reservation.preallocate(ctx, min(byteCount, max(w.GetStatus().Size, offset+length)))
+	filledBytes := w.estimateAllocatedBytes(offset, length)
+	addedBytes := filledBytes - w.estimateAllocatedBytes(0, 0)
+	byteCount := max(filledBytes, w.reservation.getPreallocatedBytes()+addedBytes)
+	maxSize := max(w.GetStatus().Size, end, w.reservedRanges.GetEnd())
+	if err := w.reservation.preallocate(ctx, min(byteCount, maxSize)); err != nil {
+		return err
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.reservedRanges.Add(offset, end)
+	return nil
 }
 
 // WriteBack is WriteAt for the pages of a mapping. The program has no way to learn
-// of a refusal, so they count against the quota but are accepted beyond it.
+// of a refusal, so they are accepted even if ReserveHoles has not covered them.
 func (w *Writer) WriteBack(ctx context.Context, data []byte, offset int64) error {
 	w.operationMu.Lock()
 	defer w.operationMu.Unlock()
@@ -83,6 +101,12 @@ func (w *Writer) checkFreeSpace(ctx context.Context) error {
 func (w *Writer) admitRange(ctx context.Context, offset, length int64) error {
 	if err := checkRange(offset, length); err != nil {
 		return err
+	}
+	if len(w.reservedRanges) > 0 {
+		// The write must not use up what is promised to other ranges.
+		if err := w.reserveHoles(ctx, offset, length); err != nil {
+			return w.recordRefusal(err)
+		}
 	}
 	return w.recordRefusal(w.reservation.accept(ctx, w.estimateAllocatedBytes(offset, length)))
 }

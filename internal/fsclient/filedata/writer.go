@@ -37,6 +37,8 @@ type Writer struct {
 	// version is content.base.Version, which outlives Close.
 	version Version
 	changes changeSummary
+	// reservedRanges has the ranges whose quota is preallocated. A change also needs operationMu.
+	reservedRanges RangeSet
 	// liveView is the view of the readers that follow content, or nil.
 	liveView *view
 	// buffers has the block that is still growing, per chunk start.
@@ -166,6 +168,7 @@ func (w *Writer) Truncate(size int64) error {
 	w.content.overlay.removeRange(size, w.content.size)
 	w.content.size, w.content.keepSize = size, min(size, w.content.keepSize)
 	w.reservation.truncate(size)
+	w.reservedRanges.Remove(size, max(size, w.reservedRanges.GetEnd()))
 	return nil
 }
 

@@ -1,0 +1,60 @@
+package filedata
+
+import "context"
+
+// A store to a mapping sends no request, and its writeback has no way to report a refusal. So
+// the holes of a working copy reserve their quota when they enter the page cache.
+
+// HasUnreservedHoles reports whether ReserveHoles would reserve anything. It waits for no save.
+func (w *Writer) HasUnreservedHoles(ctx context.Context, offset, length int64) (bool, error) {
+	holes, err := w.findUnreservedHoles(ctx, offset, length)
+	return len(holes) > 0, err
+}
+
+// ReserveHoles calls Reserve for the holes in a range that no earlier call covers.
+func (w *Writer) ReserveHoles(ctx context.Context, offset, length int64) error {
+	w.operationMu.Lock()
+	defer w.operationMu.Unlock()
+	return w.reserveHoles(ctx, offset, length)
+}
+
+// reserveHoles is ReserveHoles for a caller that holds operationMu.
+func (w *Writer) reserveHoles(ctx context.Context, offset, length int64) error {
+	holes, err := w.findUnreservedHoles(ctx, offset, length)
+	for _, hole := range holes {
+		if err := w.reserveRange(ctx, hole.Start, hole.End-hole.Start); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+// findUnreservedHoles returns nothing for a file without a quota. Bytes past the end count as a hole.
+func (w *Writer) findUnreservedHoles(ctx context.Context, offset, length int64) (holes RangeSet, _ error) {
+	w.mu.RLock()
+	end := min(offset+length, w.content.size)
+	if w.version.isInProject {
+		holes.Add(offset, offset+length)
+		first, limit := w.reservedRanges.findTouching(offset, offset+length)
+		for _, reserved := range w.reservedRanges[first:limit] {
+			holes.Remove(reserved.Start, reserved.End)
+		}
+	}
+	w.mu.RUnlock()
+	for len(holes) > 0 && offset < end {
+		taken, err := w.takeLayout(layoutRequest{offset: offset, length: end - offset})
+		if err != nil {
+			return nil, err
+		}
+		err = taken.visitExtents(ctx, func(data extent) bool {
+			holes.Remove(data.offset, data.end())
+			return true
+		})
+		taken.release()
+		if err != nil {
+			return nil, err
+		}
+		offset, end = taken.end, min(end, taken.size)
+	}
+	return holes, nil
+}

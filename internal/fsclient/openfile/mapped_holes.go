@@ -1,0 +1,18 @@
+package openfile
+
+import "context"
+
+// ReservePages reserves the quota for stores to the holes in a range that ReadPages has returned.
+// Its error must fail the read, which raises SIGBUS as a local disk does. isReadCall reports
+// whether the pages are for a call such as sendfile, which needs no quota.
+func (h *Handle) ReservePages(ctx context.Context, offset, length int64, isReadCall func() bool) error {
+	w := h.acquireCopy(true)
+	if w == nil {
+		return nil
+	}
+	defer w.release()
+	if hasHoles, err := w.writer.HasUnreservedHoles(ctx, offset, length); !hasHoles || isReadCall() {
+		return err
+	}
+	return w.writer.ReserveHoles(ctx, offset, length)
+}
