@@ -3,6 +3,7 @@ package transfer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -42,17 +43,33 @@ func (v clusterVolume) OpenStream(ctx context.Context, path string) (io.ReadClos
 
 func (v clusterVolume) SaveFile(
 	ctx context.Context, path string, contents io.Reader, permissions fs.FileMode,
-) (int64, error) {
-	file, err := v.OpenFile(ctx, path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, permissions)
+) (_ int64, err error) {
+	file, err := v.OpenFile(ctx, path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, permissions)
+	isNew := err == nil
+	if errors.Is(err, fs.ErrExist) {
+		file, err = v.OpenFile(ctx, path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, permissions)
+	}
 	if err != nil {
 		return 0, err
 	}
+	defer func() {
+		if err != nil && isNew {
+			v.removeEmptyFile(context.WithoutCancel(ctx), path)
+		}
+	}()
 	defer file.Discard()
 	byteCount, err := copyStream(file, contents)
 	if err != nil {
 		return 0, err
 	}
 	return byteCount, file.Close()
+}
+
+// removeEmptyFile cleans up after a failed copy, whose file a pipeline would take for a finished one.
+func (v clusterVolume) removeEmptyFile(ctx context.Context, path string) {
+	if info, err := v.Lstat(ctx, path); err == nil && info.Mode().IsRegular() && info.Size() == 0 {
+		_ = v.Remove(ctx, path) // The caller reports the failure of the copy.
+	}
 }
 
 type localVolume struct{}
