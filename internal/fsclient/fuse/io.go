@@ -29,7 +29,12 @@ func (fs *fileSystem) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte)
 	if h, offset := fs.fileHandles.get(input.Fh), int64(input.Offset); input.ReadFlags&fuse.READ_LOCKOWNER != 0 {
 		reply.borrowed, err = h.Read(ctx, threadID(input.Pid), buffer[:input.Size], offset)
 	} else {
-		reply.borrowed, err = h.ReadPages(ctx, buffer[:input.Size], offset)
+		if reply.borrowed, err = h.ReadPages(ctx, buffer[:input.Size], offset); err == nil {
+			isReadCall := func() bool { return systemcall.Wait(int(input.Pid)).ReadsInode(uint64(n.inode.number)) }
+			if err = h.ReservePages(ctx, offset, int64(reply.Size()), isReadCall); err != nil {
+				reply.Done()
+			}
+		}
 		if !h.IsWritable() {
 			fs.retainPages(n, len(reply.borrowed.Data))
 		}
