@@ -93,12 +93,23 @@ func (fs *fileSystem) removeEntry(header *fuse.InHeader, name string, isDirector
 		return fs.toStatus(err)
 	}
 	remove := &namespacepb.Remove{Directory: uint64(parent.inode.number), Name: []byte(name), IsDirectory: isDirectory}
-	remove.Remover = &namespacepb.Remover{ProcessId: uint32(procfs.FindProcess(procfs.ThreadID(header.Pid)))}
+	remove.Remover = fs.describeRemover(threadID(header.Pid), dentryKey{parent, name}, previous)
 	result, err := fs.client.Meta.Remove(ctx, fs.getCaller(header), remove)
 	if err == nil {
 		fs.recordEntryChange(result.Entry)
 	}
 	return fs.toStatus(err)
+}
+
+// describeRemover describes thread, whose state was previous when it began to remove the entry at.
+func (fs *fileSystem) describeRemover(thread threadID, at dentryKey, previous threadState) *namespacepb.Remover {
+	process := procfs.FindProcess(thread)
+	remover := &namespacepb.Remover{ProcessId: uint32(process)}
+	if n := fs.nodes.get(previous.lookupNode); n != nil && previous.lookupPosition == at {
+		creator := threadID(n.inode.creatorThread.Load())
+		remover.IsCreator = creator != 0 && (creator == thread || procfs.HasThread(process, creator))
+	}
+	return remover
 }
 
 // Rename serves rename and renameat2.

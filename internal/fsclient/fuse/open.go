@@ -126,6 +126,9 @@ func (fs *fileSystem) Create(_ <-chan struct{}, input *fuse.CreateIn, name strin
 		return fs.toStatus(err)
 	}
 	i := fs.lockInode(result.ToState())
+	if request.IsCreator {
+		i.creatorThread.Store(input.Pid)
+	}
 	n := fs.selectViewNode(i, view)
 	n.lookupCount++ // Keeps n until fillEntry adds the kernel's reference.
 	i.mu.Unlock()
