@@ -106,7 +106,7 @@ func (fs *fileSystem) describeRemover(thread threadID, at dentryKey, previous th
 	process := procfs.FindProcess(thread)
 	remover := &namespacepb.Remover{ProcessId: uint32(process)}
 	if n := fs.nodes.get(previous.lookupNode); n != nil && previous.lookupPosition == at {
-		creator := threadID(n.inode.creatorThread.Load())
+		creator := fs.creators.findCreator(n.inode.number)
 		remover.IsCreator = creator != 0 && (creator == thread || procfs.HasThread(process, creator))
 	}
 	return remover

@@ -45,6 +45,7 @@ type fileSystem struct {
 	fileHandles      table[uint64, *openfile.Handle]
 	directoryHandles table[uint64, *directoryHandle]
 	threads          threadTable
+	creators         creatorTable
 	anonymousRetries anonymousRetries
 	// callLimits maps a user id to the *semaphore.Weighted of that user's running calls.
 	callLimits sync.Map

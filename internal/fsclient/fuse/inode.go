@@ -21,8 +21,6 @@ type inode struct {
 	// lastRename is this mount's last rename into or out of a directory. lastCreate is
 	// its last successful CREATE there, unless that opened an existing file.
 	lastRename, lastCreate eventTime
-	// creatorThread created the file through this mount, or is 0.
-	creatorThread atomic.Uint32
 
 	// mu guards the fields below, and the mutable fields of the inode's nodes. It is
 	// acquired before any lock of package openfile.

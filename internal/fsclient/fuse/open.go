@@ -127,7 +127,7 @@ func (fs *fileSystem) Create(_ <-chan struct{}, input *fuse.CreateIn, name strin
 	}
 	i := fs.lockInode(result.ToState())
 	if request.IsCreator {
-		i.creatorThread.Store(input.Pid)
+		fs.creators.recordCreator(i.number, thread)
 	}
 	n := fs.selectViewNode(i, view)
 	n.lookupCount++ // Keeps n until fillEntry adds the kernel's reference.
