@@ -106,6 +106,7 @@ func New(ctx context.Context, options Options) (*Client, error) {
 		Router:         control.Router(),
 		GetShard:       func(slot ids.Slot) ids.GroupID { return control.Map().GetShard(slot) },
 		Session:        session,
+		Clock:          client.Clock,
 		WaitsForOutage: options.isOutageAwaited,
 		Registerer:     options.Registerer,
 	})

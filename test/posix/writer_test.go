@@ -30,6 +30,8 @@ func TestWriters(t *testing.T) {
 		testOpenAfterUnmapSeesMappedWrites,
 		testOpenOnOtherMountAfterUnmapSeesMappedWrites,
 		testWritebackOfMappingInUsePublishesNothing,
+		testOpenOnOtherMountAfterUnmapSeesEarlierWriteback,
+		testAppendOffsetFollowsShorterVersion,
 		testOpenAfterUnmapSeesLargeWriteback,
 		testSignalsAbortNothing,
 		testAppendsInTurnLoseNothing,

@@ -30,6 +30,8 @@ type SaveOptions struct {
 	Caller *namespacepb.Caller
 	// ChangeTime, if not 0, is the ctime of the new version.
 	ChangeTime int64
+	// IsMtimeTentative is the field of that name in namespacepb.Commit.
+	IsMtimeTentative bool
 	// LockedRanges, if not nil, are exclusively locked and cover every change. The shard
 	// then merges the changes with those of other such saves.
 	LockedRanges RangeSet
@@ -295,6 +297,7 @@ func (p *commitPlan) sendCommit(
 	commit.ReservationId = p.reservationID
 	if !commit.Draft {
 		commit.Changes, commit.CtimeNs = p.options.Changes, p.options.ChangeTime
+		commit.IsMtimeTentative = p.options.IsMtimeTentative
 	}
 	for restampCount := 0; ; restampCount++ {
 		encode()

@@ -13,14 +13,18 @@ func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status 
 	ctx, _ := fs.beginRequest(&input.InHeader)
 	defer ctx.finish()
 	closer := openfile.Actor{Thread: threadID(input.Pid), LockOwner: input.LockOwner}
-	return fs.toStatus(fs.fileHandles.get(input.Fh).Flush(ctx, closer))
+	h := fs.fileHandles.get(input.Fh)
+	defer fs.lowerKernelSize(ctx, threadID(input.Pid), h, h.GetSize())
+	return fs.toStatus(h.Flush(ctx, closer))
 }
 
 // Fsync serves fsync, fdatasync and msync.
 func (fs *fileSystem) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status {
 	ctx, _ := fs.beginRequest(&input.InHeader)
 	defer ctx.finish()
-	return fs.toStatus(fs.fileHandles.get(input.Fh).Sync(ctx))
+	h := fs.fileHandles.get(input.Fh)
+	defer fs.lowerKernelSize(ctx, threadID(input.Pid), h, h.GetSize())
+	return fs.toStatus(h.Sync(ctx))
 }
 
 // finishEdit completes a change other than a write, whose result is editErr. On a gateway it saves the

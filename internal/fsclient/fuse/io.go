@@ -27,6 +27,7 @@ func (fs *fileSystem) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte)
 	var err error
 	// Only a read that bypasses the page cache has a lock owner.
 	if h, offset := fs.fileHandles.get(input.Fh), int64(input.Offset); input.ReadFlags&fuse.READ_LOCKOWNER != 0 {
+		defer fs.lowerKernelSize(ctx, threadID(input.Pid), h, h.GetSize())
 		reply.borrowed, err = h.Read(ctx, threadID(input.Pid), buffer[:input.Size], offset)
 	} else {
 		if reply.borrowed, err = h.ReadPages(ctx, buffer[:input.Size], offset); err == nil {

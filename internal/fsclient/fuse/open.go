@@ -180,6 +180,7 @@ func (fs *fileSystem) openNode(
 	if err != nil {
 		return fs.toStatus(err)
 	}
+	h.RegisterReader(ctx)
 	// No handle gets FOPEN_NOFLUSH: the close of any descriptor ends its process's fcntl locks.
 	if h.UsesDirectIO() {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO

@@ -1,6 +1,10 @@
 package fuse
 
-import "os"
+import (
+	"os"
+
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/systemcall"
+)
 
 // kernelCache implements openfile.PageCache. The only error of a notification is that
 // the kernel has already evicted the node.
@@ -31,6 +35,10 @@ func findPartlyStoredPage(offset, length int64) (pageOffset int64, isPartial boo
 
 func (c kernelCache) CanMapDirectIO() bool {
 	return c.fs.canMapDirectIO
+}
+
+func (c kernelCache) IsUnmapSynchronous() bool {
+	return systemcall.IsUnmapSynchronous()
 }
 
 func (fs *fileSystem) invalidateAttributes(n *kernelNode) {

@@ -25,6 +25,8 @@ const (
 type shardLeases struct {
 	group  ids.GroupID
 	inodes map[ids.Inode]*inodeLeases
+	// readerKeys has the inodes with a lease of leasepb.KindReader.
+	readerKeys map[ids.Inode]bool
 	// staleInodes has values of the previous registration, until an Extend call takes them.
 	staleInodes map[ids.Inode]*inodeLeases
 	// stableCtimeNs is from the latest update, and scannedStableCtimeNs its value at the latest Extend call.
@@ -84,6 +86,7 @@ func (r *recentKeys) mayHaveEventAfter(key leasepb.Key, number uint64) bool {
 func newShardLeases(group ids.GroupID) *shardLeases {
 	return &shardLeases{
 		group: group, inodes: make(map[ids.Inode]*inodeLeases), suspendedCounts: make(map[leasepb.Key]int),
+		readerKeys: make(map[ids.Inode]bool),
 	}
 }
 
@@ -95,6 +98,7 @@ func (s *shardLeases) adoptRegistration(cursor *namespacepb.RecallCursor) bool {
 		cmp.Compare(cursor.GetRegistration(), s.cursor.GetRegistration()))
 	if order > 0 {
 		s.keepStaleInodes()
+		clear(s.readerKeys)
 		s.cursor = &namespacepb.RecallCursor{Term: cursor.Term, Registration: cursor.Registration}
 		s.short, s.long, s.recalled = leaseTerm{}, leaseTerm{}, recentKeys{}
 	}
@@ -118,6 +122,10 @@ func (s *shardLeases) applyRecalls(update *namespacepb.LeaseUpdate) (keys []leas
 }
 
 func (s *shardLeases) dropKey(key leasepb.Key) {
+	if key.Kind == leasepb.KindReader {
+		delete(s.readerKeys, key.Inode)
+		return
+	}
 	leases := s.inodes[key.Inode]
 	if leases == nil {
 		return
@@ -152,6 +160,12 @@ func (s *shardLeases) applyGrant(callStart CallStart, sequence uint64, grant *na
 	}
 	leases := cmp.Or(s.inodes[key.Inode], new(inodeLeases))
 	switch {
+	case key.Kind == leasepb.KindReader:
+		if len(s.readerKeys) >= maxReaderKeys {
+			clear(s.readerKeys)
+		}
+		s.readerKeys[key.Inode] = true
+		return
 	case key.Kind == leasepb.KindState:
 		leases.state = leasedState{
 			value: grant.State, isLong: grant.IsLong,

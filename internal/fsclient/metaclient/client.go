@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/vulcan-fs/vulcan/internal/base/hlc"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
 	"github.com/vulcan-fs/vulcan/internal/cluster/partition"
@@ -41,6 +42,8 @@ type Options struct {
 	// GetShard returns the shard that stores a slot. It must not block.
 	GetShard func(ids.Slot) ids.GroupID
 	Session  Session
+	// Clock is needed only by a client that calls AddReader or SetLeaseReleaseHook.
+	Clock *hlc.Clock
 	// WaitsForOutage, if not nil, reports whether the commit of a working copy is
 	// repeated after a timeout, until the shard answers or has ended the session.
 	WaitsForOutage func() bool
@@ -53,6 +56,8 @@ type Client struct {
 	router        *leaderclient.Router
 	getSlotShard  func(ids.Slot) ids.GroupID
 	session       Session
+	clock         *hlc.Clock
+	readers       readerTable
 	leases        *leasecache.Holder
 	channels      *mutationChannelPool
 	busyShards    busyShards
@@ -94,6 +99,7 @@ func New(options Options) *Client {
 		router:          options.Router,
 		getSlotShard:    options.GetShard,
 		session:         options.Session,
+		clock:           options.Clock,
 		leases:          leasecache.NewHolder(options.Router, options.GetShard),
 		channels:        newMutationChannelPool(namespacepb.MaxMutationChannels),
 		waitsForOutage:  options.WaitsForOutage,
@@ -112,7 +118,10 @@ func New(options Options) *Client {
 
 // SetLeaseReleaseHook is leasecache.Cache.SetReleaseHook.
 func (c *Client) SetLeaseReleaseHook(hook func(leasepb.Key)) {
-	c.leases.SetReleaseHook(hook)
+	c.leases.SetReleaseHook(func(key leasepb.Key) {
+		hook(key)
+		c.renewReaderLease(key)
+	})
 }
 
 // Close returns the client's leases, so that no other client waits for them.

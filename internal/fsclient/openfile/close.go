@@ -23,6 +23,7 @@ const (
 func (h *Handle) Flush(ctx context.Context, closer Actor) error {
 	f, owner := h.file, lockOwner{id: closer.LockOwner}
 	h.isFlushed.Store(true)
+	h.announceMappingAtFlush(closer)
 	hasLocks := f.getHeldLock(owner) != nil
 	if hasLocks || h.hasRequestedLock.Load() {
 		defer h.announceClose(closer)
@@ -46,6 +47,9 @@ func (h *Handle) Flush(ctx context.Context, closer Actor) error {
 func (h *Handle) Close(ctx context.Context) (err error) {
 	h.isClosing.Store(true)
 	if h.needsSave() {
+		if evaluate(h.file, func() bool { return h.view.mapping.lock != nil }) {
+			defer h.view.beginWriteback(ctx)() // The save may take longer than lookups wait for that lock.
+		}
 		err = h.save(ctx)
 	}
 	return cmp.Or(err, h.Discard(ctx))
@@ -57,6 +61,7 @@ func (h *Handle) Discard(ctx context.Context) error {
 	err := f.releaseLocks(ctx, func(_ lockOwner, held *heldLock) bool { return held.handle == h })
 	f.table.lockHolders.removeHandle(h)
 	f.mu.Lock()
+	h.unregisterReaderLocked()
 	h.detachLocked()
 	f.mu.Unlock()
 	if !h.isReader {

@@ -242,7 +242,8 @@ func TestModifyTimes(t *testing.T) {
 		"after futimens":        {pendingAttributes{mtime: new(int64(7))}, 1, lateTime, new(int64(7))},
 	} {
 		status := filedata.Status{Base: filedata.Version{Size: c.baseSize}, ModifyTime: writeTime}
-		require.Equal(t, c.expected, chooseModifyTime(c.pending, status, c.now), name)
+		require.Equal(t, c.expected, chooseModifyTime(c.pending, status, c.now, false), name)
+		require.Equal(t, c.pending.mtime, chooseModifyTime(c.pending, status, c.now, true), "%s, with a reader", name)
 	}
 }
 

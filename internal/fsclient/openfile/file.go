@@ -46,10 +46,14 @@ type File struct {
 	lookupTime, expiryTime time.Time
 	// isPolling is set while startGrowthPollLocked has a poll in flight.
 	isPolling bool
-	views     []*View
-	handles   []*Handle
-	copies    []*workingCopy
-	saves     saveHistory
+	// isReaderLeaseRefused is set if a shard has answered acquireReaderLease without a lease.
+	isReaderLeaseRefused bool
+	// savedReadTimeNs is the cluster time at which a reader of a saved version was last closed.
+	savedReadTimeNs int64
+	views           []*View
+	handles         []*Handle
+	copies          []*workingCopy
+	saves           saveHistory
 	// locks is written with both lockMu and mu held.
 	locks map[lockOwner]*heldLock
 	// lockingCopy is the working copy of the handles that have taken fcntl locks, or nil.

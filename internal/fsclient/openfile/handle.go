@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
@@ -33,6 +34,8 @@ type Handle struct {
 	opener procfs.ThreadID
 	// isReader is set if the handle sees its view's content instead of a working copy.
 	isReader bool
+	// isRegisteredReader is set by RegisterReader.
+	isRegisteredReader bool
 	// isCreator is set if the open created the file.
 	isCreator bool
 	// usesDirectIO is set if read and write bypass the page cache. keepsPages is set if
@@ -63,6 +66,9 @@ type Handle struct {
 	// writers changed the file through this handle since it last saved.
 	writers []Actor
 }
+
+// GetInode returns the number of the handle's file.
+func (h *Handle) GetInode() ids.Inode { return h.file.number }
 
 // UsesDirectIO reports whether reads and writes must bypass the page cache.
 func (h *Handle) UsesDirectIO() bool { return h.usesDirectIO }

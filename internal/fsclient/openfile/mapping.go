@@ -49,6 +49,8 @@ type mapping struct {
 	isAssumed bool
 	// groupVersionID is the last version that a handle of the view has opened or saved.
 	groupVersionID uint64
+	// lock is nil unless other mounts know of the mapping; see pending_save.go.
+	lock *mappingLock
 }
 
 func (m mapping) isShared() bool { return m.copy != nil && !m.isAssumed }
@@ -215,6 +217,7 @@ func (v *View) endMappingLocked() {
 	if v.mapping.copy != nil {
 		v.mapping.copy.releaseLocked()
 	}
+	v.mapping.releaseLock()
 	v.mapping, v.cache.staleCopyOffset, v.cache.grownCopy, v.cache.hasCopyPages = mapping{}, nil, nil, false
 }
 

@@ -3,7 +3,6 @@ package openfile
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
 )
@@ -22,15 +21,9 @@ type PageCache interface {
 	StorePages(viewID uint64, offset int64, data []byte)
 	// CanMapDirectIO reports whether a handle with direct I/O can have a shared mapping.
 	CanMapDirectIO() bool
+	// IsUnmapSynchronous reports whether munmap waits for the replies to its writeback.
+	IsUnmapSynchronous() bool
 }
-
-const (
-	// A file with readers is polled for growth after 1/pollAgeRatio of the time since its
-	// last change, within these bounds.
-	pollAgeRatio    = 8
-	minPollInterval = 250 * time.Millisecond
-	maxPollInterval = time.Minute
-)
 
 // cacheState describes how the kernel's cache of a view differs from the view.
 type cacheState struct {
@@ -258,29 +251,4 @@ func (v *View) sendCopySize(ctx context.Context, w *workingCopy) {
 	if v.sendSize(ctx, reader, size) {
 		cache.InvalidatePages(v.ID, size-1, 0)
 	}
-}
-
-// choosePollInterval returns how long readers may lag behind a file that last changed age ago.
-func choosePollInterval(age time.Duration) time.Duration {
-	return min(max(age/pollAgeRatio, minPollInterval), maxPollInterval)
-}
-
-// startGrowthPollLocked looks for the appends of other clients. read and fstat ask for them
-// when they need to, but the calls that only use the kernel's size send no request.
-func (f *File) startGrowthPollLocked(ctx context.Context, now time.Time) {
-	age := time.Duration(f.table.client.Clock.Now() - f.newest.Attributes.CtimeNs)
-	isDue := now.Sub(f.observeTime) >= choosePollInterval(age) &&
-		slices.ContainsFunc(f.views, (*View).hasReadersLocked)
-	if f.isPolling || !isDue && !slices.ContainsFunc(f.views, (*View).canAdvanceLocked) {
-		return
-	}
-	f.isPolling = true
-	go func() {
-		if !isDue || f.Refresh(ctx) == nil {
-			f.SynchronizeViews(ctx)
-		}
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		f.isPolling = false
-	}()
 }

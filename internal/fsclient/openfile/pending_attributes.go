@@ -37,13 +37,14 @@ func (p *pendingAttributes) recordEdit(caller *namespacepb.Caller) {
 // Other clients see the old bytes until the commit. With an earlier mtime, what they build from
 // those would count as up to date forever. So only a time that the program has set survives a late
 // save. A prompt save keeps the time of the last write if the program has seen it, or if the file is
-// new: an index must not be older than the data file that is closed just after it.
-func chooseModifyTime(pending pendingAttributes, status filedata.Status, now int64) *int64 {
+// new: an index must not be older than the data file that is closed just after it. That requires that
+// nobody has read the old bytes since the write, which wasRead tells for this mount, and the shard for the others.
+func chooseModifyTime(pending pendingAttributes, status filedata.Status, now int64, wasRead bool) *int64 {
 	isPrompt := time.Duration(now-status.ModifyTime) < maxPromptSaveDelay
 	switch {
 	case pending.mtime != nil:
 		return pending.mtime
-	case isPrompt && (pending.areTimesReported || status.Base.Size == 0):
+	case isPrompt && !wasRead && (pending.areTimesReported || status.Base.Size == 0):
 		return &status.ModifyTime
 	default:
 		return nil
@@ -81,7 +82,9 @@ func (w *workingCopy) getAttributesLocked() *namespacepb.Attributes {
 
 // describeAttributesLocked sets the fields of options that concern attributes.
 func (w *workingCopy) describeAttributesLocked(options *filedata.SaveOptions) {
-	mtime := chooseModifyTime(w.pending, w.status, w.file.table.client.Clock.Now())
+	wasRead := w.file.wasReadSinceLocked(w.status.ModifyTime)
+	mtime := chooseModifyTime(w.pending, w.status, w.file.table.client.Clock.Now(), wasRead)
+	options.IsMtimeTentative = mtime != nil && w.pending.mtime == nil
 	options.Changes = &namespacepb.AttributeChanges{AtimeNs: w.pending.atime, MtimeNs: mtime, MtimeNow: mtime == nil}
 	options.Caller = w.pending.editor
 	if w.pending.areTimesReported && mtime != nil {

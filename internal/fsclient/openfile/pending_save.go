@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -13,6 +14,9 @@ import (
 // so the next job can start on another mount before the commit. They do wait for the writeback of
 // the dirty pages. That writeback therefore first takes a shared lock of LOCK_CLASS_SAVE, which sets
 // Attributes.HasPendingSave, and a lookup that sees this attribute waits for the lock to end.
+//
+// munmap does not wait if the pages were written back earlier, or before Linux 6.16. Such a mapping has a lock
+// of LOCK_CLASS_MAPPING, for which a lookup waits as long as a request that the kernel has queued may need.
 
 const (
 	// pendingSaveTimeout bounds the wait of a writeback for the lock, and of a lookup for its end.
@@ -41,10 +45,12 @@ func (v *View) beginWriteback(ctx context.Context) (end func()) {
 			return nil
 		}
 		if f.saveLock == nil {
-			ctx := context.WithoutCancel(ctx)
-			timeoutCtx, markReady := context.WithTimeout(ctx, pendingSaveTimeout)
-			f.saveLock = &saveLock{ready: timeoutCtx.Done()}
-			go f.holdSaveLock(ctx, markReady)
+			f.saveLock = &saveLock{ready: f.holdLock(ctx, namespacepb.LockClass_LOCK_CLASS_SAVE, func() {
+				for !evaluate(f, f.expireSaveLockLocked) {
+					time.Sleep(pendingSavePollInterval)
+				}
+				v.announceMapping(func() bool { return v.mapping.copy.status.Dirty })
+			})}
 		}
 		f.saveLock.runningWritebackCount++
 		return f.saveLock
@@ -61,20 +67,88 @@ func (v *View) beginWriteback(ctx context.Context) (end func()) {
 	}
 }
 
-// holdSaveLock takes the lock that f.saveLock describes, and releases it when no save is imminent.
-func (f *File) holdSaveLock(ctx context.Context, markReady func()) {
-	// Each lock has its own owner, because its unlock may overlap the next lock call.
-	owner := lockOwner{class: namespacepb.LockClass_LOCK_CLASS_SAVE, id: rand.Uint64()}
-	meta := f.table.client.Meta
-	if _, err := meta.SetLock(ctx, f.number, owner.newLock(namespacepb.LockType_LOCK_TYPE_SHARED)); err != nil {
-		f.table.logger.Warn("other mounts will not wait for the save of a mapping", "inode", f.number, "error", err)
+// holdLock takes a shared lock of class in the background, and releases it when waitForEnd returns. ready is
+// closed when the lock call has returned, or after pendingSaveTimeout.
+func (f *File) holdLock(ctx context.Context, class namespacepb.LockClass, waitForEnd func()) (ready <-chan struct{}) {
+	ctx = context.WithoutCancel(ctx)
+	timeoutCtx, markReady := context.WithTimeout(ctx, pendingSaveTimeout)
+	go func() {
+		// Each lock has its own owner, because its unlock may overlap the next lock call.
+		owner, meta := lockOwner{class: class, id: rand.Uint64()}, f.table.client.Meta
+		if _, err := meta.SetLock(ctx, f.number, owner.newLock(namespacepb.LockType_LOCK_TYPE_SHARED)); err != nil {
+			f.table.logger.Warn("other mounts will not wait for the save of a mapping", "inode", f.number, "error", err)
+		}
+		markReady()
+		waitForEnd()
+		// A lock call that failed may have taken the lock. The client repeats an unlock that fails.
+		_, _ = meta.SetLock(ctx, f.number, owner.newLock(namespacepb.LockType_LOCK_TYPE_UNLOCK))
+	}()
+	return timeoutCtx.Done()
+}
+
+// mappingLock is a lock of LOCK_CLASS_MAPPING that this client holds or is taking. Closing end releases it.
+type mappingLock struct {
+	ready <-chan struct{}
+	end   chan struct{}
+}
+
+// announceMapping holds a mappingLock for v if v is mapped and isNeededLocked reports true.
+func (v *View) announceMapping(isNeededLocked func() bool) {
+	f := v.file
+	held := evaluate(f, func() *mappingLock {
+		if v.mapping.lock == nil && v.mapping.copy != nil && f.role == roleNone && isNeededLocked() {
+			end := make(chan struct{})
+			ready := f.holdLock(context.Background(), namespacepb.LockClass_LOCK_CLASS_MAPPING, func() { <-end })
+			v.mapping.lock = &mappingLock{ready: ready, end: end}
+		}
+		return v.mapping.lock
+	})
+	if held != nil {
+		<-held.ready
 	}
-	markReady()
-	for !evaluate(f, f.expireSaveLockLocked) {
-		time.Sleep(pendingSavePollInterval)
+}
+
+func (m *mapping) releaseLock() {
+	if m.lock != nil {
+		close(m.lock.end)
+		m.lock = nil
 	}
-	// A lock call that failed may have taken the lock. The client repeats an unlock that fails.
-	_, _ = meta.SetLock(ctx, f.number, owner.newLock(namespacepb.LockType_LOCK_TYPE_UNLOCK))
+}
+
+func (f *File) isUnmapAsynchronous() bool {
+	return f.table.cache != nil && !f.table.cache.IsUnmapSynchronous()
+}
+
+// announceMappingAtFlush announces a mapping that may outlive the descriptor which closer is closing.
+func (h *Handle) announceMappingAtFlush(closer Actor) {
+	if !h.IsWritable() || !h.file.isUnmapAsynchronous() {
+		return
+	}
+	state := evaluate(h.file, func() mapping { return h.view.mapping })
+	if state.isShared() || state.isAssumed && !h.isUnrelatedProcess(closer) && h.file.mayBeMappedBy(closer.Thread) {
+		h.view.announceMapping(func() bool { return true })
+	}
+}
+
+// mayBeMappedBy is procfs.HasSharedMapping with a timeout, because execve holds the exec lock during a Flush.
+func (f *File) mayBeMappedBy(thread procfs.ThreadID) bool {
+	result := make(chan bool, 1)
+	go func() { result <- thread == 0 || procfs.HasSharedMapping(thread, uint64(f.number)) }()
+	select {
+	case isMapped := <-result:
+		return isMapped
+	case <-time.After(CloseDelay):
+		return true
+	}
+}
+
+// releaseMappingLocksLocked runs after a save of w. If munmap is synchronous, later stores announce themselves.
+func (w *workingCopy) releaseMappingLocksLocked() {
+	for _, v := range w.file.views {
+		if v.mapping.copy == w && !w.file.isUnmapAsynchronous() {
+			v.mapping.releaseLock()
+		}
+	}
 }
 
 // expireSaveLockLocked clears f.saveLock, and reports true, if the mappings are saved or are still in use.
@@ -95,11 +169,19 @@ func (f *File) expireSaveLockLocked() bool {
 func (f *File) waitForPendingSave(ctx context.Context) error {
 	f.mu.Lock()
 	announcingState, isLocal := f.pendingSaveState, f.saveLock != nil
+	isMappedLocally := slices.ContainsFunc(f.views, func(v *View) bool { return v.mapping.lock != nil })
 	f.mu.Unlock()
 	if announcingState == nil || isLocal { // WaitForReleases waits for this mount's save.
 		return nil
 	}
-	probe, deadline := namespacepb.NewSaveLockProbe(), time.Now().Add(pendingSaveTimeout)
+	if !isMappedLocally {
+		probe := namespacepb.NewLockProbe(namespacepb.LockClass_LOCK_CLASS_MAPPING)
+		if _, err := f.table.client.Meta.GetLastingConflict(ctx, f.number, probe, releaseTimeout); err != nil {
+			return err
+		}
+	}
+	probe := namespacepb.NewLockProbe(namespacepb.LockClass_LOCK_CLASS_SAVE)
+	deadline := time.Now().Add(pendingSaveTimeout)
 	for isHeld := true; isHeld && time.Now().Before(deadline); {
 		conflict, err := f.table.client.Meta.GetLastingConflict(ctx, f.number, probe, pendingSaveLongPoll)
 		if err != nil {

@@ -65,6 +65,9 @@ func (h *Handle) ReadPages(ctx context.Context, buffer []byte, offset int64) (fi
 	if err != nil {
 		return filedata.BorrowedBytes{}, err
 	}
+	if isMapped && h.isFlushed.Load() && h.file.isUnmapAsynchronous() {
+		h.view.announceMapping(func() bool { return h.view.mapping.isShared() })
+	}
 	h.view.pageReadCount.Add(1)
 	borrowed, err := h.borrowAt(ctx, buffer, offset, isMapped)
 	h.view.pageReadCount.Add(-1)

@@ -199,6 +199,7 @@ func (w *workingCopy) recordSaveLocked(saved *filedata.SaveResult, unsavedBytes 
 	w.recordFootprintLocked(previous, saved, unsavedBytes)
 	w.supersedeSourcesLocked()
 	w.advanceGroupsLocked()
+	w.releaseMappingLocksLocked()
 	if saved.DiscardedID != 0 {
 		f.table.discardedSaveCount.Inc()
 		f.table.logger.Warn("a partial update has discarded the save of a concurrent writer; 'vulcan history' lists it",

@@ -40,7 +40,18 @@ func (l *Leader) GetInode(
 	if err != nil {
 		return nil, err
 	}
-	update := l.grantValues(request.Lease, func(o *offer) { o.addInode(request.Lease, state.Attributes) })
+	update := l.grantValues(request.Lease, func(o *offer) {
+		if request.Lease.ReadTimeNs == 0 { // Unlike a state key, a reader key delays no rename or unlink.
+			o.addInode(request.Lease, state.Attributes)
+		}
+	})
+	if inode := ids.Inode(request.Inode); update != nil && request.Lease.ReadTimeNs != 0 {
+		// A commit between the first read and the grant has announced nothing to this holder.
+		l.grantReaderKey(request.Lease, inode, update)
+		if state, err = l.newReader().GetInode(inode); err != nil {
+			return nil, err
+		}
+	}
 	return &namespacepb.GetInodeResponse{State: state, Lease: update}, nil
 }
 

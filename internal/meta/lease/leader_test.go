@@ -50,7 +50,8 @@ func (f *fixture) startTerm() {
 func (f *fixture) measureMutation(operation any) time.Duration {
 	start := f.cluster.ReadMonotonicClock()
 	mutation := &shardpb.Mutation{Request: f.cluster.NewClient().NewRequest(operation)}
-	result, err := f.Propose(f.Context(), &shardpb.Command{Action: &shardpb.Command_Mutation{Mutation: mutation}})
+	command := &shardpb.Command{Action: &shardpb.Command_Mutation{Mutation: mutation}}
+	result, err := f.ProposeWithReaders(f.Context(), command)
 	require.NoError(f, err)
 	require.NoError(f, result.Err)
 	return f.cluster.ReadMonotonicClock() - start

@@ -22,6 +22,11 @@ type revocation struct {
 	// placed has the targets that any command has given to the revocation's names since
 	// its start. The database may not show them yet.
 	placed []*namespacepb.Entry
+	// awaitsReaders means that the holders make calls before they acknowledge, so a long wait shows no bad link.
+	awaitsReaders bool
+	// readerRecord and queries are set by queryReaders.
+	readerRecord *keyRecord
+	queries      []recall
 }
 
 // isSuspended reports whether the requester stopped using a lease on key when its mutation began.
@@ -77,6 +82,11 @@ func (r *revocation) recallKeyLocked(record *keyRecord, now time.Duration) {
 	isForeign := func(issued recall) bool { return issued.holder.id != r.requester }
 	hasRecalled := slices.ContainsFunc(record.pending[previousCount:], isForeign)
 	record.contention.recordChange(now, t.contentionPeriod, r.requester, hasRecalled)
+	for _, issued := range record.pending[previousCount:] {
+		if recalled := &record.contention.recalledHolders; isForeign(issued) && len(*recalled) <= maxListedHolders {
+			*recalled = append(*recalled, issued.holder)
+		}
+	}
 	t.retireLocked(record, now)
 	for _, pending := range record.pending {
 		if !isSuspended(pending.heldLease) {
@@ -124,7 +134,7 @@ func (r *revocation) waitForRecalls(ctx context.Context) error {
 			if err := t.runtime.WaitForSignal(ctx, signal, timeout); err != nil {
 				return err
 			}
-			if signal, timeout = t.watchRecall(awaited); signal == nil {
+			if signal, timeout = t.watchRecall(awaited); signal == nil && !r.awaitsReaders {
 				t.recordRecallWait(awaited.holder, start)
 			}
 		}

@@ -67,6 +67,8 @@ type keyRecord struct {
 	// inDoubtUntil refuses grants after a proposal with an unknown outcome.
 	inDoubtUntil time.Duration
 	contention   contention
+	// readTimes is set for a reader key.
+	readTimes readTimes
 	// element is the record's position in queue, which is one of the table's or nil.
 	queue   *list.List
 	element *list.Element
@@ -119,6 +121,8 @@ type contention struct {
 	recallCount int
 	// soleWriter is the only client that has changed the key since the first of them, or 0.
 	soleWriter HolderID
+	// recalledHolders has those other clients. More than maxListedHolders stand for any.
+	recalledHolders []*holder
 }
 
 func (c *contention) recordChange(now, period time.Duration, writer HolderID, hasRecalled bool) {

@@ -75,8 +75,11 @@ func chooseChangeTime(previous, shardTime, requested int64) int64 {
 // recordPendingSave runs after a call for lock, and makes the attributes show whether a save lock is held.
 func (e *execution) recordPendingSave(inode *shardpb.InodeRecord, lock *namespacepb.Lock) {
 	if lock.IsSaveLock() {
-		conflict := e.machine.FindLockConflict(getNumber(inode), namespacepb.NewSaveLockProbe())
-		inode.Attributes.HasPendingSave = conflict != nil
+		isHeld := func(class namespacepb.LockClass) bool {
+			return e.machine.FindLockConflict(getNumber(inode), namespacepb.NewLockProbe(class)) != nil
+		}
+		inode.Attributes.HasPendingSave = isHeld(namespacepb.LockClass_LOCK_CLASS_SAVE) ||
+			isHeld(namespacepb.LockClass_LOCK_CLASS_MAPPING)
 		e.markDirty(inode)
 	}
 }

@@ -38,6 +38,7 @@ func (l *leader) lookup(ctx context.Context, request *namespacepb.LookupRequest)
 		response.Hints = makeHints(isShared, isBusy)
 		l.grantGrowth(response.State)
 		response.Lease.CopyGrowthGrant(response.State)
+		l.Leases.GrantUnleasedTarget(request.Lease, response)
 	}
 	return response, err
 }

@@ -2,6 +2,7 @@ package leasepb
 
 import (
 	"hash/fnv"
+	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
@@ -22,6 +23,9 @@ const (
 	KindContents
 	// KindStable stands for all long leases on an inode. Any change of the inode recalls it.
 	KindStable
+	// KindReader has no value. It is recalled after a commit that extends a file, and before one whose
+	// mtime is tentative.
+	KindReader
 )
 
 // Key names what one lease covers.
@@ -43,6 +47,12 @@ func MakeContentsKey(directory ids.Inode) Key { return Key{Inode: directory, Kin
 
 // MakeStableKey returns a key of KindStable.
 func MakeStableKey(inode ids.Inode) Key { return Key{Inode: inode, Kind: KindStable} }
+
+// MakeReaderKey returns a key of KindReader.
+func MakeReaderKey(inode ids.Inode) Key { return Key{Inode: inode, Kind: KindReader} }
+
+// ReadRetention is how long after closing a file a client reports its read at a recall of KindReader.
+const ReadRetention = 10 * time.Second
 
 // MakeEntryKey returns a key of KindEntry.
 func MakeEntryKey(directory ids.Inode, name string) Key {

@@ -85,6 +85,9 @@ const (
 	LockClass_LOCK_CLASS_MOUNT LockClass = 2
 	// The whole file, shared by the mounts that are about to save a mapping. Lookups wait for it.
 	LockClass_LOCK_CLASS_SAVE LockClass = 3
+	// The whole file, shared by the mounts with a mapping whose munmap can return before they
+	// take LOCK_CLASS_SAVE. Lookups wait for it briefly.
+	LockClass_LOCK_CLASS_MAPPING LockClass = 4
 )
 
 // Enum value maps for LockClass.
@@ -94,12 +97,14 @@ var (
 		1: "LOCK_CLASS_FLOCK",
 		2: "LOCK_CLASS_MOUNT",
 		3: "LOCK_CLASS_SAVE",
+		4: "LOCK_CLASS_MAPPING",
 	}
 	LockClass_value = map[string]int32{
-		"LOCK_CLASS_FCNTL": 0,
-		"LOCK_CLASS_FLOCK": 1,
-		"LOCK_CLASS_MOUNT": 2,
-		"LOCK_CLASS_SAVE":  3,
+		"LOCK_CLASS_FCNTL":   0,
+		"LOCK_CLASS_FLOCK":   1,
+		"LOCK_CLASS_MOUNT":   2,
+		"LOCK_CLASS_SAVE":    3,
+		"LOCK_CLASS_MAPPING": 4,
 	}
 )
 
@@ -1297,12 +1302,13 @@ const file_namespacepb_types_proto_rawDesc = "" +
 	"\bLockType\x12\x14\n" +
 	"\x10LOCK_TYPE_UNLOCK\x10\x00\x12\x14\n" +
 	"\x10LOCK_TYPE_SHARED\x10\x01\x12\x17\n" +
-	"\x13LOCK_TYPE_EXCLUSIVE\x10\x02*b\n" +
+	"\x13LOCK_TYPE_EXCLUSIVE\x10\x02*z\n" +
 	"\tLockClass\x12\x14\n" +
 	"\x10LOCK_CLASS_FCNTL\x10\x00\x12\x14\n" +
 	"\x10LOCK_CLASS_FLOCK\x10\x01\x12\x14\n" +
 	"\x10LOCK_CLASS_MOUNT\x10\x02\x12\x13\n" +
-	"\x0fLOCK_CLASS_SAVE\x10\x03B<Z:github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepbb\x06proto3"
+	"\x0fLOCK_CLASS_SAVE\x10\x03\x12\x16\n" +
+	"\x12LOCK_CLASS_MAPPING\x10\x04B<Z:github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepbb\x06proto3"
 
 var (
 	file_namespacepb_types_proto_rawDescOnce sync.Once

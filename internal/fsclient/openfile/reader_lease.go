@@ -1,0 +1,111 @@
+package openfile
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
+)
+
+// sendfile, splice and copy_file_range stop at the kernel's size without sending a request. So a file with
+// readers keeps a lease, and another client's append returns only after this mount has raised that size.
+// Polling remains for the periods without a lease, as on an overloaded shard.
+
+const (
+	// A file with readers is polled for growth after 1/pollAgeRatio of the time since its
+	// last change, within these bounds.
+	pollAgeRatio    = 8
+	minPollInterval = 250 * time.Millisecond
+	maxPollInterval = time.Minute
+	// readerLeaseMargin is the remaining time at which a lease is extended.
+	readerLeaseMargin = 2 * maintenanceInterval
+)
+
+// RegisterReader must follow each Open in a mount. It does nothing for a handle with a working copy.
+func (h *Handle) RegisterReader(ctx context.Context) {
+	f, meta := h.file, h.file.table.client.Meta
+	if !h.isReader {
+		return
+	}
+	f.mu.Lock()
+	h.isRegisteredReader = true
+	f.mu.Unlock()
+	meta.AddReader(f.number, f.observeGrowth)
+	if meta.NeedsReaderLease(f.number) {
+		f.acquireReaderLease(ctx)
+	} else if state, isLeased := meta.GetLeasedState(f.number); isLeased {
+		f.observeGrowth(ctx, state) // The lease may be later than the lookup of this open.
+	}
+}
+
+// unregisterReaderLocked undoes RegisterReader.
+func (h *Handle) unregisterReaderLocked() {
+	if !h.isRegisteredReader {
+		return
+	}
+	f, now := h.file, h.file.table.client.Clock.Now()
+	f.table.client.Meta.RemoveReader(f.number, now)
+	if h.readsSavedVersionLocked() {
+		f.savedReadTimeNs = now
+	}
+}
+
+func (h *Handle) readsSavedVersionLocked() bool {
+	return h.isRegisteredReader && h.view.content.preview == nil
+}
+
+// wasReadSinceLocked reports whether a reader on this mount could miss unsaved bytes after the cluster time timeNs.
+func (f *File) wasReadSinceLocked(timeNs int64) bool {
+	return f.savedReadTimeNs > timeNs || slices.ContainsFunc(f.handles, (*Handle).readsSavedVersionLocked)
+}
+
+func (f *File) observeGrowth(ctx context.Context, state metaclient.State) {
+	f.Observe(state)
+	f.SynchronizeViews(ctx)
+}
+
+// acquireReaderLease reports no failure, because startGrowthPollLocked repeats it.
+func (f *File) acquireReaderLease(ctx context.Context) {
+	meta := f.table.client.Meta
+	state, err := meta.AcquireReaderLease(ctx, f.number)
+	if err != nil {
+		return
+	}
+	isRefused := meta.NeedsReaderLease(f.number)
+	f.observeGrowth(ctx, state)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.isReaderLeaseRefused = isRefused
+}
+
+// choosePollInterval returns how long readers without a lease may lag behind a file that last changed age ago.
+func choosePollInterval(age time.Duration) time.Duration {
+	return min(max(age/pollAgeRatio, minPollInterval), maxPollInterval)
+}
+
+// startGrowthPollLocked retains the lease of a file with readers, and reads its state if the lease is lost or
+// a poll is due.
+func (f *File) startGrowthPollLocked(ctx context.Context, now time.Time) {
+	if !f.hasReadersLocked() {
+		return
+	}
+	isLost := f.table.client.Meta.RetainReaderLease(f.number, readerLeaseMargin)
+	f.isReaderLeaseRefused = f.isReaderLeaseRefused && isLost
+	age := time.Duration(f.table.client.Clock.Now() - f.newest.Attributes.CtimeNs)
+	isDue := isLost && !f.isReaderLeaseRefused || now.Sub(f.observeTime) >= choosePollInterval(age)
+	if f.isPolling || !isDue && !slices.ContainsFunc(f.views, (*View).canAdvanceLocked) {
+		return
+	}
+	f.isPolling = true
+	go func() {
+		if isDue && isLost {
+			f.acquireReaderLease(ctx)
+		} else if !isDue || f.Refresh(ctx) == nil {
+			f.SynchronizeViews(ctx)
+		}
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.isPolling = false
+	}()
+}

@@ -1,0 +1,193 @@
+package lease
+
+import (
+	"context"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
+)
+
+// A mount that has a file open for reading holds its state key or its reader key. It answers a recall of
+// either by requesting the reader key, and acknowledges only afterwards. A commit uses that twice:
+//
+//   - Before its proposal, to learn whether the previous version was read after the commit's last write.
+//   - After it has extended the file, to make those mounts give their kernels the new size.
+
+// ProposeWithReaders is Propose with those two steps.
+func (l *Leader) ProposeWithReaders(ctx context.Context, command *shardpb.Command) (*namespace.Result, error) {
+	commit, request := getCommit(command), GetRequester(ctx)
+	if commit == nil {
+		return l.Propose(ctx, command)
+	}
+	r := &revocation{table: &l.table, requester: HolderID(request.GetHolder()), request: request, awaitsReaders: true}
+	if r.queryReaders(commit); len(r.queries) > 0 {
+		r.revokeKeys([]leasepb.Key{leasepb.MakeStateKey(ids.Inode(commit.Inode))})
+	}
+	var result *namespace.Result
+	err := r.waitForRecalls(ctx)
+	if err == nil {
+		result, err = l.Propose(ctx, l.settleModifyTime(r, command))
+	}
+	if r.finish(false); err == nil {
+		l.announceGrowth(ctx, r.requester, result.Mutate.GetState())
+	}
+	return result, err
+}
+
+// readTimes has the latest read of a file, and the latest by any other holder than that one's.
+type readTimes struct {
+	latestHolder            HolderID
+	latestNs, otherHolderNs int64
+}
+
+func (r *readTimes) recordRead(id HolderID, timeNs int64) {
+	switch {
+	case id == r.latestHolder:
+		r.latestNs = max(r.latestNs, timeNs)
+	case timeNs > r.latestNs:
+		*r = readTimes{latestHolder: id, latestNs: timeNs, otherHolderNs: r.latestNs}
+	default:
+		r.otherHolderNs = max(r.otherHolderNs, timeNs)
+	}
+}
+
+func (r *readTimes) getLatestExcept(id HolderID) int64 {
+	if id == r.latestHolder {
+		return r.otherHolderNs
+	}
+	return r.latestNs
+}
+
+// grantReaderKey adds the reader key of inode to update. The key has no value, so no revocation refuses it.
+func (t *table) grantReaderKey(request *namespacepb.LeaseRequest, inode ids.Inode, update *namespacepb.LeaseUpdate) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	h, key := t.holders[HolderID(request.Holder)], leasepb.MakeReaderKey(inode)
+	// A slow holder gets the key only for a file that it has opened.
+	if h != nil && (request.ReadTimeNs != 0 || t.runtime.ReadMonotonicClock() >= h.recallHistory.restrictedUntil) {
+		t.addLeaseLocked(key, heldLease{holder: h}).readTimes.recordRead(h.id, request.ReadTimeNs)
+		update.Grants = append(update.Grants, &namespacepb.LeaseGrant{Key: key.Encode()})
+	}
+}
+
+// GrantUnleasedTarget adds the reader key of a file to the response of a lookup whose name is contended. That
+// spares an open the request, and unlike a state key it does not delay the next replacement of the name.
+func (l *Leader) GrantUnleasedTarget(request *namespacepb.LeaseRequest, response *namespacepb.LookupResponse) {
+	update, attributes := response.Lease, response.State.GetAttributes()
+	isEntry := func(grant *namespacepb.LeaseGrant) bool { return grant.Entry != nil }
+	if update == nil || attributes == nil || attributes.GetType() != syscall.S_IFREG ||
+		slices.ContainsFunc(update.Grants, isEntry) {
+		return
+	}
+	inode, previousGrants := ids.Inode(attributes.Inode), update.Grants
+	l.grantReaderKey(request, inode, update)
+	// A commit between the lookup and the grant has announced nothing to this holder.
+	if stored, _ := l.newReader().ReadInode(inode); stored.GetAttributes().GetCtimeNs() != attributes.CtimeNs {
+		update.Grants = previousGrants
+	}
+}
+
+// listPossibleReadersLocked returns the holders that could open inode without a call, possibly repeated.
+func (t *table) listPossibleReadersLocked(inode ids.Inode) (holders []*holder) {
+	for _, kind := range [...]leasepb.Kind{leasepb.KindState, leasepb.KindStable, leasepb.KindReader} {
+		record := t.records[leasepb.Key{Inode: inode, Kind: kind}]
+		if record == nil {
+			continue
+		}
+		if record.isBroadcast || len(record.contention.recalledHolders) > maxListedHolders {
+			return t.listHoldersLocked()
+		}
+		holders = append(holders, record.contention.recalledHolders...)
+		for _, lease := range record.holders {
+			holders = append(holders, lease.holder)
+		}
+	}
+	return holders
+}
+
+// queryReaders makes the other clients report their reads of a file, if commit has a tentative mtime.
+// commit may be nil. It must precede revokeKeys, whose recalls then share its round trip.
+func (r *revocation) queryReaders(commit *namespacepb.Commit) {
+	if !commit.GetIsMtimeTentative() {
+		return
+	}
+	t, key := r.table, leasepb.MakeReaderKey(ids.Inode(commit.Inode))
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now, writeTime := t.runtime.ReadMonotonicClock(), t.toMonotonicTime(commit.Changes.GetMtimeNs())
+	r.readerRecord = r.blockKeyLocked(key)
+	isQueried := map[HolderID]bool{r.requester: true}
+	for _, h := range t.listPossibleReadersLocked(key.Inode) {
+		if !isQueried[h.id] && !h.isRemoved && h.getLatestExpiry() > writeTime {
+			isQueried[h.id] = true
+			// A holder whose leases have expired since the write still polls for recalls.
+			query := heldLease{holder: h}.addRecall(key.Encode())
+			query.deadline = now + t.duration
+			r.queries = append(r.queries, query)
+		}
+	}
+	r.awaited = append(r.awaited, r.queries...)
+}
+
+func (t *table) toMonotonicTime(clusterTimeNs int64) time.Duration {
+	return t.runtime.ReadMonotonicClock() - time.Duration(t.runtime.Now()-clusterTimeNs)
+}
+
+// settleModifyTime returns command without its tentative mtime if another client may have read the file
+// since that time. Whatever that client built from the previous version would count as up to date forever.
+func (l *Leader) settleModifyTime(r *revocation, command *shardpb.Command) *shardpb.Command {
+	mtimeNs := getCommit(command).GetChanges().GetMtimeNs()
+	if r.readerRecord == nil || mtimeNs == 0 {
+		return command
+	}
+	isUnanswered := func(query recall) bool { return query.holder.getAcknowledgedSequence() < query.sequence }
+	l.mu.Lock()
+	mayBeRead := r.readerRecord.readTimes.getLatestExcept(r.requester) > mtimeNs ||
+		slices.ContainsFunc(r.queries, isUnanswered) ||
+		len(r.queries) > 0 && time.Duration(l.runtime.Now()-mtimeNs) > leasepb.ReadRetention ||
+		l.toMonotonicTime(mtimeNs) < l.predecessorExpiry
+	l.mu.Unlock()
+	if mayBeRead {
+		command = command.CloneVT()
+		commit := getCommit(command)
+		commit.Changes.MtimeNs, commit.Changes.MtimeNow, commit.CtimeNs = nil, true, 0
+	}
+	return command
+}
+
+// getCommit returns nil unless command publishes a version.
+func getCommit(command *shardpb.Command) *namespacepb.Commit {
+	if commit := command.GetMutation().GetRequest().GetCommit(); !commit.GetDraft() {
+		return commit
+	}
+	return nil
+}
+
+// announceGrowth runs after a commit whose result is state. If that extends an earlier version, it returns
+// when the other mounts' readers see it, or after one lease duration.
+func (t *table) announceGrowth(ctx context.Context, requester HolderID, state *namespacepb.InodeState) {
+	if state.GetVersion().GetExtendsFrom() == state.GetVersion().GetNumber() {
+		return
+	}
+	r := revocation{table: t, awaitsReaders: true}
+	t.mu.Lock()
+	if record := t.records[leasepb.MakeReaderKey(ids.Inode(state.Attributes.GetInode()))]; record != nil {
+		now, previousCount := t.runtime.ReadMonotonicClock(), len(record.pending)
+		t.recallLocked(record, func(lease heldLease) bool { return lease.holder.id == requester }, now)
+		for index := previousCount; index < len(record.pending); index++ {
+			issued := &record.pending[index]
+			issued.deadline = min(issued.holder.getLatestExpiry(), now+t.duration)
+		}
+		t.retireLocked(record, now)
+		r.awaited = slices.DeleteFunc(slices.Clone(record.pending),
+			func(pending recall) bool { return pending.holder.id == requester })
+	}
+	t.mu.Unlock()
+	_ = r.waitForRecalls(ctx) // The commit has succeeded even if ctx ends.
+}

@@ -1,0 +1,53 @@
+package lease_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/base/version"
+	"github.com/vulcan-fs/vulcan/internal/meta/lease"
+	"github.com/vulcan-fs/vulcan/internal/meta/namespacetest"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
+)
+
+// readAttributes makes a GetInode call. request may be nil.
+func (f *fixture) readAttributes(inode uint64, request *namespacepb.LeaseRequest) *namespacepb.Attributes {
+	reader := f.cluster.Shards[0].NewReader()
+	response, err := f.GetInode(reader, &namespacepb.GetInodeRequest{Inode: inode, Lease: request})
+	require.NoError(f, err)
+	return response.State.Attributes
+}
+
+func TestDeadReaderDelaysOneAppend(t *testing.T) {
+	f := newFixture(t, version.NewestFormat)
+	file := f.client.CreateFile(root, "file")
+	f.cluster.BeforePropose = func(*namespacetest.Shard, *shardpb.Command) error {
+		f.cluster.BeforePropose = nil
+		f.readAttributes(file, &namespacepb.LeaseRequest{Holder: 1, ReadTimeNs: f.cluster.Now()})
+		return nil
+	}
+	commit := &namespacepb.Commit{Inode: file, Mode: namespacepb.CommitMode_COMMIT_MODE_APPEND, Size: 1}
+	require.Equal(t, lease.DefaultDuration, f.measureMutation(commit))
+	require.Zero(t, f.measureMutation(commit))
+}
+
+func TestTentativeMtimeNeedsAnswerOfEachPossibleReader(t *testing.T) {
+	for _, isLeasedAfterWrite := range []bool{false, true} {
+		f := newFixture(t, version.NewestFormat)
+		file := f.client.CreateFile(root, "file")
+		f.readAttributes(file, &namespacepb.LeaseRequest{Holder: 1})
+		f.cluster.AdvanceClock(2 * lease.DefaultDuration)
+		writeTimeNs := f.cluster.Now()
+		if isLeasedAfterWrite {
+			f.readAttributes(file, &namespacepb.LeaseRequest{Holder: 1})
+		}
+		f.cluster.AdvanceClock(2 * time.Second)
+		f.measureMutation(&namespacepb.Commit{
+			Inode: file, Changes: &namespacepb.AttributeChanges{MtimeNs: &writeTimeNs}, IsMtimeTentative: true,
+		})
+		require.Equal(t, isLeasedAfterWrite, f.readAttributes(file, nil).MtimeNs > writeTimeNs)
+	}
+}

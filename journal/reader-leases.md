@@ -1,0 +1,53 @@
+# Telling a shard who reads a file
+
+## Problem
+
+Two wrong results had one cause: no shard knew which mounts had a file open.
+
+- `sendfile`, `splice` and `copy_file_range` stopped early, for 0.5 to 60 s after another mount's append.
+- A save within 5 s of its last write kept that write's mtime. An output that `make` had built from the old version in between
+  then counted as up to date forever.
+
+## What the kernel allows
+
+Read in Debian's Linux 6.12 source.
+
+| Function | Behaviour |
+| --- | --- |
+| `filemap_splice_read` | Returns at `i_size` before it reads a page, so FUSE sends no request |
+| `fuse_splice_read` | Uses `copy_splice_read` for `FOPEN_DIRECT_IO`, which ignores `i_size`. That is a late fix, and readers would lose the page cache |
+| `generic_copy_file_checks` | Clamps the length to `i_size` before it calls the file system, also with direct I/O |
+
+So the mount cannot learn of these calls, and the size must reach its kernel before the appender's save returns.
+
+## Options
+
+| Option | Judgement |
+| --- | --- |
+| Poll faster | The window remains. 250 ms costs 2,500 mounts 10,000 reads a second per file |
+| Report a size beyond the end | `fstat` and `SEEK_END` would be wrong, and the first short read lowers it again |
+| Register each open with the shard | One more round trip per open, and a leased open has none |
+| Notify every client that has read the state | Each appender of a shared log would wait for all the others. A manager's `stat` would make a BAM file newer than its index |
+| **The state lease stands for the registration until it is recalled** | Chosen. Only the open of a file without a state lease costs a call |
+
+The size is pushed after the commit, because the mount must store the real last byte. The mtime is decided before it, because
+a second log entry would expose the wrong time first. The leader edits the command, so `Apply` is unchanged.
+
+The time of the write exists for two cases: Samba compares `fstat` with a later `stat`, and an index is closed before its data
+file. Neither involves a read of the old version, so the time stays unless there was one.
+
+A short job may read and then let its leases expire before the commit. Extending them after each close would cost every job
+calls. Its poll for recalls lasts 5 s longer anyway, so the leader asks every holder whose leases lasted beyond the write.
+
+## Costs, by arithmetic
+
+- A mount with an open reader extends its leases on that shard, whatever the number of files: twice a second, or once per
+  6.3 s with long leases. That is 400 calls a second for 2,500 mounts.
+- An append with readers on other mounts waits for a recall, a read of the state and a read of one byte. A dead reader's mount
+  costs it one lease duration, once.
+
+## What remains
+
+A mount that is paused or cut off cannot be told, and an appender must not wait for it forever. A mount also requests no
+reader lease from an overloaded shard, whose followers then serve the reads. Both cases fall back to polling, and their reads
+do not affect the mtime. Nor do those of the Go API, or through a writable descriptor.
