@@ -38,6 +38,8 @@ func TestWriters(t *testing.T) {
 		testConcurrentAppendsLoseNothing,
 		testAppendsAfterTruncatingOpensLoseNothing,
 		testAppenderReadsItsBytesWhereTheyWereSaved,
+		testAppendAtOutdatedSizeLeavesNoStalePages,
+		testReadableAppendsAcrossPagesStayContiguous,
 		testAppendFlagsOfOneWrite,
 		testSynchronousWriteSaves,
 		testFsyncThroughReaderSavesWhatItShows,

@@ -2,6 +2,7 @@ package fuse
 
 import (
 	"cmp"
+	"os"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -85,7 +86,7 @@ func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte)
 		err = h.WriteBack(ctx, data, offset)
 	case isAppend(h, input):
 		actor := fs.getActor(&input.InHeader, input.LockOwner)
-		expectsMoreParts, err = h.AppendPart(ctx, actor, data, fs.readCallLength(h, input))
+		expectsMoreParts, err = h.AppendPart(ctx, actor, data, offset, fs.readCallLength(h, input))
 	default:
 		err = h.WriteAt(ctx, fs.getActor(&input.InHeader, input.LockOwner), data, offset)
 	}
@@ -119,7 +120,9 @@ func isAppend(h *openfile.Handle, input *fuse.WriteIn) bool {
 //
 // It also returns 0 if RLIMIT_FSIZE or EFAULT ends the call after this request.
 func (fs *fileSystem) readCallLength(h *openfile.Handle, input *fuse.WriteIn) int64 {
-	if int(input.Size) < fs.options.limits.requestBytes/2 && input.Flags&syscall.O_DSYNC == 0 {
+	// A cached request also ends with the first page that it fills only in part.
+	mayEndEarly := !h.UsesDirectIO() && (input.Offset+uint64(input.Size))%uint64(os.Getpagesize()) == 0
+	if int(input.Size) < fs.options.limits.requestBytes/2 && input.Flags&syscall.O_DSYNC == 0 && !mayEndEarly {
 		return 0
 	}
 	call := systemcall.Wait(int(input.Pid))

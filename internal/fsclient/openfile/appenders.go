@@ -84,19 +84,27 @@ func (h *Handle) GetPartialAppendBytes() int64 { return h.partialAppendBytes.Loa
 
 // AppendPart is Append for the next part of a system call that writes callLength bytes, or for its
 // last part if callLength is 0. The kernel's inode lock serializes the system calls of one handle.
+// kernelOffset is the kernel's size, which may be outdated.
 func (h *Handle) AppendPart(
-	ctx context.Context, actor Actor, data []byte, callLength int64,
+	ctx context.Context, actor Actor, data []byte, kernelOffset, callLength int64,
 ) (expectsMoreParts bool, err error) {
 	appendedBytes := h.partialAppendBytes.Load() + int64(len(data))
 	if expectsMoreParts = appendedBytes < callLength; expectsMoreParts {
 		h.partialAppendBytes.Store(appendedBytes)
 	}
-	if err = h.Append(ctx, actor, data); err == nil && expectsMoreParts {
+	if err = h.Append(ctx, actor, data); err == nil {
+		h.recordCachedAppend(kernelOffset, h.GetSize()-int64(len(data)))
+	}
+	if err == nil && expectsMoreParts {
 		return true, nil
 	}
-	if f := h.file; h.partialAppendBytes.Swap(0) != 0 && evaluate(f, f.hasReadersLocked) {
-		f.revealAppends(ctx)
+	// runVisibleAppend has skipped a cached append, because the holder of appendMu may wait for its page.
+	if f := h.file; h.partialAppendBytes.Swap(0) != 0 || !h.usesDirectIO {
+		if evaluate(f, f.hasReadersLocked) {
+			f.revealAppends(ctx)
+		}
 		f.synchronizeOtherViews(ctx, h.view)
+		h.waitForStalePages()
 	}
 	return false, err
 }

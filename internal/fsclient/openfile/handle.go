@@ -88,7 +88,7 @@ func (h *Handle) GetWriteState() (size int64, isAppendPositional bool) {
 	defer h.file.mu.Unlock()
 	status, v := h.copy.status, h.view
 	replacesFile := status.HasPositionalChange || h.flags&syscall.O_TRUNC != 0 && !status.Used
-	mayHaveOtherSize := h.usesDirectIO && (v.cache.isSizeUnknown || v.writerCount > 1)
+	mayHaveOtherSize := (h.usesDirectIO || v.mapping.isAssumed) && (v.cache.isSizeUnknown || v.writerCount > 1)
 	return status.Size, replacesFile && !mayHaveOtherSize
 }
 

@@ -247,7 +247,7 @@ func (v *View) prepareMapping(ctx context.Context, request OpenRequest) bool {
 
 // chooseCachingLocked sets usesDirectIO for a new handle with a working copy. Direct I/O halves
 // the cost of a write, and no cached page can outlive a change of the base version. An appender
-// always uses it, because the kernel would cache its bytes at an offset that another may take.
+// that joins a mapped view uses it too, because the kernel would cache its bytes at an offset that another may take.
 func (h *Handle) chooseCachingLocked(isMappedFromStart bool) {
 	v := h.view
 	switch {
@@ -259,7 +259,7 @@ func (h *Handle) chooseCachingLocked(isMappedFromStart bool) {
 	case !h.file.table.isGateway:
 		h.assumeMappingLocked()
 	}
-	h.usesDirectIO = h.copy != v.mapping.copy || h.flags&syscall.O_APPEND != 0
+	h.usesDirectIO = h.copy != v.mapping.copy || h.flags&syscall.O_APPEND != 0 && len(v.handles) > 0
 }
 
 // storeInMappedPages copies the bytes of a direct write into the page cache if the view is mapped, and

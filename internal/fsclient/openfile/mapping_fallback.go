@@ -16,7 +16,7 @@ import (
 // The first read-write open of a version is cached, so it can be mapped. A second one shares its
 // view if there is evidence of a mapping: the file's name, its first bytes, or the address space
 // of the first opener. Otherwise it gets direct I/O, so that its mmap fails with ENODEV instead of
-// losing stores.
+// losing stores. Of the opens with O_APPEND, which never share a view, the first is cached too.
 
 // formatHeaderBytes covers the magic numbers of isMappedFormat.
 const formatHeaderBytes = 20
@@ -46,13 +46,45 @@ func (f *File) findAssumedMappingLocked() *View {
 // and no other view of its version can.
 func (h *Handle) assumeMappingLocked() {
 	f, v := h.file, h.view
-	if !f.needsMappingFallback() || !h.isReadable() || h.flags&syscall.O_APPEND != 0 {
+	var isAssumed bool
+	switch {
+	case !f.needsMappingFallback() || !h.isReadable():
+	case h.flags&syscall.O_APPEND != 0:
+		isAssumed = !slices.ContainsFunc(f.handles, (*Handle).isOpenCachedAppender)
+	case f.role != roleNone:
+		v.setMappedCopyLocked(h.copy)
+	default:
+		isAssumed = h.flags&syscall.O_TRUNC != 0 || f.findAssumedMappingLocked() == nil
+	}
+	if isAssumed {
+		v.mapping.copy, v.mapping.firstID, v.mapping.isAssumed = h.copy.retainLocked(), h.copy.status.Base.ID, true
+	}
+}
+
+func (h *Handle) isOpenCachedAppender() bool {
+	return h.flags&syscall.O_APPEND != 0 && !h.isReader && !h.usesDirectIO && !h.isFlushed.Load()
+}
+
+// recordCachedAppend marks the pages as stale if the kernel has cached an append at kernelOffset,
+// although its bytes go to offset.
+func (h *Handle) recordCachedAppend(kernelOffset, offset int64) {
+	if h.usesDirectIO || kernelOffset == offset {
 		return
 	}
-	if f.role != roleNone {
-		v.setMappedCopyLocked(h.copy)
-	} else if h.flags&syscall.O_TRUNC != 0 || f.findAssumedMappingLocked() == nil {
-		v.mapping.copy, v.mapping.firstID, v.mapping.isAssumed = h.copy.retainLocked(), h.copy.status.Base.ID, true
+	h.file.mu.Lock()
+	defer h.file.mu.Unlock()
+	h.view.cache.hasCopyPages = true
+	h.copy.markReplacedLocked(kernelOffset)
+}
+
+// waitForStalePages gives the background invalidation of the view time to end before a cached write
+// returns. It cannot end if the write holds a page's lock. But that page is the last one, and Linux
+// keeps it locked only if it is not up to date, so all stale pages are then gone too.
+func (h *Handle) waitForStalePages() {
+	v := h.view
+	hasStalePages := func() bool { return v.mapping.isAssumed && v.cache.staleCopyOffset != nil }
+	for deadline := time.Now().Add(CloseDelay); evaluate(h.file, hasStalePages) && time.Now().Before(deadline); {
+		time.Sleep(releasePollInterval)
 	}
 }
 

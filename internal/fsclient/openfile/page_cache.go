@@ -142,7 +142,7 @@ func (w *workingCopy) markReplacedLocked(previousSize int64) {
 		}
 		h.view.cache.isSizeUnknown = true
 		// A database asks for the size itself, so it is spared the read of the last byte.
-		needsSize := h.usesDirectIO || h.view.mapping.isAssumed && h.view.cache.hasCopyPages
+		needsSize := h.usesDirectIO || h.view.mapping.isAssumed
 		if w.status.Size > previousSize && h.isReadable() && needsSize {
 			h.view.cache.grownCopy = w
 		}

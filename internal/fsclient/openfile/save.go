@@ -38,6 +38,7 @@ func (h *Handle) SyncWrite(ctx context.Context) error {
 	if h.usesDirectIO {
 		return h.Sync(ctx)
 	}
+	defer h.waitForStalePages()
 	return h.SyncWithLockedPages(ctx)
 }
 
