@@ -40,6 +40,7 @@ func TestWriters(t *testing.T) {
 		testAppenderReadsItsBytesWhereTheyWereSaved,
 		testAppendAtOutdatedSizeLeavesNoStalePages,
 		testReadableAppendsAcrossPagesStayContiguous,
+		testWriteBesideLaterMappingIsKeptOrFails,
 		testAppendFlagsOfOneWrite,
 		testSynchronousWriteSaves,
 		testFsyncThroughReaderSavesWhatItShows,

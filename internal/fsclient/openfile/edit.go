@@ -194,6 +194,7 @@ func (w *workingCopy) recordEditLocked(c change, view *View) {
 		w.dirtyTime = time.Now()
 	}
 	w.isOnlyTruncated = c.isOpenTruncation && !previous.Dirty
+	w.unshared.hasStores = w.unshared.hasStores || c.isWriteback
 	w.pending.recordEdit(c.actor.Caller)
 	w.handOff.recordEdit(c.actor.Thread)
 	view.cache.hasCopyPages = view.cache.hasCopyPages || c.blocksPages && view.mapping.copy == w

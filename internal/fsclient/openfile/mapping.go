@@ -259,6 +259,7 @@ func (h *Handle) chooseCachingLocked(isMappedFromStart bool) {
 	case !h.file.table.isGateway:
 		h.assumeMappingLocked()
 	}
+	h.recordUnsharedOpenLocked()
 	h.usesDirectIO = h.copy != v.mapping.copy || h.flags&syscall.O_APPEND != 0 && len(v.handles) > 0
 }
 

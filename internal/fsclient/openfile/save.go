@@ -161,7 +161,11 @@ func (w *workingCopy) commit(ctx context.Context, options filedata.SaveOptions) 
 				return err
 			}
 		}
-		options.LockedRanges = w.findCoveringLocks()
+		if options.LockedRanges = w.findCoveringLocks(); options.LockedRanges == nil && !options.IsConditional {
+			if err := evaluate(f, w.checkUnsharedSaveLocked); err != nil {
+				return err
+			}
+		}
 	}
 	f.mu.Lock()
 	options.Session = w.lockSession
@@ -201,6 +205,7 @@ func (w *workingCopy) recordSaveLocked(saved *filedata.SaveResult, unsavedBytes 
 	w.supersedeSourcesLocked()
 	w.advanceGroupsLocked()
 	w.releaseMappingLocksLocked()
+	w.recordUnsharedSaveLocked()
 	if saved.DiscardedID != 0 {
 		f.table.discardedSaveCount.Inc()
 		f.table.logger.Warn("a partial update has discarded the save of a concurrent writer; 'vulcan history' lists it",

@@ -37,10 +37,11 @@ type workingCopy struct {
 	// base is the state whose version is status.Base.
 	base metaclient.State
 	// savedID is the last version that the copy has saved, or 0.
-	savedID uint64
-	pending pendingAttributes
-	preview *preview
-	handOff handOffState
+	savedID  uint64
+	pending  pendingAttributes
+	preview  *preview
+	handOff  handOffState
+	unshared unsharedState
 	// dirtyTime is when the oldest unsaved change was made, or last examined as a log.
 	dirtyTime time.Time
 	// refreshTime is when fstat last read the inode from its shard.

@@ -2,11 +2,13 @@ package posix
 
 import (
 	"os"
+	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 )
 
 // Before Linux 6.6 the first open with these flags uses the page cache, so that it can be mapped.
@@ -43,5 +45,23 @@ func testReadableAppendsAcrossPagesStayContiguous(t *testing.T, f fixture) {
 	require.NoError(t, group.Wait())
 	for _, record := range records {
 		require.Equal(t, recordCount, strings.Count(loadFile(t, a), record))
+	}
+}
+
+// Before Linux 6.6 the second open cannot share a mapping that begins after it.
+func testWriteBesideLaterMappingIsKeptOrFails(t *testing.T, f fixture) {
+	for _, firstIndex := range []int{0, 1} {
+		a, b := f.getPaths(strconv.Itoa(firstIndex))
+		saveFile(t, a, "..")
+		files := []*os.File{openFile(t, a, os.O_RDWR), openFile(t, a, os.O_RDWR)}
+		mapFile(t, files[0], 2, unix.PROT_READ|unix.PROT_WRITE)[0] = 'm'
+		writeStringAt(t, files[1], "w", 1)
+		require.NoError(t, files[firstIndex].Close())
+		expected := "mw"
+		if err := files[1-firstIndex].Close(); err != nil {
+			require.ErrorIs(t, err, unix.EIO)
+			expected = []string{"m.", ".w"}[firstIndex]
+		}
+		require.Equal(t, expected, loadFile(t, b))
 	}
 }
