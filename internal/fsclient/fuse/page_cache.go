@@ -25,6 +25,10 @@ func (c kernelCache) StorePages(viewID uint64, offset int64, data []byte) {
 	}
 }
 
+func (c kernelCache) RaiseSize(viewID uint64, size int64) {
+	c.fs.kernel.raiseSize(viewID, size)
+}
+
 // findPartlyStoredPage returns the last page of a store, and whether the store covers its start but not its
 // end. At the end of the file such a page becomes up to date. Kernels without the fix of Linux 6.11
 // leave its remainder uninitialized, and a mapping would show that instead of zeros.

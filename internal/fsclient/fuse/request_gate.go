@@ -1,7 +1,6 @@
 package fuse
 
 import (
-	"reflect"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,8 +39,7 @@ type notification struct {
 // go-fuse has only a constant bound and no hook, so this reaches its unexported buffer pool.
 func (g *requestGate) attachTo(server *fuse.Server, limits requestLimits) {
 	g.maxBufferCount = int64(limits.totalBytes / limits.requestBytes)
-	field := reflect.ValueOf(server).Elem().FieldByName("readPool")
-	pool := reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Interface().(*sync.Pool)
+	pool := getServerField[sync.Pool](server, "readPool")
 	allocateBuffer := pool.New
 	pool.New = func() any {
 		for !g.isOpen() {
@@ -72,32 +70,4 @@ func (g *requestGate) countRequest(r *requestContext, delta int64) {
 	if r.opcode == readOpcode {
 		r.node.readCount.Add(delta)
 	}
-}
-
-// kernelConnection is a go-fuse server that shows the gate each notification that locks pages.
-type kernelConnection struct {
-	*fuse.Server
-	fs *fileSystem
-}
-
-// InodeNotify invalidates the attributes of a node, and its pages unless offset is negative.
-func (c kernelConnection) InodeNotify(id uint64, offset, length int64) fuse.Status {
-	if offset >= 0 {
-		defer c.beginNotification(nodeID(id))()
-	}
-	return c.Server.InodeNotify(id, offset, length)
-}
-
-// InodeNotifyStoreCache puts data into the pages of a node.
-func (c kernelConnection) InodeNotifyStoreCache(id uint64, offset int64, data []byte) fuse.Status {
-	defer c.beginNotification(nodeID(id))()
-	return c.Server.InodeNotifyStoreCache(id, offset, data)
-}
-
-func (c kernelConnection) beginNotification(id nodeID) (finish func()) {
-	pending := &notification{c.fs.nodes.get(id), time.Now()}
-	if pending.node != nil { // A node that the kernel has forgotten has no pages.
-		c.fs.gate.notifications.add(pending, struct{}{})
-	}
-	return func() { c.fs.gate.notifications.remove(pending) }
 }

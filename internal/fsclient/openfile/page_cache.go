@@ -19,6 +19,8 @@ type PageCache interface {
 	InvalidatePages(viewID uint64, offset, length int64)
 	// StorePages puts data into the pages, and raises the size to its end.
 	StorePages(viewID uint64, offset int64, data []byte)
+	// RaiseSize raises the size and touches no page. It never blocks.
+	RaiseSize(viewID uint64, size int64)
 	// CanMapDirectIO reports whether a handle with direct I/O can have a shared mapping.
 	CanMapDirectIO() bool
 	// IsUnmapSynchronous reports whether munmap waits for the replies to its writeback.
@@ -95,7 +97,7 @@ func (v *View) changeContent(ctx context.Context, change func() error) error {
 	return err
 }
 
-// sendSize raises the kernel's size, for which the only means is to store the last byte. If that
+// sendSize raises the kernel's size by storing the last byte. If that
 // is unreadable it does nothing, so that the next reply with attributes carries the size.
 func (v *View) sendSize(ctx context.Context, reader *filedata.Reader, size int64) (isSent bool) {
 	if size > 0 {
@@ -141,7 +143,7 @@ func (w *workingCopy) markReplacedLocked(previousSize int64) {
 			continue
 		}
 		h.view.cache.isSizeUnknown = true
-		// A database asks for the size itself, so it is spared the read of the last byte.
+		// A database asks for the size itself.
 		needsSize := h.usesDirectIO || h.view.mapping.isAssumed
 		if w.status.Size > previousSize && h.isReadable() && needsSize {
 			h.view.cache.grownCopy = w
@@ -178,6 +180,9 @@ func (f *File) synchronizeOtherViews(ctx context.Context, own *View) {
 			v.synchronize(ctx)
 			f.pageHolderMu.Unlock()
 		} else {
+			if v == own {
+				v.sendCopySize()
+			}
 			v.startSynchronization(ctx)
 		}
 	}
@@ -207,10 +212,6 @@ func (v *View) synchronize(ctx context.Context) {
 	f.mu.Lock()
 	state, canAdvance := v.cache, v.canAdvanceLocked()
 	contentSize, hasLargerWriter := v.content.getSize(), v.hasLargerWriterLocked()
-	if v.hasReadersLocked() {
-		state.grownCopy = nil
-	}
-	v.cache.grownCopy = nil
 	if state.staleCopyOffset != nil && *state.staleCopyOffset == 0 {
 		v.cache.hasCopyPages = false
 	}
@@ -234,21 +235,18 @@ func (v *View) synchronize(ctx context.Context) {
 		f.mu.Unlock()
 	}
 	if state.grownCopy != nil {
-		v.sendCopySize(ctx, state.grownCopy)
+		v.sendCopySize()
 	}
 }
 
-// sendCopySize is sendSize for a working copy. It leaves no page behind, because the view's
-// other handles may see other bytes.
-func (v *View) sendCopySize(ctx context.Context, w *workingCopy) {
-	cache, size := v.file.table.cache, w.writer.GetStatus().Size
-	if size == 0 {
-		return
+// sendCopySize raises the kernel's size to that of a working copy that has grown. It must not store the last
+// byte, which could replace a byte of a mapping, or of a cached write that the mount has not yet received.
+func (v *View) sendCopySize() {
+	v.file.mu.Lock()
+	defer v.file.mu.Unlock()
+	if w := v.cache.grownCopy; w != nil && !v.hasReadersLocked() {
+		v.file.table.cache.RaiseSize(v.ID, w.status.Size)
+		v.invalidateAttributes()
 	}
-	cache.InvalidatePages(v.ID, size-1, 0) // A mapping may have a newer last byte.
-	reader := w.writer.OpenReader()
-	defer reader.Close()
-	if v.sendSize(ctx, reader, size) {
-		cache.InvalidatePages(v.ID, size-1, 0)
-	}
+	v.cache.grownCopy = nil
 }
