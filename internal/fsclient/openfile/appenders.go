@@ -92,8 +92,8 @@ func (h *Handle) AppendPart(
 	if expectsMoreParts = appendedBytes < callLength; expectsMoreParts {
 		h.partialAppendBytes.Store(appendedBytes)
 	}
-	if err = h.Append(ctx, actor, data); err == nil {
-		h.recordCachedAppend(kernelOffset, h.GetSize()-int64(len(data)))
+	if err = h.Append(ctx, actor, data); err == nil && !h.usesDirectIO {
+		h.recordCachedAppend(kernelOffset, h.GetSize()-int64(len(data)), !expectsMoreParts)
 	}
 	if err == nil && expectsMoreParts {
 		return true, nil

@@ -65,16 +65,18 @@ func (h *Handle) isOpenCachedAppender() bool {
 	return h.flags&syscall.O_APPEND != 0 && !h.isReader && !h.usesDirectIO && !h.isFlushed.Load()
 }
 
-// recordCachedAppend marks the pages as stale if the kernel has cached an append at kernelOffset,
-// although its bytes go to offset.
-func (h *Handle) recordCachedAppend(kernelOffset, offset int64) {
-	if h.usesDirectIO || kernelOffset == offset {
-		return
-	}
+// recordCachedAppend marks the pages as stale if the kernel has cached a part of an append at kernelOffset,
+// although its bytes go to offset. It does so only at the last part, so that no invalidation begins after
+// the call has returned. That would keep a short read from lowering the kernel's size.
+func (h *Handle) recordCachedAppend(kernelOffset, offset int64, isLastPart bool) {
 	h.file.mu.Lock()
 	defer h.file.mu.Unlock()
-	h.view.cache.hasCopyPages = true
-	h.copy.markReplacedLocked(kernelOffset)
+	cache := &h.view.cache
+	cache.hasMisplacedPages = cache.hasMisplacedPages || kernelOffset != offset
+	if cache.hasMisplacedPages && isLastPart {
+		cache.hasMisplacedPages, cache.hasCopyPages = false, true
+		h.copy.markReplacedLocked(kernelOffset)
+	}
 }
 
 // waitForStalePages gives the background invalidation of the view time to end before a cached write

@@ -42,6 +42,8 @@ type cacheState struct {
 	// staleCopyOffset, if not nil, is where the pages of the mapped working copy begin to
 	// differ from it. Each change stores a new pointer.
 	staleCopyOffset *int64
+	// hasMisplacedPages is set during an append that the kernel caches at an outdated size.
+	hasMisplacedPages bool
 	// grownCopy is a working copy of the view that has grown without a write, or nil.
 	grownCopy *workingCopy
 }
