@@ -45,7 +45,7 @@ func (g *MetadataGuard) CheckRequest(ctx context.Context, caller pki.Principal, 
 	switch request := request.(type) {
 	case *nodepb.PingRequest, *nodepb.CertifyRequest, *controlpb.GetMapRequest, *controlpb.OpenSessionRequest,
 		*controlpb.GetUsageRequest, *controlpb.GetStatusRequest, *controlpb.ReportClockRequest,
-		*controlpb.ProbeLinkRequest, *controlpb.ReportLinksRequest,
+		*controlpb.ProbeLinkRequest, *controlpb.ReportLinksRequest, *leasepb.ExtendBatchRequest,
 		*namespacepb.GetUsageRequest, *leasepb.ReleaseRequest, *leasepb.ExtendRequest, *leasepb.PollRecallsRequest:
 		return nil
 	case *namespacepb.LookupRequest, *namespacepb.GetInodeRequest, *namespacepb.GetInodesRequest,
@@ -90,7 +90,7 @@ func clearContentsRequest(scope *pki.Scope, request rpc.Message) {
 		GetLease() *namespacepb.LeaseRequest
 	})
 	if hasLease && leasing.GetLease() != nil && !scope.AllowsAllProjects() {
-		leasing.GetLease().MaxContentsEntries = 0
+		leasing.GetLease().MaxContentsEntries, leasing.GetLease().IncludesPopularNames = 0, false
 	}
 }
 

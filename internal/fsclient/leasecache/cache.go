@@ -35,6 +35,8 @@ type Options struct {
 	ReadClock func() time.Duration
 	// RequestExtension reports that a lease of the shard is in use and about to expire.
 	RequestExtension func(ids.GroupID)
+	// RequestBatch is RequestExtension for a long lease. BeginBatch and FinishBatch must follow.
+	RequestBatch func()
 	// ObserveExtension reports that the shard's leader may wait for acknowledgements until expiry.
 	// hasUnreleasedKeys means that ReleaseRecalledKeys is due.
 	ObserveExtension func(group ids.GroupID, expiry time.Duration, hasUnreleasedKeys bool)
@@ -44,6 +46,8 @@ type Options struct {
 type Cache struct {
 	options     Options
 	releaseHook atomic.Pointer[func(leasepb.Key)]
+	// isBatchRequested is set from RequestBatch until FinishBatch.
+	isBatchRequested atomic.Bool
 	// releaseMutex serializes ReleaseRecalledKeys. It is acquired before mu.
 	releaseMutex sync.Mutex
 
@@ -67,7 +71,7 @@ type inodeLeases struct {
 	names map[string]leasedName
 	// hasContents means that every name outside names is absent.
 	hasContents, isContentsLong bool
-	// hasShortGrant means that a short lease was granted since the last request to make them long.
+	// hasShortGrant means that a short lease was granted since they last became long.
 	hasShortGrant bool
 }
 
@@ -172,7 +176,7 @@ func (c *Cache) runReleaseHook(keys ...leasepb.Key) {
 }
 
 // ReleaseRecalledKeys runs the release hook for the recalls so far, and returns
-// the cursors that acknowledge them, by shard.
+// the cursors that acknowledge them, for each shard that has issued one.
 func (c *Cache) ReleaseRecalledKeys() map[uint32]*namespacepb.RecallCursor {
 	c.releaseMutex.Lock()
 	defer c.releaseMutex.Unlock()
@@ -190,7 +194,9 @@ func (c *Cache) ReleaseRecalledKeys() map[uint32]*namespacepb.RecallCursor {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for group, cursor := range cursors {
-		c.shards[ids.GroupID(group)].acknowledged = cursor
+		if c.shards[ids.GroupID(group)].acknowledged = cursor; cursor.Sequence == 0 {
+			delete(cursors, group)
+		}
 	}
 	return cursors
 }

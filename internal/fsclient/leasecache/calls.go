@@ -31,7 +31,10 @@ func (c *Cache) BeginCall(group ids.GroupID) CallStart {
 	now := c.options.ReadClock()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	shard := c.getShardLocked(group)
+	return c.beginCallLocked(c.getShardLocked(group), now)
+}
+
+func (c *Cache) beginCallLocked(shard *shardLeases, now time.Duration) CallStart {
 	return CallStart{
 		Request: &namespacepb.LeaseRequest{
 			Holder: c.options.HolderID, Acknowledged: shard.acknowledged, MutationCount: c.mutationCount,
@@ -49,10 +52,16 @@ func (c *Cache) BeginLookup(directory ids.Inode, name string) CallStart {
 	// A name that is looked up again is being polled.
 	callStart.Request.IncludesAbsentName = c.countMissLocked(leasepb.MakeEntryKey(directory, name)) > 1
 	leases := callStart.shard.inodes[directory]
-	if (leases == nil || !leases.hasContents) && !c.pendingContents[directory] {
+	leased, hasManyHolders := leases.getName(name), callStart.shard.stableCtimeNs != 0
+	callStart.Request.IncludesPopularNames = !leased.isKnown || hasManyHolders && !leased.isLong
+	if (leases == nil || !leases.hasContents) && !leased.isKnown && !c.pendingContents[directory] {
 		c.pendingContents[directory], callStart.contentsDirectory = true, directory
 		missCount := c.countMissLocked(leasepb.MakeContentsKey(directory))
-		callStart.Request.MaxContentsEntries = namespacepb.SmallContentsEntries * missCount * missCount
+		// SmallContentsEntries cost a leader about as much as one call. With few clients, latency matters more.
+		callStart.Request.MaxContentsEntries = namespacepb.SmallContentsEntries * missCount
+		if !hasManyHolders {
+			callStart.Request.MaxContentsEntries *= missCount
+		}
 	}
 	return callStart
 }
@@ -131,6 +140,9 @@ func (c *Cache) applyUpdateLocked(callStart CallStart, update *namespacepb.Lease
 	}
 	shard.restoreInodes(callStart, update)
 	addedCount := len(update.Grants)
+	if addedCount > 0 {
+		shard.lastUseTime.Store(int64(callStart.sentAt))
+	}
 	for _, grant := range update.Grants {
 		shard.applyGrant(callStart, update.Cursor.Sequence, grant)
 		delete(c.missCounts, leasepb.DecodeKey(grant.Key))

@@ -29,13 +29,24 @@ func (s *shardLeases) takeRevalidationCandidates() map[ids.Inode]*inodeLeases {
 		s.scannedStableCtimeNs = s.stableCtimeNs
 		for inode, leases := range s.inodes {
 			if leases.hasShortGrant && leases.getAttributes().GetCtimeNs() <= s.stableCtimeNs {
-				candidates[inode], leases.hasShortGrant = leases, false
+				candidates[inode] = leases
 			}
 		}
 	}
 	maps.Copy(candidates, s.staleInodes)
 	s.staleInodes = nil
 	return candidates
+}
+
+// requestExtension does nothing if one is in progress. usedKey is a path key whose lease is short, or the zero key.
+func (c *Cache) requestExtension(shard *shardLeases, usedKey leasepb.Key) {
+	if shard.isExtensionRequested.Swap(true) {
+		return
+	}
+	if usedKey.Kind != 0 && shard.stableCtimeNs != 0 {
+		shard.usedKey.Store(usedKey.Encode())
+	}
+	c.options.RequestExtension(shard.group)
 }
 
 // BeginExtension is BeginCall for an Extend call, and returns its request too.
@@ -45,6 +56,8 @@ func (c *Cache) BeginExtension(group ids.GroupID) (CallStart, *leasepb.ExtendReq
 	defer c.mu.Unlock()
 	callStart.staleInodes = callStart.shard.takeRevalidationCandidates()
 	request := &leasepb.ExtendRequest{Group: uint32(group), Lease: callStart.Request}
+	request.UsedKey = callStart.shard.usedKey.Swap(nil)
+	request.Lease.IncludesPopularNames = request.UsedKey != nil
 	inodes := slices.Sorted(maps.Keys(callStart.staleInodes))
 	for _, inode := range inodes[:min(len(inodes), leasepb.MaxRevalidatedInodes)] {
 		hash := leasepb.HashAttributes(callStart.staleInodes[inode].getAttributes())
@@ -64,7 +77,7 @@ func (s *shardLeases) restoreInodes(callStart CallStart, update *namespacepb.Lea
 			continue
 		}
 		leases.state.isLong, leases.directory.isLong = leases.state.value != nil, leases.directory.value != nil
-		leases.isContentsLong = true
+		leases.isContentsLong, leases.hasShortGrant = true, false
 		for name, leased := range leases.names {
 			leased.isLong = true
 			leases.names[name] = leased

@@ -48,7 +48,9 @@ func NewHolder(router *leaderclient.Router, getShard func(ids.Slot) ids.GroupID)
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.Cache = NewCache(Options{
 		HolderID: rand.Uint64() | 1, GetShard: getShard, ReadClock: ReadBootClock,
-		RequestExtension: h.startExtension, ObserveExtension: h.observeExtension,
+		RequestExtension: func(group ids.GroupID) { h.startTask(func() { h.extendLeases(group) }) },
+		RequestBatch:     func() { h.startTask(h.extendBatch) },
+		ObserveExtension: h.observeExtension,
 	})
 	h.tasks.Go(h.runReleaseHooks)
 	return h
@@ -84,18 +86,19 @@ func (h *Holder) runReleaseHooks() {
 	}
 }
 
-func (h *Holder) startExtension(group ids.GroupID) {
+func (h *Holder) startTask(task func()) {
 	h.pollMutex.Lock()
 	defer h.pollMutex.Unlock()
-	if h.ctx.Err() != nil {
-		return
+	if h.ctx.Err() == nil {
+		h.tasks.Go(task)
 	}
-	h.tasks.Go(func() {
-		callStart, request := h.BeginExtension(group)
-		if update, err := leaderclient.Call(h.ctx, h.router, group, leasepb.Extend, request); err == nil {
-			h.FinishCall(callStart, update)
-		}
-	})
+}
+
+func (h *Holder) extendLeases(group ids.GroupID) {
+	callStart, request := h.BeginExtension(group)
+	if update, err := leaderclient.Call(h.ctx, h.router, group, leasepb.Extend, request); err == nil {
+		h.FinishCall(callStart, update)
+	}
 }
 
 func (h *Holder) observeExtension(group ids.GroupID, expiry time.Duration, hasUnreleasedKeys bool) {

@@ -6,19 +6,22 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
-// State is the leased state of an inode, or the zero value if there is none.
+// State is the leased state of an inode. Remaining is 0 if there is none.
 type State struct {
 	Value *namespacepb.InodeState
 	// Remaining is the time until the lease expires.
 	Remaining time.Duration
 	// IsPartial means that the inode is a directory, and that only what leasepb.KindDirectory covers is current.
 	IsPartial bool
+	// IsExpired means that Value is nil or partial because of a lease that an extension may restore.
+	IsExpired bool
 }
 
-// Name is the leased target of a name, or the zero value if there is none.
+// Name is the leased target of a name. Remaining is 0 if there is none.
 type Name struct {
 	// Entry is nil if the name is absent.
 	Entry     *namespacepb.Entry
@@ -27,16 +30,23 @@ type Name struct {
 	Target State
 	// Directory has the current permissions of the name's directory.
 	Directory *namespacepb.Attributes
+	// IsExpired means that Remaining is 0, but that an extension may restore the lease.
+	IsExpired bool
 }
 
-// useLease returns the remaining time of a lease of shard, or 0.
-func (c *Cache) useLease(shard *shardLeases, isLong bool, now time.Duration) time.Duration {
+// useLease returns the remaining time of a lease of shard, or 0. usedKey is for requestExtension.
+func (c *Cache) useLease(shard *shardLeases, usedKey leasepb.Key, isLong bool, now time.Duration) time.Duration {
 	term := shard.short
 	if isLong {
 		term = shard.long
 	}
-	if now >= term.extensionTime && now < term.expiry && !shard.isExtensionRequested.Swap(true) {
-		c.options.RequestExtension(shard.group)
+	shard.lastUseTime.Store(int64(now))
+	switch {
+	case now < term.extensionTime || now >= term.expiry || shard.isExtensionRequested.Load():
+	case !isLong || shard.stableCtimeNs == 0:
+		c.requestExtension(shard, usedKey)
+	case !c.isBatchRequested.Swap(true):
+		c.options.RequestBatch()
 	}
 	return max(term.expiry-now, 0)
 }
@@ -47,9 +57,8 @@ func (c *Cache) ExtendEarly(inode ids.Inode) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	shard, _ := c.findInodeLocked(inode)
-	isDue := shard != nil && c.options.ReadClock() >= shard.short.earlyExtensionTime
-	if isDue && !shard.isExtensionRequested.Swap(true) {
-		c.options.RequestExtension(shard.group)
+	if shard != nil && c.options.ReadClock() >= shard.short.earlyExtensionTime {
+		c.requestExtension(shard, leasepb.Key{})
 	}
 }
 
@@ -60,7 +69,22 @@ func (c *Cache) GetState(inode ids.Inode) State {
 	return c.getStateLocked(inode, c.options.ReadClock())
 }
 
-func (c *Cache) getStateLocked(inode ids.Inode, now time.Duration) State {
+// GetStateSince is GetState for a caller that has waited since start, a reading of Options.ReadClock. It accepts
+// a lease that has expired after start, because its value was current at an instant of that wait.
+func (c *Cache) GetStateSince(inode ids.Inode, start time.Duration) State {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	state := c.getStateLocked(inode, start)
+	state.Remaining = c.subtractWait(state.Remaining, start)
+	return state
+}
+
+// subtractWait converts the remaining time of a lease at start to the current one, but keeps it positive.
+func (c *Cache) subtractWait(remaining, start time.Duration) time.Duration {
+	return min(remaining, max(remaining+start-c.options.ReadClock(), time.Nanosecond))
+}
+
+func (c *Cache) getStateLocked(inode ids.Inode, now time.Duration) (state State) {
 	shard, leases := c.findInodeLocked(inode)
 	if leases == nil {
 		return State{}
@@ -70,11 +94,17 @@ func (c *Cache) getStateLocked(inode ids.Inode, now time.Duration) State {
 		if value == nil {
 			continue
 		}
-		if remaining := c.useLease(shard, leased.isLong, now); remaining > 0 {
-			return State{Value: value, Remaining: remaining, IsPartial: leased == &leases.directory}
+		var usedKey leasepb.Key
+		if leased == &leases.directory {
+			usedKey = leasepb.MakeDirectoryKey(inode)
 		}
+		if remaining := c.useLease(shard, usedKey, leased.isLong, now); remaining > 0 {
+			state.Value, state.Remaining, state.IsPartial = value, remaining, leased == &leases.directory
+			break
+		}
+		state.IsExpired = true
 	}
-	return State{}
+	return state
 }
 
 // getValue returns a state without an expired growth grant. The file's writer gets nil
@@ -94,16 +124,36 @@ func (l *leasedState) getValue(now time.Duration) *namespacepb.InodeState {
 func (c *Cache) Lookup(caller *namespacepb.Caller, directory ids.Inode, name string) Name {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
+	now := c.options.ReadClock()
+	return c.lookupLocked(caller, directory, name, now, now)
+}
+
+// LookupSince is to Lookup what GetStateSince is to GetState. The target still needs an unexpired
+// lease, because its state must not precede the entry.
+func (c *Cache) LookupSince(caller *namespacepb.Caller, directory ids.Inode, name string, start time.Duration) Name {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	result := c.lookupLocked(caller, directory, name, start, c.options.ReadClock())
+	result.Remaining = c.subtractWait(result.Remaining, start)
+	return result
+}
+
+func (c *Cache) lookupLocked(
+	caller *namespacepb.Caller, directory ids.Inode, name string, start, now time.Duration,
+) Name {
 	shard, leases := c.findInodeLocked(directory)
 	leased := leases.getName(name)
 	if !leased.isKnown || leased.entry == nil && namespacepb.ValidateName([]byte(name)) != nil ||
 		caller.CheckAccess(leases.directory.value.Attributes, namespacepb.AccessExecute) != nil {
 		return Name{}
 	}
-	now := c.options.ReadClock()
-	result := Name{Entry: leased.entry, Remaining: c.useLease(shard, leased.isLong, now)}
+	var usedKey leasepb.Key
+	if leased.entry.IsDirectory() {
+		usedKey = leasepb.MakeEntryKey(directory, name)
+	}
+	result := Name{Entry: leased.entry, Remaining: c.useLease(shard, usedKey, leased.isLong, start)}
 	if result.Remaining == 0 {
-		return Name{}
+		return Name{IsExpired: true}
 	}
 	if result.Directory = leases.directory.value.Attributes; leased.entry != nil {
 		result.Target = c.getStateLocked(ids.Inode(leased.entry.Inode), now)
@@ -120,7 +170,7 @@ func (c *Cache) ListDirectory(caller *namespacepb.Caller, directory ids.Inode) *
 	if leases == nil || !leases.hasContents || leases.state.value == nil ||
 		len(leases.names) > namespacepb.MaxPageEntries ||
 		caller.CheckAccess(leases.state.value.Attributes, namespacepb.AccessRead) != nil ||
-		c.useLease(shard, leases.isContentsLong && leases.state.isLong, c.options.ReadClock()) == 0 {
+		c.useLease(shard, leasepb.Key{}, leases.isContentsLong && leases.state.isLong, c.options.ReadClock()) == 0 {
 		return nil
 	}
 	listing := &namespacepb.ReadDirectoryResponse{Directory: leases.state.value, End: true}

@@ -34,6 +34,10 @@ type shardLeases struct {
 	// short and long are the terms of the short and the long leases. long never ends before short.
 	short, long          leaseTerm
 	isExtensionRequested atomic.Bool
+	// usedKey, if not nil, is ExtendRequest.UsedKey for the requested extension.
+	usedKey atomic.Pointer[namespacepb.LeaseKey]
+	// lastUseTime is Options.ReadClock at the latest grant or use of a lease.
+	lastUseTime atomic.Int64
 
 	// cursor covers the recalls that were applied, and acknowledged those whose release
 	// hooks have run too. unreleased has the keys in between. Cursors are immutable.

@@ -62,6 +62,7 @@ type Client struct {
 	channels      *mutationChannelPool
 	busyShards    busyShards
 	readSlots     readSlots
+	renewalSlots  readSlots
 	listings      listingTimes
 	listingCopies listingCopies
 	partitions    *partition.Router
@@ -102,6 +103,8 @@ func New(options Options) *Client {
 		clock:           options.Clock,
 		leases:          leasecache.NewHolder(options.Router, options.GetShard),
 		channels:        newMutationChannelPool(namespacepb.MaxMutationChannels),
+		readSlots:       readSlots{slotCount: maxBusyShardReads},
+		renewalSlots:    readSlots{slotCount: 1},
 		waitsForOutage:  options.WaitsForOutage,
 		ctx:             ctx,
 		cancel:          cancel,

@@ -17,6 +17,9 @@ const busyHintDuration = 5 * time.Second
 // slowReadLatency is the latency from which a shard with many clients counts as busy without a hint.
 const slowReadLatency = 200 * time.Millisecond
 
+// leaderRetryPeriod is the number of lookups of a name without a lease, of which one must go to a busy leader.
+const leaderRetryPeriod = 8
+
 // busyShards remembers the shards whose leaders are overloaded.
 type busyShards struct {
 	// deadlines maps an ids.GroupID to a time.Time.
@@ -38,15 +41,15 @@ type hintedResponse[Response any] interface {
 }
 
 // callVoter is callShard for a read that goes to any replica while the leader is
-// busy. It sets the request's options, which must not be nil, and follows the
-// response's hints.
+// busy, if the request's options allow a follower. It modifies those options, which must
+// not be nil, and follows the response's hints.
 func callVoter[Request, Response any, Read namespacepb.VoterRead[Request], Hinted hintedResponse[Response]](
 	ctx context.Context, c *Client, inode ids.Inode, method *rpc.Method[Request, Response], request *Request,
 ) (*Response, error) {
 	group, options, call := c.getShard(inode), Read(request).GetOptions(), leaderclient.Call[Request, Response]
 	options.SupportsPartitions = true
 	// Only the leader extends leases, and that saves the further reads of the whole shard.
-	options.AllowsFollower = c.busyShards.contains(group) && !c.leases.HasExpiredLeases(inode)
+	options.AllowsFollower = options.AllowsFollower && c.busyShards.contains(group) && !c.leases.HasExpiredLeases(inode)
 	if options.AllowsFollower {
 		call = leaderclient.CallAnyVoter
 	}

@@ -26,9 +26,12 @@ func (c *Client) lookupStoredName(
 		// A leased version is the newest at an instant after this, so a pin at epoch keeps it.
 		epoch := c.session.Epoch()
 		leased := c.leases.Lookup(caller, directory, name)
-		if leased.Remaining == 0 && c.isShardBusy(directory) {
-			defer c.acquireReadSlot(ctx, directory)()
-			leased = c.leases.Lookup(caller, directory, name)
+		if leased.Remaining == 0 {
+			start := leasecache.ReadBootClock()
+			defer c.waitBeforeRead(ctx, directory, leased.IsExpired, func() (isLeased, isExpired bool) {
+				leased = c.leases.LookupSince(caller, directory, name, start)
+				return leased.Remaining > 0, leased.IsExpired
+			})()
 		}
 		if leased.Remaining == 0 {
 			return c.readEntry(ctx, caller, key, c.leases.BeginLookup(directory, name))
@@ -123,9 +126,11 @@ func (c *Client) readEntry(
 	ctx context.Context, caller *namespacepb.Caller, key leasepb.Key, callStart leasecache.CallStart,
 ) (*namespacepb.Entry, State, error) {
 	epoch := c.session.Epoch()
+	// A follower grants no lease, so the second miss of a name goes to the leader.
+	options := &namespacepb.ReadOptions{AllowsFollower: c.leases.CountRefusals(key)%leaderRetryPeriod != 2}
 	response, err := callVoter(ctx, c, key.Inode, namespacepb.Lookup, &namespacepb.LookupRequest{
 		Directory: uint64(key.Inode), Name: []byte(key.Name), Caller: caller,
-		Lease: callStart.Request, Options: new(namespacepb.ReadOptions),
+		Lease: callStart.Request, Options: options,
 	})
 	if c.leases.FinishCall(callStart, response.GetLease()); err == nil && response.Entry == nil {
 		err = fserr.FromErrno(syscall.ENOENT)
@@ -152,15 +157,19 @@ func (c *Client) getStoredState(ctx context.Context, inode ids.Inode) (State, er
 }
 
 func (c *Client) getInodeState(ctx context.Context, inode ids.Inode, allowsPartial bool) (State, error) {
-	isSufficient := func(state State) bool { return state.IsCached() && (allowsPartial || !state.IsPartial) }
-	state, _ := c.GetLeasedState(inode)
-	if !isSufficient(state) && c.isShardBusy(inode) {
-		defer c.acquireReadSlot(ctx, inode)()
-		state, _ = c.GetLeasedState(inode)
+	epoch := c.session.Epoch()
+	leased := c.leases.GetState(inode)
+	isSufficient := func() bool { return leased.Remaining > 0 && (allowsPartial || !leased.IsPartial) }
+	if !isSufficient() {
+		start := leasecache.ReadBootClock()
+		defer c.waitBeforeRead(ctx, inode, leased.IsExpired, func() (isLeased, isExpired bool) {
+			leased = c.leases.GetStateSince(inode, start)
+			return isSufficient(), leased.IsExpired
+		})()
 	}
-	if isSufficient(state) {
+	if isSufficient() {
 		c.leaseHitCount.Inc()
-		return state, nil
+		return makeLeasedState(leased, epoch), nil
 	}
 	callStart := c.leases.BeginCall(c.getShard(inode))
 	if allowsPartial {
@@ -174,8 +183,10 @@ func (c *Client) getInodeState(ctx context.Context, inode ids.Inode, allowsParti
 
 func (c *Client) readInode(ctx context.Context, inode ids.Inode, callStart leasecache.CallStart) (State, error) {
 	epoch := c.session.Epoch()
+	// A path walk needs a lease, which a follower does not grant.
+	options := &namespacepb.ReadOptions{AllowsFollower: callStart.Request.GetMaxContentsEntries() == 0}
 	response, err := callVoter(ctx, c, inode, namespacepb.GetInode, &namespacepb.GetInodeRequest{
-		Inode: uint64(inode), Lease: callStart.Request, Options: new(namespacepb.ReadOptions),
+		Inode: uint64(inode), Lease: callStart.Request, Options: options,
 	})
 	c.leases.FinishCall(callStart, response.GetLease())
 	return State{InodeState: response.GetState(), Epoch: epoch}, err
@@ -186,7 +197,7 @@ func (c *Client) readStoredDirectory(
 	ctx context.Context, request *namespacepb.ReadDirectoryRequest,
 ) (*namespacepb.ReadDirectoryResponse, error) {
 	directory := ids.Inode(request.Directory)
-	request.Options, request.Lease = new(namespacepb.ReadOptions), nil
+	request.Options, request.Lease = &namespacepb.ReadOptions{AllowsFollower: true}, nil
 	if len(request.AfterName) > 0 || request.WithStates || request.IsPartitionRead {
 		return callVoter(ctx, c, directory, namespacepb.ReadDirectory, request)
 	}

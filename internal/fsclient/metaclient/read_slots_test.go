@@ -14,7 +14,7 @@ import (
 
 func TestReadSlotsAreBoundedPerShard(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var slots readSlots
+		slots := readSlots{slotCount: maxBusyShardReads}
 		var release func()
 		start := time.Now()
 		for range maxBusyShardReads {

@@ -15,8 +15,8 @@
 //     intent can change that value. The resolution of an intent therefore recalls nothing,
 //     except that the abort of a staged mutation recalls the directories whose mtimes it restores.
 //   - A new leader changes no key for one duration, and then knows every short lease.
-//   - A long lease covers only an inode whose ctime is at most the logged stable ctime. A new
-//     leader waits the long duration for those inodes only.
+//   - A long lease covers only an inode whose ctime is at most the logged stable ctime, or a key
+//     whose hash is logged as popular. A new leader waits the long duration for those only.
 //
 // The package starts no goroutine and reads no clock except through Runtime, so the
 // simulator runs it deterministically.

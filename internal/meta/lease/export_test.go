@@ -16,6 +16,7 @@ const (
 	MaxLeasedKeys              = maxLeasedKeys
 	MaxPrefetchedBytes         = maxPrefetchedBytes
 	RestrictionDuration        = restrictionDuration
+	MaxPopularKeys             = maxPopularKeys
 )
 
 func (l *Leader) CountLeasedKeys() int { return l.leased.Len() }

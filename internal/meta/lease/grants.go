@@ -1,7 +1,6 @@
 package lease
 
 import (
-	"cmp"
 	"errors"
 	"syscall"
 
@@ -25,8 +24,7 @@ func (l *Leader) Lookup(
 	if err == nil {
 		response.Lease = l.grantValues(request.Lease, func(o *offer) {
 			o.addName(request.Lease, ids.Inode(request.Directory), request.Name)
-			minRequestCount := cmp.Or(l.options.PopularRequestCount, defaultPopularRequestCount)
-			o.addPopularSubtree(ids.Inode(request.Directory), minRequestCount)
+			o.addPopularSubtree(ids.Inode(request.Directory), l.options.PopularRequestCount)
 		})
 	}
 	return response, err

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -59,11 +58,11 @@ func (h *holder) getLatestExpiry() time.Duration {
 	return max(h.expiry, h.longExpiry)
 }
 
-func (l heldLease) addRecall(key *namespacepb.LeaseKey) recall {
+func (l heldLease) addRecall(key *namespacepb.LeaseKey, isLong bool) recall {
 	h := l.holder
 	h.recalls = append(h.recalls, key)
 	h.lastSequence++
-	if leasepb.Kind(key.Kind) == leasepb.KindStable {
+	if isLong {
 		return recall{heldLease: l, sequence: h.lastSequence, deadline: h.getLatestExpiry()}
 	}
 	return recall{heldLease: l, sequence: h.lastSequence, deadline: h.expiry}

@@ -26,7 +26,7 @@ type Options struct {
 	// against further grants. The default is 5 s.
 	ContentionPeriod time.Duration
 	// PopularRequestCount is the number of requests for a directory's contents from which a lookup
-	// in an ancestor prefetches them. The default is 33.
+	// in an ancestor prefetches them, and of the holders that make a path key popular. The default is 33.
 	PopularRequestCount int
 	// Machine has applied all entries of earlier terms to Database.
 	Machine  *namespace.Machine
@@ -56,10 +56,12 @@ type Leader struct {
 
 // NewLeader starts the wait for the leases of earlier terms. Call its RunMaintenance about once a second.
 func NewLeader(options Options) *Leader {
+	options.PopularRequestCount = cmp.Or(options.PopularRequestCount, defaultPopularRequestCount)
 	l := &Leader{options: options, table: table{
 		runtime: options.Runtime, duration: options.Duration, notifyHolder: options.NotifyHolder,
 		contentionPeriod: cmp.Or(options.ContentionPeriod, defaultContentionPeriod),
 		holders:          make(map[HolderID]*holder), records: make(map[leasepb.Key]*keyRecord),
+		popular: popularKeys{expiries: make(map[uint32]time.Duration)},
 	}}
 	if l.isFormatSupported() {
 		duration := time.Duration(options.Machine.GetShardRecord().LeaseDurationNs)

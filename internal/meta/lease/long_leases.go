@@ -53,16 +53,17 @@ func isStable(ctimeNs, stableCtimeNs int64) bool {
 
 // inheritedLongLeases describes the long leases of earlier terms.
 type inheritedLongLeases struct {
-	stableCtimeNs int64
-	expiry        time.Duration
+	stableCtimeNs    int64
+	popularKeyHashes []uint32
+	expiry           time.Duration
 }
 
 func (l *Leader) findInheritedLongLeases() inheritedLongLeases {
 	logged := l.options.Machine.GetShardRecord().LongLeases
 	suspendedAt := time.Duration(l.options.Suspension.suspendedAt.Load())
 	return inheritedLongLeases{
-		stableCtimeNs: logged.GetStableCtimeNs(),
-		expiry:        cmp.Or(suspendedAt, l.runtime.ReadMonotonicClock()) + time.Duration(logged.GetDurationNs()),
+		stableCtimeNs: logged.GetStableCtimeNs(), popularKeyHashes: logged.GetPopularKeyHashes(),
+		expiry: cmp.Or(suspendedAt, l.runtime.ReadMonotonicClock()) + time.Duration(logged.GetDurationNs()),
 	}
 }
 
@@ -70,6 +71,9 @@ func (l *Leader) findInheritedLongLeases() inheritedLongLeases {
 // An inode with a later ctime was changed by a command that revoked or outlasted those leases.
 func (l *Leader) waitForInheritedLongLeases(ctx context.Context, keys []leasepb.Key) error {
 	mayBeLeased := func(key leasepb.Key) bool {
+		if containsKeyHash(l.inherited.popularKeyHashes, key) {
+			return true
+		}
 		inode, err := l.newReader().ReadInode(key.Inode)
 		if err != nil {
 			return !errors.Is(err, syscall.ESTALE)
@@ -94,20 +98,27 @@ func (l *Leader) updateLongLeases(ctx context.Context) error {
 	now := l.runtime.ReadMonotonicClock()
 	// A term grants none while it waits for inherited ones, so that its failure does not restart that wait.
 	shouldGrant := l.CountActiveHolders() >= minHolderCount && now >= l.inherited.expiry
-	stableCtimeNs := l.runtime.Now() - int64(period)
+	stableCtimeNs, hashes := logged.GetStableCtimeNs(), l.maintainPopularKeys(period)
+	if latest := l.runtime.Now() - int64(period); latest > stableCtimeNs+int64(period/stableCtimeSteps) {
+		stableCtimeNs = latest
+	}
 	switch {
-	case shouldGrant && (!logged.GetIsGranting() ||
-		stableCtimeNs > logged.StableCtimeNs+int64(period/stableCtimeSteps)):
+	case shouldGrant && (!logged.GetIsGranting() || stableCtimeNs != logged.StableCtimeNs ||
+		!slices.Equal(hashes, logged.PopularKeyHashes)):
 		return l.logLongLeases(ctx, &shardpb.LongLeases{
-			StableCtimeNs: max(stableCtimeNs, logged.GetStableCtimeNs()),
-			DurationNs:    max(int64(LongDurationFactor*l.duration), logged.GetDurationNs()),
-			IsGranting:    true,
+			StableCtimeNs: stableCtimeNs, PopularKeyHashes: hashes, IsGranting: true,
+			DurationNs: max(int64(LongDurationFactor*l.duration), logged.GetDurationNs()),
 		})
-	case !shouldGrant && logged.GetIsGranting():
+	case shouldGrant:
+		// A key may have become popular again while its hash was still logged.
+		l.markLoggedKeys(hashes)
+	case logged.GetIsGranting():
 		l.setStableCtime(0)
-		return l.logLongLeases(ctx,
-			&shardpb.LongLeases{StableCtimeNs: logged.StableCtimeNs, DurationNs: logged.DurationNs})
-	case !shouldGrant && logged.GetDurationNs() > 0 && now >= l.findInheritedLongLeases().expiry:
+		return l.logLongLeases(ctx, &shardpb.LongLeases{
+			StableCtimeNs: logged.StableCtimeNs, PopularKeyHashes: logged.PopularKeyHashes,
+			DurationNs: logged.DurationNs,
+		})
+	case logged.GetDurationNs() > 0 && now >= l.findInheritedLongLeases().expiry:
 		return l.logLongLeases(ctx, &shardpb.LongLeases{StableCtimeNs: logged.StableCtimeNs})
 	}
 	return nil
@@ -119,6 +130,7 @@ func (l *Leader) logLongLeases(ctx context.Context, record *shardpb.LongLeases) 
 		return err
 	}
 	if result.Err == nil && record.IsGranting {
+		l.markLoggedKeys(record.PopularKeyHashes)
 		l.setStableCtime(record.StableCtimeNs)
 	}
 	return result.Err

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
@@ -24,6 +25,8 @@ type offer struct {
 	mutationCount   uint64
 	values          []offeredValue
 	unchangedInodes []unchangedInode
+	// pathKeys has the path keys that the client has requested. values may lack them.
+	pathKeys []leasepb.Key
 	// isPrefetching means that the client has not requested the values that follow.
 	isPrefetching bool
 }
@@ -55,9 +58,16 @@ func (o *offer) addName(request *namespacepb.LeaseRequest, directory ids.Inode, 
 	}
 	key := leasepb.MakeEntryKey(directory, string(name))
 	// The inode under a contended name is about to be replaced, so it is not offered either.
-	if o.table.canGrant(o.start, o.holder, key) {
-		if o.addValue(key, attributes, &namespacepb.LeaseGrant{Entry: target}); target != nil {
-			o.addTarget(target, min(request.MaxContentsEntries, namespacepb.SmallContentsEntries))
+	if !o.table.canGrant(o.start, o.holder, key) {
+		return
+	}
+	if o.addValue(key, attributes, &namespacepb.LeaseGrant{Entry: target}); target != nil {
+		o.addTarget(target, min(request.MaxContentsEntries, namespacepb.SmallContentsEntries))
+	}
+	if target.IsDirectory() {
+		o.pathKeys = append(o.pathKeys, key, leasepb.MakeDirectoryKey(ids.Inode(target.Inode)))
+		if request.IncludesPopularNames {
+			o.addPopularSiblings(key, attributes)
 		}
 	}
 }
@@ -91,8 +101,10 @@ func (o *offer) addTarget(target typedInode, maxContentsEntries uint32) {
 
 func (o *offer) addInode(request *namespacepb.LeaseRequest, attributes *namespacepb.Attributes) {
 	o.addTarget(attributes, request.MaxContentsEntries)
-	if attributes.IsDirectory() && request.IncludesDirectoryState {
-		o.addState(ids.Inode(attributes.Inode))
+	if inode := ids.Inode(attributes.Inode); attributes.IsDirectory() && request.IncludesDirectoryState {
+		o.addState(inode)
+	} else if attributes.IsDirectory() {
+		o.pathKeys = append(o.pathKeys, leasepb.MakeDirectoryKey(inode))
 	}
 }
 
@@ -173,6 +185,8 @@ func (l *Leader) grantValues(
 			update.Grants = append(update.Grants, value.grant)
 			if value.key.Kind == leasepb.KindContents && !value.isPrefetched {
 				l.recordContentsRequestLocked(value.key.Inode, isLong)
+			} else if slices.Contains(o.pathKeys, value.key) {
+				l.recordPathRequestLocked(value.key, lease, l.options.PopularRequestCount, now)
 			}
 		} else if value.key.Kind == leasepb.KindDirectory {
 			refusedDirectories[value.key.Inode] = true

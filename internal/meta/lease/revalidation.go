@@ -19,6 +19,9 @@ func (l *Leader) Extend(request *leasepb.ExtendRequest) (*namespacepb.LeaseUpdat
 			count, len(request.AttributeHashes), leasepb.MaxRevalidatedInodes)
 	}
 	update := l.grantValues(request.Lease, func(o *offer) {
+		if o.addUsedKey(request); count == 0 {
+			return
+		}
 		stableCtimeNs := l.options.Machine.GetShardRecord().GetLongLeases().GetStableCtimeNs()
 		// A transaction that expects a refusal places intents on entries without a change of the ctime.
 		hasIntent := l.options.Machine.ListInodesWithIntents()
@@ -42,6 +45,8 @@ func (o *offer) addUnchangedInode(inode unchangedInode, stableCtimeNs int64) {
 		state := o.reader.ReadLeasableState(inode.number)
 		if state == nil || !isStable(state.Attributes.CtimeNs, stableCtimeNs) ||
 			leasepb.HashAttributes(state.Attributes) != inode.attributeHash {
+			// The times in a directory lease may be outdated. With the current ones, a later call can succeed.
+			o.addDirectory(inode.number, 0)
 			return
 		}
 	}

@@ -120,40 +120,49 @@ func (r *revocation) waitForRecalls(ctx context.Context) error {
 		return nil
 	}
 	t := r.table
+	// Thousands of commands may wait for one broadcast recall. Only the first notifies its holders.
+	var notified []HolderID
 	t.mu.Lock()
 	for _, awaited := range r.awaited {
-		awaited.holder.awaitedSequence = max(awaited.holder.awaitedSequence, awaited.sequence)
+		if h := awaited.holder; awaited.sequence > h.awaitedSequence {
+			h.awaitedSequence, notified = awaited.sequence, append(notified, h.id)
+		}
 	}
 	t.mu.Unlock()
-	for _, awaited := range r.awaited {
-		t.notifyHolder(awaited.holder.id)
+	for _, id := range notified {
+		t.notifyHolder(id)
 	}
 	start := t.runtime.ReadMonotonicClock()
-	for _, awaited := range r.awaited {
-		for signal, timeout := t.watchRecall(awaited); signal != nil; {
-			if err := t.runtime.WaitForSignal(ctx, signal, timeout); err != nil {
-				return err
-			}
-			if signal, timeout = t.watchRecall(awaited); signal == nil && !r.awaitsReaders {
-				t.recordRecallWait(awaited.holder, start)
-			}
+	for remaining, signal, timeout := t.watchLastRecall(r.awaited); signal != nil; {
+		if err := t.runtime.WaitForSignal(ctx, signal, timeout); err != nil {
+			return err
+		}
+		watchedIndex := len(remaining) - 1
+		remaining, signal, timeout = t.watchLastRecall(remaining)
+		// The wait for a broadcast recall does not measure the latency of its last holder.
+		if len(remaining) <= watchedIndex && len(r.awaited) <= ManyHolders && !r.awaitsReaders {
+			t.recordRecallWait(r.awaited[watchedIndex].holder, start)
 		}
 	}
 	return nil
 }
 
-// watchRecall returns a nil signal if the recall is finished.
-func (t *table) watchRecall(r recall) (signal <-chan struct{}, timeout time.Duration) {
+// watchLastRecall returns recalls up to the last unfinished one, with a signal of its holder's progress and the
+// time until its deadline. The signal is nil if all are finished.
+func (t *table) watchLastRecall(recalls []recall) (_ []recall, signal <-chan struct{}, timeout time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now := t.runtime.ReadMonotonicClock()
-	if r.isFinished(now) {
-		return nil, 0
+	for index, r := range slices.Backward(recalls) {
+		if r.isFinished(now) {
+			continue
+		}
+		if r.holder.progress == nil {
+			r.holder.progress = make(chan struct{})
+		}
+		return recalls[:index+1], r.holder.progress, r.deadline - now
 	}
-	if r.holder.progress == nil {
-		r.holder.progress = make(chan struct{})
-	}
-	return r.holder.progress, r.deadline - now
+	return nil, nil, 0
 }
 
 // finish ends the revocation. isInDoubt means that the command may still be applied. That

@@ -2,7 +2,6 @@ package lease
 
 import (
 	"container/list"
-	"hash/crc32"
 	"math"
 	"slices"
 	"sync"
@@ -46,6 +45,7 @@ type table struct {
 	stableCtimeNs int64
 	// medianRecallLatency is an estimate over all holders, or 0 before the first recall.
 	medianRecallLatency time.Duration
+	popular             popularKeys
 }
 
 // keyRecord exists while a key is leased, is being revoked, or was recalled recently.
@@ -54,6 +54,7 @@ type keyRecord struct {
 	holders []heldLease
 	// isBroadcast means that any holder may have the lease. holders is then empty.
 	isBroadcast bool
+	popularity  popularity
 	// contentsRequestCount is the number of grants of contents since the last recall, prefetches excluded.
 	contentsRequestCount int
 	// attributeHash, if not 0, belongs to the inode of a stable key that was revalidated and not recalled since.
@@ -145,9 +146,7 @@ func (c *contention) allowsGrant(now time.Duration, kind leasepb.Kind, reader Ho
 }
 
 func getStripeIndex(key leasepb.Key) uint32 {
-	const multiplier = 0x9e3779b97f4a7c15
-	seed := uint32((uint64(key.Inode)<<3 | uint64(key.Kind)) * multiplier >> 32)
-	return crc32.Update(seed, crc32.IEEETable, []byte(key.Name)) % stripeCount
+	return key.Hash() % stripeCount
 }
 
 func (t *table) getRecordLocked(key leasepb.Key) *keyRecord {
@@ -199,7 +198,7 @@ func (t *table) grantLocked(
 		key = leasepb.MakeStableKey(key.Inode)
 	}
 	t.addLeaseLocked(key, lease)
-	return true, isLong
+	return true, isLong || t.allowsLongPathLeaseLocked(key)
 }
 
 func (t *table) addLeaseLocked(key leasepb.Key, lease heldLease) *keyRecord {
@@ -225,8 +224,9 @@ func (t *table) evictLocked(now time.Duration) {
 
 // recallLocked recalls the leases on a key, except those for which isKept is true. isKept may be nil.
 func (t *table) recallLocked(record *keyRecord, isKept func(heldLease) bool, now time.Duration) {
-	leases := record.holders
+	leases, isLong := record.holders, record.key.Kind == leasepb.KindStable || record.popularity.isLogged
 	if record.isBroadcast {
+		t.removePopularKeyLocked(record, now)
 		for _, h := range t.listHoldersLocked() {
 			leases = append(leases, heldLease{holder: h, mutationCount: math.MaxUint64})
 		}
@@ -244,7 +244,7 @@ func (t *table) recallLocked(record *keyRecord, isKept func(heldLease) bool, now
 		case len(h.recalls) >= maxUnacknowledgedRecalls && now >= h.getLatestExpiry():
 			t.removeHolderLocked(h)
 		default:
-			record.pending = append(record.pending, lease.addRecall(encodedKey))
+			record.pending = append(record.pending, lease.addRecall(encodedKey, isLong))
 		}
 	}
 }

@@ -81,6 +81,7 @@ func NewService(options Options) *Service {
 	service.registerClientMethods()
 	service.registerAdminMethods()
 	service.registerPeerMethods()
+	service.registerExtensionRelay()
 	return service
 }
 

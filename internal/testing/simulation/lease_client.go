@@ -39,6 +39,7 @@ func (s *leaseScenario) newClient(id uint64, process *world.Process) *leaseClien
 				process.Go(func() { c.extendLeases(group) })
 			}
 		},
+		RequestBatch:     func() { process.Go(c.extendBatch) },
 		ObserveExtension: func(ids.GroupID, time.Duration, bool) {},
 	})
 	for index := range s.shardCount {
@@ -52,6 +53,9 @@ func (c *leaseClient) finishCall(callStart leasecache.CallStart, update *namespa
 		if c.world.Counters["grant"]++; grant.IsLong {
 			c.world.Counters["long grant"]++
 		}
+		if grant.IsLong && grant.State.GetAttributes().GetCtimeNs() > update.StableCtimeNs {
+			c.world.Counters["long grant of a popular key"]++
+		}
 	}
 	c.world.Counters["revalidated inode"] += len(update.GetRevalidatedInodes())
 	if c.bug == bugExtensionWithoutRecalls && update != nil {
@@ -63,14 +67,34 @@ func (c *leaseClient) finishCall(callStart leasecache.CallStart, update *namespa
 
 func (c *leaseClient) extendLeases(group ids.GroupID) {
 	callStart, request := c.cache.BeginExtension(group)
-	update, _ := raftcluster.CallLeader(c.Cluster, group,
+	c.finishCall(callStart, c.sendExtension(request))
+}
+
+// extendBatch delays and loses the extensions of a batch, as a relay may.
+func (c *leaseClient) extendBatch() {
+	callStarts, request := c.cache.BeginBatch()
+	response := &leasepb.ExtendBatchResponse{Updates: make([]*namespacepb.LeaseUpdate, len(callStarts))}
+	for index, extension := range request.Extensions {
+		if c.world.DrawChance(0.5) && !c.isEnding {
+			c.world.Counters["batched extension"]++
+			response.Updates[index] = c.sendExtension(extension)
+			c.world.Sleep(c.world.DrawDuration(0, c.leaseSettings.duration/2))
+		}
+	}
+	c.cache.FinishBatch(callStarts, response)
+	c.checkCache(c)
+}
+
+// sendExtension returns nil if the call fails.
+func (c *leaseClient) sendExtension(request *leasepb.ExtendRequest) *namespacepb.LeaseUpdate {
+	update, _ := raftcluster.CallLeader(c.Cluster, ids.GroupID(request.Group),
 		serveOnShard(func(l *shardLeader) (*namespacepb.LeaseUpdate, error) {
 			if err := l.ReadIndex(l.ctx); err != nil {
 				return nil, err
 			}
 			return l.Leases.Extend(request)
 		}))
-	c.finishCall(callStart, update)
+	return update
 }
 
 func (c *leaseClient) pollRecalls(group ids.GroupID) {
@@ -106,6 +130,14 @@ func readLeasing[Request, Response any](
 
 func (c *leaseClient) Lookup(directory uint64, name string) (*namespacepb.Entry, error) {
 	leased := c.cache.Lookup(nil, ids.Inode(directory), name)
+	if leased.IsExpired && c.world.DrawChance(0.5) {
+		start := c.readMonotonicClock(c.process.Machine)
+		c.extendLeases(c.GetSlotGroup(ids.Inode(directory).Slot()))
+		c.world.Sleep(c.world.DrawDuration(0, min(2*c.leaseSettings.duration, time.Second)))
+		if leased = c.cache.LookupSince(nil, ids.Inode(directory), name, start); leased.Remaining == time.Nanosecond {
+			c.world.Counters["lookup from a lease that expired during its wait"]++
+		}
+	}
 	if leased.Remaining > 0 {
 		c.world.Counters["lookup from a lease"]++
 	} else {

@@ -1,6 +1,7 @@
 package leasepb
 
 import (
+	"hash/crc32"
 	"hash/fnv"
 	"time"
 
@@ -67,6 +68,13 @@ func DecodeKey(key *namespacepb.LeaseKey) Key {
 // Encode returns the key as a message.
 func (k Key) Encode() *namespacepb.LeaseKey {
 	return &namespacepb.LeaseKey{Inode: uint64(k.Inode), Kind: uint32(k.Kind), Name: []byte(k.Name)}
+}
+
+// Hash returns a CRC-32 of the key. Shards store it, so it is part of the format.
+func (k Key) Hash() uint32 {
+	const multiplier = 0x9e3779b97f4a7c15
+	seed := uint32((uint64(k.Inode)<<3 | uint64(k.Kind)) * multiplier >> 32)
+	return crc32.Update(seed, crc32.IEEETable, []byte(k.Name))
 }
 
 // ListEntryChangeKeys returns the keys of a directory that a change of name outdates.

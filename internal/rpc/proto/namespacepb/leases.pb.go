@@ -167,7 +167,7 @@ type LeaseRequest struct {
 	// The number of the client's mutations that had ended when this call began. A delayed copy
 	// of a mutation has a lower count than the calls after it, and suspends none of their leases.
 	MutationCount uint64 `protobuf:"varint,7,opt,name=mutation_count,json=mutationCount,proto3" json:"mutation_count,omitempty"`
-	// Lookup only: if the name is popular, asks for the other popular names in its directory.
+	// Lookup and Extend: if the name is popular, asks for the other popular names in its directory.
 	IncludesPopularNames bool `protobuf:"varint,15,opt,name=includes_popular_names,json=includesPopularNames,proto3" json:"includes_popular_names,omitempty"`
 	// GetInode only: if not 0, asks for the file's reader key. It is the latest cluster time at
 	// which the client had the file open for reading.
@@ -379,10 +379,8 @@ type LeaseGrant struct {
 	// The value of an entry key. It is absent if the name is.
 	Entry *Entry `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
 	// The value of a contents key.
-	Names  []*LeasedName `protobuf:"bytes,4,rep,name=names,proto3" json:"names,omitempty"`
-	IsLong bool          `protobuf:"varint,5,opt,name=is_long,json=isLong,proto3" json:"is_long,omitempty"`
-	// The call has not checked the caller's permission to read the value.
-	IsUnchecked   bool `protobuf:"varint,15,opt,name=is_unchecked,json=isUnchecked,proto3" json:"is_unchecked,omitempty"`
+	Names         []*LeasedName `protobuf:"bytes,4,rep,name=names,proto3" json:"names,omitempty"`
+	IsLong        bool          `protobuf:"varint,5,opt,name=is_long,json=isLong,proto3" json:"is_long,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -448,13 +446,6 @@ func (x *LeaseGrant) GetNames() []*LeasedName {
 func (x *LeaseGrant) GetIsLong() bool {
 	if x != nil {
 		return x.IsLong
-	}
-	return false
-}
-
-func (x *LeaseGrant) GetIsUnchecked() bool {
-	if x != nil {
-		return x.IsUnchecked
 	}
 	return false
 }
@@ -544,15 +535,14 @@ const file_namespacepb_leases_proto_rawDesc = "" +
 	"\x10long_duration_ns\x18\x04 \x01(\x03R\x0elongDurationNs\x124\n" +
 	"\x06grants\x18\x05 \x03(\v2\x1c.vulcan.namespace.LeaseGrantR\x06grants\x12-\n" +
 	"\x12revalidated_inodes\x18\x06 \x03(\x04R\x11revalidatedInodes\x12&\n" +
-	"\x0fstable_ctime_ns\x18\a \x01(\x10R\rstableCtimeNs\"\x8d\x02\n" +
+	"\x0fstable_ctime_ns\x18\a \x01(\x10R\rstableCtimeNs\"\xea\x01\n" +
 	"\n" +
 	"LeaseGrant\x12,\n" +
 	"\x03key\x18\x01 \x01(\v2\x1a.vulcan.namespace.LeaseKeyR\x03key\x122\n" +
 	"\x05state\x18\x02 \x01(\v2\x1c.vulcan.namespace.InodeStateR\x05state\x12-\n" +
 	"\x05entry\x18\x03 \x01(\v2\x17.vulcan.namespace.EntryR\x05entry\x122\n" +
 	"\x05names\x18\x04 \x03(\v2\x1c.vulcan.namespace.LeasedNameR\x05names\x12\x17\n" +
-	"\ais_long\x18\x05 \x01(\bR\x06isLong\x12!\n" +
-	"\fis_unchecked\x18\x0f \x01(\bR\visUnchecked\"O\n" +
+	"\ais_long\x18\x05 \x01(\bR\x06isLong\"O\n" +
 	"\n" +
 	"LeasedName\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12-\n" +

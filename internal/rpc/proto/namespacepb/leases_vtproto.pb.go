@@ -141,7 +141,6 @@ func (m *LeaseGrant) CloneVT() *LeaseGrant {
 	r.State = m.State.CloneVT()
 	r.Entry = m.Entry.CloneVT()
 	r.IsLong = m.IsLong
-	r.IsUnchecked = m.IsUnchecked
 	if rhs := m.Names; rhs != nil {
 		tmpContainer := make([]*LeasedName, len(rhs))
 		for k, v := range rhs {
@@ -393,9 +392,6 @@ func (this *LeaseGrant) EqualVT(that *LeaseGrant) bool {
 		}
 	}
 	if this.IsLong != that.IsLong {
-		return false
-	}
-	if this.IsUnchecked != that.IsUnchecked {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -768,16 +764,6 @@ func (m *LeaseGrant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsUnchecked {
-		i--
-		if m.IsUnchecked {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x78
-	}
 	if m.IsLong {
 		i--
 		if m.IsLong {
@@ -1030,9 +1016,6 @@ func (m *LeaseGrant) SizeVT() (n int) {
 		}
 	}
 	if m.IsLong {
-		n += 2
-	}
-	if m.IsUnchecked {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1997,26 +1980,6 @@ func (m *LeaseGrant) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLong = bool(v != 0)
-		case 15:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsUnchecked", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsUnchecked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

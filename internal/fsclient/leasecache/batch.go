@@ -1,0 +1,70 @@
+package leasecache
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
+)
+
+// When one long lease is due, a client extends those of all shards that it has recently used. It sends
+// them to one metadata node, which combines them with those of other clients. So its calls do not
+// grow with the number of shards or nodes.
+
+const (
+	// maxBatchedIdleTime is how long after the last use of its leases a shard is part of a batch.
+	maxBatchedIdleTime = 20 * time.Second
+	// A batch below minRelayedBatchSize takes one call per shard instead.
+	minRelayedBatchSize = 3
+	// batchTimeout leaves the direct calls time to extend the leases if the relay has failed.
+	batchTimeout = 800 * time.Millisecond
+)
+
+// BeginBatch is BeginCall for the shards of an ExtendBatch call, and returns its request too.
+func (c *Cache) BeginBatch() (callStarts []CallStart, _ *leasepb.ExtendBatchRequest) {
+	now, request := c.options.ReadClock(), new(leasepb.ExtendBatchRequest)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, group := range slices.Sorted(maps.Keys(c.shards)) {
+		shard := c.shards[group]
+		isDue := shard.stableCtimeNs != 0 && shard.long.earlyExtensionTime <= now && now < shard.long.expiry
+		if isDue && now < time.Duration(shard.lastUseTime.Load())+maxBatchedIdleTime &&
+			!shard.isExtensionRequested.Load() {
+			callStart := c.beginCallLocked(shard, now)
+			callStarts = append(callStarts, callStart)
+			request.Extensions = append(request.Extensions,
+				&leasepb.ExtendRequest{Group: uint32(group), Lease: callStart.Request})
+		}
+	}
+	return callStarts, request
+}
+
+// FinishBatch applies response, which may be nil. It requests an extension of each shard without an update.
+func (c *Cache) FinishBatch(callStarts []CallStart, response *leasepb.ExtendBatchResponse) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for index, callStart := range callStarts {
+		if updates := response.GetUpdates(); len(updates) == len(callStarts) && updates[index].GetCursor() != nil {
+			c.applyUpdateLocked(callStart, updates[index])
+		} else {
+			c.requestExtension(callStart.shard, leasepb.Key{})
+		}
+	}
+	c.isBatchRequested.Store(false)
+}
+
+func (h *Holder) extendBatch() {
+	callStarts, request := h.BeginBatch()
+	var response *leasepb.ExtendBatchResponse
+	if len(callStarts) >= minRelayedBatchSize {
+		ctx, cancel := context.WithTimeout(h.ctx, batchTimeout)
+		defer cancel()
+		relay := h.router.GetLeaderAddress(callStarts[rand.N(len(callStarts))].shard.group)
+		// FinishBatch handles a failure.
+		response, _ = leasepb.ExtendBatch.Call(ctx, h.router.GetPool(), relay, request)
+	}
+	h.FinishBatch(callStarts, response)
+}

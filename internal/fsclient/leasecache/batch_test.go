@@ -1,0 +1,65 @@
+package leasecache
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+func makeLongUpdate(grants ...*namespacepb.LeaseGrant) *namespacepb.LeaseUpdate {
+	return &namespacepb.LeaseUpdate{
+		Cursor: &namespacepb.RecallCursor{Term: 1}, Grants: grants,
+		DurationNs: int64(time.Second), LongDurationNs: int64(7 * time.Second), StableCtimeNs: 1,
+	}
+}
+
+func TestExtensionCallsDoNotGrowWithShards(t *testing.T) {
+	const shardCount, readTime = 100, 54 * time.Second
+	f, batchCount := newFixture(), 0
+	f.options.GetShard = func(slot ids.Slot) ids.GroupID { return ids.GroupID(slot) }
+	f.options.RequestBatch = func() { batchCount++ }
+	for ; f.now < readTime; f.now += 50 * time.Millisecond {
+		// The leases start at different times.
+		for slot := range ids.Slot(min(1+f.now/(50*time.Millisecond), shardCount)) {
+			if inode := ids.MakeInode(slot, 2); f.GetState(inode).Value == nil {
+				require.Less(t, f.now, 5*time.Second, "the lease of slot %d has expired", slot)
+				f.FinishCall(f.BeginCall(ids.GroupID(slot)), makeLongUpdate(&namespacepb.LeaseGrant{
+					Key: leasepb.MakeStateKey(inode).Encode(), State: new(namespacepb.InodeState), IsLong: true,
+				}))
+			}
+		}
+		if f.isBatchRequested.Load() {
+			callStarts, _ := f.BeginBatch()
+			response := new(leasepb.ExtendBatchResponse)
+			for range callStarts {
+				response.Updates = append(response.Updates, makeLongUpdate())
+			}
+			f.FinishBatch(callStarts, response)
+		}
+	}
+	require.LessOrEqual(t, batchCount, 10)
+	require.Zero(t, f.extensionCount)
+
+	f.now = f.shards[0].long.extensionTime
+	callStarts, _ := f.BeginBatch()
+	f.FinishBatch(callStarts, nil)
+	require.Equal(t, shardCount, f.extensionCount, "a failed batch takes one call per shard")
+}
+
+func TestSlowReplyAnswersOnlyTheCallersThatPrecededItsExpiry(t *testing.T) {
+	f := newFixture()
+	f.now = time.Minute
+	require.True(t, f.Lookup(nil, ids.RootInode, "name").IsExpired)
+	sentAt, callStart := f.now, f.BeginCall(testGroup)
+	f.now += 3 * time.Second
+	f.FinishCall(callStart, makeStateUpdate(1))
+	for start, expected := range map[time.Duration]time.Duration{sentAt: time.Nanosecond, sentAt + time.Second: 0} {
+		require.Equal(t, expected, f.LookupSince(nil, ids.RootInode, "name", start).Remaining)
+		require.Equal(t, expected, f.GetStateSince(testFile, start).Remaining)
+	}
+}
