@@ -88,7 +88,7 @@ func TestN5SharedDirectoryMovesWhileLeadersKeepFailing(t *testing.T) {
 	faults.Go(func() {
 		notifyPaused := sync.OnceFunc(func() { close(isPaused) })
 		for ctxtime.Sleep(t.Context(), 2*time.Second) {
-			if leader, isFound := f.findRootLeader(); isFound {
+			if leader, isFound := f.findLeader(ids.RootInode); isFound {
 				assert.NoError(t, f.SignalNode(leader, syscall.SIGSTOP))
 				notifyPaused()
 				ctxtime.Sleep(t.Context(), 2*time.Second)
@@ -110,10 +110,10 @@ func (f *sharingFixture) waitUntilMoveIsChecked() {
 	}, time.Minute, lookupInterval)
 }
 
-// findRootLeader returns the node that accepts a call for the leader of the root's shard.
-func (f *fixture) findRootLeader() (leader localcluster.Node, isFound bool) {
+// findLeader returns the node that accepts a call for the leader of inode's shard.
+func (f *fixture) findLeader(inode ids.Inode) (leader localcluster.Node, isFound bool) {
 	control := f.clients[0].Control
-	request := &leasepb.ReleaseRequest{Group: uint32(control.Map().GetShard(ids.RootInode.Slot()))}
+	request := &leasepb.ReleaseRequest{Group: uint32(control.Map().GetShard(inode.Slot()))}
 	for _, node := range f.ListNodes(localcluster.RoleMeta) {
 		if _, err := leasepb.Release.Call(f.t.Context(), control.Endpoint().Pool, node.Address, request); err == nil {
 			return node, true
