@@ -30,7 +30,7 @@ var (
 	shardCount    = flag.Int("shard-count", 12, "number of shards in TestHotSpots")
 	operationRate = flag.Int("operation-rate", 10, "operations per second of each client in TestHotSpots")
 	loadTime      = flag.Duration("load-time", 2*time.Second, "length of the scheduled load in TestHotSpots")
-	readTime      = flag.Duration("read-time", 0, "time before the changes in TestHotSpots; 100s makes its files stable")
+	readTime      = flag.Duration("read-time", 0, "time before the changes in TestHotSpots; 100s makes files stable")
 )
 
 const popularDirectoryCount = 64

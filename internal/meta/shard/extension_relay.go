@@ -49,7 +49,8 @@ func (s *Service) bindBatchHandler(
 	latency := s.metrics.callSeconds.WithLabelValues(name)
 	return func(ctx context.Context, request *leasepb.ExtendBatchRequest) (*leasepb.ExtendBatchResponse, error) {
 		if count := len(request.Extensions); count > leasepb.MaxBatchedExtensions {
-			return nil, fserr.New(fserr.Invalid, "%d extensions, expected up to %d", count, leasepb.MaxBatchedExtensions)
+			return nil, fserr.New(fserr.Invalid, "%d extensions, expected up to %d",
+				count, leasepb.MaxBatchedExtensions)
 		}
 		start, response := time.Now(), new(leasepb.ExtendBatchResponse)
 		for index, extension := range request.Extensions {
