@@ -23,6 +23,17 @@ const (
 	batchTimeout = 800 * time.Millisecond
 )
 
+// requestExtensionOrBatch requests a batch for a long lease, and otherwise calls requestExtension.
+func (c *Cache) requestExtensionOrBatch(shard *shardLeases, usedKey leasepb.Key, isLong bool) {
+	switch {
+	case shard.isExtensionRequested.Load():
+	case !isLong || shard.stableCtimeNs == 0:
+		c.requestExtension(shard, usedKey)
+	case !c.isBatchRequested.Swap(true):
+		c.options.RequestBatch()
+	}
+}
+
 // BeginBatch is BeginCall for the shards of an ExtendBatch call, and returns its request too.
 func (c *Cache) BeginBatch() (callStarts []CallStart, _ *leasepb.ExtendBatchRequest) {
 	now, request := c.options.ReadClock(), new(leasepb.ExtendBatchRequest)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
 )
 
 // maxReaderKeys bounds the reader keys of one shard. Their leader need not know that they are dropped.
@@ -14,19 +15,15 @@ const maxReaderKeys = 1 << 14
 func (c *Cache) RetainReaderLease(inode ids.Inode, margin time.Duration) bool {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	var expiry time.Duration
 	shard, leases := c.findInodeLocked(inode)
-	switch hasState := leases != nil && leases.state.value != nil; {
-	case shard != nil && shard.readerKeys[inode], hasState && leases.state.isLong:
-		expiry = shard.long.expiry
-	case hasState:
-		expiry = shard.short.expiry
-	default:
+	hasState, hasReaderKey := leases != nil && leases.state.value != nil, shard != nil && shard.readerKeys[inode]
+	if !hasState && !hasReaderKey {
 		return false
 	}
-	remaining := expiry - c.options.ReadClock()
-	if 0 < remaining && remaining < margin && !shard.isExtensionRequested.Swap(true) {
-		c.options.RequestExtension(shard.group)
+	isLong := hasReaderKey || leases.state.isLong
+	remaining := c.useLease(shard, leasepb.Key{}, isLong, c.options.ReadClock())
+	if 0 < remaining && remaining < margin {
+		c.requestExtensionOrBatch(shard, leasepb.Key{}, isLong)
 	}
 	return remaining > 0
 }

@@ -41,12 +41,8 @@ func (c *Cache) useLease(shard *shardLeases, usedKey leasepb.Key, isLong bool, n
 		term = shard.long
 	}
 	shard.lastUseTime.Store(int64(now))
-	switch {
-	case now < term.extensionTime || now >= term.expiry || shard.isExtensionRequested.Load():
-	case !isLong || shard.stableCtimeNs == 0:
-		c.requestExtension(shard, usedKey)
-	case !c.isBatchRequested.Swap(true):
-		c.options.RequestBatch()
+	if now >= term.extensionTime && now < term.expiry {
+		c.requestExtensionOrBatch(shard, usedKey, isLong)
 	}
 	return max(term.expiry-now, 0)
 }

@@ -55,12 +55,16 @@ func (c *Client) waitBeforeRead(
 		}
 		release()
 	}
-	if isLeased || !c.busyShards.contains(c.getShard(inode)) {
+	if isLeased || !c.isShardBusy(inode) {
 		return func() {}
 	}
 	release = c.acquireReadSlot(ctx, inode)
 	checkLeases()
 	return release
+}
+
+func (c *Client) isShardBusy(inode ids.Inode) bool {
+	return c.busyShards.contains(c.getShard(inode))
 }
 
 func (c *Client) acquireReadSlot(ctx context.Context, inode ids.Inode) (release func()) {

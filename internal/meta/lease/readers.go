@@ -127,7 +127,7 @@ func (r *revocation) queryReaders(commit *namespacepb.Commit) {
 		if !isQueried[h.id] && !h.isRemoved && h.getLatestExpiry() > writeTime {
 			isQueried[h.id] = true
 			// A holder whose leases have expired since the write still polls for recalls.
-			query := heldLease{holder: h}.addRecall(key.Encode())
+			query := heldLease{holder: h}.addRecall(key.Encode(), false)
 			query.deadline = now + t.duration
 			r.queries = append(r.queries, query)
 		}
