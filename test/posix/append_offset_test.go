@@ -6,11 +6,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 func testAppendOffsetFollowsShorterVersion(t *testing.T, f fixture) {
 	for name, moveToNewestVersion := range map[string]func(*os.File) error{
 		"fsync": (*os.File).Sync,
+		"flock": func(file *os.File) error { return unix.Flock(int(file.Fd()), unix.LOCK_EX) },
 		"pread": func(file *os.File) error { _, err := file.ReadAt(make([]byte, 1), 0); return err },
 	} {
 		appender := openFile(t, f.a+"/"+name, os.O_RDWR|os.O_CREATE|os.O_APPEND)

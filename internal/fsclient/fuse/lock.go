@@ -65,5 +65,7 @@ func (fs *fileSystem) setLock(
 	ctx context.Context, input *fuse.LkIn, beginWait func() (context.Context, context.CancelFunc),
 ) error {
 	request := openfile.LockRequest{Lock: toLock(input), Thread: threadID(input.Pid), BeginWait: beginWait}
-	return fs.fileHandles.get(input.Fh).SetLock(ctx, request)
+	h := fs.fileHandles.get(input.Fh)
+	defer fs.lowerKernelSize(ctx, request.Thread, h, h.GetSize())
+	return h.SetLock(ctx, request)
 }
