@@ -22,11 +22,10 @@ under a lock. With those fixed, 150 seeds of each profile passed. Later seeds fo
 kernel's stale size after an adoption, and an `fstat` that was answered from an earlier, closed handle. The 12 seeds of CI
 would have found neither, so run `-programs 2000` after a change to open files.
 
-Two differences remain, because the kernel decides before the mount is asked:
+Two differences lasted longest, because the kernel decides before the mount is asked:
 
 - The offset after an `O_APPEND` write comes from the kernel's size, which is stale after the adoption of a shorter version
-  (`HandOff`, seed 345). No notification lowers it. The mount could `stat` its own file, but a mount that is killed while
-  it waits for itself might never exit, so that was not built.
+  (`HandOff`, seed 345). No notification lowers it, so [a child process](open-files.md) of the mount now calls `stat`.
 - An open file description lock ends at RELEASE, after `close` has returned. Another mount still saw it (`Locks`, seed 1568,
   under load), until [close notices](lock-scaling.md#locks-that-end-at-close).
 

@@ -22,11 +22,16 @@ working copy of an unrelated writer. The Go API had its own, diverging copy of t
 - **An open by name never writes on a shared view**, which might be bind-mounted. The lookup reads the open's flags and returns
   a private view. If the kernel had another node for the name, that costs one more lookup.
 - **Sizes are pushed.** `sendfile`, `splice` and `copy_file_range` stop at the kernel's size and send no request. Storing the last
-  byte raises it. For other mounts' appends, files with readers are polled at an eighth of their age. A fixed 250 ms would cost
-  2,500 mounts 10,000 reads a second for each file that they all keep open; at the cap of a minute it is 42.
+  byte raises it. Polling for other mounts' appends left a lag of up to a minute; [reader leases](reader-leases.md) end it.
 - **Every close sends FLUSH.** `FOPEN_NOFLUSH` saved a request per reader, but the close of any descriptor must end `fcntl` locks.
 - **mtime is the time of the save**, unless the program has set or seen it, or a new file is saved promptly. The write time hid
   a rewrite from `make`; the save time alone would make a BAM file newer than its index.
+- **A child process lowers the kernel's size.** `fuse_direct_write_iter` takes an append's offset from `i_size` without a request,
+  and only a reply with attributes, a truncation or a short page read lowers that. A mount that calls `stat` on itself and is killed
+  meanwhile never exits. So a child does it, only after a writer has moved to a shorter version.
+- **Before Linux 6.16 a mapping is announced at `close`**, or at its first page fault after that. `fuse_vma_close` only starts the
+  writeback, and RELEASE is asynchronous, so `munmap` waits for no reply. Other mounts cannot tell a live mapping from one that has
+  just ended, so they give the first WRITE 250 ms to arrive. A mount that is delayed for longer still loses the race.
 - **A locked save that needs drafts is optimistic.** Its first draft merges into the newest version, and the last commit is
   conditional on that version. Several merging commits would have published half a save.
 - **Before Linux 6.6** the first read-write open is cached. A second shares it only on evidence of a mapping, and otherwise
