@@ -65,3 +65,14 @@ func testWriteBesideLaterMappingIsKeptOrFails(t *testing.T, f fixture) {
 		require.Equal(t, expected, loadFile(t, b))
 	}
 }
+
+func testSendfileReadsAdoptedLongerVersion(t *testing.T, f fixture) {
+	a, _ := f.getPaths("file")
+	file := openFile(t, a, os.O_RDWR|os.O_CREATE|os.O_EXCL)
+	saveFile(t, a, "adopted")
+	require.NoError(t, file.Sync())
+	output := openFile(t, t.TempDir()+"/output", os.O_RDWR|os.O_CREATE)
+	_, err := unix.Sendfile(int(output.Fd()), int(file.Fd()), nil, kibibyte)
+	require.NoError(t, err)
+	require.Equal(t, "adopted", readWholeFile(t, output))
+}

@@ -40,6 +40,7 @@ func TestWriters(t *testing.T) {
 		testAppenderReadsItsBytesWhereTheyWereSaved,
 		testAppendAtOutdatedSizeLeavesNoStalePages,
 		testReadableAppendsAcrossPagesStayContiguous,
+		testSendfileReadsAdoptedLongerVersion,
 		testWriteBesideLaterMappingIsKeptOrFails,
 		testAppendFlagsOfOneWrite,
 		testSynchronousWriteSaves,

@@ -3,6 +3,7 @@ package fuse
 import (
 	"encoding/binary"
 	"reflect"
+	"sync"
 	"syscall"
 	"time"
 
@@ -37,17 +38,29 @@ func (c kernelConnection) beginNotification(id nodeID) (finish func()) {
 	return func() { c.fs.gate.notifications.remove(pending) }
 }
 
-// raiseSize stores zero bytes at size, which raises the size of a node and touches no page. go-fuse
-// would drop an empty store. The only error is that the kernel has evicted the node.
+// mapUnreadableByte returns one byte of memory whose access faults.
+var mapUnreadableByte = sync.OnceValues(func() ([]byte, error) {
+	return syscall.Mmap(-1, 0, 1, syscall.PROT_NONE, syscall.MAP_PRIVATE|syscall.MAP_ANONYMOUS)
+})
+
+// raiseSize raises the size of a node and changes none of its bytes. Only a store that is not empty raises
+// the size, and it does so before it copies its data. This one then fails with EFAULT.
 func (c kernelConnection) raiseSize(id uint64, size int64) {
+	data, err := mapUnreadableByte()
+	if err != nil {
+		c.fs.options.Logger.Error("cannot raise the kernel's size of a file", "error", err)
+		return
+	}
+	store := fuse.NotifyStoreOut{Nodeid: id, Offset: uint64(size - 1), Size: 1}
 	message := struct {
 		Header fuse.OutHeader
 		Store  fuse.NotifyStoreOut
-	}{fuse.OutHeader{Status: -fuse.NOTIFY_STORE_CACHE}, fuse.NotifyStoreOut{Nodeid: id, Offset: uint64(size)}}
-	message.Header.Length = uint32(binary.Size(message))
+	}{fuse.OutHeader{Status: -fuse.NOTIFY_STORE_CACHE}, store}
+	message.Header.Length = uint32(binary.Size(message) + len(data))
 	encoded, _ := binary.Append(nil, binary.NativeEndian, message) // Its fields have fixed sizes.
+	// InodeNotifyStoreCache would read data if requests are traced.
 	writeMessage := *getServerField[func([][]byte) (int, syscall.Errno)](c.Server, "writev")
-	_, _ = writeMessage([][]byte{encoded})
+	_, _ = writeMessage([][]byte{encoded, data})
 }
 
 // getServerField returns an unexported field of server. It panics if an upgrade of go-fuse has changed

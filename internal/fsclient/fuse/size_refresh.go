@@ -51,7 +51,8 @@ func statDescriptors(directory, inode string) {
 
 // lowerKernelSize ends a request of thread that may have moved h to another version.
 func (fs *fileSystem) lowerKernelSize(ctx context.Context, thread threadID, h *openfile.Handle, previousSize int64) {
-	if !h.IsWritable() || !h.UsesDirectIO() || h.GetSize() >= previousSize || thread == 0 || !procfs.IsAvailable() {
+	isMapped := !h.UsesDirectIO() && fs.canMapDirectIO
+	if !h.IsWritable() || isMapped || h.GetSize() >= previousSize || thread == 0 || !procfs.IsAvailable() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), sizeRefreshTimeout)

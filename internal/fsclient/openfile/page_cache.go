@@ -19,7 +19,7 @@ type PageCache interface {
 	InvalidatePages(viewID uint64, offset, length int64)
 	// StorePages puts data into the pages, and raises the size to its end.
 	StorePages(viewID uint64, offset int64, data []byte)
-	// RaiseSize raises the size and touches no page. It never blocks.
+	// RaiseSize raises the size, which must be positive. It locks the last page, but changes no byte.
 	RaiseSize(viewID uint64, size int64)
 	// CanMapDirectIO reports whether a handle with direct I/O can have a shared mapping.
 	CanMapDirectIO() bool
@@ -183,7 +183,7 @@ func (f *File) synchronizeOtherViews(ctx context.Context, own *View) {
 			f.pageHolderMu.Unlock()
 		} else {
 			if v == own {
-				v.sendCopySize()
+				go v.sendCopySize() // It must not wait behind the invalidation of a locked page.
 			}
 			v.startSynchronization(ctx)
 		}
@@ -244,11 +244,22 @@ func (v *View) synchronize(ctx context.Context) {
 // sendCopySize raises the kernel's size to that of a working copy that has grown. It must not store the last
 // byte, which could replace a byte of a mapping, or of a cached write that the mount has not yet received.
 func (v *View) sendCopySize() {
-	v.file.mu.Lock()
-	defer v.file.mu.Unlock()
-	if w := v.cache.grownCopy; w != nil && !v.hasReadersLocked() {
-		v.file.table.cache.RaiseSize(v.ID, w.status.Size)
+	f := v.file
+	getUnsentSize := func() int64 {
+		if v.cache.grownCopy == nil || v.hasReadersLocked() {
+			return 0
+		}
+		return v.cache.grownCopy.status.Size
+	}
+	size := evaluate(f, getUnsentSize)
+	if size > 0 {
+		f.table.cache.RaiseSize(v.ID, size)
 		v.invalidateAttributes()
 	}
-	v.cache.grownCopy = nil
+	// grownCopy has stayed set until now, so that a concurrent caller does not return early.
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if getUnsentSize() <= size {
+		v.cache.grownCopy = nil
+	}
 }
