@@ -35,7 +35,7 @@ working copy of an unrelated writer. The Go API had its own, diverging copy of t
 - **A locked save that needs drafts is optimistic.** Its first draft merges into the newest version, and the last commit is
   conditional on that version. Several merging commits would have published half a save.
 - **Before Linux 6.6** the first read-write open is cached. A second shares it only on evidence of a mapping, and otherwise
-  cannot be mapped. This was tested by building the mount without the capability, not on an old kernel.
+  cannot be mapped. [old-kernels.md](old-kernels.md) has the runs on Linux 6.1.
 
 ## Wrong guesses
 

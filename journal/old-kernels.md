@@ -1,0 +1,33 @@
+# Linux before 6.6
+
+## Problem
+
+Before Linux 6.6 a descriptor with direct I/O cannot have a shared mapping, so the first read-write open of a version uses the page
+cache. That path had only been simulated, where it passed 17 of 18 checks of the whole-version matrix.
+
+## Running Debian's 6.1 under emulation
+
+| Guest | Outcome, on a host with a load of 200 to 470 on 32 cores |
+| --- | --- |
+| 2 to 4 processors, real time | Clusters did not start in 2 minutes: TLS handshakes and heartbeats timed out. It looks like a hang |
+| `-smp 1 -icount shift=1`, one metadata and three storage nodes, one guest per few tests | Chosen. Guest time follows executed instructions, so timeouts do not depend on the host. A cluster starts in 2.5 s of guest time |
+
+One processor finds no race that needs two. So the differential test also ran natively with `canMapDirectIO` forced to false.
+
+## Findings
+
+| Fault | Found by | Change |
+| --- | --- | --- |
+| `MAP_SHARED` of an `O_APPEND` descriptor gave `ENODEV` | The matrix | The first readable appender is cached. An append that the kernel cached at an outdated size invalidates the pages. One that it split at a page boundary stays contiguous |
+| `RWF_APPEND` after adopting another version overwrote its last bytes, or left a gap of zeros | Differential test and POSIX suite on 6.1 | A cached descriptor's kernel size can be outdated too, so its calls are inspected |
+| A store was lost if a second open preceded the mapping and wrote to the same page | Reading; then reproduced | The later save gives `EIO` |
+| Storing the last byte, to raise the kernel's size, changed the bytes of a cached write | Native run, `FollowedAppends` seed 147 | The explanation that fits: the kernel sends cached pages unlocked, so the store reached one before the mount did. The store now has an unreadable source, so it raises the size and copies nothing |
+| The offset after an append was too large after adopting a shorter version | POSIX suite | The size is lowered for cached descriptors too |
+
+## Wrong guesses
+
+- "An empty store raises the size." It did not, and `sendfile` stopped early. The 12 programs per profile of CI missed that; 100 found it.
+- "Any invalidation after a misplaced append is enough." On 6.1 a read then returned 219 zeros beyond the end. An invalidation that
+  begins after the write has returned keeps a short read from lowering the size, so only the last request of a call starts one.
+- Letting the second open join a later mapping was not built. Its first write would have to read the opener's `/proc/PID/maps`, which
+  takes the exec lock, while the kernel holds an inode lock that a close during `execve` needs.
