@@ -39,12 +39,13 @@ file. Neither involves a read of the old version, so the time stays unless there
 A short job may read and then let its leases expire before the commit. Extending them after each close would cost every job
 calls. Its poll for recalls lasts 5 s longer anyway, so the leader asks every holder whose leases lasted beyond the write.
 
-## Costs, by arithmetic
+## Costs
 
+- A wave of 150 jobs with remote managers on two mounts made 3,608 metadata reads before and 3,612 after, in one run each.
 - A mount with an open reader extends its leases on that shard, whatever the number of files: twice a second, or once per
-  6.3 s with long leases. That is 400 calls a second for 2,500 mounts.
-- An append with readers on other mounts waits for a recall, a read of the state and a read of one byte. A dead reader's mount
-  costs it one lease duration, once.
+  6.3 s with long leases. By arithmetic, that is 400 calls a second for 2,500 mounts.
+- An append with readers on other mounts waits for a recall, a read of the state and a read of one byte. A paused reader's mount
+  delayed one append by 1.0 s, and the next three took 10 to 13 ms.
 
 ## What remains
 
