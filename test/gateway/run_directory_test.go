@@ -106,6 +106,7 @@ func requireContents(t testing.TB, directory string, expectedFiles map[string][]
 }
 
 func TestRunDirectoryIsCompleteAtItsMarker(t *testing.T) {
+	t.Parallel()
 	cluster, gatewayPath, readerPath := startCluster(t)
 	server := startSamba(t, gatewayPath, getPackagedSettings(t))
 	t.Run("NoFault", func(t *testing.T) { sendRun(t, server, "NoFault", readerPath) })

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 )
 
 // maxSharedFileBytes exceeds the size of every file of TestHandlesOfOneFile.
@@ -68,6 +69,8 @@ func TestHandlesOfOneFile(t *testing.T) {
 		"ConcurrentOpensAndWrites":  checkConcurrentOpensAndWrites,
 		"ReaderDuringRemoteRewrite": checkReaderDuringRemoteRewrite,
 		"ReaderDuringRemoteAppend":  checkReaderDuringRemoteAppend,
+		"SendfileAfterGrowth":       checkSendfileAfterGrowth,
+		"AttributesAcrossClose":     checkAttributesAcrossClose,
 		"WriterDuringRemoteRewrite": checkWriterDuringRemoteRewrite,
 		"WritersAroundRemoteSave":   checkWritersAroundRemoteSave,
 	} {
@@ -146,6 +149,38 @@ func checkReaderDuringRemoteAppend(t *testing.T, file sharedFile) {
 	require.EventuallyWithT(t, func(attempt *assert.CollectT) {
 		require.Equal(attempt, "AAAACC", readText(attempt, reader))
 	}, startTimeout, pollInterval)
+}
+
+// checkSendfileAfterGrowth reads as Samba does with "use sendfile", which stops at the kernel's size.
+func checkSendfileAfterGrowth(t *testing.T, file sharedFile) {
+	source, err := os.Open(filepath.Join(file.server.sharePath, file.name))
+	require.NoError(t, err)
+	defer source.Close()
+	destination, err := os.Create(filepath.Join(t.TempDir(), "copy"))
+	require.NoError(t, err)
+	defer destination.Close()
+	requireSentBytes := func(t require.TestingT, expectedCount int) {
+		count, err := unix.Sendfile(int(destination.Fd()), int(source.Fd()), new(int64), maxSharedFileBytes)
+		require.NoError(t, err)
+		require.Equal(t, expectedCount, count)
+	}
+	requireSentBytes(t, 4)
+	file.saveRemotely(os.O_APPEND, "CC")
+	require.EventuallyWithT(t, func(attempt *assert.CollectT) { requireSentBytes(attempt, 6) }, startTimeout, pollInterval)
+	file.writeText(file.openHandle(os.O_WRONLY), "GGGG", 4)
+	requireSentBytes(t, 8)
+}
+
+// checkAttributesAcrossClose makes the comparison on which Samba's durable reconnect depends.
+func checkAttributesAcrossClose(t *testing.T, file sharedFile) {
+	path := filepath.Join(file.server.sharePath, file.name)
+	writer, err := os.OpenFile(path, os.O_RDWR, 0)
+	require.NoError(t, err)
+	_, err = writer.WriteAt([]byte("GG"), 100_000)
+	var before, after unix.Stat_t
+	require.NoError(t, errors.Join(err, writer.Sync(), unix.Fstat(int(writer.Fd()), &before), writer.Close()))
+	require.NoError(t, unix.Stat(path, &after))
+	require.Equal(t, before, after)
 }
 
 // checkWriterDuringRemoteRewrite expects that the later of the two writers wins as a whole.

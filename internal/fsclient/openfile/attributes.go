@@ -161,7 +161,7 @@ func (h *Handle) stat(ctx context.Context, reportsTimes bool) (Attributes, error
 		return h.view.statContent(ctx)
 	}
 	defer w.release()
-	if err := w.followSharedGrowth(ctx); err != nil {
+	if err := h.refreshSharedReader(ctx); err != nil {
 		return Attributes{}, err
 	}
 	needsRefresh := evaluate(f, func() bool {

@@ -1,6 +1,7 @@
 package openfile
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -105,29 +106,57 @@ func (h *Handle) prepareSharedRead(ctx context.Context, end int64) error {
 	if !h.file.table.isGateway || end <= h.GetSize() {
 		return nil
 	}
-	w := h.acquireCopy(false)
-	defer w.release()
-	return w.followSharedGrowth(ctx)
+	return h.refreshSharedReader(ctx)
 }
 
-// followSharedGrowth lets a gateway's working copy without writers follow what other clients append (F1).
-func (w *workingCopy) followSharedGrowth(ctx context.Context) error {
-	f := w.file
-	if !f.table.isGateway || evaluate(f, w.hasWritersLocked) {
+func (h *Handle) isSharedReader() bool { return h.file.table.isGateway && !h.IsWritable() }
+
+// refreshSharedReader lets a gateway's read-only handle see what other clients have appended.
+func (h *Handle) refreshSharedReader(ctx context.Context) error {
+	if !h.isSharedReader() {
 		return nil
 	}
-	if _, err := f.refreshUnlessRecent(ctx); err != nil {
+	if _, err := h.file.refreshUnlessRecent(ctx); err != nil {
 		return err
 	}
+	return h.file.advanceReaders(ctx)
+}
+
+// canFollowGrowthLocked reports whether w has only readers, and the newest version extends theirs (F1).
+func (w *workingCopy) canFollowGrowthLocked() bool {
+	return !w.status.Dirty && !w.hasNewestBaseLocked() && !w.hasWritersLocked() &&
+		newSavedContent(w.file.newest).extends(newSavedContent(w.base))
+}
+
+// advanceReaders is SynchronizeViews that also advances a gateway's read-only handles.
+func (f *File) advanceReaders(ctx context.Context) (firstErr error) {
 	defer f.SynchronizeViews(ctx)
-	return w.runExclusively(ctx, func() error {
-		f.mu.Lock()
-		newest := f.newest
-		canFollow := !w.hasWritersLocked() && newSavedContent(newest).extends(newSavedContent(w.base))
-		f.mu.Unlock()
-		if !canFollow {
-			return nil
+	if !f.table.isGateway {
+		return nil
+	}
+	for _, w := range evaluate(f, func() []*workingCopy { return slices.Clone(f.copies) }) {
+		if !evaluate(f, w.canFollowGrowthLocked) {
+			continue
 		}
-		return w.rebaseOnto(ctx, newest)
-	})
+		firstErr = cmp.Or(firstErr, w.runIfOpen(ctx, func() error {
+			f.mu.Lock()
+			newest, canFollow := f.newest, w.canFollowGrowthLocked()
+			f.mu.Unlock()
+			if !canFollow {
+				return nil
+			}
+			return w.rebaseOnto(ctx, newest)
+		}))
+	}
+	return firstErr
+}
+
+// markSharedGrowthLocked records that an edit through editedView has grown w. The kernel needs the size in
+// a gateway's other views too, because sendfile and copy_file_range stop at it.
+func (w *workingCopy) markSharedGrowthLocked(editedView *View) {
+	for _, h := range w.file.handles {
+		if h.copy == w && h.view != editedView && h.isReadable() {
+			h.view.cache.grownCopy = w
+		}
+	}
 }

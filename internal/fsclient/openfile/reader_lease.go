@@ -22,10 +22,10 @@ const (
 	readerLeaseMargin = 2 * maintenanceInterval
 )
 
-// RegisterReader must follow each Open in a mount. It does nothing for a handle with a working copy.
+// RegisterReader must follow each Open in a mount. It does nothing for a writable handle.
 func (h *Handle) RegisterReader(ctx context.Context) {
 	f, meta := h.file, h.file.table.client.Meta
-	if !h.isReader {
+	if !h.isReader && !h.isSharedReader() {
 		return
 	}
 	f.mu.Lock()
@@ -62,7 +62,7 @@ func (f *File) wasReadSinceLocked(timeNs int64) bool {
 
 func (f *File) observeGrowth(ctx context.Context, state metaclient.State) {
 	f.Observe(state)
-	f.SynchronizeViews(ctx)
+	_ = f.advanceReaders(ctx) // A reader that cannot advance gets the error when it asks for the size.
 }
 
 // acquireReaderLease reports no failure, because startGrowthPollLocked repeats it.
@@ -87,7 +87,7 @@ func choosePollInterval(age time.Duration) time.Duration {
 // startGrowthPollLocked retains the lease of a file with readers, and reads its state if the lease is lost or
 // a poll is due.
 func (f *File) startGrowthPollLocked(ctx context.Context, now time.Time) {
-	if !f.hasReadersLocked() {
+	if !f.hasReadersLocked() && !slices.ContainsFunc(f.handles, (*Handle).isSharedReader) {
 		return
 	}
 	isLost := f.table.client.Meta.RetainReaderLease(f.number, readerLeaseMargin)
@@ -102,7 +102,7 @@ func (f *File) startGrowthPollLocked(ctx context.Context, now time.Time) {
 		if isDue && isLost {
 			f.acquireReaderLease(ctx)
 		} else if !isDue || f.Refresh(ctx) == nil {
-			f.SynchronizeViews(ctx)
+			_ = f.advanceReaders(ctx) // The next poll repeats it.
 		}
 		f.mu.Lock()
 		defer f.mu.Unlock()
