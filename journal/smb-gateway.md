@@ -17,9 +17,51 @@ so another mount saw the marker before the data. A killed mount also lost writes
 
 `mount.gateway` is not the default, because `ftruncate` to 0 would publish an empty version in the middle of a rewrite.
 
-Oplocks are off, although durable handles need them: a client with a write lease may send the marker before its cached data.
+## Several handles of one file
 
-`smb2.rw.rw1` and `rw2` could pass if a gateway's readers followed the newest version. A long SMB read would then mix versions.
+With a private working copy for each handle, overlapping writes of two handles discarded all acknowledged bytes of one.
+`smb2.rw.rw1` and `rw2` failed too, because they read through a second handle what the first has overwritten.
+
+| Option | Result |
+| --- | --- |
+| Each write applies to the newest version, and each read follows it | Not built. An upload that races another mount's rewrite would end as a lasting mix of both, and a download during such a rewrite would be one too |
+| The gateway's handles share one working copy | Chosen. SMB clients get the behavior of a local disk among themselves, where Samba's share modes protect them. Toward other mounts the gateway is one writer |
+
+An open after another mount's save needs a second working copy. If the earlier writable handles stayed on the first, their next
+write would undo those of the new handle, so they move with a writable open. That is the one way, besides a lock, in which
+one handle's writes can land on two mounts' versions. It takes two SMB writers and another mount at the same time.
+
+Read-only handles of a gateway use direct I/O, so they lose the page cache, and before Linux 6.6 shared mappings.
+
+## Durable handles
+
+The first cause of refused reconnects was a ctime that changed at `close`. That is cured: with oplocks on, 35 of the 38
+`durable-open` and `durable-v2-open` tests pass, against 36 on ext4. Oplocks stay off all the same. Samba 4.17 makes a handle
+durable only if it has a handle lease or a batch oplock (`smb2_create.c`). It grants a file's only opener the caching that the
+client requests, and no setting removes read or write caching from that grant (`delay_for_oplock` in `open.c`).
+
+| Added to the packaged settings | Tests that pass, of 38 |
+| --- | --- |
+| `level2 oplocks` | 0 |
+| `fake oplocks` | 0 |
+| `oplocks` and `kernel oplocks` | 0. Samba refuses durable handles with kernel oplocks |
+| `oplocks` and `level2 oplocks` | 33, or 35 with `posix locking = no` |
+
+So a durable handle always lets its client cache, which has two effects.
+
+- **Stale data.** With `smb2.hold-oplock` running, `smbstatus` still showed the batch oplock 6 s after another mount had rewritten
+  the file, and the client had received no break. An SMB open of the same file broke it.
+- **A marker before its data.** Cached writes have not reached the gateway, so no barrier in the mount can save them. Nor can the
+  mount recall them during the marker's create, for example with an SMB open of its own: the smbd that would send the break and
+  receive the writes is blocked in that create.
+
+## Tests that cannot pass
+
+| Test | Cause |
+| --- | --- |
+| `durable-open.*`, `durable-v2-open.*` | They require the oplock or lease. With the packaged settings they fail on ext4 too |
+| `timestamps.time_t_10000000000`, `time_t_15032385535` | They set times in the years 2286 and 2446. An inode stores 64-bit nanoseconds, which end in 2262 |
+| `durable-open.alloc-size`, with oplocks on | It expects ext4's allocation unit of 4 KiB |
 
 ## Wrong guesses
 
@@ -27,3 +69,5 @@ Oplocks are off, although durable handles need them: a client with a write lease
   more smbtorture tests failed, on ext4 too. `acl allow execute always` did not cure that.
 - That a client can resend on its old connection after the mount restarts. Every open there gave "access denied".
   Hence the systemd drop-in.
+- That a read-only handle with direct I/O does not depend on the kernel's size. `sendfile`, `splice` and `copy_file_range`
+  stopped at the old size of a file that had grown.

@@ -49,9 +49,9 @@ type Options struct {
 	AllowDevices bool
 	// NoExec adds the noexec mount flag.
 	NoExec bool
-	// IsGateway makes ftruncate, fallocate and copy_file_range save before they return, because Samba
-	// calls fsync only after a write. It is off because it publishes the intermediate states of a
-	// rewrite. Set it on a mount that Samba exports (journal/smb-gateway.md).
+	// IsGateway gives all handles of a file one working copy, as SMB clients expect, and saves the changes
+	// after which Samba calls no fsync. It is off because the mount's programs then see each other's partial
+	// rewrites. Set it on a mount that Samba exports (journal/smb-gateway.md).
 	IsGateway bool
 	// EntryCache lets the kernel cache the entries of busy directories, which
 	// saves 15% of the wave's CPU. It is off because a pause of the daemon can
