@@ -11,6 +11,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/nodepb"
 )
@@ -46,6 +47,7 @@ func (g *MetadataGuard) CheckRequest(ctx context.Context, caller pki.Principal, 
 	case *nodepb.PingRequest, *nodepb.CertifyRequest, *controlpb.GetMapRequest, *controlpb.OpenSessionRequest,
 		*controlpb.GetUsageRequest, *controlpb.GetStatusRequest, *controlpb.ReportClockRequest,
 		*controlpb.ProbeLinkRequest, *controlpb.ReportLinksRequest, *leasepb.ExtendBatchRequest,
+		*multiraftpb.GetTermRequest,
 		*namespacepb.GetUsageRequest, *leasepb.ReleaseRequest, *leasepb.ExtendRequest, *leasepb.PollRecallsRequest:
 		return nil
 	case *namespacepb.LookupRequest, *namespacepb.GetInodeRequest, *namespacepb.GetInodesRequest,

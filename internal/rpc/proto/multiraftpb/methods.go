@@ -13,3 +13,7 @@ var (
 	SendSnapshotPage = rpc.NewBulkMethod[SnapshotPage, SnapshotPageResponse](103,
 		"multiraft.SendSnapshotPage", pki.RoleMeta).ServedBy(pki.RoleMeta)
 )
+
+// GetTerm lets a client confirm a ReadQuorum. Any replica answers at once.
+var GetTerm = rpc.NewMethod[GetTermRequest, GetTermResponse](104, "multiraft.GetTerm",
+	pki.RoleClient|pki.RoleAdmin|pki.RoleMeta)

@@ -1578,6 +1578,218 @@ func (*SnapshotPageResponse) Descriptor() ([]byte, []int) {
 	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{17}
 }
 
+// ReadQuorum accompanies a read for which the leader has not confirmed its term. The read is linearizable if
+// needed_count of the voters report a term that is not later, in calls that began within the caller's operation.
+type ReadQuorum struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Term        uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	NeededCount uint32                 `protobuf:"varint,2,opt,name=needed_count,json=neededCount,proto3" json:"needed_count,omitempty"`
+	// The leader is not among them.
+	Voters        []*Voter `protobuf:"bytes,3,rep,name=voters,proto3" json:"voters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadQuorum) Reset() {
+	*x = ReadQuorum{}
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadQuorum) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadQuorum) ProtoMessage() {}
+
+func (x *ReadQuorum) ProtoReflect() protoreflect.Message {
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadQuorum.ProtoReflect.Descriptor instead.
+func (*ReadQuorum) Descriptor() ([]byte, []int) {
+	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ReadQuorum) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ReadQuorum) GetNeededCount() uint32 {
+	if x != nil {
+		return x.NeededCount
+	}
+	return 0
+}
+
+func (x *ReadQuorum) GetVoters() []*Voter {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+// Voter identifies one run of a replica. The leader lists only runs whose disk it has not found out of date.
+type Voter struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ReplicaId     uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	BootId        uint64                 `protobuf:"fixed64,2,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Voter) Reset() {
+	*x = Voter{}
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Voter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Voter) ProtoMessage() {}
+
+func (x *Voter) ProtoReflect() protoreflect.Message {
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Voter.ProtoReflect.Descriptor instead.
+func (*Voter) Descriptor() ([]byte, []int) {
+	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Voter) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *Voter) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
+type GetTermRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetTermRequest) Reset() {
+	*x = GetTermRequest{}
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetTermRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetTermRequest) ProtoMessage() {}
+
+func (x *GetTermRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetTermRequest.ProtoReflect.Descriptor instead.
+func (*GetTermRequest) Descriptor() ([]byte, []int) {
+	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *GetTermRequest) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+type GetTermResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Voter         *Voter                 `protobuf:"bytes,2,opt,name=voter,proto3" json:"voter,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetTermResponse) Reset() {
+	*x = GetTermResponse{}
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetTermResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetTermResponse) ProtoMessage() {}
+
+func (x *GetTermResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetTermResponse.ProtoReflect.Descriptor instead.
+func (*GetTermResponse) Descriptor() ([]byte, []int) {
+	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *GetTermResponse) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *GetTermResponse) GetVoter() *Voter {
+	if x != nil {
+		return x.Voter
+	}
+	return nil
+}
+
 type Bootstrap_Group struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -1588,7 +1800,7 @@ type Bootstrap_Group struct {
 
 func (x *Bootstrap_Group) Reset() {
 	*x = Bootstrap_Group{}
-	mi := &file_multiraftpb_multiraft_proto_msgTypes[18]
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1812,7 @@ func (x *Bootstrap_Group) String() string {
 func (*Bootstrap_Group) ProtoMessage() {}
 
 func (x *Bootstrap_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraftpb_multiraft_proto_msgTypes[18]
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1782,7 +1994,21 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"\n" +
 	"page_index\x18\x04 \x01(\x04R\tpageIndex\x12\x17\n" +
 	"\ais_last\x18\x05 \x01(\bR\x06isLast\"\x16\n" +
-	"\x14SnapshotPageResponseB<Z:github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpbb\x06proto3"
+	"\x14SnapshotPageResponse\"o\n" +
+	"\n" +
+	"ReadQuorum\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12!\n" +
+	"\fneeded_count\x18\x02 \x01(\rR\vneededCount\x12*\n" +
+	"\x06voters\x18\x03 \x03(\v2\x12.multiraftpb.VoterR\x06voters\"?\n" +
+	"\x05Voter\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x17\n" +
+	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"&\n" +
+	"\x0eGetTermRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\"O\n" +
+	"\x0fGetTermResponse\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12(\n" +
+	"\x05voter\x18\x02 \x01(\v2\x12.multiraftpb.VoterR\x05voterB<Z:github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpbb\x06proto3"
 
 var (
 	file_multiraftpb_multiraft_proto_rawDescOnce sync.Once
@@ -1797,7 +2023,7 @@ func file_multiraftpb_multiraft_proto_rawDescGZIP() []byte {
 }
 
 var file_multiraftpb_multiraft_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_multiraftpb_multiraft_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_multiraftpb_multiraft_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_multiraftpb_multiraft_proto_goTypes = []any{
 	(Notice_Kind)(0),             // 0: multiraftpb.Notice.Kind
 	(*Entry)(nil),                // 1: multiraftpb.Entry
@@ -1818,13 +2044,17 @@ var file_multiraftpb_multiraft_proto_goTypes = []any{
 	(*Envelope)(nil),             // 16: multiraftpb.Envelope
 	(*SnapshotPage)(nil),         // 17: multiraftpb.SnapshotPage
 	(*SnapshotPageResponse)(nil), // 18: multiraftpb.SnapshotPageResponse
-	(*Bootstrap_Group)(nil),      // 19: multiraftpb.Bootstrap.Group
+	(*ReadQuorum)(nil),           // 19: multiraftpb.ReadQuorum
+	(*Voter)(nil),                // 20: multiraftpb.Voter
+	(*GetTermRequest)(nil),       // 21: multiraftpb.GetTermRequest
+	(*GetTermResponse)(nil),      // 22: multiraftpb.GetTermResponse
+	(*Bootstrap_Group)(nil),      // 23: multiraftpb.Bootstrap.Group
 }
 var file_multiraftpb_multiraft_proto_depIdxs = []int32{
 	2,  // 0: multiraftpb.Membership.members:type_name -> multiraftpb.Member
 	4,  // 1: multiraftpb.Configuration.replicas:type_name -> multiraftpb.Replica
 	3,  // 2: multiraftpb.Configuration.membership:type_name -> multiraftpb.Membership
-	19, // 3: multiraftpb.Bootstrap.groups:type_name -> multiraftpb.Bootstrap.Group
+	23, // 3: multiraftpb.Bootstrap.groups:type_name -> multiraftpb.Bootstrap.Group
 	6,  // 4: multiraftpb.Identity.bootstrap:type_name -> multiraftpb.Bootstrap
 	1,  // 5: multiraftpb.ReplicaUpdate.entries:type_name -> multiraftpb.Entry
 	7,  // 6: multiraftpb.LogRecord.identity:type_name -> multiraftpb.Identity
@@ -1841,12 +2071,14 @@ var file_multiraftpb_multiraft_proto_depIdxs = []int32{
 	15, // 17: multiraftpb.Envelope.read_confirmations:type_name -> multiraftpb.ReadRound
 	16, // 18: multiraftpb.SnapshotPage.envelope:type_name -> multiraftpb.Envelope
 	5,  // 19: multiraftpb.SnapshotPage.configuration:type_name -> multiraftpb.Configuration
-	3,  // 20: multiraftpb.Bootstrap.Group.membership:type_name -> multiraftpb.Membership
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	20, // 20: multiraftpb.ReadQuorum.voters:type_name -> multiraftpb.Voter
+	20, // 21: multiraftpb.GetTermResponse.voter:type_name -> multiraftpb.Voter
+	3,  // 22: multiraftpb.Bootstrap.Group.membership:type_name -> multiraftpb.Membership
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_multiraftpb_multiraft_proto_init() }
@@ -1860,7 +2092,7 @@ func file_multiraftpb_multiraft_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_multiraftpb_multiraft_proto_rawDesc), len(file_multiraftpb_multiraft_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -10,6 +10,7 @@
 package namespacepb
 
 import (
+	multiraftpb "github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -34,8 +35,11 @@ type ReadOptions struct {
 	// The client can complete the state of a split directory. Release 0.3.0 cannot, and
 	// gets the kind Partitioned instead of that state.
 	SupportsPartitions bool `protobuf:"varint,14,opt,name=supports_partitions,json=supportsPartitions,proto3" json:"supports_partitions,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The client asks the followers for their terms itself, and uses a response only if they confirm its
+	// ReadHints.quorum. The leader confirms an error.
+	ConfirmsTerm  bool `protobuf:"varint,15,opt,name=confirms_term,json=confirmsTerm,proto3" json:"confirms_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadOptions) Reset() {
@@ -89,13 +93,25 @@ func (x *ReadOptions) GetSupportsPartitions() bool {
 	return false
 }
 
+func (x *ReadOptions) GetConfirmsTerm() bool {
+	if x != nil {
+		return x.ConfirmsTerm
+	}
+	return false
+}
+
 // ReadHints tells a client how to take load off the shard's leader.
 type ReadHints struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The directory that was read has a shared lease.
 	IsShared bool `protobuf:"varint,1,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`
 	// Reads of the next seconds should go to all replicas.
-	IsLeaderBusy  bool `protobuf:"varint,2,opt,name=is_leader_busy,json=isLeaderBusy,proto3" json:"is_leader_busy,omitempty"`
+	IsLeaderBusy bool `protobuf:"varint,2,opt,name=is_leader_busy,json=isLeaderBusy,proto3" json:"is_leader_busy,omitempty"`
+	// Reads are so frequent that they share the leader's confirmations, so those of the next seconds should not set
+	// confirms_term.
+	SharesConfirmations bool `protobuf:"varint,3,opt,name=shares_confirmations,json=sharesConfirmations,proto3" json:"shares_confirmations,omitempty"`
+	// Set if the request has confirms_term.
+	Quorum        *multiraftpb.ReadQuorum `protobuf:"bytes,4,opt,name=quorum,proto3" json:"quorum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -142,6 +158,20 @@ func (x *ReadHints) GetIsLeaderBusy() bool {
 		return x.IsLeaderBusy
 	}
 	return false
+}
+
+func (x *ReadHints) GetSharesConfirmations() bool {
+	if x != nil {
+		return x.SharesConfirmations
+	}
+	return false
+}
+
+func (x *ReadHints) GetQuorum() *multiraftpb.ReadQuorum {
+	if x != nil {
+		return x.Quorum
+	}
+	return nil
 }
 
 // An absent name, or a removed directory, gives ENOENT. "." and ".." are not entries.
@@ -323,11 +353,14 @@ type GetInodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Inode uint64                 `protobuf:"varint,1,opt,name=inode,proto3" json:"inode,omitempty"`
 	// Release 0.3.0: if not 0 and the inode is a directory, asks for a lease on its mode and owner.
-	LeaseHolder   uint64        `protobuf:"varint,2,opt,name=lease_holder,json=leaseHolder,proto3" json:"lease_holder,omitempty"`
-	Options       *ReadOptions  `protobuf:"bytes,3,opt,name=options,proto3" json:"options,omitempty"`
-	Lease         *LeaseRequest `protobuf:"bytes,20,opt,name=lease,proto3" json:"lease,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LeaseHolder uint64        `protobuf:"varint,2,opt,name=lease_holder,json=leaseHolder,proto3" json:"lease_holder,omitempty"`
+	Options     *ReadOptions  `protobuf:"bytes,3,opt,name=options,proto3" json:"options,omitempty"`
+	Lease       *LeaseRequest `protobuf:"bytes,20,opt,name=lease,proto3" json:"lease,omitempty"`
+	// The inode had a name earlier in the client's operation. The read then need not wait for the decision of a
+	// transaction that removes a file's last link.
+	CompletesLookup bool `protobuf:"varint,21,opt,name=completes_lookup,json=completesLookup,proto3" json:"completes_lookup,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetInodeRequest) Reset() {
@@ -386,6 +419,13 @@ func (x *GetInodeRequest) GetLease() *LeaseRequest {
 		return x.Lease
 	}
 	return nil
+}
+
+func (x *GetInodeRequest) GetCompletesLookup() bool {
+	if x != nil {
+		return x.CompletesLookup
+	}
+	return false
 }
 
 type GetInodeResponse struct {
@@ -1698,14 +1738,17 @@ var File_namespacepb_reads_proto protoreflect.FileDescriptor
 
 const file_namespacepb_reads_proto_rawDesc = "" +
 	"\n" +
-	"\x17namespacepb/reads.proto\x12\x10vulcan.namespace\x1a\x18namespacepb/leases.proto\x1a\x17namespacepb/types.proto\"\x81\x01\n" +
+	"\x17namespacepb/reads.proto\x12\x10vulcan.namespace\x1a\x1bmultiraftpb/multiraft.proto\x1a\x18namespacepb/leases.proto\x1a\x17namespacepb/types.proto\"\xa6\x01\n" +
 	"\vReadOptions\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12'\n" +
 	"\x0fallows_follower\x18\x02 \x01(\bR\x0eallowsFollower\x12/\n" +
-	"\x13supports_partitions\x18\x0e \x01(\bR\x12supportsPartitions\"N\n" +
+	"\x13supports_partitions\x18\x0e \x01(\bR\x12supportsPartitions\x12#\n" +
+	"\rconfirms_term\x18\x0f \x01(\bR\fconfirmsTerm\"\xb2\x01\n" +
 	"\tReadHints\x12\x1b\n" +
 	"\tis_shared\x18\x01 \x01(\bR\bisShared\x12$\n" +
-	"\x0eis_leader_busy\x18\x02 \x01(\bR\fisLeaderBusy\"\x85\x02\n" +
+	"\x0eis_leader_busy\x18\x02 \x01(\bR\fisLeaderBusy\x121\n" +
+	"\x14shares_confirmations\x18\x03 \x01(\bR\x13sharesConfirmations\x12/\n" +
+	"\x06quorum\x18\x04 \x01(\v2\x17.multiraftpb.ReadQuorumR\x06quorum\"\x85\x02\n" +
 	"\rLookupRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x120\n" +
@@ -1719,12 +1762,13 @@ const file_namespacepb_reads_proto_rawDesc = "" +
 	"\fentry_leased\x18\x03 \x01(\bR\ventryLeased\x12+\n" +
 	"\x11attributes_leased\x18\x04 \x01(\bR\x10attributesLeased\x121\n" +
 	"\x05hints\x18\x05 \x01(\v2\x1b.vulcan.namespace.ReadHintsR\x05hints\x123\n" +
-	"\x05lease\x18\x14 \x01(\v2\x1d.vulcan.namespace.LeaseUpdateR\x05lease\"\xb9\x01\n" +
+	"\x05lease\x18\x14 \x01(\v2\x1d.vulcan.namespace.LeaseUpdateR\x05lease\"\xe4\x01\n" +
 	"\x0fGetInodeRequest\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12!\n" +
 	"\flease_holder\x18\x02 \x01(\x04R\vleaseHolder\x127\n" +
 	"\aoptions\x18\x03 \x01(\v2\x1d.vulcan.namespace.ReadOptionsR\aoptions\x124\n" +
-	"\x05lease\x18\x14 \x01(\v2\x1e.vulcan.namespace.LeaseRequestR\x05lease\"\xdb\x01\n" +
+	"\x05lease\x18\x14 \x01(\v2\x1e.vulcan.namespace.LeaseRequestR\x05lease\x12)\n" +
+	"\x10completes_lookup\x18\x15 \x01(\bR\x0fcompletesLookup\"\xdb\x01\n" +
 	"\x10GetInodeResponse\x122\n" +
 	"\x05state\x18\x01 \x01(\v2\x1c.vulcan.namespace.InodeStateR\x05state\x12+\n" +
 	"\x11attributes_leased\x18\x02 \x01(\bR\x10attributesLeased\x121\n" +
@@ -1832,78 +1876,80 @@ func file_namespacepb_reads_proto_rawDescGZIP() []byte {
 
 var file_namespacepb_reads_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_namespacepb_reads_proto_goTypes = []any{
-	(*ReadOptions)(nil),           // 0: vulcan.namespace.ReadOptions
-	(*ReadHints)(nil),             // 1: vulcan.namespace.ReadHints
-	(*LookupRequest)(nil),         // 2: vulcan.namespace.LookupRequest
-	(*LookupResponse)(nil),        // 3: vulcan.namespace.LookupResponse
-	(*GetInodeRequest)(nil),       // 4: vulcan.namespace.GetInodeRequest
-	(*GetInodeResponse)(nil),      // 5: vulcan.namespace.GetInodeResponse
-	(*GetInodesRequest)(nil),      // 6: vulcan.namespace.GetInodesRequest
-	(*GetInodesResponse)(nil),     // 7: vulcan.namespace.GetInodesResponse
-	(*ReadDirectoryRequest)(nil),  // 8: vulcan.namespace.ReadDirectoryRequest
-	(*DirectoryEntry)(nil),        // 9: vulcan.namespace.DirectoryEntry
-	(*ReadDirectoryResponse)(nil), // 10: vulcan.namespace.ReadDirectoryResponse
-	(*ReadExtentsRequest)(nil),    // 11: vulcan.namespace.ReadExtentsRequest
-	(*ReadExtentsResponse)(nil),   // 12: vulcan.namespace.ReadExtentsResponse
-	(*GetXattrRequest)(nil),       // 13: vulcan.namespace.GetXattrRequest
-	(*GetXattrResponse)(nil),      // 14: vulcan.namespace.GetXattrResponse
-	(*ListXattrsRequest)(nil),     // 15: vulcan.namespace.ListXattrsRequest
-	(*ListXattrsResponse)(nil),    // 16: vulcan.namespace.ListXattrsResponse
-	(*TestLockRequest)(nil),       // 17: vulcan.namespace.TestLockRequest
-	(*CloseNotice)(nil),           // 18: vulcan.namespace.CloseNotice
-	(*TestLockResponse)(nil),      // 19: vulcan.namespace.TestLockResponse
-	(*ListVersionsRequest)(nil),   // 20: vulcan.namespace.ListVersionsRequest
-	(*RetainedVersion)(nil),       // 21: vulcan.namespace.RetainedVersion
-	(*ListVersionsResponse)(nil),  // 22: vulcan.namespace.ListVersionsResponse
-	(*ListDeletedRequest)(nil),    // 23: vulcan.namespace.ListDeletedRequest
-	(*DeletedEntry)(nil),          // 24: vulcan.namespace.DeletedEntry
-	(*ListDeletedResponse)(nil),   // 25: vulcan.namespace.ListDeletedResponse
-	(*Caller)(nil),                // 26: vulcan.namespace.Caller
-	(*LeaseRequest)(nil),          // 27: vulcan.namespace.LeaseRequest
-	(*Entry)(nil),                 // 28: vulcan.namespace.Entry
-	(*InodeState)(nil),            // 29: vulcan.namespace.InodeState
-	(*LeaseUpdate)(nil),           // 30: vulcan.namespace.LeaseUpdate
-	(*Extent)(nil),                // 31: vulcan.namespace.Extent
-	(*Lock)(nil),                  // 32: vulcan.namespace.Lock
+	(*ReadOptions)(nil),            // 0: vulcan.namespace.ReadOptions
+	(*ReadHints)(nil),              // 1: vulcan.namespace.ReadHints
+	(*LookupRequest)(nil),          // 2: vulcan.namespace.LookupRequest
+	(*LookupResponse)(nil),         // 3: vulcan.namespace.LookupResponse
+	(*GetInodeRequest)(nil),        // 4: vulcan.namespace.GetInodeRequest
+	(*GetInodeResponse)(nil),       // 5: vulcan.namespace.GetInodeResponse
+	(*GetInodesRequest)(nil),       // 6: vulcan.namespace.GetInodesRequest
+	(*GetInodesResponse)(nil),      // 7: vulcan.namespace.GetInodesResponse
+	(*ReadDirectoryRequest)(nil),   // 8: vulcan.namespace.ReadDirectoryRequest
+	(*DirectoryEntry)(nil),         // 9: vulcan.namespace.DirectoryEntry
+	(*ReadDirectoryResponse)(nil),  // 10: vulcan.namespace.ReadDirectoryResponse
+	(*ReadExtentsRequest)(nil),     // 11: vulcan.namespace.ReadExtentsRequest
+	(*ReadExtentsResponse)(nil),    // 12: vulcan.namespace.ReadExtentsResponse
+	(*GetXattrRequest)(nil),        // 13: vulcan.namespace.GetXattrRequest
+	(*GetXattrResponse)(nil),       // 14: vulcan.namespace.GetXattrResponse
+	(*ListXattrsRequest)(nil),      // 15: vulcan.namespace.ListXattrsRequest
+	(*ListXattrsResponse)(nil),     // 16: vulcan.namespace.ListXattrsResponse
+	(*TestLockRequest)(nil),        // 17: vulcan.namespace.TestLockRequest
+	(*CloseNotice)(nil),            // 18: vulcan.namespace.CloseNotice
+	(*TestLockResponse)(nil),       // 19: vulcan.namespace.TestLockResponse
+	(*ListVersionsRequest)(nil),    // 20: vulcan.namespace.ListVersionsRequest
+	(*RetainedVersion)(nil),        // 21: vulcan.namespace.RetainedVersion
+	(*ListVersionsResponse)(nil),   // 22: vulcan.namespace.ListVersionsResponse
+	(*ListDeletedRequest)(nil),     // 23: vulcan.namespace.ListDeletedRequest
+	(*DeletedEntry)(nil),           // 24: vulcan.namespace.DeletedEntry
+	(*ListDeletedResponse)(nil),    // 25: vulcan.namespace.ListDeletedResponse
+	(*multiraftpb.ReadQuorum)(nil), // 26: multiraftpb.ReadQuorum
+	(*Caller)(nil),                 // 27: vulcan.namespace.Caller
+	(*LeaseRequest)(nil),           // 28: vulcan.namespace.LeaseRequest
+	(*Entry)(nil),                  // 29: vulcan.namespace.Entry
+	(*InodeState)(nil),             // 30: vulcan.namespace.InodeState
+	(*LeaseUpdate)(nil),            // 31: vulcan.namespace.LeaseUpdate
+	(*Extent)(nil),                 // 32: vulcan.namespace.Extent
+	(*Lock)(nil),                   // 33: vulcan.namespace.Lock
 }
 var file_namespacepb_reads_proto_depIdxs = []int32{
-	26, // 0: vulcan.namespace.LookupRequest.caller:type_name -> vulcan.namespace.Caller
-	0,  // 1: vulcan.namespace.LookupRequest.options:type_name -> vulcan.namespace.ReadOptions
-	27, // 2: vulcan.namespace.LookupRequest.lease:type_name -> vulcan.namespace.LeaseRequest
-	28, // 3: vulcan.namespace.LookupResponse.entry:type_name -> vulcan.namespace.Entry
-	29, // 4: vulcan.namespace.LookupResponse.state:type_name -> vulcan.namespace.InodeState
-	1,  // 5: vulcan.namespace.LookupResponse.hints:type_name -> vulcan.namespace.ReadHints
-	30, // 6: vulcan.namespace.LookupResponse.lease:type_name -> vulcan.namespace.LeaseUpdate
-	0,  // 7: vulcan.namespace.GetInodeRequest.options:type_name -> vulcan.namespace.ReadOptions
-	27, // 8: vulcan.namespace.GetInodeRequest.lease:type_name -> vulcan.namespace.LeaseRequest
-	29, // 9: vulcan.namespace.GetInodeResponse.state:type_name -> vulcan.namespace.InodeState
-	1,  // 10: vulcan.namespace.GetInodeResponse.hints:type_name -> vulcan.namespace.ReadHints
-	30, // 11: vulcan.namespace.GetInodeResponse.lease:type_name -> vulcan.namespace.LeaseUpdate
-	29, // 12: vulcan.namespace.GetInodesResponse.states:type_name -> vulcan.namespace.InodeState
-	26, // 13: vulcan.namespace.ReadDirectoryRequest.caller:type_name -> vulcan.namespace.Caller
-	0,  // 14: vulcan.namespace.ReadDirectoryRequest.options:type_name -> vulcan.namespace.ReadOptions
-	27, // 15: vulcan.namespace.ReadDirectoryRequest.lease:type_name -> vulcan.namespace.LeaseRequest
-	28, // 16: vulcan.namespace.DirectoryEntry.entry:type_name -> vulcan.namespace.Entry
-	29, // 17: vulcan.namespace.DirectoryEntry.state:type_name -> vulcan.namespace.InodeState
-	9,  // 18: vulcan.namespace.ReadDirectoryResponse.entries:type_name -> vulcan.namespace.DirectoryEntry
-	29, // 19: vulcan.namespace.ReadDirectoryResponse.directory:type_name -> vulcan.namespace.InodeState
-	1,  // 20: vulcan.namespace.ReadDirectoryResponse.hints:type_name -> vulcan.namespace.ReadHints
-	30, // 21: vulcan.namespace.ReadDirectoryResponse.lease:type_name -> vulcan.namespace.LeaseUpdate
-	31, // 22: vulcan.namespace.ReadExtentsResponse.extents:type_name -> vulcan.namespace.Extent
-	26, // 23: vulcan.namespace.GetXattrRequest.caller:type_name -> vulcan.namespace.Caller
-	32, // 24: vulcan.namespace.TestLockRequest.lock:type_name -> vulcan.namespace.Lock
-	18, // 25: vulcan.namespace.TestLockRequest.close_notice:type_name -> vulcan.namespace.CloseNotice
-	32, // 26: vulcan.namespace.TestLockResponse.conflict:type_name -> vulcan.namespace.Lock
-	29, // 27: vulcan.namespace.TestLockResponse.state:type_name -> vulcan.namespace.InodeState
-	21, // 28: vulcan.namespace.ListVersionsResponse.versions:type_name -> vulcan.namespace.RetainedVersion
-	26, // 29: vulcan.namespace.ListDeletedRequest.caller:type_name -> vulcan.namespace.Caller
-	28, // 30: vulcan.namespace.DeletedEntry.entry:type_name -> vulcan.namespace.Entry
-	24, // 31: vulcan.namespace.ListDeletedResponse.entries:type_name -> vulcan.namespace.DeletedEntry
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	26, // 0: vulcan.namespace.ReadHints.quorum:type_name -> multiraftpb.ReadQuorum
+	27, // 1: vulcan.namespace.LookupRequest.caller:type_name -> vulcan.namespace.Caller
+	0,  // 2: vulcan.namespace.LookupRequest.options:type_name -> vulcan.namespace.ReadOptions
+	28, // 3: vulcan.namespace.LookupRequest.lease:type_name -> vulcan.namespace.LeaseRequest
+	29, // 4: vulcan.namespace.LookupResponse.entry:type_name -> vulcan.namespace.Entry
+	30, // 5: vulcan.namespace.LookupResponse.state:type_name -> vulcan.namespace.InodeState
+	1,  // 6: vulcan.namespace.LookupResponse.hints:type_name -> vulcan.namespace.ReadHints
+	31, // 7: vulcan.namespace.LookupResponse.lease:type_name -> vulcan.namespace.LeaseUpdate
+	0,  // 8: vulcan.namespace.GetInodeRequest.options:type_name -> vulcan.namespace.ReadOptions
+	28, // 9: vulcan.namespace.GetInodeRequest.lease:type_name -> vulcan.namespace.LeaseRequest
+	30, // 10: vulcan.namespace.GetInodeResponse.state:type_name -> vulcan.namespace.InodeState
+	1,  // 11: vulcan.namespace.GetInodeResponse.hints:type_name -> vulcan.namespace.ReadHints
+	31, // 12: vulcan.namespace.GetInodeResponse.lease:type_name -> vulcan.namespace.LeaseUpdate
+	30, // 13: vulcan.namespace.GetInodesResponse.states:type_name -> vulcan.namespace.InodeState
+	27, // 14: vulcan.namespace.ReadDirectoryRequest.caller:type_name -> vulcan.namespace.Caller
+	0,  // 15: vulcan.namespace.ReadDirectoryRequest.options:type_name -> vulcan.namespace.ReadOptions
+	28, // 16: vulcan.namespace.ReadDirectoryRequest.lease:type_name -> vulcan.namespace.LeaseRequest
+	29, // 17: vulcan.namespace.DirectoryEntry.entry:type_name -> vulcan.namespace.Entry
+	30, // 18: vulcan.namespace.DirectoryEntry.state:type_name -> vulcan.namespace.InodeState
+	9,  // 19: vulcan.namespace.ReadDirectoryResponse.entries:type_name -> vulcan.namespace.DirectoryEntry
+	30, // 20: vulcan.namespace.ReadDirectoryResponse.directory:type_name -> vulcan.namespace.InodeState
+	1,  // 21: vulcan.namespace.ReadDirectoryResponse.hints:type_name -> vulcan.namespace.ReadHints
+	31, // 22: vulcan.namespace.ReadDirectoryResponse.lease:type_name -> vulcan.namespace.LeaseUpdate
+	32, // 23: vulcan.namespace.ReadExtentsResponse.extents:type_name -> vulcan.namespace.Extent
+	27, // 24: vulcan.namespace.GetXattrRequest.caller:type_name -> vulcan.namespace.Caller
+	33, // 25: vulcan.namespace.TestLockRequest.lock:type_name -> vulcan.namespace.Lock
+	18, // 26: vulcan.namespace.TestLockRequest.close_notice:type_name -> vulcan.namespace.CloseNotice
+	33, // 27: vulcan.namespace.TestLockResponse.conflict:type_name -> vulcan.namespace.Lock
+	30, // 28: vulcan.namespace.TestLockResponse.state:type_name -> vulcan.namespace.InodeState
+	21, // 29: vulcan.namespace.ListVersionsResponse.versions:type_name -> vulcan.namespace.RetainedVersion
+	27, // 30: vulcan.namespace.ListDeletedRequest.caller:type_name -> vulcan.namespace.Caller
+	29, // 31: vulcan.namespace.DeletedEntry.entry:type_name -> vulcan.namespace.Entry
+	24, // 32: vulcan.namespace.ListDeletedResponse.entries:type_name -> vulcan.namespace.DeletedEntry
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_reads_proto_init() }

@@ -8,6 +8,7 @@ import (
 	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
+	multiraftpb "github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
@@ -28,6 +29,7 @@ func (m *ReadOptions) CloneVT() *ReadOptions {
 	r.Session = m.Session
 	r.AllowsFollower = m.AllowsFollower
 	r.SupportsPartitions = m.SupportsPartitions
+	r.ConfirmsTerm = m.ConfirmsTerm
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -46,6 +48,8 @@ func (m *ReadHints) CloneVT() *ReadHints {
 	r := new(ReadHints)
 	r.IsShared = m.IsShared
 	r.IsLeaderBusy = m.IsLeaderBusy
+	r.SharesConfirmations = m.SharesConfirmations
+	r.Quorum = m.Quorum.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -114,6 +118,7 @@ func (m *GetInodeRequest) CloneVT() *GetInodeRequest {
 	r.LeaseHolder = m.LeaseHolder
 	r.Options = m.Options.CloneVT()
 	r.Lease = m.Lease.CloneVT()
+	r.CompletesLookup = m.CompletesLookup
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -621,6 +626,9 @@ func (this *ReadOptions) EqualVT(that *ReadOptions) bool {
 	if this.SupportsPartitions != that.SupportsPartitions {
 		return false
 	}
+	if this.ConfirmsTerm != that.ConfirmsTerm {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -641,6 +649,12 @@ func (this *ReadHints) EqualVT(that *ReadHints) bool {
 		return false
 	}
 	if this.IsLeaderBusy != that.IsLeaderBusy {
+		return false
+	}
+	if this.SharesConfirmations != that.SharesConfirmations {
+		return false
+	}
+	if !this.Quorum.EqualVT(that.Quorum) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -737,6 +751,9 @@ func (this *GetInodeRequest) EqualVT(that *GetInodeRequest) bool {
 		return false
 	}
 	if !this.Lease.EqualVT(that.Lease) {
+		return false
+	}
+	if this.CompletesLookup != that.CompletesLookup {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1395,6 +1412,16 @@ func (m *ReadOptions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ConfirmsTerm {
+		i--
+		if m.ConfirmsTerm {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.SupportsPartitions {
 		i--
 		if m.SupportsPartitions {
@@ -1452,6 +1479,26 @@ func (m *ReadHints) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Quorum != nil {
+		size, err := m.Quorum.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x22
+	}
+	if m.SharesConfirmations {
+		i--
+		if m.SharesConfirmations {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.IsLeaderBusy {
 		i--
@@ -1682,6 +1729,18 @@ func (m *GetInodeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CompletesLookup {
+		i--
+		if m.CompletesLookup {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.Lease != nil {
 		size, err := m.Lease.MarshalToSizedBufferVT(dAtA[:i])
@@ -2962,6 +3021,9 @@ func (m *ReadOptions) SizeVT() (n int) {
 	if m.SupportsPartitions {
 		n += 2
 	}
+	if m.ConfirmsTerm {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2977,6 +3039,13 @@ func (m *ReadHints) SizeVT() (n int) {
 	}
 	if m.IsLeaderBusy {
 		n += 2
+	}
+	if m.SharesConfirmations {
+		n += 2
+	}
+	if m.Quorum != nil {
+		l = m.Quorum.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3065,6 +3134,9 @@ func (m *GetInodeRequest) SizeVT() (n int) {
 	if m.Lease != nil {
 		l = m.Lease.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CompletesLookup {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3608,6 +3680,26 @@ func (m *ReadOptions) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SupportsPartitions = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmsTerm", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ConfirmsTerm = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3699,6 +3791,62 @@ func (m *ReadHints) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLeaderBusy = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharesConfirmations", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SharesConfirmations = bool(v != 0)
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Quorum", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Quorum == nil {
+				m.Quorum = &multiraftpb.ReadQuorum{}
+			}
+			if err := m.Quorum.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4326,6 +4474,26 @@ func (m *GetInodeRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompletesLookup", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CompletesLookup = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
