@@ -24,6 +24,13 @@ One processor finds no race that needs two. So the differential test also ran na
 | Storing the last byte, to raise the kernel's size, changed the bytes of a cached write | Native run, `FollowedAppends` seed 147 | The explanation that fits: the kernel sends cached pages unlocked, so the store reached one before the mount did. The store now has an unreadable source, so it raises the size and copies nothing |
 | The offset after an append was too large after adopting a shorter version | POSIX suite | The size is lowered for cached descriptors too |
 
+## Results on 6.1.197
+
+The matrix passes 18 of 18 checks, run one at a time with a timeout of 800 s instead of 110 s. The units start, restart, recover from
+SIGKILL and stop under systemd 252, and a mount from `/etc/fstab` works. Two cases of `TestRoundTrips` count extra reads unless the guest has
+`NO_WAKEUP_PREEMPTION`, because the mount otherwise runs before its caller sleeps and cannot inspect the call.
+`RenameOfBusyDirectoryOnAnotherShard` was stopped unfinished, with no request waiting in the mount.
+
 ## Wrong guesses
 
 - "An empty store raises the size." It did not, and `sendfile` stopped early. The 12 programs per profile of CI missed that; 100 found it.
