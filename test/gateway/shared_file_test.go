@@ -166,7 +166,8 @@ func checkSendfileAfterGrowth(t *testing.T, file sharedFile) {
 	}
 	requireSentBytes(t, 4)
 	file.saveRemotely(os.O_APPEND, "CC")
-	require.EventuallyWithT(t, func(attempt *assert.CollectT) { requireSentBytes(attempt, 6) }, startTimeout, pollInterval)
+	require.EventuallyWithT(t, func(attempt *assert.CollectT) { requireSentBytes(attempt, 6) },
+		startTimeout, pollInterval)
 	file.writeText(file.openHandle(os.O_WRONLY), "GGGG", 4)
 	requireSentBytes(t, 8)
 }
