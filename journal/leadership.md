@@ -88,13 +88,13 @@ The costs: a busy node with real packet loss gets only a warning, and two disjoi
 
 ## Noise and real loss in the rate comparisons
 
-At a load average of 200 to 400 the ratio of rates was 0.67 to 1.95, so the table counts the healthy nodes' waits per 100 jobs, from their
+At a load average of 200 to 400 the ratio of rates was 0.66 to 1.95, so the table counts the healthy nodes' waits per 100 jobs, from their
 histograms. One run per figure; the figure with the node killed is in brackets.
 
 | Fault | Count | Before | After |
 | --- | --- | --- | --- |
 | Mount, 40 ms and 3% loss | Recalls over 24 ms | 62 (0.3) | 1.7 (1.5) |
-| Mount, 1 Mbit/s | Recalls over 219 ms | 13 (0) | 1.2 (0), 0.7 (0) |
+| Mount, 1 Mbit/s | Recalls over 219 ms | 13 (0) | 1.2 (0), 0.7 (0), 0 (0) |
 | Mount, 30% loss | The same | 0.5 (0) | 0 (0) |
 | Storage node, 30% loss | Block calls over 410 ms | 5.6 (0) | 0 (0) |
 | Storage node, 40 ms and 3% loss | Hedges | 15 (2) | 11 (14) |
@@ -104,5 +104,7 @@ Two causes were real. A slow mount kept taking leases on what others were about 
 recalls. A fixed threshold would withdraw all leases under overload, so lateness is relative to the median. And one timely answer
 made a client trust a lossy storage node again; it now takes up to four consecutive trials.
 
-After the first change, `status` once needed 32 s to name the mount at 1 Mbit/s, probably because its link was no longer always saturated and each
-fast probe restarted the confirmation. With gaps only deducted, it took 10 to 12 s.
+After the first change, `status` often missed the mount at 1 Mbit/s: the rate limiter's 70 kB burst passed every probe unless other traffic
+used it up. Tolerating gaps in the confirmation was not enough (2 of 5 runs over 30 s), nor was probing faster after one slow probe (6 of 9, with
+waves that ended after 10 s). With every eighth probe sending 48 KiB as well, eight runs took 10 to 23 s. That adds 37% to the probes' bytes toward a node.
+A client that is not a witness probes too rarely for this, and is named only if its own traffic reaches the limit.

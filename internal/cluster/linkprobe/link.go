@@ -17,16 +17,22 @@ const (
 	// probeBytes go to the node and back. They fill a jumbo frame.
 	probeBytes   = 12 << 10
 	probeTimeout = 1500 * time.Millisecond
+	// A rate limiter passes an occasional probe at full speed, which would hide it. So one probe in probesPerBurst
+	// sends burstBytes, and a link stays suspect for throttledRetention after a probe that took throttledLatency.
+	probesPerBurst     = 8
+	burstBytes         = 4 * probeBytes
+	throttledLatency   = 50 * time.Millisecond
+	throttledRetention = 10 * time.Second
 )
 
-var probePayload [probeBytes]byte
+var probePayload [burstBytes]byte
 
 // ServeProbes makes server answer probes.
 func ServeProbes(server *rpc.Server) {
 	controlpb.ProbeLink.Handle(server, func(
 		context.Context, *controlpb.ProbeLinkRequest, []byte,
 	) (*controlpb.ProbeLinkResponse, []byte, error) {
-		return &controlpb.ProbeLinkResponse{}, append(bufpool.Get(probeBytes)[:0], probePayload[:]...), nil
+		return &controlpb.ProbeLinkResponse{}, append(bufpool.Get(probeBytes)[:0], probePayload[:probeBytes]...), nil
 	})
 }
 
@@ -57,12 +63,16 @@ type link struct {
 	target
 	startTime time.Time
 	pool      *rpc.Pool
+	// Only RunProbe accesses probeCount.
+	probeCount int
 
 	// mu guards the remaining fields.
 	mu        sync.Mutex
 	successes []success
 	hasFailed bool
 	losses    LossWindow
+	// throttledTime is the end of the latest probe that took throttledLatency.
+	throttledTime time.Time
 }
 
 type success struct {
@@ -74,24 +84,33 @@ type success struct {
 func (l *link) RunProbe(ctx context.Context) (interval time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	startTime := time.Now()
-	_, echoed, err := controlpb.ProbeLink.Call(ctx, l.pool, l.address, new(controlpb.ProbeLinkRequest), probePayload[:])
-	bufpool.Put(echoed)
-	latency := time.Since(startTime)
-	l.recordProbe(time.Now(), latency, err, l.pool.TakeLinkStatistics(l.address))
-	if err != nil || latency >= controlpb.MinSlowLinkLatency {
-		return l.suspectInterval
+	payload := probePayload[:probeBytes]
+	if l.probeCount++; l.probeCount%probesPerBurst == 0 {
+		payload = probePayload[:]
 	}
-	return l.interval
+	startTime := time.Now()
+	_, echoed, err := controlpb.ProbeLink.Call(ctx, l.pool, l.address, new(controlpb.ProbeLinkRequest), payload)
+	bufpool.Put(echoed)
+	return l.recordProbe(time.Now(), time.Since(startTime), err, l.pool.TakeLinkStatistics(l.address))
 }
 
-func (l *link) recordProbe(now time.Time, latency time.Duration, err error, statistics rpc.LinkStatistics) {
+// recordProbe returns the interval until the next probe.
+func (l *link) recordProbe(
+	now time.Time, latency time.Duration, err error, statistics rpc.LinkStatistics,
+) time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.losses.AddStatistics(now, statistics)
 	if l.hasFailed = err != nil; err == nil {
 		l.successes = append(l.successes, success{now, latency})
 	}
+	if latency >= throttledLatency {
+		l.throttledTime = now
+	}
+	if err != nil || latency >= controlpb.MinSlowLinkLatency || now.Sub(l.throttledTime) < throttledRetention {
+		return l.suspectInterval
+	}
+	return l.interval
 }
 
 // buildReport returns nil during the first window, and after a pause of this process.

@@ -47,3 +47,14 @@ func TestOnlySustainedLossMakesALinkLossy(t *testing.T) {
 		require.Equal(t, test.isLossyExpected, window.SumCounts().IsLossy(), name)
 	}
 }
+
+func TestThrottledLinkStaysSuspectDespiteFastProbes(t *testing.T) {
+	l, start := &link{target: target{schedule: witnessSchedule}}, time.Now()
+	recordProbe := func(elapsed, latency time.Duration) time.Duration {
+		return l.recordProbe(start.Add(elapsed), latency, nil, rpc.LinkStatistics{})
+	}
+	require.Equal(t, l.interval, recordProbe(0, time.Millisecond))
+	require.Equal(t, l.suspectInterval, recordProbe(time.Second, 100*time.Millisecond))
+	require.Equal(t, l.suspectInterval, recordProbe(throttledRetention, time.Millisecond))
+	require.Equal(t, l.interval, recordProbe(throttledRetention+time.Second, time.Millisecond))
+}
