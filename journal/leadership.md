@@ -108,3 +108,6 @@ After the first change, `status` often missed the mount at 1 Mbit/s: the rate li
 used it up. Tolerating gaps in the confirmation was not enough (2 of 5 runs over 30 s), nor was probing faster after one slow probe (6 of 9, with
 waves that ended after 10 s). With every eighth probe sending 48 KiB as well, eight runs took 10 to 23 s. That adds 37% to the probes' bytes toward a node.
 A client that is not a witness probes too rarely for this, and is named only if its own traffic reaches the limit.
+
+Not explained: with the mount at 1 Mbit/s, four ratios of rates after these changes were 0.72, 0.89, 0.66 and 0.72, although at most 2.4 recalls
+per 100 jobs took over 219 ms. That needs a run on separate machines.
