@@ -7,6 +7,8 @@ import (
 	"maps"
 	"math/rand/v2"
 	"regexp"
+	"runtime"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"sync"
@@ -122,8 +124,9 @@ func (f hotSpotFixture) runScheduledLoad() {
 			return nil
 		})
 	})
-	f.logLatencies("first tenth", latencies[:len(latencies)/10])
-	f.logLatencies("second half", latencies[len(latencies)/2:])
+	for second, part := range slices.Collect(slices.Chunk(latencies, len(f.pathClients)**operationRate)) {
+		f.logLatencies(fmt.Sprint("second ", second), part)
+	}
 	f.logLatencies("whole load", latencies)
 }
 
@@ -143,8 +146,8 @@ func (f hotSpotFixture) runOperation(ctx context.Context, index int) error {
 
 func (f hotSpotFixture) logLatencies(description string, latencies []time.Duration) {
 	sorted := slices.Sorted(slices.Values(latencies))
-	f.t.Logf("%s: p50 %s, p99 %s, maximum %s",
-		description, sorted[len(sorted)/2], sorted[len(sorted)*99/100], sorted[len(sorted)-1])
+	getPercentile := func(percent int) int64 { return sorted[(len(sorted)-1)*percent/100].Milliseconds() }
+	f.t.Logf("%s: p50 %d, p99 %d, maximum %d ms", description, getPercentile(50), getPercentile(99), getPercentile(100))
 }
 
 var callMetricPattern = regexp.MustCompile(
@@ -165,6 +168,9 @@ func (f hotSpotFixture) scrapeCalls() (counts, seconds map[string]float64) {
 
 // measureCalls logs the calls and the CPU time that the metadata nodes spend on each operation of run.
 func (f hotSpotFixture) measureCalls(operationCount int, run func()) {
+	// A garbage collection of this process would stall all clients at once, for up to seconds.
+	runtime.GC()
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	countsBefore, secondsBefore := f.scrapeCalls()
 	cpuBefore, _ := f.sampleProcesses(f.ListNodes(localcluster.RoleMeta))
 	f.measureStep(fmt.Sprint(operationCount, " operations"), run)
