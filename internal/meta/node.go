@@ -147,7 +147,8 @@ func Start(options Options) (*Node, error) {
 		Logger:          options.Logger, Registerer: options.Registerer, TickInterval: options.TickInterval,
 		CacheBytes: options.CacheBytes,
 		// Every new control leader restarts the timers of dead sessions and storage nodes (G4).
-		StickyGroups: []ids.GroupID{ids.ControlGroup},
+		StickyGroups:    []ids.GroupID{ids.ControlGroup},
+		PrepareTransfer: n.shards.PrepareTransfer,
 	})
 	if err != nil {
 		n.shards.Close()

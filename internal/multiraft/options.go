@@ -68,6 +68,9 @@ type Options struct {
 	// StickyGroups keep their leader for as long as it works and is a member. Other
 	// groups return the leadership to their preferred leader.
 	StickyGroups []ids.GroupID
+	// PrepareTransfer, if not nil, is called at each tick at which a healthy leader would transfer its
+	// leadership. The transfer starts when it returns true. It must not block.
+	PrepareTransfer func(ids.GroupID) (isReady bool)
 	// NewStateMachine is called at most once per group, when this node first
 	// has a replica of it, possibly before Open returns. It must not block or
 	// call Propose or ReadIndex.

@@ -52,6 +52,7 @@ type Leader struct {
 	predecessorExpiry time.Duration
 	inherited         inheritedLongLeases
 	activeHolderCount atomic.Int32
+	transfer          plannedTransfer
 }
 
 // NewLeader starts the wait for the leases of earlier terms. Call its RunMaintenance about once a second.

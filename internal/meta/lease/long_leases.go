@@ -97,7 +97,7 @@ func (l *Leader) updateLongLeases(ctx context.Context) error {
 	}
 	now := l.runtime.ReadMonotonicClock()
 	// A term grants none while it waits for inherited ones, so that its failure does not restart that wait.
-	shouldGrant := l.CountActiveHolders() >= minHolderCount && now >= l.inherited.expiry
+	shouldGrant := l.CountActiveHolders() >= minHolderCount && now >= l.inherited.expiry && !l.transfer.isPending(now)
 	stableCtimeNs, hashes := logged.GetStableCtimeNs(), l.maintainPopularKeys(period)
 	if latest := l.runtime.Now() - int64(period); latest > stableCtimeNs+int64(period/stableCtimeSteps) {
 		stableCtimeNs = latest

@@ -40,6 +40,12 @@ func (s *Service) getLeasePolicy() lease.Options {
 	}
 }
 
+// PrepareTransfer implements the field of multiraft.Options.
+func (s *Service) PrepareTransfer(group ids.GroupID) (isReady bool) {
+	l, err := s.getLeader(group)
+	return err != nil || l.Leases.PrepareTransfer()
+}
+
 func (l *leader) extendLeases(ctx context.Context, request *leasepb.ExtendRequest) (*namespacepb.LeaseUpdate, error) {
 	if err := l.ReadIndex(ctx); err != nil {
 		return nil, err

@@ -189,7 +189,10 @@ func (r *replica) tickLeader() {
 	}
 	r.inviteMembers()
 	if r.canChangeConfiguration() && len(l.queuedChanges) == 0 && !r.reconcileConfiguration() {
-		l.transfer.targetID = r.chooseSuccessor()
+		successor, prepareTransfer := r.chooseSuccessor(), r.node.options.PrepareTransfer
+		if successor != 0 && (prepareTransfer == nil || prepareTransfer(r.group.id)) {
+			l.transfer.targetID = successor
+		}
 	}
 }
 

@@ -55,6 +55,8 @@ type Options struct {
 	ForbidsBootstrap bool
 	// StickyGroups do not return their leadership to the preferred leader.
 	StickyGroups []ids.GroupID
+	// PrepareTransfer, if not nil, delays a healthy leader's transfer until it returns true.
+	PrepareTransfer func(ids.GroupID) (isReady bool)
 	// Fingerprint changes when the data directory is copied.
 	Fingerprint string
 	// SegmentBytes is the size at which the log switches segments.

@@ -92,6 +92,9 @@ func (c *leaseClient) sendExtension(request *leasepb.ExtendRequest) *namespacepb
 			if err := l.ReadIndex(l.ctx); err != nil {
 				return nil, err
 			}
+			if c.world.DrawChance(0.02) {
+				l.Leases.PrepareTransfer() // This suspends the long leases, and the leader later resumes them.
+			}
 			return l.Leases.Extend(request)
 		}))
 	return update
