@@ -11,12 +11,11 @@ import (
 	"runtime/debug"
 	"slices"
 	"strconv"
-	"sync"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
@@ -35,7 +34,10 @@ var (
 	readTime      = flag.Duration("read-time", 0, "time before the changes in TestHotSpots; 100s makes files stable")
 )
 
-const popularDirectoryCount = 64
+const (
+	popularDirectoryCount  = 64
+	maxOperationsPerClient = 128
+)
 
 type hotSpotFixture struct {
 	*fixture
@@ -111,17 +113,18 @@ func (f hotSpotFixture) runScheduledLoad() {
 			// A context that all clients shared would be a contended lock.
 			ctx, cancel := context.WithCancel(ctx)
 			defer cancel()
-			var operations sync.WaitGroup
+			var operations errgroup.Group
+			operations.SetLimit(maxOperationsPerClient)
 			for index := clientIndex; index < len(latencies); index += len(f.pathClients) {
 				scheduled := start.Add(*loadTime * time.Duration(index) / time.Duration(len(latencies)))
 				time.Sleep(time.Until(scheduled))
-				operations.Go(func() {
-					assert.NoError(f.t, f.runOperation(ctx, index))
+				operations.Go(func() error {
+					err := f.runOperation(ctx, index)
 					latencies[index] = time.Since(scheduled)
+					return err
 				})
 			}
-			operations.Wait()
-			return nil
+			return operations.Wait()
 		})
 	})
 	for second, part := range slices.Collect(slices.Chunk(latencies, len(f.pathClients)**operationRate)) {
