@@ -61,7 +61,7 @@ So a durable handle always lets its client cache, which has two effects.
 | --- | --- |
 | `durable-open.*`, `durable-v2-open.*` | They require the oplock or lease. With the packaged settings they fail on ext4 too |
 | `timestamps.time_t_10000000000`, `time_t_15032385535` | They set times in the years 2286 and 2446. An inode stores 64-bit nanoseconds, which end in 2262 |
-| `durable-open.alloc-size`, with oplocks on | It expects ext4's allocation unit of 4 KiB |
+| `durable-open.alloc-size`, with oplocks on | It expects ext4's allocation unit of 4 KiB, and passes only with `allocation roundup size = 4096` |
 
 ## Wrong guesses
 

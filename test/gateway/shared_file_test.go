@@ -66,6 +66,7 @@ func TestHandlesOfOneFile(t *testing.T) {
 	server := startSamba(t, gatewayPath, getPackagedSettings(t))
 	for name, check := range map[string]func(*testing.T, sharedFile){
 		"OverlappingEdits":          checkOverlappingEdits,
+		"PipelinedWrites":           checkPipelinedWrites,
 		"ConcurrentOpensAndWrites":  checkConcurrentOpensAndWrites,
 		"ReaderDuringRemoteRewrite": checkReaderDuringRemoteRewrite,
 		"ReaderDuringRemoteAppend":  checkReaderDuringRemoteAppend,
