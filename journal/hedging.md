@@ -96,3 +96,31 @@ reference is now the median of all acknowledgements, or the put's latest if that
 **No gain: a longer memory for a slow node.** A timely answer lowered the failure count by one instead of clearing it. With one node
 paused for 100 ms of every 110, half a wave had 382, 390 and 415 hedged puts and a p99 of 1.46, 1.52 and 1.50 s, against 468, 405 and
 342, and 1.43, 1.52 and 1.29 s, before both changes.
+
+## Saves of 11 to 13 s at full size
+
+With 600 nodes and 2,540 mounts, on links that stalled for seconds, the longest saves took 11 to 13 s. The logs do not say which
+attempts they waited for, so each rule that suspends hedging was reproduced instead: one put, ten nodes behind TCP proxies that stall, and no
+budget for early hedges. Single runs; three more of the new code under the race detector differed by less than 0.1 s.
+
+| Fault | Rule that made the put wait | Before | After |
+| --- | --- | --: | --: |
+| Three owners stall | No hedge for 10 s without an acknowledgement | 10.1 s | 1.3 s |
+| Three owners answer only probes | The same | 10.2 s | 1.3 s |
+| Five candidates stall | The same | 10.9 s | 3.0 s |
+| Two owners and the first fallback stall | At most two prompt hedges | 4.9 s | 2.0 s |
+| Two owners stall for 1.5 s, and the third for good | Late means three times the latest acknowledgement | 4.6 s | 1.3 s |
+| One owner stalls, and the median is 2 s | No probe before an attempt is late | 5.3 s | 1.7 s |
+| One slow disk, two hung ones and a stalled link | Stalled means eight times the latest acknowledgement | 11.2 s | 2.4 s |
+
+Each rule assumes that the client or the whole cluster is slow. After 1.1 s a write now tests that: it may hedge onto an untried candidate
+that has just answered a probe. A client whose own link is down finds none, and sends nothing more. The congestion test makes 249 to 252
+attempts where 240 are necessary. The cost is probes, and so handshakes, for writes that are older than 1.1 s.
+
+Read and found harmless: an abandoned attempt holds no caller's memory, because the socket queues a copy, and a dial in progress counts as the probe.
+
+Not changed:
+
+- **Gets.** Only owners can help, and all three are asked promptly. Probes of the other candidates of a hot block would bring back the handshake overload.
+- **TCP's backoff**, which can double the time for which a client's own link is down. `TCP_RTO_MAX_MS` has a minimum of 1 s, so it would
+  hardly shorten a stall below 3 s, and it would retransmit everything on a link with a round trip of 2 s ([slow-links.md](slow-links.md)).

@@ -19,6 +19,7 @@ import (
 //
 // With maxFailedNodeCount hedged attempts in flight only the last rule applies:
 // so many unresponsive nodes point at overload, of them or of the client.
+// spare.go has the exception for writes.
 const (
 	maxFailedNodeCount = placement.CopyCount - 1
 
@@ -81,26 +82,31 @@ func (b *hedgeBudget) takeHedge(byteCount int, now time.Time) bool {
 
 func (q *quorum) getLateDelay() time.Duration { return lateFactor*q.typicalLatency + lateMargin }
 
+// getCheckDelay returns the age from which an attempt is checked for a hedge.
+func (q *quorum) getCheckDelay() time.Duration {
+	if q.isWrite() {
+		return min(q.getLateDelay(), trialDelay)
+	}
+	return q.getLateDelay()
+}
+
 // getHedgeTime returns when the attempt must next be checked for a hedge.
 func (q *quorum) getHedgeTime(running *attempt) time.Time {
-	if lateTime := running.startTime.Add(q.getLateDelay()); lateTime.After(running.recheckTime) {
-		return lateTime
+	if checkTime := running.startTime.Add(q.getCheckDelay()); checkTime.After(running.recheckTime) {
+		return checkTime
 	}
 	return running.recheckTime
 }
 
 func (q *quorum) hedgeLateAttempts(now time.Time) {
+	isSpareTaken := false
 	for _, running := range q.inFlight {
 		if running.isHedged || now.Before(q.getHedgeTime(running)) {
 			continue
 		}
 		running.recheckTime = now.Add(recheckInterval)
-		running.observedAge = max(running.observedAge+recheckInterval, q.getLateDelay())
-		isUnacknowledged := q.requiredCount > 1 && len(q.succeeded) == 0
-		if isUnacknowledged && running.observedAge < unacknowledgedDelay || q.isRedirected != nil && q.isRedirected() {
-			continue
-		}
-		if q.countHedgedAttempts() >= maxFailedNodeCount && running.observedAge < q.getStalledDelay() {
+		running.observedAge = max(running.observedAge+recheckInterval, q.getCheckDelay())
+		if q.isHedgingSuspended(running) && (isSpareTaken || !q.canUseSpare(running)) {
 			continue
 		}
 		isStalled, isOutlier := q.isStalled(running, now), !running.isLate
@@ -111,8 +117,17 @@ func (q *quorum) hedgeLateAttempts(now time.Time) {
 		running.isLate = true
 		if running.isHedged {
 			q.client.metrics.hedges.WithLabelValues(q.name).Inc()
+			isSpareTaken = true
 		}
 	}
+}
+
+// isHedgingSuspended reports whether the delay of an attempt probably has another cause than its node.
+func (q *quorum) isHedgingSuspended(running *attempt) bool {
+	return running.observedAge < q.getLateDelay() ||
+		q.isWrite() && len(q.succeeded) == 0 && running.observedAge < unacknowledgedDelay ||
+		q.isRedirected != nil && q.isRedirected() ||
+		q.countHedgedAttempts() >= maxFailedNodeCount && running.observedAge < q.getStalledDelay()
 }
 
 // isStalled reports whether a late attempt is hedged regardless of the budgets.

@@ -63,6 +63,14 @@ func (p *prober) isResponsive(address string, isSuspect bool) bool {
 	return !last.hasFailed
 }
 
+// hasJustAnswered reports whether a probe of address has succeeded within probeInterval.
+func (p *prober) hasJustAnswered(address string) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	last := p.probes[address]
+	return !last.hasFailed && time.Since(last.endTime) < probeInterval
+}
+
 func (p *prober) runProbe(address string) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()

@@ -1,6 +1,7 @@
 package blockclient
 
 import (
+	"cmp"
 	"context"
 	"runtime"
 	"slices"
@@ -41,6 +42,8 @@ type operation struct {
 	call func(context.Context, ids.MapVersion, *placement.Node) ([]byte, error)
 }
 
+func (op *operation) isWrite() bool { return op.requiredCount > 1 }
+
 type attempt struct {
 	mapVersion ids.MapVersion
 	node       *placement.Node
@@ -77,6 +80,8 @@ type quorum struct {
 	// typicalLatency is the median, or that of the latest success if it is higher.
 	// The first success alone would make the others late whenever queues differ.
 	typicalLatency time.Duration
+	// lowestLatency is that of the fastest success.
+	lowestLatency time.Duration
 	// hasTrialToken lets the operation hedge each attempt that reaches trialDelay.
 	hasTrialToken bool
 
@@ -269,14 +274,17 @@ func (q *quorum) recordResult(finished *attempt) {
 	if !finished.isLate {
 		q.tracker.recordRecovery(finished.node.ID)
 	}
-	q.typicalLatency = max(latency, q.tracker.recordLatency(q.byteCount, latency))
+	q.lowestLatency = min(cmp.Or(q.lowestLatency, latency), latency)
+	// A success after a stall must not extend the wait for the others beyond trialDelay.
+	q.typicalLatency = max(q.tracker.recordLatency(q.byteCount, latency), q.lowestLatency,
+		min(latency, trialDelay/lateFactor))
 	if len(q.succeeded) == 0 {
 		for _, running := range q.inFlight {
 			running.isLate = running.isHedged // Compare the others with this latency.
 		}
 	}
 	// A write may be acknowledged after a pass with a newer map has begun.
-	isOutdated := q.requiredCount > 1 && finished.mapVersion != q.clusterMap.Version() &&
+	isOutdated := q.isWrite() && finished.mapVersion != q.clusterMap.Version() &&
 		isAcknowledgementStale(finished.node, q.listNodes(q.clusterMap))
 	if !isOutdated && q.addsCopy(finished.node, q.succeeded) {
 		q.succeeded = append(q.succeeded, finished.node)
