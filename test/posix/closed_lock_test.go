@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 func testClosedLockIsFreeOnEveryMount(t *testing.T, f fixture) {
@@ -22,6 +24,22 @@ func testClosedLockIsFreeOnEveryMount(t *testing.T, f fixture) {
 			require.NoError(t, file.Close())
 		}
 	}
+}
+
+// If the close notice is not withdrawn, every attempt takes CloseNoticeTimeout.
+func testCloseOfADuplicateWithdrawsItsNotice(t *testing.T, f fixture) {
+	a, b := f.getPaths("lock")
+	holder := openFile(t, a, os.O_RDWR|os.O_CREATE)
+	require.NoError(t, tryFlock(holder, unix.LOCK_EX))
+	contender := openFile(t, b, os.O_RDONLY)
+	waitUntil(t, "a lock call fails before the close notice expires", func() bool {
+		duplicate, err := unix.FcntlInt(holder.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+		require.NoError(t, err)
+		closeTime := time.Now()
+		require.NoError(t, unix.Close(duplicate))
+		require.ErrorIs(t, tryFlock(contender, unix.LOCK_EX), unix.EAGAIN)
+		return time.Since(closeTime) < namespacepb.CloseNoticeTimeout/4
+	})
 }
 
 // A mapping delays the kernel's report of the close until the mount is paused, which delays the unlock.

@@ -23,6 +23,7 @@ func TestLocks(t *testing.T) {
 		testCloseOfAnyDescriptorEndsRangeLocks,
 		testSharedFlockOnReadOnlyDescriptors,
 		testClosedLockIsFreeOnEveryMount,
+		testCloseOfADuplicateWithdrawsItsNotice,
 		testNonBlockingLockWaitsForADelayedUnlock,
 		testFlockExcludesAcrossVersionsOnOneMount,
 		testLockRefreshesAndUnlockSaves,
