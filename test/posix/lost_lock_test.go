@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"regexp"
 	"testing"
 	"time"
 
@@ -81,8 +82,17 @@ func TestF6FormerLockHolderChangesNothingUntilItClosesTheLock(t *testing.T) {
 			saveFile(t, f.b+"/"+job.name, "newer")
 		}
 	})
+	// A new Unix session in a holder's cgroup cannot be distinguished from its orphan.
+	saveInNewSession := func() error { return exec.Command("setsid", "--wait", "touch", f.a+"/session").Run() }
+	require.Error(t, saveInNewSession())
+	waitUntil(t, "the log names the former holder", func() bool {
+		return regexp.MustCompile(`processes \[[1-9][\d ]*\] lost their lock`).
+			MatchString(loadFile(t, f.GetLogPath(f.getMountNode(0))))
+	})
+	runShell(t, f.a, "timeout 60 cp stale younger")
 	for index, job := range jobs {
 		require.Equal(t, job.expectedOutput, resumeJob[index](), job.name)
 		require.Equal(t, job.expectedContent, loadFile(t, f.b+"/"+job.name), job.name)
 	}
+	waitUntil(t, "a new Unix session can save", func() bool { return saveInNewSession() == nil })
 }

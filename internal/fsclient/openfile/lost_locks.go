@@ -149,11 +149,11 @@ func (l *lockHolders) listFormerHolders(session ids.SessionID) map[*Handle][]pro
 }
 
 // findLostLock returns a handle through which a process among the threads of ctx, or a possible ancestor,
-// lost a lock before session. It returns nil if there is none.
-func (l *lockHolders) findLostLock(ctx context.Context, session ids.SessionID) *Handle {
+// lost a lock before session, and the lock's former holders. It returns nil if there is none.
+func (l *lockHolders) findLostLock(ctx context.Context, session ids.SessionID) (*Handle, []procfs.Ancestor) {
 	former := l.listFormerHolders(session)
 	if len(former) == 0 {
-		return nil
+		return nil, nil
 	}
 	threads := getThreads(ctx)
 	isIdentified := slices.ContainsFunc(threads, func(id procfs.ThreadID) bool { return procfs.HasThread(id, id) })
@@ -161,23 +161,28 @@ func (l *lockHolders) findLostLock(ctx context.Context, session ids.SessionID) *
 	for h, processes := range former {
 		// An unidentified caller may be an unidentified holder.
 		if slices.ContainsFunc(processes, mayBeAncestor) || processes[0].Process == 0 && !isIdentified {
-			return h
+			return h, processes
 		}
 	}
-	return nil
+	return nil, nil
 }
 
 // checkSession returns an error if findLostLock finds a lock. It is the metaclient.SessionCheck of a table's client.
 func (l *lockHolders) checkSession(ctx context.Context, session ids.SessionID) error {
 	for waitTime := time.Duration(0); ; waitTime += CloseDelay {
-		h := l.findLostLock(ctx, session)
+		h, formerHolders := l.findLostLock(ctx, session)
 		if h == nil {
 			return nil
 		}
 		// After a Flush, the kernel may already have queued the Close.
 		if !h.isFlushed.Load() || waitTime >= releaseTimeout {
-			return fmt.Errorf("the process or an ancestor lost its lock on inode %d when a session expired, "+
-				"and must close that file first: %w", h.file.number, syscall.EIO)
+			var processIDs []procfs.ThreadID
+			for _, holder := range formerHolders {
+				processIDs = append(processIDs, holder.Process)
+			}
+			return fmt.Errorf("processes %v lost their lock on inode %d when a session expired; they and their "+
+				"possible descendants are refused until that file is closed: %w",
+				processIDs, h.file.number, syscall.EIO)
 		}
 		time.Sleep(CloseDelay)
 	}
