@@ -32,7 +32,8 @@
 //  5. locked_reader.go: a lock moves a reader to the newest version.
 //  6. log_save.go: a slowly growing text file is saved periodically.
 //
-// On an SMB gateway all handles of a file share one working copy instead (gateway.go).
+// On an SMB gateway all handles of a file share one working copy instead (gateway.go). So do
+// those of a file that PostgreSQL has open (postgres.go).
 //
 // Every change passes through Handle.edit, and every save through workingCopy.commit.
 //

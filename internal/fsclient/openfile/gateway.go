@@ -38,7 +38,7 @@ func (w *workingCopy) hasNewestBaseLocked() bool {
 
 // findSharedCopyLocked returns a gateway's usable working copy that isSelectedLocked accepts, or nil.
 func (f *File) findSharedCopyLocked(isSelectedLocked func(*workingCopy) bool) *workingCopy {
-	if !f.table.isGateway {
+	if !f.hasSharedCopy() {
 		return nil
 	}
 	for _, w := range f.copies {
@@ -70,7 +70,7 @@ func (f *File) acquireNewestCopyLocked(ctx context.Context, request preparedOpen
 func (h *Handle) catchUpSharedCopy(ctx context.Context, request preparedOpen) error {
 	f := h.file
 	isCurrent := func() bool { return h.copy.hasNewestBaseLocked() }
-	if !f.table.isGateway {
+	if !f.hasSharedCopy() || h.isReader {
 		return nil
 	}
 	if !h.IsWritable() {
@@ -103,13 +103,15 @@ func (h *Handle) catchUpSharedCopy(ctx context.Context, request preparedOpen) er
 // prepareSharedRead looks for appended bytes before a gateway's read that ends at the offset end. With
 // direct I/O the kernel does not ask for the size.
 func (h *Handle) prepareSharedRead(ctx context.Context, end int64) error {
-	if !h.file.table.isGateway || end <= h.GetSize() {
+	if !h.file.hasSharedCopy() || end <= h.GetSize() {
 		return nil
 	}
 	return h.refreshSharedReader(ctx)
 }
 
-func (h *Handle) isSharedReader() bool { return h.file.table.isGateway && !h.IsWritable() }
+func (h *Handle) isSharedReader() bool {
+	return h.file.hasSharedCopy() && !h.IsWritable() && !h.isReader
+}
 
 // refreshSharedReader lets a gateway's read-only handle see what other clients have appended.
 func (h *Handle) refreshSharedReader(ctx context.Context) error {
@@ -131,7 +133,7 @@ func (w *workingCopy) canFollowGrowthLocked() bool {
 // advanceReaders is SynchronizeViews that also advances a gateway's read-only handles.
 func (f *File) advanceReaders(ctx context.Context) (firstErr error) {
 	defer f.SynchronizeViews(ctx)
-	if !f.table.isGateway {
+	if !f.hasSharedCopy() {
 		return nil
 	}
 	for _, w := range evaluate(f, func() []*workingCopy { return slices.Clone(f.copies) }) {

@@ -256,7 +256,7 @@ func (h *Handle) chooseCachingLocked(isMappedFromStart bool) {
 	case len(v.handles) > 0:
 	case isMappedFromStart:
 		v.setMappedCopyLocked(h.copy)
-	case !h.file.table.isGateway:
+	case !h.file.hasSharedCopy():
 		h.assumeMappingLocked()
 	}
 	h.recordUnsharedOpenLocked()

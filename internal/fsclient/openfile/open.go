@@ -93,9 +93,9 @@ func chooseOpenAction(request OpenRequest, view viewFacts) openAction {
 func (v *View) Open(ctx context.Context, request OpenRequest) (*Handle, error) {
 	h := &Handle{file: v.file, view: v, flags: request.Flags, opener: request.Thread, isCreator: request.IsCreator}
 	h.recordUser(request.Thread)
-	prepared := preparedOpen{OpenRequest: request}
+	prepared := preparedOpen{OpenRequest: request, isByPostgres: isPostgresOpen(request)}
 	isIndependent := func() bool { return v.chooseOpenActionLocked(request) == openIndependently }
-	if h.IsWritable() && !request.IsCreator && !v.file.table.isGateway && evaluate(v.file, isIndependent) {
+	if h.IsWritable() && !request.IsCreator && !v.file.hasSharedCopy() && evaluate(v.file, isIndependent) {
 		prepared.handOffs = v.acceptHandOffs(ctx, request)
 		v.file.saveTruncations(ctx, request.Flags)
 	}
@@ -150,6 +150,7 @@ type preparedOpen struct {
 	OpenRequest
 	handOffs          []handOff
 	isMappedFromStart bool
+	isByPostgres      bool
 }
 
 func (v *View) chooseOpenActionLocked(request OpenRequest) openAction {
@@ -167,13 +168,14 @@ func (v *View) chooseOpenActionLocked(request OpenRequest) openAction {
 
 func (v *View) attachLocked(ctx context.Context, h *Handle, request preparedOpen) (err error) {
 	f := v.file
+	f.isPostgresFile.Store(request.isByPostgres || f.isPostgresFile.Load() && len(f.handles) > 0)
 	switch action := v.chooseOpenActionLocked(request.OpenRequest); {
 	case action == repeatLookup:
 		return syscall.ESTALE
 	case action == joinWriter:
 		writers := slices.DeleteFunc(slices.Clone(v.handles), func(other *Handle) bool { return other.isReader })
 		h.copy = cmp.Or(v.findHandleLocked(request.Thread, writers), writers[0]).copy.retainLocked()
-	case h.IsWritable() || f.table.isGateway:
+	case h.IsWritable() || f.hasSharedCopy():
 		err = v.attachWriterLocked(ctx, h, request)
 	default:
 		err = v.attachReaderLocked(ctx, h, request.OpenRequest)

@@ -36,6 +36,11 @@ func readProcessFile(thread ThreadID, name string) (content []byte) {
 	return content
 }
 
+// ReadCommandName returns the command name of thread, or "" if it is not visible.
+func ReadCommandName(thread ThreadID) string {
+	return string(bytes.TrimSuffix(readProcessFile(thread, "comm"), []byte("\n")))
+}
+
 // readStatus returns the zero value if thread is not visible.
 func readStatus(thread ThreadID) processStatus {
 	status := readProcessFile(thread, "status")
