@@ -65,3 +65,51 @@ version after the write, and leased opens send no call.
 **`sendfile` still lags a file that grows on another mount.** It sends no request, so only a shorter poll or a recall could help.
 Either makes every idle mount with an open file send calls, and recalls would make each append wait for all readers. The reader
 gets a whole version that is no older than its open, and an `fstat` or `read` ends the lag.
+
+## Second pass
+
+Another model ran 31 more scripts in the same four ways, with relative paths instead of bind mounts, and with inputs of at most 10 MiB.
+
+| Kind | Tools |
+| --- | --- |
+| Genomics | LAST, SNAP, SMALT, BamTools, VSEARCH, CD-HIT, seqtk, Mash, Prodigal, Velvet, GenomeTools, FFindex, cdbfasta |
+| Database servers | PostgreSQL 18; by their dumps, Valkey and MySQL (InnoDB, MyISAM, CSV) |
+| Embedded databases | Tokyo Cabinet, Tkrzw, QDBM, TinyCDB, Xapian, recutils, DiskCache |
+| Workflows and builds | doit, joblib with mapped arrays, SCons, Meson, chrpath, Stow |
+| Disk images | `qemu-img`, `qemu-io` with AIO, io_uring and discards, mtools, dosfstools, xorriso, ddrescue |
+| Archivers | cpio, pax, dar, zpaq, plzip, lrzip, pixz, xdelta3 |
+| Synchronization and backup | Unison, rclone, zsync, rdiff-backup, bup, jdupes, rdfind |
+| Others | Fossil, CVS, RCS, quilt, procmail, lockfile-progs, pv, sponge |
+
+They gave the same bytes, apart from embedded times, the order of archive members, and these:
+
+| Difference | Cause | Outcome |
+| --- | --- | --- |
+| PostgreSQL's `initdb` exited with 0, and the database `postgres` had no system views | `CREATE DATABASE` copies, by name, files that the server has overwritten and not saved | Fixed, below |
+| 100 DiskCache tasks on 4 workers did not finish in 200 s, at a load average near 200 | The workers poll SQLite's WAL locks. Each lock call is a mutation and took 4 to 47 ms | Not fixed. With one task per worker the count was right |
+| `bup restore` exited with 1, with the right files | It restores `chattr` flags through `ioctl` | Unsupported, and reported |
+
+PostgreSQL's table dumps were equal. At first only the block count of `pg_checksums` differed, so compare a database's files too.
+
+**PostgreSQL is recognized by its command name.** With several processes it also failed with "unexpected data beyond EOF".
+
+| Option | Result |
+| --- | --- |
+| A process sees its own unsaved overwrites (not built) | It breaks whole versions between threads, and does not cover several backends |
+| Recognize the files by name (not built) | The names are plain numbers, which pipelines use too |
+| All handles of a file that `postgres` has opened share a working copy, as on a gateway | PostgreSQL worked, but other programs would read unsaved bytes |
+| Only the handles of `postgres` share it (chosen) | Every reproducible file of a data directory equals the local one. After 400 `pgbench` transactions from 4 clients, and again after crash recovery on the other mount, the balances agree and `pg_amcheck` passes. Each `O_RDWR` open reads one more file in `/proc` |
+
+Another program with this pattern, or a renamed server, still gets the saved version without an error.
+
+## Replaced fault tests
+
+The same model planted bugs to check that two replacements were as strict as the tests before them.
+
+| Planted bug | Detected by |
+| --- | --- |
+| A rewrite that got `ENOSPC` is saved | `random --faults full-cluster`: 4 violations, and none without the bug |
+| The checker ignores prefix lengths, or lets a refused write take effect | `TestNewFileMustHoldExactlyTheAcceptedBytes` |
+| A close notice ends during a slow close, or has no timeout | `TestCloseNoticeWaitsForADelayedClose` |
+| A close sends no notice | `NonBlockingLockWaitsForADelayedUnlock` |
+| A notice is not withdrawn, so a refused lock call takes 10 s | The added `CloseOfADuplicateWithdrawsItsNotice`. The replacement missed it |

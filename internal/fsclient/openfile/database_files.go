@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -132,6 +134,19 @@ func (f *File) opensLargeSQLiteDatabase(ctx context.Context, flags int) bool {
 	// A read at offset 0 would prefetch the whole first chunk. After an error the open uses direct I/O.
 	isSQLite, _ := f.hasSavedBytes(ctx, sqliteHeader[1:], 1)
 	return isSQLite
+}
+
+// isPostgresOpen reports whether PostgreSQL makes request, for a file that it opens or has opened with O_RDWR.
+// Its processes read each other's pages through separate opens, without fsync or file locks, so private
+// working copies would corrupt the database. The file names are plain numbers, so only the command name
+// identifies it.
+func (f *File) isPostgresOpen(request OpenRequest) bool {
+	isShared := func() bool { return slices.ContainsFunc(f.handles, func(h *Handle) bool { return h.sharesCopy }) }
+	if request.Flags&syscall.O_ACCMODE != syscall.O_RDWR && !evaluate(f, isShared) {
+		return false
+	}
+	name := procfs.ReadCommandName(request.Thread)
+	return name == "postgres" || name == "postmaster"
 }
 
 // hasSavedBytes reports whether the newest known version has expected at offset.

@@ -33,7 +33,7 @@
 //  6. log_save.go: a slowly growing text file is saved periodically.
 //
 // On an SMB gateway all handles of a file share one working copy instead (gateway.go). So do
-// those of a file that PostgreSQL has open (postgres.go).
+// PostgreSQL's handles on any mount (database_files.go).
 //
 // Every change passes through Handle.edit, and every save through workingCopy.commit.
 //

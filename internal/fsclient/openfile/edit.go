@@ -199,7 +199,7 @@ func (w *workingCopy) recordEditLocked(c change, view *View) {
 	w.handOff.recordEdit(c.actor.Thread)
 	view.cache.hasCopyPages = view.cache.hasCopyPages || c.blocksPages && view.mapping.copy == w
 	w.markPagesStaleLocked(min(c.offset, previous.Size), view)
-	if w.file.hasSharedCopy() && w.status.Size > previous.Size {
+	if w.status.Size > previous.Size {
 		w.markSharedGrowthLocked(view)
 	}
 }

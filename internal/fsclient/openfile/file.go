@@ -31,8 +31,6 @@ type File struct {
 	pageHolderMu sync.Mutex
 	// editSequence orders the edits of all working copies.
 	editSequence atomic.Uint64
-	// isPostgresFile is set from a read-write open by PostgreSQL until an open finds no other handle.
-	isPostgresFile atomic.Bool
 
 	// mu guards the fields below, and those of views, handles and working copies that say so.
 	mu             sync.Mutex

@@ -36,13 +36,15 @@ func (w *workingCopy) hasNewestBaseLocked() bool {
 	return w.status.Base.ID == w.file.getNewestIDLocked()
 }
 
-// findSharedCopyLocked returns a gateway's usable working copy that isSelectedLocked accepts, or nil.
-func (f *File) findSharedCopyLocked(isSelectedLocked func(*workingCopy) bool) *workingCopy {
-	if !f.hasSharedCopy() {
+// findSharedCopyLocked returns a working copy that request can share and isSelectedLocked accepts, or nil.
+func (f *File) findSharedCopyLocked(request preparedOpen, isSelectedLocked func(*workingCopy) bool) *workingCopy {
+	if !request.sharesCopy {
 		return nil
 	}
 	for _, w := range f.copies {
-		if w.failure == nil && isSelectedLocked(w) {
+		isSharing := func(h *Handle) bool { return h.copy == w && h.sharesCopy }
+		isShared := f.table.isGateway || slices.ContainsFunc(f.handles, isSharing)
+		if isShared && w.failure == nil && isSelectedLocked(w) {
 			return w
 		}
 	}
@@ -52,7 +54,7 @@ func (f *File) findSharedCopyLocked(isSelectedLocked func(*workingCopy) bool) *w
 // acquireCopyForOpenLocked returns a reference to the working copy of a new handle. On a gateway that copy
 // may be outdated until catchUpSharedCopy.
 func (f *File) acquireCopyForOpenLocked(ctx context.Context, request preparedOpen) (*workingCopy, error) {
-	if w := f.findSharedCopyLocked((*workingCopy).hasWritersLocked); w != nil {
+	if w := f.findSharedCopyLocked(request, (*workingCopy).hasWritersLocked); w != nil {
 		return w.retainLocked(), nil
 	}
 	return f.acquireNewestCopyLocked(ctx, request)
@@ -60,7 +62,7 @@ func (f *File) acquireCopyForOpenLocked(ctx context.Context, request preparedOpe
 
 // acquireNewestCopyLocked returns a reference to a working copy of the newest version.
 func (f *File) acquireNewestCopyLocked(ctx context.Context, request preparedOpen) (*workingCopy, error) {
-	if w := f.findSharedCopyLocked((*workingCopy).hasNewestBaseLocked); w != nil {
+	if w := f.findSharedCopyLocked(request, (*workingCopy).hasNewestBaseLocked); w != nil {
 		return w.retainLocked(), nil
 	}
 	return f.addCopyLocked(ctx, request)
@@ -70,7 +72,7 @@ func (f *File) acquireNewestCopyLocked(ctx context.Context, request preparedOpen
 func (h *Handle) catchUpSharedCopy(ctx context.Context, request preparedOpen) error {
 	f := h.file
 	isCurrent := func() bool { return h.copy.hasNewestBaseLocked() }
-	if !f.hasSharedCopy() || h.isReader {
+	if !h.sharesCopy {
 		return nil
 	}
 	if !h.IsWritable() {
@@ -103,15 +105,13 @@ func (h *Handle) catchUpSharedCopy(ctx context.Context, request preparedOpen) er
 // prepareSharedRead looks for appended bytes before a gateway's read that ends at the offset end. With
 // direct I/O the kernel does not ask for the size.
 func (h *Handle) prepareSharedRead(ctx context.Context, end int64) error {
-	if !h.file.hasSharedCopy() || end <= h.GetSize() {
+	if !h.file.table.isGateway || end <= h.GetSize() {
 		return nil
 	}
 	return h.refreshSharedReader(ctx)
 }
 
-func (h *Handle) isSharedReader() bool {
-	return h.file.hasSharedCopy() && !h.IsWritable() && !h.isReader
-}
+func (h *Handle) isSharedReader() bool { return h.file.table.isGateway && !h.IsWritable() }
 
 // refreshSharedReader lets a gateway's read-only handle see what other clients have appended.
 func (h *Handle) refreshSharedReader(ctx context.Context) error {
@@ -133,7 +133,7 @@ func (w *workingCopy) canFollowGrowthLocked() bool {
 // advanceReaders is SynchronizeViews that also advances a gateway's read-only handles.
 func (f *File) advanceReaders(ctx context.Context) (firstErr error) {
 	defer f.SynchronizeViews(ctx)
-	if !f.hasSharedCopy() {
+	if !f.table.isGateway {
 		return nil
 	}
 	for _, w := range evaluate(f, func() []*workingCopy { return slices.Clone(f.copies) }) {
@@ -157,7 +157,7 @@ func (f *File) advanceReaders(ctx context.Context) (firstErr error) {
 // a gateway's other views too, because sendfile and copy_file_range stop at it.
 func (w *workingCopy) markSharedGrowthLocked(editedView *View) {
 	for _, h := range w.file.handles {
-		if h.copy == w && h.view != editedView && h.isReadable() {
+		if h.sharesCopy && h.copy == w && h.view != editedView && h.isReadable() {
 			h.view.cache.grownCopy = w
 		}
 	}

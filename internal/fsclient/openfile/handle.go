@@ -38,6 +38,8 @@ type Handle struct {
 	isRegisteredReader bool
 	// isCreator is set if the open created the file.
 	isCreator bool
+	// sharesCopy is set for the handles of a gateway and of PostgreSQL; see gateway.go.
+	sharesCopy bool
 	// usesDirectIO is set if read and write bypass the page cache. keepsPages is set if
 	// the pages that were cached before the open remain valid.
 	usesDirectIO, keepsPages bool

@@ -256,7 +256,7 @@ func (h *Handle) chooseCachingLocked(isMappedFromStart bool) {
 	case len(v.handles) > 0:
 	case isMappedFromStart:
 		v.setMappedCopyLocked(h.copy)
-	case !h.file.hasSharedCopy():
+	case !h.sharesCopy:
 		h.assumeMappingLocked()
 	}
 	h.recordUnsharedOpenLocked()

@@ -93,9 +93,10 @@ func chooseOpenAction(request OpenRequest, view viewFacts) openAction {
 func (v *View) Open(ctx context.Context, request OpenRequest) (*Handle, error) {
 	h := &Handle{file: v.file, view: v, flags: request.Flags, opener: request.Thread, isCreator: request.IsCreator}
 	h.recordUser(request.Thread)
-	prepared := preparedOpen{OpenRequest: request, isByPostgres: isPostgresOpen(request)}
+	h.sharesCopy = v.file.table.isGateway || v.file.isPostgresOpen(request)
+	prepared := preparedOpen{OpenRequest: request, sharesCopy: h.sharesCopy}
 	isIndependent := func() bool { return v.chooseOpenActionLocked(request) == openIndependently }
-	if h.IsWritable() && !request.IsCreator && !v.file.hasSharedCopy() && evaluate(v.file, isIndependent) {
+	if h.IsWritable() && !request.IsCreator && !h.sharesCopy && evaluate(v.file, isIndependent) {
 		prepared.handOffs = v.acceptHandOffs(ctx, request)
 		v.file.saveTruncations(ctx, request.Flags)
 	}
@@ -150,7 +151,7 @@ type preparedOpen struct {
 	OpenRequest
 	handOffs          []handOff
 	isMappedFromStart bool
-	isByPostgres      bool
+	sharesCopy        bool
 }
 
 func (v *View) chooseOpenActionLocked(request OpenRequest) openAction {
@@ -168,14 +169,13 @@ func (v *View) chooseOpenActionLocked(request OpenRequest) openAction {
 
 func (v *View) attachLocked(ctx context.Context, h *Handle, request preparedOpen) (err error) {
 	f := v.file
-	f.isPostgresFile.Store(request.isByPostgres || f.isPostgresFile.Load() && len(f.handles) > 0)
 	switch action := v.chooseOpenActionLocked(request.OpenRequest); {
 	case action == repeatLookup:
 		return syscall.ESTALE
 	case action == joinWriter:
 		writers := slices.DeleteFunc(slices.Clone(v.handles), func(other *Handle) bool { return other.isReader })
 		h.copy = cmp.Or(v.findHandleLocked(request.Thread, writers), writers[0]).copy.retainLocked()
-	case h.IsWritable() || f.hasSharedCopy():
+	case h.IsWritable() || h.sharesCopy:
 		err = v.attachWriterLocked(ctx, h, request)
 	default:
 		err = v.attachReaderLocked(ctx, h, request.OpenRequest)
