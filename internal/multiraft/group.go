@@ -10,6 +10,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/core"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/statestore"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 )
 
 // Group is the handle of one Raft group on one node. Its methods are safe for
@@ -129,6 +130,15 @@ func (group *Group) ReadIndex(ctx context.Context) (term uint64, err error) {
 func (group *Group) ReadIndexOnVoter(ctx context.Context) (term uint64, err error) {
 	result := group.host.runRequest(ctx, func(w core.Waiter) { group.host.node.ReadIndexOnVoter(group.id, w) })
 	return result.term, result.err
+}
+
+// GetReadQuorum is ReadIndex without its round trip, for a node that leads in the given term. A read that follows
+// is linearizable only if the client confirms the result, which must not be modified.
+func (group *Group) GetReadQuorum(ctx context.Context, term uint64) (*multiraftpb.ReadQuorum, error) {
+	group.requestCount.Add(1)
+	result := group.host.runRequest(ctx, func(w core.Waiter) { group.host.node.GetReadQuorum(group.id, term, w) })
+	quorum, _ := result.value.(*multiraftpb.ReadQuorum)
+	return quorum, result.err
 }
 
 // SetMembers logs the nodes that should host the group; members[0] is the

@@ -105,7 +105,18 @@ func Open(endpoint *rpc.Endpoint, options Options) (*Host, error) {
 		host.executor.submitOrDrop(func() { host.node.Receive(envelope) })
 	})
 	multiraftpb.SendSnapshotPage.Handle(endpoint.Server, host.snapshots.receivePage)
+	multiraftpb.GetTerm.Handle(endpoint.Server, host.getTerm)
 	return host, nil
+}
+
+func (host *Host) getTerm(
+	_ context.Context, request *multiraftpb.GetTermRequest,
+) (*multiraftpb.GetTermResponse, error) {
+	group := host.GetGroup(ids.GroupID(request.Group))
+	if group == nil || host.ctx.Err() != nil {
+		return nil, fserr.New(fserr.Unavailable, "this node runs no replica of group %d", request.Group)
+	}
+	return group.GetStatus().DescribeTerm(), nil
 }
 
 func (host *Host) recoverNode() (err error) {

@@ -72,6 +72,8 @@ type nodeState struct {
 	// Calls to it are hedged early, so that a dead node costs one hedge delay
 	// instead of one for each group that it led.
 	isSuspect atomic.Bool
+	// excludedUntil, if not nil, is when the node may be asked to confirm reads again.
+	excludedUntil atomic.Pointer[time.Time]
 	// retryBudget is nil until the node has refused a call as Overloaded.
 	retryBudget atomic.Pointer[retryBudget]
 }

@@ -60,12 +60,14 @@ type Client struct {
 	readers       readerTable
 	leases        *leasecache.Holder
 	channels      *mutationChannelPool
-	busyShards    busyShards
 	readSlots     readSlots
 	renewalSlots  readSlots
 	listings      listingTimes
 	listingCopies listingCopies
 	partitions    *partition.Router
+
+	// The leaders of busyShards are overloaded. Those of confirmingShards confirm many reads at once.
+	busyShards, confirmingShards hintedShards
 
 	waitsForOutage func() bool
 	sessionCheck   atomic.Pointer[SessionCheck]

@@ -8,6 +8,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -20,18 +21,18 @@ const slowReadLatency = 200 * time.Millisecond
 // leaderRetryPeriod is the number of lookups of a name without a lease, of which one must go to a busy leader.
 const leaderRetryPeriod = 8
 
-// busyShards remembers the shards whose leaders are overloaded.
-type busyShards struct {
+// hintedShards remembers the shards that a hint has named within busyHintDuration.
+type hintedShards struct {
 	// deadlines maps an ids.GroupID to a time.Time.
 	deadlines sync.Map
 }
 
-func (b *busyShards) add(group ids.GroupID) {
-	b.deadlines.Store(group, time.Now().Add(busyHintDuration))
+func (s *hintedShards) add(group ids.GroupID) {
+	s.deadlines.Store(group, time.Now().Add(busyHintDuration))
 }
 
-func (b *busyShards) contains(group ids.GroupID) bool {
-	deadline, isFound := b.deadlines.Load(group)
+func (s *hintedShards) contains(group ids.GroupID) bool {
+	deadline, isFound := s.deadlines.Load(group)
 	return isFound && time.Now().Before(deadline.(time.Time))
 }
 
@@ -45,21 +46,34 @@ type hintedResponse[Response any] interface {
 // not be nil, and follows the response's hints.
 func callVoter[Request, Response any, Read namespacepb.VoterRead[Request], Hinted hintedResponse[Response]](
 	ctx context.Context, c *Client, inode ids.Inode, method *rpc.Method[Request, Response], request *Request,
-) (*Response, error) {
-	group, options, call := c.getShard(inode), Read(request).GetOptions(), leaderclient.Call[Request, Response]
+) (response *Response, err error) {
+	group, options := c.getShard(inode), Read(request).GetOptions()
 	options.SupportsPartitions = true
 	// Only the leader extends leases, and that saves the further reads of the whole shard.
 	options.AllowsFollower = options.AllowsFollower && c.busyShards.contains(group) && !c.leases.HasExpiredLeases(inode)
-	if options.AllowsFollower {
-		call = leaderclient.CallAnyVoter
-	}
 	start := time.Now()
 	defer c.observeRead(start)
 	if err := c.waitForCancellations(ctx, inode); err != nil {
 		return nil, err
 	}
-	response, err := call(ctx, c.router, group, method, request)
+	switch {
+	case options.AllowsFollower:
+		response, err = leaderclient.CallAnyVoter(ctx, c.router, group, method, request)
+	case c.confirmingShards.contains(group) || c.busyShards.contains(group):
+		response, err = leaderclient.Call(ctx, c.router, group, method, request)
+	default:
+		response, err = leaderclient.ReadWithConfirmation(ctx, c.router, group,
+			func(ctx context.Context, confirmsTerm bool) (*Response, *multiraftpb.ReadQuorum, error) {
+				options.ConfirmsTerm = confirmsTerm
+				response, err := leaderclient.Call(ctx, c.router, group, method, request)
+				options.ConfirmsTerm = false
+				return response, Hinted(response).GetHints().GetQuorum(), err
+			})
+	}
 	hints := Hinted(response).GetHints()
+	if hints.GetSharesConfirmations() {
+		c.confirmingShards.add(group)
+	}
 	// A leader that is saturated by large replies, or has just been elected, serves too few reads to give the hint.
 	if hints.GetIsLeaderBusy() || time.Since(start) >= slowReadLatency && c.leases.HasManyHolders(inode) {
 		c.busyShards.add(group)

@@ -21,31 +21,25 @@ const (
 type readRate struct {
 	readCount   atomic.Uint64
 	sampleStart atomic.Pointer[time.Time]
-	isBusy      atomic.Bool
+	// isHigh is isBusy for any number of clients.
+	isBusy, isHigh atomic.Bool
 }
 
-// makeHints returns nil if neither hint is set.
-func makeHints(isShared, isLeaderBusy bool) *namespacepb.ReadHints {
-	if !isShared && !isLeaderBusy {
-		return nil
-	}
-	return &namespacepb.ReadHints{IsShared: isShared, IsLeaderBusy: isLeaderBusy}
-}
-
-// countRead counts a read, and reports whether the leader is busy.
-func (l *leader) countRead() (isBusy bool) {
+// countRead counts a read, and returns the hints about the leader's load.
+func (l *leader) countRead() *namespacepb.ReadHints {
 	rate := &l.readRate
 	if rate.readCount.Add(1)%rateSampleReads == 0 {
 		start := rate.sampleStart.Swap(new(time.Now()))
 		hasManyClients := l.Leases.CountActiveHolders() >= lease.ManyHolders || l.legacyLeases.HasManyClients()
-		rate.isBusy.Store(start != nil && time.Since(*start) < busySampleTime && hasManyClients)
+		rate.isHigh.Store(start != nil && time.Since(*start) < busySampleTime)
+		rate.isBusy.Store(rate.isHigh.Load() && hasManyClients)
 	}
-	return rate.isBusy.Load()
+	return &namespacepb.ReadHints{IsLeaderBusy: rate.isBusy.Load(), SharesConfirmations: rate.isHigh.Load()}
 }
 
 // checkSharedLease returns a follower's hints for a client that requests a lease on
 // key. Only the leader can grant one that it has not logged as shared.
 func (r *replica) checkSharedLease(key legacylease.Key) (hints *namespacepb.ReadHints, needsLeader bool) {
 	isShared := legacylease.IsKeyLogged(r.GetShardRecord().GetSharedKeyHashes(), key)
-	return makeHints(isShared, false), !isShared
+	return &namespacepb.ReadHints{IsShared: isShared}, !isShared
 }

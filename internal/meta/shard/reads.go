@@ -18,24 +18,43 @@ import (
 // stream of renames out of the directory cannot starve it.
 const maxWholePageAttempts = 16
 
+// readWithHints performs a read that is linearizable, or becomes so when the client confirms it (N2).
+// read must put the hints into its response.
+func readWithHints[Response any](
+	ctx context.Context, l *leader, options *namespacepb.ReadOptions,
+	read func(namespace.Reader, *namespacepb.ReadHints) (*Response, error),
+) (_ *Response, err error) {
+	hints, runRead := l.countRead(), txn.Read[Response]
+	if options.GetConfirmsTerm() {
+		if hints.Quorum, err = l.group.GetReadQuorum(ctx, l.term); err != nil {
+			return nil, err
+		}
+		runRead = txn.ReadUnconfirmed
+	}
+	return runRead(ctx, l.Driver, func(reader namespace.Reader) (*Response, error) { return read(reader, hints) })
+}
+
 func (l *leader) lookup(ctx context.Context, request *namespacepb.LookupRequest) (*namespacepb.LookupResponse, error) {
-	var isShared bool
-	response, err := txn.Read(ctx, l.Driver, func(reader namespace.Reader) (*namespacepb.LookupResponse, error) {
+	response, err := readWithHints(ctx, l, request.Options, func(
+		reader namespace.Reader, hints *namespacepb.ReadHints,
+	) (*namespacepb.LookupResponse, error) {
 		readStart := l.legacyLeases.BeginRead(l.term, ids.SessionID(request.Options.GetSession()), request.LeaseHolder)
 		response, err := l.Leases.Lookup(reader, request)
-		if err == nil && response.Entry.IsDirectory() {
+		if err != nil {
+			return nil, err
+		}
+		if response.Hints = hints; response.Entry.IsDirectory() {
 			key := legacylease.EntryKey(ids.Inode(request.Directory), request.Name)
 			entry := l.legacyLeases.Grant(readStart, key, leasepb.LegacyValue{
 				Subdirectory: ids.Inode(response.Entry.Inode),
 			})
 			attributes := l.grantAttributes(readStart, response.State)
-			response.EntryLeased, response.AttributesLeased, isShared = entry.IsLeased,
+			response.EntryLeased, response.AttributesLeased, hints.IsShared = entry.IsLeased,
 				attributes.IsLeased, entry.IsShared
 		}
-		return response, err
+		return response, nil
 	})
-	if isBusy := l.countRead(); err == nil {
-		response.Hints = makeHints(isShared, isBusy)
+	if err == nil {
 		l.grantGrowth(response.State)
 		response.Lease.CopyGrowthGrant(response.State)
 		l.Leases.GrantUnleasedTarget(request.Lease, response)
@@ -46,7 +65,9 @@ func (l *leader) lookup(ctx context.Context, request *namespacepb.LookupRequest)
 func (l *leader) getInode(
 	ctx context.Context, request *namespacepb.GetInodeRequest,
 ) (*namespacepb.GetInodeResponse, error) {
-	return txn.Read(ctx, l.Driver, func(reader namespace.Reader) (*namespacepb.GetInodeResponse, error) {
+	return readWithHints(ctx, l, request.Options, func(
+		reader namespace.Reader, hints *namespacepb.ReadHints,
+	) (*namespacepb.GetInodeResponse, error) {
 		readStart := l.legacyLeases.BeginRead(l.term, ids.SessionID(request.Options.GetSession()), request.LeaseHolder)
 		response, err := l.Leases.GetInode(reader, request)
 		if err != nil {
@@ -55,7 +76,7 @@ func (l *leader) getInode(
 		l.grantGrowth(response.State)
 		response.Lease.CopyGrowthGrant(response.State)
 		attributes := l.grantAttributes(readStart, response.State)
-		response.AttributesLeased, response.Hints = attributes.IsLeased, makeHints(attributes.IsShared, l.countRead())
+		response.AttributesLeased, hints.IsShared, response.Hints = attributes.IsLeased, attributes.IsShared, hints
 		return response, nil
 	})
 }
@@ -64,7 +85,9 @@ func (l *leader) readDirectory(
 	ctx context.Context, request *namespacepb.ReadDirectoryRequest,
 ) (*namespacepb.ReadDirectoryResponse, error) {
 	attemptCount := 0
-	return txn.Read(ctx, l.Driver, func(reader namespace.Reader) (*namespacepb.ReadDirectoryResponse, error) {
+	return readWithHints(ctx, l, request.Options, func(
+		reader namespace.Reader, hints *namespacepb.ReadHints,
+	) (*namespacepb.ReadDirectoryResponse, error) {
 		response, err := l.Leases.ReadDirectory(reader, request)
 		attemptCount++
 		if errors.As(err, new(*namespace.BlockedError)) && attemptCount >= maxWholePageAttempts &&
@@ -72,7 +95,7 @@ func (l *leader) readDirectory(
 			err = nil
 		}
 		if err == nil {
-			response.Hints = makeHints(false, l.countRead())
+			response.Hints = hints
 		}
 		return response, err
 	})

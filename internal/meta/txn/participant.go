@@ -138,6 +138,18 @@ func Read[Response any](
 	return retryRead(ctx, d, nil, read)
 }
 
+// ReadUnconfirmed is Read after multiraft.Group.GetReadQuorum. It confirms the leadership only for an error,
+// which cannot carry the quorum to the client.
+func ReadUnconfirmed[Response any](
+	ctx context.Context, d *Driver, read func(namespace.Reader) (*Response, error),
+) (*Response, error) {
+	response, err := retryRead(ctx, d, nil, read)
+	if err != nil {
+		return nil, cmp.Or(d.options.Log.ReadIndex(ctx), err)
+	}
+	return response, nil
+}
+
 func retryRead[Response any](
 	ctx context.Context, d *Driver, holder *shardpb.Transaction, read func(namespace.Reader) (*Response, error),
 ) (*Response, error) {

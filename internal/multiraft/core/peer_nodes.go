@@ -25,6 +25,8 @@ type peerNode struct {
 	receiveTick uint64
 	isStalled   bool
 	fullness    Fullness
+	// admittedBootID is 0 if the node was refused, because its disk is out of date.
+	admittedBootID uint64
 }
 
 // recordPeerNode reports false if the sender has the id of a node that runs elsewhere.
@@ -42,7 +44,9 @@ func (node *Node) recordPeerNode(envelope *multiraftpb.Envelope) bool {
 			"node", id, "running_address", runningAddress, "ignored_address", envelope.Address)
 		return false
 	}
-	node.peerNodes[id] = peerNode{envelope.Address, node.tickCount, envelope.IsStalled, Fullness(envelope.Fullness)}
+	node.peerNodes[id] = peerNode{
+		envelope.Address, node.tickCount, envelope.IsStalled, Fullness(envelope.Fullness), envelope.BootId,
+	}
 	return true
 }
 

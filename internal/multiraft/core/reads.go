@@ -37,10 +37,11 @@ const (
 // readQueue has the reads of one replica. They fail when its role, term or leader
 // changes.
 type readQueue struct {
-	// A read moves from queued to rounds. readCount counts both.
-	queued    []Waiter
-	rounds    []readRound
-	readCount int
+	// A read moves from queued to rounds, or waits in unconfirmed. readCount counts all three.
+	unconfirmed []unconfirmedRead
+	queued      []Waiter
+	rounds      []readRound
+	readCount   int
 	// lastRoundID starts at random, so that no confirmation from before a restart
 	// matches a round.
 	lastRoundID uint64
@@ -79,14 +80,21 @@ func (r *replica) isVoter(id uint64) bool {
 }
 
 func (r *replica) queueRead(waiter Waiter) {
+	if r.admitRead(waiter) {
+		r.reads.queued = append(r.reads.queued, waiter)
+	}
+}
+
+// admitRead counts a read, or fails waiter and reports false.
+func (r *replica) admitRead(waiter Waiter) bool {
 	q := &r.reads
 	if q.readCount >= maxReadCount {
 		waiter.Complete(nil, 0, fserr.New(fserr.Overloaded, "group %d has %d waiting reads", r.group.id, q.readCount))
-		return
+		return false
 	}
-	q.queued = append(q.queued, waiter)
 	q.readCount++
 	r.group.markDirty()
+	return true
 }
 
 // startReadRound requires that raft has no output, so that hardState is current.
@@ -185,6 +193,7 @@ func (r *replica) isConfirmed(round *readRound) bool {
 }
 
 func (r *replica) completeReads() {
+	r.completeUnconfirmedReads()
 	q := &r.reads
 	for len(q.rounds) > 0 && q.rounds[0].index <= r.applied.index && r.isConfirmed(&q.rounds[0]) {
 		for _, waiter := range q.rounds[0].waiters {
@@ -218,6 +227,9 @@ func (r *replica) failReads() {
 		for _, waiter := range round.waiters {
 			waiter.Complete(nil, 0, notLeader)
 		}
+	}
+	for _, read := range q.unconfirmed {
+		read.waiter.Complete(nil, 0, notLeader)
 	}
 	*q = readQueue{lastRoundID: q.lastRoundID}
 }

@@ -118,6 +118,10 @@ func (node *Node) admitEnvelope(envelope *multiraftpb.Envelope) bool {
 	if refusal == nil {
 		return true
 	}
+	if peer, isKnown := node.peerNodes[ids.NodeID(envelope.Node)]; isKnown {
+		peer.admittedBootID = 0
+		node.peerNodes[ids.NodeID(envelope.Node)] = peer
+	}
 	if !envelope.ProbeReply.GetIsRolledBack() {
 		node.outbox.getItem(envelope.Address).envelope.ProbeReply = refusal
 	}

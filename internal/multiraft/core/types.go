@@ -42,6 +42,9 @@ type Status struct {
 	// Fullness, on a leader, is that of the disks which the group needs for a majority.
 	// The caller decides which commands to refuse.
 	Fullness Fullness
+
+	// replicaID and bootID are for DescribeTerm.
+	replicaID, bootID uint64
 }
 
 // Waiter receives the outcome of a request, once. Complete must not block or
@@ -74,6 +77,7 @@ type statusKey struct {
 	isLeader, isCopied, isVerified bool
 	fullness                       Fullness
 	term, leaderID                 uint64
+	replicaID, bootID              uint64
 	configuration                  *multiraftpb.Configuration
 }
 
@@ -82,7 +86,8 @@ func (r *replica) getStatusKey() statusKey {
 		return statusKey{}
 	}
 	return statusKey{
-		r.isServing(), r.isCopied, r.isVerified, r.getFullness(), r.hardState.term, r.leaderID, r.configuration,
+		r.isServing(), r.isCopied, r.isVerified, r.getFullness(), r.hardState.term, r.leaderID,
+		r.id, r.getParticipatingBootID(), r.configuration,
 	}
 }
 
@@ -93,7 +98,7 @@ func (r *replica) getStatus() Status {
 	membership := r.configuration.GetMembership()
 	status := Status{
 		HasReplica: membership != nil, IsLeader: r.isServing(), Term: r.hardState.term,
-		MembersVersion: membership.GetVersion(),
+		MembersVersion: membership.GetVersion(), replicaID: r.id, bootID: r.getParticipatingBootID(),
 	}
 	status.Fullness = r.getFullness()
 	if r.leaderID != 0 {
