@@ -35,7 +35,8 @@ func (fs *fileSystem) prepareNextLookups(ctx *requestContext, caller *namespacep
 	call := systemcall.Read(int(ctx.thread))
 	fs.prefetchRenamedNames(ctx, caller, directory, call)
 	// A new file may need no read at all.
-	if flags, _ := call.GetOpenFlags(); expectsNewFile(flags, false) {
+	flags, _ := call.GetOpenFlags()
+	if expectsNewFile(flags, false) && directory.inode.lastCreate.isRecent(ctx.startTime) {
 		return
 	}
 	path := call.ReadSinglePath()

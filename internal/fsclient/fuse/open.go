@@ -93,13 +93,13 @@ func (fs *fileSystem) Create(_ <-chan struct{}, input *fuse.CreateIn, name strin
 		Umask:        input.Umask,
 		OpenExisting: input.Flags&syscall.O_EXCL == 0,
 	})
+	if result.GetExisted() || errors.Is(err, syscall.EEXIST) {
+		parent.inode.lastCreate.Store(nil)
+	} else if err == nil {
+		parent.inode.lastCreate.Store(new(ctx.startTime))
+	}
 	if err != nil {
 		return fs.toStatus(err)
-	}
-	if result.Existed {
-		parent.inode.lastCreate.Store(nil)
-	} else {
-		parent.inode.lastCreate.Store(new(ctx.startTime))
 	}
 	if result.State.Attributes.GetType() != syscall.S_IFREG {
 		// Another mount won the race with a different type. The kernel's second

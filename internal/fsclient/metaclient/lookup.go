@@ -106,7 +106,8 @@ func (c *Client) resolveEntry(
 			state, err = c.GetDirectoryPermissions(ctx, inode)
 		case !state.IsEntryLeased && c.leases.CountRefusals(key) > 0:
 			// The name is contended. The rename that replaces the inode would have to recall a lease on it.
-			state, err = c.readInode(ctx, inode, leasecache.CallStart{})
+			request := &namespacepb.GetInodeRequest{Inode: uint64(inode), IgnoresLastUnlink: true}
+			state, err = c.readInode(ctx, request, leasecache.CallStart{})
 		default:
 			state, err = c.GetState(ctx, inode)
 		}
@@ -178,16 +179,18 @@ func (c *Client) getInodeState(ctx context.Context, inode ids.Inode, allowsParti
 	} else {
 		callStart.Request.IncludesDirectoryState = true
 	}
-	return c.readInode(ctx, inode, callStart)
+	return c.readInode(ctx, &namespacepb.GetInodeRequest{Inode: uint64(inode)}, callStart)
 }
 
-func (c *Client) readInode(ctx context.Context, inode ids.Inode, callStart leasecache.CallStart) (State, error) {
+// readInode sets the options and the lease request of request, and sends it.
+func (c *Client) readInode(
+	ctx context.Context, request *namespacepb.GetInodeRequest, callStart leasecache.CallStart,
+) (State, error) {
 	epoch := c.session.Epoch()
 	// A path walk needs a lease, which a follower does not grant.
-	options := &namespacepb.ReadOptions{AllowsFollower: callStart.Request.GetMaxContentsEntries() == 0}
-	response, err := callVoter(ctx, c, inode, namespacepb.GetInode, &namespacepb.GetInodeRequest{
-		Inode: uint64(inode), Lease: callStart.Request, Options: options,
-	})
+	request.Options = &namespacepb.ReadOptions{AllowsFollower: callStart.Request.GetMaxContentsEntries() == 0}
+	request.Lease = callStart.Request
+	response, err := callVoter(ctx, c, ids.Inode(request.Inode), namespacepb.GetInode, request)
 	c.leases.FinishCall(callStart, response.GetLease())
 	return State{InodeState: response.GetState(), Epoch: epoch}, err
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 // This file keeps a state lease or a reader lease on each file that a mount has open for reading.
@@ -83,6 +84,7 @@ func (c *Client) RetainReaderLease(inode ids.Inode, margin time.Duration) (isLos
 }
 
 // AcquireReaderLease returns the state of an open file, and asks for a recall at its next growth.
+// The link count can be 1 for a file that has just been removed.
 func (c *Client) AcquireReaderLease(ctx context.Context, inode ids.Inode) (State, error) {
 	return c.reportRead(ctx, inode, c.clock.Now())
 }
@@ -90,7 +92,7 @@ func (c *Client) AcquireReaderLease(ctx context.Context, inode ids.Inode) (State
 func (c *Client) reportRead(ctx context.Context, inode ids.Inode, readTimeNs int64) (State, error) {
 	callStart := c.leases.BeginCall(c.getShard(inode))
 	callStart.Request.ReadTimeNs = readTimeNs
-	return c.readInode(ctx, inode, callStart)
+	return c.readInode(ctx, &namespacepb.GetInodeRequest{Inode: uint64(inode), IgnoresLastUnlink: true}, callStart)
 }
 
 // renewReaderLease runs after key has left the cache, and before its recall is acknowledged. After a

@@ -34,7 +34,7 @@ func (l *Leader) Lookup(
 func (l *Leader) GetInode(
 	reader namespace.Reader, request *namespacepb.GetInodeRequest,
 ) (*namespacepb.GetInodeResponse, error) {
-	state, err := reader.GetInode(ids.Inode(request.Inode))
+	state, err := reader.IgnoreLastUnlink(request.IgnoresLastUnlink).GetInode(ids.Inode(request.Inode))
 	if err != nil {
 		return nil, err
 	}
@@ -46,7 +46,7 @@ func (l *Leader) GetInode(
 	if inode := ids.Inode(request.Inode); update != nil && request.Lease.ReadTimeNs != 0 {
 		// A commit between the first read and the grant has announced nothing to this holder.
 		l.grantReaderKey(request.Lease, inode, update)
-		if state, err = l.newReader().GetInode(inode); err != nil {
+		if state, err = l.newReader().IgnoreLastUnlink(request.IgnoresLastUnlink).GetInode(inode); err != nil {
 			return nil, err
 		}
 	}

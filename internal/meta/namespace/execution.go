@@ -249,7 +249,8 @@ func (e *execution) getEntry(parent *shardpb.InodeRecord, name []byte) (*namespa
 	if stored == nil {
 		return nil, e.checkOwnsName(parent, name)
 	}
-	return stored.GetEntry(), checkIntent(stored.GetIntent())
+	entry, blocker := e.staged.resolveEntry(stored)
+	return entry, checkIntent(blocker)
 }
 
 func (e *execution) readEntryRecord(entryKey key) (*shardpb.EntryRecord, error) {

@@ -189,7 +189,14 @@ func (m *Machine) ObserveCommit() {
 // command would be incomplete or blocked. reader is the live database,
 // which may be stale, so the result is a hint: only Apply decides.
 func (m *Machine) DryRun(reader pebble.Reader, command *shardpb.Command) *Result {
-	e := &execution{Reader: m.NewReader(reader), machine: m}
+	return m.DryRunAfter(reader, command, nil)
+}
+
+// DryRunAfter is DryRun with the entries that the given staged mutations will leave when they are decided.
+func (m *Machine) DryRunAfter(
+	reader pebble.Reader, command *shardpb.Command, changes map[shardpb.TransactionID]StagedChange,
+) *Result {
+	e := &execution{Reader: m.NewReader(reader).WithStagedView(StagedView{Changes: changes}), machine: m}
 	if err := e.recordOutcome(e.execute(command)); err != nil {
 		return &Result{}
 	}

@@ -36,6 +36,8 @@ type Reader struct {
 	shard    *shardpb.ShardRecord
 	// settledInode is set by IgnoreIntentsOf.
 	settledInode ids.Inode
+	// ignoresLastUnlink is set by IgnoreLastUnlink.
+	ignoresLastUnlink bool
 	// staged is set by WithStagedView.
 	staged StagedView
 }
@@ -64,6 +66,13 @@ func (r Reader) IgnoreIntentsOf(inode ids.Inode) Reader {
 	return r
 }
 
+// IgnoreLastUnlink returns a reader that implements GetInodeRequest.IgnoresLastUnlink if isIgnored is true. The
+// readers of a name that many clients rename over would otherwise wait for each decision, and then start again.
+func (r Reader) IgnoreLastUnlink(isIgnored bool) Reader {
+	r.ignoresLastUnlink = isIgnored
+	return r
+}
+
 func listInodeIntents(inode *shardpb.InodeRecord) []*shardpb.Transaction {
 	pending := slices.Concat(inode.UnlinkIntents, inode.LinkIntents)
 	for _, intent := range [...]*shardpb.Transaction{inode.MoveIntent, inode.RemoveIntent, inode.UpdateIntent} {
@@ -77,6 +86,9 @@ func listInodeIntents(inode *shardpb.InodeRecord) []*shardpb.Transaction {
 func (r Reader) checkInodeIntents(inode *shardpb.InodeRecord) error {
 	pending := listInodeIntents(inode)
 	if len(pending) == 0 || getNumber(inode) == r.settledInode {
+		return nil
+	}
+	if r.ignoresLastUnlink && inode.Attributes.LinkCount == 1 && len(inode.LinkIntents) == 0 {
 		return nil
 	}
 	return &PendingInodeError{Inode: getNumber(inode), Transactions: pending}

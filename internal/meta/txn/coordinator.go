@@ -33,6 +33,10 @@ type coordinator struct {
 	isSequential bool
 	// queuedName is set once the rename has entered the queue of its destination.
 	queuedName *destinationName
+	// queueTurn is closed when the rename is the first of that queue.
+	queueTurn chan struct{}
+	// predecessor is the latest staged mutation whose commit a dry run has assumed, or nil.
+	predecessor *shardpb.Transaction
 	// isCountedAsStaged is set while Driver.stagedCounts includes the mutation.
 	isCountedAsStaged bool
 
@@ -116,7 +120,7 @@ func (c *coordinator) runAttempt(ctx context.Context) (*namespace.Result, error)
 		}
 		var result *namespace.Result
 		if c.canSpanShards() {
-			result = c.options.Machine.DryRun(c.options.Database, command)
+			result = c.dryRunPastStaged(command)
 		}
 		var err error
 		if result == nil || (result.Blocker == nil && len(result.MissingSteps) == 0 && !result.AffectsDirectory) {

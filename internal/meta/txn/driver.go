@@ -63,6 +63,8 @@ type Runtime interface {
 	Now() int64
 	// Sleep returns ctx.Err() if ctx ends first.
 	Sleep(ctx context.Context, duration time.Duration) error
+	// WaitForSignal returns nil when signal is closed or after timeout, and an error if ctx ends first.
+	WaitForSignal(ctx context.Context, signal <-chan struct{}, timeout time.Duration) error
 	GetRandom() uint64
 	// RunConcurrently returns when both tasks have.
 	RunConcurrently(first, second func())
@@ -93,8 +95,10 @@ type Driver struct {
 		attempts map[shardpb.TransactionID]attemptState
 		// stagedChanges is namespace.StagedView.Changes for the active attempts.
 		stagedChanges map[shardpb.TransactionID]namespace.StagedChange
-		participants  map[ids.GroupID]participantState
-		renameQueues  map[destinationName][]*coordinator
+		// awaited has those of them for which a call on this shard waits.
+		awaited      map[shardpb.TransactionID]bool
+		participants map[ids.GroupID]participantState
+		renameQueues map[destinationName][]*coordinator
 		// stagedCounts has the number of staged mutations in progress, by directory.
 		stagedCounts map[ids.Inode]int
 	}
@@ -118,6 +122,7 @@ func NewDriver(options Options) *Driver {
 	driver := &Driver{options: options}
 	driver.mu.attempts = make(map[shardpb.TransactionID]attemptState)
 	driver.mu.stagedChanges = make(map[shardpb.TransactionID]namespace.StagedChange)
+	driver.mu.awaited = make(map[shardpb.TransactionID]bool)
 	driver.mu.participants = make(map[ids.GroupID]participantState)
 	driver.mu.renameQueues = make(map[destinationName][]*coordinator)
 	driver.mu.stagedCounts = make(map[ids.Inode]int)

@@ -194,6 +194,7 @@ func (d *Driver) waitOrYield(ctx context.Context, holder, blocker *shardpb.Trans
 		// The resolution is in a batch that is about to be committed.
 		return retry.wait(ctx)
 	}
+	d.markAwaited(blocker)
 	for d.options.Machine.HasIntent(blocker) {
 		response, err := d.options.Peers.GetDecision(ctx, &shardpb.GetDecisionRequest{Transaction: blocker})
 		switch {

@@ -3,17 +3,13 @@ package txn
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
 )
 
 // Renames across shards onto one name run in the order of their arrival. If they ran concurrently,
 // all would plan to replace the same inode, and all but one would abort. A queued rename has no
-// intent, so no transaction waits for it.
-
-// pollDivisor makes a queued rename's pause a small part of the time since the queue last advanced.
-const pollDivisor = 16
+// intent, so no transaction waits for it. The next starts as soon as a staged rename has taken effect.
 
 type destinationName struct {
 	directory uint64
@@ -30,37 +26,37 @@ func (c *coordinator) needsRenameQueue(result *namespace.Result) bool {
 func (c *coordinator) waitInRenameQueue(ctx context.Context) error {
 	rename := c.request.GetRename()
 	c.queuedName = &destinationName{rename.DestinationDirectory, string(rename.DestinationName)}
+	c.queueTurn = make(chan struct{})
 	c.mu.Lock()
 	c.mu.renameQueues[*c.queuedName] = append(c.mu.renameQueues[*c.queuedName], c)
 	c.mu.Unlock()
-	var stalled time.Duration
-	for index := c.getRenameQueueIndex(); index > 0; {
-		pause := min(max(stalled/pollDivisor, time.Duration(index)*minBackoff), maxBackoff)
-		if err := c.options.Runtime.Sleep(ctx, pause); err != nil {
+	for !c.isFirstInRenameQueue() {
+		if err := c.options.Runtime.WaitForSignal(ctx, c.queueTurn, maxBackoff); err != nil {
 			return err
-		}
-		stalled += pause
-		if next := c.getRenameQueueIndex(); next != index {
-			index, stalled = next, 0
 		}
 	}
 	return nil
 }
 
-func (c *coordinator) getRenameQueueIndex() int {
+func (c *coordinator) isFirstInRenameQueue() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return slices.Index(c.mu.renameQueues[*c.queuedName], c)
+	return c.mu.renameQueues[*c.queuedName][0] == c
 }
 
+// leaveRenameQueue does nothing unless the mutation is in a queue.
 func (c *coordinator) leaveRenameQueue() {
 	if c.queuedName == nil {
 		return
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	queue := slices.DeleteFunc(c.mu.renameQueues[*c.queuedName], func(other *coordinator) bool { return other == c })
-	if c.mu.renameQueues[*c.queuedName] = queue; len(queue) == 0 {
-		delete(c.mu.renameQueues, *c.queuedName)
+	name := *c.queuedName
+	index := slices.Index(c.mu.renameQueues[name], c)
+	queue := slices.Delete(c.mu.renameQueues[name], index, index+1)
+	if c.mu.renameQueues[name], c.queuedName = queue, nil; len(queue) == 0 {
+		delete(c.mu.renameQueues, name)
+	} else if index == 0 {
+		close(queue[0].queueTurn)
 	}
 }

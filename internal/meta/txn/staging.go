@@ -62,8 +62,7 @@ func (c *coordinator) runStaged(
 		})
 	}
 	c.mutation.Staging.RestoresMtimes = c.hasFormat2()
-	if dryRun := c.options.Machine.DryRun(c.options.Database, command); dryRun.Blocker != nil ||
-		len(dryRun.MissingSteps) > 0 ||
+	if dryRun := c.dryRunPastStaged(command); dryRun.Blocker != nil || len(dryRun.MissingSteps) > 0 ||
 		dryRun.MustRestart || dryRun.AffectsDirectory {
 		return nil, errSequential
 	}
@@ -71,7 +70,7 @@ func (c *coordinator) runStaged(
 	var staged *namespace.Result
 	var err error
 	prepared, prepareErrs := make([]*shardpb.PrepareResponse, len(requests)), make([]error, len(requests))
-	runParts := func() { staged, err = c.proposeCommit(ctx, command) }
+	runParts := func() { staged, err = c.proposeStaged(ctx, command) }
 	for index, request := range requests {
 		c.participants = append(c.participants, ids.GroupID(request.Group))
 		runPrepare, runOthers := func() { prepared[index], prepareErrs[index] = c.sendPrepare(ctx, request) }, runParts
@@ -156,6 +155,10 @@ func newDecideCommand(decide *shardpb.Decide) *shardpb.Command {
 
 // finishStagedCommit logs the commit of a transaction whose call has returned.
 func (c *coordinator) finishStagedCommit(ctx context.Context) {
+	// The next rename's intent directly follows the Decide entry, which would starve a call that waits for this one.
+	if !c.isAwaited(c.mutation.Transaction) {
+		c.leaveRenameQueue()
+	}
 	result, _ := c.proposeCommit(ctx, newDecideCommand(c.stagedCommit)) // An error leaves the commit to recovery.
 	c.finishAttempt(result)
 	c.leaveRenameQueue()
@@ -214,7 +217,11 @@ func readPastStaged[Response any](
 	if response, err = read(reader.WithStagedView(view)); err != nil {
 		return nil, err
 	}
-	// A deposed leader's mutation may have taken effect after changes that its database lacks.
+	// A deposed leader's mutation may have taken effect after changes that its database lacks. Those are changes of
+	// other names, because the mutation had its intent on this one.
+	if _, readsOneName := any(response).(*namespacepb.LookupResponse); readsOneName {
+		return response, nil
+	}
 	return response, d.options.Log.ReadIndex(ctx)
 }
 

@@ -23,6 +23,13 @@ func TestLockScenarioDetectsInjectedBugs(t *testing.T) {
 	})
 }
 
+func TestRaftScenarioDetectsInjectedBugs(t *testing.T) {
+	requireDetection(t, runRaftWithBug, "a client-confirmed read of group", map[string]injectedBug{
+		"confirmation by a minority":   bugMinorityConfirmation,
+		"confirmation by a later term": bugConfirmationByLaterTerm,
+	})
+}
+
 // requireDetection requires, for each of bugs, a seed that fails with expectedPattern and passes without the bug.
 func requireDetection(
 	t *testing.T, run func(*world.World, injectedBug) error, expectedPattern string, bugs map[string]injectedBug,

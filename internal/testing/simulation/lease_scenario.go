@@ -36,6 +36,8 @@ const (
 	bugUnloggedDuration
 	bugReleaseInFirstRound
 	bugReleaseBeforeDecisions
+	bugMinorityConfirmation
+	bugConfirmationByLaterTerm
 )
 
 // leaseScenario runs the namespace workload and changes of inodes through lease caches, with

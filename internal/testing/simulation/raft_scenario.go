@@ -12,6 +12,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/statestore"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 	"github.com/vulcan-fs/vulcan/internal/testing/simulation/raftcluster"
 	"github.com/vulcan-fs/vulcan/internal/testing/simulation/world"
 )
@@ -52,10 +53,13 @@ type raftScenario struct {
 	cluster   *raftcluster.Cluster
 	histories []counterHistory
 	isEnding  bool
+	bug       injectedBug
 }
 
-func runRaftScenario(w *world.World) error {
-	s := &raftScenario{world: w}
+func runRaftScenario(w *world.World) error { return runRaftWithBug(w, noBug) }
+
+func runRaftWithBug(w *world.World, bug injectedBug) error {
+	s := &raftScenario{world: w, bug: bug}
 	for range 1 + w.Random.IntN(3) {
 		s.histories = append(s.histories, counterHistory{incrementResults: map[uint64]bool{}})
 	}
@@ -70,7 +74,7 @@ func runRaftScenario(w *world.World) error {
 		s.cluster.Start()
 		for client, call := range slices.Repeat([]func(
 			ids.GroupID,
-		) error{s.increment, s.readOnLeader, s.readOnVoter}, 2) {
+		) error{s.increment, s.readOnLeader, s.readOnVoter, s.readAndConfirm}, 2) {
 			w.NewProcess(fmt.Sprint("client", client)).Go(func() { s.runClient(call) })
 		}
 		s.cluster.InjectFaults(faultPeriod)
@@ -118,6 +122,29 @@ func (s *raftScenario) readOnLeader(group ids.GroupID) error {
 
 func (s *raftScenario) readOnVoter(group ids.GroupID) error {
 	return s.checkRead("read on any voter", group, raftcluster.CallRandomNode, (*raftcluster.Replica).ReadIndexOnVoter)
+}
+
+func (s *raftScenario) readAndConfirm(group ids.GroupID) error {
+	minimum := s.histories[group].highestCount
+	count, err := raftcluster.CallLeaderAndConfirm(s.cluster, group,
+		func(replica *raftcluster.Replica) (uint64, *multiraftpb.ReadQuorum, error) {
+			quorum, err := replica.GetReadQuorum(replica.GetStatus().Term)
+			if err != nil {
+				return 0, nil, err
+			}
+			switch quorum = quorum.CloneVT(); s.bug {
+			case bugMinorityConfirmation:
+				quorum.NeededCount = max(quorum.NeededCount, 1) - 1
+			case bugConfirmationByLaterTerm:
+				quorum.Term++
+			}
+			count, err := replica.Machine.(counterMachine).readCount(replica.GetDB())
+			return count, quorum, err
+		})
+	if err == nil {
+		s.recordCount("client-confirmed read", group, count, minimum)
+	}
+	return err
 }
 
 // checkRead reads the counter after readIndex, on the replica that callReplica chooses.

@@ -15,6 +15,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/meta/shardleader"
 	"github.com/vulcan-fs/vulcan/internal/meta/txn"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/statestore"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 	"github.com/vulcan-fs/vulcan/internal/testing/simulation/raftcluster"
@@ -168,12 +169,37 @@ func (m *metadata) mutate(
 func readShard[Request, Response any](
 	m *metadata, inode uint64, read func(namespace.Reader, *Request) (*Response, error), request *Request,
 ) (*Response, error) {
-	return raftcluster.CallLeaderUntilDone(m.Cluster, m.GetSlotGroup(ids.Inode(inode).Slot()),
-		serveOnShard(func(l *shardLeader) (*Response, error) {
-			return txn.Read(l.ctx, l.Driver, func(reader namespace.Reader) (*Response, error) {
-				return read(reader, request)
+	return readOnLeader(m, inode, func(_ *shardLeader, reader namespace.Reader) (*Response, error) {
+		return read(reader, request)
+	})
+}
+
+// readOnLeader is readShard for a read that needs the leader. The client tries to confirm half of the reads.
+func readOnLeader[Response any](
+	m *metadata, inode uint64, read func(*shardLeader, namespace.Reader) (*Response, error),
+) (*Response, error) {
+	group := m.GetSlotGroup(ids.Inode(inode).Slot())
+	bindLeader := func(l *shardLeader) func(namespace.Reader) (*Response, error) {
+		return func(reader namespace.Reader) (*Response, error) { return read(l, reader) }
+	}
+	if m.world.DrawChance(0.5) {
+		response, err := raftcluster.CallLeaderAndConfirm(m.Cluster, group,
+			func(replica *raftcluster.Replica) (response *Response, quorum *multiraftpb.ReadQuorum, err error) {
+				response, err = serveOnShard(func(l *shardLeader) (_ *Response, err error) {
+					if quorum, err = replica.GetReadQuorum(l.term); err != nil {
+						return nil, err
+					}
+					return txn.ReadUnconfirmed(l.ctx, l.Driver, bindLeader(l))
+				})(replica)
+				return response, quorum, err
 			})
-		}))
+		if !raftcluster.IsTransient(err) {
+			return response, err
+		}
+	}
+	return raftcluster.CallLeaderUntilDone(m.Cluster, group, serveOnShard(func(l *shardLeader) (*Response, error) {
+		return txn.Read(l.ctx, l.Driver, bindLeader(l))
+	}))
 }
 
 // execute logs a command that no intent can block.

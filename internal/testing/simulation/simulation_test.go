@@ -41,7 +41,7 @@ var (
 		"prepare, MODE_PREDICT", "prepare, MODE_SEQUENTIAL", "prepare, MODE_STAGE", "inquiry about an intent",
 	}
 	scenarioEvents = map[string][]string{
-		"raft": {"increment", "read", "read on any voter"},
+		"raft": {"increment", "read", "read on any voter", "client-confirmed read", "read without a confirmation"},
 		"namespace": append([]string{
 			"namespace operation, successful=true", "namespace operation, successful=false",
 		}, transactionEvents...),

@@ -356,11 +356,11 @@ type GetInodeRequest struct {
 	LeaseHolder uint64        `protobuf:"varint,2,opt,name=lease_holder,json=leaseHolder,proto3" json:"lease_holder,omitempty"`
 	Options     *ReadOptions  `protobuf:"bytes,3,opt,name=options,proto3" json:"options,omitempty"`
 	Lease       *LeaseRequest `protobuf:"bytes,20,opt,name=lease,proto3" json:"lease,omitempty"`
-	// The inode had a name earlier in the client's operation. The read then need not wait for the decision of a
-	// transaction that removes a file's last link.
-	CompletesLookup bool `protobuf:"varint,21,opt,name=completes_lookup,json=completesLookup,proto3" json:"completes_lookup,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The read does not wait for the decision of a transaction that removes a file's last link, and reports a link
+	// count of 1. That is linearizable if the client has read a name of the inode earlier in its operation.
+	IgnoresLastUnlink bool `protobuf:"varint,21,opt,name=ignores_last_unlink,json=ignoresLastUnlink,proto3" json:"ignores_last_unlink,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetInodeRequest) Reset() {
@@ -421,9 +421,9 @@ func (x *GetInodeRequest) GetLease() *LeaseRequest {
 	return nil
 }
 
-func (x *GetInodeRequest) GetCompletesLookup() bool {
+func (x *GetInodeRequest) GetIgnoresLastUnlink() bool {
 	if x != nil {
-		return x.CompletesLookup
+		return x.IgnoresLastUnlink
 	}
 	return false
 }
@@ -1762,13 +1762,13 @@ const file_namespacepb_reads_proto_rawDesc = "" +
 	"\fentry_leased\x18\x03 \x01(\bR\ventryLeased\x12+\n" +
 	"\x11attributes_leased\x18\x04 \x01(\bR\x10attributesLeased\x121\n" +
 	"\x05hints\x18\x05 \x01(\v2\x1b.vulcan.namespace.ReadHintsR\x05hints\x123\n" +
-	"\x05lease\x18\x14 \x01(\v2\x1d.vulcan.namespace.LeaseUpdateR\x05lease\"\xe4\x01\n" +
+	"\x05lease\x18\x14 \x01(\v2\x1d.vulcan.namespace.LeaseUpdateR\x05lease\"\xe9\x01\n" +
 	"\x0fGetInodeRequest\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12!\n" +
 	"\flease_holder\x18\x02 \x01(\x04R\vleaseHolder\x127\n" +
 	"\aoptions\x18\x03 \x01(\v2\x1d.vulcan.namespace.ReadOptionsR\aoptions\x124\n" +
-	"\x05lease\x18\x14 \x01(\v2\x1e.vulcan.namespace.LeaseRequestR\x05lease\x12)\n" +
-	"\x10completes_lookup\x18\x15 \x01(\bR\x0fcompletesLookup\"\xdb\x01\n" +
+	"\x05lease\x18\x14 \x01(\v2\x1e.vulcan.namespace.LeaseRequestR\x05lease\x12.\n" +
+	"\x13ignores_last_unlink\x18\x15 \x01(\bR\x11ignoresLastUnlink\"\xdb\x01\n" +
 	"\x10GetInodeResponse\x122\n" +
 	"\x05state\x18\x01 \x01(\v2\x1c.vulcan.namespace.InodeStateR\x05state\x12+\n" +
 	"\x11attributes_leased\x18\x02 \x01(\bR\x10attributesLeased\x121\n" +

@@ -118,7 +118,7 @@ func (m *GetInodeRequest) CloneVT() *GetInodeRequest {
 	r.LeaseHolder = m.LeaseHolder
 	r.Options = m.Options.CloneVT()
 	r.Lease = m.Lease.CloneVT()
-	r.CompletesLookup = m.CompletesLookup
+	r.IgnoresLastUnlink = m.IgnoresLastUnlink
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -753,7 +753,7 @@ func (this *GetInodeRequest) EqualVT(that *GetInodeRequest) bool {
 	if !this.Lease.EqualVT(that.Lease) {
 		return false
 	}
-	if this.CompletesLookup != that.CompletesLookup {
+	if this.IgnoresLastUnlink != that.IgnoresLastUnlink {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1730,9 +1730,9 @@ func (m *GetInodeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.CompletesLookup {
+	if m.IgnoresLastUnlink {
 		i--
-		if m.CompletesLookup {
+		if m.IgnoresLastUnlink {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -3135,7 +3135,7 @@ func (m *GetInodeRequest) SizeVT() (n int) {
 		l = m.Lease.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.CompletesLookup {
+	if m.IgnoresLastUnlink {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -4476,7 +4476,7 @@ func (m *GetInodeRequest) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 21:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CompletesLookup", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IgnoresLastUnlink", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -4493,7 +4493,7 @@ func (m *GetInodeRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.CompletesLookup = bool(v != 0)
+			m.IgnoresLastUnlink = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
