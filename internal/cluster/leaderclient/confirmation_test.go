@@ -56,10 +56,10 @@ func TestFollowersConfirmAReadWithoutTheLeader(t *testing.T) {
 
 func TestUnconfirmedResponseIsDiscarded(t *testing.T) {
 	for name, behave := range map[string]termBehavior{
-		"later term":    func(_ context.Context, response *multiraftpb.GetTermResponse) { response.Term++ },
-		"another boot":  func(_ context.Context, response *multiraftpb.GetTermResponse) { response.Voter.BootId++ },
-		"the same node": func(_ context.Context, response *multiraftpb.GetTermResponse) { response.Voter.ReplicaId = 1 },
-		"no response":   func(ctx context.Context, _ *multiraftpb.GetTermResponse) { <-ctx.Done() },
+		"later term":   func(_ context.Context, response *multiraftpb.GetTermResponse) { response.Term++ },
+		"another boot": func(_ context.Context, response *multiraftpb.GetTermResponse) { response.Voter.BootId++ },
+		"one replica":  func(_ context.Context, response *multiraftpb.GetTermResponse) { response.Voter.ReplicaId = 1 },
+		"no response":  func(ctx context.Context, _ *multiraftpb.GetTermResponse) { <-ctx.Done() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			router, quorum := startFollowers(t, behave, behave, behave, behave)

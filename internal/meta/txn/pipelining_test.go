@@ -51,7 +51,8 @@ func TestReadIgnoresOnlyTheRemovalOfALastLink(t *testing.T) {
 		f.Mutate(f.newRename())
 		if hasSecondLink {
 			f.Mutate(&namespacepb.Link{
-				Directory: f.source, Name: []byte("link"), Entry: &namespacepb.Entry{Inode: f.file, Type: syscall.S_IFREG},
+				Directory: f.source, Name: []byte("link"),
+				Entry: &namespacepb.Entry{Inode: f.file, Type: syscall.S_IFREG},
 			})
 		}
 		removal := &namespacepb.Remove{Directory: f.destination, Name: []byte("file")}

@@ -10,7 +10,6 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/fsclient/leasecache"
 	"github.com/vulcan-fs/vulcan/internal/meta/lease"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
-	"github.com/vulcan-fs/vulcan/internal/meta/txn"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/testing/simulation/raftcluster"
@@ -123,12 +122,9 @@ func readLeasing[Request, Response any](
 	c *leaseClient, inode uint64,
 	read func(*lease.Leader, namespace.Reader, *Request) (*Response, error), request *Request,
 ) (*Response, error) {
-	group := c.GetSlotGroup(ids.Inode(inode).Slot())
-	return raftcluster.CallLeaderUntilDone(c.Cluster, group, serveOnShard(func(l *shardLeader) (*Response, error) {
-		return txn.Read(l.ctx, l.Driver, func(reader namespace.Reader) (*Response, error) {
-			return read(l.Leases, reader, request)
-		})
-	}))
+	return readOnLeader(c.metadata, inode, func(l *shardLeader, reader namespace.Reader) (*Response, error) {
+		return read(l.Leases, reader, request)
+	})
 }
 
 func (c *leaseClient) Lookup(directory uint64, name string) (*namespacepb.Entry, error) {
