@@ -16,6 +16,9 @@ import (
 // exclusionDuration is how long a follower that failed to confirm a read in time is not asked again.
 const exclusionDuration = 3 * time.Second
 
+// confirmationWaitFactor bounds the further wait for the followers, as a multiple of the leader's latency.
+const confirmationWaitFactor = 3
+
 // Read calls the leader of a group. If confirmsTerm is true, the leader skips its confirmation of a successful
 // read, and the function returns the quorum of the response. Calls do not overlap.
 type Read[Response any] func(ctx context.Context, confirmsTerm bool) (*Response, *multiraftpb.ReadQuorum, error)
@@ -42,7 +45,7 @@ func ReadWithConfirmation[Response any](
 	if err != nil {
 		return nil, err
 	}
-	if waitForConfirmation(queries, quorum, time.After(time.Since(start))) {
+	if waitForConfirmation(queries, quorum, time.After(confirmationWaitFactor*time.Since(start))) {
 		return unconfirmed, nil
 	}
 
