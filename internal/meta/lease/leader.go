@@ -96,7 +96,7 @@ func GetRequester(ctx context.Context) *namespacepb.LeaseRequest {
 }
 
 // Propose revokes the leases that command may outdate, and then calls Options.Propose.
-// All commands of the term must pass through it.
+// For a commit it also runs the two steps of readers.go. All commands of the term must pass through it.
 func (l *Leader) Propose(ctx context.Context, command *shardpb.Command) (*namespace.Result, error) {
 	keys := l.listChangedKeys(command)
 	if len(keys) == 0 {
@@ -108,12 +108,17 @@ func (l *Leader) Propose(ctx context.Context, command *shardpb.Command) (*namesp
 	}
 	request := GetRequester(ctx)
 	r := &revocation{table: &l.table, requester: HolderID(request.GetHolder()), request: request}
+	commit := getCommit(command)
+	r.queryReaders(commit)
 	if err := l.revokeLeases(ctx, r, command, keys); err != nil {
 		r.finish(false)
 		return nil, err
 	}
-	result, err := l.options.Propose(ctx, command)
+	result, err := l.options.Propose(ctx, l.settleModifyTime(r, command))
 	r.finish(err != nil)
+	if err == nil && commit != nil {
+		l.announceGrowth(ctx, r.requester, result.Mutate.GetState())
+	}
 	return result, err
 }
 

@@ -51,7 +51,7 @@ func (f *fixture) measureMutation(operation any) time.Duration {
 	start := f.cluster.ReadMonotonicClock()
 	mutation := &shardpb.Mutation{Request: f.cluster.NewClient().NewRequest(operation)}
 	command := &shardpb.Command{Action: &shardpb.Command_Mutation{Mutation: mutation}}
-	result, err := f.ProposeWithReaders(f.Context(), command)
+	result, err := f.Propose(f.Context(), command)
 	require.NoError(f, err)
 	require.NoError(f, result.Err)
 	return f.cluster.ReadMonotonicClock() - start

@@ -7,38 +7,16 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
-	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
 
 // A mount that has a file open for reading holds its state key or its reader key. It answers a recall of
-// either by requesting the reader key, and acknowledges only afterwards. A commit uses that twice:
+// either by requesting the reader key, and acknowledges only afterwards. Propose uses that twice:
 //
-//   - Before its proposal, to learn whether the previous version was read after the commit's last write.
-//   - After it has extended the file, to make those mounts give their kernels the new size.
-
-// ProposeWithReaders is Propose with those two steps.
-func (l *Leader) ProposeWithReaders(ctx context.Context, command *shardpb.Command) (*namespace.Result, error) {
-	commit, request := getCommit(command), GetRequester(ctx)
-	if commit == nil {
-		return l.Propose(ctx, command)
-	}
-	r := &revocation{table: &l.table, requester: HolderID(request.GetHolder()), request: request, awaitsReaders: true}
-	if r.queryReaders(commit); len(r.queries) > 0 {
-		r.revokeKeys([]leasepb.Key{leasepb.MakeStateKey(ids.Inode(commit.Inode))})
-	}
-	var result *namespace.Result
-	err := r.waitForRecalls(ctx)
-	if err == nil {
-		result, err = l.Propose(ctx, l.settleModifyTime(r, command))
-	}
-	if r.finish(false); err == nil {
-		l.announceGrowth(ctx, r.requester, result.Mutate.GetState())
-	}
-	return result, err
-}
+//   - Before a commit, to learn whether the previous version was read after the commit's last write.
+//   - After a commit has extended the file, to make those mounts give their kernels the new size.
 
 // readTimes has the latest read of a file, and the latest by any other holder than that one's.
 type readTimes struct {
@@ -132,7 +110,7 @@ func (r *revocation) queryReaders(commit *namespacepb.Commit) {
 			r.queries = append(r.queries, query)
 		}
 	}
-	r.awaited = append(r.awaited, r.queries...)
+	r.awaited, r.awaitsReaders = append(r.awaited, r.queries...), len(r.queries) > 0
 }
 
 func (t *table) toMonotonicTime(clusterTimeNs int64) time.Duration {
@@ -141,6 +119,7 @@ func (t *table) toMonotonicTime(clusterTimeNs int64) time.Duration {
 
 // settleModifyTime returns command without its tentative mtime if another client may have read the file
 // since that time. Whatever that client built from the previous version would count as up to date forever.
+// It must follow all waits of the command, during which further reads can occur.
 func (l *Leader) settleModifyTime(r *revocation, command *shardpb.Command) *shardpb.Command {
 	mtimeNs := getCommit(command).GetChanges().GetMtimeNs()
 	if r.readerRecord == nil || mtimeNs == 0 {
@@ -151,7 +130,7 @@ func (l *Leader) settleModifyTime(r *revocation, command *shardpb.Command) *shar
 	mayBeRead := r.readerRecord.readTimes.getLatestExcept(r.requester) > mtimeNs ||
 		slices.ContainsFunc(r.queries, isUnanswered) ||
 		len(r.queries) > 0 && time.Duration(l.runtime.Now()-mtimeNs) > leasepb.ReadRetention ||
-		l.toMonotonicTime(mtimeNs) < l.predecessorExpiry
+		l.toMonotonicTime(mtimeNs) < max(l.predecessorExpiry, l.inherited.expiry)
 	l.mu.Unlock()
 	if mayBeRead {
 		command = command.CloneVT()

@@ -45,9 +45,24 @@ func TestTentativeMtimeNeedsAnswerOfEachPossibleReader(t *testing.T) {
 			f.readAttributes(file, &namespacepb.LeaseRequest{Holder: 1})
 		}
 		f.cluster.AdvanceClock(2 * time.Second)
-		f.measureMutation(&namespacepb.Commit{
-			Inode: file, Changes: &namespacepb.AttributeChanges{MtimeNs: &writeTimeNs}, IsMtimeTentative: true,
-		})
-		require.Equal(t, isLeasedAfterWrite, f.readAttributes(file, nil).MtimeNs > writeTimeNs)
+		require.Equal(t, !isLeasedAfterWrite, f.commitTentatively(file, writeTimeNs))
 	}
+}
+
+// commitTentatively reports whether a commit has kept writeTimeNs as the mtime of file.
+func (f *fixture) commitTentatively(file uint64, writeTimeNs int64) (isMtimeKept bool) {
+	f.measureMutation(&namespacepb.Commit{
+		Inode: file, Changes: &namespacepb.AttributeChanges{MtimeNs: &writeTimeNs}, IsMtimeTentative: true,
+	})
+	return f.readAttributes(file, nil).MtimeNs == writeTimeNs
+}
+
+func TestTentativeMtimeIsDroppedWhileInheritedLongLeasesLast(t *testing.T) {
+	f := newFixture(t, version.NewestFormat)
+	file := f.startLongLeases()
+	f.startTerm()
+	f.cluster.AdvanceClock(2 * lease.DefaultDuration)
+	require.False(t, f.commitTentatively(file, f.cluster.Now()))
+	f.cluster.AdvanceClock(time.Second)
+	require.True(t, f.commitTentatively(file, f.cluster.Now()))
 }

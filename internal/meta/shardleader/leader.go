@@ -69,7 +69,7 @@ func (r *Replica) NewLeader(options Options) *Leader {
 
 // Propose implements txn.Log. It first recalls the leases that command would make stale.
 func (l *Leader) Propose(ctx context.Context, command *shardpb.Command) (*namespace.Result, error) {
-	return l.Leases.ProposeWithReaders(ctx, command)
+	return l.Leases.Propose(ctx, command)
 }
 
 // ReadIndex implements txn.Log.
