@@ -82,6 +82,9 @@ func (c *serverConnection) serveTunnel(h header) error {
 		return c.writeError(c.ctx, h.callID, fserr.New(fserr.Overloaded, "the node has reached its tunnel limit"))
 	}
 	defer c.server.tunnelSlots.Release(1)
+	// Without a call in flight, connectionLimit would close the tunnel as the longest idle connection.
+	c.callCount.Add(1)
+	defer c.callCount.Add(-1)
 	target, err := Dial(c.ctx, "tcp", targetAddress)
 	if err != nil {
 		return c.writeError(c.ctx, h.callID, fserr.New(fserr.Unavailable, "%v", err))

@@ -118,3 +118,18 @@ func TestTunnelGrantsNoFurtherAccess(t *testing.T) {
 	require.ErrorContains(t, err, "is not a metadata node of the cluster map")
 	require.True(t, fserr.Is(err, fserr.Unavailable))
 }
+
+func TestConnectionLimitDoesNotCloseATunnel(t *testing.T) {
+	f := newTunnelFixture(t)
+	limit := f.proxy.Server.connectionLimit
+	limit.mu.Lock()
+	limit.maxCount = 1
+	limit.mu.Unlock()
+	other := f.newEndpoint("client1", pki.RoleClient)
+	customMethod.Handle(f.server.Server, func(ctx context.Context, request *rawMessage) (*rawMessage, error) {
+		return echoMethod.Call(ctx, other.Pool, f.proxyAddress, request)
+	})
+	require.NoError(t, f.callThroughTunnel(f.client))
+	_, err := customMethod.Call(t.Context(), f.client.Pool, f.address, &rawMessage{})
+	require.NoError(t, err)
+}
