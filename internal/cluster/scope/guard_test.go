@@ -133,6 +133,11 @@ func TestProjectScopeGetsNoLeaseOnDirectoryContents(t *testing.T) {
 	filtered, err := newTestGuard().FilterResponse(caller, response)
 	require.NoError(t, err)
 	require.Equal(t, grants[:1], filtered.(*namespacepb.LookupResponse).Lease.Grants)
+
+	// The response of Extend is the update itself, and has grants if the request has a used_key.
+	filtered, err = newTestGuard().FilterResponse(caller, &namespacepb.LeaseUpdate{Grants: grants})
+	require.NoError(t, err)
+	require.Len(t, filtered.(*namespacepb.LeaseUpdate).Grants, 1)
 }
 
 // These calls pass for directories outside the scope. A new field that lists a directory or carries

@@ -38,13 +38,15 @@ func (g *MetadataGuard) FilterResponse(caller pki.Principal, response rpc.Messag
 // removeExcludedGrants removes the leases that list a directory, or that would let a client open an
 // excluded file without a call. A LeaseUpdate belongs to one call, so it is modified directly.
 func removeExcludedGrants(scope *pki.Scope, response rpc.Message) {
-	leasing, hasLease := response.(interface {
+	update, _ := response.(*namespacepb.LeaseUpdate)
+	if leasing, hasLease := response.(interface {
 		GetLease() *namespacepb.LeaseUpdate
-	})
-	if !hasLease || leasing.GetLease() == nil {
+	}); hasLease {
+		update = leasing.GetLease()
+	}
+	if update == nil {
 		return
 	}
-	update := leasing.GetLease()
 	update.Grants = slices.DeleteFunc(slices.Clone(update.Grants), func(grant *namespacepb.LeaseGrant) bool {
 		return len(grant.Names) > 0 || isExcludedFile(scope, grant.State)
 	})
