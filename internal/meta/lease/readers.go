@@ -78,12 +78,15 @@ func (t *table) listPossibleReadersLocked(inode ids.Inode) (holders []*holder) {
 		if record == nil {
 			continue
 		}
-		if record.isBroadcast || len(record.contention.recalledHolders) > maxListedHolders {
+		if record.isBroadcast || len(record.contention.formerHolders) > maxListedHolders {
 			return t.listHoldersLocked()
 		}
-		holders = append(holders, record.contention.recalledHolders...)
+		holders = append(holders, record.contention.formerHolders...)
 		for _, lease := range record.holders {
 			holders = append(holders, lease.holder)
+		}
+		for _, pending := range record.pending {
+			holders = append(holders, pending.holder)
 		}
 	}
 	return holders
@@ -106,7 +109,8 @@ func (r *revocation) queryReaders(commit *namespacepb.Commit) {
 			isQueried[h.id] = true
 			// A holder whose leases have expired since the write still polls for recalls.
 			query := heldLease{holder: h}.addRecall(key.Encode(), false)
-			query.deadline = now + t.duration
+			// After ReadRetention no answer can keep the mtime, so the retries of a commit stop waiting.
+			query.deadline = min(now+t.duration, writeTime+leasepb.ReadRetention)
 			r.queries = append(r.queries, query)
 		}
 	}

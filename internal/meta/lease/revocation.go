@@ -74,6 +74,10 @@ func (r *revocation) recallKeyLocked(record *keyRecord, now time.Duration) {
 	t, kind := r.table, record.key.Kind
 	previousCount := len(record.pending)
 	isSuspended := func(lease heldLease) bool { return r.isSuspended(record.key, lease) }
+	var suspendedHolder *holder
+	if index := slices.IndexFunc(record.holders, isSuspended); index >= 0 {
+		suspendedHolder = record.holders[index].holder
+	}
 	// The requester applies its result to a name and to contents. It has dropped any other key.
 	if kind != leasepb.KindEntry && kind != leasepb.KindContents {
 		record.holders = slices.DeleteFunc(record.holders, isSuspended)
@@ -82,10 +86,9 @@ func (r *revocation) recallKeyLocked(record *keyRecord, now time.Duration) {
 	isForeign := func(issued recall) bool { return issued.holder.id != r.requester }
 	hasRecalled := slices.ContainsFunc(record.pending[previousCount:], isForeign)
 	record.contention.recordChange(now, t.contentionPeriod, r.requester, hasRecalled)
+	record.contention.addFormerHolder(suspendedHolder)
 	for _, issued := range record.pending[previousCount:] {
-		if recalled := &record.contention.recalledHolders; isForeign(issued) && len(*recalled) <= maxListedHolders {
-			*recalled = append(*recalled, issued.holder)
-		}
+		record.contention.addFormerHolder(issued.holder)
 	}
 	t.retireLocked(record, now)
 	for _, pending := range record.pending {

@@ -122,8 +122,15 @@ type contention struct {
 	recallCount int
 	// soleWriter is the only client that has changed the key since the first of them, or 0.
 	soleWriter HolderID
-	// recalledHolders has those other clients. More than maxListedHolders stand for any.
-	recalledHolders []*holder
+	// formerHolders has the clients whose leases the mutations ended. More than maxListedHolders stand for any.
+	formerHolders []*holder
+}
+
+// addFormerHolder does nothing if h is nil.
+func (c *contention) addFormerHolder(h *holder) {
+	if h != nil && len(c.formerHolders) <= maxListedHolders && !slices.Contains(c.formerHolders, h) {
+		c.formerHolders = append(c.formerHolders, h)
+	}
 }
 
 func (c *contention) recordChange(now, period time.Duration, writer HolderID, hasRecalled bool) {
