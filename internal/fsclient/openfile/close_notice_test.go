@@ -12,6 +12,7 @@ func TestCloseNoticeWaitsForADelayedClose(t *testing.T) {
 	const timeoutPollCount = int(releaseTimeout / closeNoticePollInterval)
 	f := new(File)
 	h := &Handle{file: f}
+	f.handles = []*Handle{h}
 	held := lockOwner{id: 1}.newLock(namespacepb.LockType_LOCK_TYPE_EXCLUSIVE)
 	f.recordLock(h, held, true)
 
@@ -29,4 +30,14 @@ func TestCloseNoticeWaitsForADelayedClose(t *testing.T) {
 	}
 	f.forgetLock(getOwner(held))
 	require.False(t, f.pollCloses(notice))
+}
+
+func TestCloseNoticeEndsIfItsCloserLocksTheFileAgain(t *testing.T) {
+	f := new(File)
+	closed, reopened := &Handle{file: f}, &Handle{file: f}
+	closed.isClosing.Store(true)
+	f.handles = []*Handle{reopened}
+	f.recordLock(reopened, lockOwner{id: 1}.newLock(namespacepb.LockType_LOCK_TYPE_EXCLUSIVE), true)
+	previous := &descriptorClose{handle: closed, closer: Actor{LockOwner: 1}, waitTime: releaseTimeout}
+	require.False(t, f.pollCloses(&closeNotice{closes: []*descriptorClose{previous}}))
 }
