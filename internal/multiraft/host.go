@@ -145,7 +145,7 @@ func (host *Host) recoverNode() (err error) {
 	}
 	host.node, err = core.NewNode(core.Options{
 		Address: options.Address, InitialMembers: options.InitialMembers, InitialGroups: options.InitialGroups,
-		StickyGroups: options.StickyGroups,
+		StickyGroups: options.StickyGroups, PrepareTransfer: options.PrepareTransfer,
 		Fingerprint:  fingerprint, SegmentBytes: segmentBytes, Logger: options.Logger,
 		ForbidsBootstrap: options.ForbidsBootstrap,
 		Random:           rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
