@@ -120,10 +120,26 @@ func listCleanupKeys(reader namespace.Reader, directory ids.Inode) []leasepb.Key
 	if !isComplete {
 		return nil
 	}
-	keys := []leasepb.Key{leasepb.MakeDirectoryKey(directory)}
+	keys := append(listParentKeys(reader, directory), leasepb.MakeDirectoryKey(directory))
 	for _, name := range names {
 		keys = append(keys,
 			leasepb.MakeEntryKey(directory, string(name.Name)), leasepb.MakeStateKey(ids.Inode(name.Entry.GetInode())))
 	}
 	return keys
+}
+
+// listParentKeys returns the keys that cover the name of directory, if its parent is small and on this shard.
+func listParentKeys(reader namespace.Reader, directory ids.Inode) []leasepb.Key {
+	inode, err := reader.ReadInode(directory)
+	parent := ids.Inode(inode.GetParent())
+	if err != nil || !reader.IsLocal(parent) {
+		return nil
+	}
+	names, _ := reader.ReadLeasableNames(parent, maxEarlyRecallEntries)
+	for _, name := range names {
+		if ids.Inode(name.Entry.GetInode()) == directory {
+			return []leasepb.Key{leasepb.MakeEntryKey(parent, string(name.Name)), leasepb.MakeContentsKey(parent)}
+		}
+	}
+	return nil
 }
