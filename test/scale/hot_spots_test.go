@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"regexp"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"strconv"
 	"testing"
@@ -171,9 +170,8 @@ func (f hotSpotFixture) scrapeCalls() (counts, seconds map[string]float64) {
 
 // measureCalls logs the calls and the CPU time that the metadata nodes spend on each operation of run.
 func (f hotSpotFixture) measureCalls(operationCount int, run func()) {
-	// A garbage collection of this process would stall all clients at once, for up to seconds.
+	// A garbage collection of this process slows all clients at once, so the measurement starts after one.
 	runtime.GC()
-	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	countsBefore, secondsBefore := f.scrapeCalls()
 	cpuBefore, _ := f.sampleProcesses(f.ListNodes(localcluster.RoleMeta))
 	f.measureStep(fmt.Sprint(operationCount, " operations"), run)
