@@ -115,6 +115,10 @@ func (c pathClient) checkOwners(ctx context.Context, changedPaths *sync.Map) err
 			for _, path := range paths {
 				_, isChanged := changedPaths.Load(path)
 				state, err := c.resolvePath(ctx, path)
+				// A mount does this for each file that is open for reading.
+				if err == nil && !state.IsDirectory() && c.RetainReaderLease(state.GetInode(), readInterval) {
+					state, err = c.AcquireReaderLease(ctx, state.GetInode())
+				}
 				switch {
 				case ctx.Err() != nil:
 					return nil
