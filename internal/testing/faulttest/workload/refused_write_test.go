@@ -15,7 +15,18 @@ import (
 
 // checkWorker checks the history of one worker on a local directory. ENOSPC by itself is no violation.
 func checkWorker(t *testing.T, class history.Class, run func(*worker)) []history.Violation {
-	operations := recordLocalDirectory(t, func(options Options, writer *history.Writer) {
+	return checkWithFullCluster(recordWorker(t, class, run))
+}
+
+func checkWithFullCluster(operations []*history.Operation) []history.Violation {
+	for _, operation := range operations {
+		operation.IsFailureExpected = operation.Failure == "ENOSPC"
+	}
+	return history.Check(operations, 0).Violations
+}
+
+func recordWorker(t *testing.T, class history.Class, run func(*worker)) []*history.Operation {
+	return recordLocalDirectory(t, func(options Options, writer *history.Writer) {
 		r, err := newRecorder(t.Context(), options, writer)
 		require.NoError(t, err)
 		require.NoError(t, r.makeTopDirectories())
@@ -25,10 +36,6 @@ func checkWorker(t *testing.T, class history.Class, run func(*worker)) []history
 		defer w.closeRoot()
 		run(w)
 	})
-	for _, operation := range operations {
-		operation.IsFailureExpected = operation.Failure == "ENOSPC"
-	}
-	return history.Check(operations, 0).Violations
 }
 
 // limitFileSize makes the writes of w give ENOSPC at offset maxSize.
@@ -143,5 +150,44 @@ func TestRefusedBytesMustNotBeStored(t *testing.T) {
 				require.Equal(t, isStored, len(violations) > 0, "violations: %v", violations)
 			})
 		}
+	}
+}
+
+func TestShortCopyNeedsAFullClusterAndSavesExactlyItsCount(t *testing.T) {
+	const size = 9000
+	// A call copies storedLength bytes and returns count. Further calls give ENOSPC.
+	type copyCall struct{ storedLength, count int }
+	for name, testCase := range map[string]struct {
+		calls   []copyCall
+		isValid bool
+	}{
+		"refused at once":     {nil, true},
+		"short, then refused": {[]copyCall{{4096, 4096}}, true},
+		"short twice":         {[]copyCall{{4096, 4096}, {1, 1}}, true},
+		"short, then whole":   {[]copyCall{{4096, 4096}, {size - 4096, size - 4096}}, true},
+		"count too low":       {[]copyCall{{4096, 4095}}, false},
+		"count too high":      {[]copyCall{{4096, 4097}}, false},
+		"false end":           {[]copyCall{{0, 0}}, false},
+		"short, then end":     {[]copyCall{{4096, 4096}, {0, 0}}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			operations := recordWorker(t, history.ClassSaved, func(w *worker) {
+				value, calls := newValue(size), testCase.calls
+				require.True(t, w.createAndSaveFile(value, 0))
+				w.copyFileRange = func(source int, _ *int64, target int, _ *int64, _, _ int) (int, error) {
+					if len(calls) == 0 {
+						return -1, unix.ENOSPC
+					}
+					call := calls[0]
+					calls = calls[1:]
+					_, err := unix.CopyFileRange(source, nil, target, nil, call.storedLength, 0)
+					return call.count, err
+				}
+				w.moveContent(savedFile{object: w.object, value: value}, w.copyFile)
+			})
+			require.NotEmpty(t, history.Check(operations, 0).Violations, "the cluster is not full")
+			violations := checkWithFullCluster(operations)
+			require.Equal(t, testCase.isValid, len(violations) == 0, "violations: %v", violations)
+		})
 	}
 }

@@ -118,23 +118,45 @@ func (w *worker) linkFile(sourcePath string, value uint64) bool {
 func (w *worker) copyFile(sourcePath string, value uint64) (isSaved bool) {
 	w.recordFailure(w.withOpenFile(sourcePath, unix.O_RDONLY, func(source int) error {
 		target, isCreated := w.createFile()
-		isSaved = isCreated &&
-			w.record(history.Operation{Kind: history.Write, Value: value}, func(*history.Operation) error {
-				err := w.timeCall(func() error {
-					length, err := unix.CopyFileRange(source, nil, target, nil, getSize(value), 0)
-					if errors.Is(err, unix.ENOSPC) {
-						return refusedWriteError{}
-					}
-					if err == nil && length != getSize(value) {
-						return newCorruption("copy_file_range copied %d of %d bytes", length, getSize(value))
-					}
-					return err
-				})
-				return cmp.Or(err, w.close(target))
-			})
+		if !isCreated {
+			return nil
+		}
+		var err error
+		isSaved = w.record(history.Operation{Kind: history.Write, Value: value}, func(*history.Operation) error {
+			if err = w.copyContent(source, target, getSize(value)); errors.As(err, new(refusedWriteError)) {
+				return err
+			}
+			return cmp.Or(err, w.close(target))
+		})
+		if refusal, isRefused := errors.AsType[refusedWriteError](err); isRefused {
+			w.closeAfterRefusal(target, createFlags, generateContent(value)[:refusal.acceptedLength])
+		}
 		return nil
 	}))
 	return isSaved
+}
+
+// copyContent copies size bytes in one call. Only an error may shorten that call, and a second call reports it.
+// If the second succeeds, the error can only have been a lack of space that has ended. The result is then a
+// refusal too, which is a violation unless the cluster was full.
+func (w *worker) copyContent(source, target, size int) error {
+	return w.timeCall(func() error {
+		copied := 0
+		for range 2 {
+			length, err := w.copyFileRange(source, nil, target, nil, size-copied, 0)
+			if errors.Is(err, unix.ENOSPC) {
+				break
+			}
+			if err == nil && (length == 0 || length > size-copied) {
+				return newCorruption("copy_file_range returned %d at offset %d of %d bytes", length, copied, size)
+			}
+			if err != nil || length == size {
+				return err
+			}
+			copied += length
+		}
+		return refusedWriteError{acceptedLength: copied}
+	})
 }
 
 func (w *worker) createFile() (descriptor int, isCreated bool) {

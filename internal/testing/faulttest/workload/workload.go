@@ -93,8 +93,9 @@ type recorder struct {
 	options Options
 	history *history.Writer
 	host    string
-	// pwrite is unix.Pwrite, except in tests that simulate a full disk.
-	pwrite func(descriptor int, data []byte, offset int64) (int, error)
+	// These are the functions of package unix, except in tests that simulate a full disk.
+	pwrite        func(descriptor int, data []byte, offset int64) (int, error)
+	copyFileRange func(source int, sourceOffset *int64, target int, offset *int64, length, flags int) (int, error)
 
 	saved, deleted, timed, retained savedFiles
 }
@@ -104,7 +105,9 @@ func newRecorder(ctx context.Context, options Options, writer *history.Writer) (
 		return nil, errors.New("mounts is empty")
 	}
 	host, err := os.Hostname()
-	return &recorder{ctx: ctx, options: options, history: writer, host: host, pwrite: unix.Pwrite}, err
+	return &recorder{
+		ctx: ctx, options: options, history: writer, host: host, pwrite: unix.Pwrite, copyFileRange: unix.CopyFileRange,
+	}, err
 }
 
 func (r *recorder) getTopDirectory(index uint64) string {
