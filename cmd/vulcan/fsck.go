@@ -17,9 +17,9 @@ func newFsckCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "fsck",
 		Short: "Check the namespace and the copies of every block",
-		Long: `Check directories, link counts, and that every block of every file has three good
-copies. The cluster stays in use. The exit code is 0 if nothing is damaged, and
-10 otherwise; the output then names the damaged paths.`,
+		Long: `Check directories, link counts, and that every block of every file and of its history
+has three good copies. The cluster stays in use. The exit code is 0 if nothing is
+damaged, and 10 otherwise; the output then names the damaged paths.`,
 		Example: "  vulcan fsck\n  vulcan fsck --quick --json | jq -r '.problems[].path'",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

@@ -38,7 +38,7 @@ func (r Reader) ScanInodes(
 		func(_ key, inode *shardpb.InodeRecord) {
 			response.Inodes = append(response.Inodes, &namespacepb.ScannedInode{
 				State: makeState(inode, shortPageExtents), EntryCount: inode.EntryCount,
-				HasIntent: r.checkInodeIntents(inode) != nil,
+				HasIntent: r.checkInodeIntents(inode) != nil, HasOnlyNewestVersion: inode.RetiredVersionCount == 0,
 			})
 		})
 	return response, err

@@ -37,17 +37,23 @@ type blockChecker struct {
 
 	batch        map[block.Hash]*checkedBlock
 	checkedCount uint64
-	damaged      map[ids.Inode]*fileDamage
+	damaged      map[referrer]*fileDamage
 
 	// mu guards unreachable and checkedBlock.copyCount while nodes are asked.
 	mu          sync.Mutex
 	unreachable map[ids.NodeID]string
 }
 
+// referrer is the current version of a file, or all of its history.
+type referrer struct {
+	inode     ids.Inode
+	isHistory bool
+}
+
 type checkedBlock struct {
 	hash      block.Hash
 	length    uint32
-	files     []ids.Inode
+	referrers []referrer
 	copyCount int
 }
 
@@ -60,7 +66,7 @@ type fileDamage struct {
 func newBlockChecker(source *clusterSource, client *controlclient.Client, verify bool) *blockChecker {
 	return &blockChecker{
 		source: source, client: client, verify: verify,
-		batch: make(map[block.Hash]*checkedBlock), damaged: make(map[ids.Inode]*fileDamage),
+		batch: make(map[block.Hash]*checkedBlock), damaged: make(map[referrer]*fileDamage),
 		unreachable: make(map[ids.NodeID]string),
 	}
 }
@@ -71,34 +77,49 @@ func isReclaimed(err error) bool {
 	return errors.Is(err, syscall.ESTALE) || fserr.Is(err, fserr.NotFound)
 }
 
-// addFile adds the blocks of an inode's newest version to the batch.
-func (c *blockChecker) addFile(ctx context.Context, state *namespacepb.InodeState) error {
-	inode, version := ids.Inode(state.Attributes.Inode), state.Version
+// addFile adds the blocks of an inode's newest version and of its retained versions to the batch.
+func (c *blockChecker) addFile(ctx context.Context, scanned *namespacepb.ScannedInode) error {
+	state, inode := scanned.State, ids.Inode(scanned.State.Attributes.Inode)
+	if state.Version == nil {
+		return nil
+	}
+	err := c.addVersion(ctx, referrer{inode, state.Attributes.LinkCount == 0}, state.Version)
+	if err != nil || scanned.HasOnlyNewestVersion {
+		return err
+	}
+	return c.source.scanVersions(ctx, inode, func(retained *namespacepb.RetainedVersion) error {
+		version := &namespacepb.Version{Number: retained.Number, Size: retained.Size}
+		return c.addVersion(ctx, referrer{inode, true}, version)
+	})
+}
+
+func (c *blockChecker) addVersion(ctx context.Context, origin referrer, version *namespacepb.Version) error {
 	for extents, endOffset := version.GetExtents(), version.GetEndOffset(); ; {
 		for _, extent := range extents {
-			if err := c.addBlock(ctx, inode, extent); err != nil {
+			if err := c.addBlock(ctx, origin, extent); err != nil {
 				return err
 			}
 		}
 		if endOffset >= version.GetSize() {
 			return nil
 		}
-		page, err := c.source.readExtents(ctx, inode, version.Number, endOffset)
+		page, err := c.source.readExtents(ctx, origin.inode, version.Number, endOffset)
 		if isReclaimed(err) {
-			// confirmDamage checks the version that replaced this one.
-			c.damaged[inode] = &fileDamage{}
+			if !origin.isHistory { // confirmDamage checks the version that replaced this one.
+				c.damaged[origin] = &fileDamage{}
+			}
 			return nil
 		} else if err != nil {
-			return fmt.Errorf("read the block list of inode %d: %w", inode, err)
+			return fmt.Errorf("read the block list of inode %d: %w", origin.inode, err)
 		}
 		extents, endOffset = page.Extents, page.EndOffset
 	}
 }
 
-func (c *blockChecker) addBlock(ctx context.Context, inode ids.Inode, extent *namespacepb.Extent) error {
+func (c *blockChecker) addBlock(ctx context.Context, origin referrer, extent *namespacepb.Extent) error {
 	if len(extent.Hash) != len(block.Hash{}) {
 		return fserr.New(fserr.Corrupt, "inode %d has a hash of %d bytes at offset %d",
-			inode, len(extent.Hash), extent.Offset)
+			origin.inode, len(extent.Hash), extent.Offset)
 	}
 	hash := block.Hash(extent.Hash)
 	added := c.batch[hash]
@@ -106,8 +127,8 @@ func (c *blockChecker) addBlock(ctx context.Context, inode ids.Inode, extent *na
 		added = &checkedBlock{hash: hash, length: extent.BlockLength}
 		c.batch[hash] = added
 	}
-	if len(added.files) == 0 || added.files[len(added.files)-1] != inode {
-		added.files = append(added.files, inode)
+	if len(added.referrers) == 0 || added.referrers[len(added.referrers)-1] != origin {
+		added.referrers = append(added.referrers, origin)
 	}
 	if len(c.batch) >= batchBlockCount {
 		return c.checkBatch(ctx)
@@ -135,11 +156,11 @@ func (c *blockChecker) checkBatch(ctx context.Context) error {
 		})
 	}
 	for _, checked := range pending {
-		for _, inode := range checked.files {
-			if c.damaged[inode] == nil {
-				c.damaged[inode] = &fileDamage{}
+		for _, origin := range checked.referrers {
+			if c.damaged[origin] == nil {
+				c.damaged[origin] = &fileDamage{}
 			}
-			file := c.damaged[inode]
+			file := c.damaged[origin]
 			if file.blockCount++; file.worst == nil || checked.copyCount < file.worst.copyCount {
 				file.worst = checked
 			}
@@ -211,12 +232,15 @@ func (c *blockChecker) queryNode(ctx context.Context, node *placement.Node, bloc
 func (c *blockChecker) confirmDamage(ctx context.Context) ([]Problem, error) {
 	for round := 0; round < confirmationCount && len(c.damaged) > 0; round++ {
 		time.Sleep(confirmationDelay)
-		suspects := slices.Sorted(maps.Keys(c.damaged))
+		suspects := make(map[ids.Inode]bool)
+		for origin := range c.damaged {
+			suspects[origin.inode] = true
+		}
 		clear(c.damaged)
-		for _, inode := range suspects {
+		for inode := range suspects {
 			state, err := c.source.getInode(ctx, inode)
-			if err == nil && state.GetAttributes().GetLinkCount() > 0 {
-				err = c.addFile(ctx, state)
+			if err == nil {
+				err = c.addFile(ctx, &namespacepb.ScannedInode{State: state})
 			}
 			if err != nil && !isReclaimed(err) {
 				return nil, err
@@ -227,23 +251,26 @@ func (c *blockChecker) confirmDamage(ctx context.Context) ([]Problem, error) {
 		}
 	}
 	var problems []Problem
-	for inode, file := range c.damaged {
-		problems = append(problems, file.describe(inode))
+	for origin, file := range c.damaged {
+		problems = append(problems, file.describe(origin))
 	}
 	return problems, nil
 }
 
-func (d *fileDamage) describe(inode ids.Inode) Problem {
+func (d *fileDamage) describe(origin referrer) Problem {
 	if d.worst == nil {
 		return Problem{
-			Kind: KindStructure, Inode: inode, Description: "the block list of the newest version is missing",
+			Kind: KindStructure, Inode: origin.inode, Description: "the block list of the newest version is missing",
 		}
 	}
-	problem := Problem{Kind: KindDegraded, Inode: inode, Description: fmt.Sprintf(
+	problem := Problem{Kind: KindDegraded, Inode: origin.inode, IsHistory: origin.isHistory, Description: fmt.Sprintf(
 		"%d blocks have fewer than %d good copies; block %s has %d",
 		d.blockCount, placement.CopyCount, d.worst.hash, d.worst.copyCount)}
 	if d.worst.copyCount == 0 {
 		problem.Kind = KindLost
+	}
+	if origin.isHistory {
+		problem.Description = "in deleted or overwritten versions, " + problem.Description
 	}
 	return problem
 }

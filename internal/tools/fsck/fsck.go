@@ -1,5 +1,5 @@
 // Package fsck checks a running cluster: the structure of the namespace, and
-// that each block of each file's newest version has three good copies.
+// that each block of each file and of its retained history has three good copies.
 //
 // It changes nothing and blocks no client. Its scans are not snapshots, so a change
 // in progress can look like damage; a finding is reported only if it persists
@@ -53,6 +53,8 @@ type Problem struct {
 	// of names to the root is broken.
 	Path        string `json:"path"`
 	Description string `json:"description"`
+	// IsHistory is set if the damage is in a deleted file or in overwritten versions.
+	IsHistory bool `json:"history"`
 }
 
 // Report is the result of a check.
@@ -86,16 +88,18 @@ func Check(ctx context.Context, client *controlclient.Client, options Options) (
 	source := &clusterSource{client}
 	blocks := newBlockChecker(source, client, !options.TrustIndex)
 	report := &Report{}
-	structure, err := scanStructure(ctx, source, func(state *namespacepb.InodeState) error {
-		if state.Attributes.IsDirectory() {
+	structure, err := scanStructure(ctx, source, func(inode *namespacepb.ScannedInode) error {
+		switch attributes := inode.State.Attributes; {
+		case attributes.LinkCount == 0:
+		case attributes.IsDirectory():
 			report.DirectoryCount++
-		} else {
+		default:
 			report.FileCount++
 		}
 		if options.ReportProgress != nil {
 			options.ReportProgress(report.DirectoryCount + report.FileCount)
 		}
-		return blocks.addFile(ctx, state)
+		return blocks.addFile(ctx, inode)
 	})
 	if err != nil {
 		return nil, err
@@ -136,7 +140,7 @@ func confirmFindings(ctx context.Context, source namespaceSource, findings map[f
 	changeTimes := make(map[finding]int64)
 	for round := 0; len(findings) > 0 && (round < confirmationCount || isBusy && time.Now().Before(deadline)); round++ {
 		time.Sleep(confirmationDelay)
-		structure, err := scanStructure(ctx, source, func(*namespacepb.InodeState) error { return nil })
+		structure, err := scanStructure(ctx, source, func(*namespacepb.ScannedInode) error { return nil })
 		if err != nil {
 			return nil, err
 		}

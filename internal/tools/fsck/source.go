@@ -78,3 +78,28 @@ func (s *clusterSource) readExtents(
 	return leaderclient.Call(ctx, s.client.Router(), s.client.Map().GetShard(inode.Slot()),
 		namespacepb.ReadExtents, request)
 }
+
+// scanVersions visits the overwritten versions of inode. A reclaimed inode has none.
+func (s *clusterSource) scanVersions(
+	ctx context.Context, inode ids.Inode, visit func(*namespacepb.RetainedVersion) error,
+) error {
+	request := &namespacepb.ListVersionsRequest{Inode: uint64(inode)}
+	for {
+		page, err := leaderclient.Call(ctx, s.client.Router(), s.client.Map().GetShard(inode.Slot()),
+			namespacepb.ListVersions, request)
+		if isReclaimed(err) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("list the versions of inode %d: %w", inode, err)
+		}
+		for _, retained := range page.Versions {
+			if err := visit(retained); err != nil {
+				return err
+			}
+			request.AfterVersion = retained.Number
+		}
+		if page.End {
+			return nil
+		}
+	}
+}

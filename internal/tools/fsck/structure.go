@@ -56,20 +56,20 @@ type finding struct {
 	description string
 }
 
-// scanStructure scans every shard, and calls visit for each linked inode other than a partition.
+// scanStructure scans every shard, and calls visit for each inode other than a partition.
 func scanStructure(
-	ctx context.Context, source namespaceSource, visit func(*namespacepb.InodeState) error,
+	ctx context.Context, source namespaceSource, visit func(*namespacepb.ScannedInode) error,
 ) (*structure, error) {
 	result := &structure{directories: make(map[ids.Inode]*directory), unbalanced: make(map[typedInode]linkBalance)}
 	for _, shard := range source.listShards() {
 		err := source.scanInodes(ctx, shard, func(inode *namespacepb.ScannedInode) error {
-			if inode.State.GetAttributes().GetLinkCount() == 0 {
+			if inode.State.GetAttributes().GetLinkCount() > 0 {
+				result.addInode(inode)
+			}
+			if inode.State.Attributes.PartitionOf != 0 {
 				return nil
 			}
-			if result.addInode(inode); inode.State.Attributes.PartitionOf != 0 {
-				return nil
-			}
-			return visit(inode.State)
+			return visit(inode)
 		})
 		if err == nil {
 			err = source.scanEntries(ctx, shard, result.addEntry)

@@ -85,7 +85,7 @@ func newFakeNamespace() *fakeNamespace {
 }
 
 func scanFindings(t *testing.T, tree *fakeNamespace) (*structure, map[finding]bool) {
-	structure, err := scanStructure(t.Context(), tree, func(*namespacepb.InodeState) error { return nil })
+	structure, err := scanStructure(t.Context(), tree, func(*namespacepb.ScannedInode) error { return nil })
 	require.NoError(t, err)
 	return structure, structure.listFindings()
 }
@@ -156,7 +156,7 @@ func TestContinuouslyRenamedFileIsNotDamage(t *testing.T) {
 	tree := &renamingNamespace{newFakeNamespace()}
 	tree.addLink(1, "renamed", 4, syscall.S_IFREG)
 	tree.inodes[4].State.Attributes.LinkCount = 1
-	structure, err := scanStructure(t.Context(), tree, func(*namespacepb.InodeState) error { return nil })
+	structure, err := scanStructure(t.Context(), tree, func(*namespacepb.ScannedInode) error { return nil })
 	require.NoError(t, err)
 	require.NotEmpty(t, structure.listFindings())
 	problems, err := confirmFindings(t.Context(), tree, structure.listFindings())

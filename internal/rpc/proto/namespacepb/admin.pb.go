@@ -542,9 +542,11 @@ type ScannedInode struct {
 	// Directories only: the stored number of entries.
 	EntryCount uint64 `protobuf:"varint,2,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
 	// A transaction is changing the inode's parent or link count.
-	HasIntent     bool `protobuf:"varint,3,opt,name=has_intent,json=hasIntent,proto3" json:"has_intent,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasIntent bool `protobuf:"varint,3,opt,name=has_intent,json=hasIntent,proto3" json:"has_intent,omitempty"`
+	// ListVersions would list nothing. Release 0.3.0 never sets this.
+	HasOnlyNewestVersion bool `protobuf:"varint,4,opt,name=has_only_newest_version,json=hasOnlyNewestVersion,proto3" json:"has_only_newest_version,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ScannedInode) Reset() {
@@ -594,6 +596,13 @@ func (x *ScannedInode) GetEntryCount() uint64 {
 func (x *ScannedInode) GetHasIntent() bool {
 	if x != nil {
 		return x.HasIntent
+	}
+	return false
+}
+
+func (x *ScannedInode) GetHasOnlyNewestVersion() bool {
+	if x != nil {
+		return x.HasOnlyNewestVersion
 	}
 	return false
 }
@@ -1196,13 +1205,14 @@ const file_namespacepb_admin_proto_rawDesc = "" +
 	"\ahistory\x18\x03 \x01(\v2 .vulcan.namespace.ProjectHistoryR\ahistory\"A\n" +
 	"\x11ScanInodesRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\x82\x01\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\xb9\x01\n" +
 	"\fScannedInode\x122\n" +
 	"\x05state\x18\x01 \x01(\v2\x1c.vulcan.namespace.InodeStateR\x05state\x12\x1f\n" +
 	"\ventry_count\x18\x02 \x01(\x04R\n" +
 	"entryCount\x12\x1d\n" +
 	"\n" +
-	"has_intent\x18\x03 \x01(\bR\thasIntent\"d\n" +
+	"has_intent\x18\x03 \x01(\bR\thasIntent\x125\n" +
+	"\x17has_only_newest_version\x18\x04 \x01(\bR\x14hasOnlyNewestVersion\"d\n" +
 	"\x12ScanInodesResponse\x126\n" +
 	"\x06inodes\x18\x01 \x03(\v2\x1e.vulcan.namespace.ScannedInodeR\x06inodes\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"B\n" +

@@ -200,6 +200,7 @@ func (m *ScannedInode) CloneVT() *ScannedInode {
 	r.State = m.State.CloneVT()
 	r.EntryCount = m.EntryCount
 	r.HasIntent = m.HasIntent
+	r.HasOnlyNewestVersion = m.HasOnlyNewestVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -642,6 +643,9 @@ func (this *ScannedInode) EqualVT(that *ScannedInode) bool {
 		return false
 	}
 	if this.HasIntent != that.HasIntent {
+		return false
+	}
+	if this.HasOnlyNewestVersion != that.HasOnlyNewestVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1400,6 +1404,16 @@ func (m *ScannedInode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasOnlyNewestVersion {
+		i--
+		if m.HasOnlyNewestVersion {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.HasIntent {
 		i--
 		if m.HasIntent {
@@ -2129,6 +2143,9 @@ func (m *ScannedInode) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EntryCount))
 	}
 	if m.HasIntent {
+		n += 2
+	}
+	if m.HasOnlyNewestVersion {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3415,6 +3432,26 @@ func (m *ScannedInode) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasIntent = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasOnlyNewestVersion", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasOnlyNewestVersion = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
