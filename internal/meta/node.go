@@ -160,6 +160,7 @@ func Start(options Options) (*Node, error) {
 	n.loops.Go(func() { n.control.RelayRenewals(ctx) })
 	n.loops.Go(func() { n.control.ProbeLinks(ctx, n.host) })
 	n.loops.Go(func() { n.control.MonitorLinks(ctx, n.host) })
+	n.loops.Go(func() { n.backups.ExportMetrics(ctx, options.Registerer) })
 	clustertime.ServeClock(options.Endpoint)
 	n.loops.Go(func() { clustertime.FollowSources(ctx, n.client) })
 	n.loops.Go(func() { clustertime.FollowLeader(ctx, n.client) })

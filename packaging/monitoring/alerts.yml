@@ -93,6 +93,11 @@ groups:
         for: 4h
         labels: { severity: warning }
         annotations: { summary: The GC horizon has not advanced for four hours. }
+      - alert: VulcanBackupStale
+        expr: time() - min by (job) (vulcan_meta_backup_timestamp_seconds) > 2 * 86400
+        for: 1h
+        labels: { severity: warning }
+        annotations: { summary: The cluster holds no backup from the last two days. }
       - alert: VulcanCertificateExpiring
         expr: vulcan_certificate_expiry_timestamp_seconds - time() < 60 * 86400
         labels: { severity: warning }

@@ -210,12 +210,17 @@ func (s *Service) listBackups(ctx context.Context, request *backuppb.ListRequest
 	if err != nil {
 		return nil, err
 	}
-	response := &backuppb.ListResponse{}
-	return response, m.scanTable(term, backupTag, func(_, value []byte) (bool, error) {
+	backups, err := m.readBackups(term)
+	return &backuppb.ListResponse{Backups: backups}, err
+}
+
+func (m *machine) readBackups(term uint64) (backups []*backuppb.Backup, err error) {
+	err = m.scanTable(term, backupTag, func(_, value []byte) (bool, error) {
 		backup := new(backuppb.Backup)
-		response.Backups = append(response.Backups, backup)
+		backups = append(backups, backup)
 		return true, backup.UnmarshalVT(value)
 	})
+	return backups, err
 }
 
 func (s *Service) releaseBackup(
