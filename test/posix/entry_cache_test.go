@@ -40,6 +40,13 @@ func (f fixture) waitUntilPathIsCached(t *testing.T, mountIndex int, path string
 	})
 }
 
+// resetRecallHistory restarts the second mount, which makes it a new lease holder. A mount acknowledges a recall
+// only after the kernel's timeout, so after three recalls a shard leases it no changed directory for 30 s.
+func (f fixture) resetRecallHistory(t *testing.T) {
+	restartMount(t, f, f.getMountNode(1), unix.SIGTERM)
+	waitUntil(t, "the second mount serves", func() bool { return unix.Access(f.b, unix.F_OK) == nil })
+}
+
 func testCachedPathIsNeverStale(t *testing.T, f fixture) {
 	for index, renamer := range []string{f.a, f.b} {
 		runShell(t, f.a, "mkdir -p tool/lib; echo old > tool/lib/module")
@@ -61,6 +68,7 @@ func testCachedPathIsNeverStale(t *testing.T, f fixture) {
 // the one on the subdirectory's mode, if that is on another shard.
 func testRenameOfBusyDirectoryOnAnotherShard(t *testing.T, f fixture) {
 	for round := range 8 {
+		f.resetRecallHistory(t)
 		// A child of the root is placed on any shard, and stays there when it moves.
 		name := fmt.Sprintf("/busy%d", round)
 		runShell(t, f.Mounts[0], `mkdir ".$1"; touch ".$1/file"; mv ".$1" "$2"`, name, f.a)
@@ -97,6 +105,7 @@ func testCachedPathObeysChmod(t *testing.T, f fixture) {
 	runShell(t, f.a, "mkdir -p home/public/deep; echo content > home/public/deep/file")
 	path := f.b + "/home/public/deep/file"
 	for _, directory := range []string{f.a, f.b} {
+		f.resetRecallHistory(t)
 		require.NoError(t, os.Chmod(directory+"/home", 0o755))
 		f.waitUntilPathIsCached(t, 1, path)
 		require.NoError(t, os.Chmod(directory+"/home", 0o700))
@@ -107,6 +116,7 @@ func testCachedPathObeysChmod(t *testing.T, f fixture) {
 // Each rename holds the parent's kernel lock while it recalls the other mount's
 // lease. An entry notification would need that lock.
 func testRenamesUnderOneParentOnBothMounts(t *testing.T, f fixture) {
+	f.resetRecallHistory(t)
 	runShell(t, f.a, "mkdir first second; touch first/file second/file")
 	f.waitUntilPathIsCached(t, 0, f.a+"/second/file")
 	f.waitUntilPathIsCached(t, 1, f.b+"/first/file")
@@ -120,6 +130,7 @@ func testRenamesUnderOneParentOnBothMounts(t *testing.T, f fixture) {
 
 func testPausedMountResolvesNoStalePath(t *testing.T, f fixture) {
 	for round := range 3 {
+		f.resetRecallHistory(t)
 		name := fmt.Sprintf("/tool%d", round)
 		path := f.b + name + "/lib/module"
 		runShell(t, f.a, `mkdir -p ".$1/lib"; touch ".$1/lib/module"`, name)
