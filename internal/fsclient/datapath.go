@@ -43,6 +43,7 @@ func (c *Client) openDataPath(options Options) (err error) {
 		Cache:            c.cache,
 		Clock:            c.Clock,
 		IsClusterFull:    func() bool { return c.Control.Map().Record().RefusesWrites() },
+		IsFreeingSpace:   func() bool { return c.Control.Map().Record().GetIsFreeingSpace() },
 		WaitsForOutage:   options.isOutageAwaited,
 		WriteBufferBytes: options.WriteBufferBytes,
 		Logger:           options.Logger,

@@ -13,6 +13,9 @@ import (
 // A working copy waits that long before it first refuses a write.
 const fullMarkLag = time.Second
 
+// freeSpaceTimeout bounds the wait of one write or upload for the cluster to discard history.
+const freeSpaceTimeout = time.Minute
+
 // Many programs ignore the result of close, so a lack of quota or space fails the
 // call that adds the bytes. A working copy that only extends its base remains usable
 // after such a refusal, and can save the bytes that it has accepted. Any other fails,
@@ -89,7 +92,13 @@ func (w *Writer) checkFreeSpace(ctx context.Context) error {
 	if w.fullDeadline.IsZero() {
 		w.fullDeadline = time.Now().Add(fullMarkLag)
 	}
-	for time.Now().Before(w.fullDeadline) && ctxtime.Sleep(ctx, fullMarkLag/20) {
+	start := time.Now()
+	isSpaceExpected := func() bool {
+		return time.Now().Before(w.fullDeadline) ||
+			w.store.options.IsFreeingSpace() && time.Since(start) < freeSpaceTimeout
+	}
+	for isWaiting := true; isWaiting; {
+		isWaiting = isSpaceExpected() && ctxtime.Sleep(ctx, fullMarkLag/20)
 		if !w.store.options.IsClusterFull() {
 			return nil
 		}

@@ -27,12 +27,25 @@ func retryDuringOutage[Result any](ctx context.Context, s *Store, call func() (R
 	}
 }
 
-// putBlock is Blocks.Put, repeated during an outage.
+// putBlock is Blocks.Put, repeated during an outage, and while the cluster may still free space for data.
 func (s *Store) putBlock(hash block.Hash, data []byte, epoch ids.Epoch) error {
-	_, err := retryDuringOutage(s.ctx, s, func() (any, error) {
-		return nil, s.options.Blocks.Put(s.ctx, hash, data, epoch)
-	})
-	return err
+	start := time.Now()
+	for deadline := start.Add(2 * fullMarkLag); ; {
+		_, err := retryDuringOutage(s.ctx, s, func() (any, error) {
+			return nil, s.options.Blocks.Put(s.ctx, hash, data, epoch)
+		})
+		switch {
+		case !fserr.Is(err, fserr.NoSpace):
+			return err
+		case s.options.IsFreeingSpace() && time.Since(start) < freeSpaceTimeout:
+			deadline = time.Now().Add(2 * fullMarkLag)
+		case s.options.IsClusterFull() || time.Now().After(deadline): // Until then, the map may lag the nodes.
+			return err
+		}
+		if !ctxtime.Sleep(s.ctx, fullMarkLag/4) {
+			return err
+		}
+	}
 }
 
 // stampBlock is Blocks.Stamp, repeated during an outage.

@@ -65,6 +65,8 @@ type Options struct {
 	Clock    *hlc.Clock
 	// IsClusterFull reports, without blocking, whether writes must fail with ENOSPC.
 	IsClusterFull func() bool
+	// IsFreeingSpace reports, without blocking, whether a full cluster will soon accept writes again.
+	IsFreeingSpace func() bool
 	// WaitsForOutage reports whether a read, write or save that has timed out is repeated.
 	WaitsForOutage func() bool
 	// WriteBufferBytes bounds the bytes that all writers have not uploaded yet.

@@ -32,6 +32,7 @@ func newTestStore(t *testing.T, cluster *fakeCluster, cacheBytes int64) *testSto
 	store := newStore(Options{
 		Metadata: cluster, Blocks: cluster, Cache: cache, Clock: new(hlc.Clock),
 		IsClusterFull: cluster.isFull.Load, WaitsForOutage: cluster.waitsForOutage.Load,
+		IsFreeingSpace:   func() bool { return false },
 		WriteBufferBytes: minWriteBufferBytes, Logger: slog.New(slog.DiscardHandler),
 	}, cluster)
 	t.Cleanup(func() {

@@ -78,12 +78,14 @@ func (h health) getFreeSpace() (freeBytes, reserveBytes uint64) {
 	return h.sumStorableBytes(storageHealth.getAvailableBytes), reserveBytes
 }
 
+// getResumeBytes returns the free bytes that clear the full mark. They exceed reserveBytes, so that it does not flap.
+func getResumeBytes(reserveBytes uint64) uint64 { return reserveBytes + reserveBytes/4 }
+
 // updateFullness marks the cluster as full while only the write reserve is free.
-// The mark stays until a quarter more is free, so that it does not flap.
 func (e *mapEditor) updateFullness(current health, logger *slog.Logger) {
 	freeBytes, thresholdBytes := current.getFreeSpace()
 	if e.next.IsFull {
-		thresholdBytes += thresholdBytes / 4
+		thresholdBytes = getResumeBytes(thresholdBytes)
 	}
 	isFull := freeBytes < thresholdBytes
 	isUncertain := !isFull && slices.ContainsFunc(current.storage, storageHealth.isReportMissing)

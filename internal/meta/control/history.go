@@ -39,6 +39,8 @@ const (
 type historyTrimmer struct {
 	// histories is the state after the last cycle, for the status.
 	histories atomic.Pointer[[]*gc.History]
+	// reclaimableBytes is the history that the last cycle has kept, or discarded for its sweep.
+	reclaimableBytes atomic.Int64
 
 	// The remaining fields belong to the collector.
 	// lastAmpleTime is the leader's uptime when space was last seen not to be low.
@@ -103,6 +105,16 @@ func (t *historyTrimmer) planTrim(current health, elapsed time.Duration) (excess
 	return max(deficitBytes-t.unsweptBytes, 0), minBytes
 }
 
+// canEndFullness reports whether the cluster is full, and the trims that are due or unswept will end that.
+func (t *historyTrimmer) canEndFullness(current health) bool {
+	if !current.clusterMap.GetIsFull() {
+		return false
+	}
+	deficitBytes, _, _ := current.getSpaceDeficits()
+	freeBytes, reserveBytes := current.getFreeSpace()
+	return freeBytes+uint64(min(deficitBytes, t.reclaimableBytes.Load())) >= getResumeBytes(reserveBytes)
+}
+
 // isItemTrimDue records isMetadataFull at the leader's uptime elapsed, and reports
 // whether it has been true for itemTrimDelay without a trim.
 func (t *historyTrimmer) isItemTrimDue(isMetadataFull bool, elapsed time.Duration) bool {
@@ -129,6 +141,7 @@ func (l *leader) trimHistory(ctx context.Context) error {
 	}
 	defer l.history.histories.Store(&histories)
 	excessBytes, minBytes := l.history.planTrim(l.getHealth(), l.getElapsed())
+	l.history.reclaimableBytes.Store(gc.SumHistorySizes(histories, gc.HistoryBytes) + l.history.unsweptBytes)
 	if err := l.discardHistory(ctx, histories, gc.HistoryBytes, excessBytes, minBytes); err != nil {
 		return err
 	}

@@ -55,3 +55,21 @@ func TestPlanItemTrimDiscardsOncePerDelayWhileMetadataIsFull(t *testing.T) {
 		require.Equal(t, step.expectedCount, trimmer.planItemTrim(step.isMetadataFull, elapsed, 1000), "%+v", step)
 	}
 }
+
+func TestWritesWaitOnlyIfATrimWillEndFullness(t *testing.T) {
+	for name, test := range map[string]struct {
+		current          health
+		reclaimableBytes int64
+		expected         bool
+	}{
+		"enough history":     {makeSpaceHealth(960, 40, 40, 40), 22, true},
+		"too little history": {makeSpaceHealth(960, 40, 40, 40), 21, false},
+		"no trim is due":     {makeSpaceHealth(100, 0, 900, 900), 100, false},
+	} {
+		var trimmer historyTrimmer
+		trimmer.reclaimableBytes.Store(test.reclaimableBytes)
+		require.False(t, trimmer.canEndFullness(test.current), "%s, without the full mark", name)
+		test.current.clusterMap = &controlpb.ClusterMap{IsFull: true}
+		require.Equal(t, test.expected, trimmer.canEndFullness(test.current), name)
+	}
+}

@@ -121,6 +121,9 @@ func (l *leader) reconcileMap(editor *mapEditor) error {
 	current := l.nodes.getHealth(editor.next, l.getElapsed())
 	l.reconcileStorage(editor, current)
 	editor.updateFullness(current, l.logger)
+	if isFreeingSpace := l.history.canEndFullness(current); isFreeingSpace != editor.next.IsFreeingSpace {
+		editor.next.IsFreeingSpace, editor.isChanged = isFreeingSpace, true
+	}
 	l.updateMetadataFullness(editor)
 	l.reconcileMetadataImpairments(editor)
 	l.load.recordReports(current.groups, l.getElapsed())

@@ -90,6 +90,7 @@ func (x *ClusterMap) CopyHeader() *ClusterMap {
 		ClusterFormat:     x.ClusterFormat,
 		IsFull:            x.IsFull,
 		IsMetadataFull:    x.IsMetadataFull,
+		IsFreeingSpace:    x.IsFreeingSpace,
 		RevokedNames:      x.RevokedNames,
 	}
 }

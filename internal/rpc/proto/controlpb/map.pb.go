@@ -102,6 +102,8 @@ type ClusterMap struct {
 	// A shard has no majority of disks with more than their reserve left. Clients
 	// refuse further writes with ENOSPC, while the reserve still takes commits.
 	IsMetadataFull bool `protobuf:"varint,13,opt,name=is_metadata_full,json=isMetadataFull,proto3" json:"is_metadata_full,omitempty"`
+	// is_full is set, but discarding history will clear it, so writes wait instead of failing.
+	IsFreeingSpace bool `protobuf:"varint,14,opt,name=is_freeing_space,json=isFreeingSpace,proto3" json:"is_freeing_space,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -223,6 +225,13 @@ func (x *ClusterMap) GetIsFull() bool {
 func (x *ClusterMap) GetIsMetadataFull() bool {
 	if x != nil {
 		return x.IsMetadataFull
+	}
+	return false
+}
+
+func (x *ClusterMap) GetIsFreeingSpace() bool {
+	if x != nil {
+		return x.IsFreeingSpace
 	}
 	return false
 }
@@ -687,7 +696,7 @@ var File_controlpb_map_proto protoreflect.FileDescriptor
 
 const file_controlpb_map_proto_rawDesc = "" +
 	"\n" +
-	"\x13controlpb/map.proto\x12\x0evulcan.control\"\x98\x04\n" +
+	"\x13controlpb/map.proto\x12\x0evulcan.control\"\xc2\x04\n" +
 	"\n" +
 	"ClusterMap\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
@@ -704,7 +713,8 @@ const file_controlpb_map_proto_rawDesc = "" +
 	" \x01(\tR\x11replacedClusterId\x12%\n" +
 	"\x0ecluster_format\x18\v \x01(\rR\rclusterFormat\x12\x17\n" +
 	"\ais_full\x18\f \x01(\bR\x06isFull\x12(\n" +
-	"\x10is_metadata_full\x18\r \x01(\bR\x0eisMetadataFull\"\xe6\x01\n" +
+	"\x10is_metadata_full\x18\r \x01(\bR\x0eisMetadataFull\x12(\n" +
+	"\x10is_freeing_space\x18\x0e \x01(\bR\x0eisFreeingSpace\"\xe6\x01\n" +
 	"\x0eMetadataLayout\x12'\n" +
 	"\x0fchanged_version\x18\x01 \x01(\x04R\x0echangedVersion\x122\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1c.vulcan.control.MetadataNodeR\x05nodes\x121\n" +

@@ -35,6 +35,7 @@ func (m *ClusterMap) CloneVT() *ClusterMap {
 	r.ClusterFormat = m.ClusterFormat
 	r.IsFull = m.IsFull
 	r.IsMetadataFull = m.IsMetadataFull
+	r.IsFreeingSpace = m.IsFreeingSpace
 	if rhs := m.StorageNodes; rhs != nil {
 		tmpContainer := make([]*StorageNode, len(rhs))
 		for k, v := range rhs {
@@ -259,6 +260,9 @@ func (this *ClusterMap) EqualVT(that *ClusterMap) bool {
 		return false
 	}
 	if this.IsMetadataFull != that.IsMetadataFull {
+		return false
+	}
+	if this.IsFreeingSpace != that.IsFreeingSpace {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -530,6 +534,16 @@ func (m *ClusterMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsFreeingSpace {
+		i--
+		if m.IsFreeingSpace {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.IsMetadataFull {
 		i--
@@ -1105,6 +1119,9 @@ func (m *ClusterMap) SizeVT() (n int) {
 	if m.IsMetadataFull {
 		n += 2
 	}
+	if m.IsFreeingSpace {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1632,6 +1649,26 @@ func (m *ClusterMap) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsMetadataFull = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFreeingSpace", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFreeingSpace = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
