@@ -33,6 +33,7 @@ func Detach(path string) error {
 	if err := detachTopMount(path); err != nil {
 		return err
 	}
+	defer releaseBareDirectory(path)
 	return detachDeadMounts(path)
 }
 
@@ -131,8 +132,12 @@ func canMoveMounts() bool {
 
 // mountOnBareDirectory detaches any dead mounts at path and calls mount. It returns some of
 // the local names that the mount hides, which jobs may have saved while path was uncovered.
+//
+// A user's directory is left read-only, so that it refuses saves once a successor has uncovered
+// it. It is writable only during mount, because fusermount3 requires that.
 func mountOnBareDirectory(path string, mount func() error) (hiddenNames []string, _ error) {
 	const maxNameCount = 10
+	isRestart := isDeadMount(path)
 	if err := detachDeadMounts(path); err != nil {
 		return nil, err
 	}
@@ -141,11 +146,34 @@ func mountOnBareDirectory(path string, mount func() error) (hiddenNames []string
 		return nil, mount() // A mount point need not be readable.
 	}
 	defer directory.Close()
-	if err := mount(); err != nil {
-		return nil, err
+	setOwnerWritePermission(directory, true)
+	err := mount()
+	if err == nil || isRestart {
+		setOwnerWritePermission(directory, false)
 	}
-	hiddenNames, _ = directory.Readdirnames(maxNameCount) // An empty directory gives io.EOF.
-	return hiddenNames, nil
+	if err == nil {
+		hiddenNames, _ = directory.Readdirnames(maxNameCount) // An empty directory gives io.EOF.
+	}
+	return hiddenNames, err
+}
+
+// setOwnerWritePermission does nothing for root, whom no mode stops, or if another user owns directory.
+func setOwnerWritePermission(directory *os.File, isWritable bool) {
+	info, err := directory.Stat()
+	if err == nil && os.Getuid() != 0 && isWritable != (info.Mode()&unix.S_IWUSR != 0) {
+		_ = directory.Chmod(info.Mode() ^ unix.S_IWUSR)
+	}
+}
+
+// releaseBareDirectory makes path writable again if its last mount is gone.
+func releaseBareDirectory(path string) {
+	if isMounted, err := mountinfo.Mounted(path); isMounted || err != nil {
+		return
+	}
+	if directory, err := os.Open(path); err == nil {
+		defer directory.Close()
+		setOwnerWritePermission(directory, true)
+	}
 }
 
 // replaceDeadMount calls mount, which mounts at path, in a private mount namespace, and moves the

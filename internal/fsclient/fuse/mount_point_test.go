@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"path/filepath"
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,7 +16,7 @@ func addDeadMount(t *testing.T, path string) {
 	device, err := os.OpenFile(fuseDevice, os.O_RDWR, 0)
 	require.NoError(t, err)
 	defer device.Close()
-	options := fmt.Sprintf("fd=%d,rootmode=40000,user_id=0,group_id=0", device.Fd())
+	options := fmt.Sprintf("fd=%d,rootmode=40000,user_id=0,group_id=0,allow_other", device.Fd())
 	require.NoError(t, unix.Mount(fileSystemName, path, "fuse."+fileSystemName, 0, options), "this test needs root")
 }
 
@@ -62,4 +64,32 @@ func TestMountOnBareDirectoryReportsFilesSavedWhileItWasUncovered(t *testing.T) 
 	})
 	require.NoError(t, cmp.Or(err, Detach(path)))
 	require.Equal(t, []string{"output"}, hiddenNames)
+}
+
+// Like fusermount3, the test's thread has a user's real id, which access(2) checks, and root's effective id.
+func TestBareDirectoryOfAUserIsWritableOnlyWhileMounting(t *testing.T) {
+	const userID = 65534
+	path := t.TempDir()
+	require.NoError(t, cmp.Or(os.Chown(path, userID, userID), os.Chmod(filepath.Dir(path), 0o755)))
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	setRealUserID := func(id uintptr) {
+		_, _, errno := unix.RawSyscall(unix.SYS_SETRESUID, id, 0, 0)
+		require.Zero(t, errno)
+	}
+	setRealUserID(userID)
+	defer setRealUserID(0)
+
+	_, err := mountOnBareDirectory(path, func() error { addDeadMount(t, path); return nil })
+	require.NoError(t, err)
+	require.NoError(t, detachDeadMounts(path))
+	require.ErrorIs(t, unix.Access(path, unix.W_OK), unix.EACCES, "a successor has uncovered the directory")
+
+	addDeadMount(t, path)
+	_, err = mountOnBareDirectory(path, func() error { return cmp.Or(unix.Access(path, unix.W_OK), error(unix.EINTR)) })
+	require.ErrorIs(t, err, unix.EINTR)
+	require.ErrorIs(t, unix.Access(path, unix.W_OK), unix.EACCES, "a successor has failed")
+
+	releaseBareDirectory(path)
+	require.NoError(t, unix.Access(path, unix.W_OK))
 }
