@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -40,6 +41,7 @@ type historyTrimmer struct {
 	// histories is the state after the last cycle, for the status.
 	histories atomic.Pointer[[]*gc.History]
 	// reclaimableBytes is the history that the last cycle has kept, or discarded for its sweep.
+	// It is unbounded until the first cycle of a shortage, because earlier counts are outdated.
 	reclaimableBytes atomic.Int64
 
 	// The remaining fields belong to the collector.
@@ -86,6 +88,7 @@ func (h health) isSpaceLow() bool {
 func (t *historyTrimmer) observeSpace(current health, elapsed time.Duration) (isLow bool) {
 	if isLow = current.isSpaceLow(); !isLow {
 		t.lastAmpleTime = elapsed
+		t.reclaimableBytes.Store(math.MaxInt64)
 	}
 	return isLow
 }

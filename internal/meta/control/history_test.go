@@ -73,3 +73,11 @@ func TestWritesWaitOnlyIfATrimWillEndFullness(t *testing.T) {
 		require.Equal(t, test.expected, trimmer.canEndFullness(test.current), name)
 	}
 }
+
+func TestWritesWaitForTheFirstCycleOfAShortage(t *testing.T) {
+	var trimmer historyTrimmer
+	trimmer.observeSpace(makeSpaceHealth(100, 900, 900, 900), 0)
+	full := makeSpaceHealth(960, 40, 40, 40)
+	full.clusterMap = &controlpb.ClusterMap{IsFull: true}
+	require.True(t, trimmer.canEndFullness(full))
+}
