@@ -93,6 +93,9 @@ func RunMount(ctx context.Context, file *config.File, onMounted func()) error {
 		})
 		defer stop()
 		server.Wait()
+		if ctx.Err() == nil { // Another process has unmounted it.
+			fuse.ReleaseBareDirectory(file.Mount.Path)
+		}
 		return nil
 	})
 }

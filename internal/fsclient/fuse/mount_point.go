@@ -33,7 +33,7 @@ func Detach(path string) error {
 	if err := detachTopMount(path); err != nil {
 		return err
 	}
-	defer releaseBareDirectory(path)
+	defer ReleaseBareDirectory(path)
 	return detachDeadMounts(path)
 }
 
@@ -165,8 +165,8 @@ func setOwnerWritePermission(directory *os.File, isWritable bool) {
 	}
 }
 
-// releaseBareDirectory makes path writable again if its last mount is gone.
-func releaseBareDirectory(path string) {
+// ReleaseBareDirectory makes path writable again if its last mount is gone.
+func ReleaseBareDirectory(path string) {
 	if isMounted, err := mountinfo.Mounted(path); isMounted || err != nil {
 		return
 	}

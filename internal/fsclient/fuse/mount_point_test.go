@@ -90,6 +90,6 @@ func TestBareDirectoryOfAUserIsWritableOnlyWhileMounting(t *testing.T) {
 	require.ErrorIs(t, err, unix.EINTR)
 	require.ErrorIs(t, unix.Access(path, unix.W_OK), unix.EACCES, "a successor has failed")
 
-	releaseBareDirectory(path)
+	ReleaseBareDirectory(path)
 	require.NoError(t, unix.Access(path, unix.W_OK))
 }
