@@ -64,3 +64,17 @@ discarded but not swept count against the deficit, or each 2 s cycle would disca
 the bytes that it replaced, or a database would look like the heaviest project. Blocks that a clone shares are still counted, so
 a trim can free less than planned, and the next cycle continues. With 113 versions of 1 MiB on nodes of 128 MiB, 98 remained, and
 another project lost nothing; the old rule kept only the current one.
+
+### A writer that outruns the trims
+
+Only 10% of the space lies between the first trim and the full mark, and a cycle takes about 3 s. On a cluster of 512 MiB, a writer that
+rewrote 16 MiB every 0.6 s within its quota got `ENOSPC` while history held over 300 MiB.
+
+| Design | Failures in 60 rewrites, per run |
+| --- | --- |
+| A write waits 1 s | 8, 10 |
+| It waits while the map says that a trim will end the shortage | 3, 4, all in uploads that had exceeded the reserve |
+| Uploads wait too | 0, 1, 0. The leader's count of history preceded the shortage |
+| History counts as sufficient until the first cycle of a shortage | 0, 0, 0. The slowest rewrite took 3.3 s |
+
+The cost is a later `ENOSPC` when the trims free too little. Under the fault `full-cluster`, one save took 17 s.

@@ -28,6 +28,7 @@ SIGINT still unmounts, since a person at a terminal sends it.
 
 ## What remains
 
-A user other than root must detach before mounting. `fusermount3` cannot move a mount, and it demands write permission on the
-mount point, so a mode cannot keep that user's jobs out. The mount therefore opens the bare directory first, lists it after
-mounting, and logs what it hides. That also finds files that jobs saved before the first start.
+A user other than root must detach before mounting, because `fusermount3` cannot move a mount or `stat` a dead one. The bare directory
+therefore has no write permission for its owner, also after a failed restart. But `fusermount3` calls `access(W_OK)` with the ids that the
+user's jobs have, so the directory is writable while it runs. The mount lists the directory afterwards and logs what it hides. That also
+finds files that jobs saved before the first start.

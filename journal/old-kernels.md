@@ -29,7 +29,16 @@ One processor finds no race that needs two. So the differential test also ran na
 The matrix passes 18 of 18 checks, run one at a time with a timeout of 800 s instead of 110 s. The units start, restart, recover from
 SIGKILL and stop under systemd 252, and a mount from `/etc/fstab` works. Two cases of `TestRoundTrips` count extra reads unless the guest has
 `NO_WAKEUP_PREEMPTION`, because the mount otherwise runs before its caller sleeps and cannot inspect the call.
-`RenameOfBusyDirectoryOnAnotherShard` was stopped unfinished, with no request waiting in the mount.
+`RenameOfBusyDirectoryOnAnotherShard` was stopped unfinished, with no request waiting in the mount. The same happened natively, and no rename
+starved. A mount with `entry_cache` acknowledges recalls late, so from the fourth round the shard leased it nothing for 30 s, and the test waited
+for a cached path. Each round now restarts the mount: 6.7 s in all on one core with four busy loops, instead of over 150 s. With default settings, and
+the cluster, 8 path walkers and 8 busy loops on one core, the slowest of 20 renames took 0.07 s. The guest was not run again.
+
+## `syncfs`
+
+The kernel sends `FUSE_SYNCFS` only if `fc->sync_fs` is set, which virtiofs and recent `fuseblk` mounts do. The `INIT` flag `FUSE_HAS_SYNCFS`
+of protocol 7.47 lets a privileged server ask for it. Linux 7.3 has protocol 7.46 and does not offer the flag, and go-fuse 2.12 has no
+handler for the request. So the mount can neither save at `syncfs` nor fail it.
 
 ## Wrong guesses
 
