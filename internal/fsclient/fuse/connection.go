@@ -63,9 +63,12 @@ func (c kernelConnection) raiseSize(id uint64, size int64) {
 	_, _ = writeMessage([][]byte{encoded, data})
 }
 
-// getServerField returns an unexported field of server. It panics if an upgrade of go-fuse has changed
-// the field's name or type.
-func getServerField[Field any](server *fuse.Server, name string) *Field {
-	field := reflect.ValueOf(server).Elem().FieldByName(name)
+// getServerField returns the unexported field of server at a path of names. It panics if an upgrade of
+// go-fuse has changed a name or the field's type.
+func getServerField[Field any](server *fuse.Server, names ...string) *Field {
+	field := reflect.ValueOf(server)
+	for _, name := range names {
+		field = field.Elem().FieldByName(name)
+	}
 	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Interface().(*Field)
 }

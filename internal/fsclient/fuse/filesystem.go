@@ -16,6 +16,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/fsclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/entrycache"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/requestloop"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
 )
 
@@ -31,11 +32,12 @@ type fileSystem struct {
 	metrics *metrics
 	entries *entrycache.Cache
 	files   *openfile.Table
+	gate    requestGate
 
-	// These fields are set by Init, before the first request.
+	// These fields are set before the first request.
 	kernel         kernelConnection
 	canMapDirectIO bool
-	gate           requestGate
+	requests       *requestloop.Loop
 
 	// lastID supplies node ids and handle ids, which are never reused.
 	lastID           atomic.Uint64
@@ -61,6 +63,7 @@ func newFileSystem(ctx context.Context, client *fsclient.Client, options Options
 	}
 	client.Meta.SetLeaseReleaseHook(entries.Release)
 	fs := &fileSystem{RawFileSystem: fuse.NewDefaultRawFileSystem(), client: client, options: options, entries: entries}
+	fs.gate.limits = options.limits
 	newTable := openfile.NewTable
 	if options.IsGateway {
 		newTable = openfile.NewGatewayTable
@@ -94,12 +97,11 @@ func (fs *fileSystem) String() string {
 // Init records what the kernel supports.
 func (fs *fileSystem) Init(server *fuse.Server) {
 	fs.kernel = kernelConnection{server, fs}
-	fs.gate.attachTo(server, fs.options.limits)
 	fs.canMapDirectIO = server.KernelSettings().Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
 }
 
-// OnUnmount releases the handles whose RELEASE the kernel dropped at unmount.
-func (fs *fileSystem) OnUnmount() {
+// releaseAllHandles releases the handles whose RELEASE the kernel dropped at unmount.
+func (fs *fileSystem) releaseAllHandles() {
 	for id := range fs.fileHandles.All {
 		fs.releaseHandle(context.Background(), id)
 	}

@@ -52,11 +52,7 @@ type readReply struct {
 	borrowed filedata.BorrowedBytes
 }
 
-// Slices selects go-fuse's vectored path, the only one that calls Done after
-// the write.
-func (r *readReply) Slices() ([][]byte, fuse.Status) { return [][]byte{r.borrowed.Data}, fuse.OK }
-
-// Bytes copies, because go-fuse may call Done before it uses the result.
+// Bytes serves a traced request. It copies, because go-fuse calls Done before it uses the result.
 func (r *readReply) Bytes(buffer []byte) ([]byte, fuse.Status) {
 	return buffer[:copy(buffer, r.borrowed.Data)], fuse.OK
 }

@@ -52,12 +52,17 @@ func (fs *fileSystem) SetLk(_ <-chan struct{}, input *fuse.LkIn) fuse.Status {
 	return fs.toStatus(fs.setLock(ctx, input, nil))
 }
 
-// SetLkw serves the blocking lock calls, which a signal interrupts.
+// SetLkw serves the blocking lock calls, which a signal or the end of the connection interrupts.
 func (fs *fileSystem) SetLkw(interrupt <-chan struct{}, input *fuse.LkIn) fuse.Status {
 	ctx, _ := fs.beginRequest(&input.InHeader)
 	defer ctx.finish()
 	return fs.toStatus(fs.setLock(ctx, input, func() (context.Context, context.CancelFunc) {
-		return context.WithCancel(&fuse.Context{Cancel: interrupt})
+		waitCtx, cancel := context.WithCancel(&fuse.Context{Cancel: interrupt})
+		stop := context.AfterFunc(fs.requests.Context(), cancel)
+		return waitCtx, func() {
+			stop()
+			cancel()
+		}
 	}))
 }
 

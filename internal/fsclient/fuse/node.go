@@ -80,7 +80,7 @@ func (fs *fileSystem) insertNode(n *kernelNode) *kernelNode {
 	return fs.nodes.add(n.id, n)
 }
 
-// Forget drops kernel references to a node. It must not block: go-fuse starts no other
+// Forget drops kernel references to a node. It must not block: the request loop starts no other
 // reader during a FORGET, and the holder of a lock of the file may be waiting for a shard.
 // The kernel's references bound the number of these goroutines.
 func (fs *fileSystem) Forget(id, count uint64) {

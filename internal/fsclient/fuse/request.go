@@ -53,8 +53,11 @@ func (fs *fileSystem) beginRequest(header *fuse.InHeader) (*requestContext, *ker
 
 func (r *requestContext) Deadline() (time.Time, bool) { return time.Time{}, false }
 
-// Done returns nil if the caller is unknown.
+// Done returns nil if the caller is unknown. A call means that the request is about to block.
 func (r *requestContext) Done() <-chan struct{} {
+	if !r.isFinished.Load() {
+		r.fs.requests.EnsureReader()
+	}
 	if r.thread == 0 {
 		return nil
 	}

@@ -1,17 +1,15 @@
 package fuse
 
 import (
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/requestloop"
 )
 
 const (
-	// bufferedRequestBytes is the length from which go-fuse keeps a request's input buffer until the reply.
-	bufferedRequestBytes = 128
-	readOpcode           = 15
+	// requestHeaderBytes exceeds the headers that precede the data of a request.
+	requestHeaderBytes = 4 << 10
 
 	gatePollInterval = time.Millisecond
 	// notificationStallTime is the age at which a notification is assumed to wait for a queued request.
@@ -24,9 +22,9 @@ const (
 // and every admitted request may be waiting for that notification. The kernel has one queue, so the gate
 // admits requests until the notification proceeds (journal/mount-memory.md).
 type requestGate struct {
-	maxBufferCount int64
-	bufferCount    atomic.Int64
-	notifications  table[*notification, struct{}]
+	limits        requestLimits
+	bufferCount   atomic.Int64
+	notifications table[*notification, struct{}]
 }
 
 // notification is a call to the kernel that locks pages of node.
@@ -35,22 +33,16 @@ type notification struct {
 	startTime time.Time
 }
 
-// attachTo makes server wait for the gate before it allocates an input buffer. It must run before Serve.
-// go-fuse has only a constant bound and no hook, so this reaches its unexported buffer pool.
-func (g *requestGate) attachTo(server *fuse.Server, limits requestLimits) {
-	g.maxBufferCount = int64(limits.totalBytes / limits.requestBytes)
-	pool := getServerField[sync.Pool](server, "readPool")
-	allocateBuffer := pool.New
-	pool.New = func() any {
-		for !g.isOpen() {
-			time.Sleep(gatePollInterval)
-		}
-		return allocateBuffer()
+// allocateBuffer returns a new input buffer once the gate is open.
+func (g *requestGate) allocateBuffer() []byte {
+	for !g.isOpen() {
+		time.Sleep(gatePollInterval)
 	}
+	return make([]byte, requestHeaderBytes+g.limits.requestBytes)
 }
 
 func (g *requestGate) isOpen() bool {
-	if g.bufferCount.Load() < g.maxBufferCount {
+	if g.bufferCount.Load() < int64(g.limits.totalBytes/g.limits.requestBytes) {
 		return true
 	}
 	for pending := range g.notifications.All {
@@ -64,10 +56,10 @@ func (g *requestGate) isOpen() bool {
 
 // countRequest records the start of r if delta is 1, and its end if delta is -1.
 func (g *requestGate) countRequest(r *requestContext, delta int64) {
-	if r.length >= bufferedRequestBytes {
+	if r.length >= requestloop.BufferedRequestBytes {
 		g.bufferCount.Add(delta)
 	}
-	if r.opcode == readOpcode {
+	if r.opcode == requestloop.OpcodeRead {
 		r.node.readCount.Add(delta)
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -23,10 +22,6 @@ import (
 const (
 	fuseDevice        = "/dev/fuse"
 	fusermountProgram = "fusermount3"
-
-	// waitingReaderCount bounds the goroutines that wait for a request, but not
-	// those that serve one. It is the least that go-fuse allows.
-	waitingReaderCount = 3
 
 	drainPollInterval = 100 * time.Millisecond
 )
@@ -158,32 +153,19 @@ func (s *Server) attachMount(hasDeadMount bool) error {
 
 // mountAndServe mounts the file system in the calling thread's namespace, and returns once it serves requests.
 func (s *Server) mountAndServe() error {
-	fuseServer, err := newFUSEServer(s.fs, s.path, s.fs.options)
+	dispatcher, err := mountFileSystem(s.fs)
 	if err != nil {
 		return err
 	}
 	go s.fs.runMaintenance(s.stopped)
 	go func() {
 		defer close(s.stopped)
-		fuseServer.Serve()
+		dispatcher.serveRequests()
 	}()
-	if err := fuseServer.WaitMount(); err != nil {
+	if err := s.fs.kernel.WaitMount(); err != nil {
 		return errors.Join(err, detachTopMount(s.path))
 	}
 	return nil
-}
-
-// newFUSEServer mounts fs, and adds a processor to the Go runtime for each of
-// go-fuse's readers.
-//
-// A reader keeps its processor while it waits for a request, until the runtime's
-// monitor thread takes it away. go-fuse allows one reader more than the GOMAXPROCS
-// that it sees here, so by default they can hold all processors, and the responses
-// of other nodes wait (journal/scheduler-overhead.md).
-func newFUSEServer(fs fuse.RawFileSystem, path string, options Options) (*fuse.Server, error) {
-	processorCount := runtime.GOMAXPROCS(waitingReaderCount - 1)
-	defer runtime.GOMAXPROCS(processorCount + waitingReaderCount)
-	return fuse.NewServer(fs, path, buildMountOptions(options))
 }
 
 // setReadAhead uses sysfs, because the FUSE protocol can only lower the value.

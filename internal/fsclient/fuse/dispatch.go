@@ -1,0 +1,113 @@
+package fuse
+
+import (
+	"encoding/binary"
+	"errors"
+	"os"
+	"runtime"
+	"syscall"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/requestloop"
+)
+
+const (
+	replyHeaderBytes = int(unsafe.Sizeof(fuse.OutHeader{}))
+	// maxPlainReplyBytes bounds a reply whose request has no size field. The longest is that of READLINK.
+	maxPlainReplyBytes = replyHeaderBytes + unix.PathMax
+)
+
+// dispatcher passes the requests of a connection to the file system. go-fuse mounts, decodes requests
+// and sends notifications, but package requestloop replaces its Serve.
+type dispatcher struct {
+	fs       *fileSystem
+	protocol *fuse.ProtocolServer
+	file     *os.File
+	device   requestloop.Device
+}
+
+// mountFileSystem mounts fs and answers the kernel's INIT.
+func mountFileSystem(fs *stoppableFileSystem) (*dispatcher, error) {
+	mountOptions := buildMountOptions(fs.options)
+	server, err := fuse.NewServer(fs, fs.options.Path, mountOptions)
+	if err != nil {
+		return nil, err
+	}
+	file := *getServerField[*os.File](server, "fuseFD", "file")
+	d := &dispatcher{fs.fileSystem, fuse.NewProtocolServer(fs, mountOptions), file, requestloop.Device(file.Fd())}
+	// The layout of some requests depends on the result of INIT.
+	settings := server.KernelSettings()
+	initRequest := unsafe.Slice((*byte)(unsafe.Pointer(settings)), unsafe.Sizeof(*settings))
+	d.protocol.HandleRequest([][]byte{initRequest}, [][]byte{make([]byte, maxPlainReplyBytes)})
+
+	fs.requests = requestloop.New(requestloop.Options{
+		Queue: d.device, AllocateBuffer: fs.gate.allocateBuffer, Serve: d.serveRequest, Logger: fs.options.Logger,
+	})
+	return d, nil
+}
+
+// serveRequests returns after the unmount.
+func (d *dispatcher) serveRequests() {
+	// A reader keeps its processor while it waits for a request, until the runtime's monitor thread
+	// takes it away. The responses of other nodes must not wait for that (journal/scheduler-overhead.md).
+	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + requestloop.MaxReaderCount)
+	d.fs.requests.Run()
+	d.file.Close()
+	d.fs.releaseAllHandles()
+}
+
+func (d *dispatcher) serveRequest(request requestloop.Request) {
+	header := requestloop.GetInput[fuse.InHeader](request)
+	buffer := bufpool.Get(maxPlainReplyBytes + getReplyPayloadBytes(request))
+	defer bufpool.Put(buffer)
+	if header.Opcode == requestloop.OpcodeRead && !d.fs.options.TraceRequests {
+		d.serveRead(requestloop.GetInput[fuse.ReadIn](request), buffer)
+	} else if length, status := d.protocol.HandleRequest([][]byte{request}, [][]byte{buffer}); !status.Ok() {
+		d.sendReply(header, encodeReplyHeader(buffer, header, status, 0))
+	} else if length > 0 {
+		d.sendReply(header, buffer[:length])
+	}
+}
+
+// getReplyPayloadBytes returns the size field of request, or 0.
+func getReplyPayloadBytes(request requestloop.Request) int {
+	switch requestloop.GetInput[fuse.InHeader](request).Opcode {
+	case requestloop.OpcodeRead, requestloop.OpcodeReadDir:
+		return int(requestloop.GetInput[fuse.ReadIn](request).Size)
+	case requestloop.OpcodeGetXattr, requestloop.OpcodeListXattr:
+		return int(requestloop.GetInput[fuse.GetXAttrIn](request).Size)
+	case requestloop.OpcodeIoctl:
+		return int(requestloop.GetInput[fuse.IoctlIn](request).OutSize)
+	default:
+		return 0
+	}
+}
+
+// serveRead sends bytes straight from the block cache. HandleRequest would copy them.
+func (d *dispatcher) serveRead(input *fuse.ReadIn, buffer []byte) {
+	var data []byte
+	result, status := d.fs.Read(nil, input, buffer[:input.Size])
+	if status.Ok() {
+		defer result.Done()
+		data = result.(*readReply).borrowed.Data
+	}
+	d.sendReply(&input.InHeader, encodeReplyHeader(buffer[input.Size:], &input.InHeader, status, len(data)), data)
+}
+
+// encodeReplyHeader puts a fuse.OutHeader at the start of buffer, and returns that part.
+func encodeReplyHeader(buffer []byte, request *fuse.InHeader, status fuse.Status, payloadBytes int) []byte {
+	buffer = binary.NativeEndian.AppendUint32(buffer[:0], uint32(replyHeaderBytes+payloadBytes))
+	buffer = binary.NativeEndian.AppendUint32(buffer, uint32(-status))
+	return binary.NativeEndian.AppendUint64(buffer, request.Unique)
+}
+
+func (d *dispatcher) sendReply(request *fuse.InHeader, parts ...[]byte) {
+	// ENOENT means that the kernel has ended the request, as it does at an unmount.
+	if err := d.device.WriteReply(parts...); err != nil && !errors.Is(err, syscall.ENOENT) {
+		d.fs.options.Logger.Warn("the kernel refused a reply", "opcode", request.Opcode, "error", err)
+	}
+}

@@ -1,0 +1,33 @@
+package requestloop
+
+import "golang.org/x/sys/unix"
+
+// Opcodes of <linux/fuse.h>, which go-fuse does not export.
+const (
+	opcodeForget      = 2
+	OpcodeRead        = 15
+	OpcodeGetXattr    = 22
+	OpcodeListXattr   = 23
+	OpcodeReadDir     = 28
+	OpcodeIoctl       = 39
+	opcodeBatchForget = 42
+)
+
+// Device is a blocking descriptor of /dev/fuse. It must stay open until Loop.Run returns.
+type Device int
+
+func (d Device) Read(buffer []byte) (int, error) {
+	return unix.Read(int(d), buffer)
+}
+
+// IsReadable implements Queue.
+func (d Device) IsReadable() bool {
+	readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(d), Events: unix.POLLIN}}, 0) // Read reports any error.
+	return readyCount > 0
+}
+
+// WriteReply sends the concatenation of parts as one message.
+func (d Device) WriteReply(parts ...[]byte) error {
+	_, err := unix.Writev(int(d), parts)
+	return err
+}

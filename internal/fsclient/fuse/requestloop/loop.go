@@ -1,0 +1,196 @@
+// Package requestloop reads FUSE requests and schedules their handlers.
+//
+// A worker is a goroutine that serves each request that it has read. It counts as a reader
+// while it waits for one. A handler may wait for a request that is still in the kernel's queue,
+// so a blocked handler always leaves a reader: the last reader starts another one before it
+// serves a request or, for a single caller, at most two stallTimeout later.
+//
+// Waking a thread costs more than serving most requests (journal/request-loop.md).
+package requestloop
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+)
+
+const (
+	// MaxReaderCount bounds the workers that wait for a request, but not those that serve one.
+	MaxReaderCount = 3
+	// BufferedRequestBytes is the length from which a request occupies an input buffer until its reply.
+	BufferedRequestBytes = 128
+
+	// maxIdleWorkerCount bounds the workers that are kept for their grown stacks.
+	maxIdleWorkerCount = 32
+	readRetryDelay     = 100 * time.Millisecond
+)
+
+// Queue is the kernel's queue of requests.
+type Queue interface {
+	// Read waits for one request. It fails with ENODEV once the connection has ended.
+	Read(buffer []byte) (int, error)
+	// IsReadable reports whether Read would return at once.
+	IsReadable() bool
+}
+
+// Options configures a Loop. All fields are required.
+type Options struct {
+	Queue Queue
+	// AllocateBuffer returns an input buffer for the largest request. While it blocks, requests stay in the kernel.
+	AllocateBuffer func() []byte
+	// Serve sends the reply to a request, which it must not reference afterwards.
+	Serve  func(Request)
+	Logger *slog.Logger
+}
+
+// Request is one message from the kernel.
+type Request []byte
+
+// GetInput returns the structure of <linux/fuse.h> with which request begins.
+func GetInput[Input any](request Request) *Input {
+	var input *Input
+	_ = request[unsafe.Sizeof(*input)-1]
+	return (*Input)(unsafe.Pointer(&request[0]))
+}
+
+// Loop serves one FUSE connection.
+type Loop struct {
+	options Options
+	ctx     context.Context
+	cancel  context.CancelFunc
+	// buffers holds values of type *[]byte.
+	buffers sync.Pool
+	caller  singleCaller
+
+	// readerCount includes the workers that were started or woken and do not run yet.
+	readerCount, idleCount atomic.Int32
+	wakeups                chan struct{}
+	// startMutex orders the start of a worker before the end of ctx.
+	startMutex sync.Mutex
+	workers    sync.WaitGroup
+}
+
+// New returns a loop that has not read any request.
+func New(options Options) *Loop {
+	l := &Loop{options: options, wakeups: make(chan struct{})}
+	l.ctx, l.cancel = context.WithCancel(context.Background())
+	l.buffers.New = func() any { return new(options.AllocateBuffer()) }
+	return l
+}
+
+// Context returns a context that ends with the connection.
+func (l *Loop) Context() context.Context { return l.ctx }
+
+// Run returns when the connection has ended and all handlers have returned.
+func (l *Loop) Run() {
+	l.EnsureReader()
+	<-l.ctx.Done()
+	l.workers.Wait()
+}
+
+// EnsureReader starts a reader if there is none. A handler calls it before it blocks, so that
+// other requests need not wait for stallTimeout.
+func (l *Loop) EnsureReader() {
+	if !l.addReader(1) {
+		return
+	}
+	select {
+	case l.wakeups <- struct{}{}:
+	default:
+		l.startMutex.Lock()
+		defer l.startMutex.Unlock()
+		if l.ctx.Err() == nil {
+			l.workers.Go(l.runWorker)
+		}
+	}
+}
+
+// addReader increments readerCount, unless that has reached maxCount.
+func (l *Loop) addReader(maxCount int32) bool {
+	for count := l.readerCount.Load(); count < maxCount; count = l.readerCount.Load() {
+		if l.readerCount.CompareAndSwap(count, count+1) {
+			return true
+		}
+	}
+	return false
+}
+
+func (l *Loop) runWorker() {
+	smallBuffer := make([]byte, BufferedRequestBytes)
+	for {
+		request, buffer := l.readRequest(smallBuffer)
+		if request == nil {
+			l.startMutex.Lock()
+			defer l.startMutex.Unlock()
+			l.cancel()
+			return
+		}
+		l.readerCount.Add(-1)
+		isSerial := l.caller.recordRequest(request)
+		if isSerial {
+			l.caller.watchForStall(l)
+		} else if !isForget(request) {
+			l.EnsureReader()
+		}
+		if l.options.Serve(request); buffer != nil {
+			l.buffers.Put(buffer)
+		}
+
+		switch {
+		case isSerial && l.addReader(1):
+			l.caller.pollQueue(l.options.Queue)
+		case !isSerial && l.addReader(MaxReaderCount):
+		case !l.waitForWakeup():
+			return
+		}
+	}
+}
+
+// isForget reports whether request is a FORGET, whose handler must not block. No caller waits for
+// these, so the kernel could start any number of workers with them.
+func isForget(request Request) bool {
+	opcode := GetInput[fuse.InHeader](request).Opcode
+	return opcode == opcodeForget || opcode == opcodeBatchForget
+}
+
+// readRequest returns nil at the end of the connection. The request is in buffer or, if that is nil, in smallBuffer.
+func (l *Loop) readRequest(smallBuffer []byte) (_ Request, buffer *[]byte) {
+	buffer = l.buffers.Get().(*[]byte)
+	for {
+		length, err := l.options.Queue.Read(*buffer)
+		switch {
+		case err == nil && length >= BufferedRequestBytes:
+			return (*buffer)[:length], buffer
+		case err == nil:
+			copy(smallBuffer, (*buffer)[:length])
+			l.buffers.Put(buffer)
+			return smallBuffer[:length], nil
+		case errors.Is(err, syscall.ENODEV):
+			return nil, nil
+		case !errors.Is(err, syscall.EINTR):
+			l.options.Logger.Error("cannot read a FUSE request", "error", err)
+			time.Sleep(readRetryDelay)
+		}
+	}
+}
+
+// waitForWakeup returns true when the worker has become a reader again, or false if it must exit.
+func (l *Loop) waitForWakeup() bool {
+	defer l.idleCount.Add(-1)
+	if l.idleCount.Add(1) > maxIdleWorkerCount {
+		return false
+	}
+	select {
+	case <-l.wakeups:
+		return true
+	case <-l.ctx.Done():
+		return false
+	}
+}
