@@ -2,18 +2,21 @@ package fuse
 
 import (
 	"encoding/binary"
+	"os"
 	"reflect"
 	"sync"
 	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 )
 
 // kernelConnection is a go-fuse server that shows the gate each notification that locks pages.
 type kernelConnection struct {
 	*fuse.Server
-	fs *fileSystem
+	device *os.File
+	fs     *fileSystem
 }
 
 // InodeNotify invalidates the attributes of a node, and its pages unless offset is negative.
@@ -58,17 +61,16 @@ func (c kernelConnection) raiseSize(id uint64, size int64) {
 	}{fuse.OutHeader{Status: -fuse.NOTIFY_STORE_CACHE}, store}
 	message.Header.Length = uint32(binary.Size(message) + len(data))
 	encoded, _ := binary.Append(nil, binary.NativeEndian, message) // Its fields have fixed sizes.
+	defer c.beginNotification(nodeID(id))()
 	// InodeNotifyStoreCache would read data if requests are traced.
-	writeMessage := *getServerField[func([][]byte) (int, syscall.Errno)](c.Server, "writev")
-	_, _ = writeMessage([][]byte{encoded, data})
+	if device, err := c.device.SyscallConn(); err == nil {
+		_ = device.Control(func(descriptor uintptr) { _, _ = unix.Writev(int(descriptor), [][]byte{encoded, data}) })
+	}
 }
 
-// getServerField returns the unexported field of server at a path of names. It panics if an upgrade of
-// go-fuse has changed a name or the field's type.
-func getServerField[Field any](server *fuse.Server, names ...string) *Field {
-	field := reflect.ValueOf(server)
-	for _, name := range names {
-		field = field.Elem().FieldByName(name)
-	}
-	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Interface().(*Field)
+// getDeviceFile returns the open /dev/fuse of server, which go-fuse does not export. It panics if an
+// upgrade of go-fuse has changed the name or type of that field.
+func getDeviceFile(server *fuse.Server) *os.File {
+	field := reflect.ValueOf(server).Elem().FieldByName("fuseFD").Elem().FieldByName("file")
+	return reflect.NewAt(field.Type().Elem(), field.UnsafePointer()).Interface().(*os.File)
 }

@@ -3,7 +3,6 @@ package fuse
 import (
 	"encoding/binary"
 	"errors"
-	"os"
 	"runtime"
 	"syscall"
 	"unsafe"
@@ -26,7 +25,6 @@ const (
 type dispatcher struct {
 	fs       *fileSystem
 	protocol *fuse.ProtocolServer
-	file     *os.File
 	device   requestloop.Device
 }
 
@@ -37,8 +35,7 @@ func mountFileSystem(fs *stoppableFileSystem) (*dispatcher, error) {
 	if err != nil {
 		return nil, err
 	}
-	file := *getServerField[*os.File](server, "fuseFD", "file")
-	d := &dispatcher{fs.fileSystem, fuse.NewProtocolServer(fs, mountOptions), file, requestloop.Device(file.Fd())}
+	d := &dispatcher{fs.fileSystem, fuse.NewProtocolServer(fs, mountOptions), requestloop.Device(fs.kernel.device.Fd())}
 	// The layout of some requests depends on the result of INIT.
 	settings := server.KernelSettings()
 	initRequest := unsafe.Slice((*byte)(unsafe.Pointer(settings)), unsafe.Sizeof(*settings))
@@ -56,7 +53,7 @@ func (d *dispatcher) serveRequests() {
 	// takes it away. The responses of other nodes must not wait for that (journal/scheduler-overhead.md).
 	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + requestloop.MaxReaderCount)
 	d.fs.requests.Run()
-	d.file.Close()
+	d.fs.kernel.device.Close()
 	d.fs.releaseAllHandles()
 }
 

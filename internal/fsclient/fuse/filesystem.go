@@ -96,7 +96,7 @@ func (fs *fileSystem) String() string {
 
 // Init records what the kernel supports.
 func (fs *fileSystem) Init(server *fuse.Server) {
-	fs.kernel = kernelConnection{server, fs}
+	fs.kernel = kernelConnection{server, getDeviceFile(server), fs}
 	fs.canMapDirectIO = server.KernelSettings().Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
 }
 
