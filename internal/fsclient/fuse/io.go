@@ -31,6 +31,9 @@ func (fs *fileSystem) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte)
 		defer fs.lowerKernelSize(ctx, threadID(input.Pid), h, h.GetSize())
 		reply.borrowed, err = h.Read(ctx, threadID(input.Pid), buffer[:input.Size], offset)
 	} else {
+		if offset == 0 {
+			fs.prefetchSiblings(ctx, n, h.GetSize())
+		}
 		if reply.borrowed, err = h.ReadPages(ctx, buffer[:input.Size], offset); err == nil {
 			isReadCall := func() bool { return systemcall.Wait(int(input.Pid)).ReadsInode(uint64(n.inode.number)) }
 			if err = h.ReservePages(ctx, offset, int64(reply.Size()), isReadCall); err != nil {

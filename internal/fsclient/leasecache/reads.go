@@ -157,16 +157,31 @@ func (c *Cache) lookupLocked(
 	return result
 }
 
+// findListingLocked returns the leases of directory if they cover its contents and its state, or else nil.
+func (c *Cache) findListingLocked(directory ids.Inode) *inodeLeases {
+	shard, leases := c.findInodeLocked(directory)
+	if leases == nil || !leases.hasContents || leases.state.value == nil ||
+		c.useLease(shard, leasepb.Key{}, leases.isContentsLong && leases.state.isLong, c.options.ReadClock()) == 0 {
+		return nil
+	}
+	return leases
+}
+
+// HasListing reports whether the contents and the state of directory are leased.
+func (c *Cache) HasListing(directory ids.Inode) bool {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.findListingLocked(directory) != nil
+}
+
 // ListDirectory returns all entries of a directory without their states, or nil unless its
 // contents and its state are leased and caller may read it.
 func (c *Cache) ListDirectory(caller *namespacepb.Caller, directory ids.Inode) *namespacepb.ReadDirectoryResponse {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	shard, leases := c.findInodeLocked(directory)
-	if leases == nil || !leases.hasContents || leases.state.value == nil ||
-		len(leases.names) > namespacepb.MaxPageEntries ||
-		caller.CheckAccess(leases.state.value.Attributes, namespacepb.AccessRead) != nil ||
-		c.useLease(shard, leasepb.Key{}, leases.isContentsLong && leases.state.isLong, c.options.ReadClock()) == 0 {
+	leases := c.findListingLocked(directory)
+	if leases == nil || len(leases.names) > namespacepb.MaxPageEntries ||
+		caller.CheckAccess(leases.state.value.Attributes, namespacepb.AccessRead) != nil {
 		return nil
 	}
 	listing := &namespacepb.ReadDirectoryResponse{Directory: leases.state.value, End: true}

@@ -18,6 +18,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/vulcan-fs/vulcan/internal/base/hlc"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
@@ -64,6 +65,8 @@ type Client struct {
 	renewalSlots  readSlots
 	listings      listingTimes
 	listingCopies listingCopies
+	walks         treeWalks
+	prefetches    errgroup.Group
 	partitions    *partition.Router
 
 	// The leaders of busyShards are overloaded. Those of confirmingShards confirm many reads at once.
@@ -117,6 +120,7 @@ func New(options Options) *Client {
 			Help: "Reads that a lease answered without a call.",
 		}),
 	}
+	client.prefetches.SetLimit(maxRunningPrefetches)
 	client.partitions = partition.NewRouter(partitionShards{client})
 	return client
 }

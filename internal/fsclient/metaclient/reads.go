@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"syscall"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -59,6 +60,12 @@ func (c *Client) ReadDirectory(ctx context.Context, request *namespacepb.ReadDir
 	}
 	if err != nil {
 		return DirectoryPage{}, err
+	}
+	// A listing with states makes one read per directory, and uses no lease.
+	if len(request.AfterName) == 0 && !request.WithStates {
+		for _, next := range c.walks.recordListing(ids.Inode(request.Directory), response, time.Now()) {
+			c.prefetchDirectory(next)
+		}
 	}
 	return DirectoryPage{ReadDirectoryResponse: response, Epoch: epoch}, nil
 }

@@ -1,0 +1,96 @@
+package fuse
+
+import (
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// tar, grep -r and an interpreter wait for one get per small file. Once a thread has read two such files of
+// a listed directory, the mount fetches the following ones into the block cache.
+
+const (
+	// Each file that is read starts the prefetch of siblingGrowthFactor further ones, up to maxSiblingWindow ahead.
+	siblingGrowthFactor = 4
+	maxSiblingWindow    = 32
+	// maxSiblingInterval is the longest time between two reads of one series.
+	maxSiblingInterval = time.Second
+)
+
+// siblingReads is a series of reads of the small files in one directory.
+type siblingReads struct {
+	thread threadID
+
+	mu           sync.Mutex
+	lastReadTime time.Time
+	// remaining has the files that were not prefetched. It is nil until the entries are known.
+	remaining []ids.Inode
+	// windowLength is the number of prefetched files beyond the number of reads.
+	windowLength int
+}
+
+// prefetchSiblings runs before a READ of the start of n, whose size is sizeBytes.
+func (fs *fileSystem) prefetchSiblings(ctx *requestContext, n *kernelNode, sizeBytes int64) {
+	// The thread has usually just opened n. Otherwise the directory lacks it, and nothing is prefetched.
+	parent := fs.threads.get(ctx.thread).lookupPosition.parent
+	if parent == nil || sizeBytes > filedata.MaxSmallFileBytes {
+		return
+	}
+	series := parent.inode.siblingReads.Load()
+	if !series.isContinuedBy(ctx.thread, ctx.startTime) {
+		parent.inode.siblingReads.Store(&siblingReads{thread: ctx.thread, lastReadTime: ctx.startTime})
+		return
+	}
+	listEntries := func() []*namespacepb.DirectoryEntry { return fs.client.Meta.ListLeasedEntries(parent.inode.number) }
+	for _, sibling := range series.recordRead(n.inode.number, ctx.startTime, listEntries) {
+		fs.client.Meta.PrefetchState(sibling, func(state metaclient.State) {
+			fs.client.Files.PrefetchSmallFile(filedata.NewVersion(state.InodeState, state.Epoch))
+		})
+	}
+}
+
+// isContinuedBy is false if s is nil.
+func (s *siblingReads) isContinuedBy(thread threadID, now time.Time) bool {
+	if s == nil || s.thread != thread {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return now.Sub(s.lastReadTime) <= maxSiblingInterval
+}
+
+// recordRead notes a read of file, and returns the files to prefetch.
+func (s *siblingReads) recordRead(
+	file ids.Inode, now time.Time, listEntries func() []*namespacepb.DirectoryEntry,
+) (prefetched []ids.Inode) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.lastReadTime = now; s.remaining == nil {
+		s.remaining = listFollowingFiles(listEntries(), file)
+	}
+	s.windowLength = max(s.windowLength-1, 0)
+	count := min(siblingGrowthFactor, maxSiblingWindow-s.windowLength, len(s.remaining))
+	s.windowLength += count
+	prefetched, s.remaining = s.remaining[:count], s.remaining[count:]
+	return prefetched
+}
+
+// listFollowingFiles returns the regular files after file and then those before it, or nil if entries lacks it.
+func listFollowingFiles(entries []*namespacepb.DirectoryEntry, file ids.Inode) (following []ids.Inode) {
+	index := slices.IndexFunc(entries, func(e *namespacepb.DirectoryEntry) bool { return e.Entry.Inode == uint64(file) })
+	if index < 0 {
+		return nil
+	}
+	for _, entry := range slices.Concat(entries[index+1:], entries[:index]) {
+		if entry.Entry.Type == syscall.S_IFREG {
+			following = append(following, ids.Inode(entry.Entry.Inode))
+		}
+	}
+	return following
+}

@@ -1,0 +1,65 @@
+package posix
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// Each case repeats its calls on new files until they prefetch, which a pause of a second prevents.
+func TestPrefetchedValuesAreNeverStale(t *testing.T) {
+	t.Parallel()
+	runCases(t, startCluster(t),
+		testWalkSeesChangeOfPrefetchedDirectory,
+		testReaderSeesChangeOfPrefetchedSibling,
+	)
+}
+
+func testWalkSeesChangeOfPrefetchedDirectory(t *testing.T, f fixture) {
+	const metric = `vulcan_client_metadata_call_seconds_count{kind="read"}`
+	var a, b string
+	attempt := 0
+	waitUntil(t, "the walk reaches a directory without a read", func() bool {
+		attempt++
+		a, b = f.getPaths(fmt.Sprint(attempt))
+		runShell(t, f.a, `mkdir -p "$1"/{first,second/inner} && touch "$1"/second/{1..20}`, a)
+		readEntries(t, b)
+		readEntries(t, b+"/first")
+		saveFile(t, b+"/first/file", "content") // This takes longer than the prefetch.
+		initialCount := f.readMetric(t, 1, metric)
+		require.Zero(t, statPath(t, b+"/second/1").Size)
+		statPath(t, b+"/second")
+		return f.readMetric(t, 1, metric) == initialCount
+	})
+	saveFile(t, a+"/second/1", "changed")
+	saveFile(t, a+"/second/new", "")
+	require.EqualValues(t, len("changed"), statPath(t, b+"/second/1").Size)
+	require.Contains(t, readEntries(t, b+"/second"), "new")
+}
+
+func testReaderSeesChangeOfPrefetchedSibling(t *testing.T, f fixture) {
+	const metric, fileBytes = "vulcan_client_block_fetched_bytes_total", 10_000
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var a, b string
+	contents, attempt := make([]string, 4), 0
+	waitUntil(t, "two reads fetch four files", func() bool {
+		attempt++
+		a, b = f.getPaths(fmt.Sprint(attempt))
+		require.NoError(t, os.Mkdir(a, 0o755))
+		for index := range contents {
+			contents[index] = makeRandomContent(fileBytes)
+			saveFile(t, fmt.Sprint(a, "/", index), contents[index])
+		}
+		initialBytes := f.readMetric(t, 1, metric)
+		readEntries(t, b)
+		require.Equal(t, contents[0]+contents[1], loadFile(t, b+"/0")+loadFile(t, b+"/1"))
+		saveFile(t, f.b+"/file", "content") // This takes longer than the prefetch.
+		return f.readMetric(t, 1, metric)-initialBytes >= len(contents)*fileBytes
+	})
+	saveFile(t, a+"/2", "changed")
+	require.Equal(t, "changed"+contents[3], loadFile(t, b+"/2")+loadFile(t, b+"/3"))
+}
