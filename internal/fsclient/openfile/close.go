@@ -23,6 +23,7 @@ const (
 func (h *Handle) Flush(ctx context.Context, closer Actor) error {
 	f, owner := h.file, lockOwner{id: closer.LockOwner}
 	h.isFlushed.Store(true)
+	h.lastCloser.Store(uint32(closer.Thread))
 	h.announceMappingAtFlush(closer)
 	hasLocks := f.getHeldLock(owner) != nil
 	if hasLocks || h.hasRequestedLock.Load() {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -39,4 +40,29 @@ func TestLookupWaitsForARunningWriteback(t *testing.T) {
 	require.Never(t, func() bool { return len(done) > 0 }, 200*time.Millisecond, time.Millisecond)
 	h.writebackMu.RUnlock()
 	<-done
+}
+
+func TestFstatDoesNotUseAHandleWhoseCloseIsQueued(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const thread = 1 << 30
+		v := &View{file: new(File), writerCount: 2}
+		for useTime := range int64(2) {
+			h := &Handle{file: v.file, view: v, opener: thread, copy: new(workingCopy)}
+			h.lastUser.Store(thread)
+			h.lastUseTime.Store(1 + useTime)
+			v.handles = append(v.handles, h)
+		}
+		earlier, later := v.handles[0], v.handles[1]
+		require.Same(t, later, v.FindHandle(thread))
+
+		later.lastCloser.Store(thread)
+		start := time.Now()
+		require.Same(t, later, v.FindHandle(thread), "a duplicate was closed")
+		require.Same(t, later, v.FindHandle(thread))
+		require.Less(t, time.Since(start), 2*releaseTimeout)
+
+		later.lastCloser.Store(thread)
+		time.AfterFunc(releaseTimeout/2, func() { later.isClosing.Store(true) })
+		require.Same(t, earlier, v.FindHandle(thread))
+	})
 }

@@ -55,6 +55,8 @@ type Handle struct {
 	lastUseTime atomic.Int64
 	// openerUseTime is the last such use by opener, which keeps its descriptor when a child uses the handle.
 	openerUseTime atomic.Int64
+	// lastCloser is the thread of the last Flush, or 0 if the handle was used since.
+	lastCloser atomic.Uint32
 	// These are set by the first Flush, by the start of Close, and by the first lock call.
 	isFlushed, isClosing, hasRequestedLock atomic.Bool
 	// partialAppendBytes is the length so far of an append whose further requests are expected, or 0.
@@ -149,6 +151,7 @@ func (h *Handle) getLastUser() procfs.ThreadID {
 func (h *Handle) recordUser(thread procfs.ThreadID) {
 	now := h.file.table.client.Clock.GetPhysicalAt(time.Now())
 	h.lastUser.Store(uint32(thread))
+	h.lastCloser.Store(0)
 	h.lastUseTime.Store(now)
 	if thread == h.opener {
 		h.openerUseTime.Store(now)

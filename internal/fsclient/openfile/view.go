@@ -175,35 +175,3 @@ func (v *View) releaseLocked() {
 func (v *View) hasReadersLocked() bool {
 	return len(v.handles) > v.writerCount
 }
-
-// FindHandle guesses the descriptor of a request that names none, such as fstat: the one
-// that the process of thread used last. It returns nil if there is none, or if the view
-// has only readers, which all see the same.
-func (v *View) FindHandle(thread procfs.ThreadID) *Handle {
-	return evaluate(v.file, func() *Handle { return v.findHandleLocked(thread, v.handles) })
-}
-
-func (v *View) findHandleLocked(thread procfs.ThreadID, candidates []*Handle) (found *Handle) {
-	if v.writerCount == 0 {
-		return nil
-	}
-	hasOneCopy := !slices.ContainsFunc(candidates, func(h *Handle) bool { return h.copy != candidates[0].copy })
-	if hasOneCopy && !v.mayBeBound {
-		return candidates[0]
-	}
-	for _, isCaller := range []func(procfs.ThreadID) bool{
-		func(user procfs.ThreadID) bool { return user == thread },
-		func(user procfs.ThreadID) bool { return procfs.HasThread(thread, user) },
-	} {
-		var foundUseTime int64
-		for _, h := range candidates {
-			if useTime := h.getUseTime(isCaller); useTime > foundUseTime {
-				found, foundUseTime = h, useTime
-			}
-		}
-		if found != nil {
-			break
-		}
-	}
-	return found
-}
