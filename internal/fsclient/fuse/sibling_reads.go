@@ -83,7 +83,8 @@ func (s *siblingReads) recordRead(
 
 // listFollowingFiles returns the regular files after file and then those before it, or nil if entries lacks it.
 func listFollowingFiles(entries []*namespacepb.DirectoryEntry, file ids.Inode) (following []ids.Inode) {
-	index := slices.IndexFunc(entries, func(e *namespacepb.DirectoryEntry) bool { return e.Entry.Inode == uint64(file) })
+	namesFile := func(entry *namespacepb.DirectoryEntry) bool { return entry.Entry.Inode == uint64(file) }
+	index := slices.IndexFunc(entries, namesFile)
 	if index < 0 {
 		return nil
 	}
