@@ -63,7 +63,6 @@ func TestBurstOfClosesOfAGrowingFileDoesNotDeadlock(t *testing.T) {
 		mappings[index] = mapFile(t, file, 1, unix.PROT_READ)
 		require.NoError(t, file.Close())
 	}
-	appendToFile(t, b, "next")
 	steps := []struct {
 		requestCount int
 		run          func() error
@@ -91,6 +90,8 @@ func TestBurstOfClosesOfAGrowingFileDoesNotDeadlock(t *testing.T) {
 	}
 	var group errgroup.Group
 	runWhilePaused(t, f, 0, func() {
+		// A running mount would be told of the append, and invalidate the page before any request is queued.
+		appendToFile(t, b, "next")
 		for index, step := range steps {
 			expectedCount := countWaitingRequests() + step.requestCount
 			group.Go(step.run)
