@@ -38,6 +38,9 @@ A mapping reserved only at its own `ftruncate`, so stores into a file from `trun
 | Refuse page faults once a writeback has exceeded the quota | The overshoot is the kernel's limit on dirty pages, per mount |
 | Reserve each hole as it enters the page cache of a working copy | Chosen. A refusal raises `SIGBUS`, as on a local disk. FUSE does not tell a load from a store, so loads reserve too |
 
+Read-ahead at first reserved like a fault. Under load the later of two windows took the last quota in 2 of 10 runs, and a scan got
+`SIGBUS` 128 KiB early. It now needs a margin of two windows, so the last pages are read singly.
+
 We first let every descriptor save what it had accepted, as a local disk does. The fault harness then found a rewrite whose
 refused write left an empty version in place of the saved one. Now only a working copy that extends its file saves.
 

@@ -11,14 +11,21 @@ func (w *Writer) HasUnreservedHoles(ctx context.Context, offset, length int64) (
 	return len(holes) > 0, err
 }
 
-// ReserveHoles calls Reserve for the holes in a range that no earlier call covers.
-func (w *Writer) ReserveHoles(ctx context.Context, offset, length int64) error {
+// ReserveHoles calls Reserve for the holes in a range that no earlier call covers. It first
+// requires the quota for marginBytes more, as far as the file is large enough to need them.
+func (w *Writer) ReserveHoles(ctx context.Context, offset, length, marginBytes int64) error {
 	w.operationMu.Lock()
 	defer w.operationMu.Unlock()
+	if marginBytes > 0 {
+		byteCount := max(w.estimateAllocatedBytes(0, 0), w.reservation.getPreallocatedBytes()) + length + marginBytes
+		if err := w.reservation.accept(ctx, min(byteCount, w.GetStatus().Size)); err != nil {
+			return err
+		}
+	}
 	return w.reserveHoles(ctx, offset, length)
 }
 
-// reserveHoles is ReserveHoles for a caller that holds operationMu.
+// reserveHoles is ReserveHoles without a margin. The caller holds operationMu.
 func (w *Writer) reserveHoles(ctx context.Context, offset, length int64) error {
 	holes, err := w.findUnreservedHoles(ctx, offset, length)
 	for _, hole := range holes {

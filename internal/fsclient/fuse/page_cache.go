@@ -1,6 +1,7 @@
 package fuse
 
 import (
+	"cmp"
 	"os"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/systemcall"
@@ -43,6 +44,11 @@ func (c kernelCache) CanMapDirectIO() bool {
 
 func (c kernelCache) IsUnmapSynchronous() bool {
 	return systemcall.IsUnmapSynchronous()
+}
+
+func (c kernelCache) GetReadAheadBytes() int64 {
+	const defaultReadAheadBytes = 128 << 10
+	return cmp.Or(c.fs.options.ReadAheadBytes, defaultReadAheadBytes)
 }
 
 func (fs *fileSystem) invalidateAttributes(n *kernelNode) {

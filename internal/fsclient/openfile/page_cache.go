@@ -25,6 +25,8 @@ type PageCache interface {
 	CanMapDirectIO() bool
 	// IsUnmapSynchronous reports whether munmap waits for the replies to its writeback.
 	IsUnmapSynchronous() bool
+	// GetReadAheadBytes returns the maximum size of a read-ahead window.
+	GetReadAheadBytes() int64
 }
 
 // cacheState describes how the kernel's cache of a view differs from the view.
