@@ -49,6 +49,7 @@ type fileSystem struct {
 	threads          threadTable
 	creators         creatorTable
 	anonymousRetries anonymousRetries
+	pageLoader       pageLoader
 	// callLimits maps a user id to the *semaphore.Weighted of that user's running calls.
 	callLimits sync.Map
 	// releasingCount is the number of handles that have left fileHandles and may
@@ -64,6 +65,7 @@ func newFileSystem(ctx context.Context, client *fsclient.Client, options Options
 	client.Meta.SetLeaseReleaseHook(entries.Release)
 	fs := &fileSystem{RawFileSystem: fuse.NewDefaultRawFileSystem(), client: client, options: options, entries: entries}
 	fs.gate.limits = options.limits
+	fs.pageLoader.queue = make(chan queuedBatch, maxQueuedBatchCount)
 	newTable := openfile.NewTable
 	if options.IsGateway {
 		newTable = openfile.NewGatewayTable
@@ -131,6 +133,7 @@ func (fs *fileSystem) runMaintenance(stopped <-chan struct{}) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	go fs.files.RunMaintenance(ctx)
+	go fs.runPageLoader(ctx)
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
 	for {

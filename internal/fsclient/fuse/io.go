@@ -42,6 +42,7 @@ func (fs *fileSystem) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte)
 		}
 		if !h.IsWritable() {
 			fs.retainPages(n, len(reply.borrowed.Data))
+			fs.loadPagesAhead(n, h, input)
 		}
 	}
 	if err != nil {

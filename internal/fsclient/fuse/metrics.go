@@ -23,7 +23,7 @@ type metrics struct {
 	ioErrorCount                  prometheus.Counter
 	openRetryCount                prometheus.Counter
 	earlyReadCount                prometheus.Counter
-	aliasCount                    prometheus.Counter
+	aliasCount, pageBatchCount    prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer, fs *fileSystem) *metrics {
@@ -45,6 +45,8 @@ func newMetrics(registerer prometheus.Registerer, fs *fileSystem) *metrics {
 			"Lookups that were read before the kernel sent them."),
 		aliasCount: newCounter("vulcan_mount_aliases_total",
 			"Dentries created to retain the cached pages of a large file."),
+		pageBatchCount: newCounter("vulcan_mount_page_batches_total",
+			"Ranges loaded into the page cache ahead of jobs that read one file together."),
 	}
 	requests := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "vulcan_mount_requests_total", Help: "FUSE requests by operation.",

@@ -36,6 +36,9 @@ func getRequiredAccess(flags int) namespacepb.Access {
 func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	ctx, n := fs.beginRequest(&input.InHeader)
 	defer ctx.finish()
+	if fs.pageLoader.isCaller(&input.InHeader) {
+		return fs.openForPageLoader(ctx, n, out)
+	}
 	thread := threadID(input.Pid)
 	previous := fs.finishPathWalk(thread, requestVersionNode)
 	if err := fs.checkOpenerIsVisible(&input.InHeader, input.Flags); err != nil {

@@ -40,6 +40,8 @@ type pageRetention struct {
 	readBytes atomic.Int64
 	// aliasTime is when the last alias was requested, or nil.
 	aliasTime atomic.Pointer[time.Time]
+	// scan is nil until a page of a large file is read.
+	scan atomic.Pointer[sharedScan]
 }
 
 // getPruningRank returns the idle time of a node, divided by the cost of losing its pages.
@@ -88,7 +90,7 @@ func (fs *fileSystem) findAliasedNode(header *fuse.InHeader, name string) *kerne
 		return nil
 	}
 	id, _ := strconv.ParseUint(suffix, 10, 64) // No node has the id that an error gives.
-	if n := fs.nodes.get(nodeID(id)); n != nil && n.pages.aliasTime.Load() != nil {
+	if n := fs.nodes.get(nodeID(id)); n != nil && (n.pages.aliasTime.Load() != nil || fs.pageLoader.isCaller(header)) {
 		return n
 	}
 	return nil
