@@ -167,7 +167,7 @@ func New(options Options) *Repairer {
 		fetchedBytes:   newCounter("fetched_bytes_total", "Bytes that repair copied to this node."),
 		droppedBlocks:  newCounter("dropped_blocks_total", "Surplus copies dropped after their owners confirmed them."),
 
-		minSpreadGroupBytes: defaultMinSpreadGroupBytes,
+		minSpreadGroupBytes: minSpreadSeconds * options.Throttle.GetBytesPerSecond(),
 	}
 }
 

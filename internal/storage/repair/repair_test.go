@@ -96,6 +96,7 @@ func newTestNode(t *testing.T, id ids.NodeID, endpoint *rpc.Endpoint) *testNode 
 		Logger:      slog.New(slog.DiscardHandler),
 		FindGarbage: func(context.Context, []blockstore.Info) (map[block.Hash]bool, error) { return node.garbage, nil },
 	})
+	node.minSpreadGroupBytes = capacityBytes
 	storagepb.Offer.Handle(endpoint.Server, node.HandleOffer)
 	storagepb.Get.Handle(endpoint.Server,
 		func(_ context.Context, request *storagepb.GetRequest, _ []byte) (*storagepb.GetResponse, []byte, error) {

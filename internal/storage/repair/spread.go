@@ -12,8 +12,8 @@ import (
 // take hours to fetch those that fall to it. So the missing copies go first to all of a group's
 // other candidates in parallel, which hand them to the owner once every block has three.
 
-// defaultMinSpreadGroupBytes is about a minute of one disk's background rate.
-const defaultMinSpreadGroupBytes = 4 << 30
+// minSpreadSeconds is how long a group must take at the background rate for its copies to be spread.
+const minSpreadSeconds = 64
 
 // shouldSpreadCopies reports whether the gain justifies copying each block twice. With more
 // groups on this node than nodes in the cluster, its failure occupies all of them anyway.

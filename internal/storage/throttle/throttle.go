@@ -34,6 +34,9 @@ func New(bytesPerSecond int64) *Throttle {
 	return &Throttle{limiter: rate.NewLimiter(rate.Limit(bytesPerSecond), burstBytes), startTime: time.Now()}
 }
 
+// GetBytesPerSecond returns the rate that the throttle admits while the node is busy.
+func (throttle *Throttle) GetBytesPerSecond() int64 { return int64(throttle.limiter.Limit()) }
+
 // RecordClientCall marks the node as busy.
 func (throttle *Throttle) RecordClientCall() {
 	throttle.busyUntil.Store(int64(time.Since(throttle.startTime) + idleDelay))
