@@ -54,24 +54,31 @@ is not in this table. `vulcan bench large-files` on two mounts, at scales of 0.1
 - **Keeping a node's pages.** A descriptor held by the mount would make `umount` fail. A lookup by one of its threads could keep a
   killed mount from exiting. A child process has neither problem.
 
-## Sixteen jobs on one cold reference: the target is missed
+## Sixteen jobs on one cold reference
 
-The target is half of one job's rate. With idle cores, in three alternating runs, each job went from 50, 63, 63 MB/s to only 92, 91, 90,
-while one job alone gets 860 to 1,070 and four get 1,030 each. On the loaded machine the same build gave 270 to 490, which hid the miss.
+The target is half of one job's rate. One shared read-ahead made the fetches ideal, but took each job only from about 60 to 91 MB/s on idle cores,
+while one job alone gets 1,000. On a loaded machine the same build gave 270 to 490, which hid the miss.
 
-The fetches are now ideal, but the mount uses about 1.1 ms of CPU per READ, against 0.06 ms for one job. The likely cause, which no profile
-has confirmed, is in the kernel: a reply unlocks its 32 pages one at a time, and each unlock wakes 16 jobs, which copy that page and
-wait for the next. On busy cores they wake too late to do that.
+A kernel profile confirmed the cause: in two of three runs, 96% of the time of a READ's reply was in `folio_wake_bit`, and 67% in the third. A reply unlocks its 32 pages
+one at a time, and each unlock wakes 16 jobs, which copy that page and wait for the next. On busy cores they wake too late to do that.
 
-| Tried on the idle machine | MB/s per job | Outcome |
+| Tried on an idle machine | MB/s per job | Outcome |
 | --- | --- | --- |
-| Nothing | 85, 88 | |
-| Answer the lowest READ of a window last, after 10 to 250 µs | 84 to 99 | A wrong guess that racing jobs split windows into single pages: READs average 100 KiB |
-| `read_ahead_size` of 512 KiB | 118, 128 | Not the default, because a page fault then reads as much. The prototype's 380 to 720 also needed this kind of setting |
+| Nothing | 65, 83, 87 | 1.4 to 1.6 million context switches |
+| Answer the lowest READ of a window last, after 10 to 250 µs | 84 to 99 | Only two windows are ever in flight, so no order of replies saves more than half the wake-ups |
+| `read_ahead_size` of 512 KiB | 118, 128 | The jobs still catch up with the reply, and a page fault reads as much |
+| FUSE_NOTIFY_STORE of the next megabytes | Not built | It waits for locked pages, so it can keep a killed mount from exiting ([block-cache.md](block-cache.md)) |
+| **A child process calls `POSIX_FADV_WILLNEED` on the next 16 MiB** | 771, 1,003, 944 | 50,000 to 61,000 context switches. One job alone got 770, 1,044 and 969 in the same runs |
 
-Storing the next megabytes with FUSE_NOTIFY_STORE while the jobs wait would avoid most wake-ups. It was not built: the pages would
-be charged to the mount's cgroup, and the call can keep a killed mount from exiting ([block-cache.md](block-cache.md)). Large folios
-in FUSE would remove the cause.
+The first and last rows are alternating runs of `bench large-files --parts shared-load` on two mounts. Eight jobs went from 194, 378, 407 to
+1,409, 1,455, 1,316 MB/s each, and four from 303, 801, 895 to 1,409, 1,584, 1,584.
+
+- The advised pages carry no read-ahead mark, so the jobs send no request until the batch ends. That request starts the next batch, and the loader
+  needs no other knowledge of their position.
+- The loader's open bypasses the rules of other opens. Those would move the jobs to a newer version or fail once the file is replaced.
+- The pages are charged to the mount's cgroup. So a mount with a memory limit of its own does not load them, and keeps the old rate. Moving the child
+  into a job's cgroup was rejected, since a batch scheduler treats every process there as the job's.
+- Four jobs are now faster than one, so one would probably gain too. It does not get batches, because its pages should count towards its own cgroup.
 
 ## Calls of 4 KiB: not improved
 
@@ -80,6 +87,28 @@ On an idle machine, writes run at 44 to 53 MB/s and reads through `O_RDWR` at 59
 The prototype reached 259 and 500 MB/s with the kernel's writeback cache. That cache accepts a `write` without asking the mount, so
 `EDQUOT` and `ENOSPC` would again reach only `close`. And a cached read through `O_RDWR` looks like a page fault, which is how the mount
 learns that writers must share a working copy ([open-files.md](open-files.md)). FUSE over io_uring would shorten the round trip itself.
+
+A second look, by reasoning and without a build, found no safe design even for the reads. The kernel fixes a descriptor's inode and
+`FOPEN_DIRECT_IO` at its open, and has one size and one page cache per inode. So the first `O_RDWR` open must be decided before a second is known.
+
+| The first open is cached, and | What breaks |
+| --- | --- |
+| The second gets another inode | If both map the file later, their mappings are not coherent, and one's stores are lost |
+| The second gets direct I/O on the same inode | Its writes raise the shared size. The first then reads the padding of its last cached page as zeros, with no request that could prevent it |
+| The second shares the working copy | Two unrelated writers mix their versions |
+| `/proc` tells a page fault from a `read` | A fault on a page that a `read` has cached sends no request. Kernels before 6.6 can use such evidence only because a wrong guess makes `mmap` fail there |
+| Writes are cached too, against a reservation | The mount learns of the bytes only at writeback, so no reservation bounds them. The writeback cache also applies to the whole connection |
+
+## Seen on a running cluster
+
+Single runs, with default caches.
+
+| Case | Target | Result |
+| --- | --- | --- |
+| Merge of 300 files of 5 MiB, 64 KiB at a time: bytes served per byte | 1.05 | 1.02 |
+| 2,000 random reads of 2 TiB, after 2,000 others: metadata calls per read | 0.05 | 0.01 |
+
+The first reads of such a file still fetch up to 512 pages of its block list.
 
 ## The wave and `hotfile`
 
