@@ -117,7 +117,7 @@ func (l *Leader) Propose(ctx context.Context, command *shardpb.Command) (*namesp
 	result, err := l.options.Propose(ctx, l.settleModifyTime(r, command))
 	r.finish(err != nil)
 	if err == nil && commit != nil {
-		l.announceGrowth(ctx, r.requester, result.Mutate.GetState())
+		err = l.announceGrowth(ctx, r.requester, result.Mutate.GetState())
 	}
 	return result, err
 }

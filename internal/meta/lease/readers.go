@@ -153,10 +153,11 @@ func getCommit(command *shardpb.Command) *namespacepb.Commit {
 }
 
 // announceGrowth runs after a commit whose result is state. If that extends an earlier version, it returns
-// when the other mounts' readers see it, or after one lease duration.
-func (t *table) announceGrowth(ctx context.Context, requester HolderID, state *namespacepb.InodeState) {
+// when the other mounts' readers see it, or after one lease duration. After an error the client repeats the
+// commit, which announces its logged result again.
+func (t *table) announceGrowth(ctx context.Context, requester HolderID, state *namespacepb.InodeState) error {
 	if state.GetVersion().GetExtendsFrom() == state.GetVersion().GetNumber() {
-		return
+		return nil
 	}
 	r := revocation{table: t, awaitsReaders: true}
 	t.mu.Lock()
@@ -172,5 +173,5 @@ func (t *table) announceGrowth(ctx context.Context, requester HolderID, state *n
 			func(pending recall) bool { return pending.holder.id == requester })
 	}
 	t.mu.Unlock()
-	_ = r.waitForRecalls(ctx) // The commit has succeeded even if ctx ends.
+	return r.waitForRecalls(ctx)
 }
