@@ -30,6 +30,13 @@ func TestRaftScenarioDetectsInjectedBugs(t *testing.T) {
 	})
 }
 
+func TestReaderScenarioDetectsInjectedBugs(t *testing.T) {
+	requireDetection(t, runReadersWithBug, `reader \d+ has (the size|read after)`, map[string]injectedBug{
+		"acknowledgement without a new lease": bugEarlyAcknowledgement,
+		"no report of a closed reader":        bugUnreportedClosedReader,
+	})
+}
+
 // requireDetection requires, for each of bugs, a seed that fails with expectedPattern and passes without the bug.
 func requireDetection(
 	t *testing.T, run func(*world.World, injectedBug) error, expectedPattern string, bugs map[string]injectedBug,

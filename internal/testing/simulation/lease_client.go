@@ -33,8 +33,7 @@ func (s *leaseScenario) newClient(id uint64, process *world.Process) *leaseClien
 		HolderID: id, GetShard: s.GetSlotGroup,
 		ReadClock: func() time.Duration { return s.readMonotonicClock(process.Machine) },
 		RequestExtension: func(group ids.GroupID) {
-			// The checks of the cache use all leases, which would otherwise never expire.
-			if s.world.DrawChance(0.5) && !s.isEnding {
+			if !s.world.DrawChance(s.skipProbability) && !s.isEnding {
 				process.Go(func() { c.extendLeases(group) })
 			}
 		},
@@ -74,7 +73,7 @@ func (c *leaseClient) extendBatch() {
 	callStarts, request := c.cache.BeginBatch()
 	response := &leasepb.ExtendBatchResponse{Updates: make([]*namespacepb.LeaseUpdate, len(callStarts))}
 	for index, extension := range request.Extensions {
-		if c.world.DrawChance(0.5) && !c.isEnding {
+		if !c.world.DrawChance(c.skipProbability) && !c.isEnding {
 			c.world.Counters["batched extension"]++
 			response.Updates[index] = c.sendExtension(extension)
 			c.world.Sleep(c.world.DrawDuration(0, c.leaseSettings.duration/2))

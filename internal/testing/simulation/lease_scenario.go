@@ -38,6 +38,8 @@ const (
 	bugReleaseBeforeDecisions
 	bugMinorityConfirmation
 	bugConfirmationByLaterTerm
+	bugEarlyAcknowledgement
+	bugUnreportedClosedReader
 )
 
 // leaseScenario runs the namespace workload and changes of inodes through lease caches, with
@@ -56,6 +58,8 @@ type leaseScenario struct {
 	inodes      []ids.Inode
 	activeCount int
 	isEnding    bool
+	// skipProbability is that of skipping an extension. checkCache uses all leases, which would otherwise never expire.
+	skipProbability float64
 }
 
 func runLeaseScenario(w *world.World) error { return runLeasesWithBug(w, noBug) }
@@ -68,7 +72,7 @@ func runLeasesWithBug(w *world.World, bug injectedBug) error {
 	defer database.Close()
 	s := &leaseScenario{
 		bug: bug, workload: namespacetest.NewWorkload(w.Random), inodes: []ids.Inode{ids.RootInode},
-		references: map[ids.GroupID]*namespace.Machine{}, referenceDatabase: database,
+		references: map[ids.GroupID]*namespace.Machine{}, referenceDatabase: database, skipProbability: 0.5,
 	}
 	newControl := func(*raftcluster.Replica) statestore.StateMachine { return control.NewSteppedState() }
 	s.metadata = newMetadata(w, 1+w.Random.IntN(3), newControl)

@@ -31,6 +31,7 @@ var Scenarios = []Scenario{
 	{"gc", runGCScenario},
 	{"leases", runLeaseScenario},
 	{"locks", runLockScenario},
+	{"readers", runReaderScenario},
 }
 
 // Report describes a run.

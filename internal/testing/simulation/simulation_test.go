@@ -55,6 +55,10 @@ var (
 			"swept block",
 		},
 		"locks": {"checked lock", "lost lock", "expired session", "prepare, MODE_STAGE"},
+		"readers": {
+			"append with a reader", "report of a closed reader", "tentative mtime, kept=true",
+			"tentative mtime, kept=false",
+		},
 		"leases": append([]string{
 			"grant", "long grant", "lookup from a lease", "listing from a lease", "revalidated inode", "paused holder",
 			"wait for a recall", "wait for an unresponsive holder", "mutation with an unknown outcome",
