@@ -42,6 +42,9 @@ func TestMain(m *testing.M) {
 func TestMountAgreesWithLocalDirectory(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{MountCount: 2, Configure: collectGarbageEarly})
 	t.Run("KnownDifference", func(t *testing.T) { requireDifferenceIsFoundAndShrunk(t, cluster.Mounts) })
+	t.Run("DelayedRelease", func(t *testing.T) {
+		require.Empty(t, compareRuns(t, cluster.Mounts, generateProgram(generateDelayedRelease, 1)))
+	})
 	for name, profile := range profiles {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -106,6 +109,16 @@ func compareRuns(t *testing.T, mounts []string, steps program) string {
 		return ""
 	}
 	return steps.formatListing("", expected, actual)
+}
+
+// generateDelayedRelease has an fstat arrive before the RELEASE of another handle, which a duplicate keeps open.
+func generateDelayedRelease(generator) program {
+	return program{newStep(
+		call{Name: "open", Flags: os.O_RDWR | os.O_CREATE | os.O_EXCL}, call{Name: "pwrite", Length: 11},
+		call{Name: "open", Slot: 1, Flags: os.O_RDWR}, call{Name: "dup", Slot: 1, Flags: 2},
+		call{Name: "pwrite", Slot: 1, Offset: 1, Length: 14}, call{Name: "close", Slot: 1},
+		call{Name: "fstat"}, call{Name: "pwrite", Offset: 8, Length: 11},
+	)}
 }
 
 // A reader keeps the version that it opened, unlike on a local disk, so this program must fail.
