@@ -74,6 +74,8 @@ func TestHandlesOfOneFile(t *testing.T) {
 		"AttributesAcrossClose":     checkAttributesAcrossClose,
 		"WriterDuringRemoteRewrite": checkWriterDuringRemoteRewrite,
 		"WritersAroundRemoteSave":   checkWritersAroundRemoteSave,
+		"UnusedWriterJoins":         checkUnusedWriterJoinsLaterWriter,
+		"LockMovesOnlyItsHandle":    checkLockMovesOnlyItsHandle,
 	} {
 		t.Run(name, func(t *testing.T) {
 			file := sharedFile{t, server, name, filepath.Join(readerPath, name)}
@@ -195,11 +197,40 @@ func checkWriterDuringRemoteRewrite(t *testing.T, file sharedFile) {
 	require.Equal(t, "GGGG", file.readRemotely())
 }
 
+// checkWritersAroundRemoteSave expects that each group of handles saves whole versions of its own.
 func checkWritersAroundRemoteSave(t *testing.T, file sharedFile) {
-	earlierWriter := file.openHandle(os.O_WRONLY)
+	earlierWriter := file.openHandle(os.O_RDWR)
 	file.writeText(earlierWriter, "G", 0)
 	file.saveRemotely(os.O_TRUNC, "CCCCCC")
-	file.writeText(file.openHandle(os.O_WRONLY), "TTT", 1)
+	laterWriter := file.openHandle(os.O_RDWR)
+	file.writeText(file.openHandle(os.O_WRONLY), "TT", 3)
+	require.Equal(t, "CCCTTC", readText(t, laterWriter))
+	require.Equal(t, "GAAA", readText(t, earlierWriter))
 	file.writeText(earlierWriter, "G", 2)
+	require.Equal(t, "GAGA", file.readRemotely())
+	file.writeText(laterWriter, "T", 5)
+	require.Equal(t, "CCCTTT", file.readRemotely())
+}
+
+func checkUnusedWriterJoinsLaterWriter(t *testing.T, file sharedFile) {
+	earlierWriter := file.openHandle(os.O_RDWR)
+	file.saveRemotely(os.O_TRUNC, "CCCCCC")
+	laterWriter := file.openHandle(os.O_RDWR)
+	file.writeText(earlierWriter, "GGG", 0)
+	file.writeText(laterWriter, "TTT", 1)
+	file.writeText(earlierWriter, "G", 2)
+	require.Equal(t, "GTGTCC", file.readRemotely())
+}
+
+// checkLockMovesOnlyItsHandle locks as Samba does with "posix locking".
+func checkLockMovesOnlyItsHandle(t *testing.T, file sharedFile) {
+	reader := file.openHandle(os.O_RDONLY)
+	holder, err := os.OpenFile(filepath.Join(file.server.sharePath, file.name), os.O_RDWR, 0)
+	require.NoError(t, err)
+	file.saveRemotely(os.O_TRUNC, "CCCCCC")
+	require.NoError(t, unix.FcntlFlock(holder.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}))
+	_, err = holder.WriteAt([]byte("TGT"), 1)
+	require.NoError(t, errors.Join(err, holder.Close()))
+	require.Equal(t, "AAAA", readText(t, reader))
 	require.Equal(t, "CTGTCC", file.readRemotely())
 }

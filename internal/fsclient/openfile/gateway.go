@@ -14,9 +14,9 @@ import (
 // each handle to see the writes of the others. So all handles of a file, read-only ones too, share one
 // working copy, and use direct I/O.
 //
-// Between the gateway and other clients, the last save still wins as a whole (F2). An open after another
-// client's save gets a working copy of that version. Older read-only handles keep theirs, so that a download
-// is no mix of the two. Older writable handles move with a writable open, or they would undo its writes.
+// Between the gateway and other clients, the last save still wins as a whole (F2). An open or a lock after
+// another client's save starts a new group of handles, with a working copy of that version. The other handles
+// keep theirs, so that no download or upload is a mix of the two.
 
 // NewGatewayTable is NewTable for a mount that Samba exports.
 func NewGatewayTable(client *fsclient.Client, cache PageCache, registerer prometheus.Registerer) *Table {
@@ -36,12 +36,12 @@ func (w *workingCopy) hasNewestBaseLocked() bool {
 	return w.status.Base.ID == w.file.getNewestIDLocked()
 }
 
-// findSharedCopyLocked returns a working copy that request can share and isSelectedLocked accepts, or nil.
+// findSharedCopyLocked returns the latest working copy that request can share and isSelectedLocked accepts, or nil.
 func (f *File) findSharedCopyLocked(request preparedOpen, isSelectedLocked func(*workingCopy) bool) *workingCopy {
 	if !request.sharesCopy {
 		return nil
 	}
-	for _, w := range f.copies {
+	for _, w := range slices.Backward(f.copies) {
 		isSharing := func(h *Handle) bool { return h.copy == w && h.sharesCopy }
 		isShared := f.table.isGateway || slices.ContainsFunc(f.handles, isSharing)
 		if isShared && w.failure == nil && isSelectedLocked(w) {
@@ -68,7 +68,7 @@ func (f *File) acquireNewestCopyLocked(ctx context.Context, request preparedOpen
 	return f.addCopyLocked(ctx, request)
 }
 
-// catchUpSharedCopy makes a gateway's new handle see the newest version or a later one.
+// catchUpSharedCopy makes a handle with sharesCopy see the newest version or a later one.
 func (h *Handle) catchUpSharedCopy(ctx context.Context, request preparedOpen) error {
 	f := h.file
 	isCurrent := func() bool { return h.copy.hasNewestBaseLocked() }
@@ -97,7 +97,9 @@ func (h *Handle) catchUpSharedCopy(ctx context.Context, request preparedOpen) er
 			return err
 		}
 		defer next.releaseLocked()
-		w.replaceLocked(next, func(other *Handle) bool { return other == h || h.IsWritable() && other.IsWritable() })
+		// An unused copy would move to that version by itself, and become a second group on it.
+		isUsed := w.writer.GetStatus().Used
+		w.replaceLocked(next, func(other *Handle) bool { return other == h || !isUsed })
 		return nil
 	})
 }

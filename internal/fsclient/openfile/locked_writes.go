@@ -77,10 +77,14 @@ func (h *Handle) refreshLockedWriter(ctx context.Context, lock *namespacepb.Lock
 	f := h.file
 	defer f.SynchronizeViews(ctx)
 	isRangeLock := lock.Class == namespacepb.LockClass_LOCK_CLASS_FCNTL
-	if isRangeLock && f.table.cache != nil {
-		if err := h.joinLockingCopy(ctx); err != nil {
-			return err
-		}
+	var err error
+	if h.sharesCopy {
+		err = h.catchUpSharedCopy(ctx, preparedOpen{sharesCopy: true})
+	} else if isRangeLock && f.table.cache != nil {
+		err = h.joinLockingCopy(ctx)
+	}
+	if err != nil {
+		return err
 	}
 	return h.useCopy(ctx, false, func(w *workingCopy) error {
 		f.mu.Lock()
@@ -88,6 +92,9 @@ func (h *Handle) refreshLockedWriter(ctx context.Context, lock *namespacepb.Lock
 		w.lockSession = cmp.Or(w.lockSession, session)
 		status, hasMissedSave := w.status, w.status.Base.ID < f.getNewestIDLocked()
 		f.mu.Unlock()
+		if h.sharesCopy {
+			return nil // A rebase would move the other handles too.
+		}
 		if isRangeLock && status.HasPositionalChange && !f.isCoordinatingDatabase() &&
 			needsSaveAtLock(w.writer.ListChangedRanges(), evaluate(f, w.listExclusiveRangesLocked), hasMissedSave) {
 			if err := w.saveAtLock(ctx); err != nil {
