@@ -29,6 +29,13 @@ Two differences lasted longest, because the kernel decides before the mount is a
 - An open file description lock ends at RELEASE, after `close` has returned. Another mount still saw it (`Locks`, seed 1568,
   under load), until [close notices](lock-scaling.md#locks-that-end-at-close).
 
+Two races appeared only in a later long run, on a loaded machine:
+
+- An `fstat` arrived before the RELEASE of a second `O_RDWR` handle, and was attributed to that one. The writer did not adopt its
+  version, and its next save discarded those bytes (`TemporaryFile`, seed 934). A duplicate descriptor makes this deterministic.
+- A process locked a file again within 5 ms of closing it, which kept its close notice alive. Each refused lock call then
+  took 10 s (`Locks`, seed 1413).
+
 **A wrong guess:** that the local result is deterministic. After a child with a mapping had exited, a local `flock` gave
 `EAGAIN` once in about 1,500 programs, apparently because the mapping still held the description. Children of programs that lock now unmap first.
 

@@ -47,7 +47,22 @@ calls. Its poll for recalls lasts 5 s longer anyway, so the leader asks every ho
 - An append with readers on other mounts waits for a recall, a read of the state and a read of one byte. A paused reader's mount
   delayed one append by 1.0 s, and the next three took 10 to 13 ms.
 
+## What the simulator found
+
+The scripted tests passed with all of these. The `readers` scenario found each within 500 seeds.
+
+| Fault | Fix |
+| --- | --- |
+| A reader was not queried if its key was being recalled, or its own mutation had suspended it | Both count as possible readers |
+| A commit succeeded if its term ended during the announcement | It fails, and the client's retry announces the logged result |
+| Each retry of a commit waited a whole duration for a silent holder | Queries end 10 s after the write |
+
+A new leader also kept a tentative mtime while inherited long leases lasted, although it cannot query their holders.
+
 ## What remains
+
+A reader key lasts as long as a long lease, but a new leader delays the appends to a recent file for only one short duration.
+So after a failover in a large cluster, a reader can go untold for up to 6 s.
 
 A mount that is paused or cut off cannot be told, and an appender must not wait for it forever. A mount also requests no
 reader lease from an overloaded shard, whose followers then serve the reads. Both cases fall back to polling, and their reads

@@ -27,9 +27,9 @@ With a private working copy for each handle, overlapping writes of two handles d
 | Each write applies to the newest version, and each read follows it | Not built. An upload that races another mount's rewrite would end as a lasting mix of both, and a download during such a rewrite would be one too |
 | The gateway's handles share one working copy | Chosen. SMB clients get the behavior of a local disk among themselves, where Samba's share modes protect them. Toward other mounts the gateway is one writer |
 
-An open after another mount's save needs a second working copy. If the earlier writable handles stayed on the first, their next
-write would undo those of the new handle, so they move with a writable open. That is the one way, besides a lock, in which
-one handle's writes can land on two mounts' versions. It takes two SMB writers and another mount at the same time.
+An open after another mount's save needs a second working copy. At first the earlier writable handles moved with a writable open,
+and all handles with a lock, so that they would not undo the new handle's writes. They then read and wrote a mix of two versions,
+which F1 and F2 forbid. Now only the opening or locking handle moves, and the last save of either group wins as a whole.
 
 Read-only handles of a gateway use direct I/O, so they lose the page cache, and before Linux 6.6 shared mappings.
 

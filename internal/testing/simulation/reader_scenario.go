@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	readerShard       ids.GroupID = 1
-	readerClientCount             = 3
+	readerShard       = ids.GroupID(1)
+	readerClientCount = 3
 	// faultFreePeriod precedes the faults. In it, a reader must be told even if it has no lease at that instant.
 	faultFreePeriod = 15 * time.Second
 	// maxSaveDelay is the longest time from a write to its save for which a mount sends a tentative mtime.
