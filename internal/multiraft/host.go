@@ -97,6 +97,7 @@ func Open(endpoint *rpc.Endpoint, options Options) (*Host, error) {
 	host.workers.Go(host.runLogWriter)
 	host.workers.Go(host.runTicker)
 	host.workers.Go(host.runDiskMonitor)
+	host.workers.Go(host.runCPUMonitor)
 	host.workers.Go(host.runFlushesWhileFull)
 	host.workers.Go(host.executor.runHandoffs)
 	host.workers.Go(host.failRequestsAtStop)
@@ -146,7 +147,7 @@ func (host *Host) recoverNode() (err error) {
 	host.node, err = core.NewNode(core.Options{
 		Address: options.Address, InitialMembers: options.InitialMembers, InitialGroups: options.InitialGroups,
 		StickyGroups: options.StickyGroups, PrepareTransfer: options.PrepareTransfer,
-		Fingerprint:  fingerprint, SegmentBytes: segmentBytes, Logger: options.Logger,
+		Fingerprint: fingerprint, SegmentBytes: segmentBytes, Logger: options.Logger,
 		ForbidsBootstrap: options.ForbidsBootstrap,
 		Random:           rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}, (*environment)(host), logState, host.store.ReadAppliedState)

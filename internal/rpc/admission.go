@@ -45,7 +45,8 @@ type admission struct {
 	}
 }
 
-func getProcessCPUTime() time.Duration {
+// GetProcessCPUTime returns the user and system time of this process.
+func GetProcessCPUTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())

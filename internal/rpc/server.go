@@ -56,7 +56,7 @@ func newServer(endpoint *Endpoint) *Server {
 		connectionLimit: newConnectionLimit(),
 		startTime:       time.Now(),
 	}
-	server.admission.startCall, server.admission.getCPUTime = server.workers.dispatch, getProcessCPUTime
+	server.admission.startCall, server.admission.getCPUTime = server.workers.dispatch, GetProcessCPUTime
 	server.ctx, server.cancel = context.WithCancel(context.Background())
 	if endpoint.Identity.Role == pki.RoleMeta {
 		server.tunnelSlots = semaphore.NewWeighted(int64(server.connectionLimit.maxCount / connectionsPerTunnel))

@@ -44,6 +44,7 @@ type leadership struct {
 	announcements map[ids.NodeID]uint64
 	transfer      leaderTransfer
 	fullness      Fullness
+	majority      majorityChoice
 }
 
 type follower struct {
@@ -58,6 +59,9 @@ type follower struct {
 	caughtUpTicks int
 	// deferredAppend is an empty append that waits for the next tick or read.
 	deferredAppend *raftpb.Message
+	// While isBatched is set, appends with entries wait in heldAppends.
+	isBatched   bool
+	heldAppends []*raftpb.Message
 }
 
 type leaderTransfer struct {
@@ -135,10 +139,10 @@ func (f *follower) isActive(tickCount uint64) bool {
 	return f.responseTick != 0 && tickCount-f.responseTick <= responseTimeoutTicks
 }
 
-// deferAppend reports whether a leader's message is an empty append, and keeps it.
-// It carries only the commit index, as the next append will.
-func (l *leadership) deferAppend(message *raftpb.Message) bool {
-	f := l.findFollower(message.GetTo())
+// deferAppend reports whether a leader's message is an append that can wait, and keeps it.
+// An empty one carries only the commit index, as the next append will.
+func (r *replica) deferAppend(message *raftpb.Message) bool {
+	f := r.leadership.findFollower(message.GetTo())
 	if f == nil || message.GetType() != raftpb.MsgApp {
 		return false
 	}
@@ -146,12 +150,16 @@ func (l *leadership) deferAppend(message *raftpb.Message) bool {
 	if len(message.Entries) == 0 {
 		f.deferredAppend = message
 	}
-	return f.deferredAppend != nil
+	return f.deferredAppend != nil || r.holdAppend(f, message)
 }
 
 // releaseDeferredAppend accepts a nil follower.
 func (r *replica) releaseDeferredAppend(f *follower) {
-	if f != nil && f.deferredAppend != nil {
+	if f == nil {
+		return
+	}
+	r.releaseHeldAppends(f)
+	if f.deferredAppend != nil {
 		r.releaseMessage(f.deferredAppend)
 		f.deferredAppend = nil
 	}
@@ -162,7 +170,7 @@ func (r *replica) tickLeader() {
 	for _, f := range l.followers {
 		r.releaseDeferredAppend(f)
 	}
-	l.responseCount = 0
+	l.responseCount, l.majority = 0, majorityChoice{}
 	isTimeoutTick := r.isTimeoutTick()
 	if isTimeoutTick {
 		r.raft.Tick()

@@ -91,6 +91,7 @@ type Node struct {
 	fullness  Fullness
 
 	impairedNodes []ids.NodeID
+	isShortOfCPU  bool
 }
 
 // Tick advances the node's clock by one heartbeat interval. A driver that falls

@@ -280,7 +280,7 @@ func (r *replica) routeMessage(message *raftpb.Message) {
 	case raftpb.MsgSnap:
 		r.startSnapshotTransfer(message)
 	default:
-		if r.leadership == nil || !r.leadership.deferAppend(message) {
+		if r.leadership == nil || !r.deferAppend(message) {
 			r.releaseMessage(message)
 		}
 	}

@@ -142,6 +142,7 @@ func (h *host) submitInput(function func()) {
 }
 
 func (h *host) tick() {
+	h.core.SetCPUShortage(h.world.DrawChance(0.5))
 	h.submitInput(h.core.Tick)
 	h.process.After(h.world.DrawDuration(tickInterval*9/10, tickInterval*11/10), h.tick)
 }

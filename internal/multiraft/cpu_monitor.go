@@ -1,0 +1,26 @@
+package multiraft
+
+import (
+	"runtime"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
+	"github.com/vulcan-fs/vulcan/internal/rpc"
+)
+
+const (
+	cpuSampleInterval = time.Second
+	// A process that uses cpuShortageShare of its processors is short of CPU. With the kernel's work for its
+	// messages, they then wait noticeably for a core (journal/metadata-round-trips.md).
+	cpuShortageShare = 0.25
+)
+
+func (host *Host) runCPUMonitor() {
+	previousCPUTime := rpc.GetProcessCPUTime()
+	for ctxtime.Sleep(host.ctx, cpuSampleInterval) {
+		cpuTime := rpc.GetProcessCPUTime()
+		share := (cpuTime - previousCPUTime).Seconds() / cpuSampleInterval.Seconds() / float64(runtime.GOMAXPROCS(0))
+		previousCPUTime = cpuTime
+		host.executor.submit(func() { host.node.SetCPUShortage(share >= cpuShortageShare) })
+	}
+}
