@@ -12,7 +12,7 @@ const (
 	cpuSampleInterval = time.Second
 	// A process that uses cpuShortageShare of its processors is short of CPU. With the kernel's work for its
 	// messages, they then wait noticeably for a core (journal/metadata-round-trips.md).
-	cpuShortageShare = 0.25
+	cpuShortageShare = 0.2
 )
 
 func (host *Host) runCPUMonitor() {
