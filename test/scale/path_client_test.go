@@ -44,7 +44,7 @@ func connectPathClient(ctx context.Context, t *testing.T, file *config.File) (pa
 		return pathClient{}, err
 	}
 	client := metaclient.New(metaclient.Options{
-		Router: control.Router(), Session: session,
+		Router: control.Router(), Session: session, Clock: endpoint.Clock,
 		GetShard: func(slot ids.Slot) ids.GroupID { return control.Map().GetShard(slot) },
 	})
 	t.Cleanup(func() {

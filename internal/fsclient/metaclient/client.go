@@ -43,7 +43,7 @@ type Options struct {
 	// GetShard returns the shard that stores a slot. It must not block.
 	GetShard func(ids.Slot) ids.GroupID
 	Session  Session
-	// Clock is needed only by a client that calls AddReader or SetLeaseReleaseHook.
+	// Clock is needed only by a client that calls AddReader, AcquireReaderLease or SetLeaseReleaseHook.
 	Clock *hlc.Clock
 	// WaitsForOutage, if not nil, reports whether the commit of a working copy is
 	// repeated after a timeout, until the shard answers or has ended the session.
