@@ -15,6 +15,7 @@ func TestPrefetchedValuesAreNeverStale(t *testing.T) {
 	runCases(t, startCluster(t),
 		testWalkSeesChangeOfPrefetchedDirectory,
 		testReaderSeesChangeOfPrefetchedSibling,
+		testStatSeesChangeOfPrefetchedHardLink,
 	)
 }
 
@@ -62,4 +63,27 @@ func testReaderSeesChangeOfPrefetchedSibling(t *testing.T, f fixture) {
 	})
 	saveFile(t, a+"/2", "changed")
 	require.Equal(t, "changed"+contents[3], loadFile(t, b+"/2")+loadFile(t, b+"/3"))
+}
+
+func testStatSeesChangeOfPrefetchedHardLink(t *testing.T, f fixture) {
+	const metric = `vulcan_client_metadata_call_seconds_count{kind="read"}`
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var a, b string
+	attempt := 0
+	waitUntil(t, "the third stat needs no read", func() bool {
+		attempt++
+		a, b = f.getPaths(fmt.Sprint(attempt))
+		runShell(t, f.a, `mkdir "$1" "$1.links" && touch "$1"/{1..4} && ln "$1"/* "$1.links"`, a)
+		readEntries(t, b)
+		runShell(t, a+".links", "touch *") // This recalls the states that came with the listing.
+		statPath(t, b+"/1")
+		statPath(t, b+"/2")
+		saveFile(t, f.b+"/file", "content") // This takes longer than the prefetch.
+		initialCount := f.readMetric(t, 1, metric)
+		require.Zero(t, statPath(t, b+"/3").Size)
+		return f.readMetric(t, 1, metric) == initialCount
+	})
+	saveFile(t, a+".links/4", "changed")
+	require.EqualValues(t, len("changed"), statPath(t, b+"/4").Size)
 }

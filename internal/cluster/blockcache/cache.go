@@ -164,6 +164,12 @@ func (c *Cache) GetCachedBytes() int64 {
 }
 
 func (f *fragment) waitUntilLoaded(ctx context.Context) error {
+	// In a mount, ctx.Done starts a timer and may wake a thread, which a cache hit must not cost.
+	select {
+	case <-f.loaded:
+		return f.err
+	default:
+	}
 	select {
 	case <-f.loaded:
 		return f.err

@@ -21,8 +21,8 @@ type inode struct {
 	// lastRename is this mount's last rename into or out of a directory. lastCreate is
 	// its last successful CREATE there, unless that opened an existing file.
 	lastRename, lastCreate eventTime
-	// siblingReads is the latest series of reads in a directory, or nil.
-	siblingReads atomic.Pointer[siblingReads]
+	// dataReads and stateReads are the latest series of each kind in a directory, or nil.
+	dataReads, stateReads atomic.Pointer[siblingReads]
 
 	// mu guards the fields below, and the mutable fields of the inode's nodes. It is
 	// acquired before any lock of package openfile.

@@ -61,6 +61,7 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 	n := fs.nodes.get(nodeID(out.NodeId))
 	if n.view != nil {
 		fs.recordFileRead(ctx.thread, n, read)
+		fs.prefetchSiblingStates(ctx, parent.inode, state)
 		out.SetAttrTimeout(max(out.AttrTimeout()-ctx.startTime.Sub(read.startTime), 0))
 	}
 	// The kernel's timeout starts with the reply, so a reply that has one must not wait.

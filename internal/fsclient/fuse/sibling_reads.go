@@ -3,6 +3,7 @@ package fuse
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -13,7 +14,8 @@ import (
 )
 
 // tar, grep -r and an interpreter wait for one get per small file. Once a thread has read two such files of
-// a listed directory, the mount fetches the following ones into the block cache.
+// a listed directory, the mount fetches the following ones into the block cache. It likewise leases
+// the states that ls -l would read one by one.
 
 const (
 	// Each file that is read starts the prefetch of siblingGrowthFactor further ones, up to maxSiblingWindow ahead.
@@ -23,11 +25,12 @@ const (
 	maxSiblingInterval = time.Second
 )
 
-// siblingReads is a series of reads of the small files in one directory.
+// siblingReads is a series of reads of the files in one directory.
 type siblingReads struct {
 	thread threadID
 
 	mu           sync.Mutex
+	lastFile     ids.Inode
 	lastReadTime time.Time
 	// remaining has the files that were not prefetched. It is nil until the entries are known.
 	remaining []ids.Inode
@@ -42,17 +45,35 @@ func (fs *fileSystem) prefetchSiblings(ctx *requestContext, n *kernelNode, sizeB
 	if parent == nil || sizeBytes > filedata.MaxSmallFileBytes {
 		return
 	}
-	series := parent.inode.siblingReads.Load()
-	if !series.isContinuedBy(ctx.thread, ctx.startTime) {
-		parent.inode.siblingReads.Store(&siblingReads{thread: ctx.thread, lastReadTime: ctx.startTime})
-		return
-	}
-	listEntries := func() []*namespacepb.DirectoryEntry { return fs.client.Meta.ListLeasedEntries(parent.inode.number) }
-	for _, sibling := range series.recordRead(n.inode.number, ctx.startTime, listEntries) {
+	for _, sibling := range fs.extendSeries(ctx, parent.inode, &parent.inode.dataReads, n.inode.number) {
 		fs.client.Meta.PrefetchState(sibling, func(state metaclient.State) {
 			fs.client.Files.PrefetchSmallFile(filedata.NewVersion(state.InodeState, state.Epoch))
 		})
 	}
+}
+
+// prefetchSiblingStates runs after a LOOKUP has found a regular file in directory. A lease on the
+// contents lacks the states on other shards, which hard links and renamed files have.
+func (fs *fileSystem) prefetchSiblingStates(ctx *requestContext, directory *inode, found metaclient.State) {
+	if found.IsCached() && !directory.stateReads.Load().isContinuedBy(ctx.thread, ctx.startTime) {
+		return
+	}
+	for _, sibling := range fs.extendSeries(ctx, directory, &directory.stateReads, found.GetInode()) {
+		fs.client.Meta.PrefetchState(sibling, func(metaclient.State) {})
+	}
+}
+
+// extendSeries adds a read of file to the latest series or starts another, and returns the files to prefetch.
+func (fs *fileSystem) extendSeries(
+	ctx *requestContext, directory *inode, latest *atomic.Pointer[siblingReads], file ids.Inode,
+) []ids.Inode {
+	series := latest.Load()
+	if !series.isContinuedBy(ctx.thread, ctx.startTime) {
+		latest.Store(&siblingReads{thread: ctx.thread, lastFile: file, lastReadTime: ctx.startTime})
+		return nil
+	}
+	listEntries := func() []*namespacepb.DirectoryEntry { return fs.client.Meta.ListLeasedEntries(directory.number) }
+	return series.recordRead(file, ctx.startTime, listEntries)
 }
 
 // isContinuedBy is false if s is nil.
@@ -71,7 +92,10 @@ func (s *siblingReads) recordRead(
 ) (prefetched []ids.Inode) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.lastReadTime = now; s.remaining == nil {
+	if file == s.lastFile {
+		return nil
+	}
+	if s.lastFile, s.lastReadTime = file, now; s.remaining == nil {
 		s.remaining = listFollowingFiles(listEntries(), file)
 	}
 	s.windowLength = max(s.windowLength-1, 0)

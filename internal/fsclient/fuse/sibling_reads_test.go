@@ -30,6 +30,7 @@ func TestSiblingsArePrefetchedOnceWithinTheWindow(t *testing.T) {
 			expected = append(expected, file)
 		}
 		prefetched = append(prefetched, series.recordRead(file, now, listEntries)...)
+		require.Empty(t, series.recordRead(file, now, listEntries), "a file that is polled")
 		require.LessOrEqual(t, len(prefetched), min(siblingGrowthFactor*(index+1), index+maxSiblingWindow))
 	}
 	require.Equal(t, expected, prefetched)
