@@ -28,7 +28,7 @@ attempt (`TestAppendsBeyondTheMemoryBudgetDoNotDeadlock`, aborted after 60 s; it
 | No bound | Not built: it replaces the deadlock with the OOM killer |
 | Near the bound, answer a WRITE before its invalidation | Not built: `sendfile` would miss an acknowledged append, and other requests also wait for pages |
 | Reserve slots for READs | Impossible: any number of WRITEs can be ahead of the READ |
-| Admit more while a notification is 100 ms old and its node has no READ in progress | Chosen. go-fuse's bound is constant, so the mount blocks in the allocator of its unexported buffer pool, found by reflection |
+| Admit more while a notification is 100 ms old and its node has no READ in progress | Chosen. The request loop blocks in the allocator of its input buffers |
 
 While the exception applies, each further queued WRITE costs one buffer beyond the budget.
 

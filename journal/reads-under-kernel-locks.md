@@ -43,6 +43,6 @@ With leases and before the read of the next component, on one idle 32-core machi
 | Using the first LOOKUP for the repeated one of a `stat` | A polling loop has the same registers in each call, and no request marks the end of one |
 | No FLUSH for read-only descriptors | The close of any descriptor ends the process's `fcntl` locks, and FLUSH is the only notice |
 | Kernel caching of ACLs, for `ls -l` | It implies `default_permissions`, which adds a GETATTR per path component. Leases answer the second walk |
-| A request loop of our own that polls | Not built. A leased LOOKUP takes 30 to 45 µs, and 60% of the mount's CPU for it is in `read` and `writev`. But go-fuse's only other entry point is experimental and copies each READ, and polling did [not help the wave](scheduler-overhead.md) |
+| A request loop of our own that polls | [Built later](request-loop.md), for a single caller. A leased LOOKUP takes 30 to 45 µs, and 60% of the mount's CPU for it is in `read` and `writev`. But go-fuse's only other entry point is experimental and copies each READ, and polling did [not help the wave](scheduler-overhead.md) |
 
 The number of LOOKUPs per job is unchanged, because [no entry timeout is safe](fuse-requests.md#no-timeout-is-safe).

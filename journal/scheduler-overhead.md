@@ -49,7 +49,7 @@ early reads; the host was short of CPU in the first round:
 | `ops` `open` per second | 23,547; 22,792; 23,308 | 29,354; 31,386; 32,691 |
 
 Context switches in the mounts fell from about 1,000 to 850 per job. Readers beyond three exit and are started again: ending goroutines,
-starting them and growing their stacks is 8% of a mount's samples.
+starting them and growing their stacks is 8% of a mount's samples. [Our own loop](request-loop.md) now keeps them.
 
 ## What did not help
 

@@ -1,0 +1,51 @@
+# The mount's request loop, and what bounds the wave at the client
+
+All figures are from 3 metadata, 6 storage and 8 client machines with 4 virtual AMD EPYC cores each and Linux 7.3. The network is a tunnel
+that uses the same cores, with a round trip of 2 to 3 ms.
+
+## Problem
+
+A leased LOOKUP took 80 µs as its caller saw it, mostly for waking a thread on an idle virtual CPU, twice. In a wave, a mount's threads ran
+for 3.2 s and waited in the kernel's run queue for 5.0 s, while a third of the machine was idle. An execution trace of 2 s had only 0.65 s
+of delay in Go's scheduler, over all goroutines. So the wake-ups were the cost, and not the runtime.
+
+## Options
+
+`stat` calls per second on a leased path of 6 components, as the median of 8 machines, in a prototype:
+
+| Callers | 1 | 3 | 16 | 1, beside 4 busy loops | 3, likewise | 16, likewise |
+| --- | --: | --: | --: | --: | --: | --: |
+| go-fuse's loop | 1,794 | 7,553 | 14,578 | 2,530 | 5,237 | 8,314 |
+| A: the same policy, but idle workers are kept | 1,817 | 8,035 | 16,777 | 2,951 | 5,116 | 11,355 |
+| One waiting reader instead of three | 1,556 | 6,732 | 8,690 | 1,722 | 5,364 | 7,360 |
+| The same, and no other is woken until a handler blocks | 1,761 | 7,164 | 10,970 | 1,626 | 5,546 | 7,878 |
+| B: the same, and it polls for 60 µs; a backlog adds readers | 4,747 | 7,925 | 7,965 | 2,241 | 4,249 | 5,596 |
+| B with `sched_yield` between polls | 4,120 | 7,167 | 8,001 | 2,181 | 4,240 | 5,332 |
+
+No policy wins everywhere. The loop uses B while one thread sends all requests and most polls succeed, and otherwise A. In another run:
+
+| Callers | 1 | 3 | 16 | 1, beside 4 busy loops | 3, likewise | 16, likewise |
+| --- | --: | --: | --: | --: | --: | --: |
+| go-fuse's loop | 1,648 | 7,778 | 15,033 | 2,393 | 5,416 | 9,755 |
+| `requestloop` | 4,219 | 8,027 | 16,510 | 2,370 | 5,015 | 10,686 |
+
+**Costs.** A fast single caller keeps one core of the mount busy. A second caller can wait for two 1 ms timers if the first one's handler
+blocks on a mutex, because only `ctx.Done` announces a wait. go-fuse's `ProtocolServer` is experimental, and the descriptor is found by reflection.
+
+**Trap.** A `select` evaluates `ctx.Done` even if its other case is ready, so each hit in the block cache woke a reader.
+
+## What did not help the wave
+
+The mounts switched between the variants each second, within one wave with remote managers. Figures are jobs per second, as means of 6 to 13
+intervals that vary by about 7%. Compare only within a row.
+
+| Idea | Without | With | Verdict |
+| --- | --: | --: | --- |
+| Policy B for all callers | 150 | 148 | Context switches per job fell from 908 to 555, but requests queue for the one reader |
+| Puts and gets of at most 128 KiB on connections without large ones | 165 | 168 | Their mean latency did not fall |
+| The client sends one copy of each block over 128 KiB | 150 | 161 | The upper bound of forwarding between storage nodes. Not built: the client could no longer check and hedge each copy |
+| A small put in parallel with its commit | 150 | 156 | The upper bound, without safety. Not built: a reader of such a version would need a recovery protocol that fences puts |
+| Nice -10; a time slice of 100 µs; `SCHED_BATCH`; a timer slack of 5 ms | 156 | 146 to 168 | Within the noise, and the wait in the run queue remained |
+
+The wrong guess was that one delay inside the mount made a mutation take 10 ms under load against 6 alone. The profile of the whole machine is
+flat: the mount 26%, the benchmark 18%, the tunnel about 20%. No function of the mount has more than 1.1%.
