@@ -197,6 +197,7 @@ func (w *workingCopy) recordEditLocked(c change, view *View) {
 	w.unshared.hasStores = w.unshared.hasStores || c.isWriteback
 	w.pending.recordEdit(c.actor.Caller)
 	w.handOff.recordEdit(c.actor.Thread)
+	view.groupCommit.recordWrite(c.actor.Thread)
 	view.cache.hasCopyPages = view.cache.hasCopyPages || c.blocksPages && view.mapping.copy == w
 	w.markPagesStaleLocked(min(c.offset, previous.Size), view)
 	if w.status.Size > previous.Size {

@@ -32,6 +32,12 @@ func (g *groupCommit) beginRequest(thread procfs.ThreadID) (isCovered bool) {
 	return isCovered
 }
 
+// recordWrite ends the coverage of thread. /proc also shows an fsync for a thread that was stopped or throttled
+// while it returned from one, and whose next fsync needs a save.
+func (g *groupCommit) recordWrite(thread procfs.ThreadID) {
+	g.coveredThreads = sliceedit.RemoveElement(g.coveredThreads, thread)
+}
+
 // SyncForThread is Sync for the fsync of thread. listWaitingThreads returns other threads that are now
 // in an fsync of this handle.
 func (h *Handle) SyncForThread(

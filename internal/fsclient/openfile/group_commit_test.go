@@ -24,3 +24,11 @@ func TestGroupCommitCoversNothingOnceRequestsOverlap(t *testing.T) {
 	group.isServing = false
 	require.False(t, group.beginRequest(2))
 }
+
+func TestWriteEndsTheCoverageOfItsThread(t *testing.T) {
+	for thread, isCovered := range map[procfs.ThreadID]bool{1: false, 2: true} {
+		group := groupCommit{coveredThreads: []procfs.ThreadID{1, 2}}
+		group.recordWrite(1)
+		require.Equal(t, isCovered, group.beginRequest(thread))
+	}
+}
