@@ -116,7 +116,7 @@ func (c pathClient) checkOwners(ctx context.Context, changedPaths *sync.Map) err
 				_, isChanged := changedPaths.Load(path)
 				state, err := c.resolvePath(ctx, path)
 				// A mount does this for each file that is open for reading.
-				if err == nil && !state.IsDirectory() && c.RetainReaderLease(state.GetInode(), readInterval) {
+				if err == nil && !state.IsDirectory() && c.NeedsReaderLease(state.GetInode(), readInterval) {
 					state, err = c.AcquireReaderLease(ctx, state.GetInode())
 				}
 				switch {

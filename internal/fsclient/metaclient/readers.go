@@ -72,14 +72,9 @@ func (t *readerTable) getReaders(inode ids.Inode) fileReaders {
 	return t.files[inode]
 }
 
-// NeedsReaderLease reports whether an open of inode must call AcquireReaderLease. A busy shard is spared that call.
-func (c *Client) NeedsReaderLease(inode ids.Inode) bool {
-	return c.RetainReaderLease(inode, 0)
-}
-
-// RetainReaderLease makes the lease of an open file last beyond margin, without blocking. It reports
-// whether the lease is lost, so that AcquireReaderLease is due.
-func (c *Client) RetainReaderLease(inode ids.Inode, margin time.Duration) (isLost bool) {
+// NeedsReaderLease reports whether an open file has no lease, so that AcquireReaderLease is due. A busy shard is
+// spared that call. An existing lease that ends within margin is extended in the background.
+func (c *Client) NeedsReaderLease(inode ids.Inode, margin time.Duration) bool {
 	return !c.leases.RetainReaderLease(inode, margin) && !c.isShardBusy(inode) && c.leases.AreLeasesEnabled()
 }
 
@@ -96,14 +91,14 @@ func (c *Client) reportRead(ctx context.Context, inode ids.Inode, readTimeNs int
 }
 
 // renewReaderLease runs after key has left the cache, and before its recall is acknowledged. After a
-// failure, RetainReaderLease reports the loss.
+// failure, NeedsReaderLease reports the loss.
 func (c *Client) renewReaderLease(key leasepb.Key) {
 	isReaderKey := key.Kind == leasepb.KindReader
 	if !isReaderKey && key.Kind != leasepb.KindState && key.Kind != leasepb.KindStable {
 		return
 	}
 	readers := c.readers.getReaders(key.Inode)
-	if !isReaderKey && (readers.openCount == 0 || !c.NeedsReaderLease(key.Inode)) {
+	if !isReaderKey && (readers.openCount == 0 || !c.NeedsReaderLease(key.Inode, 0)) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, recallAnswerTimeout)

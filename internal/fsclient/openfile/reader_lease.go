@@ -32,7 +32,7 @@ func (h *Handle) RegisterReader(ctx context.Context) {
 	h.isRegisteredReader = true
 	f.mu.Unlock()
 	meta.AddReader(f.number, f.observeGrowth)
-	if meta.NeedsReaderLease(f.number) {
+	if meta.NeedsReaderLease(f.number, 0) {
 		f.acquireReaderLease(ctx)
 	} else if state, isLeased := meta.GetLeasedState(f.number); isLeased {
 		f.observeGrowth(ctx, state) // The lease may be later than the lookup of this open.
@@ -72,7 +72,7 @@ func (f *File) acquireReaderLease(ctx context.Context) {
 	if err != nil {
 		return
 	}
-	isRefused := meta.NeedsReaderLease(f.number)
+	isRefused := meta.NeedsReaderLease(f.number, 0)
 	f.observeGrowth(ctx, state)
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -90,7 +90,7 @@ func (f *File) startGrowthPollLocked(ctx context.Context, now time.Time) {
 	if !f.hasReadersLocked() && !slices.ContainsFunc(f.handles, (*Handle).isSharedReader) {
 		return
 	}
-	isLost := f.table.client.Meta.RetainReaderLease(f.number, readerLeaseMargin)
+	isLost := f.table.client.Meta.NeedsReaderLease(f.number, readerLeaseMargin)
 	f.isReaderLeaseRefused = f.isReaderLeaseRefused && isLost
 	age := time.Duration(f.table.client.Clock.Now() - f.newest.Attributes.CtimeNs)
 	isDue := isLost && !f.isReaderLeaseRefused || now.Sub(f.observeTime) >= choosePollInterval(age)
