@@ -128,7 +128,7 @@ func (c *call[Request, Response]) retry(ctx context.Context, pending []string) r
 				c.router.getNode(address).waitForRetryToken(ctx, c.deadline)
 			}
 		}
-		if err := c.waitBeforeRetry(ctx, retryIndex); err != nil {
+		if err := c.waitBeforeRetry(ctx, retryIndex, pending); err != nil {
 			return result[Response]{err: errors.Join(c.describeFailure(lastErr), err)}
 		}
 		if time.Now().After(c.deadline) || c.router.options.Pool.IsClosed() {
@@ -201,8 +201,15 @@ func (c *call[Request, Response]) chooseNextAddress(s *search, retryIndex int, e
 	return c.router.chooseProbe(s)
 }
 
-// waitBeforeRetry sleeps for an exponential backoff with jitter.
-func (c *call[Request, Response]) waitBeforeRetry(ctx context.Context, retryIndex int) error {
+// waitBeforeRetry sleeps for an exponential backoff with jitter, or for as long as a pending node counts as slow.
+func (c *call[Request, Response]) waitBeforeRetry(ctx context.Context, retryIndex int, pending []string) error {
+	// Under overload every call is overdue, and their polling would take the CPU time that the replies need.
+	for _, address := range pending {
+		if remaining := c.router.getRemainingAnswerTime(address); remaining > 0 {
+			ctxtime.Sleep(ctx, min(remaining, time.Until(c.deadline)))
+			return ctx.Err()
+		}
+	}
 	if retryIndex < immediateRetryCount || ctx.Err() != nil {
 		return ctx.Err()
 	}

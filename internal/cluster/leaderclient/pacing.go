@@ -49,6 +49,14 @@ func (r *Router) chooseProbe(s *search) string {
 
 // isAnswering reports whether a node is merely slow: it has answered another call.
 func (r *Router) isAnswering(address string) bool {
+	return r.getRemainingAnswerTime(address) > 0
+}
+
+// getRemainingAnswerTime returns how long isAnswering stays true without a further answer.
+func (r *Router) getRemainingAnswerTime(address string) time.Duration {
 	latest := r.getNode(address).latestAnswer.Load()
-	return latest != nil && time.Since(latest.time) < hedgeDelay && !r.options.IsImpaired(address)
+	if latest == nil || r.options.IsImpaired(address) {
+		return 0
+	}
+	return hedgeDelay - time.Since(latest.time)
 }
