@@ -1,6 +1,7 @@
 package leaderclient
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -18,6 +19,13 @@ const exclusionDuration = 3 * time.Second
 
 // confirmationWaitFactor bounds the further wait for the followers, as a multiple of the leader's latency.
 const confirmationWaitFactor = 3
+
+const (
+	// A follower's latency is an exponential average over about latencyAverageWindow calls.
+	latencyAverageWindow = 8
+	// One of explorationPeriod reads asks random followers, so that their latencies stay current.
+	explorationPeriod = 16
+)
 
 // Read calls the leader of a group. If confirmsTerm is true, the leader skips its confirmation of a successful
 // read, and the function returns the quorum of the response. Calls do not overlap.
@@ -61,7 +69,9 @@ func ReadWithConfirmation[Response any](
 	}
 	for index := range queries {
 		if query := &queries[index]; !slices.ContainsFunc(quorum.GetVoters(), query.getResponse().GetVoter().EqualVT) {
-			router.getNode(query.address).excludedUntil.Store(new(time.Now().Add(exclusionDuration)))
+			node := router.getNode(query.address)
+			node.excludedUntil.Store(new(time.Now().Add(exclusionDuration)))
+			node.recordTermLatency(time.Since(start))
 		}
 	}
 	return response, err
@@ -76,8 +86,11 @@ type termQuery struct {
 }
 
 func (q *termQuery) run(ctx context.Context, router *Router, group ids.GroupID) {
-	request := &multiraftpb.GetTermRequest{Group: uint32(group)}
+	request, start := &multiraftpb.GetTermRequest{Group: uint32(group)}, time.Now()
 	q.response, _ = multiraftpb.GetTerm.Call(ctx, router.options.Pool, q.address, request)
+	if q.response != nil {
+		router.getNode(q.address).recordTermLatency(time.Since(start))
+	}
 	close(q.done)
 }
 
@@ -111,18 +124,29 @@ func waitForConfirmation(queries []termQuery, quorum *multiraftpb.ReadQuorum, ti
 	return quorum.IsConfirmedBy(listTermResponses(queries))
 }
 
-// chooseConfirmers returns random followers that are a majority with the leader, or nil if too few are usable.
-func (r *Router) chooseConfirmers(group ids.GroupID) (addresses []string) {
-	replicas, leader, first := r.options.GetReplicas(group), r.chooseLeader(group), int(rand.Int32())
-	for offset := range replicas {
-		address := replicas[(first+offset)%len(replicas)]
+// chooseConfirmers returns followers that are a majority with the leader, or nil if too few are usable.
+// They are usually the fastest.
+func (r *Router) chooseConfirmers(group ids.GroupID) []string {
+	replicas, leader := r.options.GetReplicas(group), r.chooseLeader(group)
+	usable := slices.DeleteFunc(slices.Clone(replicas), func(address string) bool {
 		excludedUntil := r.getNode(address).excludedUntil.Load()
-		if address == leader || r.isSuspect(address) || excludedUntil != nil && time.Now().Before(*excludedUntil) {
-			continue
-		}
-		if addresses = append(addresses, address); len(addresses) == len(replicas)/2 {
-			return addresses
-		}
+		return address == leader || r.isSuspect(address) || excludedUntil != nil && time.Now().Before(*excludedUntil)
+	})
+	if len(usable) < len(replicas)/2 {
+		return nil
 	}
-	return nil
+	if rand.N(explorationPeriod) == 0 {
+		rand.Shuffle(len(usable), func(i, j int) { usable[i], usable[j] = usable[j], usable[i] })
+	} else {
+		slices.SortFunc(usable, func(a, b string) int {
+			return cmp.Compare(r.getNode(a).termLatencyNs.Load(), r.getNode(b).termLatencyNs.Load())
+		})
+	}
+	return usable[:len(replicas)/2]
+}
+
+// recordTermLatency may lose one of two concurrent samples.
+func (n *nodeState) recordTermLatency(latency time.Duration) {
+	averageNs := cmp.Or(n.termLatencyNs.Load(), int64(latency))
+	n.termLatencyNs.Store(averageNs + (int64(latency)-averageNs)/latencyAverageWindow)
 }

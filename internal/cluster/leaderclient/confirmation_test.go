@@ -3,6 +3,7 @@ package leaderclient
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -87,4 +88,17 @@ func TestUnresponsiveFollowerIsExcluded(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, *isConfirmedByLeader)
 	require.Empty(t, router.chooseConfirmers(1))
+}
+
+func TestSlowFollowerIsRarelyAsked(t *testing.T) {
+	const readCount = 10000
+	router := New(Options{GetReplicas: func(ids.GroupID) []string { return []string{"leader", "slow", "fast"} }})
+	router.getNode("slow").recordTermLatency(30 * time.Millisecond)
+	router.getNode("fast").recordTermLatency(time.Millisecond)
+	counts := make(map[string]int)
+	for range readCount {
+		counts[router.chooseConfirmers(1)[0]]++
+	}
+	require.Positive(t, counts["slow"])
+	require.Greater(t, counts["fast"], readCount*9/10)
 }
