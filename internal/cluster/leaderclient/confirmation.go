@@ -67,8 +67,9 @@ func ReadWithConfirmation[Response any](
 	if quorum.IsConfirmedBy(listTermResponses(queries)) {
 		return unconfirmed, nil
 	}
+	// A later term excludes a follower too, because the deposed leader's further answers would delay the failover.
 	for index := range queries {
-		if query := &queries[index]; !slices.ContainsFunc(quorum.GetVoters(), query.getResponse().GetVoter().EqualVT) {
+		if query := &queries[index]; !quorum.AcceptsResponse(query.getResponse()) {
 			node := router.getNode(query.address)
 			node.excludedUntil.Store(new(time.Now().Add(exclusionDuration)))
 			node.recordTermLatency(time.Since(start))

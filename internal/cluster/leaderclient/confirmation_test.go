@@ -74,6 +74,9 @@ func TestUnconfirmedResponseIsDiscarded(t *testing.T) {
 				})
 			require.ErrorIs(t, err, refusal)
 			require.Nil(t, response)
+			if name == "later term" {
+				require.Len(t, listExcludedNodes(router), 2)
+			}
 		})
 	}
 }
@@ -101,4 +104,13 @@ func TestSlowFollowerIsRarelyAsked(t *testing.T) {
 	}
 	require.Positive(t, counts["slow"])
 	require.Greater(t, counts["fast"], readCount*9/10)
+}
+
+func listExcludedNodes(router *Router) (addresses []string) {
+	for _, address := range router.options.GetReplicas(1) {
+		if router.getNode(address).excludedUntil.Load() != nil {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
 }

@@ -8,10 +8,15 @@ func (q *ReadQuorum) IsConfirmedBy(responses []*GetTermResponse) bool {
 	var confirmedCount uint32
 	for _, voter := range q.GetVoters() {
 		if slices.ContainsFunc(responses, func(response *GetTermResponse) bool {
-			return voter.EqualVT(response.GetVoter()) && response.GetTerm() <= q.Term
+			return voter.EqualVT(response.GetVoter()) && q.AcceptsResponse(response)
 		}) {
 			confirmedCount++
 		}
 	}
 	return q != nil && confirmedCount >= q.NeededCount
+}
+
+// AcceptsResponse reports whether response, which may be nil, counts toward the quorum.
+func (q *ReadQuorum) AcceptsResponse(response *GetTermResponse) bool {
+	return response.GetTerm() <= q.GetTerm() && slices.ContainsFunc(q.GetVoters(), response.GetVoter().EqualVT)
 }
