@@ -36,16 +36,20 @@ blocks on a mutex, because only `ctx.Done` announces a wait. go-fuse's `Protocol
 
 ## What did not help the wave
 
-The mounts switched between the variants each second, within one wave with remote managers. Figures are jobs per second, as means of 6 to 13
+The mounts switched between the variants each second, within one wave with remote managers. Figures are jobs per second, as means of 5 to 16
 intervals that vary by about 7%. Compare only within a row.
 
 | Idea | Without | With | Verdict |
 | --- | --: | --: | --- |
+| Policy B for a single caller, as built | 157 | 158 | No effect, at 57.2 and 57.9 ms of the mount's CPU per job |
+| The [prefetch of siblings](single-caller.md) | 154 | 158 | Within the noise |
 | Policy B for all callers | 150 | 148 | Context switches per job fell from 908 to 555, but requests queue for the one reader |
 | Puts and gets of at most 128 KiB on connections without large ones | 165 | 168 | Their mean latency did not fall |
 | The client sends one copy of each block over 128 KiB | 150 | 161 | The upper bound of forwarding between storage nodes. Not built: the client could no longer check and hedge each copy |
 | A small put in parallel with its commit | 150 | 156 | The upper bound, without safety. Not built: a reader of such a version would need a recovery protocol that fences puts |
 | Nice -10; a time slice of 100 µs; `SCHED_BATCH`; a timer slack of 5 ms | 156 | 146 to 168 | Within the noise, and the wait in the run queue remained |
+
+Three alternating pairs of whole waves gave 627, 491 and 542 thousand jobs an hour mid-run with go-fuse's loop, and 570, 570 and 534 with ours.
 
 The wrong guess was that one delay inside the mount made a mutation take 10 ms under load against 6 alone. The profile of the whole machine is
 flat: the mount 26%, the benchmark 18%, the tunnel about 20%. No function of the mount has more than 1.1%.

@@ -18,3 +18,24 @@ on another mount must recall those leases. A program that reads two small files 
 **Failure.** The first prefetch of siblings used only leased states. It worked in a new tree, and did nothing once `cp -al` had
 recalled them, nor would it in a conda environment.
 
+## Measurements
+
+Mounts of both builds on one cluster of [separate machines](request-loop.md), with 300 modules. Times are in ms, as the median and range of four
+alternating runs. The new build also has the request loop, and reads of one round trip instead of two, so no row shows a prefetch alone.
+
+| | Before | After |
+| --- | --: | --: |
+| `du` | 238 (204-361) | 86 (74-226) |
+| `ls -lR` after it | 303 (276-339) | 145 (119-402) |
+| `ls -lR` once the states were recalled | 1,896 (1,810-2,659) | 450 (418-612) |
+| `grep -r`, likewise | 2,938 (2,564-3,433) | 587 (526-723) |
+| Cold import | 1,067 (1,031-1,325) | 669 (582-1,380) |
+| Warm import | 489 (428-613) | 400 (342-904) |
+| 10,000 writes of 4 KiB | 1,767 (1,092-2,402) | 1,052 (943-1,842) |
+| 10,000 reads of 4 KiB through `O_RDWR` | 1,021 (771-1,853) | 376 (308-436) |
+| `tar x` | 6,617 (6,510-10,044) | 8,362 (7,804-9,977) |
+| `cp -al` | 4,097 (3,068-6,309) | 4,995 (3,985-6,902) |
+| `rm -r` | 3,998 (3,179-4,547) | 4,032 (3,667-4,591) |
+
+`tar x` looked slower, but each run has other shards, and six earlier pairs gave 6,321 and 5,948. With the builds alternating every 10 files
+under one directory, `tar`'s calls took 23.0 ms per file before and 22.8 after, and an unlink 8.0 and 7.7, as means of 8 machines.
