@@ -63,7 +63,10 @@ func (node *Node) handleFindSource(
 	if clusterMap == nil {
 		return nil, nil, fserr.New(fserr.Unavailable, "the node has no cluster map yet")
 	}
-	reader := redirect.Reader{Address: request.PeerAddress, HasFailed: request.HasFailed, IsOverdue: request.IsOverdue}
+	reader := redirect.Reader{
+		Address: request.PeerAddress, HasFailed: request.HasFailed, IsOverdue: request.IsOverdue,
+		EvictedAddress: request.EvictedAddress,
+	}
 	address, isFound := node.hotBlocks.FindSource(ctx, hash, reader, clusterMap)
 	if address != "" {
 		node.metrics.redirects.Inc()

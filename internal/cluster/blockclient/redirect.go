@@ -6,6 +6,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
 	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
 )
@@ -19,6 +20,9 @@ const (
 	// After peerFailureLimit failed sources a reader asks for a cache node, and
 	// if that fails too it reads from the owner.
 	peerFailureLimit = 3
+	// A source that has evicted the block costs only a round trip, so the first
+	// evictedSourceLimit of them do not count as failed.
+	evictedSourceLimit = 8
 )
 
 // redirectedGet fetches a whole hot block from the sources that an owner names.
@@ -67,21 +71,27 @@ func (g *redirectedGet) followRedirects(
 	// Hung sources, the cache node included, leave half of the get's time for the owner.
 	maxTimeout := g.client.options.Timeout / 2 / (peerFailureLimit + 1)
 	startTime, timeout := time.Now(), sourceTimeout
-	for failureCount := 0; ; {
+	for failureCount, evictedCount := 0, 0; ; {
 		request.IsOverdue = time.Since(startTime) >= overdueDelay
 		found, err := g.findSource(ctx, owner, request)
 		if err != nil || found.IsFound && found.Address == "" {
 			return nil, "", err
 		}
-		if request.HasFailed = found.IsFound; !found.IsFound {
+		if request.HasFailed, request.EvictedAddress = found.IsFound, ""; !found.IsFound {
 			continue
 		}
 		transferStartTime := time.Now()
-		if data, err := g.fetchFromCache(ctx, found.Address, min(timeout, maxTimeout)); err == nil {
+		if data, err = g.fetchFromCache(ctx, found.Address, min(timeout, maxTimeout)); err == nil {
 			return data, found.Address, nil
 		}
 		if request.PeerAddress == "" {
 			return nil, "", ctx.Err()
+		}
+		if fserr.Is(err, fserr.NotFound) {
+			request.EvictedAddress = found.Address
+			if evictedCount++; evictedCount <= evictedSourceLimit {
+				continue
+			}
 		}
 		if time.Since(transferStartTime) >= timeout {
 			timeout *= 2

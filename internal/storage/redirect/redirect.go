@@ -78,6 +78,8 @@ type Reader struct {
 	Address string
 	// HasFailed is set if the reader's previous source has just failed.
 	HasFailed bool
+	// EvictedAddress is that source if it no longer had the block, or "".
+	EvictedAddress string
 	// IsOverdue is set if the reader prefers a cache node to waiting.
 	IsOverdue bool
 }
@@ -116,12 +118,17 @@ func (t *Tracker) FindSource(
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	current := t.getSwarmLocked(hash, now)
+	if reader.EvictedAddress != "" {
+		current.removeSource(reader.EvictedAddress)
+	}
 	if reader.Address != "" {
 		var pool *slotPool
 		if address, pool = current.takeSource(t.getHostLocked(current, reader.Address), reader, now); pool == nil {
 			return address, true
 		}
-		if !reader.IsOverdue || pool != &current.remote {
+		// After an eviction there may be no transfer in progress that would free a slot.
+		needsCacheNode := reader.IsOverdue || reader.EvictedAddress != "" && len(pool.waiters) == 0
+		if !needsCacheNode || pool != &current.remote {
 			return t.waitForSlotLocked(ctx, pool)
 		}
 	}

@@ -190,3 +190,30 @@ func TestBlockIsHotOnlyWhileItsDemandLasts(t *testing.T) {
 		require.Zero(t, s.hostCount)
 	})
 }
+
+func TestSourceThatEvictedTheBlockIsNotNamedAgain(t *testing.T) {
+	runSimulation(t, func(s *simulation) {
+		s.RecordTransfer(whole.Hash, "b:1", "")
+		s.RecordTransfer(whole.Hash, "a:1", "")
+		source, _ := s.findSource(Reader{Address: "a:2"})
+		require.Equal(t, "a:1", source)
+		source, _ = s.findSource(Reader{Address: "a:2", HasFailed: true, EvictedAddress: source})
+		require.Equal(t, "b:1", source)
+	})
+}
+
+func TestNoReaderWaitsForASourceThatEvictedTheBlock(t *testing.T) {
+	runSimulation(t, func(s *simulation) {
+		s.RecordTransfer(whole.Hash, "a:1", "")
+		startTime := time.Now()
+		for _, reader := range []Reader{
+			{Address: "b:1", HasFailed: true, EvictedAddress: "a:1"},
+			{Address: "a:2"},
+			{Address: "c:1", HasFailed: true, EvictedAddress: "a:1"}, // The budget for seeds is spent.
+		} {
+			_, isFound := s.findSource(reader)
+			require.True(t, isFound, reader.Address)
+		}
+		require.Zero(t, time.Since(startTime))
+	})
+}

@@ -44,6 +44,8 @@ type host struct {
 	local           slotPool
 	delegateAddress string
 	progressTime    time.Time
+	// isDelegateFetching is set until the delegate reports its transfer.
+	isDelegateFetching bool
 }
 
 func newSwarm() *swarm {
@@ -67,6 +69,7 @@ func (s *swarm) takeSource(readerHost *host, reader Reader, now time.Time) (addr
 		return "", &readerHost.local
 	}
 	readerHost.delegateAddress, readerHost.progressTime = reader.Address, now
+	readerHost.isDelegateFetching = true
 	if address = s.remote.takeSlot(reader.Address, now); address != "" || s.seedBudget.AllowN(now, 1) {
 		return address, nil
 	}
@@ -77,6 +80,9 @@ func (s *swarm) takeSource(readerHost *host, reader Reader, now time.Time) (addr
 func (s *swarm) recordTransfer(readerHost *host, readerAddress, sourceAddress string, now time.Time) {
 	s.transferCount++
 	readerHost.progressTime = now
+	if readerAddress == readerHost.delegateAddress {
+		readerHost.isDelegateFetching = false
+	}
 	isLocal := getHostName(sourceAddress) == getHostName(readerAddress)
 	if isLocal {
 		readerHost.local.addSlot(sourceAddress, now)
@@ -87,6 +93,17 @@ func (s *swarm) recordTransfer(readerHost *host, readerAddress, sourceAddress st
 		readerHost.local.addSlot(readerAddress, now)
 		if !isLocal {
 			s.remote.addSlot(readerAddress, now)
+		}
+	}
+}
+
+// removeSource drops the free slots of the mount at address.
+func (s *swarm) removeSource(address string) {
+	s.remote.removeSlots(address)
+	if sourceHost := s.hosts[getHostName(address)]; sourceHost != nil {
+		sourceHost.local.removeSlots(address)
+		if !sourceHost.isDelegateFetching {
+			sourceHost.progressTime = time.Time{} // No local source may be left to wait for.
 		}
 	}
 }
@@ -118,6 +135,10 @@ func (p *slotPool) takeSlot(readerAddress string, now time.Time) string {
 	newest := p.freeSlots[len(p.freeSlots)-1]
 	p.freeSlots = p.freeSlots[:len(p.freeSlots)-1]
 	return newest.address
+}
+
+func (p *slotPool) removeSlots(address string) {
+	p.freeSlots = slices.DeleteFunc(p.freeSlots, func(free slot) bool { return free.address == address })
 }
 
 // addSlot gives the slot to a random waiter. In order of arrival, the same few

@@ -467,9 +467,11 @@ type FindSourceRequest struct {
 	// The caller's previous source has failed.
 	HasFailed bool `protobuf:"varint,3,opt,name=has_failed,json=hasFailed,proto3" json:"has_failed,omitempty"`
 	// The caller has waited so long that a cache node may serve it.
-	IsOverdue     bool `protobuf:"varint,4,opt,name=is_overdue,json=isOverdue,proto3" json:"is_overdue,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsOverdue bool `protobuf:"varint,4,opt,name=is_overdue,json=isOverdue,proto3" json:"is_overdue,omitempty"`
+	// The caller's previous source, if that no longer had the block.
+	EvictedAddress string `protobuf:"bytes,5,opt,name=evicted_address,json=evictedAddress,proto3" json:"evicted_address,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FindSourceRequest) Reset() {
@@ -528,6 +530,13 @@ func (x *FindSourceRequest) GetIsOverdue() bool {
 		return x.IsOverdue
 	}
 	return false
+}
+
+func (x *FindSourceRequest) GetEvictedAddress() string {
+	if x != nil {
+		return x.EvictedAddress
+	}
+	return ""
 }
 
 type FindSourceResponse struct {
@@ -1119,14 +1128,15 @@ const file_storagepb_storage_proto_rawDesc = "" +
 	"\x04load\x18\x01 \x01(\rR\x04load\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
 	"mapVersion\x12\x15\n" +
-	"\x06is_hot\x18\x05 \x01(\bR\x05isHotJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x88\x01\n" +
+	"\x06is_hot\x18\x05 \x01(\bR\x05isHotJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xb1\x01\n" +
 	"\x11FindSourceRequest\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x1d\n" +
 	"\n" +
 	"has_failed\x18\x03 \x01(\bR\thasFailed\x12\x1d\n" +
 	"\n" +
-	"is_overdue\x18\x04 \x01(\bR\tisOverdue\"I\n" +
+	"is_overdue\x18\x04 \x01(\bR\tisOverdue\x12'\n" +
+	"\x0fevicted_address\x18\x05 \x01(\tR\x0eevictedAddress\"I\n" +
 	"\x12FindSourceResponse\x12\x19\n" +
 	"\bis_found\x18\x01 \x01(\bR\aisFound\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"u\n" +

@@ -158,6 +158,7 @@ func (m *FindSourceRequest) CloneVT() *FindSourceRequest {
 	r.PeerAddress = m.PeerAddress
 	r.HasFailed = m.HasFailed
 	r.IsOverdue = m.IsOverdue
+	r.EvictedAddress = m.EvictedAddress
 	if rhs := m.Hash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -577,6 +578,9 @@ func (this *FindSourceRequest) EqualVT(that *FindSourceRequest) bool {
 		return false
 	}
 	if this.IsOverdue != that.IsOverdue {
+		return false
+	}
+	if this.EvictedAddress != that.EvictedAddress {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1178,6 +1182,13 @@ func (m *FindSourceRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.EvictedAddress) > 0 {
+		i -= len(m.EvictedAddress)
+		copy(dAtA[i:], m.EvictedAddress)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EvictedAddress)))
+		i--
+		dAtA[i] = 0x2a
 	}
 	if m.IsOverdue {
 		i--
@@ -1852,6 +1863,10 @@ func (m *FindSourceRequest) SizeVT() (n int) {
 	}
 	if m.IsOverdue {
 		n += 2
+	}
+	l = len(m.EvictedAddress)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2928,6 +2943,38 @@ func (m *FindSourceRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsOverdue = bool(v != 0)
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EvictedAddress", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EvictedAddress = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
