@@ -34,6 +34,7 @@ func RunMount(ctx context.Context, file *config.File, onMounted func()) error {
 	signal.Notify(interrupts, os.Interrupt)
 	defer signal.Stop(interrupts)
 	heapgoal.Start()
+	markDescriptorsCloseOnExec()
 	return runProcess(ctx, file, pki.RoleClient|pki.RoleAdmin, func(p *process) error {
 		clientOptions := fsclient.NewOptions(file, p.endpoint)
 		clientOptions.Logger, clientOptions.Registerer = p.logger, p.registry

@@ -36,6 +36,8 @@ func mountFileSystem(fs *stoppableFileSystem) (*dispatcher, error) {
 		return nil, err
 	}
 	d := &dispatcher{fs.fileSystem, fuse.NewProtocolServer(fs, mountOptions), requestloop.Device(fs.kernel.device.Fd())}
+	// A child process that inherited the device would keep the callers of a killed mount waiting.
+	syscall.CloseOnExec(int(d.device))
 	// The layout of some requests depends on the result of INIT.
 	settings := server.KernelSettings()
 	initRequest := unsafe.Slice((*byte)(unsafe.Pointer(settings)), unsafe.Sizeof(*settings))
