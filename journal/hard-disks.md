@@ -31,7 +31,7 @@ sync per put. Neither was built. A dead block of 128 KiB or more is now freed in
 | The same at 80% | 3.80 | 1.02 |
 | One store of 128 MiB at 80%, blocks of 1 MiB | 4.45 | 1.00 |
 
-Smaller blocks are still copied. Segments now live until their last large block dies, so there are more files. The fragmentation of an aged
+A later run at 80%, through a mount, gave 1.00. Smaller blocks are still copied. Segments now live until their last large block dies, so there are more files. The fragmentation of an aged
 file system was not measured. Compaction used to ignore `background_rate` once garbage exceeded a quarter of the free space, which is the
 steady state of a busy node. It now does so only on an almost full disk.
 
@@ -63,6 +63,18 @@ A node of 15 TB among 600 has 82 groups of 183 GB, and each went to one new owne
 | To the new owner | 91 and 136 min | 23 and 34 min |
 | Spread | 32 and 45 min | 8 and 11 min |
 
-This is arithmetic on the real placement, not a run; a test with ten nodes and one group checks the mechanism. A recipient that also
+This is arithmetic on the real placement. A recipient that also
 fetches as a new owner can take twice as long. Every block is copied twice, and the move to the owner takes as long as before, so small
 groups and small clusters do not spread. The gain is at most sevenfold: ten times the data needs ten times the disks or the rate.
+
+`go test ./test/scale -v -run RepairOfOne -storage-count 600` checks the shares on 600 processes, though not the times. In one run the failed node had 99
+groups and 20,790 blocks, and each block got exactly one temporary copy. To allow that at a small size, the threshold for spreading is now
+64 s of the node's background rate instead of 4 GiB.
+
+| Share of the failed node's bytes | Measured | From the placement |
+| --- | --: | --: |
+| Busiest recipient | 0.83% | 0.72% |
+| Busiest source, the later copies to the new owners included | 3.65% | It holds at most 3.03% |
+
+The arithmetic had left out the sources, which no rate limits. One that shares three groups with the failed node must supply half to all of 550 GB. That is
+150 to 300 MB/s for 30 minutes, so on hard disks the sources will bound the repair, and the 8 minutes need SSDs.

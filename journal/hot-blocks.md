@@ -129,3 +129,18 @@ and for a cold start.
 | Cold random 64 KiB reads, MB/s, second series | 578-635 | 482-655 |
 
 `hotfile` on one machine is about 8% slower. The other ranges overlap.
+
+## A file larger than the caches
+
+32 mounts on 8 loopback addresses, each with a cache of 128 MiB, read 1 GiB (256 blocks) from 12 storage nodes on one loaded machine. A mount keeps
+only a few blocks behind its position, so many of the sources that an owner names have evicted the block. Each has four slots, so one such source
+could use up a reader's three failures and send it to a cache node. A reader now reports the eviction, and the owner drops that source's slots.
+
+| Storage bytes per byte read | Simultaneous start | Starts within 5 s | Reads over 0.5 s, in the latter |
+| --- | --- | --- | --- |
+| Before | 0.20, 0.17, 0.14 | 0.30, 0.32, 0.28 | 0, 1, 1 |
+| Slots dropped | 0.13, 0.15, 0.15 | 0.25, 0.25, 0.28 | 23, 7, 15 |
+| And no wait if no transfer may be in progress | 0.12, 0.11, 0.12 | 0.27, 0.21, 0.19 | 1, 0, 0 |
+
+The second row stalled for 1 to 2 s, because readers waited for slots that nobody would free. The stale slots had been what ended those waits.
+Mounts fetched 1.000 bytes per byte in all runs. The total times, 5 to 15 s, followed the machine's load. Only the first two rows alternated.
