@@ -85,6 +85,9 @@ func runLeasesWithBug(w *world.World, bug injectedBug) error {
 	}
 	if s.leaseSettings.duration <= time.Second && w.DrawChance(0.6) {
 		s.leaseSettings.minHolderCount, s.leaseSettings.stablePeriod = 1, w.DrawDuration(time.Millisecond, time.Second)
+	} else if s.leaseSettings.duration <= time.Second && w.DrawChance(0.6) {
+		// No inode becomes stable, so only popular keys get long leases.
+		s.leaseSettings.minHolderCount = 1
 	}
 	if bug != bugUnloggedDuration {
 		s.leaseSettings.loggedDuration = s.leaseSettings.duration
