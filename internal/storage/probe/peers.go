@@ -17,11 +17,11 @@ import (
 
 const (
 	// transferBytes go to the peer and back, on the connections that blocks use. That
-	// is 14 jumbo frames or 90 ordinary ones, enough to meet a loss of a few percent.
+	// is 14 jumbo frames or 90 ordinary ones.
 	transferBytes    = 128 << 10
 	transferTimeout  = 4 * time.Second
 	transferInterval = 4 * time.Second
-	// suspectInterval is used after a transfer that failed, was slow or lost packets, and for a new peer.
+	// suspectInterval is used after a transfer that failed or was slow, while loss is sampled, and for a new peer.
 	suspectInterval = time.Second
 )
 
@@ -51,6 +51,8 @@ type process struct {
 type peer struct {
 	process
 	pool *rpc.Pool
+	// Only RunProbe accesses lossSampler.
+	lossSampler lossSampler
 
 	// mu guards the remaining fields.
 	mu        sync.Mutex
@@ -108,12 +110,15 @@ func (p *peer) RunProbe(ctx context.Context) (interval time.Duration) {
 	latency := p.measureTransfer(ctx)
 	statistics := p.pool.TakeLinkStatistics(p.address)
 	p.mu.Lock()
-	defer p.mu.Unlock()
+	previousMedian := p.latencies.getMedian()
 	p.latencies.addDuration(latency)
 	p.losses.AddStatistics(time.Now(), statistics)
 	p.roundTrip = statistics.MinRoundTrip
 	median := p.latencies.getMedian()
-	if median == 0 || max(latency, median) >= controlpb.MinSlowLatency || statistics.LostSegmentCount > 0 {
+	p.mu.Unlock()
+
+	p.sendPings(ctx, p.lossSampler.planPings(latency, previousMedian, statistics), suspectInterval-latency)
+	if median == 0 || max(latency, median) >= controlpb.MinSlowLatency || p.lossSampler.isActive() {
 		return suspectInterval
 	}
 	return transferInterval
