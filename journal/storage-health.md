@@ -47,3 +47,26 @@ the default, ran for 120 s at a load average of up to 380, and `status` named no
   not lost. The count now needs an answer from every holder, and none may know a later GC cycle, in which it could have swept the block.
 - A process that crashes on its bad disk registers every few seconds, and so neither reached its heartbeat timeout nor was probed.
 - On a failed disk Pebble retried its flush 1.9 million times in five minutes. A failed create now pauses.
+
+## Loss that the probes could not measure
+
+On separate machines a node with 40 ms of delay and 3% loss was named after 32 s. At their default MTU of 60,000 a test transfer has three segments,
+and a link must lose five within its window. The warning probably came only because an audit started repair traffic 8 s earlier.
+
+| Option | Verdict |
+| --- | --- |
+| Warn of the delay alone, as for metadata nodes | Every distant site would get a permanent warning. Not built |
+| Sum the loss over a node's links | By calculation five losses in 8 s, which is just the threshold. Not built |
+| After a lost segment or a doubled latency, add pings until the link carries 64 segments a second | Chosen. No threshold changes, and loss stays a warning |
+
+In `wave-storage-delay` (MTU 65,000, on a loaded machine) the node was named after 10.9, 11.6 and 11.7 s. Before, it took 22.3 s once, and two
+runs were stopped after 120 s without it. The cost is at most 64 small calls a second on each suspect link. It was not measured at full size.
+
+## Unhealthy without a fault
+
+Hedged puts leave blocks on other candidates than their owners. Each audit found up to 1,524 of them in a healthy wave, and `status` was unhealthy
+until they had moved. Dropping the problem or delaying it would have hidden real losses, and the holders' count of degraded blocks comes only
+after their next pass. So the owner asks the holders before it reports an audit, and counts the blocks with three confirmed copies as handoffs.
+They are a problem only if none arrives for a minute. `node remove` still waits for all requested blocks.
+
+In a small wave with repeated GC cycles and one node paused for 0.15 s each second, 20 of 34 samples were unhealthy before and 0 of 35 after (one run each).

@@ -48,7 +48,7 @@ func (node *Node) runSweeps(ctx context.Context, member *membership) {
 				ownedGroups, ownedVersion = clusterMap.ListOwnedGroups(member.registration.NodeID()),
 					clusterMap.RepairVersion()
 			}
-			if err := node.sweepCycle(ctx, member, cycle, ownedGroups); err != nil && ctx.Err() == nil {
+			if err := node.sweepCycle(ctx, member, cycle, nextCycle, ownedGroups); err != nil && ctx.Err() == nil {
 				node.options.Logger.Warn("sweep failed", "cycle", cycle.Epoch, "error", err)
 				retry = time.After(sweepRetryDelay)
 			}
@@ -69,7 +69,8 @@ func (node *Node) runSweeps(ctx context.Context, member *membership) {
 // sweepCycle reports a cycle as swept only when its space is back on the disk,
 // as far as the node's load justifies the copying.
 func (node *Node) sweepCycle(
-	ctx context.Context, member *membership, cycle *controlpb.GCCycle, ownedGroups []placement.Group,
+	ctx context.Context, member *membership, cycle *controlpb.GCCycle, nextCycle <-chan struct{},
+	ownedGroups []placement.Group,
 ) error {
 	result, err := member.sweeper.Sweep(ctx, cycle, ownedGroups)
 	node.metrics.sweptBlocks.Add(float64(result.DeletedCount))
@@ -82,9 +83,15 @@ func (node *Node) sweepCycle(
 	if !result.IsTruncated() {
 		audit.Version = ids.MapVersion(cycle.MapVersion)
 	}
-	member.repairer.SetAudit(audit)
+	auditCounted := member.repairer.SetAudit(audit)
 	if err := node.compactForCycle(ctx, cycle); err != nil {
 		return err
+	}
+	// The report of the sweep includes its audit, so that the status after 'vulcan gc run' is current.
+	select {
+	case <-auditCounted:
+	case <-nextCycle:
+	case <-ctx.Done():
 	}
 	node.lastSweep.Store(&sweepReport{
 		epoch: cycle.Epoch, blockCount: result.DeletedCount, byteCount: result.DeletedBytes,

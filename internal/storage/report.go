@@ -50,6 +50,7 @@ func (node *Node) buildReport() *controlpb.StorageReport {
 		report.CleanVersion, report.DegradedBlockCount = uint64(status.CleanVersion), uint64(status.DegradedCount)
 		report.RequestedBlockCount, report.AuditedVersion = uint64(status.RequestedCount), uint64(status.AuditedVersion)
 		report.UnavailableBlockCount = uint64(status.UnavailableCount)
+		report.HandoffBlockCount = uint64(status.HandoffCount)
 		report.Transfers = member.peerProber.ListReports()
 	}
 	if isClosed(node.unannouncedChange.Load()) {

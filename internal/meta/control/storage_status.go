@@ -141,7 +141,8 @@ func (p *problemList) checkRepair(current health) {
 			full = append(full, storage.node.Name)
 		}
 		degradedCount += storage.report.GetDegradedBlockCount()
-		requestedCount += storage.report.GetRequestedBlockCount()
+		// Hedged puts cause handoffs under any load, and those blocks have all their copies.
+		requestedCount += storage.report.GetRequestedBlockCount() - storage.report.GetHandoffBlockCount()
 		unavailableCount += storage.report.GetUnavailableBlockCount()
 	}
 	if unavailableCount > 0 {
@@ -159,7 +160,7 @@ func (p *problemList) checkRepair(current health) {
 		}
 	}
 	reportCount("storage nodes report %d blocks with a missing or corrupt copy, counted once per holder", degradedCount)
-	reportCount("storage nodes have requested %d blocks that they own from other nodes", requestedCount)
+	reportCount("storage nodes have requested %d blocks that may lack copies or do not arrive", requestedCount)
 	reportNames(p.addWarning, "storage nodes are full, so other nodes take their blocks and drains wait", full,
 		"delete files or add storage nodes")
 }

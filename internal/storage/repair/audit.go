@@ -21,6 +21,8 @@ const (
 	// auditRequestInterval separates the requests for the same missing blocks.
 	auditRequestInterval    = 10 * time.Second
 	auditRequestConcurrency = 16
+	// After handoffStallTimeout in which no missing block arrived, none counts as a handoff.
+	handoffStallTimeout = time.Minute
 )
 
 // Audit is the result of comparing the node's groups with the marks of a GC cycle.
@@ -31,47 +33,92 @@ type Audit struct {
 	CycleEpoch ids.Epoch
 	// Version is the map version at which the cycle began, or 0 if Missing is incomplete.
 	Version ids.MapVersion
+
+	// counted is the result of SetAudit.
+	counted chan struct{}
 }
 
-// SetAudit replaces the last audit. Its blocks count as requested until they arrive.
-func (repairer *Repairer) SetAudit(audit Audit) {
+// AuditStatus counts the blocks of the last audit that are still missing.
+type AuditStatus struct {
+	// RequestedCount is the number of referenced blocks that the node owns and lacks.
+	// A full node omits those that another node has.
+	RequestedCount int64
+	// HandoffCount is the number of those that have three copies on other nodes, as after a
+	// hedged put. A holder whose copy is corrupt counts the block in its own DegradedCount.
+	HandoffCount int64
+	// UnavailableCount is the number of requested blocks that no node which answered has.
+	UnavailableCount int64
+	// AuditedVersion is the map version of the audit if RequestedCount is complete, and otherwise 0.
+	AuditedVersion ids.MapVersion
+}
+
+// SetAudit replaces the last audit. Its blocks count as requested until they arrive. The returned
+// channel closes once GetStatus counts them, unless another audit replaces this one first.
+func (repairer *Repairer) SetAudit(audit Audit) (counted <-chan struct{}) {
+	audit.counted = make(chan struct{})
 	repairer.lastAudit.Store(audit)
+	return audit.counted
+}
+
+// auditTracker follows the missing blocks of the last audit. One goroutine uses it.
+type auditTracker struct {
+	*Repairer
+	audit Audit
+	// holders has the nodes that confirmed each mark at lastRequest, without redundant ones (B1).
+	holders          map[placement.Mark][]*placement.Node
+	unavailableCount int
+	lastRequest      time.Time
+	// lastProgress is the last time at which a block arrived or none was missing.
+	lastProgress time.Time
 }
 
 // runAudits asks the other holders for the blocks that stay missing. A mark is
 // only a prefix of a hash, so the node cannot fetch such a block itself.
 func (repairer *Repairer) runAudits(ctx context.Context) {
-	// A ticker, unlike a timer, fires even if new audits keep arriving.
-	ticker := time.NewTicker(auditCheckInterval)
-	defer ticker.Stop()
-	audit, replaced := repairer.lastAudit.Watch()
-	var lastRequest time.Time
-	// areHoldersAsked is set once audit omits the blocks that other nodes keep for this full node.
-	var areHoldersAsked bool
-	for {
+	tracker := auditTracker{Repairer: repairer}
+	for ctx.Err() == nil {
+		latest, replaced := repairer.lastAudit.Watch()
+		tracker.updateStatus(ctx, latest, time.Now())
 		select {
 		case <-ctx.Done():
-			return
 		case <-replaced:
-			audit, replaced = repairer.lastAudit.Watch()
-			areHoldersAsked = false
-		case <-ticker.C:
-			audit.Missing = repairer.filterMissing(audit.Missing)
-			if len(audit.Missing) > 0 && time.Since(lastRequest) >= auditRequestInterval {
-				lastRequest = time.Now()
-				unheld := repairer.requestRepair(ctx, audit)
-				if areHoldersAsked = repairer.isFull(); areHoldersAsked {
-					// The holders keep offering the others, and count those that are degraded.
-					audit.Missing = unheld
-				}
-			}
-		}
-		repairer.unavailableCount.Store(min(repairer.unavailableCount.Load(), int64(len(audit.Missing))))
-		if len(audit.Missing) == 0 || areHoldersAsked || !repairer.isFull() {
-			repairer.requestedCount.Store(int64(len(audit.Missing)))
-			repairer.auditedVersion.Store(uint64(audit.Version))
+		case <-time.After(auditCheckInterval):
 		}
 	}
+}
+
+// updateStatus publishes the AuditStatus at the time now. If latest is a new audit, it asks the
+// holders first, so that a handoff never appears as a lack of copies.
+func (tracker *auditTracker) updateStatus(ctx context.Context, latest Audit, now time.Time) {
+	tracker.removeArrivedBlocks(now)
+	isNew := latest.counted != tracker.audit.counted
+	if isNew {
+		tracker.audit = latest
+		defer close(latest.counted)
+	}
+	if len(tracker.audit.Missing) > 0 && (isNew || now.Sub(tracker.lastRequest) >= auditRequestInterval) {
+		tracker.requestRepair(ctx, now)
+	}
+	tracker.unavailableCount = min(tracker.unavailableCount, len(tracker.audit.Missing))
+	tracker.auditStatus.Store(AuditStatus{
+		RequestedCount:   int64(len(tracker.audit.Missing)),
+		HandoffCount:     tracker.countHandoffs(now),
+		UnavailableCount: int64(tracker.unavailableCount),
+		AuditedVersion:   tracker.audit.Version,
+	})
+}
+
+// countHandoffs returns 0 for an incomplete audit, whose omitted blocks may lack copies.
+func (tracker *auditTracker) countHandoffs(now time.Time) (count int64) {
+	if tracker.audit.Version == 0 || now.Sub(tracker.lastProgress) >= handoffStallTimeout {
+		return 0
+	}
+	for _, mark := range tracker.audit.Missing {
+		if len(tracker.holders[mark]) >= placement.CopyCount {
+			count++
+		}
+	}
+	return count
 }
 
 func (repairer *Repairer) isFull() bool {
@@ -79,44 +126,58 @@ func (repairer *Repairer) isFull() bool {
 	return err == nil && storagepb.IsFull(uint64(usage.AvailableBytes))
 }
 
-func (repairer *Repairer) filterMissing(marks []placement.Mark) []placement.Mark {
-	clusterMap := repairer.getMap()
-	return slices.DeleteFunc(slices.Clone(marks), func(mark placement.Mark) bool {
-		return repairer.hasMark(mark) || !repairer.isOwner(clusterMap, mark.Group())
+// removeArrivedBlocks removes from the audit the blocks that the node has, or no longer owns.
+func (tracker *auditTracker) removeArrivedBlocks(now time.Time) {
+	clusterMap := tracker.getMap()
+	missing := slices.DeleteFunc(slices.Clone(tracker.audit.Missing), func(mark placement.Mark) bool {
+		return tracker.hasMark(mark) || !tracker.isOwner(clusterMap, mark.Group())
 	})
+	if len(missing) == 0 || len(missing) < len(tracker.audit.Missing) {
+		tracker.lastProgress = now
+	}
+	tracker.audit.Missing = missing
 }
 
-// requestRepair returns the missing marks that no holder has confirmed. They count as
+// requestRepair asks the holders for the missing blocks. Those that none confirms count as
 // unavailable if all holders answered, and none can have swept them in a later cycle.
-func (repairer *Repairer) requestRepair(ctx context.Context, audit Audit) (unheld []placement.Mark) {
+func (tracker *auditTracker) requestRepair(ctx context.Context, now time.Time) {
 	ctx, cancel := context.WithTimeout(ctx, compareTimeout)
 	defer cancel()
 	var calls errgroup.Group
 	calls.SetLimit(auditRequestConcurrency)
 	var mu sync.Mutex
-	isHeld, latestEpoch := make(map[placement.Mark]bool), audit.CycleEpoch
-	for holder, request := range repairer.planRequests(audit.Missing) {
+	clusterMap, latestEpoch := tracker.getMap(), tracker.audit.CycleEpoch
+	holders := make(map[placement.Mark][]*placement.Node)
+	for holder, request := range tracker.planRequests(tracker.audit.Missing) {
+		isRedundant := func(other *placement.Node) bool { return clusterMap.AreRedundant(holder, other) }
 		calls.Go(func() error {
-			response, err := storagepb.RequestRepair.Call(ctx, repairer.options.Pool, holder.Address, request)
+			response, err := storagepb.RequestRepair.Call(ctx, tracker.options.Pool, holder.Address, request)
 			mu.Lock()
 			defer mu.Unlock()
 			latestEpoch = max(latestEpoch, ids.Epoch(response.GetCycleEpoch()))
-			for _, mark := range response.GetStoredMarks() {
-				isHeld[placement.Mark(mark)] = true
+			for _, stored := range response.GetStoredMarks() {
+				if mark := placement.Mark(stored); !slices.ContainsFunc(holders[mark], isRedundant) {
+					holders[mark] = append(holders[mark], holder)
+				}
 			}
 			return err
 		})
 	}
 	err := calls.Wait()
-	repairer.options.Logger.Info("requested referenced blocks that this node lacks",
-		"count", len(audit.Missing), "found_count", len(isHeld), "error", err)
-	unheld = slices.DeleteFunc(repairer.filterMissing(audit.Missing), func(mark placement.Mark) bool {
-		return isHeld[mark]
-	})
-	if err == nil && latestEpoch == audit.CycleEpoch {
-		repairer.unavailableCount.Store(int64(len(unheld)))
+	tracker.options.Logger.Info("requested referenced blocks that this node lacks",
+		"count", len(tracker.audit.Missing), "found_count", len(holders), "error", err)
+	tracker.holders, tracker.lastRequest = holders, now
+	// A holder may have dropped its copy of a block that has arrived meanwhile.
+	tracker.removeArrivedBlocks(now)
+	isHeld := func(mark placement.Mark) bool { return len(holders[mark]) > 0 }
+	unheld := slices.DeleteFunc(slices.Clone(tracker.audit.Missing), isHeld)
+	if err == nil && latestEpoch == tracker.audit.CycleEpoch {
+		tracker.unavailableCount = len(unheld)
 	}
-	return unheld
+	if tracker.isFull() {
+		// The holders keep offering the others, and count those that are degraded.
+		tracker.audit.Missing = unheld
+	}
 }
 
 func (repairer *Repairer) planRequests(missing []placement.Mark) map[*placement.Node]*storagepb.RequestRepairRequest {

@@ -104,14 +104,7 @@ type Status struct {
 	CleanVersion ids.MapVersion
 	// DegradedCount is the number of the node's blocks known to have too few good copies.
 	DegradedCount int64
-	// RequestedCount is the number of referenced blocks that the node owns and lacks.
-	// They may have all their copies on other nodes, in which case a full node omits them.
-	RequestedCount int64
-	// UnavailableCount is the number of those that no node which answered has.
-	UnavailableCount int64
-	// AuditedVersion is the map version of the last audit whose blocks
-	// RequestedCount counts completely, or 0.
-	AuditedVersion ids.MapVersion
+	AuditStatus
 }
 
 // Repairer runs one node's part of repair.
@@ -134,9 +127,10 @@ type Repairer struct {
 	// minSpreadGroupBytes is the mean group size from which a pass calls spreadCopies.
 	minSpreadGroupBytes int64
 
-	lastAudit                                       watch.Value[Audit]
-	cleanVersion, auditedVersion                    atomic.Uint64
-	degradedCount, requestedCount, unavailableCount atomic.Int64
+	lastAudit     watch.Value[Audit]
+	auditStatus   watch.Value[AuditStatus]
+	cleanVersion  atomic.Uint64
+	degradedCount atomic.Int64
 
 	// fetches merges the fetches of a block that several holders offer at once.
 	fetches singleflight.Group
@@ -174,12 +168,9 @@ func New(options Options) *Repairer {
 // GetStatus returns the current status.
 func (repairer *Repairer) GetStatus() Status {
 	return Status{
-		// This is read first, so that RequestedCount is from the same audit or a later one.
-		AuditedVersion:   ids.MapVersion(repairer.auditedVersion.Load()),
-		CleanVersion:     ids.MapVersion(repairer.cleanVersion.Load()),
-		DegradedCount:    repairer.degradedCount.Load(),
-		RequestedCount:   repairer.requestedCount.Load(),
-		UnavailableCount: repairer.unavailableCount.Load(),
+		CleanVersion:  ids.MapVersion(repairer.cleanVersion.Load()),
+		DegradedCount: repairer.degradedCount.Load(),
+		AuditStatus:   repairer.auditStatus.Load(),
 	}
 }
 

@@ -790,9 +790,11 @@ type StorageReport struct {
 	// The requested blocks of which no node that answered has a copy.
 	UnavailableBlockCount uint64 `protobuf:"varint,19,opt,name=unavailable_block_count,json=unavailableBlockCount,proto3" json:"unavailable_block_count,omitempty"`
 	// One entry per data directory. Absent in release 0.3.0.
-	Disks         []*DiskReport `protobuf:"bytes,20,rep,name=disks,proto3" json:"disks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Disks []*DiskReport `protobuf:"bytes,20,rep,name=disks,proto3" json:"disks,omitempty"`
+	// The requested blocks that have three copies on other nodes. 0 if the node has stopped receiving them.
+	HandoffBlockCount uint64 `protobuf:"varint,21,opt,name=handoff_block_count,json=handoffBlockCount,proto3" json:"handoff_block_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StorageReport) Reset() {
@@ -963,6 +965,13 @@ func (x *StorageReport) GetDisks() []*DiskReport {
 		return x.Disks
 	}
 	return nil
+}
+
+func (x *StorageReport) GetHandoffBlockCount() uint64 {
+	if x != nil {
+		return x.HandoffBlockCount
+	}
+	return 0
 }
 
 // DiskReport is the condition of one data directory of a storage node.
@@ -1887,7 +1896,7 @@ const file_controlpb_control_proto_rawDesc = "" +
 	" \x03(\tR\frevokedNames\"`\n" +
 	"\x17RegisterStorageResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12,\n" +
-	"\x03map\x18\x02 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\"\xd7\x06\n" +
+	"\x03map\x18\x02 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\"\x87\a\n" +
 	"\rStorageReport\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
 	"\n" +
@@ -1914,7 +1923,8 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\x15load_bytes_per_second\x18\x11 \x01(\x04R\x12loadBytesPerSecond\x12'\n" +
 	"\x0faudited_version\x18\x12 \x01(\x04R\x0eauditedVersion\x126\n" +
 	"\x17unavailable_block_count\x18\x13 \x01(\x04R\x15unavailableBlockCount\x120\n" +
-	"\x05disks\x18\x14 \x03(\v2\x1a.vulcan.control.DiskReportR\x05disks\"\x81\x02\n" +
+	"\x05disks\x18\x14 \x03(\v2\x1a.vulcan.control.DiskReportR\x05disks\x12.\n" +
+	"\x13handoff_block_count\x18\x15 \x01(\x04R\x11handoffBlockCount\"\x81\x02\n" +
 	"\n" +
 	"DiskReport\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\tR\tdirectory\x12\x14\n" +

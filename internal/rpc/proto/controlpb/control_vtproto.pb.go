@@ -273,6 +273,7 @@ func (m *StorageReport) CloneVT() *StorageReport {
 	r.LoadBytesPerSecond = m.LoadBytesPerSecond
 	r.AuditedVersion = m.AuditedVersion
 	r.UnavailableBlockCount = m.UnavailableBlockCount
+	r.HandoffBlockCount = m.HandoffBlockCount
 	if rhs := m.Transfers; rhs != nil {
 		tmpContainer := make([]*TransferReport, len(rhs))
 		for k, v := range rhs {
@@ -959,6 +960,9 @@ func (this *StorageReport) EqualVT(that *StorageReport) bool {
 				return false
 			}
 		}
+	}
+	if this.HandoffBlockCount != that.HandoffBlockCount {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2024,6 +2028,13 @@ func (m *StorageReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HandoffBlockCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HandoffBlockCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if len(m.Disks) > 0 {
 		for iNdEx := len(m.Disks) - 1; iNdEx >= 0; iNdEx-- {
@@ -3247,6 +3258,9 @@ func (m *StorageReport) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HandoffBlockCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HandoffBlockCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5499,6 +5513,25 @@ func (m *StorageReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HandoffBlockCount", wireType)
+			}
+			m.HandoffBlockCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HandoffBlockCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
