@@ -78,15 +78,20 @@ The first and last rows are alternating runs of `bench large-files --parts share
 - The loader's open bypasses the rules of other opens. Those would move the jobs to a newer version or fail once the file is replaced.
 - The pages are charged to the mount's cgroup. So a mount with a memory limit of its own does not load them, and keeps the old rate. Moving the child
   into a job's cgroup was rejected, since a batch scheduler treats every process there as the job's.
+- The guess that a child cannot hang a killed mount was wrong at first. go-fuse opens `/dev/fuse` without `O_CLOEXEC`, so every child held the connection
+  open while it waited for a reply. The first kill during a scan hung all 16 jobs.
 - Four jobs are now faster than one, so one would probably gain too. It does not get batches, because its pages should count towards its own cgroup.
 
-## Calls of 4 KiB: not improved
+## Calls of 4 KiB: the targets are missed
 
 On an idle machine, writes run at 44 to 53 MB/s and reads through `O_RDWR` at 59 to 74, as before; reads through `O_RDONLY` reach 620 to
 690. Each call is exactly one FUSE request, and the handler takes about a tenth of its time. The rest is the round trip's wake-ups.
 The prototype reached 259 and 500 MB/s with the kernel's writeback cache. That cache accepts a `write` without asking the mount, so
 `EDQUOT` and `ENOSPC` would again reach only `close`. And a cached read through `O_RDWR` looks like a page fault, which is how the mount
 learns that writers must share a working copy ([open-files.md](open-files.md)). FUSE over io_uring would shorten the round trip itself.
+
+The mount's own request loop later raised the two rates from 44 to 48 and 58 to 60 MB/s per mount to 69 and 110, in two alternating pairs. A third pair on a busy host
+went from 27 and 44 to 37 and 73. The targets are 80 and 475.
 
 A second look, by reasoning and without a build, found no safe design even for the reads. The kernel fixes a descriptor's inode and
 `FOPEN_DIRECT_IO` at its open, and has one size and one page cache per inode. So the first `O_RDWR` open must be decided before a second is known.
