@@ -19,7 +19,7 @@ scale 1 depends more on [the disk](shared-disk.md#the-stalls) than on the varian
 | Linux's default timer slack | 291, 301, 297 | 115, 116, 112 | 33, 34, 33 | 1,952, 1,981, 1,803 |
 
 **Wrong guess.** Halving the hops of a read was expected to save a sixth of a job. It saved 2%: a hop's time is CPU and the wait for a
-core, and the parallel call needs as many messages. It may pay on a network with a long round trip, which was not measured.
+core, and the parallel call needs as many messages. It pays on a network, and was [built later](metadata-round-trips.md).
 
 **Choice.** None is built. Leader leases gain 9%, but make every read depend on clocks, which N2 excludes. The profile saves 2% of
 the CPU for a binary file that goes stale in the repository. The entry cache stays off, for [the same reason as before](fuse-requests.md#no-timeout-is-safe).
