@@ -159,6 +159,7 @@ func (l *leader) runTicks() {
 			continue
 		}
 		l.elapsed.Add(int64(tickInterval))
+		l.sessions.updateLateness(l.state.listLiveSessions(), l.getElapsed())
 		l.logFailure("expire sessions", l.expireSessions())
 	}
 }

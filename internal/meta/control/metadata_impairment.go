@@ -145,31 +145,3 @@ func (p *problemList) checkLinks(current health, diagnosis linkDiagnosis) {
 	reportNames(p.addWarning, "storage nodes cannot be reached from clients", diagnosis.failedStorageLinks,
 		"check the links, MTU and firewalls between them")
 }
-
-// checkOverdueSessions names the clients that are cut off, and so cannot report their links.
-func (l *leader) checkOverdueSessions(p *problemList) {
-	var names []string
-	overdue := l.sessions.listOverdue(l.getElapsed() - l.policy.SessionTimeout/2)
-	l.state.mu.RLock()
-	defer l.state.mu.RUnlock()
-	for _, id := range overdue {
-		if record := l.state.sessions[id]; record != nil && !record.IsEnded {
-			names = append(names, fmt.Sprintf("%.64q", record.Name))
-		}
-	}
-	slices.Sort(names)
-	reportNames(p.addWarning, "clients have stopped renewing their sessions", slices.Compact(names),
-		"check those machines and their links; the sessions and their locks expire by themselves")
-}
-
-// listOverdue returns the sessions whose last renewal was before deadline.
-func (t *sessionTracker) listOverdue(deadline time.Duration) (overdue []ids.SessionID) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for id, report := range t.reports {
-		if max(report.renewedAt, report.relayedAt) < deadline {
-			overdue = append(overdue, id)
-		}
-	}
-	return overdue
-}

@@ -20,6 +20,7 @@ type sessionTracker struct {
 }
 
 type sessionReport struct {
+	renewalTiming
 	// oldestEpoch is 0 until the session reports to this leader.
 	oldestEpoch ids.Epoch
 	renewedAt   time.Duration

@@ -47,8 +47,13 @@ func (l *leader) openSession(
 		return nil, err
 	}
 	response := result.(*controlpb.OpenSessionResponse)
-	response.RenewalWaitNanoseconds = int64(min(l.policy.SessionTimeout/pollsPerTimeout, maxPollWait))
+	response.RenewalWaitNanoseconds = int64(getRenewalWait(l.policy.SessionTimeout))
 	return response, nil
+}
+
+// getRenewalWait returns the longest time for which the leader holds a renewal before it responds.
+func getRenewalWait(sessionTimeout time.Duration) time.Duration {
+	return min(sessionTimeout/pollsPerTimeout, maxPollWait)
 }
 
 func (l *leader) renewSession(
@@ -67,6 +72,8 @@ func (l *leader) renewSession(
 	}
 	l.sessions.recordRenewal(id, ids.Epoch(request.OldestEpoch), l.getElapsed())
 	l.sessions.recordFormat(id, request.NewestFormat, l.getElapsed())
+	l.sessions.startRenewalCall(id, l.getElapsed())
+	defer func() { l.sessions.finishRenewalCall(id, l.getElapsed()) }()
 	current, err := l.waitForView(ctx, request.WaitNanoseconds, func(current view) bool {
 		return uint64(current.epoch) > request.KnownEpoch || current.clusterMap.GetVersion() > request.KnownMapVersion
 	})

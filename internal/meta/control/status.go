@@ -41,7 +41,7 @@ func (l *leader) buildStatus() *controlpb.Status {
 	problems.checkMetadata(current)
 	l.checkMetadataDisks(&problems, current)
 	l.checkStorage(&problems, current)
-	l.checkOverdueSessions(&problems)
+	l.checkRenewals(&problems)
 	l.checkClocks(&problems)
 	l.checkClusterVersion(&problems, current.clusterMap)
 	problems.checkDrains(slices.Concat(status.MetadataNodes, status.StorageNodes))

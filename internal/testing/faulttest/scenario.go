@@ -95,6 +95,7 @@ var scenarios = addPartialFaultScenarios(map[string]scenario{
 	"wave-repair":    {run: newWaveScenario((*session).repairAndCollect)},
 	"wave-overload":  {run: (*session).runOverload, configure: discardHistory},
 
+	"wave-mount-saturated":   {run: (*session).runSaturatedMount, configure: discardHistory},
 	"wave-meta-slow-disk":    newSlowDiskScenario(localcluster.RoleMeta),
 	"wave-storage-slow-disk": newSlowDiskScenario(localcluster.RoleStorage),
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 )
 
 // LosePackets drops a random percentage of what senders send to receivers, until Heal.
@@ -36,9 +37,14 @@ func listHosts(nodes []Node) string {
 
 // LimitBandwidth limits both directions of each node's link to the router, until Heal.
 func (t *Testbed) LimitBandwidth(nodes []Node, megabitsPerSecond int) error {
+	return t.LimitBandwidthWithQueue(nodes, megabitsPerSecond, 200*time.Millisecond)
+}
+
+// LimitBandwidthWithQueue is LimitBandwidth with queues that drop packets beyond queueDelay.
+func (t *Testbed) LimitBandwidthWithQueue(nodes []Node, megabitsPerSecond int, queueDelay time.Duration) error {
 	t.logger.Info("limit bandwidth", "nodes", listNames(nodes), "mbit/s", megabitsPerSecond)
 	// The burst must hold one packet of the link's MTU.
-	queue := fmt.Sprintf("tbf rate %dmbit burst 70k latency 200ms", megabitsPerSecond)
+	queue := fmt.Sprintf("tbf rate %dmbit burst 70k latency %dms", megabitsPerSecond, queueDelay.Milliseconds())
 	return forEach(nodes, func(node Node) (err error) {
 		for _, format := range []string{"tc qdisc %s dev to%s root", "tc -netns %[2]s qdisc %[1]s dev eth0 root"} {
 			t.networkRepairs.addCommand(strings.Fields(fmt.Sprintf(format, "delete", node.Host))...)
