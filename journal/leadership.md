@@ -111,3 +111,18 @@ A client that is not a witness probes too rarely for this, and is named only if 
 
 Not explained: with the mount at 1 Mbit/s, four ratios of rates after these changes were 0.72, 0.89, 0.66 and 0.72, although at most 2.4 recalls
 per 100 jobs took over 219 ms. That needs a run on separate machines.
+
+## A client whose uploads fill its link
+
+On separate machines, a mount that ran jobs was limited to 1 Mbit/s for 30 s, and `status` did not name it. The harness had missed
+this because its faulty mount uploaded nothing and its queue held 200 ms. With 16 uploads and a queue of 4 s (`wave-mount-saturated`),
+`status` named the mount after 12 s and then omitted it in 4 samples within 30 s. The inferred cause: link reports time out after 2 s, and each counts for 1.5 s.
+
+| Option | Verdict |
+| --- | --- |
+| Longer timeouts and lifetimes of reports | A longer queue defeats them. Not built |
+| Treat a witness's missing reports as a fault | Covers 16 clients, and a command that exits looks the same. Not built |
+| The control leader times the gap between its response to a renewal and the next renewal | Chosen. It covers every client, those of 0.3.0 too, and adds no traffic |
+
+The scenario then named the mount after 13 s, and in every later sample. The limit is relative to the upper quartile, so this rule names
+nobody if over a quarter of the clients are congested, or if there is only one. The run on separate machines was not repeated.

@@ -72,7 +72,9 @@ func TestUniformOverloadMakesNoClientLate(t *testing.T) {
 	for _, sessionCount := range []int{1, 2, 4, 8, 100} {
 		for _, mean := range []time.Duration{300 * time.Millisecond, time.Second, 3 * time.Second, 5 * time.Second} {
 			random := rand.New(rand.NewPCG(uint64(sessionCount), uint64(mean)))
-			getRoundTrip := func(ids.SessionID) time.Duration { return mean/2 + time.Duration(random.Int64N(int64(mean))) }
+			getRoundTrip := func(ids.SessionID) time.Duration {
+				return mean/2 + time.Duration(random.Int64N(int64(mean)))
+			}
 			simulateRenewals(random, sessionCount, getRoundTrip, func(now time.Duration, _, late []ids.SessionID) {
 				require.Empty(t, late, "%d sessions, mean round trip %v, time %v", sessionCount, mean, now)
 			})
