@@ -117,6 +117,9 @@ Each rule assumes that the client or the whole cluster is slow. After 1.1 s a wr
 that has just answered a probe. A client whose own link is down finds none, and sends nothing more. The congestion test makes 249 to 252
 attempts where 240 are necessary. The cost is probes, and so handshakes, for writes that are older than 1.1 s.
 
+A hedge of a write skips the candidates that were found hung during its wait. At a load average of 480 on 32 cores, puts beside two hung
+disks then exceeded 4 s in 12 of 24 runs instead of 19. Also hedging every attempt on a hung node gave 8, but added transfers on slow nodes.
+
 Read and found harmless: an abandoned attempt holds no caller's memory, because the socket queues a copy, and a dial in progress counts as the probe.
 
 Not changed:

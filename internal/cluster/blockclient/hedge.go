@@ -106,7 +106,7 @@ func (q *quorum) hedgeLateAttempts(now time.Time) {
 		}
 		running.recheckTime = now.Add(recheckInterval)
 		running.observedAge = max(running.observedAge+recheckInterval, q.getCheckDelay())
-		if q.isHedgingSuspended(running) && (isSpareTaken || !q.canUseSpare(running)) {
+		if q.isHedgingSuspended(running) && (isSpareTaken || !q.canUseSpare(running, now)) {
 			continue
 		}
 		isStalled, isOutlier := q.isStalled(running, now), !running.isLate

@@ -2,6 +2,7 @@ package blockclient
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 )
 
@@ -152,4 +154,19 @@ func TestEarlyHedgesAreAShareOfTheCalls(t *testing.T) {
 		}
 	}
 	require.InDelta(t, callCount/callsPerHedge, hedgeCount, hedgeBurst)
+}
+
+func TestHedgeOfWriteSkipsCandidateThatWasFoundHung(t *testing.T) {
+	cluster := newFakeCluster(t, 5, longTimeout)
+	tracker, nodes := cluster.client.puts, cluster.Map().GetCandidates(0)
+	q := &quorum{
+		operation: operation{requiredCount: placement.CopyCount, tracker: tracker},
+		client:    cluster.client, clusterMap: cluster.Map(), results: make(chan *attempt),
+		succeeded: nodes[:2], inFlight: []*attempt{{node: nodes[2], isHedged: true}}, untried: slices.Clone(nodes[3:]),
+	}
+	q.call = func(context.Context, ids.MapVersion, *placement.Node) ([]byte, error) { return nil, nil }
+	now := time.Now()
+	tracker.recordHang(nodes[3].ID, now)
+	require.True(t, q.startAttempts(t.Context(), now))
+	require.Equal(t, nodes[4].ID, (<-q.results).node.ID)
 }

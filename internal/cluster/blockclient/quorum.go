@@ -191,6 +191,12 @@ func (q *quorum) startAttempts(ctx context.Context, now time.Time) bool {
 		if index < 0 {
 			return false
 		}
+		if q.isWrite() && q.countHedgedAttempts() > 0 {
+			// The order of untried is older than the hangs that were found during the wait.
+			index = max(index, slices.IndexFunc(q.untried, func(node *placement.Node) bool {
+				return addsCopy(node) && !node.Down && !q.tracker.isHung(node.ID, now)
+			}))
+		}
 		// A node of a lost domain is tried in case it is back, but nothing waits for it.
 		if !q.isInLostDomain(q.untried[index]) {
 			expected = append(expected, q.untried[index])

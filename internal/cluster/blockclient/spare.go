@@ -2,6 +2,7 @@ package blockclient
 
 import (
 	"slices"
+	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 )
@@ -14,7 +15,7 @@ const spareProbeCount = 2
 
 // canUseSpare reports whether a write may consider a hedge of running although hedging is suspended.
 // If so, the spare is the next candidate.
-func (q *quorum) canUseSpare(running *attempt) bool {
+func (q *quorum) canUseSpare(running *attempt, now time.Time) bool {
 	if !q.isWrite() || running.observedAge < trialDelay {
 		return false
 	}
@@ -23,14 +24,14 @@ func (q *quorum) canUseSpare(running *attempt) bool {
 		len(q.succeeded) > 0 && running.observedAge >= hungFactor*q.lowestLatency
 	isSuspect := isTrialUseful && running.observedAge >= q.getLateDelay() ||
 		!q.client.prober.isResponsive(running.node.Address, true)
-	return isSuspect && q.promoteSpare()
+	return isSuspect && q.promoteSpare(now)
 }
 
 // promoteSpare moves a spare to the front of untried, or starts probes and returns false.
-func (q *quorum) promoteSpare() bool {
+func (q *quorum) promoteSpare(now time.Time) bool {
 	pendingCount := 0
 	for index, node := range q.untried {
-		if node.Down || !q.addsCopy(node, q.succeeded) {
+		if node.Down || q.tracker.isHung(node.ID, now) || !q.addsCopy(node, q.succeeded) {
 			continue
 		}
 		if q.client.prober.hasJustAnswered(node.Address) {
