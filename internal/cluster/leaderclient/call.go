@@ -143,7 +143,7 @@ func (c *call[Request, Response]) retry(ctx context.Context, pending []string) r
 // a definite result or has timed out.
 func (c *call[Request, Response]) attempt(ctx context.Context, address string, pending []string) result[Response] {
 	c.attemptCount.Add(1)
-	delay := hedgeDelay
+	start, delay := time.Now(), hedgeDelay+c.router.getOverloadDelay(address)
 	if c.router.isSuspect(address) {
 		delay = suspectHedgeDelay
 	}
@@ -166,6 +166,9 @@ func (c *call[Request, Response]) attempt(ctx context.Context, address string, p
 	}
 	if direct.isDefinite() {
 		c.router.recordAnswer(c.group, address, !c.allowsFollower)
+		if c.wait == 0 {
+			c.router.getNode(address).callLatency.addSample(min(time.Since(start), maxOverloadDelay))
+		}
 	} else if wasHedged && other.isDefinite() {
 		c.router.getNode(address).isSuspect.Store(true)
 		return other
@@ -205,8 +208,8 @@ func (c *call[Request, Response]) chooseNextAddress(s *search, retryIndex int, e
 func (c *call[Request, Response]) waitBeforeRetry(ctx context.Context, retryIndex int, pending []string) error {
 	// Under overload every call is overdue, and their polling would take the CPU time that the replies need.
 	for _, address := range pending {
-		if remaining := c.router.getRemainingAnswerTime(address); remaining > 0 {
-			ctxtime.Sleep(ctx, min(remaining, time.Until(c.deadline)))
+		if delay := max(c.router.getRemainingAnswerTime(address), c.router.getOverloadDelay(address)); delay > 0 {
+			ctxtime.Sleep(ctx, min(delay, time.Until(c.deadline)))
 			return ctx.Err()
 		}
 	}

@@ -20,12 +20,8 @@ const exclusionDuration = 3 * time.Second
 // confirmationWaitFactor bounds the further wait for the followers, as a multiple of the leader's latency.
 const confirmationWaitFactor = 3
 
-const (
-	// A follower's latency is an exponential average over about latencyAverageWindow calls.
-	latencyAverageWindow = 8
-	// One of explorationPeriod reads asks random followers, so that their latencies stay current.
-	explorationPeriod = 16
-)
+// One of explorationPeriod reads asks random followers, so that their latencies stay current.
+const explorationPeriod = 16
 
 // Read calls the leader of a group. If confirmsTerm is true, the leader skips its confirmation of a successful
 // read, and the function returns the quorum of the response. Calls do not overlap.
@@ -72,7 +68,7 @@ func ReadWithConfirmation[Response any](
 		if query := &queries[index]; !quorum.AcceptsResponse(query.getResponse()) {
 			node := router.getNode(query.address)
 			node.excludedUntil.Store(new(time.Now().Add(exclusionDuration)))
-			node.recordTermLatency(time.Since(start))
+			node.termLatency.addSample(time.Since(start))
 		}
 	}
 	return response, err
@@ -90,7 +86,7 @@ func (q *termQuery) run(ctx context.Context, router *Router, group ids.GroupID) 
 	request, start := &multiraftpb.GetTermRequest{Group: uint32(group)}, time.Now()
 	q.response, _ = multiraftpb.GetTerm.Call(ctx, router.options.Pool, q.address, request)
 	if q.response != nil {
-		router.getNode(q.address).recordTermLatency(time.Since(start))
+		router.getNode(q.address).termLatency.addSample(time.Since(start))
 	}
 	close(q.done)
 }
@@ -129,6 +125,10 @@ func waitForConfirmation(queries []termQuery, quorum *multiraftpb.ReadQuorum, ti
 // They are usually the fastest.
 func (r *Router) chooseConfirmers(group ids.GroupID) []string {
 	replicas, leader := r.options.GetReplicas(group), r.chooseLeader(group)
+	if r.getOverloadDelay(leader) > 0 {
+		// The saved round trip is negligible, and the leader confirms all of its queued reads with one message.
+		return nil
+	}
 	usable := slices.DeleteFunc(slices.Clone(replicas), func(address string) bool {
 		excludedUntil := r.getNode(address).excludedUntil.Load()
 		return address == leader || r.isSuspect(address) || excludedUntil != nil && time.Now().Before(*excludedUntil)
@@ -140,14 +140,8 @@ func (r *Router) chooseConfirmers(group ids.GroupID) []string {
 		rand.Shuffle(len(usable), func(i, j int) { usable[i], usable[j] = usable[j], usable[i] })
 	} else {
 		slices.SortFunc(usable, func(a, b string) int {
-			return cmp.Compare(r.getNode(a).termLatencyNs.Load(), r.getNode(b).termLatencyNs.Load())
+			return cmp.Compare(r.getNode(a).termLatency.getAverage(), r.getNode(b).termLatency.getAverage())
 		})
 	}
 	return usable[:len(replicas)/2]
-}
-
-// recordTermLatency may lose one of two concurrent samples.
-func (n *nodeState) recordTermLatency(latency time.Duration) {
-	averageNs := cmp.Or(n.termLatencyNs.Load(), int64(latency))
-	n.termLatencyNs.Store(averageNs + (int64(latency)-averageNs)/latencyAverageWindow)
 }

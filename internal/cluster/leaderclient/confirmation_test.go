@@ -96,8 +96,8 @@ func TestUnresponsiveFollowerIsExcluded(t *testing.T) {
 func TestSlowFollowerIsRarelyAsked(t *testing.T) {
 	const readCount = 10000
 	router := New(Options{GetReplicas: func(ids.GroupID) []string { return []string{"leader", "slow", "fast"} }})
-	router.getNode("slow").recordTermLatency(30 * time.Millisecond)
-	router.getNode("fast").recordTermLatency(time.Millisecond)
+	router.getNode("slow").termLatency.addSample(30 * time.Millisecond)
+	router.getNode("fast").termLatency.addSample(time.Millisecond)
 	counts := make(map[string]int)
 	for range readCount {
 		counts[router.chooseConfirmers(1)[0]]++

@@ -58,5 +58,5 @@ func (r *Router) getRemainingAnswerTime(address string) time.Duration {
 	if latest == nil || r.options.IsImpaired(address) {
 		return 0
 	}
-	return hedgeDelay - time.Since(latest.time)
+	return hedgeDelay + r.getOverloadDelay(address) - time.Since(latest.time)
 }

@@ -74,8 +74,8 @@ type nodeState struct {
 	isSuspect atomic.Bool
 	// excludedUntil, if not nil, is when the node may be asked to confirm reads again.
 	excludedUntil atomic.Pointer[time.Time]
-	// termLatencyNs is the average time that the node took to confirm a read, or 0.
-	termLatencyNs atomic.Int64
+	// termLatency covers the node's confirmations of reads, and callLatency its definite results except long polls.
+	termLatency, callLatency latencyAverage
 	// retryBudget is nil until the node has refused a call as Overloaded.
 	retryBudget atomic.Pointer[retryBudget]
 }

@@ -53,14 +53,16 @@ func (c *Cache) BeginBatch() (callStarts []CallStart, _ *leasepb.ExtendBatchRequ
 	return callStarts, request
 }
 
-// FinishBatch applies response, which may be nil. It requests an extension of each shard without an update.
+// FinishBatch applies response, which may be nil. Of the shards without an update, it extends only those in use.
+// A batch usually fails because of overload, which a call for each of its shards would prolong.
 func (c *Cache) FinishBatch(callStarts []CallStart, response *leasepb.ExtendBatchResponse) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for index, callStart := range callStarts {
+		isInUse := callStart.sentAt < time.Duration(callStart.shard.lastUseTime.Load())+batchTimeout
 		if updates := response.GetUpdates(); len(updates) == len(callStarts) && updates[index].GetCursor() != nil {
 			c.applyUpdateLocked(callStart, updates[index])
-		} else {
+		} else if isInUse || len(callStarts) < minRelayedBatchSize {
 			c.requestExtension(callStart.shard, leasepb.Key{})
 		}
 	}

@@ -46,9 +46,14 @@ func TestExtensionCallsDoNotGrowWithShards(t *testing.T) {
 	require.Zero(t, f.extensionCount)
 
 	f.now = f.shards[0].long.extensionTime
+	const usedShardCount = 10
+	for slot := range ids.Slot(usedShardCount) {
+		require.NotNil(t, f.GetState(ids.MakeInode(slot, 2)).Value)
+	}
 	callStarts, _ := f.BeginBatch()
 	f.FinishBatch(callStarts, nil)
-	require.Equal(t, shardCount, f.extensionCount, "a failed batch takes one call per shard")
+	require.Len(t, callStarts, shardCount)
+	require.Equal(t, usedShardCount, f.extensionCount, "a failed batch takes one call per shard in use")
 }
 
 func TestSlowReplyAnswersOnlyTheCallersThatPrecededItsExpiry(t *testing.T) {
