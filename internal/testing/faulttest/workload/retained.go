@@ -15,6 +15,11 @@ import (
 // retainedStepPause bounds the pause between the steps of ClassRetained.
 const retainedStepPause = 400 * time.Millisecond
 
+// Restorer is the part of client.Client that ClassRetained uses.
+type Restorer interface {
+	Restore(ctx context.Context, path string, options client.RestoreOptions) (client.CopyResult, error)
+}
+
 // stepRetainedFiles overwrites or deletes a new file, and restores the lost content of an earlier one.
 func (w *worker) stepRetainedFiles() {
 	w.object.ID = rand.Uint64()
@@ -55,6 +60,8 @@ func (w *worker) restoreFile(source savedFile) {
 			return unix.ENOENT
 		case isMissing:
 			return unix.ENODATA
+		case errors.Is(err, client.ErrUnavailable):
+			return unix.EIO // A mount reports the same timeout as EIO.
 		}
 		return err
 	}, unix.ENOENT)

@@ -20,7 +20,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/vulcan-fs/vulcan/client"
 	"github.com/vulcan-fs/vulcan/internal/testing/faulttest/history"
 )
 
@@ -47,7 +46,7 @@ type Options struct {
 	// quick for those of about four mounts. The default is 1.
 	ObjectsPerPeriod uint64
 	// Client restores the files of ClassRetained for as long as Retention. Without it, that class is left out.
-	Client    *client.Client
+	Client    Restorer
 	Retention time.Duration
 }
 
