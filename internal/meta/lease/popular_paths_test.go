@@ -106,3 +106,18 @@ func TestN5NewLeaderWaitsForAnEvictedPopularKey(t *testing.T) {
 	chown := &namespacepb.SetAttributes{Inode: root, Changes: &namespacepb.AttributeChanges{Uid: new(uint32(1))}}
 	require.Equal(t, longDuration, f.measureMutation(chown))
 }
+
+// A client checks the directory's permissions under the lease of each name, so that lease must not be the longer one.
+func TestN5NameLeaseIsShortUntilItsDirectoryKeyIsLogged(t *testing.T) {
+	f := newFixture(t, version.NewestFormat)
+	f.cluster.AdvanceClock(2 * lease.DefaultStablePeriod)
+	f.makePopularDirectories("popular")
+	chown := &namespacepb.SetAttributes{Inode: root, Changes: &namespacepb.AttributeChanges{Uid: new(uint32(1))}}
+	f.measureMutation(chown)
+	grant := f.leaseName(1, "popular")[leasepb.MakeEntryKey(ids.RootInode, "popular")]
+	require.NotNil(t, grant)
+	require.False(t, grant.IsLong)
+	require.NoError(t, f.RunMaintenance(t.Context()))
+	require.True(t, f.isNameLeaseLong("popular"))
+	require.Equal(t, longDuration, f.measureMutation(chown))
+}
