@@ -126,3 +126,8 @@ this because its faulty mount uploaded nothing and its queue held 200 ms. With 1
 
 The scenario then named the mount after 13 s, and in every later sample. The limit is relative to the upper quartile, so this rule names
 nobody if over a quarter of the clients are congested, or if there is only one. The run on separate machines was not repeated.
+
+All 28 `wave-*` scenarios then ran at scale 0.05, at a load average of 220 to 470. No job failed, the longest call took 6.8 s, and naming took
+at most 15.3 s. Six missed the rate ratio of 0.8 over 15 s; the ratios ranged from 0.50 to 1.49. Three of the six (`meta-one-way`, `meta-link`, `meta-mtu`) ran at
+the same time and had passed before, and `mount-mtu` (0.66) ran once. `storage-slow-disk` gave 0.43, 0.74 and 0.92 in three runs. `storage-bandwidth` gave
+0.66, 0.798 and 0.54, so it may be a real loss, and needs an idle machine.
