@@ -32,3 +32,39 @@ On the shared machine, at a load average of 110 to 200 and with one core per nod
 65,536 callers was stopped after 40 s. A profile of another showed at most 2,500 goroutines per node, and a load generator that needed 5 cores.
 
 An idle mount was connected to all of 8 storage nodes 8 s after their common start. The first version waited 30 s for its second round, and missed three of them.
+
+## Feedback with thousands of clients
+
+A client with few calls cannot tell an overloaded node from a dead one, and three mechanisms answered slow replies with more calls.
+
+| Mechanism | Change | Cost |
+| --- | --- | --- |
+| After 500 ms, a client probed each group's other replicas every 50 ms | From an average latency of 50 ms, each probe waits 4 times that latency, up to 1 s | A failover from such a node can take up to 1 s longer |
+| A batch of extensions that timed out became one call per shard | Only the shards in use are extended | The leases of an idle shard can expire |
+| A client's confirmation adds a call to each read, and a second read if it is late | An overloaded leader confirms its own reads | One round trip |
+
+`TestHotSpots/ScheduledLoad`, with 2,540 clients and three nodes with `GOMAXPROCS=1` on an idle 32-core machine. It offered 50,800 operations/s for 3 s,
+about four times the saturating load. Each column is one run, and the changes were not measured separately.
+
+| | Before | After |
+| --- | --- | --- |
+| Operations/s | 6,100 | 11,400 |
+| Lookups; reads of inodes, per operation | 1.73; 1.37 | 0.98; 0.97 |
+| Direct extensions; mutation calls, per operation | 0.84; 0.19 | 0.12; 0.10 |
+
+`vulcan bench peak --parts metadata --storage-nodes 60 --duration 6s --scale N` on separate machines: three metadata nodes pinned to one core each,
+and mounts on eight 4-core machines. Thousand operations/s, one figure per run. No call failed.
+
+| Offered | 160 mounts, before | 640 mounts, before | 640 mounts, after |
+| --- | --- | --- | --- |
+| 12 | 11.0 | 11.8 | 11.6 |
+| 24 | 13.0 | 13.6 | 15.4 |
+| 48 | 17.0 | 14.3, 14.4 | 6.7, 9.6, 13.5, 12.7, 16.4 |
+| 96 | 17.7 | | |
+
+So few mounts did not collapse before the change. Only the runs of 14.4 and 16.4 were consecutive, each on a new cluster. **The runs of 6.7 and 9.6 are
+unexplained.** They followed the start of 85 other virtual machines, and the second one's cluster logged overdue disk I/O. At that load, 640 mounts also saturate their machines.
+
+The single process of `TestHotSpots` still collapses at 50,800 operations/s on six unrestricted nodes: 6 s of load took 30 s, while the nodes' mean read took
+1.4 ms. Its overdue calls poll a silent node, which took at least a quarter of its CPU time. One run without any client confirmation kept up, with a p99 of 0.6 s.
+One polling call per group and node may remove that loop, but was not measured.

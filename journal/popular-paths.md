@@ -49,6 +49,8 @@ silent one. A longer pause for that case halved its share of one profile, did no
 | 6 nodes | 51; 102; 203 | 23; 16; 21 |
 | 3 nodes | 12.7; 25; 51 | 11.8; 6.9; not finished within the run's limit |
 
+[overload.md](overload.md) has the causes of that decline, and the figures after their removal.
+
 ## Extensions
 
 One call extends a client's long leases on all shards. The node that receives it sends each other node one call per 250 ms for all its clients.
