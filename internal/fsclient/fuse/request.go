@@ -16,6 +16,10 @@ import (
 // An exit can take one interval for the call, and one for each descriptor with unsaved bytes.
 const killCheckInterval = 250 * time.Millisecond
 
+// maxKillChecksPerInterval lengthens the interval if more requests are blocked. Each check reads /proc, so
+// thousands of them would take the CPU from the requests for which they wait.
+const maxKillChecksPerInterval = 128
+
 // requestContext is the context of one request. It ends only if the caller is
 // killed meanwhile, because the kernel does not let a thread die before the reply.
 //
@@ -86,12 +90,15 @@ func (r *requestContext) getValues() context.Context {
 }
 
 func (r *requestContext) cancelOnKill(cancel context.CancelFunc) {
-	for ; !r.isFinished.Load(); time.Sleep(killCheckInterval) {
+	r.fs.killWatchCount.Add(1)
+	defer r.fs.killWatchCount.Add(-1)
+	for !r.isFinished.Load() {
 		// Only read-ahead outlives its thread. The kernel repeats it for any other reader.
 		if (procfs.HasExited(r.thread) || procfs.IsKilled(r.thread)) && !r.isFinished.Load() {
 			cancel()
 			return
 		}
+		time.Sleep(killCheckInterval * time.Duration(1+r.fs.killWatchCount.Load()/maxKillChecksPerInterval))
 	}
 }
 
