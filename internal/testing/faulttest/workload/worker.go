@@ -108,9 +108,13 @@ func (w *worker) record(
 
 // recordFailure records the error of a call that cannot have changed the object.
 func (w *worker) recordFailure(err error) {
-	if err != nil {
-		w.record(history.Operation{Kind: history.Read}, func(*history.Operation) error { return err })
+	if err == nil {
+		return
 	}
+	w.record(history.Operation{Kind: history.Read}, func(operation *history.Operation) error {
+		operation.Start -= int64(w.longestCall) // The call has already returned.
+		return err
+	})
 }
 
 func (w *worker) timeCall(systemCall func() error) error {
