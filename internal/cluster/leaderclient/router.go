@@ -112,8 +112,10 @@ func loadOrCreate[State any, Key comparable](states *sync.Map, key Key) *State {
 
 // chooseLeader returns the likeliest leader of group, or "" if no replica is known.
 func (r *Router) chooseLeader(group ids.GroupID) string {
-	if leader := r.getGroup(group).leader.Load(); leader != nil && !r.options.IsImpaired(leader.address) {
-		return leader.address
+	if state, isKnown := r.groups.Load(group); isKnown { // An invalid group must leave no state.
+		if leader := state.(*groupState).leader.Load(); leader != nil && !r.options.IsImpaired(leader.address) {
+			return leader.address
+		}
 	}
 	for _, address := range r.options.GetReplicas(group) {
 		if !r.options.IsImpaired(address) {

@@ -74,14 +74,21 @@ func (r *extensionRelay) forwardExtensions(
 		batches[index], offsets[index] = r.queueExtension(extension)
 	}
 	for index, batch := range batches {
+		if batch == nil {
+			continue
+		}
 		if <-batch.done; offsets[index] < len(batch.updates) {
 			updates[index] = batch.updates[offsets[index]]
 		}
 	}
 }
 
+// queueExtension returns nil if this node's map lacks the group of extension.
 func (r *extensionRelay) queueExtension(extension *leasepb.ExtendRequest) (_ *relayedBatch, offset int) {
 	address := r.peers.router.GetLeaderAddress(ids.GroupID(extension.Group))
+	if address == "" {
+		return nil, 0
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	batch := r.unsent[address]
@@ -107,7 +114,7 @@ func (r *extensionRelay) sendBatch(address string, batch *relayedBatch) {
 	batch.updates = response.GetUpdates()
 	failedGroups := make(map[uint32]bool)
 	for offset, extension := range batch.request.Extensions {
-		if address != "" && (offset >= len(batch.updates) || batch.updates[offset].Cursor == nil) {
+		if offset >= len(batch.updates) || batch.updates[offset].Cursor == nil {
 			failedGroups[extension.Group] = true
 		}
 	}
