@@ -73,10 +73,10 @@ func (v *View) getContentAttributesLocked() Attributes {
 
 // Stat returns the current attributes for stat or fstat, which name no handle.
 func (v *View) Stat(ctx context.Context, thread procfs.ThreadID) (attributes Attributes, err error) {
-	h := v.FindHandle(thread)
+	h := v.findHandle(thread, (*Handle).canReplaceInStat)
 	switch {
 	case h != nil:
-		attributes, err = h.preferSupersededHandle(thread).Stat(ctx)
+		attributes, err = h.Stat(ctx)
 	case evaluate(v.file, func() bool { return v.writerCount == 0 || v.mayBeBound }):
 		attributes, err = v.statContent(ctx)
 	default:

@@ -55,6 +55,7 @@ func TestFstatDoesNotUseAHandleWhoseCloseIsQueued(t *testing.T) {
 		earlier, later := v.handles[0], v.handles[1]
 		require.Same(t, later, v.FindHandle(thread))
 
+		later.isFlushed.Store(true)
 		later.lastCloser.Store(thread)
 		start := time.Now()
 		require.Same(t, later, v.FindHandle(thread), "a duplicate was closed")
@@ -62,6 +63,10 @@ func TestFstatDoesNotUseAHandleWhoseCloseIsQueued(t *testing.T) {
 		require.Less(t, time.Since(start), 2*releaseTimeout)
 
 		later.lastCloser.Store(thread)
+		earlier.copy.handOff.isSuperseded, start = true, time.Now()
+		require.Same(t, earlier, v.findHandle(thread, (*Handle).canReplaceInStat))
+		require.Zero(t, time.Since(start), "both handles show the same version")
+
 		time.AfterFunc(releaseTimeout/2, func() { later.isClosing.Store(true) })
 		require.Same(t, earlier, v.FindHandle(thread))
 	})

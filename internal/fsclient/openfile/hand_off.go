@@ -170,23 +170,6 @@ func (w *workingCopy) supersedeSourcesLocked() {
 	}
 }
 
-// preferSupersededHandle corrects the guess that h is the descriptor of thread's fstat. If the Close of h may
-// be queued, it returns a handle of the same process that must adopt a recipient's version, if there is one.
-func (h *Handle) preferSupersededHandle(thread procfs.ThreadID) *Handle {
-	h.file.mu.Lock()
-	defer h.file.mu.Unlock()
-	if !h.isFlushed.Load() || h.isReader || h.copy != nil && h.copy.status.Dirty {
-		return h
-	}
-	isCaller := func(user procfs.ThreadID) bool { return procfs.HasThread(thread, user) }
-	for _, other := range h.view.handles {
-		if !other.isReader && other.copy.handOff.isSuperseded && other.getUseTime(isCaller) > 0 {
-			return other
-		}
-	}
-	return h
-}
-
 // adoptRecipientVersion moves a superseded working copy to the newest version, and discards its
 // unsaved changes. Without acceptsRewrite it moves only to a version that extends its own, so
 // that a reader in the middle of the file sees no mix. The caller holds w.mu.
