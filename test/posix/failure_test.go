@@ -129,10 +129,15 @@ func testHandleThatLostItsLockCannotCommit(t *testing.T, f fixture) {
 func runWhilePaused(t *testing.T, f fixture, mountIndex int, action func()) {
 	require.NoError(t, f.SignalNode(f.getMountNode(mountIndex), syscall.SIGSTOP))
 	defer func() { require.NoError(t, f.SignalNode(f.getMountNode(mountIndex), syscall.SIGCONT)) }()
-	pid, err := f.GetPID(f.getMountNode(mountIndex))
+	waitUntilStopped(t, f, f.getMountNode(mountIndex))
+	action()
+}
+
+// SIGSTOP is asynchronous: a thread can still answer requests after kill has returned.
+func waitUntilStopped(t *testing.T, f fixture, node localcluster.Node) {
+	pid, err := f.GetPID(node)
 	require.NoError(t, err)
-	// SIGSTOP is asynchronous: a thread can still answer requests after kill has returned.
-	waitUntil(t, "every thread of the mount has stopped", func() bool {
+	waitUntil(t, "every thread of the node has stopped", func() bool {
 		statusPaths, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", pid))
 		require.NoError(t, err)
 		return !slices.ContainsFunc(statusPaths, func(path string) bool {
@@ -141,7 +146,6 @@ func runWhilePaused(t *testing.T, f fixture, mountIndex int, action func()) {
 			return !bytes.Contains(status, []byte("(stopped)")) && !bytes.Contains(status, []byte("(disk sleep)"))
 		})
 	})
-	action()
 }
 
 func TestFullStoresGiveENOSPC(t *testing.T) {

@@ -26,6 +26,8 @@ type dispatcher struct {
 	fs       *fileSystem
 	protocol *fuse.ProtocolServer
 	device   requestloop.Device
+	// activeReads has the ids of the requests in serveRead, which protocol does not know.
+	activeReads table[uint64, bool]
 }
 
 // mountFileSystem mounts fs and answers the kernel's INIT.
@@ -35,7 +37,8 @@ func mountFileSystem(fs *stoppableFileSystem) (*dispatcher, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &dispatcher{fs.fileSystem, fuse.NewProtocolServer(fs, mountOptions), requestloop.Device(fs.kernel.device.Fd())}
+	d := &dispatcher{fs: fs.fileSystem, protocol: fuse.NewProtocolServer(fs, mountOptions)}
+	d.device = requestloop.Device(fs.kernel.device.Fd())
 	// A child process that inherited the device would keep the callers of a killed mount waiting.
 	syscall.CloseOnExec(int(d.device))
 	// The layout of some requests depends on the result of INIT.
@@ -61,6 +64,10 @@ func (d *dispatcher) serveRequests() {
 
 func (d *dispatcher) serveRequest(request requestloop.Request) {
 	header := requestloop.GetInput[fuse.InHeader](request)
+	if header.Opcode == requestloop.OpcodeInterrupt &&
+		d.activeReads.get(requestloop.GetInput[fuse.InterruptIn](request).Unique) {
+		return // go-fuse would reply EAGAIN, and the kernel would repeat the INTERRUPT ahead of all other requests.
+	}
 	buffer := bufpool.Get(maxPlainReplyBytes + getReplyPayloadBytes(request))
 	defer bufpool.Put(buffer)
 	if header.Opcode == requestloop.OpcodeRead && !d.fs.options.TraceRequests {
@@ -88,6 +95,8 @@ func getReplyPayloadBytes(request requestloop.Request) int {
 
 // serveRead sends bytes straight from the block cache. HandleRequest would copy them.
 func (d *dispatcher) serveRead(input *fuse.ReadIn, buffer []byte) {
+	d.activeReads.add(input.Unique, true)
+	defer d.activeReads.remove(input.Unique)
 	var data []byte
 	result, status := d.fs.Read(nil, input, buffer[:input.Size])
 	if status.Ok() {

@@ -165,6 +165,7 @@ func (s *Server) mountAndServe() error {
 	if err := s.fs.kernel.WaitMount(); err != nil {
 		return errors.Join(err, detachTopMount(s.path))
 	}
+	s.startWatchdog()
 	return nil
 }
 

@@ -9,6 +9,7 @@ const (
 	OpcodeGetXattr    = 22
 	OpcodeListXattr   = 23
 	OpcodeReadDir     = 28
+	OpcodeInterrupt   = 36
 	OpcodeIoctl       = 39
 	opcodeBatchForget = 42
 )

@@ -1,0 +1,72 @@
+package fuse
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// A notification waits uninterruptibly for locks that unanswered requests hold. If the mount is killed meanwhile,
+// that thread keeps /dev/fuse open, so the kernel never fails those requests, and neither the mount nor its
+// callers can exit. The watchdog is a child process that aborts the connection when the mount dies.
+
+// watchdogScript has the connection's abort file as its output. It ends at SIGUSR1, or with its input.
+const watchdogScript = `trap '' HUP INT QUIT TERM; trap 'echo 1; exit' USR1; read -r line; exit 0`
+
+// startWatchdog starts the watchdog of the mount at s.path in the calling thread's namespace.
+func (s *Server) startWatchdog() {
+	abortFile, err := openAbortFile(s.path)
+	go func() {
+		if err == nil {
+			err = errors.Join(runWatchdog(abortFile, s.stopped), abortFile.Close())
+		}
+		if err != nil {
+			s.fs.options.Logger.Warn("the mount has no watchdog, so a kill may leave its callers blocked", "error", err)
+		}
+	}()
+}
+
+// runWatchdog runs the child until stopped is closed.
+func runWatchdog(abortFile *os.File, stopped <-chan struct{}) error {
+	// The kernel sends Pdeathsig when this thread exits, even if another thread of the process cannot.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	child := exec.Command("/bin/sh", "-c", watchdogScript, "vulcan-watchdog")
+	child.Env, child.Dir, child.Stdout = []string{}, "/", abortFile
+	child.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGUSR1, Setpgid: true}
+	input, err := child.StdinPipe()
+	if err != nil {
+		return err
+	}
+	go func() {
+		<-stopped
+		input.Close()
+	}()
+	return child.Run()
+}
+
+// openAbortFile opens the file of fusectl that aborts the connection of the mount at path. It sends no request.
+func openAbortFile(path string) (*os.File, error) {
+	var status unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, 0, &status); err != nil {
+		return nil, os.NewSyscallError("statx", err)
+	}
+	const controlDirectory = "/sys/fs/fuse/connections"
+	abortPath := fmt.Sprintf("%s/%d/abort", controlDirectory, status.Dev_minor)
+	file, err := os.OpenFile(abortPath, os.O_WRONLY, 0)
+	if err != nil && os.Geteuid() == 0 { // A container usually has no mount of fusectl.
+		err = runInPrivateMountNamespace(func() (err error) {
+			if err := unix.Mount("fusectl", controlDirectory, "fusectl", 0, ""); err != nil {
+				return fmt.Errorf("mount fusectl at %s: %w", controlDirectory, err)
+			}
+			file, err = os.OpenFile(abortPath, os.O_WRONLY, 0)
+			return err
+		})
+	}
+	return file, err
+}
