@@ -2,7 +2,9 @@ package posix
 
 import (
 	"os"
+	"runtime"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -66,4 +68,38 @@ func testNonBlockingLockWaitsForADelayedUnlock(t *testing.T, f fixture) {
 		return isInTime
 	})
 	require.NoError(t, <-result)
+}
+
+// The kernel derives the owner of an open file description lock from an address that the next open reuses.
+func TestNewDescriptionDoesNotInheritTheLockOfAClosedOne(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t))
+	runtime.LockOSThread() // The thread ends with the test. Each CPU has its own list of free addresses.
+	var cpus, oneCPU unix.CPUSet
+	require.NoError(t, unix.SchedGetaffinity(0, &cpus))
+	for cpu := 0; oneCPU.Count() == 0; cpu++ {
+		if cpus.IsSet(cpu) {
+			oneCPU.Set(cpu)
+		}
+	}
+	require.NoError(t, unix.SchedSetaffinity(0, &oneCPU))
+	for index := range 5 {
+		a, b := f.getPaths(strconv.Itoa(index))
+		saveFile(t, a, makeRandomContent(mebibyte))
+		closed := openFile(t, b, os.O_RDONLY)
+		require.NoError(t, setRangeLock(closed, unix.F_OFD_SETLK, unix.F_RDLCK, 0, 1))
+		// Read-ahead delays the RELEASE until the storage nodes resume.
+		resumeStorage := f.pauseStorageNodes(t)
+		require.NoError(t, unix.Fadvise(int(closed.Fd()), 0, 1, unix.FADV_WILLNEED))
+		require.NoError(t, closed.Close())
+		successor := openFile(t, b, os.O_RDONLY)
+		time.AfterFunc(100*time.Millisecond, resumeStorage)
+		require.NoError(t, setRangeLock(successor, unix.F_OFD_SETLK, unix.F_RDLCK, 1, 1))
+		resumeStorage()
+		contender := openFile(t, a, os.O_RDWR)
+		waitUntil(t, "the lock of the closed description has ended", func() bool {
+			return setRangeLock(contender, unix.F_OFD_SETLK, unix.F_WRLCK, 0, 1) == nil
+		})
+		require.ErrorIs(t, setRangeLock(contender, unix.F_OFD_SETLK, unix.F_WRLCK, 1, 1), unix.EAGAIN)
+	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/systemcall"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
@@ -70,6 +71,7 @@ func (fs *fileSystem) setLock(
 	ctx context.Context, input *fuse.LkIn, beginWait func() (context.Context, context.CancelFunc),
 ) error {
 	request := openfile.LockRequest{Lock: toLock(input), Thread: threadID(input.Pid), BeginWait: beginWait}
+	request.IsDescriptionLock = func() bool { return systemcall.Wait(int(input.Pid)).SetsDescriptionLock() }
 	h := fs.fileHandles.get(input.Fh)
 	defer fs.lowerKernelSize(ctx, request.Thread, h, h.GetSize())
 	return h.SetLock(ctx, request)

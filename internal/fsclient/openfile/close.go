@@ -25,14 +25,18 @@ func (h *Handle) Flush(ctx context.Context, closer Actor) error {
 	h.isFlushed.Store(true)
 	h.lastCloser.Store(uint32(closer.Thread))
 	h.announceMappingAtFlush(closer)
-	hasLocks := f.getHeldLock(owner) != nil
-	if hasLocks || h.hasRequestedLock.Load() {
+	held := f.getHeldLock(owner)
+	if held != nil || h.hasRequestedLock.Load() {
 		defer h.announceClose(closer)
 	}
-	if !hasLocks && (!h.needsSave() || h.isUnrelatedProcess(closer)) {
+	if held == nil && (!h.needsSave() || h.isUnrelatedProcess(closer)) {
 		return nil
 	}
 	return f.runDetached(ctx, evaluate(f, h.listCopiesLocked), func(ctx context.Context) error {
+		if held != nil {
+			held.flushCount.Add(1)
+			defer held.flushCount.Add(-1)
+		}
 		err := h.saveLockedWrites(ctx, owner)
 		if h.IsWritable() {
 			err = cmp.Or(err, h.Sync(ctx))

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
@@ -28,6 +29,8 @@ type heldLock struct {
 	handle *Handle
 	// Every locked byte is in [start, end].
 	start, end uint64
+	// flushCount is the number of running Flush calls that will end the locks. The owner's records share it.
+	flushCount *atomic.Int32
 	// exclusive has the exclusive fcntl locks that the shard has confirmed. File.mu guards it, because
 	// the owner's next record reuses its memory.
 	exclusive filedata.RangeSet
@@ -49,6 +52,8 @@ type LockRequest struct {
 	// BeginWait is called after a conflict. The request then waits until the returned context
 	// ends, and fails with EINTR. If it is nil, a conflict gives EAGAIN.
 	BeginWait func() (context.Context, context.CancelFunc)
+	// IsDescriptionLock may be nil. It reports whether the kernel asks for an open file description lock.
+	IsDescriptionLock func() bool
 }
 
 // SetLock takes, converts or releases the lock that request describes (F6).
@@ -106,6 +111,9 @@ func (f *File) GetConflictingLock(ctx context.Context, lock *namespacepb.Lock) (
 
 func (h *Handle) acquireLock(ctx context.Context, request LockRequest) (metaclient.Result, error) {
 	f := h.file
+	if err := h.waitForPreviousOwner(ctx, request); err != nil {
+		return metaclient.Result{}, err
+	}
 	result, err := h.tryLock(ctx, request)
 	if !errors.Is(err, syscall.EAGAIN) {
 		return result, err
@@ -214,7 +222,7 @@ func (f *File) getHeldLock(owner lockOwner) *heldLock {
 func (f *File) recordLock(h *Handle, lock *namespacepb.Lock, isConfirmed bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	held := heldLock{start: lock.Start, end: lock.End}
+	held := heldLock{start: lock.Start, end: lock.End, flushCount: new(atomic.Int32)}
 	if previous := f.locks[getOwner(lock)]; previous != nil {
 		held = *previous
 	}
