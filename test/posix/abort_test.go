@@ -53,6 +53,9 @@ func (f fixture) waitForMountExit(t *testing.T, mountIndex int) {
 	})
 }
 
+// coldFileBytes is the size of a file whose end no open prefetches.
+const coldFileBytes = 5 * mebibyte
+
 // pauseStorageNodes returns a function that any goroutine may call, repeatedly.
 func (f fixture) pauseStorageNodes(t *testing.T) (resumeStorage func()) {
 	nodes := f.ListNodes(localcluster.RoleStorage)
@@ -86,7 +89,7 @@ func TestSignalDuringABlockedReadCausesOneInterrupt(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, startCluster(t))
 	a, b := f.getPaths("file")
-	saveFile(t, a, makeRandomContent(mebibyte))
+	saveFile(t, a, makeRandomContent(coldFileBytes))
 	mountID, err := f.GetPID(f.getMountNode(1))
 	require.NoError(t, err)
 	countWriteCalls := func() (count int) {
@@ -101,7 +104,7 @@ func TestSignalDuringABlockedReadCausesOneInterrupt(t *testing.T) {
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 		threadIDs <- unix.Gettid()
-		_, err := file.ReadAt(make([]byte, 1), 0)
+		_, err := file.ReadAt(make([]byte, 1), coldFileBytes-1)
 		readResult <- err
 	}()
 	threadID := <-threadIDs
@@ -120,15 +123,15 @@ func TestKilledMountExitsDespiteABlockedNotification(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, startCluster(t))
 	a, b := f.getPaths("file")
-	saveFile(t, a, makeRandomContent(mebibyte))
+	saveFile(t, a, makeRandomContent(coldFileBytes))
 	mountID, err := f.GetPID(f.getMountNode(1))
 	require.NoError(t, err)
 	abortFile := openFile(t, mountConnectionDirectory(t, f.b)+"/abort", os.O_WRONLY)
 	defer func() { _, _ = abortFile.WriteString("1") }() // After a failure, this ends the blocked threads.
 	file := openFile(t, b, os.O_RDWR)
-	mapping := mapFile(t, file, mebibyte, unix.PROT_READ|unix.PROT_WRITE)
+	mapping := mapFile(t, file, coldFileBytes, unix.PROT_READ|unix.PROT_WRITE)
 	f.pauseStorageNodes(t)
-	require.NoError(t, unix.Madvise(mapping, unix.MADV_WILLNEED))
+	require.NoError(t, unix.Madvise(mapping[coldFileBytes-os.Getpagesize():], unix.MADV_WILLNEED))
 	// A lookup by a child makes the mount write back the mapping, whose pages the read-ahead has locked.
 	child := exec.Command("bash", "-c", `while test -e "$0"; do :; done`, b)
 	require.NoError(t, child.Start())

@@ -85,12 +85,12 @@ func TestNewDescriptionDoesNotInheritTheLockOfAClosedOne(t *testing.T) {
 	require.NoError(t, unix.SchedSetaffinity(0, &oneCPU))
 	for index := range 5 {
 		a, b := f.getPaths(strconv.Itoa(index))
-		saveFile(t, a, makeRandomContent(mebibyte))
+		saveFile(t, a, makeRandomContent(coldFileBytes))
 		closed := openFile(t, b, os.O_RDONLY)
 		require.NoError(t, setRangeLock(closed, unix.F_OFD_SETLK, unix.F_RDLCK, 0, 1))
 		// Read-ahead delays the RELEASE until the storage nodes resume.
 		resumeStorage := f.pauseStorageNodes(t)
-		require.NoError(t, unix.Fadvise(int(closed.Fd()), 0, 1, unix.FADV_WILLNEED))
+		require.NoError(t, unix.Fadvise(int(closed.Fd()), coldFileBytes-1, 1, unix.FADV_WILLNEED))
 		require.NoError(t, closed.Close())
 		successor := openFile(t, b, os.O_RDONLY)
 		time.AfterFunc(100*time.Millisecond, resumeStorage)

@@ -58,12 +58,12 @@ func (c *descriptorClose) pollUnlock() bool {
 	if c.waitTime > 0 || !procfs.IsExiting(c.closer.Thread) {
 		c.waitTime += closeNoticePollInterval
 	}
-	return c.waitTime < releaseTimeout || evaluate(c.handle.file, c.isCloseRunningLocked)
+	return c.waitTime < releaseTimeout || evaluate(c.handle.file, c.handle.isCloseRunningLocked)
 }
 
 // isCloseRunningLocked is false after the Close, when a lock of the closer is a new one through another handle.
-func (c *descriptorClose) isCloseRunningLocked() bool {
-	return c.handle.isClosing.Load() && slices.Contains(c.handle.file.handles, c.handle)
+func (h *Handle) isCloseRunningLocked() bool {
+	return h.isClosing.Load() && slices.Contains(h.file.handles, h)
 }
 
 // announceClose returns when the shard has a notice for closer's Flush of h, if that needs one.

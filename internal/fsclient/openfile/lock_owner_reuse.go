@@ -2,6 +2,7 @@ package openfile
 
 import (
 	"context"
+	"syscall"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
@@ -11,26 +12,38 @@ import (
 // The kernel derives the id of a lock owner from the address of a descriptor table or of an open file description,
 // which the next fork or open reuses. The previous owner's locks may still exist then, in two cases:
 //   - A killed process has left its Flush running, whose unlock would end the new owner's locks too.
-//   - The Close of a description is queued, and the new description would inherit its ranges.
-//
-// A flock lock has neither problem, because it replaces the previous one and no Flush ends it.
+//   - The Close of a description has not finished. The new one would inherit its ranges, or precede its save.
 
-// waitForPreviousOwner returns when the fcntl locks with the owner id of request are the caller's own.
+// waitForPreviousOwner returns when the locks with the owner id of request are the caller's own. A non-blocking
+// request gives EAGAIN after CloseNoticeTimeout, as it does for any other closed owner.
 func (h *Handle) waitForPreviousOwner(ctx context.Context, request LockRequest) error {
-	if request.Lock.Class != namespacepb.LockClass_LOCK_CLASS_FCNTL {
-		return nil
-	}
 	for start := time.Now(); ctx.Err() == nil; ctxtime.Sleep(ctx, releasePollInterval) {
-		held := h.file.getHeldLock(getOwner(request.Lock))
-		if held == nil || held.handle == nil {
+		isOverdue := time.Since(start) >= namespacepb.CloseNoticeTimeout
+		if !h.hasPreviousOwner(request, isOverdue) {
 			return nil
 		}
-		// A process can lock through two handles, but a description cannot. An unmount drops a queued Close.
-		awaitsClose := held.handle != h && held.handle.isFlushed.Load() && request.IsDescriptionLock != nil &&
-			time.Since(start) < namespacepb.CloseNoticeTimeout && request.IsDescriptionLock()
-		if !awaitsClose && held.flushCount.Load() == 0 {
-			return nil
+		if isOverdue && request.BeginWait == nil {
+			return syscall.EAGAIN
 		}
 	}
 	return ctx.Err()
+}
+
+// hasPreviousOwner ignores a Close that has not begun if isOverdue is set, because an unmount drops it.
+func (h *Handle) hasPreviousOwner(request LockRequest, isOverdue bool) bool {
+	held := h.file.getHeldLock(getOwner(request.Lock))
+	switch {
+	case held == nil || held.handle == nil:
+		return false
+	case held.flushCount.Load() > 0:
+		return true
+	case held.handle == h || !held.handle.isFlushed.Load():
+		return false
+	case isOverdue && !evaluate(h.file, held.handle.isCloseRunningLocked):
+		return false
+	case request.Lock.Class == namespacepb.LockClass_LOCK_CLASS_FLOCK:
+		return held.handle.needsSave() // Otherwise the new lock can replace the previous one.
+	default: // A process can lock through two handles, but a description cannot.
+		return request.IsDescriptionLock != nil && request.IsDescriptionLock()
+	}
 }

@@ -1,6 +1,7 @@
 package openfile
 
 import (
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -29,8 +30,9 @@ func TestLockWaitsOnlyForAPreviousOwnerWithItsID(t *testing.T) {
 
 		flushCount := f.getHeldLock(owner).flushCount
 		flushCount.Add(1)
-		time.AfterFunc(time.Minute, func() { flushCount.Add(-1) })
-		require.Equal(t, time.Minute, measureWait(), "the Flush of a killed process is running")
+		require.ErrorIs(t, next.waitForPreviousOwner(t.Context(), request), syscall.EAGAIN)
+		time.AfterFunc(time.Second, func() { flushCount.Add(-1) })
+		require.Equal(t, time.Second, measureWait(), "the Flush of a killed process is running")
 
 		isDescriptionLock = true
 		time.AfterFunc(time.Second, func() { f.forgetLock(owner) })
