@@ -1,7 +1,9 @@
 package posix
 
 import (
+	"errors"
 	"os"
+	"os/exec"
 	"runtime"
 	"slices"
 	"strconv"
@@ -70,10 +72,8 @@ func testNonBlockingLockWaitsForADelayedUnlock(t *testing.T, f fixture) {
 	require.NoError(t, <-result)
 }
 
-// The kernel derives the owner of an open file description lock from an address that the next open reuses.
-func TestNewDescriptionDoesNotInheritTheLockOfAClosedOne(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, startCluster(t))
+// pinToOneCPU makes the kernel reuse the addresses of objects of the test and its children.
+func pinToOneCPU(t *testing.T) {
 	runtime.LockOSThread() // The thread ends with the test. Each CPU has its own list of free addresses.
 	var cpus, oneCPU unix.CPUSet
 	require.NoError(t, unix.SchedGetaffinity(0, &cpus))
@@ -83,6 +83,13 @@ func TestNewDescriptionDoesNotInheritTheLockOfAClosedOne(t *testing.T) {
 		}
 	}
 	require.NoError(t, unix.SchedSetaffinity(0, &oneCPU))
+}
+
+// The kernel derives the owner of an open file description lock from an address that the next open reuses.
+func TestNewDescriptionDoesNotInheritTheLockOfAClosedOne(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t))
+	pinToOneCPU(t)
 	for index := range 5 {
 		a, b := f.getPaths(strconv.Itoa(index))
 		saveFile(t, a, makeRandomContent(coldFileBytes))
@@ -101,5 +108,62 @@ func TestNewDescriptionDoesNotInheritTheLockOfAClosedOne(t *testing.T) {
 			return setRangeLock(contender, unix.F_OFD_SETLK, unix.F_WRLCK, 0, 1) == nil
 		})
 		require.ErrorIs(t, setRangeLock(contender, unix.F_OFD_SETLK, unix.F_WRLCK, 1, 1), unix.EAGAIN)
+	}
+}
+
+// The kernel derives the owner of a process's locks from an address that the next fork reuses.
+func TestSaveOfAKilledProcessDoesNotEndTheLockOfANewOne(t *testing.T) {
+	requirePrograms(t, "python3")
+	t.Parallel()
+	// Each side of the exchange waits for one line from the other.
+	const script = `
+import fcntl, os, signal, sys
+def start_child(takes_lock, content):
+    child = os.fork()
+    if child == 0:
+        descriptor = os.open(sys.argv[1], os.O_WRONLY)
+        if takes_lock:
+            fcntl.lockf(descriptor, fcntl.LOCK_EX)
+        os.write(descriptor, content)
+        os.write(1, b"\n")
+        signal.pause()
+    return child
+def kill_after_input(child):
+    os.read(0, 1)
+    os.kill(child, signal.SIGKILL)
+    os.waitpid(child, 0)
+kill_after_input(start_child(sys.argv[2] == "true", os.urandom(1 << 19)))
+successor = start_child(True, b"")
+os.write(1, b"\n")
+kill_after_input(successor)
+`
+	f := newFixture(t, startCluster(t))
+	pinToOneCPU(t)
+	for _, hadLock := range []string{"true", "false"} {
+		a, b := f.getPaths(hadLock)
+		saveFile(t, a, "")
+		parent := exec.Command("python3", "-c", script, a, hadLock)
+		input, err := parent.StdinPipe()
+		require.NoError(t, err)
+		output, err := parent.StdoutPipe()
+		require.NoError(t, err)
+		require.NoError(t, parent.Start())
+		t.Cleanup(func() { require.NoError(t, errors.Join(input.Close(), parent.Wait())) })
+		waitForLine := func() {
+			_, err := output.Read(make([]byte, 1))
+			require.NoError(t, err)
+		}
+		waitForLine() // The first child has written.
+		resumeStorage := f.pauseStorageNodes(t)
+		_, err = input.Write([]byte("\n"))
+		require.NoError(t, err)
+		waitForLine() // Its successor has started.
+		time.AfterFunc(300*time.Millisecond, resumeStorage)
+		waitForLine() // The successor has the lock.
+		waitUntil(t, "the killed child's bytes are saved", func() bool { return statPath(t, b).Size > 0 })
+		contender := openFile(t, b, os.O_WRONLY)
+		for range 10 {
+			require.ErrorIs(t, setRangeLock(contender, unix.F_SETLK, unix.F_WRLCK, 0, 0), unix.EAGAIN)
+		}
 	}
 }

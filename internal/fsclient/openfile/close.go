@@ -42,7 +42,9 @@ func (h *Handle) Flush(ctx context.Context, closer Actor) error {
 			err = cmp.Or(err, h.Sync(ctx))
 		}
 		// The client repeats an unlock that fails, so the close does not report that failure.
-		_ = f.releaseLocks(ctx, func(candidate lockOwner, _ *heldLock) bool { return candidate == owner })
+		_ = f.releaseLocks(ctx, func(_ lockOwner, current *heldLock) bool {
+			return held != nil && current.flushCount == held.flushCount // A later owner may have the same id.
+		})
 		return err
 	})
 }
