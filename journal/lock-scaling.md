@@ -38,3 +38,16 @@ whether it is the last. Eight processes locked and closed files through two moun
 The notices replaced a separate wait on the holder's own mount. A call waits only for the notices that it saw first, and a notice takes
 further closes for 250 ms, so a holder that keeps forking delays a refusal by about 0.5 s. A new leader reports a notice on every file
 for 1 s, in which the clients repeat theirs. An exit saves all its files before it queues any RELEASE, so the 250 ms start after it.
+
+## Reused owner ids
+
+The kernel's owner id is a keyed hash of the address of a descriptor table or an open file description, and the next `fork` or `open` on that CPU
+usually gets the address that was just freed. The mount can still have the previous owner's locks then.
+
+| Case | Effect | Change |
+| --- | --- | --- |
+| The RELEASE of a description is late (`Locks`, seed 4, with RELEASE delayed) | The next description inherited its ranges until its own close | The lock call waits for that RELEASE. FUSE does not mark `F_OFD_SETLK`, so the system call is inspected, only in this case |
+| The save of a killed process continues | Its unlock ended the next process's lock: two exclusive holders in 6 of 6 trials | The lock call waits for that FLUSH, which ends only the locks that existed at its start |
+
+Wrong guesses: that seed 4 showed a gap in the close notices, and that the wait alone cured the second case. That left 2 of 6, because the RELEASE
+can unlock before the FLUSH does.

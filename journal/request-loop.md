@@ -53,3 +53,18 @@ Three alternating pairs of whole waves gave 627, 491 and 542 thousand jobs an ho
 
 The wrong guess was that one delay inside the mount made a mutation take 10 ms under load against 6 alone. The profile of the whole machine is
 flat: the mount 26%, the benchmark 18%, the tunnel about 20%. No function of the mount has more than 1.1%.
+
+## Faults found by reading `fs/fuse`
+
+**INTERRUPT of a READ.** READ bypasses `ProtocolServer`, which therefore answered its INTERRUPT with `EAGAIN`. The kernel then queues the
+INTERRUPT again, ahead of all other requests. One signal during a blocked read raised the mount's write calls from 20 to 243,753 a second.
+The dispatcher now knows the READs in progress: 21 a second. The first test passed without the fix, because it read the start of the file, which was cached after the open.
+
+**A killed mount that never exits.** A notification sleeps uninterruptibly on a page that an unanswered request has locked. Its thread keeps
+`/dev/fuse` open, so nothing fails that request. With paused storage nodes and a mapped file it happened in both runs; with appenders and readers on a healthy cluster, in 0 of 30 kills.
+
+| Option | Verdict |
+| --- | --- |
+| Notify through a cloned device in another process | Not built. While any clone is open, requests that were not read yet stay queued |
+| The successor aborts the connection | Not built. It cannot start before the old process has exited |
+| A child with a parent-death signal writes to fusectl's `abort` | Chosen. A pipe cannot be the trigger, because the blocked thread keeps it open too. A kill of the whole cgroup defeats it |
