@@ -34,6 +34,9 @@ starved. A mount with `entry_cache` acknowledges recalls late, so from the fourt
 for a cached path. Each round now restarts the mount: 6.7 s in all on one core with four busy loops, instead of over 150 s. With default settings, and
 the cluster, 8 path walkers and 8 busy loops on one core, the slowest of 20 renames took 0.07 s. The guest was not run again.
 
+A second run followed the request loop, the prefetches and the page loader, and found no fault. The matrix passed 18 of 18, and so did the
+differential test with 12 programs per profile and 24 tests of the POSIX suite. The mount's unit restarts and stops with `KillMode=process`.
+
 ## `syncfs`
 
 The kernel sends `FUSE_SYNCFS` only if `fc->sync_fs` is set, which virtiofs and recent `fuseblk` mounts do. The `INIT` flag `FUSE_HAS_SYNCFS`
