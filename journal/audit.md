@@ -1,9 +1,108 @@
 # Independent audits of the promises
 
-Each release had its own auditor, recorder and checker: [0.4.0](#release-040), [0.3.0](#release-030),
-[0.2.0](#release-020) and [0.1.0](#release-010).
+Each audit had its own auditor: [0.4.0](#release-040), [an earlier state of 0.4.0](#an-earlier-state-of-040),
+[0.3.0](#release-030), [0.2.0](#release-020) and [0.1.0](#release-010).
 
 ## Release 0.4.0
+
+A model that wrote none of the system found no lost data, stale name or stale open. It found one promise of the manual that
+was too strong, and two wrong checks in the fault harness.
+
+### Method
+
+The recorder of the earlier audit ran again, with three new workloads. It is not in the repository.
+
+- **Registers.** Each of 32 has one writer and increasing versions. Twenty are popular paths that are renamed, moved,
+  exchanged or given a new owner, half of them in directories that keep gaining entries. Twelve are files that change several
+  times a second. Four processes with up to 70 Go sessions each poll them from the mounts' networks. A read must return at
+  least the version that any earlier call wrote or saw. Counters in shared memory order the calls.
+- **Open readers** on all mounts call `pread`, `fstat` or `sendfile` after each append has returned.
+- **A counter under a lock** in another directory is replaced by the holder's child processes, while sessions expire after 5 s.
+
+In the runs with registers, the clients' clocks run 1.45% slow and the metadata nodes' 1.45% fast. Those nodes have one
+processor, so that their load passes the threshold from which entries go only to a majority.
+
+A partition alone hardly tests a deposed leader, because it steps down about when its successor may first change a key.
+The recorder therefore pauses a leader and one client machine for 4 s, and resumes both while the leader is cut off from its peers.
+
+### Promises
+
+The lists of the earlier audits still apply. These are new, or have a new implementation.
+
+| Promise | Checked by | Violations |
+| --- | --- | --- |
+| A read whose majority the client confirms is linearizable, as are the leases that it grants | Deposed leaders, with 3 and 5 replicas, and during drains among 5 nodes | 0 |
+| A replica with an old or empty disk confirms no deposed leader | One of 3 or two of 5 return so, and reach only that leader and its clients | 0 |
+| Entries that go only to a majority survive | The same runs, and kills of all metadata nodes | 0 |
+| A long lease on a popular path is never stale, also after a relayed extension | 280 sessions; 70 are cut off while all metadata nodes restart once or twice | 0 |
+| A planned transfer outlasts the long leases | Leaders return to a node while holders are cut off | 0 |
+| A tunnel changes no answer | Two client machines lose one node, then another node pauses; `mount-links` | 0 |
+| A lost lock's holder and its descendants change nothing | No two holders confirm one value of the counter | 0 |
+| Leases tolerate 3% between clock rates | The runs with registers; `minority-drift` | 0 |
+| An open reader sees an append when its save returns | The open readers, with and without faults | 1 |
+| An upgrade from 0.3.0 fails no call | `upgrade`; the trees with one mount of 0.3.0 | 0 |
+
+Reading the code of confirmed reads, held entries and long leases found no fault. Two properties matter.
+A node publishes a term before it sends a vote
+in it. Raft 3.7.0 never clears or overwrites the slice of entries in a message that the leader still holds back.
+
+### Findings
+
+1. **`fstat` returned the old size 18 ms after another mount's append had returned**, with 280 sessions and a cut link. The manual
+   exempted only `sendfile`, `splice` and `copy_file_range` on a mount without a reader lease. But such a mount also keeps attributes for 100 ms,
+   as in 0.3.0. That this mount had no lease is an inference; no run without faults showed a lag. The manual states the bound again, and
+   the recorder checks it. The cache stays, because without it each `stat` would cost an overloaded shard a second call.
+2. **The harness reported a timeout as wrong data.** Under `lose-majority`, two restores gave `client.ErrUnavailable`, which is not an errno.
+   It now counts as `EIO`, so tolerated faults forbid it and `status` must report it.
+3. **The harness reported that `status` was healthy while a call failed.** The call had waited 10.07 s for a majority, but was recorded
+   as 15 µs at its end, after the outage. Its interval now covers the call.
+
+### Planted bugs
+
+| Bug | Recorder | Tests in the repository |
+| --- | --- | --- |
+| A follower in a later term confirms a read | 80 violations in 3 faults | Not run; the simulator injects this bug itself |
+| A suspension drops the popular hashes | 59 stale answers | Fail |
+| A recalled hash leaves the log at once | 326 stale answers | Fail |
+| A long name under a short directory lease | Not run | Passed. `TestN5NameLeaseIsShortUntilItsDirectoryKeyIsLogged` now fails |
+
+### Changed tests
+
+| Change | Verdict |
+| --- | --- |
+| d44137c, short copies | As strict. A short count still fails unless the cluster was full, and the saved prefix and `close` are now checked |
+| 07a9318, a restart in each round of the entry cache tests | As strict: each round still waits until the kernel caches the path. It hides no wrong answer, but it does avoid a cost of the product. A healthy mount with `entry_cache` counts as slow after three recalls, and then gets no lease on changed inodes for 30 s. The option is off by default, and this is not fixed |
+| 59c49cc, an append during the pause | As strict. With the invalidation moved back under the file's lock, the test deadlocks and fails |
+| 7953176, a gateway's writers | Stricter. The old expectation was a mix of two versions |
+| `wave-overload`; the simulator's settings; the repair tests | Stricter, or as strict |
+| 5a05f27, a failed batch of extensions | An intended change of the number of calls. A lease that is not extended only expires |
+
+### Runs
+
+All ran on one shared machine of 32 cores, at load averages of about 200 to 500.
+
+| Commit | Run | Operations | Result |
+| --- | --- | --: | --- |
+| 78b8b61 | `random --faults all --retention 10s` | 448,981 | Finding 2 |
+| 78b8b61 | Five runs with registers | 1,066,000 reads | Finding 1 |
+| 9e66f0d, before its rebase | The whole audit: 16 runs, with the 35 faults of `random` in four parts | 301,039 of the harness, 741,000 register reads | No violation. In one run 98 forks failed, because the machine had no free process ids |
+| 6dc7a7a | The same | 406,508; 893,000 | Finding 3 |
+| 6dc7a7a | `lose-majority` 10 times, class `retained` | 1,724 | Passed, with 13 `EIO` |
+| f31e9f6 | The faults and seed of finding 3 | 162,590 | Passed |
+| f31e9f6 | The whole audit, in 292 s | 516,613; 1,239,000 | Passed |
+
+Five reads that overlapped a change matched no state. Two listings of a large directory missed a name during its rename, which
+the manual allows. Three calls of `stat` saw a link count of 0 during an `rmdir`, because a path walk is not atomic.
+
+### What the audit got wrong or cannot see
+
+- The first registers identified a version by `EACCES`. A client leaves every denial to the shard, so two runs tested no long lease.
+  They now use `readlink` of a directory, and a run fails unless cut-off clients answer from leases after 1.5 s.
+- No counter shows that a leader held entries back, and the upgrade ran with few clients, so without long leases.
+- Old disks were file copies, which a node recognizes. Nothing ran on separate machines or through the SMB gateway.
+- Under successive faults, a few changes of registers took over 20 s. None failed.
+
+## An earlier state of 0.4.0
 
 A model that wrote none of the system found two wrong answers from `stat`, and no lost data, stale name, stale content or
 cycle. Both are fixed and have tests.

@@ -70,3 +70,4 @@ so a leader now lets its long leases expire before a planned transfer. Only a un
 
 In 300 seeds of the scenario `leases`, a short wait for a popular key failed at seed 2, and a new leader that ignores the hashes at seed 195.
 Three were not found: a suspension that drops the hashes, a recalled hash that leaves the log at once, and a long name under a short directory lease.
+Unit tests catch all three, and the [audit](audit.md#planted-bugs) caught the first two on a running cluster.
