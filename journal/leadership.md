@@ -130,4 +130,33 @@ nobody if over a quarter of the clients are congested, or if there is only one. 
 All 28 `wave-*` scenarios then ran at scale 0.05, at a load average of 220 to 470. No job failed, the longest call took 6.8 s, and naming took
 at most 15.3 s. Six missed the rate ratio of 0.8 over 15 s; the ratios ranged from 0.50 to 1.49. Three of the six (`meta-one-way`, `meta-link`, `meta-mtu`) ran at
 the same time and had passed before, and `mount-mtu` (0.66) ran once. `storage-slow-disk` gave 0.43, 0.74 and 0.92 in three runs. `storage-bandwidth` gave
-0.66, 0.798 and 0.54, so it may be a real loss, and needs an idle machine.
+0.66, 0.798 and 0.54, which suggested a real loss. An idle machine did not reproduce it.
+
+## Rate ratios on an idle machine
+
+The eight scenarios that had missed 0.8 in any run under that load ran again at 6dc7a7a, on an otherwise idle 32-core AMD EPYC virtual machine.
+Up to three ran at a time, on disjoint cores and one shared disk:
+
+```sh
+taskset -c CORES vulcan-faulttest run wave-SCENARIO --vulcan bin/vulcan --dir DIRECTORY --scale 0.05 --duration 15s --seed 1
+```
+
+Each figure is one run's rate with the fault over its rate with the node killed. No measured run is omitted. The four attempts
+of `mtu` on 10 cores could not inject the fault, because nftables was not installed.
+
+| Scenario | 10 cores | 16 cores | Longest call with the fault |
+| --- | --- | --- | --: |
+| `meta-one-way` | 0.83, 1.07 | 0.85 | 2.2 s |
+| `meta-link` | 0.90, 0.87 | 1.03 | 5.1 s |
+| `meta-mtu` | | 1.11, 0.82, 0.93 | 2.1 s |
+| `mount-mtu` | | 0.91, 0.90, 1.04 | 1.0 s |
+| `storage-link` | 0.96, 0.91 | 0.98 | 0.6 s |
+| `storage-one-way` | 0.98, 1.02 | 1.09 | 0.6 s |
+| `storage-slow-disk` | 1.04, 1.06, 1.04 | 0.95 | 0.4 s |
+| `storage-bandwidth` | 0.87, 0.97, 0.87 | 1.03, 1.07, 1.15, 1.14, 0.91 | 0.6 s |
+
+All 30 runs passed, at 200,000 to 380,000 jobs an hour, and `status` named the node within 16.3 s. Neither the code nor the limits changed.
+
+These runs cannot resolve a loss of 10%. A rate is the mean of fewer than ten waves, and single waves differ by up to a factor of two with the node killed.
+The nine metadata runs have a median of 0.90 and a minimum of 0.82, so a duration of 15 s can probably miss 0.8 on an idle machine too.
+A possible cause, not tested: a faulty metadata node still uses the shared cores and disk, and a killed one does not.
