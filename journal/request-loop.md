@@ -68,3 +68,13 @@ The dispatcher now knows the READs in progress: 21 a second. The first test pass
 | Notify through a cloned device in another process | Not built. While any clone is open, requests that were not read yet stay queued |
 | The successor aborts the connection | Not built. It cannot start before the old process has exited |
 | A child with a parent-death signal writes to fusectl's `abort` | Chosen. A pipe cannot be the trigger, because the blocked thread keeps it open too. A kill of the whole cgroup defeats it |
+
+## Checks for killed callers
+
+Each blocked request read `/proc` every 250 ms. With 3,000 of them that took 61% of the mount's CPU time.
+
+| Option | Verdict |
+| --- | --- |
+| At most 128 checks per 250 ms | Not enough alone: a kill takes up to 6 s at 3,000 requests |
+| Check only after an INTERRUPT | Not enough alone: the kernel sends one per request, which a handled signal can use up, and none for asynchronous requests |
+| Both: an INTERRUPT exempts the next check from the limit | Chosen. Each blocked request still wakes every 250 ms, for a map lookup. That cost was not measured |

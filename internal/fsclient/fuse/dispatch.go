@@ -64,9 +64,12 @@ func (d *dispatcher) serveRequests() {
 
 func (d *dispatcher) serveRequest(request requestloop.Request) {
 	header := requestloop.GetInput[fuse.InHeader](request)
-	if header.Opcode == requestloop.OpcodeInterrupt &&
-		d.activeReads.get(requestloop.GetInput[fuse.InterruptIn](request).Unique) {
-		return // go-fuse would reply EAGAIN, and the kernel would repeat the INTERRUPT ahead of all other requests.
+	if header.Opcode == requestloop.OpcodeInterrupt {
+		requestID := requestloop.GetInput[fuse.InterruptIn](request).Unique
+		d.fs.killChecks.recordInterrupt(requestID)
+		if d.activeReads.get(requestID) {
+			return // go-fuse would reply EAGAIN, and the kernel would repeat the INTERRUPT ahead of all other requests.
+		}
 	}
 	buffer := bufpool.Get(maxPlainReplyBytes + getReplyPayloadBytes(request))
 	defer bufpool.Put(buffer)

@@ -55,8 +55,8 @@ type fileSystem struct {
 	// releasingCount is the number of handles that have left fileHandles and may
 	// still be saving.
 	releasingCount atomic.Int64
-	// killWatchCount is the number of requests in cancelOnKill.
-	killWatchCount atomic.Int32
+	// killChecks schedules the checks of the requests in cancelOnKill.
+	killChecks killCheckScheduler
 }
 
 func newFileSystem(ctx context.Context, client *fsclient.Client, options Options) (*fileSystem, error) {

@@ -12,14 +12,6 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 )
 
-// killCheckInterval is how often a blocked request checks whether its caller was killed.
-// An exit can take one interval for the call, and one for each descriptor with unsaved bytes.
-const killCheckInterval = 250 * time.Millisecond
-
-// maxKillChecksPerInterval lengthens the interval if more requests are blocked. Each check reads /proc, so
-// thousands of them would take the CPU from the requests for which they wait.
-const maxKillChecksPerInterval = 128
-
 // requestContext is the context of one request. It ends only if the caller is
 // killed meanwhile, because the kernel does not let a thread die before the reply.
 //
@@ -28,6 +20,7 @@ const maxKillChecksPerInterval = 128
 type requestContext struct {
 	fs         *fileSystem
 	node       *kernelNode
+	id         uint64
 	opcode     uint32
 	length     uint32
 	thread     threadID
@@ -49,7 +42,7 @@ type killWatch struct {
 func (fs *fileSystem) beginRequest(header *fuse.InHeader) (*requestContext, *kernelNode) {
 	r := &requestContext{
 		fs: fs, node: fs.nodes.get(nodeID(header.NodeId)), opcode: header.Opcode, length: header.Length,
-		thread: threadID(header.Pid), startTime: time.Now(),
+		id: header.Unique, thread: threadID(header.Pid), startTime: time.Now(),
 	}
 	fs.gate.countRequest(r, 1)
 	return r, r.node
@@ -90,16 +83,14 @@ func (r *requestContext) getValues() context.Context {
 }
 
 func (r *requestContext) cancelOnKill(cancel context.CancelFunc) {
-	r.fs.killWatchCount.Add(1)
-	defer r.fs.killWatchCount.Add(-1)
-	for !r.isFinished.Load() {
+	r.fs.killChecks.runChecks(r.id, &r.isFinished, func() bool {
 		// Only read-ahead outlives its thread. The kernel repeats it for any other reader.
-		if (procfs.HasExited(r.thread) || procfs.IsKilled(r.thread)) && !r.isFinished.Load() {
+		isKilled := procfs.HasExited(r.thread) || procfs.IsKilled(r.thread)
+		if isKilled && !r.isFinished.Load() {
 			cancel()
-			return
 		}
-		time.Sleep(killCheckInterval * time.Duration(1+r.fs.killWatchCount.Load()/maxKillChecksPerInterval))
-	}
+		return isKilled
+	})
 }
 
 // finish records the request's metrics. Work that it started in the background continues.
