@@ -51,3 +51,7 @@ usually gets the address that was just freed. The mount can still have the previ
 
 Wrong guesses: that seed 4 showed a gap in the close notices, and that the wait alone cured the second case. That left 2 of 6, because the RELEASE
 can unlock before the FLUSH does.
+
+A killed process's lock also ended before its save if it had locked through one descriptor and written through another: the next holder saw
+0 of 524,288 bytes in 3 of 3 trials. The guess was that this needs a new process with the same id, but the killed process's own second FLUSH suffices.
+Now only the orphaned FLUSH ends those locks. Later closes and unlocks with that id ignore them, and the RELEASE waits for it.

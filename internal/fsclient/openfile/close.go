@@ -25,25 +25,30 @@ func (h *Handle) Flush(ctx context.Context, closer Actor) error {
 	h.isFlushed.Store(true)
 	h.lastCloser.Store(uint32(closer.Thread))
 	h.announceMappingAtFlush(closer)
-	held := f.getHeldLock(owner)
+	held := f.getOwnLock(owner)
 	if held != nil || h.hasRequestedLock.Load() {
 		defer h.announceClose(closer)
 	}
 	if held == nil && (!h.needsSave() || h.isUnrelatedProcess(closer)) {
 		return nil
 	}
-	return f.runDetached(ctx, evaluate(f, h.listCopiesLocked), func(ctx context.Context) error {
+	done := make(chan struct{})
+	if held != nil {
+		held.release.flushCount.Add(1)
+		defer held.release.recordOrphanedFlush(ctx, done)
+	}
+	return f.runDetached(ctx, evaluate(f, h.listCopiesLocked), func(ctx context.Context) (err error) {
+		defer close(done)
 		if held != nil {
-			held.flushCount.Add(1)
-			defer held.flushCount.Add(-1)
+			defer held.release.flushCount.Add(-1)
+			err = h.saveLockedWrites(ctx, owner)
 		}
-		err := h.saveLockedWrites(ctx, owner)
 		if h.IsWritable() {
 			err = cmp.Or(err, h.Sync(ctx))
 		}
 		// The client repeats an unlock that fails, so the close does not report that failure.
 		_ = f.releaseLocks(ctx, func(_ lockOwner, current *heldLock) bool {
-			return held != nil && current.flushCount == held.flushCount // A later owner may have the same id.
+			return held != nil && current.release == held.release // A later owner may have the same id.
 		})
 		return err
 	})
@@ -65,6 +70,7 @@ func (h *Handle) Close(ctx context.Context) (err error) {
 // Discard is Close without the save. Only one of the two may be called, once.
 func (h *Handle) Discard(ctx context.Context) error {
 	f := h.file
+	h.waitForOrphanedFlushes(ctx)
 	err := f.releaseLocks(ctx, func(_ lockOwner, held *heldLock) bool { return held.handle == h })
 	f.table.lockHolders.removeHandle(h)
 	f.mu.Lock()

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"sync/atomic"
 	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
@@ -29,8 +28,8 @@ type heldLock struct {
 	handle *Handle
 	// Every locked byte is in [start, end].
 	start, end uint64
-	// flushCount is the number of running Flush calls that will end the locks. The owner's records share it.
-	flushCount *atomic.Int32
+	// release is shared by the owner's records, so it distinguishes them from those of a later owner with its id.
+	release *lockRelease
 	// exclusive has the exclusive fcntl locks that the shard has confirmed. File.mu guards it, because
 	// the owner's next record reuses its memory.
 	exclusive filedata.RangeSet
@@ -49,7 +48,7 @@ func (owner lockOwner) newLock(lockType namespacepb.LockType) *namespacepb.Lock 
 type LockRequest struct {
 	Lock   *namespacepb.Lock
 	Thread procfs.ThreadID
-	// BeginWait is called after a conflict. The request then waits until the returned context
+	// BeginWait is called before each wait. The request then waits until the returned context
 	// ends, and fails with EINTR. If it is nil, a conflict gives EAGAIN.
 	BeginWait func() (context.Context, context.CancelFunc)
 	// IsDescriptionLock may be nil. It reports whether the kernel asks for an open file description lock.
@@ -58,27 +57,17 @@ type LockRequest struct {
 
 // SetLock takes, converts or releases the lock that request describes (F6).
 func (h *Handle) SetLock(ctx context.Context, request LockRequest) error {
-	if request.Lock.Type == namespacepb.LockType_LOCK_TYPE_UNLOCK {
-		copies := evaluate(h.file, h.listCopiesLocked)
-		return h.file.runDetached(ctx, copies, func(ctx context.Context) error { return h.setLock(ctx, request) })
-	}
-	return h.setLock(ctx, request)
-}
-
-func (h *Handle) setLock(ctx context.Context, request LockRequest) error {
 	f, lock := h.file, request.Lock
 	h.hasRequestedLock.Store(true)
 	h.recordUser(request.Thread)
 	// Releasing an exclusive lock publishes what was written under it.
-	var saveErr error
-	if lock.Type != namespacepb.LockType_LOCK_TYPE_EXCLUSIVE {
-		saveErr = h.saveLockedWrites(ctx, getOwner(lock))
-	}
 	if lock.Type == namespacepb.LockType_LOCK_TYPE_UNLOCK {
-		return cmp.Or(saveErr, f.saveSQLiteCheckpoint(ctx, lock), f.unlockRange(ctx, lock))
+		return h.saveAndUnlock(ctx, lock)
 	}
-	if saveErr != nil {
-		return saveErr
+	if lock.Type != namespacepb.LockType_LOCK_TYPE_EXCLUSIVE {
+		if err := h.saveLockedWrites(ctx, getOwner(lock)); err != nil {
+			return err
+		}
 	}
 	result, err := h.acquireLock(ctx, request)
 	if err != nil {
@@ -91,7 +80,7 @@ func (h *Handle) setLock(ctx context.Context, request LockRequest) error {
 		err = h.view.refreshLockedReaders(ctx)
 	}
 	if err != nil {
-		return cmp.Or(f.unlockRange(ctx, lock), err)
+		return cmp.Or(f.unlockRange(ctx, lock, f.getHeldLock(getOwner(lock))), err)
 	}
 	if h.isReader {
 		return nil
@@ -161,12 +150,26 @@ func (h *Handle) tryLock(ctx context.Context, request LockRequest) (metaclient.R
 	return result, err
 }
 
-// unlockRange releases the range of lock, whatever its type.
-func (f *File) unlockRange(ctx context.Context, lock *namespacepb.Lock) error {
+// saveAndUnlock saves the writes under the locks of lock's owner, and releases the range of lock.
+func (h *Handle) saveAndUnlock(ctx context.Context, lock *namespacepb.Lock) error {
+	f, held := h.file, h.file.getOwnLock(getOwner(lock))
+	return f.runDetached(ctx, evaluate(f, h.listCopiesLocked), func(ctx context.Context) (err error) {
+		if held != nil {
+			err = h.saveLockedWrites(ctx, getOwner(lock))
+		}
+		return cmp.Or(err, f.saveSQLiteCheckpoint(ctx, lock), f.unlockRange(ctx, lock, held))
+	})
+}
+
+// unlockRange releases the range of lock, whatever its type, unless held is nil or its locks have ended.
+func (f *File) unlockRange(ctx context.Context, lock *namespacepb.Lock, held *heldLock) error {
 	unlock := lock.CloneVT()
 	unlock.Type = namespacepb.LockType_LOCK_TYPE_UNLOCK
 	f.lockMu.Lock()
 	defer f.lockMu.Unlock()
+	if current := f.getHeldLock(getOwner(lock)); held == nil || current == nil || current.release != held.release {
+		return nil
+	}
 	return f.unlock(ctx, unlock)
 }
 
@@ -222,7 +225,7 @@ func (f *File) getHeldLock(owner lockOwner) *heldLock {
 func (f *File) recordLock(h *Handle, lock *namespacepb.Lock, isConfirmed bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	held := heldLock{start: lock.Start, end: lock.End, flushCount: new(atomic.Int32)}
+	held := heldLock{start: lock.Start, end: lock.End, release: new(lockRelease)}
 	if previous := f.locks[getOwner(lock)]; previous != nil {
 		held = *previous
 	}

@@ -1,6 +1,7 @@
 package openfile
 
 import (
+	"context"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -28,9 +29,14 @@ func TestLockWaitsOnlyForAPreviousOwnerWithItsID(t *testing.T) {
 		previous.isFlushed.Store(true)
 		require.Zero(t, measureWait(), "a process locks through two handles")
 
-		flushCount := f.getHeldLock(owner).flushCount
+		flushCount := &f.getHeldLock(owner).release.flushCount
 		flushCount.Add(1)
 		require.ErrorIs(t, next.waitForPreviousOwner(t.Context(), request), syscall.EAGAIN)
+		interrupted := request
+		interrupted.BeginWait = func() (context.Context, context.CancelFunc) {
+			return context.WithTimeout(t.Context(), time.Minute)
+		}
+		require.ErrorIs(t, next.waitForPreviousOwner(t.Context(), interrupted), syscall.EINTR)
 		time.AfterFunc(time.Second, func() { flushCount.Add(-1) })
 		require.Equal(t, time.Second, measureWait(), "the Flush of a killed process is running")
 
