@@ -46,21 +46,8 @@ func TestLockOfAKilledProcessEndsAfterItsSave(t *testing.T) {
 	for _, operation := range []string{"none", "close", "unlock"} {
 		a, b := f.getPaths(operation)
 		saveFile(t, a, "")
-		parent := exec.Command("python3", "-c", killedHolderScript, a, operation)
-		input, err := parent.StdinPipe()
-		require.NoError(t, err)
-		output, err := parent.StdoutPipe()
-		require.NoError(t, err)
-		require.NoError(t, parent.Start())
-		t.Cleanup(func() { require.NoError(t, errors.Join(input.Close(), parent.Wait())) })
-		_, err = output.Read(make([]byte, 1)) // The holder has written.
-		require.NoError(t, err)
-		resumeStorage := f.pauseStorageNodes(t)
-		_, err = input.Write([]byte("\n"))
-		require.NoError(t, err)
-		_, err = output.Read(make([]byte, 1)) // Both children have exited.
-		require.NoError(t, err)
-
+		waitForLine, resumeStorage := f.killHolderDuringOutage(t, killedHolderScript, a, operation)
+		waitForLine() // Both children have exited.
 		contender := openFile(t, b, os.O_RDWR)
 		time.AfterFunc(300*time.Millisecond, resumeStorage)
 		require.NoError(t, setRangeLock(contender, unix.F_SETLKW, unix.F_WRLCK, 0, 0))
@@ -71,28 +58,66 @@ func TestLockOfAKilledProcessEndsAfterItsSave(t *testing.T) {
 	}
 }
 
-// The next open reuses the owner id of a description whose RELEASE still saves the stores to its mapping.
+// flockSuccessorScript kills a child that has written under a flock lock. It then requests that lock through
+// new descriptions, one of which usually has the child's owner id, and prints a line at each grant.
+const flockSuccessorScript = `
+import fcntl, os, signal, sys, threading
+holder = os.fork()
+if holder == 0:
+    descriptor = os.open(sys.argv[1], os.O_WRONLY)
+    fcntl.flock(descriptor, fcntl.LOCK_EX)
+    os.write(descriptor, os.urandom(1 << 19))
+    os.write(1, b"\n")
+    signal.pause()
+os.read(0, 1)
+os.kill(holder, signal.SIGKILL)
+os.waitpid(holder, 0)
+os.write(1, b"\n")
+def acquire_lock(descriptor):
+    fcntl.flock(descriptor, fcntl.LOCK_EX)
+    os.write(1, b"\n")
+    os.close(descriptor)
+descriptors = [os.open(sys.argv[1], os.O_RDONLY) for _ in range(32)]
+for descriptor in descriptors:
+    threading.Thread(target=acquire_lock, args=[descriptor]).start()
+`
+
 func TestFlockWaitsForTheSaveOfAClosedDescription(t *testing.T) {
+	requirePrograms(t, "python3")
 	t.Parallel()
 	f := newFixture(t, startCluster(t))
 	pinToOneCPU(t)
 	for index := range 3 {
 		a, b := f.getPaths(strconv.Itoa(index))
-		expected := makeRandomContent(mebibyte / 2)
-		saveFile(t, a, makeRandomContent(len(expected)))
-		closed := openFile(t, a, os.O_RDWR)
-		require.NoError(t, unix.Flock(int(closed.Fd()), unix.LOCK_EX))
-		mapping, err := unix.Mmap(int(closed.Fd()), 0, len(expected), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-		require.NoError(t, err)
-		require.NoError(t, closed.Close())
-		copy(mapping, expected)
-		resumeStorage := f.pauseStorageNodes(t)
-		time.AfterFunc(time.Second, resumeStorage)
-		require.NoError(t, unix.Munmap(mapping))
-
-		successor := openFile(t, a, os.O_RDWR)
-		require.NoError(t, unix.Flock(int(successor.Fd()), unix.LOCK_EX))
-		require.True(t, loadFile(t, b) == expected, "flock returned before the previous holder's save")
+		saveFile(t, a, "")
+		waitForLine, resumeStorage := f.killHolderDuringOutage(t, flockSuccessorScript, a)
+		waitForLine() // The holder has exited.
+		time.AfterFunc(500*time.Millisecond, resumeStorage)
+		waitForLine() // A new description has the lock.
+		assert.EqualValues(t, 1<<19, statPath(t, b).Size, "file size at the first grant, in trial %d", index)
 		resumeStorage()
 	}
+}
+
+// killHolderDuringOutage starts a Python script and waits for its first line. It then pauses the storage nodes,
+// and sends the line at which the script kills its child.
+func (f fixture) killHolderDuringOutage(
+	t *testing.T, script string, arguments ...string,
+) (waitForLine, resumeStorage func()) {
+	parent := exec.Command("python3", append([]string{"-c", script}, arguments...)...)
+	input, err := parent.StdinPipe()
+	require.NoError(t, err)
+	output, err := parent.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, parent.Start())
+	t.Cleanup(func() { require.NoError(t, errors.Join(input.Close(), parent.Wait())) })
+	waitForLine = func() {
+		_, err := output.Read(make([]byte, 1))
+		require.NoError(t, err)
+	}
+	waitForLine()
+	resumeStorage = f.pauseStorageNodes(t)
+	_, err = input.Write([]byte("\n"))
+	require.NoError(t, err)
+	return waitForLine, resumeStorage
 }
