@@ -60,3 +60,39 @@ A second run, on 94ef78b, had all eight mounts on one machine and so one clock. 
 55,434 operations, no failure and no violation. Prefer that set-up.
 
 An earlier attempt had no result, because the copied configuration was not synced and the power loss emptied it.
+
+A third run, on 9b732a2, cut all servers once, and then two metadata and three storage nodes: 63,326 operations, no failure, no violation, and a clean `fsck`.
+
+## After client-confirmed reads, the request loop and popular paths
+
+The manual's figures are from these runs. Each column had its own 17 machines, on 0f5c2ae. The second and fourth ran the systems in reverse order.
+
+| Workload | System | 1 | 2 | 3 | 4 | 5 |
+| --- | --- | --: | --: | --: | --: | --: |
+| Wave | Vulcan | 446 (526) | 498 (620) | 426 (563) | 357 (475) | 249 (507) |
+| | Release 0.3.0, 2,200 jobs | 256 (308) | 320 (369) | 254 (313) | 204 (265) | 203 (279) |
+| | MooseFS | 80 (129) | 122 (178) | 63 (118) | 61 (111) | 49 (61) |
+| | CephFS | 99 (128) | 98 (124) | 84 (175) | 47 (99) | 84 (140) |
+| Each job on one mount | Vulcan | 478 (582) | 396 (532) | 532 (620) | 315 (358) | 423 (626) |
+| | Release 0.3.0 | 332 (394) | 242 (291) | 241 (302) | 283 (339) | 268 (349) |
+| | MooseFS | 91 (125) | 74 (122) | 58 (84) | 87 (119) | 73 (105) |
+| | CephFS | 145 (224) | 76 (88) | 108 (225) | 99 (194) | 110 (217) |
+| `publish`, per second | Vulcan | 315 | 242 | 261 | 258 | 199 |
+| | MooseFS | 234 | 179 | 201 | 182 | 226 |
+
+The wave is still 1.7 times 0.3.0, so [shorter reads](metadata-round-trips.md) and [cheaper requests](request-loop.md) did not move it.
+On one mount it is 1.6 times, where two earlier pairs gave 2.1. Single pairs range from 1.1 to 2.2, and the two commits were not compared directly in that mode.
+One caller took 15.7 s for all steps, and 37.0 s with 0.3.0, in one pair. That pair and `large-files` ran on 6c79f22, and the wave on one machine on 9e66f0d.
+
+**Wrong guess.** One run with the congestion control `cubic` instead of BBR shortened mutations from 12.0 to 10.4 ms. A closer comparison, with Reno, showed no gain.
+
+**Half-failed machines** ran on 46e3564. `status` named them after 1 to 21 s, with two exceptions: a lossy storage node once took 32 s, and a client at
+1 Mbit/s was not named in 30 s. It also reported the handoffs of hedged puts as a problem. All three were changed. On 6dc7a7a, which also ran the storage
+node at 1 Mbit/s, it named that client after 9 s, but still reported 21 missing copies for 4 s without a fault. The waves with slow disks, and the first with that client, were ended before their reports.
+
+**64 clients** ran on 6dc7a7a: 1,908 (2,298) against 729 (792) for 0.3.0, whose listing p99 was 7.8 s.
+
+**Full size** ran on 6c79f22. Both it and the 1/20 cluster were 30% slower than on the earlier machines. Stalled links are the likely cause, but no
+run compared the two commits. The metadata load's p99 fell from 1.1 and 5.2 s to 0.26 s, and directory renames from 7 s to 1.5 s or less.
+Eight storage nodes were declared impaired, all on one machine whose links had stalled. Copying the results overlapped the start of the wave with failures,
+whose longest `stat` began 20 s before the failures.
