@@ -102,6 +102,9 @@ the manual allows. Three calls of `stat` saw a link count of 0 during an `rmdir`
 - Old disks were file copies, which a node recognizes. Nothing ran on separate machines or through the SMB gateway.
 - Under successive faults, a few changes of registers took over 20 s. None failed.
 
+All 16 runs passed again on 3b7b03b, after the last fixes of locks, with 515,000 operations of the harness. The system's author ran that
+repeat, and was the second reviewer of the changes for findings 2 and 3.
+
 ## An earlier state of 0.4.0
 
 A model that wrote none of the system found two wrong answers from `stat`, and no lost data, stale name, stale content or
