@@ -22,7 +22,7 @@ func TestEntriesCarryTheFormatThatTheShardHasLogged(t *testing.T) {
 	require.Equal(t, version.Format1, getEntryFormat())
 	cluster.RaiseFormat()
 	cluster.Shards[0].ChangeLeader()
-	require.Equal(t, version.Format2, getEntryFormat())
+	require.Equal(t, version.NewestFormat, getEntryFormat())
 }
 
 func TestEntryOfAnUnknownFormatStopsTheReplica(t *testing.T) {
