@@ -1452,8 +1452,15 @@ type MetadataDiskReport struct {
 	DamagedDirectories []string `protobuf:"bytes,5,rep,name=damaged_directories,json=damagedDirectories,proto3" json:"damaged_directories,omitempty"`
 	// Why the node cannot write its membership file. Usually empty.
 	MembershipFileError string `protobuf:"bytes,6,opt,name=membership_file_error,json=membershipFileError,proto3" json:"membership_file_error,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// For which nodes the node's replicas wait, and why. Usually empty.
+	ReplicaWait string `protobuf:"bytes,7,opt,name=replica_wait,json=replicaWait,proto3" json:"replica_wait,omitempty"`
+	// The groups whose leader has replaced commits that the node holds.
+	ConflictingGroupIds []uint32 `protobuf:"varint,8,rep,packed,name=conflicting_group_ids,json=conflictingGroupIds,proto3" json:"conflicting_group_ids,omitempty"`
+	// Another node might hold commits that this one has lost. witness_addresses are those that it still asks.
+	LacksWitnesses   bool     `protobuf:"varint,9,opt,name=lacks_witnesses,json=lacksWitnesses,proto3" json:"lacks_witnesses,omitempty"`
+	WitnessAddresses []string `protobuf:"bytes,10,rep,name=witness_addresses,json=witnessAddresses,proto3" json:"witness_addresses,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *MetadataDiskReport) Reset() {
@@ -1526,6 +1533,34 @@ func (x *MetadataDiskReport) GetMembershipFileError() string {
 		return x.MembershipFileError
 	}
 	return ""
+}
+
+func (x *MetadataDiskReport) GetReplicaWait() string {
+	if x != nil {
+		return x.ReplicaWait
+	}
+	return ""
+}
+
+func (x *MetadataDiskReport) GetConflictingGroupIds() []uint32 {
+	if x != nil {
+		return x.ConflictingGroupIds
+	}
+	return nil
+}
+
+func (x *MetadataDiskReport) GetLacksWitnesses() bool {
+	if x != nil {
+		return x.LacksWitnesses
+	}
+	return false
+}
+
+func (x *MetadataDiskReport) GetWitnessAddresses() []string {
+	if x != nil {
+		return x.WitnessAddresses
+	}
+	return nil
 }
 
 // GroupReport is a leader's view of its Raft group.
@@ -1967,7 +2002,7 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\x04disk\x18\n" +
 	" \x01(\v2\".vulcan.control.MetadataDiskReportR\x04disk\x12#\n" +
 	"\rrevoked_names\x18\v \x03(\tR\frevokedNames\x12D\n" +
-	"\x0ffollowed_groups\x18\x0f \x03(\v2\x1b.vulcan.control.GroupReportR\x0efollowedGroups\"\xf1\x01\n" +
+	"\x0ffollowed_groups\x18\x0f \x03(\v2\x1b.vulcan.control.GroupReportR\x0efollowedGroups\"\x9e\x03\n" +
 	"\x12MetadataDiskReport\x12'\n" +
 	"\x0favailable_bytes\x18\x01 \x01(\x04R\x0eavailableBytes\x12\x15\n" +
 	"\x06is_low\x18\x02 \x01(\bR\x05isLow\x12\x17\n" +
@@ -1975,7 +2010,12 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"is_stalled\x18\x04 \x01(\bR\tisStalled\x12/\n" +
 	"\x13damaged_directories\x18\x05 \x03(\tR\x12damagedDirectories\x122\n" +
-	"\x15membership_file_error\x18\x06 \x01(\tR\x13membershipFileError\"\xd9\x01\n" +
+	"\x15membership_file_error\x18\x06 \x01(\tR\x13membershipFileError\x12!\n" +
+	"\freplica_wait\x18\a \x01(\tR\vreplicaWait\x122\n" +
+	"\x15conflicting_group_ids\x18\b \x03(\rR\x13conflictingGroupIds\x12'\n" +
+	"\x0flacks_witnesses\x18\t \x01(\bR\x0elacksWitnesses\x12+\n" +
+	"\x11witness_addresses\x18\n" +
+	" \x03(\tR\x10witnessAddresses\"\xd9\x01\n" +
 	"\vGroupReport\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +

@@ -17,3 +17,6 @@ var (
 // GetTerm lets a client confirm a ReadQuorum. Any replica answers at once.
 var GetTerm = rpc.NewMethod[GetTermRequest, GetTermResponse](104, "multiraft.GetTerm",
 	pki.RoleClient|pki.RoleAdmin|pki.RoleMeta)
+
+// DeclareLost ends the waits of one node's replicas for disks that will never return.
+var DeclareLost = rpc.NewMethod[DeclareLostRequest, DeclareLostResponse](105, "multiraft.DeclareLost", pki.RoleAdmin)

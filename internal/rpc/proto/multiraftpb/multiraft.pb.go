@@ -73,7 +73,7 @@ func (x Notice_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Notice_Kind.Descriptor instead.
 func (Notice_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{11, 0}
+	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{12, 0}
 }
 
 // Entry is a raftpb.Entry without pointer fields.
@@ -317,9 +317,13 @@ func (x *Replica) GetIsLearner() bool {
 
 // Configuration is the actual and the desired placement of a group.
 type Configuration struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Replicas      []*Replica             `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	Membership    *Membership            `protobuf:"bytes,2,opt,name=membership,proto3" json:"membership,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Replicas   []*Replica             `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	Membership *Membership            `protobuf:"bytes,2,opt,name=membership,proto3" json:"membership,omitempty"`
+	// The first committed entry of each recent term, oldest first. Terms may be missing.
+	TermStarts []*Entry `protobuf:"bytes,3,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
+	// The voter that the last change removed, or 0. A majority may not know yet that the change is committed.
+	LastRemovedId uint64 `protobuf:"varint,4,opt,name=last_removed_id,json=lastRemovedId,proto3" json:"last_removed_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -366,6 +370,20 @@ func (x *Configuration) GetMembership() *Membership {
 		return x.Membership
 	}
 	return nil
+}
+
+func (x *Configuration) GetTermStarts() []*Entry {
+	if x != nil {
+		return x.TermStarts
+	}
+	return nil
+}
+
+func (x *Configuration) GetLastRemovedId() uint64 {
+	if x != nil {
+		return x.LastRemovedId
+	}
+	return 0
 }
 
 // Bootstrap is the first initial member's decision to create a cluster.
@@ -439,8 +457,12 @@ type Identity struct {
 	// The number of ids, from disk_id on through creation_ids, whose rollback was
 	// reported. No replica has one of them, and the last creation id is never among them.
 	RetiredIdCount uint32 `protobuf:"varint,7,opt,name=retired_id_count,json=retiredIdCount,proto3" json:"retired_id_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Above that of every earlier start of the node, as far as the log and the high-water mark show.
+	StartCount uint64 `protobuf:"varint,8,opt,name=start_count,json=startCount,proto3" json:"start_count,omitempty"`
+	// The first and the latest boots that wrote to this log, oldest first.
+	Boots         []*Boot `protobuf:"bytes,9,rep,name=boots,proto3" json:"boots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
@@ -522,6 +544,73 @@ func (x *Identity) GetRetiredIdCount() uint32 {
 	return 0
 }
 
+func (x *Identity) GetStartCount() uint64 {
+	if x != nil {
+		return x.StartCount
+	}
+	return 0
+}
+
+func (x *Identity) GetBoots() []*Boot {
+	if x != nil {
+		return x.Boots
+	}
+	return nil
+}
+
+// Boot says that the records after `sequence` were written under the boot_id `id`.
+type Boot struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Boot) Reset() {
+	*x = Boot{}
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Boot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Boot) ProtoMessage() {}
+
+func (x *Boot) ProtoReflect() protoreflect.Message {
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Boot.ProtoReflect.Descriptor instead.
+func (*Boot) Descriptor() ([]byte, []int) {
+	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Boot) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Boot) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
 // PeerProgress is the highest log sequence number that a disk has reported. disk_id
 // may also be one of its creation_ids.
 type PeerProgress struct {
@@ -537,7 +626,7 @@ type PeerProgress struct {
 
 func (x *PeerProgress) Reset() {
 	*x = PeerProgress{}
-	mi := &file_multiraftpb_multiraft_proto_msgTypes[7]
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +638,7 @@ func (x *PeerProgress) String() string {
 func (*PeerProgress) ProtoMessage() {}
 
 func (x *PeerProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraftpb_multiraft_proto_msgTypes[7]
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +651,7 @@ func (x *PeerProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerProgress.ProtoReflect.Descriptor instead.
 func (*PeerProgress) Descriptor() ([]byte, []int) {
-	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{7}
+	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PeerProgress) GetDiskId() uint64 {
@@ -608,9 +697,11 @@ type ReplicaUpdate struct {
 	Entries []*Entry `protobuf:"bytes,7,rep,name=entries,proto3" json:"entries,omitempty"`
 	// With replica_id 0: the group's keys are to be deleted too.
 	IsRemoved bool `protobuf:"varint,8,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
-	// The replica was found in a copied directory, and may still lack entries or
+	// The replica was found in a copied, old or damaged directory, and may still lack entries or
 	// votes of its past.
 	IsCopied bool `protobuf:"varint,9,opt,name=is_copied,json=isCopied,proto3" json:"is_copied,omitempty"`
+	// With is_copied: the only evidence is an invalid last record, which a power loss can cause too.
+	MayBeTorn bool `protobuf:"varint,11,opt,name=may_be_torn,json=mayBeTorn,proto3" json:"may_be_torn,omitempty"`
 	// One of Identity.creation_ids, or 0.
 	CreationId    uint64 `protobuf:"fixed64,10,opt,name=creation_id,json=creationId,proto3" json:"creation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -619,7 +710,7 @@ type ReplicaUpdate struct {
 
 func (x *ReplicaUpdate) Reset() {
 	*x = ReplicaUpdate{}
-	mi := &file_multiraftpb_multiraft_proto_msgTypes[8]
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +722,7 @@ func (x *ReplicaUpdate) String() string {
 func (*ReplicaUpdate) ProtoMessage() {}
 
 func (x *ReplicaUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraftpb_multiraft_proto_msgTypes[8]
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,7 +735,7 @@ func (x *ReplicaUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaUpdate.ProtoReflect.Descriptor instead.
 func (*ReplicaUpdate) Descriptor() ([]byte, []int) {
-	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{8}
+	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReplicaUpdate) GetGroup() uint32 {
@@ -710,6 +801,13 @@ func (x *ReplicaUpdate) GetIsCopied() bool {
 	return false
 }
 
+func (x *ReplicaUpdate) GetMayBeTorn() bool {
+	if x != nil {
+		return x.MayBeTorn
+	}
+	return false
+}
+
 func (x *ReplicaUpdate) GetCreationId() uint64 {
 	if x != nil {
 		return x.CreationId
@@ -729,7 +827,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_multiraftpb_multiraft_proto_msgTypes[9]
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +839,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraftpb_multiraft_proto_msgTypes[9]
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +852,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{9}
+	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LogRecord) GetIdentity() *Identity {
@@ -800,7 +898,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_multiraftpb_multiraft_proto_msgTypes[10]
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +910,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraftpb_multiraft_proto_msgTypes[10]
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +923,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{10}
+	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Message) GetGroup() uint32 {
@@ -927,7 +1025,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_multiraftpb_multiraft_proto_msgTypes[11]
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1037,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraftpb_multiraft_proto_msgTypes[11]
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1050,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{11}
+	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Notice) GetKind() Notice_Kind {
@@ -1006,15 +1104,23 @@ type ReplicaPosition struct {
 	LogTerm   uint64                 `protobuf:"varint,4,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
 	Index     uint64                 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
 	// The voters as of the commit index.
-	VoterIds      []uint64 `protobuf:"varint,6,rep,packed,name=voter_ids,json=voterIds,proto3" json:"voter_ids,omitempty"`
-	Commit        uint64   `protobuf:"varint,7,opt,name=commit,proto3" json:"commit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	VoterIds []uint64 `protobuf:"varint,6,rep,packed,name=voter_ids,json=voterIds,proto3" json:"voter_ids,omitempty"`
+	Commit   uint64   `protobuf:"varint,7,opt,name=commit,proto3" json:"commit,omitempty"`
+	// Release 0.4.0 omits the remaining fields. voter_addresses is parallel to voter_ids.
+	VoterAddresses []string `protobuf:"bytes,8,rep,name=voter_addresses,json=voterAddresses,proto3" json:"voter_addresses,omitempty"`
+	CommitTerm     uint64   `protobuf:"varint,9,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
+	// That of ReplicaUpdate.
+	IsCopied bool `protobuf:"varint,10,opt,name=is_copied,json=isCopied,proto3" json:"is_copied,omitempty"`
+	// Too few voters have answered the replica since its start to rule out a rollback.
+	LacksWitnesses bool `protobuf:"varint,11,opt,name=lacks_witnesses,json=lacksWitnesses,proto3" json:"lacks_witnesses,omitempty"`
+	HasLeader      bool `protobuf:"varint,12,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaPosition) Reset() {
 	*x = ReplicaPosition{}
-	mi := &file_multiraftpb_multiraft_proto_msgTypes[12]
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1132,7 @@ func (x *ReplicaPosition) String() string {
 func (*ReplicaPosition) ProtoMessage() {}
 
 func (x *ReplicaPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraftpb_multiraft_proto_msgTypes[12]
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1145,7 @@ func (x *ReplicaPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaPosition.ProtoReflect.Descriptor instead.
 func (*ReplicaPosition) Descriptor() ([]byte, []int) {
-	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{12}
+	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReplicaPosition) GetGroup() uint32 {
@@ -1091,6 +1197,41 @@ func (x *ReplicaPosition) GetCommit() uint64 {
 	return 0
 }
 
+func (x *ReplicaPosition) GetVoterAddresses() []string {
+	if x != nil {
+		return x.VoterAddresses
+	}
+	return nil
+}
+
+func (x *ReplicaPosition) GetCommitTerm() uint64 {
+	if x != nil {
+		return x.CommitTerm
+	}
+	return 0
+}
+
+func (x *ReplicaPosition) GetIsCopied() bool {
+	if x != nil {
+		return x.IsCopied
+	}
+	return false
+}
+
+func (x *ReplicaPosition) GetLacksWitnesses() bool {
+	if x != nil {
+		return x.LacksWitnesses
+	}
+	return false
+}
+
+func (x *ReplicaPosition) GetHasLeader() bool {
+	if x != nil {
+		return x.HasLeader
+	}
+	return false
+}
+
 // ProbeReply answers a probe, or refuses a sender whose disk is out of date.
 type ProbeReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1107,7 +1248,7 @@ type ProbeReply struct {
 
 func (x *ProbeReply) Reset() {
 	*x = ProbeReply{}
-	mi := &file_multiraftpb_multiraft_proto_msgTypes[13]
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1260,7 @@ func (x *ProbeReply) String() string {
 func (*ProbeReply) ProtoMessage() {}
 
 func (x *ProbeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraftpb_multiraft_proto_msgTypes[13]
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1273,7 @@ func (x *ProbeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeReply.ProtoReflect.Descriptor instead.
 func (*ProbeReply) Descriptor() ([]byte, []int) {
-	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{13}
+	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ProbeReply) GetBootId() uint64 {
@@ -1187,7 +1328,7 @@ type ReadRound struct {
 
 func (x *ReadRound) Reset() {
 	*x = ReadRound{}
-	mi := &file_multiraftpb_multiraft_proto_msgTypes[14]
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1340,7 @@ func (x *ReadRound) String() string {
 func (*ReadRound) ProtoMessage() {}
 
 func (x *ReadRound) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraftpb_multiraft_proto_msgTypes[14]
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1353,7 @@ func (x *ReadRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRound.ProtoReflect.Descriptor instead.
 func (*ReadRound) Descriptor() ([]byte, []int) {
-	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{14}
+	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadRound) GetGroup() uint32 {
@@ -1273,6 +1414,8 @@ type Envelope struct {
 	// Those of Identity.
 	CreationIds    []uint64 `protobuf:"fixed64,16,rep,packed,name=creation_ids,json=creationIds,proto3" json:"creation_ids,omitempty"`
 	RetiredIdCount uint32   `protobuf:"varint,17,opt,name=retired_id_count,json=retiredIdCount,proto3" json:"retired_id_count,omitempty"`
+	// Those of Identity, while the sender lacks witnesses and the receiver has not answered a probe.
+	Boots []*Boot `protobuf:"bytes,21,rep,name=boots,proto3" json:"boots,omitempty"`
 	// The sender's count of ticks, and the one that it has just seen from the receiver, or 0.
 	Tick     uint64 `protobuf:"varint,13,opt,name=tick,proto3" json:"tick,omitempty"`
 	EchoTick uint64 `protobuf:"varint,14,opt,name=echo_tick,json=echoTick,proto3" json:"echo_tick,omitempty"`
@@ -1295,7 +1438,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_multiraftpb_multiraft_proto_msgTypes[15]
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1450,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraftpb_multiraft_proto_msgTypes[15]
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1463,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{15}
+	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Envelope) GetClusterId() uint64 {
@@ -1384,6 +1527,13 @@ func (x *Envelope) GetRetiredIdCount() uint32 {
 		return x.RetiredIdCount
 	}
 	return 0
+}
+
+func (x *Envelope) GetBoots() []*Boot {
+	if x != nil {
+		return x.Boots
+	}
+	return nil
 }
 
 func (x *Envelope) GetTick() uint64 {
@@ -1479,7 +1629,7 @@ type SnapshotPage struct {
 
 func (x *SnapshotPage) Reset() {
 	*x = SnapshotPage{}
-	mi := &file_multiraftpb_multiraft_proto_msgTypes[16]
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1641,7 @@ func (x *SnapshotPage) String() string {
 func (*SnapshotPage) ProtoMessage() {}
 
 func (x *SnapshotPage) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraftpb_multiraft_proto_msgTypes[16]
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1654,7 @@ func (x *SnapshotPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPage.ProtoReflect.Descriptor instead.
 func (*SnapshotPage) Descriptor() ([]byte, []int) {
-	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{16}
+	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SnapshotPage) GetEnvelope() *Envelope {
@@ -1550,7 +1700,7 @@ type SnapshotPageResponse struct {
 
 func (x *SnapshotPageResponse) Reset() {
 	*x = SnapshotPageResponse{}
-	mi := &file_multiraftpb_multiraft_proto_msgTypes[17]
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1712,7 @@ func (x *SnapshotPageResponse) String() string {
 func (*SnapshotPageResponse) ProtoMessage() {}
 
 func (x *SnapshotPageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraftpb_multiraft_proto_msgTypes[17]
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1725,7 @@ func (x *SnapshotPageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPageResponse.ProtoReflect.Descriptor instead.
 func (*SnapshotPageResponse) Descriptor() ([]byte, []int) {
-	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{17}
+	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{18}
 }
 
 // ReadQuorum accompanies a read for which the leader has not confirmed its term. The read is linearizable if
@@ -1592,7 +1742,7 @@ type ReadQuorum struct {
 
 func (x *ReadQuorum) Reset() {
 	*x = ReadQuorum{}
-	mi := &file_multiraftpb_multiraft_proto_msgTypes[18]
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1754,7 @@ func (x *ReadQuorum) String() string {
 func (*ReadQuorum) ProtoMessage() {}
 
 func (x *ReadQuorum) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraftpb_multiraft_proto_msgTypes[18]
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1767,7 @@ func (x *ReadQuorum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadQuorum.ProtoReflect.Descriptor instead.
 func (*ReadQuorum) Descriptor() ([]byte, []int) {
-	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{18}
+	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadQuorum) GetTerm() uint64 {
@@ -1652,7 +1802,7 @@ type Voter struct {
 
 func (x *Voter) Reset() {
 	*x = Voter{}
-	mi := &file_multiraftpb_multiraft_proto_msgTypes[19]
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1814,7 @@ func (x *Voter) String() string {
 func (*Voter) ProtoMessage() {}
 
 func (x *Voter) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraftpb_multiraft_proto_msgTypes[19]
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1827,7 @@ func (x *Voter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Voter.ProtoReflect.Descriptor instead.
 func (*Voter) Descriptor() ([]byte, []int) {
-	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{19}
+	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Voter) GetReplicaId() uint64 {
@@ -1703,7 +1853,7 @@ type GetTermRequest struct {
 
 func (x *GetTermRequest) Reset() {
 	*x = GetTermRequest{}
-	mi := &file_multiraftpb_multiraft_proto_msgTypes[20]
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1715,7 +1865,7 @@ func (x *GetTermRequest) String() string {
 func (*GetTermRequest) ProtoMessage() {}
 
 func (x *GetTermRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraftpb_multiraft_proto_msgTypes[20]
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1728,7 +1878,7 @@ func (x *GetTermRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTermRequest.ProtoReflect.Descriptor instead.
 func (*GetTermRequest) Descriptor() ([]byte, []int) {
-	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{20}
+	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetTermRequest) GetGroup() uint32 {
@@ -1748,7 +1898,7 @@ type GetTermResponse struct {
 
 func (x *GetTermResponse) Reset() {
 	*x = GetTermResponse{}
-	mi := &file_multiraftpb_multiraft_proto_msgTypes[21]
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1760,7 +1910,7 @@ func (x *GetTermResponse) String() string {
 func (*GetTermResponse) ProtoMessage() {}
 
 func (x *GetTermResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraftpb_multiraft_proto_msgTypes[21]
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1773,7 +1923,7 @@ func (x *GetTermResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTermResponse.ProtoReflect.Descriptor instead.
 func (*GetTermResponse) Descriptor() ([]byte, []int) {
-	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{21}
+	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetTermResponse) GetTerm() uint64 {
@@ -1790,6 +1940,96 @@ func (x *GetTermResponse) GetVoter() *Voter {
 	return nil
 }
 
+type DeclareLostRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The nodes whose disks will never return.
+	Addresses     []string `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeclareLostRequest) Reset() {
+	*x = DeclareLostRequest{}
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeclareLostRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeclareLostRequest) ProtoMessage() {}
+
+func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
+func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
+	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *DeclareLostRequest) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+type DeclareLostResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The groups whose replica on this node waited for one of them.
+	Groups        []uint32 `protobuf:"varint,1,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeclareLostResponse) Reset() {
+	*x = DeclareLostResponse{}
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeclareLostResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeclareLostResponse) ProtoMessage() {}
+
+func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeclareLostResponse.ProtoReflect.Descriptor instead.
+func (*DeclareLostResponse) Descriptor() ([]byte, []int) {
+	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *DeclareLostResponse) GetGroups() []uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
 type Bootstrap_Group struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -1800,7 +2040,7 @@ type Bootstrap_Group struct {
 
 func (x *Bootstrap_Group) Reset() {
 	*x = Bootstrap_Group{}
-	mi := &file_multiraftpb_multiraft_proto_msgTypes[22]
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1812,7 +2052,7 @@ func (x *Bootstrap_Group) String() string {
 func (*Bootstrap_Group) ProtoMessage() {}
 
 func (x *Bootstrap_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraftpb_multiraft_proto_msgTypes[22]
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,12 +2103,15 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
-	"is_learner\x18\x03 \x01(\bR\tisLearner\"z\n" +
+	"is_learner\x18\x03 \x01(\bR\tisLearner\"\xd7\x01\n" +
 	"\rConfiguration\x120\n" +
 	"\breplicas\x18\x01 \x03(\v2\x14.multiraftpb.ReplicaR\breplicas\x127\n" +
 	"\n" +
 	"membership\x18\x02 \x01(\v2\x17.multiraftpb.MembershipR\n" +
-	"membership\"\xb4\x01\n" +
+	"membership\x123\n" +
+	"\vterm_starts\x18\x03 \x03(\v2\x12.multiraftpb.EntryR\n" +
+	"termStarts\x12&\n" +
+	"\x0flast_removed_id\x18\x04 \x01(\x04R\rlastRemovedId\"\xb4\x01\n" +
 	"\tBootstrap\x12\x19\n" +
 	"\bdisk_ids\x18\x01 \x03(\x06R\adiskIds\x124\n" +
 	"\x06groups\x18\x02 \x03(\v2\x1c.multiraftpb.Bootstrap.GroupR\x06groups\x1aV\n" +
@@ -1876,7 +2119,7 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x127\n" +
 	"\n" +
 	"membership\x18\x02 \x01(\v2\x17.multiraftpb.MembershipR\n" +
-	"membership\"\xfb\x01\n" +
+	"membership\"\xc5\x02\n" +
 	"\bIdentity\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -1885,12 +2128,18 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"\vfingerprint\x18\x04 \x01(\tR\vfingerprint\x124\n" +
 	"\tbootstrap\x18\x05 \x01(\v2\x16.multiraftpb.BootstrapR\tbootstrap\x12!\n" +
 	"\fcreation_ids\x18\x06 \x03(\x06R\vcreationIds\x12(\n" +
-	"\x10retired_id_count\x18\a \x01(\rR\x0eretiredIdCount\"\x8c\x01\n" +
+	"\x10retired_id_count\x18\a \x01(\rR\x0eretiredIdCount\x12\x1f\n" +
+	"\vstart_count\x18\b \x01(\x04R\n" +
+	"startCount\x12'\n" +
+	"\x05boots\x18\t \x03(\v2\x11.multiraftpb.BootR\x05boots\"2\n" +
+	"\x04Boot\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x8c\x01\n" +
 	"\fPeerProgress\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12.\n" +
-	"\x13covers_creation_ids\x18\x04 \x01(\bR\x11coversCreationIds\"\xb2\x02\n" +
+	"\x13covers_creation_ids\x18\x04 \x01(\bR\x11coversCreationIds\"\xd2\x02\n" +
 	"\rReplicaUpdate\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -1902,7 +2151,8 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"\aentries\x18\a \x03(\v2\x12.multiraftpb.EntryR\aentries\x12\x1d\n" +
 	"\n" +
 	"is_removed\x18\b \x01(\bR\tisRemoved\x12\x1b\n" +
-	"\tis_copied\x18\t \x01(\bR\bisCopied\x12\x1f\n" +
+	"\tis_copied\x18\t \x01(\bR\bisCopied\x12\x1e\n" +
+	"\vmay_be_torn\x18\v \x01(\bR\tmayBeTorn\x12\x1f\n" +
 	"\vcreation_id\x18\n" +
 	" \x01(\x06R\n" +
 	"creationId\"\xa5\x01\n" +
@@ -1937,7 +2187,7 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fKIND_INVITATION\x10\x01\x12\x15\n" +
 	"\x11KIND_ANNOUNCEMENT\x10\x02\x12\x10\n" +
-	"\fKIND_REMOVAL\x10\x03\"\xc0\x01\n" +
+	"\fKIND_REMOVAL\x10\x03\"\xef\x02\n" +
 	"\x0fReplicaPosition\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -1946,7 +2196,15 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"\blog_term\x18\x04 \x01(\x04R\alogTerm\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x1b\n" +
 	"\tvoter_ids\x18\x06 \x03(\x04R\bvoterIds\x12\x16\n" +
-	"\x06commit\x18\a \x01(\x04R\x06commit\"\xed\x01\n" +
+	"\x06commit\x18\a \x01(\x04R\x06commit\x12'\n" +
+	"\x0fvoter_addresses\x18\b \x03(\tR\x0evoterAddresses\x12\x1f\n" +
+	"\vcommit_term\x18\t \x01(\x04R\n" +
+	"commitTerm\x12\x1b\n" +
+	"\tis_copied\x18\n" +
+	" \x01(\bR\bisCopied\x12'\n" +
+	"\x0flacks_witnesses\x18\v \x01(\bR\x0elacksWitnesses\x12\x1d\n" +
+	"\n" +
+	"has_leader\x18\f \x01(\bR\thasLeader\"\xed\x01\n" +
 	"\n" +
 	"ProbeReply\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12$\n" +
@@ -1960,7 +2218,7 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"\x04from\x18\x03 \x01(\x06R\x04from\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x19\n" +
 	"\bround_id\x18\x05 \x01(\x06R\aroundId\x12\x16\n" +
-	"\x06commit\x18\x06 \x01(\x04R\x06commit\"\xd6\x05\n" +
+	"\x06commit\x18\x06 \x01(\x04R\x06commit\"\xff\x05\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
@@ -1971,7 +2229,8 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"\rboot_sequence\x18\x05 \x01(\x04R\fbootSequence\x12\x1a\n" +
 	"\bsequence\x18\x06 \x01(\x04R\bsequence\x12!\n" +
 	"\fcreation_ids\x18\x10 \x03(\x06R\vcreationIds\x12(\n" +
-	"\x10retired_id_count\x18\x11 \x01(\rR\x0eretiredIdCount\x12\x12\n" +
+	"\x10retired_id_count\x18\x11 \x01(\rR\x0eretiredIdCount\x12'\n" +
+	"\x05boots\x18\x15 \x03(\v2\x11.multiraftpb.BootR\x05boots\x12\x12\n" +
 	"\x04tick\x18\r \x01(\x04R\x04tick\x12\x1b\n" +
 	"\techo_tick\x18\x0e \x01(\x04R\bechoTick\x12\x12\n" +
 	"\x04node\x18\x12 \x01(\rR\x04node\x12\x1d\n" +
@@ -2008,7 +2267,11 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\rR\x05group\"O\n" +
 	"\x0fGetTermResponse\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12(\n" +
-	"\x05voter\x18\x02 \x01(\v2\x12.multiraftpb.VoterR\x05voterB<Z:github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpbb\x06proto3"
+	"\x05voter\x18\x02 \x01(\v2\x12.multiraftpb.VoterR\x05voter\"2\n" +
+	"\x12DeclareLostRequest\x12\x1c\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"-\n" +
+	"\x13DeclareLostResponse\x12\x16\n" +
+	"\x06groups\x18\x01 \x03(\rR\x06groupsB<Z:github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpbb\x06proto3"
 
 var (
 	file_multiraftpb_multiraft_proto_rawDescOnce sync.Once
@@ -2023,7 +2286,7 @@ func file_multiraftpb_multiraft_proto_rawDescGZIP() []byte {
 }
 
 var file_multiraftpb_multiraft_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_multiraftpb_multiraft_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_multiraftpb_multiraft_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_multiraftpb_multiraft_proto_goTypes = []any{
 	(Notice_Kind)(0),             // 0: multiraftpb.Notice.Kind
 	(*Entry)(nil),                // 1: multiraftpb.Entry
@@ -2033,52 +2296,58 @@ var file_multiraftpb_multiraft_proto_goTypes = []any{
 	(*Configuration)(nil),        // 5: multiraftpb.Configuration
 	(*Bootstrap)(nil),            // 6: multiraftpb.Bootstrap
 	(*Identity)(nil),             // 7: multiraftpb.Identity
-	(*PeerProgress)(nil),         // 8: multiraftpb.PeerProgress
-	(*ReplicaUpdate)(nil),        // 9: multiraftpb.ReplicaUpdate
-	(*LogRecord)(nil),            // 10: multiraftpb.LogRecord
-	(*Message)(nil),              // 11: multiraftpb.Message
-	(*Notice)(nil),               // 12: multiraftpb.Notice
-	(*ReplicaPosition)(nil),      // 13: multiraftpb.ReplicaPosition
-	(*ProbeReply)(nil),           // 14: multiraftpb.ProbeReply
-	(*ReadRound)(nil),            // 15: multiraftpb.ReadRound
-	(*Envelope)(nil),             // 16: multiraftpb.Envelope
-	(*SnapshotPage)(nil),         // 17: multiraftpb.SnapshotPage
-	(*SnapshotPageResponse)(nil), // 18: multiraftpb.SnapshotPageResponse
-	(*ReadQuorum)(nil),           // 19: multiraftpb.ReadQuorum
-	(*Voter)(nil),                // 20: multiraftpb.Voter
-	(*GetTermRequest)(nil),       // 21: multiraftpb.GetTermRequest
-	(*GetTermResponse)(nil),      // 22: multiraftpb.GetTermResponse
-	(*Bootstrap_Group)(nil),      // 23: multiraftpb.Bootstrap.Group
+	(*Boot)(nil),                 // 8: multiraftpb.Boot
+	(*PeerProgress)(nil),         // 9: multiraftpb.PeerProgress
+	(*ReplicaUpdate)(nil),        // 10: multiraftpb.ReplicaUpdate
+	(*LogRecord)(nil),            // 11: multiraftpb.LogRecord
+	(*Message)(nil),              // 12: multiraftpb.Message
+	(*Notice)(nil),               // 13: multiraftpb.Notice
+	(*ReplicaPosition)(nil),      // 14: multiraftpb.ReplicaPosition
+	(*ProbeReply)(nil),           // 15: multiraftpb.ProbeReply
+	(*ReadRound)(nil),            // 16: multiraftpb.ReadRound
+	(*Envelope)(nil),             // 17: multiraftpb.Envelope
+	(*SnapshotPage)(nil),         // 18: multiraftpb.SnapshotPage
+	(*SnapshotPageResponse)(nil), // 19: multiraftpb.SnapshotPageResponse
+	(*ReadQuorum)(nil),           // 20: multiraftpb.ReadQuorum
+	(*Voter)(nil),                // 21: multiraftpb.Voter
+	(*GetTermRequest)(nil),       // 22: multiraftpb.GetTermRequest
+	(*GetTermResponse)(nil),      // 23: multiraftpb.GetTermResponse
+	(*DeclareLostRequest)(nil),   // 24: multiraftpb.DeclareLostRequest
+	(*DeclareLostResponse)(nil),  // 25: multiraftpb.DeclareLostResponse
+	(*Bootstrap_Group)(nil),      // 26: multiraftpb.Bootstrap.Group
 }
 var file_multiraftpb_multiraft_proto_depIdxs = []int32{
 	2,  // 0: multiraftpb.Membership.members:type_name -> multiraftpb.Member
 	4,  // 1: multiraftpb.Configuration.replicas:type_name -> multiraftpb.Replica
 	3,  // 2: multiraftpb.Configuration.membership:type_name -> multiraftpb.Membership
-	23, // 3: multiraftpb.Bootstrap.groups:type_name -> multiraftpb.Bootstrap.Group
-	6,  // 4: multiraftpb.Identity.bootstrap:type_name -> multiraftpb.Bootstrap
-	1,  // 5: multiraftpb.ReplicaUpdate.entries:type_name -> multiraftpb.Entry
-	7,  // 6: multiraftpb.LogRecord.identity:type_name -> multiraftpb.Identity
-	9,  // 7: multiraftpb.LogRecord.updates:type_name -> multiraftpb.ReplicaUpdate
-	8,  // 8: multiraftpb.LogRecord.peers:type_name -> multiraftpb.PeerProgress
-	1,  // 9: multiraftpb.Message.entries:type_name -> multiraftpb.Entry
-	0,  // 10: multiraftpb.Notice.kind:type_name -> multiraftpb.Notice.Kind
-	6,  // 11: multiraftpb.ProbeReply.bootstrap:type_name -> multiraftpb.Bootstrap
-	13, // 12: multiraftpb.ProbeReply.positions:type_name -> multiraftpb.ReplicaPosition
-	11, // 13: multiraftpb.Envelope.messages:type_name -> multiraftpb.Message
-	12, // 14: multiraftpb.Envelope.notices:type_name -> multiraftpb.Notice
-	14, // 15: multiraftpb.Envelope.probe_reply:type_name -> multiraftpb.ProbeReply
-	15, // 16: multiraftpb.Envelope.read_queries:type_name -> multiraftpb.ReadRound
-	15, // 17: multiraftpb.Envelope.read_confirmations:type_name -> multiraftpb.ReadRound
-	16, // 18: multiraftpb.SnapshotPage.envelope:type_name -> multiraftpb.Envelope
-	5,  // 19: multiraftpb.SnapshotPage.configuration:type_name -> multiraftpb.Configuration
-	20, // 20: multiraftpb.ReadQuorum.voters:type_name -> multiraftpb.Voter
-	20, // 21: multiraftpb.GetTermResponse.voter:type_name -> multiraftpb.Voter
-	3,  // 22: multiraftpb.Bootstrap.Group.membership:type_name -> multiraftpb.Membership
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	1,  // 3: multiraftpb.Configuration.term_starts:type_name -> multiraftpb.Entry
+	26, // 4: multiraftpb.Bootstrap.groups:type_name -> multiraftpb.Bootstrap.Group
+	6,  // 5: multiraftpb.Identity.bootstrap:type_name -> multiraftpb.Bootstrap
+	8,  // 6: multiraftpb.Identity.boots:type_name -> multiraftpb.Boot
+	1,  // 7: multiraftpb.ReplicaUpdate.entries:type_name -> multiraftpb.Entry
+	7,  // 8: multiraftpb.LogRecord.identity:type_name -> multiraftpb.Identity
+	10, // 9: multiraftpb.LogRecord.updates:type_name -> multiraftpb.ReplicaUpdate
+	9,  // 10: multiraftpb.LogRecord.peers:type_name -> multiraftpb.PeerProgress
+	1,  // 11: multiraftpb.Message.entries:type_name -> multiraftpb.Entry
+	0,  // 12: multiraftpb.Notice.kind:type_name -> multiraftpb.Notice.Kind
+	6,  // 13: multiraftpb.ProbeReply.bootstrap:type_name -> multiraftpb.Bootstrap
+	14, // 14: multiraftpb.ProbeReply.positions:type_name -> multiraftpb.ReplicaPosition
+	8,  // 15: multiraftpb.Envelope.boots:type_name -> multiraftpb.Boot
+	12, // 16: multiraftpb.Envelope.messages:type_name -> multiraftpb.Message
+	13, // 17: multiraftpb.Envelope.notices:type_name -> multiraftpb.Notice
+	15, // 18: multiraftpb.Envelope.probe_reply:type_name -> multiraftpb.ProbeReply
+	16, // 19: multiraftpb.Envelope.read_queries:type_name -> multiraftpb.ReadRound
+	16, // 20: multiraftpb.Envelope.read_confirmations:type_name -> multiraftpb.ReadRound
+	17, // 21: multiraftpb.SnapshotPage.envelope:type_name -> multiraftpb.Envelope
+	5,  // 22: multiraftpb.SnapshotPage.configuration:type_name -> multiraftpb.Configuration
+	21, // 23: multiraftpb.ReadQuorum.voters:type_name -> multiraftpb.Voter
+	21, // 24: multiraftpb.GetTermResponse.voter:type_name -> multiraftpb.Voter
+	3,  // 25: multiraftpb.Bootstrap.Group.membership:type_name -> multiraftpb.Membership
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_multiraftpb_multiraft_proto_init() }
@@ -2092,7 +2361,7 @@ func file_multiraftpb_multiraft_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_multiraftpb_multiraft_proto_rawDesc), len(file_multiraftpb_multiraft_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
