@@ -5,7 +5,6 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/systemcall"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
 )
 
@@ -25,8 +24,7 @@ func (fs *fileSystem) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status 
 	defer ctx.finish()
 	h := fs.fileHandles.get(input.Fh)
 	defer fs.lowerKernelSize(ctx, threadID(input.Pid), h, h.GetSize())
-	listWaitingThreads := func() []threadID { return systemcall.Read(int(input.Pid)).ListConcurrentFsyncs() }
-	return fs.toStatus(h.SyncForThread(ctx, threadID(input.Pid), listWaitingThreads))
+	return fs.toStatus(h.Sync(ctx))
 }
 
 // finishEdit completes a change other than a write, whose result is editErr. On a gateway it saves the

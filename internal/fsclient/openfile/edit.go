@@ -143,11 +143,11 @@ func (h *Handle) CopyRange(
 // edit runs apply on the handle's working copy, with its mutex held.
 func (h *Handle) edit(ctx context.Context, c change, apply func(*workingCopy) error) error {
 	f := h.file
-	h.recordWriter(c.actor)
 	if !c.isWriteback {
 		h.recordUser(c.actor.Thread)
 	}
 	err := h.useCopy(ctx, c.isWriteback, func(w *workingCopy) error {
+		w.recordWriter(h, c.actor)
 		if err := w.admitEditor(h, c.actor.Thread); err != nil {
 			return err
 		}
@@ -197,7 +197,6 @@ func (w *workingCopy) recordEditLocked(c change, view *View) {
 	w.unshared.hasStores = w.unshared.hasStores || c.isWriteback
 	w.pending.recordEdit(c.actor.Caller)
 	w.handOff.recordEdit(c.actor.Thread)
-	view.groupCommit.recordWrite(c.actor.Thread)
 	view.cache.hasCopyPages = view.cache.hasCopyPages || c.blocksPages && view.mapping.copy == w
 	w.markPagesStaleLocked(min(c.offset, previous.Size), view)
 	if w.status.Size > previous.Size {

@@ -2,7 +2,6 @@ package openfile
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -13,9 +12,6 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
-
-// maxRecordedWriters bounds Handle.writers.
-const maxRecordedWriters = 16
 
 // Actor is the process that makes a call. The zero value is an unknown, privileged process.
 type Actor struct {
@@ -28,10 +24,11 @@ type Actor struct {
 
 // Handle is an open file description.
 type Handle struct {
-	file   *File
-	view   *View
-	flags  int
-	opener procfs.ThreadID
+	file  *File
+	view  *View
+	flags int
+	// opener is the thread that made the open, and openerProcess its process. Each is 0 if it is unknown.
+	opener, openerProcess procfs.ThreadID
 	// isReader is set if the handle sees its view's content instead of a working copy.
 	isReader bool
 	// isRegisteredReader is set by RegisterReader.
@@ -65,10 +62,6 @@ type Handle struct {
 	// wait for a Close that did not come. writebackMu is read-locked during each.
 	writebackCount atomic.Int64
 	writebackMu    sync.RWMutex
-
-	writersMu sync.Mutex
-	// writers changed the file through this handle since it last saved.
-	writers []Actor
 }
 
 // GetInode returns the number of the handle's file.
@@ -168,33 +161,4 @@ func (h *Handle) getUseTime(isCaller func(procfs.ThreadID) bool) int64 {
 	default:
 		return 0
 	}
-}
-
-func (h *Handle) recordWriter(actor Actor) {
-	h.writersMu.Lock()
-	defer h.writersMu.Unlock()
-	isRecorded := slices.ContainsFunc(h.writers, func(writer Actor) bool {
-		return writer.LockOwner == actor.LockOwner && (actor.LockOwner != 0 || writer.Thread == actor.Thread)
-	})
-	switch {
-	case isRecorded:
-	case len(h.writers) < maxRecordedWriters:
-		h.writers = append(h.writers, actor)
-	default:
-		h.writers[0] = Actor{}
-	}
-}
-
-// isUnrelatedProcess reports whether closer certainly neither opened nor wrote the handle.
-// Its close must not publish half a file (F3).
-func (h *Handle) isUnrelatedProcess(closer Actor) bool {
-	h.writersMu.Lock()
-	defer h.writersMu.Unlock()
-	for _, writer := range h.writers {
-		if writer.LockOwner == closer.LockOwner ||
-			writer.LockOwner == 0 && !procfs.AreSeparateProcesses(closer.Thread, writer.Thread) {
-			return false
-		}
-	}
-	return procfs.AreSeparateProcesses(closer.Thread, h.opener)
 }

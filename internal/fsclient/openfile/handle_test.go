@@ -19,24 +19,36 @@ func TestOnlyACertainlyUnrelatedProcessSkipsTheSave(t *testing.T) {
 	parent, dead := procfs.ThreadID(os.Getppid()), procfs.ThreadID(exited.Process.Pid)
 	other := Actor{Thread: parent, LockOwner: otherOwner}
 
-	h := &Handle{opener: self}
+	newHandle := func(openerProcess procfs.ThreadID) *Handle {
+		h := newClosedHandle()
+		h.openerProcess, h.copy = openerProcess, &workingCopy{file: h.file}
+		return h
+	}
+
+	h := newHandle(self)
 	require.False(t, h.isUnrelatedProcess(Actor{Thread: sibling, LockOwner: otherOwner}), "a thread of the opener")
 	require.False(t, h.isUnrelatedProcess(Actor{LockOwner: otherOwner}), "a thread outside the PID namespace")
 	require.True(t, h.isUnrelatedProcess(other))
 
-	h.recordWriter(Actor{Thread: parent, LockOwner: writerOwner})
+	h.copy.recordWriter(h, Actor{Thread: parent, LockOwner: writerOwner})
 	require.False(t, h.isUnrelatedProcess(Actor{Thread: parent, LockOwner: writerOwner}), "a writer")
+	require.True(t, h.wasWrittenByLocked(parent))
+	require.False(t, h.wasWrittenByLocked(self))
 
-	h = &Handle{opener: self}
-	h.recordWriter(Actor{Thread: 0, LockOwner: 0})
+	h = newHandle(self)
+	h.copy.recordWriter(h, Actor{Thread: 0, LockOwner: 0})
 	require.False(t, h.isUnrelatedProcess(other), "the writer of a mapping is unknown")
 
-	h = &Handle{opener: self}
-	for owner := range uint64(maxRecordedWriters + 1) {
-		h.recordWriter(Actor{Thread: self, LockOwner: 100 + owner})
+	h = newHandle(self)
+	const firstOwner, writerCount = 100, 40
+	for index := range uint64(writerCount) {
+		h.copy.recordWriter(h, Actor{Thread: self, LockOwner: firstOwner + index})
 	}
-	require.False(t, h.isUnrelatedProcess(other), "some writers were not recorded")
+	for index := range uint64(writerCount) {
+		require.False(t, h.isUnrelatedProcess(Actor{Thread: parent, LockOwner: firstOwner + index}), "writer %d", index)
+	}
+	require.True(t, h.isUnrelatedProcess(other), "not one of many writers")
 
-	h = &Handle{opener: dead}
-	require.False(t, h.isUnrelatedProcess(other), "the opener's process is unknown")
+	require.False(t, newHandle(0).isUnrelatedProcess(other), "the opener's process is unknown")
+	require.True(t, newHandle(dead).isUnrelatedProcess(other), "the opener has exited")
 }

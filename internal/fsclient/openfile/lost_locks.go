@@ -192,7 +192,7 @@ func (l *lockHolders) checkSession(ctx context.Context, session ids.SessionID) e
 // fails the next save too, which would otherwise publish the edits before it. The caller holds w.mu.
 func (w *workingCopy) admitEditor(h *Handle, thread procfs.ThreadID) error {
 	if thread == 0 {
-		thread = h.opener
+		thread = h.openerProcess
 	}
 	f, ctx := w.file, WithThreads(context.Background(), thread)
 	if err := f.table.lockHolders.checkSession(ctx, f.table.client.Session.ID()); err != nil {
@@ -200,12 +200,6 @@ func (w *workingCopy) admitEditor(h *Handle, thread procfs.ThreadID) error {
 		defer f.mu.Unlock()
 		w.failure, w.preview = err, nil
 		return err
-	}
-	// The opener usually outlives a thread that only writes.
-	for _, editor := range [...]procfs.ThreadID{h.opener, thread} {
-		if !slices.Contains(w.editors, editor) {
-			w.editors = append(w.editors[:min(len(w.editors), maxRecordedWriters-1)], editor)
-		}
 	}
 	return nil
 }

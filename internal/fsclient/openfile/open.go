@@ -8,6 +8,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/sliceedit"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 )
 
 // Route says how an open has reached its view.
@@ -92,6 +93,7 @@ func chooseOpenAction(request OpenRequest, view viewFacts) openAction {
 // view of the kind that ChooseViewKind gives or for a private one.
 func (v *View) Open(ctx context.Context, request OpenRequest) (*Handle, error) {
 	h := &Handle{file: v.file, view: v, flags: request.Flags, opener: request.Thread, isCreator: request.IsCreator}
+	h.openerProcess = procfs.FindProcess(request.Thread)
 	h.recordUser(request.Thread)
 	h.sharesCopy = v.file.table.isGateway || v.file.isPostgresOpen(request)
 	prepared := preparedOpen{OpenRequest: request, sharesCopy: h.sharesCopy}

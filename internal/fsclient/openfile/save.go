@@ -59,9 +59,6 @@ func (h *Handle) needsSave() bool {
 // save saves the stores to the view's mappings and the handle's own writes, which are
 // usually in one working copy. It does nothing for a reader, or after Close.
 func (h *Handle) save(ctx context.Context) error {
-	h.writersMu.Lock()
-	h.writers = nil
-	h.writersMu.Unlock()
 	h.writebackCount.Store(0)
 	copies := evaluate(h.file, func() []*workingCopy {
 		copies := h.listCopiesLocked()
@@ -170,9 +167,10 @@ func (w *workingCopy) commit(ctx context.Context, options filedata.SaveOptions) 
 	f.mu.Lock()
 	options.Session = w.lockSession
 	w.describeAttributesLocked(&options)
+	editors := w.listEditorsLocked()
 	f.mu.Unlock()
 
-	saved, err := w.saveUnlessOrphaned(WithThreads(ctx, w.editors...), options)
+	saved, err := w.saveUnlessOrphaned(WithThreads(ctx, editors...), options)
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -199,7 +197,7 @@ func (w *workingCopy) recordSaveLocked(saved *filedata.SaveResult, unsavedBytes 
 		w.preview.savedID, w.preview = saved.Version.ID, nil
 	}
 	if unsavedBytes == 0 {
-		w.editors = nil
+		w.writers = nil
 	}
 	w.recordFootprintLocked(previous, saved, unsavedBytes)
 	w.supersedeSourcesLocked()

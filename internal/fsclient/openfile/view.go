@@ -69,7 +69,6 @@ type View struct {
 	handOffSource *workingCopy
 	mapping       mapping
 	cache         cacheState
-	groupCommit   groupCommit
 	// synchronizationCount is the number of unserved calls of startSynchronization.
 	synchronizationCount atomic.Int32
 	// pageReadCount is the number of calls of ReadPages that are fetching bytes.

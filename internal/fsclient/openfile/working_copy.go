@@ -9,7 +9,6 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/sliceedit"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
-	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 )
 
 // workingCopy is the unsaved state of a file that is open for writing (F2).
@@ -21,11 +20,9 @@ type workingCopy struct {
 	skipsRemoteCheck bool
 	orphan           orphanState
 
-	// mu serializes edits, saves and changes of the base version, and guards footprint and editors.
+	// mu serializes edits, saves and changes of the base version, and guards footprint.
 	mu        ioMutex
 	footprint *footprint
-	// editors are threads on whose behalf the unsaved changes were made.
-	editors []procfs.ThreadID
 
 	// File.mu guards the remaining fields.
 
@@ -38,6 +35,7 @@ type workingCopy struct {
 	base metaclient.State
 	// savedID is the last version that the copy has saved, or 0.
 	savedID  uint64
+	writers  writerSet
 	pending  pendingAttributes
 	preview  *preview
 	handOff  handOffState
@@ -200,6 +198,9 @@ func (w *workingCopy) recordReset(base metaclient.State) {
 	w.file.mu.Lock()
 	defer w.file.mu.Unlock()
 	w.pending, w.isOnlyTruncated, w.handOff.isSuperseded = pendingAttributes{}, false, false
+	if w.status.Dirty { // A clean copy may be moving for the edit of a writer that is already recorded.
+		w.writers = nil
+	}
 	w.recordNewBaseLocked(base)
 }
 

@@ -1,0 +1,74 @@
+package openfile
+
+import (
+	"slices"
+
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
+)
+
+// writerID identifies a process that has changed a working copy through handle.
+type writerID struct {
+	handle *Handle
+	// process is 0 for the writeback of a mapping, and for a caller that is not visible.
+	process procfs.ThreadID
+	// lockOwner is 0 if the request had none.
+	lockOwner uint64
+}
+
+// writerSet has the writers of the unsaved changes of a working copy. File.mu guards it. Only a successful commit
+// or a discard of those changes clears it, so a writer's close waits for a save that another process has begun.
+type writerSet map[writerID]struct{}
+
+// recordWriter adds actor, which edits w through h, to w.writers. The caller holds w.mu.
+func (w *workingCopy) recordWriter(h *Handle, actor Actor) {
+	writer := writerID{h, procfs.FindProcess(actor.Thread), actor.LockOwner}
+	w.file.mu.Lock()
+	defer w.file.mu.Unlock()
+	if w.writers == nil {
+		w.writers = make(writerSet)
+	}
+	w.writers[writer] = struct{}{}
+}
+
+// listEditorsLocked returns the processes on whose behalf the unsaved changes were made.
+func (w *workingCopy) listEditorsLocked() (processes []procfs.ThreadID) {
+	for writer := range w.writers {
+		processes = append(processes, writer.handle.openerProcess)
+		if writer.process != 0 {
+			processes = append(processes, writer.process)
+		}
+	}
+	slices.Sort(processes)
+	return slices.Compact(processes)
+}
+
+// hasWriterLocked reports whether isSelected accepts a writer that has unsaved changes through h.
+func (h *Handle) hasWriterLocked(isSelected func(writerID) bool) bool {
+	for _, w := range h.listCopiesLocked() {
+		for writer := range w.writers {
+			if writer.handle == h && isSelected(writer) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// wasWrittenByLocked reports whether process is known to have unsaved changes through h.
+func (h *Handle) wasWrittenByLocked(process procfs.ThreadID) bool {
+	return process != 0 && h.hasWriterLocked(func(writer writerID) bool { return writer.process == process })
+}
+
+// isUnrelatedProcess reports whether closer certainly neither opened the handle nor has unsaved changes
+// through it. Its close must not publish half a file (F3).
+func (h *Handle) isUnrelatedProcess(closer Actor) bool {
+	process := procfs.FindProcess(closer.Thread)
+	if process == 0 || h.openerProcess == 0 || process == h.openerProcess {
+		return false
+	}
+	mayBeCloser := func(writer writerID) bool {
+		return writer.process == process || writer.lockOwner == closer.LockOwner ||
+			writer.process == 0 && writer.lockOwner == 0
+	}
+	return !evaluate(h.file, func() bool { return h.hasWriterLocked(mayBeCloser) })
+}

@@ -1,0 +1,123 @@
+package posix
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/daemon/config"
+	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
+	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
+)
+
+// TestSharedDescriptor checks which closes of an inherited descriptor save it.
+func TestSharedDescriptor(t *testing.T) {
+	runCases(t, startCluster(t),
+		testEveryWriterWaitsForTheSharedSave,
+		testHelperPublishesNothingAfterManyWriters,
+		testHelperPublishesNothingAfterOpeningThreadExits,
+	)
+}
+
+func testEveryWriterWaitsForTheSharedSave(t *testing.T, f fixture) {
+	program := startSteppedProgram(t, f.a, `
+log = os.open("log", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+for _ in range(2):
+    if os.fork() == 0:
+        os.write(log, b"record;")
+        send_line("written")
+        wait_for_resume()
+        os.close(log)
+        send_line("closed")
+        os._exit(0)
+signal.pause()`)
+	program.requireLine("written")
+	program.requireLine("written")
+	resumeStorage := f.pauseStorageNodes(t)
+	for range 2 {
+		program.resumeProgram()
+		program.requireNoLine()
+	}
+	resumeStorage()
+	program.requireLine("closed")
+	require.Equal(t, "record;record;", loadFile(t, f.b+"/log"))
+	program.requireLine("closed")
+}
+
+// requireHelperPublishesNothing runs a helper process after setup has written to "file" without a save.
+func requireHelperPublishesNothing(t *testing.T, f fixture, setup string) {
+	a, b := f.getPaths("file")
+	saveFile(t, a, "previous")
+	startSteppedProgram(t, f.a, setup+`
+subprocess.run(["true"], check=True)
+send_line("the helper has exited")
+signal.pause()`).requireLine("the helper has exited")
+	require.Equal(t, "previous", loadFile(t, b))
+}
+
+func testHelperPublishesNothingAfterManyWriters(t *testing.T, f fixture) {
+	requireHelperPublishesNothing(t, f, `
+output = os.open("file", os.O_WRONLY | os.O_TRUNC)
+reader, writer = os.pipe()
+for offset in range(20):
+    if os.fork() == 0:
+        os.pwrite(output, b"x", offset)
+        os.write(writer, b".")
+        signal.pause()
+    os.read(reader, 1)`)
+}
+
+func testHelperPublishesNothingAfterOpeningThreadExits(t *testing.T, f fixture) {
+	requireHelperPublishesNothing(t, f, `
+outputs = []
+opener = threading.Thread(target=lambda: outputs.append(os.open("file", os.O_WRONLY | os.O_TRUNC)))
+opener.start()
+opener.join()
+while os.path.exists("/proc/self/task/%d" % opener.native_id):
+    time.sleep(0.01)
+os.write(outputs[0], b"half")`)
+}
+
+// /proc shows a thread in an fsync of the descriptor, as it does for one that is stopped while it returns. That
+// says nothing about the thread's next fsync.
+func TestEveryFsyncOnAGatewaySaves(t *testing.T) {
+	f := newFixture(t, testcluster.Start(t, testcluster.Options{
+		MountCount: 2,
+		Configure:  func(_ localcluster.Node, file *config.File) { file.Mount.Gateway = true },
+	}))
+	a, b := f.getPaths("file")
+	file, other := openFile(t, a, os.O_WRONLY|os.O_CREATE), openFile(t, a+".other", os.O_WRONLY|os.O_CREATE)
+	descriptor := int(other.Fd())
+	writeString(t, other, "other")
+	resumeStorage := f.pauseStorageNodes(t)
+	threadIDs, results, isWritten := make(chan int), make(chan error, 2), make(chan struct{})
+	go func() {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		threadIDs <- unix.Gettid()
+		results <- unix.Fsync(descriptor)
+		<-isWritten
+		results <- unix.Fsync(descriptor)
+	}()
+	waitForSystemCall(t, fmt.Sprint("/proc/self/task/", <-threadIDs), unix.SYS_FSYNC)
+	// dup3 replaces the descriptor, and then waits for the save of the other file.
+	go func() { results <- unix.Dup3(int(file.Fd()), descriptor, unix.O_CLOEXEC) }()
+	waitUntil(t, "the descriptor is replaced", func() bool {
+		target, err := os.Readlink(fmt.Sprint("/proc/self/fd/", descriptor))
+		require.NoError(t, err)
+		return !strings.Contains(target, ".other")
+	})
+	require.NoError(t, unix.Fsync(descriptor))
+	resumeStorage()
+	require.NoError(t, errors.Join(<-results, <-results))
+	writeString(t, file, "acknowledged")
+	close(isWritten)
+	require.NoError(t, <-results)
+	require.Equal(t, "acknowledged", loadFile(t, b))
+}
