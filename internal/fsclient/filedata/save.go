@@ -66,7 +66,7 @@ func (w *Writer) Save(ctx context.Context, options SaveOptions) (*SaveResult, er
 	}
 	w.trimOverlay(ctx)
 	// Compaction adds unchanged bytes to the commit, which a merge would apply too.
-	if options.LockedRanges == nil || options.LockedRanges.Contains(0, w.GetStatus().Size) {
+	if options.LockedRanges == nil {
 		w.trimBase(ctx)
 		w.compactChunks(ctx)
 	}
@@ -213,7 +213,9 @@ func (p *commitPlan) commitReplacement(ctx context.Context) (*namespacepb.InodeS
 	if p.keepSize < p.base.Size {
 		commit.KeepSize = new(uint64(p.keepSize))
 	}
-	commit.IsLockedRange = p.options.LockedRanges != nil
+	if p.options.LockedRanges != nil {
+		commit.IsLockedRange, commit.MinMergedSize = true, new(p.getMinMergedSize())
+	}
 	commit.ExpectedVersion = p.options.ExpectedID
 	remaining := p.extents
 	if len(remaining) > namespacepb.MaxCommitExtents {
@@ -226,9 +228,24 @@ func (p *commitPlan) commitReplacement(ctx context.Context) (*namespacepb.InodeS
 		// The draft has the bytes of the version into which its first batch was merged.
 		if p.isMerged {
 			commit.IsLockedRange, commit.ExpectedVersion = true, new(p.parentID)
+			if p.options.ExpectedID == nil {
+				commit.MinMergedSize = new(p.getMinMergedSize())
+			}
 		}
 	}
 	return p.sendCommit(ctx, commit, remaining, func() { commit.Extents = encodeExtents(remaining, 0) })
+}
+
+// getMinMergedSize returns the size if the writer has changed it, and otherwise the end of its changes.
+func (p *commitPlan) getMinMergedSize() uint64 {
+	switch {
+	case p.size != p.base.Size || p.keepSize < p.base.Size:
+		return uint64(p.size)
+	case len(p.extents) == 0:
+		return 0
+	default:
+		return uint64(p.extents[len(p.extents)-1].end())
+	}
 }
 
 // commitAppend adds the bytes past the base to the newest version, in one piece.

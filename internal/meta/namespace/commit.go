@@ -21,6 +21,8 @@ type versionEdit struct {
 	extents  []*namespacepb.Extent
 	// appended, if not nil, is a draft whose extents follow those of base.
 	appended *shardpb.VersionRecord
+	// laterEdits are the changes of other writers that base, which is then a draft, has missed.
+	laterEdits []*namespacepb.Extent
 	// extendsNewest is true if the newest version is a prefix of the result.
 	extendsNewest bool
 }
@@ -32,7 +34,8 @@ func (e *execution) commit(
 		return nil, err
 	}
 	previous, previousChangeTime := inode.Newest, inode.Attributes.CtimeNs
-	if commit.ExpectedVersion != nil && *commit.ExpectedVersion != previous.GetNumber() {
+	if commit.ExpectedVersion != nil && *commit.ExpectedVersion != previous.GetNumber() &&
+		!e.canMergeDraft(previous, commit) {
 		return nil, fserr.FromErrno(syscall.EAGAIN)
 	}
 	edit, err := e.resolveEdit(inode, commit)
@@ -103,10 +106,13 @@ func (e *execution) resolveEdit(inode *shardpb.InodeRecord, commit *namespacepb.
 		}
 		return resolveAppend(newest, draft, commit), err
 	}
+	if e.canMergeDraft(newest, commit) {
+		return e.resolveDraftMerge(inode, commit)
+	}
 	edit := versionEdit{base: newest, size: commit.Size, extents: commit.Extents}
 	isMerged := canMergeLockedRange(newest, commit) && commit.BaseVersion != newest.GetNumber()
 	if isMerged && commit.KeepSize == nil {
-		edit.size = max(edit.size, newest.GetSize())
+		edit.size = e.getMergedSize(newest, commit)
 	}
 	if commit.Mode == namespacepb.CommitMode_COMMIT_MODE_REPLACE && !isMerged {
 		var err error
@@ -144,10 +150,16 @@ func resolveAppend(newest, draft *shardpb.VersionRecord, commit *namespacepb.Com
 
 // buildList returns the root of the new version's block list.
 func (edit versionEdit) buildList(pages blocklist.PageStore) (*shardpb.Page, error) {
-	if edit.appended == nil {
+	var joined *shardpb.Page
+	var err error
+	switch {
+	case edit.appended != nil:
+		joined, err = blocklist.Concatenate(pages, edit.base.GetRoot(), edit.appended.Root, edit.base.GetSize())
+	case len(edit.laterEdits) > 0:
+		joined, err = blocklist.Edit(pages, edit.base.GetRoot(), edit.laterEdits)
+	default:
 		return blocklist.Edit(pages, edit.base.GetRoot(), edit.listEdits())
 	}
-	joined, err := blocklist.Concatenate(pages, edit.base.GetRoot(), edit.appended.Root, edit.base.GetSize())
 	if err != nil {
 		return nil, err
 	}

@@ -1,7 +1,13 @@
 package namespace
 
 import (
+	"slices"
+	"syscall"
+
 	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/meta/blocklist"
 
 	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
@@ -26,6 +32,58 @@ func canMergeLockedRange(newest *shardpb.VersionRecord, commit *namespacepb.Comm
 		getLockedRangeOrigin(newest) <= commit.BaseVersion && commit.BaseVersion <= newest.GetNumber()
 }
 
+// getMergedSize returns the size after commit, which has not truncated the file, is merged into newest.
+func (e *execution) getMergedSize(newest *shardpb.VersionRecord, commit *namespacepb.Commit) uint64 {
+	size := commit.Size
+	if commit.MinMergedSize != nil && e.isAtLeast(version.Format3) {
+		size = min(size, *commit.MinMergedSize)
+		if count := len(commit.Extents); count > 0 {
+			size = max(size, commit.Extents[count-1].GetEndOffset())
+		}
+	}
+	return max(size, newest.GetSize())
+}
+
+// maxLaterEdits bounds the work of one draft merge.
+const maxLaterEdits = 4 * namespacepb.MaxCommitExtents
+
+// canMergeDraft reports whether commit publishes a merged draft that has missed only locked-range commits.
+func (e *execution) canMergeDraft(newest *shardpb.VersionRecord, commit *namespacepb.Commit) bool {
+	parent := commit.GetExpectedVersion()
+	return commit.IsLockedRange && commit.Mode == namespacepb.CommitMode_COMMIT_MODE_REPLACE &&
+		commit.ExpectedVersion != nil && commit.MinMergedSize != nil && e.isAtLeast(version.Format3) &&
+		getLockedRangeOrigin(newest) <= parent && parent < min(newest.GetNumber(), commit.BaseVersion)
+}
+
+// resolveDraftMerge is resolveEdit if canMergeDraft. It fails with EAGAIN if the client must build a new draft.
+func (e *execution) resolveDraftMerge(inode *shardpb.InodeRecord, commit *namespacepb.Commit) (versionEdit, error) {
+	newest := inode.Newest
+	draft, err := e.readVersion(inode, commit.BaseVersion)
+	if err != nil {
+		return versionEdit{}, err
+	}
+	parent, err := e.readVersion(inode, *commit.ExpectedVersion)
+	if err != nil {
+		return versionEdit{}, err
+	}
+	laterEdits, isComplete, err := blocklist.ListDifferences(
+		e.newPageReader(getNumber(inode)), parent.GetRoot(), newest.Root, maxLaterEdits)
+	if err != nil {
+		return versionEdit{}, err
+	}
+	size := commit.Size
+	if newest.Size != parent.GetSize() {
+		size = e.getMergedSize(newest, commit)
+	}
+	isTruncated := func(edit *namespacepb.Extent) bool { return len(edit.Hash) > 0 && edit.GetEndOffset() > size }
+	if !isComplete || slices.ContainsFunc(laterEdits, isTruncated) {
+		return versionEdit{}, fserr.FromErrno(syscall.EAGAIN)
+	}
+	return versionEdit{
+		base: draft, keepSize: min(draft.Size, size), size: size, extents: commit.Extents, laterEdits: laterEdits,
+	}, nil
+}
+
 // getLockedRangeDepth returns the depth of the version with the given number that commit
 // makes. A conditional commit publishes a draft that was merged into newest.
 func getLockedRangeDepth(newest *shardpb.VersionRecord, commit *namespacepb.Commit, number uint64) uint64 {
@@ -43,10 +101,11 @@ func (e *execution) describeCommit(
 	if !e.isAtLeast(version.Format2) {
 		return new(namespacepb.MutateResponse)
 	}
+	isMerged := canMergeLockedRange(newest, commit) || e.canMergeDraft(newest, commit)
 	return &namespacepb.MutateResponse{
 		PreviousVersion: newest.GetNumber(),
-		IsMerged:        canMergeLockedRange(newest, commit),
-		DiscardsSave:    discardsSave(newest, commit),
+		IsMerged:        isMerged,
+		DiscardsSave:    !isMerged && discardsSave(newest, commit),
 	}
 }
 

@@ -946,8 +946,12 @@ type Commit struct {
 	// The mtime in changes is the time of the last write. If another client has read the file
 	// since then, the leader removes it and ctime_ns before it logs the commit. Apply ignores this field.
 	IsMtimeTentative bool `protobuf:"varint,17,opt,name=is_mtime_tentative,json=isMtimeTentative,proto3" json:"is_mtime_tentative,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With is_locked_range, from format 3 on: the size that the writer's own changes need, at most size. A merge
+	// then keeps another writer's truncation. If base_version is a draft that was merged into expected_version,
+	// the changes of later locked-range commits are applied to it, unless there are too many.
+	MinMergedSize *uint64 `protobuf:"varint,18,opt,name=min_merged_size,json=minMergedSize,proto3,oneof" json:"min_merged_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
@@ -1097,6 +1101,13 @@ func (x *Commit) GetIsMtimeTentative() bool {
 		return x.IsMtimeTentative
 	}
 	return false
+}
+
+func (x *Commit) GetMinMergedSize() uint64 {
+	if x != nil && x.MinMergedSize != nil {
+		return *x.MinMergedSize
+	}
+	return 0
 }
 
 // UpdateHold creates, changes or releases a hold of the session, which keeps the
@@ -1515,7 +1526,7 @@ const file_namespacepb_mutations_proto_rawDesc = "" +
 	"\x13source_partition_of\x182 \x01(\x04R\x11sourcePartitionOf\"c\n" +
 	"\rSetAttributes\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12<\n" +
-	"\achanges\x18\x02 \x01(\v2\".vulcan.namespace.AttributeChangesR\achanges\"\xc4\x05\n" +
+	"\achanges\x18\x02 \x01(\v2\".vulcan.namespace.AttributeChangesR\achanges\"\x85\x06\n" +
 	"\x06Commit\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x120\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x1c.vulcan.namespace.CommitModeR\x04mode\x12!\n" +
@@ -1534,10 +1545,12 @@ const file_namespacepb_mutations_proto_rawDesc = "" +
 	"\x0fis_locked_range\x18\x0e \x01(\bR\risLockedRange\x12.\n" +
 	"\x10expected_version\x18\x0f \x01(\x04H\x01R\x0fexpectedVersion\x88\x01\x01\x12\x19\n" +
 	"\bctime_ns\x18\x10 \x01(\x10R\actimeNs\x12,\n" +
-	"\x12is_mtime_tentative\x18\x11 \x01(\bR\x10isMtimeTentativeB\f\n" +
+	"\x12is_mtime_tentative\x18\x11 \x01(\bR\x10isMtimeTentative\x12+\n" +
+	"\x0fmin_merged_size\x18\x12 \x01(\x04H\x02R\rminMergedSize\x88\x01\x01B\f\n" +
 	"\n" +
 	"_keep_sizeB\x13\n" +
-	"\x11_expected_version\"\xf8\x01\n" +
+	"\x11_expected_versionB\x12\n" +
+	"\x10_min_merged_size\"\xf8\x01\n" +
 	"\n" +
 	"UpdateHold\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x17\n" +

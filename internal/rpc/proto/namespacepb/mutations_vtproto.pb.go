@@ -334,6 +334,10 @@ func (m *Commit) CloneVT() *Commit {
 		tmpVal := *rhs
 		r.ExpectedVersion = &tmpVal
 	}
+	if rhs := m.MinMergedSize; rhs != nil {
+		tmpVal := *rhs
+		r.MinMergedSize = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1059,6 +1063,9 @@ func (this *Commit) EqualVT(that *Commit) bool {
 		return false
 	}
 	if this.IsMtimeTentative != that.IsMtimeTentative {
+		return false
+	}
+	if p, q := this.MinMergedSize, that.MinMergedSize; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2049,6 +2056,13 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinMergedSize != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MinMergedSize))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.IsMtimeTentative {
 		i--
 		if m.IsMtimeTentative {
@@ -2907,6 +2921,9 @@ func (m *Commit) SizeVT() (n int) {
 	}
 	if m.IsMtimeTentative {
 		n += 3
+	}
+	if m.MinMergedSize != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.MinMergedSize))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5388,6 +5405,26 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsMtimeTentative = bool(v != 0)
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinMergedSize", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MinMergedSize = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

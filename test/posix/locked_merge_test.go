@@ -1,0 +1,87 @@
+package posix
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
+)
+
+// TestLockedMerges checks that a save under record locks has only the changes of its writer.
+func TestLockedMerges(t *testing.T) {
+	runCases(t, testcluster.Start(t, testcluster.Options{MountCount: 2}),
+		testLockedSaveKeepsAnotherMountsTruncation,
+		testLockedSaveRewritesNoUnchangedBytes,
+		testLargeLockedSaveEndsDuringOtherSaves,
+	)
+}
+
+func requireProcessLock(t *testing.T, file *os.File, lockType int16, start, length int64) {
+	t.Helper()
+	require.NoError(t, setRangeLock(file, unix.F_SETLKW, lockType, start, length))
+}
+
+func testLockedSaveKeepsAnotherMountsTruncation(t *testing.T, f fixture) {
+	a, b := f.getPaths("file")
+	saveFile(t, a, "........")
+	writer, truncator := openFile(t, a, os.O_RDWR), openFile(t, b, os.O_RDWR)
+	requireProcessLock(t, writer, unix.F_WRLCK, 0, 2)
+	writeString(t, writer, "AA")
+	requireProcessLock(t, truncator, unix.F_WRLCK, 4, 0)
+	require.NoError(t, truncator.Truncate(4))
+	require.NoError(t, truncator.Close())
+	require.NoError(t, writer.Close())
+	require.Equal(t, "AA..", loadFile(t, b))
+}
+
+// A range can be locked before the shared working copy has moved, so its unchanged bytes may be stale.
+func testLockedSaveRewritesNoUnchangedBytes(t *testing.T, f fixture) {
+	const metric, recordBytes = "vulcan_client_compacted_bytes_total", 70_000
+	a, _ := f.getPaths("file")
+	saveFile(t, a, makeRandomContent(8+recordBytes))
+	counter, record := openFile(t, a, os.O_RDWR), openFile(t, a, os.O_RDWR)
+	require.NoError(t, setRangeLock(counter, unix.F_OFD_SETLK, unix.F_WRLCK, 0, 8))
+	require.NoError(t, setRangeLock(record, unix.F_OFD_SETLK, unix.F_WRLCK, 8, recordBytes))
+	initialBytes := f.readMetric(t, 0, metric)
+	writeStringAt(t, record, makeRandomContent(recordBytes), 8)
+	require.NoError(t, record.Sync())
+	require.Equal(t, initialBytes, f.readMetric(t, 0, metric))
+}
+
+func testLargeLockedSaveEndsDuringOtherSaves(t *testing.T, f fixture) {
+	const recordCount = 3 * namespacepb.MaxCommitExtents
+	a, b := f.getPaths("file")
+	saveFile(t, a, "00000000")
+	writer, counter := openFile(t, a, os.O_RDWR), openFile(t, b, os.O_RDWR)
+	requireProcessLock(t, writer, unix.F_WRLCK, 8, 0)
+	for index := range int64(recordCount) {
+		writeStringAt(t, writer, "A", 9+2*index)
+	}
+	var isSaved atomic.Bool
+	var incrementCount int
+	var increments errgroup.Group
+	deadline := time.Now().Add(waitTimeout)
+	increments.Go(func() (err error) {
+		for ; err == nil && !isSaved.Load() && time.Now().Before(deadline); incrementCount++ {
+			err = incrementCounter(counter, 0)
+		}
+		return err
+	})
+	const metric = `vulcan_client_metadata_call_seconds_count{kind="mutation"}`
+	initialCount := f.readMetric(t, 0, metric)
+	err := writer.Sync()
+	isSaved.Store(true)
+	require.NoError(t, increments.Wait())
+	require.NoError(t, err)
+	require.Less(t, f.readMetric(t, 0, metric)-initialCount, 9, "the drafts were stored repeatedly")
+	requireSameBytes(t, fmt.Sprintf("%08d", incrementCount)+strings.Repeat("\x00A", recordCount), loadFile(t, b))
+}
