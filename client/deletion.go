@@ -55,8 +55,12 @@ func newRemoval(directory ids.Inode, entryPath string, span *namespacepb.NameSpa
 		start: span.GetStart(), end: span.GetEnd(), isDirectory: span.Entry.IsDirectory(),
 		process: processID{remover.GetSession(), remover.GetProcessId()},
 	}
-	if ageNs := remover.GetListingAgeNs(); ageNs > 0 && span.EndNs-ageNs > span.StartNs {
-		result.listedNs = span.EndNs - ageNs
+	listedNs := remover.GetListedNs()
+	if ageNs := remover.GetListingAgeNs(); listedNs == 0 && ageNs > 0 {
+		listedNs = span.EndNs - ageNs // Format 2 has only this estimate, which is late by the removal's latency.
+	}
+	if listedNs > span.StartNs {
+		result.listedNs = listedNs
 	}
 	result.isTemporary = remover.GetIsCreator() && result.listedNs == 0
 	return result

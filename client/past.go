@@ -87,7 +87,8 @@ func checkNotBefore(instant namespacepb.Instant, earliestNs int64) error {
 func (c *Client) readPastState(
 	ctx context.Context, inode uint64, instant namespacepb.Instant, access namespacepb.Access,
 ) (metaclient.State, error) {
-	past, isOverwritten, err := c.meta.GetPastState(ctx, ids.Inode(inode), instant)
+	result, err := c.meta.GetPastState(ctx, ids.Inode(inode), instant, 0)
+	past, isOverwritten := result.State, result.IsOverwritten
 	if err != nil || c.caller.Uid == 0 {
 		return past, convertReclaimed(err)
 	}

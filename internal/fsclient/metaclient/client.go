@@ -11,6 +11,7 @@
 package metaclient
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -43,7 +44,7 @@ type Options struct {
 	// GetShard returns the shard that stores a slot. It must not block.
 	GetShard func(ids.Slot) ids.GroupID
 	Session  Session
-	// Clock is needed only by a client that calls AddReader, AcquireReaderLease or SetLeaseReleaseHook.
+	// Clock is needed only by a client that calls Remove, AddReader, AcquireReaderLease or SetLeaseReleaseHook.
 	Clock *hlc.Clock
 	// WaitsForOutage, if not nil, reports whether the commit of a working copy is
 	// repeated after a timeout, until the shard answers or has ended the session.
@@ -105,7 +106,7 @@ func New(options Options) *Client {
 		router:          options.Router,
 		getSlotShard:    options.GetShard,
 		session:         options.Session,
-		clock:           options.Clock,
+		clock:           cmp.Or(options.Clock, new(hlc.Clock)),
 		leases:          leasecache.NewHolder(options.Router, options.GetShard),
 		channels:        newMutationChannelPool(namespacepb.MaxMutationChannels),
 		readSlots:       readSlots{slotCount: maxBusyShardReads},

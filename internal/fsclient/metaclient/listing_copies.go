@@ -99,7 +99,7 @@ func (c *Client) ReadListing(ctx context.Context, directory ids.Inode) (_ partit
 		return partition.Listing{}, false, nil
 	}
 	kept.idleTimer.Reset(listingIdleTimeout)
-	c.listings.recordListing(uint64(directory))
+	c.listings.recordListing(uint64(directory), c.clock.Now())
 	listing, err := c.updateCopy(ctx, directory, kept, maxEntries, time.Now())
 	if errors.Is(err, partition.ErrListingTooLarge) {
 		return listing, false, nil

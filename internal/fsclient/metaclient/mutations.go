@@ -64,7 +64,9 @@ func (c *Client) Remove(ctx context.Context, caller *namespacepb.Caller, remove 
 	if remove.Remover == nil {
 		remove.Remover = new(namespacepb.Remover)
 	}
-	remove.Remover.ListingAgeNs = int64(c.listings.getAge(remove.Directory))
+	if listedNs := c.listings.getStart(remove.Directory); listedNs != 0 {
+		remove.Remover.ListedNs, remove.Remover.ListingAgeNs = listedNs, c.clock.Now()-listedNs
+	}
 	return c.mutate(ctx, &namespacepb.MutateRequest{
 		Caller: caller, Operation: &namespacepb.MutateRequest_Remove{Remove: remove},
 	})

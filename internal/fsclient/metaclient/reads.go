@@ -52,7 +52,7 @@ type DirectoryPage struct {
 func (c *Client) ReadDirectory(ctx context.Context, request *namespacepb.ReadDirectoryRequest) (DirectoryPage, error) {
 	epoch := c.session.Epoch()
 	if len(request.AfterName) == 0 {
-		c.listings.recordListing(request.Directory)
+		c.listings.recordListing(request.Directory, c.clock.Now())
 	}
 	response, err := c.partitions.ReadDirectory(ctx, request)
 	if err == nil && request.WithStates {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"syscall"
 
@@ -162,7 +163,9 @@ func (r Reader) GetPastInode(request *namespacepb.GetPastInodeRequest) (*namespa
 	if inode.FirstSavedNs != 0 && (request.TimeNs < inode.FirstSavedNs || request.IsBeforeUpgrade) {
 		state.Version, attributes.Size, overwritten = makeVersion(nil, 0), 0, nil
 	}
-	return &namespacepb.GetPastInodeResponse{State: state, IsOverwritten: overwritten != nil}, nil
+	return &namespacepb.GetPastInodeResponse{
+		State: state, IsOverwritten: overwritten != nil, PermissionsEndNs: cmp.Or(pastEndNs, math.MaxInt64),
+	}, nil
 }
 
 // findPastAttributes returns the first attributes that ended after the requested instant, or nil.
@@ -186,6 +189,7 @@ func (r Reader) findOverwrittenVersion(
 ) (found *shardpb.VersionRecord, err error) {
 	instant := namespacepb.Instant{TimeNs: request.TimeNs, IsBeforeUpgrade: request.IsBeforeUpgrade}
 	keys := r.makeInodeKey(tableVersion, ids.Inode(request.Inode)).getPrefixRange()
+	keys.start = r.makeVersionKey(ids.Inode(request.Inode), request.MinVersion)
 	err = scanRecords(r.database, keys, func(_ key, stored *shardpb.VersionRecord) error {
 		end := namespacepb.Instant{TimeNs: stored.ReplacedNs, IsBeforeUpgrade: !stored.IsReplacedAfterUpgrade}
 		if stored.ReplacedNs == 0 || !instant.Before(end) {

@@ -101,10 +101,14 @@ func (e *execution) describeRemover(remove *namespacepb.Remove) *namespacepb.Rem
 		return nil
 	}
 	sent := remove.Remover
-	return &namespacepb.Remover{
+	remover := &namespacepb.Remover{
 		Session: uint64(e.session), ProcessId: sent.GetProcessId(), ListingAgeNs: sent.GetListingAgeNs(),
 		IsCreator: sent.GetIsCreator(),
 	}
+	if e.isAtLeast(version.Format3) {
+		remover.ListedNs = sent.GetListedNs()
+	}
+	return remover
 }
 
 // retireAttributes records the attributes of inode before the command appends to it

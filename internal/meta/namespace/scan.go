@@ -77,7 +77,7 @@ func (r Reader) ListVersions(request *namespacepb.ListVersionsRequest) (*namespa
 		}
 		response.Versions = append(response.Versions, &namespacepb.RetainedVersion{
 			Number: version.Number, Size: version.Size, MtimeNs: version.MtimeNs, ReplacedNs: version.ReplacedNs,
-			IsDiscarded: version.IsDiscarded,
+			IsDiscarded: version.IsDiscarded, IsBeforeUpgrade: !version.IsReplacedAfterUpgrade,
 		})
 		return nil
 	})

@@ -86,12 +86,15 @@ type Remover struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set by the shard.
 	Session uint64 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
-	// 0 if unknown.
+	// 0 if unknown. DiscardProcessID if a clone or a restore removed its own incomplete copy.
 	ProcessId uint32 `protobuf:"varint,2,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	// How long before the removal the session last began to list the directory. 0 if unknown.
 	ListingAgeNs int64 `protobuf:"varint,3,opt,name=listing_age_ns,json=listingAgeNs,proto3" json:"listing_age_ns,omitempty"`
 	// The process had created the file, as a database does its journal. False if unknown.
-	IsCreator     bool `protobuf:"varint,4,opt,name=is_creator,json=isCreator,proto3" json:"is_creator,omitempty"`
+	IsCreator bool `protobuf:"varint,4,opt,name=is_creator,json=isCreator,proto3" json:"is_creator,omitempty"`
+	// The session's hybrid clock when it began that listing. Unlike listing_age_ns, it does not depend on
+	// how long the removal takes to reach the log. 0 if unknown, and before format 3.
+	ListedNs      int64 `protobuf:"fixed64,5,opt,name=listed_ns,json=listedNs,proto3" json:"listed_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -152,6 +155,13 @@ func (x *Remover) GetIsCreator() bool {
 		return x.IsCreator
 	}
 	return false
+}
+
+func (x *Remover) GetListedNs() int64 {
+	if x != nil {
+		return x.ListedNs
+	}
+	return 0
 }
 
 // NameSpan is the period during which a name referred to one inode.
@@ -403,8 +413,10 @@ type GetPastInodeRequest struct {
 	// time_ns derives from a record of format 1. The times of such records can be
 	// far in the future, so they are compared only with each other.
 	IsBeforeUpgrade bool `protobuf:"varint,3,opt,name=is_before_upgrade,json=isBeforeUpgrade,proto3" json:"is_before_upgrade,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Optional: the search for the version of time_ns skips those below this number.
+	MinVersion    uint64 `protobuf:"varint,4,opt,name=min_version,json=minVersion,proto3" json:"min_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetPastInodeRequest) Reset() {
@@ -458,13 +470,22 @@ func (x *GetPastInodeRequest) GetIsBeforeUpgrade() bool {
 	return false
 }
 
+func (x *GetPastInodeRequest) GetMinVersion() uint64 {
+	if x != nil {
+		return x.MinVersion
+	}
+	return 0
+}
+
 type GetPastInodeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The contents of a file were the first attributes.size bytes of state.version.
 	State         *InodeState `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
 	IsOverwritten bool        `protobuf:"varint,2,opt,name=is_overwritten,json=isOverwritten,proto3" json:"is_overwritten,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The mode, the owner and the ACLs did not change before this instant. 0 if unknown.
+	PermissionsEndNs int64 `protobuf:"fixed64,3,opt,name=permissions_end_ns,json=permissionsEndNs,proto3" json:"permissions_end_ns,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetPastInodeResponse) Reset() {
@@ -509,6 +530,13 @@ func (x *GetPastInodeResponse) GetIsOverwritten() bool {
 		return x.IsOverwritten
 	}
 	return false
+}
+
+func (x *GetPastInodeResponse) GetPermissionsEndNs() int64 {
+	if x != nil {
+		return x.PermissionsEndNs
+	}
+	return 0
 }
 
 // ProjectHistory summarizes the history that a project has on one shard. Project 0
@@ -1003,14 +1031,15 @@ var File_namespacepb_history_proto protoreflect.FileDescriptor
 
 const file_namespacepb_history_proto_rawDesc = "" +
 	"\n" +
-	"\x19namespacepb/history.proto\x12\x10vulcan.namespace\x1a\x17namespacepb/types.proto\"\x87\x01\n" +
+	"\x19namespacepb/history.proto\x12\x10vulcan.namespace\x1a\x17namespacepb/types.proto\"\xa4\x01\n" +
 	"\aRemover\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x02 \x01(\rR\tprocessId\x12$\n" +
 	"\x0elisting_age_ns\x18\x03 \x01(\x03R\flistingAgeNs\x12\x1d\n" +
 	"\n" +
-	"is_creator\x18\x04 \x01(\bR\tisCreator\"\xe6\x01\n" +
+	"is_creator\x18\x04 \x01(\bR\tisCreator\x12\x1b\n" +
+	"\tlisted_ns\x18\x05 \x01(\x10R\blistedNs\"\xe6\x01\n" +
 	"\bNameSpan\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12-\n" +
 	"\x05entry\x18\x02 \x01(\v2\x17.vulcan.namespace.EntryR\x05entry\x12\x15\n" +
@@ -1029,14 +1058,17 @@ const file_namespacepb_history_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12*\n" +
 	"\x11complete_since_ns\x18\x03 \x01(\x10R\x0fcompleteSinceNs\x12\x1f\n" +
 	"\vupgraded_ns\x18\x04 \x01(\x10R\n" +
-	"upgradedNs\"p\n" +
+	"upgradedNs\"\x91\x01\n" +
 	"\x13GetPastInodeRequest\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x10R\x06timeNs\x12*\n" +
-	"\x11is_before_upgrade\x18\x03 \x01(\bR\x0fisBeforeUpgrade\"q\n" +
+	"\x11is_before_upgrade\x18\x03 \x01(\bR\x0fisBeforeUpgrade\x12\x1f\n" +
+	"\vmin_version\x18\x04 \x01(\x04R\n" +
+	"minVersion\"\x9f\x01\n" +
 	"\x14GetPastInodeResponse\x122\n" +
 	"\x05state\x18\x01 \x01(\v2\x1c.vulcan.namespace.InodeStateR\x05state\x12%\n" +
-	"\x0eis_overwritten\x18\x02 \x01(\bR\risOverwritten\"\x82\x03\n" +
+	"\x0eis_overwritten\x18\x02 \x01(\bR\risOverwritten\x12,\n" +
+	"\x12permissions_end_ns\x18\x03 \x01(\x10R\x10permissionsEndNs\"\x82\x03\n" +
 	"\x0eProjectHistory\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\x04R\aproject\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12*\n" +

@@ -29,6 +29,7 @@ func (m *Remover) CloneVT() *Remover {
 	r.ProcessId = m.ProcessId
 	r.ListingAgeNs = m.ListingAgeNs
 	r.IsCreator = m.IsCreator
+	r.ListedNs = m.ListedNs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -133,6 +134,7 @@ func (m *GetPastInodeRequest) CloneVT() *GetPastInodeRequest {
 	r.Inode = m.Inode
 	r.TimeNs = m.TimeNs
 	r.IsBeforeUpgrade = m.IsBeforeUpgrade
+	r.MinVersion = m.MinVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -151,6 +153,7 @@ func (m *GetPastInodeResponse) CloneVT() *GetPastInodeResponse {
 	r := new(GetPastInodeResponse)
 	r.State = m.State.CloneVT()
 	r.IsOverwritten = m.IsOverwritten
+	r.PermissionsEndNs = m.PermissionsEndNs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -354,6 +357,9 @@ func (this *Remover) EqualVT(that *Remover) bool {
 	if this.IsCreator != that.IsCreator {
 		return false
 	}
+	if this.ListedNs != that.ListedNs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -486,6 +492,9 @@ func (this *GetPastInodeRequest) EqualVT(that *GetPastInodeRequest) bool {
 	if this.IsBeforeUpgrade != that.IsBeforeUpgrade {
 		return false
 	}
+	if this.MinVersion != that.MinVersion {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -506,6 +515,9 @@ func (this *GetPastInodeResponse) EqualVT(that *GetPastInodeResponse) bool {
 		return false
 	}
 	if this.IsOverwritten != that.IsOverwritten {
+		return false
+	}
+	if this.PermissionsEndNs != that.PermissionsEndNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -772,6 +784,12 @@ func (m *Remover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ListedNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ListedNs))
+		i--
+		dAtA[i] = 0x29
 	}
 	if m.IsCreator {
 		i--
@@ -1046,6 +1064,11 @@ func (m *GetPastInodeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinVersion))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.IsBeforeUpgrade {
 		i--
 		if m.IsBeforeUpgrade {
@@ -1099,6 +1122,12 @@ func (m *GetPastInodeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PermissionsEndNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PermissionsEndNs))
+		i--
+		dAtA[i] = 0x19
 	}
 	if m.IsOverwritten {
 		i--
@@ -1541,6 +1570,9 @@ func (m *Remover) SizeVT() (n int) {
 	if m.IsCreator {
 		n += 2
 	}
+	if m.ListedNs != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1645,6 +1677,9 @@ func (m *GetPastInodeRequest) SizeVT() (n int) {
 	if m.IsBeforeUpgrade {
 		n += 2
 	}
+	if m.MinVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1661,6 +1696,9 @@ func (m *GetPastInodeResponse) SizeVT() (n int) {
 	}
 	if m.IsOverwritten {
 		n += 2
+	}
+	if m.PermissionsEndNs != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1930,6 +1968,16 @@ func (m *Remover) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsCreator = bool(v != 0)
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListedNs", wireType)
+			}
+			m.ListedNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ListedNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2559,6 +2607,25 @@ func (m *GetPastInodeRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsBeforeUpgrade = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinVersion", wireType)
+			}
+			m.MinVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2666,6 +2733,16 @@ func (m *GetPastInodeResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsOverwritten = bool(v != 0)
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PermissionsEndNs", wireType)
+			}
+			m.PermissionsEndNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PermissionsEndNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

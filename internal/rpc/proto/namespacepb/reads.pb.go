@@ -1427,9 +1427,11 @@ type RetainedVersion struct {
 	MtimeNs    int64                  `protobuf:"fixed64,3,opt,name=mtime_ns,json=mtimeNs,proto3" json:"mtime_ns,omitempty"`
 	ReplacedNs int64                  `protobuf:"fixed64,4,opt,name=replaced_ns,json=replacedNs,proto3" json:"replaced_ns,omitempty"`
 	// A partial update of an older version replaced this one.
-	IsDiscarded   bool `protobuf:"varint,5,opt,name=is_discarded,json=isDiscarded,proto3" json:"is_discarded,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDiscarded bool `protobuf:"varint,5,opt,name=is_discarded,json=isDiscarded,proto3" json:"is_discarded,omitempty"`
+	// Format 1 recorded replaced_ns. See GetPastInodeRequest.
+	IsBeforeUpgrade bool `protobuf:"varint,6,opt,name=is_before_upgrade,json=isBeforeUpgrade,proto3" json:"is_before_upgrade,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RetainedVersion) Reset() {
@@ -1493,6 +1495,13 @@ func (x *RetainedVersion) GetReplacedNs() int64 {
 func (x *RetainedVersion) GetIsDiscarded() bool {
 	if x != nil {
 		return x.IsDiscarded
+	}
+	return false
+}
+
+func (x *RetainedVersion) GetIsBeforeUpgrade() bool {
+	if x != nil {
+		return x.IsBeforeUpgrade
 	}
 	return false
 }
@@ -1837,14 +1846,15 @@ const file_namespacepb_reads_proto_rawDesc = "" +
 	"\x10close_notice_ids\x18\x03 \x03(\x06R\x0ecloseNoticeIds\"P\n" +
 	"\x13ListVersionsRequest\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12#\n" +
-	"\rafter_version\x18\x02 \x01(\x04R\fafterVersion\"\x9c\x01\n" +
+	"\rafter_version\x18\x02 \x01(\x04R\fafterVersion\"\xc8\x01\n" +
 	"\x0fRetainedVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x19\n" +
 	"\bmtime_ns\x18\x03 \x01(\x10R\amtimeNs\x12\x1f\n" +
 	"\vreplaced_ns\x18\x04 \x01(\x10R\n" +
 	"replacedNs\x12!\n" +
-	"\fis_discarded\x18\x05 \x01(\bR\visDiscarded\"g\n" +
+	"\fis_discarded\x18\x05 \x01(\bR\visDiscarded\x12*\n" +
+	"\x11is_before_upgrade\x18\x06 \x01(\bR\x0fisBeforeUpgrade\"g\n" +
 	"\x14ListVersionsResponse\x12=\n" +
 	"\bversions\x18\x01 \x03(\v2!.vulcan.namespace.RetainedVersionR\bversions\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\bR\x03end\"\x90\x01\n" +

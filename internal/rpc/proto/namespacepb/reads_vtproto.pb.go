@@ -497,6 +497,7 @@ func (m *RetainedVersion) CloneVT() *RetainedVersion {
 	r.MtimeNs = m.MtimeNs
 	r.ReplacedNs = m.ReplacedNs
 	r.IsDiscarded = m.IsDiscarded
+	r.IsBeforeUpgrade = m.IsBeforeUpgrade
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1245,6 +1246,9 @@ func (this *RetainedVersion) EqualVT(that *RetainedVersion) bool {
 		return false
 	}
 	if this.IsDiscarded != that.IsDiscarded {
+		return false
+	}
+	if this.IsBeforeUpgrade != that.IsBeforeUpgrade {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2746,6 +2750,16 @@ func (m *RetainedVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsBeforeUpgrade {
+		i--
+		if m.IsBeforeUpgrade {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.IsDiscarded {
 		i--
 		if m.IsDiscarded {
@@ -3501,6 +3515,9 @@ func (m *RetainedVersion) SizeVT() (n int) {
 		n += 9
 	}
 	if m.IsDiscarded {
+		n += 2
+	}
+	if m.IsBeforeUpgrade {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -6829,6 +6846,26 @@ func (m *RetainedVersion) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDiscarded = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBeforeUpgrade", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBeforeUpgrade = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
