@@ -43,7 +43,7 @@ func (node *Node) handleGet(
 		_, err := node.store.Lookup(hash)
 		return response, nil, err
 	}
-	payload, err := node.store.Read(hash, part.Offset, part.Length)
+	payload, err := node.store.Read(ctx, hash, part.Offset, part.Length)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -115,7 +115,7 @@ func (node *Node) handleGetCached(
 		return nil, nil, err
 	}
 	node.throttle.RecordClientCall()
-	data, err := node.store.Read(whole.Hash, 0, 0)
+	data, err := node.store.Read(ctx, whole.Hash, 0, 0)
 	if err != nil && node.control.Map() != nil {
 		data = bufpool.Get(whole.Length)
 		err = node.readThrough.Read(ctx, blockcache.Request{Range: whole, Destination: data})

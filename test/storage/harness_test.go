@@ -103,7 +103,8 @@ func (f *fixture) restartNode(node localcluster.Node, change func(directory stri
 func (f *fixture) sumDiskBytes() (total int64) {
 	for _, node := range f.nodes {
 		require.NoError(f.t, filepath.Walk(f.GetDataDirectory(node), func(_ string, info fs.FileInfo, err error) error {
-			if err == nil { // The index deletes files as it compacts.
+			// The index deletes files as it compacts. The reserve file has a constant size.
+			if err == nil && info.Name() != "RESERVE" {
 				total += info.Sys().(*syscall.Stat_t).Blocks * 512
 			}
 			return nil

@@ -133,6 +133,9 @@ func (appender *appender) commit(records []*record) (err error) {
 	}
 	writer := appender.writer
 	writeErr := writer.writeDurably(records)
+	if writeErr == nil {
+		writeErr = appender.files.checkPath(writer)
+	}
 	err = errors.Join(writeErr, appender.index.update(func(update *indexUpdate) error {
 		// A segment whose first write failed is listed too, so that it gets removed.
 		update.coverSegment(writer.id, writer.size)

@@ -100,7 +100,7 @@ func BenchmarkRead(b *testing.B) {
 		b.Run(fmt.Sprintf("bytes=%d", length), func(b *testing.B) {
 			b.SetBytes(int64(length))
 			for b.Loop() {
-				payload, err := store.Read(blocks[rand.IntN(len(blocks))].Hash,
+				payload, err := store.Read(b.Context(), blocks[rand.IntN(len(blocks))].Hash,
 					rand.IntN(block.MaxSize/length)*length, length)
 				require.NoError(b, err)
 				bufpool.Put(payload)
@@ -136,7 +136,7 @@ func BenchmarkLargeStore(b *testing.B) {
 	measure("read-1M", func() {
 		runWorkers(8, 1_000_000, length, func(_ int, data []byte) {
 			binary.LittleEndian.PutUint64(data, uint64(rand.IntN(blockCount)))
-			payload, err := store.Read(block.Sum(data), 0, 0)
+			payload, err := store.Read(b.Context(), block.Sum(data), 0, 0)
 			assert.NoError(b, err)
 			bufpool.Put(payload)
 		})

@@ -32,6 +32,7 @@ func (store *Store) Compact(
 		return err
 	}
 	defer store.release()
+	defer store.restoreReserveFile()
 	if err := store.punchPendingHoles(ctx); err != nil {
 		return err
 	}
@@ -139,9 +140,9 @@ func (store *Store) relocateBlocks(
 	return nil
 }
 
-// copyBlocks appends copies of blocks, unverified: a corrupt copy stays as
-// recoverable as it was. An unreadable block keeps its segment until repair
-// replaces it.
+// copyBlocks appends copies of blocks. It verifies them, because the scrub's current
+// pass omits them. A corrupt copy is marked, and stays as recoverable as it was. An
+// unreadable block keeps its segment until repair replaces it.
 func (store *Store) copyBlocks(blocks []liveBlock) error {
 	records := make([]*record, 0, len(blocks))
 	for _, live := range blocks {
@@ -153,6 +154,9 @@ func (store *Store) copyBlocks(blocks []liveBlock) error {
 			copied := &record{recordHeader: recordHeader{live.hash, live.length, live.stamp}, source: &live.location}
 			copied.tree, copied.data = splitBody(body, live.length)
 			records = append(records, copied)
+			if verifyBody(live.hash, body, live.length) != nil {
+				err = store.setCorrupt(live.hash, live.location, true)
+			}
 		}
 		if err != nil {
 			return err

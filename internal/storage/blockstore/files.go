@@ -59,24 +59,31 @@ func (files *segmentFiles) getPath(id segmentID) string {
 	return files.fs.PathJoin(files.directory, fmt.Sprintf("%012d%s", id, segmentSuffix))
 }
 
+// listIDs returns the id of every segment file.
+func (files *segmentFiles) listIDs() (ids []segmentID, err error) {
+	names, err := files.fs.List(files.directory)
+	for _, name := range names {
+		digits, isSegment := strings.CutSuffix(name, segmentSuffix)
+		if id, err := strconv.ParseUint(digits, 10, 64); isSegment && err == nil {
+			ids = append(ids, segmentID(id))
+		}
+	}
+	return ids, err
+}
+
 // listSizes returns the size of every segment file.
 func (files *segmentFiles) listSizes() (map[segmentID]int64, error) {
-	names, err := files.fs.List(files.directory)
+	ids, err := files.listIDs()
 	if err != nil {
 		return nil, err
 	}
-	sizes := make(map[segmentID]int64, len(names))
-	for _, name := range names {
-		digits, isSegment := strings.CutSuffix(name, segmentSuffix)
-		id, err := strconv.ParseUint(digits, 10, 64)
-		if !isSegment || err != nil {
-			continue
-		}
-		info, err := files.fs.Stat(files.getPath(segmentID(id)))
+	sizes := make(map[segmentID]int64, len(ids))
+	for _, id := range ids {
+		info, err := files.fs.Stat(files.getPath(id))
 		if err != nil {
 			return nil, err
 		}
-		sizes[segmentID(id)] = info.Size()
+		sizes[id] = info.Size()
 	}
 	return sizes, nil
 }

@@ -84,7 +84,7 @@ type index struct {
 func openIndex(fileSystem vfs.FS, path string, logger pebbleLogger, onDamage func()) (_ *index, err error) {
 	defer recoverSyncFailure(&err)
 	options := &pebble.Options{
-		FS:                 vfs.OnDiskFull(pacedFS{fileSystem}, func() { time.Sleep(diskFullDelay) }),
+		FS:                 fileSystem,
 		FormatMajorVersion: pebble.FormatColumnarBlocks,
 		DisableWAL:         true,
 		CacheSize:          indexCacheBytes,

@@ -40,6 +40,7 @@ func (store *Store) ProbeDisk() error {
 		return err
 	}
 	defer store.release()
+	store.restoreReserveFile()
 	fs := store.options.FS
 	file, err := fs.OpenReadWrite(fs.PathJoin(store.options.Directory, probeFileName), vfs.WriteCategoryUnspecified)
 	if err == nil {
@@ -58,10 +59,10 @@ func (store *Store) ProbeDisk() error {
 	return err
 }
 
-// handleFatalError records err, or panics without Options.SurvivesFatalErrors. It never returns, because
-// Pebble must not continue after a fatal error.
+// handleFatalError records err, or panics in an open store without Options.SurvivesFatalErrors.
+// It never returns, because Pebble must not continue after a fatal error.
 func (store *Store) handleFatalError(err error) {
-	if !store.options.SurvivesFatalErrors {
+	if !store.options.SurvivesFatalErrors && store.isOpen.Load() {
 		panic(err)
 	}
 	store.options.Logger.Error("block index failed permanently", "error", err)

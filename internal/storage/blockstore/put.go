@@ -100,13 +100,17 @@ func (store *Store) Put(hash block.Hash, data []byte, stamp ids.Epoch, hint Cach
 
 // reuseCopy raises the stamp of the stored copy if it is equal to offered.
 func (store *Store) reuseCopy(offered *record) (stamp ids.Epoch, isReused bool, err error) {
-	existing, body, readErr := store.readBlock(offered.hash, store.readBody)
+	var isEqual bool
+	existing, _, readErr := store.readBlock(offered.hash, func(existing entry) ([]byte, error) {
+		return nil, store.checkBodyOnDevice(existing, func(body []byte) error {
+			tree, data := splitBody(body, existing.length)
+			isEqual = bytes.Equal(tree, offered.tree) && bytes.Equal(data, offered.data)
+			return nil
+		})
+	})
 	if readErr != nil {
 		return 0, false, nil // An absent or unreadable copy is replaced.
 	}
-	tree, data := splitBody(body, existing.length)
-	isEqual := bytes.Equal(tree, offered.tree) && bytes.Equal(data, offered.data)
-	bufpool.Put(body)
 	if !isEqual || existing.corrupt {
 		return 0, false, nil
 	}
@@ -132,6 +136,7 @@ func (store *Store) RaiseStamps(blocks []Info) ([]bool, error) {
 	stamped := make([]bool, len(blocks))
 	var records []*record
 	var positions []int
+	store.readLimits.lookups <- struct{}{}
 	err := store.index.findAll(blocks, func(blockIndex int, existing entry) {
 		stamped[blockIndex] = !existing.corrupt
 		if info := blocks[blockIndex]; existing.stamp < info.Stamp {
@@ -139,6 +144,7 @@ func (store *Store) RaiseStamps(blocks []Info) ([]bool, error) {
 			positions = append(positions, blockIndex)
 		}
 	})
+	<-store.readLimits.lookups
 	if err == nil {
 		err = store.appendRecords(smallAppender, records...)
 	}

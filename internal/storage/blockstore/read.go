@@ -2,6 +2,7 @@ package blockstore
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"io/fs"
@@ -23,7 +24,9 @@ func (store *Store) Lookup(hash block.Hash) (Info, error) {
 }
 
 func (store *Store) findEntry(hash block.Hash) (entry, error) {
+	store.readLimits.lookups <- struct{}{}
 	existing, found, err := store.index.get(hash)
+	<-store.readLimits.lookups
 	if err == nil && !found {
 		err = fserr.New(fserr.NotFound, "block %s", hash)
 	}
@@ -33,7 +36,14 @@ func (store *Store) findEntry(hash block.Hash) (entry, error) {
 // Read returns a range of a block as a bufpool buffer, in the form that
 // block.VerifyPayload takes. A length of 0 selects the whole block. The bytes
 // are not verified, and a corrupt copy is served too: the range may be intact.
-func (store *Store) Read(hash block.Hash, offset, length int) ([]byte, error) {
+// ctx ends only the wait behind other reads.
+func (store *Store) Read(ctx context.Context, hash block.Hash, offset, length int) ([]byte, error) {
+	select {
+	case store.readLimits.reads <- struct{}{}:
+		defer func() { <-store.readLimits.reads }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 	if err := store.acquire(); err != nil {
 		return nil, err
 	}
@@ -58,22 +68,19 @@ func (store *Store) Read(hash block.Hash, offset, length int) ([]byte, error) {
 	return payload, err
 }
 
-// Verify rereads a block, compares it and its hash tree with its hash, and
-// records the result. It returns an error of the kind NotFound or Corrupt
+// Verify rereads a block from the device, compares it and its hash tree with its
+// hash, and records the result. It returns an error of the kind NotFound or Corrupt
 // unless the store has a good copy.
 func (store *Store) Verify(hash block.Hash) (Info, error) {
 	if err := store.acquire(); err != nil {
 		return Info{}, err
 	}
 	defer store.release()
-	existing, body, err := store.readBlock(hash, func(existing entry) ([]byte, error) {
-		body, err := store.readBody(existing)
-		if err == nil {
-			err = verifyBody(hash, body, existing.length)
-		}
-		return body, err
+	existing, _, err := store.readBlock(hash, func(existing entry) ([]byte, error) {
+		return nil, store.checkBodyOnDevice(existing, func(body []byte) error {
+			return verifyBody(hash, body, existing.length)
+		})
 	})
-	bufpool.Put(body)
 	if err == nil && existing.corrupt {
 		err = store.setCorrupt(hash, existing.location, false)
 	}
@@ -113,8 +120,7 @@ func (store *Store) readBody(existing entry) ([]byte, error) {
 	return body, store.readBodyAt(existing, body, 0)
 }
 
-// readBodyAt fills buffer from an offset in a record's body. A missing or
-// short file and a media error have the kind Corrupt.
+// readBodyAt fills buffer from an offset in a record's body.
 func (store *Store) readBodyAt(existing entry, buffer []byte, offset int) error {
 	reader, err := store.files.openReader(existing.segment)
 	if err == nil {
@@ -124,6 +130,11 @@ func (store *Store) readBodyAt(existing entry, buffer []byte, offset int) error 
 			return nil
 		}
 	}
+	return classifyReadError(existing, err)
+}
+
+// classifyReadError gives a missing or short file and a media error the kind Corrupt.
+func classifyReadError(existing entry, err error) error {
 	kind := fserr.Unavailable
 	if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
 		kind = fserr.Corrupt

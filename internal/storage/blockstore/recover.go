@@ -157,7 +157,8 @@ func (store *Store) openIndexUntilFatal() (*index, error) {
 	go func() {
 		var err error
 		logger := pebbleLogger{store.options.Logger, store.handleFatalError}
-		opened, err = openIndex(indexFS, store.getIndexPath(), logger, func() { watch.Notify(store.indexDamaged) })
+		opened, err = openIndex(vfs.OnDiskFull(pacedFS{indexFS}, store.handleFullDisk), store.getIndexPath(), logger,
+			func() { watch.Notify(store.indexDamaged) })
 		result <- err
 	}()
 	select {
@@ -203,9 +204,15 @@ func (store *Store) markTruncatedBlocks(indexed map[segmentID]segmentState, size
 	if !isAnyTruncated {
 		return nil
 	}
+	return store.markCorruptBlocks(func(existing entry) bool {
+		return existing.offset+getRecordSize(existing.length) > sizes[existing.segment]
+	})
+}
+
+func (store *Store) markCorruptBlocks(isLost func(entry) bool) error {
 	var markErr error
 	scanErr := store.index.scan(block.Hash{}, func(hash block.Hash, existing entry) bool {
-		if existing.offset+getRecordSize(existing.length) > sizes[existing.segment] {
+		if isLost(existing) {
 			markErr = store.setCorrupt(hash, existing.location, true)
 		}
 		return markErr == nil

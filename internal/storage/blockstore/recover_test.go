@@ -269,7 +269,7 @@ func TestTruncatedSegmentMarksItsLostBlocks(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, blockIndex > 0, info.Corrupt)
 	}
-	_, err := store.Read(blocks[2].Hash, 0, 0)
+	_, err := store.Read(t.Context(), blocks[2].Hash, 0, 0)
 	fserrtest.RequireKind(t, err, fserr.Corrupt)
 
 	store.putBlocks(1, blocks...)

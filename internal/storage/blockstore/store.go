@@ -78,6 +78,11 @@ type Store struct {
 	lock    io.Closer
 	// writeBuffers is used by the appenders only.
 	writeBuffers writeBuffers
+	readLimits   readLimits
+
+	// reserveMu guards hasReserveFile and the file itself.
+	reserveMu      sync.Mutex
+	hasReserveFile bool
 
 	// lifecycle is held for reading by every operation, and for writing to
 	// close the store or to rebuild its index. It guards the fields below it;
@@ -99,6 +104,8 @@ type Store struct {
 	// uncheckpointedBytes counts the records that recovery would replay.
 	uncheckpointedBytes atomic.Int64
 	rebuildCount        atomic.Int64
+	// isOpen is set once Open can no longer return an error.
+	isOpen atomic.Bool
 	// fatalError is set once the index has failed permanently.
 	fatalError watch.Value[error]
 	// writtenBytes and readBytes are the fields of Activity.
@@ -119,10 +126,15 @@ func Open(options Options) (*Store, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	store := &Store{options: options, checkpointDue: make(chan struct{}, 1), indexDamaged: make(chan struct{}, 1)}
+	store := &Store{
+		options: options, readLimits: newReadLimits(),
+		checkpointDue: make(chan struct{}, 1), indexDamaged: make(chan struct{}, 1),
+	}
 	if err := store.openDirectory(); err != nil {
 		return nil, fmt.Errorf("open block store %q: %w", options.Directory, err)
 	}
+	store.isOpen.Store(true)
+	store.restoreReserveFile()
 	ctx, cancel := context.WithCancel(context.Background())
 	store.cancel = cancel
 	store.background.Go(func() { store.maintainIndex(ctx) })
@@ -188,7 +200,7 @@ func (store *Store) GetRebuildCount() int64 {
 	return store.rebuildCount.Load()
 }
 
-// maintainIndex takes checkpoints and rebuilds a damaged index until ctx ends.
+// maintainIndex takes checkpoints, looks for missing segments and rebuilds a damaged index until ctx ends.
 func (store *Store) maintainIndex(ctx context.Context) {
 	ticker := time.NewTicker(checkpointInterval)
 	defer ticker.Stop()
@@ -205,7 +217,7 @@ func (store *Store) maintainIndex(ctx context.Context) {
 			if store.index == nil { // Only this goroutine writes it before Close.
 				err = store.rebuildIndex()
 			} else {
-				err = store.takeCheckpoint(ctx)
+				err = errors.Join(store.markMissingSegments(), store.takeCheckpoint(ctx))
 			}
 		}
 		if err != nil && ctx.Err() == nil {

@@ -77,7 +77,7 @@ func (store *testStore) requireBlocks(minStamp ids.Epoch, blocks ...storagetest.
 		info, err := store.Verify(expected.Hash)
 		require.NoError(store.t, err)
 		require.GreaterOrEqual(store.t, info.Stamp, minStamp)
-		data, err := store.Read(expected.Hash, 0, 0)
+		data, err := store.Read(store.t.Context(), expected.Hash, 0, 0)
 		require.NoError(store.t, err)
 		require.True(store.t, slices.Equal(expected.Data, data))
 	}
@@ -109,7 +109,7 @@ func TestWholeBlocksAndRangesSurviveARestart(t *testing.T) {
 	store.requireBlocks(3, blocks...)
 	for _, expected := range blocks {
 		offset, length := block.AlignRange(len(expected.Data)-1, 1, len(expected.Data))
-		payload, err := store.Read(expected.Hash, offset, length)
+		payload, err := store.Read(t.Context(), expected.Hash, offset, length)
 		require.NoError(t, err)
 		data, err := block.VerifyPayload(expected.Hash, len(expected.Data), offset, length, payload)
 		require.NoError(t, err)
@@ -127,12 +127,12 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 	fserrtest.RequireKind(t, err, fserr.Invalid)
 	_, err = store.Put(block.Sum(nil), nil, 1, BypassCache)
 	fserrtest.RequireKind(t, err, fserr.Invalid)
-	_, err = store.Read(other.Hash, 0, 0)
+	_, err = store.Read(t.Context(), other.Hash, 0, 0)
 	fserrtest.RequireKind(t, err, fserr.NotFound)
 
 	store.putBlocks(1, stored)
 	for _, invalid := range [][2]int{{1, 10}, {block.GroupSize, 0}, {2 * block.GroupSize, 2 * block.GroupSize}} {
-		_, err = store.Read(stored.Hash, invalid[0], invalid[1])
+		_, err = store.Read(t.Context(), stored.Hash, invalid[0], invalid[1])
 		fserrtest.RequireKind(t, err, fserr.Invalid)
 	}
 }

@@ -2,6 +2,7 @@ package diskset
 
 import (
 	"cmp"
+	"context"
 	"hash/maphash"
 	"math"
 	"slices"
@@ -85,8 +86,8 @@ func (set *Set) Lookup(hash block.Hash) (blockstore.Info, error) {
 }
 
 // Read returns a range of a block as a bufpool buffer.
-func (set *Set) Read(hash block.Hash, offset, length int) ([]byte, error) {
-	return callHolder(set, hash, func(disk *disk) ([]byte, error) { return disk.store.Read(hash, offset, length) })
+func (set *Set) Read(ctx context.Context, hash block.Hash, offset, length int) ([]byte, error) {
+	return callHolder(set, hash, func(disk *disk) ([]byte, error) { return disk.store.Read(ctx, hash, offset, length) })
 }
 
 // Verify rereads a block and records the result.

@@ -103,7 +103,7 @@ func newTestNode(t *testing.T, id ids.NodeID, endpoint *rpc.Endpoint) *testNode 
 			if onGet := node.onGet.Load(); onGet != nil {
 				(*onGet)(block.Hash(request.Hash))
 			}
-			data, err := node.store.Read(block.Hash(request.Hash), 0, 0)
+			data, err := node.store.Read(context.Background(), block.Hash(request.Hash), 0, 0)
 			return &storagepb.GetResponse{}, data, err
 		})
 	return node

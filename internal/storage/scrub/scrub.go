@@ -30,7 +30,7 @@ const (
 // Options configures Run.
 type Options struct {
 	Disks *diskset.Set
-	// Period is the longest time that one pass over all blocks should take.
+	// Period is the longest time between two verifications of a block.
 	Period     time.Duration
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -47,11 +47,21 @@ func Run(ctx context.Context, options Options) {
 		prometheus.CounterOpts{
 			Name: "vulcan_storage_scrubbed_bytes_total", Help: "Bytes that the scrubber has verified.",
 		})}
-	for ctxtime.Sleep(ctx, min(options.Period/2, maxPause)) {
+	for ctxtime.Sleep(ctx, getPause(options.Period)) {
 		if err := options.Disks.ForEachDisk(ctx, scrubber.scrubDisk); err != nil && ctx.Err() == nil {
 			options.Logger.Warn("scrub pass failed", "error", err)
 		}
 	}
+}
+
+func getPause(period time.Duration) time.Duration { return min(period/2, maxPause) }
+
+// computeRate fits two passes and the pause between them into period, because a
+// block can be the first of one pass and the last of the next.
+func computeRate(usage blockstore.Usage, period time.Duration) rate.Limit {
+	costBytes := float64(usage.LiveBytes + usage.BlockCount*seekCostBytes)
+	passDuration := (period - getPause(period)) / 2
+	return rate.Limit(max(costBytes/passDuration.Seconds(), minBytesPerSecond))
 }
 
 // scrubDisk verifies the blocks of store in disk order, which spares a hard disk most seeks.
@@ -60,9 +70,7 @@ func (scrubber *scrubber) scrubDisk(ctx context.Context, store *blockstore.Store
 	if err != nil {
 		return err
 	}
-	costBytes := float64(usage.LiveBytes + usage.BlockCount*seekCostBytes)
-	limiter := rate.NewLimiter(rate.Limit(max(costBytes/scrubber.Period.Seconds(), minBytesPerSecond)),
-		block.MaxSize+seekCostBytes)
+	limiter := rate.NewLimiter(computeRate(usage, scrubber.Period), block.MaxSize+seekCostBytes)
 	for info, err := range store.ListInDiskOrder() {
 		if err != nil {
 			return err

@@ -80,7 +80,7 @@ func (n *storageNode) runSweeps() {
 
 // hasGoodCopy reads and verifies a block.
 func (n *storageNode) hasGoodCopy(hash block.Hash) bool {
-	data, err := n.store.Read(hash, 0, 0)
+	data, err := n.store.Read(context.Background(), hash, 0, 0)
 	if fserr.Is(err, fserr.NotFound) {
 		return false
 	}

@@ -1,0 +1,51 @@
+package blockstore
+
+import (
+	"errors"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// The index must write before the store can start or free any space. The reserve file keeps
+// the space for that from other programs.
+const (
+	reserveFileName     = "RESERVE"
+	maxReserveFileBytes = 2 * indexMemtableBytes
+)
+
+func (store *Store) getReservePath() string {
+	return store.options.FS.PathJoin(store.options.Directory, reserveFileName)
+}
+
+// restoreReserveFile allocates the reserve file, unless that would leave less free space than it holds.
+func (store *Store) restoreReserveFile() {
+	store.reserveMu.Lock()
+	defer store.reserveMu.Unlock()
+	if store.hasReserveFile {
+		return
+	}
+	size := min(store.space.segmentBytes, maxReserveFileBytes)
+	if _, freeBytes, err := measureDisk(store.options); err != nil || freeBytes < 2*size {
+		return
+	}
+	file, err := store.options.FS.OpenReadWrite(store.getReservePath(), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		err = errors.Join(file.Preallocate(0, size), file.Close())
+	}
+	if store.hasReserveFile = err == nil || errors.Is(err, errors.ErrUnsupported); !store.hasReserveFile {
+		store.options.Logger.Warn("cannot allocate the reserve file", "error", err)
+	}
+}
+
+// handleFullDisk runs before the index repeats a write that has failed with ENOSPC.
+func (store *Store) handleFullDisk() {
+	store.reserveMu.Lock()
+	store.hasReserveFile = false
+	err := store.options.FS.Remove(store.getReservePath())
+	store.reserveMu.Unlock()
+	if err == nil {
+		store.options.Logger.Warn("the disk is full; released the reserve file")
+	}
+	time.Sleep(diskFullDelay)
+}
