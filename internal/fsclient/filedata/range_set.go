@@ -48,6 +48,21 @@ func (s *RangeSet) Remove(start, end int64) {
 	*s = slices.Replace(*s, first, limit, remaining...)
 }
 
+// RemoveAll deletes the ranges of other.
+func (s *RangeSet) RemoveAll(other RangeSet) {
+	for _, next := range other {
+		s.Remove(next.Start, next.End)
+	}
+}
+
+// ListGaps returns the parts of [start, end) that are not in the set.
+func (s RangeSet) ListGaps(start, end int64) (gaps RangeSet) {
+	first, limit := s.findTouching(start, end)
+	gaps.Add(start, end)
+	gaps.RemoveAll(s[first:limit])
+	return gaps
+}
+
 // Contains reports whether the set has all of [start, end).
 func (s RangeSet) Contains(start, end int64) bool {
 	first, limit := s.findTouching(start, end)

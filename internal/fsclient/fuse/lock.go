@@ -2,6 +2,7 @@ package fuse
 
 import (
 	"context"
+	"sync"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -71,7 +72,9 @@ func (fs *fileSystem) setLock(
 	ctx context.Context, input *fuse.LkIn, beginWait func() (context.Context, context.CancelFunc),
 ) error {
 	request := openfile.LockRequest{Lock: toLock(input), Thread: threadID(input.Pid), BeginWait: beginWait}
-	request.IsDescriptionLock = func() bool { return systemcall.Wait(int(input.Pid)).SetsDescriptionLock() }
+	request.IsDescriptionLock = sync.OnceValue(func() bool {
+		return systemcall.Wait(int(request.Thread)).SetsDescriptionLock()
+	})
 	h := fs.fileHandles.get(input.Fh)
 	defer fs.lowerKernelSize(ctx, request.Thread, h, h.GetSize())
 	return h.SetLock(ctx, request)

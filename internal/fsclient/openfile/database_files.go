@@ -32,6 +32,9 @@ const (
 	sqliteIndexSuffix  = "-shm"
 	sqliteHeader       = "SQLite format 3\x00"
 	sqliteMinPageBytes = 512
+	// SQLite locks these bytes of a database.
+	sqliteDatabaseLockStart = 1 << 30
+	sqliteDatabaseLockEnd   = sqliteDatabaseLockStart + 512
 	// A database below sqliteLargeBytes fits the connection's own cache.
 	sqliteLargeBytes = 1 << 20
 	// sqliteHeaderTimeout bounds the delay that the optional read adds to an open.
@@ -118,6 +121,22 @@ func (f *File) acquireMountLock(ctx context.Context, lock *namespacepb.Lock) err
 		f.recordLock(nil, mountLock, true)
 	}
 	return err
+}
+
+// releaseUnusedMountLock releases the lock of mountOwner if no other owner remains. The caller holds lockMu.
+func (f *File) releaseUnusedMountLock(ctx context.Context) error {
+	if len(f.locks) != 1 {
+		return nil
+	}
+	return f.unlock(ctx, mountOwner.newLock(namespacepb.LockType_LOCK_TYPE_UNLOCK))
+}
+
+// isSQLiteConnectionLocked reports whether the owner has locked an SQLite database, and may use the reader h for
+// another connection to it. SQLite makes no call for a lock that its process already holds. Its recent releases
+// open every connection with O_NOFOLLOW, which distinguishes them from the other readers of the process.
+func (held *heldLock) isSQLiteConnectionLocked(h *Handle) bool {
+	return held.ranges[0].Start >= sqliteDatabaseLockStart && held.ranges.GetEnd() <= sqliteDatabaseLockEnd &&
+		held.handle.flags&^h.flags&syscall.O_NOFOLLOW == 0
 }
 
 // opensLargeSQLiteDatabase reports whether a read-write open should use the page cache. SQLite opens

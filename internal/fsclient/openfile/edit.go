@@ -147,10 +147,10 @@ func (h *Handle) edit(ctx context.Context, c change, apply func(*workingCopy) er
 		h.recordUser(c.actor.Thread)
 	}
 	err := h.useCopy(ctx, c.isWriteback, func(w *workingCopy) error {
-		w.recordWriter(h, c.actor)
 		if err := w.admitEditor(h, c.actor.Thread); err != nil {
 			return err
 		}
+		w.recordWriter(h, c.actor)
 		if err := w.followNewestVersion(ctx, !w.skipsRemoteCheck); err != nil {
 			return err
 		}

@@ -56,6 +56,9 @@ type File struct {
 	saves           saveHistory
 	// locks is written with both lockMu and mu held.
 	locks map[lockOwner]*heldLock
+	// lockCalls is the set of running lock calls. The first sets hasLockUsers.
+	lockCalls    map[*lockCall]struct{}
+	hasLockUsers bool
 	// lockingCopy is the working copy of the handles that have taken fcntl locks, or nil.
 	lockingCopy          *workingCopy
 	wasLockedExclusively bool

@@ -11,9 +11,10 @@ import (
 )
 
 // The kernel derives the id of a lock owner from the address of a descriptor table or of an open file description,
-// which the next fork or open reuses. The previous owner's locks may still exist then, in two cases:
+// which the next fork or open reuses. The previous owner's locks may still exist then, in three cases:
 //   - A killed process has left its Flush running, whose unlock would end the new owner's locks too. No other close
 //     or unlock may end the killed process's locks before that Flush has saved.
+//   - A killed process has left its lock call running, which will undo its grant.
 //   - The Close of a description has not finished. The new one would inherit its ranges, or precede its save.
 
 // lockRelease tracks the Flush calls that will end the locks of one owner.
@@ -40,12 +41,18 @@ func (f *File) getOwnLock(owner lockOwner) *heldLock {
 	return held
 }
 
-// waitForOrphanedFlushes waits for the Flush of each killed process whose last lock call used h.
+// waitForOrphanedFlushes waits for the Flush of each killed process whose last lock call used h, and for the lock
+// calls that killed processes have made through h.
 func (h *Handle) waitForOrphanedFlushes(ctx context.Context) {
 	flushes := evaluate(h.file, func() (flushes []chan struct{}) {
 		for _, held := range h.file.locks {
 			if done := held.release.orphanedFlush.Load(); done != nil && held.handle == h {
 				flushes = append(flushes, *done)
+			}
+		}
+		for call := range h.file.lockCalls {
+			if call.handle == h {
+				flushes = append(flushes, call.done)
 			}
 		}
 		return flushes
@@ -85,8 +92,11 @@ func (h *Handle) waitForPreviousOwner(ctx context.Context, request LockRequest) 
 
 // hasPreviousOwner ignores a Close that has not begun if isOverdue is set, because an unmount drops it.
 func (h *Handle) hasPreviousOwner(request LockRequest, isOverdue bool) bool {
-	held := h.file.getHeldLock(getOwner(request.Lock))
-	switch {
+	owner, isAbandoned := getOwner(request.Lock), func(call *lockCall) bool { return call.isAbandoned() }
+	if evaluate(h.file, func() bool { return h.file.hasLockCallLocked(owner, isAbandoned) }) {
+		return true
+	}
+	switch held := h.file.getHeldLock(owner); {
 	case held == nil || held.handle == nil:
 		return false
 	case held.release.flushCount.Load() > 0:

@@ -7,32 +7,54 @@ import (
 )
 
 // Exception 5 of the package comment. A reader that is granted a lock moves to the newest version. All
-// readers of a view move together, so each reader of a file that was ever locked exclusively gets its own
-// view.
+// readers of a view move together, so each reader gets its own view once the file was locked exclusively, or has had
+// any lock call on this client.
 
 // isReservedForLocks reports whether a view with readerCount readers must not get another.
-func isReservedForLocks(wasLockedExclusively bool, readerCount int) bool {
-	return wasLockedExclusively && readerCount > 0
+func isReservedForLocks(wasLocked bool, readerCount int) bool {
+	return wasLocked && readerCount > 0
 }
 
 func (v *View) isReservedForLocksLocked() bool {
-	return isReservedForLocks(v.file.wasLockedExclusively, len(v.handles)-v.writerCount)
+	return isReservedForLocks(v.file.wasLockedExclusively || v.file.hasLockUsers, len(v.handles)-v.writerCount)
 }
 
-// refreshLockedReaders moves v to the newest version. It fails with ESTALE if that would change
-// the bytes of a reader that takes no locks (F1).
-func (v *View) refreshLockedReaders(ctx context.Context) error {
-	isUnlockedReader := func(h *Handle) bool { return h.isReader && !h.hasRequestedLock.Load() }
+// refreshLockedReader moves the view of h to the newest version. It fails with ESTALE if that would change
+// the bytes of a reader that is not waiting for a lock (F1).
+func (h *Handle) refreshLockedReader(ctx context.Context) error {
+	v := h.view
 	// Another reader may be between its open and its lock call.
 	return repeatWhileStale(ctx, func() error {
 		return v.changeContent(ctx, func() error {
 			if isCurrent, err := v.advanceLocked(ctx); isCurrent || err != nil {
 				return err
 			}
-			if slices.ContainsFunc(v.handles, isUnlockedReader) {
+			waiters, canMove := h.listWaitingReadersLocked()
+			if !canMove {
 				return syscall.ESTALE
+			}
+			for _, call := range waiters {
+				call.wasMoved = true
 			}
 			return v.setContentLocked(ctx, v.getCurrentContentLocked())
 		})
 	})
+}
+
+// listWaitingReadersLocked returns the lock calls of the other readers of h's view, and whether each has one.
+// A reader that takes locks needs none while nothing was read, because it cannot mix versions.
+func (h *Handle) listWaitingReadersLocked() (waiters []*lockCall, isComplete bool) {
+	calls := make(map[*Handle]*lockCall)
+	for call := range h.file.lockCalls {
+		for _, movable := range call.movableHandles {
+			calls[movable] = call
+		}
+	}
+	for _, other := range h.view.handles {
+		isUnused := other.isClosing.Load() || other.hasRequestedLock.Load() && !h.view.wasRead.Load()
+		if other != h && other.isReader && !isUnused {
+			waiters = append(waiters, calls[other])
+		}
+	}
+	return waiters, !slices.Contains(waiters, nil)
 }

@@ -3,11 +3,14 @@ package openfile
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math"
 	"slices"
+	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -31,11 +34,11 @@ func needsSaveAtLock(changed, locked filedata.RangeSet, hasMissedSave bool) bool
 	return len(locked) > 0 && changed.GetEnd() == math.MaxInt64
 }
 
-// listExclusiveRangesLocked returns the ranges that the handles of w have locked. It is never nil.
+// listExclusiveRangesLocked returns the exclusive fcntl locks of the owners that use w. It is never nil.
 func (w *workingCopy) listExclusiveRangesLocked() filedata.RangeSet {
 	locked := filedata.RangeSet{}
-	for _, held := range w.file.locks {
-		if held.handle != nil && held.handle.copy == w {
+	for owner, held := range w.file.locks {
+		if owner.class == namespacepb.LockClass_LOCK_CLASS_FCNTL && held.usesCopyLocked(w) {
 			locked.AddAll(held.exclusive)
 		}
 	}
@@ -52,16 +55,33 @@ func (w *workingCopy) findCoveringLocks() filedata.RangeSet {
 	return locked
 }
 
-// saveLockedWrites saves the writes that owner made under its locks, before h releases those locks. An fcntl
-// lock may have been taken through another handle, which is saved too.
-func (h *Handle) saveLockedWrites(ctx context.Context, owner lockOwner) (err error) {
+// saveLockedWrites saves the writes that owner made under its locks, before h releases those locks.
+func (h *Handle) saveLockedWrites(ctx context.Context, owner lockOwner) error {
+	held := h.file.getHeldLock(owner)
+	if held == nil {
+		return nil
+	}
+	return h.saveWritesOfHolder(ctx, held, held.process)
+}
+
+// saveWrites is saveLockedWrites that also saves what the caller has written to the file through other handles.
+func (c *lockCall) saveWrites(ctx context.Context) error {
+	return c.handle.saveWritesOfHolder(ctx, c.handle.file.getHeldLock(getOwner(c.Lock)), c.process)
+}
+
+// saveWritesOfHolder saves h, the handles of held, and those that process has written. held may be nil.
+func (h *Handle) saveWritesOfHolder(ctx context.Context, held *heldLock, process procfs.ThreadID) (err error) {
 	f := h.file
-	held := f.getHeldLock(owner)
 	if held == nil || f.isCoordinatingDatabase() {
 		return nil
 	}
 	defer f.SynchronizeViews(ctx)
-	for _, handle := range slices.Compact([]*Handle{held.handle, h}) {
+	handles := evaluate(f, func() []*Handle {
+		return slices.DeleteFunc(slices.Clone(f.handles), func(other *Handle) bool {
+			return other != h && !slices.Contains(held.handles, other) && !other.wasWrittenByLocked(process)
+		})
+	})
+	for _, handle := range handles {
 		w := evaluate(f, func() *workingCopy { return handle.getCopyLocked(true) })
 		if w != nil && handle.IsWritable() {
 			w.writeBackMappings()
@@ -71,29 +91,27 @@ func (h *Handle) saveLockedWrites(ctx context.Context, owner lockOwner) (err err
 	return err
 }
 
-// refreshLockedWriter moves the handle's working copy to the newest version after lock was granted in
-// session.
-func (h *Handle) refreshLockedWriter(ctx context.Context, lock *namespacepb.Lock, session ids.SessionID) error {
+// refreshLockedWriter moves the working copies of h and of its mappings to the newest version after a grant in session.
+func (h *Handle) refreshLockedWriter(ctx context.Context, session ids.SessionID, isRangeLock bool) error {
 	f := h.file
 	defer f.SynchronizeViews(ctx)
-	isRangeLock := lock.Class == namespacepb.LockClass_LOCK_CLASS_FCNTL
-	var err error
-	if h.sharesCopy {
+	err := h.replaceFailedCopy(ctx)
+	switch {
+	case err != nil:
+	case h.sharesCopy:
 		err = h.catchUpSharedCopy(ctx, preparedOpen{sharesCopy: true})
-	} else if isRangeLock && f.table.cache != nil {
+	case isRangeLock && f.table.cache != nil:
 		err = h.joinLockingCopy(ctx)
 	}
-	if err != nil {
-		return err
-	}
-	return h.useCopy(ctx, false, func(w *workingCopy) error {
+	refresh := func(w *workingCopy) error {
 		f.mu.Lock()
 		// An older session means that earlier locks were lost, which must stay visible.
 		w.lockSession = cmp.Or(w.lockSession, session)
-		status, hasMissedSave := w.status, w.status.Base.ID < f.getNewestIDLocked()
+		w.clearLockSessionLocked() // Another thread may have released the lock.
+		status, hasMissedSave, failure := w.status, w.status.Base.ID < f.getNewestIDLocked(), w.checkSavableLocked()
 		f.mu.Unlock()
-		if h.sharesCopy {
-			return nil // A rebase would move the other handles too.
+		if failure != nil || h.sharesCopy { // A rebase would move the other handles of a shared copy too.
+			return failure
 		}
 		if isRangeLock && status.HasPositionalChange && !f.isCoordinatingDatabase() &&
 			needsSaveAtLock(w.writer.ListChangedRanges(), evaluate(f, w.listExclusiveRangesLocked), hasMissedSave) {
@@ -102,6 +120,53 @@ func (h *Handle) refreshLockedWriter(ctx context.Context, lock *namespacepb.Lock
 			}
 		}
 		return w.rebase(ctx)
+	}
+	if err == nil && len(evaluate(f, h.listCopiesLocked)) > 1 {
+		err = h.useCopy(ctx, true, refresh)
+	}
+	if err != nil {
+		return err
+	}
+	return h.useCopy(ctx, false, refresh)
+}
+
+// checkSavableLocked returns the error that every save of w will give, or nil.
+func (w *workingCopy) checkSavableLocked() error {
+	if w.failure == nil && w.lockSession != 0 && w.lockSession < w.file.table.client.Session.ID() {
+		return w.file.newLostLockError()
+	}
+	return w.failure
+}
+
+func (f *File) newLostLockError() error {
+	return fmt.Errorf("a lock on inode %d was lost when a session expired; open the file again: %w",
+		f.number, syscall.EIO)
+}
+
+func (h *Handle) hasOwnChangesLocked() bool {
+	return h.hasWriterLocked(func(writerID) bool { return true })
+}
+
+// replaceFailedCopy gives h a copy of the newest version if other handles have made its working copy unsavable. It
+// returns that failure if h has changes in the copy, or shares its pages with those handles.
+func (h *Handle) replaceFailedCopy(ctx context.Context) error {
+	f := h.file
+	return h.useCopy(ctx, false, func(w *workingCopy) error {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if mapped := h.view.mapping.copy; mapped != nil && mapped.checkSavableLocked() != nil {
+			return mapped.checkSavableLocked()
+		}
+		if failure := w.checkSavableLocked(); failure == nil || h.hasOwnChangesLocked() {
+			return failure
+		}
+		next, err := f.acquireNewestCopyLocked(ctx, preparedOpen{sharesCopy: h.sharesCopy})
+		if err != nil {
+			return err
+		}
+		defer next.releaseLocked()
+		w.replaceLocked(next, func(other *Handle) bool { return other == h })
+		return nil
 	})
 }
 
@@ -122,7 +187,7 @@ func (w *workingCopy) saveAtLock(ctx context.Context) error {
 func (h *Handle) joinLockingCopy(ctx context.Context) error {
 	f := h.file
 	isJoinedLocked := func(w *workingCopy) bool {
-		if f.lockingCopy == nil || f.lockingCopy.failure != nil {
+		if f.lockingCopy == nil || f.lockingCopy.checkSavableLocked() != nil {
 			f.lockingCopy = w
 		}
 		return f.lockingCopy == w

@@ -1,6 +1,7 @@
 package openfile
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -189,17 +190,19 @@ func (l *lockHolders) checkSession(ctx context.Context, session ids.SessionID) e
 }
 
 // admitEditor checks for a lost lock before thread edits w through h. thread is 0 for a writeback. A refusal
-// fails the next save too, which would otherwise publish the edits before it. The caller holds w.mu.
+// fails the next save too, which would otherwise publish the edits before it, unless that save has only the
+// changes of other handles. The caller holds w.mu.
 func (w *workingCopy) admitEditor(h *Handle, thread procfs.ThreadID) error {
-	if thread == 0 {
-		thread = h.openerProcess
+	f, ctx := w.file, WithThreads(context.Background(), cmp.Or(thread, h.openerProcess))
+	err := f.table.lockHolders.checkSession(ctx, f.table.client.Session.ID())
+	if err == nil {
+		return nil
 	}
-	f, ctx := w.file, WithThreads(context.Background(), thread)
-	if err := f.table.lockHolders.checkSession(ctx, f.table.client.Session.ID()); err != nil {
-		f.mu.Lock()
-		defer f.mu.Unlock()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	isShared := slices.ContainsFunc(f.handles, func(other *Handle) bool { return other != h && other.copy == w })
+	if thread == 0 || !isShared || h.hasOwnChangesLocked() {
 		w.failure, w.preview = err, nil
-		return err
 	}
-	return nil
+	return err
 }

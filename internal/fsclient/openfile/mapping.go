@@ -65,7 +65,7 @@ func (f *File) findUpdateViewLocked() (found *View) {
 		switch w := v.mapping.copy; {
 		case v.kind != UpdateView || v.mapping.isAssumed:
 		case w != nil:
-			if w.status.Base.ID == newestID && w.failure == nil {
+			if w.status.Base.ID == newestID && w.checkSavableLocked() == nil {
 				return v
 			}
 		case v.writerCount == 0 && found == nil, v.writerCount > 0 && v.mapping.groupVersionID == newestID:

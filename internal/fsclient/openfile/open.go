@@ -121,6 +121,9 @@ func (v *View) Open(ctx context.Context, request OpenRequest) (*Handle, error) {
 	if err == nil {
 		err = h.catchUpSharedCopy(ctx, prepared)
 	}
+	if err == nil {
+		err = h.joinProcessLock(ctx)
+	}
 	if err == nil && request.isTruncating() {
 		err = h.truncateAtOpen(ctx, request.Actor)
 	}

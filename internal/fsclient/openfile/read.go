@@ -20,6 +20,7 @@ type dataSource interface {
 // useSource calls use with the bytes that h sees in a read at offset.
 func (h *Handle) useSource(ctx context.Context, offset int64, isForPages bool, use func(dataSource) error) error {
 	if h.isReader && !isForPages {
+		h.view.wasRead.Store(true)
 		h.view.readerMu.RLock()
 		defer h.view.readerMu.RUnlock()
 		return use(h.getReader())
@@ -135,6 +136,7 @@ func (h *Handle) openCopySource(ctx context.Context, offset int64) (_ filedata.S
 		}
 		return w.writer, w.release, nil
 	}
+	h.view.wasRead.Store(true)
 	current := evaluate(h.file, func() content { return h.view.content })
 	if current.preview != nil {
 		return nil, nil, syscall.EOPNOTSUPP // The kernel then copies through the page cache.

@@ -200,6 +200,7 @@ func (w *workingCopy) recordSaveLocked(saved *filedata.SaveResult, unsavedBytes 
 		w.writers = nil
 	}
 	w.recordFootprintLocked(previous, saved, unsavedBytes)
+	w.clearLockSessionLocked()
 	w.supersedeSourcesLocked()
 	w.advanceGroupsLocked()
 	w.releaseMappingLocksLocked()

@@ -71,6 +71,8 @@ type View struct {
 	cache         cacheState
 	// synchronizationCount is the number of unserved calls of startSynchronization.
 	synchronizationCount atomic.Int32
+	// wasRead is set by the first read of any reader. Later ones may be served from the page cache.
+	wasRead atomic.Bool
 	// pageReadCount is the number of calls of ReadPages that are fetching bytes.
 	pageReadCount atomic.Int32
 
