@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"os"
-	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -34,7 +33,7 @@ type CopyResult struct {
 // Clone copies a file or a tree to destination, which must not exist. The copy
 // shares its blocks with the source, so no data moves. Modes, ACLs, modification times
 // and extended attributes are kept, as are groups that the user is in, and owners if the
-// user is root. Hard links become separate files.
+// user is root. Another group keeps its rights through an ACL entry. Hard links become separate files.
 //
 // Each file is one whole version, but the tree is not a snapshot. The destination
 // appears when the copy is complete.
@@ -47,8 +46,8 @@ func (c *Client) Clone(ctx context.Context, source, destination string) (CopyRes
 	if err != nil {
 		return CopyResult{}, wrapPathError("clone", destination, err)
 	}
-	copier := &treeCopy{treeWalk: c.newTreeWalk()}
-	err = c.publishEntry(ctx, entry, func(temporary entryName) error {
+	copier := c.newTreeCopy()
+	err = copier.publishEntry(ctx, entry, func(temporary entryName) error {
 		return copier.cloneNode(ctx, treeNode{path: source, state: state}, treeNode{
 			path: destination, entry: temporary,
 		})
@@ -62,6 +61,13 @@ type treeCopy struct {
 	// destinationRoot is the top directory of the copy. A copy into its own source skips it.
 	destinationRoot                      atomic.Uint64
 	fileCount, directoryCount, byteCount atomic.Int64
+	created                              creationSet
+}
+
+func (c *Client) newTreeCopy() *treeCopy {
+	copier := &treeCopy{treeWalk: c.newTreeWalk()}
+	copier.created.inodes, copier.created.uncertainEntries = make(map[ids.Inode]bool), make(map[entryName]bool)
+	return copier
 }
 
 func (t *treeCopy) getResult() CopyResult {
@@ -105,14 +111,14 @@ func (t *treeCopy) createCopy(
 	if err := copyChildren(destination); err != nil {
 		return err
 	}
-	return t.copyAttributes(ctx, source.state, destination.state.GetInode())
+	return t.copyAttributes(ctx, source.state, destination.state)
 }
 
 // createDirectory makes a directory that is private and writable.
 func (t *treeCopy) createDirectory(ctx context.Context, entry entryName) (metaclient.State, error) {
-	result, err := t.client.createEntry(ctx, entry, &namespacepb.Create{Mode: syscall.S_IFDIR | 0o700})
-	t.destinationRoot.CompareAndSwap(0, uint64(result.ToState().GetInode()))
-	return result.ToState(), err
+	state, err := t.createInode(ctx, entry, &namespacepb.Create{Mode: syscall.S_IFDIR | 0o700})
+	t.destinationRoot.CompareAndSwap(0, uint64(state.GetInode()))
+	return state, err
 }
 
 func (t *treeCopy) copyLeaf(ctx context.Context, source, destination treeNode) error {
@@ -131,17 +137,17 @@ func (t *treeCopy) copyLeaf(ctx context.Context, source, destination treeNode) e
 	if isSymlink(source.state) {
 		create.Mode = attributes.Mode
 	}
-	result, err := t.client.createEntry(ctx, destination.entry, create)
+	state, err := t.createInode(ctx, destination.entry, create)
 	if err != nil {
 		return err
 	}
-	if destination.state = result.ToState(); contents != nil {
+	if destination.state = state; contents != nil {
 		if err := t.copyContents(ctx, contents, int64(attributes.Size), destination); err != nil {
 			return err
 		}
 	}
 	t.fileCount.Add(1)
-	return t.copyAttributes(ctx, source.state, destination.state.GetInode())
+	return t.copyAttributes(ctx, source.state, destination.state)
 }
 
 // copyContents saves the first size bytes of source as a new version of destination.
@@ -154,33 +160,20 @@ func (t *treeCopy) copyContents(ctx context.Context, source *File, size int64, d
 	if _, err := file.CopyRange(source, 0, 0, size); err != nil {
 		return err
 	}
-	t.byteCount.Add(size)
-	return file.Close()
-}
-
-func (t *treeCopy) copyAttributes(ctx context.Context, source metaclient.State, destination ids.Inode) error {
-	if err := t.copyXattrs(ctx, source, destination); err != nil {
+	if err := file.Close(); err != nil {
 		return err
 	}
-	attributes := source.Attributes
-	changes := &namespacepb.AttributeChanges{AtimeNs: &attributes.AtimeNs, MtimeNs: &attributes.MtimeNs}
-	permissions := attributes.Mode &^ syscall.S_IFMT
-	if t.client.caller.Uid == 0 {
-		changes.Uid, changes.Gid = &attributes.Uid, &attributes.Gid
-	} else if !source.IsDirectory() {
-		permissions &^= syscall.S_ISUID | syscall.S_ISGID
+	t.byteCount.Add(size)
+	return nil
+}
+
+func (t *treeCopy) copyAttributes(ctx context.Context, source, destination metaclient.State) error {
+	if err := t.copyXattrs(ctx, source, destination.GetInode()); err != nil {
+		return err
 	}
-	if caller := t.client.caller; caller.Gid == attributes.Gid || slices.Contains(caller.Groups, attributes.Gid) {
-		// Otherwise the group's permissions would pass to the user's primary group.
-		changes.Gid = &attributes.Gid
-	}
-	if !isSymlink(source) {
-		changes.Mode = &permissions
-		// An empty value removes the ACL that the copy inherited from its directory.
-		changes.AccessAcl = &namespacepb.ACLChange{Value: attributes.AccessAcl}
-		changes.DefaultAcl = &namespacepb.ACLChange{Value: attributes.DefaultAcl}
-	}
-	_, err := t.client.meta.SetAttributes(ctx, t.client.caller, destination, changes)
+	changes := t.client.describeCopyPermissions(source, destination)
+	changes.AtimeNs, changes.MtimeNs = &source.Attributes.AtimeNs, &source.Attributes.MtimeNs
+	_, err := t.client.meta.SetAttributes(ctx, t.client.caller, destination.GetInode(), changes)
 	return err
 }
 

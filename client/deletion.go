@@ -3,16 +3,11 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"math"
 	"path"
 	"slices"
-	"strings"
-	"sync"
-	"syscall"
 	"time"
 
-	"github.com/vulcan-fs/vulcan/internal/base/forkjoin"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
@@ -68,49 +63,24 @@ func newRemoval(directory ids.Inode, entryPath string, span *namespacepb.NameSpa
 
 // listRemovals returns the retained removals in a tree, newest first.
 func (w *treeWalk) listRemovals(ctx context.Context, root ids.Inode) ([]removal, error) {
-	var mutex sync.Mutex
 	var removals []removal
 	// lastNames has each inode's last name in the tree. A rename from any other stayed within the tree.
 	lastNames := make(map[uint64]removal)
-	recordSpan := func(span *namespacepb.NameSpan, added removal) {
-		mutex.Lock()
-		defer mutex.Unlock()
-		if last, exists := lastNames[span.Entry.Inode]; !exists || last.start.Before(added.start) {
-			lastNames[span.Entry.Inode] = added
-		}
-		if span.EndNs != 0 && !added.isRename && span.Cause != namespacepb.EndCause_END_CAUSE_REPLACED {
-			removals = append(removals, added)
-		}
-	}
-	var visitDirectory func(context.Context, ids.Inode, string) error
-	visitDirectory = func(ctx context.Context, directory ids.Inode, directoryPath string) error {
-		history, err := w.client.readDirectoryHistory(ctx, entryName{directory: directory})
-		if directory != root && (errors.Is(err, ErrHistoryIncomplete) || errors.Is(err, syscall.EACCES)) {
-			return nil // The restore reports this directory if it needs it.
-		} else if err != nil {
-			return err
-		}
+	err := w.visitHistories(ctx, root, func(directory ids.Inode, directoryPath string, history directoryHistory) {
 		if sinceNs := history.completeSinceNs; sinceNs != 0 {
 			end := namespacepb.Instant{TimeNs: sinceNs, IsBeforeUpgrade: sinceNs <= history.upgradedNs}
-			mutex.Lock()
 			removals = append(removals, removal{end: end, isReclaimed: true})
-			mutex.Unlock()
 		}
-		return w.pool.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
-			for _, span := range slices.Concat(history.endedSpans, history.openSpans) {
-				if strings.HasPrefix(string(span.Name), temporaryPrefix) {
-					continue
-				}
-				entry := newRemoval(directory, path.Join(directoryPath, string(span.Name)), span)
-				recordSpan(span, entry)
-				if entry.isDirectory && !entry.isRename {
-					group.Go(func() error { return visitDirectory(ctx, ids.Inode(span.Entry.Inode), entry.path) })
-				}
+		for _, span := range history.listSpans() {
+			added := newRemoval(directory, path.Join(directoryPath, string(span.Name)), span)
+			if last, exists := lastNames[span.Entry.Inode]; !exists || last.start.Before(added.start) {
+				lastNames[span.Entry.Inode] = added
 			}
-			return nil
-		})
-	}
-	err := visitDirectory(ctx, root, "")
+			if span.EndNs != 0 && !added.isRename && span.Cause != namespacepb.EndCause_END_CAUSE_REPLACED {
+				removals = append(removals, added)
+			}
+		}
+	})
 	for _, last := range lastNames {
 		if last.isRename {
 			removals = append(removals, last)

@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/base/forkjoin"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
@@ -46,8 +47,37 @@ type Revision struct {
 	IsDiscarded bool `json:"is_discarded,omitzero"`
 
 	node treeNode
-	// end is set if the revision is deleted or renamed.
-	end namespacepb.Instant
+	// entry is the name that the inode had, or for an overwritten version its last name at the path.
+	entry pastEntry
+	// end is set unless the revision is current, and version if it is overwritten.
+	end     namespacepb.Instant
+	version *namespacepb.RetainedVersion
+	origin  revisionOrigin
+	// isHidden is set if the user may not see the revision.
+	isHidden bool
+}
+
+// revisionOrigin says where a revision was when it ended.
+type revisionOrigin int
+
+const (
+	// originOtherName is a version from before the file got its name.
+	originOtherName revisionOrigin = iota
+	// originOtherAncestors is a revision from before an ancestor got its name.
+	originOtherAncestors
+	originPath
+)
+
+// getOrigin returns the origin of a state that the inode of e had at instant.
+func (e pathEntry) getOrigin(instant namespacepb.Instant) revisionOrigin {
+	switch {
+	case !e.span.Contains(instant) || !instant.Before(e.end):
+		return originOtherName
+	case instant.Before(e.start):
+		return originOtherAncestors
+	default:
+		return originPath
+	}
 }
 
 // History returns the retained revisions of path, oldest first and the current
@@ -55,153 +85,181 @@ type Revision struct {
 // later one merely extended is not listed, and only root and a file's owner see
 // its overwritten versions.
 func (c *Client) History(ctx context.Context, path string) ([]Revision, error) {
-	revisions, err := c.listRevisions(ctx, path)
-	return revisions, wrapPathError("history", path, err)
+	checker := c.newPastAccessChecker()
+	revisions, err := checker.listRevisions(ctx, path)
+	if err == nil {
+		revisions, err = checker.loadRevisions(ctx, revisions, func(r Revision) bool { return r.version != nil })
+	}
+	if err != nil {
+		return nil, wrapPathError("history", path, err)
+	}
+	return slices.DeleteFunc(revisions, func(r Revision) bool { return r.isHidden }), nil
 }
 
-func (c *Client) listRevisions(ctx context.Context, path string) ([]Revision, error) {
-	walk := c.newPathWalk(strings.TrimRight(path, "/"))
-	walk.lookup = c.lookupEntryOrFormer
-	entry, err := walk.walkToLastComponent(ctx)
-	if err != nil {
+// listRevisions is History with the hidden revisions. Overwritten versions still need loadRevision.
+func (p *pastAccessChecker) listRevisions(ctx context.Context, path string) ([]Revision, error) {
+	// In this order, the search finds an entry of the current inode even if the path changes.
+	state, currentErr := p.client.resolveCurrentState(ctx, path, noFollowLink)
+	if currentErr != nil && !errors.Is(currentErr, syscall.ENOENT) && !errors.Is(currentErr, syscall.ENOTDIR) {
+		return nil, currentErr
+	}
+	search := pathEntrySearch{checker: p, visitedPaths: make(map[entryName]struct{})}
+	if err := search.visitPath(ctx, *p.client.newPathWalk(strings.TrimRight(path, "/")), unboundedPeriod); err != nil {
 		return nil, err
 	}
-	current := treeNode{path: path, entry: entry}
+	slices.SortStableFunc(search.entries, func(a, b pathEntry) int { return a.end.Compare(b.end) })
 	var revisions []Revision
-	if !entry.isDot() {
-		if revisions, err = c.listFormerRevisions(ctx, current); err != nil {
-			return nil, err
+	entriesByInode := make(map[ids.Inode][]pathEntry)
+	for _, entry := range search.entries {
+		entriesByInode[entry.getInode()] = append(entriesByInode[entry.getInode()], entry)
+		if entry.hasEnded() && (entry.span.Entry.IsDirectory() || !strings.HasSuffix(path, "/")) {
+			revisions = append(revisions, newFormerRevision(path, entry))
 		}
 	}
-	if revisions, err = c.filterReachableRevisions(ctx, revisions); err != nil {
+	revisions, err := p.loadRevisions(ctx, revisions, func(Revision) bool { return true })
+	switch {
+	case err != nil:
 		return nil, err
+	case currentErr == nil:
+		current := Revision{Status: RevisionCurrent, node: treeNode{path: path}, origin: originPath}
+		if current.setState(state); state.IsDirectory() {
+			current.entry = newDotEntry(state.GetInode())
+		}
+		for _, entry := range entriesByInode[state.GetInode()] {
+			current.entry = entry.pastEntry
+		}
+		revisions = append(revisions, current)
+	case !slices.ContainsFunc(revisions, func(r Revision) bool { return !r.isHidden }):
+		return nil, cmp.Or(search.lookupErr, currentErr)
 	}
-	if current.state, err = c.resolveCurrentState(ctx, path, noFollowLink); err == nil {
-		revisions = append(revisions, newRevision(current, RevisionCurrent, 0))
-	} else if len(revisions) == 0 || !errors.Is(err, syscall.ENOENT) {
-		return nil, err
-	}
-	return c.addOverwrittenRevisions(ctx, revisions)
+	return p.client.addOverwrittenRevisions(ctx, revisions, entriesByInode)
 }
 
-func newRevision(node treeNode, status RevisionStatus, endNanoseconds int64) Revision {
-	attributes := node.state.Attributes
+// newFormerRevision returns the revision, without a state, that ended with entry.
+func newFormerRevision(path string, entry pathEntry) Revision {
 	revision := Revision{
-		ID:               fmt.Sprintf("%d.%d", attributes.Inode, node.state.Version.GetNumber()),
-		Status:           status,
-		Mode:             decodeMode(attributes.Mode),
-		Size:             int64(attributes.Size),
-		ModificationTime: time.Unix(0, attributes.MtimeNs),
-		node:             node,
+		Status: RevisionRenamed, EndTime: time.Unix(0, entry.end.TimeNs), node: treeNode{path: path},
+		entry: entry.pastEntry, end: entry.end, origin: entry.getOrigin(entry.end.GetPrevious()),
 	}
-	if status != RevisionCurrent {
-		revision.EndTime = time.Unix(0, endNanoseconds)
+	if entry.end == entry.span.GetEnd() && entry.span.Cause != namespacepb.EndCause_END_CAUSE_RENAMED {
+		revision.Status = RevisionDeleted
 	}
 	return revision
 }
 
-// listFormerRevisions returns the inodes that were deleted or renamed from the entry of
-// node, oldest first.
-func (c *Client) listFormerRevisions(ctx context.Context, node treeNode) ([]Revision, error) {
-	history, err := c.readDirectoryHistory(ctx, node.entry)
-	if err != nil {
-		return nil, err
+func (r *Revision) setState(state metaclient.State) {
+	attributes := state.Attributes
+	if version := r.version; version != nil {
+		attributes = attributes.CloneVT()
+		attributes.Size, attributes.MtimeNs = version.Size, version.MtimeNs
+		state.InodeState = &namespacepb.InodeState{
+			Attributes: attributes,
+			Version:    &namespacepb.Version{Number: version.Number, Size: version.Size, ExtendsFrom: version.Number},
+		}
 	}
-	var revisions []Revision
-	// An inode that returned to the name is listed once, by its last span.
-	isListed := make(map[uint64]bool)
-	for _, span := range slices.Backward(slices.Concat(history.endedSpans, history.openSpans)) {
-		if span.EndNs != 0 && !isListed[span.Entry.Inode] {
-			retained, isRetained, err := c.loadFormerNode(ctx, node, span)
+	r.ID = fmt.Sprintf("%d.%d", attributes.Inode, state.Version.GetNumber())
+	r.Mode, r.Size = decodeMode(attributes.Mode), int64(attributes.Size)
+	r.ModificationTime, r.node.state = time.Unix(0, attributes.MtimeNs), state
+}
+
+// loadRevision gives a revision that has ended its last state, if the user has access to it.
+func (p *pastAccessChecker) loadRevision(ctx context.Context, revision *Revision, access namespacepb.Access) error {
+	state, err := p.readPastState(ctx, revision.entry, revision.end.GetPrevious(), revision.version.GetNumber(), access)
+	if err == nil {
+		revision.setState(state)
+	}
+	return err
+}
+
+// loadRevisions loads the selected revisions in parallel. It sets isHidden, and drops those that have expired.
+func (p *pastAccessChecker) loadRevisions(
+	ctx context.Context, revisions []Revision, isSelected func(Revision) bool,
+) ([]Revision, error) {
+	isExpired := make([]bool, len(revisions))
+	err := p.client.newTreeWalk().pool.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
+		for index, revision := range revisions {
+			if revision.isHidden || !isSelected(revision) {
+				continue
+			}
+			group.Go(func() error {
+				switch err := p.loadRevision(ctx, &revisions[index], 0); {
+				case errors.Is(err, syscall.EACCES):
+					revisions[index].isHidden = true
+				case errors.Is(err, ErrHistoryIncomplete):
+					isExpired[index] = true
+				default:
+					return err
+				}
+				return nil
+			})
+		}
+		return nil
+	})
+	var retained []Revision
+	for index, revision := range revisions {
+		if !isExpired[index] {
+			retained = append(retained, revision)
+		}
+	}
+	return retained, err
+}
+
+// addOverwrittenRevisions adds the versions from before the last revision of each inode. Of the
+// revisions with one ID, such as those of a file that returned to its name, it keeps the last.
+func (c *Client) addOverwrittenRevisions(
+	ctx context.Context, namedRevisions []Revision, entriesByInode map[ids.Inode][]pathEntry,
+) ([]Revision, error) {
+	var revisions, overwritten []Revision
+	listedIDs, listedInodes := make(map[string]struct{}), make(map[ids.Inode]struct{})
+	for _, revision := range slices.Backward(namedRevisions) {
+		if revision.isHidden || addToSet(listedIDs, revision.ID) {
+			revisions = append(revisions, revision)
+		}
+		inode := revision.node.state.GetInode()
+		if isRegularFile(revision.node.state) && len(entriesByInode[inode]) > 0 && addToSet(listedInodes, inode) {
+			versions, err := c.listOverwrittenRevisions(ctx, revision, entriesByInode[inode])
 			if err != nil {
 				return nil, err
 			}
-			if isRetained {
-				revisions = append(revisions, newFormerRevision(retained, span))
-			}
+			overwritten = append(overwritten, versions...)
 		}
-		isListed[span.Entry.Inode] = true
 	}
 	slices.Reverse(revisions)
+	overwritten = slices.DeleteFunc(overwritten, func(r Revision) bool { return !addToSet(listedIDs, r.ID) })
+	revisions = append(overwritten, revisions...)
+	slices.SortStableFunc(revisions, func(a, b Revision) int {
+		return cmp.Or(a.end, unboundedPeriod.end).Compare(cmp.Or(b.end, unboundedPeriod.end))
+	})
 	return revisions, nil
 }
 
-func newFormerRevision(node treeNode, span *namespacepb.NameSpan) Revision {
-	revision := newRevision(node, RevisionDeleted, span.EndNs)
-	if revision.end = span.GetEnd(); span.Cause == namespacepb.EndCause_END_CAUSE_RENAMED {
-		revision.Status = RevisionRenamed
+// listOverwrittenRevisions returns the versions before last, oldest first. entries has the names of its inode.
+func (c *Client) listOverwrittenRevisions(
+	ctx context.Context, last Revision, entries []pathEntry,
+) (revisions []Revision, _ error) {
+	versions, err := c.meta.ListVersions(ctx, last.node.state.GetInode())
+	if err != nil && !errors.Is(err, syscall.ESTALE) {
+		return nil, err
 	}
-	return revision
-}
-
-// addOverwrittenRevisions inserts the retained versions of each inode before it.
-func (c *Client) addOverwrittenRevisions(ctx context.Context, lastRevisions []Revision) ([]Revision, error) {
-	var revisions []Revision
-	for _, last := range lastRevisions {
-		if isRegularFile(last.node.state) && c.isOwnerOrRoot(last.node.state) {
-			versions, err := c.meta.ListVersions(ctx, last.node.state.GetInode())
-			if err != nil && !errors.Is(err, syscall.ESTALE) {
-				return nil, err
-			}
-			for _, version := range versions {
-				if last.Status != RevisionRenamed || version.Number < last.node.state.Version.GetNumber() {
-					revisions = append(revisions, newOverwrittenRevision(last.node, version))
-				}
-			}
+	end := unboundedPeriod.start
+	for _, version := range versions {
+		if version.Number >= last.node.state.Version.GetNumber() {
+			break
 		}
-		revisions = append(revisions, last)
+		// The times of concurrent commits can be out of order.
+		replaced := namespacepb.Instant{TimeNs: version.ReplacedNs, IsBeforeUpgrade: version.IsBeforeUpgrade}
+		if end.Before(replaced) {
+			end = replaced
+		}
+		revision := Revision{
+			Status: RevisionOverwritten, EndTime: time.Unix(0, end.TimeNs), IsDiscarded: version.IsDiscarded,
+			node: last.node, entry: last.entry, end: end, version: version, isHidden: !c.isOwnerOrRoot(last.node.state),
+		}
+		for _, entry := range entries {
+			revision.origin = max(revision.origin, entry.getOrigin(end.GetPrevious()))
+		}
+		revision.setState(last.node.state)
+		revisions = append(revisions, revision)
 	}
 	return revisions, nil
-}
-
-// isOwnerOrRoot guards the contents that a file had under another path or mode
-// than its present ones, whose permissions are not recorded.
-func (c *Client) isOwnerOrRoot(state metaclient.State) bool {
-	return c.caller.Uid == 0 || c.caller.Uid == state.Attributes.Uid
-}
-
-func newOverwrittenRevision(node treeNode, version *namespacepb.RetainedVersion) Revision {
-	attributes := node.state.Attributes.CloneVT()
-	attributes.Size, attributes.MtimeNs = version.Size, version.MtimeNs
-	node.state.InodeState = &namespacepb.InodeState{
-		Attributes: attributes,
-		Version:    &namespacepb.Version{Number: version.Number, Size: version.Size, ExtendsFrom: version.Number},
-	}
-	revision := newRevision(node, RevisionOverwritten, version.ReplacedNs)
-	revision.IsDiscarded = version.IsDiscarded
-	return revision
-}
-
-// loadFormerNode gives node the state of the inode of an ended span, unless its
-// retention has ended or the user may not see it.
-func (c *Client) loadFormerNode(
-	ctx context.Context, node treeNode, span *namespacepb.NameSpan,
-) (_ treeNode, isRetained bool, err error) {
-	inode := ids.Inode(span.Entry.Inode)
-	if node.state, err = c.meta.GetState(ctx, inode); err == nil {
-		// Under another name, the file may have been changed in a private directory.
-		attributes := node.state.Attributes
-		mayHaveChanged := isRegularFile(node.state) && (attributes.LinkCount > 0 || attributes.MtimeNs > span.EndNs)
-		isRetained = !mayHaveChanged || c.isOwnerOrRoot(node.state)
-	}
-	if isRetained && span.Cause == namespacepb.EndCause_END_CAUSE_RENAMED {
-		node.state, err = c.readPastState(ctx, span.Entry.Inode, span.GetEnd().GetPrevious(), getCopyAccess(span.Entry))
-	}
-	if errors.Is(convertReclaimed(err), ErrHistoryIncomplete) || errors.Is(err, syscall.EACCES) {
-		return treeNode{}, false, nil
-	}
-	return node, isRetained, err
-}
-
-// lookupEntryOrFormer falls back to the inode that left the name last.
-func (c *Client) lookupEntryOrFormer(ctx context.Context, entry entryName) (metaclient.State, error) {
-	state, err := c.lookupEntry(ctx, entry)
-	if !errors.Is(err, syscall.ENOENT) {
-		return state, err
-	}
-	revisions, listErr := c.listFormerRevisions(ctx, treeNode{entry: entry})
-	if listErr != nil || len(revisions) == 0 {
-		return metaclient.State{}, cmp.Or(listErr, err)
-	}
-	return revisions[len(revisions)-1].node.state, nil
 }

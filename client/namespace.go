@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"path"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -155,7 +156,8 @@ func (c *Client) removeEntry(ctx context.Context, entry entryName, isDirectory b
 }
 
 // RemoveAll removes path and everything below it, in parallel. It does not
-// follow a symbolic link at path, and succeeds if path does not exist.
+// follow a symbolic link at path, and succeeds if path does not exist. It stops
+// removing from a directory when that is moved.
 func (c *Client) RemoveAll(ctx context.Context, path string) error {
 	entry, err := c.resolveEntryName(ctx, path, syscall.EINVAL)
 	var state metaclient.State
@@ -163,7 +165,7 @@ func (c *Client) RemoveAll(ctx context.Context, path string) error {
 		state, err = c.lookupEntry(ctx, entry)
 	}
 	if err == nil {
-		err = c.newTreeWalk().removeTree(ctx, treeNode{path: path, entry: entry, state: state})
+		err = c.newTreeWalk().removeTree(ctx, treeNode{path: path, entry: entry, state: state}, nil)
 	}
 	if errors.Is(err, syscall.ENOENT) {
 		return nil
@@ -171,8 +173,25 @@ func (c *Client) RemoveAll(ctx context.Context, path string) error {
 	return wrapPathError("remove", path, err)
 }
 
-func (w *treeWalk) removeTree(ctx context.Context, node treeNode) error {
-	err := w.visitChildren(ctx, node, w.removeTree)
+// maxCheckedAncestors keeps the removal of a deep tree linear. Half of them are the top directories of
+// the tree, and half the nearest ones.
+const maxCheckedAncestors = 64
+
+// removeTree removes node while ancestors, the directories through which it was reached, have their names.
+func (w *treeWalk) removeTree(ctx context.Context, node treeNode, ancestors []*treeNode) (err error) {
+	if node.state.IsDirectory() {
+		if ancestors = append(slices.Clip(ancestors), &node); len(ancestors) > maxCheckedAncestors {
+			ancestors = slices.Delete(ancestors, maxCheckedAncestors/2, maxCheckedAncestors/2+1)
+		}
+		if err = w.client.checkUnmoved(ctx, ancestors...); err == nil {
+			err = w.visitChildren(ctx, node, func(ctx context.Context, child treeNode) error {
+				return w.removeTree(ctx, child, ancestors)
+			})
+		}
+	}
+	if err == nil {
+		err = w.client.checkUnmoved(ctx, ancestors...)
+	}
 	if err == nil {
 		err = w.client.removeEntry(ctx, node.entry, node.state.IsDirectory())
 	}
@@ -180,4 +199,18 @@ func (w *treeWalk) removeTree(ctx context.Context, node treeNode) error {
 		return nil
 	}
 	return wrapPathError("remove", node.path, err)
+}
+
+// checkUnmoved returns ENOENT unless the entry of each node still names its inode. Leases usually answer.
+func (c *Client) checkUnmoved(ctx context.Context, nodes ...*treeNode) error {
+	for _, node := range nodes {
+		state, err := c.lookupEntry(ctx, node.entry)
+		if err != nil {
+			return err
+		}
+		if state.GetInode() != node.state.GetInode() {
+			return syscall.ENOENT
+		}
+	}
+	return nil
 }

@@ -2,9 +2,13 @@ package client
 
 import (
 	"context"
+	"errors"
+	"path"
 	"slices"
+	"syscall"
 	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -60,8 +64,55 @@ func (t *treeRestore) describeDeletion(ctx context.Context, removals []removal) 
 	}
 	instant := first.end.GetPrevious()
 	result.Instant = time.Unix(0, instant.TimeNs)
-	if !first.isReclaimed && t.client.wasListable(ctx, first.directory, instant) {
+	if first.isReclaimed {
+		return result
+	}
+	_, err := t.checker.readPastState(ctx, newDotEntry(first.directory), instant, 0, namespacepb.AccessRead)
+	if err == nil {
 		result.ExamplePath = first.path
 	}
 	return result
+}
+
+// listPredecessorRemovals returns what the earlier directories in revisions lost, and the tree at root,
+// which has since taken their path, has neither now nor at the instant.
+func (t *treeRestore) listPredecessorRemovals(
+	ctx context.Context, root ids.Inode, revisions []Revision,
+) (removals []removal, _ error) {
+	for _, revision := range revisions {
+		if !revision.Mode.IsDir() || revision.origin != originPath || revision.EndTime.Before(t.options.Since) {
+			continue
+		}
+		lost, err := t.listLostEntries(ctx, revision)
+		if err != nil && !errors.Is(err, syscall.EACCES) && !errors.Is(err, ErrHistoryIncomplete) {
+			return nil, err
+		}
+		removals = append(removals, lost...)
+	}
+	if len(removals) == 0 {
+		return nil, nil
+	}
+	isPresent := make(map[string]bool)
+	err := t.visitHistories(ctx, root, func(_ ids.Inode, directoryPath string, history directoryHistory) {
+		for _, span := range slices.Concat(history.listSpansAt(t.instant), history.openSpans) {
+			isPresent[path.Join(directoryPath, string(span.Name))] = true
+		}
+	})
+	return slices.DeleteFunc(removals, func(r removal) bool { return isPresent[r.path] }), err
+}
+
+// listLostEntries returns the removals in a former directory, and the entries that left with its rename.
+func (t *treeRestore) listLostEntries(ctx context.Context, revision Revision) ([]removal, error) {
+	removals, err := t.listRevisionRemovals(ctx, revision)
+	if err != nil || revision.Status != RevisionRenamed {
+		return removals, err
+	}
+	directory := revision.entry.getInode()
+	history, err := t.client.readDirectoryHistory(ctx, entryName{directory: directory})
+	for _, span := range history.listSpansAt(revision.end.GetPrevious()) {
+		removals = append(removals, removal{
+			directory: directory, path: string(span.Name), start: span.GetStart(), end: revision.end, isRename: true,
+		})
+	}
+	return removals, err
 }

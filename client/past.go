@@ -5,11 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/base/forkjoin"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
@@ -25,6 +28,8 @@ type directoryHistory struct {
 	endedSpans, openSpans []*namespacepb.NameSpan
 	completeSinceNs       int64
 	upgradedNs            int64
+	// isOutsideScope is set if openSpans has only the result of a lookup.
+	isOutsideScope bool
 }
 
 // readDirectoryHistory reads all names if that of entry is empty.
@@ -39,11 +44,65 @@ func (c *Client) readDirectoryHistory(ctx context.Context, entry entryName) (dir
 	for _, span := range response.Spans {
 		if span.EndNs == 0 {
 			history.openSpans = append(history.openSpans, span)
-		} else {
+		} else if span.Remover.GetProcessId() != namespacepb.DiscardProcessID {
 			history.endedSpans = append(history.endedSpans, span)
 		}
 	}
 	return history, nil
+}
+
+// readNameHistory is readDirectoryHistory for a component of a path. A scope allows only lookups in the
+// directories above its projects, so a name there has only its present entry.
+func (c *Client) readNameHistory(ctx context.Context, name entryName) (directoryHistory, error) {
+	history, err := c.readDirectoryHistory(ctx, name)
+	if !errors.Is(err, syscall.EACCES) {
+		return history, err
+	}
+	state, lookupErr := c.lookupEntry(ctx, name)
+	if lookupErr != nil {
+		return history, err
+	}
+	entry := &namespacepb.Entry{Inode: state.Attributes.Inode, Type: state.Attributes.GetType()}
+	spans := []*namespacepb.NameSpan{{Name: []byte(name.name), Entry: entry}}
+	return directoryHistory{openSpans: spans, isOutsideScope: true}, nil
+}
+
+// visitHistories calls visit, one call at a time, for root and each directory that is, or was deleted, below
+// it. It skips those that have expired or that the user cannot list. directoryPath is relative to root.
+func (w *treeWalk) visitHistories(
+	ctx context.Context, root ids.Inode, visit func(_ ids.Inode, directoryPath string, _ directoryHistory),
+) error {
+	var mutex sync.Mutex
+	var visitDirectory func(context.Context, ids.Inode, string) error
+	visitDirectory = func(ctx context.Context, directory ids.Inode, directoryPath string) error {
+		history, err := w.client.readDirectoryHistory(ctx, entryName{directory: directory})
+		if directory != root && (errors.Is(err, ErrHistoryIncomplete) || errors.Is(err, syscall.EACCES)) {
+			return nil // The restore reports this directory if it needs it.
+		} else if err != nil {
+			return err
+		}
+		isTemporary := func(span *namespacepb.NameSpan) bool { return namespacepb.IsTemporaryName(span.Name) }
+		history.endedSpans = slices.DeleteFunc(history.endedSpans, isTemporary)
+		history.openSpans = slices.DeleteFunc(history.openSpans, isTemporary)
+		mutex.Lock()
+		visit(directory, directoryPath, history)
+		mutex.Unlock()
+		return w.pool.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
+			for _, span := range history.listSpans() {
+				if span.Entry.IsDirectory() && span.Cause != namespacepb.EndCause_END_CAUSE_RENAMED {
+					childPath := path.Join(directoryPath, string(span.Name))
+					group.Go(func() error { return visitDirectory(ctx, ids.Inode(span.Entry.Inode), childPath) })
+				}
+			}
+			return nil
+		})
+	}
+	return visitDirectory(ctx, root, "")
+}
+
+// listSpans returns the ended spans, and then the open ones.
+func (h directoryHistory) listSpans() []*namespacepb.NameSpan {
+	return slices.Concat(h.endedSpans, h.openSpans)
 }
 
 func convertReclaimed(err error) error {
@@ -57,7 +116,7 @@ func convertReclaimed(err error) error {
 func (h directoryHistory) listSpansAt(instant namespacepb.Instant) []*namespacepb.NameSpan {
 	var spans []*namespacepb.NameSpan
 	isListed := make(map[string]bool)
-	for _, span := range slices.Concat(h.endedSpans, h.openSpans) {
+	for _, span := range h.listSpans() {
 		if span.Contains(instant) && !isListed[string(span.Name)] {
 			spans, isListed[string(span.Name)] = append(spans, span), true
 		}
@@ -82,26 +141,6 @@ func checkNotBefore(instant namespacepb.Instant, earliestNs int64) error {
 	return nil
 }
 
-// readPastState returns an inode as it was at instant. The user needs access under both
-// its permissions at that instant and its last ones.
-func (c *Client) readPastState(
-	ctx context.Context, inode uint64, instant namespacepb.Instant, access namespacepb.Access,
-) (metaclient.State, error) {
-	result, err := c.meta.GetPastState(ctx, ids.Inode(inode), instant, 0)
-	past, isOverwritten := result.State, result.IsOverwritten
-	if err != nil || c.caller.Uid == 0 {
-		return past, convertReclaimed(err)
-	}
-	last, err := c.meta.GetState(ctx, ids.Inode(inode))
-	if err != nil {
-		return past, convertReclaimed(err)
-	}
-	if isOverwritten && !c.isOwnerOrRoot(last) {
-		return past, syscall.EACCES
-	}
-	return past, cmp.Or(c.checkAccess(past, access), c.checkAccess(last, access))
-}
-
 // getCopyAccess returns the access that a copy of entry needs.
 func getCopyAccess(entry *namespacepb.Entry) namespacepb.Access {
 	switch entry.Type {
@@ -116,39 +155,47 @@ func getCopyAccess(entry *namespacepb.Entry) namespacepb.Access {
 
 // resolvePastPath returns the inode that path named at instant, without following a
 // symbolic link in the last component.
-func (c *Client) resolvePastPath(ctx context.Context, path string, instant namespacepb.Instant) (treeNode, error) {
-	walk := c.newPathWalk(strings.TrimRight(path, "/"))
+func (p *pastAccessChecker) resolvePastPath(
+	ctx context.Context, path string, instant namespacepb.Instant,
+) (treeNode, error) {
+	walk := p.client.newPathWalk(strings.TrimRight(path, "/"))
 	walk.lookup = func(ctx context.Context, name entryName) (metaclient.State, error) {
-		entry, err := c.lookupPastEntry(ctx, name, instant)
+		entry, err := p.lookupPastEntry(ctx, name, instant)
 		if err != nil {
 			return metaclient.State{}, err
 		}
-		return c.readPastState(ctx, entry.Inode, instant, getCopyAccess(entry)&namespacepb.AccessExecute)
+		// The walk uses only the type and a link's target, which never change.
+		p.recordDirectoryName(entry)
+		state, err := p.client.meta.GetState(ctx, entry.getInode())
+		return state, convertReclaimed(err)
 	}
 	name, err := walk.walkToLastComponent(ctx)
 	if err != nil {
 		return treeNode{}, err
 	}
-	var entry *namespacepb.Entry
+	var entry pastEntry
 	if name.isDot() {
 		walk.stepOverDot(name.name)
-		entry = &namespacepb.Entry{Inode: uint64(walk.getDirectory()), Type: syscall.S_IFDIR}
-	} else if entry, err = c.lookupPastEntry(ctx, name, instant); err != nil {
+		entry = newDotEntry(walk.getDirectory())
+	} else if entry, err = p.lookupPastEntry(ctx, name, instant); err != nil {
 		return treeNode{}, err
 	}
-	state, err := c.readPastState(ctx, entry.Inode, instant, getCopyAccess(entry))
+	state, err := p.readPastState(ctx, entry, instant, 0, getCopyAccess(entry.span.Entry))
 	return treeNode{path: path, entry: name, state: state}, err
 }
 
-func (c *Client) lookupPastEntry(
+func (p *pastAccessChecker) lookupPastEntry(
 	ctx context.Context, name entryName, instant namespacepb.Instant,
-) (*namespacepb.Entry, error) {
-	history, err := c.readDirectoryHistory(ctx, name)
+) (pastEntry, error) {
+	history, err := p.client.readNameHistory(ctx, name)
+	if err == nil && !history.isOutsideScope {
+		_, err = p.readPastState(ctx, newDotEntry(name.directory), instant, 0, namespacepb.AccessExecute)
+	}
 	if err := cmp.Or(err, history.checkRecorded(instant)); err != nil {
-		return nil, err
+		return pastEntry{}, err
 	}
 	if spans := history.listSpansAt(instant); len(spans) > 0 {
-		return spans[0].Entry, nil
+		return pastEntry{name.directory, spans[0]}, nil
 	}
-	return nil, cmp.Or(history.checkComplete(instant), fmt.Errorf("%w at that time", syscall.ENOENT))
+	return pastEntry{}, cmp.Or(history.checkComplete(instant), fmt.Errorf("%w at that time", syscall.ENOENT))
 }

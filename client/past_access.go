@@ -1,85 +1,274 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
-// A file's mode often relies on a private ancestor. Opening that ancestor, or moving a
-// directory out of it, must not expose what was deleted while it was private.
+// pastEntry is a present or former name of an inode.
+type pastEntry struct {
+	// directory is 0 if the inode was reached as "." or "..". Only span.Entry is then set.
+	directory ids.Inode
+	span      *namespacepb.NameSpan
+}
 
-// pastAccessChecker decides whether the user could reach an entry at a past instant.
+func newDotEntry(directory ids.Inode) pastEntry {
+	entry := &namespacepb.Entry{Inode: uint64(directory), Type: syscall.S_IFDIR}
+	return pastEntry{span: &namespacepb.NameSpan{Entry: entry}}
+}
+
+func (e pastEntry) getInode() ids.Inode {
+	return ids.Inode(e.span.Entry.Inode)
+}
+
+// pastAccessChecker is the only source of past states for one History or Restore. It returns a state if:
+//
+//   - the inode's permissions allow the access, both at that instant and last;
+//   - its ancestors at that instant were searchable, and included the client's root;
+//   - the same holds for its last ancestors.
+//
+// A file records no parent, and a directory only its last one. If the ancestors are therefore
+// unknown, only the inode's owner and root get the state.
 type pastAccessChecker struct {
 	client *Client
-	// spans caches the spans during which each directory was in its present parent.
-	spans map[ids.Inode][]*namespacepb.NameSpan
+	// listTreeInodes, if not nil, returns the result of listLastNames for the tree that is restored.
+	listTreeInodes func() (map[ids.Inode]bool, error)
+
+	mu struct {
+		sync.Mutex
+		// directoryNames has the entries through which each directory was reached.
+		directoryNames map[ids.Inode][]pastEntry
+		// spanListings returns the spans of a directory by their inodes.
+		spanListings    map[ids.Inode]func() (map[uint64][]*namespacepb.NameSpan, error)
+		pastDirectories map[ids.Inode]pastDirectory
+		isReachable     map[ids.Inode]bool
+	}
 }
 
-func (c *Client) newPastAccessChecker() pastAccessChecker {
-	return pastAccessChecker{c, make(map[ids.Inode][]*namespacepb.NameSpan)}
+// pastDirectory is the state of a directory at instant.
+type pastDirectory struct {
+	metaclient.PastState
+	instant namespacepb.Instant
 }
 
-// checkReachable returns EACCES unless the user owns node, or its ancestors were the same
-// at instant and the user could search them.
-func (p pastAccessChecker) checkReachable(ctx context.Context, node treeNode, instant namespacepb.Instant) error {
-	if p.client.isOwnerOrRoot(node.state) {
+func (c *Client) newPastAccessChecker() *pastAccessChecker {
+	p := &pastAccessChecker{client: c}
+	p.mu.directoryNames = make(map[ids.Inode][]pastEntry)
+	p.mu.spanListings = make(map[ids.Inode]func() (map[uint64][]*namespacepb.NameSpan, error))
+	p.mu.pastDirectories = make(map[ids.Inode]pastDirectory)
+	p.mu.isReachable = make(map[ids.Inode]bool)
+	return p
+}
+
+func (c *Client) isOwnerOrRoot(state metaclient.State) bool {
+	return c.caller.Uid == 0 || c.caller.Uid == state.Attributes.Uid
+}
+
+// readPastState returns the inode of entry as it was at instant, or EACCES. A file's version is at
+// least minVersion.
+func (p *pastAccessChecker) readPastState(
+	ctx context.Context, entry pastEntry, instant namespacepb.Instant, minVersion uint64, access namespacepb.Access,
+) (metaclient.State, error) {
+	c := p.client
+	past, err := c.meta.GetPastState(ctx, entry.getInode(), instant, minVersion)
+	if err != nil || c.caller.Uid == 0 && c.root.inode == ids.RootInode {
+		return past.State, convertReclaimed(err)
+	}
+	last, err := c.meta.GetState(ctx, entry.getInode())
+	if err != nil {
+		return metaclient.State{}, convertReclaimed(err)
+	}
+	if past.IsOverwritten && !c.isOwnerOrRoot(last) {
+		return metaclient.State{}, syscall.EACCES
+	}
+	p.recordDirectoryName(entry)
+	isOwner := c.isOwnerOrRoot(past.State) && c.isOwnerOrRoot(last)
+	if err := cmp.Or(c.checkAccess(past.State, access), c.checkAccess(last, access),
+		p.checkPastAncestors(ctx, entry, last, instant, isOwner), p.checkLastAncestors(ctx, entry, last, isOwner),
+	); err != nil {
+		return metaclient.State{}, convertReclaimed(err)
+	}
+	return past.State, nil
+}
+
+// recordDirectoryName makes the parent of a directory known for the span of entry.
+func (p *pastAccessChecker) recordDirectoryName(entry pastEntry) {
+	if entry.directory != 0 && entry.span.Entry.IsDirectory() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.mu.directoryNames[entry.getInode()] = append(p.mu.directoryNames[entry.getInode()], entry)
+	}
+}
+
+// checkPastAncestors checks the ancestors that the inode of entry, whose last state is last, had at instant.
+func (p *pastAccessChecker) checkPastAncestors(
+	ctx context.Context, entry pastEntry, last metaclient.State, instant namespacepb.Instant, isOwner bool,
+) error {
+	c := p.client
+	isInsideRoot := c.root.inode == ids.RootInode
+	for child := last; ; {
+		inode := child.GetInode()
+		isInsideRoot = isInsideRoot || inode == c.root.inode
+		if inode == c.mountRoot || inode == ids.RootInode || isInsideRoot && c.caller.Uid == 0 {
+			return denyUnless(isInsideRoot)
+		}
+		parent, err := p.findPastParent(ctx, entry, child, instant)
+		if err == nil && parent == 0 {
+			return denyUnless(isInsideRoot && isOwner)
+		}
+		if err == nil {
+			child, err = p.readPastDirectory(ctx, parent, instant)
+		}
+		if errors.Is(err, syscall.EACCES) {
+			// Only a scope refuses these reads. Like a mount of a subdirectory, it starts at inode.
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if err := c.checkAccess(child, namespacepb.AccessExecute); err != nil {
+			return err
+		}
+	}
+}
+
+func denyUnless(isAllowed bool) error {
+	if !isAllowed {
+		return syscall.EACCES
+	}
+	return nil
+}
+
+// findPastParent returns a directory that had child at instant, or 0 if none is known. entry is a name
+// of child unless that is a directory.
+func (p *pastAccessChecker) findPastParent(
+	ctx context.Context, entry pastEntry, child metaclient.State, instant namespacepb.Instant,
+) (ids.Inode, error) {
+	names, candidate := []pastEntry{entry}, entry.directory
+	if child.IsDirectory() {
+		p.mu.Lock()
+		names, candidate = p.mu.directoryNames[child.GetInode()], ids.Inode(child.Parent)
+		p.mu.Unlock()
+	}
+	for _, name := range names {
+		if name.span.Contains(instant) {
+			return name.directory, nil
+		}
+	}
+	spans, err := p.listSpansByInode(ctx, candidate)
+	containsInstant := func(span *namespacepb.NameSpan) bool { return span.Contains(instant) }
+	if err != nil || !slices.ContainsFunc(spans[child.Attributes.Inode], containsInstant) {
+		return 0, err
+	}
+	return candidate, nil
+}
+
+func (p *pastAccessChecker) listSpansByInode(
+	ctx context.Context, directory ids.Inode,
+) (map[uint64][]*namespacepb.NameSpan, error) {
+	p.mu.Lock()
+	list := p.mu.spanListings[directory]
+	if list == nil {
+		list = sync.OnceValues(func() (map[uint64][]*namespacepb.NameSpan, error) {
+			// The user may be allowed to search directory but not to list it.
+			history, err := p.client.WithUser(User{}).readDirectoryHistory(ctx, entryName{directory: directory})
+			spans := make(map[uint64][]*namespacepb.NameSpan)
+			for _, span := range history.listSpans() {
+				spans[span.Entry.Inode] = append(spans[span.Entry.Inode], span)
+			}
+			return spans, err
+		})
+		p.mu.spanListings[directory] = list
+	}
+	p.mu.Unlock()
+	return list()
+}
+
+// readPastDirectory returns a state that has the permissions of directory at instant.
+func (p *pastAccessChecker) readPastDirectory(
+	ctx context.Context, directory ids.Inode, instant namespacepb.Instant,
+) (metaclient.State, error) {
+	p.mu.Lock()
+	cached, isCached := p.mu.pastDirectories[directory]
+	p.mu.Unlock()
+	if isCached && (instant == cached.instant ||
+		cached.instant.Before(instant) && instant.Before(namespacepb.Instant{TimeNs: cached.PermissionsEndNs})) {
+		return cached.State, nil
+	}
+	past, err := p.client.meta.GetPastState(ctx, directory, instant, 0)
+	if err == nil {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.mu.pastDirectories[directory] = pastDirectory{past, instant}
+	}
+	return past.State, err
+}
+
+// checkLastAncestors checks the ancestors that the inode of entry has now, or had at its deletion.
+func (p *pastAccessChecker) checkLastAncestors(
+	ctx context.Context, entry pastEntry, last metaclient.State, isOwner bool,
+) error {
+	switch {
+	case last.GetInode() == p.client.root.inode:
+		return nil
+	case last.IsDirectory():
+		return p.checkReachable(ctx, ids.Inode(last.Parent))
+	}
+	isDeleted := last.Attributes.LinkCount == 0
+	if isOwner || entry.span.EndNs == 0 || isDeleted && entry.span.Cause != namespacepb.EndCause_END_CAUSE_RENAMED {
+		return p.checkReachable(ctx, entry.directory)
+	}
+	if p.listTreeInodes == nil {
+		return syscall.EACCES
+	}
+	inodes, err := p.listTreeInodes()
+	isLinked, isInTree := inodes[last.GetInode()]
+	return cmp.Or(err, denyUnless(isLinked || isInTree && isDeleted))
+}
+
+// checkReachable checks that the user can search directory and its last ancestors, up to the client's root.
+func (p *pastAccessChecker) checkReachable(ctx context.Context, directory ids.Inode) error {
+	p.mu.Lock()
+	isReachable := p.mu.isReachable[directory]
+	p.mu.Unlock()
+	if isReachable {
 		return nil
 	}
-	directory := node.entry.directory
-	if node.entry.isDot() {
-		directory = node.state.GetInode()
-	}
-	for {
-		state, err := p.client.readPastState(ctx, uint64(directory), instant, namespacepb.AccessExecute)
-		if err != nil || directory == p.client.mountRoot || directory == ids.RootInode {
-			return err
-		}
-		spans, err := p.listSpans(ctx, ids.Inode(state.Parent), directory)
-		if err != nil {
-			return err
-		}
-		if !slices.ContainsFunc(spans, func(span *namespacepb.NameSpan) bool { return span.Contains(instant) }) {
-			return syscall.EACCES
-		}
-		directory = ids.Inode(state.Parent)
-	}
-}
-
-func (p pastAccessChecker) listSpans(ctx context.Context, parent, child ids.Inode) ([]*namespacepb.NameSpan, error) {
-	if spans, isCached := p.spans[child]; isCached {
-		return spans, nil
-	}
-	// The user may be allowed to search parent but not to list it.
-	history, err := p.client.WithUser(User{}).readDirectoryHistory(ctx, entryName{directory: parent})
+	state, err := p.client.meta.GetState(ctx, directory)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	isOther := func(span *namespacepb.NameSpan) bool { return span.Entry.Inode != uint64(child) }
-	p.spans[child] = slices.DeleteFunc(slices.Concat(history.endedSpans, history.openSpans), isOther)
-	return p.spans[child], nil
+	err = p.client.checkAccess(state, namespacepb.AccessExecute)
+	switch {
+	case err != nil || directory == p.client.root.inode:
+	case directory == ids.RootInode:
+		err = syscall.EACCES
+	default:
+		err = p.checkReachable(ctx, ids.Inode(state.Parent))
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.mu.isReachable[directory] = err == nil
+	return err
 }
 
-// filterReachableRevisions keeps the former revisions that the user could reach when they ended.
-func (c *Client) filterReachableRevisions(ctx context.Context, revisions []Revision) (reachable []Revision, _ error) {
-	checker := c.newPastAccessChecker()
-	for _, revision := range revisions {
-		if err := checker.checkReachable(ctx, revision.node, revision.end.GetPrevious()); err == nil {
-			reachable = append(reachable, revision)
-		} else if !errors.Is(err, syscall.EACCES) && !errors.Is(err, ErrHistoryIncomplete) {
-			return nil, err
+// listLastNames returns the inodes that have a name in the part of a tree that the user can list, with
+// the value true, and those that only had one that was deleted, with false.
+func (w *treeWalk) listLastNames(ctx context.Context, root ids.Inode) (map[ids.Inode]bool, error) {
+	isLinked := make(map[ids.Inode]bool)
+	err := w.visitHistories(ctx, root, func(_ ids.Inode, _ string, history directoryHistory) {
+		for _, span := range history.listSpans() {
+			if inode := ids.Inode(span.Entry.Inode); span.Cause != namespacepb.EndCause_END_CAUSE_RENAMED {
+				isLinked[inode] = isLinked[inode] || span.EndNs == 0
+			}
 		}
-	}
-	return reachable, nil
-}
-
-// wasListable reports whether the user certainly could list directory at instant.
-func (c *Client) wasListable(ctx context.Context, directory ids.Inode, instant namespacepb.Instant) bool {
-	state, err := c.readPastState(ctx, uint64(directory), instant, namespacepb.AccessRead)
-	node := treeNode{entry: entryName{directory, "."}, state: state}
-	return err == nil && c.newPastAccessChecker().checkReachable(ctx, node, instant) == nil
+	})
+	return isLinked, err
 }

@@ -6,8 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
+	"syscall"
 	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -17,8 +20,8 @@ var ErrDirectoryExists = errors.New("the directory exists")
 
 // RestoreOptions configures Restore. The zero value is valid.
 type RestoreOptions struct {
-	// Revision is an ID from History. The default is the newest revision that is
-	// not current or, for a directory that exists and has lost entries, that directory.
+	// Revision is an ID from History. The default is the previous one that the path
+	// had or, for a directory that exists and has lost entries, that directory.
 	Revision string
 	// At selects the state that the path had at an instant. It excludes Revision and Since.
 	At time.Time
@@ -53,14 +56,18 @@ func (e *RestoreError) Unwrap() []error { return e.Failures }
 // A tree is restored as it was at one instant: by default, just before its last
 // deletion began. Check CopyResult.OmittedDeletions for what it had lost by then.
 // Missing ancestors of the destination are created with mode 0700. If
-// a file is restored over an existing file, it becomes that file's new version. Each
+// a file is restored over an existing file, it becomes that file's new version, and
+// users who could not read it lose their access to that file. Each
 // new file or tree appears when it is complete, or lacks only what a *RestoreError lists.
 func (c *Client) Restore(ctx context.Context, path string, options RestoreOptions) (CopyResult, error) {
-	restore := &treeRestore{treeCopy: treeCopy{treeWalk: c.newTreeWalk()}, options: options}
+	restore := &treeRestore{treeCopy: c.newTreeCopy(), checker: c.newPastAccessChecker(), options: options}
 	source, err := restore.chooseSource(ctx, path)
 	if err != nil {
 		return CopyResult{}, wrapPathError("restore", path, err)
 	}
+	restore.checker.listTreeInodes = sync.OnceValues(func() (map[ids.Inode]bool, error) {
+		return c.newTreeWalk().listLastNames(ctx, source.state.GetInode())
+	})
 	destination := cmp.Or(options.Destination, path)
 	if err := restore.restorePath(ctx, source, destination); errors.Is(err, errNothingRestored) {
 		return CopyResult{}, restore.getFailures()
@@ -83,20 +90,29 @@ func (t *treeRestore) chooseSource(ctx context.Context, path string) (treeNode, 
 	if !t.options.At.IsZero() {
 		return t.resolveChosenInstant(ctx, path)
 	}
-	revisions, err := t.client.listRevisions(ctx, path)
+	revisions, err := t.checker.listRevisions(ctx, path)
 	if err != nil {
 		return treeNode{}, err
 	}
-	id := t.options.Revision
-	for _, revision := range slices.Backward(revisions) {
+	slices.SortStableFunc(revisions, func(a, b Revision) int { return cmp.Compare(a.origin, b.origin) })
+	id, isNewerHidden := t.options.Revision, false
+	for index, revision := range slices.Backward(revisions) {
+		isCurrentFile := revision.Status == RevisionCurrent && !revision.Mode.IsDir()
 		switch {
-		case id != "" && revision.ID != id:
+		case id != "" && revision.ID != id, id == "" && (isCurrentFile || revision.origin == originOtherName):
+		case revision.isHidden:
+			isNewerHidden = true
+		case isNewerHidden:
+			return treeNode{}, fmt.Errorf("%w for the previous revision; select an older one by its id", syscall.EACCES)
 		case revision.Mode.IsDir():
-			if source, err := t.inferInstant(ctx, revision); !errors.Is(err, ErrNoRevision) {
+			if source, err := t.inferInstant(ctx, revision, revisions[:index]); !errors.Is(err, ErrNoRevision) {
 				return source, err
 			}
-		case id != "" || revision.Status != RevisionCurrent:
+		case isCurrentFile:
 			return revision.node, nil
+		default:
+			err := t.checker.loadRevision(ctx, &revision, getCopyAccess(revision.entry.span.Entry))
+			return revision.node, err
 		}
 	}
 	if id != "" {
@@ -113,12 +129,7 @@ func (t *treeRestore) resolveChosenInstant(ctx context.Context, path string) (tr
 		return treeNode{}, fmt.Errorf("the time %s is not between 1970 and now", at.Format(time.RFC3339Nano))
 	}
 	t.instant = namespacepb.Instant{TimeNs: t.options.At.UnixNano()}
-	source, err := t.client.resolvePastPath(ctx, path, t.instant)
-	if err == nil && t.client.isMountCall {
-		// resolvePastPath has checked only the directories below the client's root.
-		top := treeNode{entry: entryName{directory: t.client.root.inode}, state: source.state}
-		err = t.client.newPastAccessChecker().checkReachable(ctx, top, t.instant)
-	}
+	source, err := t.checker.resolvePastPath(ctx, path, t.instant)
 	if err != nil || !source.state.IsDirectory() {
 		return source, err
 	}
@@ -129,26 +140,43 @@ func (t *treeRestore) resolveChosenInstant(ctx context.Context, path string) (tr
 
 // inferInstant chooses the instant before a directory was renamed, or else before the last
 // deletion in it began. It returns the directory as it was then.
-func (t *treeRestore) inferInstant(ctx context.Context, revision Revision) (source treeNode, err error) {
+func (t *treeRestore) inferInstant(
+	ctx context.Context, revision Revision, earlierRevisions []Revision,
+) (source treeNode, err error) {
+	isCurrent, isRenamed := revision.Status == RevisionCurrent, revision.Status == RevisionRenamed
+	if !isCurrent && revision.EndTime.Before(t.options.Since) {
+		return treeNode{}, ErrNoRevision
+	}
 	source, t.instant = revision.node, revision.end.GetPrevious()
-	removals, err := t.listRemovals(ctx, source.state.GetInode())
+	removals, err := t.listRevisionRemovals(ctx, revision)
 	if err != nil {
 		return treeNode{}, err
 	}
-	isCurrent, isRenamed := revision.Status == RevisionCurrent, revision.Status == RevisionRenamed
-	removals = slices.DeleteFunc(removals, func(r removal) bool {
-		return time.Unix(0, r.end.TimeNs).Before(t.options.Since) || isRenamed && t.instant.Before(r.end)
-	})
 	if !isRenamed && !t.rewindDeletion(removals, isCurrent) && isCurrent {
 		return treeNode{}, ErrNoRevision
 	}
-	t.omittedDeletions = t.listOmittedDeletions(ctx, removals)
-	if err := t.client.newPastAccessChecker().checkReachable(ctx, source, t.instant); err != nil {
-		return treeNode{}, err
+	if t.options.Revision == "" && (isCurrent || !t.options.Since.IsZero()) {
+		earlier, err := t.listPredecessorRemovals(ctx, source.state.GetInode(), earlierRevisions)
+		if err != nil {
+			return treeNode{}, err
+		}
+		removals = append(removals, earlier...)
+		slices.SortStableFunc(removals, func(a, b removal) int { return b.end.Compare(a.end) })
 	}
-	access := namespacepb.AccessRead | namespacepb.AccessExecute
-	source.state, err = t.client.readPastState(ctx, source.state.Attributes.Inode, t.instant, access)
+	access := getCopyAccess(revision.entry.span.Entry)
+	if source.state, err = t.checker.readPastState(ctx, revision.entry, t.instant, 0, access); err == nil {
+		t.omittedDeletions = t.listOmittedDeletions(ctx, removals)
+	}
 	return source, err
+}
+
+// listRevisionRemovals is listRemovals from options.Since until the directory of revision was renamed.
+func (t *treeRestore) listRevisionRemovals(ctx context.Context, revision Revision) ([]removal, error) {
+	removals, err := t.listRemovals(ctx, revision.entry.getInode())
+	return slices.DeleteFunc(removals, func(r removal) bool {
+		return time.Unix(0, r.end.TimeNs).Before(t.options.Since) ||
+			revision.Status == RevisionRenamed && !r.end.Before(revision.end)
+	}), err
 }
 
 // rewindDeletion sets the instant before the last deletion, and reports whether there is one.

@@ -23,7 +23,8 @@ var errNothingRestored = errors.New("no file could be restored")
 
 // treeRestore is one Restore.
 type treeRestore struct {
-	treeCopy
+	*treeCopy
+	checker          *pastAccessChecker
 	options          RestoreOptions
 	instant          namespacepb.Instant
 	omittedDeletions []Deletion
@@ -100,6 +101,12 @@ func (t *treeRestore) overwriteFile(ctx context.Context, source, destination tre
 		return wrapPathError("restore", source.path, err)
 	}
 	defer contents.Discard()
+	if err := t.client.checkAccess(destination.state, namespacepb.AccessWrite); err != nil {
+		return err
+	}
+	if err := t.client.restrictReaders(ctx, source.state, destination.state); err != nil {
+		return err
+	}
 	if err := t.copyContents(ctx, contents, int64(source.state.Attributes.Size), destination); err != nil {
 		return err
 	}
@@ -124,7 +131,7 @@ func (t *treeRestore) restoreMissingPath(ctx context.Context, source treeNode, d
 	if t.options.DryRun {
 		return t.reportPlannedCopy(ctx, source, treeNode{path: destinationPath})
 	}
-	err = t.client.publishEntry(ctx, top, func(entry entryName) error {
+	err = t.publishEntry(ctx, top, func(entry entryName) error {
 		for _, name := range slices.Backward(slices.DeleteFunc(names, func(name string) bool { return name == "." })) {
 			directory, err := t.createDirectory(ctx, entry)
 			if err != nil {
@@ -164,16 +171,17 @@ func (t *treeRestore) restoreChildren(
 	return t.pool.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
 		for _, span := range t.rejectOldJournals(ctx, history.listSpansAt(t.instant), source, destination) {
 			name := string(span.Name)
-			if strings.HasPrefix(name, temporaryPrefix) {
+			if namespacepb.IsTemporaryName(span.Name) {
 				continue
 			}
 			group.Go(func() (err error) {
-				child := source.getChild(name)
-				child.state, err = t.client.readPastState(ctx, span.Entry.Inode, t.instant, getCopyAccess(span.Entry))
+				child, entry := source.getChild(name), pastEntry{source.state.GetInode(), span}
+				child.state, err = t.checker.readPastState(ctx, entry, t.instant, 0, getCopyAccess(span.Entry))
 				if err == nil {
 					err = restore(ctx, child, destination.getChild(name))
 				}
-				if err == nil || ctx.Err() != nil || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.ENOSPC) {
+				if err == nil || ctx.Err() != nil || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.ENOSPC) ||
+					errors.Is(err, errDiscardFailed) {
 					return err
 				}
 				t.addFailure(child.path, err)
@@ -195,7 +203,7 @@ func (t *treeRestore) mergeNode(ctx context.Context, source, destination treeNod
 	case t.options.DryRun:
 		return t.reportPlannedCopy(ctx, source, destination)
 	}
-	return t.client.publishEntry(ctx, destination.entry, func(temporary entryName) error {
+	return t.publishEntry(ctx, destination.entry, func(temporary entryName) error {
 		return t.createNode(ctx, source, treeNode{path: destination.path, entry: temporary})
 	})
 }
@@ -215,7 +223,7 @@ func (t *treeRestore) createNode(ctx context.Context, source, destination treeNo
 func (t *treeRestore) createOrDiscardNode(ctx context.Context, source, destination treeNode) error {
 	err := t.createNode(ctx, source, destination)
 	if err != nil && ctx.Err() == nil {
-		t.client.discardEntry(ctx, destination.entry)
+		return cmp.Or(t.discardEntry(ctx, destination.entry), err)
 	}
 	return err
 }

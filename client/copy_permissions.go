@@ -1,0 +1,60 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+
+	"github.com/vulcan-fs/vulcan/internal/base/posix"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// describeCopyPermissions returns the changes that give the new inode destination the permissions of
+// source. If the user cannot keep the group, its rights do not pass to another one.
+func (c *Client) describeCopyPermissions(source, destination metaclient.State) *namespacepb.AttributeChanges {
+	file, defaultACL := source.Attributes.ToFile(), posix.ACL(source.Attributes.DefaultAcl)
+	changes := new(namespacepb.AttributeChanges)
+	if c.caller.Uid == 0 {
+		changes.Uid = new(file.UID)
+	} else if !source.IsDirectory() {
+		file.Mode &^= syscall.S_ISUID | syscall.S_ISGID
+	}
+	if c.caller.Uid == 0 || c.caller.Gid == file.GID || slices.Contains(c.caller.Groups, file.GID) {
+		changes.Gid = new(file.GID)
+	} else if destination.Attributes.Gid != file.GID {
+		defaultACL = defaultACL.NameOwningGroup(file.GID)
+		file = file.ReplaceGroup(destination.Attributes.Gid)
+	}
+	if !isSymlink(source) {
+		changes.Mode = new(file.Mode & posix.PermissionBits)
+		// An empty value removes the ACL that the copy inherited from its directory.
+		changes.AccessAcl = &namespacepb.ACLChange{Value: file.ACL}
+		changes.DefaultAcl = &namespacepb.ACLChange{Value: defaultACL}
+	}
+	return changes
+}
+
+// restrictReaders takes read access to the existing file destination from those who could not read source.
+func (c *Client) restrictReaders(ctx context.Context, source, destination metaclient.State) error {
+	present := destination.Attributes.ToFile()
+	restricted := present.RestrictReaders(source.Attributes.ToFile())
+	changes := new(namespacepb.AttributeChanges)
+	if restricted.Mode != present.Mode {
+		changes.Mode = new(posix.RemoveSetID(restricted.Mode) & posix.PermissionBits)
+	}
+	if restricted.UID != present.UID && present.UID != c.caller.Uid {
+		changes.Uid = &restricted.UID
+	}
+	if changes.Mode == nil && changes.Uid == nil {
+		return nil
+	}
+	_, err := c.meta.SetAttributes(ctx, c.caller, destination.GetInode(), changes)
+	if errors.Is(err, syscall.EPERM) {
+		return fmt.Errorf("%w: the file has another owner, and readers who could not read the revision; "+
+			"restore it to another path", syscall.EPERM)
+	}
+	return err
+}

@@ -1,0 +1,120 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// period lasts from start, inclusive, to end, exclusive.
+type period struct {
+	start, end namespacepb.Instant
+}
+
+var unboundedPeriod = period{namespacepb.Instant{IsBeforeUpgrade: true}, namespacepb.Instant{TimeNs: math.MaxInt64}}
+
+func (p period) hasEnded() bool {
+	return p.end != unboundedPeriod.end
+}
+
+// pathEntry is an entry that the last component of a path names, or has named.
+type pathEntry struct {
+	pastEntry
+	// period.start is when the ancestors had all got their names. period.end is when the entry or one of
+	// them lost its name, which for the entry can be before period.start.
+	period
+}
+
+// pathEntrySearch follows a path through every retained directory that its ancestors have named.
+type pathEntrySearch struct {
+	checker *pastAccessChecker
+	// visitedPaths has pairs of a directory and the rest of the path.
+	visitedPaths map[entryName]struct{}
+	entries      []pathEntry
+	// lookupErr is the first errno, other than ENOENT, that ended a branch of the search.
+	lookupErr error
+}
+
+func (s *pathEntrySearch) visitPath(ctx context.Context, walk pathWalk, ancestors period) error {
+	for len(walk.components) > 0 && (entryName{name: walk.components[0]}).isDot() {
+		walk.stepOverDot(walk.components[0])
+		walk.components = walk.components[1:]
+	}
+	directory, rest := walk.getDirectory(), strings.Join(walk.components, "/")
+	if rest == "" || !addToSet(s.visitedPaths, entryName{directory, rest}) {
+		return nil
+	}
+	history, err := walk.client.readNameHistory(ctx, entryName{directory, walk.components[0]})
+	if err != nil {
+		return err
+	}
+	spans, firstStarts := history.listSpans(), make(map[uint64]namespacepb.Instant)
+	spans = slices.DeleteFunc(spans, func(span *namespacepb.NameSpan) bool {
+		return !span.GetStart().Before(ancestors.end)
+	})
+	for _, span := range slices.Backward(spans) {
+		firstStarts[span.Entry.Inode] = span.GetStart()
+	}
+	for index, span := range slices.Backward(spans) {
+		entry := pathEntry{pastEntry{directory, span}, ancestors}
+		if span.EndNs != 0 && span.GetEnd().Before(entry.end) {
+			entry.end = span.GetEnd()
+		}
+		switch {
+		case len(walk.components) == 1:
+			s.entries = append(s.entries, entry)
+		// The file behind a replaced symbolic link is no earlier revision of the file behind its successor.
+		case span.Entry.IsDirectory(), span.Entry.Type == syscall.S_IFLNK && index == len(spans)-1:
+			if start := firstStarts[span.Entry.Inode]; entry.start.Before(start) {
+				entry.start = start
+			}
+			if err := s.filterLookupError(s.visitAncestor(ctx, walk, entry)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// filterLookupError returns err only if it ends the whole search.
+func (s *pathEntrySearch) filterLookupError(err error) error {
+	if errors.Is(err, syscall.EACCES) || errors.Is(err, syscall.EXDEV) || errors.Is(err, syscall.ELOOP) {
+		s.lookupErr = cmp.Or(s.lookupErr, err)
+	} else if !errors.Is(err, ErrHistoryIncomplete) {
+		return err
+	}
+	return nil
+}
+
+// visitAncestor continues walk in the directory or at the symbolic link of entry.
+func (s *pathEntrySearch) visitAncestor(ctx context.Context, walk pathWalk, entry pathEntry) (err error) {
+	var state metaclient.State
+	switch {
+	case entry.hasEnded():
+		state, err = s.checker.readPastState(ctx, entry.pastEntry, entry.end.GetPrevious(), 0, 0)
+		if errors.Is(err, syscall.EACCES) {
+			return nil
+		}
+	case entry.span.Entry.IsDirectory():
+		s.checker.recordDirectoryName(entry.pastEntry)
+	default:
+		state, err = walk.client.meta.GetState(ctx, entry.getInode())
+	}
+	if err != nil {
+		return err
+	}
+	if entry.span.Entry.IsDirectory() {
+		walk.directories = append(slices.Clip(walk.directories), entry.getInode())
+		walk.components = walk.components[1:]
+	} else if err := walk.expandSymlink(state); err != nil {
+		return err
+	}
+	return s.visitPath(ctx, walk, entry.period)
+}

@@ -1,0 +1,89 @@
+package posix
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"syscall"
+)
+
+// These functions choose the permissions of a copy, so that nobody gains access to its source's contents.
+
+// NameOwningGroup returns acl for an inode whose group is no longer gid. A named entry keeps the rights
+// of gid, and the new group gets only what each of its members had anyway. An access ACL must be a
+// result of WithMode.
+func (acl ACL) NameOwningGroup(gid uint32) ACL {
+	if len(acl) == 0 {
+		return nil
+	}
+	mode := acl.getPermissionBits()
+	mask, other := Access(mode>>groupShift)&allAccess, Access(mode>>otherShift)&allAccess
+	var entries []ACLEntry
+	var formerGroup Access
+	newGroup, isNamed := other, false
+	for index := range acl.countEntries() {
+		switch entry := acl.getEntry(index); entry.Tag {
+		case TagOwningGroup:
+			formerGroup, newGroup = entry.Access, newGroup&entry.Access
+		case TagGroup:
+			if entry.ID == gid && formerGroup.includes(entry.Access) {
+				entry.Access = formerGroup
+			}
+			entries, newGroup, isNamed = append(entries, entry), newGroup&entry.Access, isNamed || entry.ID == gid
+		case TagOwner, TagUser:
+			entries = append(entries, entry)
+		}
+	}
+	switch {
+	case !acl.hasMask() && formerGroup == other:
+		return acl
+	case mask == 0 || !isNamed && acl.countEntries() == MaxACLEntries:
+		// Linux ignores an ACL whose mask is empty, so in both cases the members of gid become other users.
+		other &= formerGroup & mask
+	case !isNamed:
+		entries = append(entries, ACLEntry{TagGroup, formerGroup, gid})
+	}
+	if acl.hasMask() || mask != 0 {
+		entries = append(entries, ACLEntry{Tag: TagMask, Access: mask})
+	}
+	entries = append(entries, ACLEntry{Tag: TagOwningGroup, Access: newGroup}, ACLEntry{Tag: TagOther, Access: other})
+	slices.SortStableFunc(entries, func(a, b ACLEntry) int {
+		return cmp.Or(cmp.Compare(a.Tag, b.Tag), cmp.Compare(a.ID, b.ID))
+	})
+	return EncodeACL(entries...)
+}
+
+// ReplaceGroup returns file with the group gid, to which the rights of its present group do not pass.
+func (file File) ReplaceGroup(gid uint32) File {
+	acl := file.ACL
+	if len(acl) == 0 {
+		acl = EncodeACL(ACLEntry{Tag: TagOwner}, ACLEntry{Tag: TagOwningGroup}, ACLEntry{Tag: TagOther})
+	}
+	acl = acl.WithMode(file.Mode).NameOwningGroup(file.GID)
+	mode := file.Mode&^(syscall.S_ISGID|0o777) | acl.getPermissionBits()
+	return File{Mode: mode, UID: file.UID, GID: gid, ACL: acl.dropIfMinimal()}
+}
+
+// RestrictReaders returns file as it must be to receive the contents of source. Each class of users loses
+// its rights unless all of its members could read source, and an owner who could not is replaced. An
+// owner counts as a member of the file's group.
+func (file File) RestrictReaders(source File) File {
+	const groupAndOtherRead = syscall.S_IRGRP | syscall.S_IROTH
+	guaranteed := source.ACL.RestrictMode(source.Mode)
+	if guaranteed&groupAndOtherRead == groupAndOtherRead {
+		return file
+	}
+	hasSameClasses := file.GID == source.GID && bytes.Equal(file.ACL.WithMode(0), source.ACL.WithMode(0))
+	for _, shift := range []int{groupShift, otherShift} {
+		// With an empty mask, the users whom the ACL names become other users.
+		isSafe := hasSameClasses && Access(source.Mode>>shift).includes(Read) &&
+			(len(file.ACL) == 0 || file.Mode&syscall.S_IRWXG != 0 || source.Mode&syscall.S_IRWXG == 0)
+		if !isSafe && Access(file.Mode>>shift).includes(Read) {
+			file.Mode &^= uint32(allAccess) << shift
+		}
+	}
+	if !(Credentials{UID: file.UID, GID: file.GID}).HasAccess(source, Read) {
+		file.UID = source.UID
+	}
+	return file
+}
