@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -29,6 +30,10 @@ func newStatusCommand(options *globalOptions) *cobra.Command {
 			return options.useControlClient(func(client *controlclient.Client) error {
 				status, err := client.WaitUntilHealthy(command.Context(), wait)
 				if fserr.Is(err, fserr.Unavailable) {
+					if waits := client.ListReplicaWaits(command.Context()); len(waits) > 0 {
+						return exitError{fmt.Errorf("the control group has no leader; %s; %s",
+							strings.Join(waits, "; "), controlclient.ReplicaWaitAction), exitUnhealthy}
+					}
 					return exitError{
 						fmt.Errorf("the control group has no leader; start a majority of the metadata nodes: %w", err),
 						exitUnhealthy,

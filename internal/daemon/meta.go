@@ -39,6 +39,7 @@ func RunMeta(ctx context.Context, file *config.File) error {
 			Address:            file.Address,
 			DataDirectory:      file.DataDirectory,
 			MembershipFile:     p.getStatePath(".membership.json"),
+			HighWaterMarkFile:  p.getStatePath(".high-water-mark"),
 			FailureDomain:      file.FailureDomain,
 			MetaAddresses:      file.MetaAddresses,
 			Endpoint:           p.endpoint,

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -68,11 +69,17 @@ func (n *Node) sendHeartbeat(ctx context.Context) error {
 func (n *Node) buildDiskReport() *controlpb.MetadataDiskReport {
 	disk := n.host.GetDiskStatus()
 	membershipFileError, _ := n.membershipFileError.Load().(string)
-	return &controlpb.MetadataDiskReport{
+	waits := n.host.GetWaitStatus()
+	report := &controlpb.MetadataDiskReport{
 		AvailableBytes: disk.AvailableBytes, IsLow: disk.IsLow, IsFull: disk.Fullness >= multiraft.Full,
 		IsStalled: disk.IsStalled, DamagedDirectories: disk.DamagedDirectories,
-		MembershipFileError: membershipFileError,
+		MembershipFileError: cmp.Or(membershipFileError, disk.HighWaterMarkError), ReplicaWait: n.describeReplicaWait(),
+		LacksWitnesses: waits.LacksWitnesses, WitnessAddresses: waits.WitnessAddresses,
 	}
+	for _, group := range waits.ConflictingGroups {
+		report.ConflictingGroupIds = append(report.ConflictingGroupIds, uint32(group))
+	}
+	return report
 }
 
 func (n *Node) listUnloggedRevocations(clusterMap *controlpb.ClusterMap) []string {

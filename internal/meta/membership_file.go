@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"reflect"
+	"slices"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/durablefile"
@@ -24,6 +26,8 @@ type membership struct {
 	ClusterID string `json:"cluster_id"`
 	// MountPoint is that of the data directory's file system.
 	MountPoint string `json:"mount_point"`
+	// MetaAddresses are those of all metadata nodes.
+	MetaAddresses []string `json:"meta_addresses"`
 }
 
 // readMembership returns the zero value if the node has not been in a cluster of its authority.
@@ -71,9 +75,9 @@ func (n *Node) runMembershipWriter(ctx context.Context, stored membership, mount
 		if clusterMap != nil {
 			current := membership{
 				Authority: endpoint.Identity.GetAuthorityFingerprint(), ClusterID: clusterMap.Record().ClusterId,
-				MountPoint: mountPoint,
+				MountPoint: mountPoint, MetaAddresses: endpoint.AllMetaAddresses.Load(),
 			}
-			if current != stored && n.writeMembership(current) {
+			if !reflect.DeepEqual(current, stored) && n.writeMembership(current) {
 				stored = current
 			}
 		}
@@ -98,4 +102,23 @@ func (n *Node) writeMembership(current membership) bool {
 	}
 	n.membershipFileError.Store("")
 	return true
+}
+
+// listKnownAddresses returns the metadata nodes that this node knows of without a map. The
+// control group may have moved off all of MetaAddresses. A node without data joins only through those.
+func (n *Node) listKnownAddresses() []string {
+	if n.host.GetNodeID() == 0 {
+		return nil
+	}
+	addresses := slices.Clone(n.previousAddresses)
+	for _, group := range n.host.ListGroups() {
+		status := group.GetStatus()
+		if status.Leader.Address != "" {
+			addresses = append(addresses, status.Leader.Address)
+		}
+		for _, member := range status.Members {
+			addresses = append(addresses, member.Address)
+		}
+	}
+	return addresses
 }

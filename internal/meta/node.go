@@ -32,6 +32,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 )
 
 const shardsPerInitialMember = 4
@@ -45,6 +46,8 @@ type Options struct {
 	// MembershipFile lies outside DataDirectory, and records the node's cluster and mount
 	// point. If it is empty, the node remembers neither.
 	MembershipFile string
+	// HighWaterMarkFile is that of multiraft.Options.
+	HighWaterMarkFile string
 	// FailureDomain is empty for a node that is a failure domain of its own.
 	FailureDomain string
 	// MetaAddresses are the initial metadata nodes, in the same order on each
@@ -87,6 +90,8 @@ type Node struct {
 
 	// previousClusterID is the one in the membership file at the start.
 	previousClusterID string
+	// previousAddresses are those in the membership file at the start.
+	previousAddresses []string
 	// membershipFileError holds a string, which is empty unless the last write failed.
 	membershipFileError atomic.Value
 
@@ -111,9 +116,10 @@ func Start(options Options) (*Node, error) {
 		return nil, err
 	}
 	server := options.Endpoint.Server
-	n := &Node{options: options, previousClusterID: stored.ClusterID}
+	n := &Node{options: options, previousClusterID: stored.ClusterID, previousAddresses: stored.MetaAddresses}
 	n.client = controlclient.New(controlclient.Options{
 		MetaAddresses: options.MetaAddresses, Endpoint: options.Endpoint, Logger: options.Logger,
+		ListKnownAddresses: n.listKnownAddresses,
 	})
 	n.marks, err = gc.NewMarkService(server, gc.MarkServiceOptions{
 		Address: options.Address, Directory: filepath.Join(options.DataDirectory, "marks"),
@@ -130,7 +136,8 @@ func Start(options Options) (*Node, error) {
 			GCInterval:       options.GCInterval, Retention: options.Retention,
 		},
 		Address: options.Address, InitialLayout: layout, Client: n.client,
-		Logger: options.Logger, Registerer: options.Registerer,
+		HasData: func() bool { return n.host.GetNodeID() != 0 },
+		Logger:  options.Logger, Registerer: options.Registerer,
 	})
 	n.shards = shard.NewService(shard.Options{
 		Endpoint: options.Endpoint, Logger: options.Logger, Registerer: options.Registerer,
@@ -143,8 +150,8 @@ func Start(options Options) (*Node, error) {
 	n.host, err = multiraft.Open(options.Endpoint, multiraft.Options{
 		Directory: getRaftDirectory(options), Address: options.Address, ForbidsBootstrap: stored.ClusterID != "",
 		InitialMembers: options.MetaAddresses, InitialGroups: listGroupPlans(layout),
-		NewStateMachine: n.newStateMachine,
-		Logger:          options.Logger, Registerer: options.Registerer, TickInterval: options.TickInterval,
+		NewStateMachine: n.newStateMachine, HighWaterMarkFile: options.HighWaterMarkFile,
+		Logger: options.Logger, Registerer: options.Registerer, TickInterval: options.TickInterval,
 		CacheBytes: options.CacheBytes,
 		// Every new control leader restarts the timers of dead sessions and storage nodes (G4).
 		StickyGroups:    []ids.GroupID{ids.ControlGroup},
@@ -168,6 +175,7 @@ func Start(options Options) (*Node, error) {
 		n.loops.Go(func() { n.runMembershipWriter(ctx, stored, mountPoint) })
 	}
 	controlpb.AllowBootstrap.Handle(server, n.allowBootstrap)
+	multiraftpb.DescribeWait.Handle(server, n.serveReplicaWait)
 	// The files have all names and extended attributes, and a mount point is usually world-readable.
 	if err := os.Chmod(getRaftDirectory(options), 0o700); err != nil {
 		return nil, errors.Join(err, n.Close())

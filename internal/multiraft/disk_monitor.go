@@ -47,12 +47,15 @@ type DiskStatus struct {
 	IsStalled bool
 	// DamagedDirectories are the paths to which starts have renamed the directory.
 	DamagedDirectories []string
+	// HighWaterMarkError says why Options.HighWaterMarkFile cannot be written. It is usually empty.
+	HighWaterMarkError string
 }
 
 // GetDiskStatus returns the latest measurements. It does not block.
 func (host *Host) GetDiskStatus() DiskStatus {
 	status := *host.diskStatus.Load()
 	status.IsStalled = host.isStalled.Load()
+	status.HighWaterMarkError, _ = host.highWater.lastError.Load().(string)
 	return status
 }
 

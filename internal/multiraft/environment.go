@@ -43,6 +43,7 @@ func (host *Host) runLogWriter() {
 				host.fail(err)
 				return
 			}
+			host.highWater.raiseMark(host.log.GetSequence())
 			host.appendLatency.addDuration(start, time.Since(start))
 			host.metrics.logAppendSeconds.Observe(time.Since(start).Seconds())
 			host.executor.submit(func() { host.node.CompleteLogAppend(usedBytes) })

@@ -42,6 +42,9 @@ type Host struct {
 	log     *raftlog.Log
 	store   *statestore.Store
 
+	highWater highWaterFile
+	startID   uint64
+
 	// ctx ends when the host stops. workers counts the goroutines that Close
 	// waits for; only Open and code that runs in the executor start one.
 	ctx       context.Context
@@ -61,6 +64,7 @@ type Host struct {
 	isStalled  atomic.Bool
 	hasReserve atomic.Bool
 	diskStatus atomic.Pointer[DiskStatus]
+	waitStatus atomic.Pointer[WaitStatus]
 
 	appendLatency minimumWindow
 	// groups is replaced, never modified.
@@ -82,10 +86,20 @@ func Open(endpoint *rpc.Endpoint, options Options) (*Host, error) {
 	host.groups.Store(&map[ids.GroupID]*Group{})
 	host.diskStatus.Store(new(DiskStatus))
 	host.ctx, host.stop = context.WithCancelCause(context.Background())
+	host.highWater.open(options.HighWaterMarkFile)
 	if err := host.recoverOrReplaceDirectory(); err != nil {
 		host.stop(err)
 		return nil, errors.Join(err, host.closeFiles())
 	}
+	host.startID, host.highWater.startCount = host.node.GetStartID(), host.node.GetStartCount()
+	self := host.node.GetID()
+	host.nodeID.Store(uint32(self))
+	formerMembers := listFormerMembers(&options, self, host.node.ListMembers())
+	if err := host.checkFormerMembers(self, formerMembers); err != nil {
+		host.stop(err)
+		return nil, errors.Join(err, host.closeFiles())
+	}
+	host.waitStatus.Store(new(host.node.GetWaitStatus()))
 	host.metrics = newMetrics(host)
 	host.isRunning.Store(true)
 	if err := host.store.Err(); err != nil {
@@ -96,6 +110,8 @@ func Open(endpoint *rpc.Endpoint, options Options) (*Host, error) {
 	host.snapshots.initialize(host)
 	host.workers.Go(host.runLogWriter)
 	host.workers.Go(host.runTicker)
+	host.workers.Go(host.runHighWaterSyncs)
+	host.workers.Go(func() { host.watchFormerMembers(self, formerMembers) })
 	host.workers.Go(host.runDiskMonitor)
 	host.workers.Go(host.runCPUMonitor)
 	host.workers.Go(host.runFlushesWhileFull)
@@ -107,6 +123,7 @@ func Open(endpoint *rpc.Endpoint, options Options) (*Host, error) {
 	})
 	multiraftpb.SendSnapshotPage.Handle(endpoint.Server, host.snapshots.receivePage)
 	multiraftpb.GetTerm.Handle(endpoint.Server, host.getTerm)
+	multiraftpb.DeclareLost.Handle(endpoint.Server, host.declareLost)
 	return host, nil
 }
 
@@ -117,7 +134,9 @@ func (host *Host) getTerm(
 	if group == nil || host.ctx.Err() != nil {
 		return nil, fserr.New(fserr.Unavailable, "this node runs no replica of group %d", request.Group)
 	}
-	return group.GetStatus().DescribeTerm(), nil
+	response := group.GetStatus().DescribeTerm()
+	response.StartId = host.startID
+	return response, nil
 }
 
 func (host *Host) recoverNode() (err error) {
@@ -148,8 +167,9 @@ func (host *Host) recoverNode() (err error) {
 		Address: options.Address, InitialMembers: options.InitialMembers, InitialGroups: options.InitialGroups,
 		StickyGroups: options.StickyGroups, PrepareTransfer: options.PrepareTransfer,
 		Fingerprint: fingerprint, SegmentBytes: segmentBytes, Logger: options.Logger,
-		ForbidsBootstrap: options.ForbidsBootstrap,
-		Random:           rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		ForbidsBootstrap: options.ForbidsBootstrap, HighWaterMark: host.highWater.initial,
+		StartTimeMicroseconds: uint64(max(time.Now().UnixMicro(), 0)),
+		Random:                rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}, (*environment)(host), logState, host.store.ReadAppliedState)
 	return cmp.Or(host.store.Err(), err)
 }
@@ -189,6 +209,7 @@ func (host *Host) runTicker() {
 		isQueued.Store(false)
 		host.node.Tick()
 		host.isStalled.Store(host.node.IsStalled())
+		host.waitStatus.Store(new(host.node.GetWaitStatus()))
 	}
 	for {
 		select {
@@ -228,6 +249,7 @@ func (host *Host) close() error {
 }
 
 func (host *Host) closeFiles() (err error) {
+	host.highWater.close()
 	if host.log != nil {
 		err = host.log.Close()
 	}

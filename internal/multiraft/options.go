@@ -52,6 +52,8 @@ type Status = core.Status
 type Options struct {
 	// Directory holds the log and the database. It is created if absent.
 	Directory string
+	// HighWaterMarkFile, unless it is empty, records outside Directory how far the log has come.
+	HighWaterMarkFile string
 	// Address is the address at which peers reach this node.
 	Address string
 	// InitialMembers are the addresses of the nodes that bootstrap the cluster, in the

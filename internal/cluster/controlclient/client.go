@@ -33,6 +33,8 @@ const pollWait = time.Second
 type Options struct {
 	// MetaAddresses are metadata nodes to ask until the map names others.
 	MetaAddresses []string
+	// ListKnownAddresses, if not nil, returns further metadata nodes to ask for the first map. It must not block.
+	ListKnownAddresses func() []string
 	// Endpoint makes the calls, and is told the revoked names of each map.
 	Endpoint *rpc.Endpoint
 	// Timeout bounds each call to a leader. 0 means leaderclient.DefaultTimeout.
@@ -46,10 +48,11 @@ type Options struct {
 // concurrent use. It has no goroutine: a Session or a Registration keeps
 // the map current.
 type Client struct {
-	seedAddresses []string
-	endpoint      *rpc.Endpoint
-	router        *leaderclient.Router
-	logger        *slog.Logger
+	seedAddresses      []string
+	listKnownAddresses func() []string
+	endpoint           *rpc.Endpoint
+	router             *leaderclient.Router
+	logger             *slog.Logger
 
 	clusterMap watch.Value[*placement.Map]
 	// applyMu serializes the updates of clusterMap.
@@ -65,10 +68,11 @@ type Client struct {
 // New returns a client. It makes no call.
 func New(options Options) *Client {
 	client := &Client{
-		seedAddresses: options.MetaAddresses,
-		endpoint:      options.Endpoint,
-		logger:        cmp.Or(options.Logger, slog.Default()),
-		refreshSlot:   make(chan struct{}, 1),
+		seedAddresses:      options.MetaAddresses,
+		listKnownAddresses: options.ListKnownAddresses,
+		endpoint:           options.Endpoint,
+		logger:             cmp.Or(options.Logger, slog.Default()),
+		refreshSlot:        make(chan struct{}, 1),
 	}
 	client.router = leaderclient.New(leaderclient.Options{
 		Pool:            options.Endpoint.Pool,
@@ -203,11 +207,14 @@ func Poll[Request, Response any, RequestPointer interface {
 // group the seeds follow, as they redirect when the cached map is obsolete.
 func (c *Client) listReplicas(group ids.GroupID) []string {
 	var addresses []string
+	seedAddresses := c.seedAddresses
 	if current := c.Map(); current != nil {
 		addresses = current.GetReplicaAddresses(group)
+	} else if c.listKnownAddresses != nil {
+		seedAddresses = slices.Concat(seedAddresses, c.listKnownAddresses())
 	}
 	if group == ids.ControlGroup {
-		for _, address := range c.seedAddresses {
+		for _, address := range seedAddresses {
 			if !slices.Contains(addresses, address) {
 				addresses = append(addresses, address)
 			}

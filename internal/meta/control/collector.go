@@ -61,11 +61,14 @@ func (l *leader) runCollector() {
 	var duration time.Duration
 	for {
 		retention, isRequested := l.waitForNextCycle(duration)
-		if l.ctx.Err() != nil {
+		if !l.waitForWitnesses() {
 			return
 		}
 		start, mapVersion := time.Now(), l.getMap().GetVersion()
 		cycle, err := gc.RunCycle(l.ctx, l, l.shards, retention, l.trimHistory)
+		if reason, _ := l.findMissingWitnesses(); err == nil && reason != "" {
+			continue // A node restarted during the cycle.
+		}
 		if duration = time.Since(start); err == nil {
 			cycle.DurationNanoseconds, cycle.IsRequested = int64(duration), isRequested
 			cycle.MapVersion = mapVersion
@@ -170,6 +173,9 @@ func (l *leader) pollCollection(
 }
 
 func (l *leader) describeCycleDelay() string {
+	if reason, _ := l.findMissingWitnesses(); reason != "" {
+		return reason
+	}
 	if failure := l.gcFailure.Load(); failure != nil {
 		return "a cycle to succeed; the last one failed: " + *failure
 	}

@@ -21,6 +21,7 @@ func (t *nodeTracker) getMetadataReport(id uint32, now time.Duration) (*controlp
 }
 
 func (l *leader) checkMetadataDisks(p *problemList, current health) {
+	l.checkReplicaWaits(p, current)
 	var stalled, full, low, damaged, unrecorded []string
 	for _, node := range current.clusterMap.GetMetadata().GetNodes() {
 		heartbeat, isRecent := l.nodes.getMetadataReport(node.Id, l.getElapsed())
@@ -54,6 +55,6 @@ func (l *leader) checkMetadataDisks(p *problemList, current health) {
 		damageAction = "check their disks; the nodes are rebuilt and no longer need these directories"
 	}
 	reportNames(p.addWarning, "metadata nodes found damaged files and renamed their directories", damaged, damageAction)
-	reportNames(p.addWarning, "metadata nodes cannot write the file that prevents a second bootstrap", unrecorded,
+	reportNames(p.addWarning, "metadata nodes cannot write the files that reveal a lost or old disk", unrecorded,
 		"make the directory of their credentials_file writable")
 }

@@ -76,6 +76,8 @@ type Options struct {
 	InitialLayout *controlpb.MetadataLayout
 	// Address is the node's own.
 	Address string
+	// HasData, if not nil, reports whether the node's data directory belongs to a cluster.
+	HasData func() bool
 	// Client is the node's map cache, which the service reads and updates.
 	Client     *controlclient.Client
 	Logger     *slog.Logger
@@ -158,7 +160,7 @@ func (s *Service) newRedirect() error {
 	redirect := fserr.New(fserr.NotLeader, "this node does not lead the control group")
 	if group := s.group.Load(); group != nil {
 		redirect.Redirect = group.GetStatus().Leader.Address
-	} else if s.options.Client.Map() == nil {
+	} else if s.options.Client.Map() == nil && s.options.HasData != nil && !s.options.HasData() {
 		redirect.Message = "this node has no data; it waits for its peers, or for 'vulcan backup restore'"
 	}
 	// A node without a replica never learns the leader. Unless it names a replica,

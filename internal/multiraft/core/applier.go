@@ -39,6 +39,8 @@ func (r *replica) enqueueCommitted(entries []*raftpb.Entry) {
 			a.isDue = true
 			// A replica that forgot this commit could need the vote of a lost disk.
 			r.logUpdate(nil, false)
+		} else if r.recordTermStart(entry) {
+			a.configurations = append(a.configurations, indexedConfiguration{entry.GetIndex(), r.configuration})
 		}
 	}
 }

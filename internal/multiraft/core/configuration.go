@@ -36,6 +36,7 @@ func (r *replica) applyConfigurationChange(entry *raftpb.Entry) {
 	change := new(raftpb.ConfChange)
 	assertSuccess(proto.Unmarshal(entry.Data, change))
 	r.configuration, r.configurationTick = r.configuration.CloneVT(), r.node.tickCount
+	r.configuration.LastRemovedId = 0
 	if change.GetType() == raftpb.ConfChangeUpdateNode {
 		membership := new(multiraftpb.Membership)
 		assertSuccess(membership.UnmarshalVT(change.Context))
@@ -47,6 +48,10 @@ func (r *replica) applyConfigurationChange(entry *raftpb.Entry) {
 	}
 	id := change.GetNodeId()
 	r.logger.Debug("changed the configuration", "change", change.GetType(), "subject", fmt.Sprintf("%x", id))
+	if subject := findReplica(r.configuration, id); subject != nil && !subject.IsLearner &&
+		change.GetType() == raftpb.ConfChangeRemoveNode {
+		r.configuration.LastRemovedId = id
+	}
 	r.configuration.Replicas = slices.DeleteFunc(r.configuration.Replicas,
 		func(peer *multiraftpb.Replica) bool { return peer.Id == id })
 	if change.GetType() != raftpb.ConfChangeRemoveNode {

@@ -114,7 +114,7 @@ func (r *replica) outranksPreCandidate(preVote *multiraftpb.Message) bool {
 }
 
 func (r *replica) canCampaign() bool {
-	return !r.node.isStalled && r.floor.admitsCandidate(r.log.getLast())
+	return !r.node.isStalled && r.admitsCandidate(r.log.getLast())
 }
 
 func (r *replica) campaign() {

@@ -116,7 +116,8 @@ func (g *group) createReplica(id, creationID uint64, entries []*multiraftpb.Entr
 	log.appendEntries(entries)
 	last := log.getLast()
 	g.replica = newReplica(g, id, hardState{term: last.term, commit: last.index}, log, statestore.AppliedState{})
-	g.replica.isVerified, g.replica.isTrusted, g.replica.creationID, g.isRemoved = true, true, creationID, false
+	g.replica.verification = verification{isVerified: true, isTrusted: true, hasWitnesses: true}
+	g.replica.creationID, g.isRemoved = creationID, false
 	g.replica.logUpdate(entries, true)
 	g.scheduleKeyDeletion()
 }

@@ -20,12 +20,8 @@ import (
 const (
 	invitationIntervalTicks = 2
 	maxQueuedChangeCount    = 16
-	// removalDelayTicks is how long a removed replica outlives the change. Until
-	// the others have logged its commit, they may need that replica's vote.
+	// removalDelayTicks is the minimum time by which a removed replica outlives the change.
 	removalDelayTicks = 40
-	// maxUnverifiedTicks is how long a copied replica waits for verification while a
-	// leader shows that the group could replace it.
-	maxUnverifiedTicks = 100
 )
 
 // SetMembers logs the desired members of a group, unless version is not above
@@ -45,6 +41,18 @@ func (node *Node) SetMembers(group ids.GroupID, version uint64, members []Member
 	default:
 		r.leadership.queueChange(encodeMembershipChange(membership), waiter)
 	}
+}
+
+// ListMembers returns the committed members of all groups, each with one of its groups.
+func (node *Node) ListMembers() map[Member]ids.GroupID {
+	members := map[Member]ids.GroupID{}
+	for r := range node.iterateReplicas {
+		r.processReady()
+		for _, member := range r.configuration.GetMembership().GetMembers() {
+			members[Member{ids.NodeID(member.Node), member.Address}] = r.group.id
+		}
+	}
+	return members
 }
 
 func makeMembership(version uint64, members []Member) (*multiraftpb.Membership, error) {
@@ -109,6 +117,11 @@ func (r *replica) reconcileConfiguration() bool {
 	}
 	if change == nil {
 		change = r.planRemoval()
+	}
+	if change == nil && r.configuration.LastRemovedId != 0 {
+		// Until a majority has logged the commit of a removal, it may need the removed
+		// replica's vote. The commit of any later change proves that it has.
+		change = encodeMembershipChange(r.configuration.Membership)
 	}
 	if change != nil {
 		r.leadership.queueChange(change, nopWaiter{})
@@ -214,7 +227,7 @@ func (r *replica) receiveAnnouncement(address string, id uint64) {
 			r.leadership.announcements[getNodeOf(id)] = id
 		}
 	case findReplica(r.configuration, id) == nil && len(r.applier.entries) == 0 &&
-		r.node.tickCount-r.configurationTick >= removalDelayTicks:
+		id != r.configuration.LastRemovedId && r.node.tickCount-r.configurationTick >= removalDelayTicks:
 		r.node.outbox.addNotice(address, &multiraftpb.Notice{
 			Kind: multiraftpb.Notice_KIND_REMOVAL, Group: uint32(r.group.id), ReplicaId: id,
 			LogTerm: r.applied.term, Index: r.applied.index,
@@ -227,10 +240,14 @@ func (node *Node) acceptInvitation(envelope *multiraftpb.Envelope, notice *multi
 		return
 	}
 	g := node.getOrCreateGroup(ids.GroupID(notice.Group))
-	// An intact replica is unverified too while it replays its log, and must stay.
-	if r := g.replica; r != nil && r.isCopied && !r.isVerified && node.tickCount > maxUnverifiedTicks {
-		r.logger.Warn("replacing a replica that its former peers did not verify")
-		g.deleteReplica(false)
+	if r := g.replica; r != nil && r.suspicion != notSuspected && !r.isVerified {
+		// The leader names the current voters, of which the replica may know none.
+		if node.getRecentReply(envelope.Address) == nil {
+			node.sendProbe(envelope.Address)
+		} else if r.surveyVoters().isSuperseded {
+			r.logger.Warn("deleting a replica that a later one of this node has replaced")
+			g.deleteReplica(false)
+		}
 	}
 	if g.replica == nil {
 		g.createReplica(makeReplicaID(node.GetID(), uint32(node.generateID())), node.addCreationID(), nil)

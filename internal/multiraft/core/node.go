@@ -10,8 +10,8 @@
 //     followers and commits without its own disk if they are faster.
 //   - Only committed entries are applied. The database may be ahead of the log
 //     after a crash, or behind it; recovery handles both.
-//   - A replica id names one continuous history of votes and acknowledgements.
-//     A node that may have lost part of that history takes a new id (N6).
+//   - A replica that may have lost votes or acknowledgements is silent until its peers
+//     have bounded them. A node that has lost a whole replica takes a new id (N6).
 package core
 
 import (
@@ -20,6 +20,7 @@ import (
 	"slices"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/multiraft/raftlog"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/statestore"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 )
@@ -59,6 +60,10 @@ type Options struct {
 	PrepareTransfer func(ids.GroupID) (isReady bool)
 	// Fingerprint changes when the data directory is copied.
 	Fingerprint string
+	// HighWaterMark is the last one that an earlier run stored, or the zero value.
+	HighWaterMark raftlog.HighWaterMark
+	// StartTimeMicroseconds is the Unix time of this start.
+	StartTimeMicroseconds uint64
 	// SegmentBytes is the size at which the log switches segments.
 	SegmentBytes int64
 	Random       *rand.Rand
@@ -104,9 +109,11 @@ func (node *Node) Tick() {
 	if node.isAwaitingBootstrap() {
 		node.tickBootstrap()
 	}
+	node.boot.lacksWitnesses = false
 	for _, group := range node.sortedGroups {
 		group.markDirty()
 		if group.replica != nil {
+			node.boot.lacksWitnesses = node.boot.lacksWitnesses || !group.replica.hasWitnesses
 			group.replica.tick()
 		}
 	}
@@ -121,7 +128,7 @@ func (node *Node) Receive(envelope *multiraftpb.Envelope) {
 	if envelope.IsProbe && !node.refusesBootstrapWith(envelope) {
 		node.answerProbe(envelope)
 	}
-	if reply := envelope.ProbeReply; reply != nil && reply.BootId == node.boot.id {
+	if reply := envelope.ProbeReply; reply != nil && !reply.IsRolledBack && reply.BootId == node.boot.id {
 		node.receiveProbeReply(envelope)
 	}
 	for _, notice := range envelope.Notices {

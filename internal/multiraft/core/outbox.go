@@ -52,6 +52,9 @@ func (node *Node) sendEnvelopes() {
 			if item.address != "" {
 				item.envelope.Tick, item.envelope.EchoTick = node.tickCount,
 					node.latencies.getEchoTick(item.address, node.tickCount)
+				if node.boot.lacksWitnesses && node.boot.replies[item.address] == nil {
+					item.envelope.Boots = node.identity.Boots
+				}
 				node.environment.Send(item.address, node.addSenderFields(item.envelope))
 			}
 		}

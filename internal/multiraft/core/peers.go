@@ -66,7 +66,7 @@ func (t *peerTable) recordProgress(id, bootID uint64, envelope *multiraftpb.Enve
 		disk = new(peerDisk)
 		t.disks[id] = disk
 	}
-	if bootID != disk.bootID && envelope.BootSequence < disk.sequence {
+	if bootID != disk.bootID && (envelope.BootSequence < disk.sequence || disk.isOverwrittenIn(envelope.Boots)) {
 		return false
 	}
 	disk.contactTick = tickCount
@@ -75,6 +75,15 @@ func (t *peerTable) recordProgress(id, bootID uint64, envelope *multiraftpb.Enve
 		t.markChanged(id)
 	}
 	return true
+}
+
+// isOverwrittenIn reports whether another boot has written the record that was last seen of disk. An old
+// log can regain its length, by idle records and restarts, before it meets a peer.
+func (disk *peerDisk) isOverwrittenIn(boots []*multiraftpb.Boot) bool {
+	index := slices.IndexFunc(boots, func(boot *multiraftpb.Boot) bool { return boot.Id == disk.bootID })
+	return slices.ContainsFunc(boots, func(boot *multiraftpb.Boot) bool {
+		return boot.Sequence < disk.sequence && (index < 0 || boot.Sequence > boots[index].Sequence)
+	})
 }
 
 func (t *peerTable) evictIfFull() {

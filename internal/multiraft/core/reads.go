@@ -66,8 +66,8 @@ func (node *Node) ReadIndex(group ids.GroupID, waiter Waiter) {
 
 // ReadIndexOnVoter is ReadIndex for a leader or a follower.
 func (node *Node) ReadIndexOnVoter(group ids.GroupID, waiter Waiter) {
-	if r := node.getReplica(group); r != nil && r.isParticipating() && !r.isCopied && r.leaderID != 0 &&
-		r.isVoter(r.id) && !node.isStalled && !node.isReplicaImpaired(r.id) {
+	if r := node.getReplica(group); r != nil && r.isParticipating() && r.suspicion == notSuspected &&
+		r.leaderID != 0 && r.isVoter(r.id) && !node.isStalled && !node.isReplicaImpaired(r.id) {
 		r.queueRead(waiter)
 	} else {
 		node.ReadIndex(group, waiter)

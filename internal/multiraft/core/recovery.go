@@ -66,12 +66,23 @@ func (node *Node) recoverGroup(logged *multiraftpb.ReplicaUpdate, applied states
 		state.term, state.vote = applied.Term, 0
 	}
 	g.replica = newReplica(g, logged.ReplicaId, state, log, applied)
-	g.replica.applier.isDue, g.replica.isCopied = true, logged.IsCopied || node.boot.isCopied
-	g.replica.creationID = logged.CreationId
+	g.replica.applier.isDue, g.replica.creationID = true, logged.CreationId
+	g.replica.suspicion, g.replica.floor = max(decodeSuspicion(logged), node.boot.suspicion), new(logPosition)
 	if isDiscarded {
 		g.replica.logUpdate(nil, true)
 	}
 	return nil
+}
+
+func decodeSuspicion(logged *multiraftpb.ReplicaUpdate) suspicion {
+	switch {
+	case logged.MayBeTorn:
+		return suspectedTorn
+	case logged.IsCopied:
+		return suspectedOld
+	default:
+		return notSuspected
+	}
 }
 
 // recoverMemoryLog returns the log that is consistent with applied, or nil if

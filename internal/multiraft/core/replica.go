@@ -70,19 +70,9 @@ type replica struct {
 	// installation is the snapshot that is replacing the state, or nil.
 	installation *pendingSnapshot
 
-	// isVerified is false until peers have had their chance to report that this
-	// disk is out of date. isCopied is true while the replica may lack entries
-	// that it once acknowledged; it has a floor from its verification.
-	isCopied   bool
-	isVerified bool
-	floor      *voteFloor
-	// isTrusted is true if a later report that the disk was out of date cannot
-	// concern this replica: it is new, or its floor covers all of its peers.
-	isTrusted bool
-	// creationID lets peers show the same after a restart. It is 0 for an initial replica.
+	verification
+	// creationID lets peers show that the replica is newer than a rollback. It is 0 for an initial replica.
 	creationID uint64
-	// firstProbeTick and probeTick are the first and last tick with probes.
-	firstProbeTick, probeTick uint64
 }
 
 func newReplica(g *group, id uint64, state hardState, log *memoryLog, applied statestore.AppliedState) *replica {
@@ -162,7 +152,7 @@ func (r *replica) step(message *raftpb.Message) {
 }
 
 func (r *replica) receiveMessage(address string, message *multiraftpb.Message) {
-	if !isWellFormed(message) || !r.floor.admitsMessage(message) {
+	if !isWellFormed(message) || !r.admitsMessage(message) {
 		return
 	}
 	switch messageType := raftpb.MessageType(message.Type); messageType {
@@ -174,7 +164,8 @@ func (r *replica) receiveMessage(address string, message *multiraftpb.Message) {
 		if messageType == raftpb.MsgHeartbeat && !r.checkAcknowledgedIndex(message) {
 			return
 		}
-		if messageType == raftpb.MsgApp && r.node.getAppendTicks() >= appendRefusalTicks {
+		if messageType == raftpb.MsgApp && (r.node.getAppendTicks() >= appendRefusalTicks ||
+			!r.checkLeaderLog(message, message.Entries, message.Commit)) {
 			return
 		}
 		if len(message.Entries) > 0 &&
@@ -257,7 +248,8 @@ func (r *replica) updateRole(state *raft.SoftState) {
 // logUpdate adds the hard state and entries to the next log record.
 func (r *replica) logUpdate(entries []*multiraftpb.Entry, discardsLog bool) {
 	r.node.writer.addUpdate(&multiraftpb.ReplicaUpdate{
-		Group: uint32(r.group.id), ReplicaId: r.id, Entries: entries, DiscardsLog: discardsLog, IsCopied: r.isCopied,
+		Group: uint32(r.group.id), ReplicaId: r.id, Entries: entries, DiscardsLog: discardsLog,
+		IsCopied: r.suspicion != notSuspected, MayBeTorn: r.suspicion == suspectedTorn,
 		Term: r.hardState.term, Vote: r.hardState.vote, Commit: r.hardState.commit, CreationId: r.creationID,
 	})
 }

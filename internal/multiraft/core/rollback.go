@@ -3,30 +3,24 @@ package core
 import (
 	"slices"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/multiraft/raftlog"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 )
 
-// N6: a replica whose disk went back in time must not vote under its old id.
+// N6: this is the evidence that a disk went back in time. It makes replicas suspected (verification.go).
 //
-//  1. Every envelope carries the length of the sender's log, now and at its
-//     start. A peer that has seen a longer log refuses the sender, which then
-//     deletes its replicas and is invited back under new ids. It keeps a replica
-//     whose creation id the peer has not seen with a longer log: that replica is
-//     newer than the rollback, however late the report comes.
-//  2. After a start, a replica sends no Raft messages until its peers have answered a probe,
-//     or for verificationTicks.
-//  3. In a copied directory there is no timeout: the replica waits for enough
-//     voters to intersect every majority. Their memory of this disk may lag
-//     their own logs, so it also obeys a voteFloor made from those logs.
+//  1. The directory is a copy, its log ends below the high-water mark, or its last record is invalid.
+//  2. Every envelope carries the length of the sender's log, now and at its starts. A peer that
+//     has seen a longer log refuses the sender until that has logged the suspicion and retired its
+//     disk id. A replica whose creation id the peer has not seen with a longer log is
+//     newer than the rollback, however late the report comes, and is not suspected.
 
 const (
-	verificationTicks = electionTicks
 	// maxCreationIDCount bounds each envelope. Further replicas share the last id.
 	maxCreationIDCount = 16
+	// maxBootCount bounds Identity.Boots. A peer that has missed more boots reports a rollback.
+	maxBootCount = 256
 )
 
 // bootState is what a node knows about its own disk since it started.
@@ -37,66 +31,66 @@ type bootState struct {
 	sequence uint64
 	// identitySequence is the log record with the current identity.
 	identitySequence uint64
-	// isCopied is true if the fingerprint differs from that of the last start.
-	isCopied bool
-	// replies has the last probe reply from each address.
-	replies map[string]*multiraftpb.Envelope
-}
-
-// voteFloor bounds what a replica may have promised before its disk was copied.
-// Its methods admit everything if it is nil.
-type voteFloor struct {
-	term uint64
-	last logPosition
-}
-
-func (floor *voteFloor) admitsCandidate(last logPosition) bool {
-	return floor == nil || !last.isBefore(floor.last)
-}
-
-func (floor *voteFloor) admitsMessage(message *multiraftpb.Message) bool {
-	messageType := raftpb.MessageType(message.Type)
-	if floor == nil || messageType != raftpb.MsgVote && messageType != raftpb.MsgPreVote {
-		return true
-	}
-	return message.Term > floor.term && floor.admitsCandidate(logPosition{message.LogTerm, message.Index})
+	// suspicion is the evidence that the start found.
+	suspicion suspicion
+	// lacksWitnesses is true if any replica did at the last tick.
+	lacksWitnesses bool
+	// replies has the last probe reply from each address, and replyTicks its time.
+	replies    map[string]*multiraftpb.Envelope
+	replyTicks map[string]uint64
 }
 
 func (node *Node) startBoot(logState *raftlog.State) {
+	options := &node.options
 	node.boot = bootState{
-		id: node.generateID(), sequence: logState.Sequence, replies: map[string]*multiraftpb.Envelope{},
+		id: node.generateID(), sequence: logState.Sequence, lacksWitnesses: true,
+		replies: map[string]*multiraftpb.Envelope{}, replyTicks: map[string]uint64{},
 	}
 	node.boot.startID, node.identity = node.boot.id, logState.Identity
-	node.boot.isCopied = node.identity.GetFingerprint() != node.options.Fingerprint
-	if node.identity == nil || node.identity.ClusterId == 0 && node.boot.isCopied {
+	isCopied, isOld := node.identity.GetFingerprint() != options.Fingerprint, logState.IsBelow(options.HighWaterMark)
+	switch {
+	case node.identity == nil || node.identity.ClusterId == 0 && (isCopied || isOld):
 		node.identity = &multiraftpb.Identity{DiskId: node.generateID()}
-		node.boot.isCopied = false
+	case isCopied:
+		node.boot.suspicion = suspectedOld
+		options.Logger.Warn("the data directory is a copy; its replicas wait until their peers verify it")
+	case isOld:
+		node.boot.suspicion = suspectedOld
+		options.Logger.Warn("the log ends below its high-water mark; its replicas wait until their peers verify it",
+			"sequence", logState.Sequence, "high_water_mark", options.HighWaterMark.Sequence)
+	case logState.HasInvalidTail:
+		node.boot.suspicion = suspectedTorn
+		options.Logger.Warn("the last Raft record is torn or damaged; the replicas wait until their peers verify them")
 	}
-	if node.boot.isCopied {
-		node.options.Logger.Warn("the data directory is a copy; its replicas wait until their peers verify it")
-	}
-	node.updateIdentity(func(identity *multiraftpb.Identity) { identity.Fingerprint = node.options.Fingerprint })
+	node.updateIdentity(func(identity *multiraftpb.Identity) {
+		identity.Fingerprint = options.Fingerprint
+		identity.StartCount = max(identity.StartCount, options.HighWaterMark.StartCount) + 1
+		node.addBoot(identity)
+		if node.boot.suspicion == suspectedOld {
+			// A peer's report could add nothing, and might come at a bad time.
+			identity.DiskId, identity.CreationIds, identity.RetiredIdCount = node.generateID(), nil, 0
+		}
+	})
 }
+
+func (node *Node) addBoot(identity *multiraftpb.Identity) {
+	if len(identity.Boots) >= maxBootCount {
+		identity.Boots = slices.Delete(identity.Boots, 1, 2)
+	}
+	identity.Boots = append(identity.Boots, &multiraftpb.Boot{Id: node.boot.id, Sequence: node.boot.sequence})
+}
+
+// GetStartID returns a random number that identifies this run.
+func (node *Node) GetStartID() uint64 { return node.boot.startID }
+
+// GetStartCount returns the StartCount of the high-water marks of this run.
+func (node *Node) GetStartCount() uint64 { return node.identity.StartCount }
 
 func (node *Node) updateIdentity(update func(*multiraftpb.Identity)) {
 	node.identity = node.identity.CloneVT()
 	update(node.identity)
 	node.writer.getPendingRecord().Identity = node.identity
 	node.boot.identitySequence = node.writer.getPendingSequence()
-}
-
-func (r *replica) tickVerification() {
-	switch {
-	case !r.isVerified:
-		if r.node.tickCount%verificationTicks == 0 {
-			r.announceToPeers()
-		}
-		r.verify()
-	case r.isCopied && r.leaderID != 0 && r.floor.admitsCandidate(r.log.getLast()):
-		// The log has reached the floor, in a term whose election is over.
-		r.isCopied = false
-		r.logUpdate(nil, false)
-	}
 }
 
 func (node *Node) sendProbe(address string) {
@@ -113,6 +107,12 @@ func (node *Node) admitEnvelope(envelope *multiraftpb.Envelope) bool {
 	}
 	if !node.recordPeerNode(envelope) {
 		return false
+	}
+	// The sender may be refused too, if each node is the other's only witness.
+	if reply := envelope.ProbeReply; reply.GetIsRolledBack() && reply.BootId == node.boot.id {
+		node.options.Logger.Warn("the data directory is out of date; its replicas wait until their peers verify it",
+			"peer", envelope.Address)
+		node.retireDisk(reply.IntactCreationIds)
 	}
 	refusal := node.peers.recordEnvelope(envelope, node.tickCount)
 	if refusal == nil {
@@ -134,40 +134,25 @@ func (node *Node) answerProbe(envelope *multiraftpb.Envelope) {
 		reply.Bootstrap = node.identity.Bootstrap
 	}
 	for r := range node.iterateReplicas {
-		r.processReady()
-		last := r.log.getLast()
-		if r.installation != nil {
-			last = logPosition{r.installation.snapshot.State.Term, r.installation.snapshot.State.Index}
-		}
-		reply.Positions = append(reply.Positions, &multiraftpb.ReplicaPosition{
-			Group: uint32(r.group.id), ReplicaId: r.id, Term: max(r.hardState.term, last.term),
-			LogTerm: last.term, Index: last.index,
-			VoterIds: makeConfState(r.configuration).Voters, Commit: r.hardState.commit,
-		})
+		reply.Positions = append(reply.Positions, r.describePosition())
 	}
 	// A floor that names an entry which no disk holds might never be reached.
 	node.runWhenDurable(func() { node.outbox.getItem(envelope.Address).envelope.ProbeReply = reply })
 }
 
 func (node *Node) receiveProbeReply(envelope *multiraftpb.Envelope) {
-	if envelope.ProbeReply.IsRolledBack {
-		node.options.Logger.Warn("the data directory is out of date; rejoining with new replicas",
-			"peer", envelope.Address)
-		node.retireDisk(envelope.ProbeReply.IntactCreationIds)
-		return
-	}
-	node.boot.replies[envelope.Address] = envelope
+	node.boot.replies[envelope.Address], node.boot.replyTicks[envelope.Address] = envelope, node.tickCount
 	if node.isAwaitingBootstrap() {
 		node.continueBootstrap()
 	}
 	for r := range node.iterateReplicas {
-		if !r.isVerified {
+		if r.needsReplies() {
 			r.verify()
 		}
 	}
 }
 
-// retireDisk deletes every replica that may have lost part of its past, and takes an
+// retireDisk suspects every replica that may have lost part of its past, and takes an
 // identity that the reporting peer accepts. If only that peer's intactCreationIDs spare a
 // replica, the disk id stays: a peer of release 0.2.0 knows a later rollback by no other id.
 func (node *Node) retireDisk(intactCreationIDs []uint64) {
@@ -178,7 +163,7 @@ func (node *Node) retireDisk(intactCreationIDs []uint64) {
 		case slices.Contains(intactCreationIDs, r.creationID):
 			keepsDiskID = true
 		default:
-			r.group.deleteReplica(false)
+			r.suspectRollback()
 		}
 	}
 	node.updateIdentity(func(identity *multiraftpb.Identity) {
@@ -189,6 +174,7 @@ func (node *Node) retireDisk(intactCreationIDs []uint64) {
 			return
 		}
 		node.boot.id = node.generateID()
+		node.addBoot(identity)
 		identity.DiskId, identity.CreationIds, identity.RetiredIdCount = node.generateID(), nil, 0
 	})
 	for r := range node.iterateReplicas {
@@ -213,87 +199,4 @@ func (node *Node) addCreationID() uint64 {
 		node.writer.getPendingRecord().Identity = node.identity
 	}
 	return node.boot.startID
-}
-
-// checkAcknowledgedIndex deletes the replica, and reports false, if a heartbeat
-// shows that it once acknowledged an entry that it lacks.
-func (r *replica) checkAcknowledgedIndex(heartbeat *multiraftpb.Message) bool {
-	if heartbeat.Commit <= r.log.getLast().index {
-		return true
-	}
-	if r.processReady(); heartbeat.Commit <= r.log.getLast().index || heartbeat.Term < r.hardState.term {
-		return true
-	}
-	r.logger.Warn("the log lacks acknowledged entries; rejoining with a new replica",
-		"acknowledged_index", heartbeat.Commit)
-	r.group.deleteReplica(false)
-	return false
-}
-
-// verify probes the voters that have not answered, and lets the replica
-// send Raft messages when enough have.
-func (r *replica) verify() {
-	node := r.node
-	if r.applied.index < r.hardState.commit {
-		return // The configuration is not current yet.
-	}
-	floor := &voteFloor{term: r.hardState.term, last: r.log.getLast()}
-	var peerCount, replyCount, witnessCount int
-	var witnessID uint64
-	for _, peer := range r.configuration.Replicas {
-		if peer.IsLearner || getNodeOf(peer.Id) == getNodeOf(r.id) {
-			continue
-		}
-		peerCount++
-		address := r.getAddress(peer.Id)
-		reply := node.boot.replies[address]
-		if reply != nil {
-			replyCount++
-		}
-		if reported := r.findWitnessPosition(reply.GetProbeReply(), peer.Id); reported != nil {
-			floor.raise(reported)
-			witnessCount, witnessID = witnessCount+1, peer.Id
-		} else if r.probeTick != node.tickCount {
-			node.sendProbe(address)
-		}
-	}
-	r.probeTick = node.tickCount
-	if r.firstProbeTick == 0 {
-		r.firstProbeTick = node.tickCount
-	}
-	switch {
-	case !r.isCopied:
-		r.isVerified = replyCount == peerCount || node.tickCount-r.firstProbeTick >= verificationTicks
-	case r.configuration.Membership == nil:
-		r.group.deleteReplica(false)
-	case witnessCount >= min(peerCount, peerCount/2+1):
-		// A majority with this replica has at least (peerCount+1)/2 of the peers.
-		r.isVerified, r.isTrusted, r.floor = true, witnessCount == peerCount, floor
-		if floor.term > r.hardState.term {
-			r.step(&raftpb.Message{
-				Type: raftpb.MsgHeartbeatResp.Enum(), From: &witnessID, To: &r.id, Term: &floor.term,
-			})
-		}
-	}
-}
-
-// findWitnessPosition returns the position of a peer in reply, or nil. It ignores
-// a peer that knows a voter which is newer than this replica's configuration:
-// there may then be a majority that the peers of this replica do not intersect.
-func (r *replica) findWitnessPosition(reply *multiraftpb.ProbeReply, peerID uint64) *multiraftpb.ReplicaPosition {
-	isUnknown := func(id uint64) bool { return findReplica(r.configuration, id) == nil }
-	for _, reported := range reply.GetPositions() {
-		if ids.GroupID(reported.Group) == r.group.id && reported.ReplicaId == peerID &&
-			(reported.Commit <= r.hardState.commit || !slices.ContainsFunc(reported.VoterIds, isUnknown)) {
-			return reported
-		}
-	}
-	return nil
-}
-
-func (floor *voteFloor) raise(reported *multiraftpb.ReplicaPosition) {
-	floor.term = max(floor.term, reported.Term)
-	if last := (logPosition{reported.LogTerm, reported.Index}); floor.last.isBefore(last) {
-		floor.last = last
-	}
 }

@@ -91,7 +91,10 @@ func (node *Node) ReceiveSnapshot(envelope *multiraftpb.Envelope, snapshot *stat
 		snapshot.Discard()
 		return
 	}
-	r.processReady()
+	if r.processReady(); !r.checkLeaderLog(message, snapshot.State.Configuration.TermStarts, message.Index) {
+		snapshot.Discard()
+		return
+	}
 	r.recordContact(message.From, envelope.Address)
 	decoded := decodeMessage(message)
 	decoded.Snapshot = newRaftSnapshot(logPosition{snapshot.State.Term, snapshot.State.Index},

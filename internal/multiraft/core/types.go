@@ -34,10 +34,10 @@ type Status struct {
 	// or the initial plan and 0.
 	Members        []Member
 	MembersVersion uint64
-	// Voters are the nodes that vote now.
+	// Voters are the nodes that vote now. A leader also lists a removed one whose vote may still be needed.
 	Voters []ids.NodeID
 	// IsSettled is true if exactly the Members vote, this replica among them, and
-	// it neither replays its log nor is a copy that awaits verification.
+	// it neither replays its log nor awaits verification.
 	IsSettled bool
 	// Fullness, on a leader, is that of the disks which the group needs for a majority.
 	// The caller decides which commands to refuse.
@@ -74,11 +74,11 @@ func getNodeOf(replicaID uint64) ids.NodeID { return ids.NodeID(replicaID >> 32)
 
 // statusKey has the inputs of a Status, in comparable form.
 type statusKey struct {
-	isLeader, isCopied, isVerified bool
-	fullness                       Fullness
-	term, leaderID                 uint64
-	replicaID, bootID              uint64
-	configuration                  *multiraftpb.Configuration
+	isLeader, isSuspected, isVerified bool
+	fullness                          Fullness
+	term, leaderID                    uint64
+	replicaID, bootID                 uint64
+	configuration                     *multiraftpb.Configuration
 }
 
 func (r *replica) getStatusKey() statusKey {
@@ -86,7 +86,7 @@ func (r *replica) getStatusKey() statusKey {
 		return statusKey{}
 	}
 	return statusKey{
-		r.isServing(), r.isCopied, r.isVerified, r.getFullness(), r.hardState.term, r.leaderID,
+		r.isServing(), r.suspicion != notSuspected, r.isVerified, r.getFullness(), r.hardState.term, r.leaderID,
 		r.id, r.getParticipatingBootID(), r.configuration,
 	}
 }
@@ -109,11 +109,14 @@ func (r *replica) getStatus() Status {
 			status.Voters = append(status.Voters, getNodeOf(peer.Id))
 		}
 	}
-	status.IsSettled = r.isVerified && !r.isCopied &&
+	status.IsSettled = r.isVerified && r.suspicion == notSuspected &&
 		findReplica(r.configuration, r.id) != nil && len(r.configuration.Replicas) == len(membership.GetMembers())
 	for _, member := range membership.GetMembers() {
 		status.Members = append(status.Members, Member{ids.NodeID(member.Node), member.Address})
 		status.IsSettled = status.IsSettled && slices.Contains(status.Voters, ids.NodeID(member.Node))
+	}
+	if id := r.configuration.LastRemovedId; id != 0 && status.IsLeader {
+		status.Voters, status.IsSettled = append(status.Voters, getNodeOf(id)), false
 	}
 	return status
 }

@@ -97,6 +97,10 @@ type parsedSegment struct {
 	frames []frame
 	// data is the header and the frames.
 	data []byte
+	// padding is the rest of the block in which data ends. An append fills it with zeros.
+	padding []byte
+	// hasInvalidTail is true if part of a further frame follows data.
+	hasInvalidTail bool
 	// trailingSequence is the highest sequence number of a frame after
 	// data. Such frames normally remain from the segment's previous use.
 	trailingSequence uint64
@@ -107,6 +111,21 @@ func (s *parsedSegment) getLastSequence() uint64 {
 		return 0
 	}
 	return s.frames[len(s.frames)-1].getSequence()
+}
+
+// isInvalidFrame reports whether rest, which follows the frames, starts with a torn or damaged frame.
+// After the padding, any bytes may remain from the segment's previous use.
+func (s *parsedSegment) isInvalidFrame(rest []byte) bool {
+	if len(bytes.TrimLeft(s.padding, "\x00")) > 0 {
+		return true
+	}
+	if len(rest) < frameHeaderBytes || decodeFrame(rest, s.salt) != nil {
+		return false
+	}
+	if len(s.frames) == 0 {
+		return len(bytes.TrimLeft(rest[:min(blockBytes, len(rest))], "\x00")) > 0
+	}
+	return bytes.HasPrefix(rest, s.salt[:]) || frame(rest).getSequence() == s.getLastSequence()+1
 }
 
 func parseSegment(data []byte) (*parsedSegment, error) {
@@ -125,6 +144,8 @@ func parseSegment(data []byte) (*parsedSegment, error) {
 		rest = rest[len(next):]
 	}
 	segment.data = data[:len(data)-len(rest)]
+	segment.padding = rest[:min(roundUpToBlock(len(segment.data))-len(segment.data), len(rest))]
+	segment.hasInvalidTail = segment.isInvalidFrame(rest)
 	for offset := bytes.Index(rest, salt[:]); offset >= 0; offset = bytes.Index(rest, salt[:]) {
 		trailing := decodeFrame(rest[offset:], salt)
 		if trailing != nil {

@@ -7,7 +7,7 @@
 //
 // Invariants:
 //   - A record is written only when its predecessor is durable, so only the last
-//     record can be torn. Any other damage is reported as corruption.
+//     record can be torn, which State.HasInvalidTail reports. Any other damage is reported as corruption.
 //   - A segment's header has a size that covers every acknowledged record, so a
 //     truncated file is not mistaken for a torn record.
 //   - The caller switches segments with a record that restates all live state,
@@ -117,7 +117,8 @@ func (log *Log) open(fileSystem vfs.FS, directory string, segmentBytes int64) (*
 	start -= start % blockBytes
 	log.blockOffset = int64(start)
 	copy(log.extendBuffer(len(current.data)-start), current.data[start:])
-	return state, log.writeBuffer()
+	// An invalid tail stays until the next record, in which the caller notes it, overwrites it.
+	return state, log.writeBuffer(current.padding)
 }
 
 // open parses the first sizeBytes of an existing segment, or all of it if that is 0.
@@ -194,13 +195,16 @@ func (log *Log) Append(record *multiraftpb.LogRecord, switchesSegment bool) (use
 	frame := log.extendBuffer(frameHeaderBytes + record.SizeVT())
 	if _, err = record.MarshalToSizedBufferVT(frame[frameHeaderBytes:]); err == nil {
 		sealFrame(frame, log.segments[log.currentIndex].salt, log.sequence)
-		err = log.writeBuffer()
+		err = log.writeBuffer(nil)
 	}
 	if err != nil {
 		return 0, fmt.Errorf("append record %d to the Raft log: %w", log.sequence, err)
 	}
 	return log.blockOffset + int64(len(log.buffer)), nil
 }
+
+// GetSequence returns the number of the last record.
+func (log *Log) GetSequence() uint64 { return log.sequence }
 
 // extendBuffer returns byteCount more bytes at the end of the buffer.
 func (log *Log) extendBuffer(byteCount int) []byte {
@@ -212,10 +216,11 @@ func (log *Log) extendBuffer(byteCount int) []byte {
 	return log.buffer[start:]
 }
 
-// writeBuffer makes the buffer durable, and keeps only its last, partial block.
-func (log *Log) writeBuffer() error {
+// writeBuffer makes the buffer durable, followed by padding and zeros, and keeps only its last, partial block.
+func (log *Log) writeBuffer(padding []byte) error {
 	blocks := log.buffer[:roundUpToBlock(len(log.buffer))]
 	clear(blocks[len(log.buffer):])
+	copy(blocks[len(log.buffer):], padding)
 	current, endOffset := &log.segments[log.currentIndex], log.blockOffset+int64(len(blocks))
 	if _, err := current.file.WriteAt(blocks, log.blockOffset); err != nil {
 		return err

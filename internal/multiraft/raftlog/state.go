@@ -9,6 +9,8 @@ import (
 type State struct {
 	// Sequence is the number of the last record, or 0 for an empty log.
 	Sequence uint64
+	// HasInvalidTail is true if a further record is torn or damaged. If it is damaged, it was acknowledged.
+	HasInvalidTail bool
 	// Identity is nil for an empty log.
 	Identity *multiraftpb.Identity
 	// Replicas has each group's last update, with all of its remaining entries.
@@ -26,6 +28,8 @@ func replaySegments(previous, current *parsedSegment) (*State, error) {
 	if trailing := max(previous.trailingSequence, current.trailingSequence); trailing > state.Sequence {
 		return nil, newCorruptionError("record %d is damaged, but record %d exists", state.Sequence+1, trailing)
 	}
+	// The next record may have been the first of the other segment.
+	state.HasInvalidTail = current.hasInvalidTail || previous.hasInvalidTail && len(previous.frames) == 0
 	frames := current.frames
 	// A crash during a switch can damage the segment that was no longer needed.
 	if len(frames) > 0 && previous.getLastSequence()+1 == frames[0].getSequence() {

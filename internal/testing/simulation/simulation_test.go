@@ -34,7 +34,9 @@ var (
 		"became the leader", "is no longer the leader", "changed the configuration", "installed a snapshot",
 		"created a replica on invitation", "deleting a replica that was removed from its group", "segment switch",
 		"empty disk", "slightly old disk", "torn log append", "truncated log", "replacing an impaired leader",
-		"the data directory is out of date; rejoining with new replicas",
+		"the data directory is out of date; its replicas wait until their peers verify it",
+		"the log ends below its high-water mark; its replicas wait until their peers verify it",
+		"damaged last record",
 		"the data directory is a copy; its replicas wait until their peers verify it",
 	}
 	transactionEvents = []string{

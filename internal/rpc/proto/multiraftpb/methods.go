@@ -20,3 +20,7 @@ var GetTerm = rpc.NewMethod[GetTermRequest, GetTermResponse](104, "multiraft.Get
 
 // DeclareLost ends the waits of one node's replicas for disks that will never return.
 var DeclareLost = rpc.NewMethod[DeclareLostRequest, DeclareLostResponse](105, "multiraft.DeclareLost", pki.RoleAdmin)
+
+// DescribeWait asks one node why its replicas do not vote. It needs no leader.
+var DescribeWait = rpc.NewMethod[DescribeWaitRequest, DescribeWaitResponse](106, "multiraft.DescribeWait",
+	pki.RoleAdmin)

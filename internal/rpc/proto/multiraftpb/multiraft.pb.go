@@ -1889,9 +1889,11 @@ func (x *GetTermRequest) GetGroup() uint32 {
 }
 
 type GetTermResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	Voter         *Voter                 `protobuf:"bytes,2,opt,name=voter,proto3" json:"voter,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Voter *Voter                 `protobuf:"bytes,2,opt,name=voter,proto3" json:"voter,omitempty"`
+	// That of Envelope. Release 0.4.0 omits it.
+	StartId       uint64 `protobuf:"fixed64,3,opt,name=start_id,json=startId,proto3" json:"start_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1938,6 +1940,13 @@ func (x *GetTermResponse) GetVoter() *Voter {
 		return x.Voter
 	}
 	return nil
+}
+
+func (x *GetTermResponse) GetStartId() uint64 {
+	if x != nil {
+		return x.StartId
+	}
+	return 0
 }
 
 type DeclareLostRequest struct {
@@ -2030,6 +2039,87 @@ func (x *DeclareLostResponse) GetGroups() []uint32 {
 	return nil
 }
 
+type DescribeWaitRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescribeWaitRequest) Reset() {
+	*x = DescribeWaitRequest{}
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeWaitRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeWaitRequest) ProtoMessage() {}
+
+func (x *DescribeWaitRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeWaitRequest.ProtoReflect.Descriptor instead.
+func (*DescribeWaitRequest) Descriptor() ([]byte, []int) {
+	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{25}
+}
+
+type DescribeWaitResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For which nodes this node's replicas wait, and why. Usually empty.
+	Description   string `protobuf:"bytes,1,opt,name=description,proto3" json:"description,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescribeWaitResponse) Reset() {
+	*x = DescribeWaitResponse{}
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeWaitResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeWaitResponse) ProtoMessage() {}
+
+func (x *DescribeWaitResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeWaitResponse.ProtoReflect.Descriptor instead.
+func (*DescribeWaitResponse) Descriptor() ([]byte, []int) {
+	return file_multiraftpb_multiraft_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *DescribeWaitResponse) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
+}
+
 type Bootstrap_Group struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -2040,7 +2130,7 @@ type Bootstrap_Group struct {
 
 func (x *Bootstrap_Group) Reset() {
 	*x = Bootstrap_Group{}
-	mi := &file_multiraftpb_multiraft_proto_msgTypes[25]
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2052,7 +2142,7 @@ func (x *Bootstrap_Group) String() string {
 func (*Bootstrap_Group) ProtoMessage() {}
 
 func (x *Bootstrap_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraftpb_multiraft_proto_msgTypes[25]
+	mi := &file_multiraftpb_multiraft_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2264,14 +2354,18 @@ const file_multiraftpb_multiraft_proto_rawDesc = "" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"&\n" +
 	"\x0eGetTermRequest\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\rR\x05group\"O\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\"j\n" +
 	"\x0fGetTermResponse\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12(\n" +
-	"\x05voter\x18\x02 \x01(\v2\x12.multiraftpb.VoterR\x05voter\"2\n" +
+	"\x05voter\x18\x02 \x01(\v2\x12.multiraftpb.VoterR\x05voter\x12\x19\n" +
+	"\bstart_id\x18\x03 \x01(\x06R\astartId\"2\n" +
 	"\x12DeclareLostRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"-\n" +
 	"\x13DeclareLostResponse\x12\x16\n" +
-	"\x06groups\x18\x01 \x03(\rR\x06groupsB<Z:github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpbb\x06proto3"
+	"\x06groups\x18\x01 \x03(\rR\x06groups\"\x15\n" +
+	"\x13DescribeWaitRequest\"8\n" +
+	"\x14DescribeWaitResponse\x12 \n" +
+	"\vdescription\x18\x01 \x01(\tR\vdescriptionB<Z:github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpbb\x06proto3"
 
 var (
 	file_multiraftpb_multiraft_proto_rawDescOnce sync.Once
@@ -2286,7 +2380,7 @@ func file_multiraftpb_multiraft_proto_rawDescGZIP() []byte {
 }
 
 var file_multiraftpb_multiraft_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_multiraftpb_multiraft_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_multiraftpb_multiraft_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_multiraftpb_multiraft_proto_goTypes = []any{
 	(Notice_Kind)(0),             // 0: multiraftpb.Notice.Kind
 	(*Entry)(nil),                // 1: multiraftpb.Entry
@@ -2314,14 +2408,16 @@ var file_multiraftpb_multiraft_proto_goTypes = []any{
 	(*GetTermResponse)(nil),      // 23: multiraftpb.GetTermResponse
 	(*DeclareLostRequest)(nil),   // 24: multiraftpb.DeclareLostRequest
 	(*DeclareLostResponse)(nil),  // 25: multiraftpb.DeclareLostResponse
-	(*Bootstrap_Group)(nil),      // 26: multiraftpb.Bootstrap.Group
+	(*DescribeWaitRequest)(nil),  // 26: multiraftpb.DescribeWaitRequest
+	(*DescribeWaitResponse)(nil), // 27: multiraftpb.DescribeWaitResponse
+	(*Bootstrap_Group)(nil),      // 28: multiraftpb.Bootstrap.Group
 }
 var file_multiraftpb_multiraft_proto_depIdxs = []int32{
 	2,  // 0: multiraftpb.Membership.members:type_name -> multiraftpb.Member
 	4,  // 1: multiraftpb.Configuration.replicas:type_name -> multiraftpb.Replica
 	3,  // 2: multiraftpb.Configuration.membership:type_name -> multiraftpb.Membership
 	1,  // 3: multiraftpb.Configuration.term_starts:type_name -> multiraftpb.Entry
-	26, // 4: multiraftpb.Bootstrap.groups:type_name -> multiraftpb.Bootstrap.Group
+	28, // 4: multiraftpb.Bootstrap.groups:type_name -> multiraftpb.Bootstrap.Group
 	6,  // 5: multiraftpb.Identity.bootstrap:type_name -> multiraftpb.Bootstrap
 	8,  // 6: multiraftpb.Identity.boots:type_name -> multiraftpb.Boot
 	1,  // 7: multiraftpb.ReplicaUpdate.entries:type_name -> multiraftpb.Entry
@@ -2361,7 +2457,7 @@ func file_multiraftpb_multiraft_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_multiraftpb_multiraft_proto_rawDesc), len(file_multiraftpb_multiraft_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

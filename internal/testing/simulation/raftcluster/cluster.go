@@ -30,7 +30,9 @@ type Options struct {
 	GroupCount int
 	// InitialMemberCount, if not 0, is the number of nodes, all of which are initial members.
 	InitialMemberCount int
-	NewStateMachine    func(*Replica) statestore.StateMachine
+	// ReplicaCount, if not 0, is the initial size of each group.
+	ReplicaCount    int
+	NewStateMachine func(*Replica) statestore.StateMachine
 }
 
 // Cluster is a set of simulated metadata nodes.
@@ -76,7 +78,7 @@ func New(w *world.World, options Options) *Cluster {
 		leaderHints:        map[hintKey]*Node{},
 	}
 	c.plans = multirafttest.PlanGroups(initialMemberCount, options.GroupCount,
-		world.DrawElement(w, 3, initialMemberCount))
+		cmp.Or(options.ReplicaCount, world.DrawElement(w, 3, initialMemberCount)))
 	for index := range nodeCount {
 		if node := c.addNode(); index < initialMemberCount {
 			c.initialMembers = append(c.initialMembers, node.address)

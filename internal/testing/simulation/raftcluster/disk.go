@@ -1,11 +1,15 @@
 package raftcluster
 
 import (
+	"bytes"
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/vulcan-fs/vulcan/internal/multiraft/raftlog"
 	"github.com/vulcan-fs/vulcan/internal/testing/simulation/world"
 )
 
@@ -44,6 +48,37 @@ func (d *disk) truncateLog() {
 	world.Check(err)
 	world.Check(file.Close())
 	d.isDamaged = true
+}
+
+// flipLastBit damages the last record of the stopped node's Raft log, and erases its high-water mark.
+func (n *Node) flipLastBit() {
+	const headerBytes, frameHeaderBytes = 4096, 24
+	var lastSequence uint64
+	var flip func()
+	for index := range 2 {
+		file, err := n.disk.MemFS.OpenReadWrite(fmt.Sprintf("/segment-%d.log", index), vfs.WriteCategoryUnspecified)
+		world.Check(err)
+		defer file.Close()
+		data, err := io.ReadAll(file)
+		world.Check(err)
+		for end := headerBytes; end+frameHeaderBytes <= len(data) && bytes.HasPrefix(data[end:], data[12:20]); {
+			sequence := binary.LittleEndian.Uint64(data[end+16:])
+			end += frameHeaderBytes + int(binary.LittleEndian.Uint32(data[end+12:]))
+			if offset := end - 1; sequence > lastSequence && offset < len(data) {
+				lastSequence, flip = sequence, func() {
+					_, err := file.WriteAt([]byte{data[offset] ^ 1}, int64(offset))
+					world.Check(errors.Join(err, file.Sync()))
+				}
+			}
+		}
+	}
+	flip()
+	n.highWaterMark = raftlog.HighWaterMark{}
+}
+
+// rollBackMachine restores the stopped node's files below the file system, its high-water mark included.
+func (n *Node) rollBackMachine(files *vfs.MemFS) {
+	n.disk.MemFS, n.highWaterMark = files, raftlog.HighWaterMark{}
 }
 
 // OpenReadWrite is how the Raft log, and nothing else, opens its files.

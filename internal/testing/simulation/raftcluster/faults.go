@@ -27,7 +27,7 @@ func (c *Cluster) InjectFaults(duration time.Duration, extraFaults ...func()) {
 	faults := []func(){c.crashNode}
 	for _, fault := range append(extraFaults,
 		c.crashAllNodes, c.pauseNode, c.slowDisk, c.isolateNode, c.cutLinks, c.loseDisk, c.loseDisk, c.changeMembers,
-		c.jumpClock, c.hangDisk, c.truncateLog, c.impairNode,
+		c.jumpClock, c.hangDisk, c.truncateLog, c.impairNode, c.damageLastRecord,
 	) {
 		if w.DrawChance(0.7) {
 			faults = append(faults, fault)
@@ -174,7 +174,26 @@ func (c *Cluster) loseDisk() {
 	c.restartNode(node)
 	w.Counters[description]++
 	w.Tracef("%s: %s", node.address, description)
-	node.disk = newDisk(w, files)
+	if w.DrawChance(0.5) {
+		node.disk.MemFS = files // A restore in place keeps the fingerprint.
+	} else {
+		node.disk = newDisk(w, files)
+	}
+}
+
+// damageLastRecord flips a bit in a record that may be acknowledged. A power loss has
+// erased the latest high-water mark, and often the other nodes' memory of the record.
+func (c *Cluster) damageLastRecord() {
+	if node := c.drawTarget(); c.faults.hasIntactDisks && node.host != nil && node.host.appendRecord == nil {
+		c.faults.hasIntactDisks = false
+		if c.world.DrawChance(0.5) {
+			c.crashAllNodes()
+		}
+		c.restartNode(node)
+		c.world.Counters["damaged last record"]++
+		c.world.Tracef("%s: damaged last record", node.address)
+		node.flipLastBit()
+	}
 }
 
 func (c *Cluster) changeMembers() {

@@ -2,9 +2,11 @@ package raftcluster
 
 import (
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
@@ -25,6 +27,8 @@ type Node struct {
 	disk    *disk
 	// oldDisks are the node's files as of earlier crashes.
 	oldDisks []*vfs.MemFS
+	// highWaterMark is stored outside disk.
+	highWaterMark raftlog.HighWaterMark
 	// slowUntil is the end of a period in which the disk is slow.
 	slowUntil time.Duration
 	// hungUntil is the end of a period in which no disk operation completes.
@@ -36,6 +40,8 @@ type Node struct {
 	applyLatency time.Duration
 	// ignoresCreationIDs makes the node read envelopes as release 0.2.0 does.
 	ignoresCreationIDs bool
+	// dropsVoteRequests makes the node lose every election that it starts.
+	dropsVoteRequests bool
 	// host is nil while the node is down.
 	host *host
 }
@@ -101,7 +107,8 @@ func (n *Node) start() {
 	h.core, err = core.NewNode(core.Options{
 		Address: n.address, InitialMembers: c.initialMembers, InitialGroups: c.plans, Fingerprint: n.disk.fingerprint,
 		SegmentBytes: c.segmentBytes, Random: c.world.Random, Logger: slog.New(&traceHandler{c.world, n.address}),
-		ForbidsBootstrap: n.forbidsBootstrap,
+		ForbidsBootstrap: n.forbidsBootstrap, HighWaterMark: n.highWaterMark,
+		StartTimeMicroseconds: uint64(n.ReadWallClock() / 1000),
 	}, h, logState, h.store.ReadAppliedState)
 	world.Check(err)
 	h.tick()
@@ -171,6 +178,9 @@ func (h *host) sendTo(address string, receive func(*host)) {
 }
 
 func (h *host) Send(address string, envelope *multiraftpb.Envelope) {
+	envelope.Messages = slices.DeleteFunc(envelope.Messages, func(message *multiraftpb.Message) bool {
+		return h.dropsVoteRequests && raftpb.MessageType(message.Type) == raftpb.MsgPreVote
+	})
 	encoded, err := envelope.MarshalVT()
 	world.Check(err)
 	h.sendTo(address, func(peer *host) {
@@ -192,6 +202,7 @@ func (h *host) AppendLog(record *multiraftpb.LogRecord, switchesSegment bool) {
 	}
 	h.process.After(h.drawLogLatency(), func() {
 		usedBytes := h.appendRecord()
+		h.highWaterMark = raftlog.HighWaterMark{StartCount: h.core.GetStartCount(), Sequence: h.log.GetSequence()}
 		h.submitInput(func() { h.core.CompleteLogAppend(usedBytes) })
 	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/testing/simulation/world"
 )
 
@@ -19,6 +20,11 @@ func (s *script) loseLastCommit() (oldFiles *vfs.MemFS) {
 	s.nodes[0].crash()
 	s.nodes[2].crash()
 	return oldFiles
+}
+
+// isParticipating reports whether the node has a replica of group that votes and acknowledges.
+func (n *Node) isParticipating(group ids.GroupID) bool {
+	return n.host.replicas[group].status.DescribeTerm().Voter.BootId != 0
 }
 
 func TestN6EmptyDiskDoesNotVote(t *testing.T) {
@@ -58,10 +64,11 @@ func TestN6BlockLevelRollbackIsSeenByAPeer(t *testing.T) {
 		s.commit(0)
 		s.Sleep(time.Second)
 		node.crash()
-		node.disk.MemFS = oldFiles
+		node.rollBackMachine(oldFiles)
+		defer s.disconnectNodes(node, s.nodes[1])()
 		node.start()
-		s.Sleep(time.Second)
-		s.Requiref(s.Counters["created a replica on invitation"] == 2, "the old replicas were not replaced")
+		s.Sleep(3 * time.Second)
+		s.Requiref(!node.isParticipating(0) && !node.isParticipating(1), "an old replica runs without witnesses")
 	})
 }
 
@@ -82,7 +89,7 @@ func TestN6LateRollbackReportSparesNewReplicas(t *testing.T) {
 		for range 50 { // Each start adds a log record.
 			s.runBriefly(node)
 		}
-		node.disk.MemFS = oldFiles
+		node.rollBackMachine(oldFiles)
 		unblock()
 		unblock = s.disconnectNodes(node, s.nodes[2])
 		node.start()
@@ -112,7 +119,7 @@ func (s *script) createReplicaAfterRollback() (unblock func()) {
 	for range 100 { // Each start adds a log record.
 		s.runBriefly(node)
 	}
-	node.disk.MemFS = oldFiles
+	node.rollBackMachine(oldFiles)
 	unblockFirst()
 	unblockSecond()
 	unblock = s.disconnectNodes(node, reporter)
@@ -121,20 +128,20 @@ func (s *script) createReplicaAfterRollback() (unblock func()) {
 	return unblock
 }
 
-// Group 0 loses the disk of node 2, and would never recover if node 1 deleted its replica too.
-func TestN6LateRollbackReportDeletesOnlyOlderReplicas(t *testing.T) {
+// Group 0 loses the disk of node 2, and would never recover if node 1 suspended its replica too.
+func TestN6LateRollbackReportSuspendsOnlyOlderReplicas(t *testing.T) {
 	runScript(t, func(s *script) {
 		unblock := s.createReplicaAfterRollback()
-		creationCount := s.Counters["created a replica on invitation"]
 		s.nodes[1].crash()
 		s.nodes[2].crash()
 		s.nodes[2].disk = newDisk(s.World, vfs.NewCrashableMem())
 		unblock()
+		unblock = s.disconnectNodes(s.nodes[1], s.nodes[0])
 		s.nodes[1].start()
-		s.commit(0)
 		s.Sleep(3 * time.Second)
-		s.Requiref(s.Counters["created a replica on invitation"] == creationCount+1,
-			"the old replica of group 1 was not replaced")
+		s.Requiref(!s.nodes[1].isParticipating(1), "the old replica of group 1 runs without witnesses")
+		unblock()
+		s.commit(0)
 		s.nodes[2].start()
 	})
 }
@@ -150,7 +157,7 @@ func (s *script) checkSecondRollback() {
 	}
 	s.nodes[0].crash()
 	node.crash()
-	node.disk.MemFS = oldFiles
+	node.rollBackMachine(oldFiles)
 	unblock()
 	node.start()
 	s.Sleep(3 * time.Second)
@@ -171,7 +178,7 @@ func TestN6LateRollbackReportHidesNothingFromAnOlderRelease(t *testing.T) {
 	})
 }
 
-// Node 4 first meets node 1 after a report has deleted its old replica of group 1.
+// Node 4 first meets node 1 after a report has suspended its old replica of group 1.
 func TestN6SecondRestoreRevivesNoReportedReplica(t *testing.T) {
 	runScript(t, func(s *script) {
 		node := s.nodes[1]
@@ -188,13 +195,13 @@ func TestN6SecondRestoreRevivesNoReportedReplica(t *testing.T) {
 		s.Requiref(s.FindLeader(0).Node == s.nodes[4], "node 4 does not lead group 0, so node 1 would send it nothing")
 		node.crash()
 
-		node.disk.MemFS = oldFiles
+		node.rollBackMachine(oldFiles)
 		for _, index := range []int{0, 2, 3} {
 			defer s.disconnectNodes(node, s.nodes[index])()
 		}
 		node.start()
 		s.Sleep(3 * time.Second)
-		s.Requiref(!node.host.replicas[1].status.HasReplica, "the deleted replica of group 1 was kept")
+		s.Requiref(!node.isParticipating(1), "the old replica of group 1 runs")
 	})
 }
 
@@ -218,12 +225,12 @@ func TestN6RollbackRevivesNoDeletedReplica(t *testing.T) {
 		s.Requiref(s.FindLeader(1).Node == s.nodes[3], "node 3 does not lead group 1, so node 1 would send it nothing")
 		node.crash()
 
-		node.disk.MemFS = oldFiles
+		node.rollBackMachine(oldFiles)
 		defer s.disconnectNodes(node, s.nodes[0])()
 		defer s.disconnectNodes(node, s.nodes[2])()
 		node.start()
 		s.Sleep(3 * time.Second)
-		s.Requiref(!node.host.replicas[0].status.HasReplica, "the deleted replica of group 0 was kept")
+		s.Requiref(!node.isParticipating(0), "the deleted replica of group 0 runs")
 	})
 }
 

@@ -23,7 +23,7 @@ func (indexMachine) Load(pebble.Reader) error { return nil }
 
 func (indexMachine) Apply(_ *pebble.Batch, index uint64, _ []byte) (any, error) { return index, nil }
 
-// script is a cluster of three nodes and two groups, without random faults.
+// script is a cluster of two groups, without random faults.
 type script struct {
 	*Cluster
 	*world.World
@@ -32,12 +32,14 @@ type script struct {
 
 // runScript runs body on a settled cluster, for several seeds. The cluster must
 // then converge.
-func runScript(t *testing.T, body func(s *script)) {
+func runScript(t *testing.T, body func(s *script)) { runScriptWithReplicas(t, 3, body) }
+
+func runScriptWithReplicas(t *testing.T, replicaCount int, body func(s *script)) {
 	t.Parallel()
 	for seed := range uint64(5) {
 		w := world.New(seed, nil)
 		s := &script{World: w, Cluster: New(w, Options{
-			GroupCount: 2, InitialMemberCount: 3,
+			GroupCount: 2, InitialMemberCount: replicaCount, ReplicaCount: replicaCount,
 			NewStateMachine: func(*Replica) statestore.StateMachine { return indexMachine{} },
 		})}
 		err := w.Run(timeLimitOfScript, func() {

@@ -1,0 +1,36 @@
+package meta
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
+)
+
+func (n *Node) serveReplicaWait(
+	context.Context, *multiraftpb.DescribeWaitRequest,
+) (*multiraftpb.DescribeWaitResponse, error) {
+	return &multiraftpb.DescribeWaitResponse{Description: n.describeReplicaWait()}, nil
+}
+
+// describeReplicaWait says for which nodes this node's replicas wait and why, or returns "".
+func (n *Node) describeReplicaWait() string {
+	waits := n.host.GetWaitStatus()
+	var cause string
+	switch {
+	case len(waits.ErasedAddresses) > 0:
+		cause = "holds a group that has lost its majority"
+	case waits.HasOldDirectory:
+		cause = "has an old or copied data directory"
+	case len(waits.AwaitedAddresses) > 0:
+		cause = "has a torn or damaged last log record"
+	default:
+		return ""
+	}
+	addresses := slices.Concat(waits.ErasedAddresses, waits.AwaitedAddresses)
+	slices.Sort(addresses)
+	return fmt.Sprintf("%s %s, and waits for the disks of %s",
+		n.options.Name, cause, strings.Join(slices.Compact(addresses), " and "))
+}
