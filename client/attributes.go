@@ -85,8 +85,9 @@ func (c *Client) truncatePath(ctx context.Context, path string, size int64) erro
 	if err := c.checkAccess(state, namespacepb.AccessWrite); err != nil {
 		return err
 	}
-	_, err = c.core.Truncate(ctx, c.caller, state.GetInode(), uint64(size))
-	return err
+	file := c.files.AcquireFile(state)
+	defer file.Release()
+	return file.Truncate(ctx, c.caller, size)
 }
 
 // GetXattr returns the value of an extended attribute, or ENODATA.

@@ -9,8 +9,6 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
-	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
-	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
@@ -38,22 +36,4 @@ func (c *Client) CountProjectInodes(ctx context.Context, project uint64) (int64,
 		return err
 	})
 	return inodeCount.Load(), err
-}
-
-// Truncate sets the size of the newest version of a file, and frees the rest of
-// the block that it cuts. The shard does not check permissions for it.
-func (c *Client) Truncate(
-	ctx context.Context, caller *namespacepb.Caller, inode ids.Inode, size uint64,
-) (metaclient.Result, error) {
-	result, err := c.Meta.Truncate(ctx, caller, inode, size)
-	if err != nil {
-		return result, err
-	}
-	trimmed, err := c.Files.TrimLastBlock(ctx, filedata.NewVersion(result.State, result.Epoch))
-	if err != nil {
-		c.Logger.Warn("a truncated file keeps its whole last block", "inode", inode, "error", err)
-	} else if trimmed != nil {
-		result.State, result.Epoch = trimmed.State, trimmed.Version.Epoch
-	}
-	return result, nil
 }

@@ -98,3 +98,15 @@ func (p *steppedProgram) requireNoLine() {
 	case <-time.After(blockedCallDuration):
 	}
 }
+
+// killProcess kills the program's first process, and waits for its exit.
+func (p *steppedProgram) killProcess() {
+	p.t.Helper()
+	require.NoError(p.t, p.command.Process.Kill())
+	require.ErrorContains(p.t, p.command.Wait(), "killed")
+}
+
+func (p *steppedProgram) waitForExit() {
+	p.t.Helper()
+	require.NoError(p.t, p.command.Wait())
+}

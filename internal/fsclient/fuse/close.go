@@ -27,10 +27,10 @@ func (fs *fileSystem) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status 
 	return fs.toStatus(h.Sync(ctx))
 }
 
-// finishEdit completes a change other than a write, whose result is editErr. On a gateway it saves the
-// change.
+// finishEdit completes a change other than a write, whose result is editErr. On a gateway, and for a
+// synchronous handle, it saves the change.
 func (fs *fileSystem) finishEdit(ctx context.Context, h *openfile.Handle, editErr error) error {
-	if editErr != nil || !fs.options.IsGateway {
+	if editErr != nil || !fs.options.IsGateway && !h.IsSynchronous() {
 		return editErr
 	}
 	return h.SyncWithLockedPages(ctx)

@@ -66,11 +66,7 @@ func (fs *fileSystem) truncate(
 			return fs.finishEdit(ctx, h, err)
 		}
 	}
-	result, err := fs.client.Truncate(ctx, fs.getCaller(header), n.inode.number, size)
-	if err == nil {
-		n.inode.file.Observe(result.ToState())
-	}
-	return err
+	return n.inode.file.Truncate(ctx, fs.getCaller(header), int64(size))
 }
 
 // changeAttributes applies changes at once.

@@ -9,13 +9,13 @@ import (
 // one working copy, and only on top of the newest version. So if a file that is being read has other
 // unsaved appends, those are saved. A file without readers causes no such saves.
 
-// hasOnlyWholeAppendsLocked reports whether all unsaved changes are complete appends. It is false during an
-// append that the kernel has split into several requests. A save between them would let the bytes of another
-// appender land inside one write.
+func (w *workingCopy) hasOnlyAppendsLocked() bool {
+	return w.status.Dirty && !w.status.HasPositionalChange && w.failure == nil
+}
+
+// hasOnlyWholeAppendsLocked reports whether all unsaved changes are complete appends.
 func (w *workingCopy) hasOnlyWholeAppendsLocked() bool {
-	hasPartialAppend := func(h *Handle) bool { return h.copy == w && h.partialAppendBytes.Load() != 0 }
-	return w.status.Dirty && !w.status.HasPositionalChange && w.failure == nil &&
-		!slices.ContainsFunc(w.file.handles, hasPartialAppend)
+	return w.hasOnlyAppendsLocked() && w.partialAppend == nil
 }
 
 func (f *File) hasReadersLocked() bool { return slices.ContainsFunc(f.views, (*View).hasReadersLocked) }
@@ -92,7 +92,7 @@ func (h *Handle) AppendPart(
 	if expectsMoreParts = appendedBytes < callLength; expectsMoreParts {
 		h.partialAppendBytes.Store(appendedBytes)
 	}
-	if err = h.Append(ctx, actor, data); err == nil && !h.usesDirectIO {
+	if err = h.appendBytes(ctx, actor, data, expectsMoreParts); err == nil && !h.usesDirectIO {
 		h.recordCachedAppend(kernelOffset, h.GetSize()-int64(len(data)), !expectsMoreParts)
 	}
 	if err == nil && expectsMoreParts {

@@ -7,6 +7,9 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 )
 
 const (
@@ -25,11 +28,17 @@ func (h *Handle) Flush(ctx context.Context, closer Actor) error {
 	h.isFlushed.Store(true)
 	h.lastCloser.Store(uint32(closer.Thread))
 	h.announceMappingAtFlush(closer)
+	h.endPartialAppend(func(p *partialAppend) bool { return p.thread == closer.Thread || procfs.HasExited(p.thread) })
 	held := f.getOwnLock(owner)
 	if held != nil || h.hasRequestedLock.Load() {
 		defer h.announceClose(closer)
 	}
-	if held == nil && (!h.needsSave() || h.isUnrelatedProcess(closer)) {
+	var preceding precedingSaves
+	if held != nil || evaluate(f, h.mayEndLockLocked) {
+		preceding = f.table.listSavesBeforeClose(closer.Thread)
+	}
+	savesHandle := held != nil || h.needsSave() && !h.isUnrelatedProcess(closer)
+	if !savesHandle && preceding.isEmpty() {
 		return nil
 	}
 	done := make(chan struct{})
@@ -37,13 +46,17 @@ func (h *Handle) Flush(ctx context.Context, closer Actor) error {
 		held.release.flushCount.Add(1)
 		defer held.release.recordOrphanedFlush(ctx, done)
 	}
-	return f.runDetached(ctx, evaluate(f, h.listCopiesLocked), func(ctx context.Context) (err error) {
+	h.runningFlushes.Add(1)
+	copies := slices.Concat(evaluate(f, h.listCopiesLocked), preceding.copies)
+	return f.runDetached(ctx, copies, func(ctx context.Context) (err error) {
+		defer h.runningFlushes.Done()
 		defer close(done)
+		preceding.finishSaves(ctx)
 		if held != nil {
 			defer held.release.flushCount.Add(-1)
 			err = h.saveLockedWrites(ctx, owner)
 		}
-		if h.IsWritable() {
+		if savesHandle && h.IsWritable() {
 			err = cmp.Or(err, h.Sync(ctx))
 		}
 		// The client repeats an unlock that fails, so the close does not report that failure.
@@ -59,10 +72,14 @@ func (h *Handle) Flush(ctx context.Context, closer Actor) error {
 func (h *Handle) Close(ctx context.Context) (err error) {
 	h.isClosing.Store(true)
 	if h.needsSave() {
+		h.orphanMapping()
 		if evaluate(h.file, func() bool { return h.view.mapping.lock != nil }) {
 			defer h.view.beginWriteback(ctx)() // The save may take longer than lookups wait for that lock.
 		}
-		err = h.save(ctx)
+		if err = h.save(ctx); errors.Is(err, filedata.ErrConflict) {
+			h.file.reportDroppedSave()
+			err = nil
+		}
 	}
 	return cmp.Or(err, h.Discard(ctx))
 }
@@ -70,6 +87,10 @@ func (h *Handle) Close(ctx context.Context) (err error) {
 // Discard is Close without the save. Only one of the two may be called, once.
 func (h *Handle) Discard(ctx context.Context) error {
 	f := h.file
+	if evaluate(f, h.mayEndLockLocked) {
+		ctx.Done() // It tells the mount that the request may block.
+		h.runningFlushes.Wait()
+	}
 	h.waitForOrphanedFlushes(ctx)
 	err := f.releaseLocks(ctx, func(_ lockOwner, held *heldLock) bool { return held.handle == h })
 	f.table.lockHolders.removeHandle(h)

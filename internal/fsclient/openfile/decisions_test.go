@@ -2,6 +2,7 @@ package openfile
 
 import (
 	"math"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -111,7 +112,7 @@ func TestRow3Conflicts(t *testing.T) {
 
 func TestRow3MergesOnlyOverAChainOfLocalSaves(t *testing.T) {
 	makeSave := func(id, parentID uint64, start int64) localSave {
-		return localSave{id, parentID, makeWrite(start, start+1, 1), new(footprint)}
+		return localSave{id, id, parentID, makeWrite(start, start+1, 1)}
 	}
 	history := saveHistory{makeSave(2, 1, 10), makeSave(3, 2, 20), makeSave(5, 4, 30), makeSave(6, 1, 40)}
 	for name, c := range map[string]struct {
@@ -125,32 +126,56 @@ func TestRow3MergesOnlyOverAChainOfLocalSaves(t *testing.T) {
 		"another client's save":          {3, 5, 0, nil},
 		"a save that has missed my base": {5, 6, 0, nil},
 	} {
-		foreign, canMerge := history.findForeignRanges(makeWrite(c.ownStart, c.ownStart+1, 2), c.baseID, c.newestID)
-		require.Equal(t, c.expected != nil, canMerge, name)
-		if canMerge {
-			require.Equal(t, c.expected, foreign, name)
-		}
+		own := makeTruncation(0, 1)
+		own.addWrite(c.ownStart, c.ownStart+1, 1)
+		foreign, decision := history.findForeignRanges(own, c.baseID, c.newestID)
+		require.Equal(t, c.expected != nil, decision == mergeMissedSaves, name)
+		require.Equal(t, c.expected == nil, decision == replaceMissedSaves, name)
+		require.Equal(t, c.expected, foreign, name)
 	}
 }
 
 func TestRow3StateIsBounded(t *testing.T) {
 	var scattered footprint
-	for index := range int64(maxFootprintRanges + 1) {
-		scattered.addWrite(2*index, 2*index+1, 1)
-		scattered.addTruncation(index, 2)
+	for index := range int64(maxFootprintEntries + 1) {
+		scattered.addWrite(2*index, 2*index+1, uint64(index))
+		scattered.addTruncation(2*index+2, uint64(index+1))
 	}
-	require.Equal(t, makeRanges(0, 2*maxFootprintRanges+1), scattered.written)
-	require.LessOrEqual(t, len(scattered.truncations), maxTruncations)
-	require.True(t, scattered.truncatesWritesOf(makeWrite(0, 1, 1)))
+	require.Equal(t, slices.Repeat([]int{maxFootprintEntries}, 3),
+		[]int{len(scattered.getWrittenRanges()), len(scattered.writeEnds), len(scattered.truncations)})
+	for start, expected := range map[int64]mergeDecision{0: replaceMissedSaves, 1: refuseSave} {
+		_, decision := saveHistory{{2, 2, 1, &scattered}}.findForeignRanges(makeWrite(start, start+1, 0), 1, 2)
+		require.Equal(t, expected, decision, "a write at offset %d", start)
+	}
 
-	var oneWriter, manyWriters saveHistory
-	origin := makeWrite(0, 1, 1)
-	for id := range uint64(maxRecordedSaves + 1) {
-		oneWriter = oneWriter.addSave(localSave{id + 1, id, origin, origin}, []uint64{0})
-		manyWriters = manyWriters.addSave(localSave{id + 1, id, origin, new(footprint)}, []uint64{0})
+	const saveCount, laterBaseID = 10_000, 5000
+	var history saveHistory
+	for id := range uint64(saveCount) {
+		changes := makeWrite(2*int64(id), 2*int64(id)+1, 0)
+		history = history.addSave(localSave{id + 1, id + 1, id, changes}, []uint64{min(id, laterBaseID), 0})
 	}
-	require.Equal(t, saveHistory{{maxRecordedSaves + 1, 0, origin, origin}}, oneWriter)
-	require.Len(t, manyWriters, maxRecordedSaves)
+	require.LessOrEqual(t, len(history), separateSaveCount+1)
+	for _, c := range []struct {
+		baseID   uint64
+		start    int64
+		expected mergeDecision
+	}{
+		{0, 1, mergeMissedSaves},
+		{0, 0, replaceMissedSaves},
+		{laterBaseID, 2*laterBaseID - 2, mergeMissedSaves},
+		{laterBaseID, 2 * laterBaseID, replaceMissedSaves},
+		{laterBaseID + 1, 1, refuseSave},
+	} {
+		_, decision := history.findForeignRanges(makeWrite(c.start, c.start+1, 0), c.baseID, saveCount)
+		require.Equal(t, c.expected, decision, "%+v", c)
+	}
+}
+
+func TestRow3TruncationSparesLaterWrites(t *testing.T) {
+	written := makeWrite(0, 4, 0)
+	written.addWrite(8, 12, 1)
+	require.False(t, written.conflictsWith(makeTruncation(8, 1)))
+	require.True(t, written.conflictsWith(makeTruncation(8, 2)))
 }
 
 func TestRow4Coverage(t *testing.T) {

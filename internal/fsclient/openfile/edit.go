@@ -22,6 +22,8 @@ type change struct {
 	blocksPages bool
 	// isOpenTruncation is set for an O_TRUNC that is not saved at once.
 	isOpenTruncation bool
+	// expectsMoreParts is set for each request of an append but the last.
+	expectsMoreParts bool
 }
 
 // WriteAt writes data at offset.
@@ -53,7 +55,14 @@ func (h *Handle) WriteBack(ctx context.Context, data []byte, offset int64) error
 
 // Append writes data at the end. A save of nothing but appends adds them to the newest version (F4).
 func (h *Handle) Append(ctx context.Context, actor Actor, data []byte) error {
-	appending := change{actor: actor, offset: appendOffset, blocksPages: !h.usesDirectIO}
+	return h.appendBytes(ctx, actor, data, false)
+}
+
+func (h *Handle) appendBytes(ctx context.Context, actor Actor, data []byte, expectsMoreParts bool) error {
+	h.saveTruncationsBeforeAppend(ctx)
+	appending := change{
+		actor: actor, offset: appendOffset, blocksPages: !h.usesDirectIO, expectsMoreParts: expectsMoreParts,
+	}
 	return h.runVisibleAppend(ctx, func() error {
 		return h.edit(ctx, appending, func(w *workingCopy) error {
 			w.recordWrite(w.writer.GetStatus().Size, int64(len(data)))
@@ -64,6 +73,7 @@ func (h *Handle) Append(ctx context.Context, actor Actor, data []byte) error {
 
 // Truncate shortens or zero-extends the working copy.
 func (h *Handle) Truncate(ctx context.Context, actor Actor, size int64) error {
+	h.file.saveAppendsBeforeTruncation(ctx, h)
 	return h.edit(ctx, change{actor: actor, offset: size, blocksPages: true}, func(w *workingCopy) error {
 		// The stores to a mapping cannot fail, so the call that makes room for them reserves their quota.
 		mayBeMapped := h.isReadable() && h.file.table.cache != nil
@@ -197,6 +207,7 @@ func (w *workingCopy) recordEditLocked(c change, view *View) {
 	w.unshared.hasStores = w.unshared.hasStores || c.isWriteback
 	w.pending.recordEdit(c.actor.Caller)
 	w.handOff.recordEdit(c.actor.Thread)
+	w.recordAppendPartLocked(c, w.status.Size-previous.Size)
 	view.cache.hasCopyPages = view.cache.hasCopyPages || c.blocksPages && view.mapping.copy == w
 	w.markPagesStaleLocked(min(c.offset, previous.Size), view)
 	if w.status.Size > previous.Size {
@@ -207,7 +218,7 @@ func (w *workingCopy) recordEditLocked(c change, view *View) {
 // The caller of the following methods holds w.mu.
 
 func (w *workingCopy) recordWrite(offset, length int64) {
-	w.footprint.addWrite(offset, offset+length, w.file.editSequence.Add(1))
+	w.footprint.addWrite(offset, offset+length, w.file.editSequence.Load())
 }
 
 func (w *workingCopy) truncate(size int64) error {

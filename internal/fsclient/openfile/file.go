@@ -23,7 +23,7 @@ type File struct {
 
 	// lockMu orders the client's lock calls. It is not held while waiting for a conflict to end.
 	lockMu sync.Mutex
-	// saveMu is held from before a commit other than an append until newest has its result.
+	// saveMu is held from before each commit of this client until newest has its result.
 	saveMu ioMutex
 	// appendMu orders the appends to a file that has readers.
 	appendMu ioMutex

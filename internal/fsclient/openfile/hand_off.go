@@ -127,9 +127,9 @@ func (v *View) acceptHandOffs(ctx context.Context, request OpenRequest) []handOf
 		// An open that joins the writer's mapping shares its bytes anyway (exception 2).
 		return !h.view.mapping.isShared() || h.view != v && f.role == roleNone
 	}
-	handOffs := f.findHandOffs(request.Thread, isRelevant)
-	for index := range handOffs {
-		accepted, w := &handOffs[index], handOffs[index].source
+	var handOffs []handOff
+	for _, accepted := range f.findHandOffs(request.Thread, isRelevant) {
+		w := accepted.source
 		if w.writeBackMappings() {
 			accepted.editCount = evaluate(f, func() uint64 { return w.handOff.editCount })
 		}
@@ -137,17 +137,23 @@ func (v *View) acceptHandOffs(ctx context.Context, request OpenRequest) []handOf
 			// The source reports a failure at its close.
 			_ = w.runIfOpen(ctx, func() error { return w.saveForRecipient(ctx, accepted.editCount) })
 		}
+		// The recipient's save must not supersede bytes that it has neither truncated nor received.
+		if request.isTruncating() || !evaluate(f, func() bool { return w.status.Dirty && !w.isOnlyTruncated }) {
+			handOffs = append(handOffs, accepted)
+		}
 	}
 	return handOffs
 }
 
-// saveForRecipient saves w unless it has changed since the hand-off. The caller holds w.mu.
+// saveForRecipient saves w unless it has changed since the hand-off, or would replace a version that is later than
+// all its changes. The caller holds w.mu.
 func (w *workingCopy) saveForRecipient(ctx context.Context, editCount uint64) error {
 	f := w.file
 	isOutdated := func() bool {
-		_, canMerge := f.saves.findForeignRanges(w.footprint, w.status.Base.ID, f.getNewestIDLocked())
-		return w.handOff.editCount != editCount ||
-			w.status.HasPositionalChange && !canMerge && !w.followsRecipientLocked()
+		_, decision := f.saves.findForeignRanges(w.footprint, w.status.Base.ID, f.getNewestIDLocked())
+		isLater := w.followsRecipientLocked() || w.status.ModifyTime > f.newest.Attributes.CtimeNs
+		return w.handOff.editCount != editCount || w.partialAppend != nil ||
+			w.status.HasPositionalChange && decision != mergeMissedSaves && !isLater
 	}
 	if evaluate(f, isOutdated) {
 		return nil

@@ -56,6 +56,8 @@ type Handle struct {
 	lastCloser atomic.Uint32
 	// These are set by the first Flush, by the start of Close, and by the first lock call.
 	isFlushed, isClosing, hasRequestedLock atomic.Bool
+	// runningFlushes counts the Flush calls whose work is running. That work outlives a killed caller.
+	runningFlushes sync.WaitGroup
 	// partialAppendBytes is the length so far of an append whose further requests are expected, or 0.
 	partialAppendBytes atomic.Int64
 	// writebackCount counts the writes of mapped pages since the last save, or the last
@@ -75,6 +77,9 @@ func (h *Handle) KeepsPages() bool { return h.keepsPages }
 
 // IsWritable reports whether the handle can change the file.
 func (h *Handle) IsWritable() bool { return IsWritable(h.flags) }
+
+// IsSynchronous reports whether the handle has O_SYNC or O_DSYNC.
+func (h *Handle) IsSynchronous() bool { return h.flags&syscall.O_DSYNC != 0 }
 
 func (h *Handle) isReadable() bool { return h.flags&syscall.O_ACCMODE != syscall.O_WRONLY }
 

@@ -68,7 +68,14 @@ func (w *workingCopy) saveLog(ctx context.Context) error {
 	if _, err := w.writer.ReadAt(ctx, unsaved, status.Base.Size); err != nil {
 		return err
 	}
-	count := countLogBytes(unsaved, !status.HasPositionalChange)
+	completed := unsaved
+	if partial := evaluate(w.file, func() *partialAppend { return w.partialAppend }); partial != nil {
+		if status.HasPositionalChange {
+			return nil
+		}
+		completed = unsaved[:int64(len(unsaved))-partial.length]
+	}
+	count := countLogBytes(completed, !status.HasPositionalChange)
 	if count == 0 {
 		return nil
 	}

@@ -260,6 +260,7 @@ func (v *View) attachWriterLocked(ctx context.Context, h *Handle, request prepar
 }
 
 func (h *Handle) truncateAtOpen(ctx context.Context, actor Actor) error {
+	h.file.saveAppendsBeforeTruncation(ctx, h)
 	// An unsaved truncation would make the first save replace what others append (F4).
 	isSavedAtOnce := h.flags&syscall.O_APPEND != 0 || h.file.table.isGateway
 	truncation := change{actor: actor, isOpenTruncation: !isSavedAtOnce}

@@ -75,8 +75,11 @@ func (f *File) holdLock(ctx context.Context, class namespacepb.LockClass, waitFo
 	go func() {
 		// Each lock has its own owner, because its unlock may overlap the next lock call.
 		owner, meta := lockOwner{class: class, id: rand.Uint64()}, f.table.client.Meta
-		if _, err := meta.SetLock(ctx, f.number, owner.newLock(namespacepb.LockType_LOCK_TYPE_SHARED)); err != nil {
+		result, err := meta.SetLock(ctx, f.number, owner.newLock(namespacepb.LockType_LOCK_TYPE_SHARED))
+		if err != nil {
 			f.table.logger.Warn("other mounts will not wait for the save of a mapping", "inode", f.number, "error", err)
+		} else if result.State.GetVersion().GetNumber() > evaluate(f, f.getNewestIDLocked) {
+			f.Observe(result.ToState()) // An orphaned save may replace a version from before its writeback.
 		}
 		markReady()
 		waitForEnd()

@@ -88,7 +88,7 @@ func (h *Handle) listCopiesLocked() []*workingCopy {
 // saveAndRelease saves copies, and drops a reference to each. It returns the first error.
 func saveAndRelease(ctx context.Context, copies []*workingCopy) (firstErr error) {
 	for _, w := range copies {
-		if err := w.runExclusively(ctx, func() error { return w.save(ctx) }); firstErr == nil {
+		if err := w.saveCompletedCalls(ctx, func() bool { return true }); firstErr == nil {
 			firstErr = err
 		}
 		w.release()
@@ -109,10 +109,11 @@ func (w *workingCopy) saveOrYield(ctx context.Context, truncationYields bool) er
 		return err
 	}
 	isConditional := truncationYields && evaluate(w.file, func() bool { return w.isOnlyTruncated })
-	if err := w.commit(ctx, filedata.SaveOptions{IsConditional: isConditional}); !errors.Is(err, filedata.ErrConflict) {
-		return err
+	err := w.commit(ctx, filedata.SaveOptions{IsConditional: isConditional})
+	if isConditional && errors.Is(err, filedata.ErrConflict) {
+		return nil
 	}
-	return nil
+	return err
 }
 
 // saveTruncations saves pending truncations before an open with O_APPEND. The appender's save would otherwise
@@ -148,11 +149,11 @@ func (w *workingCopy) commit(ctx context.Context, options filedata.SaveOptions) 
 	if failure := evaluate(f, func() error { return w.failure }); failure != nil || !status.Dirty {
 		return failure
 	}
+	if err := f.saveMu.lock(ctx); err != nil {
+		return err
+	}
+	defer f.saveMu.unlock()
 	if status.HasPositionalChange {
-		if err := f.saveMu.lock(ctx); err != nil {
-			return err
-		}
-		defer f.saveMu.unlock()
 		if !options.IsConditional {
 			if err := w.mergeDisjointSaves(ctx); err != nil {
 				return err
@@ -198,6 +199,7 @@ func (w *workingCopy) recordSaveLocked(saved *filedata.SaveResult, unsavedBytes 
 	}
 	if unsavedBytes == 0 {
 		w.writers = nil
+		w.endPartialAppendLocked()
 	}
 	w.recordFootprintLocked(previous, saved, unsavedBytes)
 	w.clearLockSessionLocked()

@@ -30,6 +30,8 @@ type Table struct {
 
 	// files maps an ids.Inode to its *File. openFiles is the set of those with handles.
 	files, openFiles sync.Map
+	// orphanedSaves is the set of each running *orphanedSave.
+	orphanedSaves sync.Map
 
 	lockHolders lockHolders
 }

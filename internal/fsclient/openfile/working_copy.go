@@ -18,7 +18,6 @@ type workingCopy struct {
 	// skipsRemoteCheck is set if the first write does not depend on what another client has
 	// saved since the open.
 	skipsRemoteCheck bool
-	orphan           orphanState
 
 	// mu serializes edits, saves and changes of the base version, and guards footprint.
 	mu        ioMutex
@@ -39,7 +38,10 @@ type workingCopy struct {
 	pending  pendingAttributes
 	preview  *preview
 	handOff  handOffState
+	orphan   orphanState
 	unshared unsharedState
+	// partialAppend is nil unless the last edit is a part of an append other than its last.
+	partialAppend *partialAppend
 	// dirtyTime is when the oldest unsaved change was made, or last examined as a log.
 	dirtyTime time.Time
 	// refreshTime is when fstat last read the inode from its shard.
@@ -200,6 +202,7 @@ func (w *workingCopy) recordReset(base metaclient.State) {
 	w.pending, w.isOnlyTruncated, w.handOff.isSuperseded = pendingAttributes{}, false, false
 	if w.status.Dirty { // A clean copy may be moving for the edit of a writer that is already recorded.
 		w.writers = nil
+		w.endPartialAppendLocked()
 	}
 	w.recordNewBaseLocked(base)
 }

@@ -42,6 +42,21 @@ func (w *workingCopy) listEditorsLocked() (processes []procfs.ThreadID) {
 	return slices.Compact(processes)
 }
 
+// wasWrittenByLocked reports whether w has unsaved changes of process. Process 0 stands for unknown writers.
+func (w *workingCopy) wasWrittenByLocked(process procfs.ThreadID) bool {
+	for writer := range w.writers {
+		if writer.process == process {
+			return true
+		}
+	}
+	return false
+}
+
+// hasMappedStoresLocked reports whether the unsaved changes may include stores to a mapping.
+func (w *workingCopy) hasMappedStoresLocked() bool {
+	return w.unshared.hasStores && w.wasWrittenByLocked(0)
+}
+
 // hasWriterLocked reports whether isSelected accepts a writer that has unsaved changes through h.
 func (h *Handle) hasWriterLocked(isSelected func(writerID) bool) bool {
 	for _, w := range h.listCopiesLocked() {

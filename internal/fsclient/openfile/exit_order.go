@@ -1,0 +1,106 @@
+package openfile
+
+import (
+	"context"
+	"slices"
+
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
+)
+
+// A lock can protect any other file, and an exit closes descriptors in an order that the program does not choose.
+// So the locks of an exiting process end only after all the saves that its exit makes. A process that releases a
+// lock also waits for the orphaned saves of its descendants, whose exit it may have seen.
+
+// orphanedSave is the work of runDetached whose caller was killed.
+type orphanedSave struct {
+	// ancestry has the caller's process, its parent, and so on.
+	ancestry []procfs.ThreadID
+	done     <-chan struct{}
+}
+
+// recordOrphanedSave records, until done is closed, a save whose caller in ctx was killed and has not exited yet.
+func (t *Table) recordOrphanedSave(ctx context.Context, done <-chan struct{}) {
+	save := &orphanedSave{done: done}
+	for _, thread := range getThreads(ctx) {
+		save.ancestry = append(save.ancestry, procfs.ListAncestry(thread)...)
+	}
+	t.orphanedSaves.Store(save, nil)
+	go func() {
+		<-done
+		t.orphanedSaves.Delete(save)
+	}()
+}
+
+// precedingSaves are the saves, of any files, that must end before a lock does.
+type precedingSaves struct {
+	// copies has no references.
+	copies   []*workingCopy
+	orphaned []*orphanedSave
+}
+
+// listOrphanedSaves returns the orphaned saves of the process of thread and of its descendants.
+func (t *Table) listOrphanedSaves(thread procfs.ThreadID) (saves precedingSaves) {
+	for key := range t.orphanedSaves.Range {
+		if save := key.(*orphanedSave); slices.Contains(save.ancestry, procfs.FindProcess(thread)) {
+			saves.orphaned = append(saves.orphaned, save)
+		}
+	}
+	return saves
+}
+
+// listSavesBeforeClose returns the saves that precede a close by thread which may end a lock.
+func (t *Table) listSavesBeforeClose(thread procfs.ThreadID) precedingSaves {
+	saves := t.listOrphanedSaves(thread)
+	if procfs.IsExiting(thread) {
+		process := procfs.FindProcess(thread)
+		saves.copies = t.listEditedCopies(func(w *workingCopy) bool { return w.isSavedAtExitLocked(process) })
+	}
+	return saves
+}
+
+// listEditedCopies returns those working copies with writers, of all files, that isSelectedLocked accepts.
+func (t *Table) listEditedCopies(isSelectedLocked func(*workingCopy) bool) (copies []*workingCopy) {
+	for key := range t.openFiles.Range {
+		f := key.(*File)
+		f.mu.Lock()
+		for _, w := range f.copies {
+			if len(w.writers) > 0 && isSelectedLocked(w) {
+				copies = append(copies, w)
+			}
+		}
+		f.mu.Unlock()
+	}
+	return copies
+}
+
+// isSavedAtExitLocked reports whether process has written to w, or has opened a handle that may be its mapping.
+func (w *workingCopy) isSavedAtExitLocked(process procfs.ThreadID) bool {
+	return w.wasWrittenByLocked(process) || w.hasMappedStoresLocked() &&
+		slices.ContainsFunc(w.file.handles, func(h *Handle) bool {
+			return h.view.mapping.copy == w && h.openerProcess == process
+		})
+}
+
+func (s precedingSaves) isEmpty() bool { return len(s.copies) == 0 && len(s.orphaned) == 0 }
+
+// finishSaves returns when the saves have ended. The handles of a copy report its failure.
+func (s precedingSaves) finishSaves(ctx context.Context) {
+	for _, w := range s.copies {
+		w.writeBackMappings()
+		_ = w.runIfOpen(ctx, func() error { return w.save(ctx) })
+		w.file.SynchronizeViews(ctx)
+	}
+	for _, save := range s.orphaned {
+		<-save.done
+	}
+}
+
+// mayEndLockLocked reports whether the Close of h would end a lock.
+func (h *Handle) mayEndLockLocked() bool {
+	for _, held := range h.file.locks {
+		if held.handle == h {
+			return true
+		}
+	}
+	return false
+}

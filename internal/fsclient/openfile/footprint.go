@@ -1,0 +1,150 @@
+package openfile
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
+)
+
+const (
+	// maxFootprintEntries bounds each list of a footprint.
+	maxFootprintEntries = 1 << 21
+	// minUnsortedRanges is how many writes a footprint collects, at least, before it sorts them.
+	minUnsortedRanges = 1024
+)
+
+// footprint is what one writer, or several, have changed since their opens.
+type footprint struct {
+	// written is never modified, so snapshots share it. unsorted has the later writes.
+	written  filedata.RangeSet
+	unsorted []filedata.Range
+	// writeEnds has each increase of the highest end of any write. truncations omits those that a later
+	// truncation to a smaller size includes. Both lists are ordered by offset and by sequence.
+	writeEnds, truncations []sequencedOffset
+	hasUnsavedTruncation   bool
+	// hasAppend is set for saves of O_APPEND writes.
+	hasAppend bool
+	// isIncomplete is set if entries beyond maxFootprintEntries were dropped.
+	isIncomplete bool
+}
+
+// sequencedOffset is an offset with the value of File.editSequence, which each truncation increments first.
+type sequencedOffset struct {
+	offset   int64
+	sequence uint64
+}
+
+// conflictsWith reports whether the two footprints are known to have changed the same byte. A truncation
+// conflicts only with bytes that were written before it.
+func (p *footprint) conflictsWith(other *footprint) bool {
+	return p.getWrittenRanges().Overlaps(other.getWrittenRanges()) ||
+		p.truncatesWritesOf(other) || other.truncatesWritesOf(p)
+}
+
+func (p *footprint) truncatesWritesOf(other *footprint) bool {
+	ends := other.writeEnds
+	return slices.ContainsFunc(p.truncations, func(truncation sequencedOffset) bool {
+		index := sort.Search(len(ends), func(index int) bool { return ends[index].offset > truncation.offset })
+		return index < len(ends) && ends[index].sequence < truncation.sequence
+	})
+}
+
+func (p *footprint) addWrite(start, end int64, sequence uint64) {
+	if start >= end {
+		return
+	}
+	p.addWriteEnd(end, sequence)
+	if last := len(p.unsorted) - 1; last >= 0 && p.unsorted[last].End == start {
+		p.unsorted[last].End = end
+		return
+	}
+	p.unsorted = append(p.unsorted, filedata.Range{Start: start, End: end})
+	if len(p.unsorted) > minUnsortedRanges+len(p.written)/2 {
+		p.getWrittenRanges()
+	}
+}
+
+func (p *footprint) addWriteEnd(end int64, sequence uint64) {
+	switch last := len(p.writeEnds) - 1; {
+	case last >= 0 && p.writeEnds[last].offset >= end:
+	case last >= 0 && p.writeEnds[last].sequence == sequence:
+		p.writeEnds[last].offset = end
+	default:
+		p.writeEnds = limitEntries(p, append(p.writeEnds, sequencedOffset{end, sequence}))
+	}
+}
+
+func (p *footprint) addTruncation(size int64, sequence uint64) {
+	count := sort.Search(len(p.truncations), func(index int) bool { return p.truncations[index].offset >= size })
+	p.truncations = limitEntries(p, append(p.truncations[:count], sequencedOffset{size, sequence}))
+	p.hasUnsavedTruncation = true
+}
+
+// limitEntries returns the part of list that p keeps.
+func limitEntries[List ~[]Entry, Entry any](p *footprint, list List) List {
+	p.isIncomplete = p.isIncomplete || len(list) > maxFootprintEntries
+	return list[:min(len(list), maxFootprintEntries)]
+}
+
+// getWrittenRanges moves p.unsorted into p.written, and returns that.
+func (p *footprint) getWrittenRanges() filedata.RangeSet {
+	if len(p.unsorted) > 0 {
+		slices.SortFunc(p.unsorted, func(a, b filedata.Range) int { return cmp.Compare(a.Start, b.Start) })
+		p.written, p.unsorted = limitEntries(p, uniteRanges(p.written, p.unsorted)), nil
+	}
+	return p.written
+}
+
+// uniteRanges returns, in linear time, a new set with the bytes of two lists that are sorted by Start.
+func uniteRanges(first, second []filedata.Range) filedata.RangeSet {
+	union := make(filedata.RangeSet, 0, max(len(first), len(second))+1)
+	for len(first)+len(second) > 0 {
+		if len(first) == 0 || len(second) > 0 && second[0].Start < first[0].Start {
+			first, second = second, first
+		}
+		if last := len(union) - 1; last >= 0 && first[0].Start <= union[last].End {
+			union[last].End = max(union[last].End, first[0].End)
+		} else {
+			union = append(union, first[0])
+		}
+		first = first[1:]
+	}
+	return union
+}
+
+// uniteFootprints returns a footprint that conflicts with whatever a or b does.
+func uniteFootprints(a, b *footprint) *footprint {
+	written := uniteRanges(a.getWrittenRanges(), b.getWrittenRanges())
+	union := &footprint{hasAppend: a.hasAppend || b.hasAppend, isIncomplete: a.isIncomplete || b.isIncomplete}
+	union.written = limitEntries(union, written)
+	for _, end := range sortBySequence(a.writeEnds, b.writeEnds) {
+		union.addWriteEnd(end.offset, end.sequence)
+	}
+	for _, truncation := range sortBySequence(a.truncations, b.truncations) {
+		union.addTruncation(truncation.offset, truncation.sequence)
+	}
+	return union
+}
+
+func sortBySequence(lists ...[]sequencedOffset) []sequencedOffset {
+	sorted := slices.Concat(lists...)
+	slices.SortFunc(sorted, func(a, b sequencedOffset) int { return cmp.Compare(a.sequence, b.sequence) })
+	return sorted
+}
+
+func (p *footprint) cloneWithoutRanges() *footprint {
+	cloned := *p
+	cloned.written, cloned.unsorted = nil, nil
+	cloned.writeEnds, cloned.truncations = slices.Clone(p.writeEnds), slices.Clone(p.truncations)
+	return &cloned
+}
+
+// takeSnapshot returns a copy of p that later changes do not affect.
+func (p *footprint) takeSnapshot() *footprint {
+	written := p.getWrittenRanges()
+	snapshot := p.cloneWithoutRanges()
+	snapshot.written = written
+	return snapshot
+}
