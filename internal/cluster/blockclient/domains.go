@@ -64,19 +64,30 @@ func (q *quorum) findLostDomains(now time.Time) {
 	})
 }
 
+// recordDomainRecovery discards the earlier signs of unreachable nodes if acknowledged shows that a node
+// or a domain is back. The fault may have been the client's own, and then the other domains are back too.
+func (q *quorum) recordDomainRecovery(acknowledged *attempt, now time.Time) {
+	if q.isInLostDomain(acknowledged.node) || slices.Contains(q.failed, acknowledged.node.ID) ||
+		acknowledged.isHedged && len(q.succeeded) == 0 && len(q.lostDomains) > 0 {
+		q.failed, q.recoveryTime = nil, now
+		q.findLostDomains(now)
+	}
+}
+
 // isUnreachable reports whether node is not expected to answer. An unresponsive node has
 // the rest of its domain probed, so that a write need not wait for each in turn.
 func (q *quorum) isUnreachable(node *placement.Node, now time.Time) bool {
-	if node.Down || slices.Contains(q.failed, node.ID) || q.tracker.isHung(node.ID, now) {
+	if node.Down || slices.Contains(q.failed, node.ID) || q.recoveryTime.IsZero() && q.tracker.isHung(node.ID, now) {
 		return true
 	}
 	var isSuspect bool
 	for _, running := range q.inFlight {
 		age := now.Sub(running.startTime)
-		if running.isHedged && running.node.ID == node.ID && age >= q.getStalledDelay() {
+		if running.isHedged && running.node.ID == node.ID && min(age, now.Sub(q.recoveryTime)) >= q.getStalledDelay() {
 			return true
 		}
 		isSuspect = isSuspect || running.isHedged && running.node.SharesDomain(node) && age >= probeDelay
 	}
-	return !q.client.prober.isResponsive(node.Address, isSuspect)
+	prober := q.client.prober
+	return !prober.isResponsive(node.Address, isSuspect) && prober.hasFailedSince(node.Address, q.recoveryTime)
 }

@@ -38,7 +38,8 @@ type prober struct {
 // probe is the state of one address.
 type probe struct {
 	isInFlight, hasFailed bool
-	endTime               time.Time
+	// startTime is that of the probe that set hasFailed.
+	startTime, endTime time.Time
 }
 
 func (p probe) isExpired(now time.Time) bool {
@@ -57,10 +58,18 @@ func (p *prober) isResponsive(address string, isSuspect bool) bool {
 		if len(p.probes) >= maxProbedAddressCount {
 			maps.DeleteFunc(p.probes, func(_ string, other probe) bool { return other.isExpired(now) })
 		}
-		p.probes[address] = probe{isInFlight: true, hasFailed: last.hasFailed}
+		p.probes[address] = probe{isInFlight: true, hasFailed: last.hasFailed, startTime: last.startTime}
 		go p.runProbe(address)
 	}
 	return !last.hasFailed
+}
+
+// hasFailedSince reports whether the last probe of address began after since and has failed.
+func (p *prober) hasFailedSince(address string, since time.Time) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	last := p.probes[address]
+	return last.hasFailed && last.startTime.After(since)
 }
 
 // hasJustAnswered reports whether a probe of address has succeeded within probeInterval.
@@ -72,6 +81,7 @@ func (p *prober) hasJustAnswered(address string) bool {
 }
 
 func (p *prober) runProbe(address string) {
+	startTime := time.Now()
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	go cancelAfterObservedTime(ctx, probeTimeout, cancel)
@@ -83,7 +93,7 @@ func (p *prober) runProbe(address string) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.probes[address] = probe{hasFailed: err != nil, endTime: time.Now()}
+	p.probes[address] = probe{hasFailed: err != nil, startTime: startTime, endTime: time.Now()}
 }
 
 // cancelAfterObservedTime calls cancel after timeout, unless ctx ends first. It

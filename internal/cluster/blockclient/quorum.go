@@ -85,8 +85,12 @@ type quorum struct {
 	// hasTrialToken lets the operation hedge each attempt that reaches trialDelay.
 	hasTrialToken bool
 
-	// failed holds the nodes on which an attempt has ended without an answer.
+	// failed holds the nodes on which an attempt since recoveryTime has ended without an answer.
 	failed []ids.NodeID
+	// recoveryTime is when a domain with failures last answered again, or zero.
+	recoveryTime time.Time
+	// full holds the nodes whose latest attempt was refused for lack of space.
+	full []*placement.Node
 	// lostDomains holds a node of each failure domain that a write cannot reach.
 	lostDomains []*placement.Node
 
@@ -271,6 +275,7 @@ func (q *quorum) getNextEventTime(deadline time.Time) time.Time {
 
 func (q *quorum) recordResult(finished *attempt) {
 	q.inFlight = slices.DeleteFunc(q.inFlight, func(a *attempt) bool { return a == finished })
+	q.full = slices.DeleteFunc(q.full, func(node *placement.Node) bool { return node.ID == finished.node.ID })
 	now := time.Now()
 	if finished.err != nil {
 		q.recordError(finished, now)
@@ -289,6 +294,7 @@ func (q *quorum) recordResult(finished *attempt) {
 			running.isLate = running.isHedged // Compare the others with this latency.
 		}
 	}
+	q.recordDomainRecovery(finished, now)
 	// A write may be acknowledged after a pass with a newer map has begun.
 	isOutdated := q.isWrite() && finished.mapVersion != q.clusterMap.Version() &&
 		isAcknowledgementStale(finished.node, q.listNodes(q.clusterMap))
@@ -318,7 +324,11 @@ func (q *quorum) recordError(finished *attempt, now time.Time) {
 	default:
 		q.lastFailure = finished.err
 	}
-	if kind == fserr.Unavailable && !slices.Contains(q.failed, finished.node.ID) {
+	if kind == fserr.NoSpace {
+		q.full = append(q.full, finished.node)
+	}
+	if kind == fserr.Unavailable && !finished.startTime.Before(q.recoveryTime) &&
+		!slices.Contains(q.failed, finished.node.ID) {
 		q.failed = append(q.failed, finished.node.ID)
 	}
 	if kind != fserr.NotFound && kind != fserr.Corrupt && kind != fserr.StaleMap {
@@ -326,8 +336,25 @@ func (q *quorum) recordError(finished *attempt, now time.Time) {
 	}
 }
 
+// lacksSpace reports whether the full nodes would prevent the write even if all others were reachable.
+func (q *quorum) lacksSpace() bool {
+	if len(q.full) == 0 {
+		return false
+	}
+	candidates := q.listNodes(q.clusterMap)
+	countCopies := func(nodes []*placement.Node) int {
+		if q.clusterMap.DomainCount() < q.requiredCount {
+			return len(nodes)
+		}
+		return len(selectOnePerDomain(nodes))
+	}
+	isFull := func(node *placement.Node) bool { return containsNode(q.full, node) }
+	return countCopies(candidates) >= q.requiredCount &&
+		countCopies(slices.DeleteFunc(candidates, isFull)) < q.requiredCount
+}
+
 func (q *quorum) describeFailure(kind fserr.Kind, cause error) error {
-	if fserr.Is(q.lastRefusal, fserr.NoSpace) {
+	if q.lacksSpace() {
 		kind, cause = fserr.NoSpace, q.lastRefusal
 	}
 	return fserr.New(kind, "%s of block %s succeeded on %d of %d candidate nodes, expected %d; last error: %v",

@@ -11,10 +11,15 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
-const statusPollInterval = 200 * time.Millisecond
+const (
+	statusPollInterval = 200 * time.Millisecond
+	// newReportsWait is how long the leader waits for new heartbeats if all nodes run.
+	newReportsWait = 2 * pollWait
+)
 
 // GetStatus returns the control leader's view of the cluster.
 func (c *Client) GetStatus(ctx context.Context) (*controlpb.Status, error) {
@@ -22,10 +27,12 @@ func (c *Client) GetStatus(ctx context.Context) (*controlpb.Status, error) {
 }
 
 // WaitUntilHealthy returns the first status without an error, or the last one
-// within timeout. It also waits while the control group has no leader.
+// within timeout. It also waits while the control group has no leader. A status
+// without an error rests only on heartbeats that were sent after the call began.
 func (c *Client) WaitUntilHealthy(ctx context.Context, timeout time.Duration) (*controlpb.Status, error) {
 	for deadline := time.Now().Add(timeout); ; ctxtime.Sleep(ctx, statusPollInterval) {
-		status, err := c.GetStatus(ctx)
+		status, err := leaderclient.CallLongPoll(ctx, c.router, ids.ControlGroup, controlpb.GetStatus,
+			&controlpb.GetStatusRequest{RequiresNewReports: true}, newReportsWait)
 		isUnhealthy := fserr.Is(err, fserr.Unavailable) || err == nil && status.CountErrors() > 0
 		if !isUnhealthy || ctx.Err() != nil || time.Now().After(deadline) {
 			return status, err

@@ -35,7 +35,9 @@ func (l *leader) receiveClockReport(
 	}
 	owner, offset := clockOwner{rpc.GetPeer(ctx).Name, request.HostName}, time.Duration(request.WallOffsetNanoseconds)
 	if offset.Abs() > clustertime.Tolerance {
-		l.clocks.offsets.Store(owner, received[time.Duration]{offset, l.getElapsed()})
+		l.clocks.offsets.Store(owner, received[time.Duration]{
+			report: offset, at: l.getElapsed(),
+		})
 	} else {
 		l.clocks.offsets.Delete(owner)
 	}

@@ -56,18 +56,17 @@ type historyTrimmer struct {
 	itemTrimDelayStart time.Duration
 }
 
-// getSpaceDeficits returns how many logical bytes the nodes that are up lack of
+// getSpaceDeficits returns how many logical bytes the nodes lack of
 // lowSpacePercent: as one pool, and if the copies of a block need different failure
-// domains. It ignores space that other programs use on the same disks.
+// domains. It ignores space that other programs use on the same disks. A node that
+// is down but not out counts, so that an outage costs no history.
 func (h health) getSpaceDeficits() (pooledBytes, domainBytes, capacityBytes int64) {
-	var up health
 	var totalBytes, availableBytes uint64
 	getTotalBytes := func(storage storageHealth) uint64 {
 		return storage.report.GetUsedBytes() + storage.getAvailableBytes()
 	}
 	for _, storage := range h.storage {
-		if hasWeight(storage.node) && (storage.isUp || storage.isReportMissing()) {
-			up.storage = append(up.storage, storage)
+		if hasWeight(storage.node) {
 			totalBytes, availableBytes = totalBytes+getTotalBytes(storage), availableBytes+storage.getAvailableBytes()
 		}
 	}
@@ -75,7 +74,7 @@ func (h health) getSpaceDeficits() (pooledBytes, domainBytes, capacityBytes int6
 		return max(int64(total*lowSpacePercent/100)-int64(available), 0)
 	}
 	return getDeficit(totalBytes, availableBytes) / placement.CopyCount,
-		getDeficit(up.sumStorableBytes(getTotalBytes), up.sumStorableBytes(storageHealth.getAvailableBytes)),
+		getDeficit(h.sumStorableBytes(getTotalBytes), h.sumStorableBytes(storageHealth.getAvailableBytes)),
 		int64(totalBytes / placement.CopyCount)
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"log/slog"
+	mathrand "math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -70,7 +71,7 @@ func (s *Service) Lead(ctx context.Context, term uint64) {
 		sessionEnded: make(chan struct{}, 1),
 		gcRequests:   make(chan time.Duration),
 	}
-	l.shards.term, l.shards.getElapsed = term, l.getElapsed
+	l.shards.leaderID, l.shards.getElapsed = mathrand.Uint64(), l.getElapsed
 	for s.view.Load().clusterMap == nil {
 		err := l.bootstrapCluster(s.options.InitialLayout)
 		l.logFailure("log the first cluster map", err)

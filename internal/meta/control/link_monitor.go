@@ -95,7 +95,9 @@ func (m *linkMonitor) recordReport(key observerKey, report *controlpb.ReportLink
 	}
 	// The first report of a command has no results, and must not replace those of a mount on its machine.
 	if len(report.Links) > 0 || !isKnown || m.now-previous.at > backgroundReportLifetime {
-		m.reports[key] = received[*controlpb.ReportLinksRequest]{report, m.now}
+		m.reports[key] = received[*controlpb.ReportLinksRequest]{
+			report: report, at: m.now,
+		}
 	}
 	return key.nodeID != 0 || m.admitWitnessLocked(key.getWitnessRank())
 }

@@ -35,6 +35,8 @@ type nodeTracker struct {
 type received[Report any] struct {
 	report Report
 	at     time.Duration
+	// previousAt is the arrival of the preceding heartbeat of the same node.
+	previousAt time.Duration
 }
 
 func newNodeTracker(downTimeout time.Duration) *nodeTracker {
@@ -56,20 +58,22 @@ func (t *nodeTracker) recordStorage(id uint32, report *controlpb.StorageReport, 
 		t.sweptBlockCount += report.SweptBlockCount
 		t.sweptBytes += report.SweptBytes
 	}
-	t.storage[id] = received[*controlpb.StorageReport]{report, now}
+	t.storage[id] = received[*controlpb.StorageReport]{report: report, at: now, previousAt: t.storage[id].at}
 }
 
 func (t *nodeTracker) recordMetadata(id uint32, heartbeat *controlpb.MetadataHeartbeatRequest, now time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.metadata[id] = received[*controlpb.MetadataHeartbeatRequest]{heartbeat, now}
+	t.metadata[id] = received[*controlpb.MetadataHeartbeatRequest]{
+		report: heartbeat, at: now, previousAt: t.metadata[id].at,
+	}
 	for _, report := range heartbeat.Groups {
 		if report.Term >= t.groups[report.GroupId].report.GetTerm() {
-			t.groups[report.GroupId] = received[*controlpb.GroupReport]{report, now}
+			t.groups[report.GroupId] = received[*controlpb.GroupReport]{report: report, at: now}
 		}
 	}
 	for _, report := range heartbeat.FollowedGroups {
-		t.followedGroups[report.GroupId] = received[*controlpb.GroupReport]{report, now}
+		t.followedGroups[report.GroupId] = received[*controlpb.GroupReport]{report: report, at: now}
 	}
 }
 

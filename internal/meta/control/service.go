@@ -115,7 +115,7 @@ func NewService(server *rpc.Server, options Options) *Service {
 	controlpb.Heartbeat.Handle(server, serveOnLeader(s, (*leader).receiveStorageHeartbeat))
 	controlpb.MetadataHeartbeat.Handle(server, serveOnLeader(s, (*leader).receiveMetadataHeartbeat))
 	controlpb.GetUsage.Handle(server, serveOnLeader(s, (*leader).getUsage))
-	controlpb.GetStatus.Handle(server, serveOnLeader(s, (*leader).getStatus))
+	controlpb.GetStatus.Handle(server, serveOnLeader(s, (*leader).getConfirmedStatus))
 	controlpb.SetNodeState.Handle(server, serveOnLeader(s, (*leader).setNodeState))
 	controlpb.RevokeName.Handle(server, serveOnLeader(s, (*leader).revokeName))
 	controlpb.RecordNames.Handle(server, serveOnLeader(s, (*leader).recordNames))

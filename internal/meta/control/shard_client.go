@@ -19,8 +19,9 @@ const (
 // shardClient calls the leaders of the shards. It implements gc.Shards and SessionShards.
 type shardClient struct {
 	client *controlclient.Client
-	// term and getElapsed give the control leader's uptime, by which history ages.
-	term       uint64
+	// leaderID and getElapsed give the control leader's uptime, by which history ages. The id is
+	// random, because the Raft terms of a restored cluster repeat those of the lost one.
+	leaderID   uint64
 	getElapsed func() time.Duration
 }
 
@@ -38,7 +39,7 @@ func (c *shardClient) AdvanceEpoch(ctx context.Context, shard ids.GroupID, epoch
 
 func (c *shardClient) Reclaim(ctx context.Context, shard ids.GroupID, retention time.Duration) (bool, error) {
 	request := &namespacepb.ReclaimRequest{Group: uint32(shard), RetentionNs: int64(retention)}
-	request.Uptime = &namespacepb.LeaderUptime{Term: c.term, ElapsedNs: int64(c.getElapsed())}
+	request.Uptime = &namespacepb.LeaderUptime{Term: c.leaderID, ElapsedNs: int64(c.getElapsed())}
 	response, err := leaderclient.Call(ctx, c.client.Router(), shard, namespacepb.Reclaim, request)
 	return response.GetMore(), err
 }

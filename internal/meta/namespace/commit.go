@@ -6,6 +6,7 @@ import (
 	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/meta/blocklist"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
@@ -25,6 +26,8 @@ type versionEdit struct {
 	laterEdits []*namespacepb.Extent
 	// extendsNewest is true if the newest version is a prefix of the result.
 	extendsNewest bool
+	// summary also covers the drafts that lead to base.
+	summary *shardpb.EditSummary
 }
 
 func (e *execution) commit(
@@ -42,6 +45,7 @@ func (e *execution) commit(
 	if err != nil {
 		return nil, err
 	}
+	edit.summary = summarizeEdits(edit, commit)
 	if edit.size > namespacepb.MaxFileSize {
 		return nil, fserr.FromErrno(syscall.EFBIG)
 	}
@@ -67,9 +71,9 @@ func (e *execution) commit(
 	version := &shardpb.VersionRecord{
 		Number: inode.LastVersion, Size: edit.size, ExtendsFrom: inode.LastVersion, Root: root,
 	}
-	response := e.describeCommit(previous, commit)
+	response := e.describeCommit(previous, commit, edit.summary)
 	if commit.Draft {
-		response.State, err = e.storeDraft(inode, version, edit.extendsNewest)
+		response.State, err = e.storeDraft(inode, version, edit)
 		return response, err
 	}
 	version.LockedRangeDepth = getLockedRangeDepth(previous, commit, version.Number)
@@ -131,6 +135,20 @@ func (e *execution) resolveEdit(inode *shardpb.InodeRecord, commit *namespacepb.
 	claimsPrefix := commit.PreservesBase && !isMerged && edit.size >= newest.GetSize()
 	edit.extendsNewest = newest.GetSize() == 0 || (baseExtendsNewest && (keepsPrefix || claimsPrefix))
 	return edit, nil
+}
+
+func summarizeEdits(edit versionEdit, commit *namespacepb.Commit) *shardpb.EditSummary {
+	summary := edit.base.GetDraftEdits().CloneVT()
+	if summary == nil {
+		summary = &shardpb.EditSummary{BaseVersion: edit.base.GetNumber()}
+	}
+	summary.IsRewrite = summary.IsRewrite || commit.KeepSize != nil && *commit.KeepSize == 0
+	for _, extent := range edit.extents {
+		if summary.WrittenBytes += extent.Length; len(extent.Hash) > 0 {
+			summary.AddedBytes += extent.Length
+		}
+	}
+	return summary
 }
 
 func resolveAppend(newest, draft *shardpb.VersionRecord, commit *namespacepb.Commit) versionEdit {
@@ -241,9 +259,12 @@ func getGrowth(inode *shardpb.InodeRecord, root *shardpb.Page) int64 {
 }
 
 func (e *execution) storeDraft(
-	inode *shardpb.InodeRecord, draft *shardpb.VersionRecord, extendsNewest bool,
+	inode *shardpb.InodeRecord, draft *shardpb.VersionRecord, edit versionEdit,
 ) (*namespacepb.InodeState, error) {
-	if extendsNewest {
+	if e.isAtLeast(version.Format3) {
+		draft.DraftEdits = edit.summary
+	}
+	if edit.extendsNewest {
 		draft.DraftExtends = new(inode.Newest.GetNumber())
 	}
 	state := e.copyState(inode)

@@ -96,7 +96,7 @@ func getLockedRangeDepth(newest *shardpb.VersionRecord, commit *namespacepb.Comm
 // describeCommit returns the response to commit, without a state. Responses are stored, so
 // their fields depend on the shard's format.
 func (e *execution) describeCommit(
-	newest *shardpb.VersionRecord, commit *namespacepb.Commit,
+	newest *shardpb.VersionRecord, commit *namespacepb.Commit, edits *shardpb.EditSummary,
 ) *namespacepb.MutateResponse {
 	if !e.isAtLeast(version.Format2) {
 		return new(namespacepb.MutateResponse)
@@ -105,22 +105,14 @@ func (e *execution) describeCommit(
 	return &namespacepb.MutateResponse{
 		PreviousVersion: newest.GetNumber(),
 		IsMerged:        isMerged,
-		DiscardsSave:    !isMerged && discardsSave(newest, commit),
+		DiscardsSave:    !isMerged && discardsSave(newest, commit, edits),
 	}
 }
 
-// discardsSave reports whether commit is a partial update that has missed newest.
-func discardsSave(newest *shardpb.VersionRecord, commit *namespacepb.Commit) bool {
-	isRewrite := commit.KeepSize != nil && *commit.KeepSize == 0
-	if commit.Mode != namespacepb.CommitMode_COMMIT_MODE_REPLACE || commit.BaseVersion >= newest.GetNumber() ||
-		isRewrite || newest.GetSize() == 0 || canMergeLockedRange(newest, commit) {
-		return false
-	}
-	var writtenBytes uint64
-	for _, extent := range commit.Extents {
-		writtenBytes += extent.Length
-	}
-	return writtenBytes < commit.Size
+// discardsSave reports whether commit completes a partial update that has missed newest.
+func discardsSave(newest *shardpb.VersionRecord, commit *namespacepb.Commit, edits *shardpb.EditSummary) bool {
+	return commit.Mode == namespacepb.CommitMode_COMMIT_MODE_REPLACE && edits.BaseVersion < newest.GetNumber() &&
+		!edits.IsRewrite && newest.GetSize() > 0 && edits.WrittenBytes < commit.Size
 }
 
 // chooseChangeTime returns the ctime after a commit that asks for requested, which may be 0.

@@ -140,6 +140,9 @@ func (e *execution) retirePermissions(inode *shardpb.InodeRecord, changes *names
 // list root. An append leaves no block list in history, because the old contents
 // are a prefix of the new.
 func (e *execution) retireNewest(inode *shardpb.InodeRecord, edit versionEdit, root *shardpb.Page) error {
+	if err := e.countUnlinkedGrowth(inode, root); err != nil {
+		return err
+	}
 	attributes, replaced := inode.Attributes, inode.Newest
 	// An unlinked file keeps the last contents that it had under a name.
 	isUpgraded := e.isAtLeast(version.Format2)
@@ -161,14 +164,28 @@ func (e *execution) retireNewest(inode *shardpb.InodeRecord, edit versionEdit, r
 	return e.writeRetiredVersion(inode, replaced)
 }
 
+// countUnlinkedGrowth adds to history the bytes by which the list root enlarges an unlinked file, because
+// the inode's own item counts only those at the unlink. That item is older, so a trim frees the bytes
+// no later than it subtracts them.
+func (e *execution) countUnlinkedGrowth(inode *shardpb.InodeRecord, root *shardpb.Page) error {
+	if inode.Attributes.LinkCount > 0 || !e.isAtLeast(version.Format3) {
+		return nil
+	}
+	countedBytes := max(inode.Attributes.AllocatedBytes, inode.MaxUnlinkedBytes)
+	inode.MaxUnlinkedBytes = max(countedBytes, blocklist.CountAllocatedBytes(root))
+	if inode.MaxUnlinkedBytes == countedBytes {
+		return nil
+	}
+	err := e.retireAttributes(inode)
+	items := e.retired[queueHistory]
+	items[len(items)-1].HistoryBytes += int64(inode.MaxUnlinkedBytes - countedBytes)
+	return err
+}
+
 // estimateUnsharedBytes returns the bytes of the newest version of inode that root,
 // the result of edit, does not inherit.
 func estimateUnsharedBytes(inode *shardpb.InodeRecord, edit versionEdit, root *shardpb.Page) uint64 {
 	inheritedBytes := blocklist.CountAllocatedBytes(root)
-	for _, extent := range edit.extents {
-		if len(extent.Hash) > 0 {
-			inheritedBytes -= min(extent.Length, inheritedBytes)
-		}
-	}
+	inheritedBytes -= min(edit.summary.AddedBytes, inheritedBytes)
 	return inode.Attributes.AllocatedBytes - min(inheritedBytes, inode.Attributes.AllocatedBytes)
 }

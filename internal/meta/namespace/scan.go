@@ -33,12 +33,22 @@ func scanPage[T any, P recordPointer[T]](
 func (r Reader) ScanInodes(
 	request *namespacepb.ScanInodesRequest,
 ) (response *namespacepb.ScanInodesResponse, err error) {
+	// The record of an inode that a transaction has created does not name that transaction.
+	var hasIntent bool
+	err = scanValues(r.database, r.makeKey(tableIntent).getPrefixRange(), func(key, []byte) error {
+		hasIntent = true
+		return errStopScan
+	})
+	if err != nil {
+		return nil, err
+	}
 	response = &namespacepb.ScanInodesResponse{}
 	response.Cursor, err = scanPage(r.database, r.makeKey(tableInode), request.Cursor,
 		func(_ key, inode *shardpb.InodeRecord) {
 			response.Inodes = append(response.Inodes, &namespacepb.ScannedInode{
 				State: makeState(inode, shortPageExtents), EntryCount: inode.EntryCount,
-				HasIntent: r.checkInodeIntents(inode) != nil, HasOnlyNewestVersion: inode.RetiredVersionCount == 0,
+				HasIntent:            hasIntent || r.checkInodeIntents(inode) != nil,
+				HasOnlyNewestVersion: inode.RetiredVersionCount == 0,
 			})
 		})
 	return response, err

@@ -27,6 +27,10 @@ const (
 	verifyCallBlockCount = 64
 	nodeConcurrency      = 256
 	callTimeout          = 20 * time.Second
+	// The scan skips a node for up to scanRetryDelay after a failed call. A confirmation
+	// round asks every node, after restartDelay if a call has failed.
+	scanRetryDelay = time.Minute
+	restartDelay   = 2 * time.Second
 )
 
 // blockChecker counts the copies of the blocks of files, in batches.
@@ -38,6 +42,11 @@ type blockChecker struct {
 	batch        map[block.Hash]*checkedBlock
 	checkedCount uint64
 	damaged      map[referrer]*fileDamage
+	// damagedHashes has the blocks that lack a copy in the current round.
+	damagedHashes map[block.Hash]bool
+	// isSelected, if not nil, limits a confirmation round to some blocks.
+	isSelected    func(ids.Inode, block.Hash) bool
+	lastRetryTime time.Time
 
 	// mu guards unreachable and checkedBlock.copyCount while nodes are asked.
 	mu          sync.Mutex
@@ -61,13 +70,15 @@ type checkedBlock struct {
 type fileDamage struct {
 	blockCount int
 	worst      *checkedBlock
+	// isUnlisted is set if the newest version was reclaimed before all its blocks were listed.
+	isUnlisted bool
 }
 
 func newBlockChecker(source *clusterSource, client *controlclient.Client, verify bool) *blockChecker {
 	return &blockChecker{
 		source: source, client: client, verify: verify,
 		batch: make(map[block.Hash]*checkedBlock), damaged: make(map[referrer]*fileDamage),
-		unreachable: make(map[ids.NodeID]string),
+		unreachable: make(map[ids.NodeID]string), damagedHashes: make(map[block.Hash]bool),
 	}
 }
 
@@ -106,7 +117,7 @@ func (c *blockChecker) addVersion(ctx context.Context, origin referrer, version 
 		page, err := c.source.readExtents(ctx, origin.inode, version.Number, endOffset)
 		if isReclaimed(err) {
 			if !origin.isHistory { // confirmDamage checks the version that replaced this one.
-				c.damaged[origin] = &fileDamage{}
+				c.damaged[origin] = &fileDamage{isUnlisted: true}
 			}
 			return nil
 		} else if err != nil {
@@ -122,6 +133,9 @@ func (c *blockChecker) addBlock(ctx context.Context, origin referrer, extent *na
 			origin.inode, len(extent.Hash), extent.Offset)
 	}
 	hash := block.Hash(extent.Hash)
+	if c.isSelected != nil && !c.isSelected(origin.inode, hash) {
+		return nil
+	}
 	added := c.batch[hash]
 	if added == nil {
 		added = &checkedBlock{hash: hash, length: extent.BlockLength}
@@ -143,6 +157,10 @@ func (c *blockChecker) checkBatch(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if time.Since(c.lastRetryTime) >= scanRetryDelay {
+		clear(c.unreachable)
+		c.lastRetryTime = time.Now()
+	}
 	pending := slices.Collect(maps.Values(c.batch))
 	getOtherHolders := func(group placement.Group) []*placement.Node {
 		return clusterMap.GetHolders(group)[len(clusterMap.GetOwners(group)):]
@@ -156,6 +174,7 @@ func (c *blockChecker) checkBatch(ctx context.Context) error {
 		})
 	}
 	for _, checked := range pending {
+		c.damagedHashes[checked.hash] = true
 		for _, origin := range checked.referrers {
 			if c.damaged[origin] == nil {
 				c.damaged[origin] = &fileDamage{}
@@ -229,13 +248,22 @@ func (c *blockChecker) queryNode(ctx context.Context, node *placement.Node, bloc
 
 // confirmDamage checks the damaged files again, as they are now: a file may have
 // been replaced and collected, or repair may have moved a copy between two calls.
+// A round counts only the blocks that the previous one found damaged, and that the
+// file still has, because further versions expire during every round.
 func (c *blockChecker) confirmDamage(ctx context.Context) ([]Problem, error) {
 	for round := 0; round < confirmationCount && len(c.damaged) > 0; round++ {
 		time.Sleep(confirmationDelay)
-		suspects := make(map[ids.Inode]bool)
-		for origin := range c.damaged {
-			suspects[origin.inode] = true
+		if len(c.unreachable) > 0 {
+			time.Sleep(restartDelay)
+			clear(c.unreachable)
 		}
+		// The value is true if the previous round could not list the newest version.
+		suspects, suspectHashes := make(map[ids.Inode]bool), c.damagedHashes
+		for origin, file := range c.damaged {
+			suspects[origin.inode] = suspects[origin.inode] || file.isUnlisted
+		}
+		c.isSelected = func(inode ids.Inode, hash block.Hash) bool { return suspects[inode] || suspectHashes[hash] }
+		c.damagedHashes = make(map[block.Hash]bool)
 		clear(c.damaged)
 		for inode := range suspects {
 			state, err := c.source.getInode(ctx, inode)

@@ -22,9 +22,11 @@ const (
 )
 
 type GetStatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A status without an error must rest on heartbeats that were sent after the call began.
+	RequiresNewReports bool `protobuf:"varint,1,opt,name=requires_new_reports,json=requiresNewReports,proto3" json:"requires_new_reports,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GetStatusRequest) Reset() {
@@ -55,6 +57,13 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
 	return file_controlpb_admin_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *GetStatusRequest) GetRequiresNewReports() bool {
+	if x != nil {
+		return x.RequiresNewReports
+	}
+	return false
 }
 
 // Status is the control leader's view of the cluster.
@@ -892,8 +901,9 @@ var File_controlpb_admin_proto protoreflect.FileDescriptor
 
 const file_controlpb_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x15controlpb/admin.proto\x12\x0evulcan.control\x1a\x17controlpb/control.proto\x1a\x12controlpb/gc.proto\x1a\x13controlpb/map.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xff\x03\n" +
+	"\x15controlpb/admin.proto\x12\x0evulcan.control\x1a\x17controlpb/control.proto\x1a\x12controlpb/gc.proto\x1a\x13controlpb/map.proto\"D\n" +
+	"\x10GetStatusRequest\x120\n" +
+	"\x14requires_new_reports\x18\x01 \x01(\bR\x12requiresNewReports\"\xff\x03\n" +
 	"\x06Status\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +

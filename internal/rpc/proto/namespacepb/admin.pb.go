@@ -541,7 +541,7 @@ type ScannedInode struct {
 	State *InodeState            `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
 	// Directories only: the stored number of entries.
 	EntryCount uint64 `protobuf:"varint,2,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
-	// A transaction is changing the inode's parent or link count.
+	// The shard has an unresolved transaction, which may create the inode or change its parent or link count.
 	HasIntent bool `protobuf:"varint,3,opt,name=has_intent,json=hasIntent,proto3" json:"has_intent,omitempty"`
 	// ListVersions would list nothing. Release 0.3.0 never sets this.
 	HasOnlyNewestVersion bool `protobuf:"varint,4,opt,name=has_only_newest_version,json=hasOnlyNewestVersion,proto3" json:"has_only_newest_version,omitempty"`

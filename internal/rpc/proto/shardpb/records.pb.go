@@ -380,6 +380,8 @@ type InodeRecord struct {
 	FirstSavedNs int64 `protobuf:"fixed64,41,opt,name=first_saved_ns,json=firstSavedNs,proto3" json:"first_saved_ns,omitempty"`
 	// The file is unlinked, and has been overwritten since. History ignores its further changes.
 	IsOverwrittenAfterUnlink bool `protobuf:"varint,42,opt,name=is_overwritten_after_unlink,json=isOverwrittenAfterUnlink,proto3" json:"is_overwritten_after_unlink,omitempty"`
+	// From format 3: the most bytes to which the file has grown while unlinked. History items count them.
+	MaxUnlinkedBytes uint64 `protobuf:"varint,60,opt,name=max_unlinked_bytes,json=maxUnlinkedBytes,proto3" json:"max_unlinked_bytes,omitempty"`
 	// Partitions only: this transaction changes the attributes if it commits.
 	UpdateIntent  *Transaction `protobuf:"bytes,50,opt,name=update_intent,json=updateIntent,proto3" json:"update_intent,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -556,6 +558,13 @@ func (x *InodeRecord) GetIsOverwrittenAfterUnlink() bool {
 	return false
 }
 
+func (x *InodeRecord) GetMaxUnlinkedBytes() uint64 {
+	if x != nil {
+		return x.MaxUnlinkedBytes
+	}
+	return 0
+}
+
 func (x *InodeRecord) GetUpdateIntent() *Transaction {
 	if x != nil {
 		return x.UpdateIntent
@@ -582,8 +591,10 @@ type VersionRecord struct {
 	IsDiscarded bool `protobuf:"varint,9,opt,name=is_discarded,json=isDiscarded,proto3" json:"is_discarded,omitempty"`
 	// replaced_ns was set under format 2.
 	IsReplacedAfterUpgrade bool `protobuf:"varint,15,opt,name=is_replaced_after_upgrade,json=isReplacedAfterUpgrade,proto3" json:"is_replaced_after_upgrade,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Drafts only, from format 3.
+	DraftEdits    *EditSummary `protobuf:"bytes,30,opt,name=draft_edits,json=draftEdits,proto3" json:"draft_edits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VersionRecord) Reset() {
@@ -686,6 +697,85 @@ func (x *VersionRecord) GetIsReplacedAfterUpgrade() bool {
 	return false
 }
 
+func (x *VersionRecord) GetDraftEdits() *EditSummary {
+	if x != nil {
+		return x.DraftEdits
+	}
+	return nil
+}
+
+// EditSummary describes the commits of one save, of which all but the last make drafts.
+type EditSummary struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The published version that the first commit edited.
+	BaseVersion uint64 `protobuf:"varint,1,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	// A commit kept none of its base.
+	IsRewrite bool `protobuf:"varint,2,opt,name=is_rewrite,json=isRewrite,proto3" json:"is_rewrite,omitempty"`
+	// The lengths of all extents, and of those that are not holes.
+	WrittenBytes  uint64 `protobuf:"varint,3,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
+	AddedBytes    uint64 `protobuf:"varint,4,opt,name=added_bytes,json=addedBytes,proto3" json:"added_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EditSummary) Reset() {
+	*x = EditSummary{}
+	mi := &file_shardpb_records_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EditSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EditSummary) ProtoMessage() {}
+
+func (x *EditSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_records_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EditSummary.ProtoReflect.Descriptor instead.
+func (*EditSummary) Descriptor() ([]byte, []int) {
+	return file_shardpb_records_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *EditSummary) GetBaseVersion() uint64 {
+	if x != nil {
+		return x.BaseVersion
+	}
+	return 0
+}
+
+func (x *EditSummary) GetIsRewrite() bool {
+	if x != nil {
+		return x.IsRewrite
+	}
+	return false
+}
+
+func (x *EditSummary) GetWrittenBytes() uint64 {
+	if x != nil {
+		return x.WrittenBytes
+	}
+	return 0
+}
+
+func (x *EditSummary) GetAddedBytes() uint64 {
+	if x != nil {
+		return x.AddedBytes
+	}
+	return 0
+}
+
 // Page is an immutable node of a block list. A leaf has no children, and an
 // inner page has no extents.
 type Page struct {
@@ -698,7 +788,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_shardpb_records_proto_msgTypes[5]
+	mi := &file_shardpb_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +800,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[5]
+	mi := &file_shardpb_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +813,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{5}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Page) GetExtents() []*namespacepb.Extent {
@@ -755,7 +845,7 @@ type PageReference struct {
 
 func (x *PageReference) Reset() {
 	*x = PageReference{}
-	mi := &file_shardpb_records_proto_msgTypes[6]
+	mi := &file_shardpb_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +857,7 @@ func (x *PageReference) String() string {
 func (*PageReference) ProtoMessage() {}
 
 func (x *PageReference) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[6]
+	mi := &file_shardpb_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +870,7 @@ func (x *PageReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageReference.ProtoReflect.Descriptor instead.
 func (*PageReference) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{6}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PageReference) GetPage() uint64 {
@@ -832,7 +922,7 @@ type EntryRecord struct {
 
 func (x *EntryRecord) Reset() {
 	*x = EntryRecord{}
-	mi := &file_shardpb_records_proto_msgTypes[7]
+	mi := &file_shardpb_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +934,7 @@ func (x *EntryRecord) String() string {
 func (*EntryRecord) ProtoMessage() {}
 
 func (x *EntryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[7]
+	mi := &file_shardpb_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +947,7 @@ func (x *EntryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryRecord.ProtoReflect.Descriptor instead.
 func (*EntryRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{7}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *EntryRecord) GetEntry() *namespacepb.Entry {
@@ -895,7 +985,7 @@ type ChannelRecord struct {
 
 func (x *ChannelRecord) Reset() {
 	*x = ChannelRecord{}
-	mi := &file_shardpb_records_proto_msgTypes[8]
+	mi := &file_shardpb_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +997,7 @@ func (x *ChannelRecord) String() string {
 func (*ChannelRecord) ProtoMessage() {}
 
 func (x *ChannelRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[8]
+	mi := &file_shardpb_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +1010,7 @@ func (x *ChannelRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelRecord.ProtoReflect.Descriptor instead.
 func (*ChannelRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{8}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ChannelRecord) GetSequence() uint64 {
@@ -963,7 +1053,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_shardpb_records_proto_msgTypes[9]
+	mi := &file_shardpb_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1065,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[9]
+	mi := &file_shardpb_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1078,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{9}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Failure) GetKind() uint32 {
@@ -1021,7 +1111,7 @@ type HoldRecord struct {
 
 func (x *HoldRecord) Reset() {
 	*x = HoldRecord{}
-	mi := &file_shardpb_records_proto_msgTypes[10]
+	mi := &file_shardpb_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1123,7 @@ func (x *HoldRecord) String() string {
 func (*HoldRecord) ProtoMessage() {}
 
 func (x *HoldRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[10]
+	mi := &file_shardpb_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1136,7 @@ func (x *HoldRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRecord.ProtoReflect.Descriptor instead.
 func (*HoldRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{10}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HoldRecord) GetVersions() []uint64 {
@@ -1068,7 +1158,7 @@ type LockRecord struct {
 
 func (x *LockRecord) Reset() {
 	*x = LockRecord{}
-	mi := &file_shardpb_records_proto_msgTypes[11]
+	mi := &file_shardpb_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +1170,7 @@ func (x *LockRecord) String() string {
 func (*LockRecord) ProtoMessage() {}
 
 func (x *LockRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[11]
+	mi := &file_shardpb_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1183,7 @@ func (x *LockRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRecord.ProtoReflect.Descriptor instead.
 func (*LockRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{11}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LockRecord) GetRanges() []*LockRange {
@@ -1121,7 +1211,7 @@ type LockRange struct {
 
 func (x *LockRange) Reset() {
 	*x = LockRange{}
-	mi := &file_shardpb_records_proto_msgTypes[12]
+	mi := &file_shardpb_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1223,7 @@ func (x *LockRange) String() string {
 func (*LockRange) ProtoMessage() {}
 
 func (x *LockRange) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[12]
+	mi := &file_shardpb_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1236,7 @@ func (x *LockRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRange.ProtoReflect.Descriptor instead.
 func (*LockRange) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{12}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LockRange) GetStart() uint64 {
@@ -1175,7 +1265,7 @@ type RetirementRecord struct {
 
 func (x *RetirementRecord) Reset() {
 	*x = RetirementRecord{}
-	mi := &file_shardpb_records_proto_msgTypes[13]
+	mi := &file_shardpb_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1277,7 @@ func (x *RetirementRecord) String() string {
 func (*RetirementRecord) ProtoMessage() {}
 
 func (x *RetirementRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[13]
+	mi := &file_shardpb_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1290,7 @@ func (x *RetirementRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetirementRecord.ProtoReflect.Descriptor instead.
 func (*RetirementRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{13}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RetirementRecord) GetEpoch() uint64 {
@@ -1248,7 +1338,7 @@ type RetiredItem struct {
 
 func (x *RetiredItem) Reset() {
 	*x = RetiredItem{}
-	mi := &file_shardpb_records_proto_msgTypes[14]
+	mi := &file_shardpb_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1350,7 @@ func (x *RetiredItem) String() string {
 func (*RetiredItem) ProtoMessage() {}
 
 func (x *RetiredItem) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[14]
+	mi := &file_shardpb_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1363,7 @@ func (x *RetiredItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredItem.ProtoReflect.Descriptor instead.
 func (*RetiredItem) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{14}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RetiredItem) GetInode() uint64 {
@@ -1347,7 +1437,7 @@ type HistoryBatch struct {
 
 func (x *HistoryBatch) Reset() {
 	*x = HistoryBatch{}
-	mi := &file_shardpb_records_proto_msgTypes[15]
+	mi := &file_shardpb_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1449,7 @@ func (x *HistoryBatch) String() string {
 func (*HistoryBatch) ProtoMessage() {}
 
 func (x *HistoryBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[15]
+	mi := &file_shardpb_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1462,7 @@ func (x *HistoryBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryBatch.ProtoReflect.Descriptor instead.
 func (*HistoryBatch) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{15}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HistoryBatch) GetEpoch() uint64 {
@@ -1411,7 +1501,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_shardpb_records_proto_msgTypes[16]
+	mi := &file_shardpb_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1513,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[16]
+	mi := &file_shardpb_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1526,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{16}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Transaction) GetDecider() uint32 {
@@ -1487,7 +1577,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_shardpb_records_proto_msgTypes[17]
+	mi := &file_shardpb_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1589,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[17]
+	mi := &file_shardpb_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1602,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{17}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Step) GetAction() isStep_Action {
@@ -1668,7 +1758,7 @@ type UpdatePartition struct {
 
 func (x *UpdatePartition) Reset() {
 	*x = UpdatePartition{}
-	mi := &file_shardpb_records_proto_msgTypes[18]
+	mi := &file_shardpb_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1680,7 +1770,7 @@ func (x *UpdatePartition) String() string {
 func (*UpdatePartition) ProtoMessage() {}
 
 func (x *UpdatePartition) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[18]
+	mi := &file_shardpb_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1693,7 +1783,7 @@ func (x *UpdatePartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdatePartition.ProtoReflect.Descriptor instead.
 func (*UpdatePartition) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{18}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *UpdatePartition) GetPartition() uint64 {
@@ -1769,7 +1859,7 @@ type ReplaceEntry struct {
 
 func (x *ReplaceEntry) Reset() {
 	*x = ReplaceEntry{}
-	mi := &file_shardpb_records_proto_msgTypes[19]
+	mi := &file_shardpb_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1871,7 @@ func (x *ReplaceEntry) String() string {
 func (*ReplaceEntry) ProtoMessage() {}
 
 func (x *ReplaceEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[19]
+	mi := &file_shardpb_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1884,7 @@ func (x *ReplaceEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceEntry.ProtoReflect.Descriptor instead.
 func (*ReplaceEntry) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{19}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReplaceEntry) GetDirectory() uint64 {
@@ -1859,7 +1949,7 @@ type CreateInode struct {
 
 func (x *CreateInode) Reset() {
 	*x = CreateInode{}
-	mi := &file_shardpb_records_proto_msgTypes[20]
+	mi := &file_shardpb_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1871,7 +1961,7 @@ func (x *CreateInode) String() string {
 func (*CreateInode) ProtoMessage() {}
 
 func (x *CreateInode) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[20]
+	mi := &file_shardpb_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1884,7 +1974,7 @@ func (x *CreateInode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateInode.ProtoReflect.Descriptor instead.
 func (*CreateInode) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{20}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CreateInode) GetSlot() uint32 {
@@ -1981,7 +2071,7 @@ type MoveDirectory struct {
 
 func (x *MoveDirectory) Reset() {
 	*x = MoveDirectory{}
-	mi := &file_shardpb_records_proto_msgTypes[21]
+	mi := &file_shardpb_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1993,7 +2083,7 @@ func (x *MoveDirectory) String() string {
 func (*MoveDirectory) ProtoMessage() {}
 
 func (x *MoveDirectory) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[21]
+	mi := &file_shardpb_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2006,7 +2096,7 @@ func (x *MoveDirectory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveDirectory.ProtoReflect.Descriptor instead.
 func (*MoveDirectory) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{21}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MoveDirectory) GetDirectory() uint64 {
@@ -2044,7 +2134,7 @@ type PreparedStep struct {
 
 func (x *PreparedStep) Reset() {
 	*x = PreparedStep{}
-	mi := &file_shardpb_records_proto_msgTypes[22]
+	mi := &file_shardpb_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2056,7 +2146,7 @@ func (x *PreparedStep) String() string {
 func (*PreparedStep) ProtoMessage() {}
 
 func (x *PreparedStep) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[22]
+	mi := &file_shardpb_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2069,7 +2159,7 @@ func (x *PreparedStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedStep.ProtoReflect.Descriptor instead.
 func (*PreparedStep) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{22}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PreparedStep) GetStep() *Step {
@@ -2135,7 +2225,7 @@ type IntentRecord struct {
 
 func (x *IntentRecord) Reset() {
 	*x = IntentRecord{}
-	mi := &file_shardpb_records_proto_msgTypes[23]
+	mi := &file_shardpb_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2147,7 +2237,7 @@ func (x *IntentRecord) String() string {
 func (*IntentRecord) ProtoMessage() {}
 
 func (x *IntentRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[23]
+	mi := &file_shardpb_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2160,7 +2250,7 @@ func (x *IntentRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentRecord.ProtoReflect.Descriptor instead.
 func (*IntentRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{23}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *IntentRecord) GetTransaction() *Transaction {
@@ -2231,7 +2321,7 @@ type MtimeChange struct {
 
 func (x *MtimeChange) Reset() {
 	*x = MtimeChange{}
-	mi := &file_shardpb_records_proto_msgTypes[24]
+	mi := &file_shardpb_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2243,7 +2333,7 @@ func (x *MtimeChange) String() string {
 func (*MtimeChange) ProtoMessage() {}
 
 func (x *MtimeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[24]
+	mi := &file_shardpb_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2256,7 +2346,7 @@ func (x *MtimeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MtimeChange.ProtoReflect.Descriptor instead.
 func (*MtimeChange) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{24}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MtimeChange) GetDirectory() uint64 {
@@ -2296,7 +2386,7 @@ type Staging struct {
 
 func (x *Staging) Reset() {
 	*x = Staging{}
-	mi := &file_shardpb_records_proto_msgTypes[25]
+	mi := &file_shardpb_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2308,7 +2398,7 @@ func (x *Staging) String() string {
 func (*Staging) ProtoMessage() {}
 
 func (x *Staging) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[25]
+	mi := &file_shardpb_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2321,7 +2411,7 @@ func (x *Staging) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staging.ProtoReflect.Descriptor instead.
 func (*Staging) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{25}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Staging) GetParticipant() uint32 {
@@ -2364,7 +2454,7 @@ type IntentID struct {
 
 func (x *IntentID) Reset() {
 	*x = IntentID{}
-	mi := &file_shardpb_records_proto_msgTypes[26]
+	mi := &file_shardpb_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2376,7 +2466,7 @@ func (x *IntentID) String() string {
 func (*IntentID) ProtoMessage() {}
 
 func (x *IntentID) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[26]
+	mi := &file_shardpb_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2389,7 +2479,7 @@ func (x *IntentID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentID.ProtoReflect.Descriptor instead.
 func (*IntentID) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{26}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *IntentID) GetGroup() uint32 {
@@ -2420,7 +2510,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_shardpb_records_proto_msgTypes[27]
+	mi := &file_shardpb_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2432,7 +2522,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_records_proto_msgTypes[27]
+	mi := &file_shardpb_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2445,7 +2535,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_shardpb_records_proto_rawDescGZIP(), []int{27}
+	return file_shardpb_records_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Decision) GetTransaction() *Transaction {
@@ -2514,7 +2604,7 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"used_bytes\x18\x02 \x01(\x03R\tusedBytes\x12\x1f\n" +
 	"\vused_inodes\x18\x03 \x01(\x03R\n" +
 	"usedInodes\x12'\n" +
-	"\x0freserved_inodes\x18\x04 \x03(\x04R\x0ereservedInodes\"\xb9\a\n" +
+	"\x0freserved_inodes\x18\x04 \x03(\x04R\x0ereservedInodes\"\xe7\a\n" +
 	"\vInodeRecord\x12<\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x1c.vulcan.namespace.AttributesR\n" +
@@ -2543,8 +2633,9 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\forphan_bytes\x18\x11 \x01(\x03R\vorphanBytes\x12*\n" +
 	"\x11complete_since_ns\x18( \x01(\x10R\x0fcompleteSinceNs\x12$\n" +
 	"\x0efirst_saved_ns\x18) \x01(\x10R\ffirstSavedNs\x12=\n" +
-	"\x1bis_overwritten_after_unlink\x18* \x01(\bR\x18isOverwrittenAfterUnlink\x12>\n" +
-	"\rupdate_intent\x182 \x01(\v2\x19.vulcan.shard.TransactionR\fupdateIntent\"\x8a\x03\n" +
+	"\x1bis_overwritten_after_unlink\x18* \x01(\bR\x18isOverwrittenAfterUnlink\x12,\n" +
+	"\x12max_unlinked_bytes\x18< \x01(\x04R\x10maxUnlinkedBytes\x12>\n" +
+	"\rupdate_intent\x182 \x01(\v2\x19.vulcan.shard.TransactionR\fupdateIntent\"\xc6\x03\n" +
 	"\rVersionRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12!\n" +
@@ -2556,8 +2647,17 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\rdraft_extends\x18\a \x01(\x04H\x00R\fdraftExtends\x88\x01\x01\x12,\n" +
 	"\x12locked_range_depth\x18\b \x01(\x04R\x10lockedRangeDepth\x12!\n" +
 	"\fis_discarded\x18\t \x01(\bR\visDiscarded\x129\n" +
-	"\x19is_replaced_after_upgrade\x18\x0f \x01(\bR\x16isReplacedAfterUpgradeB\x10\n" +
-	"\x0e_draft_extends\"s\n" +
+	"\x19is_replaced_after_upgrade\x18\x0f \x01(\bR\x16isReplacedAfterUpgrade\x12:\n" +
+	"\vdraft_edits\x18\x1e \x01(\v2\x19.vulcan.shard.EditSummaryR\n" +
+	"draftEditsB\x10\n" +
+	"\x0e_draft_extends\"\x95\x01\n" +
+	"\vEditSummary\x12!\n" +
+	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x1d\n" +
+	"\n" +
+	"is_rewrite\x18\x02 \x01(\bR\tisRewrite\x12#\n" +
+	"\rwritten_bytes\x18\x03 \x01(\x04R\fwrittenBytes\x12\x1f\n" +
+	"\vadded_bytes\x18\x04 \x01(\x04R\n" +
+	"addedBytes\"s\n" +
 	"\x04Page\x122\n" +
 	"\aextents\x18\x01 \x03(\v2\x18.vulcan.namespace.ExtentR\aextents\x127\n" +
 	"\bchildren\x18\x02 \x03(\v2\x1b.vulcan.shard.PageReferenceR\bchildren\"\xa4\x01\n" +
@@ -2717,92 +2817,94 @@ func file_shardpb_records_proto_rawDescGZIP() []byte {
 	return file_shardpb_records_proto_rawDescData
 }
 
-var file_shardpb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_shardpb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_shardpb_records_proto_goTypes = []any{
 	(*ShardRecord)(nil),                // 0: vulcan.shard.ShardRecord
 	(*LongLeases)(nil),                 // 1: vulcan.shard.LongLeases
 	(*SlotRecord)(nil),                 // 2: vulcan.shard.SlotRecord
 	(*InodeRecord)(nil),                // 3: vulcan.shard.InodeRecord
 	(*VersionRecord)(nil),              // 4: vulcan.shard.VersionRecord
-	(*Page)(nil),                       // 5: vulcan.shard.Page
-	(*PageReference)(nil),              // 6: vulcan.shard.PageReference
-	(*EntryRecord)(nil),                // 7: vulcan.shard.EntryRecord
-	(*ChannelRecord)(nil),              // 8: vulcan.shard.ChannelRecord
-	(*Failure)(nil),                    // 9: vulcan.shard.Failure
-	(*HoldRecord)(nil),                 // 10: vulcan.shard.HoldRecord
-	(*LockRecord)(nil),                 // 11: vulcan.shard.LockRecord
-	(*LockRange)(nil),                  // 12: vulcan.shard.LockRange
-	(*RetirementRecord)(nil),           // 13: vulcan.shard.RetirementRecord
-	(*RetiredItem)(nil),                // 14: vulcan.shard.RetiredItem
-	(*HistoryBatch)(nil),               // 15: vulcan.shard.HistoryBatch
-	(*Transaction)(nil),                // 16: vulcan.shard.Transaction
-	(*Step)(nil),                       // 17: vulcan.shard.Step
-	(*UpdatePartition)(nil),            // 18: vulcan.shard.UpdatePartition
-	(*ReplaceEntry)(nil),               // 19: vulcan.shard.ReplaceEntry
-	(*CreateInode)(nil),                // 20: vulcan.shard.CreateInode
-	(*MoveDirectory)(nil),              // 21: vulcan.shard.MoveDirectory
-	(*PreparedStep)(nil),               // 22: vulcan.shard.PreparedStep
-	(*IntentRecord)(nil),               // 23: vulcan.shard.IntentRecord
-	(*MtimeChange)(nil),                // 24: vulcan.shard.MtimeChange
-	(*Staging)(nil),                    // 25: vulcan.shard.Staging
-	(*IntentID)(nil),                   // 26: vulcan.shard.IntentID
-	(*Decision)(nil),                   // 27: vulcan.shard.Decision
-	(*namespacepb.ProjectChange)(nil),  // 28: vulcan.namespace.ProjectChange
-	(*namespacepb.LeaderUptime)(nil),   // 29: vulcan.namespace.LeaderUptime
-	(*namespacepb.Attributes)(nil),     // 30: vulcan.namespace.Attributes
-	(*namespacepb.Extent)(nil),         // 31: vulcan.namespace.Extent
-	(*namespacepb.Entry)(nil),          // 32: vulcan.namespace.Entry
-	(*namespacepb.MutateResponse)(nil), // 33: vulcan.namespace.MutateResponse
-	(*namespacepb.Remover)(nil),        // 34: vulcan.namespace.Remover
-	(*namespacepb.InodeState)(nil),     // 35: vulcan.namespace.InodeState
-	(*namespacepb.MutationID)(nil),     // 36: vulcan.namespace.MutationID
+	(*EditSummary)(nil),                // 5: vulcan.shard.EditSummary
+	(*Page)(nil),                       // 6: vulcan.shard.Page
+	(*PageReference)(nil),              // 7: vulcan.shard.PageReference
+	(*EntryRecord)(nil),                // 8: vulcan.shard.EntryRecord
+	(*ChannelRecord)(nil),              // 9: vulcan.shard.ChannelRecord
+	(*Failure)(nil),                    // 10: vulcan.shard.Failure
+	(*HoldRecord)(nil),                 // 11: vulcan.shard.HoldRecord
+	(*LockRecord)(nil),                 // 12: vulcan.shard.LockRecord
+	(*LockRange)(nil),                  // 13: vulcan.shard.LockRange
+	(*RetirementRecord)(nil),           // 14: vulcan.shard.RetirementRecord
+	(*RetiredItem)(nil),                // 15: vulcan.shard.RetiredItem
+	(*HistoryBatch)(nil),               // 16: vulcan.shard.HistoryBatch
+	(*Transaction)(nil),                // 17: vulcan.shard.Transaction
+	(*Step)(nil),                       // 18: vulcan.shard.Step
+	(*UpdatePartition)(nil),            // 19: vulcan.shard.UpdatePartition
+	(*ReplaceEntry)(nil),               // 20: vulcan.shard.ReplaceEntry
+	(*CreateInode)(nil),                // 21: vulcan.shard.CreateInode
+	(*MoveDirectory)(nil),              // 22: vulcan.shard.MoveDirectory
+	(*PreparedStep)(nil),               // 23: vulcan.shard.PreparedStep
+	(*IntentRecord)(nil),               // 24: vulcan.shard.IntentRecord
+	(*MtimeChange)(nil),                // 25: vulcan.shard.MtimeChange
+	(*Staging)(nil),                    // 26: vulcan.shard.Staging
+	(*IntentID)(nil),                   // 27: vulcan.shard.IntentID
+	(*Decision)(nil),                   // 28: vulcan.shard.Decision
+	(*namespacepb.ProjectChange)(nil),  // 29: vulcan.namespace.ProjectChange
+	(*namespacepb.LeaderUptime)(nil),   // 30: vulcan.namespace.LeaderUptime
+	(*namespacepb.Attributes)(nil),     // 31: vulcan.namespace.Attributes
+	(*namespacepb.Extent)(nil),         // 32: vulcan.namespace.Extent
+	(*namespacepb.Entry)(nil),          // 33: vulcan.namespace.Entry
+	(*namespacepb.MutateResponse)(nil), // 34: vulcan.namespace.MutateResponse
+	(*namespacepb.Remover)(nil),        // 35: vulcan.namespace.Remover
+	(*namespacepb.InodeState)(nil),     // 36: vulcan.namespace.InodeState
+	(*namespacepb.MutationID)(nil),     // 37: vulcan.namespace.MutationID
 }
 var file_shardpb_records_proto_depIdxs = []int32{
-	28, // 0: vulcan.shard.ShardRecord.project_changes:type_name -> vulcan.namespace.ProjectChange
-	29, // 1: vulcan.shard.ShardRecord.last_uptime:type_name -> vulcan.namespace.LeaderUptime
+	29, // 0: vulcan.shard.ShardRecord.project_changes:type_name -> vulcan.namespace.ProjectChange
+	30, // 1: vulcan.shard.ShardRecord.last_uptime:type_name -> vulcan.namespace.LeaderUptime
 	1,  // 2: vulcan.shard.ShardRecord.long_leases:type_name -> vulcan.shard.LongLeases
-	30, // 3: vulcan.shard.InodeRecord.attributes:type_name -> vulcan.namespace.Attributes
-	16, // 4: vulcan.shard.InodeRecord.unlink_intents:type_name -> vulcan.shard.Transaction
-	16, // 5: vulcan.shard.InodeRecord.link_intents:type_name -> vulcan.shard.Transaction
+	31, // 3: vulcan.shard.InodeRecord.attributes:type_name -> vulcan.namespace.Attributes
+	17, // 4: vulcan.shard.InodeRecord.unlink_intents:type_name -> vulcan.shard.Transaction
+	17, // 5: vulcan.shard.InodeRecord.link_intents:type_name -> vulcan.shard.Transaction
 	4,  // 6: vulcan.shard.InodeRecord.newest:type_name -> vulcan.shard.VersionRecord
-	16, // 7: vulcan.shard.InodeRecord.move_intent:type_name -> vulcan.shard.Transaction
-	16, // 8: vulcan.shard.InodeRecord.remove_intent:type_name -> vulcan.shard.Transaction
-	16, // 9: vulcan.shard.InodeRecord.update_intent:type_name -> vulcan.shard.Transaction
-	5,  // 10: vulcan.shard.VersionRecord.root:type_name -> vulcan.shard.Page
-	31, // 11: vulcan.shard.Page.extents:type_name -> vulcan.namespace.Extent
-	6,  // 12: vulcan.shard.Page.children:type_name -> vulcan.shard.PageReference
-	32, // 13: vulcan.shard.EntryRecord.entry:type_name -> vulcan.namespace.Entry
-	16, // 14: vulcan.shard.EntryRecord.intent:type_name -> vulcan.shard.Transaction
-	33, // 15: vulcan.shard.ChannelRecord.response:type_name -> vulcan.namespace.MutateResponse
-	9,  // 16: vulcan.shard.ChannelRecord.failure:type_name -> vulcan.shard.Failure
-	16, // 17: vulcan.shard.ChannelRecord.intent:type_name -> vulcan.shard.Transaction
-	12, // 18: vulcan.shard.LockRecord.ranges:type_name -> vulcan.shard.LockRange
-	14, // 19: vulcan.shard.RetirementRecord.items:type_name -> vulcan.shard.RetiredItem
-	14, // 20: vulcan.shard.HistoryBatch.items:type_name -> vulcan.shard.RetiredItem
-	19, // 21: vulcan.shard.Step.replace_entry:type_name -> vulcan.shard.ReplaceEntry
-	20, // 22: vulcan.shard.Step.create_inode:type_name -> vulcan.shard.CreateInode
-	32, // 23: vulcan.shard.Step.add_link:type_name -> vulcan.namespace.Entry
-	21, // 24: vulcan.shard.Step.move_directory:type_name -> vulcan.shard.MoveDirectory
-	18, // 25: vulcan.shard.Step.update_partition:type_name -> vulcan.shard.UpdatePartition
-	32, // 26: vulcan.shard.ReplaceEntry.old_entry:type_name -> vulcan.namespace.Entry
-	32, // 27: vulcan.shard.ReplaceEntry.new_entry:type_name -> vulcan.namespace.Entry
-	34, // 28: vulcan.shard.ReplaceEntry.remover:type_name -> vulcan.namespace.Remover
-	17, // 29: vulcan.shard.PreparedStep.step:type_name -> vulcan.shard.Step
-	35, // 30: vulcan.shard.PreparedStep.state:type_name -> vulcan.namespace.InodeState
-	9,  // 31: vulcan.shard.PreparedStep.failure:type_name -> vulcan.shard.Failure
-	16, // 32: vulcan.shard.IntentRecord.transaction:type_name -> vulcan.shard.Transaction
-	22, // 33: vulcan.shard.IntentRecord.steps:type_name -> vulcan.shard.PreparedStep
-	25, // 34: vulcan.shard.IntentRecord.staging:type_name -> vulcan.shard.Staging
-	36, // 35: vulcan.shard.IntentRecord.mutation:type_name -> vulcan.namespace.MutationID
-	24, // 36: vulcan.shard.IntentRecord.mtime_changes:type_name -> vulcan.shard.MtimeChange
-	25, // 37: vulcan.shard.Staging.next:type_name -> vulcan.shard.Staging
-	16, // 38: vulcan.shard.Decision.transaction:type_name -> vulcan.shard.Transaction
-	26, // 39: vulcan.shard.Decision.committed:type_name -> vulcan.shard.IntentID
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	17, // 7: vulcan.shard.InodeRecord.move_intent:type_name -> vulcan.shard.Transaction
+	17, // 8: vulcan.shard.InodeRecord.remove_intent:type_name -> vulcan.shard.Transaction
+	17, // 9: vulcan.shard.InodeRecord.update_intent:type_name -> vulcan.shard.Transaction
+	6,  // 10: vulcan.shard.VersionRecord.root:type_name -> vulcan.shard.Page
+	5,  // 11: vulcan.shard.VersionRecord.draft_edits:type_name -> vulcan.shard.EditSummary
+	32, // 12: vulcan.shard.Page.extents:type_name -> vulcan.namespace.Extent
+	7,  // 13: vulcan.shard.Page.children:type_name -> vulcan.shard.PageReference
+	33, // 14: vulcan.shard.EntryRecord.entry:type_name -> vulcan.namespace.Entry
+	17, // 15: vulcan.shard.EntryRecord.intent:type_name -> vulcan.shard.Transaction
+	34, // 16: vulcan.shard.ChannelRecord.response:type_name -> vulcan.namespace.MutateResponse
+	10, // 17: vulcan.shard.ChannelRecord.failure:type_name -> vulcan.shard.Failure
+	17, // 18: vulcan.shard.ChannelRecord.intent:type_name -> vulcan.shard.Transaction
+	13, // 19: vulcan.shard.LockRecord.ranges:type_name -> vulcan.shard.LockRange
+	15, // 20: vulcan.shard.RetirementRecord.items:type_name -> vulcan.shard.RetiredItem
+	15, // 21: vulcan.shard.HistoryBatch.items:type_name -> vulcan.shard.RetiredItem
+	20, // 22: vulcan.shard.Step.replace_entry:type_name -> vulcan.shard.ReplaceEntry
+	21, // 23: vulcan.shard.Step.create_inode:type_name -> vulcan.shard.CreateInode
+	33, // 24: vulcan.shard.Step.add_link:type_name -> vulcan.namespace.Entry
+	22, // 25: vulcan.shard.Step.move_directory:type_name -> vulcan.shard.MoveDirectory
+	19, // 26: vulcan.shard.Step.update_partition:type_name -> vulcan.shard.UpdatePartition
+	33, // 27: vulcan.shard.ReplaceEntry.old_entry:type_name -> vulcan.namespace.Entry
+	33, // 28: vulcan.shard.ReplaceEntry.new_entry:type_name -> vulcan.namespace.Entry
+	35, // 29: vulcan.shard.ReplaceEntry.remover:type_name -> vulcan.namespace.Remover
+	18, // 30: vulcan.shard.PreparedStep.step:type_name -> vulcan.shard.Step
+	36, // 31: vulcan.shard.PreparedStep.state:type_name -> vulcan.namespace.InodeState
+	10, // 32: vulcan.shard.PreparedStep.failure:type_name -> vulcan.shard.Failure
+	17, // 33: vulcan.shard.IntentRecord.transaction:type_name -> vulcan.shard.Transaction
+	23, // 34: vulcan.shard.IntentRecord.steps:type_name -> vulcan.shard.PreparedStep
+	26, // 35: vulcan.shard.IntentRecord.staging:type_name -> vulcan.shard.Staging
+	37, // 36: vulcan.shard.IntentRecord.mutation:type_name -> vulcan.namespace.MutationID
+	25, // 37: vulcan.shard.IntentRecord.mtime_changes:type_name -> vulcan.shard.MtimeChange
+	26, // 38: vulcan.shard.Staging.next:type_name -> vulcan.shard.Staging
+	17, // 39: vulcan.shard.Decision.transaction:type_name -> vulcan.shard.Transaction
+	27, // 40: vulcan.shard.Decision.committed:type_name -> vulcan.shard.IntentID
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_shardpb_records_proto_init() }
@@ -2811,7 +2913,7 @@ func file_shardpb_records_proto_init() {
 		return
 	}
 	file_shardpb_records_proto_msgTypes[4].OneofWrappers = []any{}
-	file_shardpb_records_proto_msgTypes[17].OneofWrappers = []any{
+	file_shardpb_records_proto_msgTypes[18].OneofWrappers = []any{
 		(*Step_ReplaceEntry)(nil),
 		(*Step_CreateInode)(nil),
 		(*Step_AddLink)(nil),
@@ -2821,14 +2923,14 @@ func file_shardpb_records_proto_init() {
 		(*Step_CheckOwner)(nil),
 		(*Step_UpdatePartition)(nil),
 	}
-	file_shardpb_records_proto_msgTypes[22].OneofWrappers = []any{}
+	file_shardpb_records_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shardpb_records_proto_rawDesc), len(file_shardpb_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

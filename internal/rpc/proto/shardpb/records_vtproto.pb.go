@@ -137,6 +137,7 @@ func (m *InodeRecord) CloneVT() *InodeRecord {
 	r.CompleteSinceNs = m.CompleteSinceNs
 	r.FirstSavedNs = m.FirstSavedNs
 	r.IsOverwrittenAfterUnlink = m.IsOverwrittenAfterUnlink
+	r.MaxUnlinkedBytes = m.MaxUnlinkedBytes
 	r.UpdateIntent = m.UpdateIntent.CloneVT()
 	if rhs := m.UnlinkIntents; rhs != nil {
 		tmpContainer := make([]*Transaction, len(rhs))
@@ -182,6 +183,7 @@ func (m *VersionRecord) CloneVT() *VersionRecord {
 	r.LockedRangeDepth = m.LockedRangeDepth
 	r.IsDiscarded = m.IsDiscarded
 	r.IsReplacedAfterUpgrade = m.IsReplacedAfterUpgrade
+	r.DraftEdits = m.DraftEdits.CloneVT()
 	if rhs := m.DraftExtends; rhs != nil {
 		tmpVal := *rhs
 		r.DraftExtends = &tmpVal
@@ -194,6 +196,26 @@ func (m *VersionRecord) CloneVT() *VersionRecord {
 }
 
 func (m *VersionRecord) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *EditSummary) CloneVT() *EditSummary {
+	if m == nil {
+		return (*EditSummary)(nil)
+	}
+	r := new(EditSummary)
+	r.BaseVersion = m.BaseVersion
+	r.IsRewrite = m.IsRewrite
+	r.WrittenBytes = m.WrittenBytes
+	r.AddedBytes = m.AddedBytes
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *EditSummary) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1066,6 +1088,9 @@ func (this *InodeRecord) EqualVT(that *InodeRecord) bool {
 	if !this.UpdateIntent.EqualVT(that.UpdateIntent) {
 		return false
 	}
+	if this.MaxUnlinkedBytes != that.MaxUnlinkedBytes {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1112,11 +1137,42 @@ func (this *VersionRecord) EqualVT(that *VersionRecord) bool {
 	if this.IsReplacedAfterUpgrade != that.IsReplacedAfterUpgrade {
 		return false
 	}
+	if !this.DraftEdits.EqualVT(that.DraftEdits) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *VersionRecord) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*VersionRecord)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *EditSummary) EqualVT(that *EditSummary) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.BaseVersion != that.BaseVersion {
+		return false
+	}
+	if this.IsRewrite != that.IsRewrite {
+		return false
+	}
+	if this.WrittenBytes != that.WrittenBytes {
+		return false
+	}
+	if this.AddedBytes != that.AddedBytes {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *EditSummary) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*EditSummary)
 	if !ok {
 		return false
 	}
@@ -2385,6 +2441,13 @@ func (m *InodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxUnlinkedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxUnlinkedBytes))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.UpdateIntent != nil {
 		size, err := m.UpdateIntent.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2583,6 +2646,18 @@ func (m *VersionRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DraftEdits != nil {
+		size, err := m.DraftEdits.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.IsReplacedAfterUpgrade {
 		i--
 		if m.IsReplacedAfterUpgrade {
@@ -2647,6 +2722,64 @@ func (m *VersionRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.Number != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Number))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *EditSummary) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *EditSummary) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *EditSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AddedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AddedBytes))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.WrittenBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WrittenBytes))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.IsRewrite {
+		i--
+		if m.IsRewrite {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.BaseVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BaseVersion))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -4427,6 +4560,9 @@ func (m *InodeRecord) SizeVT() (n int) {
 		l = m.UpdateIntent.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MaxUnlinkedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxUnlinkedBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4467,6 +4603,32 @@ func (m *VersionRecord) SizeVT() (n int) {
 	}
 	if m.IsReplacedAfterUpgrade {
 		n += 2
+	}
+	if m.DraftEdits != nil {
+		l = m.DraftEdits.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *EditSummary) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.BaseVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BaseVersion))
+	}
+	if m.IsRewrite {
+		n += 2
+	}
+	if m.WrittenBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WrittenBytes))
+	}
+	if m.AddedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AddedBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6437,6 +6599,25 @@ func (m *InodeRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxUnlinkedBytes", wireType)
+			}
+			m.MaxUnlinkedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxUnlinkedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6680,6 +6861,170 @@ func (m *VersionRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsReplacedAfterUpgrade = bool(v != 0)
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DraftEdits", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.DraftEdits == nil {
+				m.DraftEdits = &EditSummary{}
+			}
+			if err := m.DraftEdits.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *EditSummary) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: EditSummary: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: EditSummary: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseVersion", wireType)
+			}
+			m.BaseVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BaseVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRewrite", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRewrite = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WrittenBytes", wireType)
+			}
+			m.WrittenBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WrittenBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddedBytes", wireType)
+			}
+			m.AddedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AddedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
