@@ -43,15 +43,23 @@ func (p *Pool) getRoute(address string, lane lane) route {
 	return route{address: address, lane: lane, proxyAddress: proxyAddress}
 }
 
+// pathCheck is a key of Pool.pathChecks. An overdue call keeps a check running
+// throughout a dial, which must not suppress the search after the dial's failure.
+type pathCheck struct {
+	address       string
+	hasDialFailed bool
+}
+
 func (p *Pool) startPathCheck(current route, hasDialFailed bool) {
 	if p.endpoint.Identity.Role&tunnelMethod.callers == 0 || !p.endpoint.isMetadataNode(current.address) {
 		return
 	}
-	if _, isRunning := p.pathChecks.LoadOrStore(current.address, true); isRunning {
+	check := pathCheck{current.address, hasDialFailed}
+	if _, isRunning := p.pathChecks.LoadOrStore(check, true); isRunning {
 		return
 	}
 	go func() {
-		defer p.pathChecks.Delete(current.address)
+		defer p.pathChecks.Delete(check)
 		delay := pathCheckInterval
 		if (hasDialFailed || p.probeRoute(current) == routeStalled) && !p.replacePath(current) {
 			delay = pathSearchBackoff

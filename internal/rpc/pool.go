@@ -31,7 +31,7 @@ type Pool struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	// proxyByTarget maps the address of each node that is reached through a tunnel to that of the proxy.
-	// pathChecks has the addresses whose path is being checked.
+	// pathChecks has each pathCheck that is running.
 	proxyByTarget, pathChecks sync.Map
 
 	mu struct {

@@ -14,7 +14,7 @@ import (
 // The client calls tunnelMethod on a new connection to the proxy. After the response both discard
 // their TLS state, and the client performs a handshake with the target on the same TCP connection.
 // The target therefore authenticates the client itself, and the proxy sees only ciphertext.
-var tunnelMethod = newDescriptor(10, "rpc.OpenTunnel", laneSmall, pki.RoleClient|pki.RoleAdmin)
+var tunnelMethod = newDescriptor(10, "rpc.OpenTunnel", laneSmall, pki.RoleClient|pki.RoleAdmin|pki.RoleStorage)
 
 // connectionsPerTunnel is the ratio of a server's connection limit to its tunnel limit.
 const connectionsPerTunnel = 4

@@ -77,6 +77,18 @@ func TestFailedDialOpensATunnelUntilADirectDialSucceeds(t *testing.T) {
 	require.NoError(t, f.callEcho(f.client))
 }
 
+func TestFailedDialOpensATunnelDuringAPathCheck(t *testing.T) {
+	f := newTunnelFixture(t)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	go f.server.Server.Serve(&failOnceListener{Listener: listener})
+	f.address = listener.Addr().String()
+	f.publishAddresses()
+	f.client.Pool.CheckPath(f.address)
+	require.Error(t, f.callEcho(f.client))
+	require.Eventually(t, func() bool { return f.client.Pool.IsTunneled(f.address) }, time.Minute, time.Millisecond)
+}
+
 func TestTunnelMovesToAnotherProxy(t *testing.T) {
 	f := newTunnelFixture(t)
 	require.NoError(t, f.callThroughTunnel(f.client))
@@ -93,7 +105,7 @@ func TestOverdueCallOnAWorkingLinkOpensNoTunnel(t *testing.T) {
 	require.NoError(t, f.callEcho(f.client))
 	f.client.Pool.CheckPath(f.address)
 	require.Eventually(t, func() bool {
-		_, isRunning := f.client.Pool.pathChecks.Load(f.address)
+		_, isRunning := f.client.Pool.pathChecks.Load(pathCheck{address: f.address})
 		return !isRunning
 	}, time.Minute, time.Millisecond)
 	require.Nil(t, f.client.Pool.getFirstConnection(route{address: f.address, proxyAddress: f.proxyAddress}))
@@ -109,7 +121,7 @@ func TestTunnelGrantsNoFurtherAccess(t *testing.T) {
 	defer scoped.Close()
 	require.ErrorContains(t, f.callThroughTunnel(scoped), "test.Echo is not served to the scoped certificate")
 
-	require.ErrorContains(t, f.callThroughTunnel(f.newEndpoint("storage1", pki.RoleStorage)), "needs the role")
+	require.ErrorContains(t, f.callThroughTunnel(f.newEndpoint("meta9", pki.RoleMeta)), "needs the role")
 	f.proxy.AddRevokedNames([]string{"client1"})
 	require.ErrorContains(t, f.callThroughTunnel(f.newEndpoint("client1", pki.RoleClient)), "is revoked")
 

@@ -231,9 +231,30 @@ func (c *Client) IsImpaired(address string) bool {
 }
 
 func (c *Client) refreshReplicas(ctx context.Context) {
-	if err := c.fetchMap(ctx, false, 0); err != nil {
+	if c.Map() == nil {
+		c.fetchFirstMap(ctx)
+	} else if err := c.fetchMap(ctx, false, 0); err != nil {
 		c.logger.Debug("cluster map refresh failed", "error", err)
 	}
+}
+
+// fetchFirstMap asks all seeds at once. A tunnel to an unreachable leader needs a map, and the
+// router would ask that leader first.
+func (c *Client) fetchFirstMap(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, address := range c.listReplicas(ids.ControlGroup) {
+		calls.Go(func() {
+			response, err := controlpb.GetMap.Call(ctx, c.endpoint.Pool, address, new(controlpb.GetMapRequest))
+			if err = cmp.Or(err, c.ApplyMap(response.GetMap())); err != nil {
+				c.logger.Debug("cluster map refresh failed", "address", address, "error", err)
+			} else {
+				cancel()
+			}
+		})
+	}
+	calls.Wait()
 }
 
 // pauseAfterFailure logs the failure of a background call, if it failed, and

@@ -26,7 +26,8 @@ func (l *leader) checkReplicaWaits(p *problemList, current health) {
 		conflicting, "stop them, move their raft directories aside and start them, to continue without those "+
 			"commits; or do that to the groups' other nodes and run 'vulcan node declare-lost', to return to them")
 	if reason, isLasting := l.findMissingWitnesses(); isLasting {
-		p.addWarning("GC waits for "+reason, "start those nodes, or run 'vulcan node remove --force'")
+		p.addWarning("GC waits for "+reason,
+			"start the awaited nodes; their removal from the cluster also ends the wait")
 	}
 }
 

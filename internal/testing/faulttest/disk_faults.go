@@ -52,12 +52,6 @@ func (s *session) truncateLog() error {
 	)
 }
 
-// formTruncatedMajority is formStaleMajority with a node whose log has lost its end.
-func (s *session) formTruncatedMajority() error {
-	nodes := s.chooseNodes(s.Meta, 3)
-	return s.restartWithoutCommits(nodes, func() error { return s.TruncateRaftLogs(nodes[1:2], s.random) })
-}
-
 // stopLastHolders kills enough storage nodes to hold all copies of some blocks, and keeps them down
 // past the out timeout, when status could advise removing them.
 func (s *session) stopLastHolders() error {

@@ -67,12 +67,16 @@ var faults = map[string]fault{
 	"pause-mount":     {breaksMount: true, inject: (*session).pauseMountPastSession},
 	"partition-mount": {breaksMount: true, inject: (*session).partitionMountWithMinority},
 	"restart-mount":   {breaksMount: true, inject: (*session).restartMountRepeatedly},
+	"start-with-cut-link": {breaksMount: true,
+		inject: (*session).restartWithCutLinks},
 	"clock-rate-partition": {breaksMount: true, needsClockOverlay: true,
 		inject: (*session).partitionMountWithSlowClock},
 
 	"truncated-majority": {losesCopies: true, inject: (*session).formTruncatedMajority},
 	"lose-last-holders":  {losesCopies: true, inject: (*session).stopLastHolders},
 	"stale-majority":     {losesCopies: true, inject: (*session).formStaleMajority},
+	"restored-majority":  {losesCopies: true, inject: (*session).formRestoredMajority},
+	"damaged-majority":   {losesCopies: true, inject: (*session).formDamagedMajority},
 	"restart-storm":      {inject: (*session).restartRepeatedly},
 	"lose-majority":      {inject: (*session).pauseMajority},
 	"power-loss":         {breaksMount: true, needsLoopDisks: true, inject: (*session).cutAllPower},
@@ -195,41 +199,6 @@ func (s *session) cutAllPower() error {
 	return runSteps(
 		func() error { return s.CutPower(s.ListServers()) },
 		func() error { return s.Kill(s.Mounts) },
-	)
-}
-
-// formStaleMajority lets two metadata nodes commit without the third. Then one of the two
-// stays down and the other returns with an old or empty disk. It and the third are a
-// majority that lacks those commits, and must not elect a leader (N6).
-func (s *session) formStaleMajority() error {
-	nodes := s.chooseNodes(s.Meta, 3)
-	rolledBack, keepsOldDisk := nodes[1:2], s.random.IntN(2) == 0
-	rollBack := func() error {
-		if err := s.RestoreDisks(rolledBack); err != nil || keepsOldDisk {
-			return err
-		}
-		return s.EraseDisks(rolledBack)
-	}
-	return runSteps(
-		func() error { return s.Kill(rolledBack) },
-		func() error { return s.CopyDisks(rolledBack) },
-		func() error { return s.StartStoppedNodes(s.ctx) },
-		func() error { return s.restartWithoutCommits(nodes, rollBack) },
-	)
-}
-
-// restartWithoutCommits lets nodes[1] and nodes[2] commit without nodes[0], and kills them. It starts
-// only nodes[1] again, after damageDisk has removed those commits from its disk.
-func (s *session) restartWithoutCommits(nodes []testbed.Node, damageDisk func() error) error {
-	return runSteps(
-		func() error { return s.WaitUntilSucceeds(s.ctx, "status") },
-		func() error { return s.Partition(nodes[:1]) },
-		func() error { return testbed.Sleep(s.ctx, 4*time.Second) },
-		func() error { return s.Kill(nodes[1:]) },
-		damageDisk,
-		s.Heal,
-		func() error { return s.StartNode(nodes[1]) },
-		func() error { return testbed.Sleep(s.ctx, 4*time.Second) },
 	)
 }
 

@@ -42,6 +42,23 @@ func (s *session) cutOneLink() error {
 	return errors.Join(s.breakRandomDirections(server, peer, s.DropPackets), s.sleepPastCallTimeout())
 }
 
+// restartWithCutLinks cuts each metadata node, and so the control leader, from one storage node and one
+// mount. Those must start nevertheless.
+func (s *session) restartWithCutLinks() error {
+	for index := range s.Meta {
+		for _, tier := range [][]testbed.Node{s.Storage, s.Mounts} {
+			if index >= len(tier) {
+				continue
+			}
+			node := tier[index : index+1]
+			if err := errors.Join(s.Kill(node), s.CutLinks(node, s.Meta[index:index+1])); err != nil {
+				return err
+			}
+		}
+	}
+	return s.StartStoppedNodes(s.ctx)
+}
+
 func (s *session) losePackets() error {
 	target, percentage := s.chooseNodes(s.ListServers(), 1), chooseValue(s, 3, 10, 30)
 	err := s.breakRandomDirections(target, testbed.Exclude(s.Nodes, target), func(from, to []testbed.Node) error {

@@ -188,8 +188,8 @@ func chooseValue[T any](s *session, values ...T) T {
 	return values[s.random.IntN(len(values))]
 }
 
-// chooseMinority returns one metadata node. A group has three replicas however many nodes
-// there are, and every node leads some groups.
+// chooseMinority returns one metadata node. A group has at least three replicas,
+// and every node leads some groups.
 func (s *session) chooseMinority() []testbed.Node {
 	return s.chooseNodes(s.Meta, 1)
 }

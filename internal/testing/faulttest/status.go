@@ -111,7 +111,7 @@ func checkAdvice(status *controlpb.Status) error {
 		return len(domains)
 	}
 	if countDestroyedDomains(status.GetStorageNodes()) >= placement.CopyCount ||
-		countDestroyedDomains(status.GetMetadataNodes()) > 1 {
+		countDestroyedDomains(status.GetMetadataNodes()) > getMinoritySize(len(status.GetMetadataNodes())) {
 		return fmt.Errorf("status advises destroying what can be the last copy: %s", strings.Join(actions, "; "))
 	}
 	return nil
