@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
@@ -57,6 +58,9 @@ type fileSystem struct {
 	releasingCount atomic.Int64
 	// killChecks schedules the checks of the requests in cancelOnKill.
 	killChecks killCheckScheduler
+	// holders is nil in a read-only mount. getDevice returns st_dev. Its first call needs the mount attached.
+	holders   *openfile.HolderRegistry
+	getDevice func() (uint64, error)
 }
 
 func newFileSystem(ctx context.Context, client *fsclient.Client, options Options) (*fileSystem, error) {
@@ -91,6 +95,14 @@ func newFileSystem(ctx context.Context, client *fsclient.Client, options Options
 	fs.addNode(root).lookupCount++
 	root.mu.Unlock()
 	fs.metrics = newMetrics(options.Registerer, fs)
+	fs.getDevice = sync.OnceValues(func() (uint64, error) {
+		var status unix.Statx_t // AT_STATX_DONT_SYNC causes no request.
+		err := unix.Statx(unix.AT_FDCWD, options.Path, unix.AT_STATX_DONT_SYNC, 0, &status)
+		return unix.Mkdev(status.Dev_major, status.Dev_minor), err
+	})
+	if !options.ReadOnly {
+		fs.holders = fs.files.RegisterHolders(options.Path, fs.getDevice)
+	}
 	return fs, nil
 }
 
@@ -106,6 +118,9 @@ func (fs *fileSystem) Init(server *fuse.Server) {
 
 // releaseAllHandles releases the handles whose RELEASE the kernel dropped at unmount.
 func (fs *fileSystem) releaseAllHandles() {
+	if fs.holders != nil {
+		fs.holders.KeepRecords()
+	}
 	for id := range fs.fileHandles.All {
 		fs.releaseHandle(context.Background(), id)
 	}
@@ -136,6 +151,9 @@ func (fs *fileSystem) runMaintenance(stopped <-chan struct{}) {
 	defer cancel()
 	go fs.files.RunMaintenance(ctx)
 	go fs.runPageLoader(ctx)
+	if fs.holders != nil {
+		go fs.holders.WatchPredecessors(ctx)
+	}
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
 	for {

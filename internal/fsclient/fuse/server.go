@@ -165,6 +165,7 @@ func (s *Server) mountAndServe() error {
 	if err := s.fs.kernel.WaitMount(); err != nil {
 		return errors.Join(err, detachTopMount(s.path))
 	}
+	_, _ = s.fs.getDevice() // The path may later lead to a successor. Lock calls report an error.
 	s.startWatchdog()
 	return nil
 }

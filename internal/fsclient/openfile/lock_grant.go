@@ -154,7 +154,9 @@ func (c *lockCall) completeGrant(ctx context.Context, result metaclient.Result) 
 	if c.granted.session < result.Session {
 		return f.newLostLockError()
 	}
-	f.table.lockHolders.addLock(h, c.LockRequest, result.Session)
+	if err := f.table.lockHolders.addLock(h, c.LockRequest, result.Session); err != nil {
+		return err
+	}
 	f.Observe(result.ToState())
 	if err := cmp.Or(f.confirmMountLock(ctx, c.Lock), f.checkSQLiteLock(ctx, c.Thread, c.Lock)); err != nil {
 		return err

@@ -25,6 +25,9 @@ type lockHolders struct {
 	// No lock belongs to a session below oldestSession. It changes only while mu is held.
 	oldestSession atomic.Uint64
 
+	// registry is nil, except in a writable mount.
+	registry *HolderRegistry
+
 	mu      sync.Mutex
 	holders map[*Handle]*lockHolder
 }
@@ -38,6 +41,13 @@ type lockHolder struct {
 	processes []procfs.Ancestor
 	// lastThread made the last lock call, so its process is in processes.
 	lastThread procfs.ThreadID
+	records    map[lockOwner]storedRecords
+}
+
+// storedRecords has the path of the registry's record for each element of lockHolder.processes.
+type storedRecords struct {
+	storedOwner lockOwner
+	paths       []string
 }
 
 type threadsKey struct{}
@@ -82,13 +92,13 @@ func (l *lockHolders) readProcesses(h *Handle, request LockRequest) []procfs.Anc
 }
 
 // addLock records that request was granted through h in session.
-func (l *lockHolders) addLock(h *Handle, request LockRequest, session ids.SessionID) {
+func (l *lockHolders) addLock(h *Handle, request LockRequest, session ids.SessionID) error {
 	processes := l.readProcesses(h, request)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	holder := l.holders[h]
 	if holder == nil {
-		holder = &lockHolder{sessions: make(map[lockOwner]ids.SessionID)}
+		holder = &lockHolder{sessions: make(map[lockOwner]ids.SessionID), records: make(map[lockOwner]storedRecords)}
 		if l.holders == nil {
 			l.holders = make(map[*Handle]*lockHolder)
 		}
@@ -102,10 +112,36 @@ func (l *lockHolders) addLock(h *Handle, request LockRequest, session ids.Sessio
 			holder.processes = append(holder.processes, process)
 		}
 	}
-	if owner := getOwner(request.Lock); holder.sessions[owner] == 0 {
+	owner := getOwner(request.Lock)
+	if holder.sessions[owner] == 0 {
 		holder.sessions[owner] = session
 	}
 	l.oldestSession.Store(min(l.oldestSession.Load(), uint64(session)))
+	if l.registry == nil {
+		return nil
+	}
+	records := holder.records[owner]
+	defer func() { holder.records[owner] = records }()
+	storedOwner := lockOwner{owner.class, h.file.table.client.Meta.GetStoredOwner(h.file.number, request.Lock)}
+	if records.storedOwner != storedOwner {
+		defer l.registry.removeRecords(records.paths...)
+		records = storedRecords{storedOwner: storedOwner}
+	}
+	for _, process := range holder.processes[len(records.paths):] {
+		path, err := l.registry.addRecord(h.file.number, storedOwner, session, process)
+		if err != nil {
+			return err
+		}
+		records.paths = append(records.paths, path)
+	}
+	return nil
+}
+
+// deleteOwner deletes all that holder has about owner. The caller holds mu.
+func (l *lockHolders) deleteOwner(holder *lockHolder, owner lockOwner) {
+	l.registry.removeRecords(holder.records[owner].paths...)
+	delete(holder.records, owner)
+	delete(holder.sessions, owner)
 }
 
 // removeOwner records that owner has released its last lock on the file of handles, in session.
@@ -115,7 +151,7 @@ func (l *lockHolders) removeOwner(handles []*Handle, owner lockOwner, session id
 	defer l.mu.Unlock()
 	for _, h := range handles {
 		if holder := l.holders[h]; holder != nil && holder.sessions[owner] >= session {
-			delete(holder.sessions, owner)
+			l.deleteOwner(holder, owner)
 		}
 	}
 }
@@ -124,6 +160,11 @@ func (l *lockHolders) removeHandle(h *Handle) {
 	if h.hasRequestedLock.Load() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
+		if holder := l.holders[h]; holder != nil {
+			for owner := range holder.sessions {
+				l.deleteOwner(holder, owner)
+			}
+		}
 		delete(l.holders, h)
 	}
 }
@@ -168,8 +209,13 @@ func (l *lockHolders) findLostLock(ctx context.Context, session ids.SessionID) (
 	return nil, nil
 }
 
-// checkSession returns an error if findLostLock finds a lock. It is the metaclient.SessionCheck of a table's client.
+// checkSession is the metaclient.SessionCheck of a table's client.
 func (l *lockHolders) checkSession(ctx context.Context, session ids.SessionID) error {
+	return cmp.Or(l.checkOwnLocks(ctx, session), l.registry.checkCaller(ctx, true))
+}
+
+// checkOwnLocks returns an error if findLostLock finds a lock.
+func (l *lockHolders) checkOwnLocks(ctx context.Context, session ids.SessionID) error {
 	for waitTime := time.Duration(0); ; waitTime += CloseDelay {
 		h, formerHolders := l.findLostLock(ctx, session)
 		if h == nil {
@@ -194,7 +240,8 @@ func (l *lockHolders) checkSession(ctx context.Context, session ids.SessionID) e
 // changes of other handles. The caller holds w.mu.
 func (w *workingCopy) admitEditor(h *Handle, thread procfs.ThreadID) error {
 	f, ctx := w.file, WithThreads(context.Background(), cmp.Or(thread, h.openerProcess))
-	err := f.table.lockHolders.checkSession(ctx, f.table.client.Session.ID())
+	holders, session := &f.table.lockHolders, f.table.client.Session.ID()
+	err := cmp.Or(holders.checkOwnLocks(ctx, session), holders.registry.checkCaller(ctx, false))
 	if err == nil {
 		return nil
 	}

@@ -66,3 +66,10 @@ func ReadStart(process ThreadID) Instant {
 	tick, _ := strconv.ParseInt(string(fields[startTimeIndex]), 10, 64)
 	return Instant{Tick: tick, LastID: process}
 }
+
+// IsRunning reports whether the process for which ReadStart returned start has not exited. It takes the exec lock.
+func IsRunning(start Instant) bool {
+	status := readProcessFile(start.LastID, "status")
+	isZombie := bytes.Contains(status, []byte("\nState:\tZ")) && bytes.Contains(status, []byte("\nThreads:\t1\n"))
+	return len(status) > 0 && !isZombie && ReadStart(start.LastID) == start
+}

@@ -3,6 +3,7 @@ package procfs
 import (
 	"bytes"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"slices"
 	"time"
@@ -18,9 +19,9 @@ const startTimeout = time.Second
 type Ancestor struct {
 	// Process is 0 if the process is not visible.
 	Process      ThreadID
-	start        Instant
-	processGroup ThreadID
-	cgroups      string
+	Start        Instant
+	ProcessGroup ThreadID
+	CgroupsHash  uint32
 }
 
 // processStatus is a part of /proc/PID/status.
@@ -71,7 +72,11 @@ func ReadAncestor(thread ThreadID) Ancestor {
 	if status.id == 0 {
 		return Ancestor{}
 	}
-	return Ancestor{status.id, ReadStart(status.id), status.processGroup, string(readProcessFile(status.id, "cgroup"))}
+	return Ancestor{status.id, ReadStart(status.id), status.processGroup, hashCgroups(status.id)}
+}
+
+func hashCgroups(process ThreadID) uint32 {
+	return crc32.ChecksumIEEE(readProcessFile(process, "cgroup"))
 }
 
 // MayHaveDescendant reports whether thread belongs to a, to a descendant, or to a process that cannot be
@@ -91,14 +96,14 @@ func (a Ancestor) MayHaveDescendant(thread ThreadID) bool {
 func (a Ancestor) mayHaveOrphan(child, parent processStatus) bool {
 	// Nothing shows that parent is a subreaper, except that child has not inherited its session or process group.
 	mayBeAdopted := parent.isInit || child.session != parent.session ||
-		child.processGroup != parent.processGroup && child.processGroup == a.processGroup
-	if !mayBeAdopted || child.parent == 0 || string(readProcessFile(child.id, "cgroup")) != a.cgroups {
+		child.processGroup != parent.processGroup && child.processGroup == a.ProcessGroup
+	if !mayBeAdopted || child.parent == 0 || hashCgroups(child.id) != a.CgroupsHash {
 		return false
 	}
 	// The caller may hold a mutex for which an execve waits, with the exec lock.
 	isStartInOrder := make(chan bool, 1)
 	go func() {
-		isStartInOrder <- ReadStart(child.id).IsAfter(a.start) && a.start.IsAfter(ReadStart(parent.id))
+		isStartInOrder <- ReadStart(child.id).IsAfter(a.Start) && a.Start.IsAfter(ReadStart(parent.id))
 	}()
 	select {
 	case isInOrder := <-isStartInOrder:
