@@ -40,8 +40,13 @@ for index in range(3):
     wait_for_resume()
     if index == 2:
         os.closerange(lock, lock + 1)
-    result = subprocess.run(["sh", "-c", 'printf job > "$0.new" && mv "$0.new" "$0"', path])
-    send_line("refused" if result.returncode else "saved")
+    try:
+        with open(path + ".new", "w") as output:
+            output.write("job")
+        os.rename(path + ".new", path)
+        send_line("saved")
+    except OSError as error:
+        send_line("refused" if error.strerror == "Input/output error" else error)
 `, f.a+"/"+name, lockCall)
 	job.requireLine("locked")
 	return job

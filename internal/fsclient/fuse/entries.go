@@ -92,6 +92,9 @@ func (fs *fileSystem) removeEntry(header *fuse.InHeader, name string, isDirector
 	if err := cmp.Or(err, fs.expireEntry(header, dentryKey{parent, name}, previous)); err != nil {
 		return fs.toStatus(err)
 	}
+	if err := fs.files.CheckUnlink(ctx, parent.inode.number, name); err != nil {
+		return fs.toStatus(err)
+	}
 	remove := &namespacepb.Remove{Directory: uint64(parent.inode.number), Name: []byte(name), IsDirectory: isDirectory}
 	remove.Remover = fs.describeRemover(threadID(header.Pid), dentryKey{parent, name}, previous)
 	result, err := fs.client.Meta.Remove(ctx, fs.getCaller(header), remove)

@@ -61,6 +61,8 @@ type fileSystem struct {
 	// holders is nil in a read-only mount. getDevice returns st_dev. Its first call needs the mount attached.
 	holders   *openfile.HolderRegistry
 	getDevice func() (uint64, error)
+	// isStopping is set by Server.Stop.
+	isStopping atomic.Bool
 }
 
 func newFileSystem(ctx context.Context, client *fsclient.Client, options Options) (*fileSystem, error) {

@@ -75,6 +75,7 @@ func (fs *fileSystem) setLock(
 	request.IsDescriptionLock = sync.OnceValue(func() bool {
 		return systemcall.Wait(int(request.Thread)).SetsDescriptionLock()
 	})
+	request.IsMountStopping = fs.isStopping.Load()
 	h := fs.fileHandles.get(input.Fh)
 	defer fs.lowerKernelSize(ctx, request.Thread, h, h.GetSize())
 	return h.SetLock(ctx, request)

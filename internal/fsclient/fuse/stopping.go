@@ -1,7 +1,6 @@
 package fuse
 
 import (
-	"sync/atomic"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -11,7 +10,6 @@ import (
 // path enters the mount, open files keep working, and a successor can already replace it.
 type stoppableFileSystem struct {
 	*fileSystem
-	isStopping atomic.Bool
 }
 
 const statusNotConnected = fuse.Status(syscall.ENOTCONN)

@@ -1,16 +1,16 @@
 package openfile
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
-	"slices"
 	"strings"
 	"syscall"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
-	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -45,7 +45,7 @@ const (
 
 func getDatabaseRole(name string) databaseRole {
 	switch {
-	case strings.HasSuffix(name, "-wal"):
+	case strings.HasSuffix(name, sqliteLogSuffix):
 		return roleLog
 	case strings.HasSuffix(name, sqliteIndexSuffix):
 		return roleSQLiteIndex
@@ -68,6 +68,7 @@ func needsMountLock(role databaseRole, lock *namespacepb.Lock) bool {
 
 // SetName records that the file was found under name in directory.
 func (f *File) SetName(directory ids.Inode, name string) {
+	f.entry.Store(&directoryEntry{directory, name})
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.role, f.sqliteDatabase = getDatabaseRole(name), nil
@@ -76,59 +77,46 @@ func (f *File) SetName(directory ids.Inode, name string) {
 	}
 }
 
-// mountOwner owns the lock that excludes other mounts from a database.
-var mountOwner = lockOwner{class: namespacepb.LockClass_LOCK_CLASS_MOUNT}
-
-// isCoordinatingDatabase reports whether the file is in use as a database's shared memory. No other
-// mount reads it then, so its frequent unlocks need not save it.
-func (f *File) isCoordinatingDatabase() bool {
-	return f.getHeldLock(mountOwner) != nil
+// directoryEntry is a name of a file.
+type directoryEntry struct {
+	directory ids.Inode
+	name      string
 }
 
-// confirmMountLock checks again, after lock was granted, whether the file needs the mount lock, because the
-// previous holder of lock may have created a database.
-func (f *File) confirmMountLock(ctx context.Context, lock *namespacepb.Lock) error {
-	if evaluate(f, func() bool { return f.role != roleLMDBLock }) {
-		return nil
+// getEntry returns the arguments of the last SetName, or the zero value. It does not wait for File.mu.
+func (f *File) getEntry() directoryEntry {
+	if entry := f.entry.Load(); entry != nil {
+		return *entry
 	}
-	f.lockMu.Lock()
-	defer f.lockMu.Unlock()
-	return f.acquireMountLock(ctx, lock)
+	return directoryEntry{}
 }
 
-// acquireMountLock takes the lock of mountOwner if lock requires it, and runs before each lock call. It fails
-// with ENOLCK if lock belongs to a database that another mount uses. The caller holds lockMu.
-func (f *File) acquireMountLock(ctx context.Context, lock *namespacepb.Lock) error {
-	role := evaluate(f, func() databaseRole { return f.role })
-	if !needsMountLock(role, lock) || f.isCoordinatingDatabase() {
-		return nil
+// lookUpSibling returns the state of name in the directory of f, if that is a regular file.
+func (f *File) lookUpSibling(ctx context.Context, name string) (_ metaclient.State, isFound bool, _ error) {
+	state, err := f.table.client.Meta.Lookup(ctx, nil, f.getEntry().directory, name)
+	if name == "" || errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ENAMETOOLONG) {
+		return state, false, nil
 	}
-	// Other programs use the names and the lock range of LMDB too. Its first user stores the magic
-	// number under an exclusive lock, whose conversion to a shared lock saves it.
-	if role == roleLMDBLock {
-		if isLMDB, err := f.hasSavedBytes(ctx, lmdbMagic, 0); !isLMDB {
-			return err
-		}
-	}
-	mountLock := mountOwner.newLock(namespacepb.LockType_LOCK_TYPE_EXCLUSIVE)
-	_, err := f.table.client.Meta.SetLock(ctx, f.number, mountLock)
-	if errors.Is(err, syscall.EAGAIN) {
-		f.table.logger.Warn("refused a lock: another mount uses this LMDB database, or SQLite database in WAL mode",
-			"inode", f.number)
-		return syscall.ENOLCK
-	}
-	if err == nil {
-		f.recordLock(nil, mountLock, true)
-	}
-	return err
+	return state, err == nil && state.Attributes.GetType() == syscall.S_IFREG, err
 }
 
-// releaseUnusedMountLock releases the lock of mountOwner if no other owner remains. The caller holds lockMu.
-func (f *File) releaseUnusedMountLock(ctx context.Context) error {
-	if len(f.locks) != 1 {
-		return nil
+// findSibling returns the file with name in the directory of f, or nil if the client knows none. That file
+// observes its current state.
+func (f *File) findSibling(ctx context.Context, name string) (*File, error) {
+	state, isFound, err := f.lookUpSibling(ctx, name)
+	if !isFound {
+		return nil, err
 	}
-	return f.unlock(ctx, mountOwner.newLock(namespacepb.LockType_LOCK_TYPE_UNLOCK))
+	sibling := f.table.FindFile(state.GetInode())
+	if sibling != nil {
+		sibling.Observe(state)
+	}
+	return sibling, nil
+}
+
+// prepareDatabaseOpen applies the rules of databases to the new handle h.
+func (h *Handle) prepareDatabaseOpen(ctx context.Context) error {
+	return cmp.Or(h.checkLMDBReader(ctx), h.protectBerkeleyEnvironment(ctx), h.registerPostgresServer(ctx))
 }
 
 // isSQLiteConnectionLocked reports whether the owner has locked an SQLite database, and may use the reader h for
@@ -153,19 +141,6 @@ func (f *File) opensLargeSQLiteDatabase(ctx context.Context, flags int) bool {
 	// A read at offset 0 would prefetch the whole first chunk. After an error the open uses direct I/O.
 	isSQLite, _ := f.hasSavedBytes(ctx, sqliteHeader[1:], 1)
 	return isSQLite
-}
-
-// isPostgresOpen reports whether PostgreSQL makes request, for a file that it opens or has opened with O_RDWR.
-// Its processes read each other's pages through separate opens, without fsync or file locks, so private
-// working copies would corrupt the database. The file names are plain numbers, so only the command name
-// identifies it.
-func (f *File) isPostgresOpen(request OpenRequest) bool {
-	isShared := func() bool { return slices.ContainsFunc(f.handles, func(h *Handle) bool { return h.sharesCopy }) }
-	if request.Flags&syscall.O_ACCMODE != syscall.O_RDWR && !evaluate(f, isShared) {
-		return false
-	}
-	name := procfs.ReadCommandName(request.Thread)
-	return name == "postgres" || name == "postmaster"
 }
 
 // hasSavedBytes reports whether the newest known version has expected at offset.

@@ -29,6 +29,8 @@ type File struct {
 	appendMu ioMutex
 	// pageHolderMu is held by a request that invalidates pages while the kernel blocks others for it.
 	pageHolderMu sync.Mutex
+	// entry is nil, or the name under which the file was last found.
+	entry atomic.Pointer[directoryEntry]
 	// editSequence orders the edits of all working copies.
 	editSequence atomic.Uint64
 

@@ -22,6 +22,8 @@ type LockRequest struct {
 	BeginWait func() (context.Context, context.CancelFunc)
 	// IsDescriptionLock may be nil. It reports whether the kernel asks for an open file description lock.
 	IsDescriptionLock func() bool
+	// IsMountStopping is set if the caller's paths may fail while its open files still work.
+	IsMountStopping bool
 }
 
 // SetLock takes, converts or releases the lock that request describes (F6).
@@ -84,7 +86,7 @@ func (c *lockCall) tryLock(ctx context.Context) (metaclient.Result, error) {
 	if err := ctx.Err(); err != nil {
 		return metaclient.Result{}, err
 	}
-	if err := f.acquireMountLock(ctx, lock); err != nil {
+	if err := c.acquireMountLock(ctx); err != nil {
 		return metaclient.Result{}, err
 	}
 	result, err := f.table.client.Meta.SetLock(ctx, f.number, lock)

@@ -3,6 +3,7 @@ package openfile
 import (
 	"cmp"
 	"context"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
@@ -26,6 +27,8 @@ type lockCall struct {
 	// isAbandoned reports whether the caller was killed. done is closed at the end of the call, which may be later.
 	isAbandoned func() bool
 	done        chan struct{}
+	// isWritingBack is set while the call collects stores that it will save before it changes any lock.
+	isWritingBack atomic.Bool
 
 	// granted is the owner's record after the grant, or nil. addedRanges were unlocked before it, and
 	// upgradedRanges had a shared lock that is now exclusive.
@@ -82,6 +85,9 @@ func (c *lockCall) setMovableHandles(handles ...*Handle) {
 // takeLock takes or converts a lock.
 func (c *lockCall) takeLock(ctx context.Context) error {
 	h, f := c.handle, c.handle.file
+	if err := c.protectTDBDatabase(ctx); err != nil {
+		return err
+	}
 	// Releasing an exclusive lock publishes what was written under it.
 	if c.Lock.Type != namespacepb.LockType_LOCK_TYPE_EXCLUSIVE {
 		if err := c.saveWrites(ctx); err != nil {
@@ -158,7 +164,8 @@ func (c *lockCall) completeGrant(ctx context.Context, result metaclient.Result) 
 		return err
 	}
 	f.Observe(result.ToState())
-	if err := cmp.Or(f.confirmMountLock(ctx, c.Lock), f.checkSQLiteLock(ctx, c.Thread, c.Lock)); err != nil {
+	if err := cmp.Or(c.confirmMountLock(ctx), f.checkSQLiteLock(ctx, c.Thread, c.Lock),
+		c.checkReadOnlyIndex(ctx), c.checkHotJournal(ctx)); err != nil {
 		return err
 	}
 	handles := evaluate(f, func() []*Handle { return c.granted.handles })

@@ -122,7 +122,7 @@ func (v *View) Open(ctx context.Context, request OpenRequest) (*Handle, error) {
 		err = h.catchUpSharedCopy(ctx, prepared)
 	}
 	if err == nil {
-		err = h.joinProcessLock(ctx)
+		err = cmp.Or(h.joinProcessLock(ctx), h.prepareDatabaseOpen(ctx))
 	}
 	if err == nil && request.isTruncating() {
 		err = h.truncateAtOpen(ctx, request.Actor)

@@ -34,6 +34,8 @@ type Table struct {
 	orphanedSaves sync.Map
 
 	lockHolders lockHolders
+	// postgresServers maps the *Handle that stands for a running server to its command name.
+	postgresServers sync.Map
 }
 
 // NewTable returns an empty table. cache and registerer may be nil.

@@ -1,0 +1,100 @@
+package openfile
+
+import (
+	"context"
+	"math/rand/v2"
+	"regexp"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// PostgreSQL's processes read each other's pages through separate opens, without fsync or file locks, so private
+// working copies would corrupt the database. Its file names are plain numbers, so the command name identifies it.
+//
+// A server deletes the pid file of another one if no process on its own machine has that id. So the mount of the
+// file's creator locks it until that process exits, and other mounts refuse the deletion.
+
+const (
+	postgresPIDFileName      = "postmaster.pid"
+	postgresExitPollInterval = 50 * time.Millisecond
+)
+
+var postgresLogSegmentName = regexp.MustCompile(`^[0-9A-F]{24}$`)
+
+// isPostgresOpen reports whether PostgreSQL makes request, for a file that it opens or has opened with O_RDWR, or for
+// a segment of its log, which a WAL sender keeps open while others write it.
+func (f *File) isPostgresOpen(request OpenRequest) bool {
+	isShared := func() bool { return slices.ContainsFunc(f.handles, func(h *Handle) bool { return h.sharesCopy }) }
+	if request.Flags&syscall.O_ACCMODE != syscall.O_RDWR && !evaluate(f, isShared) &&
+		!postgresLogSegmentName.MatchString(f.getEntry().name) {
+		return false
+	}
+	name := procfs.ReadCommandName(request.Thread)
+	for key, serverName := range f.table.postgresServers.Range {
+		if name == serverName && slices.Contains(procfs.ListAncestry(request.Thread), key.(*Handle).opener) {
+			return true
+		}
+	}
+	return name == "postgres" || name == "postmaster"
+}
+
+// registerPostgresServer locks the pid file that h has created, if it is one, for as long as its creator runs.
+func (h *Handle) registerPostgresServer(ctx context.Context) error {
+	f, t, process := h.file, h.file.table, h.openerProcess
+	if !h.isCreator || h.flags&(syscall.O_ACCMODE|syscall.O_EXCL) != syscall.O_RDWR|syscall.O_EXCL ||
+		f.getEntry().name != postgresPIDFileName {
+		return nil
+	}
+	ctx = context.WithoutCancel(ctx)
+	owner := lockOwner{class: namespacepb.LockClass_LOCK_CLASS_MOUNT, id: rand.Uint64()}
+	lock := owner.newLock(namespacepb.LockType_LOCK_TYPE_EXCLUSIVE)
+	releaseLock := func() { // The client repeats an unlock that fails.
+		_, _ = t.client.Meta.SetLock(ctx, f.number, owner.newLock(namespacepb.LockType_LOCK_TYPE_UNLOCK))
+	}
+	result, err := t.client.Meta.SetLock(ctx, f.number, lock)
+	if err != nil {
+		releaseLock()
+		return err
+	}
+	// The server closes h at once, so server stands for it in the record that fences the holder of a lost lock.
+	server, start := &Handle{file: f, opener: process}, procfs.ReadStart(process)
+	server.hasRequestedLock.Store(true)
+	err = t.lockHolders.addLock(server, LockRequest{Lock: lock, Thread: process}, result.Session)
+	t.postgresServers.Store(server, procfs.ReadCommandName(process))
+	go func() {
+		for procfs.IsRunning(start) {
+			time.Sleep(postgresExitPollInterval)
+		}
+		t.postgresServers.Delete(server)
+		t.lockHolders.removeHandle(server)
+		releaseLock()
+	}()
+	return err
+}
+
+// CheckUnlink fails with EBUSY if name in directory is the pid file of a PostgreSQL server on another mount.
+func (t *Table) CheckUnlink(ctx context.Context, directory ids.Inode, name string) error {
+	if name != postgresPIDFileName {
+		return nil
+	}
+	state, err := t.client.Meta.Lookup(ctx, nil, directory, name)
+	if err != nil {
+		return err
+	}
+	probe := mountOwner.newLock(namespacepb.LockType_LOCK_TYPE_EXCLUSIVE)
+	// The second call waits for the unlock of a server that has just exited.
+	for _, wait := range []time.Duration{0, time.Second} {
+		conflict, err := t.client.Meta.GetLastingConflict(ctx, state.GetInode(), probe, wait)
+		if conflict == nil || ids.SessionID(conflict.Session) == t.client.Session.ID() {
+			return err
+		}
+	}
+	t.logger.Warn("refused to delete the pid file of a PostgreSQL server that runs on another mount",
+		"inode", state.GetInode())
+	return syscall.EBUSY
+}

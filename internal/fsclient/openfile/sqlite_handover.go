@@ -1,0 +1,145 @@
+package openfile
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// A connection in WAL mode opens the log and locks the database before it locks the index. If another mount uses the
+// database meanwhile, the connection would recover an old log, checkpoint it, and delete the newer one.
+
+const (
+	sqliteLogSuffix = "-wal"
+	// sqliteIndexVersion begins an initialized index on a little-endian machine.
+	sqliteIndexVersion = "\x18\xe2\x2d\x00"
+	// sqliteHotJournalMagic begins a rollback journal whose transaction has not ended.
+	sqliteHotJournalMagic = "\xd9\xd5\x05\xf9\x20\xa1\x63\xd7"
+	// A writer locks sqliteReservedByte of the database, and every user the bytes after it.
+	sqliteReservedByte = sqliteDatabaseLockStart + 1
+)
+
+// isSQLiteAttachLock reports whether lock is the one that each user of an index holds. The first user takes it
+// exclusively before that, and resets the index.
+func isSQLiteAttachLock(lock *namespacepb.Lock) bool {
+	return lock.Type == namespacepb.LockType_LOCK_TYPE_SHARED && lock.Start == sqliteLastLockByte
+}
+
+// findSQLiteLog returns the log whose index is f, or nil if the client knows none.
+func (f *File) findSQLiteLog(ctx context.Context) (*File, error) {
+	name, isIndex := strings.CutSuffix(f.getEntry().name, sqliteIndexSuffix)
+	if !isIndex {
+		return nil, nil
+	}
+	return f.findSibling(ctx, name+sqliteLogSuffix)
+}
+
+// takeOverSQLiteDatabase moves the connections of this mount to the newest versions of the database and of its log,
+// after the mount has locked their index f. None of them has used the log yet.
+func (f *File) takeOverSQLiteDatabase(ctx context.Context) error {
+	log, err := f.findSQLiteLog(ctx)
+	if log == nil {
+		return err
+	}
+	database, err := f.findSibling(ctx, strings.TrimSuffix(f.getEntry().name, sqliteIndexSuffix))
+	if database == nil {
+		return err
+	}
+	for _, h := range evaluate(log, func() []*Handle { return slices.Clone(log.handles) }) {
+		if !needsUpdateView(h.flags) {
+			continue
+		}
+		if err := h.joinLockingCopy(ctx); err != nil && !h.isClosing.Load() {
+			return err
+		}
+	}
+	if err := log.rebaseLockingCopy(ctx); err != nil {
+		return err
+	}
+	return database.rebaseLockingCopy(ctx)
+}
+
+// rebaseLockingCopy fails if File.lockingCopy exists and cannot move to the newest version.
+func (f *File) rebaseLockingCopy(ctx context.Context) error {
+	w := evaluate(f, func() *workingCopy { return f.lockingCopy })
+	if w == nil {
+		return nil
+	}
+	defer f.SynchronizeViews(ctx)
+	return w.runIfOpen(ctx, func() error {
+		newestID := evaluate(f, f.getNewestIDLocked)
+		if err := w.rebase(ctx); err != nil || w.writer.GetStatus().Base.ID >= newestID {
+			return err
+		}
+		return f.refuseDatabaseLock("this mount has unsaved changes of an older version")
+	})
+}
+
+// saveSQLiteLog saves the log before the mount unlocks its index f, which SQLite closes first. The close of the log
+// reports any failure.
+func (f *File) saveSQLiteLog(ctx context.Context) {
+	entry := f.getEntry()
+	name, isIndex := strings.CutSuffix(entry.name, sqliteIndexSuffix)
+	if !isIndex {
+		return
+	}
+	entry.name = name + sqliteLogSuffix
+	// A lookup could fail during an outage, whereas the unlock is repeated.
+	for key := range f.table.openFiles.Range {
+		if log := key.(*File); log.getEntry() == entry {
+			copies := evaluate(log, func() []*workingCopy { return slices.Clone(log.copies) })
+			log.saveSelected(ctx, copies, (*workingCopy).hasCurrentChangesLocked)
+		}
+	}
+}
+
+// checkReadOnlyIndex runs after each grant. A user without write permission maps the saved version of
+// the index, so it is refused while a writer has a newer one. Otherwise it reads the log itself, which must be current.
+func (c *lockCall) checkReadOnlyIndex(ctx context.Context) error {
+	f := c.handle.file
+	isIndexLock := func() bool { return f.role == roleSQLiteIndex && needsMountLock(f.role, c.Lock) }
+	if !c.handle.isReader || !evaluate(f, isIndexLock) {
+		return nil
+	}
+	if isSQLiteAttachLock(c.Lock) || evaluate(f, func() bool { return len(f.copies) > 0 }) {
+		return f.refuseDatabaseLock("a user without write permission cannot share the index of a writer")
+	}
+	log, err := f.findSQLiteLog(ctx)
+	if log == nil {
+		return err
+	}
+	for _, h := range evaluate(log, func() []*Handle { return slices.Clone(log.handles) }) {
+		if err == nil && h.isReader && h.openerProcess == c.process {
+			err = h.refreshLockedReader(ctx)
+		}
+	}
+	return err
+}
+
+// checkHotJournal refuses the shared lock of a database whose journal must be rolled back, if paths may not resolve.
+// SQLite takes a failed stat of the journal for its absence, and would read the uncommitted transaction.
+func (c *lockCall) checkHotJournal(ctx context.Context) error {
+	f, meta := c.handle.file, c.handle.file.table.client.Meta
+	if !c.IsMountStopping || c.Lock.Start != sqliteReservedByte+1 || len(c.addedRanges) == 0 {
+		return nil
+	}
+	// The journal of a running transaction is not hot, and the granted lock keeps that from changing the database.
+	probe := lockOwner{}.newLock(namespacepb.LockType_LOCK_TYPE_SHARED)
+	probe.Start, probe.End = sqliteReservedByte, sqliteReservedByte
+	if writer, err := meta.GetConflictingLock(ctx, f.number, probe); writer != nil || err != nil {
+		return err
+	}
+	state, isFound, err := f.lookUpSibling(ctx, f.getEntry().name+"-journal")
+	if !isFound {
+		return err
+	}
+	journal := f.table.AcquireFile(state)
+	defer journal.Release()
+	if isHot, err := journal.hasSavedBytes(ctx, sqliteHotJournalMagic, 0); !isHot {
+		return err
+	}
+	return syscall.EAGAIN
+}
