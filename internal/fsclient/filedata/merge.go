@@ -90,6 +90,7 @@ func (w *Writer) changeBase(ctx context.Context, version Version, install func(*
 		return w.err
 	}
 	w.detachLiveViewLocked()
+	w.keepReplacedContentLocked()
 	install(opened)
 	return nil
 }

@@ -63,6 +63,15 @@ func (s RangeSet) ListGaps(start, end int64) (gaps RangeSet) {
 	return gaps
 }
 
+// Clip returns the parts of the set that are in [start, end).
+func (s RangeSet) Clip(start, end int64) (clipped RangeSet) {
+	first, limit := s.findTouching(start, end)
+	for _, next := range s[first:limit] {
+		clipped.Add(max(next.Start, start), min(next.End, end))
+	}
+	return clipped
+}
+
 // Contains reports whether the set has all of [start, end).
 func (s RangeSet) Contains(start, end int64) bool {
 	first, limit := s.findTouching(start, end)

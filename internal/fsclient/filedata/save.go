@@ -102,6 +102,9 @@ func (w *Writer) Save(ctx context.Context, options SaveOptions) (*SaveResult, er
 	if plan.isAppend {
 		keepsBytes = saved.Extends(w.version) && saved.Size == plan.size
 	}
+	if plan.parentID != w.version.ID {
+		w.keepReplacedContentLocked()
+	}
 	defer plan.base.retain().release()
 	tail := w.resetWithTailLocked(plan.base.openSuccessor(saved, pin), keepsBytes, plan.size)
 	w.mu.Unlock()

@@ -41,6 +41,9 @@ type Writer struct {
 	reservedRanges RangeSet
 	// liveView is the view of the readers that follow content, or nil.
 	liveView *view
+	// isMapped is set by MarkMapped. replacedContent is nil, or the result of the next TakeReplacedContent.
+	isMapped        bool
+	replacedContent *view
 	// buffers has the block that is still growing, per chunk start.
 	buffers map[int64]*dirtyBuffer
 	// lastWriteEnd and isStreaming recognize a sequential writer.
@@ -252,6 +255,7 @@ func (w *Writer) Rebase(ctx context.Context, newer Version) (bool, error) {
 		opened.release()
 		return false, w.err
 	}
+	w.keepReplacedContentLocked()
 	w.resetLocked(opened, newer.Extends(status.Base))
 	return true, nil
 }

@@ -48,8 +48,7 @@ func (h *Handle) WriteBack(ctx context.Context, data []byte, offset int64) error
 	defer h.view.beginWriteback(ctx)()
 	h.writebackCount.Add(1)
 	return h.edit(ctx, change{offset: offset, isWriteback: true}, func(w *workingCopy) error {
-		w.recordWrite(offset, int64(len(data)))
-		return w.writer.WriteBack(ctx, data, offset)
+		return w.writePages(ctx, h.view, data, offset)
 	})
 }
 
@@ -210,6 +209,7 @@ func (w *workingCopy) recordEditLocked(c change, view *View) {
 	w.recordAppendPartLocked(c, w.status.Size-previous.Size)
 	view.cache.hasCopyPages = view.cache.hasCopyPages || c.blocksPages && view.mapping.copy == w
 	w.markPagesStaleLocked(min(c.offset, previous.Size), view)
+	w.recordEditedRangesLocked(view)
 	if w.status.Size > previous.Size {
 		w.markSharedGrowthLocked(view)
 	}
@@ -218,6 +218,7 @@ func (w *workingCopy) recordEditLocked(c change, view *View) {
 // The caller of the following methods holds w.mu.
 
 func (w *workingCopy) recordWrite(offset, length int64) {
+	w.editedRanges.Add(offset, offset+length)
 	w.footprint.addWrite(offset, offset+length, w.file.editSequence.Load())
 }
 

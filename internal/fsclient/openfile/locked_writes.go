@@ -66,7 +66,15 @@ func (h *Handle) saveLockedWrites(ctx context.Context, owner lockOwner) error {
 
 // saveWrites is saveLockedWrites that also saves what the caller has written to the file through other handles.
 func (c *lockCall) saveWrites(ctx context.Context) error {
-	return c.handle.saveWritesOfHolder(ctx, c.handle.file.getHeldLock(getOwner(c.Lock)), c.process)
+	f := c.handle.file
+	held := f.getHeldLock(getOwner(c.Lock))
+	if w := evaluate(f, func() *workingCopy { return c.handle.view.mapping.copy }); w != nil && held != nil &&
+		!f.isCoordinatingDatabase() {
+		c.isWritingBack.Store(true)
+		w.writeBackMappings()
+		c.isWritingBack.Store(false)
+	}
+	return c.handle.saveWritesOfHolder(ctx, held, c.process)
 }
 
 // saveWritesOfHolder saves h, the handles of held, and those that process has written. held may be nil.
@@ -214,7 +222,12 @@ func (h *Handle) joinLockingCopy(ctx context.Context) error {
 
 // replaceLocked makes the handles that isSelected accepts, and their views, use next instead of w.
 func (w *workingCopy) replaceLocked(next *workingCopy, isSelected func(*Handle) bool) {
+	defer w.retainLocked().releaseLocked()
+	var movedViews []*View
 	for _, h := range w.file.handles {
+		if h.view.mapping.copy == w && isSelected(h) {
+			movedViews = append(movedViews, h.view)
+		}
 		for _, reference := range []**workingCopy{&h.copy, &h.view.mapping.copy} {
 			if *reference == w && isSelected(h) {
 				*reference = next.retainLocked()
@@ -227,4 +240,10 @@ func (w *workingCopy) replaceLocked(next *workingCopy, isSelected func(*Handle) 
 		return accepted.source == next || accepted.source.referenceCount == 0
 	})
 	next.markReplacedLocked(w.status.Size)
+	for _, v := range movedViews {
+		next.writer.MarkMapped()
+		previous := w.writer.OpenReader()
+		v.recordReplacedBytesLocked(previous)
+		previous.Close()
+	}
 }

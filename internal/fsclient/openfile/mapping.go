@@ -210,6 +210,7 @@ func (h *Handle) beginMapping(ctx context.Context, offset int64) (bool, error) {
 
 func (v *View) setMappedCopyLocked(w *workingCopy) {
 	w.writer.MarkUsed()
+	w.writer.MarkMapped()
 	v.mapping.copy, v.mapping.firstID, v.cache.hasCopyPages = w.retainLocked(), w.status.Base.ID, true
 }
 
@@ -219,6 +220,7 @@ func (v *View) endMappingLocked() {
 	}
 	v.mapping.releaseLock()
 	v.mapping, v.cache.staleCopyOffset, v.cache.grownCopy, v.cache.hasCopyPages = mapping{}, nil, nil, false
+	v.dropOutdatedBytesLocked(nil)
 }
 
 // joinMappingLocked ends the private copy of a handle on a mapped view, if it may and no call uses it.

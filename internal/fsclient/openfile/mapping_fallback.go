@@ -98,6 +98,7 @@ func (h *Handle) prepareFirstCachedRead(ctx context.Context, offset int64) error
 			err = w.adoptRecipientVersion(ctx, offset == 0)
 		}
 		w.writer.MarkUsed()
+		w.writer.MarkMapped()
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		v.cache.hasCopyPages = true

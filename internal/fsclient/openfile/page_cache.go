@@ -44,6 +44,8 @@ type cacheState struct {
 	// staleCopyOffset, if not nil, is where the pages of the mapped working copy begin to
 	// differ from it. Each change stores a new pointer.
 	staleCopyOffset *int64
+	// outdated describes those differences for writeback.go. A change replaces the slice.
+	outdated []*outdatedBytes
 	// hasMisplacedPages is set during an append that the kernel caches at an outdated size.
 	hasMisplacedPages bool
 	// grownCopy is a working copy of the view that has grown without a write, or nil.
@@ -236,6 +238,7 @@ func (v *View) synchronize(ctx context.Context) {
 		if v.cache.staleCopyOffset == state.staleCopyOffset {
 			v.cache.staleCopyOffset = nil
 		}
+		v.dropOutdatedBytesLocked(state.outdated)
 		f.mu.Unlock()
 	}
 	if state.grownCopy != nil {

@@ -19,9 +19,11 @@ type workingCopy struct {
 	// saved since the open.
 	skipsRemoteCheck bool
 
-	// mu serializes edits, saves and changes of the base version, and guards footprint.
+	// mu serializes edits, saves and changes of the base version, and guards footprint and editedRanges.
 	mu        ioMutex
 	footprint *footprint
+	// editedRanges has the bytes that the running edit has changed.
+	editedRanges filedata.RangeSet
 
 	// File.mu guards the remaining fields.
 
@@ -213,4 +215,5 @@ func (w *workingCopy) recordNewBaseLocked(base metaclient.State) {
 	previousSize := w.status.Size
 	w.base, w.status, w.preview = base, w.writer.GetStatus(), nil
 	w.markReplacedLocked(previousSize)
+	w.recordReplacedBaseLocked()
 }

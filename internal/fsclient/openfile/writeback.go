@@ -1,0 +1,190 @@
+package openfile
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// The kernel writes back whole pages of a mapping, but a merge must apply only the stores. So a writeback compares
+// the pages with the working copy. A difference is no store if the page was read before another writer changed
+// those bytes, so each view records such changes until its pages are invalidated.
+
+const (
+	// With more than maxExactStoreRanges ranges in its footprint, a writer's stores count as whole pages.
+	maxExactStoreRanges = 1 << 16
+	// comparisonTimeout bounds the read of a writeback without locks, for which even a killed process waits.
+	comparisonTimeout = 5 * time.Second
+)
+
+// outdatedBytes are bytes of a mapped working copy whose earlier values may still be in the pages of a view.
+type outdatedBytes struct {
+	ranges filedata.RangeSet
+	// previous has those values. It is nil if another view has just written ranges, so that any value is outdated.
+	previous *filedata.Reader
+}
+
+// addOutdatedBytesLocked takes ownership of outdated. Call it after markPagesStaleLocked.
+func (v *View) addOutdatedBytesLocked(outdated *outdatedBytes) {
+	v.cache.outdated = append(slices.Clip(v.cache.outdated), outdated)
+	v.dropOutdatedBytesLocked(nil)
+}
+
+// dropOutdatedBytesLocked deletes the records in invalidated, or all of them if v has no stale pages.
+func (v *View) dropOutdatedBytesLocked(invalidated []*outdatedBytes) {
+	v.cache.outdated = slices.DeleteFunc(slices.Clone(v.cache.outdated), func(outdated *outdatedBytes) bool {
+		isDropped := v.cache.staleCopyOffset == nil || slices.Contains(invalidated, outdated)
+		if isDropped {
+			closeReaders(outdated.previous)
+		}
+		return isDropped
+	})
+}
+
+// recordReplacedBytesLocked notes that the pages of v may show previous, which the caller still owns.
+func (v *View) recordReplacedBytesLocked(previous *filedata.Reader) {
+	v.addOutdatedBytesLocked(&outdatedBytes{filedata.RangeSet{{End: math.MaxInt64}}, previous.Duplicate()})
+}
+
+// recordReplacedBaseLocked notes in the views that map w which bytes it had before its base changed.
+func (w *workingCopy) recordReplacedBaseLocked() {
+	previous := w.writer.TakeReplacedContent()
+	defer closeReaders(previous)
+	for _, v := range w.file.views {
+		if previous != nil && v.mapping.copy == w {
+			v.recordReplacedBytesLocked(previous)
+		}
+	}
+}
+
+// recordEditedRangesLocked notes in the views that map w which bytes an edit through editedView has written.
+// The caller holds w.mu.
+func (w *workingCopy) recordEditedRangesLocked(editedView *View) {
+	for _, v := range w.file.views {
+		switch {
+		case v.mapping.copy != w:
+		case v == editedView:
+			for _, outdated := range v.cache.outdated {
+				outdated.ranges.RemoveAll(w.editedRanges)
+			}
+		default:
+			v.addOutdatedBytesLocked(&outdatedBytes{ranges: slices.Clone(w.editedRanges)})
+		}
+	}
+	w.editedRanges = nil
+}
+
+// writePages applies the stores in the pages data of v. The caller holds w.mu.
+func (w *workingCopy) writePages(ctx context.Context, v *View, data []byte, offset int64) error {
+	locked := evaluate(w.file, w.listExclusiveRangesLocked)
+	pages := filedata.RangeSet{{Start: offset, End: offset + int64(len(data))}}
+	merged, stores, err := w.findStores(ctx, v, data, offset, len(locked) > 0)
+	if err != nil {
+		if len(locked) > 0 {
+			return err
+		}
+		merged, stores = data, pages
+	}
+	// Unless a merge is expected, whole pages are written, which keeps the file from fragmenting.
+	pages[0].End = offset + int64(len(merged))
+	written, recorded := pages, stores
+	if len(locked) > 0 && areChangesLocked(stores, locked) {
+		written = evaluate(w.file, func() filedata.RangeSet { return w.joinLockedStoresLocked(stores) })
+	}
+	if len(w.footprint.written)+len(w.footprint.unsorted)+len(stores) > maxExactStoreRanges {
+		recorded = written
+	}
+	for _, next := range recorded {
+		w.recordWrite(next.Start, next.End-next.Start)
+	}
+	w.editedRanges = stores
+	for _, next := range written {
+		if err := w.writer.WriteBack(ctx, merged[next.Start-offset:next.End-offset], next.Start); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findStores returns the ranges that stores have changed in the pages data of v, and the bytes of w with those stores.
+func (w *workingCopy) findStores(
+	ctx context.Context, v *View, data []byte, offset int64, isLocked bool,
+) (merged []byte, stores filedata.RangeSet, _ error) {
+	if !isLocked {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, comparisonTimeout)
+		defer cancel()
+	}
+	isOutdated, err := v.findOutdatedBytes(ctx, data, offset)
+	if err != nil {
+		return nil, nil, err
+	}
+	merged = make([]byte, len(data))
+	length, err := w.writer.ReadAt(ctx, merged, offset)
+	if err != nil {
+		return nil, nil, err
+	}
+	for index, value := range data {
+		if index < length && value == merged[index] || isOutdated != nil && isOutdated[index] {
+			continue
+		}
+		merged[index] = value
+		if position := offset + int64(index); len(stores) > 0 && stores.GetEnd() == position {
+			stores[len(stores)-1].End++
+		} else {
+			stores = append(stores, filedata.Range{Start: position, End: position + 1})
+		}
+	}
+	return merged[:max(int64(length), stores.GetEnd()-offset)], stores, nil
+}
+
+// findOutdatedBytes marks each byte of the pages data whose value predates another writer's change. It returns
+// nil if there was no such change.
+func (v *View) findOutdatedBytes(ctx context.Context, data []byte, offset int64) (isOutdated []bool, err error) {
+	end := offset + int64(len(data))
+	records := evaluate(v.file, func() (records []outdatedBytes) {
+		for _, outdated := range v.cache.outdated {
+			records = append(records, outdatedBytes{outdated.ranges.Clip(offset, end), outdated.previous.Duplicate()})
+		}
+		return records
+	})
+	if len(records) > 0 {
+		isOutdated = make([]bool, len(data))
+	}
+	for _, record := range records {
+		values := data
+		if record.previous != nil && err == nil {
+			values = make([]byte, len(data)) // The kernel pads the last page with zeros.
+			_, err = record.previous.ReadAt(ctx, values, offset)
+		}
+		closeReaders(record.previous)
+		for _, next := range record.ranges {
+			for index := next.Start - offset; index < next.End-offset; index++ {
+				isOutdated[index] = isOutdated[index] || data[index] == values[index]
+			}
+		}
+	}
+	return isOutdated, err
+}
+
+// joinLockedStoresLocked adds to stores the unchanged bytes between those in one exclusive lock. It omits an owner
+// that is in a lock call, whose ranges may not be current yet, or may be about to end.
+func (w *workingCopy) joinLockedStoresLocked(stores filedata.RangeSet) filedata.RangeSet {
+	f, joined := w.file, slices.Clone(stores)
+	for owner, held := range f.locks {
+		if len(stores) == 0 || owner.class != namespacepb.LockClass_LOCK_CLASS_FCNTL || !held.usesCopyLocked(w) ||
+			f.hasLockCallLocked(owner, func(call *lockCall) bool { return !call.isWritingBack.Load() }) {
+			continue
+		}
+		for _, lock := range held.exclusive.Clip(stores[0].Start, stores.GetEnd()) {
+			if covered := stores.Clip(lock.Start, lock.End); len(covered) > 1 {
+				joined.Add(covered[0].Start, covered.GetEnd())
+			}
+		}
+	}
+	return joined
+}
