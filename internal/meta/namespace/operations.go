@@ -139,6 +139,9 @@ func (e *execution) remove(remove *namespacepb.Remove) (*namespacepb.MutateRespo
 	if entry == nil {
 		return nil, fserr.FromErrno(syscall.ENOENT)
 	}
+	if remove.ExpectedInode != 0 && remove.ExpectedInode != entry.Inode {
+		return nil, fserr.FromErrno(syscall.ESTALE)
+	}
 	deletion := &shardpb.ReplaceEntry{
 		Directory: remove.Directory, Name: remove.Name, OldEntry: entry, IsDeletion: true,
 		Remover: e.describeRemover(remove),
@@ -167,6 +170,8 @@ func (e *execution) rename(rename *namespacepb.Rename) (*namespacepb.MutateRespo
 	case sourceDirectory != nil && sourceDirectory.PartitionOf != rename.SourcePartitionOf:
 		return nil, fserr.New(fserr.Invalid, "source_partition_of is %d, expected %d",
 			rename.SourcePartitionOf, sourceDirectory.PartitionOf)
+	case rename.ExpectedTarget != 0 && rename.ExpectedTarget != target.GetInode():
+		return nil, fserr.FromErrno(syscall.ESTALE)
 	case target != nil && rename.NoReplace:
 		return nil, fserr.FromErrno(syscall.EEXIST)
 	case target == nil && rename.Exchange:

@@ -638,7 +638,9 @@ type Remove struct {
 	// split. It has the effect of Rename.source_directory_hint.
 	EmptyDirectoryHint uint64 `protobuf:"varint,4,opt,name=empty_directory_hint,json=emptyDirectoryHint,proto3" json:"empty_directory_hint,omitempty"`
 	// Optional.
-	Remover       *Remover `protobuf:"bytes,15,opt,name=remover,proto3" json:"remover,omitempty"`
+	Remover *Remover `protobuf:"bytes,15,opt,name=remover,proto3" json:"remover,omitempty"`
+	// From format 3, unless 0: the call gives ESTALE if the name refers to another inode.
+	ExpectedInode uint64 `protobuf:"varint,20,opt,name=expected_inode,json=expectedInode,proto3" json:"expected_inode,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -708,6 +710,13 @@ func (x *Remove) GetRemover() *Remover {
 	return nil
 }
 
+func (x *Remove) GetExpectedInode() uint64 {
+	if x != nil {
+		return x.ExpectedInode
+	}
+	return 0
+}
+
 // Rename is renameat2. It gives EXDEV between directories of different projects.
 type Rename struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -730,8 +739,10 @@ type Rename struct {
 	MovedDirectoryHint *Attributes `protobuf:"bytes,10,opt,name=moved_directory_hint,json=movedDirectoryHint,proto3" json:"moved_directory_hint,omitempty"`
 	// Attributes.partition_of of source_directory.
 	SourcePartitionOf uint64 `protobuf:"varint,50,opt,name=source_partition_of,json=sourcePartitionOf,proto3" json:"source_partition_of,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// From format 3, unless 0: the call gives ESTALE if the destination does not refer to this inode.
+	ExpectedTarget uint64 `protobuf:"varint,20,opt,name=expected_target,json=expectedTarget,proto3" json:"expected_target,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Rename) Reset() {
@@ -837,6 +848,13 @@ func (x *Rename) GetMovedDirectoryHint() *Attributes {
 func (x *Rename) GetSourcePartitionOf() uint64 {
 	if x != nil {
 		return x.SourcePartitionOf
+	}
+	return 0
+}
+
+func (x *Rename) GetExpectedTarget() uint64 {
+	if x != nil {
+		return x.ExpectedTarget
 	}
 	return 0
 }
@@ -1501,13 +1519,14 @@ const file_namespacepb_mutations_proto_rawDesc = "" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12-\n" +
 	"\x05entry\x18\x03 \x01(\v2\x17.vulcan.namespace.EntryR\x05entry\x12E\n" +
-	"\x0fattributes_hint\x18\x04 \x01(\v2\x1c.vulcan.namespace.AttributesR\x0eattributesHint\"\xc4\x01\n" +
+	"\x0fattributes_hint\x18\x04 \x01(\v2\x1c.vulcan.namespace.AttributesR\x0eattributesHint\"\xeb\x01\n" +
 	"\x06Remove\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12!\n" +
 	"\fis_directory\x18\x03 \x01(\bR\visDirectory\x120\n" +
 	"\x14empty_directory_hint\x18\x04 \x01(\x04R\x12emptyDirectoryHint\x123\n" +
-	"\aremover\x18\x0f \x01(\v2\x19.vulcan.namespace.RemoverR\aremover\"\xa2\x04\n" +
+	"\aremover\x18\x0f \x01(\v2\x19.vulcan.namespace.RemoverR\aremover\x12%\n" +
+	"\x0eexpected_inode\x18\x14 \x01(\x04R\rexpectedInode\"\xcb\x04\n" +
 	"\x06Rename\x12)\n" +
 	"\x10source_directory\x18\x01 \x01(\x04R\x0fsourceDirectory\x12\x1f\n" +
 	"\vsource_name\x18\x02 \x01(\fR\n" +
@@ -1523,7 +1542,8 @@ const file_namespacepb_mutations_proto_rawDesc = "" +
 	"\x15source_directory_hint\x18\t \x01(\v2\x1c.vulcan.namespace.AttributesR\x13sourceDirectoryHint\x12N\n" +
 	"\x14moved_directory_hint\x18\n" +
 	" \x01(\v2\x1c.vulcan.namespace.AttributesR\x12movedDirectoryHint\x12.\n" +
-	"\x13source_partition_of\x182 \x01(\x04R\x11sourcePartitionOf\"c\n" +
+	"\x13source_partition_of\x182 \x01(\x04R\x11sourcePartitionOf\x12'\n" +
+	"\x0fexpected_target\x18\x14 \x01(\x04R\x0eexpectedTarget\"c\n" +
 	"\rSetAttributes\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12<\n" +
 	"\achanges\x18\x02 \x01(\v2\".vulcan.namespace.AttributeChangesR\achanges\"\x85\x06\n" +

@@ -225,6 +225,7 @@ func (m *Remove) CloneVT() *Remove {
 	r.IsDirectory = m.IsDirectory
 	r.EmptyDirectoryHint = m.EmptyDirectoryHint
 	r.Remover = m.Remover.CloneVT()
+	r.ExpectedInode = m.ExpectedInode
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -255,6 +256,7 @@ func (m *Rename) CloneVT() *Rename {
 	r.SourceDirectoryHint = m.SourceDirectoryHint.CloneVT()
 	r.MovedDirectoryHint = m.MovedDirectoryHint.CloneVT()
 	r.SourcePartitionOf = m.SourcePartitionOf
+	r.ExpectedTarget = m.ExpectedTarget
 	if rhs := m.SourceName; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -899,6 +901,9 @@ func (this *Remove) EqualVT(that *Remove) bool {
 	if !this.Remover.EqualVT(that.Remover) {
 		return false
 	}
+	if this.ExpectedInode != that.ExpectedInode {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -943,6 +948,9 @@ func (this *Rename) EqualVT(that *Rename) bool {
 		return false
 	}
 	if !this.MovedDirectoryHint.EqualVT(that.MovedDirectoryHint) {
+		return false
+	}
+	if this.ExpectedTarget != that.ExpectedTarget {
 		return false
 	}
 	if this.SourcePartitionOf != that.SourcePartitionOf {
@@ -1814,6 +1822,13 @@ func (m *Remove) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExpectedInode != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpectedInode))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Remover != nil {
 		size, err := m.Remover.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1890,6 +1905,13 @@ func (m *Rename) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.ExpectedTarget != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpectedTarget))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.MovedDirectoryHint != nil {
 		size, err := m.MovedDirectoryHint.MarshalToSizedBufferVT(dAtA[:i])
@@ -2789,6 +2811,9 @@ func (m *Remove) SizeVT() (n int) {
 		l = m.Remover.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ExpectedInode != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpectedInode))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2833,6 +2858,9 @@ func (m *Rename) SizeVT() (n int) {
 	if m.MovedDirectoryHint != nil {
 		l = m.MovedDirectoryHint.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ExpectedTarget != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpectedTarget))
 	}
 	if m.SourcePartitionOf != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SourcePartitionOf))
@@ -4546,6 +4574,25 @@ func (m *Remove) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedInode", wireType)
+			}
+			m.ExpectedInode = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpectedInode |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4871,6 +4918,25 @@ func (m *Rename) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedTarget", wireType)
+			}
+			m.ExpectedTarget = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpectedTarget |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SourcePartitionOf", wireType)
