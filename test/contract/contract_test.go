@@ -224,9 +224,10 @@ func testSaveKeepsReportedTimes(f fixture) {
 		writer := f.a.openFile(os.O_RDWR|os.O_CREATE).writeAt(0, "content")
 		reported := writer.statFile()
 		writer.closeFile()
-		reader := f.b.openFile(os.O_RDONLY)
-		require.Equal(f, reported, reader.statFile())
-		reader.closeFile()
+		// A read-only open lasts until its RELEASE, which may follow the next write and then rightly moves its mtime.
+		observer := f.b.openFile(os.O_WRONLY)
+		require.Equal(f, reported, observer.statFile())
+		observer.closeFile()
 	}
 }
 
