@@ -3,6 +3,7 @@ package openfile
 import (
 	"context"
 	"slices"
+	"sync"
 	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
@@ -36,6 +37,8 @@ type handOffState struct {
 	// lastEdit is the open or the last change by a process. editCount also counts writeback.
 	lastEdit  procfs.Instant
 	editCount uint64
+	// descendants have closed an inherited descriptor since lastEdit. Their orphans are recipients too.
+	descendants []*procfs.Lifetime
 	// sources are the working copies that have handed the file off to the copy's opener.
 	sources []handOff
 	// isSuperseded is set if a recipient has saved a version that follows all of the copy's edits.
@@ -48,7 +51,29 @@ func (s *handOffState) recordEdit(thread procfs.ThreadID) {
 	s.editCount++
 	s.isSuperseded = false
 	if thread != 0 {
-		s.lastEdit = procfs.ReadInstant()
+		s.lastEdit, s.descendants = procfs.ReadInstant(), nil
+	}
+}
+
+// maxRecordedDescendants bounds handOffState.descendants, which keeps the latest.
+const maxRecordedDescendants = 1024
+
+// recordDescendant runs when closer closes a descriptor of h. Every child of a writer does so, at its exec or exit.
+// After system("tool &"), that is the only link between the writer and the tool, which the kernel has reparented.
+func (h *Handle) recordDescendant(closer procfs.ThreadID) {
+	if !h.IsWritable() || h.sharesCopy || closer == h.opener {
+		return
+	}
+	process := procfs.FindProcess(closer)
+	if process == h.openerProcess {
+		return
+	}
+	lifetime := procfs.WatchProcess(process)
+	h.file.mu.Lock()
+	defer h.file.mu.Unlock()
+	if s := &h.copy.handOff; lifetime != nil && lifetime.Start.IsAfter(s.lastEdit) &&
+		!slices.Contains(s.descendants, lifetime) {
+		s.descendants = append(s.descendants[max(len(s.descendants)+1-maxRecordedDescendants, 0):], lifetime)
 	}
 }
 
@@ -63,14 +88,16 @@ type handOff struct {
 func (f *File) findHandOffs(thread procfs.ThreadID, isRelevant func(*Handle) bool) (handOffs []handOff) {
 	type candidate struct {
 		handOff
-		handle   *Handle
-		lastEdit procfs.Instant
+		handle      *Handle
+		lastEdit    procfs.Instant
+		descendants []*procfs.Lifetime
 	}
 	var candidates []candidate
 	f.mu.Lock()
 	for _, h := range f.handles {
 		if w := h.copy; thread != 0 && h.IsWritable() && !h.isClosing.Load() && w.failure == nil && isRelevant(h) {
-			candidates = append(candidates, candidate{handOff{w, w.handOff.editCount}, h, w.handOff.lastEdit})
+			s := w.handOff
+			candidates = append(candidates, candidate{handOff{w, s.editCount}, h, s.lastEdit, s.descendants})
 		}
 	}
 	f.mu.Unlock()
@@ -79,14 +106,18 @@ func (f *File) findHandOffs(thread procfs.ThreadID, isRelevant func(*Handle) boo
 	}
 	ancestry := procfs.ListAncestry(thread)
 	getStart := func(index int) procfs.Instant { return procfs.ReadStart(ancestry[index]) }
+	listOrphans := sync.OnceValue(func() []procfs.Orphan { return procfs.ListOrphans(thread) })
 	for _, c := range candidates {
 		h := c.handle
 		isTemporaryFile := h.isCreator && h.flags&(syscall.O_ACCMODE|syscall.O_EXCL) == syscall.O_RDWR|syscall.O_EXCL
-		for _, holder := range slices.Compact([]procfs.ThreadID{h.opener, h.getLastUser()}) {
-			index := slices.IndexFunc(ancestry, func(process procfs.ThreadID) bool {
-				return process == holder || procfs.HasThread(process, holder)
-			})
-			if isRecipient(writerFacts{index, isTemporaryFile, c.lastEdit}, getStart) {
+		for _, holder := range slices.Compact([]procfs.ThreadID{h.openerProcess, procfs.FindProcess(h.getLastUser())}) {
+			index := slices.Index(ancestry, holder)
+			hasLeftCaller := func(descendant *procfs.Lifetime) bool {
+				return slices.Contains(descendant.Ancestry[1:], holder) &&
+					slices.ContainsFunc(listOrphans(), descendant.HasLeftOrphan)
+			}
+			if isRecipient(writerFacts{index, isTemporaryFile, c.lastEdit}, getStart) ||
+				index < 0 && slices.ContainsFunc(c.descendants, hasLeftCaller) {
 				handOffs = append(handOffs, c.handOff)
 				break
 			}
