@@ -66,7 +66,7 @@ func (l *leader) runCollector() {
 		}
 		start, mapVersion := time.Now(), l.getMap().GetVersion()
 		cycle, err := gc.RunCycle(l.ctx, l, l.shards, retention, l.trimHistory)
-		if reason, _ := l.findMissingWitnesses(); err == nil && reason != "" {
+		if reason, _ := l.findMissingWitnesses(l.getMap()); err == nil && reason != "" {
 			continue // A node restarted during the cycle.
 		}
 		if duration = time.Since(start); err == nil {
@@ -173,7 +173,7 @@ func (l *leader) pollCollection(
 }
 
 func (l *leader) describeCycleDelay() string {
-	if reason, _ := l.findMissingWitnesses(); reason != "" {
+	if reason, _ := l.findMissingWitnesses(l.getMap()); reason != "" {
 		return reason
 	}
 	if failure := l.gcFailure.Load(); failure != nil {

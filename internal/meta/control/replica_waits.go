@@ -6,6 +6,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/cluster/controlclient"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
 func (l *leader) checkReplicaWaits(p *problemList, current health) {
@@ -25,7 +26,7 @@ func (l *leader) checkReplicaWaits(p *problemList, current health) {
 	reportNames(p.addError, "a metadata disk was rolled back, and only these nodes hold the commits that it lost",
 		conflicting, "stop them, move their raft directories aside and start them, to continue without those "+
 			"commits; or do that to the groups' other nodes and run 'vulcan node declare-lost', to return to them")
-	if reason, isLasting := l.findMissingWitnesses(); isLasting {
+	if reason, isLasting := l.findMissingWitnesses(current.clusterMap); isLasting {
 		p.addWarning("GC waits for "+reason,
 			"start the awaited nodes; their removal from the cluster also ends the wait")
 	}
@@ -33,8 +34,8 @@ func (l *leader) checkReplicaWaits(p *problemList, current health) {
 
 // findMissingWitnesses returns "" unless an absent replica might hold commits that the others lack.
 // GC would delete their blocks. isLasting is false during the first moments of a node or a term.
-func (l *leader) findMissingWitnesses() (reason string, isLasting bool) {
-	for _, node := range l.getMap().GetMetadata().GetNodes() {
+func (l *leader) findMissingWitnesses(clusterMap *controlpb.ClusterMap) (reason string, isLasting bool) {
+	for _, node := range clusterMap.GetMetadata().GetNodes() {
 		heartbeat, mayRun := l.nodes.getMetadataReport(node.Id, l.getElapsed())
 		switch disk := heartbeat.GetDisk(); {
 		case !mayRun || node.State == stateRemoved:
@@ -53,7 +54,7 @@ func (l *leader) findMissingWitnesses() (reason string, isLasting bool) {
 // waitForWitnesses reports false if the term ends first.
 func (l *leader) waitForWitnesses() bool {
 	for l.ctx.Err() == nil {
-		if reason, _ := l.findMissingWitnesses(); reason == "" {
+		if reason, _ := l.findMissingWitnesses(l.getMap()); reason == "" {
 			return true
 		}
 		ctxtime.Sleep(l.ctx, tickInterval)
