@@ -126,7 +126,7 @@ func (l *replicaLocator) locateExtents(ctx context.Context, page []*namespacepb.
 func (l *replicaLocator) checkNode(
 	ctx context.Context, node *placement.Node, indexes []int, page []*namespacepb.Extent, extents []Extent,
 ) {
-	request := new(storagepb.CheckRequest)
+	request := &storagepb.CheckRequest{NodeId: uint32(node.ID)}
 	for _, index := range indexes {
 		request.Hashes = append(request.Hashes, page[index].Hash...)
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
@@ -29,6 +30,22 @@ func (o *globalOptions) printBackup(format string, summary backupfile.Summary) e
 	})
 }
 
+// resolveBackupPath follows a symbolic link at path, which the rename of the complete file would replace.
+func resolveBackupPath(path string) (string, error) {
+	if _, err := os.Lstat(path); os.IsNotExist(err) {
+		return path, nil
+	}
+	switch info, err := os.Stat(path); {
+	case err != nil:
+		return "", err
+	case info.IsDir():
+		return "", fmt.Errorf("%q is a directory, expected the name of the backup file", path)
+	case !info.Mode().IsRegular():
+		return "", fmt.Errorf("%q is not a regular file, expected the name of the backup file", path)
+	}
+	return filepath.EvalSymlinks(path)
+}
+
 func newBackupCreateCommand(options *globalOptions) *cobra.Command {
 	return &cobra.Command{
 		Use:   "create FILE",
@@ -38,14 +55,15 @@ the cluster keeps the backup's blocks until 'vulcan backup release'.`,
 		Example: "  vulcan backup create /srv/backups/vulcan-$(date +%F).backup",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if info, err := os.Stat(arguments[0]); err == nil && info.IsDir() {
-				return fmt.Errorf("%q is a directory, expected the name of the backup file", arguments[0])
+			path, err := resolveBackupPath(arguments[0])
+			if err != nil {
+				return err
 			}
 			return options.useControlClient(func(client *controlclient.Client) error {
 				var summary backupfile.Summary
 				bar := newProgressBar("Writing", -1, progressbar.OptionShowBytes(true))
 				isCreated := false
-				err := durablefile.WriteWith(arguments[0], 0o600, func(file io.Writer) (err error) {
+				err := durablefile.WriteWith(path, 0o600, func(file io.Writer) (err error) {
 					summary, err = backupfile.Create(command.Context(), client, io.MultiWriter(file, bar))
 					isCreated = err == nil
 					return err

@@ -106,7 +106,7 @@ type serverNode interface {
 
 // runServer runs the node that start returns until ctx ends or the node fails.
 func runServer(ctx context.Context, file *config.File, role pki.Role, start func(*process) (serverNode, error)) error {
-	if err := file.CheckDataDirectories(role); err != nil {
+	if err := cmp.Or(file.CheckDataDirectories(role), file.CheckFailureDomain()); err != nil {
 		return err
 	}
 	if file.Address == "" || len(file.ListDataDirectories()) == 0 {

@@ -149,6 +149,14 @@ func (node *Node) waitForMembership(ctx context.Context) (*membership, error) {
 	return member, nil
 }
 
+func (node *Node) checkNodeID(ctx context.Context, requested uint32) error {
+	member, err := node.waitForMembership(ctx)
+	if err != nil {
+		return err
+	}
+	return storagepb.CheckNodeID(requested, member.registration.NodeID())
+}
+
 func (node *Node) checkMapVersion(callerVersion ids.MapVersion, hashes []block.Hash) error {
 	clusterMap := node.control.Map()
 	for _, hash := range hashes {
@@ -170,11 +178,7 @@ func (node *Node) getMapVersion() uint64 {
 func (node *Node) handleEcho(
 	ctx context.Context, request *storagepb.EchoRequest, payload []byte,
 ) (*storagepb.EchoResponse, []byte, error) {
-	member, err := node.waitForMembership(ctx)
-	if err != nil {
-		return nil, nil, err
-	}
-	if err := storagepb.CheckNodeID(request.NodeId, member.registration.NodeID()); err != nil {
+	if err := node.checkNodeID(ctx, request.NodeId); err != nil {
 		return nil, nil, err
 	}
 	echoed := bufpool.Get(len(payload))
@@ -186,6 +190,11 @@ func (node *Node) handleCheck(ctx context.Context, request *storagepb.CheckReque
 	hashes, err := storagepb.DecodeBatch(request.Hashes)
 	if err != nil {
 		return nil, err
+	}
+	if request.NodeId != 0 {
+		if err := node.checkNodeID(ctx, request.NodeId); err != nil {
+			return nil, err
+		}
 	}
 	replicas, err := node.checkReplicas(ctx, hashes, request.Verify)
 	return &storagepb.CheckResponse{Replicas: replicas}, err

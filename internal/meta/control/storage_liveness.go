@@ -95,6 +95,7 @@ func (l *leader) reconcileStorage(editor *mapEditor, current health) {
 			update.updateNode(storage, faults[faultSubject{nodeID: storage.node.Id}])
 		}
 	}
+	editor.updateDrains()
 }
 
 // canTakeNodesOut is false while most nodes are down, which suggests a partition,

@@ -168,7 +168,8 @@ func (e *mapEditor) markUp(node *controlpb.StorageNode) {
 // fields, and drops the history before the clean version.
 func (e *mapEditor) updateWeight(node *controlpb.StorageNode) {
 	change := &controlpb.WeightChange{Version: e.next.Version}
-	if node.State == stateActive && !node.Out {
+	if e.acceptsBlocks(node) {
+		node.IsEvacuated = false
 		change.Weight, change.FailureDomain = placement.GetActiveWeight(node), node.FailureDomain
 	}
 	if current := node.GetWeightAt(e.next.Version); current.GetWeight() == change.Weight &&

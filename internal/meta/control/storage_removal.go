@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
@@ -14,7 +16,7 @@ import (
 func (e *mapEditor) setStorageState(current storageHealth, request *controlpb.SetNodeStateRequest) error {
 	node, otherActiveCount := current.node, 0
 	for _, other := range e.next.StorageNodes {
-		if other != node && hasWeight(other) {
+		if other != node && other.State == stateActive && hasWeight(other) {
 			otherActiveCount++
 		}
 	}
@@ -40,9 +42,33 @@ func (e *mapEditor) setStorageState(current storageHealth, request *controlpb.Se
 	return nil
 }
 
+// acceptsBlocks reports whether node gets a weight. A draining node does while saves need it.
+func (e *mapEditor) acceptsBlocks(node *controlpb.StorageNode) bool {
+	if node.State != stateDraining || node.Out {
+		return node.State == stateActive && !node.Out
+	}
+	upCount := 0
+	for _, other := range e.next.StorageNodes {
+		if other.State == stateActive && !other.Down {
+			upCount++
+		}
+	}
+	// A leader of an earlier release would never take the weight away again.
+	return upCount < placement.CopyCount && !node.Down && e.next.GetClusterVersion() >= version.Format3
+}
+
+// updateDrains pauses or continues the drains after other nodes have gone down or returned.
+func (e *mapEditor) updateDrains() {
+	for _, node := range e.next.StorageNodes {
+		if node.State == stateDraining && hasWeight(node) != e.acceptsBlocks(node) {
+			e.updateWeight(e.editStorageNode(node.Id))
+		}
+	}
+}
+
 // isDrained reports whether other nodes are known to have every block of the node.
 func (h storageHealth) isDrained(cleanVersion uint64) bool {
-	if h.node.Out {
+	if h.hasUnreachableBlocks() {
 		return h.node.IsEvacuated
 	}
 	// The clean version may have passed the node while it was out, so its own counts too.
@@ -57,8 +83,15 @@ func getWeightVersion(node *controlpb.StorageNode) uint64 {
 	return node.Weights[len(node.Weights)-1].Version
 }
 
-func needsAudit(node *controlpb.StorageNode) bool {
-	return node.State != stateRemoved && node.Out && !node.IsEvacuated
+// hasUnreachableBlocks reports whether the node is out or has an unusable disk.
+func (h storageHealth) hasUnreachableBlocks() bool {
+	isUnusable := func(disk *controlpb.DiskReport) bool { return disk.Fault != "" }
+	return h.node.Out || slices.ContainsFunc(h.report.GetDisks(), isUnusable)
+}
+
+func needsAudit(storage storageHealth) bool {
+	node := storage.node
+	return node.State != stateRemoved && !hasWeight(node) && storage.hasUnreachableBlocks() && !node.IsEvacuated
 }
 
 // getAuditVersion returns the map version from which a GC cycle can audit the nodes
@@ -67,7 +100,7 @@ func (h health) getAuditVersion() (version uint64) {
 	for _, node := range h.clusterMap.GetStorageNodes() {
 		version = max(version, getWeightVersion(node))
 	}
-	if version > h.clusterMap.GetCleanVersion() || !slices.ContainsFunc(h.clusterMap.GetStorageNodes(), needsAudit) {
+	if version > h.clusterMap.GetCleanVersion() || !slices.ContainsFunc(h.storage, needsAudit) {
 		return 0
 	}
 	return version
@@ -94,7 +127,7 @@ func (e *mapEditor) markEvacuatedNodes(current health) {
 		}
 	}
 	for _, storage := range current.storage {
-		if needsAudit(storage.node) {
+		if needsAudit(storage) {
 			e.editStorageNode(storage.node.Id).IsEvacuated = true
 		}
 	}

@@ -222,7 +222,7 @@ func (c *blockChecker) queryNode(ctx context.Context, node *placement.Node, bloc
 		callBlockCount = verifyCallBlockCount
 	}
 	for chunk := range slices.Chunk(blocks, callBlockCount) {
-		request := &storagepb.CheckRequest{Verify: c.verify}
+		request := &storagepb.CheckRequest{Verify: c.verify, NodeId: uint32(node.ID)}
 		for _, checked := range chunk {
 			request.Hashes = append(request.Hashes, checked.hash[:]...)
 		}

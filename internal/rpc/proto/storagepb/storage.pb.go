@@ -858,7 +858,9 @@ type CheckRequest struct {
 	// Concatenated hashes, at most MaxBatchCount.
 	Hashes []byte `protobuf:"bytes,1,opt,name=hashes,proto3" json:"hashes,omitempty"`
 	// Reread each block and compare it with its hash, instead of trusting the index.
-	Verify        bool `protobuf:"varint,2,opt,name=verify,proto3" json:"verify,omitempty"`
+	Verify bool `protobuf:"varint,2,opt,name=verify,proto3" json:"verify,omitempty"`
+	// Unless 0, another node at the same address refuses the call.
+	NodeId        uint32 `protobuf:"varint,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -905,6 +907,13 @@ func (x *CheckRequest) GetVerify() bool {
 		return x.Verify
 	}
 	return false
+}
+
+func (x *CheckRequest) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
 }
 
 type CheckResponse struct {
@@ -1150,10 +1159,11 @@ const file_storagepb_storage_proto_rawDesc = "" +
 	"\x06length\x18\x02 \x01(\rR\x06length\"\x13\n" +
 	"\x11GetCachedResponse\"\x0e\n" +
 	"\fProbeRequest\"\x0f\n" +
-	"\rProbeResponse\">\n" +
+	"\rProbeResponse\"W\n" +
 	"\fCheckRequest\x12\x16\n" +
 	"\x06hashes\x18\x01 \x01(\fR\x06hashes\x12\x16\n" +
-	"\x06verify\x18\x02 \x01(\bR\x06verify\"D\n" +
+	"\x06verify\x18\x02 \x01(\bR\x06verify\x12\x17\n" +
+	"\anode_id\x18\x03 \x01(\rR\x06nodeId\"D\n" +
 	"\rCheckResponse\x123\n" +
 	"\breplicas\x18\x01 \x03(\v2\x17.vulcan.storage.ReplicaR\breplicas\"k\n" +
 	"\aReplica\x122\n" +

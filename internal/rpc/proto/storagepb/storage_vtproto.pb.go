@@ -308,6 +308,7 @@ func (m *CheckRequest) CloneVT() *CheckRequest {
 	}
 	r := new(CheckRequest)
 	r.Verify = m.Verify
+	r.NodeId = m.NodeId
 	if rhs := m.Hashes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -736,6 +737,9 @@ func (this *CheckRequest) EqualVT(that *CheckRequest) bool {
 		return false
 	}
 	if this.Verify != that.Verify {
+		return false
+	}
+	if this.NodeId != that.NodeId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1538,6 +1542,11 @@ func (m *CheckRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NodeId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NodeId))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Verify {
 		i--
 		if m.Verify {
@@ -1980,6 +1989,9 @@ func (m *CheckRequest) SizeVT() (n int) {
 	}
 	if m.Verify {
 		n += 2
+	}
+	if m.NodeId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NodeId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3640,6 +3652,25 @@ func (m *CheckRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Verify = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodeId", wireType)
+			}
+			m.NodeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NodeId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
