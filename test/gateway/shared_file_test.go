@@ -74,7 +74,7 @@ func TestHandlesOfOneFile(t *testing.T) {
 		"AttributesAcrossClose":     checkAttributesAcrossClose,
 		"WriterDuringRemoteRewrite": checkWriterDuringRemoteRewrite,
 		"WritersAroundRemoteSave":   checkWritersAroundRemoteSave,
-		"UnusedWriterJoins":         checkUnusedWriterJoinsLaterWriter,
+		"UnusedWriterKeepsVersion":  checkUnusedWriterKeepsItsVersion,
 		"LockMovesOnlyItsHandle":    checkLockMovesOnlyItsHandle,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -212,14 +212,16 @@ func checkWritersAroundRemoteSave(t *testing.T, file sharedFile) {
 	require.Equal(t, "CCCTTT", file.readRemotely())
 }
 
-func checkUnusedWriterJoinsLaterWriter(t *testing.T, file sharedFile) {
+// checkUnusedWriterKeepsItsVersion appends as an SMB client does, at the size that its open has returned.
+func checkUnusedWriterKeepsItsVersion(t *testing.T, file sharedFile) {
 	earlierWriter := file.openHandle(os.O_RDWR)
 	file.saveRemotely(os.O_TRUNC, "CCCCCC")
 	laterWriter := file.openHandle(os.O_RDWR)
-	file.writeText(earlierWriter, "GGG", 0)
+	file.writeText(earlierWriter, "G", 4)
+	require.Equal(t, "AAAAG", file.readRemotely())
 	file.writeText(laterWriter, "TTT", 1)
-	file.writeText(earlierWriter, "G", 2)
-	require.Equal(t, "GTGTCC", file.readRemotely())
+	require.Equal(t, "CTTTCC", file.readRemotely())
+	require.Equal(t, "AAAAG", readText(t, earlierWriter))
 }
 
 // checkLockMovesOnlyItsHandle locks as Samba does with "posix locking".

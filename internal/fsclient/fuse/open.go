@@ -119,6 +119,7 @@ func (fs *fileSystem) Create(_ <-chan struct{}, input *fuse.CreateIn, name strin
 
 	request := openfile.OpenRequest{
 		Flags: int(input.Flags), Route: openfile.AfterFinalLookup, IsCreator: !result.Existed, IsViewCurrent: true,
+		CreatedState: result.ToState(),
 	}
 	viewFlags := request.Flags
 	if request.IsCreator {

@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 )
 
 // A gateway counts as one writer. SMB clients coordinate through Samba's share modes and locks, and expect
@@ -51,9 +54,29 @@ func (f *File) findSharedCopyLocked(request preparedOpen, isSelectedLocked func(
 	return nil
 }
 
+// findStateReportedToSambaLocked returns the state that the last stat of v has shown, if another client has replaced
+// it and Samba's request must still open it. Samba answers an SMB open with the size of an O_PATH descriptor, which
+// it has opened and reopens during that one call.
+func (v *View) findStateReportedToSambaLocked(request OpenRequest) *metaclient.State {
+	state := v.content.state
+	if !v.file.table.isGateway || !v.hasMissedOnlyRemoteSaves || request.Flags&syscall.O_TRUNC != 0 ||
+		state.Version.GetNumber() == v.file.getNewestIDLocked() ||
+		!strings.HasPrefix(procfs.ReadCommandName(request.Thread), "smbd") {
+		return nil
+	}
+	return &state
+}
+
 // acquireCopyForOpenLocked returns a reference to the working copy of a new handle. On a gateway that copy
 // may be outdated until catchUpSharedCopy.
 func (f *File) acquireCopyForOpenLocked(ctx context.Context, request preparedOpen) (*workingCopy, error) {
+	if request.base != nil {
+		hasBase := func(w *workingCopy) bool { return w.status.Base.ID == request.base.Version.GetNumber() }
+		if w := f.findSharedCopyLocked(request, hasBase); w != nil {
+			return w.retainLocked(), nil
+		}
+		return f.addCopyLocked(ctx, request)
+	}
 	if w := f.findSharedCopyLocked(request, (*workingCopy).hasWritersLocked); w != nil {
 		return w.retainLocked(), nil
 	}
@@ -72,11 +95,11 @@ func (f *File) acquireNewestCopyLocked(ctx context.Context, request preparedOpen
 func (h *Handle) catchUpSharedCopy(ctx context.Context, request preparedOpen) error {
 	f := h.file
 	isCurrent := func() bool { return h.copy.hasNewestBaseLocked() }
-	if !h.sharesCopy {
+	if !h.sharesCopy || request.base != nil {
 		return nil
 	}
-	if !h.IsWritable() {
-		// The client has the size of this version, so its first read must not move to another.
+	if !h.IsWritable() || f.table.isGateway {
+		// The client has the size of this version, so its first read or write must not move to another.
 		defer func() { evaluate(f, func() *workingCopy { return h.copy }).writer.MarkUsed() }()
 	}
 	if evaluate(f, isCurrent) {

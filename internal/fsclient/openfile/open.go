@@ -33,6 +33,8 @@ type OpenRequest struct {
 	Route Route
 	// IsCreator is set if the open created the file.
 	IsCreator bool
+	// CreatedState is the result of that creation.
+	CreatedState metaclient.State
 	// IsViewCurrent is set if the view was selected during this open.
 	IsViewCurrent bool
 	// NamesWriter is set if the opened path is known to be the link of a writable descriptor.
@@ -102,11 +104,15 @@ func (v *View) Open(ctx context.Context, request OpenRequest) (*Handle, error) {
 		prepared.handOffs = v.acceptHandOffs(ctx, request)
 		v.file.saveTruncations(ctx, request.Flags)
 	}
+	if request.IsCreator && request.Flags&(syscall.O_TRUNC|syscall.O_APPEND) == syscall.O_TRUNC && !h.sharesCopy {
+		prepared.base = &request.CreatedState // Another writer may have saved the new file already.
+	}
 	prepared.isMappedFromStart = v.prepareMapping(ctx, request)
 
 	isAttached := false
 	attach := func() error {
 		return v.changeContent(ctx, func() error {
+			prepared.base = cmp.Or(prepared.base, v.findStateReportedToSambaLocked(request))
 			err := v.attachLocked(ctx, h, prepared)
 			isAttached = err == nil
 			return err
@@ -147,7 +153,7 @@ func (t *Table) OpenState(ctx context.Context, state metaclient.State, request O
 		return v
 	})
 	defer v.Release()
-	request.Route, request.IsViewCurrent = AfterFinalLookup, true
+	request.Route, request.IsViewCurrent, request.CreatedState = AfterFinalLookup, true, state
 	return v.Open(ctx, request)
 }
 
@@ -157,6 +163,8 @@ type preparedOpen struct {
 	handOffs          []handOff
 	isMappedFromStart bool
 	sharesCopy        bool
+	// base, if not nil, has the version on which the opener already depends. It may not be the newest.
+	base *metaclient.State
 }
 
 func (v *View) chooseOpenActionLocked(request OpenRequest) openAction {
@@ -194,6 +202,7 @@ func (v *View) attachLocked(ctx context.Context, h *Handle, request preparedOpen
 		v.writerCount++
 	}
 	v.referenceCount++
+	v.hasMissedOnlyRemoteSaves = false
 	v.handles = append(v.handles, h)
 	if f.handles = append(f.handles, h); len(f.handles) == 1 && f.table.cache != nil {
 		f.table.openFiles.Store(f, nil)
@@ -235,8 +244,8 @@ func (v *View) attachWriterLocked(ctx context.Context, h *Handle, request prepar
 	if h.copy, err = v.file.acquireCopyForOpenLocked(ctx, request); err != nil {
 		return err
 	}
-	if request.Flags&syscall.O_TRUNC != 0 && v.file.table.cache == nil {
-		h.copy.writer.MarkUsed() // The Go API promises an empty working copy, also of a new file.
+	if request.base != nil || request.Flags&syscall.O_TRUNC != 0 && v.file.table.cache == nil {
+		h.copy.writer.MarkUsed() // Its first write must not land on the bytes of a later save.
 	}
 	if request.Route == AfterOnlyLookup {
 		v.mayBeBound = false

@@ -1,6 +1,7 @@
 package openfile
 
 import (
+	"cmp"
 	"context"
 	"syscall"
 	"time"
@@ -56,21 +57,23 @@ type workingCopy struct {
 	failure error
 }
 
-// addCopyLocked returns a reference to a new copy of the newest version.
+// addCopyLocked returns a reference to a new copy of request.base, or else of the newest version.
 func (f *File) addCopyLocked(ctx context.Context, request preparedOpen) (*workingCopy, error) {
-	writer, err := f.table.client.Files.OpenWriter(ctx, toVersion(f.newest))
+	base := *cmp.Or(request.base, &f.newest)
+	writer, err := f.table.client.Files.OpenWriter(ctx, toVersion(base))
 	if err != nil {
 		return nil, err
 	}
 	w := &workingCopy{
 		file:   f,
 		writer: writer,
+		// In a mount, the kernel's lock of the directory keeps the client's other writers from overtaking a creator.
 		skipsRemoteCheck: request.Flags&(syscall.O_TRUNC|syscall.O_APPEND) != 0 ||
-			request.IsCreator && request.Flags&syscall.O_ACCMODE == syscall.O_WRONLY,
+			request.IsCreator && request.Flags&syscall.O_ACCMODE == syscall.O_WRONLY && f.table.cache != nil,
 		footprint:      new(footprint),
 		referenceCount: 1,
 		status:         writer.GetStatus(),
-		base:           f.newest,
+		base:           base,
 		handOff:        handOffState{sources: request.handOffs},
 		refreshTime:    time.Now(),
 	}
