@@ -3,6 +3,7 @@ package posix
 import (
 	"fmt"
 	"os"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -62,6 +63,8 @@ func testMappingOfReopenedPathDescriptorLeavesReadersUnchanged(t *testing.T, f f
 
 // The kernel lowers its own link count at the unlink, and refuses to link a node whose count is 0.
 func testLinkAfterUnlinkOfAnotherName(t *testing.T, f fixture) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	a, b := f.getPaths("file")
 	saveFile(t, a, "0")
 	openFile(t, a, os.O_RDONLY)

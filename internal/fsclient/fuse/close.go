@@ -14,7 +14,7 @@ func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status 
 	defer ctx.finish()
 	closer := openfile.Actor{Thread: threadID(input.Pid), LockOwner: input.LockOwner}
 	h := fs.fileHandles.get(input.Fh)
-	defer fs.lowerKernelSize(ctx, threadID(input.Pid), h, h.GetSize())
+	defer fs.lowerKernelSize(ctx, h, h.GetSize())
 	return fs.toStatus(h.Flush(ctx, closer))
 }
 
@@ -23,7 +23,7 @@ func (fs *fileSystem) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status 
 	ctx, _ := fs.beginRequest(&input.InHeader)
 	defer ctx.finish()
 	h := fs.fileHandles.get(input.Fh)
-	defer fs.lowerKernelSize(ctx, threadID(input.Pid), h, h.GetSize())
+	defer fs.lowerKernelSize(ctx, h, h.GetSize())
 	return fs.toStatus(h.Sync(ctx))
 }
 

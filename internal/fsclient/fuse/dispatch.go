@@ -25,7 +25,9 @@ const (
 type dispatcher struct {
 	fs       *fileSystem
 	protocol *fuse.ProtocolServer
-	device   requestloop.Device
+	// helperProtocol serves helperFileSystem.
+	helperProtocol *fuse.ProtocolServer
+	device         requestloop.Device
 	// activeReads has the ids of the requests in serveRead, which protocol does not know.
 	activeReads table[uint64, bool]
 }
@@ -44,7 +46,10 @@ func mountFileSystem(fs *stoppableFileSystem) (*dispatcher, error) {
 	// The layout of some requests depends on the result of INIT.
 	settings := server.KernelSettings()
 	initRequest := unsafe.Slice((*byte)(unsafe.Pointer(settings)), unsafe.Sizeof(*settings))
-	d.protocol.HandleRequest([][]byte{initRequest}, [][]byte{make([]byte, maxPlainReplyBytes)})
+	d.helperProtocol = fuse.NewProtocolServer(helperFileSystem{fs.fileSystem}, mountOptions)
+	for _, protocol := range []*fuse.ProtocolServer{d.protocol, d.helperProtocol} {
+		protocol.HandleRequest([][]byte{initRequest}, [][]byte{make([]byte, maxPlainReplyBytes)})
+	}
 
 	fs.requests = requestloop.New(requestloop.Options{
 		Queue: d.device, AllocateBuffer: fs.gate.allocateBuffer, Serve: d.serveRequest, Logger: fs.options.Logger,
@@ -73,9 +78,13 @@ func (d *dispatcher) serveRequest(request requestloop.Request) {
 	}
 	buffer := bufpool.Get(maxPlainReplyBytes + getReplyPayloadBytes(request))
 	defer bufpool.Put(buffer)
-	if header.Opcode == requestloop.OpcodeRead && !d.fs.options.TraceRequests {
+	protocol := d.protocol
+	if d.fs.isHelperRequest(request) {
+		protocol = d.helperProtocol
+	}
+	if header.Opcode == requestloop.OpcodeRead && !d.fs.options.TraceRequests && protocol == d.protocol {
 		d.serveRead(requestloop.GetInput[fuse.ReadIn](request), buffer)
-	} else if length, status := d.protocol.HandleRequest([][]byte{request}, [][]byte{buffer}); !status.Ok() {
+	} else if length, status := protocol.HandleRequest([][]byte{request}, [][]byte{buffer}); !status.Ok() {
 		d.sendReply(header, encodeReplyHeader(buffer, header, status, 0))
 	} else if length > 0 {
 		d.sendReply(header, buffer[:length])

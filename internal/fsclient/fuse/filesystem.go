@@ -16,6 +16,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/fsclient"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/cachehelper"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/entrycache"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/requestloop"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
@@ -51,6 +52,7 @@ type fileSystem struct {
 	creators         creatorTable
 	anonymousRetries anonymousRetries
 	pageLoader       pageLoader
+	helpers          *cachehelper.Pool[helperCall]
 	// callLimits maps a user id to the *semaphore.Weighted of that user's running calls.
 	callLimits sync.Map
 	// releasingCount is the number of handles that have left fileHandles and may
@@ -74,6 +76,7 @@ func newFileSystem(ctx context.Context, client *fsclient.Client, options Options
 	fs := &fileSystem{RawFileSystem: fuse.NewDefaultRawFileSystem(), client: client, options: options, entries: entries}
 	fs.gate.limits = options.limits
 	fs.pageLoader.queue = make(chan queuedBatch, maxQueuedBatchCount)
+	fs.helpers = cachehelper.NewPool[helperCall]()
 	newTable := openfile.NewTable
 	if options.IsGateway {
 		newTable = openfile.NewGatewayTable
@@ -156,6 +159,7 @@ func (fs *fileSystem) runMaintenance(stopped <-chan struct{}) {
 	if fs.holders != nil {
 		go fs.holders.WatchPredecessors(ctx)
 	}
+	defer fs.helpers.StopIdleChildren(true)
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
 	for {
@@ -167,6 +171,7 @@ func (fs *fileSystem) runMaintenance(stopped <-chan struct{}) {
 			fs.anonymousRetries.removeExpired(time.Now())
 			fs.entries.Sweep()
 			fs.pruneNodes()
+			fs.helpers.StopIdleChildren(false)
 		}
 	}
 }

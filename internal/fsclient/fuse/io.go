@@ -28,7 +28,7 @@ func (fs *fileSystem) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte)
 	var err error
 	// Only a read that bypasses the page cache has a lock owner.
 	if h, offset := fs.fileHandles.get(input.Fh), int64(input.Offset); input.ReadFlags&fuse.READ_LOCKOWNER != 0 {
-		defer fs.lowerKernelSize(ctx, threadID(input.Pid), h, h.GetSize())
+		defer fs.lowerKernelSize(ctx, h, h.GetSize())
 		reply.borrowed, err = h.Read(ctx, threadID(input.Pid), buffer[:input.Size], offset)
 	} else {
 		if offset == 0 {
@@ -179,6 +179,7 @@ func (fs *fileSystem) CopyFileRange(_ <-chan struct{}, input *fuse.CopyFileRange
 		return 0, fuse.Status(syscall.EFBIG)
 	}
 	length := int64(min(input.Len, maxCopyBytes, namespacepb.MaxFileSize-input.OffOut))
+	fs.nodes.get(nodeID(input.NodeIdOut)).view.EndSizeReply()
 	source, destination := fs.fileHandles.get(input.FhIn), fs.fileHandles.get(input.FhOut)
 	actor := fs.getActor(&input.InHeader, 0)
 	count, err := destination.CopyRange(ctx, actor, source, int64(input.OffIn), int64(input.OffOut), length)

@@ -77,6 +77,5 @@ func (fs *fileSystem) setLock(
 	})
 	request.IsMountStopping = fs.isStopping.Load()
 	h := fs.fileHandles.get(input.Fh)
-	defer fs.lowerKernelSize(ctx, request.Thread, h, h.GetSize())
 	return h.SetLock(ctx, request)
 }

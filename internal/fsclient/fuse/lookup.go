@@ -24,7 +24,7 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 		return fs.toStatus(err)
 	}
 	if aliased := fs.findAliasedNode(header, name); aliased != nil {
-		return fs.replyWithAlias(ctx, aliased, threadID(header.Pid), out)
+		return aliased.replyWithAlias(out)
 	}
 	at := dentryKey{parent, name}
 	caller := fs.getCaller(header)

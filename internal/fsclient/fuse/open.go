@@ -189,10 +189,9 @@ func (fs *fileSystem) openNode(
 	if h.UsesDirectIO() {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
-	if h.KeepsPages() {
-		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
-		fs.retainPages(n, 0)
-	}
+	// The kernel would drop the pages only after this reply, when a concurrent open may have read them.
+	out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
+	fs.retainPages(n, 0)
 	out.Fh = fs.lastID.Add(1)
 	fs.fileHandles.add(out.Fh, h)
 	return fuse.OK

@@ -2,9 +2,14 @@ package fuse
 
 import (
 	"cmp"
+	"context"
 	"os"
+	"sync/atomic"
 
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/cachehelper"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/systemcall"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 )
 
 // kernelCache implements openfile.PageCache. The only error of a notification is that
@@ -26,8 +31,35 @@ func (c kernelCache) StorePages(viewID uint64, offset int64, data []byte) {
 	}
 }
 
-func (c kernelCache) RaiseSize(viewID uint64, size int64) {
-	c.fs.kernel.raiseSize(viewID, size)
+// EvictPage reports no error, because its caller then tries WritePage.
+func (c kernelCache) EvictPage(ctx context.Context, viewID uint64, offset int64, onEviction func()) {
+	_, _ = c.fs.runHelperCall(ctx, nodeID(viewID), helperCall{
+		Request:   cachehelper.Request{Operation: cachehelper.EvictPage, Offset: offset},
+		onRequest: func(uint64) { onEviction() },
+	})
+}
+
+func (c kernelCache) WritePage(ctx context.Context, viewID uint64, offset int64, data []byte, onCopy func()) error {
+	_, err := c.fs.runHelperCall(ctx, nodeID(viewID), helperCall{
+		Request:   cachehelper.Request{Operation: cachehelper.WritePage, Offset: offset, Data: data},
+		onRequest: func(uint64) { onCopy() },
+	})
+	return err
+}
+
+func (c kernelCache) FindStatHandle(ctx context.Context, viewID uint64, thread threadID) *openfile.Handle {
+	descriptor, isStat := systemcall.Wait(int(thread)).GetStatDescriptor()
+	if !isStat {
+		return nil
+	}
+	var handleID atomic.Uint64
+	request := cachehelper.Request{
+		Operation: cachehelper.IdentifyDescriptor, Users: []threadID{procfs.FindProcess(thread)},
+		Descriptor: descriptor,
+	}
+	// After an error the id is 0, which no handle has.
+	_, _ = c.fs.runHelperCall(ctx, nodeID(viewID), helperCall{Request: request, onRequest: handleID.Store})
+	return c.fs.fileHandles.get(handleID.Load())
 }
 
 // findPartlyStoredPage returns the last page of a store, and whether the store covers its start but not its

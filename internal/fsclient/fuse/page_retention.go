@@ -96,17 +96,15 @@ func (fs *fileSystem) findAliasedNode(header *fuse.InHeader, name string) *kerne
 	return nil
 }
 
-// replyWithAlias gives the kernel another reference to n, unless it has forgotten n.
-func (fs *fileSystem) replyWithAlias(
-	ctx *requestContext, n *kernelNode, thread threadID, out *fuse.EntryOut,
-) fuse.Status {
+// replyWithAlias gives the kernel another reference to n, unless it has forgotten n. It changes no attribute.
+func (n *kernelNode) replyWithAlias(out *fuse.EntryOut) fuse.Status {
 	n.inode.mu.Lock()
+	defer n.inode.mu.Unlock()
 	if n.lookupCount == 0 {
-		n.inode.mu.Unlock()
 		return fuse.ENOENT
 	}
 	n.lookupCount++
-	n.inode.mu.Unlock()
-	defer fs.dropReferences(n, 1)
-	return fs.toStatus(fs.replyWithLink(ctx, n, thread, out))
+	out.NodeId = uint64(n.id)
+	fillAttributes(n.view.GetDiscardedAttributes(), &out.Attr)
+	return fuse.OK
 }

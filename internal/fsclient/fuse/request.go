@@ -45,6 +45,9 @@ func (fs *fileSystem) beginRequest(header *fuse.InHeader) (*requestContext, *ker
 		id: header.Unique, thread: threadID(header.Pid), startTime: time.Now(),
 	}
 	fs.gate.countRequest(r, 1)
+	if r.holdsInodeLock() && r.node.view != nil {
+		r.node.view.EndSizeReply()
+	}
 	return r, r.node
 }
 
@@ -72,7 +75,12 @@ func (r *requestContext) Err() error {
 	return nil
 }
 
-func (r *requestContext) Value(key any) any { return r.getValues().Value(key) }
+func (r *requestContext) Value(key any) any {
+	if key == (requestKey{}) {
+		return r
+	}
+	return r.getValues().Value(key)
+}
 
 // getValues returns the watch once there is one, so that a derived context needs no goroutine.
 func (r *requestContext) getValues() context.Context {

@@ -3,67 +3,65 @@ package fuse
 import (
 	"context"
 	"fmt"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"strconv"
+	"math"
 	"time"
 
-	"golang.org/x/sys/unix"
-
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/cachehelper"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
-	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 )
 
-// The kernel computes the offset after an O_APPEND write from its own size of the node. No notification
-// lowers that size, so after a handle has moved to a shorter version, something must stat its descriptor.
-//
-// A child process does that. A thread of the mount would wait uninterruptibly for its own process, and if
-// that were killed meanwhile, it would keep /dev/fuse open and never exit.
+// sizePollInterval is the time after which RaiseSize checks whether its notification only waits for a page.
+const sizePollInterval = 25 * time.Millisecond
 
-const (
-	// sizeRefreshProgram is argv[0] of the child. Its arguments are a /proc/TID/fd and an inode number.
-	sizeRefreshProgram = "vulcan-size-refresh"
-	sizeRefreshTimeout = 5 * time.Second
-)
-
-// Any program that can mount must also work as the child.
-func init() {
-	if len(os.Args) == 3 && os.Args[0] == sizeRefreshProgram {
-		statDescriptors(os.Args[1], os.Args[2])
-		os.Exit(0)
-	}
+// RaiseSize returns once the size is raised. The notification does that first, and then waits for the lock of the
+// last page, which the caller's own request may hold.
+func (c kernelCache) RaiseSize(viewID uint64, size int64) {
+	ctx, finish := context.WithCancel(context.Background())
+	go func() {
+		defer finish()
+		c.fs.kernel.raiseSize(viewID, size)
+	}()
+	poll := time.AfterFunc(sizePollInterval, func() {
+		defer finish()
+		call := helperCall{Request: cachehelper.Request{Operation: cachehelper.LowerSize, Offset: math.MaxInt64}}
+		for isPending := true; isPending; isPending = ctxtime.Sleep(ctx, sizePollInterval) {
+			actual, err := c.fs.runHelperCall(context.Background(), nodeID(viewID), call)
+			if err != nil || actual >= size {
+				return
+			}
+			// A short read may have lowered the size again.
+			go c.fs.kernel.raiseSize(viewID, size)
+		}
+	})
+	defer poll.Stop()
+	<-ctx.Done()
 }
 
-// statDescriptors causes a GETATTR for each descriptor in directory that has the decimal inode number.
-// It ignores errors, because the descriptors' process may close them or exit.
-func statDescriptors(directory, inode string) {
-	entries, _ := os.ReadDir(directory)
-	for _, entry := range entries {
-		var status unix.Statx_t
-		path := filepath.Join(directory, entry.Name())
-		err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &status)
-		if err == nil && strconv.FormatUint(status.Ino, 10) == inode {
-			_ = unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_FORCE_SYNC, unix.STATX_SIZE, &status)
+// LowerSize makes a child stat the node, because no notification lowers the size. Any concurrent notification
+// makes the kernel discard that reply.
+func (c kernelCache) LowerSize(ctx context.Context, viewID uint64, getSize func() int64) error {
+	ctx, cancel := context.WithTimeout(ctx, cachehelper.Timeout)
+	defer cancel()
+	for {
+		request := cachehelper.Request{Operation: cachehelper.LowerSize, Offset: getSize()}
+		size, err := c.fs.runHelperCall(ctx, nodeID(viewID), helperCall{Request: request, getSize: getSize})
+		if err != nil {
+			return fmt.Errorf("lower the kernel's size of a file to %d: %w", request.Offset, err)
+		}
+		if size <= max(request.Offset, getSize()) {
+			return nil
 		}
 	}
 }
 
-// lowerKernelSize ends a request of thread that may have moved h to another version.
-func (fs *fileSystem) lowerKernelSize(ctx context.Context, thread threadID, h *openfile.Handle, previousSize int64) {
-	isMapped := !h.UsesDirectIO() && fs.canMapDirectIO
-	if !h.IsWritable() || isMapped || h.GetSize() >= previousSize || thread == 0 || !procfs.IsAvailable() {
+// lowerKernelSize ends a request that may have moved h to another version. The kernel computes the offset after an
+// O_APPEND write from its own size.
+func (fs *fileSystem) lowerKernelSize(ctx context.Context, h *openfile.Handle, previousSize int64) {
+	if h.GetSize() >= previousSize {
 		return
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), sizeRefreshTimeout)
-	child := exec.CommandContext(ctx, "/proc/self/exe",
-		fmt.Sprintf("/proc/%d/fd", thread), strconv.FormatUint(uint64(h.GetInode()), 10))
-	child.Args[0] = sizeRefreshProgram
-	go func() {
-		defer cancel()
-		if err := child.Run(); err != nil {
-			fs.options.Logger.Warn("cannot lower the kernel's size of a file", "inode", h.GetInode(), "error", err)
-		}
-	}()
-	<-ctx.Done() // The child cannot be killed while it waits for a reply.
+	if err := h.LowerKernelSize(ctx); err != nil {
+		fs.options.Logger.Warn("the kernel has an outdated size of a file", "inode", h.GetInode(), "error", err)
+	}
 }

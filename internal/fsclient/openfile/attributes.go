@@ -2,6 +2,7 @@ package openfile
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
@@ -27,25 +28,58 @@ func mergeAttributes(newest, older *namespacepb.Attributes) *namespacepb.Attribu
 	return merged
 }
 
-// GetAttributes describes the view without any I/O. The size covers all of its handles.
+// GetAttributes describes the view for a lookup, without any I/O. The size covers all of its handles.
 func (v *View) GetAttributes() Attributes {
-	return evaluate(v.file, v.getAttributesLocked)
+	v.file.mu.Lock()
+	defer v.file.mu.Unlock()
+	attributes := v.getAttributesLocked()
+	v.admitSizeLocked(int64(attributes.Size), true)
+	return attributes
 }
 
-// GetSettledAttributes is GetAttributes for a view that no lookup has just selected. It waits
-// until the kernel has dropped the pages that do not fit the size.
+// GetDiscardedAttributes is GetAttributes for a reply that must not change a node which the kernel already has.
+func (v *View) GetDiscardedAttributes() *namespacepb.Attributes {
+	defer v.invalidateAttributes()
+	return evaluate(v.file, v.getAttributesLocked).Attributes
+}
+
+// GetSettledAttributes is GetAttributes for a request that holds the kernel's lock of the inode, and whose reply
+// the kernel stores even after a notification. It waits until the cached pages fit the size.
 func (v *View) GetSettledAttributes(ctx context.Context) (Attributes, error) {
+	v.EndSizeReply()
 	if err := v.contentMu.lock(ctx); err != nil {
 		return Attributes{}, err
 	}
 	defer v.contentMu.unlock()
-	return v.GetAttributes(), nil
+	v.file.mu.Lock()
+	defer v.file.mu.Unlock()
+	attributes := v.getAttributesLocked()
+	if v.cache.maxSize = int64(attributes.Size); len(v.handles) > 0 {
+		v.beginSizeReply(-1)
+	}
+	return attributes, nil
 }
 
 func (v *View) getAttributesLocked() Attributes {
 	if v.writerCount == 0 {
-		return v.getContentAttributesLocked()
+		attributes := v.getContentAttributesLocked()
+		size := uint64(v.cache.padding.limitSize(int64(attributes.Size)))
+		if size < attributes.Size && len(v.handles) > 0 {
+			attributes = Attributes{Attributes: attributes.CloneVT()}
+			attributes.Size = size
+		}
+		return attributes
 	}
+	largest := v.findLargestCopyLocked()
+	attributes := largest.getAttributesLocked()
+	if v.kind == UpdateView && v.mapping.copy == nil && !largest.status.Dirty {
+		attributes.Size = max(attributes.Size, v.file.newest.Attributes.Size) // The next handle has that size.
+	}
+	return Attributes{Attributes: attributes}
+}
+
+// findLargestCopyLocked returns the working copy whose size the kernel must have for v, which has writers.
+func (v *View) findLargestCopyLocked() *workingCopy {
 	largest := v.mapping.copy
 	for _, h := range v.handles {
 		// A clean copy on a mapped view must not keep the kernel from cutting the pages at a truncation.
@@ -54,11 +88,7 @@ func (v *View) getAttributesLocked() Attributes {
 			largest = h.copy
 		}
 	}
-	attributes := largest.getAttributesLocked()
-	if v.kind == UpdateView && v.mapping.copy == nil && !largest.status.Dirty {
-		attributes.Size = max(attributes.Size, v.file.newest.Attributes.Size) // The next handle has that size.
-	}
-	return Attributes{Attributes: attributes}
+	return largest
 }
 
 func (v *View) getContentAttributesLocked() Attributes {
@@ -73,7 +103,7 @@ func (v *View) getContentAttributesLocked() Attributes {
 
 // Stat returns the current attributes for stat or fstat, which name no handle.
 func (v *View) Stat(ctx context.Context, thread procfs.ThreadID) (attributes Attributes, err error) {
-	h := v.findHandle(thread, (*Handle).canReplaceInStat)
+	h := v.findStatHandle(ctx, thread)
 	switch {
 	case h != nil:
 		attributes, err = h.Stat(ctx)
@@ -83,11 +113,30 @@ func (v *View) Stat(ctx context.Context, thread procfs.ThreadID) (attributes Att
 		err = v.file.Refresh(ctx)
 		attributes = v.GetAttributes()
 	}
-	// The kernel's size must cover every mapping. It reports an invalidated reply without storing it.
-	if err == nil && !attributes.IsCacheable && attributes.Size < v.GetAttributes().Size {
-		v.invalidateAttributes()
+	if err != nil {
+		return Attributes{}, err
 	}
-	return attributes, err
+	v.file.mu.Lock()
+	defer v.file.mu.Unlock()
+	v.admitSizeLocked(int64(attributes.Size), attributes.Size == v.getAttributesLocked().Size)
+	return attributes, nil
+}
+
+// findStatHandle is FindHandle for an fstat. It guesses only if all handles have the same bytes, or if the
+// descriptor cannot be inspected.
+func (v *View) findStatHandle(ctx context.Context, thread procfs.ThreadID) *Handle {
+	differsFromFirst := func(h *Handle) bool {
+		own, first := h.copy, v.handles[0].copy
+		return own != first && (own == nil || first == nil ||
+			own.status.Dirty || first.status.Dirty || own.status.Base.ID != first.status.Base.ID)
+	}
+	if cache := v.file.table.cache; cache != nil &&
+		evaluate(v.file, func() bool { return slices.ContainsFunc(v.handles, differsFromFirst) }) {
+		if h := cache.FindStatHandle(ctx, v.ID, thread); h != nil {
+			return h
+		}
+	}
+	return v.findHandle(thread, (*Handle).canReplaceInStat)
 }
 
 func (v *View) statContent(ctx context.Context) (attributes Attributes, err error) {
@@ -135,14 +184,28 @@ func (h *Handle) Stat(ctx context.Context) (Attributes, error) {
 // StatForSize is Stat for a caller that uses only the size, such as SEEK_END.
 func (h *Handle) StatForSize(ctx context.Context, thread procfs.ThreadID) (Attributes, error) {
 	h.recordUser(thread)
+	v, cache := h.view, h.file.table.cache
+	if v.sizeReply.Load() != nil && (h.usesDirectIO || cache.MayHoldInodeLock(ctx, v.ID)) {
+		v.EndSizeReply()
+	}
 	attributes, err := h.stat(ctx, false)
-	h.file.mu.Lock()
-	defer h.file.mu.Unlock()
-	// The kernel stores this size, and would drop the dirty pages beyond it.
-	if mapped := h.view.mapping.copy; err == nil && mapped != nil && int64(attributes.Size) < mapped.status.Size {
+	switch {
+	case err != nil || cache == nil:
+		return attributes, err
+	case !evaluate(h.file, v.hasReadersLocked):
+		return h.storeHandleSize(ctx)
+	default:
+		return evaluate(h.file, func() Attributes { return v.coverMappingLocked(attributes) }), nil
+	}
+}
+
+// coverMappingLocked returns attributes, or those of the mapped copy if that is larger. The kernel stores their size,
+// and would drop the dirty pages beyond it.
+func (v *View) coverMappingLocked(attributes Attributes) Attributes {
+	if mapped := v.mapping.copy; mapped != nil && int64(attributes.Size) < mapped.status.Size {
 		attributes.Attributes = mapped.getAttributesLocked()
 	}
-	return attributes, err
+	return attributes
 }
 
 // GetSize returns the size that the handle sees, without any I/O.
@@ -187,14 +250,20 @@ func (h *Handle) stat(ctx context.Context, reportsTimes bool) (Attributes, error
 			h.view.synchronize(ctx)
 		}
 	}
+	h.view.synchronizeGrowth(ctx)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	w.pending.areTimesReported = w.pending.areTimesReported || reportsTimes && w.status.Dirty
+	return h.getCopyAttributesLocked(w), nil
+}
+
+// getCopyAttributesLocked describes the bytes that h sees through its working copy w.
+func (h *Handle) getCopyAttributesLocked(w *workingCopy) Attributes {
 	// A handle that has not used its copy may be about to map what stat by name shows.
 	if previewed := h.view.findPreviewedCopyLocked(); previewed != nil && !w.writer.GetStatus().Used {
-		return Attributes{Attributes: previewed.getAttributesLocked()}, nil
+		w = previewed
 	}
-	return Attributes{Attributes: w.getAttributesLocked()}, nil
+	return Attributes{Attributes: w.getAttributesLocked()}
 }
 
 // ExpireAttributes makes the next fstat of every handle read the inode, which has gained or lost a name.

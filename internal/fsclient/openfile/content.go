@@ -130,6 +130,7 @@ func (v *View) setContentLocked(ctx context.Context, next content) error {
 	// A lookup must not tell the kernel the new size before the stale pages are gone.
 	if v.kind == SharedView {
 		v.kind = AnchorView
+		v.invalidateAttributes() // A lookup may have selected v already.
 	}
 	return nil
 }

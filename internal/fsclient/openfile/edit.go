@@ -226,5 +226,12 @@ func (w *workingCopy) truncate(size int64) error {
 	if size < w.writer.GetStatus().Size || size == 0 {
 		w.footprint.addTruncation(size, w.file.editSequence.Add(1))
 	}
+	// A preview that begins during the truncation must not be longer than its reader.
+	w.file.mu.Lock()
+	if w.status.Dirty && size < w.status.Size {
+		w.preview, w.status.Size = nil, size
+		w.status.ExtendsBase = w.status.ExtendsBase && size >= w.status.Base.Size
+	}
+	w.file.mu.Unlock()
 	return w.writer.Truncate(size)
 }

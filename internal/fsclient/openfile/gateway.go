@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -179,11 +180,12 @@ func (f *File) advanceReaders(ctx context.Context) (firstErr error) {
 }
 
 // markSharedGrowthLocked records that an edit through editedView has grown w. The kernel needs the size in
-// a gateway's other views too, because sendfile and copy_file_range stop at it.
+// the other views of w too, because copies stop at it and the offset after an append derives from it.
 func (w *workingCopy) markSharedGrowthLocked(editedView *View) {
+	editedView.recordKernelSizeLocked(w.status.Size)
 	for _, h := range w.file.handles {
-		if h.sharesCopy && h.copy == w && h.view != editedView && h.isReadable() {
-			h.view.cache.grownCopy = w
+		if h.copy == w && h.view != editedView {
+			h.view.markGrownLocked(w)
 		}
 	}
 }

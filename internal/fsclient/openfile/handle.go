@@ -37,9 +37,8 @@ type Handle struct {
 	isCreator bool
 	// sharesCopy is set for the handles of a gateway and of PostgreSQL; see gateway.go.
 	sharesCopy bool
-	// usesDirectIO is set if read and write bypass the page cache. keepsPages is set if
-	// the pages that were cached before the open remain valid.
-	usesDirectIO, keepsPages bool
+	// usesDirectIO is set if read and write bypass the page cache.
+	usesDirectIO bool
 
 	// copy is nil for a reader, and after Close. File.mu guards it.
 	copy *workingCopy
@@ -71,9 +70,6 @@ func (h *Handle) GetInode() ids.Inode { return h.file.number }
 
 // UsesDirectIO reports whether reads and writes must bypass the page cache.
 func (h *Handle) UsesDirectIO() bool { return h.usesDirectIO }
-
-// KeepsPages reports whether the pages that were cached before the open remain valid.
-func (h *Handle) KeepsPages() bool { return h.keepsPages }
 
 // IsWritable reports whether the handle can change the file.
 func (h *Handle) IsWritable() bool { return IsWritable(h.flags) }

@@ -190,7 +190,10 @@ func (h *Handle) refreshUnderLock(ctx context.Context, session ids.SessionID, is
 	if h.isReader {
 		return h.refreshLockedReader(ctx)
 	}
-	return h.refreshLockedWriter(ctx, session, isRangeLock)
+	if err := h.refreshLockedWriter(ctx, session, isRangeLock); err != nil {
+		return err
+	}
+	return h.LowerKernelSize(ctx)
 }
 
 // refreshUnderProcessLock is refreshUnderLock for a lock that the process has taken through another handle. It

@@ -3,6 +3,7 @@ package openfile
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"syscall"
 
@@ -130,6 +131,9 @@ func (v *View) Open(ctx context.Context, request OpenRequest) (*Handle, error) {
 	if err == nil {
 		err = cmp.Or(h.joinProcessLock(ctx), h.prepareDatabaseOpen(ctx))
 	}
+	if err == nil {
+		err = h.synchronizeAtOpen(ctx, request)
+	}
 	if err == nil && request.isTruncating() {
 		err = h.truncateAtOpen(ctx, request.Actor)
 	}
@@ -197,7 +201,9 @@ func (v *View) attachLocked(ctx context.Context, h *Handle, request preparedOpen
 		return err
 	}
 	if !h.isReader {
-		h.keepsPages = v.writerCount > 0
+		if v.writerCount == 0 && v.cache.hasContentPages {
+			v.cache.staleContentOffset = new(int64(0))
+		}
 		h.chooseCachingLocked(request.isMappedFromStart)
 		v.writerCount++
 	}
@@ -214,6 +220,10 @@ func (v *View) attachReaderLocked(ctx context.Context, h *Handle, request OpenRe
 	// Another lookup, unlike advanceLocked, can also lower the kernel's size.
 	if !request.IsViewCurrent && request.CanRepeat() && !v.getCurrentContentLocked().equals(v.content) {
 		return syscall.ESTALE
+	}
+	// The kernel may have evicted the node, and created it again from the delayed reply to this open's lookup.
+	if v.cache.wasResized && len(v.handles) == 0 && request.Route != WithoutLookup {
+		v.cache.isSizeUnknown, v.cache.maxSize = true, math.MaxInt64
 	}
 	// A saved version stays readable after it is replaced, but a preview does not.
 	if !request.IsViewCurrent || v.content.preview != nil || v.writerCount > 0 {
@@ -233,7 +243,7 @@ func (v *View) attachReaderLocked(ctx context.Context, h *Handle, request OpenRe
 	}
 	// A writer on the same view changes the kernel's size, on which only cached reads depend.
 	h.isReader, h.usesDirectIO = true, v.writerCount > 0
-	h.keepsPages, v.cache.hasContentPages = v.cache.hasContentPages || v.writerCount > 0, true
+	v.cache.hasContentPages = true
 	if v.kind == UpdateView && v.writerCount == 0 {
 		v.kind = PrivateView
 	}
@@ -294,6 +304,9 @@ func (h *Handle) detachLocked() {
 		}
 		w.releaseLocked()
 	}
+	if len(v.handles) == 0 {
+		v.EndSizeReply()
+	}
 	closeReaders(h.reader)
 	if !v.hasReadersLocked() && v.previewReader != nil {
 		v.previewReader.Close()
@@ -305,9 +318,12 @@ func (h *Handle) detachLocked() {
 // endWritingLocked updates v after the close of v's last writer, whose copy was w. If the kernel knows the
 // saved size, the next lookup can return v, which spares the kernel a new inode.
 func (v *View) endWritingLocked(w *workingCopy) {
+	if v.mapping.copy != nil || v.cache.hasContentPages {
+		v.cache.staleContentOffset = new(int64(0))
+	}
 	v.endMappingLocked()
 	if v.hasReadersLocked() {
-		v.cache.staleContentOffset, v.cache.isSizeUnknown = new(int64(0)), true
+		v.cache.isSizeUnknown = true
 		return
 	}
 	v.content, v.handOffSource, v.cache.hasContentPages = newSavedContent(w.base), nil, false

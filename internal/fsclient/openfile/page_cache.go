@@ -1,10 +1,11 @@
 package openfile
 
 import (
+	"cmp"
 	"context"
-	"slices"
 
-	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 // PageCache is the kernel's cache of the pages and the size of each view.
@@ -19,8 +20,21 @@ type PageCache interface {
 	InvalidatePages(viewID uint64, offset, length int64)
 	// StorePages puts data into the pages, and raises the size to its end.
 	StorePages(viewID uint64, offset int64, data []byte)
-	// RaiseSize raises the size, which must be positive. It locks the last page, but changes no byte.
+	// EvictPage drops the page at offset if nothing refers to it. It calls onEviction if the page is then absent.
+	EvictPage(ctx context.Context, viewID uint64, offset int64, onEviction func())
+	// WritePage copies data, which lies within one page, to offset, and only then raises the size to its end.
+	// It calls onCopy between those steps. It waits for the kernel's lock of the inode.
+	WritePage(ctx context.Context, viewID uint64, offset int64, data []byte, onCopy func()) error
+	// RaiseSize raises the size, which must be positive. It changes no byte, and does not wait for a locked page.
 	RaiseSize(viewID uint64, size int64)
+	// LowerSize makes the size at most the result of getSize, and drops the pages beyond it.
+	LowerSize(ctx context.Context, viewID uint64, getSize func() int64) error
+	// WaitForInodeLock returns once the present holder of the kernel's lock of the inode has released it.
+	WaitForInodeLock(viewID uint64)
+	// MayHoldInodeLock reports whether that holder may be the thread of the request ctx.
+	MayHoldInodeLock(ctx context.Context, viewID uint64) bool
+	// FindStatHandle returns the handle of the descriptor in the fstat call of thread, or nil if that is unknown.
+	FindStatHandle(ctx context.Context, viewID uint64, thread procfs.ThreadID) *Handle
 	// CanMapDirectIO reports whether a handle with direct I/O can have a shared mapping.
 	CanMapDirectIO() bool
 	// IsUnmapSynchronous reports whether munmap waits for the replies to its writeback.
@@ -38,6 +52,11 @@ type cacheState struct {
 	// isSizeUnknown is set if the kernel's size may differ from that of the content, or
 	// of the version that the view's writer saves.
 	isSizeUnknown bool
+	// maxSize is at least the kernel's size, unless that is the present size of a working copy of the view.
+	maxSize int64
+	// wasResized is set once the content has changed after a lookup.
+	wasResized bool
+	padding    padding
 
 	// hasCopyPages is set once the kernel may have pages of the mapped working copy.
 	hasCopyPages bool
@@ -48,7 +67,7 @@ type cacheState struct {
 	outdated []*outdatedBytes
 	// hasMisplacedPages is set during an append that the kernel caches at an outdated size.
 	hasMisplacedPages bool
-	// grownCopy is a working copy of the view that has grown without a write, or nil.
+	// grownCopy is a working copy of the view whose size may exceed the kernel's, or nil.
 	grownCopy *workingCopy
 }
 
@@ -61,13 +80,17 @@ func (v *View) invalidateAttributes() {
 // recordContentChangeLocked records which parts of the kernel's cache become stale when v.content changes to
 // next. It must run before that change.
 func (v *View) recordContentChangeLocked(next content) {
-	v.cache.isSizeUnknown = true
-	switch size := v.content.getSize(); {
+	size := v.content.getSize()
+	if v.recordKernelSizeLocked(size); !v.cache.isSizeUnknown && v.writerCount == 0 {
+		v.cache.maxSize = size
+	}
+	v.cache.isSizeUnknown, v.cache.wasResized = true, true
+	switch {
 	case v.mapping.copy != nil:
 	case !next.extends(v.content):
 		v.cache.staleContentOffset = new(int64(0))
-	case v.cache.hasContentPages:
-		// The kernel pads the last page with zeros, and after a short read also the pages beyond it.
+	case v.cache.hasContentPages && v.cache.staleContentOffset == nil && (v.writerCount > 0 || len(v.handles) == 0):
+		// The kernel raises its size at each write through the view, so the padding cannot wait for last_page.go.
 		v.cache.staleContentOffset = &size
 	}
 }
@@ -75,46 +98,65 @@ func (v *View) recordContentChangeLocked(next content) {
 // changeContent runs change with File.mu held, and then tells the kernel of any new content.
 // sendfile, splice and copy_file_range stop at the kernel's size without asking for it.
 func (v *View) changeContent(ctx context.Context, change func() error) error {
-	f, cache := v.file, v.file.table.cache
-	if err := v.contentMu.lock(ctx); err != nil {
+	unsentSize, err := v.applyContentChange(ctx, change)
+	if err != nil || unsentSize == 0 {
 		return err
 	}
-	defer v.contentMu.unlock()
-	f.mu.Lock()
-	err := change()
-	state, size, hasWriters := v.cache, v.content.getSize(), v.writerCount > 0
-	v.cache.staleContentOffset = nil
-	var reader *filedata.Reader
-	if cache != nil && state.isSizeUnknown && v.mapping.copy == nil && v.hasReadersLocked() {
-		reader = v.handles[slices.IndexFunc(v.handles, func(h *Handle) bool { return h.isReader })].getReader()
-	}
-	f.mu.Unlock()
-	if cache == nil || !state.isSizeUnknown {
-		return err
-	}
-	if state.staleContentOffset != nil {
-		cache.InvalidatePages(v.ID, *state.staleContentOffset, 0)
-	}
-	if reader != nil && v.sendSize(ctx, reader, size) && !hasWriters {
-		f.mu.Lock()
-		v.cache.isSizeUnknown = false
-		f.mu.Unlock()
-	}
-	return err
+	return v.replacePadding(ctx, unsentSize)
 }
 
-// sendSize raises the kernel's size by storing the last byte. If that
-// is unreadable it does nothing, so that the next reply with attributes carries the size.
-func (v *View) sendSize(ctx context.Context, reader *filedata.Reader, size int64) (isSent bool) {
-	if size > 0 {
-		lastByte := make([]byte, 1)
-		if count, _ := reader.ReadAt(ctx, lastByte, size-1); count == 0 {
-			return false
-		}
-		v.file.table.cache.StorePages(v.ID, size-1, lastByte)
+// applyContentChange is the part of changeContent that holds contentMu. change may be nil. It returns the size of
+// the content if the padding of the last page keeps the kernel's size below that, and otherwise 0.
+func (v *View) applyContentChange(ctx context.Context, change func() error) (unsentSize int64, err error) {
+	f, cache := v.file, v.file.table.cache
+	if err := v.contentMu.lock(ctx); err != nil {
+		return 0, err
 	}
-	v.invalidateAttributes()
-	return true
+	defer v.contentMu.unlock()
+	if change != nil {
+		err = evaluate(f, change)
+	}
+	if cache == nil {
+		return 0, err
+	}
+	v.dropStaleContent(ctx)
+	f.mu.Lock()
+	size, hasWriters := v.content.getSize(), v.writerCount > 0
+	safeSize := v.cache.padding.limitSize(size)
+	needsSize := v.cache.isSizeUnknown && v.mapping.copy == nil && v.hasReadersLocked()
+	f.mu.Unlock()
+	if !needsSize {
+		return 0, err
+	}
+	sizeErr := v.raiseSize(ctx, safeSize)
+	if sizeErr == nil && !hasWriters {
+		sizeErr = v.lowerSize(ctx, func() int64 { return size })
+	}
+	if sizeErr != nil || safeSize < size {
+		return size, cmp.Or(err, sizeErr)
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	v.cache.isSizeUnknown = hasWriters
+	return 0, err
+}
+
+// dropStaleContent removes the pages that differ from the content, except a last page that is in use and only lacks
+// new bytes. The caller holds contentMu.
+func (v *View) dropStaleContent(ctx context.Context) {
+	f := v.file
+	f.mu.Lock()
+	staleOffset, size := v.cache.staleContentOffset, v.content.getSize()
+	hasReadersOfPrefix := v.hasReadersLocked() && (staleOffset == nil || *staleOffset > 0 && v.writerCount > 0)
+	v.cache.staleContentOffset = nil
+	f.mu.Unlock()
+	if hasReadersOfPrefix {
+		v.evictPadding(ctx, size)
+	}
+	if staleOffset != nil {
+		v.recordMissingPages(roundDownToPage(*staleOffset), namespacepb.MaxFileSize)
+		f.table.cache.InvalidatePages(v.ID, *staleOffset, 0)
+	}
 }
 
 // canAdvanceLocked reports whether v has readers, and more bytes for them.
@@ -149,10 +191,8 @@ func (w *workingCopy) markReplacedLocked(previousSize int64) {
 			continue
 		}
 		h.view.cache.isSizeUnknown = true
-		// A database asks for the size itself.
-		needsSize := h.usesDirectIO || h.view.mapping.isAssumed
-		if w.status.Size > previousSize && h.isReadable() && needsSize {
-			h.view.cache.grownCopy = w
+		if h.view.recordKernelSizeLocked(previousSize); w.status.Size > previousSize {
+			h.view.markGrownLocked(w)
 		}
 	}
 }
@@ -187,7 +227,8 @@ func (f *File) synchronizeOtherViews(ctx context.Context, own *View) {
 			f.pageHolderMu.Unlock()
 		} else {
 			if v == own {
-				go v.sendCopySize() // It must not wait behind the invalidation of a locked page.
+				// It must not wait behind the invalidation of a locked page. Only its context could make it fail.
+				go func() { _ = v.sendCopySize(context.Background()) }()
 			}
 			v.startSynchronization(ctx)
 		}
@@ -241,30 +282,17 @@ func (v *View) synchronize(ctx context.Context) {
 		v.dropOutdatedBytesLocked(state.outdated)
 		f.mu.Unlock()
 	}
-	if state.grownCopy != nil {
-		v.sendCopySize()
+	if state.grownCopy == nil {
+		return
 	}
-}
-
-// sendCopySize raises the kernel's size to that of a working copy that has grown. It must not store the last
-// byte, which could replace a byte of a mapping, or of a cached write that the mount has not yet received.
-func (v *View) sendCopySize() {
-	f := v.file
-	getUnsentSize := func() int64 {
-		if v.cache.grownCopy == nil || v.hasReadersLocked() {
-			return 0
-		}
-		return v.cache.grownCopy.status.Size
+	if v.sendCopySize(ctx) != nil {
+		v.startSynchronization(ctx) // The caller was killed.
 	}
-	size := evaluate(f, getUnsentSize)
-	if size > 0 {
-		f.table.cache.RaiseSize(v.ID, size)
-		v.invalidateAttributes()
-	}
-	// grownCopy has stayed set until now, so that a concurrent caller does not return early.
+	// Without its last page, a read beyond the end of a shorter mapped copy is short, and returns no padding.
 	f.mu.Lock()
-	defer f.mu.Unlock()
-	if getUnsentSize() <= size {
-		v.cache.grownCopy = nil
+	mappedSize, grownSize := cmp.Or(v.mapping.copy, state.grownCopy).status.Size, state.grownCopy.status.Size
+	f.mu.Unlock()
+	if mappedSize < grownSize {
+		cache.InvalidatePages(v.ID, mappedSize, 0)
 	}
 }

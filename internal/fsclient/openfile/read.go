@@ -57,6 +57,7 @@ func (h *Handle) Read(
 	if err := h.prepareSharedRead(ctx, offset+int64(len(buffer))); err != nil {
 		return filedata.BorrowedBytes{}, err
 	}
+	defer h.view.synchronizeGrowth(ctx)
 	return h.borrowAt(ctx, buffer, offset, false)
 }
 
@@ -69,8 +70,12 @@ func (h *Handle) ReadPages(ctx context.Context, buffer []byte, offset int64) (fi
 	if isMapped && h.isFlushed.Load() && h.file.isUnmapAsynchronous() {
 		h.view.announceMapping(func() bool { return h.view.mapping.isShared() })
 	}
+	readPages := h.readContentPages
+	if isMapped {
+		readPages = h.readCopyPages
+	}
 	h.view.pageReadCount.Add(1)
-	borrowed, err := h.borrowAt(ctx, buffer, offset, isMapped)
+	borrowed, err := readPages(ctx, buffer, offset)
 	h.view.pageReadCount.Add(-1)
 	if err == nil && len(borrowed.Data) == 0 && offset > h.GetSize() {
 		h.view.waitForPageReads(ctx)
@@ -80,6 +85,19 @@ func (h *Handle) ReadPages(ctx context.Context, buffer []byte, offset int64) (fi
 		return filedata.BorrowedBytes{}, syscall.ESTALE
 	}
 	return borrowed, err
+}
+
+// readCopyPages is ReadPages for pages that show a working copy. A sendfile that has caused it continues up to the
+// kernel's size.
+func (h *Handle) readCopyPages(ctx context.Context, buffer []byte, offset int64) (filedata.BorrowedBytes, error) {
+	if evaluate(h.file, func() bool { return h.view.hasGrownCopyLocked() && h.view.cache.staleCopyOffset == nil }) {
+		sizeCtx, cancel := context.WithTimeout(ctx, mappingSizeTimeout)
+		defer cancel()
+		if err := h.view.sendCopySize(sizeCtx); err != nil {
+			return filedata.BorrowedBytes{}, err
+		}
+	}
+	return h.borrowAt(ctx, buffer, offset, true)
 }
 
 // waitForPageReads delays the answer to a read beyond the end of a file that has shrunk. Of the short
@@ -115,6 +133,7 @@ func (v *View) hasCachedReadersLocked() bool {
 
 // SeekData returns the first offset at or after start that has data, or with findsHole that has none.
 func (h *Handle) SeekData(ctx context.Context, start int64, findsHole bool) (offset int64, err error) {
+	defer h.view.synchronizeGrowth(ctx)
 	err = h.useSource(ctx, start, false, func(source dataSource) (err error) {
 		if findsHole {
 			offset, err = source.SeekHole(ctx, start)
@@ -134,6 +153,12 @@ func (h *Handle) openCopySource(ctx context.Context, offset int64) (_ filedata.S
 			w.release()
 			return nil, nil, err
 		}
+		h.file.mu.Lock()
+		if mapped := h.view.mapping.copy; mapped != nil && mapped.status.Size < w.status.Size {
+			h.view.markGrownLocked(w) // A short read of the mapped copy lowers the kernel's size.
+		}
+		h.file.mu.Unlock()
+		h.view.synchronizeGrowth(ctx)
 		return w.writer, w.release, nil
 	}
 	h.view.wasRead.Store(true)

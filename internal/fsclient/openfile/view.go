@@ -80,7 +80,10 @@ type View struct {
 
 	// contentMu is held from before a change of content until the kernel has dropped the
 	// pages that it made stale, and by every request that reports the size of content.
+	// It also orders the changes of the kernel's size.
 	contentMu ioMutex
+	// sizeReply is nil unless the kernel may be processing a reply during which its size must not change.
+	sizeReply atomic.Pointer[sizeReply]
 	// readerMu guards previewReader and the handles' readers against replacement. Writing
 	// them also needs File.mu.
 	readerMu sync.RWMutex

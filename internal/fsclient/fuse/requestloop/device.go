@@ -5,13 +5,20 @@ import "golang.org/x/sys/unix"
 // Opcodes of <linux/fuse.h>, which go-fuse does not export.
 const (
 	opcodeForget      = 2
+	OpcodeGetAttr     = 3
+	OpcodeSetAttr     = 4
 	OpcodeRead        = 15
+	OpcodeWrite       = 16
+	OpcodeRelease     = 18
+	OpcodeFsync       = 20
 	OpcodeGetXattr    = 22
 	OpcodeListXattr   = 23
 	OpcodeReadDir     = 28
 	OpcodeInterrupt   = 36
 	OpcodeIoctl       = 39
 	opcodeBatchForget = 42
+	OpcodeFallocate   = 43
+	OpcodeLseek       = 46
 )
 
 // Device is a blocking descriptor of /dev/fuse. It must stay open until Loop.Run returns.

@@ -1,0 +1,168 @@
+// Package cachehelper makes system calls on the mount's own files, from child processes.
+//
+// They change the kernel's pages and sizes in ways that no FUSE notification can. A thread of the mount
+// would wait uninterruptibly for its own process, so that a mount that was killed meanwhile could never exit.
+package cachehelper
+
+import (
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
+)
+
+// programName is argv[0] of a child.
+const programName = "vulcan-cache-helper"
+
+// Operation is what a child does with a file.
+type Operation uint8
+
+const (
+	// EvictPage drops the page at Offset unless it is mapped or has any other reference, and then reads it.
+	// So a READ of that page arrives only if the page has left the cache.
+	EvictPage Operation = iota
+	// LowerSize sends a GETATTR if the kernel's size exceeds Offset.
+	LowerSize
+	// WritePage writes Data at Offset through the page cache.
+	WritePage
+	// LockInode takes and releases the kernel's lock of the inode, and sends an LSEEK.
+	LockInode
+	// IdentifyDescriptor sends a GETLK with the file handle of Descriptor in the process Users[0].
+	IdentifyDescriptor
+)
+
+func (o Operation) needsInodeLock() bool { return o >= WritePage }
+
+// Request is the message to a child.
+type Request struct {
+	Operation Operation
+	// Device and Inode identify the file. The child opens no other file, whatever its paths lead to.
+	Device, Inode uint64
+	// Path names the file. If it cannot be opened, as on a detached mount, the child tries the descriptors of Users.
+	Path       string
+	Users      []procfs.ThreadID
+	Descriptor int
+	Offset     int64
+	Data       []byte
+}
+
+// response has the kernel's size after the operation, or the text of an error.
+type response struct {
+	Size  int64
+	Error string
+}
+
+// Any program that can mount must also work as the child. Only init is certain to run on the main thread,
+// by whose id the mount recognizes the requests.
+func init() {
+	if len(os.Args) != 1 || os.Args[0] != programName {
+		return
+	}
+	decoder, encoder := gob.NewDecoder(os.Stdin), gob.NewEncoder(os.Stdout)
+	for request := new(Request); decoder.Decode(request) == nil; request = new(Request) {
+		size, err := request.runOperation()
+		result := response{Size: size}
+		if err != nil {
+			result.Error = err.Error()
+		}
+		if encoder.Encode(result) != nil {
+			break
+		}
+	}
+	os.Exit(0)
+}
+
+// runOperation keeps no descriptor, which would make umount and execve fail.
+func (r *Request) runOperation() (size int64, _ error) {
+	descriptor, err := r.openFile()
+	if err != nil {
+		return 0, err
+	}
+	defer unix.Close(descriptor)
+	if size, err = r.readSize(descriptor, unix.AT_STATX_DONT_SYNC); err != nil {
+		return 0, err
+	}
+	switch r.Operation {
+	case EvictPage:
+		err = unix.Fadvise(descriptor, r.Offset, int64(os.Getpagesize()), unix.FADV_DONTNEED)
+		_, _ = unix.Pread(descriptor, make([]byte, 1), r.Offset) // The mount refuses the READ.
+	case LowerSize:
+		if size > r.Offset {
+			_, err = r.readSize(descriptor, unix.AT_STATX_FORCE_SYNC)
+		}
+	case WritePage:
+		_, err = unix.Pwrite(descriptor, r.Data, r.Offset)
+	case LockInode:
+		_, err = unix.Seek(descriptor, 0, unix.SEEK_DATA)
+	case IdentifyDescriptor:
+		err = unix.FcntlFlock(uintptr(descriptor), unix.F_GETLK, new(unix.Flock_t))
+	}
+	if err != nil {
+		return 0, err
+	}
+	return r.readSize(descriptor, unix.AT_STATX_DONT_SYNC)
+}
+
+// readSize fails with ENOENT if descriptor refers to another file.
+func (r *Request) readSize(descriptor, flags int) (int64, error) {
+	var status unix.Statx_t
+	const fields = unix.STATX_INO | unix.STATX_SIZE
+	if err := unix.Statx(descriptor, "", flags|unix.AT_EMPTY_PATH, fields, &status); err != nil {
+		return 0, os.NewSyscallError("statx", err)
+	}
+	if unix.Mkdev(status.Dev_major, status.Dev_minor) != r.Device || status.Ino != r.Inode {
+		return 0, syscall.ENOENT
+	}
+	return int64(status.Size), nil
+}
+
+func (r *Request) openFile() (int, error) {
+	if r.Operation == IdentifyDescriptor {
+		process, err := unix.PidfdOpen(int(r.Users[0]), 0)
+		if err != nil {
+			return 0, err
+		}
+		defer unix.Close(process)
+		return unix.PidfdGetfd(process, r.Descriptor, 0)
+	}
+	descriptor, pathErr := r.openPath(r.Path)
+	if pathErr == nil {
+		return descriptor, nil
+	}
+	for _, user := range r.Users {
+		links, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", user)) // The pattern is valid.
+		for _, link := range links {
+			descriptor, err := r.openPath(link)
+			if err == nil {
+				return descriptor, nil
+			}
+			if !errors.Is(err, syscall.ENOENT) {
+				pathErr = err
+			}
+		}
+	}
+	return 0, os.NewSyscallError("open", pathErr)
+}
+
+// openPath identifies the file before it opens it, because another process controls where path leads.
+func (r *Request) openPath(path string) (int, error) {
+	reference, err := unix.Open(path, unix.O_PATH, 0)
+	if err != nil {
+		return 0, err
+	}
+	defer unix.Close(reference)
+	if _, err := r.readSize(reference, unix.AT_STATX_DONT_SYNC); err != nil {
+		return 0, err
+	}
+	access := unix.O_RDONLY
+	if r.Operation == WritePage {
+		access = unix.O_WRONLY
+	}
+	return unix.Open(fmt.Sprintf("/proc/self/fd/%d", reference), access|unix.O_NONBLOCK, 0)
+}

@@ -1,0 +1,39 @@
+package fuse
+
+import (
+	"context"
+
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/cachehelper"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/requestloop"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/systemcall"
+)
+
+// requestKey is the context key of the *requestContext from which a context is derived.
+type requestKey struct{}
+
+// holdsInodeLock reports whether the kernel certainly holds the lock of the request's node. Writeback has no thread.
+func (r *requestContext) holdsInodeLock() bool {
+	switch r.opcode {
+	case requestloop.OpcodeSetAttr, requestloop.OpcodeFsync, requestloop.OpcodeFallocate, requestloop.OpcodeLseek:
+		return true
+	default:
+		return r.opcode == requestloop.OpcodeWrite && r.thread != 0
+	}
+}
+
+// mayHoldInodeLock is holdsInodeLock that also counts a GETATTR, unless that is known not to belong to an lseek.
+func (r *requestContext) mayHoldInodeLock() bool {
+	return r.holdsInodeLock() || r.opcode == requestloop.OpcodeGetAttr && systemcall.Wait(int(r.thread)).MaySeek()
+}
+
+func (c kernelCache) MayHoldInodeLock(ctx context.Context, viewID uint64) bool {
+	r, isRequest := ctx.Value(requestKey{}).(*requestContext)
+	return isRequest && !r.isFinished.Load() && r.node.id == nodeID(viewID) && r.mayHoldInodeLock()
+}
+
+func (c kernelCache) WaitForInodeLock(viewID uint64) {
+	call := helperCall{Request: cachehelper.Request{Operation: cachehelper.LockInode}}
+	if _, err := c.fs.runHelperCall(context.Background(), nodeID(viewID), call); err != nil {
+		c.fs.options.Logger.Warn("cannot wait for the kernel's lock of a file", "error", err)
+	}
+}

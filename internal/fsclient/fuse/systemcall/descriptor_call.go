@@ -1,0 +1,18 @@
+package systemcall
+
+import "golang.org/x/sys/unix"
+
+// MaySeek reports whether the call is neither a known read nor a known stat, so that it may be an lseek.
+func (c Call) MaySeek() bool {
+	_, isRead := readDescriptorIndexes[c.number]
+	_, isStat := c.GetStatDescriptor()
+	return c.thread == 0 || !isRead && !isStat
+}
+
+// GetStatDescriptor returns the descriptor of an fstat, or of its equivalents with AT_EMPTY_PATH.
+func (c Call) GetStatDescriptor() (descriptor int, isStat bool) {
+	isStat = c.number == unix.SYS_FSTAT ||
+		c.number == unix.SYS_NEWFSTATAT && c.registers[3]&unix.AT_EMPTY_PATH != 0 ||
+		c.number == unix.SYS_STATX && c.registers[2]&unix.AT_EMPTY_PATH != 0
+	return int(int32(c.registers[0])), isStat
+}

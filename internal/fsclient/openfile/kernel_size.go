@@ -1,0 +1,281 @@
+package openfile
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
+)
+
+// The kernel has one size for each view, although its handles may have working copies of several sizes. Copies and
+// mappings stop at that size without sending a request, so it is that of the largest working copy. SEEK_END returns
+// it too, and not the size in its reply, which any concurrent reply or notification makes the kernel discard. So
+// for the duration of that call the kernel has the caller's size, and gets no other.
+
+// mappingSizeTimeout ends a deadlock of a READ with a change of the size that waits for its pages.
+const mappingSizeTimeout = 5 * time.Second
+
+// sizeReply is a reply that its thread may still be processing, under the kernel's lock of the inode.
+type sizeReply struct {
+	// seekSize is the result of a SEEK_END, or -1 for a reply that the kernel stores unconditionally.
+	seekSize int64
+	// done is closed once the thread has released the lock. probe starts the call that waits for that.
+	done  chan struct{}
+	probe sync.Once
+}
+
+// beginSizeReply keeps the kernel's size from changing until it has processed the reply. The caller holds contentMu.
+func (v *View) beginSizeReply(seekSize int64) {
+	v.EndSizeReply()
+	v.sizeReply.Store(&sizeReply{seekSize: seekSize, done: make(chan struct{})})
+}
+
+// EndSizeReply must begin each request that holds the kernel's lock of the inode and may change the size.
+func (v *View) EndSizeReply() { v.finishSizeReply(v.sizeReply.Load()) }
+
+func (v *View) finishSizeReply(reply *sizeReply) {
+	if reply != nil && v.sizeReply.CompareAndSwap(reply, nil) {
+		close(reply.done)
+	}
+}
+
+// probeSizeReply finishes reply in the background.
+func (v *View) probeSizeReply(reply *sizeReply) {
+	reply.probe.Do(func() {
+		go func() {
+			v.file.table.cache.WaitForInodeLock(v.ID)
+			v.finishSizeReply(reply)
+		}()
+	})
+}
+
+// waitForSizeReply precedes each change of the kernel's size. The caller holds contentMu.
+func (v *View) waitForSizeReply(ctx context.Context) error {
+	reply := v.sizeReply.Load()
+	if reply == nil {
+		return nil
+	}
+	v.probeSizeReply(reply)
+	select {
+	case <-reply.done:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// admitSizeLocked runs before a LOOKUP or a stat replies with size. It makes the kernel discard a reply that it
+// must not store, which stat still reports.
+func (v *View) admitSizeLocked(size int64, isViewSize bool) {
+	reply := v.sizeReply.Load()
+	switch {
+	case !isViewSize:
+		v.invalidateAttributes()
+	case reply != nil && reply.seekSize >= 0 && reply.seekSize != size:
+		v.invalidateAttributes()
+		if v.cache.isSizeUnknown = true; v.writerCount > 0 {
+			v.markGrownLocked(v.findLargestCopyLocked())
+		}
+		v.probeSizeReply(reply)
+	default:
+		v.recordKernelSizeLocked(size)
+	}
+}
+
+// recordKernelSizeLocked notes that the kernel's size may be size.
+func (v *View) recordKernelSizeLocked(size int64) { v.cache.maxSize = max(v.cache.maxSize, size) }
+
+// markGrownLocked records that the kernel's size may be below that of w.
+func (v *View) markGrownLocked(w *workingCopy) {
+	if previous := v.cache.grownCopy; previous == nil || previous.referenceCount == 0 ||
+		previous.status.Size < w.status.Size {
+		v.cache.grownCopy = w
+	}
+}
+
+// raiseSize makes the kernel's size at least size. The caller holds contentMu.
+func (v *View) raiseSize(ctx context.Context, size int64) error {
+	if err := v.waitForSizeReply(ctx); err != nil {
+		return err
+	}
+	v.file.mu.Lock()
+	v.recordKernelSizeLocked(size)
+	v.file.mu.Unlock()
+	v.invalidateAttributes() // A reply in flight could otherwise lower the size again.
+	if size > 0 {
+		v.file.table.cache.RaiseSize(v.ID, size)
+	}
+	return nil
+}
+
+// lowerSize makes the kernel's size at most the result of getSizeLocked. The caller holds contentMu.
+func (v *View) lowerSize(ctx context.Context, getSizeLocked func() int64) error {
+	f := v.file
+	if evaluate(f, func() bool { return v.cache.maxSize <= getSizeLocked() }) {
+		return nil
+	}
+	previousMaxSize := evaluate(f, func() (previous int64) {
+		previous, v.cache.maxSize = v.cache.maxSize, getSizeLocked()
+		return previous
+	})
+	v.invalidateAttributes()
+	err := f.table.cache.LowerSize(ctx, v.ID, func() int64 { return evaluate(f, getSizeLocked) })
+	if err != nil {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		v.recordKernelSizeLocked(previousMaxSize)
+	}
+	return err
+}
+
+// sendCopySize raises the kernel's size to that of a working copy that has grown. It must not store the last
+// byte, which could replace a byte of a mapping, or of a cached write that the mount has not yet received.
+func (v *View) sendCopySize(ctx context.Context) error {
+	f := v.file
+	getUnsentSize := func() int64 {
+		if v.cache.grownCopy == nil || v.writerCount == 0 || v.hasReadersLocked() {
+			return 0
+		}
+		size := v.findLargestCopyLocked().status.Size
+		if v.usesCopyLocked(v.cache.grownCopy) {
+			size = max(size, v.cache.grownCopy.status.Size)
+		}
+		return size
+	}
+	if !evaluate(f, v.hasGrownCopyLocked) {
+		return nil
+	}
+	if err := v.contentMu.lock(ctx); err != nil {
+		return err
+	}
+	defer v.contentMu.unlock()
+	size := evaluate(f, getUnsentSize)
+	if size > 0 {
+		if err := v.raiseSize(ctx, size); err != nil {
+			return err
+		}
+	}
+	// grownCopy has stayed set until now, so that a concurrent caller does not return early.
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if getUnsentSize() <= size {
+		v.cache.grownCopy = nil
+	}
+	return nil
+}
+
+func (v *View) hasGrownCopyLocked() bool {
+	return v.cache.grownCopy != nil && v.file.table.cache != nil
+}
+
+func (v *View) usesCopyLocked(w *workingCopy) bool {
+	return slices.ContainsFunc(v.handles, func(h *Handle) bool { return h.copy == w })
+}
+
+// synchronizeGrowth follows a call that may have moved a working copy of v to a longer version.
+func (v *View) synchronizeGrowth(ctx context.Context) {
+	if evaluate(v.file, v.hasGrownCopyLocked) {
+		v.synchronize(ctx)
+	}
+}
+
+// LowerKernelSize must follow a call that has moved the handle to a shorter version, and that has locked no page.
+func (h *Handle) LowerKernelSize(ctx context.Context) error {
+	v := h.view
+	getSizeLocked := func() int64 {
+		if v.writerCount == 0 || v.hasReadersLocked() {
+			return math.MaxInt64
+		}
+		return int64(v.getAttributesLocked().Size)
+	}
+	if h.file.table.cache == nil || evaluate(h.file, func() bool { return v.cache.maxSize <= getSizeLocked() }) {
+		return nil
+	}
+	if err := v.contentMu.lock(ctx); err != nil {
+		return err
+	}
+	defer v.contentMu.unlock()
+	if err := v.waitForSizeReply(ctx); err != nil {
+		return err
+	}
+	return v.lowerSize(ctx, getSizeLocked)
+}
+
+// synchronizeAtOpen gives the kernel the size of a new handle, and drops any stale pages. The lookup of the open
+// may have reported another version, or its reply may have been discarded.
+func (h *Handle) synchronizeAtOpen(ctx context.Context, request OpenRequest) error {
+	f, v := h.file, h.view
+	if h.isReader || f.table.cache == nil || request.IsCreator || request.isTruncating() {
+		return nil
+	}
+	f.mu.Lock()
+	isUpdateView := v.kind == UpdateView
+	if isUpdateView || v.cache.isSizeUnknown {
+		v.markGrownLocked(h.copy)
+	}
+	f.mu.Unlock()
+	if v.synchronize(ctx); !isUpdateView {
+		return nil
+	}
+	return h.LowerKernelSize(ctx)
+}
+
+// storeHandleSize returns the attributes for StatForSize, after making their size the kernel's.
+func (h *Handle) storeHandleSize(ctx context.Context) (Attributes, error) {
+	f, v := h.file, h.view
+	getAttributes := func() Attributes { return v.coverMappingLocked(h.getCopyAttributesLocked(h.copy)) }
+	getSize := func() int64 { return int64(getAttributes().Size) }
+	if err := v.contentMu.lock(ctx); err != nil {
+		return Attributes{}, err
+	}
+	defer v.contentMu.unlock()
+	f.mu.Lock()
+	size, largest, isShared := getSize(), v.findLargestCopyLocked(), v.kind == UpdateView || len(v.handles) > 1
+	if v.recordKernelSizeLocked(largest.status.Size); !isShared {
+		v.cache.maxSize = size // No other size can compete with the reply.
+	}
+	isSmaller, isLarger := size < v.cache.maxSize, size > largest.status.Size
+	f.mu.Unlock()
+	var err error
+	if isLarger {
+		err = v.raiseSize(ctx, size)
+	} else if isSmaller {
+		err = v.waitForSizeReply(ctx)
+	}
+	if err != nil {
+		return Attributes{}, err
+	}
+	if h.usesDirectIO { // Any other handle also asks for the size in a read, without the lock.
+		v.beginSizeReply(size)
+	}
+	err = v.lowerSize(ctx, getSize)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if largest := v.findLargestCopyLocked(); h.usesDirectIO && size != largest.status.Size {
+		v.markGrownLocked(largest)
+		go h.restoreViewSize()
+	}
+	return getAttributes(), err
+}
+
+// restoreViewSize undoes storeHandleSize once its reply is processed.
+func (h *Handle) restoreViewSize() {
+	ctx := context.Background()
+	h.view.synchronizeGrowth(ctx)
+	_ = h.LowerKernelSize(ctx) // The next call that depends on the size repeats it.
+}
+
+// ListUsers returns threads that are likely to have a descriptor of v.
+func (v *View) ListUsers() (users []procfs.ThreadID) {
+	const maxUserCount = 64
+	v.file.mu.Lock()
+	defer v.file.mu.Unlock()
+	for _, h := range v.handles[max(0, len(v.handles)-maxUserCount):] {
+		users = append(users, h.getLastUser(), h.openerProcess)
+	}
+	slices.Sort(users)
+	return slices.Compact(users)
+}
