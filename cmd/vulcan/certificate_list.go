@@ -47,16 +47,11 @@ the expiry of its newest certificate and the token with which it joined.`,
 
 func listCertificates(ctx context.Context, control *controlclient.Client) ([]certificateRow, error) {
 	rows := []certificateRow{}
-	for afterName := ""; ; afterName = rows[len(rows)-1].Name {
-		request := &controlpb.ListCertificatesRequest{AfterName: afterName}
-		page, err := controlclient.Call(ctx, control, controlpb.ListCertificates, request)
-		if err != nil || len(page.Certificates) == 0 {
-			return rows, err
-		}
-		for _, record := range page.Certificates {
-			rows = append(rows, newCertificateRow(record))
-		}
+	records, err := control.ListCertificates(ctx)
+	for _, record := range records {
+		rows = append(rows, newCertificateRow(record))
 	}
+	return rows, err
 }
 
 func newCertificateRow(record *controlpb.CertificateRecord) certificateRow {

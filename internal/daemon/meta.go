@@ -60,7 +60,7 @@ func RunMeta(ctx context.Context, file *config.File) error {
 		if err != nil {
 			return nil, err
 		}
-		enrollment.ServeCertificates(p.endpoint, authority, node.RecordNames, p.logger)
+		enrollment.ServeCertificates(p.endpoint, authority, node.RecordNames, auditLog.GetCommandLogger())
 		return node, nil
 	})
 }

@@ -186,11 +186,20 @@ func Start(options Options) (*Node, error) {
 func getRaftDirectory(options Options) string { return filepath.Join(options.DataDirectory, "raft") }
 
 // RecordNames tells the control group about certificates, if the cluster version has such records.
+// It checks a join against the leader's map, because this node may have missed a revocation.
 func (n *Node) RecordNames(ctx context.Context, request *controlpb.RecordNamesRequest) error {
-	if current := n.client.Map(); current != nil && current.Record().GetClusterVersion() < version.Format2 {
+	current, err := n.client.RefreshMap(ctx)
+	if err != nil {
+		// Even a refusal concerns only this node, so the caller should try another one.
+		return fserr.New(fserr.Unavailable, "this metadata node cannot reach the control leader: %v", err)
+	}
+	if err := request.CheckRevocations(current.Record()); err != nil {
+		return err
+	}
+	if current.Record().GetClusterVersion() < version.Format2 {
 		return request.CheckServerName(current.Record())
 	}
-	_, err := controlclient.Call(ctx, n.client, controlpb.RecordNames, request)
+	_, err = controlclient.Call(ctx, n.client, controlpb.RecordNames, request)
 	return err
 }
 

@@ -31,13 +31,15 @@ func (s *Server) checkScope(
 	return (*guard).CheckRequest(ctx, caller.Principal, request)
 }
 
-// FinishedCall is a call that its handler has answered, or that the ScopeGuard has refused.
+// FinishedCall is a call that its handler has answered, or that was refused for
+// the caller's role, scope or revocation.
 type FinishedCall struct {
 	Caller     *pki.CertificateInfo
 	MethodName string
 	// AllowedRoles are the roles that may call the method.
 	AllowedRoles pki.Role
-	Request      Message
+	// Request is nil if the call was refused before it was decoded.
+	Request Message
 	// Response is valid only if Err is nil.
 	Response Message
 	Err      error

@@ -176,6 +176,7 @@ func (c *serverConnection) admitCall(h header) error {
 		refusal = c.server.admission.checkCapacity(c)
 	}
 	if refusal != nil {
+		c.auditRefusal(h, refusal)
 		return errors.Join(c.discardBody(h), c.writeError(c.ctx, h.callID, refusal))
 	}
 	if handler.descriptor == &tunnelMethod {
@@ -207,6 +208,12 @@ func (c *serverConnection) admitCall(h header) error {
 		c.server.workers.dispatch(call)
 	}
 	return nil
+}
+
+func (c *serverConnection) auditRefusal(h header, refusal error) {
+	if value, exists := c.server.handlers.Load(h.method); exists && fserr.Is(refusal, fserr.Denied) {
+		c.server.auditCall(&c.caller, value.(*handler).descriptor, nil, nil, refusal)
+	}
 }
 
 func (c *serverConnection) discardBody(h header) error {

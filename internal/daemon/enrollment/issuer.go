@@ -32,6 +32,7 @@ type issuer struct {
 
 // ServeCertificates makes a metadata node certify the keys of joining and
 // renewing members. It passes the certificates of holders and tokens to recordNames.
+// logger receives a line for each certificate, and must not drop any.
 func ServeCertificates(
 	endpoint *rpc.Endpoint, authority *pki.Authority, recordNames NameRecorder, logger *slog.Logger,
 ) {
@@ -76,9 +77,9 @@ func (i issuer) issueCertificate(ctx context.Context, request *nodepb.CertifyReq
 	return response, err
 }
 
-// recordCertificate returns an error if holder must not get its certificate. A client or storage
-// token needs the control leader's check of the name. The other tokens control the whole cluster
-// anyway, and may be needed to repair one that has no leader.
+// recordCertificate returns an error if holder must not get its certificate. A join needs
+// the control leader, which knows all names and revocations. A renewal does not, because a
+// revocation also covers the renewed certificate.
 func (i issuer) recordCertificate(ctx context.Context, caller, holder pki.CertificateInfo) error {
 	record := controlpb.NewCertificateRecord(holder)
 	request := &controlpb.RecordNamesRequest{Certificates: []*controlpb.CertificateRecord{record}}
@@ -86,14 +87,14 @@ func (i issuer) recordCertificate(ctx context.Context, caller, holder pki.Certif
 		record.Token, request.IsJoin = caller.Name, true
 		request.Certificates = append(request.Certificates, controlpb.NewCertificateRecord(caller))
 	}
-	timeout, needsCheck := recordTimeout, caller.GrantedRole&(pki.RoleClient|pki.RoleStorage) != 0
-	if needsCheck {
+	timeout := recordTimeout
+	if request.IsJoin {
 		timeout = nameCheckTimeout
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	err := i.recordNames(ctx, request)
-	if err == nil || needsCheck || fserr.Is(err, fserr.Denied) {
+	if err == nil || request.IsJoin || fserr.Is(err, fserr.Denied) {
 		return err
 	}
 	i.logger.Warn("cannot record the name of a certificate", "name", holder.Name, "error", err)

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strconv"
 
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
@@ -77,7 +78,20 @@ func Join(ctx context.Context, token *Token, directory, name string, file config
 
 	endpoint := rpc.NewEndpoint(token.Identity)
 	defer endpoint.Close()
-	identity, response, err := requestIdentity(ctx, endpoint, token.MetaAddresses, cmp.Or(name, host+"-"+stem))
+	name = cmp.Or(name, host+"-"+stem)
+	// The initial administrator who joins again still has the authority's key.
+	existing, err := pki.LoadAuthority(filepath.Join(directory, AuthorityFileName))
+	if err == nil && existing.HasIssued(token.Identity) && role&(pki.RoleMeta|pki.RoleAdmin) != 0 {
+		member.Authority = existing
+	}
+	identity, response, err := requestIdentity(ctx, endpoint, token.MetaAddresses, name)
+	if fserr.Is(err, fserr.Unavailable) && member.Authority != nil && ctx.Err() == nil {
+		// The repair of a cluster without a control leader may need these roles.
+		if member.Identity, err = member.Authority.IssueIdentity(pki.Principal{Name: name, Role: role}); err != nil {
+			return "", err
+		}
+		return member.Save(directory, stem)
+	}
 	if err != nil {
 		return "", err
 	}
@@ -85,13 +99,6 @@ func Join(ctx context.Context, token *Token, directory, name string, file config
 	if role == pki.RoleMeta {
 		if member.Authority, err = pki.DecodeAuthority(response.Authority); err != nil {
 			return "", err
-		}
-	}
-	if role == pki.RoleAdmin {
-		// The initial administrator who joins again still has the authority's key.
-		existing, err := pki.LoadAuthority(filepath.Join(directory, AuthorityFileName))
-		if err == nil && existing.HasIssued(identity) {
-			member.Authority = existing
 		}
 	}
 	return member.Save(directory, stem)

@@ -59,9 +59,20 @@ func (l *Log) Close() error {
 	return l.changeFile.Close()
 }
 
+// GetCommandLogger returns the logger of administrative calls.
+func (l *Log) GetCommandLogger() *slog.Logger { return l.commands }
+
+// isAdministrativeCall reports whether the caller has used, or has lacked, the role of an administrator.
+func isAdministrativeCall(call rpc.FinishedCall) bool {
+	if call.Caller.Role == pki.RoleAdmin {
+		return call.AllowedRoles&pki.RoleClient == 0
+	}
+	return call.AllowedRoles&(pki.RoleAdmin|pki.RoleClient|call.Caller.Role) == pki.RoleAdmin
+}
+
 // RecordCall is an rpc.Auditor.
 func (l *Log) RecordCall(call rpc.FinishedCall) {
-	isAdministrative := call.Caller.Role == pki.RoleAdmin && call.AllowedRoles&pki.RoleClient == 0
+	isAdministrative := isAdministrativeCall(call)
 	if !isAdministrative && l.changes == nil || fserr.Is(call.Err, fserr.NotLeader) {
 		return
 	}
@@ -80,7 +91,7 @@ func (l *Log) recordCommand(call rpc.FinishedCall) {
 			return
 		}
 		l.pageLogTimes.Store(key, time.Now())
-	} else if call.Request.SizeVT() <= maxLoggedRequestBytes {
+	} else if call.Request != nil && call.Request.SizeVT() <= maxLoggedRequestBytes {
 		encoded, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(call.Request.(proto.Message))
 		if err != nil {
 			fields = append(fields, "request_error", err)

@@ -6,12 +6,13 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
-// adoptionMargin covers the epochs, sessions and map versions that the lost
-// cluster used after its backup, should the wall clock be wrong.
+// adoptionMargin covers the epochs, sessions, inode counters and map versions that
+// the lost cluster used after its backup, should the wall clock be wrong.
 const adoptionMargin = 1 << 32
 
 // adoptCluster completes a restore: the cluster takes the identity and the
@@ -36,13 +37,16 @@ func (l *leader) adoptCluster(
 		return nil, err
 	}
 	request.Map.RevokedNames = mergeNames(request.Map.RevokedNames, l.getMap().RevokedNames)
-	floor := max(uint64(time.Now().UnixMilli()), max(request.Epoch, request.Map.Version)+adoptionMargin)
+	floor := computeAdoptionFloor(request, time.Now())
 	err := l.shards.ForEach(ctx, func(ctx context.Context, shard ids.GroupID) error {
 		end := &namespacepb.EndSessionsRequest{Group: uint32(shard), EndedBelow: floor}
 		if _, err := l.shards.EndSessions(ctx, end); err != nil {
 			return err
 		}
-		return l.shards.AdvanceEpoch(ctx, shard, ids.Epoch(floor), 0)
+		// A scope names its project by inode number, and outlives the lost cluster.
+		advance := &namespacepb.AdvanceEpochRequest{Group: uint32(shard), Epoch: floor, InodeCounterFloor: floor}
+		_, err := leaderclient.Call(ctx, l.shards.client.Router(), shard, namespacepb.AdvanceEpoch, advance)
+		return err
 	})
 	if err == nil {
 		_, err = l.propose(ctx, &controlpb.Command{
@@ -52,6 +56,14 @@ func (l *leader) adoptCluster(
 		})
 	}
 	return &controlpb.AdoptClusterResponse{}, err
+}
+
+// computeAdoptionFloor returns the value at which the counters of a restored cluster
+// start. It grows with now, so two restores of one backup get different values.
+func computeAdoptionFloor(request *controlpb.AdoptClusterRequest, now time.Time) uint64 {
+	backupAge := max(now.Sub(time.Unix(0, request.BackupTimeNanoseconds)), 0)
+	return max(uint64(now.UnixMilli()),
+		max(request.Epoch, request.Map.Version)+adoptionMargin+uint64(backupAge.Milliseconds()))
 }
 
 // buildAdoptedMap returns the map of the lost cluster with the metadata nodes of

@@ -59,7 +59,7 @@ func planCertificateUpdates(
 func (l *leader) recordNames(
 	ctx context.Context, request *controlpb.RecordNamesRequest,
 ) (*controlpb.RecordNamesResponse, error) {
-	if err := request.CheckServerName(l.getMap()); err != nil {
+	if err := cmp.Or(request.CheckRevocations(l.getMap()), request.CheckServerName(l.getMap())); err != nil {
 		return nil, err
 	}
 	updates, err := planCertificateUpdates(l.group.GetDB(), request)

@@ -22,6 +22,9 @@ func (l *leader) runQuotaCleanup() {
 }
 
 func (l *leader) deleteOrphanedQuotas() error {
+	if l.getMap().CheckUnused() == nil {
+		return nil // A backup may be half imported, so a missing directory may still arrive.
+	}
 	rootShard := l.shards.client.Map().GetShard(ids.RootInode.Slot())
 	usage, err := l.shards.getUsage(l.ctx, rootShard)
 	if err != nil {

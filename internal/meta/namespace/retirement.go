@@ -57,6 +57,9 @@ func (e *execution) advanceEpoch(request *namespacepb.AdvanceEpochRequest) error
 	return e.updateShard(func(shard *shardpb.ShardRecord) {
 		shard.Fence = max(shard.Fence, request.Fence)
 		shard.Epoch = max(shard.Epoch, request.Epoch, shard.Fence)
+		if e.isAtLeast(version.Format3) {
+			shard.InodeCounterFloor = max(shard.InodeCounterFloor, request.InodeCounterFloor)
+		}
 	})
 }
 

@@ -103,10 +103,15 @@ func (c *cut) writeFile(ctx context.Context, client *controlclient.Client, outpu
 	if err := errors.Join(statusErr, mapErr, err); err != nil {
 		return err
 	}
+	certificates, err := listCertificates(ctx, client)
+	if err != nil {
+		return err
+	}
 	file := &fileWriter{compressor: compressor}
 	err = file.writeMessage(&backuppb.FileHeader{
 		FormatVersion: uint32(clusterMap.Record().GetClusterVersion()),
 		Backup:        c.backup, Map: clusterMap.Record(), Epoch: status.Epoch, IndexOffset: slices.Max(c.indexOffsets),
+		Certificates: certificates,
 	})
 	if err != nil {
 		return err

@@ -22,6 +22,9 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/backuppb"
 )
 
+// maxHeaderBytes allows for millions of certificate records.
+const maxHeaderBytes = 256 << 20
+
 // fileWriter is safe for concurrent use.
 type fileWriter struct {
 	mu         sync.Mutex
@@ -46,7 +49,8 @@ func openFile(input io.Reader) (*fileReader, error) {
 		return nil, fmt.Errorf("not a backup file: %w", err)
 	}
 	file := &fileReader{input: bufio.NewReader(decompressor), header: new(backuppb.FileHeader)}
-	if err := protodelim.UnmarshalFrom(file.input, file.header); err != nil {
+	options := protodelim.UnmarshalOptions{MaxSize: maxHeaderBytes}
+	if err := options.UnmarshalFrom(file.input, file.header); err != nil {
 		return nil, fmt.Errorf("read the header of the backup: %w", err)
 	}
 	if !version.Format(file.header.FormatVersion).IsSupported() {

@@ -62,8 +62,12 @@ func Restore(ctx context.Context, client *controlclient.Client, input io.Reader)
 		err = r.sendToAllShards(ctx, &backuppb.RestoreStep{Action: &backuppb.RestoreStep_Activate{Activate: true}})
 	}
 	if err == nil {
+		err = restoreCertificates(ctx, client, file.header.Certificates)
+	}
+	if err == nil {
 		_, err = controlclient.Call(ctx, client, controlpb.AdoptCluster, &controlpb.AdoptClusterRequest{
 			Map: file.header.Map, Epoch: file.header.Epoch,
+			BackupTimeNanoseconds: file.header.Backup.GetTimeNanoseconds(),
 		})
 	}
 	return newSummary(file.header.Backup), err

@@ -1004,7 +1004,8 @@ type FileHeader struct {
 	Map           *controlpb.ClusterMap  `protobuf:"bytes,3,opt,name=map,proto3" json:"map,omitempty"`
 	Epoch         uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The highest of any shard.
-	IndexOffset   uint64 `protobuf:"varint,5,opt,name=index_offset,json=indexOffset,proto3" json:"index_offset,omitempty"`
+	IndexOffset   uint64                         `protobuf:"varint,5,opt,name=index_offset,json=indexOffset,proto3" json:"index_offset,omitempty"`
+	Certificates  []*controlpb.CertificateRecord `protobuf:"bytes,6,rep,name=certificates,proto3" json:"certificates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1074,11 +1075,18 @@ func (x *FileHeader) GetIndexOffset() uint64 {
 	return 0
 }
 
+func (x *FileHeader) GetCertificates() []*controlpb.CertificateRecord {
+	if x != nil {
+		return x.Certificates
+	}
+	return nil
+}
+
 var File_backuppb_backup_proto protoreflect.FileDescriptor
 
 const file_backuppb_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x15backuppb/backup.proto\x12\rvulcan.backup\x1a\x13controlpb/map.proto\"C\n" +
+	"\x15backuppb/backup.proto\x12\rvulcan.backup\x1a\x1ccontrolpb/certificates.proto\x1a\x13controlpb/map.proto\"C\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12)\n" +
 	"\x10time_nanoseconds\x18\x02 \x01(\x10R\x0ftimeNanoseconds\"Z\n" +
@@ -1134,14 +1142,15 @@ const file_backuppb_backup_proto_rawDesc = "" +
 	"\tMarkChunk\x12-\n" +
 	"\x06backup\x18\x01 \x01(\v2\x15.vulcan.backup.BackupR\x06backup\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x14\n" +
-	"\x05marks\x18\x03 \x01(\fR\x05marks\"\xc9\x01\n" +
+	"\x05marks\x18\x03 \x01(\fR\x05marks\"\x90\x02\n" +
 	"\n" +
 	"FileHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12-\n" +
 	"\x06backup\x18\x02 \x01(\v2\x15.vulcan.backup.BackupR\x06backup\x12,\n" +
 	"\x03map\x18\x03 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12!\n" +
-	"\findex_offset\x18\x05 \x01(\x04R\vindexOffsetB9Z7github.com/vulcan-fs/vulcan/internal/rpc/proto/backuppbb\x06proto3"
+	"\findex_offset\x18\x05 \x01(\x04R\vindexOffset\x12E\n" +
+	"\fcertificates\x18\x06 \x03(\v2!.vulcan.control.CertificateRecordR\fcertificatesB9Z7github.com/vulcan-fs/vulcan/internal/rpc/proto/backuppbb\x06proto3"
 
 var (
 	file_backuppb_backup_proto_rawDescOnce sync.Once
@@ -1157,24 +1166,25 @@ func file_backuppb_backup_proto_rawDescGZIP() []byte {
 
 var file_backuppb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_backuppb_backup_proto_goTypes = []any{
-	(*Backup)(nil),               // 0: vulcan.backup.Backup
-	(*PrepareRequest)(nil),       // 1: vulcan.backup.PrepareRequest
-	(*PrepareResponse)(nil),      // 2: vulcan.backup.PrepareResponse
-	(*HoldRequest)(nil),          // 3: vulcan.backup.HoldRequest
-	(*HoldResponse)(nil),         // 4: vulcan.backup.HoldResponse
-	(*ReadRequest)(nil),          // 5: vulcan.backup.ReadRequest
-	(*Page)(nil),                 // 6: vulcan.backup.Page
-	(*ListRequest)(nil),          // 7: vulcan.backup.ListRequest
-	(*ListResponse)(nil),         // 8: vulcan.backup.ListResponse
-	(*ReleaseRequest)(nil),       // 9: vulcan.backup.ReleaseRequest
-	(*ReleaseResponse)(nil),      // 10: vulcan.backup.ReleaseResponse
-	(*RestoreStep)(nil),          // 11: vulcan.backup.RestoreStep
-	(*RestoreResponse)(nil),      // 12: vulcan.backup.RestoreResponse
-	(*RestoreState)(nil),         // 13: vulcan.backup.RestoreState
-	(*Command)(nil),              // 14: vulcan.backup.Command
-	(*MarkChunk)(nil),            // 15: vulcan.backup.MarkChunk
-	(*FileHeader)(nil),           // 16: vulcan.backup.FileHeader
-	(*controlpb.ClusterMap)(nil), // 17: vulcan.control.ClusterMap
+	(*Backup)(nil),                      // 0: vulcan.backup.Backup
+	(*PrepareRequest)(nil),              // 1: vulcan.backup.PrepareRequest
+	(*PrepareResponse)(nil),             // 2: vulcan.backup.PrepareResponse
+	(*HoldRequest)(nil),                 // 3: vulcan.backup.HoldRequest
+	(*HoldResponse)(nil),                // 4: vulcan.backup.HoldResponse
+	(*ReadRequest)(nil),                 // 5: vulcan.backup.ReadRequest
+	(*Page)(nil),                        // 6: vulcan.backup.Page
+	(*ListRequest)(nil),                 // 7: vulcan.backup.ListRequest
+	(*ListResponse)(nil),                // 8: vulcan.backup.ListResponse
+	(*ReleaseRequest)(nil),              // 9: vulcan.backup.ReleaseRequest
+	(*ReleaseResponse)(nil),             // 10: vulcan.backup.ReleaseResponse
+	(*RestoreStep)(nil),                 // 11: vulcan.backup.RestoreStep
+	(*RestoreResponse)(nil),             // 12: vulcan.backup.RestoreResponse
+	(*RestoreState)(nil),                // 13: vulcan.backup.RestoreState
+	(*Command)(nil),                     // 14: vulcan.backup.Command
+	(*MarkChunk)(nil),                   // 15: vulcan.backup.MarkChunk
+	(*FileHeader)(nil),                  // 16: vulcan.backup.FileHeader
+	(*controlpb.ClusterMap)(nil),        // 17: vulcan.control.ClusterMap
+	(*controlpb.CertificateRecord)(nil), // 18: vulcan.control.CertificateRecord
 }
 var file_backuppb_backup_proto_depIdxs = []int32{
 	0,  // 0: vulcan.backup.PrepareRequest.backup:type_name -> vulcan.backup.Backup
@@ -1185,11 +1195,12 @@ var file_backuppb_backup_proto_depIdxs = []int32{
 	0,  // 5: vulcan.backup.MarkChunk.backup:type_name -> vulcan.backup.Backup
 	0,  // 6: vulcan.backup.FileHeader.backup:type_name -> vulcan.backup.Backup
 	17, // 7: vulcan.backup.FileHeader.map:type_name -> vulcan.control.ClusterMap
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	18, // 8: vulcan.backup.FileHeader.certificates:type_name -> vulcan.control.CertificateRecord
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_backuppb_backup_proto_init() }

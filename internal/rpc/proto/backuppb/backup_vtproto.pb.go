@@ -415,6 +415,13 @@ func (m *FileHeader) CloneVT() *FileHeader {
 	r.Map = m.Map.CloneVT()
 	r.Epoch = m.Epoch
 	r.IndexOffset = m.IndexOffset
+	if rhs := m.Certificates; rhs != nil {
+		tmpContainer := make([]*controlpb.CertificateRecord, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Certificates = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -980,6 +987,23 @@ func (this *FileHeader) EqualVT(that *FileHeader) bool {
 	}
 	if this.IndexOffset != that.IndexOffset {
 		return false
+	}
+	if len(this.Certificates) != len(that.Certificates) {
+		return false
+	}
+	for i, vx := range this.Certificates {
+		vy := that.Certificates[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &controlpb.CertificateRecord{}
+			}
+			if q == nil {
+				q = &controlpb.CertificateRecord{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1876,6 +1900,18 @@ func (m *FileHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Certificates) > 0 {
+		for iNdEx := len(m.Certificates) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Certificates[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
 	if m.IndexOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IndexOffset))
 		i--
@@ -2275,6 +2311,12 @@ func (m *FileHeader) SizeVT() (n int) {
 	}
 	if m.IndexOffset != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.IndexOffset))
+	}
+	if len(m.Certificates) > 0 {
+		for _, e := range m.Certificates {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4058,6 +4100,40 @@ func (m *FileHeader) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Certificates", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Certificates = append(m.Certificates, &controlpb.CertificateRecord{})
+			if err := m.Certificates[len(m.Certificates)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

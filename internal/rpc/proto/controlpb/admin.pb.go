@@ -736,11 +736,12 @@ func (x *RunGCResponse) GetSweptBytes() uint64 {
 
 // AdoptClusterRequest is the last step of a restore. The fields are the backup's.
 type AdoptClusterRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Map           *ClusterMap            `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	Map                   *ClusterMap            `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
+	Epoch                 uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	BackupTimeNanoseconds int64                  `protobuf:"fixed64,3,opt,name=backup_time_nanoseconds,json=backupTimeNanoseconds,proto3" json:"backup_time_nanoseconds,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *AdoptClusterRequest) Reset() {
@@ -783,6 +784,13 @@ func (x *AdoptClusterRequest) GetMap() *ClusterMap {
 func (x *AdoptClusterRequest) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *AdoptClusterRequest) GetBackupTimeNanoseconds() int64 {
+	if x != nil {
+		return x.BackupTimeNanoseconds
 	}
 	return 0
 }
@@ -966,10 +974,11 @@ const file_controlpb_admin_proto_rawDesc = "" +
 	"waitingFor\x12*\n" +
 	"\x11swept_block_count\x18\x04 \x01(\x04R\x0fsweptBlockCount\x12\x1f\n" +
 	"\vswept_bytes\x18\x05 \x01(\x04R\n" +
-	"sweptBytes\"Y\n" +
+	"sweptBytes\"\x91\x01\n" +
 	"\x13AdoptClusterRequest\x12,\n" +
 	"\x03map\x18\x01 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x16\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x126\n" +
+	"\x17backup_time_nanoseconds\x18\x03 \x01(\x10R\x15backupTimeNanoseconds\"\x16\n" +
 	"\x14AdoptClusterResponse\"\x17\n" +
 	"\x15AllowBootstrapRequest\"\x18\n" +
 	"\x16AllowBootstrapResponseB:Z8github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpbb\x06proto3"

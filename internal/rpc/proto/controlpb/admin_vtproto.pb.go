@@ -5,6 +5,7 @@
 package controlpb
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -248,6 +249,7 @@ func (m *AdoptClusterRequest) CloneVT() *AdoptClusterRequest {
 	r := new(AdoptClusterRequest)
 	r.Map = m.Map.CloneVT()
 	r.Epoch = m.Epoch
+	r.BackupTimeNanoseconds = m.BackupTimeNanoseconds
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -642,6 +644,9 @@ func (this *AdoptClusterRequest) EqualVT(that *AdoptClusterRequest) bool {
 		return false
 	}
 	if this.Epoch != that.Epoch {
+		return false
+	}
+	if this.BackupTimeNanoseconds != that.BackupTimeNanoseconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1366,6 +1371,12 @@ func (m *AdoptClusterRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BackupTimeNanoseconds != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BackupTimeNanoseconds))
+		i--
+		dAtA[i] = 0x19
+	}
 	if m.Epoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
 		i--
@@ -1739,6 +1750,9 @@ func (m *AdoptClusterRequest) SizeVT() (n int) {
 	}
 	if m.Epoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
+	}
+	if m.BackupTimeNanoseconds != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3370,6 +3384,16 @@ func (m *AdoptClusterRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackupTimeNanoseconds", wireType)
+			}
+			m.BackupTimeNanoseconds = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BackupTimeNanoseconds = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,8 @@
 package controlpb
 
 import (
+	"slices"
+
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 )
@@ -11,6 +13,16 @@ func NewCertificateRecord(info pki.CertificateInfo) *CertificateRecord {
 		Name: info.Name, Role: info.Role.String(), GrantedRole: info.GrantedRole.String(),
 		Scope: info.Scope.String(), ExpirySeconds: info.Expiry.Unix(),
 	}
+}
+
+// CheckRevocations refuses a join whose name or token is revoked in clusterMap.
+func (r *RecordNamesRequest) CheckRevocations(clusterMap *ClusterMap) error {
+	for _, record := range r.Certificates {
+		if r.IsJoin && slices.Contains(clusterMap.GetRevokedNames(), record.Name) {
+			return fserr.New(fserr.Denied, "the name %q is revoked", record.Name)
+		}
+	}
+	return nil
 }
 
 // CheckServerName refuses a join under the name of a server of another role, or of a storage node

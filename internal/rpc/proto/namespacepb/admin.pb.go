@@ -118,12 +118,14 @@ func (*RaiseFormatResponse) Descriptor() ([]byte, []int) {
 // Replaced versions and unlinked inodes retire at the shard's epoch, so raise it
 // on every shard before any session learns it. The fence is a cycle's horizon.
 type AdvanceEpochRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Fence         uint64                 `protobuf:"varint,3,opt,name=fence,proto3" json:"fence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Epoch uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Fence uint64                 `protobuf:"varint,3,opt,name=fence,proto3" json:"fence,omitempty"`
+	// Raises ShardRecord.inode_counter_floor, from format 3.
+	InodeCounterFloor uint64 `protobuf:"varint,4,opt,name=inode_counter_floor,json=inodeCounterFloor,proto3" json:"inode_counter_floor,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *AdvanceEpochRequest) Reset() {
@@ -173,6 +175,13 @@ func (x *AdvanceEpochRequest) GetEpoch() uint64 {
 func (x *AdvanceEpochRequest) GetFence() uint64 {
 	if x != nil {
 		return x.Fence
+	}
+	return 0
+}
+
+func (x *AdvanceEpochRequest) GetInodeCounterFloor() uint64 {
+	if x != nil {
+		return x.InodeCounterFloor
 	}
 	return 0
 }
@@ -1177,11 +1186,12 @@ const file_namespacepb_admin_proto_rawDesc = "" +
 	"\x12RaiseFormatRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12%\n" +
 	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\"\x15\n" +
-	"\x13RaiseFormatResponse\"W\n" +
+	"\x13RaiseFormatResponse\"\x87\x01\n" +
 	"\x13AdvanceEpochRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05fence\x18\x03 \x01(\x04R\x05fence\"B\n" +
+	"\x05fence\x18\x03 \x01(\x04R\x05fence\x12.\n" +
+	"\x13inode_counter_floor\x18\x04 \x01(\x04R\x11inodeCounterFloor\"B\n" +
 	"\x14AdvanceEpochResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\"\x88\x01\n" +

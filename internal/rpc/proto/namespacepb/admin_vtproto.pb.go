@@ -61,6 +61,7 @@ func (m *AdvanceEpochRequest) CloneVT() *AdvanceEpochRequest {
 	r.Group = m.Group
 	r.Epoch = m.Epoch
 	r.Fence = m.Fence
+	r.InodeCounterFloor = m.InodeCounterFloor
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -468,6 +469,9 @@ func (this *AdvanceEpochRequest) EqualVT(that *AdvanceEpochRequest) bool {
 		return false
 	}
 	if this.Fence != that.Fence {
+		return false
+	}
+	if this.InodeCounterFloor != that.InodeCounterFloor {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1030,6 +1034,11 @@ func (m *AdvanceEpochRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.InodeCounterFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InodeCounterFloor))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Fence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Fence))
@@ -2009,6 +2018,9 @@ func (m *AdvanceEpochRequest) SizeVT() (n int) {
 	if m.Fence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Fence))
 	}
+	if m.InodeCounterFloor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.InodeCounterFloor))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2566,6 +2578,25 @@ func (m *AdvanceEpochRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Fence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InodeCounterFloor", wireType)
+			}
+			m.InodeCounterFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InodeCounterFloor |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -39,6 +39,7 @@ func (m *ShardRecord) CloneVT() *ShardRecord {
 	r.RetentionClockNs = m.RetentionClockNs
 	r.LastUptime = m.LastUptime.CloneVT()
 	r.LongLeases = m.LongLeases.CloneVT()
+	r.InodeCounterFloor = m.InodeCounterFloor
 	if rhs := m.SlotBitmap; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -911,6 +912,9 @@ func (this *ShardRecord) EqualVT(that *ShardRecord) bool {
 		return false
 	}
 	if !this.LongLeases.EqualVT(that.LongLeases) {
+		return false
+	}
+	if this.InodeCounterFloor != that.InodeCounterFloor {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2161,6 +2165,13 @@ func (m *ShardRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.InodeCounterFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InodeCounterFloor))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.LongLeases != nil {
 		size, err := m.LongLeases.MarshalToSizedBufferVT(dAtA[:i])
@@ -4427,6 +4438,9 @@ func (m *ShardRecord) SizeVT() (n int) {
 		l = m.LongLeases.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.InodeCounterFloor != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.InodeCounterFloor))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5700,6 +5714,25 @@ func (m *ShardRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InodeCounterFloor", wireType)
+			}
+			m.InodeCounterFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InodeCounterFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
