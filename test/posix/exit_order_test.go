@@ -29,9 +29,10 @@ def run_killed_child():
     os.wait()
 `
 	endings := map[string]string{
-		"exit":                     "write_ledger(); wait_for_resume(); os._exit(0)",
-		"kill":                     "write_ledger(); wait_for_resume(); os.kill(os.getpid(), signal.SIGKILL)",
-		"close after killed child": "run_killed_child(); os.close(lock); signal.pause()",
+		"exit":                      "write_ledger(); wait_for_resume(); os._exit(0)",
+		"kill":                      "write_ledger(); wait_for_resume(); os.kill(os.getpid(), signal.SIGKILL)",
+		"close after killed child":  "run_killed_child(); os.close(lock); signal.pause()",
+		"unlock after killed child": "run_killed_child(); set_lock(lock, fcntl.LOCK_UN); signal.pause()",
 	}
 	cluster := startCluster(t)
 	for name, ending := range endings {
@@ -62,7 +63,8 @@ func waitForWholeFileLock(t *testing.T, file *os.File) {
 
 // TestSQLiteJournalIsSavedBeforeTheUnlock checks programs that end without closing their connection.
 func TestSQLiteJournalIsSavedBeforeTheUnlock(t *testing.T) {
-	runCases(t, startCluster(t), testKilledTransactionIsRolledBack, testCommitSurvivesExit)
+	runCases(t, startCluster(t), testKilledTransactionIsRolledBack, testCommitSurvivesExit,
+		testCommitWithOpenCursorIsVisible)
 }
 
 // runSQLiteExit runs transaction and exits. It returns the sum that a waiting connection on another mount reads.
@@ -107,4 +109,15 @@ connection.execute("insert into rows values (1, 0)")`
 
 func testCommitSurvivesExit(t *testing.T, f fixture) {
 	require.Equal(t, "1", runSQLiteExit(t, f, commitWithOpenCursor, "os._exit(0)"))
+}
+
+func testCommitWithOpenCursorIsVisible(t *testing.T, f fixture) {
+	startSteppedProgram(t, f.a, `
+connection = sqlite3.connect("database", isolation_level=None)
+connection.executescript("create table rows(value, padding); insert into rows values (0, 0), (0, 0), (0, 0)")`+
+		commitWithOpenCursor+`
+send_line("committed")
+signal.pause()`).requireLine("committed")
+	startSteppedProgram(t, f.b, `
+send_line(sqlite3.connect("database").execute("select sum(value) from rows").fetchone()[0])`).requireLine("1")
 }

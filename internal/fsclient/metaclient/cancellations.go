@@ -21,8 +21,34 @@ type cancellation struct {
 	sourceDirectory ids.Inode
 }
 
-// cancelMutation cancels request in the background, until the client closes.
-func (c *Client) cancelMutation(request *namespacepb.MutateRequest) {
+// AbandonedMutationError wraps the error of a mutation that may have taken effect.
+type AbandonedMutationError struct {
+	error
+	Request *namespacepb.MutateRequest
+	client  *Client
+	// The Cancel sets the remaining fields before it ends.
+	result  Result
+	isKnown bool
+}
+
+func (e *AbandonedMutationError) Unwrap() error { return e.error }
+
+// WaitForOutcome waits for the mutation's Cancel as long as a commit would. The result has a response if the mutation
+// has taken effect. isKnown is false if the shard no longer has the outcome.
+func (e *AbandonedMutationError) WaitForOutcome(ctx context.Context) (result Result, isKnown bool, err error) {
+	for {
+		if err = e.client.waitForCancellations(ctx, e.Request.GetRoutingInode()); err == nil {
+			return e.result, e.isKnown, nil
+		}
+		if !e.client.outlastsTimeout(ctx) {
+			return Result{}, false, err
+		}
+	}
+}
+
+// cancelMutation cancels the abandoned mutation in the background, until the client closes.
+func (c *Client) cancelMutation(abandoned *AbandonedMutationError) {
+	request := abandoned.Request
 	inode := request.GetRoutingInode()
 	pending := &cancellation{
 		shard: c.getShard(inode), sourceDirectory: ids.Inode(request.GetRename().GetSourceDirectory()),
@@ -32,7 +58,10 @@ func (c *Client) cancelMutation(request *namespacepb.MutateRequest) {
 	}
 	c.cancellations.startCall(c.ctx, pending, func() error {
 		// Any refusal is sufficient: a later sequence or the session's end also excludes request.
-		_, err := leaderclient.Call(c.ctx, c.router, pending.shard, namespacepb.Mutate, cancel)
+		response, err := leaderclient.Call(c.ctx, c.router, pending.shard, namespacepb.Mutate, cancel)
+		if abandoned.isKnown = err == nil || fserr.Is(err, fserr.POSIX); err == nil {
+			abandoned.result.MutateResponse = response
+		}
 		return err
 	})
 }

@@ -185,7 +185,11 @@ func (c *Client) mutateInSession(
 	identified.Lease = mutation.Request
 	response, err := c.sendMutation(ctx, identified)
 	if fserr.Is(err, fserr.Unavailable) {
-		c.cancelMutation(identified)
+		abandoned := &AbandonedMutationError{
+			error: err, Request: identified, client: c, result: Result{Epoch: epoch, Session: session},
+		}
+		c.cancelMutation(abandoned)
+		err = abandoned
 	}
 	c.leases.EndMutation(mutation, response)
 	c.mutationSeconds.Observe(time.Since(start).Seconds())

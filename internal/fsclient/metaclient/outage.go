@@ -12,8 +12,12 @@ import (
 // be. Only the commit of a working copy does: its bytes exist nowhere else, and
 // many programs ignore the result of close.
 func (c *Client) keepsWaiting(ctx context.Context, request *namespacepb.MutateRequest, err error) bool {
-	return fserr.Is(err, fserr.Unavailable) && request.GetCommit().GetReservationId() != 0 &&
-		ctx.Err() == nil && c.ctx.Err() == nil && c.waitsForOutage != nil && c.waitsForOutage()
+	return fserr.Is(err, fserr.Unavailable) && request.GetCommit().GetReservationId() != 0 && c.outlastsTimeout(ctx)
+}
+
+// outlastsTimeout reports whether the calls of a save continue after a timeout.
+func (c *Client) outlastsTimeout(ctx context.Context) bool {
+	return ctx.Err() == nil && c.ctx.Err() == nil && c.waitsForOutage != nil && c.waitsForOutage()
 }
 
 // sendMutation sends a request that has its identity, which all attempts share.

@@ -113,14 +113,19 @@ func (w *workingCopy) recordFootprintLocked(previous filedata.Status, saved *fil
 		f.saves = nil
 		return
 	}
-	changes := &footprint{hasAppend: true}
+	var changes *footprint
 	if previous.HasPositionalChange {
 		changes = w.footprint.takeSnapshot()
 	} else {
-		appendedBytes := previous.Size - unsavedBytes - previous.Base.Size
-		changes.addWrite(saved.Version.Size-appendedBytes, saved.Version.Size, f.editSequence.Load())
+		changes = f.newAppendFootprint(saved.Version.Size, previous.Size-unsavedBytes-previous.Base.Size)
 	}
 	f.recordLocalSaveLocked(saved.Version.ID, saved.ParentID, changes)
+}
+
+func (f *File) newAppendFootprint(end, length int64) *footprint {
+	appended := &footprint{hasAppend: true}
+	appended.addWrite(end-length, end, f.editSequence.Load())
+	return appended
 }
 
 // mergeDisjointSaves moves the unsaved changes onto the newest version if exception 3 applies. The
@@ -130,10 +135,11 @@ func (w *workingCopy) mergeDisjointSaves(ctx context.Context) error {
 	f.mu.Lock()
 	newest, baseID := f.newest, w.status.Base.ID
 	foreign, decision := f.saves.findForeignRanges(w.footprint, baseID, f.getNewestIDLocked())
-	if decision == refuseSave {
+	if decision == refuseSave || f.mayHaveUnknownSaveLocked(baseID) {
 		defer f.mu.Unlock()
 		w.failure, w.preview = fmt.Errorf("concurrent writers of inode %d cannot merge, because they have changed "+
-			"more than %d separate ranges: %w", f.number, maxFootprintEntries, syscall.EIO), nil
+			"more than %d separate ranges, or the outcome of a save is unknown: %w",
+			f.number, maxFootprintEntries, syscall.EIO), nil
 		f.table.logger.Error("changes to a file cannot be saved", "inode", f.number, "error", w.failure)
 		return w.failure
 	}

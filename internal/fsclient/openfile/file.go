@@ -56,6 +56,10 @@ type File struct {
 	handles         []*Handle
 	copies          []*workingCopy
 	saves           saveHistory
+	// abandonedSave may be nil. A working copy of a version below unknownSaveID may have missed a save of this
+	// client whose outcome was lost with a session.
+	abandonedSave *abandonedSave
+	unknownSaveID uint64
 	// locks is written with both lockMu and mu held.
 	locks map[lockOwner]*heldLock
 	// lockCalls is the set of running lock calls. The first sets hasLockUsers.

@@ -103,10 +103,11 @@ func (c *lockCall) tryLock(ctx context.Context) (metaclient.Result, error) {
 // saveAndUnlock saves the caller's writes, and releases the range of its request.
 func (c *lockCall) saveAndUnlock(ctx context.Context) error {
 	f, owner := c.handle.file, getOwner(c.Lock)
-	held := f.getOwnLock(owner)
+	held, preceding := f.getOwnLock(owner), f.table.listOrphanedSaves(c.Thread)
 	return f.runDetached(ctx, evaluate(f, c.handle.listCopiesLocked), func(ctx context.Context) (err error) {
 		defer c.finish()
 		if held != nil {
+			preceding.finishSaves(ctx)
 			err = c.saveWrites(ctx)
 		}
 		err = cmp.Or(err, f.saveSQLiteCheckpoint(ctx, c.Lock))

@@ -96,7 +96,10 @@ func (h *Handle) saveWritesOfHolder(ctx context.Context, held *heldLock, process
 			err = cmp.Or(err, handle.save(ctx))
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return f.saveSQLiteJournal(ctx, held)
 }
 
 // refreshLockedWriter moves the working copies of h and of its mappings to the newest version after a grant in session.

@@ -149,7 +149,7 @@ func (w *workingCopy) commit(ctx context.Context, options filedata.SaveOptions) 
 	if failure := evaluate(f, func() error { return w.failure }); failure != nil || !status.Dirty {
 		return failure
 	}
-	if err := f.saveMu.lock(ctx); err != nil {
+	if err := f.lockSaves(ctx); err != nil {
 		return err
 	}
 	defer f.saveMu.unlock()
@@ -175,6 +175,7 @@ func (w *workingCopy) commit(ctx context.Context, options filedata.SaveOptions) 
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.recordFailedSaveLocked(err, w.status.Base.ID, w.footprint)
 	switch {
 	case err == nil:
 		w.recordSaveLocked(saved, options.UnsavedTailBytes)

@@ -14,12 +14,17 @@ import (
 // permissions. For the client's writers of disjoint ranges it counts as a save of one of them (exception 3).
 func (f *File) Truncate(ctx context.Context, caller *namespacepb.Caller, size int64) error {
 	f.saveAppendsBeforeTruncation(ctx, nil)
-	if err := f.saveMu.lock(ctx); err != nil {
+	if err := f.lockSaves(ctx); err != nil {
 		return err
 	}
 	defer f.saveMu.unlock()
+	truncation := new(footprint)
+	truncation.addTruncation(size, f.editSequence.Add(1))
 	result, err := f.table.client.Meta.Truncate(ctx, caller, f.number, uint64(size))
 	if err != nil {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.recordFailedSaveLocked(err, 0, truncation)
 		return err
 	}
 	recordVersion := func(state metaclient.State, parentID uint64, changes *footprint) {
@@ -28,8 +33,6 @@ func (f *File) Truncate(ctx context.Context, caller *namespacepb.Caller, size in
 		f.observeLocked(state)
 		f.recordLocalSaveLocked(state.Version.GetNumber(), parentID, changes)
 	}
-	truncation := new(footprint)
-	truncation.addTruncation(size, f.editSequence.Add(1))
 	recordVersion(result.ToState(), result.PreviousVersion, truncation)
 	if trimmed, err := f.table.client.Files.TrimLastBlock(ctx, toVersion(result.ToState())); err != nil {
 		f.table.logger.Warn("a truncated file keeps its whole last block", "inode", f.number, "error", err)

@@ -1,0 +1,29 @@
+package openfile
+
+import "context"
+
+// saveSQLiteJournal saves the rollback journal of the database f, if held is the lock of its writer. In the modes
+// TRUNCATE and PERSIST a change of the journal commits the transaction, and SQLite may neither sync nor close
+// it before the unlock. The next connection would roll that transaction back.
+func (f *File) saveSQLiteJournal(ctx context.Context, held *heldLock) error {
+	isWriter := func() bool {
+		return held.exclusive.Contains(sqliteReservedByte, sqliteReservedByte+1) &&
+			held.exclusive[0].Start >= sqliteDatabaseLockStart
+	}
+	if !evaluate(f, isWriter) {
+		return nil
+	}
+	entry := f.getEntry()
+	entry.name += "-journal"
+	var copies []*workingCopy
+	for key := range f.table.openFiles.Range {
+		if journal := key.(*File); journal.getEntry() == entry {
+			journal.mu.Lock()
+			for _, w := range journal.copies {
+				copies = append(copies, w.retainLocked())
+			}
+			journal.mu.Unlock()
+		}
+	}
+	return saveAndRelease(ctx, copies)
+}
