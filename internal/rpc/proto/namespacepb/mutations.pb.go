@@ -102,7 +102,9 @@ type MutateRequest struct {
 	//	*MutateRequest_Cancel
 	Operation isMutateRequest_Operation `protobuf_oneof:"operation"`
 	// The leader removes this field before it logs the request.
-	Lease         *LeaseRequest `protobuf:"bytes,40,opt,name=lease,proto3" json:"lease,omitempty"`
+	Lease *LeaseRequest `protobuf:"bytes,40,opt,name=lease,proto3" json:"lease,omitempty"`
+	// The split directory, if the routing inode is one of its partitions. Only audit records use it.
+	PartitionOf   uint64 `protobuf:"varint,50,opt,name=partition_of,json=partitionOf,proto3" json:"partition_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -253,6 +255,13 @@ func (x *MutateRequest) GetLease() *LeaseRequest {
 		return x.Lease
 	}
 	return nil
+}
+
+func (x *MutateRequest) GetPartitionOf() uint64 {
+	if x != nil {
+		return x.PartitionOf
+	}
+	return 0
 }
 
 type isMutateRequest_Operation interface {
@@ -1476,7 +1485,7 @@ var File_namespacepb_mutations_proto protoreflect.FileDescriptor
 
 const file_namespacepb_mutations_proto_rawDesc = "" +
 	"\n" +
-	"\x1bnamespacepb/mutations.proto\x12\x10vulcan.namespace\x1a\x19namespacepb/history.proto\x1a\x18namespacepb/leases.proto\x1a\x17namespacepb/types.proto\"\xe2\x05\n" +
+	"\x1bnamespacepb/mutations.proto\x12\x10vulcan.namespace\x1a\x19namespacepb/history.proto\x1a\x18namespacepb/leases.proto\x1a\x17namespacepb/types.proto\"\x85\x06\n" +
 	"\rMutateRequest\x12,\n" +
 	"\x02id\x18\x01 \x01(\v2\x1c.vulcan.namespace.MutationIDR\x02id\x120\n" +
 	"\x06caller\x18\x02 \x01(\v2\x18.vulcan.namespace.CallerR\x06caller\x122\n" +
@@ -1492,7 +1501,8 @@ const file_namespacepb_mutations_proto_rawDesc = "" +
 	" \x01(\v2\x1a.vulcan.namespace.SetXattrH\x00R\bsetXattr\x126\n" +
 	"\bset_lock\x18\v \x01(\v2\x19.vulcan.namespace.SetLockH\x00R\asetLock\x122\n" +
 	"\x06cancel\x18\f \x01(\v2\x18.vulcan.namespace.CancelH\x00R\x06cancel\x124\n" +
-	"\x05lease\x18( \x01(\v2\x1e.vulcan.namespace.LeaseRequestR\x05leaseB\v\n" +
+	"\x05lease\x18( \x01(\v2\x1e.vulcan.namespace.LeaseRequestR\x05lease\x12!\n" +
+	"\fpartition_of\x182 \x01(\x04R\vpartitionOfB\v\n" +
 	"\toperation\"\xb8\x04\n" +
 	"\x0eMutateResponse\x122\n" +
 	"\x05state\x18\x01 \x01(\v2\x1c.vulcan.namespace.InodeStateR\x05state\x12-\n" +

@@ -28,6 +28,7 @@ func (m *MutateRequest) CloneVT() *MutateRequest {
 	r.Id = m.Id.CloneVT()
 	r.Caller = m.Caller.CloneVT()
 	r.Lease = m.Lease.CloneVT()
+	r.PartitionOf = m.PartitionOf
 	if m.Operation != nil {
 		r.Operation = m.Operation.(interface {
 			CloneVT() isMutateRequest_Operation
@@ -504,6 +505,9 @@ func (this *MutateRequest) EqualVT(that *MutateRequest) bool {
 		return false
 	}
 	if !this.Lease.EqualVT(that.Lease) {
+		return false
+	}
+	if this.PartitionOf != that.PartitionOf {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1284,6 +1288,13 @@ func (m *MutateRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.PartitionOf != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartitionOf))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Lease != nil {
 		size, err := m.Lease.MarshalToSizedBufferVT(dAtA[:i])
@@ -2556,6 +2567,9 @@ func (m *MutateRequest) SizeVT() (n int) {
 		l = m.Lease.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.PartitionOf != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PartitionOf))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3622,6 +3636,25 @@ func (m *MutateRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartitionOf", wireType)
+			}
+			m.PartitionOf = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PartitionOf |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -93,7 +93,9 @@ type ReserveRequest struct {
 	// The size that a waiting write needs. If all sizes are 0, the call releases.
 	RequiredBytes int64 `protobuf:"varint,5,opt,name=required_bytes,json=requiredBytes,proto3" json:"required_bytes,omitempty"`
 	// The most that the shard should add to required_bytes, to save later calls.
-	ExtraBytes    int64 `protobuf:"varint,6,opt,name=extra_bytes,json=extraBytes,proto3" json:"extra_bytes,omitempty"`
+	ExtraBytes int64 `protobuf:"varint,6,opt,name=extra_bytes,json=extraBytes,proto3" json:"extra_bytes,omitempty"`
+	// The working copy only appends, so its commit never brings back the bytes of its base.
+	IsAppend      bool `protobuf:"varint,7,opt,name=is_append,json=isAppend,proto3" json:"is_append,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -170,6 +172,13 @@ func (x *ReserveRequest) GetExtraBytes() int64 {
 	return 0
 }
 
+func (x *ReserveRequest) GetIsAppend() bool {
+	if x != nil {
+		return x.IsAppend
+	}
+	return false
+}
+
 type ReserveResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The size up to which the client may accept writes.
@@ -226,8 +235,9 @@ func (x *ReserveResponse) GetIsRecorded() bool {
 
 // ProjectChange announces that a client is walking a tree to move it from
 // old_project to new_project. Renames can hide inodes from that walk, so each
-// shard records those that involve a directory of new_project. A change that is
-// not repeated within ProjectChangeLifetime has no further effect.
+// shard records those that involve a directory of new_project or, from format 3,
+// of old_project. A change that is not repeated within ProjectChangeLifetime has
+// no further effect.
 type ProjectChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The root directory of the tree, which identifies the change.
@@ -368,6 +378,7 @@ func (x *Move) GetTimeNs() int64 {
 }
 
 // ListMoves pages through the moves of a ProjectChange, in order of inode.
+// It first waits for the decisions of the mutations that the shard has staged.
 type ListMovesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -431,7 +442,9 @@ func (x *ListMovesRequest) GetFirstInode() uint64 {
 type ListMovesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty after the last page.
-	Moves         []*Move `protobuf:"bytes,1,rep,name=moves,proto3" json:"moves,omitempty"`
+	Moves []*Move `protobuf:"bytes,1,rep,name=moves,proto3" json:"moves,omitempty"`
+	// The changes that the shard stores, of any root.
+	Changes       []*ProjectChange `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -473,11 +486,18 @@ func (x *ListMovesResponse) GetMoves() []*Move {
 	return nil
 }
 
+func (x *ListMovesResponse) GetChanges() []*ProjectChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
 var File_namespacepb_quota_proto protoreflect.FileDescriptor
 
 const file_namespacepb_quota_proto_rawDesc = "" +
 	"\n" +
-	"\x17namespacepb/quota.proto\x12\x10vulcan.namespace\"\xdb\x01\n" +
+	"\x17namespacepb/quota.proto\x12\x10vulcan.namespace\"\xf8\x01\n" +
 	"\x0eReserveRequest\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12%\n" +
 	"\x0ereservation_id\x18\x02 \x01(\x06R\rreservationId\x12\x1d\n" +
@@ -486,7 +506,8 @@ const file_namespacepb_quota_proto_rawDesc = "" +
 	"\x0eaccepted_bytes\x18\x04 \x01(\x03R\racceptedBytes\x12%\n" +
 	"\x0erequired_bytes\x18\x05 \x01(\x03R\rrequiredBytes\x12\x1f\n" +
 	"\vextra_bytes\x18\x06 \x01(\x03R\n" +
-	"extraBytes\"W\n" +
+	"extraBytes\x12\x1b\n" +
+	"\tis_append\x18\a \x01(\bR\bisAppend\"W\n" +
 	"\x0fReserveResponse\x12#\n" +
 	"\rgranted_bytes\x18\x01 \x01(\x03R\fgrantedBytes\x12\x1f\n" +
 	"\vis_recorded\x18\x02 \x01(\bR\n" +
@@ -511,9 +532,10 @@ const file_namespacepb_quota_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\x04R\x04root\x12\x1f\n" +
 	"\vfirst_inode\x18\x03 \x01(\x04R\n" +
-	"firstInode\"A\n" +
+	"firstInode\"|\n" +
 	"\x11ListMovesResponse\x12,\n" +
-	"\x05moves\x18\x01 \x03(\v2\x16.vulcan.namespace.MoveR\x05movesB<Z:github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepbb\x06proto3"
+	"\x05moves\x18\x01 \x03(\v2\x16.vulcan.namespace.MoveR\x05moves\x129\n" +
+	"\achanges\x18\x02 \x03(\v2\x1f.vulcan.namespace.ProjectChangeR\achangesB<Z:github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepbb\x06proto3"
 
 var (
 	file_namespacepb_quota_proto_rawDescOnce sync.Once
@@ -541,11 +563,12 @@ var file_namespacepb_quota_proto_goTypes = []any{
 var file_namespacepb_quota_proto_depIdxs = []int32{
 	0, // 0: vulcan.namespace.ProjectChange.phase:type_name -> vulcan.namespace.ProjectChange.Phase
 	4, // 1: vulcan.namespace.ListMovesResponse.moves:type_name -> vulcan.namespace.Move
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 2: vulcan.namespace.ListMovesResponse.changes:type_name -> vulcan.namespace.ProjectChange
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_quota_proto_init() }

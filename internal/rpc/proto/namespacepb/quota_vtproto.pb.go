@@ -31,6 +31,7 @@ func (m *ReserveRequest) CloneVT() *ReserveRequest {
 	r.AcceptedBytes = m.AcceptedBytes
 	r.RequiredBytes = m.RequiredBytes
 	r.ExtraBytes = m.ExtraBytes
+	r.IsAppend = m.IsAppend
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -131,6 +132,13 @@ func (m *ListMovesResponse) CloneVT() *ListMovesResponse {
 		}
 		r.Moves = tmpContainer
 	}
+	if rhs := m.Changes; rhs != nil {
+		tmpContainer := make([]*ProjectChange, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Changes = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -164,6 +172,9 @@ func (this *ReserveRequest) EqualVT(that *ReserveRequest) bool {
 		return false
 	}
 	if this.ExtraBytes != that.ExtraBytes {
+		return false
+	}
+	if this.IsAppend != that.IsAppend {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -302,6 +313,23 @@ func (this *ListMovesResponse) EqualVT(that *ListMovesResponse) bool {
 			}
 		}
 	}
+	if len(this.Changes) != len(that.Changes) {
+		return false
+	}
+	for i, vx := range this.Changes {
+		vy := that.Changes[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &ProjectChange{}
+			}
+			if q == nil {
+				q = &ProjectChange{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -341,6 +369,16 @@ func (m *ReserveRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsAppend {
+		i--
+		if m.IsAppend {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.ExtraBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExtraBytes))
@@ -610,6 +648,18 @@ func (m *ListMovesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Changes) > 0 {
+		for iNdEx := len(m.Changes) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Changes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x12
+		}
+	}
 	if len(m.Moves) > 0 {
 		for iNdEx := len(m.Moves) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Moves[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -648,6 +698,9 @@ func (m *ReserveRequest) SizeVT() (n int) {
 	}
 	if m.ExtraBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExtraBytes))
+	}
+	if m.IsAppend {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -740,6 +793,12 @@ func (m *ListMovesResponse) SizeVT() (n int) {
 	_ = l
 	if len(m.Moves) > 0 {
 		for _, e := range m.Moves {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Changes) > 0 {
+		for _, e := range m.Changes {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -882,6 +941,26 @@ func (m *ReserveRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAppend", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAppend = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1398,6 +1477,40 @@ func (m *ListMovesResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Moves = append(m.Moves, &Move{})
 			if err := m.Moves[len(m.Moves)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Changes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Changes = append(m.Changes, &ProjectChange{})
+			if err := m.Changes[len(m.Changes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -667,8 +667,10 @@ type Caller struct {
 	GroupSource uint32 `protobuf:"varint,5,opt,name=group_source,json=groupSource,proto3" json:"group_source,omitempty"`
 	// Set for a caller that has capabilities in a user namespace.
 	UserNamespace *UserNamespace `protobuf:"bytes,6,opt,name=user_namespace,json=userNamespace,proto3" json:"user_namespace,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The caller's machine has fs.protected_hardlinks set. A Link checks it from format 3.
+	ProtectsHardLinks bool `protobuf:"varint,20,opt,name=protects_hard_links,json=protectsHardLinks,proto3" json:"protects_hard_links,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Caller) Reset() {
@@ -741,6 +743,13 @@ func (x *Caller) GetUserNamespace() *UserNamespace {
 		return x.UserNamespace
 	}
 	return nil
+}
+
+func (x *Caller) GetProtectsHardLinks() bool {
+	if x != nil {
+		return x.ProtectsHardLinks
+	}
+	return false
 }
 
 // UserNamespace has the fields of posix.UserNamespace.
@@ -888,8 +897,10 @@ type AttributeChanges struct {
 	// Needs uid 0 when permissions are checked.
 	Project *uint64 `protobuf:"varint,8,opt,name=project,proto3,oneof" json:"project,omitempty"`
 	// Sets the permission bits too, unless mode is present.
-	AccessAcl     *ACLChange `protobuf:"bytes,9,opt,name=access_acl,json=accessAcl,proto3" json:"access_acl,omitempty"`
-	DefaultAcl    *ACLChange `protobuf:"bytes,10,opt,name=default_acl,json=defaultAcl,proto3" json:"default_acl,omitempty"`
+	AccessAcl  *ACLChange `protobuf:"bytes,9,opt,name=access_acl,json=accessAcl,proto3" json:"access_acl,omitempty"`
+	DefaultAcl *ACLChange `protobuf:"bytes,10,opt,name=default_acl,json=defaultAcl,proto3" json:"default_acl,omitempty"`
+	// Removes the set-id bits as a write by the caller does, from format 3.
+	RemovesSetId  bool `protobuf:"varint,20,opt,name=removes_set_id,json=removesSetId,proto3" json:"removes_set_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -992,6 +1003,13 @@ func (x *AttributeChanges) GetDefaultAcl() *ACLChange {
 		return x.DefaultAcl
 	}
 	return nil
+}
+
+func (x *AttributeChanges) GetRemovesSetId() bool {
+	if x != nil {
+		return x.RemovesSetId
+	}
+	return false
 }
 
 // ACLChange replaces an ACL.
@@ -1246,14 +1264,15 @@ const file_namespacepb_types_proto_rawDesc = "" +
 	"\x12growth_grant_bytes\x18\x05 \x01(\x03R\x10growthGrantBytes\"1\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x12\n" +
-	"\x04type\x18\x02 \x01(\rR\x04type\"\xdc\x01\n" +
+	"\x04type\x18\x02 \x01(\rR\x04type\"\x8c\x02\n" +
 	"\x06Caller\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x02 \x01(\rR\x03gid\x12\x16\n" +
 	"\x06groups\x18\x03 \x03(\rR\x06groups\x12+\n" +
 	"\x11check_permissions\x18\x04 \x01(\bR\x10checkPermissions\x12!\n" +
 	"\fgroup_source\x18\x05 \x01(\rR\vgroupSource\x12F\n" +
-	"\x0euser_namespace\x18\x06 \x01(\v2\x1f.vulcan.namespace.UserNamespaceR\ruserNamespace\"q\n" +
+	"\x0euser_namespace\x18\x06 \x01(\v2\x1f.vulcan.namespace.UserNamespaceR\ruserNamespace\x12.\n" +
+	"\x13protects_hard_links\x18\x14 \x01(\bR\x11protectsHardLinks\"q\n" +
 	"\rUserNamespace\x12\"\n" +
 	"\fcapabilities\x18\x01 \x01(\rR\fcapabilities\x12\x1d\n" +
 	"\n" +
@@ -1264,7 +1283,7 @@ const file_namespacepb_types_proto_rawDesc = "" +
 	"MutationID\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x18\n" +
 	"\achannel\x18\x02 \x01(\rR\achannel\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xab\x03\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xd1\x03\n" +
 	"\x10AttributeChanges\x12\x17\n" +
 	"\x04mode\x18\x01 \x01(\rH\x00R\x04mode\x88\x01\x01\x12\x15\n" +
 	"\x03uid\x18\x02 \x01(\rH\x01R\x03uid\x88\x01\x01\x12\x15\n" +
@@ -1278,7 +1297,8 @@ const file_namespacepb_types_proto_rawDesc = "" +
 	"access_acl\x18\t \x01(\v2\x1b.vulcan.namespace.ACLChangeR\taccessAcl\x12<\n" +
 	"\vdefault_acl\x18\n" +
 	" \x01(\v2\x1b.vulcan.namespace.ACLChangeR\n" +
-	"defaultAclB\a\n" +
+	"defaultAcl\x12$\n" +
+	"\x0eremoves_set_id\x18\x14 \x01(\bR\fremovesSetIdB\a\n" +
 	"\x05_modeB\x06\n" +
 	"\x04_uidB\x06\n" +
 	"\x04_gidB\v\n" +

@@ -173,6 +173,7 @@ func (m *Caller) CloneVT() *Caller {
 	r.CheckPermissions = m.CheckPermissions
 	r.GroupSource = m.GroupSource
 	r.UserNamespace = m.UserNamespace.CloneVT()
+	r.ProtectsHardLinks = m.ProtectsHardLinks
 	if rhs := m.Groups; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -244,6 +245,7 @@ func (m *AttributeChanges) CloneVT() *AttributeChanges {
 	r.MtimeNow = m.MtimeNow
 	r.AccessAcl = m.AccessAcl.CloneVT()
 	r.DefaultAcl = m.DefaultAcl.CloneVT()
+	r.RemovesSetId = m.RemovesSetId
 	if rhs := m.Mode; rhs != nil {
 		tmpVal := *rhs
 		r.Mode = &tmpVal
@@ -582,6 +584,9 @@ func (this *Caller) EqualVT(that *Caller) bool {
 	if !this.UserNamespace.EqualVT(that.UserNamespace) {
 		return false
 	}
+	if this.ProtectsHardLinks != that.ProtectsHardLinks {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -688,6 +693,9 @@ func (this *AttributeChanges) EqualVT(that *AttributeChanges) bool {
 		return false
 	}
 	if !this.DefaultAcl.EqualVT(that.DefaultAcl) {
+		return false
+	}
+	if this.RemovesSetId != that.RemovesSetId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1219,6 +1227,18 @@ func (m *Caller) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ProtectsHardLinks {
+		i--
+		if m.ProtectsHardLinks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.UserNamespace != nil {
 		size, err := m.UserNamespace.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1432,6 +1452,18 @@ func (m *AttributeChanges) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RemovesSetId {
+		i--
+		if m.RemovesSetId {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.DefaultAcl != nil {
 		size, err := m.DefaultAcl.MarshalToSizedBufferVT(dAtA[:i])
@@ -1862,6 +1894,9 @@ func (m *Caller) SizeVT() (n int) {
 		l = m.UserNamespace.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ProtectsHardLinks {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1949,6 +1984,9 @@ func (m *AttributeChanges) SizeVT() (n int) {
 	if m.DefaultAcl != nil {
 		l = m.DefaultAcl.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RemovesSetId {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3332,6 +3370,26 @@ func (m *Caller) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProtectsHardLinks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ProtectsHardLinks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3927,6 +3985,26 @@ func (m *AttributeChanges) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovesSetId", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RemovesSetId = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
