@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"os"
 	"sync/atomic"
 	"syscall"
@@ -89,11 +90,55 @@ func (t *treeCopy) cloneNode(ctx context.Context, source, destination treeNode) 
 	}
 	err := t.createCopy(ctx, source, destination, func(directory treeNode) error {
 		cloneChild := func(ctx context.Context, child treeNode) error {
-			return t.cloneNode(ctx, child, directory.getChild(child.entry.name))
+			return t.cloneListedNode(ctx, child, directory.getChild(child.entry.name))
 		}
-		return wrapPathError("copy", source.path, t.visitChildren(ctx, source, cloneChild))
+		err := t.visitChildren(ctx, source, cloneChild)
+		if _, isFromChild := errors.AsType[*fs.PathError](err); !isFromChild && errors.Is(err, syscall.ENOENT) {
+			return nil // The directory was emptied and removed during the listing.
+		}
+		return wrapPathError("copy", source.path, err)
 	})
 	return wrapPathError("copy", destination.path, err)
+}
+
+// cloneListedNode is cloneNode for an entry of a listing that may be old. It skips a file that has since
+// been removed and reclaimed, and a directory that was removed or moved out of the user's reach.
+func (t *treeCopy) cloneListedNode(ctx context.Context, source, destination treeNode) error {
+	var contents *File
+	err := t.client.retryWhileReclaimed(ctx, source, func(current treeNode) (err error) {
+		source = current
+		contents, err = t.openContents(ctx, source)
+		return err
+	})
+	if err == nil && source.state.IsDirectory() {
+		err = t.client.checkStillReachable(ctx, source)
+	}
+	switch {
+	case errors.Is(err, syscall.ENOENT):
+		return nil
+	case err != nil:
+		return wrapPathError("copy", source.path, err)
+	case source.state.IsDirectory():
+		return t.cloneNode(ctx, source, destination)
+	default:
+		return wrapPathError("copy", destination.path, t.copyLeaf(ctx, source, destination, contents))
+	}
+}
+
+// checkStillReachable returns ENOENT if directory was removed, or moved to where the user cannot reach it.
+func (c *Client) checkStillReachable(ctx context.Context, directory treeNode) error {
+	if err := c.checkUnmoved(ctx, &directory); !errors.Is(err, syscall.ENOENT) {
+		return err
+	}
+	state, err := c.meta.GetState(ctx, directory.state.GetInode())
+	if err == nil {
+		err = c.newPastAccessChecker().checkReachable(ctx, ids.Inode(state.Parent))
+	}
+	isRemoved := errors.Is(err, syscall.ESTALE) || err == nil && state.Attributes.LinkCount == 0
+	if isRemoved || errors.Is(err, syscall.EACCES) {
+		return syscall.ENOENT
+	}
+	return err
 }
 
 // createCopy copies source to the entry of destination, whose state is ignored.
@@ -102,7 +147,11 @@ func (t *treeCopy) createCopy(
 	ctx context.Context, source, destination treeNode, copyChildren func(directory treeNode) error,
 ) (err error) {
 	if !source.state.IsDirectory() {
-		return t.copyLeaf(ctx, source, destination)
+		contents, err := t.openContents(ctx, source)
+		if err != nil {
+			return err
+		}
+		return t.copyLeaf(ctx, source, destination, contents)
 	}
 	if destination.state, err = t.createDirectory(ctx, destination.entry); err != nil {
 		return err
@@ -121,13 +170,18 @@ func (t *treeCopy) createDirectory(ctx context.Context, entry entryName) (metacl
 	return state, err
 }
 
-func (t *treeCopy) copyLeaf(ctx context.Context, source, destination treeNode) error {
-	var contents *File
-	if isRegularFile(source.state) {
-		var err error
-		if contents, err = t.client.openState(ctx, source.path, source.state, os.O_RDONLY, false); err != nil {
-			return wrapPathError("copy", source.path, err)
-		}
+// openContents returns nil unless source is a regular file.
+func (t *treeCopy) openContents(ctx context.Context, source treeNode) (*File, error) {
+	if !isRegularFile(source.state) {
+		return nil, nil
+	}
+	contents, err := t.client.openState(ctx, source.path, source.state, os.O_RDONLY, false)
+	return contents, wrapPathError("copy", source.path, err)
+}
+
+// copyLeaf closes contents, which is the result of openContents.
+func (t *treeCopy) copyLeaf(ctx context.Context, source, destination treeNode, contents *File) error {
+	if contents != nil {
 		defer contents.Discard()
 	}
 	attributes := source.state.Attributes

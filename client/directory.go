@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/base/forkjoin"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
@@ -134,4 +135,19 @@ func (w *treeWalk) visitChildren(
 		}
 		return nil
 	})
+}
+
+// retryWhileReclaimed calls use with the state of node. A listing does not protect the versions that it
+// shows, so if that version is reclaimed, it calls use again with what the entry then names.
+func (c *Client) retryWhileReclaimed(ctx context.Context, node treeNode, use func(treeNode) error) error {
+	for attemptCount := 1; ; attemptCount++ {
+		err := use(node)
+		isReclaimed := errors.Is(err, syscall.ESTALE) || fserr.Is(err, fserr.NotFound)
+		if !isReclaimed || attemptCount == maxOpenAttempts || node.entry.directory == 0 {
+			return err
+		}
+		if node.state, err = c.lookupEntry(ctx, node.entry); err != nil {
+			return err
+		}
+	}
 }

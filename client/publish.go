@@ -46,12 +46,18 @@ func (t *treeCopy) publishEntry(ctx context.Context, entry entryName, build func
 	if _, err := t.client.lookupEntry(ctx, entry); !errors.Is(err, syscall.ENOENT) {
 		return cmp.Or[error](err, syscall.EEXIST)
 	}
+	return t.buildAndRename(ctx, entry, false, build)
+}
+
+func (t *treeCopy) buildAndRename(
+	ctx context.Context, entry entryName, mayReplace bool, build func(temporary entryName) error,
+) error {
 	temporary := entryName{entry.directory, namespacepb.NewTemporaryName()}
 	err := build(temporary)
 	if err == nil {
 		_, err = t.client.meta.Rename(ctx, t.client.caller, &namespacepb.Rename{
 			SourceDirectory: uint64(temporary.directory), SourceName: []byte(temporary.name),
-			DestinationDirectory: uint64(entry.directory), DestinationName: []byte(entry.name), NoReplace: true,
+			DestinationDirectory: uint64(entry.directory), DestinationName: []byte(entry.name), NoReplace: !mayReplace,
 		})
 	}
 	if err != nil {

@@ -177,8 +177,13 @@ func (c *Client) ListQuotas(ctx context.Context) ([]Quota, error) {
 			!errors.Is(err, syscall.EACCES) {
 			return nil, convertError(err)
 		}
+		// A scope refuses the listings that lead to a path, also for its own projects.
 		if c.isMountCall && quota.Path == "" {
-			continue
+			if err := c.checkProjectReachable(ctx, quota.Inode); errors.Is(err, syscall.EACCES) {
+				continue
+			} else if err != nil {
+				return nil, convertError(err)
+			}
 		}
 		quota.Usage = usages[quota.Inode]
 		listed = append(listed, quota)
@@ -206,6 +211,19 @@ func (c *Client) findReachablePath(ctx context.Context, project ids.Inode) (stri
 		return "", err
 	}
 	return projectPath, nil
+}
+
+// checkProjectReachable returns EACCES unless project is in the client's scope, and the user can look it up.
+func (c *Client) checkProjectReachable(ctx context.Context, project uint64) error {
+	// No entry has the name ".", so this reads nothing.
+	if _, err := c.WithUser(User{}).readDirectoryHistory(ctx, entryName{ids.Inode(project), "."}); err != nil {
+		return err
+	}
+	state, err := c.meta.GetState(ctx, ids.Inode(project))
+	if err != nil {
+		return err
+	}
+	return c.newPastAccessChecker().checkReachable(ctx, ids.Inode(state.Parent))
 }
 
 // findDirectoryPath searches each ancestor of directory for its name.

@@ -96,23 +96,44 @@ func (t *treeRestore) overwriteFile(ctx context.Context, source, destination tre
 	if t.options.DryRun {
 		return t.reportPlannedCopy(ctx, source, destination)
 	}
-	contents, err := t.client.openState(ctx, source.path, source.state, os.O_RDONLY, false)
+	c := t.client
+	if err := c.checkAccess(destination.state, namespacepb.AccessWrite); err != nil {
+		return err
+	}
+	if destination.state.Attributes.LinkCount > 1 && destination.state.GetInode() != source.state.GetInode() {
+		return t.replaceHardLink(ctx, source, destination.path)
+	}
+	contents, err := c.openState(ctx, source.path, source.state, os.O_RDONLY, false)
 	if err != nil {
 		return wrapPathError("restore", source.path, err)
 	}
 	defer contents.Discard()
-	if err := t.client.checkAccess(destination.state, namespacepb.AccessWrite); err != nil {
-		return err
-	}
-	if err := t.client.restrictReaders(ctx, source.state, destination.state); err != nil {
+	if err := c.restrictReaders(ctx, source.state, destination.state); err != nil {
 		return err
 	}
 	if err := t.copyContents(ctx, contents, int64(source.state.Attributes.Size), destination); err != nil {
 		return err
 	}
+	if !t.options.At.IsZero() && c.isOwnerOrRoot(destination.state) {
+		changes := c.describeCopyPermissions(source.state, destination.state)
+		if _, err := c.meta.SetAttributes(ctx, c.caller, destination.state.GetInode(), changes); err != nil {
+			return err
+		}
+	}
 	t.fileCount.Add(1)
 	t.recordCopy(source, destination.path)
 	return nil
+}
+
+// replaceHardLink restores source as a new file, so that the other names of the present one keep their contents.
+func (t *treeRestore) replaceHardLink(ctx context.Context, source treeNode, destinationPath string) error {
+	entry, err := t.client.resolveEntryName(ctx, destinationPath, syscall.EINVAL)
+	if err != nil {
+		return err
+	}
+	return t.buildAndRename(ctx, entry, true, func(temporary entryName) error {
+		return t.createNode(ctx, source, treeNode{path: destinationPath, entry: temporary})
+	})
 }
 
 // restoreMissingPath copies source to a path that does not exist, and creates its
@@ -211,6 +232,9 @@ func (t *treeRestore) mergeNode(ctx context.Context, source, destination treeNod
 // createNode copies source to an entry that is at or below a temporary name.
 func (t *treeRestore) createNode(ctx context.Context, source, destination treeNode) error {
 	err := t.createCopy(ctx, source, destination, func(directory treeNode) error {
+		if isProjectRoot(source.state.Attributes) && !t.client.isMountCall {
+			_ = t.client.startProject(ctx, directory) // restoreQuotas repeats this, and reports a failure.
+		}
 		return t.restoreChildren(ctx, source, directory, t.createOrDiscardNode)
 	})
 	if err == nil {
@@ -240,6 +264,16 @@ func (t *treeRestore) reportPlannedCopy(ctx context.Context, source, destination
 		return t.client.checkAccess(source.state, namespacepb.AccessRead)
 	}
 	return nil
+}
+
+// startProject makes a new directory a project without a limit, so that its files do not count against
+// the quota of its parent.
+func (c *Client) startProject(ctx context.Context, directory treeNode) error {
+	// This fails without an administrator's credentials.
+	if err := c.storeLimit(ctx, directory.state.GetInode(), QuotaUpdate{}); err != nil {
+		return err
+	}
+	return c.changeProject(ctx, directory, directory.state.Attributes.Project, directory.state.Attributes.Inode)
 }
 
 // restoreQuotas gives each new project root the last limit of its source.

@@ -53,7 +53,9 @@ type usageCounter struct {
 func (u *usageCounter) countTree(ctx context.Context, node treeNode) error {
 	var err error
 	if isNew := u.countInode(node.state); isNew && isRegularFile(node.state) {
-		err = u.client.forEachExtentPage(ctx, node.state, u.countBlocks)
+		err = u.client.retryWhileReclaimed(ctx, node, func(current treeNode) error {
+			return u.client.forEachExtentPage(ctx, current.state, u.countBlocks)
+		})
 	} else {
 		err = u.visitChildren(ctx, node, u.countTree)
 	}

@@ -35,9 +35,11 @@ func newDemoCommand(options *globalOptions) *cobra.Command {
 			if err := fuse.CheckSupport(); err != nil {
 				return err
 			}
-			fmt.Fprintf(os.Stderr,
-				"Starting %d metadata nodes, %d storage nodes and %d mounts for a wave of %d jobs.\n",
-				demoSpec.Meta.Count, demoSpec.Storage.Count, demoSpec.Mount.Count, demoJobCount)
+			if !options.json {
+				fmt.Fprintf(os.Stderr,
+					"Starting %d metadata nodes, %d storage nodes and %d mounts for a wave of %d jobs.\n",
+					demoSpec.Meta.Count, demoSpec.Storage.Count, demoSpec.Mount.Count, demoJobCount)
+			}
 			return localcluster.RunTemporary(command.Context(), os.TempDir(), demoSpec,
 				func(cluster *localcluster.Cluster) error {
 					wave := bench.Options{

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 )
 
@@ -50,6 +51,7 @@ func runCommandLine(ctx context.Context, arguments []string) int {
 	switch {
 	case !options.isCommandStarted:
 		code, err = exitUsage, fmt.Errorf("%w (see '%s --help')", err, command.CommandPath())
+		options.json = options.json || hasJSONFlag(arguments)
 	case ctx.Err() != nil:
 		code = exitCancelled
 	}
@@ -59,4 +61,12 @@ func runCommandLine(ctx context.Context, arguments []string) int {
 		fmt.Fprintln(os.Stderr, "vulcan:", formatError(err))
 	}
 	return code
+}
+
+// hasJSONFlag finds the flag in an invalid command line, whose parsing may have stopped before it.
+func hasJSONFlag(arguments []string) bool {
+	if end := slices.Index(arguments, "--"); end >= 0 {
+		arguments = arguments[:end]
+	}
+	return slices.Contains(arguments, "--json") || slices.Contains(arguments, "--json=true")
 }

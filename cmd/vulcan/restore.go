@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -82,6 +83,22 @@ type restoreReport struct {
 	// Paths is set in a dry run, and is quoted as formatPath does.
 	Paths    []string `json:"paths,omitzero"`
 	IsDryRun bool     `json:"is_dry_run,omitzero"`
+	// Failures has what could not be restored.
+	Failures []restoreFailure `json:"failures,omitzero"`
+	// Deletions replaces CopyResult.OmittedDeletions in JSON.
+	Deletions []reportedDeletion `json:"omitted_deletions,omitzero"`
+}
+
+type restoreFailure struct {
+	Path  string `json:"path"`
+	Error string `json:"error"`
+	rawPath
+}
+
+type reportedDeletion struct {
+	client.Deletion
+	// ExamplePathBase64 is like rawPath.PathBase64.
+	ExamplePathBase64 []byte `json:"example_path_base64,omitempty"`
 }
 
 func runRestore(
@@ -100,15 +117,22 @@ func runRestore(
 		return err
 	}
 	slices.Sort(report.Paths)
-	if err := global.printResult(report, report.writeText); err != nil {
-		return err
+	for _, deletion := range report.OmittedDeletions {
+		reported := reportedDeletion{deletion, newRawPath(deletion.ExamplePath).PathBase64}
+		report.Deletions = append(report.Deletions, reported)
 	}
 	if !isIncomplete {
-		return report.checkOmissions()
+		return cmp.Or(global.printResult(report, report.writeText), report.checkOmissions())
 	}
 	for _, failure := range incomplete.Failures {
 		pathErr, _ := errors.AsType[*fs.PathError](failure)
-		fmt.Fprintf(os.Stderr, "vulcan: restore %s: %s\n", formatPath(pathErr.Path), formatError(pathErr.Err))
+		reported := restoreFailure{pathErr.Path, formatError(pathErr.Err), newRawPath(pathErr.Path)}
+		if report.Failures = append(report.Failures, reported); !global.json {
+			fmt.Fprintf(os.Stderr, "vulcan: restore %s: %s\n", formatPath(reported.Path), reported.Error)
+		}
+	}
+	if err := global.printResult(report, report.writeText); err != nil {
+		return err
 	}
 	return fmt.Errorf("the restore is incomplete: %s", english.Plural(len(incomplete.Failures), "failure", ""))
 }

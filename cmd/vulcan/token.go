@@ -55,14 +55,16 @@ func newTokenCommand(options *globalOptions) *cobra.Command {
 				return err
 			}
 			name, expiry := token.Identity.Name, token.Identity.GetExpiry()
-			if err := recordToken(command.Context(), options, token); err != nil {
+			result := map[string]any{"name": name, "expiry": expiry, "token": text}
+			if err := recordToken(command.Context(), options, token); err != nil && options.json {
+				result["record_error"] = formatError(err)
+			} else if err != nil {
 				fmt.Fprintf(os.Stderr, "%s is valid, but the cluster has not recorded it: %v\n", name, err)
 			}
-			return options.printResult(map[string]any{"name": name, "expiry": expiry, "token": text},
-				func(w io.Writer) {
-					fmt.Fprintf(os.Stderr, "%s expires at %s.\n", name, expiry.Format(time.RFC3339))
-					fmt.Fprintln(w, text)
-				})
+			return options.printResult(result, func(w io.Writer) {
+				fmt.Fprintf(os.Stderr, "%s expires at %s.\n", name, expiry.Format(time.RFC3339))
+				fmt.Fprintln(w, text)
+			})
 		},
 	}
 	command.Flags().DurationVar(&lifetime, "lifetime", time.Hour, "how long the token is valid")

@@ -2,12 +2,15 @@ package selfservice
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/gob"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
+	"slices"
 	"syscall"
 
 	"github.com/vulcan-fs/vulcan/client"
@@ -57,6 +60,7 @@ func (Client) ListQuotas(ctx context.Context) ([]client.Quota, error) {
 	result, err := sendRequest(ctx, request{Operation: operationListQuotas}, ".")
 	quotas := append([]client.Quota{}, result.Quotas...)
 	if !errors.Is(err, ErrNoMount) && !errors.Is(err, fs.ErrPermission) {
+		addAncestorPaths(quotas)
 		return quotas, err
 	}
 	mountPoints, listErr := listMountPoints()
@@ -72,6 +76,28 @@ func (Client) ListQuotas(ctx context.Context) ([]client.Quota, error) {
 		}
 	}
 	return quotas, err
+}
+
+// addAncestorPaths sets the missing paths of the projects at or above the working directory. A scoped
+// mount cannot list the directories that lead to them.
+func addAncestorPaths(quotas []client.Quota) {
+	directory, err := resolvePath(".")
+	mountPoint, mountErr := findMountPoint(directory)
+	if err != nil || mountErr != nil {
+		return
+	}
+	for ; directory != mountPoint; directory = filepath.Dir(directory) {
+		var status syscall.Stat_t
+		if syscall.Stat(directory, &status) != nil {
+			continue
+		}
+		for index, quota := range quotas {
+			if quota.Path == "" && quota.Inode == status.Ino {
+				quotas[index].Path = directory
+			}
+		}
+	}
+	slices.SortFunc(quotas, func(a, b client.Quota) int { return cmp.Compare(a.Path, b.Path) })
 }
 
 // sendRequest runs r in the mount that has paths, which are a source and an optional destination.

@@ -5,9 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path"
+	"strings"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/vulcan-fs/vulcan/client"
 	"github.com/vulcan-fs/vulcan/internal/base/posix"
 )
 
@@ -17,7 +21,56 @@ func (c *copier) getCopyPermissions(ctx context.Context, source string, info fs.
 	if err != nil && !errors.Is(err, unix.ENODATA) && !errors.Is(err, unix.ENOTSUP) {
 		return 0, fmt.Errorf("read the ACL of %q: %w", source, err)
 	}
-	return fs.FileMode(posix.ACL(acl).RestrictMode(uint32(info.Mode().Perm()))), nil
+	permissions := fs.FileMode(posix.ACL(acl).RestrictMode(uint32(info.Mode().Perm())))
+	if info.IsDir() {
+		permissions |= info.Mode() & fs.ModeSticky
+	}
+	return permissions, nil
+}
+
+// restrictToAnyGroup returns the part of permissions that gives nobody more access under another group.
+func restrictToAnyGroup(permissions fs.FileMode) fs.FileMode {
+	common := permissions >> 3 & permissions & 0o7
+	return permissions&^0o77 | common<<3 | common
+}
+
+func getGroup(info fs.FileInfo) uint32 {
+	if attributes, isInCluster := info.Sys().(*client.Attributes); isInCluster {
+		return attributes.GID
+	}
+	return info.Sys().(*syscall.Stat_t).Gid
+}
+
+// hasIntendedGroup reports whether the copy at copyPath has its source's group gid, or that of a
+// setgid directory.
+func hasIntendedGroup(ctx context.Context, to volume, copyPath string, info fs.FileInfo, gid uint32) bool {
+	if getGroup(info) == gid {
+		return true
+	}
+	directory, _ := path.Split(strings.TrimRight(copyPath, "/"))
+	parent, err := to.Stat(ctx, directory+".")
+	return err == nil && parent.Mode()&fs.ModeSetgid != 0 && getGroup(parent) == getGroup(info)
+}
+
+// keepGroup gives a copy that was created with restrictToAnyGroup(permissions) its source's group gid
+// and the rest of permissions, if the user can set that group.
+func keepGroup(ctx context.Context, to volume, copyPath string, permissions fs.FileMode, gid uint32) error {
+	withheld := permissions &^ restrictToAnyGroup(permissions)
+	if withheld == 0 {
+		return nil
+	}
+	info, err := to.Stat(ctx, copyPath)
+	if err == nil && !hasIntendedGroup(ctx, to, copyPath, info, gid) {
+		err = to.Chown(ctx, copyPath, -1, int(gid))
+		// EINVAL is for a group that the user namespace does not map.
+		if errors.Is(err, unix.EPERM) || errors.Is(err, unix.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
+			return nil
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return to.Chmod(ctx, copyPath, info.Mode()|withheld)
 }
 
 func (localVolume) GetXattr(_ context.Context, path, name string) ([]byte, error) {

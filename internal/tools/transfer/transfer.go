@@ -3,12 +3,14 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"path"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -16,6 +18,7 @@ import (
 	"github.com/vulcan-fs/vulcan/client"
 	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
 	"github.com/vulcan-fs/vulcan/internal/base/forkjoin"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 const copyBufferBytes = 1 << 20
@@ -51,19 +54,37 @@ func Get(
 func PutStream(
 	ctx context.Context, cluster *client.Client, source io.Reader, destination string,
 ) (client.CopyResult, error) {
-	byteCount, err := clusterVolume{cluster}.SaveFile(ctx, destination, source, 0o644)
+	// The pipe lets ctx end a read that blocks in source.
+	reader, writer := io.Pipe()
+	defer reader.Close()
+	defer context.AfterFunc(ctx, func() { writer.CloseWithError(context.Cause(ctx)) })()
+	go func() {
+		_, err := copyStream(writer, source)
+		writer.CloseWithError(cmp.Or(err, context.Cause(ctx)))
+	}()
+	file := savedFile{path: destination, permissions: 0o644, isArgument: true, isStream: true}
+	byteCount, err := clusterVolume{cluster}.SaveFile(ctx, file, reader)
 	return client.CopyResult{FileCount: 1, Bytes: byteCount}, err
 }
 
-// GetStream writes one version of source to destination.
+// GetStream writes one version of source to destination. The end of ctx abandons a write that blocks.
 func GetStream(ctx context.Context, cluster *client.Client, source string, destination io.Writer) error {
 	file, err := cluster.Open(ctx, source)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	_, err = copyStream(destination, file)
-	return err
+	copied := make(chan error, 1)
+	go func() {
+		_, err := copyStream(destination, file)
+		copied <- err
+	}()
+	select {
+	case err := <-copied:
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 }
 
 func copyStream(destination io.Writer, source io.Reader) (int64, error) {
@@ -75,8 +96,10 @@ func copyStream(destination io.Writer, source io.Reader) (int64, error) {
 
 type copier struct {
 	from, to volume
-	options  Options
-	pool     *forkjoin.Pool
+	// destination is the argument of the command.
+	destination string
+	options     Options
+	pool        *forkjoin.Pool
 
 	fileCount, directoryCount, byteCount atomic.Int64
 }
@@ -93,7 +116,9 @@ func copyPaths(
 		return client.CopyResult{}, fmt.Errorf("%d sources need a directory as the destination, and %q is not one",
 			len(sources), destination)
 	}
-	c := &copier{from: from, to: to, options: options, pool: forkjoin.NewPool(options.Parallelism)}
+	c := &copier{
+		from: from, to: to, destination: destination, options: options, pool: forkjoin.NewPool(options.Parallelism),
+	}
 	err = c.pool.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
 		sourcesByTarget := make(map[string]string)
 		for _, source := range sources {
@@ -102,8 +127,12 @@ func copyPaths(
 				return err
 			}
 			target := destination
-			if name := path.Base(source); isIntoDirectory && name != ".." {
-				target = path.Join(destination, name)
+			if name := path.Base(source); isIntoDirectory {
+				if name == ".." {
+					name = "."
+				}
+				// path.Join would apply ".." before symbolic links.
+				target = strings.TrimRight(destination, "/") + "/" + name
 			}
 			if other, isTaken := sourcesByTarget[target]; isTaken && !info.IsDir() {
 				return fmt.Errorf("the sources %q and %q would both be copied to %q", other, source, target)
@@ -121,7 +150,7 @@ func copyPaths(
 func (c *copier) copyEntry(ctx context.Context, source, destination string, info fs.FileInfo) error {
 	switch info.Mode().Type() {
 	case 0:
-		return c.copyFile(ctx, source, destination, info)
+		return c.copyFile(ctx, source, destination)
 	case fs.ModeDir:
 		return c.copyDirectory(ctx, source, destination, info)
 	case fs.ModeSymlink:
@@ -132,12 +161,16 @@ func (c *copier) copyEntry(ctx context.Context, source, destination string, info
 	}
 }
 
-func (c *copier) copyFile(ctx context.Context, source, destination string, info fs.FileInfo) error {
+func (c *copier) copyFile(ctx context.Context, source, destination string) error {
 	file, err := c.from.OpenStream(ctx, source)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
+	info, err := file.Stat() // The listing may describe a file that has since been replaced.
+	if err != nil {
+		return err
+	}
 	var contents io.Reader = file
 	if c.options.Progress != nil {
 		contents = io.TeeReader(file, c.options.Progress)
@@ -146,13 +179,16 @@ func (c *copier) copyFile(ctx context.Context, source, destination string, info 
 	if err != nil {
 		return err
 	}
-	byteCount, err := c.to.SaveFile(ctx, destination, contents, permissions)
+	byteCount, err := c.to.SaveFile(ctx, savedFile{
+		path: destination, permissions: permissions, gid: getGroup(info), modificationTime: info.ModTime(),
+		isArgument: destination == c.destination,
+	}, contents)
 	if err != nil {
 		return err
 	}
 	c.fileCount.Add(1)
 	c.byteCount.Add(byteCount)
-	return c.to.Chtimes(ctx, destination, time.Time{}, info.ModTime())
+	return nil
 }
 
 func (c *copier) copySymlink(ctx context.Context, source, destination string) error {
@@ -161,12 +197,33 @@ func (c *copier) copySymlink(ctx context.Context, source, destination string) er
 		return err
 	}
 	if err = c.to.Symlink(ctx, target, destination); errors.Is(err, fs.ErrExist) {
-		if err = c.to.Unlink(ctx, destination); err == nil {
-			err = c.to.Symlink(ctx, target, destination)
-		}
+		err = c.replaceWithSymlink(ctx, target, destination)
 	}
 	c.fileCount.Add(1)
 	return err
+}
+
+// replaceWithSymlink never leaves destination absent.
+func (c *copier) replaceWithSymlink(ctx context.Context, target, destination string) error {
+	if existing, err := c.to.Readlink(ctx, destination); err == nil && existing == target {
+		return nil
+	}
+	temporaryPath := newTemporaryPath(destination)
+	err := c.to.Symlink(ctx, target, temporaryPath)
+	if err == nil {
+		err = c.to.Rename(ctx, temporaryPath, destination)
+	}
+	if err != nil {
+		_ = c.to.Unlink(context.WithoutCancel(ctx), temporaryPath) // A failure only leaves the temporary name.
+		return fmt.Errorf("replace %q: %w", destination, err)
+	}
+	return nil
+}
+
+// newTemporaryPath returns an unused path in the directory of finalPath.
+func newTemporaryPath(finalPath string) string {
+	directory, _ := path.Split(finalPath)
+	return directory + namespacepb.NewTemporaryName()
 }
 
 func (c *copier) copyDirectory(ctx context.Context, source, destination string, info fs.FileInfo) error {
@@ -181,21 +238,52 @@ func (c *copier) copyDirectory(ctx context.Context, source, destination string, 
 	if err != nil {
 		return err
 	}
-	// A read-only directory gets its mode after its entries. The other bits are
-	// set at once, because a repetition of a failed copy keeps the modes that it finds.
-	err = c.to.Mkdir(ctx, destination, permissions|0o700)
-	isCreated := err == nil
-	if !isCreated && !errors.Is(err, fs.ErrExist) {
+	finalMode, isOwnCopy, err := c.prepareDirectory(ctx, destination, permissions, getGroup(info))
+	if err != nil {
 		return err
 	}
 	c.directoryCount.Add(1)
-	if err := c.copyChildren(ctx, source, destination, entries); err != nil || !isCreated {
+	if err := c.copyChildren(ctx, source, destination, entries); err != nil || !isOwnCopy {
 		return err
 	}
-	if err := c.to.Chtimes(ctx, destination, time.Time{}, info.ModTime()); err != nil {
+	if err := c.to.Chtimes(ctx, destination, time.Time{}, info.ModTime()); err != nil || permissions&0o700 == 0o700 {
 		return err
 	}
-	return c.to.Chmod(ctx, destination, permissions)
+	return c.to.Chmod(ctx, destination, finalMode)
+}
+
+// prepareDirectory creates a directory unless it exists. isOwnCopy is set if it is new, or has the mode
+// of an earlier copy of a read-only source. It then has finalMode, except that its owner can fill it.
+func (c *copier) prepareDirectory(
+	ctx context.Context, destination string, permissions fs.FileMode, gid uint32,
+) (finalMode fs.FileMode, isOwnCopy bool, err error) {
+	ctx = context.WithoutCancel(ctx) // A repetition of a cancelled copy keeps the modes that it finds.
+	err = c.to.Mkdir(ctx, destination, restrictToAnyGroup(permissions)|0o700)
+	isCreated := err == nil
+	if isCreated {
+		err = keepGroup(ctx, c.to, destination, permissions, gid)
+	}
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return 0, false, err
+	}
+	existing, err := c.to.Lstat(ctx, destination)
+	if err != nil {
+		return 0, false, err
+	}
+	if !existing.IsDir() {
+		return 0, false, fmt.Errorf("%q exists with the mode %s: %w", destination, existing.Mode(), syscall.ENOTDIR)
+	}
+	if restricted := restrictToAnyGroup(permissions); restricted != permissions &&
+		!hasIntendedGroup(ctx, c.to, destination, existing, gid) {
+		permissions = restricted
+	}
+	mode := existing.Mode() &^ fs.ModeDir
+	finalMode = permissions | mode&fs.ModeSetgid
+	isOwnCopy = isCreated || permissions&0o700 != 0o700 && mode|0o700 == finalMode|0o700
+	if isOwnCopy && mode != finalMode|0o700 {
+		err = c.to.Chmod(ctx, destination, finalMode|0o700)
+	}
+	return finalMode, isOwnCopy, err
 }
 
 func (c *copier) copyChildren(ctx context.Context, source, destination string, entries []fs.DirEntry) error {

@@ -3,7 +3,6 @@ package transfer
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -19,63 +18,51 @@ import (
 // refuses names that are not UTF-8.
 type volume interface {
 	Stat(ctx context.Context, path string) (fs.FileInfo, error)
+	Lstat(ctx context.Context, path string) (fs.FileInfo, error)
 	ReadDir(ctx context.Context, path string) ([]fs.DirEntry, error)
 	Readlink(ctx context.Context, path string) (string, error)
 	GetXattr(ctx context.Context, path, name string) ([]byte, error)
-	OpenStream(ctx context.Context, path string) (io.ReadCloser, error)
+	OpenStream(ctx context.Context, path string) (fs.File, error)
 
 	Mkdir(ctx context.Context, path string, permissions fs.FileMode) error
 	Symlink(ctx context.Context, target, path string) error
 	Unlink(ctx context.Context, path string) error
+	Rename(ctx context.Context, oldPath, newPath string) error
+	Chown(ctx context.Context, path string, uid, gid int) error
 	Chmod(ctx context.Context, path string, mode fs.FileMode) error
 	Chtimes(ctx context.Context, path string, accessTime, modificationTime time.Time) error
-	// SaveFile keeps the previous contents of path if it fails.
-	SaveFile(ctx context.Context, path string, contents io.Reader, permissions fs.FileMode) (int64, error)
+	// SaveFile keeps the previous contents of file.path, or its absence, if it fails.
+	SaveFile(ctx context.Context, file savedFile, contents io.Reader) (int64, error)
+}
+
+// savedFile describes the copy of a regular file.
+type savedFile struct {
+	path             string
+	permissions      fs.FileMode
+	gid              uint32
+	modificationTime time.Time
+	// isArgument is set if the user gave path itself as the destination, and not one of its ancestors.
+	isArgument bool
+	// isStream is set if the source has no attributes. permissions then applies only to a new file.
+	isStream bool
 }
 
 type clusterVolume struct {
 	*client.Client
 }
 
-func (v clusterVolume) OpenStream(ctx context.Context, path string) (io.ReadCloser, error) {
+func (v clusterVolume) OpenStream(ctx context.Context, path string) (fs.File, error) {
 	return v.Open(ctx, path)
-}
-
-func (v clusterVolume) SaveFile(
-	ctx context.Context, path string, contents io.Reader, permissions fs.FileMode,
-) (_ int64, err error) {
-	file, err := v.OpenFile(ctx, path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, permissions)
-	isNew := err == nil
-	if errors.Is(err, fs.ErrExist) {
-		file, err = v.OpenFile(ctx, path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, permissions)
-	}
-	if err != nil {
-		return 0, err
-	}
-	defer func() {
-		if err != nil && isNew {
-			v.removeEmptyFile(context.WithoutCancel(ctx), path)
-		}
-	}()
-	defer file.Discard()
-	byteCount, err := copyStream(file, contents)
-	if err != nil {
-		return 0, err
-	}
-	return byteCount, file.Close()
-}
-
-// removeEmptyFile cleans up after a failed copy, whose file a pipeline would take for a finished one.
-func (v clusterVolume) removeEmptyFile(ctx context.Context, path string) {
-	if info, err := v.Lstat(ctx, path); err == nil && info.Mode().IsRegular() && info.Size() == 0 {
-		_ = v.Remove(ctx, path) // The caller reports the failure of the copy.
-	}
 }
 
 type localVolume struct{}
 
 func (localVolume) Stat(_ context.Context, path string) (fs.FileInfo, error) {
 	return os.Stat(path)
+}
+
+func (localVolume) Lstat(_ context.Context, path string) (fs.FileInfo, error) {
+	return os.Lstat(path)
 }
 
 func (localVolume) ReadDir(_ context.Context, path string) ([]fs.DirEntry, error) {
@@ -86,7 +73,7 @@ func (localVolume) Readlink(_ context.Context, path string) (string, error) {
 	return os.Readlink(path)
 }
 
-func (localVolume) OpenStream(_ context.Context, path string) (io.ReadCloser, error) {
+func (localVolume) OpenStream(_ context.Context, path string) (fs.File, error) {
 	return os.Open(path)
 }
 
@@ -105,6 +92,14 @@ func (localVolume) Unlink(_ context.Context, path string) error {
 	return nil
 }
 
+func (localVolume) Rename(_ context.Context, oldPath, newPath string) error {
+	return os.Rename(oldPath, newPath)
+}
+
+func (localVolume) Chown(_ context.Context, path string, uid, gid int) error {
+	return os.Chown(path, uid, gid)
+}
+
 func (localVolume) Chmod(_ context.Context, path string, mode fs.FileMode) error {
 	return os.Chmod(path, mode)
 }
@@ -113,19 +108,22 @@ func (localVolume) Chtimes(_ context.Context, path string, accessTime, modificat
 	return os.Chtimes(path, accessTime, modificationTime)
 }
 
-func (localVolume) SaveFile(
-	_ context.Context, path string, contents io.Reader, permissions fs.FileMode,
-) (int64, error) {
+func (v localVolume) SaveFile(ctx context.Context, file savedFile, contents io.Reader) (int64, error) {
+	path := file.path
 	// The rename below would replace a device such as /dev/null.
 	if existing, err := os.Stat(path); err == nil && !existing.Mode().IsRegular() {
 		return 0, fmt.Errorf("%q exists with the mode %s, and is not a regular file", path, existing.Mode())
 	}
-	temporary, err := os.CreateTemp(filepath.Dir(path), ".vulcan-get-*")
+	directory, _ := filepath.Split(path) // filepath.Dir would apply ".." before symbolic links.
+	temporary, err := os.CreateTemp(directory+".", ".vulcan-get-*")
 	if err != nil {
 		return 0, err
 	}
 	byteCount, err := copyStream(temporary, contents)
-	if err = cmp.Or(err, temporary.Chmod(permissions), temporary.Close()); err == nil {
+	err = cmp.Or(err, temporary.Chmod(restrictToAnyGroup(file.permissions)), temporary.Close(),
+		keepGroup(ctx, v, temporary.Name(), file.permissions, file.gid),
+		os.Chtimes(temporary.Name(), time.Time{}, file.modificationTime))
+	if err == nil {
 		err = os.Rename(temporary.Name(), path)
 	}
 	if err != nil {
