@@ -4,6 +4,8 @@ import (
 	"context"
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
+	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 )
 
 // Request asks for any non-empty range of a block. Destination has Length bytes.
@@ -42,13 +44,9 @@ func (c *Cache) Read(ctx context.Context, requests ...Request) error {
 // contiguous in the cache.
 func (c *Cache) Borrow(ctx context.Context, request Request) (BorrowedBytes, error) {
 	transfers := c.planTransfers([]Request{request})
-	if len(transfers) > 1 {
-		return BorrowedBytes{Data: request.Destination}, c.runTransfers(ctx, transfers)
-	}
 	owner := transfers[0].from
-	if err := owner.waitUntilLoaded(ctx); err != nil {
-		owner.release()
-		return BorrowedBytes{}, err
+	if len(transfers) > 1 || owner.waitUntilLoaded(ctx) != nil {
+		return BorrowedBytes{Data: request.Destination}, c.runTransfers(ctx, transfers)
 	}
 	c.readBytes.Add(float64(request.Length))
 	return BorrowedBytes{Data: owner.data[request.Offset-owner.Offset:][:request.Length], owner: owner}, nil
@@ -73,14 +71,35 @@ func (c *Cache) runTransfers(ctx context.Context, transfers []transfer) (err err
 	byteCount := 0
 	for _, t := range transfers {
 		if err == nil {
-			err = t.from.waitUntilLoaded(ctx)
-		}
-		if err == nil {
-			start := max(t.from.Offset, t.to.Offset)
-			byteCount += copy(t.to.Destination[start-t.to.Offset:], t.from.data[start-t.from.Offset:])
+			var count int
+			count, err = c.runTransfer(ctx, t)
+			byteCount += count
 		}
 		t.from.release()
 	}
 	c.readBytes.Add(float64(byteCount))
 	return err
+}
+
+// runTransfer copies the bytes of t, and returns their count.
+func (c *Cache) runTransfer(ctx context.Context, t transfer) (int, error) {
+	start := max(t.from.Offset, t.to.Offset)
+	destination := t.to.Destination[start-t.to.Offset:]
+	err := t.from.waitUntilLoaded(ctx)
+	if err == nil {
+		return copy(destination, t.from.data[start-t.from.Offset:]), nil
+	}
+	needed := t.from.Range
+	needed.Offset, needed.Length = start, min(t.from.End(), t.to.End())-start
+	if needed = needed.Align(); needed == t.from.Range || !fserr.Is(err, fserr.Corrupt) {
+		return 0, err
+	}
+	// The damage may be in a part of the fragment that only the read-ahead has asked for.
+	data, err := c.source.Get(block.WithoutRedirect(ctx), needed)
+	if err != nil {
+		return 0, err
+	}
+	defer bufpool.Put(data)
+	c.missBytes.Add(float64(len(data)))
+	return copy(destination, data[start-needed.Offset:]), nil
 }

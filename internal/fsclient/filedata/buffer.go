@@ -81,7 +81,7 @@ func (w *Writer) tryWriteLocked(
 	if w.err != nil {
 		return 0, w.err
 	}
-	if kind != changeNone && offset < w.content.size {
+	if offset < w.content.size {
 		w.detachLiveViewLocked() // It seals the buffers, so it precedes the choice of one.
 	}
 	chunkStart := getChunkStart(offset)

@@ -34,7 +34,10 @@ func (c *fakeCluster) updateHoldLocked(update *namespacepb.UpdateHold) error {
 		delete(c.holds, update.HoldId)
 		return nil
 	}
-	if c.files[update.Inode].versions[update.Versions[0]] == nil {
+	if len(c.files[update.Inode].versions) == 0 {
+		return fserr.New(fserr.NotFound, "inode %d", update.Inode)
+	}
+	if len(update.Versions) > 0 && c.files[update.Inode].versions[update.Versions[0]] == nil {
 		return fserr.New(fserr.NotFound, "version %d", update.Versions[0])
 	}
 	hold := &fakeHold{inode: update.Inode, versions: update.Versions, blocks: map[block.Hash]bool{}}

@@ -5,8 +5,6 @@ import (
 	"maps"
 	"slices"
 	"time"
-
-	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
 )
 
 const (
@@ -28,8 +26,8 @@ const (
 	maxChunkExtents = 128
 )
 
-// compactChunks copies small stored extents into the dirty buffers of their
-// chunks, so that each chunk's next block replaces them. It keeps logs (F4) and
+// compactChunks joins small stored extents and the dirty buffer of their
+// chunk into one block that replaces them. It keeps logs (F4) and
 // databases fast to read. It changes no byte, so a failure is harmless. The
 // caller holds operationMu.
 func (w *Writer) compactChunks(ctx context.Context) {
@@ -40,10 +38,9 @@ func (w *Writer) compactChunks(ctx context.Context) {
 	w.mu.RLock()
 	chunkStarts := slices.Collect(maps.Keys(w.buffers)) // In random order, so that each gets a turn.
 	w.mu.RUnlock()
-	ctx, cancel := context.WithTimeout(ctx, compactionTimeout)
-	defer cancel()
+	deadline := time.Now().Add(compactionTimeout)
 	for _, chunkStart := range chunkStarts[:min(len(chunkStarts), maxCompactedChunks)] {
-		if err := w.compactChunk(ctx, chunkStart, status.ExtendsBase); err != nil {
+		if err := w.compactChunk(ctx, deadline, chunkStart, status.ExtendsBase); err != nil {
 			w.store.options.Logger.Debug("skipped the merging of small extents", "inode",
 				status.Base.Inode, "offset", chunkStart, "error", err)
 			return
@@ -51,14 +48,16 @@ func (w *Writer) compactChunks(ctx context.Context) {
 	}
 }
 
-func (w *Writer) compactChunk(ctx context.Context, chunkStart int64, extendsBase bool) error {
+func (w *Writer) compactChunk(ctx context.Context, deadline time.Time, chunkStart int64, extendsBase bool) error {
 	taken, err := w.takeLayout(layoutRequest{offset: chunkStart, length: chunkSize})
 	if err != nil {
 		return err
 	}
 	defer taken.release()
 	var extents []extent
-	err = taken.visitExtents(ctx, func(next extent) bool {
+	scanCtx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	err = taken.visitExtents(scanCtx, func(next extent) bool {
 		extents = append(extents, next)
 		return true
 	})
@@ -68,11 +67,10 @@ func (w *Writer) compactChunk(ctx context.Context, chunkStart int64, extendsBase
 		}
 		extents = selectMergeableTail(extents)
 	}
-	extents = slices.DeleteFunc(extents, func(e extent) bool { return e.isInMemory })
-	if err != nil || len(extents) == 0 {
+	if err != nil || !slices.ContainsFunc(extents, func(e extent) bool { return !e.isInMemory }) {
 		return err
 	}
-	return w.rewriteExtents(ctx, extents)
+	return w.rewriteExtents(ctx, deadline, extents)
 }
 
 // selectMergeableTail returns the suffix of a chunk's extents that is worth
@@ -90,21 +88,4 @@ func selectMergeableTail(extents []extent) []extent {
 		followingBytes += next.length
 	}
 	return extents[first:]
-}
-
-// rewriteExtents writes the current bytes of extents, which are in one chunk.
-func (w *Writer) rewriteExtents(ctx context.Context, extents []extent) error {
-	start := extents[0].offset
-	data := bufpool.Get(int(extents[len(extents)-1].end() - start))
-	defer bufpool.Put(data)
-	if _, err := w.store.readRange(ctx, w, data, start); err != nil {
-		return err
-	}
-	for _, next := range extents {
-		if err := w.writeRange(ctx, data[next.offset-start:][:next.length], next.offset, changeNone); err != nil {
-			return err
-		}
-		w.store.metrics.compactedBytes.Add(float64(next.length))
-	}
-	return nil
 }

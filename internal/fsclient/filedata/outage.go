@@ -27,6 +27,12 @@ func retryDuringOutage[Result any](ctx context.Context, s *Store, call func() (R
 	}
 }
 
+// RetryDuringOutage is retryDuringOutage for the other steps of a read, write or save of an open file.
+func (s *Store) RetryDuringOutage(ctx context.Context, call func() error) error {
+	_, err := retryDuringOutage(ctx, s, func() (any, error) { return nil, call() })
+	return err
+}
+
 // putBlock is Blocks.Put, repeated during an outage, and while the cluster may still free space for data.
 func (s *Store) putBlock(hash block.Hash, data []byte, epoch ids.Epoch) error {
 	start := time.Now()

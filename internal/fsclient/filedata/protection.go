@@ -59,8 +59,9 @@ type protection struct {
 		// checkedEpoch is the last epoch in which blocks was searched for unused ones.
 		checkedEpoch ids.Epoch
 		isReleased   bool
-		// isLost is set if the version was reclaimed, which no update can undo.
-		isLost bool
+		// isLost is set if the version was reclaimed, which no update can undo. The hold then has only the
+		// blocks, because an append or a rewrite needs no base. With isInodeLost there is no hold.
+		isLost, isInodeLost bool
 	}
 }
 
@@ -111,7 +112,7 @@ func (p *protection) keepOlderPinLocked(pin epochPin) {
 	if pin == nil {
 		return
 	}
-	if !p.mu.isReleased && !p.mu.isLost && (p.mu.pin == nil || pin.Epoch() < p.mu.pin.Epoch()) {
+	if !p.mu.isReleased && !p.mu.isInodeLost && (p.mu.pin == nil || pin.Epoch() < p.mu.pin.Epoch()) {
 		p.mu.pin, pin = pin, p.mu.pin
 	}
 	if pin != nil {
@@ -171,7 +172,7 @@ func (p *protection) chooseUpdate(now time.Time) func(context.Context) error {
 	switch {
 	case p.mu.isReleased:
 		return p.releaseHold
-	case p.mu.isLost:
+	case p.mu.isInodeLost:
 		return nil
 	case p.mu.holdSession != 0 && (!p.mu.isHeld || p.mu.holdSession != session.ID()),
 		p.mu.pin != nil && p.mu.pin.Epoch() < session.Epoch() && now.Sub(p.creationTime) >= minHoldAge:
@@ -244,7 +245,9 @@ func (p *protection) recordHold(ctx context.Context) error {
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.mu.isHeld, p.mu.isLost = err == nil, isVersionLost(err)
+	if p.mu.isHeld = err == nil; isVersionLost(err) {
+		p.mu.isInodeLost, p.mu.isLost = p.mu.isLost, true
+	}
 	if err != nil {
 		p.keepOlderPinLocked(pin)
 		return err
@@ -281,7 +284,12 @@ func (p *protection) sendHold(ctx context.Context, session ids.SessionID, source
 
 // describeHold returns an update with those of sources that have minStamp.
 func (p *protection) describeHold(sources []*blockSource, minStamp ids.Epoch) *namespacepb.UpdateHold {
-	update := &namespacepb.UpdateHold{Versions: []uint64{p.version.ID}}
+	update := new(namespacepb.UpdateHold)
+	p.mu.Lock()
+	if !p.mu.isLost {
+		update.Versions = []uint64{p.version.ID}
+	}
+	p.mu.Unlock()
 	for _, source := range sources {
 		if stamp := source.stamp.Load(); stamp >= uint64(minStamp) {
 			update.AddBlocks = append(update.AddBlocks, &namespacepb.StampedBlock{Hash: source.hash[:], Stamp: stamp})

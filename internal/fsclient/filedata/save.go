@@ -263,6 +263,9 @@ func (p *commitPlan) commitAppend(ctx context.Context) (*namespacepb.InodeState,
 			appended = append(appended, next.clip(origin, p.size))
 		}
 	}
+	if len(merged) > namespacepb.MaxCommitExtents {
+		merged = nil // They change no byte.
+	}
 	commit := &namespacepb.Commit{
 		Mode: namespacepb.CommitMode_COMMIT_MODE_APPEND, BaseVersion: p.base.ID, Size: uint64(p.size - origin),
 	}

@@ -47,26 +47,38 @@ func (w *Writer) recordWrittenBytes(ctx context.Context, byteCount int) {
 // holds operationMu.
 func (w *Writer) trimOverlay(ctx context.Context) {
 	w.untrimmedBytes = 0
-	for _, next := range w.listTrimmableExtents() {
-		rewriteCtx, cancel := context.WithTimeout(ctx, trimTimeout)
-		err := w.rewriteExtents(rewriteCtx, []extent{next})
-		cancel()
-		if err != nil {
+	for extents := w.listTrimmableExtents(); len(extents) > 0; {
+		count := 1
+		for count < len(extents) && extents[count].end() <= getChunkStart(extents[0].offset)+chunkSize {
+			count++
+		}
+		if err := w.rewriteExtents(ctx, time.Now().Add(trimTimeout), extents[:count]); err != nil {
 			w.logTrimFailure(err)
 			return
 		}
+		extents = extents[count:]
 	}
 }
 
 func (w *Writer) listTrimmableExtents() []extent {
 	w.mu.RLock()
 	defer w.mu.RUnlock()
-	extents, usedBytes := w.content.overlay.listExtents(0, w.content.size), make(map[*blockSource]int64)
+	extents := slices.DeleteFunc(w.content.overlay.listExtents(0, w.content.size), func(e extent) bool {
+		return e.source == nil
+	})
+	// Each call of CopyRange has its own source for a block. A block in memory has no hash yet.
+	getKey := func(source *blockSource) any {
+		if source.data != nil {
+			return source
+		}
+		return source.hash
+	}
+	usedBytes := make(map[any]int64)
 	for _, next := range extents {
-		usedBytes[next.source] += next.length
+		usedBytes[getKey(next.source)] += next.length
 	}
 	return slices.DeleteFunc(extents, func(e extent) bool {
-		return e.source == nil || !isMostlyUnused(e.source, usedBytes[e.source])
+		return !isMostlyUnused(e.source, usedBytes[getKey(e.source)])
 	})
 }
 
@@ -123,13 +135,14 @@ func (w *Writer) listCutChunks() []int64 {
 // trimChunk rewrites the slices of mostly unused blocks in one chunk, and reports
 // whether there were any.
 func (w *Writer) trimChunk(ctx context.Context, chunkStart int64) (isTrimmed bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, trimTimeout)
+	deadline := time.Now().Add(trimTimeout)
+	scanCtx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	// A block that was appended or shared can straddle two chunks.
 	start, chunkEnd := max(chunkStart-chunkSize, 0), chunkStart+chunkSize
 	var extents []extent
 	usedBytes := make(map[block.Hash]int64)
-	_, err = scanExtents(ctx, w, start, func(next extent) bool {
+	_, err = scanExtents(scanCtx, w, start, func(next extent) bool {
 		if !next.isInMemory {
 			usedBytes[next.source.hash] += next.length
 			if next.offset < chunkEnd && next.end() > chunkStart {
@@ -144,7 +157,7 @@ func (w *Writer) trimChunk(ctx context.Context, chunkStart int64) (isTrimmed boo
 	if err != nil || len(extents) == 0 {
 		return false, err
 	}
-	return true, w.rewriteExtents(ctx, extents)
+	return true, w.rewriteExtents(ctx, deadline, extents)
 }
 
 // TrimLastBlock frees the rest of the block that a truncation without a working

@@ -212,15 +212,10 @@ type changeKind int
 const (
 	changePositional changeKind = iota
 	changeAppend
-	// changeNone rewrites bytes with their current values.
-	changeNone
 )
 
 // recordChangeLocked marks the writer as dirty. Call it before any change of the bytes from offset on.
 func (w *Writer) recordChangeLocked(offset int64, kind changeKind) {
-	if kind == changeNone {
-		return
-	}
 	if offset < w.content.size {
 		w.detachLiveViewLocked()
 	}
