@@ -137,7 +137,9 @@ type OpenSessionRequest struct {
 	// ClusterMap.GetIncarnation of the caller's map. Another one gives Conflict.
 	Incarnation string `protobuf:"bytes,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Set by the leader: the SessionRecord.owner.
-	Owner         string `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
+	Owner string `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
+	// The highest format version that the client supports. Releases before 0.5.0 send 0.
+	NewestFormat  uint32 `protobuf:"varint,5,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -198,6 +200,13 @@ func (x *OpenSessionRequest) GetOwner() string {
 		return x.Owner
 	}
 	return ""
+}
+
+func (x *OpenSessionRequest) GetNewestFormat() uint32 {
+	if x != nil {
+		return x.NewestFormat
+	}
+	return 0
 }
 
 type OpenSessionResponse struct {
@@ -1884,12 +1893,13 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\flinearizable\x18\x02 \x01(\bR\flinearizable\x12)\n" +
 	"\x10wait_nanoseconds\x18\x03 \x01(\x03R\x0fwaitNanoseconds\">\n" +
 	"\x0eGetMapResponse\x12,\n" +
-	"\x03map\x18\x01 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\"v\n" +
+	"\x03map\x18\x01 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\"\x9b\x01\n" +
 	"\x12OpenSessionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\tR\vincarnation\x12\x14\n" +
-	"\x05owner\x18\x04 \x01(\tR\x05owner\"\x84\x01\n" +
+	"\x05owner\x18\x04 \x01(\tR\x05owner\x12#\n" +
+	"\rnewest_format\x18\x05 \x01(\rR\fnewestFormat\"\x84\x01\n" +
 	"\x13OpenSessionResponse\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x14\n" +

@@ -65,6 +65,7 @@ func (m *OpenSessionRequest) CloneVT() *OpenSessionRequest {
 	r.Nonce = m.Nonce
 	r.Incarnation = m.Incarnation
 	r.Owner = m.Owner
+	r.NewestFormat = m.NewestFormat
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -639,6 +640,9 @@ func (this *OpenSessionRequest) EqualVT(that *OpenSessionRequest) bool {
 		return false
 	}
 	if this.Owner != that.Owner {
+		return false
+	}
+	if this.NewestFormat != that.NewestFormat {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1545,6 +1549,11 @@ func (m *OpenSessionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NewestFormat != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewestFormat))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Owner) > 0 {
 		i -= len(m.Owner)
@@ -3081,6 +3090,9 @@ func (m *OpenSessionRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.NewestFormat != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NewestFormat))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4011,6 +4023,25 @@ func (m *OpenSessionRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Owner = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewestFormat", wireType)
+			}
+			m.NewestFormat = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NewestFormat |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -432,7 +432,9 @@ type SessionRecord struct {
 	Nonce   uint64                 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	IsEnded bool                   `protobuf:"varint,4,opt,name=is_ended,json=isEnded,proto3" json:"is_ended,omitempty"`
 	// The name and scope of the certificate that opened the session. Empty if it has no scope.
-	Owner         string `protobuf:"bytes,5,opt,name=owner,proto3" json:"owner,omitempty"`
+	Owner string `protobuf:"bytes,5,opt,name=owner,proto3" json:"owner,omitempty"`
+	// From format 3: OpenSessionRequest.newest_format.
+	NewestFormat  uint32 `protobuf:"varint,6,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -502,6 +504,13 @@ func (x *SessionRecord) GetOwner() string {
 	return ""
 }
 
+func (x *SessionRecord) GetNewestFormat() uint32 {
+	if x != nil {
+		return x.NewestFormat
+	}
+	return 0
+}
+
 var File_controlpb_state_proto protoreflect.FileDescriptor
 
 const file_controlpb_state_proto_rawDesc = "" +
@@ -533,13 +542,14 @@ const file_controlpb_state_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\ahorizon\x18\x04 \x01(\x04R\ahorizon\x12-\n" +
 	"\x05cycle\x18\x05 \x01(\v2\x17.vulcan.control.GCCycleR\x05cycle\x12%\n" +
-	"\x0eadoption_epoch\x18\x06 \x01(\x04R\radoptionEpoch\"z\n" +
+	"\x0eadoption_epoch\x18\x06 \x01(\x04R\radoptionEpoch\"\x9f\x01\n" +
 	"\rSessionRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12\x19\n" +
 	"\bis_ended\x18\x04 \x01(\bR\aisEnded\x12\x14\n" +
-	"\x05owner\x18\x05 \x01(\tR\x05ownerB:Z8github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpbb\x06proto3"
+	"\x05owner\x18\x05 \x01(\tR\x05owner\x12#\n" +
+	"\rnewest_format\x18\x06 \x01(\rR\fnewestFormatB:Z8github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpbb\x06proto3"
 
 var (
 	file_controlpb_state_proto_rawDescOnce sync.Once

@@ -200,6 +200,7 @@ func (m *SessionRecord) CloneVT() *SessionRecord {
 	r.Nonce = m.Nonce
 	r.IsEnded = m.IsEnded
 	r.Owner = m.Owner
+	r.NewestFormat = m.NewestFormat
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -573,6 +574,9 @@ func (this *SessionRecord) EqualVT(that *SessionRecord) bool {
 		return false
 	}
 	if this.Owner != that.Owner {
+		return false
+	}
+	if this.NewestFormat != that.NewestFormat {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1002,6 +1006,11 @@ func (m *SessionRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NewestFormat != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewestFormat))
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.Owner) > 0 {
 		i -= len(m.Owner)
 		copy(dAtA[i:], m.Owner)
@@ -1252,6 +1261,9 @@ func (m *SessionRecord) SizeVT() (n int) {
 	l = len(m.Owner)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NewestFormat != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NewestFormat))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2233,6 +2245,25 @@ func (m *SessionRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Owner = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewestFormat", wireType)
+			}
+			m.NewestFormat = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NewestFormat |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -150,7 +150,7 @@ type Attributes struct {
 	// Reads do not change it.
 	AtimeNs int64 `protobuf:"fixed64,7,opt,name=atime_ns,json=atimeNs,proto3" json:"atime_ns,omitempty"`
 	MtimeNs int64 `protobuf:"fixed64,8,opt,name=mtime_ns,json=mtimeNs,proto3" json:"mtime_ns,omitempty"`
-	// Increases with every change of the inode, so it orders two Attributes.
+	// Increases with every change of the inode, unless a wrong clock has put it into the future.
 	CtimeNs int64  `protobuf:"fixed64,9,opt,name=ctime_ns,json=ctimeNs,proto3" json:"ctime_ns,omitempty"`
 	Device  uint32 `protobuf:"varint,10,opt,name=device,proto3" json:"device,omitempty"`
 	// size minus holes, for st_blocks.
@@ -173,9 +173,15 @@ type Attributes struct {
 	Partitions []uint64 `protobuf:"varint,50,rep,packed,name=partitions,proto3" json:"partitions,omitempty"`
 	// Partitions only: the split directory. A partition has a copy of its mode, owner,
 	// ACLs and project. Its mtime is 0 until one of its entries changes.
-	PartitionOf   uint64 `protobuf:"varint,51,opt,name=partition_of,json=partitionOf,proto3" json:"partition_of,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PartitionOf uint64 `protobuf:"varint,51,opt,name=partition_of,json=partitionOf,proto3" json:"partition_of,omitempty"`
+	// From format 3: increases with every change of ctime_ns, so it orders two Attributes without a clock.
+	ChangeCount uint64 `protobuf:"varint,52,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
+	// From format 3, split directories and partitions only: the number of changes of entries, modulo 2^16.
+	EntryChangeCount uint32 `protobuf:"varint,53,opt,name=entry_change_count,json=entryChangeCount,proto3" json:"entry_change_count,omitempty"`
+	// GetSplitDirectory only: the sum of the change_count of the partitions. It is not stored.
+	PartitionChangeCount uint64 `protobuf:"varint,54,opt,name=partition_change_count,json=partitionChangeCount,proto3" json:"partition_change_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Attributes) Reset() {
@@ -337,6 +343,27 @@ func (x *Attributes) GetPartitions() []uint64 {
 func (x *Attributes) GetPartitionOf() uint64 {
 	if x != nil {
 		return x.PartitionOf
+	}
+	return 0
+}
+
+func (x *Attributes) GetChangeCount() uint64 {
+	if x != nil {
+		return x.ChangeCount
+	}
+	return 0
+}
+
+func (x *Attributes) GetEntryChangeCount() uint32 {
+	if x != nil {
+		return x.EntryChangeCount
+	}
+	return 0
+}
+
+func (x *Attributes) GetPartitionChangeCount() uint64 {
+	if x != nil {
+		return x.PartitionChangeCount
 	}
 	return 0
 }
@@ -1210,7 +1237,7 @@ var File_namespacepb_types_proto protoreflect.FileDescriptor
 
 const file_namespacepb_types_proto_rawDesc = "" +
 	"\n" +
-	"\x17namespacepb/types.proto\x12\x10vulcan.namespace\"\xbd\x04\n" +
+	"\x17namespacepb/types.proto\x12\x10vulcan.namespace\"\xc4\x05\n" +
 	"\n" +
 	"Attributes\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x12\n" +
@@ -1238,7 +1265,10 @@ const file_namespacepb_types_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x182 \x03(\x04R\n" +
 	"partitions\x12!\n" +
-	"\fpartition_of\x183 \x01(\x04R\vpartitionOf\"\xa8\x01\n" +
+	"\fpartition_of\x183 \x01(\x04R\vpartitionOf\x12!\n" +
+	"\fchange_count\x184 \x01(\x04R\vchangeCount\x12,\n" +
+	"\x12entry_change_count\x185 \x01(\rR\x10entryChangeCount\x124\n" +
+	"\x16partition_change_count\x186 \x01(\x04R\x14partitionChangeCount\"\xa8\x01\n" +
 	"\x06Extent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x04R\x06length\x12\x12\n" +

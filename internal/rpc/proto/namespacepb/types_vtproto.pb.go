@@ -41,6 +41,9 @@ func (m *Attributes) CloneVT() *Attributes {
 	r.WasLockedExclusively = m.WasLockedExclusively
 	r.HasPendingSave = m.HasPendingSave
 	r.PartitionOf = m.PartitionOf
+	r.ChangeCount = m.ChangeCount
+	r.EntryChangeCount = m.EntryChangeCount
+	r.PartitionChangeCount = m.PartitionChangeCount
 	if rhs := m.AccessAcl; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -410,6 +413,15 @@ func (this *Attributes) EqualVT(that *Attributes) bool {
 		}
 	}
 	if this.PartitionOf != that.PartitionOf {
+		return false
+	}
+	if this.ChangeCount != that.ChangeCount {
+		return false
+	}
+	if this.EntryChangeCount != that.EntryChangeCount {
+		return false
+	}
+	if this.PartitionChangeCount != that.PartitionChangeCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -815,6 +827,27 @@ func (m *Attributes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PartitionChangeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartitionChangeCount))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.EntryChangeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EntryChangeCount))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.ChangeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeCount))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.PartitionOf != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartitionOf))
@@ -1760,6 +1793,15 @@ func (m *Attributes) SizeVT() (n int) {
 	if m.PartitionOf != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PartitionOf))
 	}
+	if m.ChangeCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ChangeCount))
+	}
+	if m.EntryChangeCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EntryChangeCount))
+	}
+	if m.PartitionChangeCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PartitionChangeCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2501,6 +2543,63 @@ func (m *Attributes) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PartitionOf |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeCount", wireType)
+			}
+			m.ChangeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 53:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EntryChangeCount", wireType)
+			}
+			m.EntryChangeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EntryChangeCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 54:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartitionChangeCount", wireType)
+			}
+			m.PartitionChangeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PartitionChangeCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
