@@ -10,17 +10,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
@@ -172,23 +169,6 @@ func (host *Host) recoverNode() (err error) {
 		Random:                rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}, (*environment)(host), logState, host.store.ReadAppliedState)
 	return cmp.Or(host.store.Err(), err)
-}
-
-// readFingerprint returns the inode number and ctime of a marker file that is
-// never modified. No copy of the directory can preserve both.
-func readFingerprint(fileSystem vfs.FS, directory string) (string, error) {
-	file, err := fileSystem.OpenReadWrite(fileSystem.PathJoin(directory, "marker"), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return "", err
-	}
-	info, err := file.Stat()
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return "", err
-	}
-	if stat, ok := info.Sys().(*syscall.Stat_t); ok {
-		return fmt.Sprintf("%d:%d", stat.Ino, stat.Ctim.Nano()), nil
-	}
-	return "", nil
 }
 
 func (host *Host) finishRound() (effects roundEffects) {

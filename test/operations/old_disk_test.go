@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
@@ -53,9 +54,25 @@ func (f fixture) waitUntilStatusContains(text string) {
 	})
 }
 
+// hideRestore gives the log of node the consistent file times that it has in a disk image.
+func (f fixture) hideRestore(node localcluster.Node) {
+	path := filepath.Join(f.GetDataDirectory(node), "raft", "segment-0.log")
+	require.NoError(f.t, unix.Utimes(path, nil))
+}
+
+func (f fixture) deleteHighWaterMark(node localcluster.Node) {
+	require.NoError(f.t, os.Remove(f.getStatePath(node, ".high-water-mark")))
+}
+
 func TestDirectoryRestoredInPlaceWaitsForTheNewerDisk(t *testing.T) {
+	t.Run("disk image", func(t *testing.T) { checkWaitForNewerDisk(t, fixture.hideRestore) })
+	t.Run("all files of the machine", func(t *testing.T) { checkWaitForNewerDisk(t, fixture.deleteHighWaterMark) })
+}
+
+func checkWaitForNewerDisk(t *testing.T, removeEvidence func(fixture, localcluster.Node)) {
 	f := startFixture(t, 3)
 	nodes := f.loseSavesOnOneDisk()
+	removeEvidence(f, nodes[1])
 	f.startNodes(nodes[1:])
 	f.waitUntilStatusContains("old or copied data directory, and waits for the disks of " + nodes[0].Address + ";")
 	f.startNodes(nodes[:1])
@@ -89,7 +106,8 @@ func TestGroupsContinueFromTheLastDisk(t *testing.T) {
 func TestRollbackOfAWholeMachineStopsGCAndIsNamed(t *testing.T) {
 	f := startFixture(t, 3)
 	nodes := f.loseSavesOnOneDisk()
-	require.NoError(t, os.Remove(f.getStatePath(nodes[1], ".high-water-mark")))
+	f.hideRestore(nodes[1])
+	f.deleteHighWaterMark(nodes[1])
 	f.startNodes(nodes[1:])
 	f.waitUntilStatusContains("GC waits for the metadata nodes at " + nodes[0].Address)
 	_, err := f.Connect(t).ReadFile(t.Context(), "/after/0")

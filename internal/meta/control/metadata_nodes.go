@@ -8,6 +8,8 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
 
+const minMetadataNodeCount = 3
+
 func (l *leader) receiveMetadataHeartbeat(
 	ctx context.Context, request *controlpb.MetadataHeartbeatRequest,
 ) (*controlpb.GetMapResponse, error) {
@@ -125,6 +127,12 @@ func (e *mapEditor) setMetadataState(
 				"group %d has no leader, and node %q may hold its last copy; restart the group's nodes",
 				id, request.Name)
 		}
+	}
+	if request.State == stateRemoved && node.State == stateActive && otherActiveCount < minMetadataNodeCount &&
+		int(node.Id) <= len(current.isMetadataUp) && current.isMetadataUp[node.Id-1] {
+		return fserr.New(fserr.Invalid,
+			"removing the running node %q would leave %d metadata nodes, expected at least %d; add a node first",
+			request.Name, otherActiveCount, minMetadataNodeCount)
 	}
 	if err := checkStateChange(request, node.State, current.isMetadataDrained(node.Id), otherActiveCount); err != nil ||
 		node.State == request.State {

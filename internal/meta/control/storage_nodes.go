@@ -39,6 +39,9 @@ func (l *leader) registerStorage(
 	}
 	var id uint32
 	err := l.editMap(ctx, func(editor *mapEditor) (err error) {
+		if err := l.nodes.checkStorageMove(editor.next, request, l.getElapsed()); err != nil {
+			return err
+		}
 		if id, err = editor.registerStorage(request); err == nil {
 			l.nodes.recordStart(id, l.getElapsed())
 		}

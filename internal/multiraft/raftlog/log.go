@@ -68,7 +68,8 @@ func Open(fileSystem vfs.FS, directory string, segmentBytes int64) (*Log, *State
 	return log, state, nil
 }
 
-func getSegmentPath(fileSystem vfs.FS, directory string, index int) string {
+// GetSegmentPath returns the path of segment 0 or 1.
+func GetSegmentPath(fileSystem vfs.FS, directory string, index int) string {
 	return fileSystem.PathJoin(directory, fmt.Sprintf("segment-%d.log", index))
 }
 
@@ -76,7 +77,7 @@ func (log *Log) open(fileSystem vfs.FS, directory string, segmentBytes int64) (*
 	parsed := [2]*parsedSegment{{}, {}}
 	var missingIndexes []int
 	for index := range parsed {
-		segment, err := log.segments[index].open(fileSystem, getSegmentPath(fileSystem, directory, index), 0)
+		segment, err := log.segments[index].open(fileSystem, GetSegmentPath(fileSystem, directory, index), 0)
 		if errors.Is(err, fs.ErrNotExist) {
 			missingIndexes = append(missingIndexes, index)
 		} else if parsed[index] = segment; err != nil {
@@ -87,7 +88,7 @@ func (log *Log) open(fileSystem vfs.FS, directory string, segmentBytes int64) (*
 		if len(parsed[1-index].frames) > 0 {
 			return nil, newCorruptionError("segment %d is missing", index)
 		}
-		path := getSegmentPath(fileSystem, directory, index)
+		path := GetSegmentPath(fileSystem, directory, index)
 		err := createSegment(fileSystem, path, segmentBytes)
 		if err == nil {
 			parsed[index], err = log.segments[index].open(fileSystem, path, segmentHeaderBytes)

@@ -61,7 +61,7 @@ func (log *testLog) recoverTerms() map[uint64]uint64 {
 }
 
 func (log *testLog) overwrite(segmentIndex int, offset int64, data ...byte) {
-	file, err := log.files.OpenReadWrite(getSegmentPath(log.files, "/", segmentIndex), vfs.WriteCategoryUnspecified)
+	file, err := log.files.OpenReadWrite(GetSegmentPath(log.files, "/", segmentIndex), vfs.WriteCategoryUnspecified)
 	require.NoError(log.t, err)
 	_, err = file.WriteAt(data, offset)
 	require.NoError(log.t, err)
@@ -130,7 +130,7 @@ func TestMissingSegmentIsRefused(t *testing.T) {
 		log := openTestLog(t)
 		log.appendRecord(makeRecord(1, 1, 1), false)
 		log.appendRecord(makeRecord(1, 2, 2), true)
-		require.NoError(t, log.files.Remove(getSegmentPath(log.files, "/", removedIndex)))
+		require.NoError(t, log.files.Remove(GetSegmentPath(log.files, "/", removedIndex)))
 		_, _, err := Open(log.files, "/", testSegmentBytes)
 		fserrtest.RequireKind(t, err, fserr.Corrupt)
 	}

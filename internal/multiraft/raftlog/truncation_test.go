@@ -13,7 +13,7 @@ import (
 
 // requireTruncationsRefused cuts the first segment at every multiple of 256 bytes.
 func (log *testLog) requireTruncationsRefused() {
-	path := getSegmentPath(log.files, "/", 0)
+	path := GetSegmentPath(log.files, "/", 0)
 	file, err := log.files.Open(path)
 	require.NoError(log.t, err)
 	contents, err := io.ReadAll(file)

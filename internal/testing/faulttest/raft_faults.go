@@ -37,13 +37,13 @@ func (s *session) startNodes(nodes []testbed.Node) (err error) {
 // restartWithoutCommits lets the witness and the damaged nodes commit alone, and kills them. It starts only
 // the latter again, after damageDisks has removed those commits. They and the lagging nodes are a
 // majority that lacks the commits, and must not elect a leader (N6).
-func (s *session) restartWithoutCommits(split metadataSplit, damageDisks func([]testbed.Node) error) error {
+func (s *session) restartWithoutCommits(split metadataSplit, damageDisks func(metadataSplit) error) error {
 	return runSteps(
 		func() error { return s.WaitUntilSucceeds(s.ctx, "status") },
 		func() error { return s.Partition(split.lagging) },
 		func() error { return testbed.Sleep(s.ctx, 4*time.Second) },
 		func() error { return s.Kill(slices.Concat(split.damaged, split.witness)) },
-		func() error { return damageDisks(split.damaged) },
+		func() error { return damageDisks(split) },
 		s.Heal,
 		func() error { return s.startNodes(split.damaged) },
 		func() error { return testbed.Sleep(s.ctx, 4*time.Second) },
@@ -51,7 +51,7 @@ func (s *session) restartWithoutCommits(split metadataSplit, damageDisks func([]
 }
 
 // restartFromCopies is restartWithoutCommits, with copies of the disks for restoreDisks.
-func (s *session) restartFromCopies(restoreDisks func([]testbed.Node) error) error {
+func (s *session) restartFromCopies(restoreDisks func(metadataSplit) error) error {
 	split := s.chooseMetadataSplit()
 	return runSteps(
 		func() error { return s.Kill(split.damaged) },
@@ -63,32 +63,49 @@ func (s *session) restartFromCopies(restoreDisks func([]testbed.Node) error) err
 
 // formStaleMajority uses old or empty disks.
 func (s *session) formStaleMajority() error {
-	return s.restartFromCopies(func(nodes []testbed.Node) error {
-		if err := s.RestoreDisks(nodes); err != nil || s.random.IntN(2) == 0 {
+	return s.restartFromCopies(func(split metadataSplit) error {
+		if err := s.RestoreDisks(split.damaged); err != nil || s.random.IntN(2) == 0 {
 			return err
 		}
-		return s.EraseDisks(nodes)
+		return s.EraseDisks(split.damaged)
 	})
 }
 
-// formRestoredMajority restores files in place. The nodes run alone and restart, which must not mask that.
+// runWithoutWitness gives the other nodes time for elections and GC cycles, and kills the damaged
+// ones again. The lagging nodes restart, because the partition has stalled their connections.
+func (s *session) runWithoutWitness(split metadataSplit) error {
+	return runSteps(
+		func() error { return s.Kill(split.lagging) },
+		s.Heal,
+		func() error { return s.startNodes(slices.Concat(split.damaged, split.lagging)) },
+		func() error { return testbed.Sleep(s.ctx, 4*time.Second) },
+		func() error { return s.Kill(split.damaged) },
+	)
+}
+
+// formRestoredMajority restores files in place. No lagging node has seen their newer state.
 func (s *session) formRestoredMajority() error {
-	return s.restartFromCopies(func(nodes []testbed.Node) error {
-		return runSteps(
-			func() error { return s.RestoreRaftFiles(nodes) },
-			func() error { return s.startNodes(nodes) },
-			func() error { return s.sleepUpTo(2 * time.Second) },
-			func() error { return s.Kill(nodes) },
-		)
-	})
+	split := s.chooseMetadataSplit()
+	return runSteps(
+		func() error { return s.WaitUntilSucceeds(s.ctx, "status") },
+		func() error { return s.Kill(slices.Concat(split.lagging, split.damaged)) },
+		func() error { return s.CopyDisks(split.damaged) },
+		func() error { return s.startNodes(split.damaged) },
+		s.sleepPastCallTimeout,
+		func() error { return s.Kill(slices.Concat(split.damaged, split.witness)) },
+		func() error { return s.RestoreRaftFiles(split.damaged) },
+		func() error { return s.runWithoutWitness(split) },
+	)
 }
 
 func (s *session) formDamagedMajority() error {
-	return s.restartWithoutCommits(s.chooseMetadataSplit(), s.DamageLastRaftRecords)
+	return s.restartWithoutCommits(s.chooseMetadataSplit(), func(split metadataSplit) error {
+		return errors.Join(s.DamageLastRaftRecords(split.damaged), s.runWithoutWitness(split))
+	})
 }
 
 func (s *session) formTruncatedMajority() error {
-	return s.restartWithoutCommits(s.chooseMetadataSplit(), func(nodes []testbed.Node) error {
-		return s.TruncateRaftLogs(nodes, s.random)
+	return s.restartWithoutCommits(s.chooseMetadataSplit(), func(split metadataSplit) error {
+		return s.TruncateRaftLogs(split.damaged, s.random)
 	})
 }

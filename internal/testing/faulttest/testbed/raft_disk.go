@@ -31,7 +31,7 @@ func (t *Testbed) DamageLastRaftRecords(nodes []Node) error {
 	t.logger.Info("damage the last Raft records", "nodes", listNames(nodes))
 	return forEach(nodes, func(node Node) error {
 		return errors.Join(flipLastRaftBit(filepath.Join(t.GetDataDirectory(node), "raft")),
-			os.Remove(strings.TrimSuffix(t.GetConfigPath(node), ".toml")+".high-water-mark"))
+			os.RemoveAll(strings.TrimSuffix(t.GetConfigPath(node), ".toml")+".high-water-mark"))
 	})
 }
 

@@ -1,0 +1,34 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
+)
+
+func TestCopiedStorageDiskDoesNotReplaceItsRunningOriginal(t *testing.T) {
+	clusterMap := &controlpb.ClusterMap{
+		StorageNodes: []*controlpb.StorageNode{{Id: 1, Name: "storage0", Address: "a:1", DiskId: "disk"}},
+	}
+	nodes := newNodeTracker(time.Minute)
+	nodes.recordStorage(1, nil, time.Hour)
+	request := &controlpb.RegisterStorageRequest{Name: "storage0", Address: "a:1", DiskId: "disk"}
+	require.NoError(t, nodes.checkStorageMove(clusterMap, request, time.Hour), "a restart")
+	request.Address = "b:1"
+	require.ErrorContains(t, nodes.checkStorageMove(clusterMap, request, time.Hour), "once it has stopped at a:1")
+	require.NoError(t, nodes.checkStorageMove(clusterMap, request, time.Hour+time.Minute), "a move")
+}
+
+func TestForcedRemovalLeavesThreeRunningMetadataNodes(t *testing.T) {
+	clusterMap := &controlpb.ClusterMap{Metadata: controlpb.NewMetadataLayout([]string{"a:1", "b:1", "c:1"}, 1, 3)}
+	current := health{
+		clusterMap: clusterMap, isMetadataUp: []bool{true, true, false}, groups: []*controlpb.GroupReport{{}, {}},
+	}
+	editor := newMapEditor(clusterMap)
+	removal := &controlpb.SetNodeStateRequest{State: stateRemoved, Force: true}
+	require.ErrorContains(t, editor.setMetadataState(editor.next.Metadata.Nodes[0], removal, current), "at least 3")
+	require.NoError(t, editor.setMetadataState(editor.next.Metadata.Nodes[2], removal, current), "a dead node")
+}
