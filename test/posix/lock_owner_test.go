@@ -19,6 +19,7 @@ func TestLockOwners(t *testing.T) {
 		testFormerFlockHolderKeepsItsVersion,
 		testDescriptionLockMovesNoOtherDescriptor,
 		testUnlockSavesTheSecondDescriptor,
+		testCloseOfAFlockSavesTheSecondDescriptor,
 		testProcessLockCoversTheSecondDescriptor,
 		testOpenUnderAProcessLockSeesItsWrites,
 		testLockThroughAReaderKeepsExclusiveRanges,
@@ -99,6 +100,15 @@ func testUnlockSavesTheSecondDescriptor(t *testing.T, f fixture) {
 			require.Equal(t, "AAAA", loadFile(t, b), "flags %#o, usesFlock %t", flags, usesFlock)
 		}
 	}
+}
+
+func testCloseOfAFlockSavesTheSecondDescriptor(t *testing.T, f fixture) {
+	a, b := f.getPaths("file")
+	lock := openFile(t, a, os.O_RDONLY|os.O_CREATE)
+	require.NoError(t, tryFlock(lock, unix.LOCK_EX))
+	writeString(t, openFile(t, a, os.O_WRONLY), "AAAA")
+	require.NoError(t, lock.Close())
+	require.Equal(t, "AAAA", loadFile(t, b))
 }
 
 func testProcessLockCoversTheSecondDescriptor(t *testing.T, f fixture) {

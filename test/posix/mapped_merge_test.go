@@ -18,6 +18,7 @@ func TestMappedMerges(t *testing.T) {
 		testStoreMergesWithAWriteToItsPage,
 		testMappedCountersInOnePageLoseNoIncrement,
 		testFlockMovesAMapping,
+		testFlockMixesNoVersionIntoDirtyPages,
 	)
 }
 
@@ -102,4 +103,15 @@ func testFlockMovesAMapping(t *testing.T, f fixture) {
 		require.NoError(t, tryFlock(files[index], unix.LOCK_UN))
 	}
 	require.Equal(t, "5", loadFile(t, a))
+}
+
+func testFlockMixesNoVersionIntoDirtyPages(t *testing.T, f fixture) {
+	a, b := f.getPaths("file")
+	saveFile(t, a, "0000")
+	file := openFile(t, a, os.O_RDWR)
+	copy(mapFile(t, file, 4, unix.PROT_READ|unix.PROT_WRITE), "A00A")
+	saveFile(t, b, "BBBB")
+	require.NoError(t, tryFlock(file, unix.LOCK_EX))
+	require.NoError(t, file.Sync())
+	require.Equal(t, "A00A", loadFile(t, b))
 }

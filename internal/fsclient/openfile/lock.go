@@ -6,12 +6,17 @@ import (
 	"errors"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
+
+// cancelledLockTimeout is how long a lock call of the Go API waits for the shard after its context has ended. It then
+// continues in the background, and undoes any grant.
+const cancelledLockTimeout = time.Second
 
 // LockRequest takes, converts or releases a lock.
 type LockRequest struct {
@@ -28,6 +33,25 @@ type LockRequest struct {
 
 // SetLock takes, converts or releases the lock that request describes (F6).
 func (h *Handle) SetLock(ctx context.Context, request LockRequest) error {
+	if h.file.table.cache != nil {
+		return h.runLockCall(ctx, request)
+	}
+	result := make(chan error, 1)
+	go func() { result <- h.runLockCall(ctx, request) }()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(cancelledLockTimeout):
+		return syscall.EINTR
+	}
+}
+
+func (h *Handle) runLockCall(ctx context.Context, request LockRequest) error {
 	h.hasRequestedLock.Store(true)
 	h.recordUser(request.Thread)
 	call := h.beginLockCall(ctx, request)

@@ -3,6 +3,7 @@ package openfile
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync/atomic"
 	"syscall"
 
@@ -103,6 +104,9 @@ func (c *lockCall) takeLock(ctx context.Context) error {
 			return nil
 		}
 		err = cmp.Or(c.undoGrant(context.WithoutCancel(ctx)), err)
+		if !evaluate(f, func() bool { return slices.Contains(f.handles, h) }) {
+			f.table.lockHolders.removeHandle(h) // The Go API has closed h after the end of ctx.
+		}
 	}
 	if c.setMovableHandles(); evaluate(f, func() bool { return c.wasMoved }) {
 		return syscall.ESTALE

@@ -102,10 +102,31 @@ func (h *Handle) saveWritesOfHolder(ctx context.Context, held *heldLock, process
 	return f.saveSQLiteJournal(ctx, held)
 }
 
+// listCopiesUnderDescriptionLock returns the working copies of the file that the process of thread has written,
+// if h has an exclusive lock that its Close will end. It adds no references.
+func (h *Handle) listCopiesUnderDescriptionLock(thread procfs.ThreadID) []*workingCopy {
+	f, process := h.file, procfs.FindProcess(thread)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, held := range f.locks {
+		if held.handle == h && held.process == 0 && len(held.exclusive) > 0 {
+			return slices.DeleteFunc(slices.Clone(f.copies), func(w *workingCopy) bool {
+				return w == h.copy || !w.wasWrittenByLocked(process)
+			})
+		}
+	}
+	return nil
+}
+
 // refreshLockedWriter moves the working copies of h and of its mappings to the newest version after a grant in session.
 func (h *Handle) refreshLockedWriter(ctx context.Context, session ids.SessionID, isRangeLock bool) error {
 	f := h.file
 	defer f.SynchronizeViews(ctx)
+	// Stores in dirty pages must be merged with another writer's version like any unsaved change, or not at all.
+	if mapped := evaluate(f, func() *workingCopy { return h.view.mapping.copy }); mapped != nil &&
+		!evaluate(f, mapped.hasNewestBaseLocked) {
+		mapped.writeBackMappings()
+	}
 	err := h.replaceFailedCopy(ctx)
 	switch {
 	case err != nil:

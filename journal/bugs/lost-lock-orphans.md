@@ -1,0 +1,14 @@
+# The fence of a lost lock misjudges orphans (open)
+
+**Found by** the project's own notes, which had it as a caveat.
+
+**Symptom.** A holder's orphan that a subreaper in its process group has adopted can still write. An unrelated process with a new
+Unix session in the holder's cgroup gets `EIO`.
+
+**Cause.** `/proc` shows only an orphan's present parent.
+
+**Attempts.** Two stricter rules were considered, and neither was built. Fencing each later process of the holder's process group
+refuses the other jobs of its script. Fencing each process that has the lock file open refuses the lock's waiters. An exact answer
+needs the machine's fork events, for which a mount is not always privileged.
+
+**Test.** `TestOpenLockBugs/LostLockFencesExactlyTheDescendantsOfItsHolder`, expected to fail.
