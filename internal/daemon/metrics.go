@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"net"
 	"net/http"
@@ -58,12 +59,17 @@ func newRegistry(endpoint *rpc.Endpoint) *prometheus.Registry {
 }
 
 // listenForMetrics binds metrics_address. Any user of a machine can take that port,
-// which must not keep a mount from starting, so a mount then uses a free one.
-func (p *process) listenForMetrics(isMount bool) (net.Listener, error) {
+// which must not keep a mount from starting, so a mount then uses a free one too.
+// A mount leaves the address to its successor when ctx ends.
+func (p *process) listenForMetrics(ctx context.Context, isMount bool) (net.Listener, error) {
 	listener, err := net.Listen("tcp", cmp.Or(p.file.MetricsAddress, defaultMetricsAddress))
-	if isMount && errors.Is(err, syscall.EADDRINUSE) {
+	if isMount && errors.Is(err, syscall.EADDRINUSE) && p.file.MetricsAddress != "" {
 		p.logger.Warn("metrics_address is in use, so metrics are served on a free loopback port", "error", err)
+		go serveWhenFree(ctx, p.file.MetricsAddress, func(free net.Listener) { serveMetrics(free, p.registry) })
 		return net.Listen("tcp", defaultMetricsAddress)
+	}
+	if isMount && err == nil && p.file.MetricsAddress != "" {
+		context.AfterFunc(ctx, func() { listener.Close() })
 	}
 	return listener, err
 }
@@ -77,6 +83,8 @@ func serveMetrics(listener net.Listener, registry *prometheus.Registry) {
 	mux.Handle("GET /debug/pprof/profile", restrictToLoopback(pprof.Profile))
 	mux.Handle("GET /debug/pprof/trace", restrictToLoopback(pprof.Trace))
 	server := http.Server{Handler: mux, ReadHeaderTimeout: headerTimeout}
+	// A scraper that kept its connection would never reach the next process at that address.
+	defer server.Close()
 	_ = server.Serve(listener) // It returns only when the listener is closed.
 }
 

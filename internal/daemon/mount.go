@@ -36,16 +36,16 @@ func RunMount(ctx context.Context, file *config.File, onMounted func()) error {
 	heapgoal.Start()
 	markDescriptorsCloseOnExec()
 	return runProcess(ctx, file, pki.RoleClient|pki.RoleAdmin, func(p *process) error {
+		fuse.AbortKilledMounts(p.logger)
 		clientOptions := fsclient.NewOptions(file, p.endpoint)
 		clientOptions.Logger, clientOptions.Registerer = p.logger, p.registry
 		clientOptions.WaitsForOutages = true
 		if !file.Mount.DisablePeerServing {
-			listener, err := listenForPeers(file)
+			address, err := p.servePeers(ctx)
 			if err != nil {
 				return fmt.Errorf("mount.peer_address: %w", err)
 			}
-			clientOptions.PeerAddress = listener.Addr().String()
-			p.serve(listener)
+			clientOptions.PeerAddress = address.String()
 		}
 		client, err := fsclient.New(ctx, clientOptions)
 		if err != nil {
@@ -90,6 +90,9 @@ func RunMount(ctx context.Context, file *config.File, onMounted func()) error {
 				server.Stop()
 			} else if err := server.Unmount(); err != nil {
 				p.logger.Error("unmount failed", "error", err)
+			}
+			if err := client.CloseDiskCache(); err != nil {
+				p.logger.Error("cannot close the disk cache", "error", err)
 			}
 		})
 		defer stop()

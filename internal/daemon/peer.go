@@ -2,12 +2,32 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
+	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 )
+
+// servePeers accepts connections of other mounts until ctx ends. While another process has mount.peer_address,
+// the mounts that are sent there fail to fetch the block, and ask for another source.
+func (p *process) servePeers(ctx context.Context) (net.Addr, error) {
+	p.registerServices()
+	listener, err := listenForPeers(p.file)
+	if errors.Is(err, syscall.EADDRINUSE) && p.file.Mount.PeerAddress != "" {
+		p.logger.Warn("mount.peer_address is in use, so no blocks are served until it is free", "error", err)
+		go serveWhenFree(ctx, p.file.Mount.PeerAddress, p.endpoint.Server.Serve)
+		return net.ResolveTCPAddr("tcp", p.file.Mount.PeerAddress)
+	}
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { listener.Close() })
+	go p.endpoint.Server.Serve(listener)
+	return listener.Addr(), nil
+}
 
 // listenForPeers binds the address at which a mount serves hot blocks to other
 // mounts. The default is a free port on the interface toward the metadata nodes.

@@ -57,7 +57,7 @@ func runProcess(ctx context.Context, file *config.File, roles pki.Role, run func
 	slog.SetDefault(logger)
 	p := &process{file: file, endpoint: endpoint, logger: logger, registry: newRegistry(endpoint)}
 
-	metricsListener, err := p.listenForMetrics(roles&pki.RoleClient != 0)
+	metricsListener, err := p.listenForMetrics(ctx, roles&pki.RoleClient != 0)
 	if err != nil {
 		return fmt.Errorf("metrics_address: %w", err)
 	}
@@ -89,11 +89,15 @@ func (p *process) listen() (net.Listener, error) {
 }
 
 func (p *process) serve(listener net.Listener) {
+	p.registerServices()
+	go p.endpoint.Server.Serve(listener)
+}
+
+func (p *process) registerServices() {
 	nodepb.Ping.Handle(p.endpoint.Server, func(context.Context, *nodepb.PingRequest) (*nodepb.PingResponse, error) {
 		return &nodepb.PingResponse{Name: p.endpoint.Identity.Name, Version: version.Release}, nil
 	})
 	activity.Serve(p.endpoint.Server)
-	go p.endpoint.Server.Serve(listener)
 }
 
 // serverNode is a running metadata or storage node.

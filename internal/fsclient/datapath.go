@@ -55,6 +55,11 @@ func (c *Client) openDataPath(options Options) (err error) {
 func (c *Client) closeDataPath() error {
 	c.Files.Close()
 	c.cache.Close()
+	return c.CloseDiskCache()
+}
+
+// CloseDiskCache leaves the directory of the disk cache to another process. The client works on without it.
+func (c *Client) CloseDiskCache() error {
 	if c.diskCache == nil {
 		return nil
 	}

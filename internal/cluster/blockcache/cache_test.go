@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -190,11 +191,15 @@ func TestDiskCacheSurvivesARestartAndHoldsOnlyWholeBlocks(t *testing.T) {
 	disk := openTestDisk(t, source, directory, 0)
 	requireDiskGet(t, disk, source, source.ranges[0])
 	requireDiskGet(t, disk, source, source.getRange(1, 0, block.GroupSize))
-	_, err := OpenDisk(source, DiskOptions{Directory: directory})
-	require.ErrorContains(t, err, "another process")
+	successor := openTestDisk(t, source, directory, 0)
+	for range 2 {
+		require.NotZero(t, requireDiskGet(t, successor, source, source.ranges[1]), "the directory is locked")
+	}
 	require.NoError(t, disk.Close())
+	require.NotZero(t, requireDiskGet(t, disk, source, source.ranges[0]), "the cache is closed")
 
-	disk = openTestDisk(t, source, directory, 0)
+	disk = successor
+	require.Eventually(t, disk.isLocked.Load, time.Minute, time.Millisecond)
 	require.Zero(t, requireDiskGet(t, disk, source, source.ranges[0]))
 	require.Zero(t, requireDiskGet(t, disk, source, source.getRange(0, block.GroupSize, block.GroupSize)))
 	require.Equal(t, testBlockLength, requireDiskGet(t, disk, source, source.ranges[1]))

@@ -13,6 +13,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -30,11 +32,13 @@ const (
 	// minDiskEntryBytes is the least that a file counts against the capacity,
 	// which bounds the index in memory to 0.3% of it.
 	minDiskEntryBytes = 64 << 10
+
+	lockRetryInterval = 200 * time.Millisecond
 )
 
 // DiskOptions configures a Disk.
 type DiskOptions struct {
-	// Directory is created if necessary. One process uses it at a time.
+	// Directory is created if necessary. While another process uses it, the Disk caches nothing.
 	Directory string
 	// CapacityBytes bounds the cached files. The default is 16 GiB.
 	CapacityBytes int64
@@ -51,6 +55,12 @@ type Disk struct {
 	root     *os.File
 	hitBytes prometheus.Counter
 	errors   prometheus.Counter
+
+	// isLocked is set from the scan of root until Close. Only then does the Disk change files.
+	isLocked atomic.Bool
+	// rootMu orders tryLockDirectory and Close, and guards isClosed.
+	rootMu   sync.Mutex
+	isClosed bool
 
 	// mu also covers renames and removals, so that entries matches the files.
 	mu struct {
@@ -71,7 +81,7 @@ type diskEntry struct {
 func OpenDisk(source Source, options DiskOptions) (*Disk, error) {
 	options.CapacityBytes = cmp.Or(options.CapacityBytes, defaultDiskCapacityBytes)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
-	root, err := lockDirectory(filepath.Join(options.Directory, diskFormatName))
+	root, err := openDirectory(filepath.Join(options.Directory, diskFormatName))
 	if err != nil {
 		return nil, fmt.Errorf("open cache directory %q: %w", options.Directory, err)
 	}
@@ -89,27 +99,45 @@ func OpenDisk(source Source, options DiskOptions) (*Disk, error) {
 		}),
 	}
 	d.mu.entries = make(map[block.Hash]*list.Element)
-	if err := d.loadIndex(); err != nil {
+	if err := d.tryLockDirectory(); err != nil {
 		root.Close()
 		return nil, fmt.Errorf("scan cache directory %q: %w", options.Directory, err)
+	}
+	if !d.isLocked.Load() {
+		options.Logger.Warn("the disk cache is off while another process uses its directory", "path", options.Directory)
 	}
 	return d, nil
 }
 
-// lockDirectory creates path for the owner alone, since it holds every user's data.
-func lockDirectory(path string) (*os.File, error) {
+// openDirectory creates path for the owner alone, since it holds every user's data.
+func openDirectory(path string) (*os.File, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, err
 	}
-	directory, err := os.Open(path)
-	if err != nil {
-		return nil, err
+	return os.Open(path)
+}
+
+// tryLockDirectory locks and scans root. If another process has the lock, it schedules the next attempt.
+func (d *Disk) tryLockDirectory() error {
+	d.rootMu.Lock()
+	defer d.rootMu.Unlock()
+	if d.isClosed {
+		return nil
 	}
-	if err := unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		directory.Close()
-		return nil, fmt.Errorf("another process uses it: %w", err)
+	err := unix.Flock(int(d.root.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+	if errors.Is(err, unix.EWOULDBLOCK) {
+		time.AfterFunc(lockRetryInterval, func() {
+			if err := d.tryLockDirectory(); err != nil {
+				d.options.Logger.Error("the disk cache stays off", "path", d.options.Directory, "error", err)
+			}
+		})
+		return nil
 	}
-	return directory, nil
+	if err == nil {
+		err = d.loadIndex()
+	}
+	d.isLocked.Store(err == nil)
+	return err
 }
 
 // loadIndex lists the files, oldest first, and deletes incomplete ones.
@@ -120,7 +148,7 @@ func (d *Disk) loadIndex() error {
 			return err
 		}
 		if strings.HasPrefix(entry.Name(), temporaryPrefix) {
-			return os.Remove(path)
+			return os.RemoveAll(path) // The previous holder of the lock may remove it too.
 		}
 		info, err := entry.Info()
 		files = append(files, info)
@@ -140,8 +168,20 @@ func (d *Disk) loadIndex() error {
 	return nil
 }
 
-// Close unlocks the directory. No Get may be in progress.
-func (d *Disk) Close() error { return d.root.Close() }
+// Close unlocks the directory, and may be repeated. Get then uses only the source.
+func (d *Disk) Close() error {
+	d.rootMu.Lock()
+	defer d.rootMu.Unlock()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.isClosed {
+		return nil
+	}
+	d.isClosed = true
+	d.isLocked.Store(false)
+	clear(d.mu.entries)
+	return d.root.Close()
+}
 
 func (d *Disk) getPath(hash block.Hash) string {
 	name := hash.String()
@@ -164,7 +204,7 @@ func (d *Disk) Get(ctx context.Context, part block.Range) ([]byte, error) {
 		d.mu.Unlock()
 	}
 	data, err := d.source.Get(ctx, part)
-	if err == nil && part.Length == part.BlockLength {
+	if err == nil && part.Length == part.BlockLength && d.isLocked.Load() {
 		if err := d.writeFile(part.Hash, data); err != nil {
 			d.reportError(part.Hash, err)
 		}
@@ -229,6 +269,9 @@ func (d *Disk) writeFile(hash block.Hash, data []byte) (err error) {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if !d.isLocked.Load() {
+		return os.RemoveAll(file.Name())
+	}
 	if err := os.Rename(file.Name(), path); err != nil {
 		return err
 	}

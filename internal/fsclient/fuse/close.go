@@ -45,8 +45,6 @@ func (fs *fileSystem) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
 }
 
 func (fs *fileSystem) releaseHandle(ctx context.Context, id uint64) {
-	fs.releasingCount.Add(1)
-	defer fs.releasingCount.Add(-1)
 	h := fs.fileHandles.get(id)
 	fs.fileHandles.remove(id)
 	if err := h.Close(ctx); err != nil {

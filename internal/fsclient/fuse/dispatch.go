@@ -3,7 +3,10 @@ package fuse
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
+	"os"
 	"runtime"
+	"sync"
 	"syscall"
 	"unsafe"
 
@@ -30,12 +33,21 @@ type dispatcher struct {
 	device         requestloop.Device
 	// activeReads has the ids of the requests in serveRead, which protocol does not know.
 	activeReads table[uint64, bool]
+	// servingMu is read-locked by each request in progress, and locked for good by drainRequests.
+	servingMu sync.RWMutex
 }
 
 // mountFileSystem mounts fs and answers the kernel's INIT.
 func mountFileSystem(fs *stoppableFileSystem) (*dispatcher, error) {
-	mountOptions := buildMountOptions(fs.options)
-	server, err := fuse.NewServer(fs, fs.options.Path, mountOptions)
+	mountOptions, mountPoint := buildMountOptions(fs.options), fs.options.Path
+	if os.Geteuid() == 0 {
+		device, err := mountAsRoot(fs.options, moveMountBeneath)
+		if err != nil {
+			return nil, err
+		}
+		mountPoint = fmt.Sprint("/dev/fd/", device) // go-fuse adopts that connection.
+	}
+	server, err := fuse.NewServer(fs, mountPoint, mountOptions)
 	if err != nil {
 		return nil, err
 	}
@@ -67,6 +79,9 @@ func (d *dispatcher) serveRequests() {
 	d.fs.releaseAllHandles()
 }
 
+// drainRequests refuses all further requests, and waits for those in progress. The client can then be closed.
+func (d *dispatcher) drainRequests() { d.servingMu.Lock() }
+
 func (d *dispatcher) serveRequest(request requestloop.Request) {
 	header := requestloop.GetInput[fuse.InHeader](request)
 	if header.Opcode == requestloop.OpcodeInterrupt {
@@ -75,6 +90,13 @@ func (d *dispatcher) serveRequest(request requestloop.Request) {
 		if d.activeReads.get(requestID) {
 			return // go-fuse would reply EAGAIN, and the kernel would repeat the INTERRUPT ahead of all other requests.
 		}
+	}
+	if d.servingMu.TryRLock() {
+		defer d.servingMu.RUnlock()
+	} else if header.Opcode != requestloop.OpcodeInterrupt {
+		// The kernel answers the reply to a FORGET with ENOENT.
+		d.sendReply(header, encodeReplyHeader(nil, header, statusNotConnected, 0))
+		return
 	}
 	buffer := bufpool.Get(maxPlainReplyBytes + getReplyPayloadBytes(request))
 	defer bufpool.Put(buffer)

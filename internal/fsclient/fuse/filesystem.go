@@ -55,9 +55,6 @@ type fileSystem struct {
 	helpers          *cachehelper.Pool[helperCall]
 	// callLimits maps a user id to the *semaphore.Weighted of that user's running calls.
 	callLimits sync.Map
-	// releasingCount is the number of handles that have left fileHandles and may
-	// still be saving.
-	releasingCount atomic.Int64
 	// killChecks schedules the checks of the requests in cancelOnKill.
 	killChecks killCheckScheduler
 	// holders is nil in a read-only mount. getDevice returns st_dev. Its first call needs the mount attached.
@@ -129,11 +126,6 @@ func (fs *fileSystem) releaseAllHandles() {
 	for id := range fs.fileHandles.All {
 		fs.releaseHandle(context.Background(), id)
 	}
-}
-
-// hasOpenFiles reports whether a file or directory is open or being released.
-func (fs *fileSystem) hasOpenFiles() bool {
-	return fs.fileHandles.size.Load() > 0 || fs.directoryHandles.size.Load() > 0 || fs.releasingCount.Load() > 0
 }
 
 // toStatus converts err for the kernel, and logs it if the errno loses its cause.

@@ -18,14 +18,9 @@ import (
 
 // A stopped or killed process leaves a dead mount, which fails every call with ENOTCONN.
 // Its successor must not uncover the directory beneath even briefly: jobs would miss
-// their files and save new ones to the local disk. So the successor creates a mount
-// that is attached nowhere, and replaceDeadMount then exchanges the two.
+// their files and save new ones to the local disk. Only root can avoid that (mountAsRoot).
 
-const (
-	fileSystemName = "vulcan"
-	// moveMountBeneath is MOVE_MOUNT_BENEATH of Linux 6.5.
-	moveMountBeneath = 0x200
-)
+const fileSystemName = "vulcan"
 
 // Detach removes the mount at path from the directory tree, even if it is busy
 // or its process has died, and any dead mount that it covered.
@@ -83,20 +78,24 @@ func checkMountPoint(path string) error {
 
 // findContainingMount returns the top mount that has path. It works on a dead mount too.
 func findContainingMount(path string) (*mountinfo.Info, error) {
-	descriptor, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return nil, err
-	}
-	defer unix.Close(descriptor)
-	description, err := os.ReadFile(fmt.Sprintf("/proc/self/fdinfo/%d", descriptor))
-	if err != nil {
-		return nil, err
-	}
-	id, err := strconv.Atoi(string(getStatusField(description, "mnt_id")))
+	id, err := readMountID(path)
 	if err != nil {
 		return nil, err
 	}
 	return findMount(id)
+}
+
+func readMountID(path string) (int, error) {
+	descriptor, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return 0, err
+	}
+	defer unix.Close(descriptor)
+	description, err := os.ReadFile(fmt.Sprintf("/proc/self/fdinfo/%d", descriptor))
+	if err != nil {
+		return 0, err
+	}
+	return strconv.Atoi(string(getStatusField(description, "mnt_id")))
 }
 
 func findMount(id int) (*mountinfo.Info, error) {
@@ -112,22 +111,15 @@ func findMount(id int) (*mountinfo.Info, error) {
 // countVulcanMounts returns the number of Vulcan mounts that are stacked directly on each
 // other at path, or 0 without a mount table.
 func countVulcanMounts(path string) (count int) {
-	outside, err := findContainingMount(filepath.Dir(path))
+	outsideID, err := readMountID(filepath.Dir(path)) // The mount table of a chroot may not list it.
 	if err != nil {
 		return 0
 	}
 	mount, err := findContainingMount(path)
-	for ; err == nil && mount.ID != outside.ID && mount.FSType == "fuse."+fileSystemName; count++ {
+	for ; err == nil && mount.ID != outsideID && mount.FSType == "fuse."+fileSystemName; count++ {
 		mount, err = findMount(mount.Parent)
 	}
 	return count
-}
-
-// canMoveMounts reports whether this process is root on Linux 5.2 or later. fusermount3
-// can neither move a mount nor mount over a dead one.
-func canMoveMounts() bool {
-	descriptor, err := unix.OpenTree(unix.AT_FDCWD, "/", unix.OPEN_TREE_CLOEXEC)
-	return err == nil && unix.Close(descriptor) == nil && os.Geteuid() == 0
 }
 
 // mountOnBareDirectory detaches any dead mounts at path and calls mount. It returns some of
@@ -176,43 +168,6 @@ func ReleaseBareDirectory(path string) {
 	}
 }
 
-// replaceDeadMount calls mount, which mounts at path, in a private mount namespace, and moves the
-// result to path. After a failure or a kill, a dead mount still covers path and nothing else remains.
-// If the kernel rejects beneathFlag, as before Linux 6.5, one dead mount stays beneath the new one.
-func replaceDeadMount(path string, mount func() error, beneathFlag int) error {
-	var tree int
-	err := runInPrivateMountNamespace(func() (err error) {
-		if err := detachDeadMounts(path); err != nil {
-			return err
-		}
-		if err := mount(); err != nil {
-			return err
-		}
-		tree, err = unix.OpenTree(unix.AT_FDCWD, path, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
-		return os.NewSyscallError("open_tree", err)
-	})
-	if err != nil {
-		return err
-	}
-	defer unix.Close(tree)
-	for range countVulcanMounts(path) - 1 {
-		if err := detachTopMount(path); err != nil {
-			return err
-		}
-	}
-	const flags = unix.MOVE_MOUNT_F_EMPTY_PATH | unix.MOVE_MOUNT_T_SYMLINKS
-	if unix.MoveMount(tree, "", unix.AT_FDCWD, path, flags|beneathFlag) == nil {
-		return detachTopMount(path)
-	}
-	if err := unix.MoveMount(tree, "", unix.AT_FDCWD, path, flags); err != nil {
-		return fmt.Errorf("cover the dead mount at %q: %w", path, err)
-	}
-	return nil
-}
-
-// errNoPrivateNamespace is the result of runInPrivateMountNamespace in a chroot, or under a seccomp filter.
-var errNoPrivateNamespace = errors.New("cannot create a private mount namespace")
-
 // runInPrivateMountNamespace calls run on a thread that exits afterwards, with its namespace.
 func runInPrivateMountNamespace(run func() error) error {
 	result := make(chan error)
@@ -229,7 +184,7 @@ func runInPrivateMountNamespace(run func() error) error {
 			err = unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, "")
 		}
 		if err != nil {
-			result <- fmt.Errorf("%w: %w", errNoPrivateNamespace, err)
+			result <- fmt.Errorf("create a private mount namespace: %w", err)
 			return
 		}
 		result <- run()

@@ -3,6 +3,7 @@ package fuse
 import (
 	"cmp"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -10,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
 
 func addDeadMount(t *testing.T, path string) {
@@ -25,13 +28,30 @@ func TestOldKernelKeepsOneDeadMountUntilDetach(t *testing.T) {
 	addDeadMount(t, path)
 	addDeadMount(t, path)
 	const unknownFlag = 1 << 30
-	require.NoError(t, replaceDeadMount(path, func() error { return mountFileSystemWithFile(path) }, unknownFlag))
-	require.FileExists(t, path+"/file")
+	replaceWithReadOnlyMount(t, path, unknownFlag)
 	require.NoError(t, detachTopMount(path))
 	require.Equal(t, 1, countVulcanMounts(path))
 	addDeadMount(t, path)
 	require.NoError(t, Detach(path))
 	require.Zero(t, countVulcanMounts(path))
+}
+
+// replaceWithReadOnlyMount requires that the new mount, which is dead too, is the top one.
+func replaceWithReadOnlyMount(t *testing.T, path string, beneathFlag int) {
+	device, err := mountAsRoot(Options{Path: path, ReadOnly: true, NoExec: true, Logger: slog.Default()}, beneathFlag)
+	require.NoError(t, err)
+	require.NoError(t, unix.Close(device))
+	mount, err := findContainingMount(path)
+	require.NoError(t, err)
+	require.Equal(t, []string{"vulcan", "fuse.vulcan", "rw,nosuid,nodev,noexec,relatime", "ro,"},
+		[]string{mount.Source, mount.FSType, mount.Options, mount.VFSOptions[:3]})
+}
+
+func TestReplacementHasTheRequestedFlags(t *testing.T) {
+	path := t.TempDir()
+	addDeadMount(t, path)
+	replaceWithReadOnlyMount(t, path, moveMountBeneath)
+	require.NoError(t, Detach(path))
 }
 
 func mountFileSystemWithFile(path string) error {
@@ -41,13 +61,16 @@ func mountFileSystemWithFile(path string) error {
 	return os.WriteFile(path+"/file", nil, 0o644)
 }
 
-// replaceDeadMount has no cleanup code, so a failure leaves the same mounts as a kill.
+// mountAsRoot undoes no mount call, so a failure leaves the same mounts as a kill.
 func TestInterruptedReplacementLeavesOnlyTheDeadMount(t *testing.T) {
 	path, temporaryDirectory := t.TempDir(), t.TempDir()
 	t.Setenv("TMPDIR", temporaryDirectory)
 	addDeadMount(t, path)
-	mountAndFail := func() error { return cmp.Or(mountFileSystemWithFile(path), error(unix.EINTR)) }
-	require.ErrorIs(t, replaceDeadMount(path, mountAndFail, moveMountBeneath), unix.EINTR)
+	_, err := mountNewDevice(Options{Logger: slog.Default()}, func(flags int, parameters []string) error {
+		const unknownFlag = 1 << 30
+		return mountBeneath(path, flags, parameters, unknownFlag)
+	})
+	require.ErrorIs(t, err, unix.EINVAL)
 	require.True(t, isDeadMount(path))
 	require.NoError(t, detachTopMount(path))
 	for _, directory := range []string{path, temporaryDirectory} {
@@ -66,20 +89,36 @@ func TestMountOnBareDirectoryReportsFilesSavedWhileItWasUncovered(t *testing.T) 
 	require.Equal(t, []string{"output"}, hiddenNames)
 }
 
-// Like fusermount3, the test's thread has a user's real id, which access(2) checks, and root's effective id.
-func TestBareDirectoryOfAUserIsWritableOnlyWhileMounting(t *testing.T) {
+// createUserDirectory leaves the test's thread like fusermount3: with the real id of the directory's
+// owner, which access(2) checks, and root's effective id.
+func createUserDirectory(t *testing.T) string {
 	const userID = 65534
 	path := t.TempDir()
 	require.NoError(t, cmp.Or(os.Chown(path, userID, userID), os.Chmod(filepath.Dir(path), 0o755)))
 	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
+	t.Cleanup(runtime.UnlockOSThread)
 	setRealUserID := func(id uintptr) {
 		_, _, errno := unix.RawSyscall(unix.SYS_SETRESUID, id, 0, 0)
 		require.Zero(t, errno)
 	}
 	setRealUserID(userID)
-	defer setRealUserID(0)
+	t.Cleanup(func() { setRealUserID(0) })
+	return path
+}
 
+func TestRestartOfAUserMountRefusesLocalSaves(t *testing.T) {
+	path := createUserDirectory(t)
+	addDeadMount(t, path)
+	_, err := mountOnBareDirectory(path, func() error {
+		knownbug.ExpectFailure(t, "disks-7", unix.Access(path, unix.W_OK) == nil,
+			"the local directory is writable while fusermount3 runs")
+		return nil
+	})
+	require.NoError(t, err)
+}
+
+func TestBareDirectoryOfAUserIsWritableOnlyWhileMounting(t *testing.T) {
+	path := createUserDirectory(t)
 	_, err := mountOnBareDirectory(path, func() error { addDeadMount(t, path); return nil })
 	require.NoError(t, err)
 	require.NoError(t, detachDeadMounts(path))

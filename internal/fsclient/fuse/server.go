@@ -2,13 +2,11 @@ package fuse
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/prometheus/client_golang/prometheus"
@@ -22,8 +20,6 @@ import (
 const (
 	fuseDevice        = "/dev/fuse"
 	fusermountProgram = "fusermount3"
-
-	drainPollInterval = 100 * time.Millisecond
 )
 
 // Options configures a mount.
@@ -82,9 +78,9 @@ type Server struct {
 	fs   *stoppableFileSystem
 	// coversDeadMount is set if the mount of a killed process remains beneath this one.
 	coversDeadMount bool
-	// stopping is closed by Stop, and stopped when the kernel ends the connection.
-	stopping chan struct{}
-	stopped  chan struct{}
+	dispatcher      *dispatcher
+	// stopped is closed when the kernel ends the connection.
+	stopped chan struct{}
 }
 
 // Start mounts the client's namespace and returns once the mount serves requests.
@@ -117,31 +113,24 @@ func Start(client *fsclient.Client, options Options) (*Server, error) {
 		return nil, err
 	}
 	fs.lastID.Store(chooseFirstNodeID())
-	server := &Server{
-		path: path, fs: &stoppableFileSystem{fileSystem: fs},
-		stopping: make(chan struct{}), stopped: make(chan struct{}),
-	}
-	if err := server.attachMount(hasDeadMount); err != nil {
+	server := &Server{path: path, fs: newStoppableFileSystem(fs), stopped: make(chan struct{})}
+	if err := server.attachMount(); err != nil {
 		return nil, fmt.Errorf("mount at %q: %w", path, err)
 	}
+	// Jobs may have opened files by now, so nothing below fails the start.
 	server.coversDeadMount = hasDeadMount && countVulcanMounts(path) > 1
 	if options.ReadAheadBytes != 0 {
 		if err := setReadAhead(path, options.ReadAheadBytes); err != nil {
-			err = fmt.Errorf("set the read-ahead of %q to %d bytes: %w", path, options.ReadAheadBytes, err)
-			return nil, errors.Join(err, server.Unmount())
+			options.Logger.Error("mount.read_ahead_size has no effect", "bytes", options.ReadAheadBytes, "error", err)
 		}
 	}
 	return server, nil
 }
 
 // attachMount mounts the file system, and keeps the mount point covered meanwhile if this process can.
-func (s *Server) attachMount(hasDeadMount bool) error {
-	if hasDeadMount && canMoveMounts() {
-		err := replaceDeadMount(s.path, s.mountAndServe, moveMountBeneath)
-		if !errors.Is(err, errNoPrivateNamespace) {
-			return err
-		}
-		s.fs.options.Logger.Warn("the mount point is uncovered while its dead mount is replaced", "error", err)
+func (s *Server) attachMount() error {
+	if os.Geteuid() == 0 && isDeadMount(s.path) {
+		return s.mountAndServe()
 	}
 	hiddenNames, err := mountOnBareDirectory(s.path, s.mountAndServe)
 	if len(hiddenNames) > 0 {
@@ -151,20 +140,18 @@ func (s *Server) attachMount(hasDeadMount bool) error {
 	return err
 }
 
-// mountAndServe mounts the file system in the calling thread's namespace, and returns once it serves requests.
+// mountAndServe mounts the file system, and returns once it serves requests.
 func (s *Server) mountAndServe() error {
 	dispatcher, err := mountFileSystem(s.fs)
 	if err != nil {
 		return err
 	}
+	s.dispatcher = dispatcher
 	go s.fs.runMaintenance(s.stopped)
 	go func() {
 		defer close(s.stopped)
 		dispatcher.serveRequests()
 	}()
-	if err := s.fs.kernel.WaitMount(); err != nil {
-		return errors.Join(err, detachTopMount(s.path))
-	}
 	_, _ = s.fs.getDevice() // The path may later lead to a successor. Lock calls report an error.
 	s.startWatchdog()
 	return nil
@@ -186,36 +173,22 @@ func setReadAhead(path string, byteCount int64) error {
 func (s *Server) Wait() {
 	select {
 	case <-s.stopped:
-		if s.coversDeadMount {
+		// After an abort, this mount is still attached, and path must stay covered.
+		if s.coversDeadMount && countVulcanMounts(s.path) == 1 {
 			if err := detachDeadMounts(s.path); err != nil {
 				s.fs.options.Logger.Error("the mount of a killed process remains", "error", err)
 			}
 		}
-		return
-	case <-s.stopping:
-	}
-	ticker := time.NewTicker(drainPollInterval)
-	defer ticker.Stop()
-	for isFirstCheck := true; ; isFirstCheck = false {
-		select {
-		case <-s.stopped:
-			return
-		case <-ticker.C:
-			if !s.fs.hasOpenFiles() {
-				return
-			}
-			if isFirstCheck {
-				s.fs.options.Logger.Info("the mount is stopping and waits until its open files are closed")
-			}
-		}
+	case <-s.fs.unused:
+		s.dispatcher.drainRequests()
 	}
 }
 
 // Stop makes new paths into the mount give ENOTCONN, and leaves the mount point covered.
 // Open files keep working until they are closed, which Wait reports.
 func (s *Server) Stop() {
-	if !s.fs.isStopping.Swap(true) {
-		close(s.stopping)
+	if !s.fs.isStopping.Swap(true) && !s.fs.dropUse() {
+		s.fs.options.Logger.Info("the mount is stopping and waits until its open files are closed")
 	}
 }
 
@@ -270,13 +243,12 @@ func buildMountOptions(options Options) *fuse.MountOptions {
 		flags = append(flags, "noexec")
 	}
 	return &fuse.MountOptions{
-		Name:              fileSystemName,
-		FsName:            fileSystemName,
-		Options:           flags,
-		DirectMountStrict: isRoot,
-		AllowOther:        isRoot || options.AllowOther,
-		MaxWrite:          options.limits.requestBytes,
-		MaxBackground:     options.limits.backgroundCount,
+		Name:          fileSystemName,
+		FsName:        fileSystemName,
+		Options:       flags,
+		AllowOther:    isRoot || options.AllowOther,
+		MaxWrite:      options.limits.requestBytes,
+		MaxBackground: options.limits.backgroundCount,
 		// Locks that the kernel keeps would not exclude across node ids.
 		EnableLocks:          true,
 		EnableSymlinkCaching: true,

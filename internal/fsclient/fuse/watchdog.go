@@ -1,7 +1,6 @@
 package fuse
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -18,12 +17,16 @@ import (
 // watchdogScript has the connection's abort file as its output. It ends at SIGUSR1, or with its input.
 const watchdogScript = `trap '' HUP INT QUIT TERM; trap 'echo 1; exit' USR1; read -r line; exit 0`
 
-// startWatchdog starts the watchdog of the mount at s.path in the calling thread's namespace.
+// startWatchdog starts the watchdog of the mount at s.path.
 func (s *Server) startWatchdog() {
 	abortFile, err := openAbortFile(s.path)
 	go func() {
 		if err == nil {
-			err = errors.Join(runWatchdog(abortFile, s.stopped), abortFile.Close())
+			defer func() {
+				<-s.stopped // AbortKilledMounts needs the descriptor after the child has died.
+				abortFile.Close()
+			}()
+			err = runWatchdog(abortFile, s.stopped)
 		}
 		if err != nil {
 			s.fs.options.Logger.Warn("the mount has no watchdog, so a kill may leave its callers blocked", "error", err)
