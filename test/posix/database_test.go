@@ -23,7 +23,8 @@ func TestDatabases(t *testing.T) {
 		testRefusedWALConnectionLaterSeesEachCommit,
 		testWALReaderWithoutWritePermissionMissesNoCommit,
 		testReadOnlyLMDBEnvironmentKeepsItsCommits,
-		testMappedDatabasesExcludeASecondMount,
+		testTDBDatabaseExcludesASecondMount,
+		testBerkeleyEnvironmentWaitsForAnotherMount,
 		testPostgresLogReaderSeesLaterWrites,
 		testPostgresServerIsKnownByItsPIDFile,
 	)
@@ -178,7 +179,7 @@ send_entry_count()
 	require.Contains(t, []string{"2", "3"}, reader.readLine())
 }
 
-func testMappedDatabasesExcludeASecondMount(t *testing.T, f fixture) {
+func testTDBDatabaseExcludesASecondMount(t *testing.T, f fixture) {
 	openDatabase := func(path string) (*os.File, error) {
 		file, err := os.OpenFile(path, os.O_RDWR, 0)
 		if err != nil {
@@ -188,30 +189,43 @@ func testMappedDatabasesExcludeASecondMount(t *testing.T, f fixture) {
 		return file, errors.Join(setRangeLock(file, unix.F_SETLKW, unix.F_WRLCK, 0, 1),
 			setRangeLock(file, unix.F_SETLK, unix.F_UNLCK, 0, 1))
 	}
-	for name, content := range map[string]string{"__db.001": "region", "records.tdb": "TDB file\n"} {
-		a, b := f.getPaths(name)
-		saveFile(t, a, content)
-		first, err := openDatabase(a)
-		require.NoError(t, err)
-		second, err := openDatabase(a)
-		require.NoError(t, err)
-		require.NoError(t, setRangeLock(first, unix.F_SETLK, unix.F_WRLCK, 0, 0))
-		require.NoError(t, tryFlock(first, unix.LOCK_EX))
-		require.NoError(t, first.Close())
-		_, err = openDatabase(b)
-		require.ErrorIs(t, err, unix.ENOLCK, name)
-		require.Equal(t, content, loadFile(t, b))
-		require.NoError(t, second.Close())
-		waitUntil(t, "the second mount opens "+name, func() bool {
-			_, err := openDatabase(b)
-			return err == nil
-		})
-	}
+	const name, content = "records.tdb", "TDB file\n"
+	a, b := f.getPaths(name)
+	saveFile(t, a, content)
+	first, err := openDatabase(a)
+	require.NoError(t, err)
+	second, err := openDatabase(a)
+	require.NoError(t, err)
+	require.NoError(t, setRangeLock(first, unix.F_SETLK, unix.F_WRLCK, 0, 0))
+	require.NoError(t, tryFlock(first, unix.LOCK_EX))
+	require.NoError(t, first.Close())
+	_, err = openDatabase(b)
+	require.ErrorIs(t, err, unix.ENOLCK, name)
+	require.Equal(t, content, loadFile(t, b))
+	require.NoError(t, second.Close())
+	waitUntil(t, "the second mount opens "+name, func() bool {
+		_, err := openDatabase(b)
+		return err == nil
+	})
 	saveFile(t, f.a+"/text.tdb", "another format")
 	for _, mount := range []string{f.a, f.b} {
 		_, err := openDatabase(mount + "/text.tdb")
 		require.NoError(t, err)
 	}
+}
+
+func testBerkeleyEnvironmentWaitsForAnotherMount(t *testing.T, f fixture) {
+	first, second := openFile(t, f.a+"/__db.001", os.O_RDWR|os.O_CREATE), openFile(t, f.a+"/__db.001", os.O_RDWR)
+	remote := startSteppedProgram(t, f.b, `
+send_line("started")
+send_line(os.read(os.open("__db.001", os.O_RDWR), 10))
+`)
+	remote.requireLine("started")
+	require.NoError(t, first.Close())
+	remote.requireNoLine()
+	writeString(t, second, "region")
+	require.NoError(t, second.Close())
+	remote.requireLine("b'region'")
 }
 
 func testPostgresLogReaderSeesLaterWrites(t *testing.T, f fixture) {

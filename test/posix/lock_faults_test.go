@@ -59,6 +59,18 @@ func TestLostLockAffectsOnlyItsHolder(t *testing.T) {
 		holders[name] = startRecordProgram(t, f.a, name,
 			`set_lock(fcntl.LOCK_EX, 0); os.write(descriptor, b"X")`, `os.fsync(descriptor)`)
 	}
+	saveFile(t, f.b+"/lock.mdb", "\xde\xc0\xef\xbe")
+	startRecordProgram(t, f.a, "lock.mdb", `set_lock(fcntl.LOCK_SH, 0)`, "")
+	for _, content := range []string{"first", "second"} {
+		saveFile(t, f.b+"/data", content)
+	}
+	restore := fmt.Sprintf(`send_line(subprocess.run([%q, "restore", "--revision", "%d.1", "data"], env={}, stdout=2)`+
+		`.returncode == 0)`, f.Executable, statPath(t, f.b+"/data").Ino)
+	restorer := startSteppedProgram(t, f.a, `
+fcntl.flock(os.open("data.lock", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
+while os.read(0, 1):
+    `+restore)
+	require.Equal(t, "True", runJobStep(restorer))
 	runWhilePaused(t, f, 0, func() {
 		for name := range holders {
 			saveLockedRecord(t, openFile(t, f.b+"/"+name, os.O_RDWR), "11", 0)
@@ -70,6 +82,15 @@ func TestLostLockAffectsOnlyItsHolder(t *testing.T) {
 		released.resumeProgram()
 		require.Equal(t, "saved", released.readLine())
 		require.Equal(t, "20", loadFile(t, f.b+"/released"))
+	})
+	t.Run("a database has a user from before the expiry", func(t *testing.T) {
+		lock := openFile(t, f.a+"/lock.mdb", os.O_RDWR)
+		require.ErrorIs(t, setRangeLock(lock, unix.F_SETLK, unix.F_RDLCK, 0, 1), unix.ENOLCK)
+	})
+	t.Run("a holder runs a command through its mount", func(t *testing.T) {
+		saveFile(t, f.b+"/data", "next holder")
+		require.Equal(t, "False", runJobStep(restorer))
+		require.Equal(t, "next holder", loadFile(t, f.b+"/data"))
 	})
 	for name, holder := range holders {
 		t.Run("a bystander locks "+name, func(t *testing.T) {

@@ -12,6 +12,8 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/posix"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/mountcall"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 )
 
 // This file is the daemon's side of the protocol that package mountcall describes.
@@ -73,7 +75,8 @@ func (fs *fileSystem) submitCall(
 		caller.GroupSource = uint32(posix.GroupsUnknown)
 	}
 	call := &mountCall{request: request, finished: make(chan struct{})}
-	call.ctx, call.cancel = context.WithCancel(context.Background())
+	process := procfs.FindProcess(threadID(input.Pid)) // A former lock holder must change nothing.
+	call.ctx, call.cancel = context.WithCancel(openfile.WithThreads(context.Background(), process))
 	call.mu.context = mountcall.Context{
 		Core: fs.client, Files: fs.files.NewUncachedTable(), Caller: caller, Directory: directory.inode.number,
 		MountRoot: fs.nodes.get(fuse.FUSE_ROOT_ID).inode.number,

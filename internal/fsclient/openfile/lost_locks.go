@@ -63,11 +63,11 @@ func WithThreads(ctx context.Context, threads ...procfs.ThreadID) context.Contex
 	return context.WithValue(ctx, threadsKey{}, threadList{threads, ctx})
 }
 
-// getThreads returns the argument of WithThreads. If all editors of a file have exited, it
+// getThreads returns the argument of WithThreads. If all editors of a file have exited or are unknown, it
 // adds the thread that saves it, which has inherited their descriptor.
 func getThreads(ctx context.Context) []procfs.ThreadID {
 	list, isSet := ctx.Value(threadsKey{}).(threadList)
-	isRunning := func(thread procfs.ThreadID) bool { return !procfs.HasExited(thread) }
+	isRunning := func(thread procfs.ThreadID) bool { return thread != 0 && !procfs.HasExited(thread) }
 	if !isSet || slices.ContainsFunc(list.threads, isRunning) {
 		return list.threads
 	}

@@ -7,7 +7,9 @@ import (
 	"math/rand/v2"
 	"strings"
 	"syscall"
+	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
@@ -20,6 +22,8 @@ const (
 	berkeleyRegionName = "__db.001"
 	tdbSuffix          = ".tdb"
 	tdbMagic           = "TDB file\n"
+
+	maxMountLockPollInterval = 5 * time.Second
 )
 
 // mountOwner owns the lock that excludes other mounts from a database.
@@ -98,6 +102,9 @@ func (f *File) setMountLock(ctx context.Context) error {
 	if errors.Is(err, syscall.EAGAIN) {
 		return f.refuseDatabaseLock("another mount uses it")
 	}
+	if err == nil {
+		f.Observe(result.ToState())
+	}
 	if err == nil || fserr.Is(err, fserr.Unavailable) {
 		f.recordLock(nil, lock, err == nil)
 		f.updateHeldLock(mountOwner, func(held *heldLock) { held.session = result.Session })
@@ -120,12 +127,23 @@ func (f *File) releaseUnusedMountLock(ctx context.Context) error {
 	return f.unlock(ctx, mountOwner.newLock(namespacepb.LockType_LOCK_TYPE_UNLOCK))
 }
 
-// protectBerkeleyEnvironment is excludeOtherMounts for a new handle that maps a Berkeley DB environment.
+// protectBerkeleyEnvironment is excludeOtherMounts for a new handle that maps a Berkeley DB environment. It waits
+// for the other mount, because db_load takes any error for a missing environment, and then writes without one.
 func (h *Handle) protectBerkeleyEnvironment(ctx context.Context) error {
 	if h.flags&syscall.O_ACCMODE != syscall.O_RDWR || h.file.getEntry().name != berkeleyRegionName {
 		return nil
 	}
-	return h.excludeOtherMounts(ctx)
+	for interval := CloseDelay; ctx.Err() == nil; interval = min(2*interval, maxMountLockPollInterval) {
+		err := h.excludeOtherMounts(ctx)
+		if err == nil {
+			return h.refreshUnderLock(ctx, h.file.getHeldLock(mountOwner).session, true)
+		}
+		if !errors.Is(err, syscall.ENOLCK) {
+			return err
+		}
+		ctxtime.Sleep(ctx, interval)
+	}
+	return ctx.Err()
 }
 
 // protectTDBDatabase is excludeOtherMounts before a lock call on a TDB database, with which each of its opens begins.
