@@ -87,12 +87,9 @@ os.write(outputs[0], b"half")`)
 // /proc shows a thread in an fsync of the descriptor, as it does for one that is stopped while it returns. That
 // says nothing about the thread's next fsync.
 func TestEveryFsyncOnAGatewaySaves(t *testing.T) {
-	f := newFixture(t, testcluster.Start(t, testcluster.Options{
-		MountCount: 2,
-		Configure:  func(_ localcluster.Node, file *config.File) { file.Mount.Gateway = true },
-	}))
+	f := startGatewayFixture(t)
 	a, b := f.getPaths("file")
-	file, other := openFile(t, a, os.O_WRONLY|os.O_CREATE), openFile(t, a+".other", os.O_WRONLY|os.O_CREATE)
+	file, other := openFile(t, a, os.O_WRONLY|os.O_CREATE), openFile(t, b+".other", os.O_WRONLY|os.O_CREATE)
 	descriptor := int(other.Fd())
 	writeString(t, other, "other")
 	resumeStorage := f.pauseStorageNodes(t)
@@ -119,5 +116,20 @@ func TestEveryFsyncOnAGatewaySaves(t *testing.T) {
 	writeString(t, file, "acknowledged")
 	close(isWritten)
 	require.NoError(t, <-results)
+	require.Equal(t, "acknowledged", loadFile(t, b))
+}
+
+// startGatewayFixture returns a fixture whose first mount is that of a gateway.
+func startGatewayFixture(t *testing.T) fixture {
+	return newFixture(t, testcluster.Start(t, testcluster.Options{
+		MountCount: 2,
+		Configure:  func(node localcluster.Node, file *config.File) { file.Mount.Gateway = node.Name == "mount0" },
+	}))
+}
+
+// Samba copies from another file system with pread and pwrite, and no fsync.
+func TestGatewaySavesAWriteWithoutFsync(t *testing.T) {
+	a, b := startGatewayFixture(t).getPaths("file")
+	writeStringAt(t, openFile(t, a, os.O_RDWR|os.O_CREATE), "acknowledged", 0)
 	require.Equal(t, "acknowledged", loadFile(t, b))
 }

@@ -2,10 +2,12 @@ package fuse
 
 import (
 	"context"
+	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/systemcall"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
@@ -32,7 +34,11 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fus
 	case n.view == nil:
 		attributes, err = n.readAttributes(ctx)
 	case input.Flags()&fuse.FUSE_GETATTR_FH != 0:
-		attributes, err = fs.fileHandles.get(input.Fh()).StatForSize(ctx, thread)
+		h := fs.fileHandles.get(input.Fh())
+		if h.IsDisplaced() && systemcall.Wait(int(thread)).ReadsAtOrAfter(h.GetSize()) {
+			return fuse.Status(syscall.ESTALE)
+		}
+		attributes, err = h.StatForSize(ctx, thread)
 	default:
 		attributes, err = n.view.Stat(ctx, thread)
 	}

@@ -92,7 +92,9 @@ func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte)
 	}
 	// The kernel sends no FSYNC after a direct write. O_SYNC includes O_DSYNC.
 	// If this request has failed, the call still returns the length of its earlier requests.
-	if !expectsMoreParts && input.Flags&syscall.O_DSYNC != 0 && input.WriteFlags&fuse.WRITE_CACHE == 0 {
+	// Samba acknowledges some writes without an fsync, such as those of a server-side copy.
+	isSynchronous := input.Flags&syscall.O_DSYNC != 0 || fs.options.IsGateway
+	if !expectsMoreParts && isSynchronous && input.WriteFlags&fuse.WRITE_CACHE == 0 {
 		err = cmp.Or(err, h.SyncWrite(ctx))
 	}
 	if err != nil {

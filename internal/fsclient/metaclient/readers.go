@@ -56,6 +56,22 @@ func (c *Client) RemoveReader(inode ids.Inode, closeTimeNs int64) {
 	if readers.openCount--; readers.openCount == 0 {
 		readers.observe = nil
 	}
+	t.storeReadersLocked(inode, readers, closeTimeNs)
+}
+
+// RecordRead records a read of inode at the cluster time readTimeNs, by an open without AddReader.
+func (c *Client) RecordRead(inode ids.Inode, readTimeNs int64) {
+	t := &c.readers
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.files == nil {
+		t.files = make(map[ids.Inode]fileReaders)
+	}
+	t.storeReadersLocked(inode, t.files[inode], readTimeNs)
+}
+
+// storeReadersLocked stores readers with a read at closeTimeNs, and deletes the expired records.
+func (t *readerTable) storeReadersLocked(inode ids.Inode, readers fileReaders, closeTimeNs int64) {
 	readers.closeTimeNs = max(readers.closeTimeNs, closeTimeNs)
 	t.files[inode] = readers
 	if oldestNs := closeTimeNs - int64(leasepb.ReadRetention); t.sweepTimeNs < oldestNs {

@@ -3,11 +3,42 @@ package openfile
 import (
 	"context"
 	"slices"
+	"time"
 )
 
 // On the writer's mount an append is readable as soon as it returns (F5), but a preview shows only
 // one working copy, and only on top of the newest version. So if a file that is being read has other
 // unsaved appends, those are saved. A file without readers causes no such saves.
+//
+// Another mount's append displaces a preview: it takes the offset of bytes that readers have seen, so they cannot
+// follow the file. A mount that has met such an appender therefore saves its appends instead of previewing them.
+
+// displacedReaderDelay lets the reader of a displaced preview reach its end without an error, unless it is a follower.
+const displacedReaderDelay = time.Second
+
+// detectRemoteAppendLocked runs when an appender finds that the version newestID extends its base.
+func (f *File) detectRemoteAppendLocked(baseID, newestID uint64) {
+	f.hasRemoteAppends = f.hasRemoteAppends || newestID > max(baseID, f.savedID)
+}
+
+// isDisplacedLocked reports whether the content of v is a preview that was displaced displacedReaderDelay ago.
+func (v *View) isDisplacedLocked() bool {
+	f, p := v.file, v.content.preview
+	if p == nil || !p.isAppend || p.savedID != 0 {
+		return false
+	}
+	// The preview's own save may be known before its result is recorded.
+	baseID := v.content.state.Version.GetNumber()
+	if p.displaceTime.IsZero() && !p.source.isCommitting && f.getNewestIDLocked() > baseID &&
+		f.newest.Version.Extends(baseID) && !v.getCurrentContentLocked().extends(v.content) {
+		p.displaceTime = f.replaceTime
+	}
+	return !p.displaceTime.IsZero() && time.Since(p.displaceTime) >= displacedReaderDelay
+}
+
+// IsDisplaced reports whether h is a reader whose reads at its end must fail with ESTALE, because the file has
+// more bytes, which it will never see.
+func (h *Handle) IsDisplaced() bool { return h.isReader && evaluate(h.file, h.view.isDisplacedLocked) }
 
 func (w *workingCopy) hasOnlyAppendsLocked() bool {
 	return w.status.Dirty && !w.status.HasPositionalChange && w.failure == nil
@@ -36,7 +67,34 @@ func (f *File) listAppendersLocked() (appenders []*workingCopy, hasHiddenBytes b
 			appenders, hasHiddenBytes = append(appenders, w), true
 		}
 	}
+	// An append that began before the first reader's open can have replaced the preview that this reader sees.
+	if index := slices.IndexFunc(appenders, (*workingCopy).hasPreviewReadersLocked); index > 0 {
+		appenders[0], appenders[index] = appenders[index], appenders[0]
+	}
 	return appenders, hasHiddenBytes
+}
+
+func (w *workingCopy) hasPreviewReadersLocked() bool {
+	return w.preview != nil && slices.ContainsFunc(w.file.views, func(v *View) bool {
+		return v.content.preview == w.preview && v.hasReadersLocked()
+	})
+}
+
+// revealAppendsToReaders is revealAppends after a reader's open, or after a direct append. Whichever is later finds
+// the bytes that the other could not.
+func (f *File) revealAppendsToReaders(ctx context.Context) {
+	isNeeded := evaluate(f, func() (hasHiddenBytes bool) {
+		if f.hasReadersLocked() {
+			_, hasHiddenBytes = f.listAppendersLocked()
+		}
+		return hasHiddenBytes
+	})
+	if !isNeeded || f.appendMu.lock(ctx) != nil {
+		return
+	}
+	defer f.appendMu.unlock()
+	f.revealAppends(ctx)
+	f.SynchronizeViews(ctx)
 }
 
 // revealAppends saves the appends that readers cannot see yet. It runs before the lookup for a reader or for
@@ -68,7 +126,13 @@ func (h *Handle) runVisibleAppend(ctx context.Context, write func() error) error
 		f.saveSelected(ctx, appenders, (*workingCopy).hasOnlyWholeAppendsLocked)
 	}
 	err := h.useCopy(ctx, false, func(w *workingCopy) error {
-		if status := w.writer.GetStatus(); !toVersion(f.GetState()).Extends(status.Base) && h.isReadable() {
+		f.mu.Lock()
+		isExtended := toVersion(f.newest).Extends(w.status.Base)
+		if isExtended && !slices.ContainsFunc(f.copies, func(other *workingCopy) bool { return other.isCommitting }) {
+			f.detectRemoteAppendLocked(w.status.Base.ID, f.getNewestIDLocked())
+		}
+		f.mu.Unlock()
+		if !isExtended && h.isReadable() {
 			return nil
 		}
 		return w.rebase(ctx)
@@ -105,6 +169,8 @@ func (h *Handle) AppendPart(
 		}
 		f.synchronizeOtherViews(ctx, h.view)
 		h.waitForStalePages()
+	} else {
+		f.revealAppendsToReaders(ctx)
 	}
 	return false, err
 }

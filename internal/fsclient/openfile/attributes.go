@@ -97,6 +97,9 @@ func (v *View) getContentAttributesLocked() Attributes {
 	attributes.IsCacheable = v.content.preview == nil && v.writerCount == 0 && v.kind != UpdateView
 	if !current.equals(v.content) {
 		attributes.Attributes = mergeAttributes(v.file.newest.Attributes, v.content.attributes)
+		if v.isDisplacedLocked() { // A follower that polls with fstat then reads, and gets the error.
+			attributes.MtimeNs = v.file.newest.Attributes.MtimeNs
+		}
 	}
 	return attributes
 }
@@ -189,6 +192,7 @@ func (h *Handle) StatForSize(ctx context.Context, thread procfs.ThreadID) (Attri
 		v.EndSizeReply()
 	}
 	attributes, err := h.stat(ctx, false)
+	h.recordSeekToEnd()
 	switch {
 	case err != nil || cache == nil:
 		return attributes, err
@@ -196,6 +200,15 @@ func (h *Handle) StatForSize(ctx context.Context, thread procfs.ThreadID) (Attri
 		return h.storeHandleSize(ctx)
 	default:
 		return evaluate(h.file, func() Attributes { return v.coverMappingLocked(attributes) }), nil
+	}
+}
+
+// recordSeekToEnd runs for each StatForSize. With direct I/O, only SEEK_END asks for the size.
+func (h *Handle) recordSeekToEnd() {
+	h.file.mu.Lock()
+	defer h.file.mu.Unlock()
+	if w := h.copy; w != nil && h.usesDirectIO && !w.status.Dirty {
+		w.writesAtEnd = true
 	}
 }
 

@@ -3,6 +3,7 @@ package openfile
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
@@ -25,6 +26,10 @@ type preview struct {
 	source *workingCopy
 	// savedID is the version that has exactly the preview's final bytes, or 0.
 	savedID uint64
+	// isAppend is set if the preview began with O_APPEND writes, which a save may put at another offset.
+	isAppend bool
+	// displaceTime is zero, or no earlier than the first save that took that offset.
+	displaceTime time.Time
 }
 
 func newSavedContent(state metaclient.State) content {
@@ -71,13 +76,14 @@ func (w *workingCopy) hasCurrentChangesLocked() bool {
 }
 
 func (w *workingCopy) isPreviewedLocked() bool {
-	return w.file.table.cache != nil && w.hasCurrentChangesLocked() && isExtensionVisible(w.status, w.savedID)
+	return w.file.table.cache != nil && w.hasCurrentChangesLocked() && isExtensionVisible(w.status, w.savedID) &&
+		(w.status.HasPositionalChange || !w.file.hasRemoteAppends)
 }
 
 // getContentLocked returns the bytes of a dirty copy.
 func (w *workingCopy) getContentLocked() content {
 	if w.preview == nil {
-		w.preview = &preview{source: w}
+		w.preview = &preview{source: w, isAppend: !w.status.HasPositionalChange}
 	}
 	attributes := w.getAttributesLocked() // It updates w.base.
 	return content{state: w.base, preview: w.preview, attributes: attributes}

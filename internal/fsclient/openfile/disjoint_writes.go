@@ -96,6 +96,7 @@ func (history saveHistory) addSave(save localSave, baseIDs []uint64) saveHistory
 
 // recordLocalSaveLocked adds the save of the version id to the history. The caller holds saveMu.
 func (f *File) recordLocalSaveLocked(id, parentID uint64, changes *footprint) {
+	f.savedID = id
 	baseIDs := make([]uint64, len(f.copies))
 	for index, w := range f.copies {
 		baseIDs[index] = w.status.Base.ID

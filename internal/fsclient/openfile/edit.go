@@ -22,8 +22,10 @@ type change struct {
 	blocksPages bool
 	// isOpenTruncation is set for an O_TRUNC that is not saved at once.
 	isOpenTruncation bool
+	// isTruncatingAppend is set if that open also has O_APPEND.
+	isTruncatingAppend bool
 	// expectsMoreParts is set for each request of an append but the last.
-	expectsMoreParts bool
+	isAppend, expectsMoreParts bool
 }
 
 // WriteAt writes data at offset.
@@ -60,7 +62,8 @@ func (h *Handle) Append(ctx context.Context, actor Actor, data []byte) error {
 func (h *Handle) appendBytes(ctx context.Context, actor Actor, data []byte, expectsMoreParts bool) error {
 	h.saveTruncationsBeforeAppend(ctx)
 	appending := change{
-		actor: actor, offset: appendOffset, blocksPages: !h.usesDirectIO, expectsMoreParts: expectsMoreParts,
+		actor: actor, offset: appendOffset, blocksPages: !h.usesDirectIO,
+		isAppend: true, expectsMoreParts: expectsMoreParts,
 	}
 	return h.runVisibleAppend(ctx, func() error {
 		return h.edit(ctx, appending, func(w *workingCopy) error {
@@ -202,6 +205,8 @@ func (w *workingCopy) recordEditLocked(c change, view *View) {
 	if !previous.Dirty {
 		w.dirtyTime = time.Now()
 	}
+	w.isTruncatingAppend = c.isTruncatingAppend || w.isTruncatingAppend && previous.Dirty && c.isAppend
+	w.writesAtEnd = w.writesAtEnd && c.offset == previous.Size
 	w.isOnlyTruncated = c.isOpenTruncation && !previous.Dirty
 	w.unshared.hasStores = w.unshared.hasStores || c.isWriteback
 	w.pending.recordEdit(c.actor.Caller)

@@ -18,11 +18,11 @@ const (
 	maxLogSaveBytes = 1 << 20
 )
 
-// isLog reports whether the changes of status have the shape of a log. isPreviewed says that
-// the mount's own readers already see them.
-func isLog(status filedata.Status, isPreviewed bool) bool {
+// isLog reports whether the changes of status have the shape of a log. isExtension says that
+// the mount's own readers already see them, or that they follow a SEEK_END.
+func isLog(status filedata.Status, isExtension bool) bool {
 	growth := status.Size - status.Base.Size
-	return (isPreviewed || !status.HasPositionalChange) && 0 < growth && growth < maxLogSaveBytes
+	return (isExtension || !status.HasPositionalChange) && 0 < growth && growth < maxLogSaveBytes
 }
 
 // countLogBytes returns how many of the unsaved bytes of a log to save. An append ends at a
@@ -39,7 +39,7 @@ func countLogBytes(unsaved []byte, isAppend bool) int {
 }
 
 func (w *workingCopy) isLogLocked() bool {
-	return w.failure == nil && isLog(w.status, w.isPreviewedLocked())
+	return w.failure == nil && isLog(w.status, w.isPreviewedLocked() || w.extendsAfterSeekLocked())
 }
 
 func (f *File) startLogSavesLocked(ctx context.Context, now time.Time) {

@@ -143,6 +143,9 @@ func (v *View) Open(ctx context.Context, request OpenRequest) (*Handle, error) {
 		}
 		return nil, err
 	}
+	if h.isReader {
+		v.file.revealAppendsToReaders(ctx)
+	}
 	return h, nil
 }
 
@@ -281,8 +284,9 @@ func (v *View) attachWriterLocked(ctx context.Context, h *Handle, request prepar
 func (h *Handle) truncateAtOpen(ctx context.Context, actor Actor) error {
 	h.file.saveAppendsBeforeTruncation(ctx, h)
 	// An unsaved truncation would make the first save replace what others append (F4).
-	isSavedAtOnce := h.flags&syscall.O_APPEND != 0 || h.file.table.isGateway
-	truncation := change{actor: actor, isOpenTruncation: !isSavedAtOnce}
+	isAppender, isMount := h.flags&syscall.O_APPEND != 0, h.file.table.cache != nil
+	isSavedAtOnce := isAppender && isMount || h.file.table.isGateway
+	truncation := change{actor: actor, isOpenTruncation: !isSavedAtOnce, isTruncatingAppend: isAppender && !isMount}
 	err := h.edit(ctx, truncation, func(w *workingCopy) error { return w.truncate(0) })
 	if err == nil && isSavedAtOnce {
 		return h.Sync(ctx)

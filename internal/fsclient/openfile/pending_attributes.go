@@ -21,15 +21,31 @@ type pendingAttributes struct {
 	ctime        int64
 	// areTimesReported is set if fstat has shown the times since the last edit.
 	areTimesReported bool
+	// wasBaseRead is set if a handle other than a registered reader has missed the last edit in a read.
+	wasBaseRead bool
 	// editor is the last unprivileged caller that has changed the copy, or nil.
 	editor *namespacepb.Caller
 }
 
 func (p *pendingAttributes) recordEdit(caller *namespacepb.Caller) {
-	p.mtime, p.areTimesReported = nil, false
+	p.mtime, p.areTimesReported, p.wasBaseRead = nil, false, false
 	if !caller.IsPrivileged() {
 		p.editor = caller
 	}
+}
+
+// recordUnregisteredRead makes a read through a writable handle, or in the Go API, count for chooseModifyTime.
+func (h *Handle) recordUnregisteredRead() {
+	f := h.file
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if h.isRegisteredReader {
+		return
+	}
+	for _, w := range f.copies {
+		w.pending.wasBaseRead = w.pending.wasBaseRead || w != h.copy
+	}
+	f.table.client.Meta.RecordRead(f.number, f.table.client.Clock.Now())
 }
 
 // chooseModifyTime returns the mtime for a save at now, or nil for the time of the commit.
@@ -82,7 +98,7 @@ func (w *workingCopy) getAttributesLocked() *namespacepb.Attributes {
 
 // describeAttributesLocked sets the fields of options that concern attributes.
 func (w *workingCopy) describeAttributesLocked(options *filedata.SaveOptions) {
-	wasRead := w.file.wasReadSinceLocked(w.status.ModifyTime)
+	wasRead := w.pending.wasBaseRead || w.file.wasReadSinceLocked(w.status.ModifyTime)
 	mtime := chooseModifyTime(w.pending, w.status, w.file.table.client.Clock.Now(), wasRead)
 	options.IsMtimeTentative = mtime != nil && w.pending.mtime == nil
 	options.Changes = &namespacepb.AttributeChanges{AtimeNs: w.pending.atime, MtimeNs: mtime, MtimeNow: mtime == nil}

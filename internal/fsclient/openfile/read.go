@@ -57,6 +57,10 @@ func (h *Handle) Read(
 	if err := h.prepareSharedRead(ctx, offset+int64(len(buffer))); err != nil {
 		return filedata.BorrowedBytes{}, err
 	}
+	if h.IsDisplaced() && offset >= h.GetSize() {
+		return filedata.BorrowedBytes{}, syscall.ESTALE
+	}
+	h.recordUnregisteredRead()
 	defer h.view.synchronizeGrowth(ctx)
 	return h.borrowAt(ctx, buffer, offset, false)
 }

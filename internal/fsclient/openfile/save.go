@@ -27,10 +27,35 @@ func (h *Handle) Sync(ctx context.Context) error {
 		return nil
 	})
 	if w == nil {
-		return nil
+		return f.saveWritersAtEnd(ctx)
 	}
 	copies := []*workingCopy{w}
 	return f.runDetached(ctx, copies, func(ctx context.Context) error { return saveAndRelease(ctx, copies) })
+}
+
+// extendsAfterSeekLocked reports whether w has only added bytes to the newest version, in order, after a SEEK_END.
+// Readers do not see those bytes, but unlike the start of a backward rewrite they can be saved at any time.
+func (w *workingCopy) extendsAfterSeekLocked() bool {
+	return w.writesAtEnd && w.status.ExtendsBase && w.hasCurrentChangesLocked()
+}
+
+// saveWritersAtEnd is the Sync of a reader for such writers. It never replaces a version that they have missed.
+func (f *File) saveWritersAtEnd(ctx context.Context) error {
+	copies := f.listOtherCopies(nil, (*workingCopy).extendsAfterSeekLocked)
+	return f.runDetached(ctx, nil, func(ctx context.Context) error {
+		for _, w := range copies {
+			err := w.runIfOpen(ctx, func() error {
+				if !evaluate(f, w.extendsAfterSeekLocked) {
+					return nil
+				}
+				return w.commit(ctx, filedata.SaveOptions{IsConditional: true})
+			})
+			if err != nil && !errors.Is(err, filedata.ErrConflict) {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 // SyncWrite is Sync as the last step of a synchronous write, whose pages the kernel may have locked.
@@ -108,6 +133,9 @@ func (w *workingCopy) saveOrYield(ctx context.Context, truncationYields bool) er
 	if err := w.adoptRecipientVersion(ctx, true); err != nil {
 		return err
 	}
+	if evaluate(w.file, func() bool { return w.isTruncatingAppend }) {
+		return w.saveTruncatingAppend(ctx)
+	}
 	isConditional := truncationYields && evaluate(w.file, func() bool { return w.isOnlyTruncated })
 	err := w.commit(ctx, filedata.SaveOptions{IsConditional: isConditional})
 	if isConditional && errors.Is(err, filedata.ErrConflict) {
@@ -169,12 +197,14 @@ func (w *workingCopy) commit(ctx context.Context, options filedata.SaveOptions) 
 	options.Session = w.lockSession
 	w.describeAttributesLocked(&options)
 	editors := w.listEditorsLocked()
+	w.isCommitting = true
 	f.mu.Unlock()
 
 	saved, err := w.saveUnlessOrphaned(WithThreads(ctx, editors...), options)
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	w.isCommitting = false
 	f.recordFailedSaveLocked(err, w.status.Base.ID, w.footprint)
 	switch {
 	case err == nil:
@@ -193,6 +223,10 @@ func (w *workingCopy) recordSaveLocked(saved *filedata.SaveResult, unsavedBytes 
 	state := metaclient.State{InodeState: saved.State, Epoch: saved.Version.Epoch}
 	f.observeLocked(state)
 	w.pending, w.isOnlyTruncated, w.savedID = pendingAttributes{}, false, saved.Version.ID
+	if !previous.HasPositionalChange && saved.Version.Extends(previous.Base) {
+		f.detectRemoteAppendLocked(previous.Base.ID, saved.ParentID)
+	}
+	f.savedID = saved.Version.ID
 	if saved.ParentID != previous.Base.ID {
 		w.recordNewBaseLocked(state)
 	} else if w.base, w.status = state, w.writer.GetStatus(); w.preview != nil && unsavedBytes == 0 {

@@ -53,6 +53,12 @@ type workingCopy struct {
 	lockSession ids.SessionID
 	// isOnlyTruncated is set while the only change is the O_TRUNC of the open.
 	isOnlyTruncated bool
+	// isTruncatingAppend is set if the last unsaved changes were an O_TRUNC with O_APPEND, and appends.
+	isTruncatingAppend bool
+	// isCommitting is set from the start of a commit until its result is recorded.
+	isCommitting bool
+	// writesAtEnd is set if every change since a SEEK_END has begun at the end of the file.
+	writesAtEnd bool
 	// failure is the error of a failed save, which every later save repeats (F3).
 	failure error
 }
@@ -106,7 +112,7 @@ func (w *workingCopy) releaseLocked() {
 		f.lockingCopy = nil
 	}
 	if f.copies = sliceedit.RemoveElement(f.copies, w); len(f.copies) == 0 {
-		f.saves = nil
+		f.saves, f.hasRemoteAppends = nil, false
 	}
 	w.status.Dirty, w.handOff.sources = false, nil
 	w.writer.Close()

@@ -1,0 +1,60 @@
+package posix
+
+import (
+	"os"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/client"
+	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
+)
+
+// A save must not keep the time of its last write if the previous version was read after that write.
+func TestEveryReaderOfThePreviousVersionAdvancesTheMtime(t *testing.T) {
+	f := newFixture(t, startCluster(t))
+	connectClient := func() *client.Client {
+		connected, err := client.Connect(t.Context(), client.Options{ConfigFile: f.GetAdminConfigPath()})
+		require.NoError(t, err)
+		return connected
+	}
+	isMtimeAdvanced := func(name string, readFile func(name string) string) bool {
+		a, _ := f.getPaths(name)
+		saveFile(t, a, "old")
+		writer := openFile(t, a, os.O_WRONLY)
+		writeString(t, writer, "new")
+		writeTime := statFile(t, writer).Mtim
+		require.Equal(t, "old", readFile(name))
+		require.NoError(t, writer.Close())
+		saveTime := statPath(t, a).Mtim
+		return saveTime.Nano() > writeTime.Nano()
+	}
+	readWithClient := func(reader *client.Client, name string) string {
+		content, err := reader.ReadFile(t.Context(), f.getNamespacePath(name))
+		require.NoError(t, err)
+		return string(content)
+	}
+	require.True(t, isMtimeAdvanced("same mount", func(name string) string {
+		return readWholeFile(t, openFile(t, f.a+"/"+name, os.O_RDWR))
+	}))
+
+	// A shard learns of a read only from a running client that has a lease on the file. A slow client may get none.
+	running, fileCount := connectClient(), 0
+	defer running.Close()
+	for reader, readFile := range map[string]func(string) string{
+		"another mount": func(name string) string { return readWholeFile(t, openFile(t, f.b+"/"+name, os.O_RDWR)) },
+		"a Go client":   func(name string) string { return readWithClient(running, name) },
+	} {
+		waitUntil(t, "a read by "+reader+" advances the mtime", func() bool {
+			fileCount++
+			return isMtimeAdvanced(strconv.Itoa(fileCount), readFile)
+		})
+	}
+	exiting := connectClient()
+	isAdvanced := isMtimeAdvanced("closed client", func(name string) string {
+		defer exiting.Close()
+		return readWithClient(exiting, name)
+	})
+	knownbug.ExpectIntermittentFailure(t, "prompt-save-mtime", !isAdvanced, "the mtime precedes a read")
+}
