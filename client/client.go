@@ -32,6 +32,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -106,6 +107,7 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 		endpoint: endpoint, core: core, meta: core.Meta, parallelism: cmp.Or(options.Parallelism, defaultParallelism),
 	}
 	client.root.inode = ids.RootInode
+	core.Meta.SetLeaseReleaseHook(func(leasepb.Key) {}) // Only a client with a hook tells the shards of its reads.
 	client.files = openfile.NewTable(core, nil, options.Registerer)
 	return client.WithUser(user), nil
 }
