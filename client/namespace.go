@@ -57,7 +57,14 @@ func (c *Client) createEntry(
 	ctx context.Context, entry entryName, create *namespacepb.Create,
 ) (metaclient.Result, error) {
 	create.Directory, create.Name = uint64(entry.directory), []byte(entry.name)
-	return c.meta.Create(ctx, c.caller, create)
+	result, err := c.meta.Create(ctx, c.caller, create)
+	// A scope refuses a create before the shard can find that the name exists.
+	if (errors.Is(err, syscall.EACCES) || errors.Is(err, syscall.EROFS)) && !create.OpenExisting {
+		if _, lookupErr := c.lookupEntry(ctx, entry); lookupErr == nil {
+			err = syscall.EEXIST
+		}
+	}
+	return result, err
 }
 
 // Readlink returns the target of a symbolic link.

@@ -58,6 +58,11 @@ func (c *Client) openPath(ctx context.Context, path string, flags int, permissio
 				Mode: syscall.S_IFREG | encodePermissions(permissions), OpenExisting: flags&os.O_EXCL == 0,
 			}
 			result, err := c.createEntry(ctx, entry, create)
+			if errors.Is(err, syscall.EROFS) && flags&(syscall.O_ACCMODE|os.O_EXCL) == os.O_RDONLY {
+				if existing, err := c.lookupEntry(ctx, entry); err == nil {
+					return existing, nil
+				}
+			}
 			isCreated = !result.GetExisted()
 			return result.ToState(), err
 		})

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -13,6 +14,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/forkjoin"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -36,6 +38,8 @@ type projectChange struct {
 	walk                   *treeWalk
 	root                   ids.Inode
 	oldProject, newProject uint64
+	// isNewProject is set if the change makes root a project, which it was not before.
+	isNewProject bool
 
 	changedCount atomic.Int64
 	// foundLinks maps an inode with several links to an *atomic.Uint32, the number
@@ -43,21 +47,29 @@ type projectChange struct {
 	foundLinks sync.Map
 }
 
-// changeProject needs an administrator's certificate, whoever the user is.
-func (c *Client) changeProject(ctx context.Context, root treeNode, oldProject, newProject uint64) error {
-	change := &projectChange{
-		client: c, walk: c.WithUser(User{}).newTreeWalk(),
-		root: root.state.GetInode(), oldProject: oldProject, newProject: newProject,
+// changeProject makes root a project with the limits in update or, if isRemoval is set, returns it to
+// the project of its parent. It needs an administrator's certificate, whoever the user is.
+func (c *Client) changeProject(ctx context.Context, root treeNode, update QuotaUpdate, isRemoval bool) (err error) {
+	change := &projectChange{client: c, walk: c.WithUser(User{}).newTreeWalk(), root: root.state.GetInode()}
+	if root.state, err = change.acquireTree(ctx, isRemoval); err != nil {
+		return err
 	}
-	err := change.runPhase(ctx, phaseWalking, func(ctx context.Context) error {
-		if err := change.assignTree(ctx, root, newProject); err != nil {
+	change.isNewProject = !isRemoval && !isProjectRoot(root.state.Attributes)
+	err = change.runPhase(ctx, phaseWalking, func(ctx context.Context) error {
+		if err := c.storeLimit(ctx, change.root, update); err != nil {
+			return err
+		}
+		if err := change.assignTree(ctx, root, change.newProject); err != nil {
 			return err
 		}
 		return change.correctMoves(ctx, func(roundCount int) bool { return roundCount < maxWalkingRounds })
 	})
 	if err == nil {
 		err = change.runPhase(ctx, phaseSettling, func(ctx context.Context) error {
-			return change.correctMoves(ctx, func(int) bool { return true })
+			if err := change.correctMoves(ctx, func(int) bool { return true }); err != nil || !isRemoval {
+				return err
+			}
+			return change.releaseRemainingInodes(ctx)
 		})
 	}
 	if err != nil {
@@ -67,12 +79,25 @@ func (c *Client) changeProject(ctx context.Context, root treeNode, oldProject, n
 }
 
 func (p *projectChange) announcePhase(ctx context.Context, phase namespacepb.ProjectChange_Phase) error {
+	rootShard := p.client.getRootShard()
+	err := p.client.core.Control.ForEachShard(ctx, func(ctx context.Context, shard ids.GroupID) error {
+		if shard == rootShard {
+			return nil
+		}
+		return p.sendPhase(ctx, shard, phase)
+	})
+	if err != nil {
+		return err
+	}
+	// The root shard is last, because the end of the change there admits the next one.
+	return p.sendPhase(ctx, rootShard, phase)
+}
+
+func (p *projectChange) sendPhase(ctx context.Context, shard ids.GroupID, phase namespacepb.ProjectChange_Phase) error {
 	change := &namespacepb.ProjectChange{
 		Root: uint64(p.root), OldProject: p.oldProject, NewProject: p.newProject, Phase: phase,
 	}
-	return p.client.core.Control.ForEachShard(ctx, func(ctx context.Context, shard ids.GroupID) error {
-		return p.client.sendQuota(ctx, shard, &namespacepb.SetQuotaRequest{ProjectChange: change})
-	})
+	return p.client.sendQuota(ctx, shard, &namespacepb.SetQuotaRequest{ProjectChange: change})
 }
 
 // runPhase keeps all shards in phase while work runs.
@@ -91,6 +116,12 @@ func (p *projectChange) runPhase(
 	tasks.Go(func() (err error) {
 		for err == nil && ctxtime.Sleep(renewalCtx, namespacepb.ProjectChangeLifetime/5) {
 			err = p.announcePhase(ctx, phase)
+		}
+		return err
+	})
+	tasks.Go(func() (err error) {
+		for err == nil && ctxtime.Sleep(renewalCtx, abandonedChangeTimeout/6) {
+			err = p.sendPhase(ctx, p.client.getRootShard(), phase)
 		}
 		return err
 	})
@@ -114,8 +145,12 @@ func (p *projectChange) assignTree(ctx context.Context, node treeNode, project u
 	// A directory changes before it is listed, so that concurrent creates inherit the project.
 	if attributes.Project != project && p.mayLeaveProject(attributes) {
 		p.changedCount.Add(1)
-		_, err = p.client.meta.SetAttributes(ctx, nil, node.state.GetInode(),
+		var result metaclient.Result
+		result, err = p.client.meta.SetAttributes(ctx, nil, node.state.GetInode(),
 			&namespacepb.AttributeChanges{Project: &project})
+		if err == nil && attributes.IsDirectory() {
+			err = p.waitForStagedEntries(ctx, result.ToState().Attributes)
+		}
 	}
 	if err == nil {
 		err = p.walk.visitChildren(ctx, node, func(ctx context.Context, child treeNode) error {
@@ -128,10 +163,28 @@ func (p *projectChange) assignTree(ctx context.Context, node treeNode, project u
 	return wrapPathError("quota", node.path, ignoreRemoval(err))
 }
 
-// mayLeaveProject counts one link of an inode. A file stays in another project for
-// as long as it may have a link there.
+// waitForStagedEntries waits for the creates and renames in directory that were staged
+// under its previous project. A listing omits them until they are decided.
+func (p *projectChange) waitForStagedEntries(ctx context.Context, directory *namespacepb.Attributes) error {
+	for _, inode := range append([]uint64{directory.Inode}, directory.Partitions...) {
+		if _, err := p.listChanges(ctx, p.client.core.Control.Map().GetShard(ids.Inode(inode).Slot())); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listChanges returns the changes that shard stores, after it has decided its staged mutations.
+func (p *projectChange) listChanges(ctx context.Context, shard ids.GroupID) ([]*namespacepb.ProjectChange, error) {
+	request := &namespacepb.ListMovesRequest{Group: uint32(shard), Root: uint64(p.root), FirstInode: math.MaxUint64}
+	response, err := leaderclient.Call(ctx, p.client.core.Control.Router(), shard, namespacepb.ListMoves, request)
+	return response.GetChanges(), err
+}
+
+// mayLeaveProject counts one link of an inode. A file stays in another project for as long as
+// it may have a link there. Only a new project takes such a file if it is in none.
 func (p *projectChange) mayLeaveProject(attributes *namespacepb.Attributes) bool {
-	isInOtherProject := attributes.Project != 0 && attributes.Project != uint64(p.root)
+	isInOtherProject := (attributes.Project != 0 || !p.isNewProject) && attributes.Project != uint64(p.root)
 	if !isInOtherProject || attributes.IsDirectory() || attributes.LinkCount <= 1 {
 		return true
 	}
@@ -174,6 +227,14 @@ func (p *projectChange) correctMove(ctx context.Context, move *namespacepb.Move)
 	directory, err := p.client.meta.GetState(ctx, ids.Inode(parent))
 	if err != nil || directory.Attributes.Project == moved.Attributes.Project {
 		return err
+	}
+	// A file can be in another project than the directory of one of its links. A move that has
+	// nothing to do with the tree, or that of one of several links, leaves it there.
+	isLeaving := moved.Attributes.Project == uint64(p.root)
+	isShared := !moved.IsDirectory() && moved.Attributes.LinkCount > 1
+	if !isLeaving && directory.Attributes.Project != uint64(p.root) ||
+		isLeaving && isShared && p.newProject == uint64(p.root) {
+		return nil
 	}
 	return p.assignTree(ctx, treeNode{state: moved}, directory.Attributes.Project)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"path"
 	"slices"
 	"syscall"
@@ -57,14 +58,14 @@ func (c *Client) updateQuota(ctx context.Context, path string, update QuotaUpdat
 	if c.isMountCall {
 		return fmt.Errorf("%w without an administrator's credentials", syscall.EPERM)
 	}
-	root, parentProject, err := c.resolveProjectRoot(ctx, path)
+	root, err := c.resolveProjectRoot(ctx, path)
 	if err != nil {
 		return err
 	}
-	if err := c.storeLimit(ctx, root.state.GetInode(), update); err != nil {
-		return err
+	if lowest := min(*cmp.Or(update.Bytes, new(int64)), *cmp.Or(update.Files, new(int64))); lowest < 0 {
+		return fmt.Errorf("%w: the limit %d is negative", syscall.EINVAL, lowest)
 	}
-	return c.changeProject(ctx, root, parentProject, root.state.Attributes.Inode)
+	return c.changeProject(ctx, root, update, false)
 }
 
 // RemoveQuota returns a project directory to the project of its parent.
@@ -73,7 +74,7 @@ func (c *Client) RemoveQuota(ctx context.Context, path string) error {
 }
 
 func (c *Client) removeQuota(ctx context.Context, path string) error {
-	root, parentProject, err := c.resolveProjectRoot(ctx, path)
+	root, err := c.resolveProjectRoot(ctx, path)
 	if err != nil {
 		return err
 	}
@@ -84,24 +85,16 @@ func (c *Client) removeQuota(ctx context.Context, path string) error {
 			return cmp.Or(err, ErrNoQuota)
 		}
 	}
-	if err := c.storeLimit(ctx, root.state.GetInode(), QuotaUpdate{Bytes: new(int64), Files: new(int64)}); err != nil {
-		return err
-	}
-	return c.changeProject(ctx, root, root.state.Attributes.Inode, parentProject)
+	return c.changeProject(ctx, root, QuotaUpdate{Bytes: new(int64), Files: new(int64)}, true)
 }
 
-// resolveProjectRoot returns a directory and the project of its parent.
-func (c *Client) resolveProjectRoot(ctx context.Context, path string) (_ treeNode, parentProject uint64, _ error) {
+// resolveProjectRoot returns the directory at path.
+func (c *Client) resolveProjectRoot(ctx context.Context, path string) (treeNode, error) {
 	state, err := c.resolveCurrentState(ctx, path, followLink)
 	if err == nil && !state.IsDirectory() {
 		err = syscall.ENOTDIR
 	}
-	root := treeNode{path: path, state: state}
-	if err != nil || state.GetInode() == ids.RootInode {
-		return root, 0, err
-	}
-	parent, err := c.meta.GetState(ctx, ids.Inode(state.Parent))
-	return root, parent.GetAttributes().GetProject(), err
+	return treeNode{path: path, state: state}, err
 }
 
 func isProjectRoot(attributes *namespacepb.Attributes) bool {
@@ -112,9 +105,6 @@ func isProjectRoot(attributes *namespacepb.Attributes) bool {
 // shards, so that it applies before the control leader has distributed it.
 func (c *Client) storeLimit(ctx context.Context, project ids.Inode, update QuotaUpdate) error {
 	limit := &namespacepb.Usage{Bytes: *cmp.Or(update.Bytes, new(int64)), Inodes: *cmp.Or(update.Files, new(int64))}
-	if limit.Bytes < 0 || limit.Inodes < 0 {
-		return fmt.Errorf("%w: the limit %d is negative", syscall.EINVAL, min(limit.Bytes, limit.Inodes))
-	}
 	request := &namespacepb.SetQuotaRequest{
 		Quota:           &namespacepb.Quota{Project: uint64(project), Limit: limit},
 		KeepRemoteUsage: true, KeepByteLimit: update.Bytes == nil, KeepInodeLimit: update.Files == nil,
@@ -142,10 +132,9 @@ func (c *Client) getRootShard() ids.GroupID {
 	return c.core.Control.Map().GetShard(ids.RootInode.Slot())
 }
 
-// ListQuotas returns every project that has a limit, sorted by path.
+// ListQuotas returns every project, sorted by path.
 func (c *Client) ListQuotas(ctx context.Context) ([]Quota, error) {
-	var quotas []Quota
-	usages := make(map[uint64]QuotaAmount)
+	usages, limits := make(map[uint64]QuotaAmount), make(map[uint64]QuotaAmount)
 	for _, shard := range c.core.Control.Map().GetShards() {
 		response, err := leaderclient.Call(ctx, c.core.Control.Router(), shard, namespacepb.GetUsage,
 			&namespacepb.GetUsageRequest{Group: uint32(shard)})
@@ -157,18 +146,21 @@ func (c *Client) ListQuotas(ctx context.Context) ([]Quota, error) {
 			usages[quota.Project] = QuotaAmount{
 				Bytes: usage.Bytes + quota.GetChargedBytes(), Files: usage.Files + quota.LocalUsage.GetInodes(),
 			}
-			limit := QuotaAmount{Bytes: quota.Limit.GetBytes(), Files: quota.Limit.GetInodes()}
-			if shard == c.getRootShard() && limit != (QuotaAmount{}) {
-				quotas = append(quotas, Quota{Inode: quota.Project, Limit: limit})
+			if shard == c.getRootShard() {
+				limits[quota.Project] = QuotaAmount{Bytes: quota.Limit.GetBytes(), Files: quota.Limit.GetInodes()}
 			}
 		}
 	}
 	listed := []Quota{}
-	for _, quota := range quotas {
+	for _, project := range slices.Sorted(maps.Keys(usages)) {
+		quota := Quota{Inode: project, Limit: limits[project]}
 		// The cluster deletes the limit of a removed directory in the background.
 		state, err := c.meta.GetState(ctx, ids.Inode(quota.Inode))
 		if errors.Is(err, syscall.ESTALE) || err == nil && state.Attributes.LinkCount == 0 {
 			continue
+		}
+		if err == nil && !isProjectRoot(state.Attributes) && quota.Limit == (QuotaAmount{}) {
+			continue // RemoveQuota has not finished.
 		}
 		if err == nil {
 			quota.Path, err = c.findReachablePath(ctx, state.GetInode())

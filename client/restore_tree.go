@@ -270,10 +270,7 @@ func (t *treeRestore) reportPlannedCopy(ctx context.Context, source, destination
 // the quota of its parent.
 func (c *Client) startProject(ctx context.Context, directory treeNode) error {
 	// This fails without an administrator's credentials.
-	if err := c.storeLimit(ctx, directory.state.GetInode(), QuotaUpdate{}); err != nil {
-		return err
-	}
-	return c.changeProject(ctx, directory, directory.state.Attributes.Project, directory.state.Attributes.Inode)
+	return c.changeProject(ctx, directory, QuotaUpdate{}, false)
 }
 
 // restoreQuotas gives each new project root the last limit of its source.

@@ -97,10 +97,25 @@ func (c Credentials) isGranted(file File, access Access) bool {
 	return isGrantedByGroup || !isInGroupClass && Access(file.Mode>>otherShift).includes(access)
 }
 
-// MayLink reports whether the caller may make a hard link to file. Pipelines link
-// their read-only inputs, so unlike fs.protected_hardlinks it needs no write access.
+// MayLink reports whether the caller may make a hard link to file, whatever fs.protected_hardlinks says.
 func (c Credentials) MayLink(file File) bool {
 	return c.IsOwner(file) || c.HasAccess(file, Read)
+}
+
+// MayLinkProtected reports whether fs.protected_hardlinks lets the caller link to file.
+func (c Credentials) MayLinkProtected(file File) bool {
+	return c.IsOwner(file) ||
+		file.hasType(syscall.S_IFREG) && RemoveSetID(file.Mode) == file.Mode && c.HasAccess(file, Read|Write)
+}
+
+// MayRemoveAnyFromSticky reports whether the caller may remove every entry of a sticky directory.
+func (c Credentials) MayRemoveAnyFromSticky(directory File) bool {
+	return c.isRoot() || c.UID == directory.UID
+}
+
+// MayRemoveFromSticky reports whether the caller may remove file from another user's sticky directory.
+func (c Credentials) MayRemoveFromSticky(file File) bool {
+	return c.UID == file.UID || c.hasCapability(CapFileOwner, file)
 }
 
 // MayCreate reports whether the caller may create an inode of the type in mode.

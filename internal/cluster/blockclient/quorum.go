@@ -244,6 +244,9 @@ func (q *quorum) continueAfterPass(ctx context.Context, now time.Time) error {
 	defer cancel()
 	// Without a fresh map the next pass uses the old one, and no refusal is final.
 	_, refreshErr := q.client.options.Maps.RefreshMap(refreshContext)
+	if fserr.Is(refreshErr, fserr.Denied) {
+		return refreshErr // The certificate is revoked, which is permanent.
+	}
 	clusterMap := q.client.options.Maps.Map()
 	isRefused := q.refusalCount > 0 && q.candidateCount-q.refusalCount < q.requiredCount
 	if isRefused && refreshErr == nil && clusterMap.Version() == q.clusterMap.Version() {

@@ -156,6 +156,9 @@ func (r *Router) addressPartitions(request *namespacepb.MutateRequest) *namespac
 	if source := request.GetRename().GetSourceDirectory(); source != routed.GetRename().GetSourceDirectory() {
 		routed.GetRename().SourcePartitionOf = source
 	}
+	if directory := request.GetRoutingInode(); directory != routed.GetRoutingInode() {
+		routed.PartitionOf = uint64(directory)
+	}
 	return routed
 }
 

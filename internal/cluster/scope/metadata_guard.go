@@ -110,11 +110,20 @@ func isReaderMutation(request *namespacepb.MutateRequest) bool {
 	}
 }
 
+// isRelease reports whether request only ends a lock or a hold of its own session.
+func isRelease(request *namespacepb.MutateRequest) bool {
+	lock := request.GetSetLock().GetLock()
+	return lock != nil && lock.Type == namespacepb.LockType_LOCK_TYPE_UNLOCK || request.GetUpdateHold().GetRelease()
+}
+
 func (g *MetadataGuard) checkMutation(
 	ctx context.Context, caller pki.Principal, request *namespacepb.MutateRequest,
 ) error {
 	if err := checkWritable(caller); err != nil && !isReaderMutation(request) {
 		return err
+	}
+	if isRelease(request) {
+		return nil // The file may have left the scope since the session locked or held it.
 	}
 	inode := uint64(request.GetRoutingInode())
 	switch operation := request.Operation.(type) {

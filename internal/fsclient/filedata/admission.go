@@ -42,8 +42,11 @@ func (w *Writer) reserveRange(ctx context.Context, offset, length int64) error {
 	if w.reservedRanges.Contains(offset, end) {
 		return nil
 	}
+	filledBytes, _, err := w.measureFill(ctx, offset, length)
+	if err != nil {
+		return err
+	}
 	// The range may overlap an earlier one, but the file cannot exceed its size.
-	filledBytes := w.estimateAllocatedBytes(offset, length)
 	addedBytes := filledBytes - w.estimateAllocatedBytes(0, 0)
 	byteCount := max(filledBytes, w.reservation.getPreallocatedBytes()+addedBytes)
 	maxSize := max(w.GetStatus().Size, end, w.reservedRanges.GetEnd())
@@ -117,7 +120,33 @@ func (w *Writer) admitRange(ctx context.Context, offset, length int64) error {
 			return w.recordRefusal(err)
 		}
 	}
-	return w.recordRefusal(w.reservation.accept(ctx, w.estimateAllocatedBytes(offset, length)))
+	filledBytes, replacedBytes, err := w.measureFill(ctx, offset, length)
+	if err != nil {
+		return err
+	}
+	if err := w.reservation.accept(ctx, filledBytes); err != nil {
+		return w.recordRefusal(err)
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.replacedBaseBytes += replacedBytes
+	return nil
+}
+
+// measureFill is estimateAllocatedBytes that reads the block list of a sparse file in a project.
+// replacedBytes is the data of the base that it has found in the range.
+func (w *Writer) measureFill(ctx context.Context, offset, length int64) (filledBytes, replacedBytes int64, _ error) {
+	w.mu.RLock()
+	end := offset
+	if w.version.isInProject && w.version.allocatedBytes < w.version.Size {
+		end = min(offset+length, w.content.keepSize)
+		replacedBytes = -w.content.overlay.countDataBytes(offset, end)
+	}
+	w.mu.RUnlock()
+	err := w.visitData(ctx, offset, end, func(data extent) { replacedBytes += data.length })
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	return w.estimateAllocatedBytesLocked(offset, length, replacedBytes), replacedBytes, err
 }
 
 // recordRefusal returns err, and notes it if it refuses a write for lack of quota or space.
@@ -149,16 +178,17 @@ func (w *Writer) checkSave() error {
 
 // estimateAllocatedBytes returns an upper bound on the allocated bytes of the
 // working copy once a range is filled. It reads no block list, so it assumes that
-// writes fill the holes of the base before they overwrite its data.
+// the range fills holes of the base.
 func (w *Writer) estimateAllocatedBytes(offset, length int64) int64 {
 	w.mu.RLock()
 	defer w.mu.RUnlock()
-	return w.estimateAllocatedBytesLocked(offset, length)
+	return w.estimateAllocatedBytesLocked(offset, length, 0)
 }
 
-func (w *Writer) estimateAllocatedBytesLocked(offset, length int64) int64 {
+func (w *Writer) estimateAllocatedBytesLocked(offset, length, replacedBytes int64) int64 {
 	end, size := offset+length, w.content.size
-	byteCount := min(w.version.allocatedBytes, w.content.keepSize) + w.content.overlay.dataBytes
+	baseBytes := max(w.version.allocatedBytes-w.replacedBaseBytes-replacedBytes, 0)
+	byteCount := min(baseBytes, w.content.keepSize) + w.content.overlay.dataBytes
 	if byteCount < size && offset < size {
 		length -= w.content.overlay.countDataBytes(offset, end)
 	}
@@ -168,5 +198,6 @@ func (w *Writer) estimateAllocatedBytesLocked(offset, length int64) int64 {
 // rebaseReservationLocked bases the quota reservation on w.version. Call it after each change of that
 // version.
 func (w *Writer) rebaseReservationLocked() {
-	w.reservation.rebase(w.version, w.estimateAllocatedBytesLocked(0, 0))
+	w.replacedBaseBytes = 0
+	w.reservation.rebase(w.version, w.estimateAllocatedBytesLocked(0, 0, 0), w.changes.hasPositionalChange)
 }

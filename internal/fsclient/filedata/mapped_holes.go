@@ -48,20 +48,31 @@ func (w *Writer) findUnreservedHoles(ctx context.Context, offset, length int64) 
 		}
 	}
 	w.mu.RUnlock()
-	for len(holes) > 0 && offset < end {
+	if len(holes) == 0 {
+		return nil, nil
+	}
+	if err := w.visitData(ctx, offset, end, func(data extent) { holes.Remove(data.offset, data.end()) }); err != nil {
+		return nil, err
+	}
+	return holes, nil
+}
+
+// visitData visits the extents of the working copy that have data, clipped to [offset, end).
+func (w *Writer) visitData(ctx context.Context, offset, end int64, visit func(extent)) error {
+	for offset < end {
 		taken, err := w.takeLayout(layoutRequest{offset: offset, length: end - offset})
 		if err != nil {
-			return nil, err
+			return err
 		}
 		err = taken.visitExtents(ctx, func(data extent) bool {
-			holes.Remove(data.offset, data.end())
+			visit(data)
 			return true
 		})
 		taken.release()
 		if err != nil {
-			return nil, err
+			return err
 		}
 		offset, end = taken.end, min(end, taken.size)
 	}
-	return holes, nil
+	return nil
 }

@@ -42,6 +42,8 @@ type reservation struct {
 		acceptedBytes, grantedBytes int64
 		// preallocatedBytes is the part of acceptedBytes that outlasts a save.
 		preallocatedBytes int64
+		// isRewrite is set if a save would replace the newest version, which may be smaller than base.
+		isRewrite bool
 		// isRecorded is set if the shard may have the reservation.
 		isRecorded bool
 		// renewalTime is zero unless the reservation is in Store.reservations.
@@ -66,7 +68,10 @@ func (r *reservation) accept(ctx context.Context, byteCount int64) error {
 	request, base := r.beginCallLocked(), r.mu.base
 	r.mu.Unlock()
 	// Doubling the growth keeps the number of calls logarithmic in it.
-	request.RequiredBytes, request.ExtraBytes = byteCount, max(byteCount-request.BaseBytes, 0)
+	request.RequiredBytes, request.ExtraBytes = byteCount, byteCount
+	if byteCount > request.BaseBytes {
+		request.ExtraBytes -= request.BaseBytes
+	}
 	response, err := retryDuringOutage(ctx, r.store, func() (*namespacepb.ReserveResponse, error) {
 		return r.store.options.Metadata.Reserve(ctx, request)
 	})
@@ -105,6 +110,14 @@ func (r *reservation) acceptLocked(byteCount int64) {
 	}
 }
 
+// markRewrite notes the first change since the base that is not an append.
+func (r *reservation) markRewrite() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.mu.isRewrite = true
+	r.acceptLocked(0)
+}
+
 // preallocate is like accept, but the promise outlasts saves.
 func (r *reservation) preallocate(ctx context.Context, byteCount int64) error {
 	if err := r.accept(ctx, byteCount); err != nil {
@@ -130,10 +143,10 @@ func (r *reservation) truncate(size int64) {
 }
 
 // rebase adopts the grant of base, on which a working copy of acceptedBytes is now based.
-func (r *reservation) rebase(base Version, acceptedBytes int64) {
+func (r *reservation) rebase(base Version, acceptedBytes int64, isRewrite bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.mu.base = base
+	r.mu.base, r.mu.isRewrite = base, isRewrite
 	r.mu.acceptedBytes = max(acceptedBytes, r.mu.preallocatedBytes)
 	r.mu.grantedBytes = max(base.allocatedBytes+base.growthGrantBytes, r.mu.acceptedBytes)
 	if r.mu.isRecorded || r.needsRecordLocked() {
@@ -168,13 +181,17 @@ func (r *reservation) release() {
 	}()
 }
 
-// needsRecordLocked reports whether a project's usage lacks some of acceptedBytes.
+// needsRecordLocked reports whether a project's usage may lack some of acceptedBytes.
 func (r *reservation) needsRecordLocked() bool {
-	countedBytes := r.mu.base.allocatedBytes
-	if r.mu.base.isUnlinked {
-		countedBytes = 0
+	return (r.mu.base.isInProject || r.mu.isRecorded) && r.mu.acceptedBytes > r.getCreditedBytesLocked()
+}
+
+// getCreditedBytesLocked returns the size that a save adds nothing for, whatever other clients save meanwhile.
+func (r *reservation) getCreditedBytesLocked() int64 {
+	if r.mu.base.isUnlinked || r.mu.isRewrite {
+		return 0
 	}
-	return (r.mu.base.isInProject || r.mu.isRecorded) && r.mu.acceptedBytes > countedBytes
+	return r.mu.base.allocatedBytes
 }
 
 func (r *reservation) scheduleRenewalLocked(delay time.Duration) {
@@ -193,14 +210,11 @@ func (r *reservation) cancelRenewalLocked() {
 // holds callPermit.
 func (r *reservation) beginCallLocked() *namespacepb.ReserveRequest {
 	r.store.metrics.reservationCalls.Inc()
-	r.mu.isRecorded, r.mu.grantedBytes = true, r.mu.acceptedBytes
-	if !r.mu.base.isUnlinked {
-		r.mu.grantedBytes = max(r.mu.grantedBytes, r.mu.base.allocatedBytes)
-	}
+	r.mu.isRecorded, r.mu.grantedBytes = true, max(r.mu.acceptedBytes, r.getCreditedBytesLocked())
 	r.scheduleRenewalLocked(renewalPeriod)
 	return &namespacepb.ReserveRequest{
 		Inode: uint64(r.inode), ReservationId: r.id,
-		BaseBytes: r.mu.base.allocatedBytes, AcceptedBytes: r.mu.acceptedBytes,
+		BaseBytes: r.mu.base.allocatedBytes, AcceptedBytes: r.mu.acceptedBytes, IsAppend: !r.mu.isRewrite,
 	}
 }
 

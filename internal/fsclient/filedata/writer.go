@@ -39,6 +39,8 @@ type Writer struct {
 	changes changeSummary
 	// reservedRanges has the ranges whose quota is preallocated. A change also needs operationMu.
 	reservedRanges RangeSet
+	// replacedBaseBytes is a lower bound on the data of a sparse base that writes have replaced.
+	replacedBaseBytes int64
 	// liveView is the view of the readers that follow content, or nil.
 	liveView *view
 	// isMapped is set by MarkMapped. replacedContent is nil, or the result of the next TakeReplacedContent.
@@ -223,7 +225,10 @@ func (w *Writer) recordChangeLocked(offset int64, kind changeKind) {
 	w.changes.isDirty = true
 	w.changes.modifyTime = w.store.options.Clock.Now()
 	w.changes.overwritesBase = w.changes.overwritesBase || offset < w.version.Size
-	w.changes.hasPositionalChange = w.changes.hasPositionalChange || kind == changePositional
+	if kind == changePositional && !w.changes.hasPositionalChange {
+		w.changes.hasPositionalChange = true
+		w.reservation.markRewrite()
+	}
 }
 
 // Rebase moves a clean working copy to newer (F2, F6), and reports whether the

@@ -55,7 +55,11 @@ func (fs *fileSystem) truncate(
 		return syscall.EFBIG
 	}
 	header := &input.InHeader
-	if _, hasHandle := input.GetFh(); !hasHandle {
+	if _, hasHandle := input.GetFh(); !hasHandle && !fs.isRoot(header) {
+		// A bind mount or a link in /proc reaches the node without a LOOKUP.
+		if err := n.inode.file.Refresh(ctx); err != nil {
+			return err
+		}
 		if err := fs.checkAccess(header, n.loadAttributes(), namespacepb.AccessWrite); err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
@@ -53,6 +54,10 @@ func (c *Client) Create(ctx context.Context, caller *namespacepb.Caller, create 
 // Link adds a name for an inode.
 func (c *Client) Link(ctx context.Context, caller *namespacepb.Caller, link *namespacepb.Link) (Result, error) {
 	c.addLinkHints(link)
+	if !caller.IsPrivileged() {
+		caller = caller.CloneVT()
+		caller.ProtectsHardLinks = procfs.AreHardLinksProtected()
+	}
 	return c.mutate(ctx, &namespacepb.MutateRequest{
 		Caller: caller, Operation: &namespacepb.MutateRequest_Link{Link: link},
 	})
@@ -182,7 +187,7 @@ func (c *Client) mutateInSession(
 	mutation := c.leases.BeginMutation(request)
 	epoch := c.session.Epoch()
 	identified := &namespacepb.MutateRequest{Id: id, Caller: request.Caller, Operation: request.Operation}
-	identified.Lease = mutation.Request
+	identified.Lease, identified.PartitionOf = mutation.Request, request.PartitionOf
 	response, err := c.sendMutation(ctx, identified)
 	if fserr.Is(err, fserr.Unavailable) {
 		abandoned := &AbandonedMutationError{

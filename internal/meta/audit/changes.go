@@ -43,13 +43,15 @@ func (l *Log) recordChange(call rpc.FinishedCall, request *namespacepb.MutateReq
 func describeMutation(
 	request *namespacepb.MutateRequest, response *namespacepb.MutateResponse,
 ) (operation string, fields []any) {
+	// A client of release 0.4.0 does not set request.PartitionOf.
+	partitionOf := cmp.Or(response.GetDirectory().GetPartitionOf(), request.PartitionOf)
 	if remove := request.GetRemove(); remove != nil {
-		fields = describeEntry("", cmp.Or(response.GetDirectory().GetPartitionOf(), remove.Directory), remove.Name)
+		fields = describeEntry("", cmp.Or(partitionOf, remove.Directory), remove.Name)
 		return "delete", append(fields, "inode", response.GetEntry().GetInode(), "is_directory", remove.IsDirectory)
 	}
 	if rename := request.GetRename(); rename != nil {
 		fields = describeEntry("", cmp.Or(rename.SourcePartitionOf, rename.SourceDirectory), rename.SourceName)
-		destination := cmp.Or(response.GetDirectory().GetPartitionOf(), rename.DestinationDirectory)
+		destination := cmp.Or(partitionOf, rename.DestinationDirectory)
 		fields = append(fields, describeEntry("new_", destination, rename.DestinationName)...)
 		return "rename", append(fields, "inode", response.GetEntry().GetInode(),
 			"replaced_inode", response.GetReplaced().GetInode(), "is_exchange", rename.Exchange)

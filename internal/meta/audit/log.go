@@ -73,7 +73,8 @@ func isAdministrativeCall(call rpc.FinishedCall) bool {
 // RecordCall is an rpc.Auditor.
 func (l *Log) RecordCall(call rpc.FinishedCall) {
 	isAdministrative := isAdministrativeCall(call)
-	if !isAdministrative && l.changes == nil || fserr.Is(call.Err, fserr.NotLeader) {
+	isRedirect := fserr.Is(call.Err, fserr.NotLeader) || fserr.Is(call.Err, fserr.Partitioned)
+	if !isAdministrative && l.changes == nil || isRedirect {
 		return
 	}
 	if isAdministrative {

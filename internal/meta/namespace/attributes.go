@@ -52,6 +52,9 @@ func (e *execution) applyChanges(inode *shardpb.InodeRecord, changes *namespacep
 		return err
 	}
 	inode.Attributes.ApplyChanges(e.caller, changes)
+	if changes.RemovesSetId && e.isAtLeast(version.Format3) {
+		e.removeSetIDAfterWrite(inode.Attributes)
+	}
 	if changes.Project != nil {
 		return e.setProject(inode, *changes.Project)
 	}

@@ -30,7 +30,7 @@ func (e *execution) findEntry(number uint64, name []byte) (*shardpb.InodeRecord,
 func (e *execution) addEntryStep(replace *shardpb.ReplaceEntry) (*namespacepb.Attributes, error) {
 	directory, err := e.addStep(&shardpb.Step{Action: &shardpb.Step_ReplaceEntry{ReplaceEntry: replace}})
 	if err == nil && replace.OldEntry != nil && directory.GetMode()&syscall.S_ISVTX != 0 &&
-		!e.caller.IsOwner(directory) {
+		!e.mayRemoveAnyFromSticky(directory) {
 		_, err = e.addStep(&shardpb.Step{Action: &shardpb.Step_CheckOwner{CheckOwner: replace.OldEntry.Inode}})
 	}
 	return directory, err

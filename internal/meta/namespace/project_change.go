@@ -3,6 +3,7 @@ package namespace
 import (
 	"slices"
 
+	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
@@ -49,7 +50,10 @@ func (e *execution) allowsRename(source, destination uint64) bool {
 // directory source to the directory destination.
 func (e *execution) recordMove(moved *namespacepb.Entry, source, destination *namespacepb.Attributes) error {
 	for _, change := range e.shard.ProjectChanges {
-		isConcerned := change.NewProject == source.GetProject() || change.NewProject == destination.GetProject()
+		projects := []uint64{source.GetProject(), destination.GetProject()}
+		// An inode of the new project can move on between directories that the walk has not reached.
+		isConcerned := slices.Contains(projects, change.NewProject) ||
+			slices.Contains(projects, change.OldProject) && e.isAtLeast(version.Format3)
 		if !isConcerned || change.ExpiryNs < e.now {
 			continue
 		}
@@ -68,7 +72,7 @@ func (e *execution) recordMove(moved *namespacepb.Entry, source, destination *na
 func (r Reader) ListMoves(request *namespacepb.ListMovesRequest) (*namespacepb.ListMovesResponse, error) {
 	keys := r.makeKey(tableMove).addNumber(request.Root).getPrefixRange()
 	keys.start = keys.start.addNumber(request.FirstInode)
-	response := new(namespacepb.ListMovesResponse)
+	response := &namespacepb.ListMovesResponse{Changes: r.shard.GetProjectChanges()}
 	err := scanRecords(r.database, keys, func(_ key, move *namespacepb.Move) error {
 		if response.Moves = append(response.Moves, move); len(response.Moves) == maxMovesPerPage {
 			return errStopScan

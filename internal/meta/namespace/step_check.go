@@ -49,7 +49,7 @@ func (e *execution) checkStep(step *shardpb.Step) (*namespacepb.Attributes, erro
 	case *shardpb.Step_UpdatePartition:
 		err = e.checkDirectoryIsIdle(inode, 0)
 	case *shardpb.Step_CheckOwner:
-		if !e.caller.IsOwner(inode.Attributes) {
+		if !e.mayRemoveFromSticky(inode.Attributes) {
 			err = fserr.FromErrno(syscall.EPERM)
 		}
 	default:
@@ -98,7 +98,8 @@ func (e *execution) checkReplaceEntry(directory *shardpb.InodeRecord, replace *s
 func (e *execution) checkAddLink(inode *shardpb.InodeRecord, entry *namespacepb.Entry) error {
 	switch attributes := inode.Attributes; {
 	case attributes.IsDirectory(),
-		!e.caller.ToCredentials().MayLink(attributes.ToFile()) && e.isAtLeast(version.Format2):
+		!e.caller.ToCredentials().MayLink(attributes.ToFile()) && e.isAtLeast(version.Format2),
+		!e.caller.PassesLinkProtection(attributes) && e.isAtLeast(version.Format3):
 		return fserr.FromErrno(syscall.EPERM)
 	case attributes.GetType() != entry.Type:
 		return fserr.New(fserr.Invalid, "inode %d has type %#o, not %#o",

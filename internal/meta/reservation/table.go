@@ -8,6 +8,7 @@ package reservation
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
@@ -47,6 +48,9 @@ type projectEntries struct {
 	entries map[uint64]entry
 	// reservedBytes is the sum of the entries' uncountedBytes.
 	reservedBytes int64
+	// recountPermit serializes the recounts, of which startedRecountCount have begun.
+	recountPermit       chan struct{}
+	startedRecountCount atomic.Uint64
 }
 
 // Set adds or replaces a reservation. countedBytes is as in GetUncountedBytes.
@@ -59,7 +63,7 @@ func (t *Table) Set(reservation Reservation, countedBytes int64) {
 	}
 	project := t.projects[reservation.Project]
 	if project == nil {
-		project = &projectEntries{entries: make(map[uint64]entry)}
+		project = &projectEntries{entries: make(map[uint64]entry), recountPermit: make(chan struct{}, 1)}
 		t.projects[reservation.Project] = project
 	}
 	t.projectByID[reservation.ID] = reservation.Project
@@ -115,8 +119,24 @@ func (t *Table) GetReservedBytes(project uint64) int64 {
 }
 
 // Recount updates the reservations of project from getCountedBytes, whose result
-// changes when an inode is unlinked, or is saved by another writer.
+// changes when an inode is unlinked, or is saved by another writer. Calls that wait for one
+// recount share the next, so the work does not grow with the square of the open files.
 func (t *Table) Recount(project uint64, getCountedBytes func(ids.Inode) int64) {
+	t.mu.RLock()
+	current := t.projects[project]
+	t.mu.RUnlock()
+	if current == nil {
+		return
+	}
+	startedBefore := current.startedRecountCount.Load()
+	current.recountPermit <- struct{}{}
+	defer func() { <-current.recountPermit }()
+	if current.startedRecountCount.CompareAndSwap(startedBefore, startedBefore+1) {
+		t.recountEntries(project, getCountedBytes)
+	}
+}
+
+func (t *Table) recountEntries(project uint64, getCountedBytes func(ids.Inode) int64) {
 	var reservations []Reservation
 	t.mu.RLock()
 	if current := t.projects[project]; current != nil {

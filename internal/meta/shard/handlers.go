@@ -153,7 +153,7 @@ func (s *Service) registerAdminMethods() {
 	registerHandler(s, "set_quota", namespacepb.SetQuota,
 		routeByGroup((*namespacepb.SetQuotaRequest).GetGroup), (*leader).setQuota)
 	registerHandler(s, "list_moves", namespacepb.ListMoves,
-		routeByGroup((*namespacepb.ListMovesRequest).GetGroup), serveRead(namespace.Reader.ListMoves))
+		routeByGroup((*namespacepb.ListMovesRequest).GetGroup), (*leader).listMoves)
 	registerHandler(s, "list_project_histories", namespacepb.ListProjectHistories,
 		routeByGroup((*namespacepb.ListProjectHistoriesRequest).GetGroup),
 		serveRead(namespace.Reader.ListProjectHistories))

@@ -107,12 +107,16 @@ func (l *leader) reserve(
 		l.reservations.Release(request.ReservationId)
 		return &namespacepb.ReserveResponse{GrantedBytes: requiredBytes + namespacepb.MaxGrantBytes}, nil
 	}
+	countedBytes, excludedBytes := namespace.GetCountedContentBytes(inode), int64(0)
+	if request.IsAppend && inode.Attributes.LinkCount > 0 {
+		excludedBytes = request.BaseBytes
+	}
 	record := func(grantedBytes int64) *namespacepb.ReserveResponse {
 		l.reservations.Set(reservation.Reservation{
 			ID: request.ReservationId, Project: inode.Attributes.Project, Inode: ids.Inode(request.Inode),
-			GrantedBytes: grantedBytes, BaseBytes: request.BaseBytes,
+			GrantedBytes: grantedBytes - excludedBytes, BaseBytes: request.BaseBytes - excludedBytes,
 			Expiry: time.Now().Add(namespacepb.ReservationLifetime),
-		}, namespace.GetCountedContentBytes(inode))
+		}, countedBytes)
 		return &namespacepb.ReserveResponse{GrantedBytes: grantedBytes, IsRecorded: true}
 	}
 	// Recording before checking makes one of two concurrent calls see the other,
@@ -120,6 +124,9 @@ func (l *leader) reserve(
 	response := record(requiredBytes)
 	if requiredBytes == request.AcceptedBytes {
 		return response, nil
+	}
+	if creditedBytes := min(request.BaseBytes, countedBytes); requiredBytes <= creditedBytes {
+		return record(creditedBytes), nil // Even a project above its limit may rewrite a file.
 	}
 	headroom, err := l.measureHeadroom(ctx, inode.Attributes.Project, requiredBytes-request.AcceptedBytes)
 	if err == nil && headroom < 0 {

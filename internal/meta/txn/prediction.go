@@ -96,7 +96,8 @@ func (c *coordinator) predictStep(group ids.GroupID, step *shardpb.Step) (_ *nam
 	case *shardpb.Step_AddLink:
 		hint := c.request.GetLink().GetAttributesHint()
 		return nil, hint != nil && hint.Inode == number && !hint.IsDirectory() && hint.LinkCount > 0 &&
-			hint.LinkCount < namespacepb.MaxLinkCount && caller.ToCredentials().MayLink(hint.ToFile())
+			hint.LinkCount < namespacepb.MaxLinkCount && caller.ToCredentials().MayLink(hint.ToFile()) &&
+			caller.PassesLinkProtection(hint)
 	case *shardpb.Step_MoveDirectory:
 		hint := c.request.GetRename().GetMovedDirectoryHint()
 		return nil, namespace.IsLeafMove(action.MoveDirectory, hint) && hint.Inode == number &&

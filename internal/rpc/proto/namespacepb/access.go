@@ -66,6 +66,11 @@ func (caller *Caller) IsOwner(attributes *Attributes) bool {
 	return caller.ToCredentials().IsOwner(attributes.ToFile())
 }
 
+// PassesLinkProtection reports whether the caller's machine lets it make a hard link to the inode.
+func (caller *Caller) PassesLinkProtection(attributes *Attributes) bool {
+	return !caller.GetProtectsHardLinks() || caller.ToCredentials().MayLinkProtected(attributes.ToFile())
+}
+
 // CheckAccess returns EACCES if CheckPermissions is set and the caller lacks access.
 func (caller *Caller) CheckAccess(attributes *Attributes, access Access) error {
 	if caller.GetCheckPermissions() && !caller.HasAccess(attributes, access) {

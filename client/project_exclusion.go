@@ -1,0 +1,91 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// Two walks over the same inodes would overwrite each other's projects. So a change
+// stores itself on the root shard, and proceeds only if it then finds no overlapping one there.
+
+const (
+	// abandonedChangeTimeout is how long a change that is not renewed excludes others.
+	abandonedChangeTimeout = 30 * time.Second
+	maxChangePollInterval  = 400 * time.Millisecond
+)
+
+// acquireTree waits until no other change overlaps p, and sets the projects of p. It
+// returns the state of the root as of then.
+func (p *projectChange) acquireTree(ctx context.Context, isRemoval bool) (metaclient.State, error) {
+	for isStored := false; ; {
+		isOverlapped, err := p.hasOverlappingChange(ctx, isRemoval)
+		if err != nil {
+			return metaclient.State{}, err
+		}
+		root, err := p.readProjects(ctx, isRemoval)
+		switch {
+		case err != nil || isStored && !isOverlapped:
+			return root, err
+		case !isOverlapped:
+			err = p.sendPhase(ctx, p.client.getRootShard(), phaseSettling)
+		case isStored:
+			err = p.sendPhase(ctx, p.client.getRootShard(), phaseFinished)
+		}
+		if err != nil {
+			return root, err
+		}
+		if isStored = !isOverlapped; isOverlapped && !ctxtime.Sleep(ctx, rand.N(maxChangePollInterval)) {
+			return root, ctx.Err()
+		}
+	}
+}
+
+// readProjects sets the projects of p from the root's parent, and returns the state of the root.
+func (p *projectChange) readProjects(ctx context.Context, isRemoval bool) (metaclient.State, error) {
+	var parent metaclient.State
+	root, err := p.client.meta.GetState(ctx, p.root)
+	if err == nil && p.root != ids.RootInode {
+		parent, err = p.client.meta.GetState(ctx, ids.Inode(root.Parent))
+	}
+	p.oldProject, p.newProject = parent.GetAttributes().GetProject(), uint64(p.root)
+	if isRemoval {
+		p.oldProject, p.newProject = p.newProject, p.oldProject
+	}
+	return root, err
+}
+
+func (p *projectChange) hasOverlappingChange(ctx context.Context, isRemoval bool) (bool, error) {
+	changes, err := p.listChanges(ctx, p.client.getRootShard())
+	for _, other := range changes {
+		age := time.Duration(p.client.core.Clock.Now()-other.ExpiryNs) + namespacepb.ProjectChangeLifetime
+		otherRoot := ids.Inode(other.Root)
+		isRepetition := otherRoot == p.root && isRemoval == (other.OldProject == other.Root)
+		if isRepetition || age > abandonedChangeTimeout {
+			continue
+		}
+		for _, pair := range [][2]ids.Inode{{p.root, otherRoot}, {otherRoot, p.root}} {
+			if isNested, err := p.isInTree(ctx, pair[0], pair[1]); isNested || err != nil {
+				return isNested, err
+			}
+		}
+	}
+	return false, err
+}
+
+// isInTree reports whether directory is root or one of its descendants.
+func (p *projectChange) isInTree(ctx context.Context, directory, root ids.Inode) (bool, error) {
+	for directory != root && directory != ids.RootInode {
+		state, err := p.client.meta.GetState(ctx, directory)
+		if err != nil || state.Attributes.LinkCount == 0 {
+			return false, ignoreRemoval(err)
+		}
+		directory = ids.Inode(state.Parent)
+	}
+	return directory == root, nil
+}

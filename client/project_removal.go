@@ -1,0 +1,70 @@
+package client
+
+import (
+	"context"
+
+	"github.com/vulcan-fs/vulcan/internal/base/forkjoin"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/cluster/leaderclient"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// releaseRemainingInodes empties a removed project, which a scope would otherwise still cover. A file
+// remains in it if all its links are outside the tree. Such a file is then in no project.
+func (p *projectChange) releaseRemainingInodes(ctx context.Context) error {
+	var files []ids.Inode
+	for _, shard := range p.client.core.Control.Map().GetShards() {
+		err := p.scanRemainingInodes(ctx, shard, func(attributes *namespacepb.Attributes) error {
+			if attributes.IsDirectory() {
+				return ignoreRemoval(p.correctMove(ctx, &namespacepb.Move{Inode: attributes.Inode}))
+			}
+			files = append(files, ids.Inode(attributes.Inode))
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return p.walk.pool.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
+		for _, file := range files {
+			group.Go(func() error {
+				state, err := p.client.meta.GetState(ctx, file)
+				if err != nil || state.Attributes.Project != p.oldProject {
+					return ignoreRemoval(err)
+				}
+				return p.assignTree(ctx, treeNode{state: state}, 0)
+			})
+		}
+		return nil
+	})
+}
+
+// scanRemainingInodes visits the linked inodes of oldProject on shard. It scans only if the usage shows some.
+func (p *projectChange) scanRemainingInodes(
+	ctx context.Context, shard ids.GroupID, visit func(*namespacepb.Attributes) error,
+) error {
+	router := p.client.core.Control.Router()
+	usage, err := leaderclient.Call(ctx, router, shard, namespacepb.GetUsage,
+		&namespacepb.GetUsageRequest{Group: uint32(shard), Project: p.oldProject})
+	if err != nil || len(usage.Quotas) == 0 || usage.Quotas[0].LocalUsage.GetInodes() == 0 {
+		return err
+	}
+	for request := (&namespacepb.ScanInodesRequest{Group: uint32(shard)}); ; {
+		page, err := leaderclient.Call(ctx, router, shard, namespacepb.ScanInodes, request)
+		if err != nil {
+			return err
+		}
+		for _, scanned := range page.Inodes {
+			attributes := scanned.State.Attributes
+			if attributes.Project != p.oldProject || attributes.LinkCount == 0 || attributes.PartitionOf != 0 {
+				continue
+			}
+			if err := visit(attributes); err != nil {
+				return err
+			}
+		}
+		if request.Cursor = page.Cursor; len(page.Cursor) == 0 {
+			return nil
+		}
+	}
+}
