@@ -3,9 +3,11 @@ package client
 import (
 	"context"
 	"io/fs"
+	"math"
 	"syscall"
 	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/base/posix"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -32,8 +34,11 @@ func (c *Client) Chmod(ctx context.Context, path string, mode fs.FileMode) error
 	return c.setAttributes(ctx, "chmod", path, &namespacepb.AttributeChanges{Mode: new(encodePermissions(mode))})
 }
 
-// Chown sets the owner and the group. A negative id is left unchanged.
+// Chown sets the owner and the group. A negative id is left unchanged, and one above 4294967294 gives EINVAL.
 func (c *Client) Chown(ctx context.Context, path string, uid, gid int) error {
+	if int64(max(uid, gid)) >= math.MaxUint32 {
+		return wrapPathError("chown", path, syscall.EINVAL)
+	}
 	changes := new(namespacepb.AttributeChanges)
 	if uid >= 0 {
 		changes.Uid = new(uint32(uid))
@@ -44,14 +49,15 @@ func (c *Client) Chown(ctx context.Context, path string, uid, gid int) error {
 	return c.setAttributes(ctx, "chown", path, changes)
 }
 
-// Chtimes sets the access and modification times. A zero time is left unchanged.
+// Chtimes sets the access and modification times. A zero time is left unchanged, and others are
+// clamped to the years 1677 to 2262.
 func (c *Client) Chtimes(ctx context.Context, path string, accessTime, modificationTime time.Time) error {
 	changes := new(namespacepb.AttributeChanges)
 	if !accessTime.IsZero() {
-		changes.AtimeNs = new(accessTime.UnixNano())
+		changes.AtimeNs = new(posix.ToNanoseconds(accessTime.Unix(), uint32(accessTime.Nanosecond())))
 	}
 	if !modificationTime.IsZero() {
-		changes.MtimeNs = new(modificationTime.UnixNano())
+		changes.MtimeNs = new(posix.ToNanoseconds(modificationTime.Unix(), uint32(modificationTime.Nanosecond())))
 	}
 	return c.setAttributes(ctx, "chtimes", path, changes)
 }

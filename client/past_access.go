@@ -96,7 +96,13 @@ func (p *pastAccessChecker) readPastState(
 	); err != nil {
 		return metaclient.State{}, convertReclaimed(err)
 	}
-	return past.State, nil
+	// Extended attributes have no history, and may have been set in a directory that the user cannot reach.
+	if entry.span.EndNs != 0 && past.XattrSetNs > entry.span.EndNs && !last.IsDirectory() {
+		if err = p.checkLastNameInTree(last); errors.Is(err, syscall.EACCES) {
+			past.Attributes.XattrCount, err = 0, nil
+		}
+	}
+	return past.State, err
 }
 
 // recordDirectoryName makes the parent of a directory known for the span of entry.
@@ -225,6 +231,11 @@ func (p *pastAccessChecker) checkLastAncestors(
 	if isOwner || entry.span.EndNs == 0 || isDeleted && entry.span.Cause != namespacepb.EndCause_END_CAUSE_RENAMED {
 		return p.checkReachable(ctx, entry.directory)
 	}
+	return p.checkLastNameInTree(last)
+}
+
+// checkLastNameInTree returns EACCES unless the file last is in the restored tree, or was deleted from it.
+func (p *pastAccessChecker) checkLastNameInTree(last metaclient.State) error {
 	if p.listTreeInodes == nil {
 		return syscall.EACCES
 	}

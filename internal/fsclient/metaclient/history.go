@@ -20,6 +20,7 @@ type PastState struct {
 	State
 	IsOverwritten    bool
 	PermissionsEndNs int64
+	XattrSetNs       int64
 }
 
 // GetPastState returns an inode as it was at instant, or ESTALE. The contents of a file
@@ -33,7 +34,7 @@ func (c *Client) GetPastState(
 	})
 	return PastState{
 		State{InodeState: response.GetState(), Epoch: epoch}, response.GetIsOverwritten(),
-		response.GetPermissionsEndNs(),
+		response.GetPermissionsEndNs(), response.GetXattrSetNs(),
 	}, err
 }
 

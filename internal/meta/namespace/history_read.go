@@ -165,6 +165,7 @@ func (r Reader) GetPastInode(request *namespacepb.GetPastInodeRequest) (*namespa
 	}
 	return &namespacepb.GetPastInodeResponse{
 		State: state, IsOverwritten: overwritten != nil, PermissionsEndNs: cmp.Or(pastEndNs, math.MaxInt64),
+		XattrSetNs: inode.XattrSetNs,
 	}, nil
 }
 

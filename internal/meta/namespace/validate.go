@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"cmp"
+	"slices"
 	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/base/block"
@@ -74,6 +75,8 @@ func validateCreate(create *namespacepb.Create) error {
 		return fserr.FromErrno(syscall.ENOENT)
 	case targetLength > namespacepb.MaxSymlinkLength:
 		return fserr.FromErrno(syscall.ENAMETOOLONG)
+	case slices.Contains(create.SymlinkTarget, 0):
+		return fserr.FromErrno(syscall.EINVAL)
 	}
 	return namespacepb.ValidateName(create.Name)
 }
@@ -159,6 +162,8 @@ func validateXattr(set *namespacepb.SetXattr) error {
 		return fserr.FromErrno(syscall.ERANGE)
 	case len(set.Value) > namespacepb.MaxXattrValueLength:
 		return fserr.FromErrno(syscall.E2BIG)
+	case slices.Contains(set.Name, 0) && !set.Remove: // Release 0.4.0 stored such names.
+		return fserr.FromErrno(syscall.EINVAL)
 	default:
 		return nil
 	}

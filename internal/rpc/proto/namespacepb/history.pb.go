@@ -484,8 +484,10 @@ type GetPastInodeResponse struct {
 	IsOverwritten bool        `protobuf:"varint,2,opt,name=is_overwritten,json=isOverwritten,proto3" json:"is_overwritten,omitempty"`
 	// The mode, the owner and the ACLs did not change before this instant. 0 if unknown.
 	PermissionsEndNs int64 `protobuf:"fixed64,3,opt,name=permissions_end_ns,json=permissionsEndNs,proto3" json:"permissions_end_ns,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// When an extended attribute was last set, whatever the requested instant. 0 if unknown.
+	XattrSetNs    int64 `protobuf:"fixed64,4,opt,name=xattr_set_ns,json=xattrSetNs,proto3" json:"xattr_set_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetPastInodeResponse) Reset() {
@@ -535,6 +537,13 @@ func (x *GetPastInodeResponse) GetIsOverwritten() bool {
 func (x *GetPastInodeResponse) GetPermissionsEndNs() int64 {
 	if x != nil {
 		return x.PermissionsEndNs
+	}
+	return 0
+}
+
+func (x *GetPastInodeResponse) GetXattrSetNs() int64 {
+	if x != nil {
+		return x.XattrSetNs
 	}
 	return 0
 }
@@ -1064,11 +1073,13 @@ const file_namespacepb_history_proto_rawDesc = "" +
 	"\atime_ns\x18\x02 \x01(\x10R\x06timeNs\x12*\n" +
 	"\x11is_before_upgrade\x18\x03 \x01(\bR\x0fisBeforeUpgrade\x12\x1f\n" +
 	"\vmin_version\x18\x04 \x01(\x04R\n" +
-	"minVersion\"\x9f\x01\n" +
+	"minVersion\"\xc1\x01\n" +
 	"\x14GetPastInodeResponse\x122\n" +
 	"\x05state\x18\x01 \x01(\v2\x1c.vulcan.namespace.InodeStateR\x05state\x12%\n" +
 	"\x0eis_overwritten\x18\x02 \x01(\bR\risOverwritten\x12,\n" +
-	"\x12permissions_end_ns\x18\x03 \x01(\x10R\x10permissionsEndNs\"\x82\x03\n" +
+	"\x12permissions_end_ns\x18\x03 \x01(\x10R\x10permissionsEndNs\x12 \n" +
+	"\fxattr_set_ns\x18\x04 \x01(\x10R\n" +
+	"xattrSetNs\"\x82\x03\n" +
 	"\x0eProjectHistory\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\x04R\aproject\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12*\n" +

@@ -154,6 +154,7 @@ func (m *GetPastInodeResponse) CloneVT() *GetPastInodeResponse {
 	r.State = m.State.CloneVT()
 	r.IsOverwritten = m.IsOverwritten
 	r.PermissionsEndNs = m.PermissionsEndNs
+	r.XattrSetNs = m.XattrSetNs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -518,6 +519,9 @@ func (this *GetPastInodeResponse) EqualVT(that *GetPastInodeResponse) bool {
 		return false
 	}
 	if this.PermissionsEndNs != that.PermissionsEndNs {
+		return false
+	}
+	if this.XattrSetNs != that.XattrSetNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1123,6 +1127,12 @@ func (m *GetPastInodeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.XattrSetNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.XattrSetNs))
+		i--
+		dAtA[i] = 0x21
+	}
 	if m.PermissionsEndNs != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PermissionsEndNs))
@@ -1698,6 +1708,9 @@ func (m *GetPastInodeResponse) SizeVT() (n int) {
 		n += 2
 	}
 	if m.PermissionsEndNs != 0 {
+		n += 9
+	}
+	if m.XattrSetNs != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -2742,6 +2755,16 @@ func (m *GetPastInodeResponse) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.PermissionsEndNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field XattrSetNs", wireType)
+			}
+			m.XattrSetNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.XattrSetNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

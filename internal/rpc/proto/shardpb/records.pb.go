@@ -389,6 +389,8 @@ type InodeRecord struct {
 	FirstSavedNs int64 `protobuf:"fixed64,41,opt,name=first_saved_ns,json=firstSavedNs,proto3" json:"first_saved_ns,omitempty"`
 	// The file is unlinked, and has been overwritten since. History ignores its further changes.
 	IsOverwrittenAfterUnlink bool `protobuf:"varint,42,opt,name=is_overwritten_after_unlink,json=isOverwrittenAfterUnlink,proto3" json:"is_overwritten_after_unlink,omitempty"`
+	// When an extended attribute was last set. Recorded from format 3.
+	XattrSetNs int64 `protobuf:"fixed64,43,opt,name=xattr_set_ns,json=xattrSetNs,proto3" json:"xattr_set_ns,omitempty"`
 	// From format 3: the most bytes to which the file has grown while unlinked. History items count them.
 	MaxUnlinkedBytes uint64 `protobuf:"varint,60,opt,name=max_unlinked_bytes,json=maxUnlinkedBytes,proto3" json:"max_unlinked_bytes,omitempty"`
 	// Partitions only: this transaction changes the attributes if it commits.
@@ -565,6 +567,13 @@ func (x *InodeRecord) GetIsOverwrittenAfterUnlink() bool {
 		return x.IsOverwrittenAfterUnlink
 	}
 	return false
+}
+
+func (x *InodeRecord) GetXattrSetNs() int64 {
+	if x != nil {
+		return x.XattrSetNs
+	}
+	return 0
 }
 
 func (x *InodeRecord) GetMaxUnlinkedBytes() uint64 {
@@ -2614,7 +2623,7 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"used_bytes\x18\x02 \x01(\x03R\tusedBytes\x12\x1f\n" +
 	"\vused_inodes\x18\x03 \x01(\x03R\n" +
 	"usedInodes\x12'\n" +
-	"\x0freserved_inodes\x18\x04 \x03(\x04R\x0ereservedInodes\"\xe7\a\n" +
+	"\x0freserved_inodes\x18\x04 \x03(\x04R\x0ereservedInodes\"\x89\b\n" +
 	"\vInodeRecord\x12<\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x1c.vulcan.namespace.AttributesR\n" +
@@ -2643,7 +2652,9 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\forphan_bytes\x18\x11 \x01(\x03R\vorphanBytes\x12*\n" +
 	"\x11complete_since_ns\x18( \x01(\x10R\x0fcompleteSinceNs\x12$\n" +
 	"\x0efirst_saved_ns\x18) \x01(\x10R\ffirstSavedNs\x12=\n" +
-	"\x1bis_overwritten_after_unlink\x18* \x01(\bR\x18isOverwrittenAfterUnlink\x12,\n" +
+	"\x1bis_overwritten_after_unlink\x18* \x01(\bR\x18isOverwrittenAfterUnlink\x12 \n" +
+	"\fxattr_set_ns\x18+ \x01(\x10R\n" +
+	"xattrSetNs\x12,\n" +
 	"\x12max_unlinked_bytes\x18< \x01(\x04R\x10maxUnlinkedBytes\x12>\n" +
 	"\rupdate_intent\x182 \x01(\v2\x19.vulcan.shard.TransactionR\fupdateIntent\"\xc6\x03\n" +
 	"\rVersionRecord\x12\x16\n" +

@@ -138,6 +138,7 @@ func (m *InodeRecord) CloneVT() *InodeRecord {
 	r.CompleteSinceNs = m.CompleteSinceNs
 	r.FirstSavedNs = m.FirstSavedNs
 	r.IsOverwrittenAfterUnlink = m.IsOverwrittenAfterUnlink
+	r.XattrSetNs = m.XattrSetNs
 	r.MaxUnlinkedBytes = m.MaxUnlinkedBytes
 	r.UpdateIntent = m.UpdateIntent.CloneVT()
 	if rhs := m.UnlinkIntents; rhs != nil {
@@ -1087,6 +1088,9 @@ func (this *InodeRecord) EqualVT(that *InodeRecord) bool {
 		return false
 	}
 	if this.IsOverwrittenAfterUnlink != that.IsOverwrittenAfterUnlink {
+		return false
+	}
+	if this.XattrSetNs != that.XattrSetNs {
 		return false
 	}
 	if !this.UpdateIntent.EqualVT(that.UpdateIntent) {
@@ -2470,6 +2474,14 @@ func (m *InodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x92
+	}
+	if m.XattrSetNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.XattrSetNs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd9
 	}
 	if m.IsOverwrittenAfterUnlink {
 		i--
@@ -4570,6 +4582,9 @@ func (m *InodeRecord) SizeVT() (n int) {
 	if m.IsOverwrittenAfterUnlink {
 		n += 3
 	}
+	if m.XattrSetNs != 0 {
+		n += 10
+	}
 	if m.UpdateIntent != nil {
 		l = m.UpdateIntent.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -6596,6 +6611,16 @@ func (m *InodeRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsOverwrittenAfterUnlink = bool(v != 0)
+		case 43:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field XattrSetNs", wireType)
+			}
+			m.XattrSetNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.XattrSetNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UpdateIntent", wireType)
