@@ -241,7 +241,7 @@ func (p *pastAccessChecker) checkLastNameInTree(last metaclient.State) error {
 	}
 	inodes, err := p.listTreeInodes()
 	isLinked, isInTree := inodes[last.GetInode()]
-	return cmp.Or(err, denyUnless(isLinked || isInTree && isDeleted))
+	return cmp.Or(err, denyUnless(isLinked || isInTree && last.Attributes.LinkCount == 0))
 }
 
 // checkReachable checks that the user can search directory and its last ancestors, up to the client's root.
