@@ -198,13 +198,10 @@ func (w *Writer) uploadBlock(source *blockSource, data []byte, allocatedBytes in
 	store := w.store
 	store.uploadSlots <- struct{}{}
 	source.hash = block.Sum(data)
-	pin := store.session.pinLatestEpoch()
-	err := store.putBlock(source.hash, data, pin.Epoch())
+	pin, err := store.putBlock(source.hash, data)
 	<-store.uploadSlots
 	if err == nil {
 		version.protection.addBlocks(pin, source)
-	} else {
-		pin.Release()
 	}
 	version.release()
 

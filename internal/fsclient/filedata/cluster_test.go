@@ -215,6 +215,15 @@ func (c *fakeCluster) Stamp(_ context.Context, hash block.Hash, _ int, epoch ids
 	return nil
 }
 
+func (c *fakeCluster) CheckCopies(_ context.Context, hashes []block.Hash) (hasCopies []bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, hash := range hashes {
+		hasCopies = append(hasCopies, c.blocks[hash] != nil)
+	}
+	return hasCopies
+}
+
 func (c *fakeCluster) Get(_ context.Context, part block.Range) ([]byte, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -103,9 +103,8 @@ func (w *Writer) stampSharedBlocks(ctx context.Context, extents []extent) (map[b
 			shared[source.hash], sources = source, append(sources, source)
 		}
 	}
-	pin := w.store.session.pinLatestEpoch()
-	if err := w.store.stampBlocks(ctx, sources, pin.Epoch(), false); err != nil {
-		pin.Release()
+	pin, err := w.store.stampBlocks(ctx, sources, false)
+	if err != nil {
 		return nil, err
 	}
 	addBlockReferences(shared, 1)

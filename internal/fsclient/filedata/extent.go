@@ -3,6 +3,7 @@ package filedata
 import (
 	"math"
 	"sync/atomic"
+	"time"
 
 	"github.com/google/btree"
 
@@ -33,6 +34,8 @@ type blockSource struct {
 	referencedBytes atomic.Int64
 	// stamp is the epoch of this client's last put or stamp of the block.
 	stamp atomic.Uint64
+	// acknowledgementTime is when the block last entered a protection, after its put or stamp.
+	acknowledgementTime atomic.Pointer[time.Time]
 }
 
 // extent maps the file range [offset, offset+length) into a block.

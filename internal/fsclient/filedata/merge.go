@@ -122,10 +122,10 @@ func (w *Writer) protectTail(ctx context.Context, tail []extent) {
 	if len(tail) == 0 {
 		return
 	}
-	pin, sources := w.store.session.pinLatestEpoch(), listSources(tail)
-	if err := w.store.stampBlocks(ctx, sources, pin.Epoch(), false); err != nil {
+	sources := listSources(tail)
+	pin, err := w.store.stampBlocks(ctx, sources, false)
+	if err != nil {
 		// The blocks keep their old stamps, so the shard's fence checks them at the next commit (G1).
-		pin.Release()
 		return
 	}
 	w.content.base.protection.addBlocks(pin, sources...)

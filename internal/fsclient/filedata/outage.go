@@ -33,31 +33,37 @@ func (s *Store) RetryDuringOutage(ctx context.Context, call func() error) error 
 	return err
 }
 
+// retryUnderNewPins is retryDuringOutage that pins the latest epoch for each attempt, and returns the pin of the
+// successful one. One pin for a whole outage would hold the horizon back until that ends the session.
+func (s *Store) retryUnderNewPins(ctx context.Context, call func(ids.Epoch) error) (epochPin, error) {
+	return retryDuringOutage(ctx, s, func() (epochPin, error) {
+		pin := s.session.pinLatestEpoch()
+		if err := call(pin.Epoch()); err != nil {
+			pin.Release()
+			return nil, err
+		}
+		return pin, nil
+	})
+}
+
 // putBlock is Blocks.Put, repeated during an outage, and while the cluster may still free space for data.
-func (s *Store) putBlock(hash block.Hash, data []byte, epoch ids.Epoch) error {
+// The caller owns the returned pin.
+func (s *Store) putBlock(hash block.Hash, data []byte) (epochPin, error) {
 	start := time.Now()
 	for deadline := start.Add(2 * fullMarkLag); ; {
-		_, err := retryDuringOutage(s.ctx, s, func() (any, error) {
-			return nil, s.options.Blocks.Put(s.ctx, hash, data, epoch)
+		pin, err := s.retryUnderNewPins(s.ctx, func(epoch ids.Epoch) error {
+			return s.options.Blocks.Put(s.ctx, hash, data, epoch)
 		})
 		switch {
 		case !fserr.Is(err, fserr.NoSpace):
-			return err
+			return pin, err
 		case s.options.IsFreeingSpace() && time.Since(start) < freeSpaceTimeout:
 			deadline = time.Now().Add(2 * fullMarkLag)
 		case s.options.IsClusterFull() || time.Now().After(deadline): // Until then, the map may lag the nodes.
-			return err
+			return nil, err
 		}
 		if !ctxtime.Sleep(s.ctx, fullMarkLag/4) {
-			return err
+			return nil, err
 		}
 	}
-}
-
-// stampBlock is Blocks.Stamp, repeated during an outage.
-func (s *Store) stampBlock(ctx context.Context, source *blockSource, epoch ids.Epoch) error {
-	_, err := retryDuringOutage(ctx, s, func() (any, error) {
-		return nil, s.options.Blocks.Stamp(ctx, source.hash, source.length, epoch)
-	})
-	return err
 }

@@ -100,6 +100,7 @@ func (t *holdTable) listProtections() []*protection {
 func (p *protection) addBlocks(pin epochPin, sources ...*blockSource) {
 	for _, source := range sources {
 		source.stamp.Store(uint64(pin.Epoch()))
+		source.acknowledgementTime.Store(new(time.Now()))
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -269,11 +270,11 @@ func (p *protection) sendHold(ctx context.Context, session ids.SessionID, source
 		sources = sources[len(batch):]
 		err := p.sendUpdate(ctx, session, p.describeHold(batch, 0))
 		if fserr.Is(err, fserr.Fenced) {
-			pin := p.store.session.pinLatestEpoch()
-			if err = p.store.stampBlocks(ctx, batch, pin.Epoch(), true); err == nil {
+			var pin epochPin
+			if pin, err = p.store.stampBlocks(ctx, batch, true); err == nil {
 				err = p.sendUpdate(ctx, session, p.describeHold(batch, pin.Epoch()))
+				pin.Release()
 			}
-			pin.Release()
 		}
 		if err != nil {
 			return err
@@ -323,15 +324,22 @@ func (p *protection) sendUpdate(ctx context.Context, session ids.SessionID, upda
 	return err
 }
 
-// stampBlocks raises the stamps of stored blocks to epoch, which the caller has
-// pinned. With skipMissing, a block that no longer exists keeps its old stamp
-// and is not an error.
-func (s *Store) stampBlocks(ctx context.Context, sources []*blockSource, epoch ids.Epoch, skipMissing bool) error {
+// stampBlocks raises the stamps of stored blocks to the epoch of the returned pin, which the caller
+// owns. With skipMissing, a block that no longer exists keeps its old stamp and is not an error.
+func (s *Store) stampBlocks(ctx context.Context, sources []*blockSource, skipMissing bool) (epochPin, error) {
+	return s.retryUnderNewPins(ctx, func(epoch ids.Epoch) error {
+		return s.stampBlocksAtEpoch(ctx, sources, epoch, skipMissing)
+	})
+}
+
+func (s *Store) stampBlocksAtEpoch(
+	ctx context.Context, sources []*blockSource, epoch ids.Epoch, skipMissing bool,
+) error {
 	stamps, ctx := errgroup.WithContext(ctx)
 	stamps.SetLimit(stampConcurrency)
 	for _, source := range sources {
 		stamps.Go(func() error {
-			err := s.stampBlock(ctx, source, epoch)
+			err := s.options.Blocks.Stamp(ctx, source.hash, source.length, epoch)
 			if err == nil {
 				source.stamp.Store(uint64(epoch))
 			} else if skipMissing && fserr.Is(err, fserr.NotFound) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
@@ -64,6 +65,7 @@ func (w *Writer) Save(ctx context.Context, options SaveOptions) (*SaveResult, er
 	if err := w.checkSave(); err != nil || !w.GetStatus().Dirty {
 		return nil, err
 	}
+	saveTime := time.Now()
 	w.trimOverlay(ctx)
 	// Compaction adds unchanged bytes to the commit, which a merge would apply too.
 	if options.LockedRanges == nil {
@@ -71,6 +73,9 @@ func (w *Writer) Save(ctx context.Context, options SaveOptions) (*SaveResult, er
 		w.compactChunks(ctx)
 	}
 	if err := w.flushBuffers(ctx); err != nil {
+		return nil, err
+	}
+	if err := w.confirmEarlyUploads(ctx, saveTime); err != nil {
 		return nil, err
 	}
 
@@ -333,11 +338,11 @@ func (p *commitPlan) sendCommit(
 		if !fserr.Is(err, fserr.Fenced) || restampCount == maxRestampCount {
 			return response.GetState(), describeLostVersion(err, p.base.Version)
 		}
-		pin := store.session.pinLatestEpoch()
-		defer pin.Release() // At most maxRestampCount accumulate.
-		if err := store.stampBlocks(ctx, listSources(extents), pin.Epoch(), false); err != nil {
+		pin, err := store.stampBlocks(ctx, listSources(extents), false)
+		if err != nil {
 			return nil, err
 		}
+		defer pin.Release() // At most maxRestampCount accumulate.
 	}
 }
 

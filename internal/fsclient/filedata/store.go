@@ -54,6 +54,7 @@ type Metadata interface {
 type Blocks interface {
 	Put(ctx context.Context, hash block.Hash, data []byte, epoch ids.Epoch) error
 	Stamp(ctx context.Context, hash block.Hash, blockLength int, epoch ids.Epoch) error
+	CheckCopies(ctx context.Context, hashes []block.Hash) []bool
 }
 
 // Options configures a Store. The fields up to WaitsForOutage are required.

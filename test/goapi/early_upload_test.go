@@ -1,0 +1,32 @@
+package goapi
+
+import (
+	"bytes"
+	"crypto/rand"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/base/block"
+	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
+	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
+)
+
+func TestSaveRestoresTheCopiesOfEarlierUploads(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{MetaCount: 1, StorageCount: 4})
+	nodes := cluster.ListNodes(localcluster.RoleStorage)
+	// At most 12 blocks are in flight when Write returns. Every fourth block is on the first three nodes.
+	content := make([]byte, 32*block.MaxSize)
+	_, _ = rand.Read(content)
+	file, err := cluster.Connect(t).OpenFile(t.Context(), "/file", os.O_WRONLY|os.O_CREATE, 0o644)
+	require.NoError(t, err)
+	require.NoError(t, getError(file.Write(content)))
+	require.NoError(t, cluster.KillNodes(nodes[:1]))
+	require.NoError(t, file.Close())
+
+	require.NoError(t, cluster.KillNodes(nodes[1:3]))
+	loaded, err := cluster.Connect(t).ReadFile(t.Context(), "/file")
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(content, loaded))
+}
