@@ -3,7 +3,6 @@ package daemon
 import (
 	"context"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/daemon/config"
@@ -16,7 +15,7 @@ import (
 
 // RunMeta runs a metadata node until ctx ends or the node fails.
 func RunMeta(ctx context.Context, file *config.File) error {
-	auditLog, err := audit.Open(os.Stderr, file.Meta.AuditLogFile)
+	auditLog, err := audit.Open(logOutput, file.Meta.AuditLogFile)
 	if err != nil {
 		return fmt.Errorf("meta.audit_log_file: %w", err)
 	}

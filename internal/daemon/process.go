@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/vulcan-fs/vulcan/internal/base/loglimit"
+	"github.com/vulcan-fs/vulcan/internal/base/logwriter"
 	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/cluster/activity"
 	"github.com/vulcan-fs/vulcan/internal/cluster/scope"
@@ -29,6 +30,9 @@ import (
 
 // failedCloseTimeout is how long a node that has failed may take to close.
 const failedCloseTimeout = 3 * time.Second
+
+// logOutput delays its callers by at most 100 ms when stderr hangs. No other output could report its errors.
+var logOutput = logwriter.FlushingWriter{Writer: logwriter.New(os.Stderr, 100*time.Millisecond, func(error) {})}
 
 // process holds the resources that every role needs.
 type process struct {
@@ -72,7 +76,7 @@ func runProcess(ctx context.Context, file *config.File, roles pki.Role, run func
 
 // newLogger limits the rate of records, unless the configuration asks for a complete trace.
 func newLogger(file *config.File) *slog.Logger {
-	handler := slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: file.LogLevel})
+	handler := slog.NewJSONHandler(logOutput, &slog.HandlerOptions{Level: file.LogLevel})
 	if file.LogLevel <= slog.LevelDebug || file.Mount.TraceRequests {
 		return slog.New(handler)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -12,6 +13,8 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/multiraft/statestore"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/multiraftpb"
 )
+
+const maxMissedTickCount = 100
 
 // Group is the handle of one Raft group on one node. Its methods are safe for
 // concurrent use. On a node that does not lead the group, Propose, ReadIndex
@@ -90,6 +93,12 @@ func (group *Group) GetDB() *pebble.DB { return group.host.GetDB() }
 // GetStatus returns this node's view of the group. It does not block or
 // allocate. The caller must not modify the slices.
 func (group *Group) GetStatus() Status { return *group.status.Load() }
+
+// IsBlocked reports whether the host has processed no input for several election timeouts.
+// Another node then probably leads, although no Lead call has ended.
+func (group *Group) IsBlocked() bool {
+	return time.Since(*group.host.lastTickTime.Load()) > maxMissedTickCount*group.host.options.TickInterval
+}
 
 // GetRequestCount returns the number of calls of Propose and ReadIndex, which is the
 // load that moves with the leadership.

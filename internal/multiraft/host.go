@@ -57,11 +57,12 @@ type Host struct {
 
 	nodeID atomic.Uint32
 	// isRunning is true once the recovery has ended.
-	isRunning  atomic.Bool
-	isStalled  atomic.Bool
-	hasReserve atomic.Bool
-	diskStatus atomic.Pointer[DiskStatus]
-	waitStatus atomic.Pointer[WaitStatus]
+	isRunning    atomic.Bool
+	isStalled    atomic.Bool
+	hasReserve   atomic.Bool
+	diskStatus   atomic.Pointer[DiskStatus]
+	waitStatus   atomic.Pointer[WaitStatus]
+	lastTickTime atomic.Pointer[time.Time]
 
 	appendLatency minimumWindow
 	// groups is replaced, never modified.
@@ -97,6 +98,7 @@ func Open(endpoint *rpc.Endpoint, options Options) (*Host, error) {
 		return nil, errors.Join(err, host.closeFiles())
 	}
 	host.waitStatus.Store(new(host.node.GetWaitStatus()))
+	host.lastTickTime.Store(new(time.Now()))
 	host.metrics = newMetrics(host)
 	host.isRunning.Store(true)
 	if err := host.store.Err(); err != nil {
@@ -187,6 +189,7 @@ func (host *Host) runTicker() {
 	var isQueued atomic.Bool
 	tick := func() {
 		isQueued.Store(false)
+		host.lastTickTime.Store(new(time.Now()))
 		host.node.Tick()
 		host.isStalled.Store(host.node.IsStalled())
 		host.waitStatus.Store(new(host.node.GetWaitStatus()))

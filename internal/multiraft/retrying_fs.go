@@ -82,7 +82,11 @@ func (f retryingFS) OpenReadWrite(
 }
 
 func (f retryingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	return retryExhausted(f.host, func() (vfs.File, error) { return f.FS.Open(name, options...) })
+	file, err := retryExhausted(f.host, func() (vfs.File, error) { return f.FS.Open(name, options...) })
+	if err != nil {
+		return nil, err
+	}
+	return readCheckingFile{file, f.host}, nil
 }
 
 func (f retryingFS) OpenDir(name string) (vfs.File, error) {

@@ -149,6 +149,10 @@ func serveOnLeader[Request, Response any](
 		if current == nil {
 			return nil, s.newRedirect()
 		}
+		// Renewals and heartbeats do not confirm the leadership, and would never reach a successor.
+		if current.group.IsBlocked() {
+			return nil, fserr.New(fserr.Unavailable, "the Raft host of this node is blocked")
+		}
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		defer context.AfterFunc(current.ctx, cancel)()
