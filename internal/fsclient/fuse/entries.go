@@ -97,9 +97,14 @@ func (fs *fileSystem) removeEntry(header *fuse.InHeader, name string, isDirector
 	}
 	remove := &namespacepb.Remove{Directory: uint64(parent.inode.number), Name: []byte(name), IsDirectory: isDirectory}
 	remove.Remover = fs.describeRemover(threadID(header.Pid), dentryKey{parent, name}, previous)
+	if isDirectory {
+		remove.ExpectedInode = fs.getExpectedDirectory(dentryKey{parent, name}, previous)
+	}
 	result, err := fs.client.Meta.Remove(ctx, fs.getCaller(header), remove)
+	fs.prepareRemovalRetry(threadID(header.Pid), dentryKey{parent, name}, remove.ExpectedInode, err)
 	if err == nil {
 		fs.recordEntryChange(result.Entry)
+		fs.recordRemovedName(ids.Inode(result.Entry.GetInode()))
 	}
 	return fs.toStatus(err)
 }
@@ -132,6 +137,10 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, input *fuse.RenameIn, sourceName
 	source.parent.inode.lastRename.Store(new(ctx.startTime))
 	destination.parent.inode.lastRename.Store(new(ctx.startTime))
 	isExchange := input.Flags&unix.RENAME_EXCHANGE != 0
+	var expectedDirectory uint64
+	if input.Flags == 0 {
+		expectedDirectory = fs.getExpectedDirectory(destination, previous)
+	}
 	result, err := fs.client.Meta.Rename(ctx, fs.getCaller(header), &namespacepb.Rename{
 		SourceDirectory:      uint64(source.parent.inode.number),
 		SourceName:           []byte(sourceName),
@@ -140,11 +149,16 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, input *fuse.RenameIn, sourceName
 		NoReplace:            input.Flags&unix.RENAME_NOREPLACE != 0,
 		Exchange:             isExchange,
 		SourceHint:           fs.guessSourceEntry(source, previous),
+		ExpectedTarget:       expectedDirectory,
 	})
+	fs.prepareRemovalRetry(threadID(input.Pid), destination, expectedDirectory, err)
 	if err == nil {
 		fs.mirrorRename(source, destination, isExchange)
 		fs.recordEntryChange(result.Entry)
 		fs.recordEntryChange(result.Replaced)
+		if !isExchange {
+			fs.recordRemovedName(ids.Inode(result.Replaced.GetInode()))
+		}
 	}
 	return fs.toStatus(err)
 }

@@ -30,6 +30,7 @@ type inode struct {
 	// isRemoved is set when the inode leaves fileSystem.inodes.
 	isRemoved bool
 	nodes     []*kernelNode
+	dentries  []fileDentry
 }
 
 // eventTime is the time of the last occurrence of an event. The zero value means never.

@@ -13,6 +13,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/systemcall"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
@@ -46,8 +47,8 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 	}
 	state := read.state
 	var call systemcall.Call
-	if state.Attributes.GetType() == syscall.S_IFREG {
-		call = systemcall.Read(int(header.Pid))
+	if fileType := state.Attributes.GetType(); fileType != syscall.S_IFDIR && fileType != syscall.S_IFLNK {
+		call = systemcall.Wait(int(header.Pid))
 	}
 	if fs.shouldHideRenameDestination(ctx, threadID(header.Pid), call, newFoundEntry(at, state)) {
 		return fuse.ENOENT
@@ -100,32 +101,70 @@ func (fs *fileSystem) replyWithEntry(
 	}
 	var view *openfile.View
 	if state.Attributes.GetType() == syscall.S_IFREG {
-		flags, _ := call.GetOpenFlags()
-		if flags&(syscall.O_DIRECTORY|syscall.O_EXCL) != 0 {
-			flags = syscall.O_RDONLY // The kernel will refuse this open.
-		}
-		kind := cmp.Or(tracked.request, openfile.ChooseViewKind(flags))
-		view, err = fs.selectView(ctx, thread, at, state, kind)
-		if err == nil && kind == openfile.SharedView && nodeID(view.ID) == tracked.earlierNode {
-			view.Release()
-			view, err = fs.selectView(ctx, thread, at, state, openfile.AnchorView)
-		}
-		if err != nil {
+		dentry := fs.findFileDentry(state.GetInode(), at)
+		var kind openfile.ViewKind
+		if view, kind, err = fs.selectViewForCall(ctx, thread, call, tracked, at, state, dentry.node); err != nil {
 			return err
 		}
+		if dentry.node != nil && dentry.node.view != view && fs.mustKeepNode(dentry, thread, kind) {
+			if isReplied, err := fs.replyWithCoveredNode(ctx, dentry.node, thread, out); isReplied {
+				view.Release()
+				return err
+			}
+		}
+	}
+	var mounter *procfs.MountNamespace
+	if call.MayPrepareMount() {
+		mounter = new(procfs.ReadMountNamespace(thread))
 	}
 	i := fs.lockInode(state)
 	defer i.mu.Unlock()
 	var n *kernelNode
 	if view != nil {
 		n = fs.selectViewNode(i, view)
+		n.recordDentry(at, mounter)
 	} else {
-		n = fs.selectSpecialNode(i, needsIsolatedNode, tracked.earlierNode)
+		n = fs.selectSpecialNode(i, call, needsIsolatedNode, tracked.earlierNode)
 	}
 	tracked.lookupNode, tracked.lookupPosition, tracked.lookupTime, tracked.lookupCall = n.id, at, time.Now(), call
 	fs.threads.set(thread, tracked)
-	fs.fillEntry(n, thread, out)
+	fs.fillEntryWithAttributes(n, thread, call, n.getAttributes(), out)
 	return nil
+}
+
+// selectViewForCall is selectView for a LOOKUP by thread, whose state is tracked. dentryNode is what the
+// previous LOOKUP of the name has returned, or nil. It also returns the kind that it has requested.
+func (fs *fileSystem) selectViewForCall(
+	ctx context.Context, thread threadID, call systemcall.Call, tracked threadState,
+	at dentryKey, state metaclient.State, dentryNode *kernelNode,
+) (view *openfile.View, kind openfile.ViewKind, err error) {
+	flags, _ := call.GetOpenFlags()
+	if flags&(syscall.O_DIRECTORY|syscall.O_EXCL) != 0 {
+		flags = syscall.O_RDONLY // The kernel will refuse this open.
+	}
+	// The writable open may be that of an overlay's copy, and overlayfs fails if its lower file changes
+	// nodes. So a dentry with a current view stays until an OPEN has refused it.
+	kind = openfile.ChooseViewKind(flags)
+	if kind != openfile.AnchorView && dentryNode != nil && dentryNode.view.CanServeNewReader() {
+		kind = openfile.SharedView
+	}
+	kind = cmp.Or(tracked.request, kind)
+	if view, err = fs.selectView(ctx, thread, at, state, kind); err != nil || kind != openfile.SharedView {
+		return view, kind, err
+	}
+	n := fs.nodes.get(nodeID(view.ID))
+	if n == nil {
+		return view, kind, nil
+	}
+	n.inode.mu.Lock()
+	needsNewNode := call.MayRename() && n.id == tracked.earlierNode || call.MayLink() && n.mayLookUnlinked()
+	n.inode.mu.Unlock()
+	if needsNewNode {
+		view.Release()
+		kind = openfile.AnchorView
+		view, err = fs.selectView(ctx, thread, at, state, kind)
+	}
+	return view, kind, err
 }
 
 // selectView returns a reference to a view of the regular file that thread has found at a dentry key.
@@ -139,10 +178,14 @@ func (fs *fileSystem) selectView(
 }
 
 // selectSpecialNode returns a node for a symbolic link or a special file. The caller holds i.mu.
-func (fs *fileSystem) selectSpecialNode(i *inode, needsIsolatedNode bool, earlierNode nodeID) *kernelNode {
+func (fs *fileSystem) selectSpecialNode(
+	i *inode, call systemcall.Call, needsIsolatedNode bool, earlierNode nodeID,
+) *kernelNode {
 	attributes := i.file.GetState().Attributes
 	index := slices.IndexFunc(i.nodes, func(n *kernelNode) bool { return !n.isPrivate })
-	isRenameHazard := index >= 0 && i.nodes[index].id == earlierNode &&
+	mayLink := call.IsLink() || call.MayLink() && !i.isFIFOOrSocket()
+	needsIsolatedNode = needsIsolatedNode || index >= 0 && mayLink && i.nodes[index].mayLookUnlinked()
+	isRenameHazard := index >= 0 && call.MayRename() && i.nodes[index].id == earlierNode &&
 		(!i.isFIFOOrSocket() || attributes.LinkCount == 1)
 	if index >= 0 && !isRenameHazard && !needsIsolatedNode {
 		return i.nodes[index]
@@ -160,19 +203,18 @@ func (i *inode) isFIFOOrSocket() bool {
 
 // fillEntry adds a kernel reference to n. The caller holds inode.mu.
 func (fs *fileSystem) fillEntry(n *kernelNode, thread threadID, out *fuse.EntryOut) {
-	fs.fillEntryWithAttributes(n, thread, n.getAttributes(), out)
+	fs.fillEntryWithAttributes(n, thread, systemcall.Call{}, n.getAttributes(), out)
 }
 
 func (fs *fileSystem) fillEntryWithAttributes(
-	n *kernelNode, thread threadID, attributes openfile.Attributes, out *fuse.EntryOut,
+	n *kernelNode, thread threadID, call systemcall.Call, attributes openfile.Attributes, out *fuse.EntryOut,
 ) {
-	now := time.Now()
-	// Of two concurrent replies the kernel keeps the one that it processes first, which may be the older.
-	// Invalidating both makes stat send GETATTR.
-	if !n.inode.isDirectory() && attributes.CtimeNs != n.replyCtime && !n.isExclusiveTo(thread, now) {
+	n.recordReply(thread, attributes.Attributes, time.Now())
+	// The invalidation makes the kernel discard the outdated reply and this one, so stat sends GETATTR.
+	if !n.inode.isDirectory() && n.hasOutdatedReply && !call.UsesStoredAttributes() {
 		fs.invalidateAttributes(n)
+		n.isContended, n.hasOutdatedReply = false, false
 	}
-	n.recordReply(thread, attributes.Attributes, now)
 	n.lookupCount++
 	n.replyCount++
 	out.NodeId = uint64(n.id)
@@ -186,7 +228,7 @@ func (fs *fileSystem) replyWithLink(ctx context.Context, n *kernelNode, thread t
 	if err == nil {
 		n.inode.mu.Lock()
 		defer n.inode.mu.Unlock()
-		fs.fillEntryWithAttributes(n, thread, attributes, out)
+		fs.fillEntryWithAttributes(n, thread, systemcall.Call{}, attributes, out)
 	}
 	return err
 }

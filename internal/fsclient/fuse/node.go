@@ -11,14 +11,9 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/sliceedit"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/entrycache"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
-	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
 const (
-	// replyProcessingTime is how long a thread is assumed to need, at most, to
-	// finish the system call in which it received a node's attributes.
-	replyProcessingTime = time.Second
-
 	// maxNodeCount is the number of nodes above which the mount asks the kernel
 	// to forget the oldest quarter. The kernel alone would keep them until the
 	// machine's memory is full.
@@ -51,13 +46,7 @@ type kernelNode struct {
 	// isPrivate is set for a special file or a symbolic link if LOOKUP must not return the node again.
 	isPrivate bool
 
-	// replyThread last received the node's attributes, at replyTime. It is 0 if
-	// that thread has since opened the node. Until contendedUntil, some other
-	// thread may be processing an earlier reply.
-	replyThread    threadID
-	replyTime      time.Time
-	contendedUntil time.Time
-	replyCtime     int64
+	replyHistory
 }
 
 // addNode returns a new node without references or a view. The caller holds i.mu.
@@ -105,6 +94,7 @@ func (fs *fileSystem) removeIfUnused(n *kernelNode) {
 		fs.directoryNodes.removeValue(*at, n)
 	}
 	i.nodes = sliceedit.RemoveElement(i.nodes, n)
+	i.dentries = slices.DeleteFunc(i.dentries, func(dentry fileDentry) bool { return dentry.node == n })
 	if n.view != nil {
 		n.view.Release()
 	}
@@ -113,24 +103,6 @@ func (fs *fileSystem) removeIfUnused(n *kernelNode) {
 		fs.inodes.remove(i.number)
 		i.file.Release()
 	}
-}
-
-// isExclusiveTo reports whether no other thread can be between receiving the
-// node's attributes and using them. The caller holds inode.mu.
-func (n *kernelNode) isExclusiveTo(thread threadID, now time.Time) bool {
-	return !now.Before(n.contendedUntil) && !n.isReplyPending(thread, now)
-}
-
-func (n *kernelNode) isReplyPending(exceptThread threadID, now time.Time) bool {
-	return n.replyThread != 0 && n.replyThread != exceptThread && now.Sub(n.replyTime) < replyProcessingTime
-}
-
-// recordReply notes that thread receives attributes. The caller holds inode.mu.
-func (n *kernelNode) recordReply(thread threadID, attributes *namespacepb.Attributes, now time.Time) {
-	if n.isReplyPending(thread, now) {
-		n.contendedUntil = n.replyTime.Add(replyProcessingTime)
-	}
-	n.replyThread, n.replyTime, n.replyCtime = thread, now, attributes.CtimeNs
 }
 
 // pruneNodes asks the kernel to forget the least recently used nodes, those with many

@@ -153,7 +153,7 @@ func (fs *fileSystem) finishPathWalk(thread threadID, next nodeRequest) threadSt
 	previous := fs.threads.get(thread)
 	state := previous
 	state.lookupNode, state.earlierNode, state.lookupTime, state.request = 0, 0, time.Now(), next
-	state.lastEntry, state.earlierEntry = foundEntry{}, foundEntry{}
+	state.lastEntry, state.earlierEntry, state.contestedEntry = foundEntry{}, foundEntry{}, dentryKey{}
 	fs.threads.set(thread, state)
 	return previous
 }

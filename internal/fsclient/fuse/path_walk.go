@@ -15,7 +15,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
 )
 
-// searchableByAll is the mode of a parent whose entries the kernel may cache.
+// searchableByAll is the mode of a parent whose entries the kernel may cache, unless it has an ACL.
 // A cached entry skips the LOOKUP that checks the search permission.
 const searchableByAll = 0o111
 
@@ -78,7 +78,7 @@ func (fs *fileSystem) grantEntryTimeout(
 	ctx context.Context, lookupStart entrycache.LookupStart, at dentryKey, leaseRemaining time.Duration,
 ) time.Duration {
 	parent, err := fs.client.Meta.GetDirectoryPermissions(ctx, at.parent.inode.number)
-	if err != nil || parent.Attributes.Mode&searchableByAll != searchableByAll {
+	if err != nil || parent.Attributes.Mode&searchableByAll != searchableByAll || len(parent.Attributes.AccessAcl) > 0 {
 		return 0
 	}
 	key := leasepb.MakeEntryKey(at.parent.inode.number, at.name)

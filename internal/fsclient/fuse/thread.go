@@ -59,6 +59,8 @@ type threadState struct {
 	// request is set when an OPEN, RENAME or RMDIR is answered with ESTALE, which
 	// makes the kernel repeat the path walk and the request once.
 	request nodeRequest
+	// contestedEntry is the directory whose removal has caused that ESTALE, if any.
+	contestedEntry dentryKey
 	// caller caches the supplementary groups that were read at callerTime.
 	caller     *namespacepb.Caller
 	callerTime time.Time

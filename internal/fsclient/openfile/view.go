@@ -157,6 +157,13 @@ func (f *File) findViewLocked(kind ViewKind) (found *View) {
 	return found
 }
 
+// CanServeNewReader reports whether v has no writer and shows what a lookup would select now.
+func (v *View) CanServeNewReader() bool {
+	return evaluate(v.file, func() bool {
+		return v.writerCount == 0 && v.handOffSource == nil && v.content.equals(v.file.getContentLocked())
+	})
+}
+
 func (f *File) addViewLocked(kind ViewKind, id uint64) *View {
 	v := &View{ID: id, file: f, kind: kind, mayBeBound: kind == SharedView || kind == AnchorView}
 	v.hasMissedOnlyRemoteSaves = kind == AnchorView

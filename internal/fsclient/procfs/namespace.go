@@ -1,7 +1,6 @@
 package procfs
 
 import (
-	"fmt"
 	"os"
 	"sync"
 )
@@ -11,6 +10,5 @@ var readOwnMountNamespace = sync.OnceValues(func() (string, error) { return os.R
 // SharesMountNamespace reports whether thread is certainly in the mount namespace of this process.
 func SharesMountNamespace(thread ThreadID) bool {
 	own, err := readOwnMountNamespace()
-	other, _ := os.Readlink(fmt.Sprintf("/proc/%d/ns/mnt", thread))
-	return err == nil && other == own && IsAvailable()
+	return err == nil && ReadMountNamespace(thread).ID == own && IsAvailable()
 }

@@ -1,0 +1,116 @@
+package fuse
+
+import (
+	"context"
+	"os"
+	"slices"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
+)
+
+// If LOOKUP returns another node than the dentry has, the kernel drops the dentry and detaches the mounts
+// on it, in every mount namespace. A file that is a mount point must therefore keep its node.
+
+// maxDentryNamespaceCount bounds the namespaces that a dentry remembers. The newest stay.
+const maxDentryNamespaceCount = 64
+
+// fileDentry is the last result of a LOOKUP of one name of a regular file. Its zero value means none.
+type fileDentry struct {
+	dentryKey
+	node *kernelNode
+	// namespaces may have mounted something on the dentry. The slice is immutable.
+	namespaces []procfs.MountNamespace
+}
+
+// readDeviceNumber returns the device number of the mount at path. It sends no request.
+func readDeviceNumber(path string) (uint64, error) {
+	var status unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, 0, &status)
+	return unix.Mkdev(status.Dev_major, status.Dev_minor), os.NewSyscallError("statx", err)
+}
+
+func (fs *fileSystem) findFileDentry(number ids.Inode, at dentryKey) fileDentry {
+	if i := fs.inodes.get(number); i != nil {
+		i.mu.Lock()
+		defer i.mu.Unlock()
+		if index := i.findDentryIndex(at); index >= 0 {
+			return i.dentries[index]
+		}
+	}
+	return fileDentry{}
+}
+
+func (i *inode) findDentryIndex(at dentryKey) int {
+	return slices.IndexFunc(i.dentries, func(dentry fileDentry) bool { return dentry.dentryKey == at })
+}
+
+// recordDentry notes that the kernel receives n at a dentry key. mounter is nil unless the caller may
+// mount something there. The caller holds inode.mu.
+func (n *kernelNode) recordDentry(at dentryKey, mounter *procfs.MountNamespace) {
+	i := n.inode
+	index := i.findDentryIndex(at)
+	if index < 0 {
+		index, i.dentries = len(i.dentries), append(i.dentries, fileDentry{dentryKey: at})
+	}
+	dentry := &i.dentries[index]
+	if dentry.node != n {
+		dentry.node, dentry.namespaces = n, nil
+	}
+	if mounter != nil {
+		others := slices.DeleteFunc(slices.Clone(dentry.namespaces), func(other procfs.MountNamespace) bool {
+			return other.ID == mounter.ID
+		})
+		dentry.namespaces = append(others[max(len(others)+1-maxDentryNamespaceCount, 0):], *mounter)
+	}
+}
+
+// mustKeepNode reports whether a LOOKUP by thread, which has selected another view of the given kind,
+// must return the node of dentry all the same.
+//
+// A caller whose own namespace covers the file does not use it. Any other caller does, so it gets the
+// node only if that cannot show it an old version, or show its writes to a reader.
+func (fs *fileSystem) mustKeepNode(dentry fileDentry, thread threadID, kind openfile.ViewKind) bool {
+	device, err := readDeviceNumber(fs.options.Path)
+	if err != nil {
+		return false // The mount is detached.
+	}
+	path := dentry.getPath()
+	hasMount := func(namespace procfs.MountNamespace) bool { return namespace.HasMountOn(device, path) }
+	isReadOnly := kind == openfile.SharedView || kind == openfile.AnchorView
+	return hasMount(procfs.ReadMountNamespace(thread)) ||
+		isReadOnly && dentry.node.view.CanServeNewReader() && slices.ContainsFunc(dentry.namespaces, hasMount)
+}
+
+// replyWithCoveredNode gives the kernel another reference to n, unless the kernel has forgotten n.
+// An OPEN of n then counts as one without a lookup, like that of a bind-mounted file.
+func (fs *fileSystem) replyWithCoveredNode(
+	ctx context.Context, n *kernelNode, thread threadID, out *fuse.EntryOut,
+) (isReplied bool, err error) {
+	n.inode.mu.Lock()
+	isKnown := n.lookupCount > 0
+	if isKnown {
+		n.lookupCount++
+	}
+	n.inode.mu.Unlock()
+	if !isKnown {
+		return false, nil
+	}
+	defer fs.dropReferences(n, 1)
+	fs.finishPathWalk(thread, requestVersionNode)
+	fs.invalidateAttributes(n) // The reply may describe an older version, so stat must send GETATTR.
+	return true, fs.replyWithLink(ctx, n, thread, out)
+}
+
+// getPath returns the path of the dentry key from the root of the mount.
+func (at *dentryKey) getPath() (path string) {
+	// The bound ends a walk that concurrent renames keep in a cycle.
+	for ; at != nil && len(path) < unix.PathMax; at = at.parent.dentryKey.Load() {
+		path = "/" + at.name + path
+	}
+	return path
+}

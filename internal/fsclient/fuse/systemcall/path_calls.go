@@ -1,0 +1,30 @@
+package systemcall
+
+import "golang.org/x/sys/unix"
+
+// linkCalls has the calls that add a hard link.
+var linkCalls = map[uint64]bool{unix.SYS_LINKAT: true}
+
+// MayRename reports false only for a call that is known to walk a single path.
+func (c Call) MayRename() bool {
+	_, isOpen := openPathIndexes[c.number]
+	_, hasSinglePath := singlePathIndexes[c.number]
+	return !isOpen && !hasSinglePath && !c.ReadsXattrsByPath()
+}
+
+// IsLink reports whether the call is known to add a hard link.
+func (c Call) IsLink() bool { return linkCalls[c.number] }
+
+// MayLink reports whether the call adds a hard link or is unknown.
+func (c Call) MayLink() bool { return c.IsLink() || c == Call{} }
+
+// UsesStoredAttributes reports whether the call is known to check the mode and owner that the kernel has
+// stored, even if they are invalidated, and to return no attributes.
+func (c Call) UsesStoredAttributes() bool { return c.IsLink() || c.number == unix.SYS_EXECVE }
+
+// MayPrepareMount reports whether the call mounts on a path, or opens an O_PATH descriptor, through which
+// container runtimes mount.
+func (c Call) MayPrepareMount() bool {
+	flags, _ := c.GetOpenFlags()
+	return c.number == unix.SYS_MOUNT || c.number == unix.SYS_MOVE_MOUNT || flags&unix.O_PATH != 0
+}

@@ -1,0 +1,18 @@
+# realuse-4: a mount on top of a file was detached
+
+**Found by:** an independent model that tested real programs on the mount.
+
+**Symptom:** After `mount --bind job image`, a writable or `O_PATH` open of `image` used the covered file. So did `bwrap --bind`.
+
+**Cause:** Such a LOOKUP returned another node. `fuse_dentry_revalidate` then reports the dentry invalid, and the kernel detaches
+its mounts in every namespace.
+
+**Fix:** The mount remembers the node of each name. Before it returns another, it reads the caller's mount table, and keeps the
+node if the name is covered there, also for a new version. For read-only lookups of an unchanged file it also reads the tables of
+the namespaces that have mounted on the name or opened it with `O_PATH`. Still open: a writable open, or a lookup of a new
+version, from outside the mounting namespace detaches the mount. Keeping the node then would give that writer the page cache of
+other readers, which breaks whole versions.
+
+**Cost:** One read of the mount table for each change of node by a caller in another mount namespace.
+
+**Test:** `TestKernelIdentity/MountOnAFile*`, of which `MountOnAFileAfterASaveFromAnotherNamespace` is expected to fail.

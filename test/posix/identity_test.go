@@ -1,0 +1,242 @@
+package posix
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/daemon/config"
+	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
+	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
+	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
+)
+
+// TestKernelIdentity covers what depends on the kernel's own dentries and inodes.
+func TestKernelIdentity(t *testing.T) {
+	requireRoot(t)
+	runCases(t, startCluster(t),
+		testMountOnAFileSurvivesOpensAndSaves,
+		testMountOnAFileSurvivesOpensFromAnotherNamespace,
+		testMountOnAFileAfterASaveFromAnotherNamespace,
+		testOverlayCopiesUpAFileThatItHasRead,
+		testRenamedFIFOKeepsItsPeers,
+		testListingOfHardLinksKeepsTheProgramPath,
+		testLinkAfterUnlinkOfTheOnlyKnownName,
+		testRemovalThatLosesARaceSparesTheMovedDirectory,
+		testDescriptorPathOfAWriterAfterStat,
+		testWatchOnAFileSeesWrites,
+		testDotComponentsNeedSearchPermission,
+		testParentOfAMovedWorkingDirectory,
+	)
+}
+
+// runInMountNamespace is runShell in a new mount namespace.
+func runInMountNamespace(t *testing.T, directory, script string, arguments ...string) string {
+	t.Helper()
+	return runShell(t, directory, `unshare --mount bash -euc "$@"`, append([]string{script, "bash"}, arguments...)...)
+}
+
+func testMountOnAFileSurvivesOpensAndSaves(t *testing.T, f fixture) {
+	output := runInMountNamespace(t, f.a, `
+		echo default > image; echo custom > job; mount --bind job image
+		python3 -c 'import os; os.open("image", os.O_PATH)'; cat image
+		echo computed > image; cat job "$1/image"
+		echo updated > "$1/image"; cat image`, f.b)
+	require.Equal(t, "custom\ncomputed\ndefault\ncomputed\n", output)
+	require.Equal(t, "updated\n", loadFile(t, f.a+"/image"))
+}
+
+func testMountOnAFileSurvivesOpensFromAnotherNamespace(t *testing.T, f fixture) {
+	require.Equal(t, "custom", readCoveredFileInContainer(t, f, func(path string) {
+		openFile(t, path, unix.O_PATH)
+		require.Equal(t, "default", loadFile(t, path))
+	}))
+}
+
+func testMountOnAFileAfterASaveFromAnotherNamespace(t *testing.T, f fixture) {
+	content := readCoveredFileInContainer(t, f, func(path string) { saveFile(t, path, "rewritten") })
+	require.Contains(t, []string{"custom", "rewritten"}, content)
+	knownbug.ExpectFailure(t, "realuse-4", content != "custom", "a writer outside the container detaches the mount")
+}
+
+// readCoveredFileInContainer mounts a file on another in a new mount namespace, calls useOutside with the
+// covered path, and returns what that namespace then reads there.
+func readCoveredFileInContainer(t *testing.T, f fixture, useOutside func(path string)) string {
+	saveFile(t, f.a+"/image", "default")
+	saveFile(t, f.a+"/job", "custom")
+	// The process that mounts has exited before the opens.
+	container := exec.CommandContext(t.Context(), "unshare", "--mount", "bash", "-euc",
+		`mount --bind "$0/job" "$0/image"; echo; read -r || cat "$0/image"`, f.a)
+	input, inputErr := container.StdinPipe()
+	pipe, outputErr := container.StdoutPipe()
+	require.NoError(t, errors.Join(inputErr, outputErr, container.Start()))
+	output := bufio.NewReader(pipe)
+	_, err := output.ReadString('\n')
+	require.NoError(t, err)
+	useOutside(f.a + "/image")
+	require.NoError(t, input.Close())
+	content, err := io.ReadAll(output)
+	require.NoError(t, errors.Join(err, container.Wait()))
+	return string(content)
+}
+
+func testOverlayCopiesUpAFileThatItHasRead(t *testing.T, f fixture) {
+	saveFile(t, f.a+"/file", "lower\n")
+	output := runInMountNamespace(t, t.TempDir(), `
+		mount -t tmpfs tmpfs .; cd "$PWD"; mkdir upper work merged
+		mount -t overlay overlay -o "lowerdir=$1,upperdir=upper,workdir=work" merged
+		cat merged/file; echo upper >> merged/file; cat merged/file`, f.a)
+	require.Equal(t, "lower\nlower\nupper\n", output)
+}
+
+func testRenamedFIFOKeepsItsPeers(t *testing.T, f fixture) {
+	require.Equal(t, "sent\n", runShell(t, f.a, `
+		mkfifo pipe.new; [ -p pipe.new ]; mv pipe.new pipe; exec 3<> pipe
+		echo sent | dd of=pipe oflag=nonblock; head -n 1 <&3`))
+}
+
+func testListingOfHardLinksKeepsTheProgramPath(t *testing.T, f fixture) {
+	require.Equal(t, f.a+"/tool\n", runShell(t, f.a, `
+		cp /bin/bash tool; ln tool tool-1.0
+		./tool -c 'ls -l tool-1.0 tool > /dev/null; readlink /proc/$$/exe; true'`))
+}
+
+func testLinkAfterUnlinkOfTheOnlyKnownName(t *testing.T, f fixture) {
+	for index, removal := range []string{"unlink first", "touch new; mv new first"} {
+		runShell(t, f.a, `
+			mkdir "$2"; cd "$2"; echo saved > first; exec 3< first; /usr/bin/test -f first
+			ln "$1/$2/first" "$1/$2/second"; `+removal+`; ln second third`, f.b, fmt.Sprint(index))
+	}
+}
+
+func testRemovalThatLosesARaceSparesTheMovedDirectory(t *testing.T, f fixture) {
+	for round := range 60 {
+		a, b := f.getPaths(fmt.Sprint(round))
+		require.NoError(t, errors.Join(
+			os.MkdirAll(a+"/current/entry", 0o755), os.Mkdir(a+"/empty", 0o755), os.Mkdir(a+"/source", 0o755)))
+		moved := openFile(t, a+"/current", os.O_RDONLY)
+		var isExchanged atomic.Bool
+		var exchanger sync.WaitGroup
+		exchanger.Go(func() {
+			defer isExchanged.Store(true)
+			assert.NoError(t,
+				unix.Renameat2(unix.AT_FDCWD, b+"/empty", unix.AT_FDCWD, b+"/current", unix.RENAME_EXCHANGE))
+		})
+		remove := func() error { return unix.Rmdir(a + "/current") }
+		if round%2 == 1 {
+			remove = func() error { return unix.Rename(a+"/source", a+"/current") }
+		}
+		var err error = unix.ENOTEMPTY
+		for isLastAttempt := false; errors.Is(err, unix.ENOTEMPTY) && !isLastAttempt; err = remove() {
+			isLastAttempt = isExchanged.Load()
+		}
+		exchanger.Wait()
+		require.NoError(t, err)
+		names, err := moved.Readdirnames(0)
+		require.NoError(t, err, "round %d", round)
+		require.Equal(t, []string{"entry"}, names, "round %d", round)
+	}
+}
+
+func testDescriptorPathOfAWriterAfterStat(t *testing.T, f fixture) {
+	path := f.a + "/output"
+	writer := openFile(t, path, os.O_WRONLY|os.O_CREATE)
+	statPath(t, path)
+	target, err := os.Readlink(fmt.Sprint("/proc/self/fd/", writer.Fd()))
+	require.NoError(t, err)
+	require.Contains(t, []string{path, path + " (deleted)"}, target)
+	knownbug.ExpectFailure(t, "realuse-6", target != path, "the path of a writer's descriptor ends in (deleted)")
+}
+
+func testWatchOnAFileSeesWrites(t *testing.T, f fixture) {
+	path := f.a + "/log"
+	saveFile(t, f.b+"/log", "first")
+	events, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
+	require.NoError(t, err)
+	defer unix.Close(events)
+	_, err = unix.InotifyAddWatch(events, path, unix.IN_CLOSE_WRITE)
+	require.NoError(t, err)
+	saveFile(t, path, "second")
+	if _, err = unix.Read(events, make([]byte, 4096)); err != nil {
+		require.ErrorIs(t, err, unix.EAGAIN)
+	}
+	knownbug.ExpectFailure(t, "realuse-8", err != nil, "a watch on a file gets no IN_CLOSE_WRITE")
+}
+
+func testDotComponentsNeedSearchPermission(t *testing.T, f fixture) {
+	require.NoError(t, os.Mkdir(f.a+"/closed", 0o700))
+	err := otherUser.open(f.a+"/closed/..", unix.O_PATH)
+	if err != nil {
+		require.ErrorIs(t, err, unix.EACCES)
+	}
+	knownbug.ExpectFailure(t, "realuse-9", err == nil, ".. resolves in a directory without search permission")
+}
+
+func testParentOfAMovedWorkingDirectory(t *testing.T, f fixture) {
+	output := runShell(t, f.a, `
+		mkdir -p old/job new; echo old > old/settings; echo new > new/settings
+		cd old/job; mv "$1/old/job" "$1/new/job"; cat ../settings`, f.b)
+	require.Contains(t, []string{"old\n", "new\n"}, output)
+	knownbug.ExpectFailure(t, "documented-4", output == "old\n", ".. leads to the former parent")
+}
+
+func TestCachedPathObeysAnACL(t *testing.T) {
+	enableEntryCache := func(_ localcluster.Node, file *config.File) { file.Mount.EntryCache = true }
+	f := newFixture(t, testcluster.Start(t, testcluster.Options{MountCount: 2, Configure: enableEntryCache}))
+	runShell(t, f.a, `mkdir -p {open,denied}/run; touch {open,denied}/run/file; setfacl -m "u:$1:---" denied`,
+		fmt.Sprint(otherUser.id))
+	f.waitUntilPathIsCached(t, 1, f.b+"/open/run/file")
+	for range 50 {
+		for range 20 {
+			statPath(t, f.b+"/denied/run/file")
+		}
+		require.ErrorIs(t, otherUser.open(f.b+"/denied/run/file", os.O_RDONLY), unix.EACCES)
+	}
+}
+
+func TestStatAfterAPauseOfTheMountSeesAFinishedChmod(t *testing.T) {
+	const fileCount = 16
+	f := newFixture(t, testcluster.Start(t, testcluster.Options{MountCount: 2}))
+	directory := int(openFile(t, f.a, os.O_RDONLY).Fd())
+	getMode := func(index int) uint32 {
+		var status unix.Stat_t
+		assert.NoError(t, unix.Fstatat(directory, fmt.Sprint(index), &status, 0))
+		return status.Mode & 0o777
+	}
+	var isFinished atomic.Bool
+	var pollers sync.WaitGroup
+	defer pollers.Wait()
+	defer isFinished.Store(true)
+	for index := range fileCount {
+		saveFile(t, fmt.Sprint(f.a, "/", index), "x")
+		pollers.Go(func() {
+			for !isFinished.Load() {
+				getMode(index)
+			}
+		})
+	}
+	for mode := uint32(0o700); mode < 0o714 && !t.Failed(); mode++ {
+		time.Sleep(200 * time.Millisecond)
+		require.NoError(t, f.SignalNode(f.getMountNode(0), unix.SIGSTOP))
+		time.Sleep(1200 * time.Millisecond)
+		var checks sync.WaitGroup
+		for index := range fileCount {
+			assert.NoError(t, unix.Chmod(fmt.Sprint(f.b, "/", index), mode))
+			checks.Go(func() { assert.Equal(t, mode, getMode(index)) })
+		}
+		time.Sleep(100 * time.Millisecond)
+		require.NoError(t, f.SignalNode(f.getMountNode(0), unix.SIGCONT))
+		checks.Wait()
+	}
+}
