@@ -117,13 +117,21 @@ func (c *Client) openState(
 	return file, nil
 }
 
-// ReadFile returns one whole version of a file.
+// ReadFile returns one whole version of a file, or EFBIG if that exceeds the machine's memory.
 func (c *Client) ReadFile(ctx context.Context, path string) ([]byte, error) {
 	file, err := c.Open(ctx, path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
+	var system syscall.Sysinfo_t
+	if err := syscall.Sysinfo(&system); err != nil {
+		return nil, wrapPathError("read", path, err)
+	}
+	// A failed allocation would end the process.
+	if uint64(file.getSize()) > (system.Totalram+system.Totalswap)*uint64(system.Unit) {
+		return nil, wrapPathError("read", path, syscall.EFBIG)
+	}
 	contents := make([]byte, file.getSize())
 	if _, err := file.ReadAt(contents, 0); err != nil {
 		return nil, err

@@ -3,12 +3,11 @@ package fuse
 import (
 	"context"
 	"errors"
-	"math"
 	"syscall"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/vulcan-fs/vulcan/internal/base/posix"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
@@ -120,17 +119,10 @@ func toAttributeChanges(input *fuse.SetAttrIn) *namespacepb.AttributeChanges {
 		changes.Gid = &gid
 	}
 	if input.Valid&fuse.FATTR_ATIME != 0 && !changes.AtimeNow {
-		changes.AtimeNs = new(toNanoseconds(int64(input.Atime), input.Atimensec))
+		changes.AtimeNs = new(posix.ToNanoseconds(int64(input.Atime), input.Atimensec))
 	}
 	if input.Valid&fuse.FATTR_MTIME != 0 && !changes.MtimeNow {
-		changes.MtimeNs = new(toNanoseconds(int64(input.Mtime), input.Mtimensec))
+		changes.MtimeNs = new(posix.ToNanoseconds(int64(input.Mtime), input.Mtimensec))
 	}
 	return changes
-}
-
-// toNanoseconds clamps a time to the years 1677 to 2262, as Linux does for a
-// time that a file system cannot store.
-func toNanoseconds(seconds int64, nanoseconds uint32) int64 {
-	const maxSeconds = math.MaxInt64/int64(time.Second) - 1
-	return min(max(seconds, -maxSeconds), maxSeconds)*int64(time.Second) + int64(nanoseconds)
 }

@@ -97,5 +97,8 @@ func (e *execution) setXattr(inode *shardpb.InodeRecord, set *namespacepb.SetXat
 	if !exists {
 		attributes.XattrCount++
 	}
+	if e.isAtLeast(version.Format3) {
+		inode.XattrSetNs = e.now
+	}
 	return e.batch.Set(xattrKey, set.Value, nil)
 }
