@@ -87,6 +87,11 @@ func (t *treeRestore) restorePath(ctx context.Context, source treeNode, destinat
 		return t.restoreChildren(ctx, source, destination, t.mergeNode)
 	case isRegularFile(source.state) && isRegularFile(destination.state):
 		return t.overwriteFile(ctx, source, destination)
+	case isSymlink(source.state) && isSymlink(destination.state):
+		if t.options.DryRun {
+			return t.reportPlannedCopy(ctx, source, destination)
+		}
+		return t.replaceEntry(ctx, source, destinationPath)
 	default:
 		return syscall.EEXIST
 	}
@@ -101,7 +106,7 @@ func (t *treeRestore) overwriteFile(ctx context.Context, source, destination tre
 		return err
 	}
 	if destination.state.Attributes.LinkCount > 1 && destination.state.GetInode() != source.state.GetInode() {
-		return t.replaceHardLink(ctx, source, destination.path)
+		return t.replaceEntry(ctx, source, destination.path)
 	}
 	contents, err := c.openState(ctx, source.path, source.state, os.O_RDONLY, false)
 	if err != nil {
@@ -125,8 +130,8 @@ func (t *treeRestore) overwriteFile(ctx context.Context, source, destination tre
 	return nil
 }
 
-// replaceHardLink restores source as a new file, so that the other names of the present one keep their contents.
-func (t *treeRestore) replaceHardLink(ctx context.Context, source treeNode, destinationPath string) error {
+// replaceEntry restores source as a new file, so that the other names of the present one keep their contents.
+func (t *treeRestore) replaceEntry(ctx context.Context, source treeNode, destinationPath string) error {
 	entry, err := t.client.resolveEntryName(ctx, destinationPath, syscall.EINVAL)
 	if err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"syscall"
 
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
@@ -44,7 +45,9 @@ func putPathsOrStdin(
 	ctx context.Context, cluster *client.Client, sources []string, destination string, options transfer.Options,
 ) (client.CopyResult, error) {
 	if len(sources) == 1 && sources[0] == "-" {
-		return transfer.PutStream(ctx, cluster, os.Stdin, destination)
+		umask := syscall.Umask(0o077)
+		syscall.Umask(umask)
+		return transfer.PutStream(ctx, cluster, os.Stdin, destination, 0o644&^os.FileMode(umask))
 	}
 	return transfer.Put(ctx, cluster, sources, destination, options)
 }

@@ -45,3 +45,13 @@ func TestRestoredProjectDoesNotCountAgainstItsParent(t *testing.T) {
 	f.requireText("lab/run/reads", contents)
 	f.requireQuota(f.getPath("lab/run"), limit)
 }
+
+func TestRestoreUndoesReplacementOfSymbolicLink(t *testing.T) {
+	f := newFixture(t)
+	ctx, link := t.Context(), f.getPath("latest")
+	require.NoError(t, errors.Join(f.Symlink(ctx, "run1", link), f.Remove(ctx, link), f.Symlink(ctx, "run2", link)))
+	f.requireCommand("restore", link)
+	target, err := f.Readlink(ctx, link)
+	require.NoError(t, err)
+	require.Equal(t, "run1", target)
+}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vulcan-fs/vulcan/client"
+	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
 	"github.com/vulcan-fs/vulcan/internal/tools/transfer"
 )
 
@@ -24,7 +26,7 @@ func (f *fixture) startPut(ctx context.Context, name, text string) (input *io.Pi
 	reader, writer := io.Pipe()
 	f.Cleanup(func() { writer.Close() })
 	finished, cluster := make(chan error, 1), f.connectClient()
-	go func() { finished <- getError(transfer.PutStream(ctx, cluster, reader, f.getPath(name))) }()
+	go func() { finished <- getError(transfer.PutStream(ctx, cluster, reader, f.getPath(name), 0o644)) }()
 	for _, character := range []byte(text) {
 		require.NoError(f, getError(writer.Write([]byte{character})))
 	}
@@ -198,4 +200,21 @@ func TestFailedPutOfSymbolicLinkKeepsExistingName(t *testing.T) {
 	require.NoError(t, f.RemoveQuota(t.Context(), f.getPath("project")))
 	f.requireCommand("put", "-r", source+"/.", f.getPath("project"))
 	require.Equal(t, modelNode{fs.ModeSymlink | 0o777, "run2"}, f.readTree("project")["current"])
+}
+
+func TestMergedSourcesMustNotShareAFileName(t *testing.T) {
+	f := newFixture(t)
+	for _, name := range []string{"a/out/result", "b/out/result", "c/out/other"} {
+		f.writeText(name, name)
+	}
+	f.requireCommand("get", "-r", f.getPath("a/out"), f.getPath("c/out"), t.TempDir())
+	f.requireFailure("would both be copied", "get", "-r", f.getPath("a/out"), f.getPath("b/out"), t.TempDir())
+}
+
+func TestPutOfStdinAppliesUmask(t *testing.T) {
+	f := newFixture(t)
+	output, err := exec.CommandContext(t.Context(), "sh", "-c", `umask 077; echo private | "$0" put - "$1"`,
+		testcluster.BuildExecutable(t), f.getPath("out")).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.EqualValues(t, 0o600, f.statPath("out").Mode())
 }

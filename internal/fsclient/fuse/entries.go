@@ -45,6 +45,9 @@ func (fs *fileSystem) createInode(
 	if err != nil {
 		return fs.toStatus(err)
 	}
+	if !result.Entry.IsDirectory() {
+		fs.creators.recordCreator(result.ToState().GetInode(), threadID(header.Pid))
+	}
 	at := dentryKey{parent, name}
 	return fs.toStatus(
 		fs.replyWithEntry(ctx, threadID(header.Pid), systemcall.Call{}, caller, at, result.ToState(), out))

@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"path"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -50,9 +51,9 @@ func Get(
 	return copyPaths(ctx, clusterVolume{cluster}, localVolume{}, sources, destination, options)
 }
 
-// PutStream saves everything that source yields as one version of destination.
+// PutStream saves everything that source yields as one version of destination. permissions applies to a new file.
 func PutStream(
-	ctx context.Context, cluster *client.Client, source io.Reader, destination string,
+	ctx context.Context, cluster *client.Client, source io.Reader, destination string, permissions fs.FileMode,
 ) (client.CopyResult, error) {
 	// The pipe lets ctx end a read that blocks in source.
 	reader, writer := io.Pipe()
@@ -62,7 +63,7 @@ func PutStream(
 		_, err := copyStream(writer, source)
 		writer.CloseWithError(cmp.Or(err, context.Cause(ctx)))
 	}()
-	file := savedFile{path: destination, permissions: 0o644, isArgument: true, isStream: true}
+	file := savedFile{path: destination, permissions: permissions, isArgument: true, isStream: true}
 	byteCount, err := clusterVolume{cluster}.SaveFile(ctx, file, reader)
 	return client.CopyResult{FileCount: 1, Bytes: byteCount}, err
 }
@@ -100,6 +101,8 @@ type copier struct {
 	destination string
 	options     Options
 	pool        *forkjoin.Pool
+	// sourcesByFile is set if directories are merged into one target, so that their files can collide.
+	sourcesByFile *sync.Map
 
 	fileCount, directoryCount, byteCount atomic.Int64
 }
@@ -121,6 +124,7 @@ func copyPaths(
 	}
 	err = c.pool.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
 		sourcesByTarget := make(map[string]string)
+		var copies []func() error
 		for _, source := range sources {
 			info, err := from.Stat(ctx, source)
 			if err != nil {
@@ -135,10 +139,15 @@ func copyPaths(
 				target = strings.TrimRight(destination, "/") + "/" + name
 			}
 			if other, isTaken := sourcesByTarget[target]; isTaken && !info.IsDir() {
-				return fmt.Errorf("the sources %q and %q would both be copied to %q", other, source, target)
+				return newCollisionError(other, source, target)
+			} else if isTaken {
+				c.sourcesByFile = new(sync.Map)
 			}
 			sourcesByTarget[target] = source
-			group.Go(func() error { return c.copyEntry(ctx, source, target, info) })
+			copies = append(copies, func() error { return c.copyEntry(ctx, source, target, info) })
+		}
+		for _, copySource := range copies {
+			group.Go(copySource)
 		}
 		return nil
 	})
@@ -147,7 +156,16 @@ func copyPaths(
 	}, err
 }
 
+func newCollisionError(first, second, destination string) error {
+	return fmt.Errorf("the sources %q and %q would both be copied to %q", first, second, destination)
+}
+
 func (c *copier) copyEntry(ctx context.Context, source, destination string, info fs.FileInfo) error {
+	if c.sourcesByFile != nil && !info.IsDir() {
+		if other, isTaken := c.sourcesByFile.LoadOrStore(destination, source); isTaken {
+			return newCollisionError(other.(string), source, destination)
+		}
+	}
 	switch info.Mode().Type() {
 	case 0:
 		return c.copyFile(ctx, source, destination)
