@@ -11,3 +11,5 @@
 - **Cost:** During a walk, each renamed inode of the parent project adds a record and two reads per round of
   corrections.
 - **Test:** `TestSetQuotaFollowsRenamesAheadOfItsWalk`.
+- **Same kind:** a file that moved by `link` and `unlink` was missed too, so the shards also record links into the new
+  project. `TestSetQuotaFindsFileThatMovesByLinkAndUnlink` shows it.

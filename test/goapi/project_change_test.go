@@ -59,6 +59,17 @@ func TestSetQuotaFollowsRenamesAheadOfItsWalk(t *testing.T) {
 	require.Equal(t, expected, getQuotaUsage(t, f.Client, f.getPath("project")))
 }
 
+func TestSetQuotaFindsFileThatMovesByLinkAndUnlink(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	f.createSymlinks("project/a", 0)
+	f.createSymlinks("project/m", 400)
+	f.writeText("project/z/file", "1")
+	command, source := f.startSequentialSetQuota("project", 10), f.getPath("project/z/file")
+	require.NoError(t, f.Link(ctx, source, f.getPath("project/a/file")))
+	require.NoError(t, errors.Join(f.Remove(ctx, source), command.Wait()))
+	require.EqualValues(t, 1, getQuotaUsage(t, f.Client, f.getPath("project")).Bytes)
+}
+
 func TestOverlappingSetQuotaKeepsNestedProjectWhole(t *testing.T) {
 	const linkCount = 400
 	f := newFixture(t)

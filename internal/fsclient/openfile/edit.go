@@ -114,7 +114,7 @@ func (h *Handle) Allocate(ctx context.Context, actor Actor, request Allocation) 
 		if !request.KeepsSize {
 			size = max(size, request.Offset+request.Length)
 		}
-		// Only a save removes set-id bits, so the copy must become dirty even if no byte changes.
+		// Before format 3, only a save removes set-id bits, so the copy must become dirty even if no byte changes.
 		if size > previousSize || removesSetID(actor.Caller, h.file.GetState().Attributes) {
 			if err := w.truncate(size); err != nil {
 				return err
@@ -183,6 +183,9 @@ func (h *Handle) edit(ctx context.Context, c change, apply func(*workingCopy) er
 		w.recordEditLocked(c, h.view)
 		return err
 	})
+	if err == nil {
+		f.removeSetID(ctx, c.actor.Caller)
+	}
 	switch {
 	case c.isWriteback:
 		f.startSynchronization(ctx)

@@ -71,6 +71,22 @@ func removesSetID(caller *namespacepb.Caller, attributes *namespacepb.Attributes
 	return caller.ToCredentials().GetModeAfterWrite(attributes.ToFile()) != attributes.Mode
 }
 
+// removeSetID removes the set-id bits on the shard after an edit by caller, so that nobody
+// copies them into a new mode before the save. If that fails, the save removes them.
+func (f *File) removeSetID(ctx context.Context, caller *namespacepb.Caller) {
+	if caller.IsPrivileged() {
+		return
+	}
+	state := f.GetState()
+	if !removesSetID(caller, state.Attributes) {
+		return
+	}
+	changes := &namespacepb.AttributeChanges{RemovesSetId: true}
+	if result, err := f.table.client.Meta.SetAttributes(ctx, caller, state.GetInode(), changes); err == nil {
+		f.ObserveChanges(result.ToState(), changes)
+	}
+}
+
 // getAttributesLocked returns what fstat shows.
 func (w *workingCopy) getAttributesLocked() *namespacepb.Attributes {
 	newest := w.file.newest
@@ -177,9 +193,12 @@ func (p *pendingAttributes) setTimes(changes *namespacepb.AttributeChanges, now 
 func (f *File) ObserveChanges(state metaclient.State, changes *namespacepb.AttributeChanges) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	previous := f.newest.Attributes
 	f.observeLocked(state)
 	for _, w := range f.copies {
-		if changes.Mode != nil {
+		// A chmod may only have copied set-id bits that the edit has yet to remove.
+		owesRemoval := previous.CtimeNs < state.Attributes.CtimeNs && removesSetID(w.pending.editor, previous)
+		if changes.Mode != nil && !owesRemoval {
 			w.pending.editor = nil
 		}
 		if changes.AtimeNs != nil || changes.AtimeNow {

@@ -128,7 +128,11 @@ func (e *execution) link(link *namespacepb.Link) (*namespacepb.MutateResponse, e
 	if _, err := e.addStep(&shardpb.Step{Action: &shardpb.Step_AddLink{AddLink: link.Entry}}); err != nil {
 		return nil, err
 	}
-	return e.finishOperation(directory, link.Entry)
+	response, err := e.finishOperation(directory, link.Entry)
+	if err != nil {
+		return nil, err
+	}
+	return response, e.recordLink(link.Entry, directory.Attributes)
 }
 
 func (e *execution) remove(remove *namespacepb.Remove) (*namespacepb.MutateResponse, error) {

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/vulcan-fs/vulcan/internal/base/version"
@@ -48,24 +49,38 @@ func (e *execution) allowsRename(source, destination uint64) bool {
 
 // recordMove notes, for each change that it concerns, that moved went from the
 // directory source to the directory destination.
-func (e *execution) recordMove(moved *namespacepb.Entry, source, destination *namespacepb.Attributes) error {
+func (e *execution) recordMove(moved *namespacepb.Entry, source, destination *namespacepb.Attributes) (err error) {
 	for _, change := range e.shard.ProjectChanges {
 		projects := []uint64{source.GetProject(), destination.GetProject()}
 		// An inode of the new project can move on between directories that the walk has not reached.
 		isConcerned := slices.Contains(projects, change.NewProject) ||
 			slices.Contains(projects, change.OldProject) && e.isAtLeast(version.Format3)
-		if !isConcerned || change.ExpiryNs < e.now {
-			continue
-		}
-		moveKey := e.makeKey(tableMove).addNumber(change.Root).addNumber(moved.Inode)
-		move := &namespacepb.Move{
-			Inode: moved.Inode, DestinationDirectory: destination.GetVisibleInode(), TimeNs: e.now,
-		}
-		if err := writeRecord(e.batch, moveKey, move); err != nil {
-			return err
+		if isConcerned {
+			err = errors.Join(err, e.writeMove(change, moved, destination))
 		}
 	}
-	return nil
+	return err
+}
+
+// recordLink is recordMove for a link into a directory that a walk may have passed. The
+// file's other link can be removed before the walk reaches it.
+func (e *execution) recordLink(linked *namespacepb.Entry, directory *namespacepb.Attributes) (err error) {
+	for _, change := range e.shard.ProjectChanges {
+		if change.NewProject == directory.Project && e.isAtLeast(version.Format3) {
+			err = errors.Join(err, e.writeMove(change, linked, directory))
+		}
+	}
+	return err
+}
+
+func (e *execution) writeMove(
+	change *namespacepb.ProjectChange, moved *namespacepb.Entry, destination *namespacepb.Attributes,
+) error {
+	if change.ExpiryNs < e.now {
+		return nil
+	}
+	move := &namespacepb.Move{Inode: moved.Inode, DestinationDirectory: destination.GetVisibleInode(), TimeNs: e.now}
+	return writeRecord(e.batch, e.makeKey(tableMove).addNumber(change.Root).addNumber(moved.Inode), move)
 }
 
 // ListMoves implements the call of that name.
