@@ -38,7 +38,11 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fus
 		if h.IsDisplaced() && systemcall.Wait(int(thread)).ReadsAtOrAfter(h.GetSize()) {
 			return fuse.Status(syscall.ESTALE)
 		}
-		attributes, err = h.StatForSize(ctx, thread)
+		// The request is part of a read, a write or a seek.
+		err = fs.client.Files.RetryDuringOutage(ctx, func() (err error) {
+			attributes, err = h.StatForSize(ctx, thread)
+			return err
+		})
 	default:
 		attributes, err = n.view.Stat(ctx, thread)
 	}

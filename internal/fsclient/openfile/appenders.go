@@ -125,7 +125,7 @@ func (h *Handle) runVisibleAppend(ctx context.Context, write func() error) error
 	if needsSaves {
 		f.saveSelected(ctx, appenders, (*workingCopy).hasOnlyWholeAppendsLocked)
 	}
-	err := h.useCopy(ctx, false, func(w *workingCopy) error {
+	catchUp := func(w *workingCopy) error {
 		f.mu.Lock()
 		isExtended := toVersion(f.newest).Extends(w.status.Base)
 		if isExtended && !slices.ContainsFunc(f.copies, func(other *workingCopy) bool { return other.isCommitting }) {
@@ -136,8 +136,8 @@ func (h *Handle) runVisibleAppend(ctx context.Context, write func() error) error
 			return nil
 		}
 		return w.rebase(ctx)
-	})
-	if err != nil {
+	}
+	if err := f.retryOnNewest(ctx, func() error { return h.useCopy(ctx, false, catchUp) }); err != nil {
 		return err
 	}
 	return write()

@@ -117,7 +117,7 @@ func (f *File) WaitForReleases(ctx context.Context) {
 		return slices.DeleteFunc(slices.Clone(f.handles), func(h *Handle) bool { return h.view.mapping.copy == nil })
 	})
 	for _, h := range handles {
-		if h.isFlushed.Load() && h.needsSaveAfterWriteback() && h.waitForClose() && h.needsSave() {
+		if h.isFlushed.Load() && h.needsSaveAfterWriteback(ctx) && h.waitForClose() && h.needsSave() {
 			_ = h.save(ctx) // The writer logs a failure, which leaves the previous version.
 		}
 	}
@@ -125,10 +125,20 @@ func (f *File) WaitForReleases(ctx context.Context) {
 
 // needsSaveAfterWriteback first waits for the running writes of mapped pages. Kernels that
 // write back from temporary pages, as Linux 6.12 does, return from munmap before them.
-func (h *Handle) needsSaveAfterWriteback() bool {
-	h.writebackMu.Lock()
-	defer h.writebackMu.Unlock()
-	return h.needsSave()
+func (h *Handle) needsSaveAfterWriteback(ctx context.Context) bool {
+	// A write may wait out an outage, which a killed caller must not.
+	finished := make(chan struct{})
+	go func() {
+		h.writebackMu.Lock()
+		defer h.writebackMu.Unlock()
+		close(finished)
+	}()
+	select {
+	case <-finished:
+		return h.needsSave()
+	case <-ctx.Done():
+		return false
+	}
 }
 
 // waitForClose waits for a Close that may be queued, and reports whether it has begun. A

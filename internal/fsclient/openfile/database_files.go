@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
@@ -145,7 +146,11 @@ func (f *File) opensLargeSQLiteDatabase(ctx context.Context, flags int) bool {
 
 // hasSavedBytes reports whether the newest known version has expected at offset.
 func (f *File) hasSavedBytes(ctx context.Context, expected string, offset int64) (bool, error) {
-	reader, err := f.table.client.Files.OpenReader(ctx, toVersion(f.GetState()))
+	var reader *filedata.Reader
+	err := f.retryIfReclaimed(ctx, func() (err error) {
+		reader, err = f.table.client.Files.OpenReader(ctx, toVersion(f.GetState()))
+		return err
+	})
 	if err != nil {
 		return false, err
 	}

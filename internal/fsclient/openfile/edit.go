@@ -163,7 +163,8 @@ func (h *Handle) edit(ctx context.Context, c change, apply func(*workingCopy) er
 			return err
 		}
 		w.recordWriter(h, c.actor)
-		if err := w.followNewestVersion(ctx, !w.skipsRemoteCheck); err != nil {
+		follow := func() error { return w.followNewestVersion(ctx, !w.skipsRemoteCheck) }
+		if err := f.retryDuringOutage(ctx, follow); err != nil {
 			return err
 		}
 		// A preview that begins during an overwrite may or may not contain it, so the overwrite

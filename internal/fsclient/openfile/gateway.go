@@ -134,7 +134,7 @@ func (h *Handle) prepareSharedRead(ctx context.Context, end int64) error {
 	if !h.file.table.isGateway || end <= h.GetSize() {
 		return nil
 	}
-	return h.refreshSharedReader(ctx)
+	return h.file.retryDuringOutage(ctx, func() error { return h.refreshSharedReader(ctx) })
 }
 
 func (h *Handle) isSharedReader() bool { return h.file.table.isGateway && !h.IsWritable() }

@@ -212,13 +212,15 @@ func (w *workingCopy) supersedeSourcesLocked() {
 // that a reader in the middle of the file sees no mix. The caller holds w.mu.
 func (w *workingCopy) adoptRecipientVersion(ctx context.Context, acceptsRewrite bool) error {
 	f := w.file
-	f.mu.Lock()
-	newest := f.newest
-	isAdopted := w.handOff.isSuperseded && w.failure == nil &&
-		(acceptsRewrite || !w.status.Dirty && toVersion(newest).Extends(w.status.Base))
-	f.mu.Unlock()
-	if !isAdopted {
-		return nil
-	}
-	return w.resetTo(ctx, newest)
+	return f.retryIfReclaimed(ctx, func() error {
+		f.mu.Lock()
+		newest := f.newest
+		isAdopted := w.handOff.isSuperseded && w.failure == nil &&
+			(acceptsRewrite || !w.status.Dirty && toVersion(newest).Extends(w.status.Base))
+		f.mu.Unlock()
+		if !isAdopted {
+			return nil
+		}
+		return w.resetTo(ctx, newest)
+	})
 }

@@ -190,7 +190,7 @@ func (h *Handle) beginMapping(ctx context.Context, offset int64) (bool, error) {
 	w := h.chooseMappedCopyLocked().retainLocked()
 	f.mu.Unlock()
 	defer w.release()
-	return true, w.runExclusively(ctx, func() (err error) {
+	mapCopy := func() (err error) {
 		f.mu.Lock()
 		state, newestID := v.mapping, f.getNewestIDLocked()
 		f.mu.Unlock()
@@ -208,7 +208,8 @@ func (h *Handle) beginMapping(ctx context.Context, offset int64) (bool, error) {
 			v.setMappedCopyLocked(w)
 		}
 		return err
-	})
+	}
+	return true, f.retryOnNewest(ctx, func() error { return w.runExclusively(ctx, mapCopy) })
 }
 
 func (v *View) setMappedCopyLocked(w *workingCopy) {

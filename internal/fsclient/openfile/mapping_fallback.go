@@ -95,7 +95,7 @@ func (h *Handle) prepareFirstCachedRead(ctx context.Context, offset int64) error
 	f, v := h.file, h.view
 	return h.useCopy(ctx, true, func(w *workingCopy) (err error) {
 		if !evaluate(f, func() bool { return v.cache.hasCopyPages }) {
-			err = w.adoptRecipientVersion(ctx, offset == 0)
+			err = f.retryDuringOutage(ctx, func() error { return w.adoptRecipientVersion(ctx, offset == 0) })
 		}
 		w.writer.MarkUsed()
 		w.writer.MarkMapped()

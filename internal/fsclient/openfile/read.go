@@ -21,9 +21,12 @@ type dataSource interface {
 func (h *Handle) useSource(ctx context.Context, offset int64, isForPages bool, use func(dataSource) error) error {
 	if h.isReader && !isForPages {
 		h.view.wasRead.Store(true)
+		// A read may wait out an outage, and the replacement of a reader holds File.mu.
 		h.view.readerMu.RLock()
-		defer h.view.readerMu.RUnlock()
-		return use(h.getReader())
+		reader := h.getReader().Duplicate()
+		h.view.readerMu.RUnlock()
+		defer reader.Close()
+		return use(reader)
 	}
 	w := h.acquireCopy(isForPages)
 	if w == nil {
@@ -166,13 +169,11 @@ func (h *Handle) openCopySource(ctx context.Context, offset int64) (_ filedata.S
 		return w.writer, w.release, nil
 	}
 	h.view.wasRead.Store(true)
-	current := evaluate(h.file, func() content { return h.view.content })
-	if current.preview != nil {
+	h.file.mu.Lock()
+	defer h.file.mu.Unlock()
+	if h.view.content.preview != nil {
 		return nil, nil, syscall.EOPNOTSUPP // The kernel then copies through the page cache.
 	}
-	reader, err := h.file.table.client.Files.OpenReader(ctx, toVersion(current.state))
-	if err != nil {
-		return nil, nil, err
-	}
+	reader := h.getReader().Duplicate()
 	return reader, reader.Close, nil
 }

@@ -130,7 +130,7 @@ func (w *workingCopy) save(ctx context.Context) error {
 
 // saveOrYield is save. With truncationYields, an O_TRUNC alone stays unsaved if there is a newer version.
 func (w *workingCopy) saveOrYield(ctx context.Context, truncationYields bool) error {
-	if err := w.adoptRecipientVersion(ctx, true); err != nil {
+	if err := w.file.retryDuringOutage(ctx, func() error { return w.adoptRecipientVersion(ctx, true) }); err != nil {
 		return err
 	}
 	if evaluate(w.file, func() bool { return w.isTruncatingAppend }) {
@@ -183,7 +183,7 @@ func (w *workingCopy) commit(ctx context.Context, options filedata.SaveOptions) 
 	defer f.saveMu.unlock()
 	if status.HasPositionalChange {
 		if !options.IsConditional {
-			if err := w.mergeDisjointSaves(ctx); err != nil {
+			if err := f.retryOnNewest(ctx, func() error { return w.mergeDisjointSaves(ctx) }); err != nil {
 				return err
 			}
 		}

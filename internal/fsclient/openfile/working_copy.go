@@ -147,7 +147,7 @@ func (w *workingCopy) followNewestVersion(ctx context.Context, checksRemote bool
 			return err
 		}
 	}
-	return w.rebase(ctx)
+	return w.file.retryIfReclaimed(ctx, func() error { return w.rebase(ctx) })
 }
 
 // mayMove reports whether a read or fstat can move w to a newer version.
@@ -169,7 +169,7 @@ func (w *workingCopy) prepareRead(ctx context.Context, offset int64) error {
 		return nil
 	}
 	return w.runExclusively(ctx, func() error {
-		err := w.moveForRead(ctx, offset, true)
+		err := w.file.retryDuringOutage(ctx, func() error { return w.moveForRead(ctx, offset, true) })
 		if err == nil {
 			w.writer.MarkUsed()
 		}
