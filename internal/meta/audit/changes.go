@@ -35,8 +35,9 @@ func (l *Log) recordChange(call rpc.FinishedCall, request *namespacepb.MutateReq
 	record.Add(describeCall(call)...)
 	record.Add("id", fmt.Sprintf("%d.%d.%d", id.GetSession(), id.GetChannel(), id.GetSequence()))
 	if err := l.changes.Handle(context.Background(), record); err != nil {
-		slog.Error("an audit record is lost", "path", l.changeFile.Name(), "error", err)
+		l.reportLoss(err)
 	}
+	l.changeWriter.Flush()
 }
 
 // describeMutation returns no fields for a mutation that is not audited. response may be nil.

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
+	"github.com/vulcan-fs/vulcan/internal/base/logwriter"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/pki"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/backuppb"
@@ -23,6 +24,8 @@ import (
 const (
 	// pageLogInterval is the time between two lines for the pages of one method and certificate.
 	pageLogInterval = 10 * time.Second
+	// writeTimeout is how long a reply waits for its record. After that the record stays queued.
+	writeTimeout = time.Second
 	// maxLoggedRequestBytes excludes requests that carry a large cluster map.
 	maxLoggedRequestBytes = 8 << 10
 )
@@ -30,9 +33,10 @@ const (
 // Log writes the records of one node. It is safe for concurrent use.
 type Log struct {
 	commands *slog.Logger
-	// changes writes to changeFile. Both are nil if the audit log is off.
-	changes    slog.Handler
-	changeFile *os.File
+	// changes writes to changeFile through changeWriter. All are nil if the audit log is off.
+	changes      slog.Handler
+	changeFile   *os.File
+	changeWriter *logwriter.Writer
 	// pageLogTimes maps a serial number and a method name to the time.Time of their last line.
 	pageLogTimes sync.Map
 }
@@ -46,9 +50,14 @@ func Open(commandOutput io.Writer, changePath string) (*Log, error) {
 		if err != nil {
 			return nil, err
 		}
-		log.changeFile, log.changes = file, slog.NewJSONHandler(file, &slog.HandlerOptions{ReplaceAttr: renameBuiltIn})
+		log.changeFile, log.changeWriter = file, logwriter.New(file, writeTimeout, log.reportLoss)
+		log.changes = slog.NewJSONHandler(log.changeWriter, &slog.HandlerOptions{ReplaceAttr: renameBuiltIn})
 	}
 	return log, nil
+}
+
+func (l *Log) reportLoss(err error) {
+	slog.Error("an audit record is lost", "path", l.changeFile.Name(), "error", err)
 }
 
 // Close closes the audit log's file.
