@@ -28,6 +28,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/storagepb"
 )
 
@@ -188,6 +189,14 @@ func (c *Client) Get(ctx context.Context, part block.Range) ([]byte, error) {
 	})
 	if err == nil && data == nil {
 		return nil, block.ErrHot
+	}
+	if fserr.Is(err, fserr.NotFound) {
+		for _, node := range c.options.Maps.Map().Record().StorageNodes {
+			if node.Out && !node.IsEvacuated && node.State != controlpb.NodeState_NODE_STATE_REMOVED {
+				return nil, fserr.New(fserr.Unavailable, "storage node %q is out and may have the block: %v",
+					node.Name, err)
+			}
+		}
 	}
 	return data, err
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr/fserrtest"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
+	"github.com/vulcan-fs/vulcan/internal/cluster/placement/placementtest"
 )
 
 func TestOneFullNodeDoesNotTurnAnOutageIntoNoSpace(t *testing.T) {
@@ -51,6 +52,19 @@ func TestPutSpansThreeRacksAfterAllConnectionsWereReset(t *testing.T) {
 		racks[index/rackSize] = true
 	}
 	require.Len(t, racks, 3)
+}
+
+func TestAbsentBlockIsUnavailableWhileANodeThatIsOutMayHaveIt(t *testing.T) {
+	for isEvacuated, expected := range map[bool]fserr.Kind{false: fserr.Unavailable, true: fserr.NotFound} {
+		cluster := newFakeCluster(t, 4, longTimeout)
+		record := placementtest.SetWeight(cluster.record, 1, 0)
+		record.CleanVersion = record.Version
+		record.StorageNodes[0].Out, record.StorageNodes[0].IsEvacuated = true, isEvacuated
+		cluster.publishMap(record)
+		_, whole := makeBlock(1, 100)
+		_, err := cluster.client.Get(t.Context(), whole)
+		fserrtest.RequireKind(t, err, expected)
+	}
 }
 
 type refreshObserver struct {

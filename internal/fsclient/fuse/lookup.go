@@ -27,6 +27,7 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 	if aliased := fs.findAliasedNode(header, name); aliased != nil {
 		return aliased.replyWithAlias(out)
 	}
+	fs.threads.dropAbandonedRetry(ctx.thread)
 	at := dentryKey{parent, name}
 	caller := fs.getCaller(header)
 	if fs.isReplacedDestination(ctx.thread, at) || fs.isCreatedName(ctx, caller, at) {

@@ -46,7 +46,7 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 	}
 	request := openfile.OpenRequest{
 		Flags:         int(input.Flags),
-		Route:         n.finishRoute(thread, previous),
+		Route:         n.finishRoute(thread, previous, int(input.Flags)),
 		IsViewCurrent: previous.hasJustLookedUp(n) && previous.lookupCall.IsOpenInProgress(),
 	}
 	if !request.IsViewCurrent {
@@ -61,8 +61,8 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 	return fs.openNode(ctx, &input.InHeader, n, request, out)
 }
 
-// finishRoute returns how thread, whose state was previous, has reached n for an open.
-func (n *kernelNode) finishRoute(thread threadID, previous threadState) openfile.Route {
+// finishRoute returns how thread, whose state was previous, has reached n for an open with flags.
+func (n *kernelNode) finishRoute(thread threadID, previous threadState, flags int) openfile.Route {
 	n.inode.mu.Lock()
 	defer n.inode.mu.Unlock()
 	if n.replyThread == thread {
@@ -71,7 +71,7 @@ func (n *kernelNode) finishRoute(thread threadID, previous threadState) openfile
 	switch {
 	case previous.lookupNode != n.id:
 		return openfile.WithoutLookup
-	case previous.isRetry():
+	case previous.isRetry() && (thread == 0 || previous.request == getNodeRequest(flags)):
 		return openfile.AfterFinalLookup
 	case n.replyCount == 1 && previous.lookupCall == systemcall.Call{}:
 		return openfile.AfterOnlyLookup
@@ -154,6 +154,9 @@ func (fs *fileSystem) finishPathWalk(thread threadID, next nodeRequest) threadSt
 	state := previous
 	state.lookupNode, state.earlierNode, state.lookupTime, state.request = 0, 0, time.Now(), next
 	state.lastEntry, state.earlierEntry, state.contestedEntry = foundEntry{}, foundEntry{}, dentryKey{}
+	if state.isRetry() {
+		state.requestCall = systemcall.Wait(int(thread))
+	}
 	fs.threads.set(thread, state)
 	return previous
 }

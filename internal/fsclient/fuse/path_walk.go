@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"syscall"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/entrycache"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/systemcall"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/leasecache"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/leasepb"
 )
@@ -61,7 +63,7 @@ func (fs *fileSystem) verifyAncestors(ctx context.Context, header *fuse.InHeader
 			state, err := fs.client.Meta.Lookup(ctx, fs.getCaller(header), at.parent.inode.number, at.name)
 			if errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.EACCES) ||
 				err == nil && state.GetInode() != n.inode.number {
-				return syscall.ESTALE
+				return fs.refuseWalkOnce(threadID(header.Pid))
 			}
 			if err != nil {
 				return err
@@ -70,6 +72,26 @@ func (fs *fileSystem) verifyAncestors(ctx context.Context, header *fuse.InHeader
 		n = at.parent
 	}
 	return nil
+}
+
+// pathCall identifies a system call with its paths.
+type pathCall struct {
+	systemcall.Call
+	paths string
+}
+
+// refuseWalkOnce returns ESTALE, unless it has done so for the thread's current call. The repeated walk uses
+// no cached entry, so it reaches a moved directory only from a descriptor or a working directory.
+func (fs *fileSystem) refuseWalkOnce(thread threadID) error {
+	call := systemcall.Wait(int(thread))
+	current := pathCall{call, strings.Join(append(call.ReadRenamePaths(), call.ReadSinglePath()), "\x00")}
+	state := fs.threads.get(thread)
+	if state.refusedWalk != nil && *state.refusedWalk == current && call != (systemcall.Call{}) {
+		return nil
+	}
+	state.refusedWalk = &current
+	fs.threads.set(thread, state)
+	return syscall.ESTALE
 }
 
 // grantEntryTimeout returns how long the kernel may cache the entry at a

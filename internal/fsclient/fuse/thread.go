@@ -59,6 +59,10 @@ type threadState struct {
 	// request is set when an OPEN, RENAME or RMDIR is answered with ESTALE, which
 	// makes the kernel repeat the path walk and the request once.
 	request nodeRequest
+	// requestCall is the call that has set request.
+	requestCall systemcall.Call
+	// refusedWalk is the last call that got ESTALE because of a cached entry, or nil.
+	refusedWalk *pathCall
 	// contestedEntry is the directory whose removal has caused that ESTALE, if any.
 	contestedEntry dentryKey
 	// caller caches the supplementary groups that were read at callerTime.
@@ -105,6 +109,15 @@ func (t *threadTable) removeIdle(now time.Time) {
 			}
 		}
 		shard.mu.Unlock()
+	}
+}
+
+// dropAbandonedRetry runs before a LOOKUP. A repeated path walk that fails or leaves the mount
+// sends no request that ends it, and the thread's next call must not continue it.
+func (t *threadTable) dropAbandonedRetry(id threadID) {
+	if state := t.get(id); state.isRetry() && state.requestCall != systemcall.Wait(int(id)) {
+		state.request = requestVersionNode
+		t.set(id, state)
 	}
 }
 

@@ -55,12 +55,12 @@ func runWatchdog(abortFile *os.File, stopped <-chan struct{}) error {
 
 // openAbortFile opens the file of fusectl that aborts the connection of the mount at path. It sends no request.
 func openAbortFile(path string) (*os.File, error) {
-	var status unix.Statx_t
-	if err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, 0, &status); err != nil {
-		return nil, os.NewSyscallError("statx", err)
+	device, err := readDeviceNumber(path)
+	if err != nil {
+		return nil, err
 	}
 	const controlDirectory = "/sys/fs/fuse/connections"
-	abortPath := fmt.Sprintf("%s/%d/abort", controlDirectory, status.Dev_minor)
+	abortPath := fmt.Sprintf("%s/%d/abort", controlDirectory, unix.Minor(device))
 	file, err := os.OpenFile(abortPath, os.O_WRONLY, 0)
 	if err != nil && os.Geteuid() == 0 { // A container usually has no mount of fusectl.
 		err = runInPrivateMountNamespace(func() (err error) {

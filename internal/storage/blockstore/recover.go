@@ -150,7 +150,10 @@ func (store *Store) recoverIndex() (err error) {
 // openIndexUntilFatal returns the result of openIndex, or a fatal error, after which that call
 // may never return. The caller can then still open a replacement of the disk.
 func (store *Store) openIndexUntilFatal() (*index, error) {
-	indexFS := &directorySyncFS{FS: store.options.FS, onFatalError: store.handleFatalError}
+	onDamage := func() { watch.Notify(store.indexDamaged) }
+	indexFS := &directorySyncFS{
+		FS: unreadableSectorFS{store.options.FS, onDamage}, onFatalError: store.handleFatalError,
+	}
 	_, failed := store.fatalError.Watch()
 	var opened *index
 	result := make(chan error, 1)
@@ -158,7 +161,7 @@ func (store *Store) openIndexUntilFatal() (*index, error) {
 		var err error
 		logger := pebbleLogger{store.options.Logger, store.handleFatalError}
 		opened, err = openIndex(vfs.OnDiskFull(pacedFS{indexFS}, store.handleFullDisk), store.getIndexPath(), logger,
-			func() { watch.Notify(store.indexDamaged) })
+			onDamage)
 		result <- err
 	}()
 	select {

@@ -1,0 +1,15 @@
+# connectors-5: with `entry_cache`, calls in a renamed working directory gave `ESTALE`
+
+**Found by:** an independent model that tested clients and connectors.
+
+**Symptom:** They failed for 6 s after another mount's rename, without any pause.
+
+**Cause:** A thread that exits never confirms its grant, so every request below the old name was refused, also the repetition of a
+walk that began there.
+
+**Fix:** The repetition of a refused call passes, because it uses no cached entry. Calls that the kernel does not repeat, such as
+`fstat` of the directory, and callers that cannot be inspected, still get `ESTALE` for those seconds.
+
+**Cost:** None.
+
+**Test:** `TestCachedEntryDoesNotFailCallsInARenamedWorkingDirectory`.

@@ -1,0 +1,61 @@
+package posix
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/daemon/config"
+	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
+	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
+)
+
+func TestRepeatedOpenThatLeavesTheMountDoesNotAffectTheNextOpen(t *testing.T) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	f := newFixture(t, testcluster.Start(t, testcluster.Options{MountCount: 2}))
+	for round := range 5 {
+		a, b := f.getPaths(fmt.Sprint(round))
+		require.NoError(t, os.Mkdir(b, 0o755))
+		saveFile(t, a+"/matrix", "00")
+		var mappings [2][]byte
+		for index := range mappings {
+			logName := fmt.Sprint("/log", index)
+			require.NoError(t, os.Symlink(os.DevNull, b+logName))
+			if index > 0 {
+				saveFile(t, a+logName, "")
+			}
+			mappings[index] = mapFile(t, openFile(t, a+"/matrix", os.O_RDWR), 2, unix.PROT_READ|unix.PROT_WRITE)
+			mappings[index][index] = '1'
+		}
+		for _, mapping := range mappings {
+			require.Equal(t, "11", string(mapping))
+			require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
+		}
+		require.Equal(t, "11", loadFile(t, b+"/matrix"))
+	}
+}
+
+func TestCachedEntryDoesNotFailCallsInARenamedWorkingDirectory(t *testing.T) {
+	enableEntryCache := func(_ localcluster.Node, file *config.File) { file.Mount.EntryCache = true }
+	f := newFixture(t, testcluster.Start(t, testcluster.Options{MountCount: 2, Configure: enableEntryCache}))
+	a, b := f.getPaths("run")
+	require.NoError(t, os.Mkdir(b, 0o755))
+	saveFile(t, b+"/input", "input")
+	directory := int(openFile(t, a, unix.O_PATH).Fd())
+	f.waitUntilPathIsCached(t, 0, a+"/input")
+	time.Sleep(300 * time.Millisecond) // The kernel's timeout ends, so realpath gets a grant that it never confirms.
+	runShell(t, "/", `realpath "$1"`, a)
+	require.NoError(t, os.Rename(b, b+".renamed"))
+	for range 20 {
+		input, err := unix.Openat(directory, "input", unix.O_RDONLY, 0)
+		require.NoError(t, err)
+		require.NoError(t, unix.Close(input))
+		time.Sleep(100 * time.Millisecond)
+	}
+}
