@@ -103,7 +103,7 @@ func (s *Session) Close() error {
 
 func (s *Session) open(ctx context.Context) error {
 	response, err := Call(ctx, s.client, controlpb.OpenSession, &controlpb.OpenSessionRequest{
-		Name: s.name, Nonce: rand.Uint64(), Incarnation: s.incarnation,
+		Name: s.name, Nonce: rand.Uint64(), Incarnation: s.incarnation, NewestFormat: uint32(version.NewestFormat),
 	})
 	if err != nil {
 		return err

@@ -47,7 +47,7 @@ func NewHolder(router *leaderclient.Router, getShard func(ids.Slot) ids.GroupID)
 	h := &Holder{router: router, releaseSignal: make(chan struct{}, 1), expiries: make(map[string]time.Duration)}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.Cache = NewCache(Options{
-		HolderID: rand.Uint64() | 1, GetShard: getShard, ReadClock: ReadBootClock,
+		HolderID: rand.Uint64() | 1, GetShard: getShard, ReadClock: ReadLeaseClock,
 		RequestExtension: func(group ids.GroupID) { h.startTask(func() { h.extendLeases(group) }) },
 		RequestBatch:     func() { h.startTask(h.extendBatch) },
 		ObserveExtension: h.observeExtension,
@@ -125,7 +125,7 @@ func (h *Holder) pollWhileLeased(address string) {
 	for remaining := pollLinger; remaining > 0; {
 		isPolling := ctxtime.Sleep(ctx, remaining)
 		h.pollMutex.Lock()
-		if remaining = h.expiries[address] + pollLinger - ReadBootClock(); remaining <= 0 || !isPolling {
+		if remaining = h.expiries[address] + pollLinger - ReadLeaseClock(); remaining <= 0 || !isPolling {
 			delete(h.expiries, address)
 			remaining = 0
 		}

@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/vulcan-fs/vulcan/internal/base/hlc"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
@@ -80,6 +81,7 @@ type Client struct {
 	// queuedUnlockMutex limits the queued unlocks to one mutation channel.
 	queuedUnlockMutex sync.Mutex
 	flocks            flockTable
+	lockPolls         *semaphore.Weighted
 	// cancellations has at most MaxMutationChannels elements per shard, because no mutation
 	// starts on a shard that has one.
 	cancellations retryList[cancellation]
@@ -111,6 +113,7 @@ func New(options Options) *Client {
 		channels:        newMutationChannelPool(namespacepb.MaxMutationChannels),
 		readSlots:       readSlots{slotCount: maxBusyShardReads},
 		renewalSlots:    readSlots{slotCount: 1},
+		lockPolls:       semaphore.NewWeighted(maxLockPolls),
 		waitsForOutage:  options.WaitsForOutage,
 		ctx:             ctx,
 		cancel:          cancel,

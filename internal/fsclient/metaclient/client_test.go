@@ -206,7 +206,7 @@ func TestListingFetchesStatesFromOtherShards(t *testing.T) {
 	page, err := client.ReadDirectory(t.Context(), &namespacepb.ReadDirectoryRequest{Directory: 1, WithStates: true})
 	require.NoError(t, err)
 	require.EqualValues(t, 2, page.Entries[0].State.Attributes.Inode)
-	require.Nil(t, page.Entries[1].State)
+	require.True(t, newFileState(3, 1).EqualVT(page.Entries[1].State), "the page precedes the unlink")
 	require.EqualValues(t, 4, page.Entries[2].State.Attributes.Inode)
 }
 

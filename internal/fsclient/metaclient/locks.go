@@ -16,6 +16,9 @@ import (
 const (
 	// lockPollWait bounds how long a lock waiter stays on a leader that has failed.
 	lockPollWait = time.Second
+	// maxLockPolls leaves a connection's other calls, such as the holders' commits and unlocks, half its capacity.
+	// Further waiters take turns.
+	maxLockPolls = 2048
 	// closePollWait is how often a lock call checks whether the close notices that it waits for have ended.
 	closePollWait = 25 * time.Millisecond
 )
@@ -64,7 +67,11 @@ func (c *Client) WaitLock(ctx context.Context, inode ids.Inode, lock *namespacep
 			return result, err
 		}
 		for hasConflict := true; hasConflict; {
+			if c.lockPolls.Acquire(ctx, 1) != nil {
+				return Result{}, syscall.EINTR
+			}
 			response, err := c.testLock(ctx, inode, lock, lockPollWait, new(uint64(time.Since(start).Milliseconds())))
+			c.lockPolls.Release(1)
 			if ctx.Err() != nil {
 				return Result{}, syscall.EINTR
 			}

@@ -27,7 +27,7 @@ func (c *Client) lookupStoredName(
 		epoch := c.session.Epoch()
 		leased := c.leases.Lookup(caller, directory, name)
 		if leased.Remaining == 0 {
-			start := leasecache.ReadBootClock()
+			start := leasecache.ReadLeaseClock()
 			defer c.waitBeforeRead(ctx, directory, leased.IsExpired, func() (isLeased, isExpired bool) {
 				leased = c.leases.LookupSince(caller, directory, name, start)
 				return leased.Remaining > 0, leased.IsExpired
@@ -90,12 +90,14 @@ func (c *Client) IsNameLeased(caller *namespacepb.Caller, directory ids.Inode, n
 
 // resolveEntry completes readEntry with the inode's state if that is on another
 // shard. If a concurrent rename or unlink has deleted the inode, the name may
-// refer to another one by now, so it repeats readEntry (N2).
+// refer to another one by now, so it repeats readEntry (N2). If that inode is deleted
+// too, the name changes faster than the round trips, and the lookup precedes the deletion.
 func (c *Client) resolveEntry(
 	ctx context.Context, key leasepb.Key, readEntry func() (*namespacepb.Entry, State, error),
 ) (State, error) {
 	var deletedInode ids.Inode
 	for danglingCount := 0; danglingCount < maxDanglingReads; danglingCount++ {
+		epoch := c.session.Epoch()
 		entry, state, err := readEntry()
 		if err != nil || state.InodeState != nil {
 			return state, err
@@ -116,11 +118,27 @@ func (c *Client) resolveEntry(
 			return state, err
 		}
 		if inode != deletedInode {
+			if deletedInode != 0 && err == nil {
+				return State{InodeState: restoreLastLink(state.InodeState), Epoch: epoch}, nil
+			}
 			deletedInode, danglingCount = inode, 0
 		}
 	}
 	return State{}, fserr.New(fserr.Corrupt, "entry %q in directory %d names the deleted inode %d",
 		key.Name, key.Inode, deletedInode)
+}
+
+// restoreLastLink returns state with the link count from before the last unlink, for a caller that has read a
+// name of the inode earlier in its operation. state may be nil.
+func restoreLastLink(state *namespacepb.InodeState) *namespacepb.InodeState {
+	if state == nil || state.Attributes.GetLinkCount() > 0 {
+		return state
+	}
+	state = state.CloneVT()
+	if state.Attributes.LinkCount = 1; state.Attributes.IsDirectory() {
+		state.Attributes.LinkCount++
+	}
+	return state
 }
 
 func (c *Client) readEntry(
@@ -162,7 +180,7 @@ func (c *Client) getInodeState(ctx context.Context, inode ids.Inode, allowsParti
 	leased := c.leases.GetState(inode)
 	isSufficient := func() bool { return leased.Remaining > 0 && (allowsPartial || !leased.IsPartial) }
 	if !isSufficient() {
-		start := leasecache.ReadBootClock()
+		start := leasecache.ReadLeaseClock()
 		defer c.waitBeforeRead(ctx, inode, leased.IsExpired, func() (isLeased, isExpired bool) {
 			leased = c.leases.GetStateSince(inode, start)
 			return isSufficient(), leased.IsExpired

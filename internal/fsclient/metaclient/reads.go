@@ -48,7 +48,7 @@ type DirectoryPage struct {
 
 // ReadDirectory returns one page of a listing. With WithStates it also fetches
 // the states that are on other shards. An entry has no state only if its inode
-// was deleted after the page was read.
+// was reclaimed after the page was read.
 func (c *Client) ReadDirectory(ctx context.Context, request *namespacepb.ReadDirectoryRequest) (DirectoryPage, error) {
 	epoch := c.session.Epoch()
 	if len(request.AfterName) == 0 {
@@ -73,7 +73,7 @@ func (c *Client) ReadDirectory(ctx context.Context, request *namespacepb.ReadDir
 func (c *Client) fetchRemoteStates(ctx context.Context, entries []*namespacepb.DirectoryEntry) error {
 	entriesByShard := make(map[ids.GroupID][]*namespacepb.DirectoryEntry)
 	for _, entry := range entries {
-		if entry.State == nil {
+		if entry.State = restoreLastLink(entry.State); entry.State == nil {
 			shard := c.getShard(ids.Inode(entry.Entry.GetInode()))
 			entriesByShard[shard] = append(entriesByShard[shard], entry)
 		}
@@ -112,9 +112,7 @@ func (c *Client) fetchShardStates(ctx context.Context, entries []*namespacepb.Di
 			}
 			state = single.InodeState
 		}
-		if state.GetAttributes().GetLinkCount() > 0 {
-			entry.State = state
-		}
+		entry.State = restoreLastLink(state)
 	}
 	return nil
 }

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
-	"github.com/vulcan-fs/vulcan/internal/cluster/clustertime"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
@@ -120,7 +119,7 @@ func (f *File) observeLocked(state metaclient.State) {
 	if state.Attributes.GetHasPendingSave() {
 		f.pendingSaveState = state.InodeState
 	}
-	if order := compareStates(state, f.newest); order > 0 || order < 0 && f.isTimeRepairLocked(state) {
+	if compareStates(state, f.newest) > 0 {
 		f.newest, f.replaceTime = state, f.observeTime
 	}
 }
@@ -143,13 +142,6 @@ func (f *File) observeReadLocked(state metaclient.State, startTime time.Time) {
 	}
 }
 
-// isTimeRepairLocked reports whether state seems older only because the known ctime is in the
-// future. A shard lowers such a ctime, which a wrong clock wrote.
-func (f *File) isTimeRepairLocked(state metaclient.State) bool {
-	return state.Version.GetNumber() == f.newest.Version.GetNumber() &&
-		f.newest.Attributes.CtimeNs > f.table.client.Clock.Now()+int64(clustertime.Tolerance)
-}
-
 // compareStates orders two states of one inode by age.
 func compareStates(a, b metaclient.State) int {
 	// A transaction advances the ctime when it prepares, but lowers the link count when it resolves.
@@ -160,6 +152,8 @@ func compareStates(a, b metaclient.State) int {
 	}
 	return cmp.Or(
 		cmp.Compare(a.Version.GetNumber(), b.Version.GetNumber()),
+		cmp.Compare(a.Attributes.GetChangeCount(), b.Attributes.GetChangeCount()),
+		cmp.Compare(a.Attributes.GetPartitionChangeCount(), b.Attributes.GetPartitionChangeCount()),
 		cmp.Compare(a.Attributes.GetCtimeNs(), b.Attributes.GetCtimeNs()),
 		linkOrder,
 		cmp.Compare(a.Epoch, b.Epoch),

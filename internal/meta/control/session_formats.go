@@ -26,10 +26,18 @@ func (t *sessionTracker) listOutdatedSessions(live []ids.SessionID) []ids.Sessio
 	})
 }
 
+// hasLoggedFormat reports whether the session stated Format2 or later when it was opened.
+func (s *state) hasLoggedFormat(id ids.SessionID) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return version.Format(s.sessions[id].GetNewestFormat()) >= version.Format2
+}
+
 func (l *leader) checkSessionFormats(
 	context.Context, *controlpb.CheckSessionFormatsRequest,
 ) (*controlpb.CheckSessionFormatsResponse, error) {
-	if outdated := l.sessions.listOutdatedSessions(l.state.listLiveSessions()); len(outdated) > 0 {
+	unknown := slices.DeleteFunc(l.state.listLiveSessions(), l.state.hasLoggedFormat)
+	if outdated := l.sessions.listOutdatedSessions(unknown); len(outdated) > 0 {
 		return nil, fserr.New(fserr.Conflict, "%d sessions, such as session %d, have not reported format version %d",
 			len(outdated), outdated[0], version.Format2)
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/base/watch"
 	"github.com/vulcan-fs/vulcan/internal/rpc"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
@@ -38,6 +39,9 @@ func (l *leader) openSession(
 		return nil, err
 	}
 	request.Owner = rpc.GetPeer(ctx).GetSessionOwner()
+	if l.getMap().GetClusterVersion() < version.Format3 {
+		request.NewestFormat = 0 // A replica of release 0.4.0 would not store it.
+	}
 	certificates := []*controlpb.CertificateRecord{controlpb.NewCertificateRecord(rpc.GetPeerCertificate(ctx))}
 	if _, err := l.recordNames(ctx, &controlpb.RecordNamesRequest{Certificates: certificates}); err != nil {
 		return nil, err

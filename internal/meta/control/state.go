@@ -226,6 +226,7 @@ func (s *state) openSession(batch *pebble.Batch, request *controlpb.OpenSessionR
 	s.lastSessionID++
 	record := &controlpb.SessionRecord{
 		Id: uint64(s.lastSessionID), Name: request.Name, Nonce: request.Nonce, Owner: request.Owner,
+		NewestFormat: request.NewestFormat,
 	}
 	s.addSession(record)
 	err := errors.Join(writeRecord(batch, makeSessionKey(record.Id), record), s.writeCounters(batch))

@@ -123,7 +123,7 @@ func (r Reader) ReadChangedEntries(
 		}
 		var blocker *shardpb.Transaction
 		if change.Entry, blocker = r.staged.resolveEntry(cmp.Or(stored, new(shardpb.EntryRecord))); blocker != nil {
-			return settledCount, checkIntent(blocker)
+			return settledCount, &BlockedError{Blocker: blocker, ListedDirectory: directory}
 		}
 		if index == settledCount && stored.GetIntent() == nil {
 			settledCount++

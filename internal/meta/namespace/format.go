@@ -33,6 +33,11 @@ func (e *execution) raiseFormat(format version.Format) error {
 	if e.isAtLeast(format) {
 		return nil
 	}
+	if format >= version.Format3 {
+		if err := e.deleteRowsOfEndedSessions(); err != nil {
+			return err
+		}
+	}
 	return e.updateShard(func(shard *shardpb.ShardRecord) {
 		if version.Format(shard.FormatVersion) < version.Format2 {
 			shard.UpgradedNs, shard.TimeRepairStartNs = e.now, e.now

@@ -249,6 +249,8 @@ func (m *Machine) ListDecisions() []*shardpb.Decision {
 // BlockedError reports that a read or a command met an intent.
 type BlockedError struct {
 	Blocker *shardpb.Transaction
+	// ListedDirectory is 0 unless the intent is on an entry of a listing.
+	ListedDirectory ids.Inode
 }
 
 func (e *BlockedError) Error() string {

@@ -45,6 +45,11 @@ func (e *execution) restoreMtimes(aborted *shardpb.IntentRecord) error {
 		if err != nil {
 			return err
 		}
+		for _, prepared := range aborted.Steps {
+			if prepared.Step.GetReplaceEntry().GetDirectory() == change.Directory {
+				e.countEntryChanges(directory.Attributes, -1) // The resolution of the step stores the record.
+			}
+		}
 		if directory.Attributes.MtimeNs == change.NewMtimeNs {
 			directory.Attributes.MtimeNs = change.OldMtimeNs
 			e.advanceChangeTime(directory)

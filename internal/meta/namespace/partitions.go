@@ -174,6 +174,17 @@ func (e *execution) addPartitionRemovals(directory *namespacepb.Attributes) erro
 	return nil
 }
 
+// A change can commit after one with a later time on another partition, and then leaves the maximum of the times
+// as it is. So each change of an entry adds a nanosecond to that maximum. entryChangeModulus bounds the sum to less
+// than the latency of a commit.
+const entryChangeModulus = 1 << 16
+
+func (e *execution) countEntryChanges(directory *namespacepb.Attributes, delta int32) {
+	if directory.IsPartitioned() && e.isAtLeast(version.Format3) {
+		directory.EntryChangeCount = (directory.EntryChangeCount + uint32(delta)) % entryChangeModulus
+	}
+}
+
 // CombinePartitions returns the attributes of a split directory as users see them.
 func CombinePartitions(
 	directory *namespacepb.Attributes, partitions []*namespacepb.Attributes,
@@ -188,10 +199,17 @@ func CombinePartitions(
 		combined.LinkCount += partition.LinkCount - emptyLinkCount
 		combined.CtimeNs, entryChangeNs = max(combined.CtimeNs, partition.CtimeNs),
 			max(entryChangeNs, partition.MtimeNs)
+		combined.PartitionChangeCount += partition.ChangeCount
+		combined.EntryChangeCount = (combined.EntryChangeCount + partition.EntryChangeCount) % entryChangeModulus
+	}
+	combined.CtimeNs += int64(combined.EntryChangeCount)
+	if entryChangeNs == 0 {
+		return combined
 	}
 	// Only utimensat puts an mtime after the ctime, and a later change of an entry overrides that.
-	if entryChangeNs != 0 && (entryChangeNs > directory.MtimeNs || directory.MtimeNs > directory.CtimeNs) {
+	if entryChangeNs > directory.MtimeNs || directory.MtimeNs > directory.CtimeNs {
 		combined.MtimeNs = entryChangeNs
 	}
+	combined.MtimeNs += int64(combined.EntryChangeCount)
 	return combined
 }

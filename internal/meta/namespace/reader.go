@@ -49,8 +49,7 @@ func (m *Machine) NewReader(database pebble.Reader) Reader {
 }
 
 // PendingInodeError reports transactions that may have changed an inode's link
-// count or parent. The read may ignore such intents once these are resolved:
-// any others were placed after it began. A stream of them thus cannot starve it.
+// count or parent.
 type PendingInodeError struct {
 	Inode        ids.Inode
 	Transactions []*shardpb.Transaction

@@ -78,8 +78,7 @@ func (r Reader) readDirectory(
 }
 
 // ReadDirectory implements the call of that name. The entries are those of one
-// instant. If the page meets an intent after its first entry, it returns both
-// the entries before the intent and a BlockedError.
+// instant.
 func (r Reader) ReadDirectory(request *namespacepb.ReadDirectoryRequest) (*namespacepb.ReadDirectoryResponse, error) {
 	number := ids.Inode(request.Directory)
 	response := &namespacepb.ReadDirectoryResponse{End: true}
@@ -105,6 +104,9 @@ func (r Reader) ReadDirectory(request *namespacepb.ReadDirectoryRequest) (*names
 		return nil, err
 	}
 	directory, err := r.ReadListedDirectory(number, request.Caller, request.IsPartitionRead)
+	if err == nil && blocker != nil {
+		return nil, &BlockedError{Blocker: blocker, ListedDirectory: number}
+	}
 	if err == nil && request.WithStates &&
 		request.Caller.CheckAccess(directory.Attributes, namespacepb.AccessExecute) == nil {
 		err = r.addStates(response.Entries)
@@ -113,7 +115,7 @@ func (r Reader) ReadDirectory(request *namespacepb.ReadDirectoryRequest) (*names
 		return nil, err
 	}
 	response.Directory = makeState(directory, 0)
-	return response, checkIntent(blocker)
+	return response, nil
 }
 
 func (r Reader) addStates(entries []*namespacepb.DirectoryEntry) (err error) {

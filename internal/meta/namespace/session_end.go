@@ -3,6 +3,7 @@ package namespace
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
@@ -64,7 +65,8 @@ func (e *execution) endSessions(request *namespacepb.EndSessionsRequest, resumeK
 	}
 	end.keepsLocks = request.KeepsLocks && e.isAtLeast(version.Format2)
 	for _, session := range slices.Sorted(slices.Values(request.Sessions)) {
-		if session < e.shard.EndedBelow {
+		// EndedBelow can have passed a session whose locks an earlier command kept.
+		if session < e.shard.EndedBelow && !e.isAtLeast(version.Format3) {
 			continue
 		}
 		if err := end.endRange(session, session); err != nil || e.result.ResumeKey != nil {
@@ -98,6 +100,14 @@ func (e *sessionEnd) endSessionsBelow(limit uint64) error {
 	return e.updateShard(func(shard *shardpb.ShardRecord) { shard.EndedBelow = limit })
 }
 
+// deleteRowsOfEndedSessions releases, in one command, all the locks that Format2 has left below EndedBelow.
+func (e *execution) deleteRowsOfEndedSessions() error {
+	end := &sessionEnd{execution: e, rowCount: math.MinInt}
+	return end.deleteRows(keyRange{
+		start: e.makeSessionKey(0), end: e.makeSessionKey(ids.SessionID(e.shard.EndedBelow)),
+	})
+}
+
 // endRange ends the sessions in [first, last].
 func (e *sessionEnd) endRange(first, last uint64) error {
 	rows := keyRange{start: e.makeSessionKey(ids.SessionID(first)), end: e.makeSessionKey(ids.SessionID(last + 1))}
@@ -106,7 +116,7 @@ func (e *sessionEnd) endRange(first, last uint64) error {
 		return nil
 	case bytes.Compare(e.resumeKey, rows.start) >= 0:
 		rows.start = e.resumeKey
-	case e.isAtLeast(version.Format2):
+	case e.isAtLeast(version.Format2) && first >= e.shard.EndedBelow:
 		if err := e.recordEndedRange(first, last); err != nil {
 			return err
 		}

@@ -133,6 +133,7 @@ func (e *execution) beginReplaceEntry(
 	}
 	if !e.keepsTimestamps {
 		directory.Attributes.MtimeNs = directory.Attributes.CtimeNs
+		e.countEntryChanges(directory.Attributes, 1)
 	}
 	if moved := ids.Inode(replace.OldEntry.GetInode()); moved != 0 && !replace.IsDeletion && e.IsLocal(moved) {
 		inode, err := e.getInode(moved)

@@ -26,8 +26,15 @@ func (e *execution) advanceChangeTime(inode *shardpb.InodeRecord) {
 			lowerTimes(inode.Attributes, e.now)
 		}
 		inode.Attributes.CtimeNs = max(e.now, inode.Attributes.CtimeNs+1)
+		e.countChange(inode.Attributes)
 	}
 	e.markDirty(inode)
+}
+
+func (e *execution) countChange(attributes *namespacepb.Attributes) {
+	if e.isAtLeast(version.Format3) {
+		attributes.ChangeCount++
+	}
 }
 
 // lowerTimes limits the timestamps that a clock wrote to limitNs. An atime or mtime
@@ -67,6 +74,7 @@ func (e *execution) repairTimes(repair *shardpb.RepairTimes) error {
 			return err
 		case hasFutureChangeTime(inode.Attributes, e.now):
 			lowerTimes(inode.Attributes, min(e.now, e.shard.TimeRepairStartNs))
+			e.countChange(inode.Attributes)
 			e.markDirty(inode)
 		}
 	}

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"context"
-	"errors"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/meta/legacylease"
@@ -12,11 +11,6 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
-
-// maxWholePageAttempts is how often a listing starts over to get a page without
-// intents. After that it returns the entries before the first one, so that a
-// stream of renames out of the directory cannot starve it.
-const maxWholePageAttempts = 16
 
 // readWithHints performs a read that is linearizable, or becomes so when the client confirms it (N2).
 // read must put the hints into its response.
@@ -84,16 +78,10 @@ func (l *leader) getInode(
 func (l *leader) readDirectory(
 	ctx context.Context, request *namespacepb.ReadDirectoryRequest,
 ) (*namespacepb.ReadDirectoryResponse, error) {
-	attemptCount := 0
 	return readWithHints(ctx, l, request.Options, func(
 		reader namespace.Reader, hints *namespacepb.ReadHints,
 	) (*namespacepb.ReadDirectoryResponse, error) {
 		response, err := l.Leases.ReadDirectory(reader, request)
-		attemptCount++
-		if errors.As(err, new(*namespace.BlockedError)) && attemptCount >= maxWholePageAttempts &&
-			len(response.GetEntries()) > 0 {
-			err = nil
-		}
 		if err == nil {
 			response.Hints = hints
 		}

@@ -35,6 +35,9 @@ type coordinator struct {
 	queuedName *destinationName
 	// queueTurn is closed when the rename is the first of that queue.
 	queueTurn chan struct{}
+	// linkedFile is set once the mutation has entered the link queue of that file. linkTurn is closed when it may run.
+	linkedFile ids.Inode
+	linkTurn   chan struct{}
 	// predecessor is the latest staged mutation whose commit a dry run has assumed, or nil.
 	predecessor *shardpb.Transaction
 	// isCountedAsStaged is set while Driver.stagedCounts includes the mutation.
@@ -74,6 +77,7 @@ func (d *Driver) RenameFiles(
 
 func (c *coordinator) run(ctx context.Context) (*namespacepb.MutateResponse, error) {
 	defer func() {
+		c.leaveLinkQueue()
 		if c.stagedCommit == nil {
 			c.leaveRenameQueue()
 		}
@@ -133,6 +137,8 @@ func (c *coordinator) runAttempt(ctx context.Context) (*namespace.Result, error)
 			err = c.waitInRenameQueue(ctx)
 		case result.Blocker != nil:
 			err = c.waitOrYield(ctx, c.mutation.Transaction, result.Blocker, &c.backoff)
+		case c.linkedFile == 0 && c.mutation.Transaction == nil && findLinkedFile(result.MissingSteps) != 0:
+			err = c.waitInLinkQueue(ctx, findLinkedFile(result.MissingSteps))
 		case c.canStage(result) && c.acquireStagingSlot():
 			return c.runStaged(ctx, result.MissingSteps, command)
 		case len(result.MissingSteps) > 0:

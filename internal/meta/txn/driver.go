@@ -22,8 +22,10 @@
 package txn
 
 import (
+	"container/list"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -101,7 +103,13 @@ type Driver struct {
 		renameQueues map[destinationName][]*coordinator
 		// stagedCounts has the number of staged mutations in progress, by directory.
 		stagedCounts map[ids.Inode]int
+		linkQueues   map[ids.Inode][]*coordinator
+		// waitingReads has the sequence numbers of each inode's registered reads, in ascending order.
+		waitingReads map[ids.Inode]*list.List
 	}
+	readSequence atomic.Uint64
+	// inquiries is the set of shardpb.TransactionID whose deciders a call without intents is asking.
+	inquiries sync.Map
 
 	// seenBefore belongs to Recover: the intents and decisions of its last pass.
 	seenBefore map[shardpb.TransactionID]bool
@@ -126,6 +134,8 @@ func NewDriver(options Options) *Driver {
 	driver.mu.participants = make(map[ids.GroupID]participantState)
 	driver.mu.renameQueues = make(map[destinationName][]*coordinator)
 	driver.mu.stagedCounts = make(map[ids.Inode]int)
+	driver.mu.linkQueues = make(map[ids.Inode][]*coordinator)
+	driver.mu.waitingReads = make(map[ids.Inode]*list.List)
 	return driver
 }
 

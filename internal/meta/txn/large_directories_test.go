@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -116,6 +117,7 @@ func TestMtimeOfSplitDirectory(t *testing.T) {
 		require.Equal(t, mtimeNs, getAttributes().MtimeNs)
 		startNs := f.Now()
 		f.createFiles(index, index+1)
+		f.AdvanceClock(time.Duration(index + 1)) // Each change of an entry adds a nanosecond.
 		require.IsIncreasing(t, []int64{startNs, getAttributes().MtimeNs, f.Now()})
 	}
 }

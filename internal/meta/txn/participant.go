@@ -27,23 +27,29 @@ func (d *Driver) Prepare(ctx context.Context, request *shardpb.PrepareRequest) (
 		return cmp.Or(d.options.Machine.DryRun(d.options.Database, command).Prepare,
 			&shardpb.PrepareResponse{MustYield: true}), nil
 	}
+	if err := d.waitForEarlierReads(ctx, request.Steps); err != nil {
+		return nil, err
+	}
 	var holder *shardpb.Transaction
 	if request.Round > 0 {
 		holder = request.Transaction
 	}
 	retry := d.newBackoff()
 	for {
-		result, err := d.options.Log.Propose(ctx, command)
-		if err != nil {
-			return nil, err
-		}
-		if result.Blocker == nil {
-			return result.Prepare, result.Err
+		blocker := d.findExcessIntent(request.Steps)
+		if blocker == nil || d.options.Machine.HasIntent(request.Transaction) {
+			result, err := d.options.Log.Propose(ctx, command)
+			if err != nil {
+				return nil, err
+			}
+			if blocker = result.Blocker; blocker == nil {
+				return result.Prepare, result.Err
+			}
 		}
 		if request.Mode == shardpb.PrepareRequest_MODE_STAGE {
 			return &shardpb.PrepareResponse{MustYield: true}, nil
 		}
-		if err := d.waitOrYield(ctx, holder, result.Blocker, &retry); errors.Is(err, errYielded) {
+		if err := d.waitOrYield(ctx, holder, blocker, &retry); errors.Is(err, errYielded) {
 			return &shardpb.PrepareResponse{MustYield: true}, nil
 		} else if err != nil {
 			return nil, err
@@ -154,14 +160,22 @@ func retryRead[Response any](
 	ctx context.Context, d *Driver, holder *shardpb.Transaction, read func(namespace.Reader) (*Response, error),
 ) (*Response, error) {
 	reader := d.options.Machine.NewReader(d.options.Database)
-	retry := d.newBackoff()
+	retry, waiting := d.newBackoff(), waitingRead{driver: d}
+	defer waiting.unregister()
+	var earlyChanges stagedChanges
 	for {
-		response, err := readPastStaged(ctx, d, reader, read)
+		response, err := readPastStaged(ctx, d, reader, &earlyChanges, read)
 		if blocked, ok := errors.AsType[*namespace.BlockedError](err); ok {
-			err = d.waitOrYield(ctx, holder, blocked.Blocker, &retry)
+			if _, isEarly := earlyChanges[blocked.Blocker.GetID()]; isEarly {
+				err = d.waitForEffect(ctx, blocked.Blocker, &retry)
+				delete(earlyChanges, blocked.Blocker.GetID())
+			} else {
+				waiting.recordBlock(blocked.ListedDirectory)
+				err = d.waitOrYield(ctx, holder, blocked.Blocker, &retry)
+			}
 		} else if pending, ok := errors.AsType[*namespace.PendingInodeError](err); ok {
+			waiting.recordBlock(pending.Inode)
 			err = d.waitForAll(ctx, pending.Transactions, &retry)
-			reader = reader.IgnoreIntentsOf(pending.Inode)
 		} else {
 			return response, err
 		}
@@ -195,6 +209,22 @@ func (d *Driver) waitOrYield(ctx context.Context, holder, blocker *shardpb.Trans
 		return retry.wait(ctx)
 	}
 	d.markAwaited(blocker)
+	// Of the calls that never yield, only one asks the decider and proposes the resolution.
+	for holder == nil && d.options.Machine.HasIntent(blocker) {
+		if _, isAsked := d.inquiries.LoadOrStore(blocker.GetID(), true); !isAsked {
+			err := d.pollDecision(ctx, nil, blocker, retry)
+			d.inquiries.Delete(blocker.GetID())
+			return err
+		}
+		if err := retry.wait(ctx); err != nil {
+			return err
+		}
+	}
+	return d.pollDecision(ctx, holder, blocker, retry)
+}
+
+// pollDecision is waitOrYield for a call that asks the decider itself.
+func (d *Driver) pollDecision(ctx context.Context, holder, blocker *shardpb.Transaction, retry *backoff) error {
 	for d.options.Machine.HasIntent(blocker) {
 		response, err := d.options.Peers.GetDecision(ctx, &shardpb.GetDecisionRequest{Transaction: blocker})
 		switch {

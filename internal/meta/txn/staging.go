@@ -200,9 +200,30 @@ func (d *Driver) openStagedView(blocker *shardpb.Transaction) (view namespace.St
 	return view
 }
 
+// waitForEffect returns when a staged mutation has taken effect, or its attempt has ended.
+func (d *Driver) waitForEffect(ctx context.Context, transaction *shardpb.Transaction, retry *backoff) error {
+	for {
+		d.mu.Lock()
+		change, isStaged := d.mu.stagedChanges[transaction.GetID()]
+		d.mu.Unlock()
+		if !isStaged || change.HasTakenEffect {
+			return nil
+		}
+		if err := retry.wait(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+type stagedChanges = map[shardpb.TransactionID]namespace.StagedChange
+
 // readPastStaged calls read, and again with a view if a staged mutation blocks it.
+//
+// A mutation sets its directory's times before it takes effect, and the reader may have seen those. So the first view
+// sets earlyChanges to the mutations that have not taken effect, and they block the read until the caller deletes them.
 func readPastStaged[Response any](
-	ctx context.Context, d *Driver, reader namespace.Reader, read func(namespace.Reader) (*Response, error),
+	ctx context.Context, d *Driver, reader namespace.Reader, earlyChanges *stagedChanges,
+	read func(namespace.Reader) (*Response, error),
 ) (*Response, error) {
 	response, err := read(reader)
 	blocked, isBlocked := errors.AsType[*namespace.BlockedError](err)
@@ -214,6 +235,17 @@ func readPastStaged[Response any](
 		return nil, err
 	}
 	defer view.Snapshot.Close()
+	if *earlyChanges == nil {
+		*earlyChanges = maps.Clone(view.Changes)
+		maps.DeleteFunc(*earlyChanges, func(_ shardpb.TransactionID, change namespace.StagedChange) bool {
+			return change.HasTakenEffect
+		})
+	}
+	for id := range *earlyChanges {
+		if !view.Changes[id].HasTakenEffect {
+			delete(view.Changes, id)
+		}
+	}
 	if response, err = read(reader.WithStagedView(view)); err != nil {
 		return nil, err
 	}

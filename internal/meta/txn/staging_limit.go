@@ -10,6 +10,9 @@ func (c *coordinator) acquireStagingSlot() bool {
 	directory := c.request.GetRoutingInode()
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.mu.waitingReads[directory] != nil {
+		return false // A further intent on the directory would prolong the wait of those reads.
+	}
 	if c.isCountedAsStaged = c.mu.stagedCounts[directory] < maxStagedPerDirectory; c.isCountedAsStaged {
 		c.mu.stagedCounts[directory]++
 	}

@@ -141,32 +141,34 @@ func TestCancelDoesNotHideAStagedRename(t *testing.T) {
 	f.requireFileIn(f.destination)
 }
 
-func TestListingDoesNotWaitForAStagedMutation(t *testing.T) {
+func TestListingDoesNotWaitForTheCommitOfAStagedMutation(t *testing.T) {
 	f := newFixture(t)
-	f.listDuringStaging(t, f.newRename(), 0, 1)
-	f.listDuringStaging(t, f.newUnlink(), 1, 0)
+	f.listDuringStaging(t, f.newRename(), 1)
+	f.listDuringStaging(t, f.newUnlink(), 0)
 }
 
-// listDuringStaging lists destination before and after the staged operation takes effect.
-func (f *fixture) listDuringStaging(t *testing.T, operation any, entryCountBefore, entryCountAfter int) {
-	requireEntryCount := func(expected int) {
-		// The operation is suspended, so a read that waited for it would never end.
+// listDuringStaging starts one listing of destination before the staged operation takes effect, and one after.
+func (f *fixture) listDuringStaging(t *testing.T, operation any, expectedEntryCount int) {
+	listingCount := 0
+	listDestination := func() {
 		listing, err := f.ReadDirectory(&namespacepb.ReadDirectoryRequest{Directory: f.destination})
 		require.NoError(t, err)
-		require.Len(t, listing.Entries, expected)
+		require.Len(t, listing.Entries, expectedEntryCount)
+		listingCount++
 	}
-	listingCount := 0
 	f.BeforePropose = func(_ *namespacetest.Shard, command *shardpb.Command) error {
 		switch {
 		case isStagedPrepare(command):
 			for len(f.Shards[2].Machine.ListIntents()) == 0 {
 				f.Yield()
 			}
-			requireEntryCount(entryCountBefore)
-			listingCount++
+			f.Go(listDestination)
+			f.yieldRepeatedly(500)
 		case isDecide(command):
-			requireEntryCount(entryCountAfter)
-			listingCount++
+			// The commit is suspended, so a read that waited for it would never end.
+			for listDestination(); listingCount < 2; {
+				f.Yield()
+			}
 		}
 		return nil
 	}

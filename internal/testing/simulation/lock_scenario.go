@@ -146,6 +146,11 @@ func (s *lockScenario) changeFile(o *gcOperation) error {
 }
 
 func (s *lockScenario) describeFiles() (description string) {
+	// The sources of renames come first, because a lookup of the destination waits for a staged rename.
+	listingRequest := &namespacepb.ReadDirectoryRequest{Directory: s.directories[temporaryDirectoryIndex]}
+	listing, err := readShard(s.metadata, listingRequest.Directory, namespace.Reader.ReadDirectory, listingRequest)
+	world.Check(err)
+	description = fmt.Sprintf("(%d temporary files)", len(listing.Entries))
 	for _, name := range []string{replacedName, committedName} {
 		request := &namespacepb.LookupRequest{Directory: s.directories[dataDirectoryIndex], Name: []byte(name)}
 		response, err := readShard(s.metadata, request.Directory, namespace.Reader.Lookup, request)
