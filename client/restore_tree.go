@@ -149,7 +149,8 @@ func (t *treeRestore) restoreMissingPath(ctx context.Context, source treeNode, d
 	for errors.Is(err, syscall.ENOENT) && strings.Contains(topPath, "/") {
 		parent, name := path.Split(topPath)
 		topPath, names = strings.TrimRight(parent, "/"), append(names, name)
-		top, err = t.client.resolveEntryName(ctx, topPath, syscall.EINVAL)
+		// A final "." resolves only if its directory has just been created. The search then goes on to that.
+		top, err = t.client.resolveEntryName(ctx, topPath, syscall.ENOENT)
 	}
 	if err != nil {
 		return err
