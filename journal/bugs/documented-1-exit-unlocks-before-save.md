@@ -6,5 +6,4 @@
 - **Fix:** the close of a locked file by an exiting process first saves every working copy that the process has written (`openfile/exit_order.go`). Its exit would make those saves anyway.
 - **Rejected:** saving all files at every unlock, which publishes unfinished outputs (`TestConfirmedSaves/UnlockPublishesNoOtherFile`).
 - **Cost:** one read of /proc per close of a locked file, and one scan of the open files per such exit.
-- **Remains:** a mount cannot see the exit of a process outside its PID namespace.
 - **Test:** `TestLocksEndAfterTheSavesOfAnExit/exit_lockf`.

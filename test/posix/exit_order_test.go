@@ -18,19 +18,22 @@ set_lock(lock, fcntl.LOCK_EX)
 def write_ledger():
     os.write(os.open("ledger", os.O_WRONLY | os.O_APPEND), sys.argv[2].encode())
     send_line("written")
-def run_killed_child():
+def start_child():
     child = os.fork()
     if child == 0:
         os.close(lock)
         write_ledger()
         signal.pause()
     wait_for_resume()
-    os.kill(child, signal.SIGKILL)
+    return child
+def run_killed_child():
+    os.kill(start_child(), signal.SIGKILL)
     os.wait()
 `
 	endings := map[string]string{
 		"exit":                      "write_ledger(); wait_for_resume(); os._exit(0)",
 		"kill":                      "write_ledger(); wait_for_resume(); os.kill(os.getpid(), signal.SIGKILL)",
+		"kill with child":           "start_child(); os.killpg(0, signal.SIGKILL)",
 		"close after killed child":  "run_killed_child(); os.close(lock); signal.pause()",
 		"unlock after killed child": "run_killed_child(); set_lock(lock, fcntl.LOCK_UN); signal.pause()",
 	}

@@ -52,10 +52,30 @@ func (t *Table) listOrphanedSaves(thread procfs.ThreadID) (saves precedingSaves)
 func (t *Table) listSavesBeforeClose(thread procfs.ThreadID) precedingSaves {
 	saves := t.listOrphanedSaves(thread)
 	if procfs.IsExiting(thread) {
-		process := procfs.FindProcess(thread)
-		saves.copies = t.listEditedCopies(func(w *workingCopy) bool { return w.isSavedAtExitLocked(process) })
+		processes := []procfs.ThreadID{procfs.FindProcess(thread)}
+		if procfs.IsKilled(thread) {
+			processes = append(processes, t.listKilledWriters()...)
+		}
+		saves.copies = t.listEditedCopies(func(w *workingCopy) bool {
+			return slices.ContainsFunc(processes, w.isSavedAtExitLocked)
+		})
 	}
 	return saves
+}
+
+// listKilledWriters returns the killed processes that have unsaved changes. One signal ends a whole job, and the
+// wrapper that holds its lock may exit before them.
+func (t *Table) listKilledWriters() (processes []procfs.ThreadID) {
+	t.listEditedCopies(func(w *workingCopy) bool {
+		for writer := range w.writers {
+			processes = append(processes, writer.process)
+		}
+		return false
+	})
+	slices.Sort(processes)
+	return slices.DeleteFunc(slices.Compact(processes), func(process procfs.ThreadID) bool {
+		return !procfs.IsKilled(process) && !procfs.HasExited(process)
+	})
 }
 
 // listEditedCopies returns those working copies with writers, of all files, that isSelectedLocked accepts.

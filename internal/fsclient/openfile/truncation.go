@@ -47,7 +47,10 @@ func (f *File) Truncate(ctx context.Context, caller *namespacepb.Caller, size in
 // have seen those bytes, which a later save would add again after the truncation.
 func (f *File) saveAppendsBeforeTruncation(ctx context.Context, h *Handle) {
 	for _, w := range f.listOtherCopies(h, (*workingCopy).hasOnlyAppendsLocked) {
-		_ = w.saveCompletedCalls(ctx, w.hasOnlyAppendsLocked) // The appender's own calls report a failure.
+		// The appender's own calls report a failure.
+		_ = f.runDetached(ctx, nil, func(ctx context.Context) error {
+			return w.saveCompletedCalls(ctx, w.hasOnlyAppendsLocked)
+		})
 	}
 }
 
