@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
+	"github.com/vulcan-fs/vulcan/internal/base/memorybudget"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/requestloop"
 )
 
@@ -31,7 +32,8 @@ type dispatcher struct {
 	// helperProtocol serves helperFileSystem.
 	helperProtocol *fuse.ProtocolServer
 	device         requestloop.Device
-	// activeReads has the ids of the requests in serveRead, which protocol does not know.
+	readAhead      *readAheadLimiter
+	// activeReads has the ids of the READ requests in progress, which protocol may not know.
 	activeReads table[uint64, bool]
 	// servingMu is read-locked by each request in progress, and locked for good by drainRequests.
 	servingMu sync.RWMutex
@@ -52,6 +54,7 @@ func mountFileSystem(fs *stoppableFileSystem) (*dispatcher, error) {
 		return nil, err
 	}
 	d := &dispatcher{fs: fs.fileSystem, protocol: fuse.NewProtocolServer(fs, mountOptions)}
+	d.readAhead = newReadAheadLimiter(fs.options.limits.getReadAheadBytes())
 	d.device = requestloop.Device(fs.kernel.device.Fd())
 	// A child process that inherited the device would keep the callers of a killed mount waiting.
 	syscall.CloseOnExec(int(d.device))
@@ -74,6 +77,7 @@ func (d *dispatcher) serveRequests() {
 	// A reader keeps its processor while it waits for a request, until the runtime's monitor thread
 	// takes it away. The responses of other nodes must not wait for that (journal/scheduler-overhead.md).
 	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + requestloop.MaxReaderCount)
+	go d.followBudget(d.fs.requests.Context(), memorybudget.ReadBudget)
 	d.fs.requests.Run()
 	d.fs.kernel.device.Close()
 	d.fs.releaseAllHandles()
@@ -98,13 +102,24 @@ func (d *dispatcher) serveRequest(request requestloop.Request) {
 		d.sendReply(header, encodeReplyHeader(nil, header, statusNotConnected, 0))
 		return
 	}
-	buffer := bufpool.Get(maxPlainReplyBytes + getReplyPayloadBytes(request))
-	defer bufpool.Put(buffer)
 	protocol := d.protocol
 	if d.fs.isHelperRequest(request) {
 		protocol = d.helperProtocol
 	}
-	if header.Opcode == requestloop.OpcodeRead && !d.fs.options.TraceRequests && protocol == d.protocol {
+	isRead := header.Opcode == requestloop.OpcodeRead && protocol == d.protocol
+	if isRead {
+		d.activeReads.add(header.Unique, true)
+		defer d.activeReads.remove(header.Unique)
+		finish := d.readAhead.admitRead(requestloop.GetInput[fuse.ReadIn](request), d.fs.requests.EnsureReader)
+		if finish == nil {
+			d.sendReply(header, encodeReplyHeader(nil, header, fuse.EAGAIN, 0))
+			return
+		}
+		defer finish()
+	}
+	buffer := bufpool.Get(maxPlainReplyBytes + getReplyPayloadBytes(request))
+	defer bufpool.Put(buffer)
+	if isRead && !d.fs.options.TraceRequests {
 		d.serveRead(requestloop.GetInput[fuse.ReadIn](request), buffer)
 	} else if length, status := protocol.HandleRequest([][]byte{request}, [][]byte{buffer}); !status.Ok() {
 		d.sendReply(header, encodeReplyHeader(buffer, header, status, 0))
@@ -129,8 +144,6 @@ func getReplyPayloadBytes(request requestloop.Request) int {
 
 // serveRead sends bytes straight from the block cache. HandleRequest would copy them.
 func (d *dispatcher) serveRead(input *fuse.ReadIn, buffer []byte) {
-	d.activeReads.add(input.Unique, true)
-	defer d.activeReads.remove(input.Unique)
 	var data []byte
 	result, status := d.fs.Read(nil, input, buffer[:input.Size])
 	if status.Ok() {

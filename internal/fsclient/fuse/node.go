@@ -8,6 +8,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/vulcan-fs/vulcan/internal/base/memorybudget"
 	"github.com/vulcan-fs/vulcan/internal/base/sliceedit"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/entrycache"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
@@ -105,11 +106,19 @@ func (fs *fileSystem) removeIfUnused(n *kernelNode) {
 	}
 }
 
+// chooseMaxNodeCount lowers maxNodeCount so that the nodes and the states of their files take an eighth of budget.
+func chooseMaxNodeCount(budget memorybudget.Budget) int {
+	const nodeBytes = 3 << 10
+	return int(min(int64(budget)/8/nodeBytes, maxNodeCount))
+}
+
 // pruneNodes asks the kernel to forget the least recently used nodes, those with many
 // cached pages last. Kernels before protocol 7.45 cannot, and forget nodes
 // only under memory pressure.
 func (fs *fileSystem) pruneNodes() {
-	if fs.nodes.size.Load() <= maxNodeCount || !fs.kernel.KernelSettings().SupportsNotify(fuse.NOTIFY_PRUNE) {
+	budget, _ := memorybudget.ReadBudget() // WatchBudget logs the error.
+	maxCount := chooseMaxNodeCount(budget)
+	if fs.nodes.size.Load() <= int64(maxCount) || !fs.kernel.KernelSettings().SupportsNotify(fuse.NOTIFY_PRUNE) {
 		return
 	}
 	type candidate struct {
@@ -124,7 +133,7 @@ func (fs *fileSystem) pruneNodes() {
 		n.inode.mu.Unlock()
 	}
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.rank, a.rank) })
-	for batch := range slices.Chunk(candidates[:max(0, len(candidates)-maxNodeCount*3/4)], pruneBatchSize) {
+	for batch := range slices.Chunk(candidates[:max(0, len(candidates)-maxCount*3/4)], pruneBatchSize) {
 		nodeIDs := make([]uint64, len(batch))
 		for index, c := range batch {
 			nodeIDs[index] = uint64(c.id)

@@ -1,6 +1,7 @@
 package fuse
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -25,6 +26,8 @@ type requestGate struct {
 	limits        requestLimits
 	bufferCount   atomic.Int64
 	notifications table[*notification, struct{}]
+	// currentBytes, if not 0, replaces limits.totalBytes after a change of the memory limit.
+	currentBytes atomic.Int64
 }
 
 // notification is a call to the kernel that locks pages of node.
@@ -42,7 +45,8 @@ func (g *requestGate) allocateBuffer() []byte {
 }
 
 func (g *requestGate) isOpen() bool {
-	if g.bufferCount.Load() < int64(g.limits.totalBytes/g.limits.requestBytes) {
+	totalBytes := cmp.Or(g.currentBytes.Load(), int64(g.limits.totalBytes))
+	if g.bufferCount.Load() < totalBytes/int64(g.limits.requestBytes) {
 		return true
 	}
 	for pending := range g.notifications.All {

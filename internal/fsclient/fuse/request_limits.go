@@ -1,8 +1,11 @@
 package fuse
 
 import (
+	"context"
 	"math/bits"
+	"time"
 
+	"github.com/vulcan-fs/vulcan/internal/base/ctxtime"
 	"github.com/vulcan-fs/vulcan/internal/base/memorybudget"
 )
 
@@ -14,6 +17,8 @@ const (
 	minRequestCount = 3072
 	// maxBackgroundRequests is the protocol's maximum.
 	maxBackgroundRequests = 1<<16 - 1
+	// waitingRequestBytes estimates the goroutines of a waiting READ and of its fetch.
+	waitingRequestBytes = 32 << 10
 )
 
 // requestLimits bounds the memory of the requests in progress. Further requests wait in
@@ -24,8 +29,8 @@ type requestLimits struct {
 	requestBytes int
 	// totalBytes bounds the input buffers. A request without data holds none.
 	totalBytes int
-	// backgroundCount bounds read-ahead, writeback and RELEASE. It thereby bounds the reply
-	// buffers of cached reads, to a third of totalBytes.
+	// backgroundCount bounds read-ahead, writeback and RELEASE. readAheadLimiter bounds the reply
+	// buffers of read-ahead, to a third of totalBytes.
 	backgroundCount int
 }
 
@@ -33,5 +38,21 @@ func chooseRequestLimits(budget memorybudget.Budget) requestLimits {
 	totalBytes := int(max(budget.GetRequestBytes(), minRequestCount*minRequestBytes))
 	requestBytes := min(max(totalBytes/minRequestCount, minRequestBytes), maxRequestBytes)
 	requestBytes = 1 << (bits.Len(uint(requestBytes)) - 1)
-	return requestLimits{requestBytes, totalBytes, min(totalBytes/requestBytes/3, maxBackgroundRequests)}
+	return requestLimits{requestBytes, totalBytes, min(totalBytes/waitingRequestBytes, maxBackgroundRequests)}
+}
+
+func (l requestLimits) getReadAheadBytes() int { return l.totalBytes / 3 }
+
+// followBudget applies changes of the memory limit to the buffers of requests, until ctx ends. The size of a
+// request cannot change, so fewer of them fit a limit that was lowered.
+func (d *dispatcher) followBudget(ctx context.Context, readBudget func() (memorybudget.Budget, error)) {
+	for ctxtime.Sleep(ctx, time.Second) {
+		if budget, err := readBudget(); err == nil {
+			limits := chooseRequestLimits(budget)
+			d.fs.gate.currentBytes.Store(int64(limits.totalBytes))
+			resizeCtx, cancel := context.WithTimeout(ctx, time.Second) // Admitted reads may wait out an outage.
+			d.readAhead.freeBytes.SetSize(resizeCtx, int64(limits.getReadAheadBytes()))
+			cancel()
+		}
+	}
 }

@@ -19,8 +19,8 @@ import (
 const (
 	// MaxDirectoryDepth bounds the ancestors of a moved directory's destination (ELOOP).
 	MaxDirectoryDepth = 1 << 16
-	// firstPageExtents bounds the extents that a lookup returns.
-	firstPageExtents = 64
+	// firstPageExtents bounds the extents that a lookup returns. A mount keeps them for every file that it knows.
+	firstPageExtents = shortPageExtents
 	// shortPageExtents bounds the extents in stored results and listings.
 	shortPageExtents = 4
 )

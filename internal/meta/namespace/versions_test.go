@@ -323,7 +323,8 @@ func TestCollectionLeavesNoKeys(t *testing.T) {
 	require.Len(t, marks, 3000)
 	state, err := f.GetInode(f.inode)
 	require.NoError(t, err)
-	require.Equal(t, state.Version.Extents[63].GetEndOffset(), state.Version.EndOffset)
+	require.Len(t, state.Version.Extents, 4)
+	require.Equal(t, state.Version.Extents[3].GetEndOffset(), state.Version.EndOffset)
 
 	f.Mutate(newUnlink(root, "file"))
 	f.CreateFile(root, "file")

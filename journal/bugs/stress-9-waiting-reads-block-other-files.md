@@ -1,0 +1,9 @@
+# Waiting reads blocked the other files of a mount with a memory limit
+
+- **Found by** an independent model that tested limits under load.
+- **Symptom:** with 1,100 reads waiting for storage nodes, a cached file could not be read, and a closed file's lock stayed.
+- **Cause:** the kernel's limit of 1,024 background requests bounded the reply buffers. It also queues every read-ahead and RELEASE.
+- **Fix:** the mount bounds those buffers itself, and refuses further read-ahead once none has ended for a second. The kernel then reads single pages synchronously. Its own limit now covers only the goroutines.
+- **Still open:** single pages cannot be refused, so 12,288 waiting reads of them still fill that limit at 1 GiB, as 65,535 do without a memory limit.
+- **Cost:** refused ranges are read one page at a time.
+- **Test:** `TestWaitingReadAheadDelaysNoOtherFile`, `TestStalledReadAheadIsRefusedButItsRepetitionIsNot`.
