@@ -6,12 +6,13 @@
 
 **Cause.** Their processes share memory through mappings, and no lock covers the stores.
 
-**Fix.** A mount locks `__db.001`, or a TDB database named `*.tdb`, until its last writable descriptor is closed. On a second
+**Fix.** A mount locks `__db.001`, or a file with TDB's magic number, until its last writable descriptor is closed. On a second
 mount TDB gets `ENOLCK`, and Berkeley DB's open waits. The same runs then lost nothing.
 
 Two attempts failed with the real `db_load`. After `ENOLCK` it wrote without an environment, and still lost records. With a wait
 but no move to the newest version, it used a stale region and reported corruption.
 
-**Cost.** A TDB database with another suffix is not recognized. A Berkeley DB user waits for as long as another mount has the environment open.
+**Cost.** The first one-byte lock after an open reads the file's header.
+A Berkeley DB user waits for as long as another mount has the environment open.
 
 **Tests.** `TestDatabases/TDBDatabaseExcludesASecondMount`, `TestDatabases/BerkeleyEnvironmentWaitsForAnotherMount`.

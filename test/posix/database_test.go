@@ -189,7 +189,7 @@ func testTDBDatabaseExcludesASecondMount(t *testing.T, f fixture) {
 		return file, errors.Join(setRangeLock(file, unix.F_SETLKW, unix.F_WRLCK, 0, 1),
 			setRangeLock(file, unix.F_SETLK, unix.F_UNLCK, 0, 1))
 	}
-	const name, content = "records.tdb", "TDB file\n"
+	name, content := "records", "TDB file\n"+strings.Repeat("\x00", kibibyte)
 	a, b := f.getPaths(name)
 	saveFile(t, a, content)
 	first, err := openDatabase(a)
@@ -207,7 +207,7 @@ func testTDBDatabaseExcludesASecondMount(t *testing.T, f fixture) {
 		_, err := openDatabase(b)
 		return err == nil
 	})
-	saveFile(t, f.a+"/text.tdb", "another format")
+	saveFile(t, f.a+"/text.tdb", strings.Repeat("another format", kibibyte))
 	for _, mount := range []string{f.a, f.b} {
 		_, err := openDatabase(mount + "/text.tdb")
 		require.NoError(t, err)

@@ -69,6 +69,7 @@ func needsMountLock(role databaseRole, lock *namespacepb.Lock) bool {
 
 // SetName records that the file was found under name in directory.
 func (f *File) SetName(directory ids.Inode, name string) {
+	f.lacksTDBMagic.Store(false)
 	f.entry.Store(&directoryEntry{directory, name})
 	f.mu.Lock()
 	defer f.mu.Unlock()

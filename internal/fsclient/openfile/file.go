@@ -30,6 +30,8 @@ type File struct {
 	pageHolderMu sync.Mutex
 	// entry is nil, or the name under which the file was last found.
 	entry atomic.Pointer[directoryEntry]
+	// lacksTDBMagic caches a negative result of protectTDBDatabase until the next lookup.
+	lacksTDBMagic atomic.Bool
 	// editSequence orders the edits of all working copies.
 	editSequence atomic.Uint64
 

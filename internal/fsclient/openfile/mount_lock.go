@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"strings"
 	"syscall"
 	"time"
 
@@ -20,7 +19,7 @@ import (
 const (
 	// berkeleyRegionName is the first shared region of a Berkeley DB environment.
 	berkeleyRegionName = "__db.001"
-	tdbSuffix          = ".tdb"
+	tdbHeaderBytes     = 168
 	tdbMagic           = "TDB file\n"
 
 	maxMountLockPollInterval = 5 * time.Second
@@ -146,7 +145,7 @@ func (h *Handle) protectBerkeleyEnvironment(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// protectTDBDatabase is excludeOtherMounts before a lock call on a TDB database, with which each of its opens begins.
+// protectTDBDatabase is excludeOtherMounts before a lock of one byte of a TDB database, which each open takes.
 func (c *lockCall) protectTDBDatabase(ctx context.Context) error {
 	h, f := c.handle, c.handle.file
 	isProtected := func() bool {
@@ -157,11 +156,17 @@ func (c *lockCall) protectTDBDatabase(ctx context.Context) error {
 		}
 		return false
 	}
-	if !h.IsWritable() || !strings.HasSuffix(f.getEntry().name, tdbSuffix) || evaluate(f, isProtected) {
+	mayBeTDB := func() bool { return f.role == roleNone && f.newest.Attributes.Size >= tdbHeaderBytes }
+	if !h.IsWritable() || c.Lock.Start != c.Lock.End || f.lacksTDBMagic.Load() || !evaluate(f, mayBeTDB) ||
+		evaluate(f, isProtected) {
 		return nil
 	}
-	if isTDB, err := f.hasSavedBytes(ctx, tdbMagic, 0); !isTDB {
-		return err
+	// An unreadable header must not fail other programs' locks. TDB itself cannot continue without it.
+	readCtx, cancel := context.WithTimeout(ctx, sqliteHeaderTimeout)
+	defer cancel()
+	if isTDB, err := f.hasSavedBytes(readCtx, tdbMagic[1:], 1); !isTDB {
+		f.lacksTDBMagic.Store(err == nil)
+		return nil
 	}
 	return h.excludeOtherMounts(ctx)
 }
