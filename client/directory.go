@@ -45,6 +45,8 @@ type directoryReader struct {
 	directory ids.Inode
 	afterName []byte
 	isAtEnd   bool
+	// needsAllEntries makes the first page the only one.
+	needsAllEntries bool
 	// isSearchable is the user's execute permission as of the latest page.
 	isSearchable bool
 }
@@ -76,6 +78,9 @@ func (r *directoryReader) readPage(ctx context.Context, limit int) ([]treeNode, 
 		WithStates: true,
 		Caller:     r.client.caller,
 	})
+	if err == nil && r.needsAllEntries && r.afterName == nil {
+		err = r.client.meta.CompleteFirstPage(ctx, uint64(r.directory), page)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -85,7 +90,7 @@ func (r *directoryReader) readPage(ctx context.Context, limit int) ([]treeNode, 
 		entry := entryName{r.directory, string(listed.Name)}
 		state := metaclient.State{InodeState: listed.State, Epoch: page.Epoch}
 		if listed.State == nil {
-			// The inode was deleted after the page was read, perhaps by a replacing rename.
+			// The inode was reclaimed after the page was read, perhaps after a replacing rename.
 			if state, err = r.client.lookupEntry(ctx, entry); errors.Is(err, syscall.ENOENT) {
 				continue
 			} else if err != nil {

@@ -248,6 +248,7 @@ func (f *File) ReadDir(limit int) ([]fs.DirEntry, error) {
 		return nil, f.wrapError("readdir", syscall.ENOTDIR)
 	}
 	var entries []fs.DirEntry
+	f.directory.needsAllEntries = limit <= 0
 	for !f.directory.isAtEnd && (limit <= 0 || len(entries) < limit) {
 		nodes, err := f.directory.readPage(f.ctx, limit-len(entries))
 		if err != nil {

@@ -17,19 +17,55 @@ type Listing struct {
 	// Entries is sorted by name.
 	Entries []*namespacepb.DirectoryEntry
 	Parent  uint64
+	// readEntries is Entries without the rollbacks. The changes since cursors apply to it.
+	readEntries []*namespacepb.DirectoryEntry
 	// cursors has an element for the directory and for each partition.
 	cursors map[uint64]*namespacepb.ChangeCursor
 }
 
-// UpdateListing returns a listing that has each name as it was at some instant during the
-// call. It reads only the changes since previous, which may be the zero value.
+// maxFullListings bounds how often one update lists partitions whose leaders do not know the changes.
+const maxFullListings = 3
+
+// UpdateListing returns a listing that has each name as it was at some instant during the call. It has each
+// rename entirely or not at all, unless the changes are lost maxFullListings times. It reads only the changes since
+// previous, which may be the zero value.
 func (r *Router) UpdateListing(
 	ctx context.Context, directory uint64, previous Listing, maxEntries int,
 ) (Listing, error) {
+	var previousRound []*namespacepb.ReadChangesResponse
+	for fullListingCount := 0; fullListingCount < maxFullListings; {
+		updated, round, err := r.readChangeRound(ctx, directory, previous, maxEntries)
+		switch {
+		case err != nil:
+			return Listing{}, err
+		case slices.ContainsFunc(round, (*namespacepb.ReadChangesResponse).GetNeedsListing):
+			fullListingCount, round = fullListingCount+1, nil
+		case previousRound != nil:
+			updated.Entries = mergeChanges(previous.readEntries, listRollbacks(previousRound, round))
+			if len(updated.Entries) > maxEntries {
+				return Listing{}, ErrListingTooLarge
+			}
+			return updated, nil
+		case !slices.ContainsFunc(round, hasChanges):
+			return updated, nil
+		}
+		previous, previousRound = updated, round
+	}
+	return previous, nil
+}
+
+func hasChanges(response *namespacepb.ReadChangesResponse) bool {
+	return len(response.Changes) > 0
+}
+
+// readChangeRound applies one ReadChanges call for each partition to previous, and returns the responses too.
+func (r *Router) readChangeRound(
+	ctx context.Context, directory uint64, previous Listing, maxEntries int,
+) (Listing, []*namespacepb.ReadChangesResponse, error) {
 	var listedCount atomic.Int64
 	readChanges := func(inode uint64, layout *namespacepb.PartitionLayout) (*namespacepb.ReadChangesResponse, error) {
 		response, err := r.shards.ReadChanges(ctx, &namespacepb.ReadChangesRequest{
-			Directory: inode, Cursor: previous.cursors[inode], IsPartitionRead: layout.IsSplit(),
+			Directory: inode, Cursor: previous.cursors[inode], IsPartitionRead: layout.IsSplit(), IncludesHistory: true,
 		})
 		for isComplete := !response.GetNeedsListing(); err == nil && !isComplete; {
 			request := &namespacepb.ReadDirectoryRequest{Directory: inode, IsPartitionRead: layout.IsSplit()}
@@ -47,13 +83,13 @@ func (r *Router) UpdateListing(
 	}
 	layout, responses, err := readPartitions(ctx, r, directory, readChanges)
 	if err != nil {
-		return Listing{}, err
+		return Listing{}, nil, err
 	}
 	updated := previous.applyResponses(layout, responses)
 	if len(updated.Entries) > maxEntries {
-		return Listing{}, ErrListingTooLarge
+		return Listing{}, nil, ErrListingTooLarge
 	}
-	return updated, nil
+	return updated, responses, nil
 }
 
 // applyResponses takes one response for each of layout.ListInodes. The changes of one
@@ -74,13 +110,14 @@ func (l Listing) applyResponses(
 			}
 		}
 	}
-	kept := l.Entries
+	kept := l.readEntries
 	if len(isReplaced) > 0 {
 		kept = slices.DeleteFunc(slices.Clone(kept), func(entry *namespacepb.DirectoryEntry) bool {
 			return isReplaced[layout.LocateName(entry.Name)]
 		})
 	}
-	return Listing{Entries: mergeChanges(kept, changes), Parent: responses[0].Parent, cursors: cursors}
+	entries := mergeChanges(kept, changes)
+	return Listing{Entries: entries, readEntries: entries, Parent: responses[0].Parent, cursors: cursors}
 }
 
 // mergeChanges returns the sorted entries with changes applied. It does not modify entries.

@@ -25,6 +25,8 @@ type directoryHandle struct {
 	page       []*namespacepb.DirectoryEntry
 	pageOffset uint64
 	isLastPage bool
+	// heldCount is the result of CompleteFirstPageIfSmall for page.
+	heldCount int
 }
 
 // OpenDir opens a directory.
@@ -53,7 +55,17 @@ func (fs *fileSystem) OpenDir(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.O
 func (fs *fileSystem) ReleaseDir(input *fuse.ReleaseIn) {
 	fs.cancelCall(input.Fh)
 	defer fs.metrics.recordRequest(input.Opcode, time.Now())
+	if h := fs.directoryHandles.get(input.Fh); h != nil {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		fs.dropPage(h)
+	}
 	fs.directoryHandles.remove(input.Fh)
+}
+
+func (fs *fileSystem) dropPage(h *directoryHandle) {
+	fs.client.Meta.ReleaseEntries(h.heldCount)
+	h.page, h.pageOffset, h.isLastPage, h.heldCount = nil, 0, false, 0
 }
 
 // ReadDir returns entries from input.Offset. Offset 0 starts a fresh listing.
@@ -64,7 +76,7 @@ func (fs *fileSystem) ReadDir(_ <-chan struct{}, input *fuse.ReadIn, out *fuse.D
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if input.Offset == 0 || input.Offset < h.pageOffset {
-		h.page, h.pageOffset, h.isLastPage = nil, 0, false
+		fs.dropPage(h)
 	}
 	for input.Offset >= h.pageOffset+uint64(len(h.page)) {
 		if h.isLastPage {
@@ -119,5 +131,8 @@ func (fs *fileSystem) readEntries(
 		return listing.Entries, listing.Parent, true, err
 	}
 	page, err := fs.client.Meta.ReadDirectory(ctx, request)
+	if err == nil && h.page == nil {
+		h.heldCount, err = fs.client.Meta.CompleteFirstPageIfSmall(ctx, request.Directory, page)
+	}
 	return page.GetEntries(), page.GetDirectory().GetParent(), page.GetEnd(), err
 }

@@ -27,25 +27,42 @@ type changeLogs struct {
 
 type changeLog struct {
 	id uint64
-	// names[i] has the sequence number firstSequence + i.
+	// changes[i] has the sequence number firstSequence + i.
 	firstSequence uint64
-	names         []string
+	changes       []loggedChange
 	// lastRead is the value of changeLogs.readCount at the latest read.
 	lastRead uint64
 }
 
-func (c *changeLogs) recordChange(directory uint64, name []byte) {
+// loggedChange is a namespacepb.EntryChange, or an aborted intent.
+type loggedChange struct {
+	name        string
+	oldEntry    *namespacepb.Entry
+	mutationID  uint64
+	isCommitted bool
+}
+
+// logEntryChange records a finished step. intent is nil if the step began in this command.
+func (e *execution) logEntryChange(replace *shardpb.ReplaceEntry, intent *shardpb.Transaction, isCommitted bool) {
+	const indexBits = 48
+	e.machine.changeLogs.recordChange(replace.Directory, loggedChange{
+		name: string(replace.Name), oldEntry: replace.OldEntry, isCommitted: isCommitted,
+		mutationID: cmp.Or(intent.GetNonce(), e.transaction.GetNonce(), uint64(e.machine.group)<<indexBits|e.index),
+	})
+}
+
+func (c *changeLogs) recordChange(directory uint64, change loggedChange) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	log := c.byDirectory[directory]
 	if log == nil {
 		return
 	}
-	if len(log.names) == MaxLoggedChanges {
-		log.names = slices.Delete(log.names, 0, MaxLoggedChanges/2)
+	if len(log.changes) == MaxLoggedChanges {
+		log.changes = slices.Delete(log.changes, 0, MaxLoggedChanges/2)
 		log.firstSequence += MaxLoggedChanges / 2
 	}
-	log.names = append(log.names, string(name))
+	log.changes = append(log.changes, change)
 }
 
 func (c *changeLogs) removeAll() {
@@ -72,42 +89,66 @@ func (m *Machine) GetChangeCursor(directory, newLogID uint64) *namespacepb.Chang
 	}
 	c.readCount++
 	log.lastRead = c.readCount
-	return &namespacepb.ChangeCursor{LogId: log.id, Sequence: log.firstSequence + uint64(len(log.names))}
+	return &namespacepb.ChangeCursor{LogId: log.id, Sequence: log.firstSequence + uint64(len(log.changes))}
 }
 
 // ListChangedNames returns, in order, the names of directory that have changed since cursor
 // or have an intent. A transaction can take effect before its intent is resolved.
 func (m *Machine) ListChangedNames(directory uint64, cursor *namespacepb.ChangeCursor) (names []string, isKnown bool) {
 	// A resolution logs its names before it drops its intents, so read in this order.
-	names = m.listIntentNames(directory)
-	m.changeLogs.mutex.Lock()
-	if log := m.changeLogs.byDirectory[directory]; log != nil && cursor != nil && log.id == cursor.LogId {
-		// A sequence number below firstSequence wraps around.
-		if index := cursor.Sequence - log.firstSequence; index <= uint64(len(log.names)) {
-			names, isKnown = append(names, log.names[index:]...), true
-		}
-	}
-	m.changeLogs.mutex.Unlock()
+	names, _ = m.ListEntryIntents(directory)
+	changes, isKnown := m.changeLogs.listChanges(directory, cursor)
 	if !isKnown {
 		return nil, false
+	}
+	for _, change := range changes {
+		names = append(names, change.name)
 	}
 	slices.Sort(names)
 	return slices.Compact(names), true
 }
 
-func (m *Machine) listIntentNames(directory uint64) (names []string) {
+// ListHistory returns the committed changes of directory from start to end, oldest first.
+func (m *Machine) ListHistory(
+	directory uint64, start, end *namespacepb.ChangeCursor,
+) (history []*namespacepb.EntryChange, isKnown bool) {
+	changes, isKnown := m.changeLogs.listChanges(directory, start)
+	for index, change := range changes {
+		if change.isCommitted && start.Sequence+uint64(index) < end.Sequence {
+			history = append(history, &namespacepb.EntryChange{
+				Name: []byte(change.name), OldEntry: change.oldEntry, MutationId: change.mutationID,
+			})
+		}
+	}
+	return history, isKnown
+}
+
+func (c *changeLogs) listChanges(directory uint64, cursor *namespacepb.ChangeCursor) (_ []loggedChange, isKnown bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if log := c.byDirectory[directory]; log != nil && cursor != nil && log.id == cursor.LogId {
+		// A sequence number below firstSequence wraps around.
+		if index := cursor.Sequence - log.firstSequence; index <= uint64(len(log.changes)) {
+			return slices.Clone(log.changes[index:]), true
+		}
+	}
+	return nil, false
+}
+
+// ListEntryIntents returns the names of directory that have an intent, and the transaction of each.
+func (m *Machine) ListEntryIntents(directory uint64) (names []string, transactions []*shardpb.Transaction) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, intents := range m.mu.intents {
 		for _, intent := range intents {
 			for _, prepared := range intent.Steps {
 				if replace := prepared.Step.GetReplaceEntry(); replace != nil && replace.Directory == directory {
-					names = append(names, string(replace.Name))
+					names, transactions = append(names, string(replace.Name)), append(transactions, intent.Transaction)
 				}
 			}
 		}
 	}
-	return names
+	return names, transactions
 }
 
 // ReadChangedEntries sets the entry of each of changes from its name. The first

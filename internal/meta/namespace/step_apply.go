@@ -161,7 +161,7 @@ func (e *execution) finishReplaceEntry(
 	if err := e.finishLinkChange(directory, getLinkDelta(replace), intent, isCommitted); err != nil {
 		return err
 	}
-	e.machine.changeLogs.recordChange(replace.Directory, replace.Name)
+	e.logEntryChange(replace, intent, isCommitted)
 	entryKey, entry := e.makeEntryKey(getNumber(directory), replace.Name), replace.NewEntry
 	if !isCommitted {
 		entry = replace.OldEntry

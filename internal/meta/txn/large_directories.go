@@ -2,6 +2,7 @@ package txn
 
 import (
 	"context"
+	"slices"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
 	"github.com/vulcan-fs/vulcan/internal/meta/namespace"
@@ -22,6 +23,11 @@ func (d *Driver) SplitDirectory(ctx context.Context, split *shardpb.SplitDirecto
 func (d *Driver) ReadChanges(
 	ctx context.Context, request *namespacepb.ReadChangesRequest,
 ) (*namespacepb.ReadChangesResponse, error) {
+	if request.IncludesHistory && request.Cursor != nil {
+		if err := d.waitForEntryIntents(ctx, request.Directory); err != nil {
+			return nil, err
+		}
+	}
 	// A change is logged before its batch is committed. ReadIndex makes those before the cursor readable.
 	machine, number := d.options.Machine, ids.Inode(request.Directory)
 	cursor := machine.GetChangeCursor(request.Directory, d.options.Runtime.GetRandom())
@@ -30,6 +36,11 @@ func (d *Driver) ReadChanges(
 	}
 	names, isKnown := machine.ListChangedNames(request.Directory, request.Cursor)
 	response := &namespacepb.ReadChangesResponse{Cursor: cursor, NeedsListing: !isKnown}
+	if request.IncludesHistory && isKnown {
+		if response.History, isKnown = machine.ListHistory(request.Directory, request.Cursor, cursor); !isKnown {
+			names, response.NeedsListing = nil, true
+		}
+	}
 	for _, name := range names {
 		response.Changes = append(response.Changes, &namespacepb.DirectoryEntry{Name: []byte(name)})
 	}
@@ -43,4 +54,17 @@ func (d *Driver) ReadChanges(
 		response.Parent = directory.GetParent()
 		return response, err
 	})
+}
+
+// waitForEntryIntents returns when the change log has every change of directory that took effect before the call.
+func (d *Driver) waitForEntryIntents(ctx context.Context, directory uint64) error {
+	if err := d.options.Log.ReadIndex(ctx); err != nil {
+		return err
+	}
+	_, transactions := d.options.Machine.ListEntryIntents(directory)
+	if len(transactions) == 0 {
+		return nil
+	}
+	slices.SortFunc(transactions, shardpb.ComparePriority)
+	return d.waitForAll(ctx, transactions, new(d.newBackoff()))
 }

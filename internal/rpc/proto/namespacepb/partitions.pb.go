@@ -195,6 +195,8 @@ type ReadChangesRequest struct {
 	Cursor *ChangeCursor `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// As in ReadDirectoryRequest.
 	IsPartitionRead bool `protobuf:"varint,3,opt,name=is_partition_read,json=isPartitionRead,proto3" json:"is_partition_read,omitempty"`
+	// The call waits for the intents that the entries have at its start, and returns the history.
+	IncludesHistory bool `protobuf:"varint,4,opt,name=includes_history,json=includesHistory,proto3" json:"includes_history,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -250,6 +252,76 @@ func (x *ReadChangesRequest) GetIsPartitionRead() bool {
 	return false
 }
 
+func (x *ReadChangesRequest) GetIncludesHistory() bool {
+	if x != nil {
+		return x.IncludesHistory
+	}
+	return false
+}
+
+// EntryChange is one committed change of a name.
+type EntryChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Absent if the name was.
+	OldEntry *Entry `protobuf:"bytes,2,opt,name=old_entry,json=oldEntry,proto3" json:"old_entry,omitempty"`
+	// Equal for all changes of one mutation, on all shards.
+	MutationId    uint64 `protobuf:"fixed64,3,opt,name=mutation_id,json=mutationId,proto3" json:"mutation_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntryChange) Reset() {
+	*x = EntryChange{}
+	mi := &file_namespacepb_partitions_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryChange) ProtoMessage() {}
+
+func (x *EntryChange) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_partitions_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryChange.ProtoReflect.Descriptor instead.
+func (*EntryChange) Descriptor() ([]byte, []int) {
+	return file_namespacepb_partitions_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *EntryChange) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *EntryChange) GetOldEntry() *Entry {
+	if x != nil {
+		return x.OldEntry
+	}
+	return nil
+}
+
+func (x *EntryChange) GetMutationId() uint64 {
+	if x != nil {
+		return x.MutationId
+	}
+	return 0
+}
+
 type ReadChangesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In byte order of their names. A name that is absent now has no entry.
@@ -259,14 +331,16 @@ type ReadChangesResponse struct {
 	// a listing that starts after this call.
 	NeedsListing bool `protobuf:"varint,3,opt,name=needs_listing,json=needsListing,proto3" json:"needs_listing,omitempty"`
 	// The parent of the directory.
-	Parent        uint64 `protobuf:"varint,4,opt,name=parent,proto3" json:"parent,omitempty"`
+	Parent uint64 `protobuf:"varint,4,opt,name=parent,proto3" json:"parent,omitempty"`
+	// The changes from the request's cursor to the new one, oldest first.
+	History       []*EntryChange `protobuf:"bytes,5,rep,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadChangesResponse) Reset() {
 	*x = ReadChangesResponse{}
-	mi := &file_namespacepb_partitions_proto_msgTypes[4]
+	mi := &file_namespacepb_partitions_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -278,7 +352,7 @@ func (x *ReadChangesResponse) String() string {
 func (*ReadChangesResponse) ProtoMessage() {}
 
 func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_partitions_proto_msgTypes[4]
+	mi := &file_namespacepb_partitions_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -291,7 +365,7 @@ func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesResponse.ProtoReflect.Descriptor instead.
 func (*ReadChangesResponse) Descriptor() ([]byte, []int) {
-	return file_namespacepb_partitions_proto_rawDescGZIP(), []int{4}
+	return file_namespacepb_partitions_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReadChangesResponse) GetChanges() []*DirectoryEntry {
@@ -322,11 +396,18 @@ func (x *ReadChangesResponse) GetParent() uint64 {
 	return 0
 }
 
+func (x *ReadChangesResponse) GetHistory() []*EntryChange {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
 var File_namespacepb_partitions_proto protoreflect.FileDescriptor
 
 const file_namespacepb_partitions_proto_rawDesc = "" +
 	"\n" +
-	"\x1cnamespacepb/partitions.proto\x12\x10vulcan.namespace\x1a\x17namespacepb/reads.proto\"x\n" +
+	"\x1cnamespacepb/partitions.proto\x12\x10vulcan.namespace\x1a\x17namespacepb/reads.proto\x1a\x17namespacepb/types.proto\"x\n" +
 	"\x0fPartitionLayout\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x1e\n" +
 	"\n" +
@@ -337,16 +418,23 @@ const file_namespacepb_partitions_proto_rawDesc = "" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\"A\n" +
 	"\fChangeCursor\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\x06R\x05logId\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x96\x01\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xc1\x01\n" +
 	"\x12ReadChangesRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x126\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x1e.vulcan.namespace.ChangeCursorR\x06cursor\x12*\n" +
-	"\x11is_partition_read\x18\x03 \x01(\bR\x0fisPartitionRead\"\xc6\x01\n" +
+	"\x11is_partition_read\x18\x03 \x01(\bR\x0fisPartitionRead\x12)\n" +
+	"\x10includes_history\x18\x04 \x01(\bR\x0fincludesHistory\"x\n" +
+	"\vEntryChange\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x124\n" +
+	"\told_entry\x18\x02 \x01(\v2\x17.vulcan.namespace.EntryR\boldEntry\x12\x1f\n" +
+	"\vmutation_id\x18\x03 \x01(\x06R\n" +
+	"mutationId\"\xff\x01\n" +
 	"\x13ReadChangesResponse\x12:\n" +
 	"\achanges\x18\x01 \x03(\v2 .vulcan.namespace.DirectoryEntryR\achanges\x126\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x1e.vulcan.namespace.ChangeCursorR\x06cursor\x12#\n" +
 	"\rneeds_listing\x18\x03 \x01(\bR\fneedsListing\x12\x16\n" +
-	"\x06parent\x18\x04 \x01(\x04R\x06parentB<Z:github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepbb\x06proto3"
+	"\x06parent\x18\x04 \x01(\x04R\x06parent\x127\n" +
+	"\ahistory\x18\x05 \x03(\v2\x1d.vulcan.namespace.EntryChangeR\ahistoryB<Z:github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepbb\x06proto3"
 
 var (
 	file_namespacepb_partitions_proto_rawDescOnce sync.Once
@@ -360,24 +448,28 @@ func file_namespacepb_partitions_proto_rawDescGZIP() []byte {
 	return file_namespacepb_partitions_proto_rawDescData
 }
 
-var file_namespacepb_partitions_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_namespacepb_partitions_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_namespacepb_partitions_proto_goTypes = []any{
 	(*PartitionLayout)(nil),           // 0: vulcan.namespace.PartitionLayout
 	(*GetPartitionLayoutRequest)(nil), // 1: vulcan.namespace.GetPartitionLayoutRequest
 	(*ChangeCursor)(nil),              // 2: vulcan.namespace.ChangeCursor
 	(*ReadChangesRequest)(nil),        // 3: vulcan.namespace.ReadChangesRequest
-	(*ReadChangesResponse)(nil),       // 4: vulcan.namespace.ReadChangesResponse
-	(*DirectoryEntry)(nil),            // 5: vulcan.namespace.DirectoryEntry
+	(*EntryChange)(nil),               // 4: vulcan.namespace.EntryChange
+	(*ReadChangesResponse)(nil),       // 5: vulcan.namespace.ReadChangesResponse
+	(*Entry)(nil),                     // 6: vulcan.namespace.Entry
+	(*DirectoryEntry)(nil),            // 7: vulcan.namespace.DirectoryEntry
 }
 var file_namespacepb_partitions_proto_depIdxs = []int32{
 	2, // 0: vulcan.namespace.ReadChangesRequest.cursor:type_name -> vulcan.namespace.ChangeCursor
-	5, // 1: vulcan.namespace.ReadChangesResponse.changes:type_name -> vulcan.namespace.DirectoryEntry
-	2, // 2: vulcan.namespace.ReadChangesResponse.cursor:type_name -> vulcan.namespace.ChangeCursor
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	6, // 1: vulcan.namespace.EntryChange.old_entry:type_name -> vulcan.namespace.Entry
+	7, // 2: vulcan.namespace.ReadChangesResponse.changes:type_name -> vulcan.namespace.DirectoryEntry
+	2, // 3: vulcan.namespace.ReadChangesResponse.cursor:type_name -> vulcan.namespace.ChangeCursor
+	4, // 4: vulcan.namespace.ReadChangesResponse.history:type_name -> vulcan.namespace.EntryChange
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_partitions_proto_init() }
@@ -386,13 +478,14 @@ func file_namespacepb_partitions_proto_init() {
 		return
 	}
 	file_namespacepb_reads_proto_init()
+	file_namespacepb_types_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_partitions_proto_rawDesc), len(file_namespacepb_partitions_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
