@@ -165,8 +165,9 @@ func (v *View) acceptHandOffs(ctx context.Context, request OpenRequest) []handOf
 			accepted.editCount = evaluate(f, func() uint64 { return w.handOff.editCount })
 		}
 		if !request.isTruncating() {
-			// The source reports a failure at its close.
-			_ = w.runIfOpen(ctx, func() error { return w.saveForRecipient(ctx, accepted.editCount) })
+			w.runForOtherWriter(ctx, func(ctx context.Context) error {
+				return w.saveForRecipient(ctx, accepted.editCount)
+			})
 		}
 		// The recipient's save must not supersede bytes that it has neither truncated nor received.
 		if request.isTruncating() || !evaluate(f, func() bool { return w.status.Dirty && !w.isOnlyTruncated }) {

@@ -162,13 +162,21 @@ func (f *File) saveSelected(ctx context.Context, copies []*workingCopy, isSelect
 		if !evaluate(f, isSelected) {
 			continue
 		}
-		_ = w.runIfOpen(ctx, func() error {
+		w.runForOtherWriter(ctx, func(ctx context.Context) error {
 			if !evaluate(f, isSelected) {
 				return nil
 			}
 			return w.save(ctx)
 		})
 	}
+}
+
+// runForOtherWriter is runIfOpen for a save on behalf of w's writer, whose own calls report a failure. A commit
+// cannot be abandoned, so the save outlives a killed caller.
+func (w *workingCopy) runForOtherWriter(ctx context.Context, save func(context.Context) error) {
+	_ = w.file.runDetached(ctx, nil, func(ctx context.Context) error {
+		return w.runIfOpen(ctx, func() error { return save(ctx) })
+	})
 }
 
 // commit saves the changes, if any. It completes options. The caller holds w.mu.
