@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/shardpb"
 )
@@ -140,6 +141,9 @@ func (e *execution) finishIntent(intent *shardpb.IntentRecord, isCommitted bool)
 			continue
 		}
 		inode, err := e.getInode(ids.Inode(prepared.State.Attributes.Inode))
+		if isReclaimed(err) && prepared.Step.GetCreateInode() != nil && e.isAtLeast(version.Format3) {
+			continue // A new inode has no intent either.
+		}
 		if err != nil {
 			return err
 		}
