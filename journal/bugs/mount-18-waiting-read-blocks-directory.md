@@ -5,4 +5,4 @@
 - **Cause:** the read held the lock of its reader. The reader's replacement waited for it with `File.mu` held.
 - **Fix:** a read takes its own reference to the reader. A killed lookup also stops waiting for the writeback of a mapping.
 - **Cost:** one allocation per read.
-- **Test:** `TestWaitingReadOfAGrowingFileBlocksNoUnlink`.
+- **Test:** `TestWaitingReadOfAGrowingFileBlocksNoUnlink`, `TestKilledLookupStopsWaitingForAWriteback`.

@@ -6,4 +6,4 @@
 - **Fix:** the mount bounds those buffers itself, and refuses further read-ahead once none has ended for a second. The kernel then reads single pages synchronously. Its own limit now covers only the goroutines.
 - **Still open:** single pages cannot be refused, so 12,288 waiting reads of them still fill that limit at 1 GiB, as 65,535 do without a memory limit.
 - **Cost:** refused ranges are read one page at a time.
-- **Test:** `TestWaitingReadAheadDelaysNoOtherFile`, `TestStalledReadAheadIsRefusedButItsRepetitionIsNot`.
+- **Test:** `TestWaitingReadAheadDelaysNoOtherFile`, `TestStalledReadAheadIsRefusedButItsRepetitionIsNot`. `TestThousandsOfWaitingPageReadsDelayNoOtherFile` is expected to fail.

@@ -8,10 +8,13 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
 
 // startLimitedFixture gives each mount a budget of 256 MiB.
@@ -53,6 +56,27 @@ func TestWaitingReadAheadDelaysNoOtherFile(t *testing.T) {
 	requireSameBytes(t, cachedContent, string(loaded))
 	resumeStorage()
 	requireSameBytes(t, coldContent, readWholeFile(t, cold))
+}
+
+func TestThousandsOfWaitingPageReadsDelayNoOtherFile(t *testing.T) {
+	const backgroundCount = 3072
+	f, pageBytes := startLimitedFixture(t), int64(os.Getpagesize())
+	saveFile(t, f.b+"/cold", makeRandomContent(backgroundCount*int(pageBytes)))
+	saveFile(t, f.a+"/cached", makeRandomContent(mebibyte))
+	cold, resumeStorage := openFile(t, f.a+"/cold", os.O_RDONLY), f.pauseStorageNodes(t)
+	result := startCall(func() error {
+		for index := range int64(backgroundCount) {
+			if err := unix.Fadvise(int(cold.Fd()), index*pageBytes, pageBytes, unix.FADV_WILLNEED); err != nil {
+				return err
+			}
+		}
+		_, err := os.ReadFile(f.a + "/cached")
+		return err
+	})
+	time.Sleep(5 * time.Second)
+	knownbug.ExpectIntermittentFailure(t, "stress-9", len(result) == 0, "the read of another file waits")
+	resumeStorage()
+	require.NoError(t, <-result)
 }
 
 // readLiveHeapBytes returns the size of a mount's heap after its pools have been collected.

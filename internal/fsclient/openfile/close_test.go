@@ -1,6 +1,7 @@
 package openfile
 
 import (
+	"context"
 	"errors"
 	"syscall"
 	"testing"
@@ -40,6 +41,15 @@ func TestLookupWaitsForARunningWriteback(t *testing.T) {
 	require.Never(t, func() bool { return len(done) > 0 }, 200*time.Millisecond, time.Millisecond)
 	h.writebackMu.RUnlock()
 	<-done
+}
+
+func TestKilledLookupStopsWaitingForAWriteback(t *testing.T) {
+	h := newClosedHandle()
+	h.writebackMu.RLock()
+	defer h.writebackMu.RUnlock()
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.False(t, h.needsSaveAfterWriteback(ctx))
 }
 
 func TestFstatDoesNotUseAHandleWhoseCloseIsQueued(t *testing.T) {
