@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
@@ -56,8 +57,13 @@ func detachTopMount(path string) error {
 }
 
 func isDeadMount(path string) bool {
+	// A request in flight gets ECONNABORTED or EIO if the process dies. A running mount gives EIO in an outage.
+	deadline := time.Now().Add(time.Second)
 	_, err := os.Stat(path)
-	// A request gets ECONNABORTED if the process dies while it is in flight.
+	for errors.Is(err, syscall.EIO) && time.Now().Before(deadline) {
+		time.Sleep(10 * time.Millisecond)
+		_, err = os.Stat(path)
+	}
 	return errors.Is(err, syscall.ENOTCONN) || errors.Is(err, syscall.ECONNABORTED)
 }
 

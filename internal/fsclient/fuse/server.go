@@ -79,6 +79,8 @@ type Server struct {
 	// coversDeadMount is set if the mount of a killed process remains beneath this one.
 	coversDeadMount bool
 	dispatcher      *dispatcher
+	// abortFile ends the connection. It is nil if the mount has no watchdog.
+	abortFile *os.File
 	// stopped is closed when the kernel ends the connection.
 	stopped chan struct{}
 }
@@ -181,6 +183,8 @@ func (s *Server) Wait() {
 		}
 	case <-s.fs.unused:
 		s.dispatcher.drainRequests()
+		// The kernel gives EIO for a request that it is copying to a process that exits.
+		_, _ = s.abortFile.WriteString("1")
 	}
 }
 

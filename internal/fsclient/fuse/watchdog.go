@@ -20,6 +20,7 @@ const watchdogScript = `trap '' HUP INT QUIT TERM; trap 'echo 1; exit' USR1; rea
 // startWatchdog starts the watchdog of the mount at s.path.
 func (s *Server) startWatchdog() {
 	abortFile, err := openAbortFile(s.path)
+	s.abortFile = abortFile
 	go func() {
 		if err == nil {
 			defer func() {
