@@ -49,8 +49,8 @@ func (c *Client) Clone(ctx context.Context, source, destination string) (CopyRes
 	}
 	copier := c.newTreeCopy()
 	err = copier.publishEntry(ctx, entry, func(temporary entryName) error {
-		return copier.cloneNode(ctx, treeNode{path: source, state: state}, treeNode{
-			path: destination, entry: temporary,
+		return copier.cloneNode(ctx, treeNode{path: newTreePath(source), state: state}, treeNode{
+			path: newTreePath(destination), entry: temporary,
 		})
 	})
 	return copier.getResult(), wrapPathError("copy", destination, err)
@@ -96,9 +96,9 @@ func (t *treeCopy) cloneNode(ctx context.Context, source, destination treeNode) 
 		if _, isFromChild := errors.AsType[*fs.PathError](err); !isFromChild && errors.Is(err, syscall.ENOENT) {
 			return nil // The directory was emptied and removed during the listing.
 		}
-		return wrapPathError("copy", source.path, err)
+		return source.path.wrapError("copy", err)
 	})
-	return wrapPathError("copy", destination.path, err)
+	return destination.path.wrapError("copy", err)
 }
 
 // cloneListedNode is cloneNode for an entry of a listing that may be old. It skips a file that has since
@@ -117,11 +117,11 @@ func (t *treeCopy) cloneListedNode(ctx context.Context, source, destination tree
 	case errors.Is(err, syscall.ENOENT):
 		return nil
 	case err != nil:
-		return wrapPathError("copy", source.path, err)
+		return source.path.wrapError("copy", err)
 	case source.state.IsDirectory():
 		return t.cloneNode(ctx, source, destination)
 	default:
-		return wrapPathError("copy", destination.path, t.copyLeaf(ctx, source, destination, contents))
+		return destination.path.wrapError("copy", t.copyLeaf(ctx, source, destination, contents))
 	}
 }
 
@@ -175,8 +175,8 @@ func (t *treeCopy) openContents(ctx context.Context, source treeNode) (*File, er
 	if !isRegularFile(source.state) {
 		return nil, nil
 	}
-	contents, err := t.client.openState(ctx, source.path, source.state, os.O_RDONLY, false)
-	return contents, wrapPathError("copy", source.path, err)
+	contents, err := t.client.openState(ctx, source.path.String(), source.state, os.O_RDONLY, false)
+	return contents, source.path.wrapError("copy", err)
 }
 
 // copyLeaf closes contents, which is the result of openContents.
@@ -206,7 +206,7 @@ func (t *treeCopy) copyLeaf(ctx context.Context, source, destination treeNode, c
 
 // copyContents saves the first size bytes of source as a new version of destination.
 func (t *treeCopy) copyContents(ctx context.Context, source *File, size int64, destination treeNode) error {
-	file, err := t.client.openState(ctx, destination.path, destination.state, os.O_WRONLY|os.O_TRUNC, false)
+	file, err := t.client.openState(ctx, destination.path.String(), destination.state, os.O_WRONLY|os.O_TRUNC, false)
 	if err != nil {
 		return err
 	}

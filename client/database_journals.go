@@ -28,7 +28,7 @@ func cutJournalSuffix(name string) (databaseName string, isJournal bool) {
 
 // isTransactionEnd reports whether a database made the removal, which is then no deletion to undo.
 func (r removal) isTransactionEnd() bool {
-	_, isJournal := cutJournalSuffix(r.path)
+	_, isJournal := cutJournalSuffix(r.path.String())
 	return isJournal && r.isTemporary
 }
 
@@ -48,7 +48,7 @@ func (t *treeRestore) rejectOldJournals(
 			return false
 		}
 		if _, journalErr := t.client.lookupEntry(ctx, destination.getChild(name).entry); journalErr != nil {
-			t.addFailure(source.getChild(name).path, cmp.Or(err, errDatabaseExists))
+			t.addFailure(source.getChild(name).path.String(), cmp.Or(err, errDatabaseExists))
 		}
 		return true
 	})

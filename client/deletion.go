@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"math"
-	"path"
 	"slices"
 	"time"
 
@@ -26,7 +25,7 @@ const (
 type removal struct {
 	directory ids.Inode
 	// path is relative to the tree.
-	path       string
+	path       *treePath
 	start, end namespacepb.Instant
 	process    processID
 	// listedNs is when the remover's session listed the entry, or 0 if it did not.
@@ -43,7 +42,7 @@ type processID struct {
 	number  uint32
 }
 
-func newRemoval(directory ids.Inode, entryPath string, span *namespacepb.NameSpan) removal {
+func newRemoval(directory ids.Inode, entryPath *treePath, span *namespacepb.NameSpan) removal {
 	remover := span.Remover
 	result := removal{
 		directory: directory, path: entryPath, isRename: span.Cause == namespacepb.EndCause_END_CAUSE_RENAMED,
@@ -66,13 +65,13 @@ func (w *treeWalk) listRemovals(ctx context.Context, root ids.Inode) ([]removal,
 	var removals []removal
 	// lastNames has each inode's last name in the tree. A rename from any other stayed within the tree.
 	lastNames := make(map[uint64]removal)
-	err := w.visitHistories(ctx, root, func(directory ids.Inode, directoryPath string, history directoryHistory) {
+	err := w.visitHistories(ctx, root, func(directory ids.Inode, directoryPath *treePath, history directoryHistory) {
 		if sinceNs := history.completeSinceNs; sinceNs != 0 {
 			end := namespacepb.Instant{TimeNs: sinceNs, IsBeforeUpgrade: sinceNs <= history.upgradedNs}
 			removals = append(removals, removal{end: end, isReclaimed: true})
 		}
 		for _, span := range history.listSpans() {
-			added := newRemoval(directory, path.Join(directoryPath, string(span.Name)), span)
+			added := newRemoval(directory, directoryPath.joinName(string(span.Name)), span)
 			if last, exists := lastNames[span.Entry.Inode]; !exists || last.start.Before(added.start) {
 				lastNames[span.Entry.Inode] = added
 			}

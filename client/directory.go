@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"path"
 	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/base/forkjoin"
@@ -28,20 +27,20 @@ func (c *Client) ReadDir(ctx context.Context, path string) ([]fs.DirEntry, error
 // treeNode is an inode and the entry through which it was reached.
 type treeNode struct {
 	// path serves error messages and reports only.
-	path  string
+	path  *treePath
 	entry entryName
 	state metaclient.State
 }
 
 // getChild returns the entry name in the directory n, without a state.
 func (n treeNode) getChild(name string) treeNode {
-	return treeNode{path: path.Join(n.path, name), entry: entryName{n.state.GetInode(), name}}
+	return treeNode{path: n.path.joinName(name), entry: entryName{n.state.GetInode(), name}}
 }
 
 // directoryReader pages through a directory in name order.
 type directoryReader struct {
 	client    *Client
-	path      string
+	path      *treePath
 	directory ids.Inode
 	afterName []byte
 	isAtEnd   bool
@@ -56,7 +55,7 @@ func (r *directoryReader) newDirEntry(node treeNode) fs.DirEntry {
 	if r.isSearchable {
 		return entry
 	}
-	return unsearchableEntry{entry, node.path}
+	return unsearchableEntry{entry, node.path.String()}
 }
 
 // unsearchableEntry has a name and a type only, as lstat needs execute permission.
@@ -97,7 +96,7 @@ func (r *directoryReader) readPage(ctx context.Context, limit int) ([]treeNode, 
 				return nil, err
 			}
 		}
-		nodes = append(nodes, treeNode{path: path.Join(r.path, entry.name), entry: entry, state: state})
+		nodes = append(nodes, treeNode{path: r.path.joinName(entry.name), entry: entry, state: state})
 	}
 	if r.isAtEnd = page.End; len(page.Entries) > 0 {
 		r.afterName = page.Entries[len(page.Entries)-1].Name

@@ -121,7 +121,7 @@ func (p *pastAccessChecker) listRevisions(ctx context.Context, path string) ([]R
 	case err != nil:
 		return nil, err
 	case currentErr == nil:
-		current := Revision{Status: RevisionCurrent, node: treeNode{path: path}, origin: originPath}
+		current := Revision{Status: RevisionCurrent, node: treeNode{path: newTreePath(path)}, origin: originPath}
 		if current.setState(state); state.IsDirectory() {
 			current.entry = newDotEntry(state.GetInode())
 		}
@@ -138,7 +138,7 @@ func (p *pastAccessChecker) listRevisions(ctx context.Context, path string) ([]R
 // newFormerRevision returns the revision, without a state, that ended with entry.
 func newFormerRevision(path string, entry pathEntry) Revision {
 	revision := Revision{
-		Status: RevisionRenamed, EndTime: time.Unix(0, entry.end.TimeNs), node: treeNode{path: path},
+		Status: RevisionRenamed, EndTime: time.Unix(0, entry.end.TimeNs), node: treeNode{path: newTreePath(path)},
 		entry: entry.pastEntry, end: entry.end, origin: entry.getOrigin(entry.end.GetPrevious()),
 	}
 	if entry.end == entry.span.GetEnd() && entry.span.Cause != namespacepb.EndCause_END_CAUSE_RENAMED {

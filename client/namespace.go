@@ -172,7 +172,7 @@ func (c *Client) RemoveAll(ctx context.Context, path string) error {
 		state, err = c.lookupEntry(ctx, entry)
 	}
 	if err == nil {
-		err = c.newTreeWalk().removeTree(ctx, treeNode{path: path, entry: entry, state: state}, nil)
+		err = c.newTreeWalk().removeTree(ctx, treeNode{path: newTreePath(path), entry: entry, state: state}, nil)
 	}
 	if errors.Is(err, syscall.ENOENT) {
 		return nil
@@ -205,7 +205,7 @@ func (w *treeWalk) removeTree(ctx context.Context, node treeNode, ancestors []*t
 	if errors.Is(err, syscall.ENOENT) {
 		return nil
 	}
-	return wrapPathError("remove", node.path, err)
+	return node.path.wrapError("remove", err)
 }
 
 // checkUnmoved returns ENOENT unless the entry of each node still names its inode. Leases usually answer.

@@ -2,8 +2,8 @@ package client
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
-	"path"
 	"slices"
 	"syscall"
 	"time"
@@ -69,7 +69,7 @@ func (t *treeRestore) describeDeletion(ctx context.Context, removals []removal) 
 	}
 	_, err := t.checker.readPastState(ctx, newDotEntry(first.directory), instant, 0, namespacepb.AccessRead)
 	if err == nil {
-		result.ExamplePath = first.path
+		result.ExamplePath = first.path.String()
 	}
 	return result
 }
@@ -92,13 +92,14 @@ func (t *treeRestore) listPredecessorRemovals(
 	if len(removals) == 0 {
 		return nil, nil
 	}
-	isPresent := make(map[string]bool)
-	err := t.visitHistories(ctx, root, func(_ ids.Inode, directoryPath string, history directoryHistory) {
+	isPresent := make(map[[sha256.Size]byte]bool)
+	hashPath := func(entryPath *treePath) [sha256.Size]byte { return sha256.Sum256([]byte(entryPath.String())) }
+	err := t.visitHistories(ctx, root, func(_ ids.Inode, directoryPath *treePath, history directoryHistory) {
 		for _, span := range slices.Concat(history.listSpansAt(t.instant), history.openSpans) {
-			isPresent[path.Join(directoryPath, string(span.Name))] = true
+			isPresent[hashPath(directoryPath.joinName(string(span.Name)))] = true
 		}
 	})
-	return slices.DeleteFunc(removals, func(r removal) bool { return isPresent[r.path] }), err
+	return slices.DeleteFunc(removals, func(r removal) bool { return isPresent[hashPath(r.path)] }), err
 }
 
 // listLostEntries returns the removals in a former directory, and the entries that left with its rename.
@@ -111,7 +112,8 @@ func (t *treeRestore) listLostEntries(ctx context.Context, revision Revision) ([
 	history, err := t.client.readDirectoryHistory(ctx, entryName{directory: directory})
 	for _, span := range history.listSpansAt(revision.end.GetPrevious()) {
 		removals = append(removals, removal{
-			directory: directory, path: string(span.Name), start: span.GetStart(), end: revision.end, isRename: true,
+			directory: directory, path: newTreePath(string(span.Name)),
+			start: span.GetStart(), end: revision.end, isRename: true,
 		})
 	}
 	return removals, err

@@ -112,7 +112,7 @@ func (c *Client) openState(
 	}
 	file.lockWaitCtx, file.endLockWaits = context.WithCancel(ctx)
 	if state.IsDirectory() {
-		file.directory = &directoryReader{client: c, path: path, directory: file.inode}
+		file.directory = &directoryReader{client: c, path: newTreePath(path), directory: file.inode}
 	}
 	return file, nil
 }

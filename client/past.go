@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -70,11 +69,11 @@ func (c *Client) readNameHistory(ctx context.Context, name entryName) (directory
 // visitHistories calls visit, one call at a time, for root and each directory that is, or was deleted, below
 // it. It skips those that have expired or that the user cannot list. directoryPath is relative to root.
 func (w *treeWalk) visitHistories(
-	ctx context.Context, root ids.Inode, visit func(_ ids.Inode, directoryPath string, _ directoryHistory),
+	ctx context.Context, root ids.Inode, visit func(_ ids.Inode, directoryPath *treePath, _ directoryHistory),
 ) error {
 	var mutex sync.Mutex
-	var visitDirectory func(context.Context, ids.Inode, string) error
-	visitDirectory = func(ctx context.Context, directory ids.Inode, directoryPath string) error {
+	var visitDirectory func(context.Context, ids.Inode, *treePath) error
+	visitDirectory = func(ctx context.Context, directory ids.Inode, directoryPath *treePath) error {
 		history, err := w.client.readDirectoryHistory(ctx, entryName{directory: directory})
 		if directory != root && (errors.Is(err, ErrHistoryIncomplete) || errors.Is(err, syscall.EACCES)) {
 			return nil // The restore reports this directory if it needs it.
@@ -90,14 +89,14 @@ func (w *treeWalk) visitHistories(
 		return w.pool.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
 			for _, span := range history.listSpans() {
 				if span.Entry.IsDirectory() && span.Cause != namespacepb.EndCause_END_CAUSE_RENAMED {
-					childPath := path.Join(directoryPath, string(span.Name))
+					childPath := directoryPath.joinName(string(span.Name))
 					group.Go(func() error { return visitDirectory(ctx, ids.Inode(span.Entry.Inode), childPath) })
 				}
 			}
 			return nil
 		})
 	}
-	return visitDirectory(ctx, root, "")
+	return visitDirectory(ctx, root, nil)
 }
 
 // listSpans returns the ended spans, and then the open ones.
@@ -181,7 +180,7 @@ func (p *pastAccessChecker) resolvePastPath(
 		return treeNode{}, err
 	}
 	state, err := p.readPastState(ctx, entry, instant, 0, getCopyAccess(entry.span.Entry))
-	return treeNode{path: path, entry: name, state: state}, err
+	return treeNode{path: newTreePath(path), entry: name, state: state}, err
 }
 
 func (p *pastAccessChecker) lookupPastEntry(

@@ -274,7 +274,7 @@ func (p *pastAccessChecker) checkReachable(ctx context.Context, directory ids.In
 // the value true, and those that only had one that was deleted, with false.
 func (w *treeWalk) listLastNames(ctx context.Context, root ids.Inode) (map[ids.Inode]bool, error) {
 	isLinked := make(map[ids.Inode]bool)
-	err := w.visitHistories(ctx, root, func(_ ids.Inode, _ string, history directoryHistory) {
+	err := w.visitHistories(ctx, root, func(_ ids.Inode, _ *treePath, history directoryHistory) {
 		for _, span := range history.listSpans() {
 			if inode := ids.Inode(span.Entry.Inode); span.Cause != namespacepb.EndCause_END_CAUSE_RENAMED {
 				isLinked[inode] = isLinked[inode] || span.EndNs == 0

@@ -160,7 +160,7 @@ func (p *projectChange) assignTree(ctx context.Context, node treeNode, project u
 			return p.assignTree(ctx, child, project)
 		})
 	}
-	return wrapPathError("quota", node.path, ignoreRemoval(err))
+	return node.path.wrapError("quota", ignoreRemoval(err))
 }
 
 // waitForStagedEntries waits for the creates and renames in directory that were staged

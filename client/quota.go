@@ -94,7 +94,7 @@ func (c *Client) resolveProjectRoot(ctx context.Context, path string) (treeNode,
 	if err == nil && !state.IsDirectory() {
 		err = syscall.ENOTDIR
 	}
-	return treeNode{path: path, state: state}, err
+	return treeNode{path: newTreePath(path), state: state}, err
 }
 
 func isProjectRoot(attributes *namespacepb.Attributes) bool {

@@ -33,7 +33,7 @@ type treeRestore struct {
 		sync.Mutex
 		failures []error
 		// projects maps the source of each new project root to its path.
-		projects map[uint64]string
+		projects map[uint64]*treePath
 	}
 }
 
@@ -58,22 +58,22 @@ func (t *treeRestore) getFailures() error {
 }
 
 // recordCopy notes that source has been restored to path.
-func (t *treeRestore) recordCopy(source treeNode, path string) {
+func (t *treeRestore) recordCopy(source treeNode, path *treePath) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if attributes := source.state.Attributes; isProjectRoot(attributes) && !t.options.DryRun {
 		if t.mu.projects == nil {
-			t.mu.projects = make(map[uint64]string)
+			t.mu.projects = make(map[uint64]*treePath)
 		}
 		t.mu.projects[attributes.Inode] = path
 	}
 	if t.options.ReportPath != nil {
-		t.options.ReportPath(path)
+		t.options.ReportPath(path.String())
 	}
 }
 
 func (t *treeRestore) restorePath(ctx context.Context, source treeNode, destinationPath string) (err error) {
-	destination := treeNode{path: destinationPath}
+	destination := treeNode{path: newTreePath(destinationPath)}
 	destination.state, err = t.client.resolveCurrentState(ctx, destinationPath, noFollowLink)
 	switch {
 	case errors.Is(err, syscall.ENOENT):
@@ -106,11 +106,11 @@ func (t *treeRestore) overwriteFile(ctx context.Context, source, destination tre
 		return err
 	}
 	if destination.state.Attributes.LinkCount > 1 && destination.state.GetInode() != source.state.GetInode() {
-		return t.replaceEntry(ctx, source, destination.path)
+		return t.replaceEntry(ctx, source, destination.path.String())
 	}
-	contents, err := c.openState(ctx, source.path, source.state, os.O_RDONLY, false)
+	contents, err := c.openState(ctx, source.path.String(), source.state, os.O_RDONLY, false)
 	if err != nil {
-		return wrapPathError("restore", source.path, err)
+		return source.path.wrapError("restore", err)
 	}
 	defer contents.Discard()
 	if err := c.restrictReaders(ctx, source.state, destination.state); err != nil {
@@ -137,7 +137,7 @@ func (t *treeRestore) replaceEntry(ctx context.Context, source treeNode, destina
 		return err
 	}
 	return t.buildAndRename(ctx, entry, true, func(temporary entryName) error {
-		return t.createNode(ctx, source, treeNode{path: destinationPath, entry: temporary})
+		return t.createNode(ctx, source, treeNode{path: newTreePath(destinationPath), entry: temporary})
 	})
 }
 
@@ -156,7 +156,7 @@ func (t *treeRestore) restoreMissingPath(ctx context.Context, source treeNode, d
 		return err
 	}
 	if t.options.DryRun {
-		return t.reportPlannedCopy(ctx, source, treeNode{path: destinationPath})
+		return t.reportPlannedCopy(ctx, source, treeNode{path: newTreePath(destinationPath)})
 	}
 	err = t.publishEntry(ctx, top, func(entry entryName) error {
 		for _, name := range slices.Backward(slices.DeleteFunc(names, func(name string) bool { return name == "." })) {
@@ -166,7 +166,7 @@ func (t *treeRestore) restoreMissingPath(ctx context.Context, source treeNode, d
 			}
 			entry = entryName{directory.GetInode(), name}
 		}
-		err := t.createNode(ctx, source, treeNode{path: destinationPath, entry: entry})
+		err := t.createNode(ctx, source, treeNode{path: newTreePath(destinationPath), entry: entry})
 		if err == nil && t.fileCount.Load() == 0 && t.getFailures() != nil {
 			return errNothingRestored
 		}
@@ -193,7 +193,7 @@ func (t *treeRestore) restoreChildren(
 		return err
 	}
 	if err := history.checkComplete(t.instant); err != nil {
-		t.addFailure(source.path, err)
+		t.addFailure(source.path.String(), err)
 	}
 	return t.pool.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
 		for _, span := range t.rejectOldJournals(ctx, history.listSpansAt(t.instant), source, destination) {
@@ -211,7 +211,7 @@ func (t *treeRestore) restoreChildren(
 					errors.Is(err, errDiscardFailed) {
 					return err
 				}
-				t.addFailure(child.path, err)
+				t.addFailure(child.path.String(), err)
 				return nil
 			})
 		}
@@ -282,8 +282,8 @@ func (c *Client) startProject(ctx context.Context, directory treeNode) error {
 // restoreQuotas gives each new project root the last limit of its source.
 func (t *treeRestore) restoreQuotas(ctx context.Context) {
 	for project, path := range t.mu.projects {
-		if err := t.restoreQuota(ctx, project, path); err != nil {
-			t.addFailure(path, fmt.Errorf("set the quota: %w", cmp.Or(errors.Unwrap(err), err)))
+		if err := t.restoreQuota(ctx, project, path.String()); err != nil {
+			t.addFailure(path.String(), fmt.Errorf("set the quota: %w", cmp.Or(errors.Unwrap(err), err)))
 		}
 	}
 }

@@ -34,7 +34,7 @@ func (c *Client) DiskUsage(ctx context.Context, path string) (Usage, error) {
 	counter := &usageCounter{treeWalk: c.newTreeWalk()}
 	counter.mu.linkedInodes = make(map[uint64]struct{})
 	counter.mu.hashPrefixes = make(map[[8]byte]struct{})
-	err = counter.countTree(ctx, treeNode{path: path, state: state})
+	err = counter.countTree(ctx, treeNode{path: newTreePath(path), state: state})
 	return counter.mu.usage, err
 }
 
@@ -62,7 +62,7 @@ func (u *usageCounter) countTree(ctx context.Context, node treeNode) error {
 	if errors.Is(err, syscall.ENOENT) {
 		return nil // Removed during the walk.
 	}
-	return wrapPathError("du", node.path, err)
+	return node.path.wrapError("du", err)
 }
 
 // countInode reports whether the inode had not been counted yet.
