@@ -28,7 +28,6 @@ func TestRoundTrips(t *testing.T) {
 	runCases(t, cluster,
 		testRedundantChownIsPartOfTheSave,
 		testChmodUndoesChangeOfOtherMount,
-		testFstatAfterOpenMakesNoCall,
 		testFstatSeesRenameAndUnlinkAtOnce,
 		testAbsentXattrsNeedOnlyTheLookup,
 		testEarlyReadsAreNeverStale,
@@ -77,22 +76,6 @@ func testChmodUndoesChangeOfOtherMount(t *testing.T, f fixture) {
 	require.NoError(t, os.Chmod(b, 0o777))
 	require.NoError(t, unix.Fchmod(int(file.Fd()), mode))
 	require.Equal(t, mode, statPath(t, b).Mode)
-}
-
-func testFstatAfterOpenMakesNoCall(t *testing.T, f fixture) {
-	writerCallCount, readerCallCount := 0, 0
-	for index := range repetitionCount {
-		a, _ := f.getPaths(strconv.Itoa(index))
-		writer := openFile(t, a, os.O_WRONLY|os.O_CREATE)
-		writerCallCount += f.countMetadataCalls(t, "read", func() { statFile(t, writer) })
-		writeString(t, writer, "content")
-		require.NoError(t, writer.Close())
-		reader := openFile(t, a, os.O_RDONLY)
-		require.Equal(t, "content", readWholeFile(t, reader))
-		readerCallCount += f.countMetadataCalls(t, "read", func() { statFile(t, reader) })
-	}
-	require.Less(t, writerCallCount, repetitionCount)
-	require.Less(t, readerCallCount, repetitionCount)
 }
 
 func testFstatSeesRenameAndUnlinkAtOnce(t *testing.T, f fixture) {

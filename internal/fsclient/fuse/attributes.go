@@ -20,6 +20,8 @@ const (
 	statfsBlockBytes = 4096
 	// freeInodeCount is what statfs reports: inodes have no fixed limit.
 	freeInodeCount = 1 << 40
+
+	lookupAttributeTimeout = 100 * time.Millisecond
 )
 
 // GetAttr serves fstat, stat of a directory, and a read at the end of a file.
@@ -85,21 +87,19 @@ func (n *kernelNode) loadAttributes() *namespacepb.Attributes {
 	return n.inode.file.GetState().Attributes
 }
 
-// getAttributeTimeout lets stat and fstat use the attributes that the LOOKUP of their
-// path walk or open has just returned.
+// getAttributeTimeout lets stat use the attributes that the LOOKUP of its path walk has just returned.
 func getAttributeTimeout(attributes openfile.Attributes) time.Duration {
 	if attributes.IsCacheable {
-		return openfile.MaxAttributeAge - attributes.Age
+		return lookupAttributeTimeout
 	}
 	return 0
 }
 
-// fillAttributeReply completes a GETATTR or SETATTR.
+// fillAttributeReply completes a GETATTR or SETATTR. Its attributes have no timeout, so no later call uses them.
 func (n *kernelNode) fillAttributeReply(thread threadID, attributes openfile.Attributes, out *fuse.AttrOut) {
 	n.inode.mu.Lock()
 	defer n.inode.mu.Unlock()
 	n.recordReply(thread, attributes.Attributes, time.Now())
-	out.SetTimeout(getAttributeTimeout(attributes))
 	fillAttributes(attributes.Attributes, &out.Attr)
 }
 

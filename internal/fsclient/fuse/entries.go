@@ -106,7 +106,6 @@ func (fs *fileSystem) removeEntry(header *fuse.InHeader, name string, isDirector
 	result, err := fs.client.Meta.Remove(ctx, fs.getCaller(header), remove)
 	fs.prepareRemovalRetry(threadID(header.Pid), dentryKey{parent, name}, remove.ExpectedInode, err)
 	if err == nil {
-		fs.recordEntryChange(result.Entry)
 		fs.recordRemovedName(ids.Inode(result.Entry.GetInode()))
 	}
 	return fs.toStatus(err)
@@ -157,8 +156,6 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, input *fuse.RenameIn, sourceName
 	fs.prepareRemovalRetry(threadID(input.Pid), destination, expectedDirectory, err)
 	if err == nil {
 		fs.mirrorRename(source, destination, isExchange)
-		fs.recordEntryChange(result.Entry)
-		fs.recordEntryChange(result.Replaced)
 		if !isExchange {
 			fs.recordRemovedName(ids.Inode(result.Replaced.GetInode()))
 		}
@@ -177,12 +174,4 @@ func (fs *fileSystem) guessSourceEntry(source dentryKey, previous threadState) *
 		return nil
 	}
 	return &namespacepb.Entry{Inode: uint64(n.inode.number), Type: n.inode.fileType}
-}
-
-// recordEntryChange makes the next fstat of an open file read its link count and ctime. The
-// kernel does so only for the node that the path walk found.
-func (fs *fileSystem) recordEntryChange(entry *namespacepb.Entry) {
-	if file := fs.files.FindFile(ids.Inode(entry.GetInode())); file != nil {
-		file.ExpireAttributes()
-	}
 }

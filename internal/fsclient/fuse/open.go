@@ -188,6 +188,7 @@ func (fs *fileSystem) openNode(
 		return fs.toStatus(err)
 	}
 	h.RegisterReader(ctx)
+	fs.helpers.StartFirstChild() // An appender on another mount waits only briefly for this mount's readers.
 	// No handle gets FOPEN_NOFLUSH: the close of any descriptor ends its process's fcntl locks.
 	if h.UsesDirectIO() {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO

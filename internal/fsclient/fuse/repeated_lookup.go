@@ -69,7 +69,6 @@ func (fs *fileSystem) keepsDirectory(at dentryKey, read nameRead) bool {
 // recordFileRead records the result of read after the LOOKUP has selected n, the node of a regular file, for
 // it.
 func (fs *fileSystem) recordFileRead(thread threadID, n *kernelNode, read nameRead) {
-	n.inode.file.RecordLookup(read.startTime)
 	if read.isReusable && thread != 0 {
 		// The selection may have waited for a save, of which the mount keeps no record once the kernel forgets n.
 		tracked := fs.threads.get(thread)

@@ -39,8 +39,6 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fus
 	// The new size would make the kernel cut their pages (F1).
 	attributes, err := n.getSettledAttributes(ctx)
 	if err == nil {
-		// The kernel stores this reply even if a notification of a newer size has overtaken it.
-		attributes.IsCacheable = attributes.IsCacheable && n.view == nil
 		n.fillAttributeReply(threadID(input.Pid), attributes, out)
 	}
 	return fs.toStatus(err)

@@ -3,22 +3,17 @@ package openfile
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
-// MaxAttributeAge is the longest that fstat lags behind another client.
-const MaxAttributeAge = 100 * time.Millisecond
-
 // Attributes are an inode's newest attributes, with the size and times of particular bytes.
 type Attributes struct {
 	*namespacepb.Attributes
-	// IsCacheable is set if the caller may use the attributes until Age reaches MaxAttributeAge. Age is the
-	// time since they were read.
+	// IsCacheable is set if no handle could use the attributes, so that the kernel may keep them for the stat whose
+	// lookup they answer.
 	IsCacheable bool
-	Age         time.Duration
 }
 
 // mergeAttributes returns a copy of newest that describes the bytes of older.
@@ -94,7 +89,7 @@ func (v *View) findLargestCopyLocked() *workingCopy {
 func (v *View) getContentAttributesLocked() Attributes {
 	current := v.getCurrentContentLocked()
 	attributes := Attributes{Attributes: current.attributes}
-	attributes.IsCacheable = v.content.preview == nil && v.writerCount == 0 && v.kind != UpdateView
+	attributes.IsCacheable = v.content.preview == nil && len(v.handles) == 0 && v.kind == SharedView
 	if !current.equals(v.content) {
 		attributes.Attributes = mergeAttributes(v.file.newest.Attributes, v.content.attributes)
 		if v.isDisplacedLocked() { // A follower that polls with fstat then reads, and gets the error.
@@ -146,8 +141,7 @@ func (v *View) statContent(ctx context.Context) (attributes Attributes, err erro
 	if v.file.table.cache == nil {
 		return Attributes{Attributes: evaluate(v.file, func() content { return v.content }).attributes}, nil
 	}
-	age, err := v.file.refreshUnlessRecent(ctx)
-	if err != nil {
+	if err := v.file.Refresh(ctx); err != nil {
 		return Attributes{}, err
 	}
 	err = v.changeContent(ctx, func() error {
@@ -155,27 +149,7 @@ func (v *View) statContent(ctx context.Context) (attributes Attributes, err erro
 		attributes = v.getContentAttributesLocked()
 		return err
 	})
-	attributes.Age = age
 	return attributes, err
-}
-
-// RecordLookup notes that the file has observed the result of a lookup that began at startTime.
-func (f *File) RecordLookup(startTime time.Time) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.lookupTime = startTime
-}
-
-// refreshUnlessRecent is Refresh unless the last lookup, whose age it then returns, is within
-// MaxAttributeAge. The kernel asks again after every READ, because it expects a new atime.
-func (f *File) refreshUnlessRecent(ctx context.Context) (age time.Duration, err error) {
-	f.mu.Lock()
-	age, isValid := time.Since(f.lookupTime), f.lookupTime.After(f.expiryTime)
-	f.mu.Unlock()
-	if isValid && age < MaxAttributeAge {
-		return age, nil
-	}
-	return 0, f.Refresh(ctx)
 }
 
 // Stat returns the current attributes of the bytes that the handle sees. Unless the handle
@@ -240,23 +214,14 @@ func (h *Handle) stat(ctx context.Context, reportsTimes bool) (Attributes, error
 	if err := h.refreshSharedReader(ctx); err != nil {
 		return Attributes{}, err
 	}
-	needsRefresh := evaluate(f, func() bool {
-		isOld := time.Since(w.refreshTime) >= MaxAttributeAge
-		if isOld {
-			w.refreshTime = time.Now()
-		}
-		return isOld
-	})
-	// moveForRead refreshes an unused copy itself.
-	if needsRefresh && w.writer.GetStatus().Used {
+	// moveForRead refreshes an unused copy itself. No other client can change the size of a used one.
+	if reportsTimes && w.writer.GetStatus().Used && !h.isSharedReader() {
 		if err := f.Refresh(ctx); err != nil {
 			return Attributes{}, err
 		}
 	}
 	if w.mayMove() {
-		// stdio, Python and cp call fstat on each file that they create, before the first write.
-		checksRemote := needsRefresh || !reportsTimes || !w.skipsRemoteCheck
-		if err := w.runExclusively(ctx, func() error { return w.moveForRead(ctx, 0, checksRemote) }); err != nil {
+		if err := w.runExclusively(ctx, func() error { return w.moveForRead(ctx, 0) }); err != nil {
 			return Attributes{}, err
 		}
 		if evaluate(f, func() bool { return h.view.cache.staleCopyOffset != nil }) {
@@ -277,19 +242,4 @@ func (h *Handle) getCopyAttributesLocked(w *workingCopy) Attributes {
 		w = previewed
 	}
 	return Attributes{Attributes: w.getAttributesLocked()}
-}
-
-// ExpireAttributes makes the next fstat of every handle read the inode, which has gained or lost a name.
-func (f *File) ExpireAttributes() {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.expiryTime = time.Now()
-	for _, w := range f.copies {
-		w.refreshTime = time.Time{}
-	}
-	for _, v := range f.views {
-		if v.hasReadersLocked() {
-			v.invalidateAttributes()
-		}
-	}
 }

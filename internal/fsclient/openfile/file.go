@@ -45,8 +45,6 @@ type File struct {
 	observeTime time.Time
 	// replaceTime is when newest last changed.
 	replaceTime time.Time
-	// newest has all changes from before lookupTime, which is valid only if it is after expiryTime.
-	lookupTime, expiryTime time.Time
 	// isPolling is set while startGrowthPollLocked has a poll in flight.
 	isPolling bool
 	// isReaderLeaseRefused is set if a shard has answered acquireReaderLease without a lease.

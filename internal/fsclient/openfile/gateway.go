@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 )
@@ -144,7 +145,7 @@ func (h *Handle) refreshSharedReader(ctx context.Context) error {
 	if !h.isSharedReader() {
 		return nil
 	}
-	if _, err := h.file.refreshUnlessRecent(ctx); err != nil {
+	if err := h.file.Refresh(ctx); err != nil {
 		return err
 	}
 	return h.file.advanceReaders(ctx)
@@ -188,4 +189,47 @@ func (w *workingCopy) markSharedGrowthLocked(editedView *View) {
 			h.view.markGrownLocked(w)
 		}
 	}
+}
+
+// listUnlockedSharersLocked returns the handles of a gateway that must keep their version if the shard merges a save
+// of w with those of other clients.
+func (w *workingCopy) listUnlockedSharersLocked() []*Handle {
+	if !w.file.table.isGateway {
+		return nil
+	}
+	var lockedHandles []*Handle
+	for _, held := range w.file.locks {
+		lockedHandles = append(lockedHandles, held.handles...)
+	}
+	return slices.DeleteFunc(slices.Clone(w.file.handles), func(h *Handle) bool {
+		return h.copy != w || slices.Contains(lockedHandles, h) || h.IsWritable() && !w.hasLockLocked()
+	})
+}
+
+// prepareGroupSplit precedes a save of w with options. finishLocked must follow recordSaveLocked or the
+// failure. After a merge, it gives the handles without locks a working copy of the previous version.
+func (w *workingCopy) prepareGroupSplit(
+	ctx context.Context, options filedata.SaveOptions,
+) (finishLocked func(*filedata.SaveResult), _ error) {
+	f := w.file
+	f.mu.Lock()
+	base, needsCopy := w.base, options.LockedRanges != nil && len(w.listUnlockedSharersLocked()) > 0
+	f.mu.Unlock()
+	if !needsCopy {
+		return func(*filedata.SaveResult) {}, nil
+	}
+	writer, err := f.table.client.Files.OpenWriter(ctx, toVersion(base))
+	if err != nil {
+		return nil, err
+	}
+	return func(saved *filedata.SaveResult) {
+		if saved == nil || saved.ParentID == base.Version.GetNumber() {
+			writer.Close()
+			return
+		}
+		previous, handles := f.insertCopyLocked(writer, base, preparedOpen{}), w.listUnlockedSharersLocked()
+		defer previous.releaseLocked()
+		writer.MarkUsed()
+		w.replaceLocked(previous, func(h *Handle) bool { return slices.Contains(handles, h) })
+	}, nil
 }

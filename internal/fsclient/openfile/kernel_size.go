@@ -183,15 +183,16 @@ func (v *View) synchronizeGrowth(ctx context.Context) {
 }
 
 // LowerKernelSize must follow a call that has moved the handle to a shorter version, and that has locked no page.
-func (h *Handle) LowerKernelSize(ctx context.Context) error {
-	v := h.view
+func (h *Handle) LowerKernelSize(ctx context.Context) error { return h.view.lowerToCopySize(ctx) }
+
+func (v *View) lowerToCopySize(ctx context.Context) error {
 	getSizeLocked := func() int64 {
 		if v.writerCount == 0 || v.hasReadersLocked() {
 			return math.MaxInt64
 		}
 		return int64(v.getAttributesLocked().Size)
 	}
-	if h.file.table.cache == nil || evaluate(h.file, func() bool { return v.cache.maxSize <= getSizeLocked() }) {
+	if v.file.table.cache == nil || evaluate(v.file, func() bool { return v.cache.maxSize <= getSizeLocked() }) {
 		return nil
 	}
 	if err := v.contentMu.lock(ctx); err != nil {

@@ -244,7 +244,7 @@ func (h *Handle) joinMappingLocked() {
 // prepareMapping runs before an open, and reports whether its view counts as mapped from the start.
 func (v *View) prepareMapping(ctx context.Context, request OpenRequest) bool {
 	f := v.file
-	if f.table.cache == nil || !canJoinMapping(request.Flags) {
+	if f.table.cache == nil || f.table.isGateway || !canJoinMapping(request.Flags) {
 		return false
 	}
 	f.waitForAssumedMappings()

@@ -247,6 +247,9 @@ func (v *View) attachReaderLocked(ctx context.Context, h *Handle, request OpenRe
 	// A writer on the same view changes the kernel's size, on which only cached reads depend.
 	h.isReader, h.usesDirectIO = true, v.writerCount > 0
 	v.cache.hasContentPages = true
+	if len(v.handles) == 0 {
+		v.invalidateAttributes() // Those of the lookup must not answer a later fstat or read.
+	}
 	if v.kind == UpdateView && v.writerCount == 0 {
 		v.kind = PrivateView
 	}

@@ -273,6 +273,7 @@ func (v *View) synchronize(ctx context.Context) {
 	}
 	if state.staleCopyOffset != nil {
 		cache.InvalidatePages(v.ID, *state.staleCopyOffset, 0)
+		_ = v.lowerToCopySize(ctx) // After a failure, the next open, lock or SEEK_END repeats it.
 		// The pages have stayed marked as stale until now, so that a concurrent caller does not return while
 		// stale pages exist.
 		f.mu.Lock()

@@ -201,6 +201,10 @@ func (w *workingCopy) commit(ctx context.Context, options filedata.SaveOptions) 
 			}
 		}
 	}
+	splitGroupLocked, err := w.prepareGroupSplit(ctx, options)
+	if err != nil {
+		return err
+	}
 	f.mu.Lock()
 	options.Session = w.lockSession
 	w.describeAttributesLocked(&options)
@@ -214,6 +218,7 @@ func (w *workingCopy) commit(ctx context.Context, options filedata.SaveOptions) 
 	defer f.mu.Unlock()
 	w.isCommitting = false
 	f.recordFailedSaveLocked(err, w.status.Base.ID, w.footprint)
+	defer splitGroupLocked(saved)
 	switch {
 	case err == nil:
 		w.recordSaveLocked(saved, options.UnsavedTailBytes)

@@ -47,8 +47,6 @@ type workingCopy struct {
 	partialAppend *partialAppend
 	// dirtyTime is when the oldest unsaved change was made, or last examined as a log.
 	dirtyTime time.Time
-	// refreshTime is when fstat last read the inode from its shard.
-	refreshTime time.Time
 	// lockSession is the session in which the copy's handles hold locks, or 0.
 	lockSession ids.SessionID
 	// isOnlyTruncated is set while the only change is the O_TRUNC of the open.
@@ -70,6 +68,11 @@ func (f *File) addCopyLocked(ctx context.Context, request preparedOpen) (*workin
 	if err != nil {
 		return nil, err
 	}
+	return f.insertCopyLocked(writer, base, request), nil
+}
+
+// insertCopyLocked returns a reference to a new copy that owns writer, a clean copy of base.
+func (f *File) insertCopyLocked(writer *filedata.Writer, base metaclient.State, request preparedOpen) *workingCopy {
 	w := &workingCopy{
 		file:   f,
 		writer: writer,
@@ -81,11 +84,10 @@ func (f *File) addCopyLocked(ctx context.Context, request preparedOpen) (*workin
 		status:         writer.GetStatus(),
 		base:           base,
 		handOff:        handOffState{sources: request.handOffs},
-		refreshTime:    time.Now(),
 	}
 	w.handOff.recordEdit(request.Thread)
 	f.copies = append(f.copies, w)
-	return w, nil
+	return w
 }
 
 // retainLocked adds a reference to w, which may be nil.
@@ -156,11 +158,11 @@ func (w *workingCopy) mayMove() bool {
 }
 
 // moveForRead moves w to the version that a read at offset must see. The caller holds w.mu.
-func (w *workingCopy) moveForRead(ctx context.Context, offset int64, checksRemote bool) error {
+func (w *workingCopy) moveForRead(ctx context.Context, offset int64) error {
 	if err := w.adoptRecipientVersion(ctx, offset == 0); err != nil {
 		return err
 	}
-	return w.followNewestVersion(ctx, checksRemote)
+	return w.followNewestVersion(ctx, true)
 }
 
 // prepareRead is moveForRead that also fixes the version, so that concurrent first reads see the same one.
@@ -169,7 +171,7 @@ func (w *workingCopy) prepareRead(ctx context.Context, offset int64) error {
 		return nil
 	}
 	return w.runExclusively(ctx, func() error {
-		err := w.file.retryDuringOutage(ctx, func() error { return w.moveForRead(ctx, offset, true) })
+		err := w.file.retryDuringOutage(ctx, func() error { return w.moveForRead(ctx, offset) })
 		if err == nil {
 			w.writer.MarkUsed()
 		}

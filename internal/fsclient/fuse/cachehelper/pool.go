@@ -30,7 +30,8 @@ type Pool[State any] struct {
 	slots map[bool]chan struct{}
 	idle  chan *child[State]
 	// children maps a process id to its *child until that has exited.
-	children sync.Map
+	children   sync.Map
+	firstStart sync.Once
 }
 
 type child[State any] struct {
@@ -51,6 +52,17 @@ func NewPool[State any]() *Pool[State] {
 		},
 		idle: make(chan *child[State], 2*maxCallCount),
 	}
+}
+
+// StartFirstChild spares the first call the start of a process, in the background. That call reports any error.
+func (p *Pool[State]) StartFirstChild() {
+	p.firstStart.Do(func() {
+		go func() {
+			if c, _, err := p.acquireChild(); err == nil {
+				p.releaseChild(c)
+			}
+		}()
+	})
 }
 
 // FindCall reports whether processID is a child, and returns the state of its call in progress, or nil.
@@ -129,12 +141,12 @@ func (p *Pool[State]) releaseChild(c *child[State]) {
 	}
 }
 
-// StopIdleChildren ends the children that have had no call for a while, or with isFinal all that have none.
+// StopIdleChildren ends the children that have long had no call, except one. With isFinal it ends all idle ones.
 func (p *Pool[State]) StopIdleChildren(isFinal bool) {
 	for range len(p.idle) {
 		select {
 		case c := <-p.idle:
-			if isFinal || time.Since(c.idleTime) > idleTimeout {
+			if isFinal || time.Since(c.idleTime) > idleTimeout && len(p.idle) > 0 {
 				c.input.Close()
 			} else {
 				p.releaseChild(c)
