@@ -64,18 +64,22 @@ var rangeReaders = map[string]func(descriptor int, buffer []byte, offset int64) 
 	},
 }
 
-// followAppends requires that each of rangeReaders gets exactly the bytes that are appended meanwhile.
-func followAppends(t *testing.T, readerPath, writerPath string, writerFlags int, readerNames ...string) {
-	writer := openFile(t, writerPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND|writerFlags)
+// countWrongReads appends to a file while the named rangeReaders follow it, and requires that they reach its end.
+func countWrongReads(t *testing.T, readerPath, writerPath string, writerFlags int, readerNames ...string) int64 {
+	appendToFile(t, writerPath, "")
 	offsets := make([]atomic.Int64, len(readerNames))
 	var hasFailed atomic.Bool
+	var wrongCount atomic.Int64
 	for index, name := range readerNames {
 		reader, buffer, offset := openFile(t, readerPath, os.O_RDONLY), make([]byte, 64*kibibyte), &offsets[index]
 		repeatInBackground(t, func() error {
 			count, err := rangeReaders[name](int(reader.Fd()), buffer, offset.Load())
-			if err != nil || bytes.Count(buffer[:count], []byte("x")) != count {
+			if err != nil {
 				hasFailed.Store(true)
-				return fmt.Errorf("%s at offset %d: %w", name, offset.Load(), cmp.Or(err, errors.New("wrong bytes")))
+				return fmt.Errorf("%s at offset %d: %w", name, offset.Load(), err)
+			}
+			if bytes.Count(buffer[:count], []byte("x")) != count {
+				wrongCount.Add(1)
 			}
 			if offset.Add(int64(count)); count == 0 {
 				time.Sleep(time.Millisecond)
@@ -83,6 +87,7 @@ func followAppends(t *testing.T, readerPath, writerPath string, writerFlags int,
 			return nil
 		})
 	}
+	writer := openFile(t, writerPath, os.O_WRONLY|os.O_APPEND|writerFlags)
 	size, record := int64(0), strings.Repeat("x", 1000)
 	for deadline := time.Now().Add(2 * raceDuration); time.Now().Before(deadline); size += int64(len(record)) {
 		writeString(t, writer, record)
@@ -91,11 +96,12 @@ func followAppends(t *testing.T, readerPath, writerPath string, writerFlags int,
 		waitUntil(t, name+" is at the end", func() bool { return offsets[index].Load() == size || hasFailed.Load() })
 	}
 	t.Logf("%d appends", size/int64(len(record)))
+	return wrongCount.Load()
 }
 
 func testFollowersOfALocalAppender(t *testing.T, f fixture) {
 	a, _ := f.getPaths("log")
-	followAppends(t, a, a, 0, "read", "read", "read after fchmod", "sendfile", "mapping")
+	require.Zero(t, countWrongReads(t, a, a, 0, "read", "read", "read after fchmod", "sendfile", "mapping"))
 }
 
 func requireAppendIsVisible(t *testing.T, reader *os.File, writerPath string) {
@@ -164,7 +170,7 @@ func TestGrowthOnAReadOnlyMount(t *testing.T) {
 	require.NoError(t, unix.Mount("", f.Mounts[0], "", unix.MS_REMOUNT|unix.MS_RDONLY, ""))
 	t.Run("Followers", func(t *testing.T) {
 		a, b := f.getPaths("log")
-		followAppends(t, a, b, os.O_SYNC, "read", "sendfile")
+		require.Zero(t, countWrongReads(t, a, b, os.O_SYNC, "read", "sendfile"))
 	})
 	t.Run("MappedLastPage", func(t *testing.T) {
 		a, b := f.getPaths("mapped")

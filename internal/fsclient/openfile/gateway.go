@@ -184,6 +184,9 @@ func (f *File) advanceReaders(ctx context.Context) (firstErr error) {
 // the other views of w too, because copies stop at it and the offset after an append derives from it.
 func (w *workingCopy) markSharedGrowthLocked(editedView *View) {
 	editedView.recordKernelSizeLocked(w.status.Size)
+	if mapped := editedView.mapping.copy; mapped != nil && mapped.status.Size < w.status.Size {
+		editedView.markGrownLocked(w) // The padding of the mapped copy's last page must not become readable.
+	}
 	for _, h := range w.file.handles {
 		if h.copy == w && h.view != editedView {
 			h.view.markGrownLocked(w)

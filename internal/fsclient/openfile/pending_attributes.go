@@ -114,7 +114,7 @@ func (w *workingCopy) getAttributesLocked() *namespacepb.Attributes {
 
 // describeAttributesLocked sets the fields of options that concern attributes.
 func (w *workingCopy) describeAttributesLocked(options *filedata.SaveOptions) {
-	wasRead := w.pending.wasBaseRead || w.file.wasReadSinceLocked(w.status.ModifyTime)
+	wasRead := w.pending.wasBaseRead || w.wasReadSinceLocked(w.status.ModifyTime)
 	mtime := chooseModifyTime(w.pending, w.status, w.file.table.client.Clock.Now(), wasRead)
 	options.IsMtimeTentative = mtime != nil && w.pending.mtime == nil
 	options.Changes = &namespacepb.AttributeChanges{AtimeNs: w.pending.atime, MtimeNs: mtime, MtimeNow: mtime == nil}

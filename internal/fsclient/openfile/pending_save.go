@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
@@ -19,12 +20,15 @@ import (
 // of LOCK_CLASS_MAPPING, for which a lookup waits as long as a request that the kernel has queued may need.
 
 const (
-	// pendingSaveTimeout bounds the wait of a writeback for the lock, and of a lookup for its end.
-	// The holder may be dead, or be writing back a mapping that stays in use.
+	// pendingSaveTimeout bounds the wait of a writeback for the lock, and of a lookup for the start of the save.
+	// The holder may be writing back a mapping that stays in use.
 	pendingSaveTimeout      = 5 * time.Second
 	pendingSavePollInterval = 5 * time.Millisecond
 	// pendingSaveLongPoll is how long one call of a lookup waits on the shard.
 	pendingSaveLongPoll = time.Second
+	// A Close whose save is still running after pendingSaveLongPoll also locks closingSaveByte, for which a lookup
+	// waits without a timeout. The other locks cover only byte 0.
+	closingSaveByte = 1
 )
 
 // saveLock is a lock of LOCK_CLASS_SAVE that this client holds or is taking.
@@ -45,10 +49,8 @@ func (v *View) beginWriteback(ctx context.Context) (end func()) {
 			return nil
 		}
 		if f.saveLock == nil {
-			f.saveLock = &saveLock{ready: f.holdLock(ctx, namespacepb.LockClass_LOCK_CLASS_SAVE, func() {
-				for !evaluate(f, f.expireSaveLockLocked) {
-					time.Sleep(pendingSavePollInterval)
-				}
+			f.saveLock = &saveLock{ready: f.holdLock(ctx, namespacepb.LockClass_LOCK_CLASS_SAVE, 0, func() {
+				f.waitForSaveLockExpiry(ctx)
 				v.announceMapping(func() bool { return v.mapping.copy.status.Dirty })
 			})}
 		}
@@ -67,15 +69,36 @@ func (v *View) beginWriteback(ctx context.Context) (end func()) {
 	}
 }
 
-// holdLock takes a shared lock of class in the background, and releases it when waitForEnd returns. ready is
-// closed when the lock call has returned, or after pendingSaveTimeout.
-func (f *File) holdLock(ctx context.Context, class namespacepb.LockClass, waitForEnd func()) (ready <-chan struct{}) {
+// waitForSaveLockExpiry returns once it has cleared f.saveLock.
+func (f *File) waitForSaveLockExpiry(ctx context.Context) {
+	end := make(chan struct{})
+	defer close(end)
+	announceClose := sync.OnceFunc(func() {
+		f.holdLock(ctx, namespacepb.LockClass_LOCK_CLASS_SAVE, closingSaveByte, func() { <-end })
+	})
+	isClosing := func(h *Handle) bool { return h.isClosing.Load() && h.view.mapping.copy != nil }
+	for idleTime := time.Now(); !evaluate(f, f.expireSaveLockLocked); time.Sleep(pendingSavePollInterval) {
+		if !evaluate(f, func() bool { return slices.ContainsFunc(f.handles, isClosing) }) {
+			idleTime = time.Now()
+		} else if time.Since(idleTime) > pendingSaveLongPoll {
+			announceClose()
+		}
+	}
+}
+
+// holdLock takes a shared lock of class up to lastByte in the background, and releases it when waitForEnd returns.
+// ready is closed when the lock call has returned, or after pendingSaveTimeout.
+func (f *File) holdLock(
+	ctx context.Context, class namespacepb.LockClass, lastByte uint64, waitForEnd func(),
+) (ready <-chan struct{}) {
 	ctx = context.WithoutCancel(ctx)
 	timeoutCtx, markReady := context.WithTimeout(ctx, pendingSaveTimeout)
 	go func() {
 		// Each lock has its own owner, because its unlock may overlap the next lock call.
 		owner, meta := lockOwner{class: class, id: rand.Uint64()}, f.table.client.Meta
-		result, err := meta.SetLock(ctx, f.number, owner.newLock(namespacepb.LockType_LOCK_TYPE_SHARED))
+		lock := owner.newLock(namespacepb.LockType_LOCK_TYPE_SHARED)
+		lock.End = lastByte
+		result, err := meta.SetLock(ctx, f.number, lock)
 		if err != nil {
 			f.table.logger.Warn("other mounts will not wait for the save of a mapping", "inode", f.number, "error", err)
 		} else if result.State.GetVersion().GetNumber() > evaluate(f, f.getNewestIDLocked) {
@@ -101,7 +124,7 @@ func (v *View) announceMapping(isNeededLocked func() bool) {
 	held := evaluate(f, func() *mappingLock {
 		if v.mapping.lock == nil && v.mapping.copy != nil && f.role == roleNone && isNeededLocked() {
 			end := make(chan struct{})
-			ready := f.holdLock(context.Background(), namespacepb.LockClass_LOCK_CLASS_MAPPING, func() { <-end })
+			ready := f.holdLock(context.Background(), namespacepb.LockClass_LOCK_CLASS_MAPPING, 0, func() { <-end })
 			v.mapping.lock = &mappingLock{ready: ready, end: end}
 		}
 		return v.mapping.lock
@@ -185,7 +208,10 @@ func (f *File) waitForPendingSave(ctx context.Context) error {
 	}
 	probe := namespacepb.NewLockProbe(namespacepb.LockClass_LOCK_CLASS_SAVE)
 	deadline := time.Now().Add(pendingSaveTimeout)
-	for isHeld := true; isHeld && time.Now().Before(deadline); {
+	for isHeld := true; isHeld; {
+		if time.Now().After(deadline) {
+			probe.Start, probe.End = closingSaveByte, closingSaveByte
+		}
 		conflict, err := f.table.client.Meta.GetLastingConflict(ctx, f.number, probe, pendingSaveLongPoll)
 		if err != nil {
 			return err

@@ -3,6 +3,7 @@ package openfile
 import (
 	"context"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
@@ -22,10 +23,10 @@ const (
 	readerLeaseMargin = 2 * maintenanceInterval
 )
 
-// RegisterReader must follow each Open in a mount. It does nothing for a writable handle.
+// RegisterReader must follow each Open in a mount. It does nothing for a handle that cannot read saved bytes.
 func (h *Handle) RegisterReader(ctx context.Context) {
 	f, meta := h.file, h.file.table.client.Meta
-	if !h.isReader && !h.isSharedReader() {
+	if h.IsWritable() && (!h.isReadable() || h.isCreator || h.flags&syscall.O_TRUNC != 0) {
 		return
 	}
 	f.mu.Lock()
@@ -46,18 +47,21 @@ func (h *Handle) unregisterReaderLocked() {
 	}
 	f, now := h.file, h.file.table.client.Clock.Now()
 	f.table.client.Meta.RemoveReader(f.number, now)
-	if h.readsSavedVersionLocked() {
+	if h.readsSavedVersionLocked() && (h.isReader || !h.copy.status.Dirty) {
 		f.savedReadTimeNs = now
 	}
 }
 
 func (h *Handle) readsSavedVersionLocked() bool {
-	return h.isRegisteredReader && h.view.content.preview == nil
+	return h.isRegisteredReader && (!h.isReader || h.view.content.preview == nil)
 }
 
-// wasReadSinceLocked reports whether a reader on this mount could miss unsaved bytes after the cluster time timeNs.
-func (f *File) wasReadSinceLocked(timeNs int64) bool {
-	return f.savedReadTimeNs > timeNs || slices.ContainsFunc(f.handles, (*Handle).readsSavedVersionLocked)
+// wasReadSinceLocked reports whether a reader on this mount could miss the unsaved bytes of w after the cluster time
+// timeNs.
+func (w *workingCopy) wasReadSinceLocked(timeNs int64) bool {
+	return w.file.savedReadTimeNs > timeNs || slices.ContainsFunc(w.file.handles, func(h *Handle) bool {
+		return h.readsSavedVersionLocked() && h.copy != w && h.view.mapping.copy != w
+	})
 }
 
 func (f *File) observeGrowth(ctx context.Context, state metaclient.State) {
@@ -87,7 +91,7 @@ func choosePollInterval(age time.Duration) time.Duration {
 // startGrowthPollLocked retains the lease of a file with readers, and reads its state if the lease is lost or
 // a poll is due.
 func (f *File) startGrowthPollLocked(ctx context.Context, now time.Time) {
-	if !f.hasReadersLocked() && !slices.ContainsFunc(f.handles, (*Handle).isSharedReader) {
+	if !slices.ContainsFunc(f.handles, func(h *Handle) bool { return h.isRegisteredReader }) {
 		return
 	}
 	isLost := f.table.client.Meta.NeedsReaderLease(f.number, readerLeaseMargin)

@@ -1,0 +1,25 @@
+# An open after `munmap` missed a slow save
+
+Found by an independent model that compared the manual and this journal with the promises.
+
+## Symptom
+
+A program wrote a mapping after `close`, and unmapped it. If the save took over 5 s, an open on another mount got the previous
+version.
+
+## Cause
+
+The lookup could not tell a running save from the writeback of a mapping that stays in use, so its wait had a timeout.
+
+## Fix
+
+A save that runs for over 1 s takes a second lock, for which lookups wait until it or its session ends.
+
+## What remains
+
+`fuse_vma_close` sends only WRITE requests, and `fuse_file_put` does not wait for RELEASE. If that reaches the mount over 250 ms
+late, the mapping looks as if it were in use, and the open gets the previous version. `msync` avoids it.
+
+## Test
+
+`TestSavesThatReadersMustNotice/OpenDuringDelayedSaveOfAMapping`.

@@ -1,0 +1,21 @@
+# Opens that share a kernel inode saw each other's pages and size
+
+Found by the model that fixed the kernel's sizes, from the manual's caveats and a tester's lead.
+
+## Fixed
+
+A read-write open of a mapped file read zeros beyond its end, after an open with a private working copy had written further on.
+The kernel raises the shared size at that write. The mount now drops the mapped copy's last page, so that the read is short. A
+concurrent `fstat` can still make the kernel ignore the short read.
+
+## Not fixed
+
+- A reader of a bind-mounted file sees the stores to a writer's mapping. Such an open makes no lookup, so it cannot get its own
+  inode, and neither `mmap` nor a store to a cached page sends a request. Refusing every read-write open beside a reader would
+  break more programs.
+- `sendfile` and `splice` from a descriptor with unsaved writes return the bytes of another open's mapping. They too send no
+  request for a cached page.
+
+## Test
+
+`TestOpensThatShareAKernelInode`.

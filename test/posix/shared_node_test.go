@@ -1,0 +1,144 @@
+package posix
+
+import (
+	"errors"
+	"io"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
+	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
+)
+
+// The kernel has one page cache and one size for the opens of a bind-mounted file, and for read-write opens.
+func TestOpensThatShareAKernelInode(t *testing.T) {
+	t.Parallel()
+	runCases(t, startCluster(t),
+		testCachedReadEndsAtTheMappedCopy,
+		testFollowersOfABindMountedFile,
+		testBindMountedReaderDuringStores,
+		testStatOfBindMountedFileAfterStatByName,
+		testSendfileOfUnsavedBytesBesideAMapping,
+		testCopyDuringSeekOfAnotherOpen,
+	)
+}
+
+// bindMountFile returns the path of a bind mount of the file source.
+func bindMountFile(t *testing.T, source string) string {
+	target := t.TempDir() + "/file"
+	saveFile(t, target, "")
+	bindMount(t, source, target)
+	return target
+}
+
+func testCachedReadEndsAtTheMappedCopy(t *testing.T, f fixture) {
+	a, _ := f.getPaths("file")
+	saveFile(t, a, shortText)
+	writer := openFile(t, a, os.O_RDWR)
+	writeString(t, writer, "w")
+	require.Equal(t, shortText, string(mapFile(t, openFile(t, a, os.O_RDWR), len(shortText), unix.PROT_READ)))
+	reader := openFile(t, a, os.O_RDWR)
+	writeStringAt(t, writer, "w", mebibyte)
+	requireSameBytes(t, shortText, readWholeFile(t, reader))
+}
+
+func testFollowersOfABindMountedFile(t *testing.T, f fixture) {
+	a, _ := f.getPaths("log")
+	saveFile(t, a, "")
+	bound := bindMountFile(t, a)
+	wrongCount := countWrongReads(t, bound, bound, 0, "read", "read", "sendfile", "sendfile")
+	knownbug.ExpectIntermittentFailure(t, "bind-mounted-file", wrongCount > 0, "a read returned the padding of a page")
+}
+
+func testBindMountedReaderDuringStores(t *testing.T, f fixture) {
+	a, _ := f.getPaths("file")
+	saveFile(t, a, "0000")
+	bound := bindMountFile(t, a)
+	reader := openFile(t, bound, os.O_RDONLY)
+	copy(mapFile(t, openFile(t, bound, os.O_RDWR), 4, unix.PROT_READ|unix.PROT_WRITE), "AA")
+	actual := readWholeFile(t, reader)
+	require.Contains(t, []string{"0000", "AA00"}, actual)
+	knownbug.ExpectFailure(t, "bind-mounted-file", actual == "AA00", "a reader saw a writer's unsaved stores")
+}
+
+func testStatOfBindMountedFileAfterStatByName(t *testing.T, f fixture) {
+	a, b := f.getPaths("file")
+	saveFile(t, a, shortText)
+	bound := bindMountFile(t, a)
+	statPath(t, a)
+	saveFile(t, b, longText)
+	size := int(statPath(t, bound).Size)
+	require.Contains(t, []int{len(shortText), len(longText)}, size)
+	knownbug.ExpectIntermittentFailure(t, "bind-mounted-file", size == len(shortText), "stat missed a save")
+}
+
+func testSendfileOfUnsavedBytesBesideAMapping(t *testing.T, f fixture) {
+	a, _ := f.getPaths("file")
+	saveFile(t, a, "0000")
+	writer := openFile(t, a, os.O_RDWR)
+	writeString(t, writer, "AAAA")
+	require.Equal(t, "0000", string(mapFile(t, openFile(t, a, os.O_RDWR), 4, unix.PROT_READ)))
+	actual := copyCalls["sendfile"](t, writer, 0)
+	require.Contains(t, []string{"0000", "AAAA"}, actual)
+	knownbug.ExpectIntermittentFailure(t, "sendfile-beside-mapping", actual == "0000", "sendfile missed own writes")
+}
+
+func testCopyDuringSeekOfAnotherOpen(t *testing.T, f fixture) {
+	a, _ := f.getPaths("file")
+	saveFile(t, a, shortText)
+	shorter, longer := openWithTwoSizes(t, a)
+	repeatInBackground(t, func() error { _, err := shorter.Seek(0, io.SeekEnd); return err })
+	expected := longText[len(shortText):]
+	actual := expected
+	for deadline := time.Now().Add(raceDuration); actual == expected && time.Now().Before(deadline); {
+		actual = copyCalls["copy_file_range"](t, longer, int64(len(shortText)))
+	}
+	require.Contains(t, []string{expected, ""}, actual)
+	knownbug.ExpectIntermittentFailure(t, "mount-8", actual == "", "a copy ended at the size of another open")
+}
+
+func TestSavesThatReadersMustNotice(t *testing.T) {
+	t.Parallel()
+	runCases(t, startCluster(t), testSaveIsNewerThanOutputOfReadWriteOpen, testOpenDuringDelayedSaveOfAMapping)
+}
+
+func testSaveIsNewerThanOutputOfReadWriteOpen(t *testing.T, f fixture) {
+	for name, readerDirectory := range map[string]string{"SameMount": f.a, "OtherMount": f.b} {
+		a, b := f.getPaths(name)
+		saveFile(t, a, "old")
+		writer := openFile(t, a, os.O_WRONLY)
+		writeString(t, writer, "new")
+		statFile(t, writer)
+		reader := openFile(t, readerDirectory+"/"+name, os.O_RDWR)
+		saveFile(t, b+".output", readWholeFile(t, reader))
+		require.NoError(t, errors.Join(reader.Close(), writer.Close()))
+		input, output := statPath(t, b), statPath(t, b+".output")
+		require.Greater(t, input.Mtim.Nano(), output.Mtim.Nano(), name)
+	}
+}
+
+// munmap does not wait for the save, and a lookup on another mount waits for only 5 s.
+func testOpenDuringDelayedSaveOfAMapping(t *testing.T, f fixture) {
+	a, b := f.getPaths("file")
+	previous, next := makeRandomContent(64*kibibyte), makeRandomContent(64*kibibyte)
+	saveFile(t, a, previous)
+	writer := openFile(t, a, os.O_RDWR)
+	mapping := mapFile(t, writer, len(next), unix.PROT_READ|unix.PROT_WRITE)
+	require.NoError(t, writer.Close())
+	copy(mapping, next)
+	signalStorageNodes := func(signal syscall.Signal) {
+		for _, node := range f.ListNodes(localcluster.RoleStorage) {
+			require.NoError(t, f.SignalNode(node, signal))
+		}
+	}
+	signalStorageNodes(syscall.SIGSTOP)
+	resumption := time.AfterFunc(8*time.Second, func() { signalStorageNodes(syscall.SIGCONT) })
+	defer resumption.Stop()
+	require.NoError(t, unix.Munmap(mapping))
+	requireSameBytes(t, next, loadFile(t, b))
+}
