@@ -13,10 +13,12 @@ Samba takes the size from an `O_PATH` descriptor, and then reopens that descript
 
 ## Fix
 
-On a gateway, the first reopen by `smbd` gets the version that the descriptor last showed. Both steps are within one SMB open, so
-that version is new enough. Other programs may hold such a descriptor for long, and still get the newest version. So does `smbd`
-after a save by the gateway itself, whose handles share their bytes. A limit on the descriptor's age was rejected, because the
-result would depend on a timer.
+On a gateway, a reopen by `smbd` gets the version of that thread's first `fstat`. Both steps are within one SMB open, so that version
+is new enough. Other programs may hold such a descriptor for long, and still get the newest version. So does `smbd` after a save by
+the gateway itself, whose handles share their bytes.
+
+Two earlier attempts took the version of the last `stat`, and of the last `fstat`. That passed only while the kernel cached
+attributes: Samba's permission check makes both calls again, and does not report their size.
 
 ## Test
 

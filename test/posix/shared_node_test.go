@@ -2,8 +2,10 @@ package posix
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
+	"github.com/vulcan-fs/vulcan/internal/testing/testcluster"
 	"github.com/vulcan-fs/vulcan/internal/tools/localcluster"
 )
 
@@ -75,6 +78,31 @@ func testStatOfBindMountedFileAfterStatByName(t *testing.T, f fixture) {
 	size := int(statPath(t, bound).Size)
 	require.Contains(t, []int{len(shortText), len(longText)}, size)
 	knownbug.ExpectIntermittentFailure(t, "bind-mounted-file", size == len(shortText), "stat missed a save")
+}
+
+// The two opens have the same registers and the same path. Only its owner may open a file with O_NOATIME.
+func TestOpenOfBindMountAfterIdenticalRefusedOpen(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, testcluster.Start(t, testcluster.Options{MountCount: 2}))
+	requirePrograms(t, "python3")
+	const program = `
+import ctypes, os, sys
+name, bound, remote, link = map(os.fsencode, sys.argv[1:])
+libc = ctypes.CDLL(None)
+for target, user in [(name, 99)] * 20 + [(bound, 0)]:
+    os.symlink(target, link); libc.setfsuid(user)
+    descriptor = libc.open(link, os.O_RDONLY | os.O_NOATIME, 0)
+    libc.setfsuid(0); os.unlink(link)
+    if user:
+        assert descriptor < 0
+        with open(remote, "w") as file: file.write("new")
+os.write(1, os.read(descriptor, 100))`
+	for index := range 5 {
+		a, b := f.getPaths(fmt.Sprint(index))
+		saveFile(t, a, "old")
+		bound := bindMountFile(t, a)
+		require.Equal(t, "new", runShell(t, filepath.Dir(bound), `python3 -c "$@"`, program, a, bound, b, "link"))
+	}
 }
 
 func testSendfileOfUnsavedBytesBesideAMapping(t *testing.T, f fixture) {

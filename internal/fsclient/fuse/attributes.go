@@ -47,6 +47,7 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fus
 		})
 	default:
 		attributes, err = n.view.Stat(ctx, thread)
+		fs.recordSambaStat(thread, n, attributes.State)
 	}
 	if err == nil {
 		n.fillAttributeReply(threadID(input.Pid), attributes, out)

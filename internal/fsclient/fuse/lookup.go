@@ -128,6 +128,7 @@ func (fs *fileSystem) replyWithEntry(
 		n = fs.selectSpecialNode(i, call, needsIsolatedNode, tracked.earlierNode)
 	}
 	tracked.lookupNode, tracked.lookupPosition, tracked.lookupTime, tracked.lookupCall = n.id, at, time.Now(), call
+	tracked.sambaStat = sambaStat{}
 	fs.threads.set(thread, tracked)
 	fs.fillEntryWithAttributes(n, thread, call, n.getAttributes(), out)
 	return nil

@@ -47,7 +47,10 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 	request := openfile.OpenRequest{
 		Flags:         int(input.Flags),
 		Route:         n.finishRoute(thread, previous, int(input.Flags)),
-		IsViewCurrent: previous.hasJustLookedUp(n) && previous.lookupCall.IsOpenInProgress(),
+		IsViewCurrent: previous.hasJustLookedUp(n) && fs.isSameOpen(previous.lookupCall),
+	}
+	if previous.sambaStat.node == n.id {
+		request.ReportedState = previous.sambaStat.state
 	}
 	if !request.IsViewCurrent {
 		n.inode.file.WaitForReleases(ctx)
@@ -59,6 +62,15 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 		request.NamesWriter = systemcall.Wait(int(thread)).OpensWritableDescriptor()
 	}
 	return fs.openNode(ctx, &input.InHeader, n, request, out)
+}
+
+// isSameOpen reports whether an OPEN may rely on the LOOKUP that call has sent. If the kernel has refused that call
+// without an OPEN, the next can have the same arguments, and reach the node through a bind mount. A writer reads the
+// state again before it uses the file's bytes.
+func (fs *fileSystem) isSameOpen(call systemcall.Call) bool {
+	flags, isOpen := call.GetOpenFlags()
+	mayBeRefused := !isOpen || flags&(syscall.O_NOATIME|syscall.O_CREAT) != 0 || fs.options.KernelPermissions
+	return (!mayBeRefused || openfile.IsWritable(flags)) && call.IsOpenInProgress()
 }
 
 // finishRoute returns how thread, whose state was previous, has reached n for an open with flags.

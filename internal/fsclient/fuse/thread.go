@@ -65,6 +65,8 @@ type threadState struct {
 	refusedWalk *pathCall
 	// contestedEntry is the directory whose removal has caused that ESTALE, if any.
 	contestedEntry dentryKey
+	// sambaStat is the first fstat by a thread of Samba since its last LOOKUP of a file.
+	sambaStat sambaStat
 	// caller caches the supplementary groups that were read at callerTime.
 	caller     *namespacepb.Caller
 	callerTime time.Time

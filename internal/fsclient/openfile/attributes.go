@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
@@ -14,6 +15,8 @@ type Attributes struct {
 	// IsCacheable is set if no handle could use the attributes, so that the kernel may keep them for the stat whose
 	// lookup they answer.
 	IsCacheable bool
+	// State is set by the stat of a view without writers. It has the version that the attributes describe.
+	State *metaclient.State
 }
 
 // mergeAttributes returns a copy of newest that describes the bytes of older.
@@ -147,6 +150,7 @@ func (v *View) statContent(ctx context.Context) (attributes Attributes, err erro
 	err = v.changeContent(ctx, func() error {
 		_, err := v.advanceLocked(ctx)
 		attributes = v.getContentAttributesLocked()
+		attributes.State = new(v.content.state)
 		return err
 	})
 	return attributes, err

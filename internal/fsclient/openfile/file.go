@@ -43,6 +43,8 @@ type File struct {
 	// newest is the latest state that the client has seen. A shard last confirmed it at observeTime.
 	newest      metaclient.State
 	observeTime time.Time
+	// localSavedID is the last version that this client has saved, or 0.
+	localSavedID uint64
 	// replaceTime is when newest last changed.
 	replaceTime time.Time
 	// isPolling is set while startGrowthPollLocked has a poll in flight.

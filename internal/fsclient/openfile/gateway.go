@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strings"
 	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -12,7 +11,6 @@ import (
 	"github.com/vulcan-fs/vulcan/internal/fsclient"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/metaclient"
-	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 )
 
 // A gateway counts as one writer. SMB clients coordinate through Samba's share modes and locks, and expect
@@ -56,17 +54,15 @@ func (f *File) findSharedCopyLocked(request preparedOpen, isSelectedLocked func(
 	return nil
 }
 
-// findStateReportedToSambaLocked returns the state that the last stat of v has shown, if another client has replaced
-// it and Samba's request must still open it. Samba answers an SMB open with the size of an O_PATH descriptor, which
-// it has opened and reopens during that one call.
-func (v *View) findStateReportedToSambaLocked(request OpenRequest) *metaclient.State {
-	state := v.content.state
-	if !v.file.table.isGateway || !v.hasMissedOnlyRemoteSaves || request.Flags&syscall.O_TRUNC != 0 ||
-		state.Version.GetNumber() == v.file.getNewestIDLocked() ||
-		!strings.HasPrefix(procfs.ReadCommandName(request.Thread), "smbd") {
+// findReportedBaseLocked returns request.ReportedState if other clients have replaced it, and this one has not.
+func (f *File) findReportedBaseLocked(request OpenRequest) *metaclient.State {
+	if request.ReportedState == nil || request.Flags&syscall.O_TRUNC != 0 {
 		return nil
 	}
-	return &state
+	if id := request.ReportedState.Version.GetNumber(); id < f.localSavedID || id == f.getNewestIDLocked() {
+		return nil
+	}
+	return request.ReportedState
 }
 
 // acquireCopyForOpenLocked returns a reference to the working copy of a new handle. On a gateway that copy

@@ -131,9 +131,6 @@ func (v *View) catchUpMapping(ctx context.Context) error {
 // advanceGroupsLocked updates groupVersionID after a save of w, so that the save does not outdate the views
 // of w's own handles.
 func (w *workingCopy) advanceGroupsLocked() {
-	for _, v := range w.file.views {
-		v.hasMissedOnlyRemoteSaves = false
-	}
 	for _, h := range w.file.handles {
 		if h.copy == w || h.view.mapping.copy == w {
 			h.view.mapping.groupVersionID = w.savedID

@@ -36,6 +36,8 @@ type OpenRequest struct {
 	IsCreator bool
 	// CreatedState is the result of that creation.
 	CreatedState metaclient.State
+	// ReportedState, if not nil, has the size with which the opener will answer an SMB open.
+	ReportedState *metaclient.State
 	// IsViewCurrent is set if the view was selected during this open.
 	IsViewCurrent bool
 	// NamesWriter is set if the opened path is known to be the link of a writable descriptor.
@@ -113,7 +115,7 @@ func (v *View) Open(ctx context.Context, request OpenRequest) (*Handle, error) {
 	isAttached := false
 	attach := func() error {
 		return v.changeContent(ctx, func() error {
-			prepared.base = cmp.Or(prepared.base, v.findStateReportedToSambaLocked(request))
+			prepared.base = cmp.Or(prepared.base, v.file.findReportedBaseLocked(request))
 			err := v.attachLocked(ctx, h, prepared)
 			isAttached = err == nil
 			return err
@@ -211,7 +213,6 @@ func (v *View) attachLocked(ctx context.Context, h *Handle, request preparedOpen
 		v.writerCount++
 	}
 	v.referenceCount++
-	v.hasMissedOnlyRemoteSaves = false
 	v.handles = append(v.handles, h)
 	if f.handles = append(f.handles, h); len(f.handles) == 1 && f.table.cache != nil {
 		f.table.openFiles.Store(f, nil)

@@ -235,6 +235,7 @@ func (w *workingCopy) recordSaveLocked(saved *filedata.SaveResult, unsavedBytes 
 	f, previous := w.file, w.status
 	state := metaclient.State{InodeState: saved.State, Epoch: saved.Version.Epoch}
 	f.observeLocked(state)
+	f.localSavedID = saved.Version.ID
 	w.pending, w.isOnlyTruncated, w.savedID = pendingAttributes{}, false, saved.Version.ID
 	if !previous.HasPositionalChange && saved.Version.Extends(previous.Base) {
 		f.detectRemoteAppendLocked(previous.Base.ID, saved.ParentID)

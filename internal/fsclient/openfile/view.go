@@ -57,8 +57,6 @@ type View struct {
 	// mayBeBound is set if a bind mount or an O_PATH descriptor may refer to the view, so
 	// that unrelated programs open it without a lookup.
 	mayBeBound bool
-	// hasMissedOnlyRemoteSaves is set for a new AnchorView, until it is opened or this client saves the file.
-	hasMissedOnlyRemoteSaves bool
 	// referenceCount counts the results of SelectView and the handles.
 	referenceCount int
 	// writerCount is the number of handles that have a working copy.
@@ -166,7 +164,6 @@ func (v *View) CanServeNewReader() bool {
 
 func (f *File) addViewLocked(kind ViewKind, id uint64) *View {
 	v := &View{ID: id, file: f, kind: kind, mayBeBound: kind == SharedView || kind == AnchorView}
-	v.hasMissedOnlyRemoteSaves = kind == AnchorView
 	f.views = append(f.views, v)
 	f.referenceCount++
 	return v
