@@ -25,8 +25,8 @@ metadata read if the file has no state lease.
 
 - `sendfile`, `splice` and `copy_file_range` return 0 at the kernel's size without a request (`filemap_splice_read`,
   `generic_copy_file_checks`). No shard knows a reader without a lease, so those calls see an append only after the next poll.
-- `stat` of a bind-mounted file that is not open uses the attributes of a lookup by name for 100 ms. The kernel does not say which
-  inodes have mounts, and without that timeout every `stat` would read the inode twice.
+- The lookup of a `stat` leaves its attributes in the kernel for 100 ms, unless the file is open or a mount call has looked it up.
+  A bind mount whose call could not be inspected can use them.
 
 ## Tests
 

@@ -57,18 +57,21 @@ func TestReadersOnTheGatewayGetWholeVersions(t *testing.T) {
 		return file
 	}
 	t.Run("LockedSaveMerges", func(t *testing.T) {
-		writeUnderLock := func(file *os.File, text string, offset int64) {
-			lock := unix.Flock_t{Type: unix.F_WRLCK, Start: offset, Len: int64(len(text))}
+		lockRange := func(file *os.File, offset, length int64) {
+			lock := unix.Flock_t{Type: unix.F_WRLCK, Start: offset, Len: length}
 			require.NoError(t, unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &lock))
+		}
+		saveText := func(file *os.File, text string, offset int64) {
 			_, err := file.WriteAt([]byte(text), offset)
-			require.NoError(t, err)
+			require.NoError(t, errors.Join(err, file.Sync()))
 		}
 		remote := openPath(t, readerPath, os.O_RDWR|os.O_CREATE)
 		require.NoError(t, os.WriteFile(remote.Name(), []byte("AAAAAAAA0"), 0o666))
 		reader, writer := openPath(t, gatewayPath, os.O_RDONLY), openPath(t, gatewayPath, os.O_RDWR)
-		writeUnderLock(writer, "1", 8)
-		writeUnderLock(remote, "BBBBBBBB", 0)
-		require.NoError(t, errors.Join(remote.Sync(), writer.Sync()))
+		lockRange(writer, 8, 1)
+		lockRange(remote, 0, 8)
+		saveText(remote, "BBBBBBBB", 0)
+		saveText(writer, "1", 8)
 		for file, expected := range map[*os.File]string{
 			reader: "AAAAAAAA0", writer: "BBBBBBBB1", openPath(t, gatewayPath, os.O_RDONLY): "BBBBBBBB1",
 		} {

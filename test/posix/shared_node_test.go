@@ -75,9 +75,7 @@ func testStatOfBindMountedFileAfterStatByName(t *testing.T, f fixture) {
 	bound := bindMountFile(t, a)
 	statPath(t, a)
 	saveFile(t, b, longText)
-	size := int(statPath(t, bound).Size)
-	require.Contains(t, []int{len(shortText), len(longText)}, size)
-	knownbug.ExpectIntermittentFailure(t, "bind-mounted-file", size == len(shortText), "stat missed a save")
+	require.EqualValues(t, len(longText), statPath(t, bound).Size)
 }
 
 // The two opens have the same registers and the same path. Only its owner may open a file with O_NOATIME.
@@ -89,17 +87,18 @@ func TestOpenOfBindMountAfterIdenticalRefusedOpen(t *testing.T) {
 import ctypes, os, sys
 name, bound, remote, link = map(os.fsencode, sys.argv[1:])
 libc = ctypes.CDLL(None)
-for target, user in [(name, 99)] * 20 + [(bound, 0)]:
+for target, user in (name, 99), (name, 99), (bound, 0):
     os.symlink(target, link); libc.setfsuid(user)
-    descriptor = libc.open(link, os.O_RDONLY | os.O_NOATIME, 0)
+    descriptor = libc.open(link, os.O_RDONLY | os.O_NOATIME, 0, 0, 0, 0)
     libc.setfsuid(0); os.unlink(link)
     if user:
         assert descriptor < 0
         with open(remote, "w") as file: file.write("new")
 os.write(1, os.read(descriptor, 100))`
-	for index := range 5 {
+	require.NoError(t, os.Chmod(f.Directory, 0o755))
+	for index := range 20 {
 		a, b := f.getPaths(fmt.Sprint(index))
-		saveFile(t, a, "old")
+		saveFile(t, b, "old")
 		bound := bindMountFile(t, a)
 		require.Equal(t, "new", runShell(t, filepath.Dir(bound), `python3 -c "$@"`, program, a, bound, b, "link"))
 	}

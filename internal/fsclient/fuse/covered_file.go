@@ -1,7 +1,6 @@
 package fuse
 
 import (
-	"context"
 	"os"
 	"slices"
 
@@ -62,6 +61,7 @@ func (n *kernelNode) recordDentry(at dentryKey, mounter *procfs.MountNamespace) 
 		dentry.node, dentry.namespaces = n, nil
 	}
 	if mounter != nil {
+		n.mayBeBound = true
 		others := slices.DeleteFunc(slices.Clone(dentry.namespaces), func(other procfs.MountNamespace) bool {
 			return other.ID == mounter.ID
 		})
@@ -88,22 +88,12 @@ func (fs *fileSystem) mustKeepNode(dentry fileDentry, thread threadID, kind open
 
 // replyWithCoveredNode gives the kernel another reference to n, unless the kernel has forgotten n.
 // An OPEN of n then counts as one without a lookup, like that of a bind-mounted file.
-func (fs *fileSystem) replyWithCoveredNode(
-	ctx context.Context, n *kernelNode, thread threadID, out *fuse.EntryOut,
-) (isReplied bool, err error) {
-	n.inode.mu.Lock()
-	isKnown := n.lookupCount > 0
-	if isKnown {
-		n.lookupCount++
+func (fs *fileSystem) replyWithCoveredNode(n *kernelNode, thread threadID, out *fuse.EntryOut) (isReplied bool) {
+	if !n.replyWithAlias(out).Ok() {
+		return false
 	}
-	n.inode.mu.Unlock()
-	if !isKnown {
-		return false, nil
-	}
-	defer fs.dropReferences(n, 1)
 	fs.finishPathWalk(thread, requestVersionNode)
-	fs.invalidateAttributes(n) // The reply may describe an older version, so stat must send GETATTR.
-	return true, fs.replyWithLink(ctx, n, thread, out)
+	return true
 }
 
 // getPath returns the path of the dentry key from the root of the mount.

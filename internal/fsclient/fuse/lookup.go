@@ -108,9 +108,9 @@ func (fs *fileSystem) replyWithEntry(
 			return err
 		}
 		if dentry.node != nil && dentry.node.view != view && fs.mustKeepNode(dentry, thread, kind) {
-			if isReplied, err := fs.replyWithCoveredNode(ctx, dentry.node, thread, out); isReplied {
+			if fs.replyWithCoveredNode(dentry.node, thread, out) {
 				view.Release()
-				return err
+				return nil
 			}
 		}
 	}
@@ -220,7 +220,9 @@ func (fs *fileSystem) fillEntryWithAttributes(
 	n.lookupCount++
 	n.replyCount++
 	out.NodeId = uint64(n.id)
-	out.SetAttrTimeout(getAttributeTimeout(attributes))
+	if !n.mayBeBound {
+		out.SetAttrTimeout(getAttributeTimeout(attributes))
+	}
 	fillAttributes(attributes.Attributes, &out.Attr)
 }
 

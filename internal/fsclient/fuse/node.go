@@ -46,6 +46,8 @@ type kernelNode struct {
 
 	// isPrivate is set for a special file or a symbolic link if LOOKUP must not return the node again.
 	isPrivate bool
+	// mayBeBound is set if a bind mount may refer to the node, so that stat can reach it without a LOOKUP.
+	mayBeBound bool
 
 	replyHistory
 }

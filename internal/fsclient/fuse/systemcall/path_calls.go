@@ -26,5 +26,6 @@ func (c Call) UsesStoredAttributes() bool { return c.IsLink() || c.number == uni
 // container runtimes mount.
 func (c Call) MayPrepareMount() bool {
 	flags, _ := c.GetOpenFlags()
-	return c.number == unix.SYS_MOUNT || c.number == unix.SYS_MOVE_MOUNT || flags&unix.O_PATH != 0
+	return c.number == unix.SYS_MOUNT || c.number == unix.SYS_MOVE_MOUNT || c.number == unix.SYS_OPEN_TREE ||
+		flags&unix.O_PATH != 0
 }
