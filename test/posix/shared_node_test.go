@@ -2,10 +2,8 @@ package posix
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
@@ -84,24 +82,25 @@ func TestOpenOfBindMountAfterIdenticalRefusedOpen(t *testing.T) {
 	f := newFixture(t, testcluster.Start(t, testcluster.Options{MountCount: 2}))
 	requirePrograms(t, "python3")
 	const program = `
-import ctypes, os, sys
-name, bound, remote, link = map(os.fsencode, sys.argv[1:])
-libc = ctypes.CDLL(None)
-for target, user in (name, 99), (name, 99), (bound, 0):
-    os.symlink(target, link); libc.setfsuid(user)
-    descriptor = libc.open(link, os.O_RDONLY | os.O_NOATIME, 0, 0, 0, 0)
-    libc.setfsuid(0); os.unlink(link)
-    if user:
-        assert descriptor < 0
-        with open(remote, "w") as file: file.write("new")
-os.write(1, os.read(descriptor, 100))`
-	require.NoError(t, os.Chmod(f.Directory, 0o755))
-	for index := range 20 {
-		a, b := f.getPaths(fmt.Sprint(index))
-		saveFile(t, b, "old")
-		bound := bindMountFile(t, a)
-		require.Equal(t, "new", runShell(t, filepath.Dir(bound), `python3 -c "$@"`, program, a, bound, b, "link"))
-	}
+import ctypes, os, subprocess, sys
+name, remote = sys.argv[1:]
+libc, link = ctypes.CDLL(None), os.path.abspath(b"link")
+for version in range(30):
+    subprocess.run(["mount", "--bind", name, "bound"], check=True)
+    for target, user in (name, 99), ("bound", 0):
+        if user == 0:
+            with open(remote, "wb") as file: file.write(b"%d." % version)
+        os.symlink(target, link); libc.setfsuid(user)
+        descriptor = libc.open(link, os.O_RDONLY | os.O_NOATIME, 0, 0, 0, 0)
+        libc.setfsuid(0); os.unlink(link)
+        assert (descriptor < 0) == (user != 0)
+    actual = os.read(descriptor, 100)
+    os.close(descriptor)
+    subprocess.run(["umount", "--lazy", "bound"], check=True)
+    assert actual == b"%d." % version, f"read {actual} after the save of {version}"`
+	a, b := f.getPaths("file")
+	saveFile(t, b, "initial")
+	runShell(t, f.Directory, `touch bound; python3 -c "$@"`, program, a, b)
 }
 
 func testSendfileOfUnsavedBytesBesideAMapping(t *testing.T, f fixture) {
