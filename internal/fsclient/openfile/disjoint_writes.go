@@ -24,8 +24,8 @@ type localSave struct {
 	footprint             *footprint
 }
 
-// saveHistory lists, oldest first, the client's saves from which its latest one derives, and that some
-// working copy has missed.
+// saveHistory lists, oldest first, the client's saves from which its latest one or the base of a working copy
+// derives, and that some working copy has missed.
 type saveHistory []localSave
 
 // mergeDecision says what a save does with the saves that its working copy has missed.
@@ -75,16 +75,25 @@ func (history saveHistory) findForeignRanges(
 func (history saveHistory) addSave(save localSave, baseIDs []uint64) saveHistory {
 	slices.Sort(baseIDs)
 	reversed, rangeCount := saveHistory{save}, len(save.footprint.getWrittenRanges())
+	// A version that save has replaced becomes current again when a working copy that is based on it is saved.
+	laterIndex, branchIDs := 0, slices.Clone(baseIDs)
 	for _, earlier := range slices.Backward(history) {
-		later := &reversed[len(reversed)-1]
-		if earlier.id != later.parentID || earlier.id <= baseIDs[0] {
+		later := &reversed[laterIndex]
+		if earlier.id <= baseIDs[0] {
+			break
+		}
+		isBranch := slices.Contains(branchIDs, earlier.id)
+		if earlier.id != later.parentID {
+			if isBranch {
+				reversed, branchIDs = append(reversed, earlier), append(branchIDs, earlier.parentID)
+			}
 			continue
 		}
 		rangeCount += len(earlier.footprint.written)
 		index, _ := slices.BinarySearch(baseIDs, earlier.id)
 		hasBaseBetween := index < len(baseIDs) && baseIDs[index] < later.firstID
-		if hasBaseBetween || len(reversed) < separateSaveCount && rangeCount <= maxFootprintEntries {
-			reversed = append(reversed, earlier)
+		if isBranch || hasBaseBetween || len(reversed) < separateSaveCount && rangeCount <= maxFootprintEntries {
+			laterIndex, reversed = len(reversed), append(reversed, earlier)
 		} else {
 			later.firstID, later.parentID = earlier.firstID, earlier.parentID
 			later.footprint = uniteFootprints(earlier.footprint, later.footprint)
