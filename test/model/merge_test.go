@@ -20,7 +20,7 @@ type edit struct{ start, end, sequence int }
 // edits is what a writer has changed since its open.
 type edits struct{ writes, truncations []edit }
 
-// save describes one version of a file. owner is nil if no writer can merge with it.
+// save describes one version of a file.
 type save struct {
 	edits
 	owner    *client.Client
@@ -40,7 +40,7 @@ type unsavedChanges struct {
 func (e edits) undoesWritesOf(other edits) bool {
 	for _, written := range other.writes {
 		overlaps := func(own edit) bool { return own.start < written.end && written.start < own.end }
-		cuts := func(own edit) bool { return own.sequence > other.writes[0].sequence && own.start < written.end }
+		cuts := func(own edit) bool { return own.sequence > written.sequence && own.start < written.end }
 		if slices.ContainsFunc(e.writes, overlaps) || slices.ContainsFunc(e.truncations, cuts) {
 			return true
 		}

@@ -3,6 +3,7 @@ package faulttest
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -34,6 +35,7 @@ func (s *session) runMinority() error {
 			return group.Wait()
 		}
 	}
+	var fileReads errgroup.Group
 	return runSteps(
 		forEachDirectory(0, func(directory string) error {
 			if err := os.Mkdir(directory, 0o755); err != nil {
@@ -42,19 +44,21 @@ func (s *session) runMinority() error {
 			return errors.Join(os.WriteFile(directory+"/file", []byte("old"), 0o644),
 				checkContent(directory+"/file", []byte("old")))
 		}),
-		forEachDirectory(0, acquireLeases),
+		forEachDirectory(0, func(directory string) error { return acquireLeases(directory, &fileReads) }),
+		fileReads.Wait,
 		func() error { return s.CutLinks(minority, testbed.Exclude(s.Meta, minority)) },
 		func() error {
 			// Right after the cut, the former leader has not stepped down yet.
-			observer := &minorityObserver{leaseExpiry: time.Now().Add(lease.DefaultDuration)}
+			observer := &minorityObserver{leaseExpiry: time.Now().Add(lease.DefaultDuration), fileReads: &fileReads}
 			var group errgroup.Group
 			group.Go(forEachDirectory(0, observer.checkCalls))
 			group.Go(forEachDirectory(1, observer.changeDirectory))
 			return group.Wait()
 		},
-		forEachDirectory(0, new(minorityObserver).checkCalls),
+		forEachDirectory(0, (&minorityObserver{fileReads: &fileReads}).checkCalls),
 		s.Heal,
 		func() error { return s.StartStoppedNodes(s.ctx) },
+		fileReads.Wait,
 		forEachDirectory(0, func(directory string) error { return checkContent(directory+"/file", []byte("new")) }),
 	)
 }
@@ -65,22 +69,39 @@ type minorityRead struct {
 	// changedName is the entry whose change by the majority alters the answer.
 	changedName string
 	// run reports whether its answer is the one from before that change.
-	run func(directory string) (isOld bool, err error)
+	// It adds the check of an opened file's content to fileReads.
+	run func(directory string, fileReads *errgroup.Group) (isOld bool, err error)
 }
 
 var minorityReads = []minorityRead{
-	{"open", "file", func(directory string) (bool, error) {
-		content, err := os.ReadFile(directory + "/file")
-		return string(content) == "old", err
+	{"open", "file", openOldFile},
+	{"lookup", "added", func(directory string, _ *errgroup.Group) (bool, error) {
+		return checkAbsence(directory + "/added")
 	}},
-	{"lookup", "added", func(directory string) (bool, error) { return checkAbsence(directory + "/added") }},
-	{"lookup of an unchanged name", "absent", func(directory string) (bool, error) {
+	{"lookup of an unchanged name", "absent", func(directory string, _ *errgroup.Group) (bool, error) {
 		return checkAbsence(directory + "/absent")
 	}},
-	{"list", "added", func(directory string) (bool, error) {
+	{"list", "added", func(directory string, _ *errgroup.Group) (bool, error) {
 		entries, err := os.ReadDir(directory)
 		return len(entries) == 1 && entries[0].Name() == "file", err
 	}},
+}
+
+// openOldFile reads in the background. If the lease expires right after the open, the
+// read waits for the end of the outage, as every call on an open file does.
+func openOldFile(directory string, fileReads *errgroup.Group) (isOpen bool, err error) {
+	file, err := os.Open(directory + "/file")
+	if err != nil {
+		return false, err
+	}
+	fileReads.Go(func() error {
+		defer file.Close()
+		if content, err := io.ReadAll(file); err != nil || string(content) != "old" {
+			return errors.Join(fmt.Errorf("read %q from %s, expected \"old\"", content, file.Name()), err)
+		}
+		return nil
+	})
+	return true, nil
 }
 
 func checkAbsence(path string) (isAbsent bool, err error) {
@@ -91,9 +112,9 @@ func checkAbsence(path string) (isAbsent bool, err error) {
 }
 
 // acquireLeases runs each read twice, because only a repeated lookup leases an absent name in a new directory.
-func acquireLeases(directory string) error {
+func acquireLeases(directory string, fileReads *errgroup.Group) error {
 	for _, read := range slices.Repeat(minorityReads, 2) {
-		if isOld, err := read.run(directory); err != nil || !isOld {
+		if isOld, err := read.run(directory, fileReads); err != nil || !isOld {
 			return errors.Join(fmt.Errorf("%s in %s gave no correct answer before the cut", read.name, directory), err)
 		}
 	}
@@ -106,6 +127,8 @@ type minorityObserver struct {
 	leaseExpiry time.Time
 	// changed has the base name of a directory joined with that of an entry, once the entry's change has returned.
 	changed sync.Map
+	// fileReads ends once the links are healed.
+	fileReads *errgroup.Group
 }
 
 func (o *minorityObserver) changeDirectory(directory string) error {
@@ -134,7 +157,7 @@ func (o *minorityObserver) repeatUntilRefused(read minorityRead, directory strin
 	for ; ; time.Sleep(readInterval) {
 		_, isChanged := o.changed.Load(filepath.Join(filepath.Base(directory), read.changedName))
 		isExpired := time.Now().After(o.leaseExpiry)
-		isOld, err := read.run(directory)
+		isOld, err := read.run(directory, o.fileReads)
 		if err != nil || isExpired {
 			return checkRefusal(read.name, directory, err)
 		}
