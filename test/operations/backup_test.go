@@ -64,7 +64,7 @@ func TestBackupUnderLoadSurvivesLossOfAllMetadataNodes(t *testing.T) {
 			return files.Rename(ctx, getPath(index), getPath(index+1))
 		}))
 	}
-	path, _ := f.createBackup()
+	path, id := f.createBackup()
 	f.RequireCommand("fsck")
 	orderedCount := stops[0]()
 	for _, stop := range stops {
@@ -103,6 +103,7 @@ func TestBackupUnderLoadSurvivesLossOfAllMetadataNodes(t *testing.T) {
 
 	// The restored cluster reclaims, and can be backed up and restored in turn.
 	require.NoError(t, files.RemoveAll(ctx, "/data"))
+	f.RequireCommand("backup", "release", id)
 	require.Equal(t, 3*50, f.collectGarbage("--retention", "0s"))
 	writeFiles(t, files, "/second", 10)
 	require.NoError(t, files.Close())

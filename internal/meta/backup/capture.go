@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"sync"
@@ -27,6 +28,8 @@ type capture struct {
 	*machine
 	backup *backuppb.Backup
 	term   uint64
+	// firstTag is the lowest tag of the keys that the capture exports.
+	firstTag byte
 	// cancel ends the capture. idleTimer calls it.
 	cancel    context.CancelFunc
 	idleTimer *time.Timer
@@ -43,12 +46,14 @@ type capture struct {
 	// snapshotMu keeps snapshot open for readers. It is nil after the capture ends.
 	snapshotMu sync.RWMutex
 	snapshot   *pebble.Snapshot
+	// holdsSnapshot follows the logging of the marks, so it has the holds of this backup and all earlier ones.
+	holdsSnapshot *pebble.Snapshot
 }
 
 func newCapture(m *machine, backup *backuppb.Backup, term uint64, cancel context.CancelFunc) *capture {
 	c := &capture{
 		machine: m, backup: backup, term: term, cancel: cancel, holdRequested: make(chan struct{}),
-		held: make(chan struct{}),
+		held: make(chan struct{}), firstTag: firstExportedTag,
 	}
 	c.startHold = sync.OnceFunc(func() { close(c.holdRequested) })
 	c.idleTimer = time.AfterFunc(captureIdleTimeout, cancel)
@@ -67,6 +72,7 @@ func (c *capture) run(ctx context.Context) {
 	}
 	c.takeSnapshot()
 	c.holdErr = c.logMarks(ctx)
+	c.holdsSnapshot = c.group.GetDB().NewSnapshot()
 	close(c.held)
 
 	<-ctx.Done()
@@ -75,6 +81,7 @@ func (c *capture) run(ctx context.Context) {
 	c.snapshotMu.Lock()
 	defer c.snapshotMu.Unlock()
 	c.snapshot.Close()
+	c.holdsSnapshot.Close()
 	c.snapshot = nil
 }
 
@@ -116,18 +123,24 @@ func (c *capture) readPage(afterKey []byte) (*backuppb.Page, error) {
 	if c.snapshot == nil {
 		return nil, fserr.New(fserr.Conflict, "the snapshot of backup %016x was discarded", c.backup.Id)
 	}
-	start := c.makeKey(firstExportedTag)
+	start := c.makeKey(c.firstTag)
 	if len(afterKey) > 0 {
 		start = append(c.makeKey(afterKey...), 0)
 	}
 	page, prefixLength, size := &backuppb.Page{ShardId: uint32(c.group.GetID())}, len(c.makeKey()), 0
-	err := scanRange(c.snapshot, start, c.makeKey(endTag), func(key, value []byte) (bool, error) {
+	addRecord := func(key, value []byte) (bool, error) {
 		page.Keys = append(page.Keys, append([]byte{}, key[prefixLength:]...))
 		page.Values = append(page.Values, append([]byte{}, value...))
 		size += len(key) + len(value)
 		return size < pageBytes, nil
-	})
-	return page, err
+	}
+	if namespaceStart := c.makeKey(firstExportedTag); bytes.Compare(start, namespaceStart) < 0 {
+		if err := scanRange(c.holdsSnapshot, start, namespaceStart, addRecord); err != nil || len(page.Keys) > 0 {
+			return page, err
+		}
+		start = namespaceStart
+	}
+	return page, scanRange(c.snapshot, start, c.makeKey(endTag), addRecord)
 }
 
 func (c *capture) getIndexOffset() (uint64, error) {

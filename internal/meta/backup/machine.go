@@ -8,7 +8,8 @@
 // after one shard's cut is after the cut on its own shard.
 //
 // The marks of the snapshot are logged in the shard, and are added to the marks
-// of every GC cycle until the backup is released.
+// of every GC cycle until the backup is released. The copy includes these holds,
+// so that a restored cluster keeps the blocks of this backup and of earlier ones.
 package backup
 
 import (

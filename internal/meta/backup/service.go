@@ -8,6 +8,7 @@ import (
 
 	"github.com/vulcan-fs/vulcan/internal/base/fserr"
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/base/version"
 	"github.com/vulcan-fs/vulcan/internal/cluster/placement"
 	"github.com/vulcan-fs/vulcan/internal/meta/shard"
 	"github.com/vulcan-fs/vulcan/internal/multiraft"
@@ -142,6 +143,9 @@ func (s *Service) prepareCapture(
 	}
 	captureCtx, cancel := context.WithCancel(s.ctx)
 	current := newCapture(m, request.Backup, term, cancel)
+	if known := s.options.GetMap(); known != nil && known.Record().GetClusterVersion() >= version.Format3 {
+		current.firstTag = backupTag
+	}
 	m.capture.Store(current)
 	s.captures.Go(func() { current.run(captureCtx) })
 	if m.clock.Latest() > request.Backup.TimeNanoseconds {
@@ -244,7 +248,7 @@ func (s *Service) restoreShard(ctx context.Context, step *backuppb.RestoreStep) 
 	if err != nil {
 		return nil, err
 	}
-	isReserved := func(key []byte) bool { return len(key) == 0 || key[0] < firstExportedTag || key[0] == endTag }
+	isReserved := func(key []byte) bool { return len(key) == 0 || key[0] < backupTag || key[0] == endTag }
 	if page := step.GetWrite(); len(page.GetKeys()) != len(page.GetValues()) ||
 		slices.ContainsFunc(page.GetKeys(), isReserved) {
 		return nil, fserr.New(fserr.Invalid, "step %d of the restore has a malformed page", step.Sequence)

@@ -36,6 +36,9 @@ func (l *leader) adoptCluster(
 	if err := l.shards.raiseFormat(ctx, l.getMap().GetClusterVersion()); err != nil {
 		return nil, err
 	}
+	if err := l.mergeLostRevocations(ctx, request.Map.RevokedNames); err != nil {
+		return nil, err
+	}
 	request.Map.RevokedNames = mergeNames(request.Map.RevokedNames, l.getMap().RevokedNames)
 	floor := computeAdoptionFloor(request, time.Now())
 	err := l.shards.ForEach(ctx, func(ctx context.Context, shard ids.GroupID) error {

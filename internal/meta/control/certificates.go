@@ -47,8 +47,10 @@ func planCertificateUpdates(
 				"the name %q belongs to a certificate with the role %s and the scope %q; choose another",
 				record.Name, stored.Role, stored.Scope)
 		}
-		if !isConflict && record.ExpirySeconds > stored.GetExpirySeconds() {
+		if !isConflict && (record.ExpirySeconds > stored.GetExpirySeconds() || len(record.UnverifiedTokens) > 0) {
 			update := record.CloneVT()
+			update.ExpirySeconds = max(record.ExpirySeconds, stored.GetExpirySeconds())
+			update.UnverifiedTokens = mergeNames(record.UnverifiedTokens, stored.GetUnverifiedTokens())
 			update.Token = cmp.Or(record.Token, stored.GetToken())
 			updates = append(updates, update)
 		}
@@ -59,6 +61,16 @@ func planCertificateUpdates(
 func (l *leader) recordNames(
 	ctx context.Context, request *controlpb.RecordNamesRequest,
 ) (*controlpb.RecordNamesResponse, error) {
+	if err := l.mergeLostRevocations(ctx, request.RevokedNames); err != nil {
+		return nil, err
+	}
+	if request.IsJoin && len(request.Certificates) > 0 {
+		l.joinMu.RLock()
+		defer l.joinMu.RUnlock()
+		if l.getMap().GetClusterVersion() >= version.Format3 && l.mayLackRevocations() {
+			request.Certificates[0].UnverifiedTokens = []string{request.Certificates[0].Token}
+		}
+	}
 	if err := cmp.Or(request.CheckRevocations(l.getMap()), request.CheckServerName(l.getMap())); err != nil {
 		return nil, err
 	}

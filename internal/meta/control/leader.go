@@ -45,6 +45,8 @@ type leader struct {
 	projects atomic.Pointer[map[uint64]projectUsage]
 	// storageFaults is replaced at each tick.
 	storageFaults watch.Value[faultRecords]
+	// joinMu is shared by joins, and exclusive for mergeLostRevocations.
+	joinMu sync.RWMutex
 	// links outlives the term.
 	links *linkMonitor
 	load  leaderLoad

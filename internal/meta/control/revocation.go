@@ -60,16 +60,52 @@ func mergeNames(first, second []string) []string {
 // in case the metadata machines were lost with their own lists. Only a node of
 // the backup has this right, and only until it has registered after the restore.
 func (l *leader) recoverRevocations(ctx context.Context, request *controlpb.RegisterStorageRequest) error {
+	if slices.Contains(l.listUnregisteredNodes(), rpc.GetPeer(ctx).Name) {
+		return l.mergeLostRevocations(ctx, request.RevokedNames)
+	}
+	return nil
+}
+
+// listUnregisteredNodes returns the names of the backup's storage nodes that have not registered since the restore.
+func (l *leader) listUnregisteredNodes() (names []string) {
 	l.state.mu.RLock()
 	restoredVersion := l.state.adoptionEpoch
 	l.state.mu.RUnlock()
 	for _, node := range l.getMap().GetStorageNodes() {
-		if node.Name == rpc.GetPeer(ctx).Name && node.State != stateRemoved &&
-			node.RegisteredVersion < restoredVersion {
-			return l.revokeNames(ctx, request.RevokedNames)
+		if node.State != stateRemoved && node.RegisteredVersion < restoredVersion {
+			names = append(names, node.Name)
 		}
 	}
-	return nil
+	return names
+}
+
+// mayLackRevocations reports whether a backup or its storage nodes can still add revocations.
+func (l *leader) mayLackRevocations() bool {
+	return l.getMap().CheckUnused() == nil || len(l.listUnregisteredNodes()) > 0
+}
+
+// mergeLostRevocations revokes names that a lost cluster had revoked. New metadata machines cannot tell
+// a pending restore from a new cluster, so it also revokes whoever has joined them with such a token.
+func (l *leader) mergeLostRevocations(ctx context.Context, names []string) error {
+	if len(names) == 0 {
+		return nil
+	}
+	l.joinMu.Lock()
+	defer l.joinMu.Unlock()
+	isNewlyRevoked := func(token string) bool {
+		return slices.Contains(names, token) && !slices.Contains(l.getMap().GetRevokedNames(), token)
+	}
+	var admittedNames []string
+	err := scanRecords(l.group.GetDB(), nameTag, func(record *controlpb.CertificateRecord) {
+		if slices.ContainsFunc(record.UnverifiedTokens, isNewlyRevoked) {
+			admittedNames = append(admittedNames, record.Name)
+			l.logger.Error("revoking a name that joined with a revoked token", "name", record.Name, "role", record.Role)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return l.revokeNames(ctx, slices.Concat(names, admittedNames))
 }
 
 func makeNameKey(name string) []byte { return append(makeKey(nameTag), name...) }

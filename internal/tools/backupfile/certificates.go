@@ -19,6 +19,7 @@ func listCertificates(ctx context.Context, client *controlclient.Client) ([]*con
 	records, err := client.ListCertificates(ctx)
 	for _, record := range records {
 		record.IsRevoked = false // The cluster map has the revocations.
+		record.UnverifiedTokens = nil
 	}
 	return records, err
 }

@@ -44,6 +44,11 @@ func Restore(ctx context.Context, client *controlclient.Client, input io.Reader)
 	if err := checkDestination(ctx, client, file); err != nil {
 		return Summary{}, err
 	}
+	// The revocations come first, because the shards serve reads during the import.
+	revocations := &controlpb.RecordNamesRequest{RevokedNames: file.header.Map.GetRevokedNames()}
+	if _, err := controlclient.Call(ctx, client, controlpb.RecordNames, revocations); err != nil {
+		return Summary{}, err
+	}
 	r := &restorer{client: client, id: rand.Uint64(), sequences: make([]uint64, file.getShardCount())}
 	err = r.sendToAllShards(ctx, &backuppb.RestoreStep{
 		Action: &backuppb.RestoreStep_Clear{Clear: file.header.IndexOffset + indexOffsetStep},

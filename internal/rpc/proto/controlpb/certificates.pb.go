@@ -37,9 +37,12 @@ type CertificateRecord struct {
 	// The name of the token with which the holder last joined, if any.
 	Token string `protobuf:"bytes,6,opt,name=token,proto3" json:"token,omitempty"`
 	// Set only by ListCertificates.
-	IsRevoked     bool `protobuf:"varint,7,opt,name=is_revoked,json=isRevoked,proto3" json:"is_revoked,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRevoked bool `protobuf:"varint,7,opt,name=is_revoked,json=isRevoked,proto3" json:"is_revoked,omitempty"`
+	// From format 3: the tokens with which the name joined while the cluster may have lacked
+	// the revocations of a lost one. Backups omit them.
+	UnverifiedTokens []string `protobuf:"bytes,8,rep,name=unverified_tokens,json=unverifiedTokens,proto3" json:"unverified_tokens,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CertificateRecord) Reset() {
@@ -119,6 +122,13 @@ func (x *CertificateRecord) GetIsRevoked() bool {
 		return x.IsRevoked
 	}
 	return false
+}
+
+func (x *CertificateRecord) GetUnverifiedTokens() []string {
+	if x != nil {
+		return x.UnverifiedTokens
+	}
+	return nil
 }
 
 type ListCertificatesRequest struct {
@@ -305,7 +315,7 @@ var File_controlpb_certificates_proto protoreflect.FileDescriptor
 
 const file_controlpb_certificates_proto_rawDesc = "" +
 	"\n" +
-	"\x1ccontrolpb/certificates.proto\x12\x0evulcan.control\"\xd0\x01\n" +
+	"\x1ccontrolpb/certificates.proto\x12\x0evulcan.control\"\xfd\x01\n" +
 	"\x11CertificateRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12!\n" +
@@ -314,7 +324,8 @@ const file_controlpb_certificates_proto_rawDesc = "" +
 	"\x0eexpiry_seconds\x18\x05 \x01(\x03R\rexpirySeconds\x12\x14\n" +
 	"\x05token\x18\x06 \x01(\tR\x05token\x12\x1d\n" +
 	"\n" +
-	"is_revoked\x18\a \x01(\bR\tisRevoked\"8\n" +
+	"is_revoked\x18\a \x01(\bR\tisRevoked\x12+\n" +
+	"\x11unverified_tokens\x18\b \x03(\tR\x10unverifiedTokens\"8\n" +
 	"\x17ListCertificatesRequest\x12\x1d\n" +
 	"\n" +
 	"after_name\x18\x01 \x01(\tR\tafterName\"a\n" +

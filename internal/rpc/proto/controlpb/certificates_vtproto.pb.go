@@ -31,6 +31,11 @@ func (m *CertificateRecord) CloneVT() *CertificateRecord {
 	r.ExpirySeconds = m.ExpirySeconds
 	r.Token = m.Token
 	r.IsRevoked = m.IsRevoked
+	if rhs := m.UnverifiedTokens; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnverifiedTokens = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -142,6 +147,15 @@ func (this *CertificateRecord) EqualVT(that *CertificateRecord) bool {
 	}
 	if this.IsRevoked != that.IsRevoked {
 		return false
+	}
+	if len(this.UnverifiedTokens) != len(that.UnverifiedTokens) {
+		return false
+	}
+	for i, vx := range this.UnverifiedTokens {
+		vy := that.UnverifiedTokens[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -272,6 +286,15 @@ func (m *CertificateRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.UnverifiedTokens) > 0 {
+		for iNdEx := len(m.UnverifiedTokens) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnverifiedTokens[iNdEx])
+			copy(dAtA[i:], m.UnverifiedTokens[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnverifiedTokens[iNdEx])))
+			i--
+			dAtA[i] = 0x42
+		}
 	}
 	if m.IsRevoked {
 		i--
@@ -520,6 +543,12 @@ func (m *CertificateRecord) SizeVT() (n int) {
 	}
 	if m.IsRevoked {
 		n += 2
+	}
+	if len(m.UnverifiedTokens) > 0 {
+		for _, s := range m.UnverifiedTokens {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -810,6 +839,38 @@ func (m *CertificateRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRevoked = bool(v != 0)
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnverifiedTokens", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnverifiedTokens = append(m.UnverifiedTokens, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

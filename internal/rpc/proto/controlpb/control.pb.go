@@ -1798,7 +1798,9 @@ type RecordNamesRequest struct {
 	Certificates []*CertificateRecord   `protobuf:"bytes,2,rep,name=certificates,proto3" json:"certificates,omitempty"`
 	// certificates[0] is about to be issued for a token. The call fails with Denied if
 	// its name belongs to a running server, or is recorded with another role or scope.
-	IsJoin        bool `protobuf:"varint,3,opt,name=is_join,json=isJoin,proto3" json:"is_join,omitempty"`
+	IsJoin bool `protobuf:"varint,3,opt,name=is_join,json=isJoin,proto3" json:"is_join,omitempty"`
+	// The revocations of a backup that is about to be imported.
+	RevokedNames  []string `protobuf:"bytes,4,rep,name=revoked_names,json=revokedNames,proto3" json:"revoked_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1845,6 +1847,13 @@ func (x *RecordNamesRequest) GetIsJoin() bool {
 		return x.IsJoin
 	}
 	return false
+}
+
+func (x *RecordNamesRequest) GetRevokedNames() []string {
+	if x != nil {
+		return x.RevokedNames
+	}
+	return nil
 }
 
 type RecordNamesResponse struct {
@@ -2046,10 +2055,11 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\vinode_count\x18\x04 \x01(\x04R\n" +
 	"inodeCount\x12\x1f\n" +
 	"\vinode_limit\x18\x05 \x01(\x04R\n" +
-	"inodeLimit\"z\n" +
+	"inodeLimit\"\x9f\x01\n" +
 	"\x12RecordNamesRequest\x12E\n" +
 	"\fcertificates\x18\x02 \x03(\v2!.vulcan.control.CertificateRecordR\fcertificates\x12\x17\n" +
-	"\ais_join\x18\x03 \x01(\bR\x06isJoinJ\x04\b\x01\x10\x02\"\x15\n" +
+	"\ais_join\x18\x03 \x01(\bR\x06isJoin\x12#\n" +
+	"\rrevoked_names\x18\x04 \x03(\tR\frevokedNamesJ\x04\b\x01\x10\x02\"\x15\n" +
 	"\x13RecordNamesResponseB:Z8github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpbb\x06proto3"
 
 var (

@@ -553,6 +553,11 @@ func (m *RecordNamesRequest) CloneVT() *RecordNamesRequest {
 		}
 		r.Certificates = tmpContainer
 	}
+	if rhs := m.RevokedNames; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RevokedNames = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1397,6 +1402,15 @@ func (this *RecordNamesRequest) EqualVT(that *RecordNamesRequest) bool {
 	}
 	if this.IsJoin != that.IsJoin {
 		return false
+	}
+	if len(this.RevokedNames) != len(that.RevokedNames) {
+		return false
+	}
+	for i, vx := range this.RevokedNames {
+		vy := that.RevokedNames[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2978,6 +2992,15 @@ func (m *RecordNamesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RevokedNames) > 0 {
+		for iNdEx := len(m.RevokedNames) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RevokedNames[iNdEx])
+			copy(dAtA[i:], m.RevokedNames[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RevokedNames[iNdEx])))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
 	if m.IsJoin {
 		i--
 		if m.IsJoin {
@@ -3677,6 +3700,12 @@ func (m *RecordNamesRequest) SizeVT() (n int) {
 	}
 	if m.IsJoin {
 		n += 2
+	}
+	if len(m.RevokedNames) > 0 {
+		for _, s := range m.RevokedNames {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7798,6 +7827,38 @@ func (m *RecordNamesRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsJoin = bool(v != 0)
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevokedNames", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RevokedNames = append(m.RevokedNames, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
