@@ -1,10 +1,9 @@
-# Dropped groups, reopened FIFOs and uninspected devices (open)
+# Dropped groups, reopened FIFOs and uninspected devices (partly open)
 
 - **Found by:** the project's own records of differences from a local disk.
-- **Dropped groups:** reproduced. A thread that drops a group and keeps its user and primary group still has its access
-  for up to 1 s, as the manual states. FUSE does not send supplementary groups, so the mount caches them from `/proc`.
-  Reading `/proc` for every request would fix it, and was not tried. `TestAccessRules/DroppedGroupStopsCounting` is
-  expected to fail.
+- **Dropped groups:** fixed. A thread that dropped a group kept its access for up to 1 s. FUSE does not send
+  supplementary groups, and the mount cached them. It now reads `/proc` once for each request that needs the credentials
+  of a user other than root. The test is `TestAccessRules/DroppedGroupStopsCounting`.
 - **FIFOs:** reproduced. A reader of a read-only FIFO reopens it for writing through `/proc/self/fd`. That open sends
   the mount no request, so only `kernel_permissions` refuses it. `TestAccessRules/FIFOCannotBeReopenedForWriting` is
   expected to fail.

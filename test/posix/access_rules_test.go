@@ -19,6 +19,7 @@ func TestAccessRules(t *testing.T) {
 	runCases(t, startCluster(t),
 		testTruncateWithoutLookupSeesRemoteChmod,
 		testUnsavedWriteRemovesSetuidEverywhere,
+		testSaveKeepsSetuidOfALaterRemoteChmod,
 		testStickyDirectoryProtectsUnmappedFiles,
 		testHardLinksAreProtectedAsOnLocalDisk,
 		testDroppedGroupStopsCounting,
@@ -52,6 +53,20 @@ func testUnsavedWriteRemovesSetuidEverywhere(t *testing.T, f fixture) {
 	}
 	require.NoError(t, errors.Join(unix.Chmod(a, statPath(t, a).Mode&0o7757), file.Close()))
 	require.EqualValues(t, 0o755, statPath(t, b).Mode&0o7777)
+}
+
+func testSaveKeepsSetuidOfALaterRemoteChmod(t *testing.T, f fixture) {
+	a, b := f.getPaths("program")
+	saveFile(t, a, "code")
+	require.NoError(t, os.Chown(a, owner.id, projectGroup))
+	file := openFile(t, a, os.O_WRONLY)
+	require.NoError(t, owner.run(func() error {
+		_, err := file.WriteString("other")
+		return errors.Join(err, unix.Chmod(b, 0o4755), file.Close())
+	}))
+	mode := statPath(t, b).Mode
+	require.EqualValues(t, 0o755, mode&0o3777)
+	knownbug.ExpectIntermittentFailure(t, "quota-9", mode&unix.S_ISUID == 0, "the save removes the setuid bit")
 }
 
 func testStickyDirectoryProtectsUnmappedFiles(t *testing.T, f fixture) {
@@ -104,10 +119,7 @@ func testDroppedGroupStopsCounting(t *testing.T, f fixture) {
 		_, errAfterDrop = os.ReadFile(path)
 		return err
 	}))
-	if errAfterDrop != nil {
-		require.ErrorIs(t, errAfterDrop, unix.EACCES)
-	}
-	knownbug.ExpectIntermittentFailure(t, "journal-40", errAfterDrop == nil, "a dropped group still grants access")
+	require.ErrorIs(t, errAfterDrop, unix.EACCES)
 }
 
 func testFIFOCannotBeReopenedForWriting(t *testing.T, f fixture) {

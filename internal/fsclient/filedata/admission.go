@@ -78,7 +78,7 @@ func (w *Writer) admitAndWrite(ctx context.Context, data []byte, offset int64, k
 		if err := w.checkFreeSpace(ctx); err != nil {
 			return w.recordRefusal(err)
 		}
-		if err := w.admitRange(ctx, offset, int64(len(data))); err != nil {
+		if err := w.admitRange(ctx, offset, int64(len(data)), kind); err != nil {
 			return err
 		}
 	}
@@ -110,7 +110,7 @@ func (w *Writer) checkFreeSpace(ctx context.Context) error {
 }
 
 // admitRange obtains the quota to fill a range. The caller holds operationMu.
-func (w *Writer) admitRange(ctx context.Context, offset, length int64) error {
+func (w *Writer) admitRange(ctx context.Context, offset, length int64, kind changeKind) error {
 	if err := checkRange(offset, length); err != nil {
 		return err
 	}
@@ -124,6 +124,11 @@ func (w *Writer) admitRange(ctx context.Context, offset, length int64) error {
 	if err != nil {
 		return err
 	}
+	if kind == changePositional {
+		if err := w.reservation.beginRewrite(ctx, max(filledBytes, w.reservation.getPreallocatedBytes())); err != nil {
+			return w.recordRefusal(err)
+		}
+	}
 	if err := w.reservation.accept(ctx, filledBytes); err != nil {
 		return w.recordRefusal(err)
 	}
@@ -133,17 +138,52 @@ func (w *Writer) admitRange(ctx context.Context, offset, length int64) error {
 	return nil
 }
 
-// measureFill is estimateAllocatedBytes that reads the block list of a sparse file in a project.
-// replacedBytes is the data of the base that it has found in the range.
-func (w *Writer) measureFill(ctx context.Context, offset, length int64) (filledBytes, replacedBytes int64, _ error) {
+// admitRemoval obtains the quota for what remains once a range has no data and the file is cut at size.
+// That can exceed the quota if another client has shrunk the file. The caller holds operationMu.
+func (w *Writer) admitRemoval(ctx context.Context, offset, length, size int64) error {
+	var removedBytes int64
+	err := w.getError()
+	if err == nil && size > 0 {
+		removedBytes, err = w.countBaseBytes(ctx, offset, length)
+	}
+	if err != nil {
+		return err
+	}
+	w.mu.RLock()
+	byteCount := w.estimateAllocatedBytesLocked(0, 0, removedBytes)
+	w.mu.RUnlock()
+	byteCount = min(max(byteCount, w.reservation.getPreallocatedBytes()), size)
+	if err := w.reservation.beginRewrite(ctx, byteCount); err != nil {
+		return err
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.replacedBaseBytes += removedBytes
+	return nil
+}
+
+// countBaseBytes returns the data of the base that a range still shows, or 0 for a file in no project.
+func (w *Writer) countBaseBytes(ctx context.Context, offset, length int64) (byteCount int64, _ error) {
 	w.mu.RLock()
 	end := offset
-	if w.version.isInProject && w.version.allocatedBytes < w.version.Size {
+	if w.version.isInProject {
 		end = min(offset+length, w.content.keepSize)
-		replacedBytes = -w.content.overlay.countDataBytes(offset, end)
+		byteCount = -w.content.overlay.countDataBytes(offset, end)
 	}
 	w.mu.RUnlock()
-	err := w.visitData(ctx, offset, end, func(data extent) { replacedBytes += data.length })
+	err := w.visitData(ctx, offset, end, func(data extent) { byteCount += data.length })
+	return byteCount, err
+}
+
+// measureFill is estimateAllocatedBytes that reads the block list of a sparse file in a project.
+// replacedBytes is the data of the base that it has found in the range.
+func (w *Writer) measureFill(ctx context.Context, offset, length int64) (filledBytes, replacedBytes int64, err error) {
+	w.mu.RLock()
+	isSparse := w.version.allocatedBytes-w.replacedBaseBytes < w.content.size
+	w.mu.RUnlock()
+	if isSparse {
+		replacedBytes, err = w.countBaseBytes(ctx, offset, length)
+	}
 	w.mu.RLock()
 	defer w.mu.RUnlock()
 	return w.estimateAllocatedBytesLocked(offset, length, replacedBytes), replacedBytes, err

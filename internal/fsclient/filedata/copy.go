@@ -69,7 +69,7 @@ func (w *Writer) copyLayout(ctx context.Context, source Source, taken *layout, s
 	position := taken.start
 	for _, next := range append(extents, extent{offset: taken.end}) {
 		if next.offset > position {
-			if err := w.insertExtent(extent{offset: position + shift, length: next.offset - position}); err != nil {
+			if err := w.insertHole(ctx, position+shift, next.offset-position); err != nil {
 				return position - taken.start, err
 			}
 			position = next.offset
@@ -78,7 +78,7 @@ func (w *Writer) copyLayout(ctx context.Context, source Source, taken *layout, s
 		case next.length == 0:
 		case isWorthSharing(next):
 			next.offset, next.source = next.offset+shift, shared[next.source.hash]
-			if err = w.admitRange(ctx, next.offset, next.length); err == nil {
+			if err = w.admitRange(ctx, next.offset, next.length, changePositional); err == nil {
 				err = w.insertExtent(next)
 			}
 		default:

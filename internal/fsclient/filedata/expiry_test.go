@@ -15,7 +15,7 @@ func TestG5SaveGivesEIOIfItsBaseWasReclaimed(t *testing.T) {
 	store.cancel() // No background hold may save the version.
 	store.maintenance.Wait()
 	writer := store.openWriter(testInode)
-	require.NoError(t, writer.Truncate(1))
+	require.NoError(t, writer.Truncate(t.Context(), 1))
 	store.replaceFile(testInode, []byte("new"))
 	store.cluster.expireSession()
 	store.cluster.collectGarbage()

@@ -64,11 +64,11 @@ func (m *fileModel) changeWriter(w *modelWriter) {
 	offset, length := m.chooseRange()
 	switch m.random.IntN(8) {
 	case 0:
-		require.NoError(m.t, w.Truncate(int64(offset)))
+		require.NoError(m.t, w.Truncate(m.t.Context(), int64(offset)))
 		w.resize(offset)
 		w.apply(nil, 0, true)
 	case 1:
-		require.NoError(m.t, w.PunchHole(int64(offset), int64(length)))
+		require.NoError(m.t, w.PunchHole(m.t.Context(), int64(offset), int64(length)))
 		if offset < len(w.data) {
 			w.apply(make([]byte, min(length, len(w.data)-offset)), offset, true)
 		}

@@ -32,9 +32,10 @@ func TestRefusedRewriteFailsNoSave(t *testing.T) {
 	const cutOffset = chunkSize / 4
 	data := makeData(1, 2*chunkSize)
 	for name, shrink := range map[string]func(*Writer) ([]byte, error){
-		"truncate": func(w *Writer) ([]byte, error) { return data[:cutOffset], w.Truncate(cutOffset) },
+		"truncate": func(w *Writer) ([]byte, error) { return data[:cutOffset], w.Truncate(t.Context(), cutOffset) },
 		"punch": func(w *Writer) ([]byte, error) {
-			return slices.Concat(data[:cutOffset], make([]byte, len(data)-cutOffset)), w.PunchHole(cutOffset, 1<<30)
+			return slices.Concat(data[:cutOffset], make([]byte, len(data)-cutOffset)),
+				w.PunchHole(t.Context(), cutOffset, 1<<30)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

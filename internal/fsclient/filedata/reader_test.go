@@ -71,10 +71,10 @@ func TestSeekFindsHolesAndUnsavedData(t *testing.T) {
 	writer := store.openWriter(testInode)
 	store.write(writer, makeData(1, 30), 10)
 	store.save(writer)
-	require.NoError(t, writer.PunchHole(20, 5))
+	require.NoError(t, writer.PunchHole(t.Context(), 20, 5))
 	store.write(writer, makeData(2, 10), 40)
 	store.write(writer, []byte("x"), farOffset)
-	require.NoError(t, writer.Truncate(size))
+	require.NoError(t, writer.Truncate(t.Context(), size))
 
 	requireSeeks := func(seek func(
 		context.Context, int64,

@@ -26,7 +26,8 @@ const (
 //
 // It starts as the grant that came with the base version, which costs no call and
 // which the shard does not track. A working copy that outgrows the grant, or stays
-// unsaved for renewalPeriod, has its reservation recorded on the inode's shard.
+// unsaved for renewalPeriod, has its reservation recorded on the inode's shard. Another client
+// can shrink the file at any time, so only a recorded rewrite gets that credit.
 type reservation struct {
 	store *Store
 	inode ids.Inode
@@ -60,6 +61,24 @@ func (r *reservation) accept(ctx context.Context, byteCount int64) error {
 	if r.acceptWithinGrant(byteCount) {
 		return nil
 	}
+	return r.requestGrant(ctx, byteCount, false)
+}
+
+// beginRewrite is accept for the first change since the base that is not an append.
+func (r *reservation) beginRewrite(ctx context.Context, byteCount int64) error {
+	r.mu.Lock()
+	needsCall := !r.mu.isRewrite && r.mu.base.isInProject
+	if needsCall && byteCount <= r.mu.base.growthGrantBytes {
+		needsCall, r.mu.acceptedBytes = false, min(r.mu.acceptedBytes, max(byteCount, r.mu.preallocatedBytes))
+	}
+	r.mu.Unlock()
+	if !needsCall {
+		return nil
+	}
+	return r.requestGrant(ctx, byteCount, true)
+}
+
+func (r *reservation) requestGrant(ctx context.Context, byteCount int64, beginsRewrite bool) error {
 	if err := r.callPermit.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -67,6 +86,7 @@ func (r *reservation) accept(ctx context.Context, byteCount int64) error {
 	r.mu.Lock()
 	request, base := r.beginCallLocked(), r.mu.base
 	r.mu.Unlock()
+	request.IsAppend, request.BeginsRewrite = request.IsAppend && !beginsRewrite, beginsRewrite
 	// Doubling the growth keeps the number of calls logarithmic in it.
 	request.RequiredBytes, request.ExtraBytes = byteCount, byteCount
 	if byteCount > request.BaseBytes {
@@ -81,6 +101,7 @@ func (r *reservation) accept(ctx context.Context, byteCount int64) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.mu.acceptedBytes, r.mu.grantedBytes, r.mu.isRecorded = byteCount, response.GrantedBytes, response.IsRecorded
+	r.mu.isRewrite = r.mu.isRewrite || beginsRewrite
 	r.scheduleRenewalLocked(renewalPeriod)
 	return nil
 }
@@ -114,8 +135,18 @@ func (r *reservation) acceptLocked(byteCount int64) {
 func (r *reservation) markRewrite() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.mu.isRewrite = true
+	if !r.mu.isRewrite {
+		r.mu.isRewrite = true
+		r.dropRecordedGrantLocked()
+	}
 	r.acceptLocked(0)
+}
+
+// dropRecordedGrantLocked lowers grantedBytes to what is valid without a record on the shard.
+func (r *reservation) dropRecordedGrantLocked() {
+	if r.mu.isRewrite && r.mu.base.isInProject {
+		r.mu.grantedBytes = max(min(r.mu.grantedBytes, r.mu.base.growthGrantBytes), r.mu.acceptedBytes)
+	}
 }
 
 // preallocate is like accept, but the promise outlasts saves.
@@ -139,7 +170,11 @@ func (r *reservation) getPreallocatedBytes() int64 {
 func (r *reservation) truncate(size int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	isShrinking := size < r.mu.acceptedBytes
 	r.mu.acceptedBytes, r.mu.preallocatedBytes = min(r.mu.acceptedBytes, size), min(r.mu.preallocatedBytes, size)
+	if isShrinking {
+		r.dropRecordedGrantLocked()
+	}
 }
 
 // rebase adopts the grant of base, on which a working copy of acceptedBytes is now based.
@@ -149,6 +184,7 @@ func (r *reservation) rebase(base Version, acceptedBytes int64, isRewrite bool) 
 	r.mu.base, r.mu.isRewrite = base, isRewrite
 	r.mu.acceptedBytes = max(acceptedBytes, r.mu.preallocatedBytes)
 	r.mu.grantedBytes = max(base.allocatedBytes+base.growthGrantBytes, r.mu.acceptedBytes)
+	r.dropRecordedGrantLocked()
 	if r.mu.isRecorded || r.needsRecordLocked() {
 		r.scheduleRenewalLocked(0)
 	}

@@ -78,8 +78,10 @@ func (s *testStore) countStoredBytes() int {
 func TestFileWithinGrantAndItsRewriteMakeNoCall(t *testing.T) {
 	store := newQuotaStore(t, 1000)
 	store.replaceFile(testInode, makeData(1, fakeGrantBytes))
-	store.replaceFile(testInode, makeData(2, 2*fakeGrantBytes))
+	store.replaceFile(testInode, makeData(2, fakeGrantBytes))
 	require.Zero(t, store.cluster.getCounters().reserveCount)
+	store.replaceFile(testInode, makeData(3, 2*fakeGrantBytes))
+	require.EqualValues(t, 1, store.cluster.getCounters().reserveCount, "only the shard can credit the base")
 }
 
 func TestRefusedWriteKeepsAcceptedBytes(t *testing.T) {
@@ -106,7 +108,7 @@ func TestF3RefusedWriteKeepsRewriteFromReplacingSavedVersion(t *testing.T) {
 		require.ErrorIs(t, writer.Append(t.Context(), make([]byte, 1001)), syscall.EDQUOT)
 	}
 	truncated, overwritten := store.openWriter(testInode), store.openWriter(testInode)
-	require.NoError(t, truncated.Truncate(0))
+	require.NoError(t, truncated.Truncate(t.Context(), 0))
 	requireRefusal(truncated)
 	store.write(overwritten, []byte("record"), len(previous))
 	requireRefusal(overwritten)
@@ -121,7 +123,7 @@ func TestF3RefusedWriteKeepsRewriteFromReplacingSavedVersion(t *testing.T) {
 func TestHolesNeedNoQuota(t *testing.T) {
 	store := newQuotaStore(t, 1000)
 	writer := store.openWriter(testInode)
-	require.NoError(t, writer.Truncate(1<<40))
+	require.NoError(t, writer.Truncate(t.Context(), 1<<40))
 	for range 3 {
 		store.write(writer, makeData(1, 1000), 1<<30)
 	}
@@ -210,9 +212,11 @@ func TestSaveFreesMostlyUnusedBlocks(t *testing.T) {
 		expected            []byte
 		expectedStoredBytes int
 	}{
-		"truncation": {func(w *Writer) error { return w.Truncate(keptBytes) }, data[:keptBytes], keptBytes},
+		"truncation": {
+			func(w *Writer) error { return w.Truncate(t.Context(), keptBytes) }, data[:keptBytes], keptBytes,
+		},
 		"hole": {
-			func(w *Writer) error { return w.PunchHole(0, int64(len(patch))) },
+			func(w *Writer) error { return w.PunchHole(t.Context(), 0, int64(len(patch))) },
 			slices.Concat(make([]byte, len(patch)), data[len(patch):]), keptBytes,
 		},
 		"overwrite": {

@@ -78,7 +78,7 @@ func (s *testStore) save(writer *Writer) {
 func (s *testStore) replaceFile(inode uint64, data []byte) {
 	s.t.Helper()
 	writer := s.openWriter(inode)
-	require.NoError(s.t, writer.Truncate(0))
+	require.NoError(s.t, writer.Truncate(s.t.Context(), 0))
 	s.write(writer, data, 0)
 	s.save(writer)
 	writer.Close()

@@ -3,6 +3,7 @@ package filedata
 import (
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -39,7 +40,7 @@ type Writer struct {
 	changes changeSummary
 	// reservedRanges has the ranges whose quota is preallocated. A change also needs operationMu.
 	reservedRanges RangeSet
-	// replacedBaseBytes is a lower bound on the data of a sparse base that writes have replaced.
+	// replacedBaseBytes is a lower bound on the data of the base that changes have replaced or removed.
 	replacedBaseBytes int64
 	// liveView is the view of the readers that follow content, or nil.
 	liveView *view
@@ -158,12 +159,15 @@ func (w *Writer) Append(ctx context.Context, data []byte) error {
 }
 
 // Truncate sets the size, and makes the working copy dirty (F3).
-func (w *Writer) Truncate(size int64) error {
+func (w *Writer) Truncate(ctx context.Context, size int64) error {
 	if err := checkRange(size, 0); err != nil {
 		return err
 	}
 	w.operationMu.Lock()
 	defer w.operationMu.Unlock()
+	if err := w.admitRemoval(ctx, size, w.GetStatus().Size-size, size); err != nil {
+		return err
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.err != nil {
@@ -178,7 +182,7 @@ func (w *Writer) Truncate(size int64) error {
 }
 
 // PunchHole zeroes a range without changing the size.
-func (w *Writer) PunchHole(offset, length int64) error {
+func (w *Writer) PunchHole(ctx context.Context, offset, length int64) error {
 	if err := checkRange(offset, length); err != nil {
 		return err
 	}
@@ -186,6 +190,14 @@ func (w *Writer) PunchHole(offset, length int64) error {
 	defer w.operationMu.Unlock()
 	if length = min(length, w.GetStatus().Size-offset); length <= 0 {
 		return w.getError()
+	}
+	return w.insertHole(ctx, offset, length)
+}
+
+// insertHole overwrites a range, which may be past the end, with a hole. The caller holds operationMu.
+func (w *Writer) insertHole(ctx context.Context, offset, length int64) error {
+	if err := w.admitRemoval(ctx, offset, length, math.MaxInt64); err != nil {
+		return err
 	}
 	return w.insertExtent(extent{offset: offset, length: length})
 }

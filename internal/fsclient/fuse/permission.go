@@ -16,12 +16,8 @@ import (
 // GETATTR for every path component. It checks opens itself. The shards check
 // mutations atomically, and lookups unless leases answer them.
 
-const (
-	// anonymousID is the user and group that root becomes under root squash.
-	anonymousID = 65534
-	// groupCacheTimeout is how long a thread's supplementary groups and capabilities are cached.
-	groupCacheTimeout = time.Second
-)
+// anonymousID is the user and group that root becomes under root squash.
+const anonymousID = 65534
 
 // isRoot reports whether the request bypasses permission checks.
 func (fs *fileSystem) isRoot(header *fuse.InHeader) bool {
@@ -39,10 +35,10 @@ func (fs *fileSystem) getCaller(header *fuse.InHeader) *namespacepb.Caller {
 	thread := threadID(header.Pid)
 	state := fs.threads.get(thread)
 	if cached := state.caller; cached.GetUid() == header.Uid && cached.GetGid() == header.Gid &&
-		time.Since(state.callerTime) < groupCacheTimeout {
+		state.callerRequest == header.Unique {
 		return cached
 	}
-	state.callerTime = time.Now()
+	state.callerTime, state.callerRequest = time.Now(), header.Unique
 	state.caller = readCaller(thread, header.Uid, header.Gid, fs.getFallbackGroupSource())
 	if fs.options.RootSquash && posix.IDRanges(state.caller.UserNamespace.GetUidRanges()).Contains(0) {
 		state.caller.UserNamespace = nil

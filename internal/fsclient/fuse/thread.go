@@ -67,9 +67,11 @@ type threadState struct {
 	contestedEntry dentryKey
 	// sambaStat is the first fstat by a thread of Samba since its last LOOKUP of a file.
 	sambaStat sambaStat
-	// caller caches the supplementary groups that were read at callerTime.
-	caller     *namespacepb.Caller
-	callerTime time.Time
+	// caller caches the supplementary groups that were read at callerTime. A thread can change
+	// them between any two requests, so it is valid only for the one with the id callerRequest.
+	caller        *namespacepb.Caller
+	callerTime    time.Time
+	callerRequest uint64
 }
 
 // threadTable holds the state of recently active threads.

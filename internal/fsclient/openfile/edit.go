@@ -84,7 +84,7 @@ func (h *Handle) Truncate(ctx context.Context, actor Actor, size int64) error {
 				return err
 			}
 		}
-		return w.truncate(size)
+		return w.truncate(ctx, size)
 	})
 }
 
@@ -116,7 +116,7 @@ func (h *Handle) Allocate(ctx context.Context, actor Actor, request Allocation) 
 		}
 		// Before format 3, only a save removes set-id bits, so the copy must become dirty even if no byte changes.
 		if size > previousSize || removesSetID(actor.Caller, h.file.GetState().Attributes) {
-			if err := w.truncate(size); err != nil {
+			if err := w.truncate(ctx, size); err != nil {
 				return err
 			}
 		}
@@ -124,7 +124,7 @@ func (h *Handle) Allocate(ctx context.Context, actor Actor, request Allocation) 
 			return nil
 		}
 		w.recordWrite(request.Offset, min(request.Length, size-request.Offset))
-		return w.writer.PunchHole(request.Offset, request.Length)
+		return w.writer.PunchHole(ctx, request.Offset, request.Length)
 	})
 }
 
@@ -231,10 +231,8 @@ func (w *workingCopy) recordWrite(offset, length int64) {
 	w.footprint.addWrite(offset, offset+length, w.file.editSequence.Load())
 }
 
-func (w *workingCopy) truncate(size int64) error {
-	if size < w.writer.GetStatus().Size || size == 0 {
-		w.footprint.addTruncation(size, w.file.editSequence.Add(1))
-	}
+func (w *workingCopy) truncate(ctx context.Context, size int64) error {
+	isShrinking := size < w.writer.GetStatus().Size || size == 0
 	// A preview that begins during the truncation must not be longer than its reader.
 	w.file.mu.Lock()
 	if w.status.Dirty && size < w.status.Size {
@@ -242,5 +240,9 @@ func (w *workingCopy) truncate(size int64) error {
 		w.status.ExtendsBase = w.status.ExtendsBase && size >= w.status.Base.Size
 	}
 	w.file.mu.Unlock()
-	return w.writer.Truncate(size)
+	err := w.writer.Truncate(ctx, size)
+	if err == nil && isShrinking {
+		w.footprint.addTruncation(size, w.file.editSequence.Add(1))
+	}
+	return err
 }

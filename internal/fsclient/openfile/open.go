@@ -291,7 +291,7 @@ func (h *Handle) truncateAtOpen(ctx context.Context, actor Actor) error {
 	isAppender, isMount := h.flags&syscall.O_APPEND != 0, h.file.table.cache != nil
 	isSavedAtOnce := isAppender && isMount || h.file.table.isGateway
 	truncation := change{actor: actor, isOpenTruncation: !isSavedAtOnce, isTruncatingAppend: isAppender && !isMount}
-	err := h.edit(ctx, truncation, func(w *workingCopy) error { return w.truncate(0) })
+	err := h.edit(ctx, truncation, func(w *workingCopy) error { return w.truncate(ctx, 0) })
 	if err == nil && isSavedAtOnce {
 		return h.Sync(ctx)
 	}

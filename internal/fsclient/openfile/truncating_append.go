@@ -90,7 +90,7 @@ func (w *workingCopy) removePrefix(ctx context.Context, prefix filedata.Version)
 		return err
 	}
 	defer reader.Close()
-	err = w.truncate(0)
+	err = w.truncate(ctx, 0)
 	for offset, count := prefix.Size, int64(0); offset < base.Size && err == nil; offset += count {
 		count, err = w.writer.CopyRange(ctx, reader, offset, offset-prefix.Size, base.Size-offset)
 		w.recordWrite(offset-prefix.Size, count)

@@ -111,6 +111,11 @@ func (l *leader) reserve(
 	if request.IsAppend && inode.Attributes.LinkCount > 0 {
 		excludedBytes = request.BaseBytes
 	}
+	acceptedBytes := request.AcceptedBytes
+	if request.BeginsRewrite && inode.Attributes.LinkCount > 0 {
+		acceptedBytes = max(acceptedBytes-max(request.BaseBytes-countedBytes, 0), 0)
+		requiredBytes = max(request.RequiredBytes, acceptedBytes)
+	}
 	record := func(grantedBytes int64) *namespacepb.ReserveResponse {
 		l.reservations.Set(reservation.Reservation{
 			ID: request.ReservationId, Project: inode.Attributes.Project, Inode: ids.Inode(request.Inode),
@@ -122,18 +127,18 @@ func (l *leader) reserve(
 	// Recording before checking makes one of two concurrent calls see the other,
 	// even on different shards.
 	response := record(requiredBytes)
-	if requiredBytes == request.AcceptedBytes {
+	if requiredBytes == acceptedBytes {
 		return response, nil
 	}
 	if creditedBytes := min(request.BaseBytes, countedBytes); requiredBytes <= creditedBytes {
 		return record(creditedBytes), nil // Even a project above its limit may rewrite a file.
 	}
-	headroom, err := l.measureHeadroom(ctx, inode.Attributes.Project, requiredBytes-request.AcceptedBytes)
+	headroom, err := l.measureHeadroom(ctx, inode.Attributes.Project, requiredBytes-acceptedBytes)
 	if err == nil && headroom < 0 {
 		err = fserr.FromErrno(syscall.EDQUOT)
 	}
 	if err != nil {
-		record(request.AcceptedBytes)
+		record(acceptedBytes)
 		return nil, err
 	}
 	return record(requiredBytes + min(request.ExtraBytes, headroom/extraBytesDivisor, namespacepb.MaxGrantBytes)), nil

@@ -95,7 +95,10 @@ type ReserveRequest struct {
 	// The most that the shard should add to required_bytes, to save later calls.
 	ExtraBytes int64 `protobuf:"varint,6,opt,name=extra_bytes,json=extraBytes,proto3" json:"extra_bytes,omitempty"`
 	// The working copy only appends, so its commit never brings back the bytes of its base.
-	IsAppend      bool `protobuf:"varint,7,opt,name=is_append,json=isAppend,proto3" json:"is_append,omitempty"`
+	IsAppend bool `protobuf:"varint,7,opt,name=is_append,json=isAppend,proto3" json:"is_append,omitempty"`
+	// The working copy has only appended so far. accepted_bytes is then no promise
+	// for the bytes of the base that the inode has lost.
+	BeginsRewrite bool `protobuf:"varint,8,opt,name=begins_rewrite,json=beginsRewrite,proto3" json:"begins_rewrite,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -175,6 +178,13 @@ func (x *ReserveRequest) GetExtraBytes() int64 {
 func (x *ReserveRequest) GetIsAppend() bool {
 	if x != nil {
 		return x.IsAppend
+	}
+	return false
+}
+
+func (x *ReserveRequest) GetBeginsRewrite() bool {
+	if x != nil {
+		return x.BeginsRewrite
 	}
 	return false
 }
@@ -497,7 +507,7 @@ var File_namespacepb_quota_proto protoreflect.FileDescriptor
 
 const file_namespacepb_quota_proto_rawDesc = "" +
 	"\n" +
-	"\x17namespacepb/quota.proto\x12\x10vulcan.namespace\"\xf8\x01\n" +
+	"\x17namespacepb/quota.proto\x12\x10vulcan.namespace\"\x9f\x02\n" +
 	"\x0eReserveRequest\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12%\n" +
 	"\x0ereservation_id\x18\x02 \x01(\x06R\rreservationId\x12\x1d\n" +
@@ -507,7 +517,8 @@ const file_namespacepb_quota_proto_rawDesc = "" +
 	"\x0erequired_bytes\x18\x05 \x01(\x03R\rrequiredBytes\x12\x1f\n" +
 	"\vextra_bytes\x18\x06 \x01(\x03R\n" +
 	"extraBytes\x12\x1b\n" +
-	"\tis_append\x18\a \x01(\bR\bisAppend\"W\n" +
+	"\tis_append\x18\a \x01(\bR\bisAppend\x12%\n" +
+	"\x0ebegins_rewrite\x18\b \x01(\bR\rbeginsRewrite\"W\n" +
 	"\x0fReserveResponse\x12#\n" +
 	"\rgranted_bytes\x18\x01 \x01(\x03R\fgrantedBytes\x12\x1f\n" +
 	"\vis_recorded\x18\x02 \x01(\bR\n" +

@@ -32,6 +32,7 @@ func (m *ReserveRequest) CloneVT() *ReserveRequest {
 	r.RequiredBytes = m.RequiredBytes
 	r.ExtraBytes = m.ExtraBytes
 	r.IsAppend = m.IsAppend
+	r.BeginsRewrite = m.BeginsRewrite
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -175,6 +176,9 @@ func (this *ReserveRequest) EqualVT(that *ReserveRequest) bool {
 		return false
 	}
 	if this.IsAppend != that.IsAppend {
+		return false
+	}
+	if this.BeginsRewrite != that.BeginsRewrite {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -369,6 +373,16 @@ func (m *ReserveRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BeginsRewrite {
+		i--
+		if m.BeginsRewrite {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.IsAppend {
 		i--
@@ -702,6 +716,9 @@ func (m *ReserveRequest) SizeVT() (n int) {
 	if m.IsAppend {
 		n += 2
 	}
+	if m.BeginsRewrite {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -961,6 +978,26 @@ func (m *ReserveRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsAppend = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeginsRewrite", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BeginsRewrite = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

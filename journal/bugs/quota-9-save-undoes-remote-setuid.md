@@ -1,0 +1,9 @@
+# A save removes a setuid bit that another mount set after the last write (open)
+
+- **Found by:** an independent model that tested tokens, scopes and quotas.
+- **Symptom:** The mode ends as 755, where a local disk has 4755.
+- **Cause:** The commit removes set-id bits, because it is the moment at which other mounts get the bytes.
+- **Fix:** None. The result is the safe one: the caller of `chmod` had not seen those bytes.
+- **Rejected or failed:** Only clocks could order the write and the remote `chmod`, and an error would leave unseen
+  code setuid. An exact order needs a call to the shard for every write. Neither was tried.
+- **Test:** `TestAccessRules/SaveKeepsSetuidOfALaterRemoteChmod` is expected to fail.
