@@ -23,4 +23,5 @@ other program's `SEEK_END`.
 
 ## Test
 
-`TestKernelHasTheSizeOfEachDescriptor/CopyIgnoresSeekOfAnotherOpen`.
+`TestKernelHasTheSizeOfEachDescriptor/CopyIgnoresSeekOfAnotherOpen`, and for what remains
+`TestOpensThatShareAKernelInode/CopyDuringSeekOfAnotherOpen`.

@@ -130,7 +130,11 @@ func testCopyDuringSeekOfAnotherOpen(t *testing.T, f fixture) {
 
 func TestSavesThatReadersMustNotice(t *testing.T) {
 	t.Parallel()
-	runCases(t, startCluster(t), testSaveIsNewerThanOutputOfReadWriteOpen, testOpenDuringDelayedSaveOfAMapping)
+	runCases(t, startCluster(t),
+		testSaveIsNewerThanOutputOfReadWriteOpen,
+		testOpenDuringDelayedSaveOfAMapping,
+		testOpenAfterUnmapOnAPausedMount,
+	)
 }
 
 func testSaveIsNewerThanOutputOfReadWriteOpen(t *testing.T, f fixture) {
@@ -167,4 +171,24 @@ func testOpenDuringDelayedSaveOfAMapping(t *testing.T, f fixture) {
 	defer resumption.Stop()
 	require.NoError(t, unix.Munmap(mapping))
 	requireSameBytes(t, next, loadFile(t, b))
+}
+
+// Without dirty pages, munmap returns before the mount has received any request.
+func testOpenAfterUnmapOnAPausedMount(t *testing.T, f fixture) {
+	a, b := f.getPaths("file")
+	saveFile(t, a, "old")
+	writer := openFile(t, a, os.O_RDWR)
+	first, second := mapFile(t, writer, 3, unix.PROT_READ|unix.PROT_WRITE), mapFile(t, writer, 3, unix.PROT_READ)
+	require.NoError(t, writer.Close())
+	copy(first, "new")
+	require.NoError(t, unix.Munmap(first))
+	require.NoError(t, f.SignalNode(f.getMountNode(0), syscall.SIGSTOP))
+	resumeMount := func() { require.NoError(t, f.SignalNode(f.getMountNode(0), syscall.SIGCONT)) }
+	defer resumeMount()
+	require.NoError(t, unix.Munmap(second))
+	actual := loadFile(t, b)
+	resumeMount()
+	require.Contains(t, []string{"old", "new"}, actual)
+	waitUntil(t, "the mapping is saved", func() bool { return loadFile(t, b) == "new" })
+	knownbug.ExpectIntermittentFailure(t, "mapping-after-close", actual == "old", "an open after munmap missed stores")
 }
