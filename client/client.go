@@ -132,6 +132,11 @@ func (c *Client) WithUser(user User) *Client {
 	return &derived
 }
 
+// GetUID returns the id of the user as whom c acts.
+func (c *Client) GetUID() uint32 {
+	return c.caller.Uid
+}
+
 // Close ends the session, for the clients from WithUser too. It frees the
 // session's locks and discards the unsaved changes of open files.
 func (c *Client) Close() error {

@@ -48,10 +48,15 @@ func (c *Client) Clone(ctx context.Context, source, destination string) (CopyRes
 		return CopyResult{}, wrapPathError("clone", destination, err)
 	}
 	copier := c.newTreeCopy()
+	sourceNode, cloneSource := treeNode{path: newTreePath(source), state: state}, copier.cloneNode
+	if isRegularFile(state) {
+		if sourceNode.entry, err = c.resolveEntryName(ctx, source, syscall.EINVAL); err != nil {
+			return CopyResult{}, wrapPathError("clone", source, err)
+		}
+		cloneSource = copier.cloneListedNode
+	}
 	err = copier.publishEntry(ctx, entry, func(temporary entryName) error {
-		return copier.cloneNode(ctx, treeNode{path: newTreePath(source), state: state}, treeNode{
-			path: newTreePath(destination), entry: temporary,
-		})
+		return cloneSource(ctx, sourceNode, treeNode{path: newTreePath(destination), entry: temporary})
 	})
 	return copier.getResult(), wrapPathError("copy", destination, err)
 }
@@ -90,6 +95,9 @@ func (t *treeCopy) cloneNode(ctx context.Context, source, destination treeNode) 
 	}
 	err := t.createCopy(ctx, source, destination, func(directory treeNode) error {
 		cloneChild := func(ctx context.Context, child treeNode) error {
+			if namespacepb.IsTemporaryName([]byte(child.entry.name)) {
+				return nil
+			}
 			return t.cloneListedNode(ctx, child, directory.getChild(child.entry.name))
 		}
 		err := t.visitChildren(ctx, source, cloneChild)
@@ -160,7 +168,7 @@ func (t *treeCopy) createCopy(
 	if err := copyChildren(destination); err != nil {
 		return err
 	}
-	return t.copyAttributes(ctx, source.state, destination.state)
+	return t.copyAttributes(ctx, source, destination.state)
 }
 
 // createDirectory makes a directory that is private and writable.
@@ -201,7 +209,7 @@ func (t *treeCopy) copyLeaf(ctx context.Context, source, destination treeNode, c
 		}
 	}
 	t.fileCount.Add(1)
-	return t.copyAttributes(ctx, source.state, destination.state)
+	return t.copyAttributes(ctx, source, destination.state)
 }
 
 // copyContents saves the first size bytes of source as a new version of destination.
@@ -221,12 +229,12 @@ func (t *treeCopy) copyContents(ctx context.Context, source *File, size int64, d
 	return nil
 }
 
-func (t *treeCopy) copyAttributes(ctx context.Context, source, destination metaclient.State) error {
-	if err := t.copyXattrs(ctx, source, destination.GetInode()); err != nil {
+func (t *treeCopy) copyAttributes(ctx context.Context, source treeNode, destination metaclient.State) error {
+	if err := t.copyXattrs(ctx, source.state, destination.GetInode()); err != nil {
 		return err
 	}
 	changes := t.client.describeCopyPermissions(source, destination)
-	changes.AtimeNs, changes.MtimeNs = &source.Attributes.AtimeNs, &source.Attributes.MtimeNs
+	changes.AtimeNs, changes.MtimeNs = &source.state.Attributes.AtimeNs, &source.state.Attributes.MtimeNs
 	_, err := t.client.meta.SetAttributes(ctx, t.client.caller, destination.GetInode(), changes)
 	return err
 }

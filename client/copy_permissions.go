@@ -14,8 +14,11 @@ import (
 
 // describeCopyPermissions returns the changes that give the new inode destination the permissions of
 // source. If the user cannot keep the group, its rights do not pass to another one.
-func (c *Client) describeCopyPermissions(source, destination metaclient.State) *namespacepb.AttributeChanges {
-	file, defaultACL := source.Attributes.ToFile(), posix.ACL(source.Attributes.DefaultAcl)
+func (c *Client) describeCopyPermissions(
+	sourceNode treeNode, destination metaclient.State,
+) *namespacepb.AttributeChanges {
+	source := sourceNode.state
+	file, defaultACL := sourceNode.getCopyPermissions(), posix.ACL(source.Attributes.DefaultAcl)
 	changes := new(namespacepb.AttributeChanges)
 	if c.caller.Uid == 0 {
 		changes.Uid = new(file.UID)
@@ -37,13 +40,31 @@ func (c *Client) describeCopyPermissions(source, destination metaclient.State) *
 	return changes
 }
 
+func (n treeNode) getCopyPermissions() posix.File {
+	file := n.state.Attributes.ToFile()
+	file.Mode &^= n.withheldMode
+	return file
+}
+
+func describeModeAndACL(file posix.File) *namespacepb.AttributeChanges {
+	return &namespacepb.AttributeChanges{
+		Mode: new(file.Mode & posix.PermissionBits), AccessAcl: &namespacepb.ACLChange{Value: file.ACL},
+	}
+}
+
 // restrictReaders takes read access to the existing file destination from those who could not read source.
-func (c *Client) restrictReaders(ctx context.Context, source, destination metaclient.State) error {
+func (c *Client) restrictReaders(ctx context.Context, source posix.File, destination metaclient.State) error {
 	present := destination.Attributes.ToFile()
-	restricted := present.RestrictReaders(source.Attributes.ToFile())
+	restricted := present.RestrictReaders(source)
 	changes := new(namespacepb.AttributeChanges)
 	if restricted.Mode != present.Mode {
-		changes.Mode = new(posix.RemoveSetID(restricted.Mode) & posix.PermissionBits)
+		if len(source.ACL) == 0 {
+			// Without the named entries, the owning group can keep its rights.
+			plain := posix.File{Mode: present.ACL.RestrictMode(present.Mode), UID: present.UID, GID: present.GID}
+			restricted = plain.RestrictReaders(source)
+		}
+		restricted.Mode = posix.RemoveSetID(restricted.Mode)
+		changes = describeModeAndACL(restricted)
 	}
 	if restricted.UID != present.UID && present.UID != c.caller.Uid {
 		changes.Uid = &restricted.UID

@@ -30,6 +30,8 @@ type treeNode struct {
 	path  *treePath
 	entry entryName
 	state metaclient.State
+	// withheldMode has the permission bits that a copy of the inode must not get.
+	withheldMode uint32
 }
 
 // getChild returns the entry name in the directory n, without a state.

@@ -49,6 +49,8 @@ type Revision struct {
 	node treeNode
 	// entry is the name that the inode had, or for an overwritten version its last name at the path.
 	entry pastEntry
+	// pathEntries has all entries of the inode at the path.
+	pathEntries []pathEntry
 	// end is set unless the revision is current, and version if it is overwritten.
 	end     namespacepb.Instant
 	version *namespacepb.RetainedVersion
@@ -78,6 +80,14 @@ func (e pathEntry) getOrigin(instant namespacepb.Instant) revisionOrigin {
 	default:
 		return originPath
 	}
+}
+
+// getBestOrigin is getOrigin for an inode that has had each of entries.
+func getBestOrigin(entries []pathEntry, instant namespacepb.Instant) (origin revisionOrigin) {
+	for _, entry := range entries {
+		origin = max(origin, entry.getOrigin(instant))
+	}
+	return origin
 }
 
 // History returns the retained revisions of path, oldest first and the current
@@ -205,17 +215,24 @@ func (p *pastAccessChecker) loadRevisions(
 }
 
 // addOverwrittenRevisions adds the versions from before the last revision of each inode. Of the
-// revisions with one ID, such as those of a file that returned to its name, it keeps the last.
+// revisions with one ID, such as those of a file that returned to its name, it keeps the last, with the best origin.
 func (c *Client) addOverwrittenRevisions(
 	ctx context.Context, namedRevisions []Revision, entriesByInode map[ids.Inode][]pathEntry,
 ) ([]Revision, error) {
 	var revisions, overwritten []Revision
 	listedIDs, listedInodes := make(map[string]struct{}), make(map[ids.Inode]struct{})
+	originsByID := make(map[string]revisionOrigin)
+	for _, revision := range namedRevisions {
+		if !revision.isHidden {
+			originsByID[revision.ID] = max(originsByID[revision.ID], revision.origin)
+		}
+	}
 	for _, revision := range slices.Backward(namedRevisions) {
+		inode := revision.node.state.GetInode()
+		revision.origin, revision.pathEntries = max(revision.origin, originsByID[revision.ID]), entriesByInode[inode]
 		if revision.isHidden || addToSet(listedIDs, revision.ID) {
 			revisions = append(revisions, revision)
 		}
-		inode := revision.node.state.GetInode()
 		if isRegularFile(revision.node.state) && len(entriesByInode[inode]) > 0 && addToSet(listedInodes, inode) {
 			versions, err := c.listOverwrittenRevisions(ctx, revision, entriesByInode[inode])
 			if err != nil {
@@ -255,9 +272,7 @@ func (c *Client) listOverwrittenRevisions(
 			Status: RevisionOverwritten, EndTime: time.Unix(0, end.TimeNs), IsDiscarded: version.IsDiscarded,
 			node: last.node, entry: last.entry, end: end, version: version, isHidden: !c.isOwnerOrRoot(last.node.state),
 		}
-		for _, entry := range entries {
-			revision.origin = max(revision.origin, entry.getOrigin(end.GetPrevious()))
-		}
+		revision.origin = getBestOrigin(entries, end.GetPrevious())
 		revision.setState(last.node.state)
 		revisions = append(revisions, revision)
 	}

@@ -152,11 +152,11 @@ func getCopyAccess(entry *namespacepb.Entry) namespacepb.Access {
 	}
 }
 
-// resolvePastPath returns the inode that path named at instant, without following a
+// resolvePastPath returns the inode and the entry that path named at instant, without following a
 // symbolic link in the last component.
 func (p *pastAccessChecker) resolvePastPath(
 	ctx context.Context, path string, instant namespacepb.Instant,
-) (treeNode, error) {
+) (treeNode, pastEntry, error) {
 	walk := p.client.newPathWalk(strings.TrimRight(path, "/"))
 	walk.lookup = func(ctx context.Context, name entryName) (metaclient.State, error) {
 		entry, err := p.lookupPastEntry(ctx, name, instant)
@@ -170,17 +170,17 @@ func (p *pastAccessChecker) resolvePastPath(
 	}
 	name, err := walk.walkToLastComponent(ctx)
 	if err != nil {
-		return treeNode{}, err
+		return treeNode{}, pastEntry{}, err
 	}
 	var entry pastEntry
 	if name.isDot() {
 		walk.stepOverDot(name.name)
 		entry = newDotEntry(walk.getDirectory())
 	} else if entry, err = p.lookupPastEntry(ctx, name, instant); err != nil {
-		return treeNode{}, err
+		return treeNode{}, pastEntry{}, err
 	}
 	state, err := p.readPastState(ctx, entry, instant, 0, getCopyAccess(entry.span.Entry))
-	return treeNode{path: newTreePath(path), entry: name, state: state}, err
+	return treeNode{path: newTreePath(path), entry: name, state: state}, entry, err
 }
 
 func (p *pastAccessChecker) lookupPastEntry(

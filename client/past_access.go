@@ -35,12 +35,14 @@ func (e pastEntry) getInode() ids.Inode {
 //   - its ancestors at that instant were searchable, and included the client's root;
 //   - the same holds for its last ancestors.
 //
-// A file records no parent, and a directory only its last one. If the ancestors are therefore
-// unknown, only the inode's owner and root get the state.
+// A file records no parent, and a directory only its last one. A state from before a move is only for the
+// inode's owner and root. They get it unchecked if no entry records the source of the move.
 type pastAccessChecker struct {
 	client *Client
 	// listTreeInodes, if not nil, returns the result of listLastNames for the tree that is restored.
 	listTreeInodes func() (map[ids.Inode]bool, error)
+	// listReachableInodes is set with listTreeInodes, and searches outward from the same tree.
+	listReachableInodes func() (map[ids.Inode]struct{}, error)
 
 	mu struct {
 		sync.Mutex
@@ -78,6 +80,7 @@ func (p *pastAccessChecker) readPastState(
 	ctx context.Context, entry pastEntry, instant namespacepb.Instant, minVersion uint64, access namespacepb.Access,
 ) (metaclient.State, error) {
 	c := p.client
+	p.recordDirectoryName(entry)
 	past, err := c.meta.GetPastState(ctx, entry.getInode(), instant, minVersion)
 	if err != nil || c.caller.Uid == 0 && c.root.inode == ids.RootInode {
 		return past.State, convertReclaimed(err)
@@ -89,7 +92,6 @@ func (p *pastAccessChecker) readPastState(
 	if past.IsOverwritten && !c.isOwnerOrRoot(last) {
 		return metaclient.State{}, syscall.EACCES
 	}
-	p.recordDirectoryName(entry)
 	isOwner := c.isOwnerOrRoot(past.State) && c.isOwnerOrRoot(last)
 	if err := cmp.Or(c.checkAccess(past.State, access), c.checkAccess(last, access),
 		p.checkPastAncestors(ctx, entry, last, instant, isOwner), p.checkLastAncestors(ctx, entry, last, isOwner),
@@ -126,7 +128,7 @@ func (p *pastAccessChecker) checkPastAncestors(
 		if inode == c.mountRoot || inode == ids.RootInode || isInsideRoot && c.caller.Uid == 0 {
 			return denyUnless(isInsideRoot)
 		}
-		parent, err := p.findPastParent(ctx, entry, child, instant)
+		parent, err := p.findPastParent(ctx, entry, child, instant, isOwner)
 		if err == nil && parent == 0 {
 			return denyUnless(isInsideRoot && isOwner)
 		}
@@ -153,9 +155,9 @@ func denyUnless(isAllowed bool) error {
 }
 
 // findPastParent returns a directory that had child at instant, or 0 if none is known. entry is a name
-// of child unless that is a directory.
+// of child unless that is a directory. followsMoves extends the search to the directories that child came from.
 func (p *pastAccessChecker) findPastParent(
-	ctx context.Context, entry pastEntry, child metaclient.State, instant namespacepb.Instant,
+	ctx context.Context, entry pastEntry, child metaclient.State, instant namespacepb.Instant, followsMoves bool,
 ) (ids.Inode, error) {
 	names, candidate := []pastEntry{entry}, entry.directory
 	if child.IsDirectory() {
@@ -168,12 +170,23 @@ func (p *pastAccessChecker) findPastParent(
 			return name.directory, nil
 		}
 	}
-	spans, err := p.listSpansByInode(ctx, candidate)
-	containsInstant := func(span *namespacepb.NameSpan) bool { return span.Contains(instant) }
-	if err != nil || !slices.ContainsFunc(spans[child.Attributes.Inode], containsInstant) {
-		return 0, err
+	candidates := []ids.Inode{candidate}
+	for index := 0; index < len(candidates); index++ {
+		spans, err := p.listSpansByInode(ctx, candidates[index])
+		if err != nil && (index == 0 || !isEndOfAncestors(err)) {
+			return 0, err
+		}
+		for _, span := range spans[child.Attributes.Inode] {
+			if span.Contains(instant) {
+				return candidates[index], nil
+			}
+			source := ids.Inode(span.SourceDirectory)
+			if followsMoves && source != 0 && !slices.Contains(candidates, source) {
+				candidates = append(candidates, source)
+			}
+		}
 	}
-	return candidate, nil
+	return 0, nil
 }
 
 func (p *pastAccessChecker) listSpansByInode(
@@ -231,7 +244,27 @@ func (p *pastAccessChecker) checkLastAncestors(
 	if isOwner || entry.span.EndNs == 0 || isDeleted && entry.span.Cause != namespacepb.EndCause_END_CAUSE_RENAMED {
 		return p.checkReachable(ctx, entry.directory)
 	}
-	return p.checkLastNameInTree(last)
+	if err := p.checkLastNameInTree(last); !errors.Is(err, syscall.EACCES) || isDeleted || p.listTreeInodes == nil {
+		return err
+	}
+	return p.checkNameOutsideTree(ctx, entry)
+}
+
+// checkNameOutsideTree returns EACCES unless the user can reach the file of entry under another name. If the
+// search is inconclusive, users can still undo the removal of a hard link from a directory of their own.
+func (p *pastAccessChecker) checkNameOutsideTree(ctx context.Context, entry pastEntry) error {
+	inodes, err := p.listReachableInodes()
+	if _, isReachable := inodes[entry.getInode()]; isReachable {
+		return nil
+	}
+	if !errors.Is(err, errSearchLimit) {
+		return cmp.Or[error](err, syscall.EACCES)
+	}
+	directory, err := p.client.meta.GetState(ctx, entry.directory)
+	if err != nil {
+		return err
+	}
+	return denyUnless(p.client.isOwnerOrRoot(directory) && entry.span.Cause != namespacepb.EndCause_END_CAUSE_RENAMED)
 }
 
 // checkLastNameInTree returns EACCES unless the file last is in the restored tree, or was deleted from it.

@@ -48,20 +48,19 @@ func (s *pathEntrySearch) visitPath(ctx context.Context, walk pathWalk, ancestor
 		walk.components = walk.components[1:]
 	}
 	directory, rest := walk.getDirectory(), strings.Join(walk.components, "/")
-	if rest == "" || !addToSet(s.visitedPaths, entryName{directory, rest}) {
+	// A directory that returned to the path is visited again for the entries that it had in each earlier period.
+	isRepeated := !addToSet(s.visitedPaths, entryName{directory, rest})
+	if rest == "" || isRepeated && !ancestors.start.Before(ancestors.end) {
 		return nil
 	}
 	history, err := walk.client.readNameHistory(ctx, entryName{directory, walk.components[0]})
 	if err != nil {
 		return err
 	}
-	spans, firstStarts := history.listSpans(), make(map[uint64]namespacepb.Instant)
-	spans = slices.DeleteFunc(spans, func(span *namespacepb.NameSpan) bool {
-		return !span.GetStart().Before(ancestors.end)
+	spans := slices.DeleteFunc(history.listSpans(), func(span *namespacepb.NameSpan) bool {
+		return !span.GetStart().Before(ancestors.end) ||
+			isRepeated && span.EndNs != 0 && !ancestors.start.Before(span.GetEnd())
 	})
-	for _, span := range slices.Backward(spans) {
-		firstStarts[span.Entry.Inode] = span.GetStart()
-	}
 	for index, span := range slices.Backward(spans) {
 		entry := pathEntry{pastEntry{directory, span}, ancestors}
 		if span.EndNs != 0 && span.GetEnd().Before(entry.end) {
@@ -72,7 +71,7 @@ func (s *pathEntrySearch) visitPath(ctx context.Context, walk pathWalk, ancestor
 			s.entries = append(s.entries, entry)
 		// The file behind a replaced symbolic link is no earlier revision of the file behind its successor.
 		case span.Entry.IsDirectory(), span.Entry.Type == syscall.S_IFLNK && index == len(spans)-1:
-			if start := firstStarts[span.Entry.Inode]; entry.start.Before(start) {
+			if start := span.GetStart(); entry.start.Before(start) {
 				entry.start = start
 			}
 			if err := s.filterLookupError(s.visitAncestor(ctx, walk, entry)); err != nil {

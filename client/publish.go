@@ -55,14 +55,20 @@ func (t *treeCopy) buildAndRename(
 	temporary := entryName{entry.directory, namespacepb.NewTemporaryName()}
 	err := build(temporary)
 	if err == nil {
-		_, err = t.client.meta.Rename(ctx, t.client.caller, &namespacepb.Rename{
-			SourceDirectory: uint64(temporary.directory), SourceName: []byte(temporary.name),
-			DestinationDirectory: uint64(entry.directory), DestinationName: []byte(entry.name), NoReplace: !mayReplace,
-		})
+		err = t.client.renameEntry(ctx, temporary, entry, mayReplace)
 	}
 	if err != nil {
 		_ = t.discardEntry(context.WithoutCancel(ctx), temporary) // A failure only leaves the temporary name.
 	}
+	return err
+}
+
+func (c *Client) renameEntry(ctx context.Context, source, destination entryName, mayReplace bool) error {
+	_, err := c.meta.Rename(ctx, c.caller, &namespacepb.Rename{
+		SourceDirectory: uint64(source.directory), SourceName: []byte(source.name),
+		DestinationDirectory: uint64(destination.directory), DestinationName: []byte(destination.name),
+		NoReplace: !mayReplace,
+	})
 	return err
 }
 

@@ -68,6 +68,9 @@ func (c *Client) Restore(ctx context.Context, path string, options RestoreOption
 	restore.checker.listTreeInodes = sync.OnceValues(func() (map[ids.Inode]bool, error) {
 		return c.newTreeWalk().listLastNames(ctx, source.state.GetInode())
 	})
+	restore.checker.listReachableInodes = sync.OnceValues(func() (map[ids.Inode]struct{}, error) {
+		return c.newTreeWalk().listReachableInodes(ctx, source.state.GetInode())
+	})
 	destination := cmp.Or(options.Destination, path)
 	if err := restore.restorePath(ctx, source, destination); errors.Is(err, errNothingRestored) {
 		return CopyResult{}, restore.getFailures()
@@ -85,7 +88,7 @@ func (c *Client) Restore(ctx context.Context, path string, options RestoreOption
 	return result, restore.getFailures()
 }
 
-// chooseSource returns what to restore, and sets the instant if that is a directory.
+// chooseSource returns what to restore, and sets instant and sourceEntry.
 func (t *treeRestore) chooseSource(ctx context.Context, path string) (treeNode, error) {
 	if !t.options.At.IsZero() {
 		return t.resolveChosenInstant(ctx, path)
@@ -111,6 +114,7 @@ func (t *treeRestore) chooseSource(ctx context.Context, path string) (treeNode, 
 		case isCurrentFile:
 			return revision.node, nil
 		default:
+			t.sourceEntry, t.instant = revision.entry, revision.end.GetPrevious()
 			err := t.checker.loadRevision(ctx, &revision, getCopyAccess(revision.entry.span.Entry))
 			return revision.node, err
 		}
@@ -129,8 +133,8 @@ func (t *treeRestore) resolveChosenInstant(ctx context.Context, path string) (tr
 		return treeNode{}, fmt.Errorf("the time %s is not between 1970 and now", at.Format(time.RFC3339Nano))
 	}
 	t.instant = namespacepb.Instant{TimeNs: t.options.At.UnixNano()}
-	source, err := t.checker.resolvePastPath(ctx, path, t.instant)
-	if err != nil || !source.state.IsDirectory() {
+	source, entry, err := t.checker.resolvePastPath(ctx, path, t.instant)
+	if t.sourceEntry = entry; err != nil || !source.state.IsDirectory() {
 		return source, err
 	}
 	// No entry has the name ".", so this reads only the instants.
@@ -147,12 +151,13 @@ func (t *treeRestore) inferInstant(
 	if !isCurrent && revision.EndTime.Before(t.options.Since) {
 		return treeNode{}, ErrNoRevision
 	}
-	source, t.instant = revision.node, revision.end.GetPrevious()
+	source, t.sourceEntry, t.instant = revision.node, revision.entry, revision.end.GetPrevious()
 	removals, err := t.listRevisionRemovals(ctx, revision)
 	if err != nil {
 		return treeNode{}, err
 	}
-	if !isRenamed && !t.rewindDeletion(removals, isCurrent) && isCurrent {
+	if !isRenamed && !t.rewindDeletion(t.selectRemovalsAtPath(removals, revision, earlierRevisions), isCurrent) &&
+		isCurrent {
 		return treeNode{}, ErrNoRevision
 	}
 	if t.options.Revision == "" && (isCurrent || !t.options.Since.IsZero()) {
@@ -177,6 +182,18 @@ func (t *treeRestore) listRevisionRemovals(ctx context.Context, revision Revisio
 		return time.Unix(0, r.end.TimeNs).Before(t.options.Since) ||
 			revision.Status == RevisionRenamed && !r.end.Before(revision.end)
 	}), err
+}
+
+// selectRemovalsAtPath drops the removals from when the directory of revision had another path, unless it
+// was selected by its id or the path has had no other revision.
+func (t *treeRestore) selectRemovalsAtPath(removals []removal, revision Revision, earlier []Revision) []removal {
+	if t.options.Revision != "" && revision.Status == RevisionCurrent ||
+		!slices.ContainsFunc(earlier, func(r Revision) bool { return r.origin == originPath }) {
+		return removals
+	}
+	return slices.DeleteFunc(slices.Clone(removals), func(r removal) bool {
+		return getBestOrigin(revision.pathEntries, r.end.GetPrevious()) != originPath
+	})
 }
 
 // rewindDeletion sets the instant before the last deletion, and reports whether there is one.

@@ -28,6 +28,8 @@ type treeRestore struct {
 	options          RestoreOptions
 	instant          namespacepb.Instant
 	omittedDeletions []Deletion
+	// sourceEntry is the name of the source at instant. It is unset for the current version of a file.
+	sourceEntry pastEntry
 
 	mu struct {
 		sync.Mutex
@@ -72,7 +74,12 @@ func (t *treeRestore) recordCopy(source treeNode, path *treePath) {
 	}
 }
 
-func (t *treeRestore) restorePath(ctx context.Context, source treeNode, destinationPath string) (err error) {
+func (t *treeRestore) restorePath(ctx context.Context, source treeNode, destinationPath string) error {
+	ancestors, err := t.readPrivateAncestors(ctx, source, destinationPath)
+	if err != nil {
+		return err
+	}
+	source = t.restrictCopy(source, ancestors)
 	destination := treeNode{path: newTreePath(destinationPath)}
 	destination.state, err = t.client.resolveCurrentState(ctx, destinationPath, noFollowLink)
 	switch {
@@ -84,7 +91,7 @@ func (t *treeRestore) restorePath(ctx context.Context, source treeNode, destinat
 		if !t.options.Merge && t.options.Since.IsZero() {
 			return ErrDirectoryExists
 		}
-		return t.restoreChildren(ctx, source, destination, t.mergeNode)
+		return t.mergeChildren(ctx, source, destination, ancestors)
 	case isRegularFile(source.state) && isRegularFile(destination.state):
 		return t.overwriteFile(ctx, source, destination)
 	case isSymlink(source.state) && isSymlink(destination.state):
@@ -113,14 +120,14 @@ func (t *treeRestore) overwriteFile(ctx context.Context, source, destination tre
 		return source.path.wrapError("restore", err)
 	}
 	defer contents.Discard()
-	if err := c.restrictReaders(ctx, source.state, destination.state); err != nil {
+	if err := c.restrictReaders(ctx, source.getCopyPermissions(), destination.state); err != nil {
 		return err
 	}
 	if err := t.copyContents(ctx, contents, int64(source.state.Attributes.Size), destination); err != nil {
 		return err
 	}
 	if !t.options.At.IsZero() && c.isOwnerOrRoot(destination.state) {
-		changes := c.describeCopyPermissions(source.state, destination.state)
+		changes := c.describeCopyPermissions(source, destination.state)
 		if _, err := c.meta.SetAttributes(ctx, c.caller, destination.state.GetInode(), changes); err != nil {
 			return err
 		}
@@ -164,7 +171,7 @@ func (t *treeRestore) restoreMissingPath(ctx context.Context, source treeNode, d
 			if err != nil {
 				return err
 			}
-			entry = entryName{directory.GetInode(), name}
+			entry, source.withheldMode = entryName{directory.GetInode(), name}, 0 // The new ancestor is private.
 		}
 		err := t.createNode(ctx, source, treeNode{path: newTreePath(destinationPath), entry: entry})
 		if err == nil && t.fileCount.Load() == 0 && t.getFailures() != nil {
@@ -219,12 +226,25 @@ func (t *treeRestore) restoreChildren(
 	})
 }
 
+// mergeChildren merges two directories. ancestors has those above them.
+func (t *treeRestore) mergeChildren(
+	ctx context.Context, source, destination treeNode, ancestors privateAncestors,
+) error {
+	ancestors.source = appendIfPrivate(ancestors.source, source.state)
+	ancestors.destination = appendIfPrivate(ancestors.destination, destination.state)
+	return t.restoreChildren(ctx, source, destination, func(ctx context.Context, from, to treeNode) error {
+		return t.mergeNode(ctx, t.restrictCopy(from, ancestors), to, ancestors)
+	})
+}
+
 // mergeNode restores source unless destination exists, and merges it if both are directories.
-func (t *treeRestore) mergeNode(ctx context.Context, source, destination treeNode) (err error) {
+func (t *treeRestore) mergeNode(
+	ctx context.Context, source, destination treeNode, ancestors privateAncestors,
+) (err error) {
 	destination.state, err = t.client.lookupEntry(ctx, destination.entry)
 	switch {
 	case err == nil && source.state.IsDirectory() && destination.state.IsDirectory():
-		return t.restoreChildren(ctx, source, destination, t.mergeNode)
+		return t.mergeChildren(ctx, source, destination, ancestors)
 	case !errors.Is(err, syscall.ENOENT):
 		return err
 	case t.options.DryRun:

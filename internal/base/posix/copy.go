@@ -87,3 +87,28 @@ func (file File) RestrictReaders(source File) File {
 	}
 	return file
 }
+
+// IsSearchableByAll reports whether the directory file lets every user search it.
+func (file File) IsSearchableByAll() bool {
+	const searchBits = syscall.S_IXGRP | syscall.S_IXOTH
+	return file.ACL.RestrictMode(file.Mode)&searchBits == searchBits
+}
+
+// RestrictToSearchers returns file without the rights of each class of users that may have a member who
+// cannot search directory. The owner keeps its rights.
+func (file File) RestrictToSearchers(directory File) File {
+	if directory.IsSearchableByAll() {
+		return file
+	}
+	isGroupSafe := directory.Mode&syscall.S_IXGRP != 0 && file.GID == directory.GID &&
+		bytes.Equal(file.ACL.WithMode(0), directory.ACL.WithMode(0))
+	for index := range directory.ACL.countEntries() {
+		if entry := directory.ACL.getEntry(index); entry.Tag&(namedTags|TagOwningGroup) != 0 && entry.Access != 0 {
+			isGroupSafe = isGroupSafe && entry.Access.includes(Execute)
+		}
+	}
+	if file.Mode &^= syscall.S_IRWXO; !isGroupSafe {
+		file.Mode &^= syscall.S_IRWXG
+	}
+	return file
+}

@@ -111,6 +111,7 @@ func (r Reader) listOpenSpans(
 		}
 		spans = append(spans, &namespacepb.NameSpan{
 			Name: slices.Clone(k[inodeKeyLength:]), Entry: stored.Entry, StartNs: stored.LinkedNs,
+			SourceDirectory: stored.SourceDirectory,
 		})
 		return checkIntent(stored.Intent)
 	})

@@ -55,29 +55,30 @@ func (e *execution) retireInode(inode *shardpb.InodeRecord) {
 	e.addHistoryItem(inode, &shardpb.RetiredItem{}, inode.Attributes.AllocatedBytes)
 }
 
-// getLinkTime returns when the old entry of replace was linked.
-func (e *execution) getLinkTime(replace *shardpb.ReplaceEntry) (int64, error) {
+// getOldEntryRecord returns the record of the name that replace changes, or nil.
+func (e *execution) getOldEntryRecord(replace *shardpb.ReplaceEntry) (*shardpb.EntryRecord, error) {
 	directory := ids.Inode(replace.Directory)
 	for _, loaded := range e.entries {
 		if loaded.directory == directory && slices.Equal(loaded.name, replace.Name) {
-			return loaded.record.GetLinkedNs(), nil
+			return loaded.record, nil
 		}
 	}
-	stored, err := e.readEntryRecord(e.makeEntryKey(directory, replace.Name))
-	return stored.GetLinkedNs(), err
+	return e.readEntryRecord(e.makeEntryKey(directory, replace.Name))
 }
 
 // retireEntry records the end of the old entry of a committed step, if it has one.
-func (e *execution) retireEntry(directory *shardpb.InodeRecord, replace *shardpb.ReplaceEntry) (err error) {
+func (e *execution) retireEntry(directory *shardpb.InodeRecord, replace *shardpb.ReplaceEntry) error {
 	if replace.OldEntry == nil || !replace.IsDeletion && !e.isAtLeast(version.Format2) {
 		return nil
 	}
 	span := &namespacepb.NameSpan{Entry: replace.OldEntry, EndNs: e.now}
 	if e.isAtLeast(version.Format2) {
 		span.EndNs, span.Cause, span.Remover = e.getHistoryTime(), getEndCause(replace), replace.Remover
-		if span.StartNs, err = e.getLinkTime(replace); err != nil {
+		old, err := e.getOldEntryRecord(replace)
+		if err != nil {
 			return err
 		}
+		span.StartNs, span.SourceDirectory = old.GetLinkedNs(), old.GetSourceDirectory()
 	}
 	item := &shardpb.RetiredItem{Name: replace.Name, Index: e.index}
 	e.addHistoryItem(directory, item, 0)

@@ -251,7 +251,11 @@ func (e *execution) planRenameSource(
 func (e *execution) planRenameDestination(
 	rename *namespacepb.Rename, newParent uint64, source, target *namespacepb.Entry,
 ) error {
+	var sourceDirectory uint64
 	if oldParent := cmp.Or(rename.SourcePartitionOf, rename.SourceDirectory); oldParent != newParent {
+		if e.isAtLeast(version.Format3) {
+			sourceDirectory = oldParent
+		}
 		if err := e.addMoveStep(source, newParent); err != nil {
 			return err
 		}
@@ -264,7 +268,7 @@ func (e *execution) planRenameDestination(
 	isDeletion := target != nil && !rename.Exchange
 	_, err := e.addEntryStep(&shardpb.ReplaceEntry{
 		Directory: rename.DestinationDirectory, Name: rename.DestinationName, OldEntry: target,
-		NewEntry: source, IsDeletion: isDeletion,
+		NewEntry: source, IsDeletion: isDeletion, SourceDirectory: sourceDirectory,
 	})
 	if err != nil || !isDeletion {
 		return err

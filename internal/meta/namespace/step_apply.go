@@ -175,17 +175,19 @@ func (e *execution) finishReplaceEntry(
 	if !isCommitted {
 		return e.rewriteOldEntry(entryKey, replace, nil)
 	}
-	return e.writeCachedRecord(entryKey, &shardpb.EntryRecord{Entry: entry, LinkedNs: e.getHistoryTime()})
+	return e.writeCachedRecord(entryKey, &shardpb.EntryRecord{
+		Entry: entry, LinkedNs: e.getHistoryTime(), SourceDirectory: replace.SourceDirectory,
+	})
 }
 
 // rewriteOldEntry sets or clears the intent of the entry that replace changes.
 func (e *execution) rewriteOldEntry(entryKey key, replace *shardpb.ReplaceEntry, intent *shardpb.Transaction) error {
-	linkedNs, err := e.getLinkTime(replace)
+	old, err := e.getOldEntryRecord(replace)
 	if err != nil {
 		return err
 	}
 	return e.writeCachedRecord(entryKey, &shardpb.EntryRecord{
-		Entry: replace.OldEntry, Intent: intent, LinkedNs: linkedNs,
+		Entry: replace.OldEntry, Intent: intent, LinkedNs: old.GetLinkedNs(), SourceDirectory: old.GetSourceDirectory(),
 	})
 }
 

@@ -13,25 +13,37 @@ import (
 
 	"github.com/vulcan-fs/vulcan/client"
 	"github.com/vulcan-fs/vulcan/internal/base/posix"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/filecopy"
 )
 
 // getCopyPermissions returns the mode for a copy of source, which gets no ACL.
 func (c *copier) getCopyPermissions(ctx context.Context, source string, info fs.FileInfo) (fs.FileMode, error) {
-	acl, err := c.from.GetXattr(ctx, source, posix.AccessACLXattr)
-	if err != nil && !errors.Is(err, unix.ENODATA) && !errors.Is(err, unix.ENOTSUP) {
-		return 0, fmt.Errorf("read the ACL of %q: %w", source, err)
+	acl, err := readACL(ctx, c.from, source, posix.AccessACLXattr)
+	if err != nil {
+		return 0, err
 	}
-	permissions := fs.FileMode(posix.ACL(acl).RestrictMode(uint32(info.Mode().Perm())))
+	permissions := fs.FileMode(acl.RestrictMode(uint32(info.Mode().Perm())))
 	if info.IsDir() {
 		permissions |= info.Mode() & fs.ModeSticky
 	}
 	return permissions, nil
 }
 
-// restrictToAnyGroup returns the part of permissions that gives nobody more access under another group.
-func restrictToAnyGroup(permissions fs.FileMode) fs.FileMode {
-	common := permissions >> 3 & permissions & 0o7
-	return permissions&^0o77 | common<<3 | common
+// readACL returns nil if the extended attribute name is absent.
+func readACL(ctx context.Context, from volume, filePath, name string) (posix.ACL, error) {
+	acl, err := from.GetXattr(ctx, filePath, name)
+	if err != nil && !errors.Is(err, unix.ENODATA) && !errors.Is(err, unix.ENOTSUP) {
+		return nil, fmt.Errorf("read the ACL of %q: %w", filePath, err)
+	}
+	return acl, nil
+}
+
+// applyDefaultACL returns the part of permissions that a new file at copyPath gets. chmod ignores a default ACL.
+func applyDefaultACL(ctx context.Context, to volume, copyPath string, permissions fs.FileMode) (fs.FileMode, error) {
+	directory, _ := path.Split(strings.TrimRight(copyPath, "/"))
+	acl, err := readACL(ctx, to, directory+".", posix.DefaultACLXattr)
+	file := posix.Credentials{}.DescribeNewFile(posix.File{}, acl, uint32(permissions.Perm()), 0)
+	return permissions&^fs.ModePerm | fs.FileMode(file.Mode), err
 }
 
 func getGroup(info fs.FileInfo) uint32 {
@@ -52,10 +64,10 @@ func hasIntendedGroup(ctx context.Context, to volume, copyPath string, info fs.F
 	return err == nil && parent.Mode()&fs.ModeSetgid != 0 && getGroup(parent) == getGroup(info)
 }
 
-// keepGroup gives a copy that was created with restrictToAnyGroup(permissions) its source's group gid
+// keepGroup gives a copy that was created with RestrictToAnyGroup(permissions) its source's group gid
 // and the rest of permissions, if the user can set that group.
 func keepGroup(ctx context.Context, to volume, copyPath string, permissions fs.FileMode, gid uint32) error {
-	withheld := permissions &^ restrictToAnyGroup(permissions)
+	withheld := permissions &^ filecopy.RestrictToAnyGroup(permissions)
 	if withheld == 0 {
 		return nil
 	}

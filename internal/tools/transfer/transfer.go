@@ -17,12 +17,10 @@ import (
 	"time"
 
 	"github.com/vulcan-fs/vulcan/client"
-	"github.com/vulcan-fs/vulcan/internal/base/bufpool"
 	"github.com/vulcan-fs/vulcan/internal/base/forkjoin"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/filecopy"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
-
-const copyBufferBytes = 1 << 20
 
 // Options configures a copy.
 type Options struct {
@@ -60,11 +58,11 @@ func PutStream(
 	defer reader.Close()
 	defer context.AfterFunc(ctx, func() { writer.CloseWithError(context.Cause(ctx)) })()
 	go func() {
-		_, err := copyStream(writer, source)
+		_, err := filecopy.CopyStream(writer, source)
 		writer.CloseWithError(cmp.Or(err, context.Cause(ctx)))
 	}()
-	file := savedFile{path: destination, permissions: permissions, isArgument: true, isStream: true}
-	byteCount, err := clusterVolume{cluster}.SaveFile(ctx, file, reader)
+	file := filecopy.File{Path: destination, Permissions: permissions, IsArgument: true, IsStream: true}
+	byteCount, err := cluster.SaveCopy(ctx, file, reader)
 	return client.CopyResult{FileCount: 1, Bytes: byteCount}, err
 }
 
@@ -77,7 +75,7 @@ func GetStream(ctx context.Context, cluster *client.Client, source string, desti
 	defer file.Close()
 	copied := make(chan error, 1)
 	go func() {
-		_, err := copyStream(destination, file)
+		_, err := filecopy.CopyStream(destination, file)
 		copied <- err
 	}()
 	select {
@@ -86,13 +84,6 @@ func GetStream(ctx context.Context, cluster *client.Client, source string, desti
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-}
-
-func copyStream(destination io.Writer, source io.Reader) (int64, error) {
-	buffer := bufpool.Get(copyBufferBytes)
-	defer bufpool.Put(buffer)
-	// The wrappers hide os.File's ReadFrom and WriteTo, which ignore the buffer.
-	return io.CopyBuffer(struct{ io.Writer }{destination}, struct{ io.Reader }{source}, buffer)
 }
 
 type copier struct {
@@ -140,7 +131,7 @@ func copyPaths(
 			}
 			if other, isTaken := sourcesByTarget[target]; isTaken && !info.IsDir() {
 				return newCollisionError(other, source, target)
-			} else if isTaken {
+			} else if isTaken || len(sources) > 1 && path.Base(target) == "." {
 				c.sourcesByFile = new(sync.Map)
 			}
 			sourcesByTarget[target] = source
@@ -162,7 +153,7 @@ func newCollisionError(first, second, destination string) error {
 
 func (c *copier) copyEntry(ctx context.Context, source, destination string, info fs.FileInfo) error {
 	if c.sourcesByFile != nil && !info.IsDir() {
-		if other, isTaken := c.sourcesByFile.LoadOrStore(destination, source); isTaken {
+		if other, isTaken := c.sourcesByFile.LoadOrStore(path.Clean(destination), source); isTaken {
 			return newCollisionError(other.(string), source, destination)
 		}
 	}
@@ -197,9 +188,9 @@ func (c *copier) copyFile(ctx context.Context, source, destination string) error
 	if err != nil {
 		return err
 	}
-	byteCount, err := c.to.SaveFile(ctx, savedFile{
-		path: destination, permissions: permissions, gid: getGroup(info), modificationTime: info.ModTime(),
-		isArgument: destination == c.destination,
+	byteCount, err := c.to.SaveCopy(ctx, filecopy.File{
+		Path: destination, Permissions: permissions, GID: getGroup(info), ModificationTime: info.ModTime(),
+		IsArgument: destination == c.destination,
 	}, contents)
 	if err != nil {
 		return err
@@ -270,13 +261,16 @@ func (c *copier) copyDirectory(ctx context.Context, source, destination string, 
 	return c.to.Chmod(ctx, destination, finalMode)
 }
 
-// prepareDirectory creates a directory unless it exists. isOwnCopy is set if it is new, or has the mode
-// of an earlier copy of a read-only source. It then has finalMode, except that its owner can fill it.
+// prepareDirectory creates a directory unless it exists. isOwnCopy is set if it is new, or is the user's and
+// has the mode of an earlier copy of a read-only source. It then has finalMode, except that its owner can fill it.
 func (c *copier) prepareDirectory(
 	ctx context.Context, destination string, permissions fs.FileMode, gid uint32,
 ) (finalMode fs.FileMode, isOwnCopy bool, err error) {
 	ctx = context.WithoutCancel(ctx) // A repetition of a cancelled copy keeps the modes that it finds.
-	err = c.to.Mkdir(ctx, destination, restrictToAnyGroup(permissions)|0o700)
+	if permissions, err = applyDefaultACL(ctx, c.to, destination, permissions); err != nil {
+		return 0, false, err
+	}
+	err = c.to.Mkdir(ctx, destination, filecopy.RestrictToAnyGroup(permissions)|0o700)
 	isCreated := err == nil
 	if isCreated {
 		err = keepGroup(ctx, c.to, destination, permissions, gid)
@@ -291,13 +285,13 @@ func (c *copier) prepareDirectory(
 	if !existing.IsDir() {
 		return 0, false, fmt.Errorf("%q exists with the mode %s: %w", destination, existing.Mode(), syscall.ENOTDIR)
 	}
-	if restricted := restrictToAnyGroup(permissions); restricted != permissions &&
+	if restricted := filecopy.RestrictToAnyGroup(permissions); restricted != permissions &&
 		!hasIntendedGroup(ctx, c.to, destination, existing, gid) {
 		permissions = restricted
 	}
 	mode := existing.Mode() &^ fs.ModeDir
 	finalMode = permissions | mode&fs.ModeSetgid
-	isOwnCopy = isCreated || permissions&0o700 != 0o700 && mode|0o700 == finalMode|0o700
+	isOwnCopy = isCreated || permissions&0o700 != 0o700 && mode|0o700 == finalMode|0o700 && c.to.IsOwnedByUser(existing)
 	if isOwnCopy && mode != finalMode|0o700 {
 		err = c.to.Chmod(ctx, destination, finalMode|0o700)
 	}
@@ -307,6 +301,9 @@ func (c *copier) prepareDirectory(
 func (c *copier) copyChildren(ctx context.Context, source, destination string, entries []fs.DirEntry) error {
 	return c.pool.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
 		for _, entry := range entries {
+			if namespacepb.IsTemporaryName([]byte(entry.Name())) {
+				continue
+			}
 			group.Go(func() error {
 				info, err := entry.Info()
 				if err != nil {

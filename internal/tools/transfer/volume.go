@@ -7,11 +7,11 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"syscall"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/client"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/filecopy"
 )
 
 // volume is one end of a copy. io/fs does not serve, because it is read-only and
@@ -23,6 +23,7 @@ type volume interface {
 	Readlink(ctx context.Context, path string) (string, error)
 	GetXattr(ctx context.Context, path, name string) ([]byte, error)
 	OpenStream(ctx context.Context, path string) (fs.File, error)
+	IsOwnedByUser(info fs.FileInfo) bool
 
 	Mkdir(ctx context.Context, path string, permissions fs.FileMode) error
 	Symlink(ctx context.Context, target, path string) error
@@ -31,20 +32,8 @@ type volume interface {
 	Chown(ctx context.Context, path string, uid, gid int) error
 	Chmod(ctx context.Context, path string, mode fs.FileMode) error
 	Chtimes(ctx context.Context, path string, accessTime, modificationTime time.Time) error
-	// SaveFile keeps the previous contents of file.path, or its absence, if it fails.
-	SaveFile(ctx context.Context, file savedFile, contents io.Reader) (int64, error)
-}
-
-// savedFile describes the copy of a regular file.
-type savedFile struct {
-	path             string
-	permissions      fs.FileMode
-	gid              uint32
-	modificationTime time.Time
-	// isArgument is set if the user gave path itself as the destination, and not one of its ancestors.
-	isArgument bool
-	// isStream is set if the source has no attributes. permissions then applies only to a new file.
-	isStream bool
+	// SaveCopy keeps the previous contents of file.Path, or its absence, if it fails.
+	SaveCopy(ctx context.Context, file filecopy.File, contents io.Reader) (int64, error)
 }
 
 type clusterVolume struct {
@@ -55,7 +44,15 @@ func (v clusterVolume) OpenStream(ctx context.Context, path string) (fs.File, er
 	return v.Open(ctx, path)
 }
 
+func (v clusterVolume) IsOwnedByUser(info fs.FileInfo) bool {
+	return info.Sys().(*client.Attributes).UID == v.GetUID()
+}
+
 type localVolume struct{}
+
+func (localVolume) IsOwnedByUser(info fs.FileInfo) bool {
+	return int(info.Sys().(*syscall.Stat_t).Uid) == os.Geteuid()
+}
 
 func (localVolume) Stat(_ context.Context, path string) (fs.FileInfo, error) {
 	return os.Stat(path)
@@ -108,21 +105,24 @@ func (localVolume) Chtimes(_ context.Context, path string, accessTime, modificat
 	return os.Chtimes(path, accessTime, modificationTime)
 }
 
-func (v localVolume) SaveFile(ctx context.Context, file savedFile, contents io.Reader) (int64, error) {
-	path := file.path
+func (v localVolume) SaveCopy(ctx context.Context, file filecopy.File, contents io.Reader) (int64, error) {
+	path := file.Path
 	// The rename below would replace a device such as /dev/null.
 	if existing, err := os.Stat(path); err == nil && !existing.Mode().IsRegular() {
 		return 0, fmt.Errorf("%q exists with the mode %s, and is not a regular file", path, existing.Mode())
 	}
-	directory, _ := filepath.Split(path) // filepath.Dir would apply ".." before symbolic links.
-	temporary, err := os.CreateTemp(directory+".", ".vulcan-get-*")
+	permissions, err := applyDefaultACL(ctx, v, path, file.Permissions)
 	if err != nil {
 		return 0, err
 	}
-	byteCount, err := copyStream(temporary, contents)
-	err = cmp.Or(err, temporary.Chmod(restrictToAnyGroup(file.permissions)), temporary.Close(),
-		keepGroup(ctx, v, temporary.Name(), file.permissions, file.gid),
-		os.Chtimes(temporary.Name(), time.Time{}, file.modificationTime))
+	temporary, err := os.OpenFile(newTemporaryPath(path), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return 0, err
+	}
+	byteCount, err := filecopy.CopyStream(temporary, contents)
+	err = cmp.Or(err, temporary.Chmod(filecopy.RestrictToAnyGroup(permissions)), temporary.Close(),
+		keepGroup(ctx, v, temporary.Name(), permissions, file.GID),
+		os.Chtimes(temporary.Name(), time.Time{}, file.ModificationTime))
 	if err == nil {
 		err = os.Rename(temporary.Name(), path)
 	}

@@ -172,11 +172,13 @@ type NameSpan struct {
 	// 0 while the entry exists.
 	EndNs int64 `protobuf:"fixed64,3,opt,name=end_ns,json=endNs,proto3" json:"end_ns,omitempty"`
 	// 0 if format 1 created the entry.
-	StartNs       int64    `protobuf:"fixed64,4,opt,name=start_ns,json=startNs,proto3" json:"start_ns,omitempty"`
-	Cause         EndCause `protobuf:"varint,5,opt,name=cause,proto3,enum=vulcan.namespace.EndCause" json:"cause,omitempty"`
-	Remover       *Remover `protobuf:"bytes,6,opt,name=remover,proto3" json:"remover,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StartNs int64    `protobuf:"fixed64,4,opt,name=start_ns,json=startNs,proto3" json:"start_ns,omitempty"`
+	Cause   EndCause `protobuf:"varint,5,opt,name=cause,proto3,enum=vulcan.namespace.EndCause" json:"cause,omitempty"`
+	Remover *Remover `protobuf:"bytes,6,opt,name=remover,proto3" json:"remover,omitempty"`
+	// From format 3: the other directory from which a rename moved the inode to this name. 0 if none is known.
+	SourceDirectory uint64 `protobuf:"varint,7,opt,name=source_directory,json=sourceDirectory,proto3" json:"source_directory,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NameSpan) Reset() {
@@ -249,6 +251,13 @@ func (x *NameSpan) GetRemover() *Remover {
 		return x.Remover
 	}
 	return nil
+}
+
+func (x *NameSpan) GetSourceDirectory() uint64 {
+	if x != nil {
+		return x.SourceDirectory
+	}
+	return 0
 }
 
 // ListNameSpans lists the entries of a directory by name, and then its retained
@@ -1048,14 +1057,15 @@ const file_namespacepb_history_proto_rawDesc = "" +
 	"\x0elisting_age_ns\x18\x03 \x01(\x03R\flistingAgeNs\x12\x1d\n" +
 	"\n" +
 	"is_creator\x18\x04 \x01(\bR\tisCreator\x12\x1b\n" +
-	"\tlisted_ns\x18\x05 \x01(\x10R\blistedNs\"\xe6\x01\n" +
+	"\tlisted_ns\x18\x05 \x01(\x10R\blistedNs\"\x91\x02\n" +
 	"\bNameSpan\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12-\n" +
 	"\x05entry\x18\x02 \x01(\v2\x17.vulcan.namespace.EntryR\x05entry\x12\x15\n" +
 	"\x06end_ns\x18\x03 \x01(\x10R\x05endNs\x12\x19\n" +
 	"\bstart_ns\x18\x04 \x01(\x10R\astartNs\x120\n" +
 	"\x05cause\x18\x05 \x01(\x0e2\x1a.vulcan.namespace.EndCauseR\x05cause\x123\n" +
-	"\aremover\x18\x06 \x01(\v2\x19.vulcan.namespace.RemoverR\aremover\"\xbe\x01\n" +
+	"\aremover\x18\x06 \x01(\v2\x19.vulcan.namespace.RemoverR\aremover\x12)\n" +
+	"\x10source_directory\x18\a \x01(\x04R\x0fsourceDirectory\"\xbe\x01\n" +
 	"\x14ListNameSpansRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x16\n" +

@@ -51,6 +51,7 @@ func (m *NameSpan) CloneVT() *NameSpan {
 	r.StartNs = m.StartNs
 	r.Cause = m.Cause
 	r.Remover = m.Remover.CloneVT()
+	r.SourceDirectory = m.SourceDirectory
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -393,6 +394,9 @@ func (this *NameSpan) EqualVT(that *NameSpan) bool {
 		return false
 	}
 	if !this.Remover.EqualVT(that.Remover) {
+		return false
+	}
+	if this.SourceDirectory != that.SourceDirectory {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -852,6 +856,11 @@ func (m *NameSpan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SourceDirectory != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceDirectory))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Remover != nil {
 		size, err := m.Remover.MarshalToSizedBufferVT(dAtA[:i])
@@ -1614,6 +1623,9 @@ func (m *NameSpan) SizeVT() (n int) {
 		l = m.Remover.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SourceDirectory != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SourceDirectory))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2187,6 +2199,25 @@ func (m *NameSpan) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceDirectory", wireType)
+			}
+			m.SourceDirectory = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceDirectory |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

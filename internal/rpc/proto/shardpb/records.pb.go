@@ -933,9 +933,11 @@ type EntryRecord struct {
 	// This transaction creates, removes or replaces the entry if it commits.
 	Intent *Transaction `protobuf:"bytes,2,opt,name=intent,proto3" json:"intent,omitempty"`
 	// When the name began to refer to entry. 0 under format 1.
-	LinkedNs      int64 `protobuf:"fixed64,15,opt,name=linked_ns,json=linkedNs,proto3" json:"linked_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LinkedNs int64 `protobuf:"fixed64,15,opt,name=linked_ns,json=linkedNs,proto3" json:"linked_ns,omitempty"`
+	// See NameSpan.source_directory.
+	SourceDirectory uint64 `protobuf:"varint,16,opt,name=source_directory,json=sourceDirectory,proto3" json:"source_directory,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *EntryRecord) Reset() {
@@ -985,6 +987,13 @@ func (x *EntryRecord) GetIntent() *Transaction {
 func (x *EntryRecord) GetLinkedNs() int64 {
 	if x != nil {
 		return x.LinkedNs
+	}
+	return 0
+}
+
+func (x *EntryRecord) GetSourceDirectory() uint64 {
+	if x != nil {
+		return x.SourceDirectory
 	}
 	return 0
 }
@@ -1870,9 +1879,11 @@ type ReplaceEntry struct {
 	// The old entry is deleted, not moved.
 	IsDeletion bool `protobuf:"varint,5,opt,name=is_deletion,json=isDeletion,proto3" json:"is_deletion,omitempty"`
 	// Format 2: set for an unlink or rmdir.
-	Remover       *namespacepb.Remover `protobuf:"bytes,15,opt,name=remover,proto3" json:"remover,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Remover *namespacepb.Remover `protobuf:"bytes,15,opt,name=remover,proto3" json:"remover,omitempty"`
+	// Format 3: set for the destination of a rename between two directories.
+	SourceDirectory uint64 `protobuf:"varint,16,opt,name=source_directory,json=sourceDirectory,proto3" json:"source_directory,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReplaceEntry) Reset() {
@@ -1945,6 +1956,13 @@ func (x *ReplaceEntry) GetRemover() *namespacepb.Remover {
 		return x.Remover
 	}
 	return nil
+}
+
+func (x *ReplaceEntry) GetSourceDirectory() uint64 {
+	if x != nil {
+		return x.SourceDirectory
+	}
+	return 0
 }
 
 type CreateInode struct {
@@ -2688,11 +2706,12 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\n" +
 	"end_offset\x18\x03 \x01(\x04R\tendOffset\x12'\n" +
 	"\x0fallocated_bytes\x18\x04 \x01(\x04R\x0eallocatedBytes\x12\x14\n" +
-	"\x05shift\x18\x05 \x01(\x04R\x05shift\"\x8c\x01\n" +
+	"\x05shift\x18\x05 \x01(\x04R\x05shift\"\xb7\x01\n" +
 	"\vEntryRecord\x12-\n" +
 	"\x05entry\x18\x01 \x01(\v2\x17.vulcan.namespace.EntryR\x05entry\x121\n" +
 	"\x06intent\x18\x02 \x01(\v2\x19.vulcan.shard.TransactionR\x06intent\x12\x1b\n" +
-	"\tlinked_ns\x18\x0f \x01(\x10R\blinkedNs\"\xcd\x01\n" +
+	"\tlinked_ns\x18\x0f \x01(\x10R\blinkedNs\x12)\n" +
+	"\x10source_directory\x18\x10 \x01(\x04R\x0fsourceDirectory\"\xcd\x01\n" +
 	"\rChannelRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12<\n" +
 	"\bresponse\x18\x02 \x01(\v2 .vulcan.namespace.MutateResponseR\bresponse\x12/\n" +
@@ -2758,7 +2777,7 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"access_acl\x18\x06 \x01(\fR\taccessAcl\x12\x1f\n" +
 	"\vdefault_acl\x18\a \x01(\fR\n" +
 	"defaultAcl\x12!\n" +
-	"\fclears_mtime\x18\b \x01(\bR\vclearsMtime\"\x82\x02\n" +
+	"\fclears_mtime\x18\b \x01(\bR\vclearsMtime\"\xad\x02\n" +
 	"\fReplaceEntry\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x124\n" +
@@ -2766,7 +2785,8 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\tnew_entry\x18\x04 \x01(\v2\x17.vulcan.namespace.EntryR\bnewEntry\x12\x1f\n" +
 	"\vis_deletion\x18\x05 \x01(\bR\n" +
 	"isDeletion\x123\n" +
-	"\aremover\x18\x0f \x01(\v2\x19.vulcan.namespace.RemoverR\aremover\"\xc3\x02\n" +
+	"\aremover\x18\x0f \x01(\v2\x19.vulcan.namespace.RemoverR\aremover\x12)\n" +
+	"\x10source_directory\x18\x10 \x01(\x04R\x0fsourceDirectory\"\xc3\x02\n" +
 	"\vCreateInode\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +

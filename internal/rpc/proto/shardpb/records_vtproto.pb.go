@@ -280,6 +280,7 @@ func (m *EntryRecord) CloneVT() *EntryRecord {
 	r.Entry = m.Entry.CloneVT()
 	r.Intent = m.Intent.CloneVT()
 	r.LinkedNs = m.LinkedNs
+	r.SourceDirectory = m.SourceDirectory
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -624,6 +625,7 @@ func (m *ReplaceEntry) CloneVT() *ReplaceEntry {
 	r.NewEntry = m.NewEntry.CloneVT()
 	r.IsDeletion = m.IsDeletion
 	r.Remover = m.Remover.CloneVT()
+	r.SourceDirectory = m.SourceDirectory
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1282,6 +1284,9 @@ func (this *EntryRecord) EqualVT(that *EntryRecord) bool {
 	if this.LinkedNs != that.LinkedNs {
 		return false
 	}
+	if this.SourceDirectory != that.SourceDirectory {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1838,6 +1843,9 @@ func (this *ReplaceEntry) EqualVT(that *ReplaceEntry) bool {
 		return false
 	}
 	if !this.Remover.EqualVT(that.Remover) {
+		return false
+	}
+	if this.SourceDirectory != that.SourceDirectory {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2954,6 +2962,13 @@ func (m *EntryRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SourceDirectory != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceDirectory))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.LinkedNs != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LinkedNs))
@@ -3780,6 +3795,13 @@ func (m *ReplaceEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SourceDirectory != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceDirectory))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Remover != nil {
 		size, err := m.Remover.MarshalToSizedBufferVT(dAtA[:i])
@@ -4727,6 +4749,9 @@ func (m *EntryRecord) SizeVT() (n int) {
 	if m.LinkedNs != 0 {
 		n += 9
 	}
+	if m.SourceDirectory != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SourceDirectory))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5092,6 +5117,9 @@ func (m *ReplaceEntry) SizeVT() (n int) {
 	if m.Remover != nil {
 		l = m.Remover.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SourceDirectory != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SourceDirectory))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7481,6 +7509,25 @@ func (m *EntryRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LinkedNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceDirectory", wireType)
+			}
+			m.SourceDirectory = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceDirectory |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9438,6 +9485,25 @@ func (m *ReplaceEntry) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceDirectory", wireType)
+			}
+			m.SourceDirectory = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceDirectory |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

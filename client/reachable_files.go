@@ -1,0 +1,57 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"syscall"
+
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+)
+
+// maxSearchedEntries bounds the time and the memory of listReachableInodes.
+const maxSearchedEntries = 100_000
+
+var errSearchLimit = errors.New("the search has reached maxSearchedEntries")
+
+// listReachableInodes returns the inodes that the user can reach now, those nearest to the directory start
+// first, because a file does not record its names. With errSearchLimit, the result is partial.
+func (w *treeWalk) listReachableInodes(ctx context.Context, start ids.Inode) (map[ids.Inode]struct{}, error) {
+	var mutex sync.Mutex
+	inodes := make(map[ids.Inode]struct{})
+	var visitNode func(context.Context, treeNode) error
+	visitNode = func(ctx context.Context, node treeNode) error {
+		mutex.Lock()
+		isNew, inodeCount := addToSet(inodes, node.state.GetInode()), len(inodes)
+		mutex.Unlock()
+		switch {
+		case inodeCount > maxSearchedEntries:
+			return errSearchLimit
+		case isNew:
+			return ignoreUnreachable(w.visitChildren(ctx, node, visitNode))
+		default:
+			return nil
+		}
+	}
+	checker := w.client.newPastAccessChecker()
+	for directory := start; ; {
+		state, err := w.client.meta.GetState(ctx, directory)
+		if err == nil {
+			err = checker.checkReachable(ctx, directory)
+		}
+		if err == nil {
+			err = visitNode(ctx, treeNode{state: state})
+		}
+		if err != nil || directory == w.client.root.inode {
+			return inodes, ignoreUnreachable(err)
+		}
+		directory = ids.Inode(state.Parent)
+	}
+}
+
+func ignoreUnreachable(err error) error {
+	if errors.Is(err, syscall.EACCES) || errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ESTALE) {
+		return nil
+	}
+	return err
+}
