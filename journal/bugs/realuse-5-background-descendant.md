@@ -1,10 +1,8 @@
-# A background descendant got no hand-off
+# A background descendant gets no hand-off (open)
 
 - **Found by** an independent model that ran real programs.
-- **Symptom:** after `system("tool >> table &")` the tool read the old version, and the writer's close undid its appends.
-- **Cause:** the hand-off followed `PPid`, and the shell in between had exited.
-- **Fix:** each child of a writer closes the inherited descriptor, so the mount sees it, and records its lifetime through a pidfd (`procfs/lifetime.go`). An orphan is a recipient if it started during such a lifetime, in the same cgroups, and in the same process group or a new session.
-- **Rejected:** the rule for lost locks, which accepts any later orphan of the cgroup, and would show unsaved bytes to unrelated daemons.
-- **Remains:** Linux does not record an orphan's first parent, so this is an inference. It misses an orphan that another orphan starts later, if the descriptor has `O_CLOEXEC` (an expected failure in that test). It accepts an unrelated orphan that meets all those conditions.
-- **Cost:** a few reads of /proc and one pidfd for each process that closes an inherited writable descriptor.
-- **Test:** `TestHandOffToOrphans`.
+- **Symptom:** after `system("tool >> table &")` the tool reads the old version, and the writer's close undoes its appends.
+- **Cause:** the hand-off follows `PPid`, and the shell in between has exited. Linux does not record an orphan's first parent.
+- **Failed attempt:** accepting an orphan that started while a child of the writer ran, in the same cgroups, and in the same process group or a new session. Unrelated jobs meet those conditions, so it was undone ([saves-1](saves-1-unrelated-job-reads-unsaved-bytes.md), [saves-2](saves-2-unrelated-job-discards-unsaved-bytes.md)).
+- **Not tried:** accepting an orphan that has the writer's descriptor. That is certain, but does not cover the reported case, whose descriptor has `O_CLOEXEC`.
+- **Test:** `TestHandOffToOrphans/BackgroundToolExtendsUnsavedBytes`, an expected failure.

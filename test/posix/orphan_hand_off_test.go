@@ -11,29 +11,25 @@ import (
 // TestHandOffToOrphans checks which processes without a living parent see a writer's unsaved bytes.
 func TestHandOffToOrphans(t *testing.T) {
 	runCases(t, startCluster(t),
-		testBackgroundToolExtendsUnsavedBytes, testUnrelatedOrphanReadsSavedVersion, testLaterOrphanOfAnOrphan)
-}
-
-// startOrphanProgram runs setup, and then leaves an orphan that runs a shell script at the next resume.
-func startOrphanProgram(t *testing.T, f fixture, setup, script string) *steppedProgram {
-	program := startSteppedProgram(t, f.a, setup+`
-os.system("exec 8<&0; (read -r line <&8; %s) &" % sys.argv[1])
-send_line("started")
-signal.pause()`, script)
-	program.requireLine("started")
-	return program
+		testBackgroundToolExtendsUnsavedBytes, testUnrelatedOrphanReadsSavedVersion, testUnrelatedSessionIsNoRecipient)
 }
 
 const writeHeader = `os.write(os.open("table", os.O_WRONLY | os.O_TRUNC), b"header\n")`
 
 func testBackgroundToolExtendsUnsavedBytes(t *testing.T, f fixture) {
 	saveFile(t, f.a+"/table", "old\n")
-	writer := startOrphanProgram(t, f, writeHeader, "cat table; echo row >>table; echo appended")
-	writer.resumeProgram()
-	writer.requireLine("header")
+	writer := startSteppedProgram(t, f.a, writeHeader+`
+script = "exec 8<&0; (read -r line <&8; cat table; echo row >>table; echo appended) &"
+shell = subprocess.Popen(script, shell=True, stdin=subprocess.PIPE)
+shell.wait()
+shell.stdin.close()
+wait_for_resume()`)
+	line := writer.readLine()
 	writer.requireLine("appended")
-	writer.killProcess()
-	require.Equal(t, "header\nrow\n", loadFile(t, f.b+"/table"))
+	writer.resumeProgram()
+	writer.waitForExit()
+	knownbug.ExpectFailure(t, "realuse-5", line == "old", "a descendant read the saved version")
+	require.Equal(t, "header\n", loadFile(t, f.b+"/table"))
 }
 
 // The orphan has the writer's process group, and starts between its last write and its child.
@@ -54,13 +50,26 @@ os.write(started[1], b"\n")
 signal.pause()`).requireLine("old")
 }
 
-func testLaterOrphanOfAnOrphan(t *testing.T, f fixture) {
+// The job does not descend from the writer, but becomes an orphan while a child of the writer runs.
+func testUnrelatedSessionIsNoRecipient(t *testing.T, f fixture) {
+	requirePrograms(t, "setsid")
 	saveFile(t, f.a+"/table", "old\n")
-	writer := startOrphanProgram(t, f, writeHeader, "sleep 0.1; ( (read -r line <&8; cat table) & ); echo detached")
+	writer := startSteppedProgram(t, f.a, writeHeader+`
+os.system("echo started; read -r line")
+send_line("exited")
+wait_for_resume()`)
+	writer.requireLine("started")
+	job := startSteppedProgram(t, f.a, `
+subprocess.run(["setsid", "--fork", "sh", "-c", "read -r line; cat table; echo earlier >table; echo saved"])
+send_line("started")
+signal.pause()`)
+	job.requireLine("started")
 	writer.resumeProgram()
-	writer.requireLine("detached")
+	writer.requireLine("exited")
+	job.resumeProgram()
+	line := job.readLine()
+	job.requireLine("saved")
 	writer.resumeProgram()
-	line := writer.readLine()
-	require.Contains(t, []string{"header", "old"}, line)
-	knownbug.ExpectIntermittentFailure(t, "realuse-5", line == "old", "a descendant read the saved version")
+	writer.waitForExit()
+	require.Equal(t, []string{"old", "header\n"}, []string{line, loadFile(t, f.b+"/table")})
 }

@@ -28,7 +28,6 @@ func (h *Handle) Flush(ctx context.Context, closer Actor) error {
 	h.isFlushed.Store(true)
 	h.lastCloser.Store(uint32(closer.Thread))
 	h.announceMappingAtFlush(closer)
-	h.recordDescendant(closer.Thread)
 	h.endPartialAppend(func(p *partialAppend) bool { return p.thread == closer.Thread || procfs.HasExited(p.thread) })
 	held := f.getOwnLock(owner)
 	if held != nil || h.hasRequestedLock.Load() {

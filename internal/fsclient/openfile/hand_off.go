@@ -3,7 +3,6 @@ package openfile
 import (
 	"context"
 	"slices"
-	"sync"
 	"syscall"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
@@ -37,8 +36,6 @@ type handOffState struct {
 	// lastEdit is the open or the last change by a process. editCount also counts writeback.
 	lastEdit  procfs.Instant
 	editCount uint64
-	// descendants have closed an inherited descriptor since lastEdit. Their orphans are recipients too.
-	descendants []*procfs.Lifetime
 	// sources are the working copies that have handed the file off to the copy's opener.
 	sources []handOff
 	// isSuperseded is set if a recipient has saved a version that follows all of the copy's edits.
@@ -51,29 +48,7 @@ func (s *handOffState) recordEdit(thread procfs.ThreadID) {
 	s.editCount++
 	s.isSuperseded = false
 	if thread != 0 {
-		s.lastEdit, s.descendants = procfs.ReadInstant(), nil
-	}
-}
-
-// maxRecordedDescendants bounds handOffState.descendants, which keeps the latest.
-const maxRecordedDescendants = 1024
-
-// recordDescendant runs when closer closes a descriptor of h. Every child of a writer does so, at its exec or exit.
-// After system("tool &"), that is the only link between the writer and the tool, which the kernel has reparented.
-func (h *Handle) recordDescendant(closer procfs.ThreadID) {
-	if !h.IsWritable() || h.sharesCopy || closer == h.opener {
-		return
-	}
-	process := procfs.FindProcess(closer)
-	if process == h.openerProcess {
-		return
-	}
-	lifetime := procfs.WatchProcess(process)
-	h.file.mu.Lock()
-	defer h.file.mu.Unlock()
-	if s := &h.copy.handOff; lifetime != nil && lifetime.Start.IsAfter(s.lastEdit) &&
-		!slices.Contains(s.descendants, lifetime) {
-		s.descendants = append(s.descendants[max(len(s.descendants)+1-maxRecordedDescendants, 0):], lifetime)
+		s.lastEdit = procfs.ReadInstant()
 	}
 }
 
@@ -88,16 +63,14 @@ type handOff struct {
 func (f *File) findHandOffs(thread procfs.ThreadID, isRelevant func(*Handle) bool) (handOffs []handOff) {
 	type candidate struct {
 		handOff
-		handle      *Handle
-		lastEdit    procfs.Instant
-		descendants []*procfs.Lifetime
+		handle   *Handle
+		lastEdit procfs.Instant
 	}
 	var candidates []candidate
 	f.mu.Lock()
 	for _, h := range f.handles {
 		if w := h.copy; thread != 0 && h.IsWritable() && !h.isClosing.Load() && w.failure == nil && isRelevant(h) {
-			s := w.handOff
-			candidates = append(candidates, candidate{handOff{w, s.editCount}, h, s.lastEdit, s.descendants})
+			candidates = append(candidates, candidate{handOff{w, w.handOff.editCount}, h, w.handOff.lastEdit})
 		}
 	}
 	f.mu.Unlock()
@@ -106,18 +79,12 @@ func (f *File) findHandOffs(thread procfs.ThreadID, isRelevant func(*Handle) boo
 	}
 	ancestry := procfs.ListAncestry(thread)
 	getStart := func(index int) procfs.Instant { return procfs.ReadStart(ancestry[index]) }
-	listOrphans := sync.OnceValue(func() []procfs.Orphan { return procfs.ListOrphans(thread) })
 	for _, c := range candidates {
 		h := c.handle
 		isTemporaryFile := h.isCreator && h.flags&(syscall.O_ACCMODE|syscall.O_EXCL) == syscall.O_RDWR|syscall.O_EXCL
 		for _, holder := range slices.Compact([]procfs.ThreadID{h.openerProcess, procfs.FindProcess(h.getLastUser())}) {
 			index := slices.Index(ancestry, holder)
-			hasLeftCaller := func(descendant *procfs.Lifetime) bool {
-				return slices.Contains(descendant.Ancestry[1:], holder) &&
-					slices.ContainsFunc(listOrphans(), descendant.HasLeftOrphan)
-			}
-			if isRecipient(writerFacts{index, isTemporaryFile, c.lastEdit}, getStart) ||
-				index < 0 && slices.ContainsFunc(c.descendants, hasLeftCaller) {
+			if isRecipient(writerFacts{index, isTemporaryFile, c.lastEdit}, getStart) {
 				handOffs = append(handOffs, c.handOff)
 				break
 			}
