@@ -7,8 +7,7 @@
 **Cause:** A thread that exits never confirms its grant, so every request below the old name was refused, also the repetition of a
 walk that began there.
 
-**Fix:** The repetition of a refused call passes, because it uses no cached entry. Calls that the kernel does not repeat, such as
-`fstat` of the directory, and callers that cannot be inspected, still get `ESTALE` for those seconds.
+**Fix:** The first attempt let the repetition of a refused call pass, which was unsafe. saves-3 has the final one.
 
 **Cost:** None.
 

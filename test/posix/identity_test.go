@@ -29,6 +29,10 @@ func TestKernelIdentity(t *testing.T) {
 		testMountOnAFileSurvivesOpensAndSaves,
 		testMountOnAFileSurvivesOpensFromAnotherNamespace,
 		testMountOnAFileAfterASaveFromAnotherNamespace,
+		testUncoveredPathOfAMountPointKeepsWholeVersions,
+		testOverlayOpensAFileWithOPath,
+		testRepeatedLinksKeepTheDescriptorPath,
+		testRenamesOntoAContestedDirectorySucceed,
 		testOverlayCopiesUpAFileThatItHasRead,
 		testRenamedFIFOKeepsItsPeers,
 		testListingOfHardLinksKeepsTheProgramPath,
@@ -98,6 +102,46 @@ func testOverlayCopiesUpAFileThatItHasRead(t *testing.T, f fixture) {
 		mount -t overlay overlay -o "lowerdir=$1,upperdir=upper,workdir=work" merged
 		cat merged/file; echo upper >> merged/file; cat merged/file`, f.a)
 	require.Equal(t, "lower\nlower\nupper\n", output)
+}
+
+func testUncoveredPathOfAMountPointKeepsWholeVersions(t *testing.T, f fixture) {
+	output := runInMountNamespace(t, t.TempDir(), `
+		echo first > "$2/data"; mkdir sandbox; touch cover
+		mount --bind "$1" sandbox; mount --bind cover sandbox/data
+		exec 3< "$1/data"; echo second > "$2/data"; stat -c %s "$1/data"; cat "$1/data" - <&3`, f.a, f.b)
+	require.Equal(t, "7\nsecond\nfirst\n", output)
+}
+
+func testOverlayOpensAFileWithOPath(t *testing.T, f fixture) {
+	saveFile(t, f.a+"/file", "lower\n")
+	output := runInMountNamespace(t, t.TempDir(), `
+		mkdir empty merged; mount -t overlay overlay -o "lowerdir=$1:empty" merged; cat merged/file > /dev/null
+		python3 -c 'import os; os.open("merged/file", os.O_PATH)' 2>&1 | tail -n 1`, f.a)
+	if output != "" {
+		require.Contains(t, output, "Stale file handle")
+	}
+	knownbug.ExpectFailure(t, "saves-13", output != "", "O_PATH of a lower file gives ESTALE")
+}
+
+func testRepeatedLinksKeepTheDescriptorPath(t *testing.T, f fixture) {
+	require.Equal(t, f.a+"/input\n", runShell(t, f.a, `
+		echo saved > "$1/input"; exec 3< input; ln input staged; unlink staged; ln input staged
+		readlink /proc/self/fd/3`, f.b))
+}
+
+func testRenamesOntoAContestedDirectorySucceed(t *testing.T, f fixture) {
+	var renamers sync.WaitGroup
+	for index, directory := range []string{f.a, f.b} {
+		renamers.Go(func() {
+			source := fmt.Sprint(directory, "/source", index)
+			for range 200 {
+				if !assert.NoError(t, errors.Join(os.Mkdir(source, 0o755), unix.Rename(source, directory+"/target"))) {
+					return
+				}
+			}
+		})
+	}
+	renamers.Wait()
 }
 
 func testRenamedFIFOKeepsItsPeers(t *testing.T, f fixture) {

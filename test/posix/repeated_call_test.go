@@ -56,6 +56,7 @@ func TestCachedEntryDoesNotFailCallsInARenamedWorkingDirectory(t *testing.T) {
 		input, err := unix.Openat(directory, "input", unix.O_RDONLY, 0)
 		require.NoError(t, err)
 		require.NoError(t, unix.Close(input))
+		require.NoError(t, unix.Fstat(directory, new(unix.Stat_t)))
 		time.Sleep(100 * time.Millisecond)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/fsclient/fuse/systemcall"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/openfile"
 	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
 )
@@ -72,27 +73,32 @@ func (n *kernelNode) recordDentry(at dentryKey, mounter *procfs.MountNamespace) 
 // mustKeepNode reports whether a LOOKUP by thread, which has selected another view of the given kind,
 // must return the node of dentry all the same.
 //
-// A caller whose own namespace covers the file does not use it. Any other caller does, so it gets the
-// node only if that cannot show it an old version, or show its writes to a reader.
+// A caller whose namespace covers every path of the file does not use it. Any other caller may, so it
+// gets the node only if that cannot show it an old version, or show its writes to a reader.
 func (fs *fileSystem) mustKeepNode(dentry fileDentry, thread threadID, kind openfile.ViewKind) bool {
 	device, err := readDeviceNumber(fs.options.Path)
 	if err != nil {
 		return false // The mount is detached.
 	}
 	path := dentry.getPath()
-	hasMount := func(namespace procfs.MountNamespace) bool { return namespace.HasMountOn(device, path) }
+	hasMount := func(namespace procfs.MountNamespace) bool {
+		return namespace.FindCoverage(device, path) != procfs.NotCovered
+	}
 	isReadOnly := kind == openfile.SharedView || kind == openfile.AnchorView
-	return hasMount(procfs.ReadMountNamespace(thread)) ||
+	return procfs.ReadMountNamespace(thread).FindCoverage(device, path) == procfs.FullyCovered ||
 		isReadOnly && dentry.node.view.CanServeNewReader() && slices.ContainsFunc(dentry.namespaces, hasMount)
 }
 
-// replyWithCoveredNode gives the kernel another reference to n, unless the kernel has forgotten n.
-// An OPEN of n then counts as one without a lookup, like that of a bind-mounted file.
-func (fs *fileSystem) replyWithCoveredNode(n *kernelNode, thread threadID, out *fuse.EntryOut) (isReplied bool) {
+// replyWithCoveredNode gives the kernel another reference to the node of dentry, unless the kernel has
+// forgotten it. An OPEN that follows checks that node, and can still refuse it.
+func (fs *fileSystem) replyWithCoveredNode(dentry fileDentry, thread threadID, out *fuse.EntryOut) (isReplied bool) {
+	n := dentry.node
 	if !n.replyWithAlias(out).Ok() {
 		return false
 	}
-	fs.finishPathWalk(thread, requestVersionNode)
+	tracked := fs.threads.get(thread)
+	tracked.lookupNode, tracked.lookupPosition, tracked.lookupCall = n.id, dentry.dentryKey, systemcall.Call{}
+	fs.threads.set(thread, tracked)
 	return true
 }
 

@@ -75,6 +75,7 @@ func (fs *fileSystem) Link(_ <-chan struct{}, input *fuse.LinkIn, name string, o
 		return fs.toStatus(err)
 	}
 	n.inode.file.Observe(result.ToState())
+	n.recordAddedName()
 	return fs.toStatus(fs.replyWithLink(ctx, n, threadID(input.Pid), out))
 }
 

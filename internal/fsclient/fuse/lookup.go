@@ -59,6 +59,9 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 	}
 	if isCacheable && state.IsEntryLeased && nodeID(out.NodeId) == known.id {
 		out.SetEntryTimeout(fs.grantEntryTimeout(ctx, lookupStart, at, state.LeaseRemaining))
+		if out.EntryTimeout() > 0 {
+			fs.confirmGrantAfterCall(ctx.thread)
+		}
 	}
 	n := fs.nodes.get(nodeID(out.NodeId))
 	if n.view != nil {
@@ -108,7 +111,7 @@ func (fs *fileSystem) replyWithEntry(
 			return err
 		}
 		if dentry.node != nil && dentry.node.view != view && fs.mustKeepNode(dentry, thread, kind) {
-			if fs.replyWithCoveredNode(dentry.node, thread, out) {
+			if fs.replyWithCoveredNode(dentry, thread, out) {
 				view.Release()
 				return nil
 			}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"syscall"
 	"time"
 
@@ -63,7 +62,7 @@ func (fs *fileSystem) verifyAncestors(ctx context.Context, header *fuse.InHeader
 			state, err := fs.client.Meta.Lookup(ctx, fs.getCaller(header), at.parent.inode.number, at.name)
 			if errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.EACCES) ||
 				err == nil && state.GetInode() != n.inode.number {
-				return fs.refuseWalkOnce(threadID(header.Pid))
+				return syscall.ESTALE
 			}
 			if err != nil {
 				return err
@@ -74,24 +73,15 @@ func (fs *fileSystem) verifyAncestors(ctx context.Context, header *fuse.InHeader
 	return nil
 }
 
-// pathCall identifies a system call with its paths.
-type pathCall struct {
-	systemcall.Call
-	paths string
-}
-
-// refuseWalkOnce returns ESTALE, unless it has done so for the thread's current call. The repeated walk uses
-// no cached entry, so it reaches a moved directory only from a descriptor or a working directory.
-func (fs *fileSystem) refuseWalkOnce(thread threadID) error {
+// confirmGrantAfterCall confirms the grant that thread is about to receive once thread has exited or waits in
+// another system call. It may never send a further request, and an unconfirmed grant becomes overdue.
+func (fs *fileSystem) confirmGrantAfterCall(thread threadID) {
 	call := systemcall.Wait(int(thread))
-	current := pathCall{call, strings.Join(append(call.ReadRenamePaths(), call.ReadSinglePath()), "\x00")}
-	state := fs.threads.get(thread)
-	if state.refusedWalk != nil && *state.refusedWalk == current && call != (systemcall.Call{}) {
-		return nil
-	}
-	state.refusedWalk = &current
-	fs.threads.set(thread, state)
-	return syscall.ESTALE
+	fs.entries.ConfirmWhen(entrycache.Thread(thread), func() bool {
+		unknown, current := systemcall.Call{}, systemcall.Read(int(thread))
+		return call != unknown && current != unknown && current != call ||
+			errors.Is(unix.Kill(int(thread), 0), unix.ESRCH)
+	})
 }
 
 // grantEntryTimeout returns how long the kernel may cache the entry at a

@@ -32,7 +32,8 @@ func (fs *fileSystem) prepareRemovalRetry(thread threadID, at dentryKey, expecte
 		return
 	}
 	fs.directoryNodes.remove(at)
+	fs.finishPathWalk(thread, requestPrivateNode)
 	tracked := fs.threads.get(thread)
-	tracked.request, tracked.contestedEntry = requestPrivateNode, at
+	tracked.contestedEntry = at
 	fs.threads.set(thread, tracked)
 }

@@ -19,7 +19,7 @@ type replyHistory struct {
 	isContended bool
 	// hasOutdatedReply is set if such a reply may have another ctime than replyCtime.
 	hasOutdatedReply bool
-	// minLinkCount is the lowest link count of any reply, less the names that this mount has removed since.
+	// minLinkCount is the lowest link count of any reply, adjusted by this mount's links and unlinks since.
 	minLinkCount int64
 }
 
@@ -34,6 +34,13 @@ func (h *replyHistory) recordReply(thread threadID, attributes *namespacepb.Attr
 	}
 	h.hasOutdatedReply = h.hasOutdatedReply || h.isContended && attributes.CtimeNs != h.replyCtime
 	h.replyThread, h.replyTime, h.replyCtime = thread, now, attributes.CtimeNs
+}
+
+// recordAddedName notes that the kernel raises the link count of n.
+func (n *kernelNode) recordAddedName() {
+	n.inode.mu.Lock()
+	defer n.inode.mu.Unlock()
+	n.minLinkCount++
 }
 
 // recordRemovedName notes that the kernel lowers the link count of a node of the inode number.

@@ -61,8 +61,6 @@ type threadState struct {
 	request nodeRequest
 	// requestCall is the call that has set request.
 	requestCall systemcall.Call
-	// refusedWalk is the last call that got ESTALE because of a cached entry, or nil.
-	refusedWalk *pathCall
 	// contestedEntry is the directory whose removal has caused that ESTALE, if any.
 	contestedEntry dentryKey
 	// sambaStat is the first fstat by a thread of Samba since its last LOOKUP of a file.

@@ -39,29 +39,48 @@ func (n MountNamespace) findMember() ThreadID {
 	return 0
 }
 
-// HasMountOn reports whether the namespace is known to have a mount on filePath, which is
-// absolute within the file system with the given device number.
-func (n MountNamespace) HasMountOn(device uint64, filePath string) bool {
+// Coverage says on how many of a file's paths in one namespace something is mounted.
+type Coverage uint8
+
+// The values of Coverage.
+const (
+	NotCovered Coverage = iota
+	PartlyCovered
+	FullyCovered
+)
+
+// FindCoverage returns the known mounts on filePath, which is absolute within the file system
+// with the given device number.
+func (n MountNamespace) FindCoverage(device uint64, filePath string) Coverage {
 	member := n.findMember()
 	if !IsAvailable() || !MayBeMountPoint(member, path.Base(filePath)) {
-		return false
+		return NotCovered
 	}
 	table, err := os.Open(fmt.Sprintf("/proc/%d/mountinfo", member))
 	if err != nil {
-		return false
+		return NotCovered
 	}
 	defer table.Close()
 	mounts, _ := mountinfo.GetMountsFromReader(table, nil) // This fails if member has just exited.
-	return slices.ContainsFunc(mounts, func(mount *mountinfo.Info) bool {
-		if path.Base(mount.Mountpoint) != path.Base(filePath) {
-			return false
+	var isCovered, isExposed bool
+	for _, mount := range mounts {
+		relativePath, isInside := strings.CutPrefix(filePath, strings.TrimSuffix(mount.Root, "/")+"/")
+		if isInside && unix.Mkdev(uint32(mount.Major), uint32(mount.Minor)) == device {
+			hasCover := slices.ContainsFunc(mounts, func(child *mountinfo.Info) bool {
+				return child.Parent == mount.ID && child.Mountpoint == path.Join(mount.Mountpoint, relativePath)
+			})
+			isCovered, isExposed = isCovered || hasCover, isExposed || !hasCover
 		}
-		parentIndex := slices.IndexFunc(mounts, func(parent *mountinfo.Info) bool { return parent.ID == mount.Parent })
-		if parentIndex < 0 { // After chroot, the table omits the mount that contains the new root.
-			return strings.HasSuffix(filePath, mount.Mountpoint)
-		}
-		parent := mounts[parentIndex]
-		return unix.Mkdev(uint32(parent.Major), uint32(parent.Minor)) == device &&
-			path.Join(parent.Root, strings.TrimPrefix(mount.Mountpoint, parent.Mountpoint)) == filePath
-	})
+		// After chroot, the table omits the mount that contains the new root.
+		isCovered = isCovered || strings.HasSuffix(filePath, mount.Mountpoint) &&
+			!slices.ContainsFunc(mounts, func(parent *mountinfo.Info) bool { return parent.ID == mount.Parent })
+	}
+	switch {
+	case !isCovered:
+		return NotCovered
+	case isExposed:
+		return PartlyCovered
+	default:
+		return FullyCovered
+	}
 }

@@ -59,14 +59,16 @@ type historyTrimmer struct {
 // getSpaceDeficits returns how many logical bytes the nodes lack of
 // lowSpacePercent: as one pool, and if the copies of a block need different failure
 // domains. It ignores space that other programs use on the same disks. A node that
-// is down but not out counts, so that an outage costs no history.
+// is down but not out counts, so that an outage costs no history, unless the cluster is full even so.
 func (h health) getSpaceDeficits() (pooledBytes, domainBytes, capacityBytes int64) {
+	var counted health
 	var totalBytes, availableBytes uint64
 	getTotalBytes := func(storage storageHealth) uint64 {
 		return storage.report.GetUsedBytes() + storage.getAvailableBytes()
 	}
 	for _, storage := range h.storage {
-		if hasWeight(storage.node) {
+		if hasWeight(storage.node) && (storage.isUp || storage.isReportMissing() || !h.clusterMap.GetIsFull()) {
+			counted.storage = append(counted.storage, storage)
 			totalBytes, availableBytes = totalBytes+getTotalBytes(storage), availableBytes+storage.getAvailableBytes()
 		}
 	}
@@ -74,7 +76,7 @@ func (h health) getSpaceDeficits() (pooledBytes, domainBytes, capacityBytes int6
 		return max(int64(total*lowSpacePercent/100)-int64(available), 0)
 	}
 	return getDeficit(totalBytes, availableBytes) / placement.CopyCount,
-		getDeficit(h.sumStorableBytes(getTotalBytes), h.sumStorableBytes(storageHealth.getAvailableBytes)),
+		getDeficit(counted.sumStorableBytes(getTotalBytes), counted.sumStorableBytes(storageHealth.getAvailableBytes)),
 		int64(totalBytes / placement.CopyCount)
 }
 

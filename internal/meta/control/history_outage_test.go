@@ -5,7 +5,20 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/controlpb"
 )
+
+func TestFreeSpaceOfADownNodeDoesNotKeepAFullClusterFromTrimming(t *testing.T) {
+	current := makeSpaceHealth(990, 10, 10, 10, 1000)
+	current.storage[3].isUp, current.storage[3].report.UsedBytes = false, 0
+	current.clusterMap = &controlpb.ClusterMap{IsFull: true}
+	var trimmer historyTrimmer
+	excessBytes, _ := trimmer.planTrim(current, 0)
+	require.EqualValues(t, 140, excessBytes)
+	trimmer.reclaimableBytes.Store(900)
+	require.True(t, trimmer.canEndFullness(current))
+}
 
 func TestFullNodeThatRunsAloneCostsNoHistory(t *testing.T) {
 	for _, hasReported := range []bool{false, true} {

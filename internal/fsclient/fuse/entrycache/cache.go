@@ -185,6 +185,28 @@ func (c *Cache) Confirm(thread Thread) {
 	}
 }
 
+// ConfirmWhen polls isProcessed in the background, and confirms the
+// present grant of thread once it returns true.
+func (c *Cache) ConfirmWhen(thread Thread, isProcessed func() bool) {
+	findGrant := func() *grant {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return c.mu.unconfirmed[thread]
+	}
+	g := findGrant()
+	go func() {
+		for delay := pollInterval; g != nil && findGrant() == g; delay = min(2*delay, leaseMargin/4) {
+			if time.Sleep(delay); isProcessed() {
+				c.mu.Lock()
+				if c.mu.unconfirmed[thread] == g {
+					c.confirmLocked(thread, g)
+				}
+				c.mu.Unlock()
+			}
+		}
+	}()
+}
+
 func (c *Cache) confirmLocked(thread Thread, g *grant) {
 	remaining := g.timeout + c.clocks.KernelRounding
 	g.kernelExpiry = time.Now().Add(remaining)
