@@ -13,7 +13,8 @@ The lookup could not tell a running save from the writeback of a mapping that st
 
 ## Fix
 
-A save that runs for over 1 s takes a second lock, for which lookups wait until it or its session ends.
+A save that runs for over 1 s replaces its lock with a marked one, for which lookups wait until it or its session ends. The first
+attempt marked it by a byte range. The shard ignores ranges for that class, so lookups also waited for a mapping that stayed in use.
 
 ## What remains
 

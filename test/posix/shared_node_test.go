@@ -182,6 +182,7 @@ func testOpenAfterUnmapOnAPausedMount(t *testing.T, f fixture) {
 	require.NoError(t, writer.Close())
 	copy(first, "new")
 	require.NoError(t, unix.Munmap(first))
+	require.Equal(t, "old", loadFile(t, b)) // It waits until the lock of that writeback has ended.
 	require.NoError(t, f.SignalNode(f.getMountNode(0), syscall.SIGSTOP))
 	resumeMount := func() { require.NoError(t, f.SignalNode(f.getMountNode(0), syscall.SIGCONT)) }
 	defer resumeMount()
@@ -191,4 +192,28 @@ func testOpenAfterUnmapOnAPausedMount(t *testing.T, f fixture) {
 	require.Contains(t, []string{"old", "new"}, actual)
 	waitUntil(t, "the mapping is saved", func() bool { return loadFile(t, b) == "new" })
 	knownbug.ExpectIntermittentFailure(t, "mapping-after-close", actual == "old", "an open after munmap missed stores")
+}
+
+func TestOpenEndsDespiteContinuousWritebackOfAMapping(t *testing.T) {
+	t.Parallel()
+	a, b := newFixture(t, startCluster(t)).getPaths("file")
+	saveFile(t, a, "old")
+	writer := openFile(t, a, os.O_RDWR)
+	duplicate, err := unix.Dup(int(writer.Fd()))
+	require.NoError(t, errors.Join(err, unix.Close(duplicate)))
+	deadline := time.Now().Add(waitTimeout)
+	writeBack := func() error {
+		mapping, err := unix.Mmap(int(writer.Fd()), 0, 3, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+		if err != nil {
+			return err
+		}
+		if time.Now().Before(deadline) {
+			copy(mapping, "new")
+		}
+		return unix.Munmap(mapping)
+	}
+	require.NoError(t, writeBack())
+	repeatInBackground(t, writeBack)
+	require.Equal(t, "old", loadFile(t, b))
+	require.True(t, time.Now().Before(deadline), "the open waited until the writebacks ended")
 }

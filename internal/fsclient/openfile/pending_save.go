@@ -4,7 +4,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient/procfs"
@@ -26,9 +25,9 @@ const (
 	pendingSavePollInterval = 5 * time.Millisecond
 	// pendingSaveLongPoll is how long one call of a lookup waits on the shard.
 	pendingSaveLongPoll = time.Second
-	// A Close whose save is still running after pendingSaveLongPoll also locks closingSaveByte, for which a lookup
-	// waits without a timeout. The other locks cover only byte 0.
-	closingSaveByte = 1
+	// A Close that is still saving after pendingSaveLongPoll replaces the lock with one whose Pid is closingSavePid.
+	// A lookup waits for that without a timeout.
+	closingSavePid = 1
 )
 
 // saveLock is a lock of LOCK_CLASS_SAVE that this client holds or is taking.
@@ -50,8 +49,7 @@ func (v *View) beginWriteback(ctx context.Context) (end func()) {
 		}
 		if f.saveLock == nil {
 			f.saveLock = &saveLock{ready: f.holdLock(ctx, namespacepb.LockClass_LOCK_CLASS_SAVE, 0, func() {
-				f.waitForSaveLockExpiry(ctx)
-				v.announceMapping(func() bool { return v.mapping.copy.status.Dirty })
+				v.waitForSaveLockExpiry(ctx, false)
 			})}
 		}
 		f.saveLock.runningWritebackCount++
@@ -69,27 +67,30 @@ func (v *View) beginWriteback(ctx context.Context) (end func()) {
 	}
 }
 
-// waitForSaveLockExpiry returns once it has cleared f.saveLock.
-func (f *File) waitForSaveLockExpiry(ctx context.Context) {
-	end := make(chan struct{})
-	defer close(end)
-	announceClose := sync.OnceFunc(func() {
-		f.holdLock(ctx, namespacepb.LockClass_LOCK_CLASS_SAVE, closingSaveByte, func() { <-end })
-	})
+// waitForSaveLockExpiry returns once it has cleared File.saveLock, or has taken a lock with closingSavePid.
+func (v *View) waitForSaveLockExpiry(ctx context.Context, isCloseAnnounced bool) {
+	f := v.file
 	isClosing := func(h *Handle) bool { return h.isClosing.Load() && h.view.mapping.copy != nil }
 	for idleTime := time.Now(); !evaluate(f, f.expireSaveLockLocked); time.Sleep(pendingSavePollInterval) {
+		var pid uint32
 		if !evaluate(f, func() bool { return slices.ContainsFunc(f.handles, isClosing) }) {
 			idleTime = time.Now()
-		} else if time.Since(idleTime) > pendingSaveLongPoll {
-			announceClose()
+		} else if isCloseAnnounced || time.Since(idleTime) > pendingSaveLongPoll {
+			pid = closingSavePid
+		}
+		if isSlowClose := pid != 0; isSlowClose != isCloseAnnounced {
+			waitForEnd := func() { v.waitForSaveLockExpiry(ctx, isSlowClose) }
+			<-f.holdLock(ctx, namespacepb.LockClass_LOCK_CLASS_SAVE, pid, waitForEnd)
+			return
 		}
 	}
+	v.announceMapping(func() bool { return v.mapping.copy.status.Dirty })
 }
 
-// holdLock takes a shared lock of class up to lastByte in the background, and releases it when waitForEnd returns.
+// holdLock takes a shared lock of class with pid in the background, and releases it when waitForEnd returns.
 // ready is closed when the lock call has returned, or after pendingSaveTimeout.
 func (f *File) holdLock(
-	ctx context.Context, class namespacepb.LockClass, lastByte uint64, waitForEnd func(),
+	ctx context.Context, class namespacepb.LockClass, pid uint32, waitForEnd func(),
 ) (ready <-chan struct{}) {
 	ctx = context.WithoutCancel(ctx)
 	timeoutCtx, markReady := context.WithTimeout(ctx, pendingSaveTimeout)
@@ -97,7 +98,7 @@ func (f *File) holdLock(
 		// Each lock has its own owner, because its unlock may overlap the next lock call.
 		owner, meta := lockOwner{class: class, id: rand.Uint64()}, f.table.client.Meta
 		lock := owner.newLock(namespacepb.LockType_LOCK_TYPE_SHARED)
-		lock.End = lastByte
+		lock.Pid = pid
 		result, err := meta.SetLock(ctx, f.number, lock)
 		if err != nil {
 			f.table.logger.Warn("other mounts will not wait for the save of a mapping", "inode", f.number, "error", err)
@@ -209,14 +210,11 @@ func (f *File) waitForPendingSave(ctx context.Context) error {
 	probe := namespacepb.NewLockProbe(namespacepb.LockClass_LOCK_CLASS_SAVE)
 	deadline := time.Now().Add(pendingSaveTimeout)
 	for isHeld := true; isHeld; {
-		if time.Now().After(deadline) {
-			probe.Start, probe.End = closingSaveByte, closingSaveByte
-		}
 		conflict, err := f.table.client.Meta.GetLastingConflict(ctx, f.number, probe, pendingSaveLongPoll)
 		if err != nil {
 			return err
 		}
-		isHeld = conflict != nil
+		isHeld = conflict != nil && (conflict.Pid == closingSavePid || time.Now().Before(deadline))
 	}
 	if err := f.Refresh(ctx); err != nil {
 		return err
