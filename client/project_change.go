@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
-	"sync"
+	"slices"
 	"sync/atomic"
 	"syscall"
 
@@ -38,23 +38,26 @@ type projectChange struct {
 	walk                   *treeWalk
 	root                   ids.Inode
 	oldProject, newProject uint64
-	// isNewProject is set if the change makes root a project, which it was not before.
-	isNewProject bool
+	// keepsSharedFiles is described at namespacepb.ProjectChange.
+	keepsSharedFiles bool
 
 	changedCount atomic.Int64
-	// foundLinks maps an inode with several links to an *atomic.Uint32, the number
-	// of its links that were found in the tree.
-	foundLinks sync.Map
+	sharedFiles  sharedFiles
 }
 
 // changeProject makes root a project with the limits in update or, if isRemoval is set, returns it to
 // the project of its parent. It needs an administrator's certificate, whoever the user is.
 func (c *Client) changeProject(ctx context.Context, root treeNode, update QuotaUpdate, isRemoval bool) (err error) {
 	change := &projectChange{client: c, walk: c.WithUser(User{}).newTreeWalk(), root: root.state.GetInode()}
+	if change.keepsSharedFiles = isRemoval; !isRemoval {
+		if change.keepsSharedFiles, err = change.isChangeOfLimit(ctx, update); err != nil {
+			return err
+		}
+	}
 	if root.state, err = change.acquireTree(ctx, isRemoval); err != nil {
 		return err
 	}
-	change.isNewProject = !isRemoval && !isProjectRoot(root.state.Attributes)
+	change.keepsSharedFiles = isRemoval || change.keepsSharedFiles && isProjectRoot(root.state.Attributes)
 	err = change.runPhase(ctx, phaseWalking, func(ctx context.Context) error {
 		if err := c.storeLimit(ctx, change.root, update); err != nil {
 			return err
@@ -66,7 +69,10 @@ func (c *Client) changeProject(ctx context.Context, root treeNode, update QuotaU
 	})
 	if err == nil {
 		err = change.runPhase(ctx, phaseSettling, func(ctx context.Context) error {
-			if err := change.correctMoves(ctx, func(int) bool { return true }); err != nil || !isRemoval {
+			if err := change.correctAllMoves(ctx); err != nil {
+				return err
+			}
+			if err := change.assignSharedFiles(ctx); err != nil || !isRemoval {
 				return err
 			}
 			return change.releaseRemainingInodes(ctx)
@@ -76,6 +82,29 @@ func (c *Client) changeProject(ctx context.Context, root treeNode, update QuotaU
 		return err // The change stays on the shards until it is repeated or expires.
 	}
 	return change.announcePhase(ctx, phaseFinished)
+}
+
+// isChangeOfLimit reports whether update alters a limit of the project, or repeats an interrupted command that did.
+func (p *projectChange) isChangeOfLimit(ctx context.Context, update QuotaUpdate) (bool, error) {
+	shard := p.client.getRootShard()
+	changes, err := p.listChanges(ctx, shard)
+	if err != nil {
+		return false, err
+	}
+	for _, unfinished := range changes {
+		if unfinished.Root == uint64(p.root) && unfinished.NewProject == unfinished.Root {
+			return unfinished.KeepsSharedFiles, nil
+		}
+	}
+	usage, err := leaderclient.Call(ctx, p.client.core.Control.Router(), shard, namespacepb.GetUsage,
+		&namespacepb.GetUsageRequest{Group: uint32(shard), Project: uint64(p.root)})
+	if err != nil {
+		return false, err
+	}
+	return slices.ContainsFunc(usage.Quotas, func(quota *namespacepb.Quota) bool {
+		return update.Bytes != nil && *update.Bytes != quota.Limit.GetBytes() ||
+			update.Files != nil && *update.Files != quota.Limit.GetInodes()
+	}), nil
 }
 
 func (p *projectChange) announcePhase(ctx context.Context, phase namespacepb.ProjectChange_Phase) error {
@@ -96,6 +125,7 @@ func (p *projectChange) announcePhase(ctx context.Context, phase namespacepb.Pro
 func (p *projectChange) sendPhase(ctx context.Context, shard ids.GroupID, phase namespacepb.ProjectChange_Phase) error {
 	change := &namespacepb.ProjectChange{
 		Root: uint64(p.root), OldProject: p.oldProject, NewProject: p.newProject, Phase: phase,
+		KeepsSharedFiles: p.keepsSharedFiles,
 	}
 	return p.client.sendQuota(ctx, shard, &namespacepb.SetQuotaRequest{ProjectChange: change})
 }
@@ -143,7 +173,7 @@ func (p *projectChange) assignTree(ctx context.Context, node treeNode, project u
 		return nil
 	}
 	// A directory changes before it is listed, so that concurrent creates inherit the project.
-	if attributes.Project != project && p.mayLeaveProject(attributes) {
+	if attributes.Project != project && p.mayLeaveProject(node) {
 		p.changedCount.Add(1)
 		var result metaclient.Result
 		result, err = p.client.meta.SetAttributes(ctx, nil, node.state.GetInode(),
@@ -181,15 +211,19 @@ func (p *projectChange) listChanges(ctx context.Context, shard ids.GroupID) ([]*
 	return response.GetChanges(), err
 }
 
-// mayLeaveProject counts one link of an inode. A file stays in another project for as long as
-// it may have a link there. Only a new project takes such a file if it is in none.
-func (p *projectChange) mayLeaveProject(attributes *namespacepb.Attributes) bool {
-	isInOtherProject := (attributes.Project != 0 || !p.isNewProject) && attributes.Project != uint64(p.root)
+// mayLeaveProject reports whether one link decides the project of node. If not, it leaves it to assignSharedFiles.
+func (p *projectChange) mayLeaveProject(node treeNode) bool {
+	attributes := node.state.Attributes
+	isInOtherProject := (attributes.Project != 0 || p.keepsSharedFiles) && attributes.Project != uint64(p.root)
 	if !isInOtherProject || attributes.IsDirectory() || attributes.LinkCount <= 1 {
 		return true
 	}
-	linkCount, _ := p.foundLinks.LoadOrStore(attributes.Inode, new(atomic.Uint32))
-	return linkCount.(*atomic.Uint32).Add(1) >= attributes.LinkCount
+	p.sharedFiles.addLink(attributes.Inode, node.entry)
+	return false
+}
+
+func (p *projectChange) correctAllMoves(ctx context.Context) error {
+	return p.correctMoves(ctx, func(int) bool { return true })
 }
 
 // correctMoves repeats, while mayContinue allows, until all moved inodes are in
@@ -201,7 +235,6 @@ func (p *projectChange) correctMoves(ctx context.Context, mayContinue func(round
 			return err
 		}
 		p.changedCount.Store(0)
-		p.foundLinks.Clear()
 		err = p.walk.pool.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
 			for _, move := range moves {
 				group.Go(func() error { return ignoreRemoval(p.correctMove(ctx, move)) })
@@ -241,22 +274,33 @@ func (p *projectChange) correctMove(ctx context.Context, move *namespacepb.Move)
 
 // listLatestMoves returns the last move of each inode, among all shards.
 func (p *projectChange) listLatestMoves(ctx context.Context) (map[uint64]*namespacepb.Move, error) {
-	control, moves := p.client.core.Control, make(map[uint64]*namespacepb.Move)
+	moves := make(map[uint64]*namespacepb.Move)
+	return moves, p.visitMoves(ctx, func(move *namespacepb.Move) {
+		if move.TimeNs > moves[move.Inode].GetTimeNs() {
+			moves[move.Inode] = move
+		}
+	})
+}
+
+// visitMoves visits the moves of all shards. Those of one inode on one shard come newest first.
+func (p *projectChange) visitMoves(ctx context.Context, visit func(*namespacepb.Move)) error {
+	control := p.client.core.Control
 	for _, shard := range control.Map().GetShards() {
 		for request := (&namespacepb.ListMovesRequest{Group: uint32(shard), Root: uint64(p.root)}); ; {
 			response, err := leaderclient.Call(ctx, control.Router(), shard, namespacepb.ListMoves, request)
 			if err != nil {
-				return nil, err
+				return err
 			}
 			if len(response.Moves) == 0 {
 				break
 			}
 			for _, move := range response.Moves {
-				if request.FirstInode = move.Inode + 1; move.TimeNs >= moves[move.Inode].GetTimeNs() {
-					moves[move.Inode] = move
+				visit(move)
+				if request.FirstInode, request.BeforeLogIndex = move.Inode, move.LogIndex; move.LogIndex == 0 {
+					request.FirstInode++
 				}
 			}
 		}
 	}
-	return moves, nil
+	return nil
 }

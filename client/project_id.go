@@ -2,8 +2,9 @@ package client
 
 import "context"
 
-// GetProjectID returns the inode number of a project directory, which identifies the project in
-// the scope of a certificate. It fails with ErrNoQuota for any other directory.
+// GetProjectID returns the number that identifies a project in the scope of a certificate. That is the inode
+// number of its directory, unless it became a project after the restore of a backup. It fails with ErrNoQuota
+// for any other directory.
 func (c *Client) GetProjectID(ctx context.Context, path string) (uint64, error) {
 	root, err := c.resolveProjectRoot(ctx, path)
 	if err == nil && !isProjectRoot(root.state.Attributes) {
@@ -12,5 +13,5 @@ func (c *Client) GetProjectID(ctx context.Context, path string) (uint64, error) 
 	if err != nil {
 		return 0, wrapPathError("project", path, err)
 	}
-	return root.state.Attributes.Inode, nil
+	return root.state.Attributes.GetProjectID(), nil
 }

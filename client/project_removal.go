@@ -10,7 +10,7 @@ import (
 )
 
 // releaseRemainingInodes empties a removed project, which a scope would otherwise still cover. A file
-// remains in it if all its links are outside the tree. Such a file is then in no project.
+// remains in it if all its links are outside the tree. Unless it has one in the enclosing project, it is then in none.
 func (p *projectChange) releaseRemainingInodes(ctx context.Context) error {
 	var files []ids.Inode
 	for _, shard := range p.client.core.Control.Map().GetShards() {
@@ -22,6 +22,11 @@ func (p *projectChange) releaseRemainingInodes(ctx context.Context) error {
 			return nil
 		})
 		if err != nil {
+			return err
+		}
+	}
+	if len(files) > 0 && p.newProject != 0 {
+		if err := p.searchEnclosingProject(ctx); err != nil {
 			return err
 		}
 	}
@@ -37,6 +42,29 @@ func (p *projectChange) releaseRemainingInodes(ctx context.Context) error {
 		}
 		return nil
 	})
+}
+
+// searchEnclosingProject moves the files of oldProject that have a link in newProject there. An inode
+// does not list its links, so that takes a walk.
+func (p *projectChange) searchEnclosingProject(ctx context.Context) error {
+	var visitNode func(context.Context, treeNode) error
+	visitNode = func(ctx context.Context, node treeNode) error {
+		switch node.state.Attributes.Project {
+		case p.oldProject:
+			return p.assignTree(ctx, node, p.newProject)
+		case p.newProject:
+			return ignoreRemoval(p.walk.visitChildren(ctx, node, visitNode))
+		}
+		return nil
+	}
+	root, err := p.client.meta.GetState(ctx, ids.Inode(p.newProject))
+	if err != nil {
+		return ignoreRemoval(err)
+	}
+	if err := visitNode(ctx, treeNode{state: root}); err != nil {
+		return err
+	}
+	return p.correctAllMoves(ctx)
 }
 
 // scanRemainingInodes visits the linked inodes of oldProject on shard. It scans only if the usage shows some.

@@ -143,7 +143,7 @@ func Start(options Options) (*Node, error) {
 		Endpoint: options.Endpoint, Logger: options.Logger, Registerer: options.Registerer,
 		LeaseDuration: options.LeaseDuration, Placement: options.DirectoryPlacement, Router: shardRouter{n.client},
 	})
-	server.SetScopeGuard(scope.NewMetadataGuard(n.shards.ReadProject, n.checkSessionOwner))
+	server.SetScopeGuard(scope.NewMetadataGuard(n.shards.ReadProject, n.shards.ReadProjectID, n.checkSessionOwner))
 	n.backups = backup.NewService(backup.Options{
 		Address: options.Address, Endpoint: options.Endpoint, GetMap: n.client.Map,
 	})

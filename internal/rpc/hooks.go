@@ -12,7 +12,7 @@ type ScopeGuard interface {
 	// CheckRequest returns nil if the handler may run. It may clear optional parts of request.
 	CheckRequest(ctx context.Context, caller pki.Principal, request Message) error
 	// FilterResponse returns what the caller receives instead of the handler's response.
-	FilterResponse(caller pki.Principal, response Message) (Message, error)
+	FilterResponse(ctx context.Context, caller pki.Principal, response Message) (Message, error)
 }
 
 // SetScopeGuard installs the server's only guard. A server without one refuses all scoped callers.

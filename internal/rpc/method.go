@@ -243,7 +243,7 @@ func registerHandler[Request, Response any](
 		}
 		server.auditCall(caller, method, request, response, err)
 		if caller.Scope != nil && err == nil {
-			response, err = (*server.scopeGuard.Load()).FilterResponse(caller.Principal, response)
+			response, err = (*server.scopeGuard.Load()).FilterResponse(ctx, caller.Principal, response)
 		}
 		return response, payload, err
 	}

@@ -35,7 +35,7 @@ func (BlockGuard) CheckRequest(_ context.Context, caller pki.Principal, request 
 }
 
 // FilterResponse implements rpc.ScopeGuard.
-func (BlockGuard) FilterResponse(_ pki.Principal, response rpc.Message) (rpc.Message, error) {
+func (BlockGuard) FilterResponse(_ context.Context, _ pki.Principal, response rpc.Message) (rpc.Message, error) {
 	return response, nil
 }
 

@@ -23,7 +23,8 @@ import (
 // newTestGuard returns a guard for which inode N is in project N/10, and the caller owns session 1.
 func newTestGuard() *MetadataGuard {
 	readProject := func(_ context.Context, inode uint64) (uint64, error) { return inode / 10, nil }
-	return NewMetadataGuard(readProject, func(_ context.Context, session uint64, _ string) error {
+	readProjectID := func(_ context.Context, project uint64) (uint64, error) { return project, nil }
+	return NewMetadataGuard(readProject, readProjectID, func(_ context.Context, session uint64, _ string) error {
 		if session != 1 {
 			return fserr.New(fserr.Denied, "session %d has another owner", session)
 		}
@@ -103,7 +104,7 @@ func TestResponsesHaveNoHashesOfOtherProjects(t *testing.T) {
 	}
 	guard, caller := newTestGuard(), newCaller(t, false, 1)
 	response := &namespacepb.GetInodesResponse{States: []*namespacepb.InodeState{newFile(1), newFile(2)}}
-	filtered, err := guard.FilterResponse(caller, response)
+	filtered, err := guard.FilterResponse(t.Context(), caller, response)
 	require.NoError(t, err)
 	require.Len(t, filtered.(*namespacepb.GetInodesResponse).States[0].Version.Extents, 1)
 	require.Empty(t, filtered.(*namespacepb.GetInodesResponse).States[1].Version.Extents)
@@ -113,7 +114,7 @@ func TestResponsesHaveNoHashesOfOtherProjects(t *testing.T) {
 		&namespacepb.LookupResponse{State: newFile(2)}, &namespacepb.GetInodeResponse{State: newFile(2)},
 		&namespacepb.MutateResponse{State: newFile(2), Existed: true},
 	} {
-		_, err := guard.FilterResponse(caller, response)
+		_, err := guard.FilterResponse(t.Context(), caller, response)
 		require.ErrorIs(t, err, syscall.EACCES)
 	}
 }
@@ -130,12 +131,12 @@ func TestProjectScopeGetsNoLeaseOnDirectoryContents(t *testing.T) {
 		{State: &namespacepb.InodeState{Version: &namespacepb.Version{}}},
 	}
 	response := &namespacepb.LookupResponse{Lease: &namespacepb.LeaseUpdate{Grants: grants}}
-	filtered, err := newTestGuard().FilterResponse(caller, response)
+	filtered, err := newTestGuard().FilterResponse(t.Context(), caller, response)
 	require.NoError(t, err)
 	require.Equal(t, grants[:1], filtered.(*namespacepb.LookupResponse).Lease.Grants)
 
 	// The response of Extend is the update itself, and has grants if the request has a used_key.
-	filtered, err = newTestGuard().FilterResponse(caller, &namespacepb.LeaseUpdate{Grants: grants})
+	filtered, err = newTestGuard().FilterResponse(t.Context(), caller, &namespacepb.LeaseUpdate{Grants: grants})
 	require.NoError(t, err)
 	require.Len(t, filtered.(*namespacepb.LeaseUpdate).Grants, 1)
 }

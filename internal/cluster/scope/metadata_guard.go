@@ -21,14 +21,18 @@ const maxCachedSessionCount = 1 << 16
 // ProjectReader returns the current project of an inode, or ESTALE.
 type ProjectReader func(ctx context.Context, inode uint64) (uint64, error)
 
+// ProjectIDReader returns the number by which a scope names project, or 0 if the project has ended.
+type ProjectIDReader func(ctx context.Context, project uint64) (uint64, error)
+
 // OwnerChecker calls controlpb.CheckSessionOwner.
 type OwnerChecker func(ctx context.Context, session uint64, owner string) error
 
 // MetadataGuard is the rpc.ScopeGuard of a metadata node. It checks an inode's project before the
 // handler runs. That is sufficient because no scoped caller can change the project of an inode.
 type MetadataGuard struct {
-	readProject ProjectReader
-	checkOwner  OwnerChecker
+	readProject   ProjectReader
+	readProjectID ProjectIDReader
+	checkOwner    OwnerChecker
 
 	mu sync.Mutex
 	// ownerBySession caches the successes of checkOwner. A session never changes its owner.
@@ -36,8 +40,13 @@ type MetadataGuard struct {
 }
 
 // NewMetadataGuard returns a guard with an empty cache.
-func NewMetadataGuard(readProject ProjectReader, checkOwner OwnerChecker) *MetadataGuard {
-	return &MetadataGuard{readProject: readProject, checkOwner: checkOwner, ownerBySession: make(map[uint64]string)}
+func NewMetadataGuard(
+	readProject ProjectReader, readProjectID ProjectIDReader, checkOwner OwnerChecker,
+) *MetadataGuard {
+	return &MetadataGuard{
+		readProject: readProject, readProjectID: readProjectID, checkOwner: checkOwner,
+		ownerBySession: make(map[uint64]string),
+	}
 }
 
 // CheckRequest implements rpc.ScopeGuard.
@@ -159,10 +168,23 @@ func (g *MetadataGuard) checkInode(ctx context.Context, caller pki.Principal, in
 		return nil
 	}
 	project, err := g.readProject(ctx, inode)
-	if err == nil && !caller.Scope.AllowsProject(project) {
+	if err != nil {
+		return err
+	}
+	isCovered, err := g.coversProject(ctx, caller.Scope, project)
+	if err == nil && !isCovered {
 		return refuseInode(caller, inode)
 	}
 	return err
+}
+
+// coversProject reads the directory of project, because its files can outlast it and a restore can reuse its number.
+func (g *MetadataGuard) coversProject(ctx context.Context, scope *pki.Scope, project uint64) (bool, error) {
+	if project == 0 {
+		return false, nil
+	}
+	id, err := g.readProjectID(ctx, project)
+	return err == nil && scope.AllowsProject(id), err
 }
 
 // checkDirectory is checkInode with the error that a shard gives for a reclaimed directory.

@@ -1,6 +1,7 @@
 package scope
 
 import (
+	"context"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -15,12 +16,29 @@ import (
 // FilterResponse implements rpc.ScopeGuard. It removes the block hashes of files outside the scope,
 // wherever response has an InodeState. A response that would open such a file becomes EACCES, so
 // that a program does not learn of the refusal only from close.
-func (g *MetadataGuard) FilterResponse(caller pki.Principal, response rpc.Message) (rpc.Message, error) {
+func (g *MetadataGuard) FilterResponse(
+	ctx context.Context, caller pki.Principal, response rpc.Message,
+) (rpc.Message, error) {
 	if caller.Scope.AllowsAllProjects() {
 		return response, nil
 	}
-	removeExcludedGrants(caller.Scope, response)
-	files := listExcludedFiles(caller.Scope, response.(proto.Message))
+	var err error
+	isCovered := make(map[uint64]bool)
+	isExcludedFile := func(state *namespacepb.InodeState) bool {
+		if state.GetVersion() == nil {
+			return false
+		}
+		project := state.Attributes.GetProject()
+		if _, isKnown := isCovered[project]; !isKnown && err == nil {
+			isCovered[project], err = g.coversProject(ctx, caller.Scope, project)
+		}
+		return !isCovered[project]
+	}
+	removeExcludedGrants(isExcludedFile, response)
+	files := listExcludedFiles(isExcludedFile, response.(proto.Message))
+	if err != nil {
+		return nil, err
+	}
 	if len(files) == 0 {
 		return response, nil
 	}
@@ -29,15 +47,17 @@ func (g *MetadataGuard) FilterResponse(caller pki.Principal, response rpc.Messag
 	}
 	// The response may share messages with the shard's caches.
 	filtered := proto.Clone(response.(proto.Message))
-	for _, file := range listExcludedFiles(caller.Scope, filtered) {
+	for _, file := range listExcludedFiles(isExcludedFile, filtered) {
 		file.Version.Extents, file.Version.EndOffset = nil, 0
 	}
 	return filtered.(rpc.Message), nil
 }
 
+type statePredicate func(*namespacepb.InodeState) bool
+
 // removeExcludedGrants removes the leases that list a directory, or that would let a client open an
 // excluded file without a call. A LeaseUpdate belongs to one call, so it is modified directly.
-func removeExcludedGrants(scope *pki.Scope, response rpc.Message) {
+func removeExcludedGrants(isExcludedFile statePredicate, response rpc.Message) {
 	update, _ := response.(*namespacepb.LeaseUpdate)
 	if leasing, hasLease := response.(interface {
 		GetLease() *namespacepb.LeaseUpdate
@@ -48,12 +68,8 @@ func removeExcludedGrants(scope *pki.Scope, response rpc.Message) {
 		return
 	}
 	update.Grants = slices.DeleteFunc(slices.Clone(update.Grants), func(grant *namespacepb.LeaseGrant) bool {
-		return len(grant.Names) > 0 || isExcludedFile(scope, grant.State)
+		return len(grant.Names) > 0 || isExcludedFile(grant.State)
 	})
-}
-
-func isExcludedFile(scope *pki.Scope, state *namespacepb.InodeState) bool {
-	return state.GetVersion() != nil && !scope.AllowsProject(state.Attributes.GetProject())
 }
 
 func opensFile(response rpc.Message) bool {
@@ -67,13 +83,13 @@ func opensFile(response rpc.Message) bool {
 	}
 }
 
-// listExcludedFiles returns the states in message of the regular files that scope does not cover.
-func listExcludedFiles(scope *pki.Scope, message proto.Message) (files []*namespacepb.InodeState) {
+// listExcludedFiles returns the states in message of the regular files that the scope does not cover.
+func listExcludedFiles(isExcludedFile statePredicate, message proto.Message) (files []*namespacepb.InodeState) {
 	// Range returns only the errors of its callback.
 	_ = protorange.Range(message.ProtoReflect(), func(path protopath.Values) error {
 		if value, isMessage := path.Index(-1).Value.Interface().(interface{ Interface() proto.Message }); isMessage {
 			state, _ := value.Interface().(*namespacepb.InodeState)
-			if isExcludedFile(scope, state) {
+			if isExcludedFile(state) {
 				files = append(files, state)
 			}
 		}

@@ -46,7 +46,7 @@ func (l *leader) adoptCluster(
 		if _, err := l.shards.EndSessions(ctx, end); err != nil {
 			return err
 		}
-		// A scope names its project by inode number, and outlives the lost cluster.
+		// A scope outlives the lost cluster, whose inode numbers are reused.
 		advance := &namespacepb.AdvanceEpochRequest{Group: uint32(shard), Epoch: floor, InodeCounterFloor: floor}
 		_, err := leaderclient.Call(ctx, l.shards.client.Router(), shard, namespacepb.AdvanceEpoch, advance)
 		return err

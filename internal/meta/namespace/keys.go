@@ -27,7 +27,7 @@ const (
 	tableInode           table = 'i' // inode
 	tableDecision        table = 'k' // decider, nonce
 	tableLock            table = 'l' // inode, class, type, session, owner
-	tableMove            table = 'm' // root of a project change, inode
+	tableMove            table = 'm' // root of a project change, inode, inverted log index
 	tableIntent          table = 'n' // decider, nonce, round
 	tablePageReferences  table = 'o' // inode, page
 	tablePage            table = 'p' // inode, page

@@ -132,7 +132,7 @@ func (e *execution) link(link *namespacepb.Link) (*namespacepb.MutateResponse, e
 	if err != nil {
 		return nil, err
 	}
-	return response, e.recordLink(link.Entry, directory.Attributes)
+	return response, e.recordLink(link, directory.Attributes)
 }
 
 func (e *execution) remove(remove *namespacepb.Remove) (*namespacepb.MutateResponse, error) {
@@ -197,10 +197,10 @@ func (e *execution) rename(rename *namespacepb.Rename) (*namespacepb.MutateRespo
 	}
 	response, err := e.finishOperation(directory, source)
 	if err == nil {
-		err = e.recordMove(source, sourceDirectory, directory.Attributes)
+		err = e.recordMove(source, sourceDirectory, directory.Attributes, rename.SourceName, rename.DestinationName)
 	}
 	if err == nil && rename.Exchange {
-		err = e.recordMove(target, directory.Attributes, sourceDirectory)
+		err = e.recordMove(target, directory.Attributes, sourceDirectory, rename.DestinationName, rename.SourceName)
 	}
 	if err != nil {
 		return nil, err

@@ -49,14 +49,19 @@ func (e *execution) allowsRename(source, destination uint64) bool {
 
 // recordMove notes, for each change that it concerns, that moved went from the
 // directory source to the directory destination.
-func (e *execution) recordMove(moved *namespacepb.Entry, source, destination *namespacepb.Attributes) (err error) {
+func (e *execution) recordMove(
+	moved *namespacepb.Entry, source, destination *namespacepb.Attributes, sourceName, destinationName []byte,
+) (err error) {
 	for _, change := range e.shard.ProjectChanges {
 		projects := []uint64{source.GetProject(), destination.GetProject()}
 		// An inode of the new project can move on between directories that the walk has not reached.
 		isConcerned := slices.Contains(projects, change.NewProject) ||
 			slices.Contains(projects, change.OldProject) && e.isAtLeast(version.Format3)
 		if isConcerned {
-			err = errors.Join(err, e.writeMove(change, moved, destination))
+			err = errors.Join(err, e.writeMove(change, &namespacepb.Move{
+				Inode: moved.Inode, SourceDirectory: source.GetVisibleInode(), SourceName: sourceName,
+				DestinationDirectory: destination.GetVisibleInode(), DestinationName: destinationName,
+			}))
 		}
 	}
 	return err
@@ -64,29 +69,37 @@ func (e *execution) recordMove(moved *namespacepb.Entry, source, destination *na
 
 // recordLink is recordMove for a link into a directory that a walk may have passed. The
 // file's other link can be removed before the walk reaches it.
-func (e *execution) recordLink(linked *namespacepb.Entry, directory *namespacepb.Attributes) (err error) {
+func (e *execution) recordLink(link *namespacepb.Link, directory *namespacepb.Attributes) (err error) {
 	for _, change := range e.shard.ProjectChanges {
 		if change.NewProject == directory.Project && e.isAtLeast(version.Format3) {
-			err = errors.Join(err, e.writeMove(change, linked, directory))
+			err = errors.Join(err, e.writeMove(change, &namespacepb.Move{
+				Inode: link.Entry.Inode, DestinationDirectory: directory.GetVisibleInode(), DestinationName: link.Name,
+			}))
 		}
 	}
 	return err
 }
 
-func (e *execution) writeMove(
-	change *namespacepb.ProjectChange, moved *namespacepb.Entry, destination *namespacepb.Attributes,
-) error {
+func (e *execution) writeMove(change *namespacepb.ProjectChange, move *namespacepb.Move) error {
 	if change.ExpiryNs < e.now {
 		return nil
 	}
-	move := &namespacepb.Move{Inode: moved.Inode, DestinationDirectory: destination.GetVisibleInode(), TimeNs: e.now}
-	return writeRecord(e.batch, e.makeKey(tableMove).addNumber(change.Root).addNumber(moved.Inode), move)
+	moveKey := e.makeKey(tableMove).addNumber(change.Root).addNumber(move.Inode)
+	if move.TimeNs = e.now; e.isAtLeast(version.Format3) {
+		move.LogIndex, moveKey = e.index, moveKey.addNumber(^e.index)
+	} else {
+		move.SourceDirectory, move.SourceName, move.DestinationName = 0, nil, nil
+	}
+	return writeRecord(e.batch, moveKey, move)
 }
 
 // ListMoves implements the call of that name.
 func (r Reader) ListMoves(request *namespacepb.ListMovesRequest) (*namespacepb.ListMovesResponse, error) {
 	keys := r.makeKey(tableMove).addNumber(request.Root).getPrefixRange()
 	keys.start = keys.start.addNumber(request.FirstInode)
+	if request.BeforeLogIndex != 0 {
+		keys.start = keys.start.addNumber(^(request.BeforeLogIndex - 1))
+	}
 	response := &namespacepb.ListMovesResponse{Changes: r.shard.GetProjectChanges()}
 	err := scanRecords(r.database, keys, func(_ key, move *namespacepb.Move) error {
 		if response.Moves = append(response.Moves, move); len(response.Moves) == maxMovesPerPage {

@@ -85,6 +85,9 @@ func (e *execution) addProjectUsage(project uint64, addedBytes, addedInodes int6
 func (e *execution) setProject(inode *shardpb.InodeRecord, project uint64) error {
 	previous := inode.Attributes.Project
 	inode.Attributes.Project = project
+	if project == inode.Attributes.Inode && project != previous {
+		inode.Attributes.ProjectGeneration = e.shard.ProjectGeneration
+	}
 	byteCount, inodeCount := getLinkedBytes(inode), int64(1)
 	if inode.Attributes.LinkCount == 0 {
 		byteCount, inodeCount = inode.OrphanBytes, 0

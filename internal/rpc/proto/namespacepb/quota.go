@@ -25,3 +25,14 @@ var (
 func (quota *Quota) GetChargedBytes() int64 {
 	return quota.GetLocalUsage().GetBytes() + quota.GetReservedBytes()
 }
+
+// GetProjectID returns the number by which a scope names the project whose root has attributes, or 0 if the
+// inode is no such root. The generation tells apart the projects that get one inode number across restores.
+func (attributes *Attributes) GetProjectID() uint64 {
+	if attributes.GetLinkCount() == 0 || attributes.Project != attributes.Inode {
+		return 0
+	}
+	// An odd multiplier spreads close generations over all 64 bits, and keeps 0.
+	const hashMultiplier = 0x9e3779b97f4a7c15
+	return attributes.Inode ^ attributes.ProjectGeneration*hashMultiplier
+}

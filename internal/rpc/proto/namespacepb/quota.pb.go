@@ -256,9 +256,12 @@ type ProjectChange struct {
 	NewProject uint64              `protobuf:"varint,3,opt,name=new_project,json=newProject,proto3" json:"new_project,omitempty"`
 	Phase      ProjectChange_Phase `protobuf:"varint,4,opt,name=phase,proto3,enum=vulcan.namespace.ProjectChange_Phase" json:"phase,omitempty"`
 	// Set by the shard.
-	ExpiryNs      int64 `protobuf:"fixed64,5,opt,name=expiry_ns,json=expiryNs,proto3" json:"expiry_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ExpiryNs int64 `protobuf:"fixed64,5,opt,name=expiry_ns,json=expiryNs,proto3" json:"expiry_ns,omitempty"`
+	// A file in no project stays there if it has links outside the tree. The
+	// repetition of an interrupted change inherits this.
+	KeepsSharedFiles bool `protobuf:"varint,6,opt,name=keeps_shared_files,json=keepsSharedFiles,proto3" json:"keeps_shared_files,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ProjectChange) Reset() {
@@ -326,14 +329,27 @@ func (x *ProjectChange) GetExpiryNs() int64 {
 	return 0
 }
 
-// Move is the last rename of an inode that one shard decided during a ProjectChange.
+func (x *ProjectChange) GetKeepsSharedFiles() bool {
+	if x != nil {
+		return x.KeepsSharedFiles
+	}
+	return false
+}
+
+// Move is a rename or a link that a shard decided during a ProjectChange. Before
+// format 3, the shard keeps only the last rename of an inode, and only three fields.
 type Move struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	Inode                uint64                 `protobuf:"varint,1,opt,name=inode,proto3" json:"inode,omitempty"`
 	DestinationDirectory uint64                 `protobuf:"varint,2,opt,name=destination_directory,json=destinationDirectory,proto3" json:"destination_directory,omitempty"`
 	TimeNs               int64                  `protobuf:"fixed64,3,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	LogIndex             uint64                 `protobuf:"varint,4,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	DestinationName      []byte                 `protobuf:"bytes,5,opt,name=destination_name,json=destinationName,proto3" json:"destination_name,omitempty"`
+	// Unset for a link.
+	SourceDirectory uint64 `protobuf:"varint,6,opt,name=source_directory,json=sourceDirectory,proto3" json:"source_directory,omitempty"`
+	SourceName      []byte `protobuf:"bytes,7,opt,name=source_name,json=sourceName,proto3" json:"source_name,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Move) Reset() {
@@ -387,15 +403,45 @@ func (x *Move) GetTimeNs() int64 {
 	return 0
 }
 
-// ListMoves pages through the moves of a ProjectChange, in order of inode.
+func (x *Move) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
+}
+
+func (x *Move) GetDestinationName() []byte {
+	if x != nil {
+		return x.DestinationName
+	}
+	return nil
+}
+
+func (x *Move) GetSourceDirectory() uint64 {
+	if x != nil {
+		return x.SourceDirectory
+	}
+	return 0
+}
+
+func (x *Move) GetSourceName() []byte {
+	if x != nil {
+		return x.SourceName
+	}
+	return nil
+}
+
+// ListMoves pages through the moves of a ProjectChange, by inode and then newest first.
 // It first waits for the decisions of the mutations that the shard has staged.
 type ListMovesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Root          uint64                 `protobuf:"varint,2,opt,name=root,proto3" json:"root,omitempty"`
-	FirstInode    uint64                 `protobuf:"varint,3,opt,name=first_inode,json=firstInode,proto3" json:"first_inode,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Group      uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Root       uint64                 `protobuf:"varint,2,opt,name=root,proto3" json:"root,omitempty"`
+	FirstInode uint64                 `protobuf:"varint,3,opt,name=first_inode,json=firstInode,proto3" json:"first_inode,omitempty"`
+	// If not 0, the moves of first_inode begin with those below this log index.
+	BeforeLogIndex uint64 `protobuf:"varint,4,opt,name=before_log_index,json=beforeLogIndex,proto3" json:"before_log_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListMovesRequest) Reset() {
@@ -445,6 +491,13 @@ func (x *ListMovesRequest) GetRoot() uint64 {
 func (x *ListMovesRequest) GetFirstInode() uint64 {
 	if x != nil {
 		return x.FirstInode
+	}
+	return 0
+}
+
+func (x *ListMovesRequest) GetBeforeLogIndex() uint64 {
+	if x != nil {
+		return x.BeforeLogIndex
 	}
 	return 0
 }
@@ -522,7 +575,7 @@ const file_namespacepb_quota_proto_rawDesc = "" +
 	"\x0fReserveResponse\x12#\n" +
 	"\rgranted_bytes\x18\x01 \x01(\x03R\fgrantedBytes\x12\x1f\n" +
 	"\vis_recorded\x18\x02 \x01(\bR\n" +
-	"isRecorded\"\x83\x02\n" +
+	"isRecorded\"\xb1\x02\n" +
 	"\rProjectChange\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\x04R\x04root\x12\x1f\n" +
 	"\vold_project\x18\x02 \x01(\x04R\n" +
@@ -530,20 +583,27 @@ const file_namespacepb_quota_proto_rawDesc = "" +
 	"\vnew_project\x18\x03 \x01(\x04R\n" +
 	"newProject\x12;\n" +
 	"\x05phase\x18\x04 \x01(\x0e2%.vulcan.namespace.ProjectChange.PhaseR\x05phase\x12\x1b\n" +
-	"\texpiry_ns\x18\x05 \x01(\x10R\bexpiryNs\"B\n" +
+	"\texpiry_ns\x18\x05 \x01(\x10R\bexpiryNs\x12,\n" +
+	"\x12keeps_shared_files\x18\x06 \x01(\bR\x10keepsSharedFiles\"B\n" +
 	"\x05Phase\x12\x12\n" +
 	"\x0ePHASE_FINISHED\x10\x00\x12\x11\n" +
 	"\rPHASE_WALKING\x10\x01\x12\x12\n" +
-	"\x0ePHASE_SETTLING\x10\x02\"j\n" +
+	"\x0ePHASE_SETTLING\x10\x02\"\xfe\x01\n" +
 	"\x04Move\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x123\n" +
 	"\x15destination_directory\x18\x02 \x01(\x04R\x14destinationDirectory\x12\x17\n" +
-	"\atime_ns\x18\x03 \x01(\x10R\x06timeNs\"]\n" +
+	"\atime_ns\x18\x03 \x01(\x10R\x06timeNs\x12\x1b\n" +
+	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\x12)\n" +
+	"\x10destination_name\x18\x05 \x01(\fR\x0fdestinationName\x12)\n" +
+	"\x10source_directory\x18\x06 \x01(\x04R\x0fsourceDirectory\x12\x1f\n" +
+	"\vsource_name\x18\a \x01(\fR\n" +
+	"sourceName\"\x87\x01\n" +
 	"\x10ListMovesRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\x04R\x04root\x12\x1f\n" +
 	"\vfirst_inode\x18\x03 \x01(\x04R\n" +
-	"firstInode\"|\n" +
+	"firstInode\x12(\n" +
+	"\x10before_log_index\x18\x04 \x01(\x04R\x0ebeforeLogIndex\"|\n" +
 	"\x11ListMovesResponse\x12,\n" +
 	"\x05moves\x18\x01 \x03(\v2\x16.vulcan.namespace.MoveR\x05moves\x129\n" +
 	"\achanges\x18\x02 \x03(\v2\x1f.vulcan.namespace.ProjectChangeR\achangesB<Z:github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepbb\x06proto3"

@@ -72,6 +72,7 @@ func (m *ProjectChange) CloneVT() *ProjectChange {
 	r.NewProject = m.NewProject
 	r.Phase = m.Phase
 	r.ExpiryNs = m.ExpiryNs
+	r.KeepsSharedFiles = m.KeepsSharedFiles
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -91,6 +92,18 @@ func (m *Move) CloneVT() *Move {
 	r.Inode = m.Inode
 	r.DestinationDirectory = m.DestinationDirectory
 	r.TimeNs = m.TimeNs
+	r.LogIndex = m.LogIndex
+	r.SourceDirectory = m.SourceDirectory
+	if rhs := m.DestinationName; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.DestinationName = tmpBytes
+	}
+	if rhs := m.SourceName; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.SourceName = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -110,6 +123,7 @@ func (m *ListMovesRequest) CloneVT() *ListMovesRequest {
 	r.Group = m.Group
 	r.Root = m.Root
 	r.FirstInode = m.FirstInode
+	r.BeforeLogIndex = m.BeforeLogIndex
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -234,6 +248,9 @@ func (this *ProjectChange) EqualVT(that *ProjectChange) bool {
 	if this.ExpiryNs != that.ExpiryNs {
 		return false
 	}
+	if this.KeepsSharedFiles != that.KeepsSharedFiles {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -259,6 +276,18 @@ func (this *Move) EqualVT(that *Move) bool {
 	if this.TimeNs != that.TimeNs {
 		return false
 	}
+	if this.LogIndex != that.LogIndex {
+		return false
+	}
+	if string(this.DestinationName) != string(that.DestinationName) {
+		return false
+	}
+	if this.SourceDirectory != that.SourceDirectory {
+		return false
+	}
+	if string(this.SourceName) != string(that.SourceName) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -282,6 +311,9 @@ func (this *ListMovesRequest) EqualVT(that *ListMovesRequest) bool {
 		return false
 	}
 	if this.FirstInode != that.FirstInode {
+		return false
+	}
+	if this.BeforeLogIndex != that.BeforeLogIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -506,6 +538,16 @@ func (m *ProjectChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeepsSharedFiles {
+		i--
+		if m.KeepsSharedFiles {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.ExpiryNs != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExpiryNs))
@@ -565,6 +607,30 @@ func (m *Move) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.SourceName) > 0 {
+		i -= len(m.SourceName)
+		copy(dAtA[i:], m.SourceName)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SourceName)))
+		i--
+		dAtA[i] = 0x3a
+	}
+	if m.SourceDirectory != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceDirectory))
+		i--
+		dAtA[i] = 0x30
+	}
+	if len(m.DestinationName) > 0 {
+		i -= len(m.DestinationName)
+		copy(dAtA[i:], m.DestinationName)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DestinationName)))
+		i--
+		dAtA[i] = 0x2a
+	}
+	if m.LogIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogIndex))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.TimeNs != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TimeNs))
@@ -613,6 +679,11 @@ func (m *ListMovesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BeforeLogIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BeforeLogIndex))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.FirstInode != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstInode))
@@ -760,6 +831,9 @@ func (m *ProjectChange) SizeVT() (n int) {
 	if m.ExpiryNs != 0 {
 		n += 9
 	}
+	if m.KeepsSharedFiles {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -779,6 +853,20 @@ func (m *Move) SizeVT() (n int) {
 	if m.TimeNs != 0 {
 		n += 9
 	}
+	if m.LogIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogIndex))
+	}
+	l = len(m.DestinationName)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SourceDirectory != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SourceDirectory))
+	}
+	l = len(m.SourceName)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -797,6 +885,9 @@ func (m *ListMovesRequest) SizeVT() (n int) {
 	}
 	if m.FirstInode != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstInode))
+	}
+	if m.BeforeLogIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BeforeLogIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1225,6 +1316,26 @@ func (m *ProjectChange) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ExpiryNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsSharedFiles", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsSharedFiles = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1324,6 +1435,112 @@ func (m *Move) UnmarshalVT(dAtA []byte) error {
 			}
 			m.TimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogIndex", wireType)
+			}
+			m.LogIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DestinationName", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DestinationName = append(m.DestinationName[:0], dAtA[iNdEx:postIndex]...)
+			if m.DestinationName == nil {
+				m.DestinationName = []byte{}
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceDirectory", wireType)
+			}
+			m.SourceDirectory = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceDirectory |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceName", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SourceName = append(m.SourceName[:0], dAtA[iNdEx:postIndex]...)
+			if m.SourceName == nil {
+				m.SourceName = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1428,6 +1645,25 @@ func (m *ListMovesRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FirstInode |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeforeLogIndex", wireType)
+			}
+			m.BeforeLogIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BeforeLogIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -44,6 +44,7 @@ func (m *Attributes) CloneVT() *Attributes {
 	r.ChangeCount = m.ChangeCount
 	r.EntryChangeCount = m.EntryChangeCount
 	r.PartitionChangeCount = m.PartitionChangeCount
+	r.ProjectGeneration = m.ProjectGeneration
 	if rhs := m.AccessAcl; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -422,6 +423,9 @@ func (this *Attributes) EqualVT(that *Attributes) bool {
 		return false
 	}
 	if this.PartitionChangeCount != that.PartitionChangeCount {
+		return false
+	}
+	if this.ProjectGeneration != that.ProjectGeneration {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -827,6 +831,13 @@ func (m *Attributes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ProjectGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProjectGeneration))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.PartitionChangeCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartitionChangeCount))
@@ -1802,6 +1813,9 @@ func (m *Attributes) SizeVT() (n int) {
 	if m.PartitionChangeCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PartitionChangeCount))
 	}
+	if m.ProjectGeneration != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProjectGeneration))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2600,6 +2614,25 @@ func (m *Attributes) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PartitionChangeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProjectGeneration", wireType)
+			}
+			m.ProjectGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProjectGeneration |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

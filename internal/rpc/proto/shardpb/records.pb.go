@@ -53,8 +53,8 @@ type ShardRecord struct {
 	RetentionClockNs int64                     `protobuf:"varint,41,opt,name=retention_clock_ns,json=retentionClockNs,proto3" json:"retention_clock_ns,omitempty"`
 	LastUptime       *namespacepb.LeaderUptime `protobuf:"bytes,42,opt,name=last_uptime,json=lastUptime,proto3" json:"last_uptime,omitempty"`
 	LongLeases       *LongLeases               `protobuf:"bytes,60,opt,name=long_leases,json=longLeases,proto3" json:"long_leases,omitempty"`
-	// New inodes get higher counters. It covers those that were used after a restored backup.
-	InodeCounterFloor uint64 `protobuf:"varint,70,opt,name=inode_counter_floor,json=inodeCounterFloor,proto3" json:"inode_counter_floor,omitempty"`
+	// Each restore of a backup raises it to a value that no other restore has used.
+	ProjectGeneration uint64 `protobuf:"varint,70,opt,name=project_generation,json=projectGeneration,proto3" json:"project_generation,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -201,9 +201,9 @@ func (x *ShardRecord) GetLongLeases() *LongLeases {
 	return nil
 }
 
-func (x *ShardRecord) GetInodeCounterFloor() uint64 {
+func (x *ShardRecord) GetProjectGeneration() uint64 {
 	if x != nil {
-		return x.InodeCounterFloor
+		return x.ProjectGeneration
 	}
 	return 0
 }
@@ -2599,7 +2599,7 @@ var File_shardpb_records_proto protoreflect.FileDescriptor
 
 const file_shardpb_records_proto_rawDesc = "" +
 	"\n" +
-	"\x15shardpb/records.proto\x12\fvulcan.shard\x1a\x19namespacepb/history.proto\x1a\x1bnamespacepb/mutations.proto\x1a\x17namespacepb/quota.proto\x1a\x17namespacepb/types.proto\"\xf0\x05\n" +
+	"\x15shardpb/records.proto\x12\fvulcan.shard\x1a\x19namespacepb/history.proto\x1a\x1bnamespacepb/mutations.proto\x1a\x17namespacepb/quota.proto\x1a\x17namespacepb/types.proto\"\xef\x05\n" +
 	"\vShardRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vslot_bitmap\x18\x02 \x01(\fR\n" +
@@ -2624,8 +2624,8 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\vlast_uptime\x18* \x01(\v2\x1e.vulcan.namespace.LeaderUptimeR\n" +
 	"lastUptime\x129\n" +
 	"\vlong_leases\x18< \x01(\v2\x18.vulcan.shard.LongLeasesR\n" +
-	"longLeases\x12.\n" +
-	"\x13inode_counter_floor\x18F \x01(\x04R\x11inodeCounterFloor\"\xa4\x01\n" +
+	"longLeases\x12-\n" +
+	"\x12project_generation\x18F \x01(\x04R\x11projectGeneration\"\xa4\x01\n" +
 	"\n" +
 	"LongLeases\x12&\n" +
 	"\x0fstable_ctime_ns\x18\x01 \x01(\x10R\rstableCtimeNs\x12\x1f\n" +

@@ -39,7 +39,7 @@ func (m *ShardRecord) CloneVT() *ShardRecord {
 	r.RetentionClockNs = m.RetentionClockNs
 	r.LastUptime = m.LastUptime.CloneVT()
 	r.LongLeases = m.LongLeases.CloneVT()
-	r.InodeCounterFloor = m.InodeCounterFloor
+	r.ProjectGeneration = m.ProjectGeneration
 	if rhs := m.SlotBitmap; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -917,7 +917,7 @@ func (this *ShardRecord) EqualVT(that *ShardRecord) bool {
 	if !this.LongLeases.EqualVT(that.LongLeases) {
 		return false
 	}
-	if this.InodeCounterFloor != that.InodeCounterFloor {
+	if this.ProjectGeneration != that.ProjectGeneration {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2178,8 +2178,8 @@ func (m *ShardRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.InodeCounterFloor != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InodeCounterFloor))
+	if m.ProjectGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProjectGeneration))
 		i--
 		dAtA[i] = 0x4
 		i--
@@ -4472,8 +4472,8 @@ func (m *ShardRecord) SizeVT() (n int) {
 		l = m.LongLeases.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.InodeCounterFloor != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.InodeCounterFloor))
+	if m.ProjectGeneration != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProjectGeneration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5759,9 +5759,9 @@ func (m *ShardRecord) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 70:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field InodeCounterFloor", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ProjectGeneration", wireType)
 			}
-			m.InodeCounterFloor = 0
+			m.ProjectGeneration = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5771,7 +5771,7 @@ func (m *ShardRecord) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.InodeCounterFloor |= uint64(b&0x7F) << shift
+				m.ProjectGeneration |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,157 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/vulcan-fs/vulcan/internal/base/forkjoin"
+	"github.com/vulcan-fs/vulcan/internal/base/ids"
+	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
+)
+
+// A file leaves another project only if all its links are in the tree. A walk can miss a renamed link or
+// see it twice, so the links are counted afterwards, by replaying the recorded moves on those that it saw.
+
+// sharedFiles has the files whose project depends on all of their links.
+type sharedFiles struct {
+	mu    sync.Mutex
+	files map[uint64]*sharedFile
+}
+
+type sharedFile struct {
+	inode      uint64
+	foundLinks []entryName
+	// moves has the recorded moves in order of time.
+	moves []*namespacepb.Move
+	// missingLinkCount is the number of links that no lookup has found in the tree.
+	missingLinkCount int
+	// absentLinks maps each link in the tree that a lookup did not find to the time of its creation, or 0.
+	absentLinks map[entryName]int64
+}
+
+// addLink notes that the file inode has link, which is the zero value if only a move names it.
+func (s *sharedFiles) addLink(inode uint64, link entryName) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.files == nil {
+		s.files = make(map[uint64]*sharedFile)
+	}
+	file := cmp.Or(s.files[inode], &sharedFile{inode: inode})
+	if s.files[inode] = file; link.directory != 0 {
+		file.foundLinks = append(file.foundLinks, link)
+	}
+}
+
+func getMoveSource(move *namespacepb.Move) entryName {
+	return entryName{ids.Inode(move.SourceDirectory), string(move.SourceName)}
+}
+
+// assignSharedFiles moves the shared files whose links are all in the tree to newProject. No walk may
+// be running, and no rename may cross the boundary of the tree.
+func (p *projectChange) assignSharedFiles(ctx context.Context) error {
+	files := p.sharedFiles.files
+	for roundCount := 0; roundCount < maxWalkingRounds && len(files) > 0; roundCount++ {
+		// The shards are read one after another, so only the moves up to this time are free of gaps.
+		cutoffNs := p.client.core.Clock.Now()
+		err := p.visitSharedFiles(ctx, func(ctx context.Context, file *sharedFile) error {
+			return p.lookUpLinks(ctx, file, cutoffNs)
+		})
+		if err != nil {
+			return err
+		}
+		if err := p.visitSharedFiles(ctx, p.assignSharedFile); err != nil {
+			return err
+		}
+		// A link that was added meanwhile needs another round.
+		maps.DeleteFunc(files, func(_ uint64, file *sharedFile) bool {
+			return file.missingLinkCount <= 0 || len(file.moves) == 0 || file.moves[len(file.moves)-1].TimeNs < cutoffNs
+		})
+	}
+	return nil
+}
+
+// visitSharedFiles reads the moves of the shared files, and then visits the files concurrently.
+func (p *projectChange) visitSharedFiles(ctx context.Context, visit func(context.Context, *sharedFile) error) error {
+	moves := make(map[uint64][]*namespacepb.Move)
+	err := p.visitMoves(ctx, func(move *namespacepb.Move) {
+		if p.sharedFiles.files[move.Inode] != nil && move.LogIndex != 0 {
+			moves[move.Inode] = append(moves[move.Inode], move)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return p.walk.pool.Run(ctx, func(ctx context.Context, group *forkjoin.Group) error {
+		for inode, file := range p.sharedFiles.files {
+			file.moves = moves[inode]
+			slices.SortFunc(file.moves, func(a, b *namespacepb.Move) int {
+				return cmp.Or(cmp.Compare(a.TimeNs, b.TimeNs), cmp.Compare(a.LogIndex, b.LogIndex))
+			})
+			group.Go(func() error { return ignoreRemoval(visit(ctx, file)) })
+		}
+		return nil
+	})
+}
+
+// replayMoves returns the links as of cutoffNs with the times of their creation, or 0. It includes
+// links that were removed, because the shards do not record that.
+func (f *sharedFile) replayMoves(cutoffNs int64) map[entryName]int64 {
+	links := make(map[entryName]int64)
+	for _, link := range f.foundLinks {
+		links[link] = 0
+	}
+	for _, move := range f.moves {
+		if move.TimeNs < cutoffNs {
+			delete(links, getMoveSource(move))
+			links[entryName{ids.Inode(move.DestinationDirectory), string(move.DestinationName)}] = move.TimeNs
+		}
+	}
+	return links
+}
+
+// lookUpLinks sets missingLinkCount and absentLinks of file.
+func (p *projectChange) lookUpLinks(ctx context.Context, file *sharedFile, cutoffNs int64) error {
+	state, err := p.client.meta.GetState(ctx, ids.Inode(file.inode))
+	file.missingLinkCount, file.absentLinks = max(int(state.GetAttributes().GetLinkCount()), 1), nil
+	links := file.replayMoves(cutoffNs)
+	if err != nil || len(links) < file.missingLinkCount {
+		return err
+	}
+	for link := range links {
+		directory, err := p.client.meta.GetState(ctx, link.directory)
+		if err == nil && directory.Attributes.Project != p.newProject {
+			delete(links, link)
+			continue
+		}
+		if err == nil {
+			state, err = p.client.meta.Lookup(ctx, nil, link.directory, link.name)
+		}
+		if err == nil && state.Attributes.Inode == file.inode {
+			delete(links, link)
+			file.missingLinkCount--
+		} else if ignoreRemoval(err) != nil {
+			return err
+		}
+	}
+	file.absentLinks = links
+	return nil
+}
+
+// assignSharedFile counts the absent links that were renamed, and moves file to newProject if no link is missing.
+func (p *projectChange) assignSharedFile(ctx context.Context, file *sharedFile) error {
+	for _, move := range file.moves {
+		if creationNs, isAbsent := file.absentLinks[getMoveSource(move)]; isAbsent && move.TimeNs > creationNs {
+			delete(file.absentLinks, getMoveSource(move))
+			file.missingLinkCount--
+		}
+	}
+	if file.missingLinkCount > 0 {
+		return nil
+	}
+	changes := &namespacepb.AttributeChanges{Project: &p.newProject}
+	_, err := p.client.meta.SetAttributes(ctx, nil, ids.Inode(file.inode), changes)
+	return err
+}
