@@ -14,5 +14,5 @@ seconds.
 
 **Cost:** One inspection, and a short poll, per grant.
 
-**Test:** The tester's script, which delays one reply with strace. No Go test has that trigger;
-`TestCachedDirectoryEntries/PausedMountResolvesNoStalePath` passed with the faulty fix too.
+**Test:** `TestDelayedLookupReplyLeadsToNoMovedDirectory`, which delays one reply with strace. The older test of a paused mount passed
+with the faulty fix.

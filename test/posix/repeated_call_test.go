@@ -3,6 +3,7 @@ package posix
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"runtime"
 	"testing"
 	"time"
@@ -58,5 +59,43 @@ func TestCachedEntryDoesNotFailCallsInARenamedWorkingDirectory(t *testing.T) {
 		require.NoError(t, unix.Close(input))
 		require.NoError(t, unix.Fstat(directory, new(unix.Stat_t)))
 		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+func TestDelayedLookupReplyLeadsToNoMovedDirectory(t *testing.T) {
+	requirePrograms(t, "strace")
+	enableEntryCache := func(_ localcluster.Node, file *config.File) { file.Mount.EntryCache = true }
+	f := newFixture(t, testcluster.Start(t, testcluster.Options{MountCount: 2, Configure: enableEntryCache}))
+	parent := int(openFile(t, f.a, unix.O_PATH).Fd())
+	mountProcess, err := f.GetPID(f.getMountNode(0))
+	require.NoError(t, err)
+	for round := range 2 {
+		name := fmt.Sprint("run", round)
+		a, b := f.getPaths(name)
+		require.NoError(t, os.Mkdir(b, 0o755))
+		saveFile(t, b+"/result", "archived")
+		f.waitUntilPathIsCached(t, 0, a+"/result")
+		for range 150 {
+			statPath(t, a+"/result")
+			time.Sleep(pollInterval)
+		}
+		// The mount builds each reply, and then waits before it writes it.
+		tracer := exec.CommandContext(t.Context(), "strace", "-f", "-o", os.DevNull, "-p", fmt.Sprint(mountProcess),
+			"-P", "/dev/fuse", "-e", "trace=write,writev", "-e", "inject=write,writev:delay_enter=100s")
+		require.NoError(t, tracer.Start())
+		time.Sleep(300 * time.Millisecond)
+		var status unix.Stat_t
+		results := make(chan error, 1)
+		go func() { results <- unix.Fstatat(parent, name+"/result", &status, 0) }()
+		time.Sleep(200 * time.Millisecond)
+		require.NoError(t, os.Rename(b, b+".archive"))
+		saveFile(t, b+".archive/result", "a size that it never had at its old path")
+		require.NoError(t, tracer.Process.Kill())
+		require.Error(t, tracer.Wait())
+		if err := <-results; err != nil {
+			require.ErrorIs(t, err, unix.ENOENT)
+		} else {
+			require.EqualValues(t, len("archived"), status.Size)
+		}
 	}
 }
