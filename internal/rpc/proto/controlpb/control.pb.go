@@ -1168,10 +1168,12 @@ type HeartbeatRequest struct {
 	KnownCycleEpoch uint64                 `protobuf:"varint,4,opt,name=known_cycle_epoch,json=knownCycleEpoch,proto3" json:"known_cycle_epoch,omitempty"`
 	WaitNanoseconds int64                  `protobuf:"varint,5,opt,name=wait_nanoseconds,json=waitNanoseconds,proto3" json:"wait_nanoseconds,omitempty"`
 	// A process is refused once another one has registered its name elsewhere.
-	Address       string `protobuf:"bytes,6,opt,name=address,proto3" json:"address,omitempty"`
-	Incarnation   string `protobuf:"bytes,7,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Address     string `protobuf:"bytes,6,opt,name=address,proto3" json:"address,omitempty"`
+	Incarnation string `protobuf:"bytes,7,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// ClusterMap.recovery_version at the registration of the process.
+	RecoveryVersion uint64 `protobuf:"varint,8,opt,name=recovery_version,json=recoveryVersion,proto3" json:"recovery_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -1251,6 +1253,13 @@ func (x *HeartbeatRequest) GetIncarnation() string {
 		return x.Incarnation
 	}
 	return ""
+}
+
+func (x *HeartbeatRequest) GetRecoveryVersion() uint64 {
+	if x != nil {
+		return x.RecoveryVersion
+	}
+	return 0
 }
 
 type HeartbeatResponse struct {
@@ -1996,7 +2005,7 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"has_failed\x18\x03 \x01(\bR\thasFailed\x129\n" +
 	"\bsegments\x18\x04 \x01(\v2\x1d.vulcan.control.SegmentCountsR\bsegments\x124\n" +
-	"\x16round_trip_nanoseconds\x18\x05 \x01(\x03R\x14roundTripNanoseconds\"\xa1\x02\n" +
+	"\x16round_trip_nanoseconds\x18\x05 \x01(\x03R\x14roundTripNanoseconds\"\xcc\x02\n" +
 	"\x10HeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x125\n" +
 	"\x06report\x18\x02 \x01(\v2\x1d.vulcan.control.StorageReportR\x06report\x12*\n" +
@@ -2004,7 +2013,8 @@ const file_controlpb_control_proto_rawDesc = "" +
 	"\x11known_cycle_epoch\x18\x04 \x01(\x04R\x0fknownCycleEpoch\x12)\n" +
 	"\x10wait_nanoseconds\x18\x05 \x01(\x03R\x0fwaitNanoseconds\x12\x18\n" +
 	"\aaddress\x18\x06 \x01(\tR\aaddress\x12 \n" +
-	"\vincarnation\x18\a \x01(\tR\vincarnation\"p\n" +
+	"\vincarnation\x18\a \x01(\tR\vincarnation\x12)\n" +
+	"\x10recovery_version\x18\b \x01(\x04R\x0frecoveryVersion\"p\n" +
 	"\x11HeartbeatResponse\x12,\n" +
 	"\x03map\x18\x01 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\x12-\n" +
 	"\x05cycle\x18\x02 \x01(\v2\x17.vulcan.control.GCCycleR\x05cycle\"\x88\x04\n" +

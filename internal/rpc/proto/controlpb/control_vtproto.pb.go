@@ -356,6 +356,7 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.WaitNanoseconds = m.WaitNanoseconds
 	r.Address = m.Address
 	r.Incarnation = m.Incarnation
+	r.RecoveryVersion = m.RecoveryVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1088,6 +1089,9 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 		return false
 	}
 	if this.Incarnation != that.Incarnation {
+		return false
+	}
+	if this.RecoveryVersion != that.RecoveryVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2396,6 +2400,11 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecoveryVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryVersion))
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.Incarnation) > 0 {
 		i -= len(m.Incarnation)
 		copy(dAtA[i:], m.Incarnation)
@@ -3471,6 +3480,9 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 	l = len(m.Incarnation)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RecoveryVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveryVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6295,6 +6307,25 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Incarnation = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryVersion", wireType)
+			}
+			m.RecoveryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -104,8 +104,11 @@ type ClusterMap struct {
 	IsMetadataFull bool `protobuf:"varint,13,opt,name=is_metadata_full,json=isMetadataFull,proto3" json:"is_metadata_full,omitempty"`
 	// is_full is set, but discarding history will clear it, so writes wait instead of failing.
 	IsFreeingSpace bool `protobuf:"varint,14,opt,name=is_freeing_space,json=isFreeingSpace,proto3" json:"is_freeing_space,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The version that completed the last recovery from declared disk losses, or 0.
+	// Sessions with a lower id and earlier registrations may know lost commits.
+	RecoveryVersion uint64 `protobuf:"varint,16,opt,name=recovery_version,json=recoveryVersion,proto3" json:"recovery_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ClusterMap) Reset() {
@@ -236,6 +239,13 @@ func (x *ClusterMap) GetIsFreeingSpace() bool {
 	return false
 }
 
+func (x *ClusterMap) GetRecoveryVersion() uint64 {
+	if x != nil {
+		return x.RecoveryVersion
+	}
+	return 0
+}
+
 // MetadataLayout assigns slots to shards and Raft groups to metadata nodes.
 type MetadataLayout struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -247,9 +257,11 @@ type MetadataLayout struct {
 	// The group id of each slot's shard, indexed by slot.
 	SlotShards []uint32 `protobuf:"varint,4,rep,packed,name=slot_shards,json=slotShards,proto3" json:"slot_shards,omitempty"`
 	// The configured number of replicas of each group.
-	ReplicaCount  uint32 `protobuf:"varint,5,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReplicaCount uint32 `protobuf:"varint,5,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	// The generation of each group's Raft term at the last recovery, indexed by group id. Usually empty.
+	RecoveredGenerations []uint64 `protobuf:"varint,6,rep,packed,name=recovered_generations,json=recoveredGenerations,proto3" json:"recovered_generations,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *MetadataLayout) Reset() {
@@ -315,6 +327,13 @@ func (x *MetadataLayout) GetReplicaCount() uint32 {
 		return x.ReplicaCount
 	}
 	return 0
+}
+
+func (x *MetadataLayout) GetRecoveredGenerations() []uint64 {
+	if x != nil {
+		return x.RecoveredGenerations
+	}
+	return nil
 }
 
 type MetadataNode struct {
@@ -696,7 +715,7 @@ var File_controlpb_map_proto protoreflect.FileDescriptor
 
 const file_controlpb_map_proto_rawDesc = "" +
 	"\n" +
-	"\x13controlpb/map.proto\x12\x0evulcan.control\"\xc2\x04\n" +
+	"\x13controlpb/map.proto\x12\x0evulcan.control\"\xed\x04\n" +
 	"\n" +
 	"ClusterMap\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
@@ -714,14 +733,16 @@ const file_controlpb_map_proto_rawDesc = "" +
 	"\x0ecluster_format\x18\v \x01(\rR\rclusterFormat\x12\x17\n" +
 	"\ais_full\x18\f \x01(\bR\x06isFull\x12(\n" +
 	"\x10is_metadata_full\x18\r \x01(\bR\x0eisMetadataFull\x12(\n" +
-	"\x10is_freeing_space\x18\x0e \x01(\bR\x0eisFreeingSpace\"\xe6\x01\n" +
+	"\x10is_freeing_space\x18\x0e \x01(\bR\x0eisFreeingSpace\x12)\n" +
+	"\x10recovery_version\x18\x10 \x01(\x04R\x0frecoveryVersion\"\x9b\x02\n" +
 	"\x0eMetadataLayout\x12'\n" +
 	"\x0fchanged_version\x18\x01 \x01(\x04R\x0echangedVersion\x122\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1c.vulcan.control.MetadataNodeR\x05nodes\x121\n" +
 	"\x06groups\x18\x03 \x03(\v2\x19.vulcan.control.RaftGroupR\x06groups\x12\x1f\n" +
 	"\vslot_shards\x18\x04 \x03(\rR\n" +
 	"slotShards\x12#\n" +
-	"\rreplica_count\x18\x05 \x01(\rR\freplicaCount\"\xc4\x01\n" +
+	"\rreplica_count\x18\x05 \x01(\rR\freplicaCount\x123\n" +
+	"\x15recovered_generations\x18\x06 \x03(\x04R\x14recoveredGenerations\"\xc4\x01\n" +
 	"\fMetadataNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +

@@ -36,6 +36,7 @@ func (m *ClusterMap) CloneVT() *ClusterMap {
 	r.IsFull = m.IsFull
 	r.IsMetadataFull = m.IsMetadataFull
 	r.IsFreeingSpace = m.IsFreeingSpace
+	r.RecoveryVersion = m.RecoveryVersion
 	if rhs := m.StorageNodes; rhs != nil {
 		tmpContainer := make([]*StorageNode, len(rhs))
 		for k, v := range rhs {
@@ -84,6 +85,11 @@ func (m *MetadataLayout) CloneVT() *MetadataLayout {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
 		r.SlotShards = tmpContainer
+	}
+	if rhs := m.RecoveredGenerations; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RecoveredGenerations = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -265,6 +271,9 @@ func (this *ClusterMap) EqualVT(that *ClusterMap) bool {
 	if this.IsFreeingSpace != that.IsFreeingSpace {
 		return false
 	}
+	if this.RecoveryVersion != that.RecoveryVersion {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -329,6 +338,15 @@ func (this *MetadataLayout) EqualVT(that *MetadataLayout) bool {
 	}
 	if this.ReplicaCount != that.ReplicaCount {
 		return false
+	}
+	if len(this.RecoveredGenerations) != len(that.RecoveredGenerations) {
+		return false
+	}
+	for i, vx := range this.RecoveredGenerations {
+		vy := that.RecoveredGenerations[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -535,6 +553,13 @@ func (m *ClusterMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecoveryVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.IsFreeingSpace {
 		i--
 		if m.IsFreeingSpace {
@@ -673,19 +698,14 @@ func (m *MetadataLayout) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ReplicaCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicaCount))
-		i--
-		dAtA[i] = 0x28
-	}
-	if len(m.SlotShards) > 0 {
+	if len(m.RecoveredGenerations) > 0 {
 		var pksize2 int
-		for _, num := range m.SlotShards {
+		for _, num := range m.RecoveredGenerations {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num := range m.SlotShards {
+		for _, num := range m.RecoveredGenerations {
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -695,6 +715,31 @@ func (m *MetadataLayout) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j1++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x32
+	}
+	if m.ReplicaCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicaCount))
+		i--
+		dAtA[i] = 0x28
+	}
+	if len(m.SlotShards) > 0 {
+		var pksize4 int
+		for _, num := range m.SlotShards {
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize4
+		j3 := i
+		for _, num := range m.SlotShards {
+			for num >= 1<<7 {
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j3++
+			}
+			dAtA[j3] = uint8(num)
+			j3++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0x22
 	}
@@ -1122,6 +1167,9 @@ func (m *ClusterMap) SizeVT() (n int) {
 	if m.IsFreeingSpace {
 		n += 2
 	}
+	if m.RecoveryVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveryVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1156,6 +1204,13 @@ func (m *MetadataLayout) SizeVT() (n int) {
 	}
 	if m.ReplicaCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplicaCount))
+	}
+	if len(m.RecoveredGenerations) > 0 {
+		l = 0
+		for _, e := range m.RecoveredGenerations {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1669,6 +1724,25 @@ func (m *ClusterMap) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsFreeingSpace = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryVersion", wireType)
+			}
+			m.RecoveryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1901,6 +1975,82 @@ func (m *MetadataLayout) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 6:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.RecoveredGenerations = append(m.RecoveredGenerations, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.RecoveredGenerations) == 0 {
+					m.RecoveredGenerations = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.RecoveredGenerations = append(m.RecoveredGenerations, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveredGenerations", wireType)
 			}
 		default:
 			iNdEx = preIndex

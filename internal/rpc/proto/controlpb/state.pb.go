@@ -37,6 +37,7 @@ type Command struct {
 	//	*Command_AdoptCluster
 	//	*Command_RaiseClusterVersion
 	//	*Command_RecordNames
+	//	*Command_CompleteRecovery
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -169,6 +170,15 @@ func (x *Command) GetRecordNames() *RecordNamesRequest {
 	return nil
 }
 
+func (x *Command) GetCompleteRecovery() *Recovery {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_CompleteRecovery); ok {
+			return x.CompleteRecovery
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -219,6 +229,11 @@ type Command_RecordNames struct {
 	RecordNames *RecordNamesRequest `protobuf:"bytes,10,opt,name=record_names,json=recordNames,proto3,oneof"`
 }
 
+type Command_CompleteRecovery struct {
+	// From cluster version 3.
+	CompleteRecovery *Recovery `protobuf:"bytes,12,opt,name=complete_recovery,json=completeRecovery,proto3,oneof"`
+}
+
 func (*Command_UpdateMap) isCommand_Operation() {}
 
 func (*Command_OpenSession) isCommand_Operation() {}
@@ -238,6 +253,8 @@ func (*Command_AdoptCluster) isCommand_Operation() {}
 func (*Command_RaiseClusterVersion) isCommand_Operation() {}
 
 func (*Command_RecordNames) isCommand_Operation() {}
+
+func (*Command_CompleteRecovery) isCommand_Operation() {}
 
 // Adoption gives a new cluster the identity and the storage nodes of a backup.
 type Adoption struct {
@@ -293,6 +310,61 @@ func (x *Adoption) GetFloor() uint64 {
 	return 0
 }
 
+// Recovery moves the counters past those of commits that an operator has declared lost.
+type Recovery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The next epoch, map version and session id.
+	Floor uint64 `protobuf:"varint,1,opt,name=floor,proto3" json:"floor,omitempty"`
+	// The next MetadataLayout.recovered_generations.
+	Generations   []uint64 `protobuf:"varint,2,rep,packed,name=generations,proto3" json:"generations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recovery) Reset() {
+	*x = Recovery{}
+	mi := &file_controlpb_state_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recovery) ProtoMessage() {}
+
+func (x *Recovery) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_state_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
+func (*Recovery) Descriptor() ([]byte, []int) {
+	return file_controlpb_state_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Recovery) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
+func (x *Recovery) GetGenerations() []uint64 {
+	if x != nil {
+		return x.Generations
+	}
+	return nil
+}
+
 type SessionList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ids           []uint64               `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
@@ -302,7 +374,7 @@ type SessionList struct {
 
 func (x *SessionList) Reset() {
 	*x = SessionList{}
-	mi := &file_controlpb_state_proto_msgTypes[2]
+	mi := &file_controlpb_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -314,7 +386,7 @@ func (x *SessionList) String() string {
 func (*SessionList) ProtoMessage() {}
 
 func (x *SessionList) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_state_proto_msgTypes[2]
+	mi := &file_controlpb_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -327,7 +399,7 @@ func (x *SessionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionList.ProtoReflect.Descriptor instead.
 func (*SessionList) Descriptor() ([]byte, []int) {
-	return file_controlpb_state_proto_rawDescGZIP(), []int{2}
+	return file_controlpb_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SessionList) GetIds() []uint64 {
@@ -355,7 +427,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_controlpb_state_proto_msgTypes[3]
+	mi := &file_controlpb_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -367,7 +439,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_state_proto_msgTypes[3]
+	mi := &file_controlpb_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -380,7 +452,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_controlpb_state_proto_rawDescGZIP(), []int{3}
+	return file_controlpb_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Counters) GetFormatVersion() uint32 {
@@ -441,7 +513,7 @@ type SessionRecord struct {
 
 func (x *SessionRecord) Reset() {
 	*x = SessionRecord{}
-	mi := &file_controlpb_state_proto_msgTypes[4]
+	mi := &file_controlpb_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +525,7 @@ func (x *SessionRecord) String() string {
 func (*SessionRecord) ProtoMessage() {}
 
 func (x *SessionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_state_proto_msgTypes[4]
+	mi := &file_controlpb_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +538,7 @@ func (x *SessionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRecord.ProtoReflect.Descriptor instead.
 func (*SessionRecord) Descriptor() ([]byte, []int) {
-	return file_controlpb_state_proto_rawDescGZIP(), []int{4}
+	return file_controlpb_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SessionRecord) GetId() uint64 {
@@ -515,7 +587,7 @@ var File_controlpb_state_proto protoreflect.FileDescriptor
 
 const file_controlpb_state_proto_rawDesc = "" +
 	"\n" +
-	"\x15controlpb/state.proto\x12\x0evulcan.control\x1a\x17controlpb/control.proto\x1a\x12controlpb/gc.proto\x1a\x13controlpb/map.proto\"\x8e\x05\n" +
+	"\x15controlpb/state.proto\x12\x0evulcan.control\x1a\x17controlpb/control.proto\x1a\x12controlpb/gc.proto\x1a\x13controlpb/map.proto\"\xd7\x05\n" +
 	"\aCommand\x12;\n" +
 	"\n" +
 	"update_map\x18\x01 \x01(\v2\x1a.vulcan.control.ClusterMapH\x00R\tupdateMap\x12G\n" +
@@ -529,11 +601,15 @@ const file_controlpb_state_proto_rawDesc = "" +
 	"\radopt_cluster\x18\b \x01(\v2\x18.vulcan.control.AdoptionH\x00R\fadoptCluster\x12P\n" +
 	"\x15raise_cluster_version\x18\t \x01(\v2\x1a.vulcan.control.ClusterMapH\x00R\x13raiseClusterVersion\x12G\n" +
 	"\frecord_names\x18\n" +
-	" \x01(\v2\".vulcan.control.RecordNamesRequestH\x00R\vrecordNamesB\v\n" +
+	" \x01(\v2\".vulcan.control.RecordNamesRequestH\x00R\vrecordNames\x12G\n" +
+	"\x11complete_recovery\x18\f \x01(\v2\x18.vulcan.control.RecoveryH\x00R\x10completeRecoveryB\v\n" +
 	"\toperation\"N\n" +
 	"\bAdoption\x12,\n" +
 	"\x03map\x18\x01 \x01(\v2\x1a.vulcan.control.ClusterMapR\x03map\x12\x14\n" +
-	"\x05floor\x18\x02 \x01(\x04R\x05floor\"\x1f\n" +
+	"\x05floor\x18\x02 \x01(\x04R\x05floor\"B\n" +
+	"\bRecovery\x12\x14\n" +
+	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12 \n" +
+	"\vgenerations\x18\x02 \x03(\x04R\vgenerations\"\x1f\n" +
 	"\vSessionList\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\"\xdf\x01\n" +
 	"\bCounters\x12%\n" +
@@ -563,34 +639,36 @@ func file_controlpb_state_proto_rawDescGZIP() []byte {
 	return file_controlpb_state_proto_rawDescData
 }
 
-var file_controlpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_controlpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_controlpb_state_proto_goTypes = []any{
 	(*Command)(nil),            // 0: vulcan.control.Command
 	(*Adoption)(nil),           // 1: vulcan.control.Adoption
-	(*SessionList)(nil),        // 2: vulcan.control.SessionList
-	(*Counters)(nil),           // 3: vulcan.control.Counters
-	(*SessionRecord)(nil),      // 4: vulcan.control.SessionRecord
-	(*ClusterMap)(nil),         // 5: vulcan.control.ClusterMap
-	(*OpenSessionRequest)(nil), // 6: vulcan.control.OpenSessionRequest
-	(*GCCycle)(nil),            // 7: vulcan.control.GCCycle
-	(*RecordNamesRequest)(nil), // 8: vulcan.control.RecordNamesRequest
+	(*Recovery)(nil),           // 2: vulcan.control.Recovery
+	(*SessionList)(nil),        // 3: vulcan.control.SessionList
+	(*Counters)(nil),           // 4: vulcan.control.Counters
+	(*SessionRecord)(nil),      // 5: vulcan.control.SessionRecord
+	(*ClusterMap)(nil),         // 6: vulcan.control.ClusterMap
+	(*OpenSessionRequest)(nil), // 7: vulcan.control.OpenSessionRequest
+	(*GCCycle)(nil),            // 8: vulcan.control.GCCycle
+	(*RecordNamesRequest)(nil), // 9: vulcan.control.RecordNamesRequest
 }
 var file_controlpb_state_proto_depIdxs = []int32{
-	5,  // 0: vulcan.control.Command.update_map:type_name -> vulcan.control.ClusterMap
-	6,  // 1: vulcan.control.Command.open_session:type_name -> vulcan.control.OpenSessionRequest
-	2,  // 2: vulcan.control.Command.end_sessions:type_name -> vulcan.control.SessionList
-	2,  // 3: vulcan.control.Command.forget_sessions:type_name -> vulcan.control.SessionList
-	7,  // 4: vulcan.control.Command.complete_cycle:type_name -> vulcan.control.GCCycle
+	6,  // 0: vulcan.control.Command.update_map:type_name -> vulcan.control.ClusterMap
+	7,  // 1: vulcan.control.Command.open_session:type_name -> vulcan.control.OpenSessionRequest
+	3,  // 2: vulcan.control.Command.end_sessions:type_name -> vulcan.control.SessionList
+	3,  // 3: vulcan.control.Command.forget_sessions:type_name -> vulcan.control.SessionList
+	8,  // 4: vulcan.control.Command.complete_cycle:type_name -> vulcan.control.GCCycle
 	1,  // 5: vulcan.control.Command.adopt_cluster:type_name -> vulcan.control.Adoption
-	5,  // 6: vulcan.control.Command.raise_cluster_version:type_name -> vulcan.control.ClusterMap
-	8,  // 7: vulcan.control.Command.record_names:type_name -> vulcan.control.RecordNamesRequest
-	5,  // 8: vulcan.control.Adoption.map:type_name -> vulcan.control.ClusterMap
-	7,  // 9: vulcan.control.Counters.cycle:type_name -> vulcan.control.GCCycle
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	6,  // 6: vulcan.control.Command.raise_cluster_version:type_name -> vulcan.control.ClusterMap
+	9,  // 7: vulcan.control.Command.record_names:type_name -> vulcan.control.RecordNamesRequest
+	2,  // 8: vulcan.control.Command.complete_recovery:type_name -> vulcan.control.Recovery
+	6,  // 9: vulcan.control.Adoption.map:type_name -> vulcan.control.ClusterMap
+	8,  // 10: vulcan.control.Counters.cycle:type_name -> vulcan.control.GCCycle
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_state_proto_init() }
@@ -612,6 +690,7 @@ func file_controlpb_state_proto_init() {
 		(*Command_AdoptCluster)(nil),
 		(*Command_RaiseClusterVersion)(nil),
 		(*Command_RecordNames)(nil),
+		(*Command_CompleteRecovery)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -619,7 +698,7 @@ func file_controlpb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controlpb_state_proto_rawDesc), len(file_controlpb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

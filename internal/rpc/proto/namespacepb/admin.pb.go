@@ -187,9 +187,11 @@ func (x *AdvanceEpochRequest) GetInodeCounterFloor() uint64 {
 }
 
 type AdvanceEpochResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Fence         uint64                 `protobuf:"varint,2,opt,name=fence,proto3" json:"fence,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Fence uint64                 `protobuf:"varint,2,opt,name=fence,proto3" json:"fence,omitempty"`
+	// The Raft term of the leader.
+	Term          uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -234,6 +236,13 @@ func (x *AdvanceEpochResponse) GetEpoch() uint64 {
 func (x *AdvanceEpochResponse) GetFence() uint64 {
 	if x != nil {
 		return x.Fence
+	}
+	return 0
+}
+
+func (x *AdvanceEpochResponse) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
 	}
 	return 0
 }
@@ -1191,10 +1200,11 @@ const file_namespacepb_admin_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05fence\x18\x03 \x01(\x04R\x05fence\x12.\n" +
-	"\x13inode_counter_floor\x18\x04 \x01(\x04R\x11inodeCounterFloor\"B\n" +
+	"\x13inode_counter_floor\x18\x04 \x01(\x04R\x11inodeCounterFloor\"V\n" +
 	"\x14AdvanceEpochResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05fence\x18\x02 \x01(\x04R\x05fence\"\x88\x01\n" +
+	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\x88\x01\n" +
 	"\x12EndSessionsRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1a\n" +
 	"\bsessions\x18\x02 \x03(\x04R\bsessions\x12\x1f\n" +
