@@ -41,7 +41,7 @@ func (s *session) checkRecord(operations []*history.Operation, samples []statusS
 	}
 	adviceErr := s.adviceErr
 	for _, sample := range samples {
-		adviceErr = cmp.Or(adviceErr, checkAdvice(sample.status))
+		adviceErr = cmp.Or(adviceErr, checkAdvice(sample.status, s.options.MetaCount))
 	}
 	if !slices.ContainsFunc(samples, func(sample statusSample) bool { return sample.status != nil }) {
 		healthErr = fmt.Errorf("none of %d runs of status gave an answer", len(samples))

@@ -79,7 +79,7 @@ func (s *session) waitUntilStatusNames(nodes []testbed.Node, pattern string) err
 				if !description.MatchString(problem.Description) || !isNamed(problem, node.Name) {
 					return false
 				}
-				s.adviceErr = cmp.Or(s.adviceErr, checkAdvice(status))
+				s.adviceErr = cmp.Or(s.adviceErr, checkAdvice(status, s.options.MetaCount))
 				fmt.Fprintf(s.options.Output, "status names %s after %v: %s; advice: %s\n",
 					node.Name, time.Since(start).Round(time.Millisecond), problem.Description, problem.Action)
 				return true
@@ -94,8 +94,8 @@ func (s *session) waitUntilStatusNames(nodes []testbed.Node, pattern string) err
 
 // checkAdvice fails if an operator who followed every action of status could destroy the last copy
 // of a block, or a majority of a metadata group. It does not trust the cluster's own claim that a
-// failed node's blocks are elsewhere.
-func checkAdvice(status *controlpb.Status) error {
+// failed node's blocks are elsewhere. initialMetaCount determines the replica count, which later nodes do not change.
+func checkAdvice(status *controlpb.Status, initialMetaCount int) error {
 	var actions []string
 	countDestroyedDomains := func(nodes []*controlpb.NodeStatus) int {
 		domains := map[string]bool{}
@@ -111,7 +111,7 @@ func checkAdvice(status *controlpb.Status) error {
 		return len(domains)
 	}
 	if countDestroyedDomains(status.GetStorageNodes()) >= placement.CopyCount ||
-		countDestroyedDomains(status.GetMetadataNodes()) > getMinoritySize(len(status.GetMetadataNodes())) {
+		countDestroyedDomains(status.GetMetadataNodes()) > getMinoritySize(initialMetaCount) {
 		return fmt.Errorf("status advises destroying what can be the last copy: %s", strings.Join(actions, "; "))
 	}
 	return nil

@@ -32,9 +32,20 @@ func TestCheckAdvice(t *testing.T) {
 			StorageNodes: []*controlpb.NodeStatus{
 				newNode("storage0", "a"), newNode("storage1", "b"), newNode("storage2", "c"), newNode("storage10", "a"),
 			},
-		})
+		}, 3)
 		require.Equal(t, test.isSafe, err == nil, "%+v: %v", test, err)
 	}
+}
+
+func TestCheckAdviceUsesTheReplicaCountOfAGrownCluster(t *testing.T) {
+	status := &controlpb.Status{
+		Problems: []*controlpb.Problem{{Description: "damaged: meta0, meta1", Action: "delete these directories"}},
+	}
+	for _, name := range []string{"meta0", "meta1", "meta2", "meta3", "meta4"} {
+		status.MetadataNodes = append(status.MetadataNodes, &controlpb.NodeStatus{Name: name, FailureDomain: name})
+	}
+	require.Error(t, checkAdvice(status, 3))
+	require.NoError(t, checkAdvice(status, 5))
 }
 
 func TestFailuresNeedAnUnhealthyStatusAndAnExplanation(t *testing.T) {
