@@ -55,6 +55,8 @@ type ShardRecord struct {
 	LongLeases       *LongLeases               `protobuf:"bytes,60,opt,name=long_leases,json=longLeases,proto3" json:"long_leases,omitempty"`
 	// Each restore of a backup raises it to a value that no other restore has used.
 	ProjectGeneration uint64 `protobuf:"varint,70,opt,name=project_generation,json=projectGeneration,proto3" json:"project_generation,omitempty"`
+	// Format 3: new inodes have a higher counter, because lost commits may have used the lower ones.
+	InodeCounterFloor uint64 `protobuf:"varint,71,opt,name=inode_counter_floor,json=inodeCounterFloor,proto3" json:"inode_counter_floor,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -204,6 +206,13 @@ func (x *ShardRecord) GetLongLeases() *LongLeases {
 func (x *ShardRecord) GetProjectGeneration() uint64 {
 	if x != nil {
 		return x.ProjectGeneration
+	}
+	return 0
+}
+
+func (x *ShardRecord) GetInodeCounterFloor() uint64 {
+	if x != nil {
+		return x.InodeCounterFloor
 	}
 	return 0
 }
@@ -2599,7 +2608,7 @@ var File_shardpb_records_proto protoreflect.FileDescriptor
 
 const file_shardpb_records_proto_rawDesc = "" +
 	"\n" +
-	"\x15shardpb/records.proto\x12\fvulcan.shard\x1a\x19namespacepb/history.proto\x1a\x1bnamespacepb/mutations.proto\x1a\x17namespacepb/quota.proto\x1a\x17namespacepb/types.proto\"\xef\x05\n" +
+	"\x15shardpb/records.proto\x12\fvulcan.shard\x1a\x19namespacepb/history.proto\x1a\x1bnamespacepb/mutations.proto\x1a\x17namespacepb/quota.proto\x1a\x17namespacepb/types.proto\"\x9f\x06\n" +
 	"\vShardRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vslot_bitmap\x18\x02 \x01(\fR\n" +
@@ -2625,7 +2634,8 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"lastUptime\x129\n" +
 	"\vlong_leases\x18< \x01(\v2\x18.vulcan.shard.LongLeasesR\n" +
 	"longLeases\x12-\n" +
-	"\x12project_generation\x18F \x01(\x04R\x11projectGeneration\"\xa4\x01\n" +
+	"\x12project_generation\x18F \x01(\x04R\x11projectGeneration\x12.\n" +
+	"\x13inode_counter_floor\x18G \x01(\x04R\x11inodeCounterFloor\"\xa4\x01\n" +
 	"\n" +
 	"LongLeases\x12&\n" +
 	"\x0fstable_ctime_ns\x18\x01 \x01(\x10R\rstableCtimeNs\x12\x1f\n" +

@@ -40,6 +40,7 @@ func (m *ShardRecord) CloneVT() *ShardRecord {
 	r.LastUptime = m.LastUptime.CloneVT()
 	r.LongLeases = m.LongLeases.CloneVT()
 	r.ProjectGeneration = m.ProjectGeneration
+	r.InodeCounterFloor = m.InodeCounterFloor
 	if rhs := m.SlotBitmap; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -918,6 +919,9 @@ func (this *ShardRecord) EqualVT(that *ShardRecord) bool {
 		return false
 	}
 	if this.ProjectGeneration != that.ProjectGeneration {
+		return false
+	}
+	if this.InodeCounterFloor != that.InodeCounterFloor {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2177,6 +2181,13 @@ func (m *ShardRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.InodeCounterFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InodeCounterFloor))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.ProjectGeneration != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProjectGeneration))
@@ -4475,6 +4486,9 @@ func (m *ShardRecord) SizeVT() (n int) {
 	if m.ProjectGeneration != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProjectGeneration))
 	}
+	if m.InodeCounterFloor != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.InodeCounterFloor))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5772,6 +5786,25 @@ func (m *ShardRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ProjectGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InodeCounterFloor", wireType)
+			}
+			m.InodeCounterFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InodeCounterFloor |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
