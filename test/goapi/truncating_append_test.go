@@ -27,3 +27,18 @@ func TestTruncatingAppenderTruncatesAtItsFirstSave(t *testing.T) {
 	require.NoError(t, coordinator.Close())
 	f.requireText("log", "worker;coordinator;end")
 }
+
+func TestTruncatingAppenderTruncatesAfterAnUpdateInPlace(t *testing.T) {
+	f := newFixture(t)
+	other := f.connectClient()
+	for _, update := range []string{"X", "longer than the previous content"} {
+		f.writeText("log", "previous;")
+		appender := f.openFile(f.Client, "log", os.O_WRONLY|os.O_TRUNC|os.O_APPEND)
+		updater := f.openFile(other, "log", os.O_WRONLY)
+		require.NoError(t, getError(io.WriteString(updater, update)))
+		require.NoError(t, updater.Close())
+		require.NoError(t, getError(io.WriteString(appender, "appended")))
+		require.NoError(t, appender.Close())
+		f.requireText("log", "appended")
+	}
+}

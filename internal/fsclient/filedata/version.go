@@ -58,6 +58,11 @@ func (v Version) Extends(older Version) bool {
 	return v.Inode == older.Inode && v.record.Extends(older.ID)
 }
 
+// HasNoRewriteAfter reports whether v is known to derive from no version after older that replaced all bytes.
+func (v Version) HasNoRewriteAfter(older Version) bool {
+	return v.record.GetLastRewrite() != 0 && v.record.GetLastRewrite() <= older.ID
+}
+
 // openVersion is a version that handles use: its block list, fetched page by
 // page, and its protection from garbage collection.
 type openVersion struct {

@@ -79,9 +79,13 @@ func (w *workingCopy) saveEditOfNewest(ctx context.Context, edit func(*workingCo
 	})
 }
 
-// removePrefix removes the bytes of prefix from the clean copy w, if its base extends prefix. The caller holds w.mu.
+// removePrefix removes the bytes of prefix from the clean copy w, if its base extends prefix. After an update in
+// place, the end of those bytes is unknown, so it empties w. The caller holds w.mu.
 func (w *workingCopy) removePrefix(ctx context.Context, prefix filedata.Version) error {
 	base := w.writer.GetStatus().Base
+	if !base.Extends(prefix) && base.HasNoRewriteAfter(prefix) {
+		return w.truncate(ctx, 0)
+	}
 	if prefix.Size == 0 || !base.Extends(prefix) {
 		return nil
 	}

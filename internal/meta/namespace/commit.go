@@ -70,6 +70,7 @@ func (e *execution) commit(
 	e.markDirty(inode)
 	version := &shardpb.VersionRecord{
 		Number: inode.LastVersion, Size: edit.size, ExtendsFrom: inode.LastVersion, Root: root,
+		LastRewrite: e.getLastRewrite(edit, inode.LastVersion),
 	}
 	response := e.describeCommit(previous, commit, edit.summary)
 	if commit.Draft {
@@ -87,6 +88,18 @@ func (e *execution) commit(
 	inode.Attributes.CtimeNs = chooseChangeTime(previousChangeTime, inode.Attributes.CtimeNs, commit.CtimeNs)
 	response.State = e.copyState(inode)
 	return response, err
+}
+
+// getLastRewrite returns last_rewrite for the version with the given number that edit makes.
+func (e *execution) getLastRewrite(edit versionEdit, number uint64) uint64 {
+	switch {
+	case !e.isAtLeast(version.Format3):
+		return 0
+	case edit.keepSize == 0:
+		return number
+	default:
+		return max(edit.base.GetLastRewrite(), 1)
+	}
 }
 
 func checkRegularFile(inode *shardpb.InodeRecord) error {

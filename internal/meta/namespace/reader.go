@@ -142,6 +142,7 @@ func makeState(inode *shardpb.InodeRecord, extentLimit int) *namespacepb.InodeSt
 func makeVersion(stored *shardpb.VersionRecord, extentLimit int) *namespacepb.Version {
 	version := &namespacepb.Version{
 		Number: stored.GetNumber(), Size: stored.GetSize(), ExtendsFrom: stored.GetExtendsFrom(),
+		LastRewrite: stored.GetLastRewrite(),
 	}
 	extents := stored.GetRoot().GetExtents()
 	version.Extents = slices.Clip(extents[:min(len(extents), extentLimit)])

@@ -480,8 +480,11 @@ type Version struct {
 	ExtendsFrom uint64 `protobuf:"varint,3,opt,name=extends_from,json=extendsFrom,proto3" json:"extends_from,omitempty"`
 	// The first page of the block list: all extents below end_offset, in order.
 	// If end_offset < size, ReadExtents gives the rest.
-	Extents       []*Extent `protobuf:"bytes,4,rep,name=extents,proto3" json:"extents,omitempty"`
-	EndOffset     uint64    `protobuf:"varint,5,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
+	Extents   []*Extent `protobuf:"bytes,4,rep,name=extents,proto3" json:"extents,omitempty"`
+	EndOffset uint64    `protobuf:"varint,5,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
+	// The latest version or draft that kept no byte of its base, among this one and
+	// those from which it derives. 0 before format 3, and 1 if it predates format 3.
+	LastRewrite   uint64 `protobuf:"varint,6,opt,name=last_rewrite,json=lastRewrite,proto3" json:"last_rewrite,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -547,6 +550,13 @@ func (x *Version) GetExtents() []*Extent {
 func (x *Version) GetEndOffset() uint64 {
 	if x != nil {
 		return x.EndOffset
+	}
+	return 0
+}
+
+func (x *Version) GetLastRewrite() uint64 {
+	if x != nil {
+		return x.LastRewrite
 	}
 	return 0
 }
@@ -1285,14 +1295,15 @@ const file_namespacepb_types_proto_rawDesc = "" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12!\n" +
 	"\fblock_offset\x18\x04 \x01(\rR\vblockOffset\x12!\n" +
 	"\fblock_length\x18\x05 \x01(\rR\vblockLength\x12\x14\n" +
-	"\x05stamp\x18\x06 \x01(\x04R\x05stamp\"\xab\x01\n" +
+	"\x05stamp\x18\x06 \x01(\x04R\x05stamp\"\xce\x01\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12!\n" +
 	"\fextends_from\x18\x03 \x01(\x04R\vextendsFrom\x122\n" +
 	"\aextents\x18\x04 \x03(\v2\x18.vulcan.namespace.ExtentR\aextents\x12\x1d\n" +
 	"\n" +
-	"end_offset\x18\x05 \x01(\x04R\tendOffset\"\xec\x01\n" +
+	"end_offset\x18\x05 \x01(\x04R\tendOffset\x12!\n" +
+	"\flast_rewrite\x18\x06 \x01(\x04R\vlastRewrite\"\xec\x01\n" +
 	"\n" +
 	"InodeState\x12<\n" +
 	"\n" +

@@ -106,6 +106,7 @@ func (m *Version) CloneVT() *Version {
 	r.Size = m.Size
 	r.ExtendsFrom = m.ExtendsFrom
 	r.EndOffset = m.EndOffset
+	r.LastRewrite = m.LastRewrite
 	if rhs := m.Extents; rhs != nil {
 		tmpContainer := make([]*Extent, len(rhs))
 		for k, v := range rhs {
@@ -505,6 +506,9 @@ func (this *Version) EqualVT(that *Version) bool {
 		}
 	}
 	if this.EndOffset != that.EndOffset {
+		return false
+	}
+	if this.LastRewrite != that.LastRewrite {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1092,6 +1096,11 @@ func (m *Version) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastRewrite != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastRewrite))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.EndOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndOffset))
@@ -1872,6 +1881,9 @@ func (m *Version) SizeVT() (n int) {
 	}
 	if m.EndOffset != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndOffset))
+	}
+	if m.LastRewrite != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastRewrite))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2974,6 +2986,25 @@ func (m *Version) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EndOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastRewrite", wireType)
+			}
+			m.LastRewrite = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastRewrite |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -619,7 +619,9 @@ type VersionRecord struct {
 	// replaced_ns was set under format 2.
 	IsReplacedAfterUpgrade bool `protobuf:"varint,15,opt,name=is_replaced_after_upgrade,json=isReplacedAfterUpgrade,proto3" json:"is_replaced_after_upgrade,omitempty"`
 	// Drafts only, from format 3.
-	DraftEdits    *EditSummary `protobuf:"bytes,30,opt,name=draft_edits,json=draftEdits,proto3" json:"draft_edits,omitempty"`
+	DraftEdits *EditSummary `protobuf:"bytes,30,opt,name=draft_edits,json=draftEdits,proto3" json:"draft_edits,omitempty"`
+	// From format 3. See Version.last_rewrite.
+	LastRewrite   uint64 `protobuf:"varint,10,opt,name=last_rewrite,json=lastRewrite,proto3" json:"last_rewrite,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -729,6 +731,13 @@ func (x *VersionRecord) GetDraftEdits() *EditSummary {
 		return x.DraftEdits
 	}
 	return nil
+}
+
+func (x *VersionRecord) GetLastRewrite() uint64 {
+	if x != nil {
+		return x.LastRewrite
+	}
+	return 0
 }
 
 // EditSummary describes the commits of one save, of which all but the last make drafts.
@@ -2684,7 +2693,7 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\fxattr_set_ns\x18+ \x01(\x10R\n" +
 	"xattrSetNs\x12,\n" +
 	"\x12max_unlinked_bytes\x18< \x01(\x04R\x10maxUnlinkedBytes\x12>\n" +
-	"\rupdate_intent\x182 \x01(\v2\x19.vulcan.shard.TransactionR\fupdateIntent\"\xc6\x03\n" +
+	"\rupdate_intent\x182 \x01(\v2\x19.vulcan.shard.TransactionR\fupdateIntent\"\xe9\x03\n" +
 	"\rVersionRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12!\n" +
@@ -2698,7 +2707,9 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\fis_discarded\x18\t \x01(\bR\visDiscarded\x129\n" +
 	"\x19is_replaced_after_upgrade\x18\x0f \x01(\bR\x16isReplacedAfterUpgrade\x12:\n" +
 	"\vdraft_edits\x18\x1e \x01(\v2\x19.vulcan.shard.EditSummaryR\n" +
-	"draftEditsB\x10\n" +
+	"draftEdits\x12!\n" +
+	"\flast_rewrite\x18\n" +
+	" \x01(\x04R\vlastRewriteB\x10\n" +
 	"\x0e_draft_extends\"\x95\x01\n" +
 	"\vEditSummary\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x1d\n" +

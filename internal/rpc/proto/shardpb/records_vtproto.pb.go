@@ -187,6 +187,7 @@ func (m *VersionRecord) CloneVT() *VersionRecord {
 	r.IsDiscarded = m.IsDiscarded
 	r.IsReplacedAfterUpgrade = m.IsReplacedAfterUpgrade
 	r.DraftEdits = m.DraftEdits.CloneVT()
+	r.LastRewrite = m.LastRewrite
 	if rhs := m.DraftExtends; rhs != nil {
 		tmpVal := *rhs
 		r.DraftExtends = &tmpVal
@@ -1146,6 +1147,9 @@ func (this *VersionRecord) EqualVT(that *VersionRecord) bool {
 		return false
 	}
 	if this.IsDiscarded != that.IsDiscarded {
+		return false
+	}
+	if this.LastRewrite != that.LastRewrite {
 		return false
 	}
 	if this.IsReplacedAfterUpgrade != that.IsReplacedAfterUpgrade {
@@ -2709,6 +2713,11 @@ func (m *VersionRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x78
+	}
+	if m.LastRewrite != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastRewrite))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.IsDiscarded {
 		i--
@@ -4665,6 +4674,9 @@ func (m *VersionRecord) SizeVT() (n int) {
 	}
 	if m.IsDiscarded {
 		n += 2
+	}
+	if m.LastRewrite != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastRewrite))
 	}
 	if m.IsReplacedAfterUpgrade {
 		n += 2
@@ -6960,6 +6972,25 @@ func (m *VersionRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDiscarded = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastRewrite", wireType)
+			}
+			m.LastRewrite = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastRewrite |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsReplacedAfterUpgrade", wireType)
