@@ -6,10 +6,10 @@
 
 **Cause.** As in mount-12, the whole page counted as changed.
 
-**Fix.** The footprint has only the bytes that differ, and a merge drops the rest of each page. Without a merge whole pages are
-still saved, because exact ranges would fragment every mapped file.
+**Failed attempt.** The footprint had only the bytes that differ, and a merge dropped the rest of each page. That mixed two
+versions (locks-4), and was undone.
 
-**Cost.** A store of the value that a byte already has cannot be detected. Stores count as whole pages beyond 65,536 separate
-ranges, or if the old bytes are unreadable for 5 s.
+**Why it stays open.** A store of one byte, and a store of a whole value that differs in one byte, give the same writeback. The
+first needs a merge and the second forbids it. Whole versions come first, so the last save wins. Record locks merge exactly.
 
-**Test.** `TestMappedMerges/StoreMergesWithAWriteToItsPage`.
+**Test.** `TestMappedMerges/StoreMergesWithAWriteToItsPage`, which is expected to fail.

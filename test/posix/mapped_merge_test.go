@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/vulcan-fs/vulcan/internal/testing/knownbug"
 )
 
 // TestMappedMerges checks that the stores to a mapping merge like writes, although the kernel writes back whole pages.
@@ -16,6 +18,7 @@ func TestMappedMerges(t *testing.T) {
 	runCases(t, startCluster(t),
 		testStoresUnderRecordLocksMerge,
 		testStoreMergesWithAWriteToItsPage,
+		testStoreOfUnchangedValuesMixesNoVersions,
 		testMappedCountersInOnePageLoseNoIncrement,
 		testFlockMovesAMapping,
 		testFlockMixesNoVersionIntoDirtyPages,
@@ -45,8 +48,23 @@ func testStoreMergesWithAWriteToItsPage(t *testing.T, f fixture) {
 		writeStringAt(t, files[1], "B", 2)
 		require.NoError(t, files[firstIndex].Sync())
 		require.NoError(t, files[1-firstIndex].Sync())
-		require.Equal(t, "A.B", loadFile(t, b))
+		actual, lastSave := loadFile(t, b), []string{"..B", "A.."}[firstIndex]
+		require.Contains(t, []string{"A.B", lastSave}, actual)
+		knownbug.ExpectFailure(t, "mount-29", actual == lastSave, "a store and a write in one page do not merge")
 	}
+}
+
+func testStoreOfUnchangedValuesMixesNoVersions(t *testing.T, f fixture) {
+	a, b := f.getPaths("file")
+	saveFile(t, a, "1000")
+	mapping := mapFile(t, openFile(t, a, os.O_RDWR), 4, unix.PROT_READ|unix.PROT_WRITE)
+	require.Equal(t, "1000", string(mapping))
+	writer := openFile(t, a, os.O_WRONLY)
+	writeString(t, writer, "25")
+	require.NoError(t, writer.Close())
+	copy(mapping, "1001")
+	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
+	require.Equal(t, "1001", loadFile(t, b))
 }
 
 // Each process opens another version, so those of one mount have separate pages of one working copy. A

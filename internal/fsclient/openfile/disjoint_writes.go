@@ -157,9 +157,6 @@ func (w *workingCopy) mergeDisjointSaves(ctx context.Context) error {
 	if decision == replaceMissedSaves || baseID == newest.Version.GetNumber() {
 		return nil
 	}
-	if evaluate(f, func() bool { return w.unshared.hasStores }) {
-		w.writer.DropWritesOutside(w.footprint.getWrittenRanges())
-	}
 	if err := w.writer.MergeOnto(ctx, toVersion(newest), foreign); err != nil {
 		return err
 	}

@@ -228,6 +228,7 @@ func (w *workingCopy) recordEditLocked(c change, view *View) {
 
 func (w *workingCopy) recordWrite(offset, length int64) {
 	w.editedRanges.Add(offset, offset+length)
+	w.uncompared.recordWrite(offset, offset+length)
 	w.footprint.addWrite(offset, offset+length, w.file.editSequence.Load())
 }
 
@@ -242,6 +243,7 @@ func (w *workingCopy) truncate(ctx context.Context, size int64) error {
 	w.file.mu.Unlock()
 	err := w.writer.Truncate(ctx, size)
 	if err == nil && isShrinking {
+		w.uncompared.recordWrite(size, appendOffset)
 		w.footprint.addTruncation(size, w.file.editSequence.Add(1))
 	}
 	return err

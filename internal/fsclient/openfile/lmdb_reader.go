@@ -33,8 +33,7 @@ func (h *Handle) checkLMDBReader(ctx context.Context) error {
 		return other.isReader && other.opener == h.opener && procfs.ThreadID(other.lastCloser.Load()) != h.opener
 	}
 	// A reader that is already mapped belongs to an earlier environment with MDB_NOLOCK.
-	if !slices.ContainsFunc(handles, isOwnReader) ||
-		len(handles) == 1 && procfs.HasSharedMapping(h.opener, uint64(data.number)) {
+	if !slices.ContainsFunc(handles, isOwnReader) || procfs.AreDescriptorsMapped(h.opener, uint64(data.number)) {
 		return nil
 	}
 	if isLMDB, err := data.hasSavedBytes(ctx, lmdbMagic, lmdbMagicOffset); !isLMDB {

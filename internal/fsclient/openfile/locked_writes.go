@@ -77,7 +77,8 @@ func (c *lockCall) saveWrites(ctx context.Context) error {
 	return c.handle.saveWritesOfHolder(ctx, held, c.process)
 }
 
-// saveWritesOfHolder saves h, the handles of held, and those that process has written. held may be nil.
+// saveWritesOfHolder saves h and the handles that took the locks of held, which may be nil. If one of those is
+// exclusive, it also saves the other handles of held, and those that process has written.
 func (h *Handle) saveWritesOfHolder(ctx context.Context, held *heldLock, process procfs.ThreadID) (err error) {
 	f := h.file
 	if held == nil || f.isCoordinatingDatabase() {
@@ -86,7 +87,11 @@ func (h *Handle) saveWritesOfHolder(ctx context.Context, held *heldLock, process
 	defer f.SynchronizeViews(ctx)
 	handles := evaluate(f, func() []*Handle {
 		return slices.DeleteFunc(slices.Clone(f.handles), func(other *Handle) bool {
-			return other != h && !slices.Contains(held.handles, other) && !other.wasWrittenByLocked(process)
+			isHeld := slices.Contains(held.handles, other)
+			if len(held.exclusive) == 0 {
+				return other != h && (!isHeld || !other.hasRequestedLock.Load())
+			}
+			return other != h && !isHeld && !other.wasWrittenByLocked(process)
 		})
 	})
 	for _, handle := range handles {
@@ -145,8 +150,13 @@ func (h *Handle) refreshLockedWriter(ctx context.Context, session ids.SessionID,
 		if failure != nil || h.sharesCopy { // A rebase would move the other handles of a shared copy too.
 			return failure
 		}
-		if isRangeLock && status.HasPositionalChange && !f.isCoordinatingDatabase() &&
-			needsSaveAtLock(w.writer.ListChangedRanges(), evaluate(f, w.listExclusiveRangesLocked), hasMissedSave) {
+		if !isRangeLock || !status.HasPositionalChange || f.isCoordinatingDatabase() {
+			return w.rebase(ctx)
+		}
+		if err := w.comparePages(ctx); err != nil {
+			return err
+		}
+		if needsSaveAtLock(w.writer.ListChangedRanges(), evaluate(f, w.listExclusiveRangesLocked), hasMissedSave) {
 			if err := w.saveAtLock(ctx); err != nil {
 				return err
 			}

@@ -85,7 +85,8 @@ func (l *lockHolders) readProcesses(h *Handle, request LockRequest) []procfs.Anc
 	}
 	processes := []procfs.Ancestor{procfs.ReadAncestor(request.Thread)}
 	// After `exec 9>file; flock 9` the caller exits, and the shell that opened the file has the lock.
-	if request.Lock.Class == namespacepb.LockClass_LOCK_CLASS_FLOCK && h.opener != request.Thread {
+	if h.opener != request.Thread && (request.Lock.Class == namespacepb.LockClass_LOCK_CLASS_FLOCK ||
+		request.IsDescriptionLock != nil && request.IsDescriptionLock()) {
 		processes = append(processes, procfs.ReadAncestor(h.opener))
 	}
 	return processes

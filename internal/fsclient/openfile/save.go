@@ -185,6 +185,9 @@ func (w *workingCopy) commit(ctx context.Context, options filedata.SaveOptions) 
 	if failure := evaluate(f, func() error { return w.failure }); failure != nil || !status.Dirty {
 		return failure
 	}
+	if err := w.comparePages(ctx); err != nil {
+		return err
+	}
 	if err := f.lockSaves(ctx); err != nil {
 		return err
 	}

@@ -20,11 +20,12 @@ type workingCopy struct {
 	// saved since the open.
 	skipsRemoteCheck bool
 
-	// mu serializes edits, saves and changes of the base version, and guards footprint and editedRanges.
+	// mu serializes edits, saves and changes of the base version, and guards the next three fields.
 	mu        ioMutex
 	footprint *footprint
 	// editedRanges has the bytes that the running edit has changed.
 	editedRanges filedata.RangeSet
+	uncompared   uncomparedPages
 
 	// File.mu guards the remaining fields.
 
@@ -117,6 +118,7 @@ func (w *workingCopy) releaseLocked() {
 		f.saves, f.hasRemoteAppends = nil, false
 	}
 	w.status.Dirty, w.handOff.sources = false, nil
+	w.uncompared.resetState()
 	w.writer.Close()
 }
 
@@ -210,6 +212,7 @@ func (w *workingCopy) resetTo(ctx context.Context, base metaclient.State) error 
 // recordReset updates the state of w after w.writer has become a clean copy of base. The caller holds w.mu.
 func (w *workingCopy) recordReset(base metaclient.State) {
 	w.footprint = new(footprint)
+	w.uncompared.resetState()
 	w.file.mu.Lock()
 	defer w.file.mu.Unlock()
 	w.pending, w.isOnlyTruncated, w.handOff.isSuperseded = pendingAttributes{}, false, false

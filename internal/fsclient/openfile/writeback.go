@@ -4,22 +4,15 @@ import (
 	"context"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/vulcan-fs/vulcan/internal/fsclient/filedata"
 	"github.com/vulcan-fs/vulcan/internal/rpc/proto/namespacepb"
 )
 
-// The kernel writes back whole pages of a mapping, but a merge must apply only the stores. So a writeback compares
-// the pages with the working copy. A difference is no store if the page was read before another writer changed
-// those bytes, so each view records such changes until its pages are invalidated.
-
-const (
-	// With more than maxExactStoreRanges ranges in its footprint, a writer's stores count as whole pages.
-	maxExactStoreRanges = 1 << 16
-	// comparisonTimeout bounds the read of a writeback without locks, for which even a killed process waits.
-	comparisonTimeout = 5 * time.Second
-)
+// The kernel writes back whole pages of a mapping, and a store of a byte's present value leaves no trace. So without
+// locks a whole page counts as changed, or a merge would mix two versions. Under exclusive locks only the stores count,
+// which a comparison with the working copy finds. A difference is no store if the page was read before another writer
+// changed those bytes, so each view records such changes until its pages are invalidated.
 
 // outdatedBytes are bytes of a mapped working copy whose earlier values may still be in the pages of a view.
 type outdatedBytes struct {
@@ -81,24 +74,24 @@ func (w *workingCopy) recordEditedRangesLocked(editedView *View) {
 // writePages applies the stores in the pages data of v. The caller holds w.mu.
 func (w *workingCopy) writePages(ctx context.Context, v *View, data []byte, offset int64) error {
 	locked := evaluate(w.file, w.listExclusiveRangesLocked)
-	pages := filedata.RangeSet{{Start: offset, End: offset + int64(len(data))}}
-	merged, stores, err := w.findStores(ctx, v, data, offset, len(locked) > 0)
+	isOutdated, err := v.findOutdatedBytes(ctx, data, offset)
 	if err != nil {
-		if len(locked) > 0 {
-			return err
-		}
-		merged, stores = data, pages
+		return err
 	}
-	// Unless a merge is expected, whole pages are written, which keeps the file from fragmenting.
-	pages[0].End = offset + int64(len(merged))
-	written, recorded := pages, stores
+	isOtherMapping := func(other *View) bool { return other != v && other.mapping.copy == w }
+	hasOtherMapping := evaluate(w.file, func() bool { return slices.ContainsFunc(w.file.views, isOtherMapping) })
+	if isOutdated == nil && !hasOtherMapping {
+		return w.writeCurrentPages(ctx, data, offset, len(locked) > 0)
+	}
+	merged, stores, err := w.findStores(ctx, data, offset, isOutdated)
+	if err != nil {
+		return err
+	}
+	written := filedata.RangeSet{{Start: offset, End: offset + int64(len(merged))}}
 	if len(locked) > 0 && areChangesLocked(stores, locked) {
-		written = evaluate(w.file, func() filedata.RangeSet { return w.joinLockedStoresLocked(stores) })
+		written = joinStores(stores, w.listStableLocks(offset, written.GetEnd()))
 	}
-	if len(w.footprint.written)+len(w.footprint.unsorted)+len(stores) > maxExactStoreRanges {
-		recorded = written
-	}
-	for _, next := range recorded {
+	for _, next := range written {
 		w.recordWrite(next.Start, next.End-next.Start)
 	}
 	w.editedRanges = stores
@@ -110,19 +103,10 @@ func (w *workingCopy) writePages(ctx context.Context, v *View, data []byte, offs
 	return nil
 }
 
-// findStores returns the ranges that stores have changed in the pages data of v, and the bytes of w with those stores.
+// findStores returns the ranges that stores have changed in the pages data, and the bytes of w with those stores.
 func (w *workingCopy) findStores(
-	ctx context.Context, v *View, data []byte, offset int64, isLocked bool,
+	ctx context.Context, data []byte, offset int64, isOutdated []bool,
 ) (merged []byte, stores filedata.RangeSet, _ error) {
-	if !isLocked {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, comparisonTimeout)
-		defer cancel()
-	}
-	isOutdated, err := v.findOutdatedBytes(ctx, data, offset)
-	if err != nil {
-		return nil, nil, err
-	}
 	merged = make([]byte, len(data))
 	length, err := w.writer.ReadAt(ctx, merged, offset)
 	if err != nil {
@@ -171,20 +155,28 @@ func (v *View) findOutdatedBytes(ctx context.Context, data []byte, offset int64)
 	return isOutdated, err
 }
 
-// joinLockedStoresLocked adds to stores the unchanged bytes between those in one exclusive lock. It omits an owner
-// that is in a lock call, whose ranges may not be current yet, or may be about to end.
-func (w *workingCopy) joinLockedStoresLocked(stores filedata.RangeSet) filedata.RangeSet {
-	f, joined := w.file, slices.Clone(stores)
-	for owner, held := range f.locks {
-		if len(stores) == 0 || owner.class != namespacepb.LockClass_LOCK_CLASS_FCNTL || !held.usesCopyLocked(w) ||
-			f.hasLockCallLocked(owner, func(call *lockCall) bool { return !call.isWritingBack.Load() }) {
-			continue
-		}
-		for _, lock := range held.exclusive.Clip(stores[0].Start, stores.GetEnd()) {
-			if covered := stores.Clip(lock.Start, lock.End); len(covered) > 1 {
-				joined.Add(covered[0].Start, covered.GetEnd())
-			}
+// joinStores adds to stores the unchanged bytes between those in one range of locked.
+func joinStores(stores filedata.RangeSet, locked []filedata.Range) filedata.RangeSet {
+	joined := slices.Clone(stores)
+	for _, lock := range locked {
+		if covered := stores.Clip(lock.Start, lock.End); len(covered) > 1 {
+			joined.Add(covered[0].Start, covered.GetEnd())
 		}
 	}
 	return joined
+}
+
+// listStableLocks returns the parts in [start, end) of the exclusive locks on w, each of one owner. It omits an
+// owner that is in a lock call, whose ranges may not be current yet, or may be about to end.
+func (w *workingCopy) listStableLocks(start, end int64) (locked []filedata.Range) {
+	f := w.file
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for owner, held := range f.locks {
+		if owner.class == namespacepb.LockClass_LOCK_CLASS_FCNTL && held.usesCopyLocked(w) &&
+			!f.hasLockCallLocked(owner, func(call *lockCall) bool { return !call.isWritingBack.Load() }) {
+			locked = append(locked, held.exclusive.Clip(start, end)...)
+		}
+	}
+	return locked
 }

@@ -12,7 +12,8 @@ import (
 // descriptorScanTimeout bounds a scan that waits for the exec lock of a process.
 const descriptorScanTimeout = 5 * time.Second
 
-// MayHaveOpenFile reports whether a, or a possible descendant, has a descriptor of the file with device and inode.
+// MayHaveOpenFile reports whether a, or a possible descendant, has a descriptor or a mapping of the file with
+// device and inode.
 func (a Ancestor) MayHaveOpenFile(device, inode uint64) bool {
 	isOpen := make(chan bool, 1)
 	go func() {
@@ -34,13 +35,26 @@ func (a Ancestor) MayHaveOpenFile(device, inode uint64) bool {
 	}
 }
 
-// hasOpenFile sends no request to any file system, so it also works for a mount whose process has died.
+// fileID has the st_dev and st_ino of a file.
+type fileID struct{ device, inode uint64 }
+
 func hasOpenFile(process ThreadID, device, inode uint64) bool {
-	directory := fmt.Sprintf("/proc/%d/fd/", process)
+	file := fileID{device, inode}
+	return len(listDescriptors(process)[file]) > 0 ||
+		slices.ContainsFunc(listMappings(process, inode), func(m fileMapping) bool { return m.fileID == file })
+}
+
+// listDescriptors returns the links in /proc of each file that the process of thread has open. It sends no request
+// to any file system, so it also works for a mount whose process has died.
+func listDescriptors(thread ThreadID) map[fileID][]string {
+	directory, links := fmt.Sprintf("/proc/%d/fd/", thread), make(map[fileID][]string)
 	entries, _ := os.ReadDir(directory) // The process may have exited.
-	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
+	for _, entry := range entries {
 		var status unix.Statx_t
-		err := unix.Statx(unix.AT_FDCWD, directory+entry.Name(), unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &status)
-		return err == nil && status.Ino == inode && unix.Mkdev(status.Dev_major, status.Dev_minor) == device
-	})
+		if unix.Statx(unix.AT_FDCWD, directory+entry.Name(), unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &status) == nil {
+			file := fileID{unix.Mkdev(status.Dev_major, status.Dev_minor), status.Ino}
+			links[file] = append(links[file], directory+entry.Name())
+		}
+	}
+	return links
 }

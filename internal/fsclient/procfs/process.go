@@ -58,21 +58,3 @@ func parseStatusField(status []byte, prefix string) ThreadID {
 	value, _ := strconv.ParseUint(string(bytes.TrimSpace(line)), 10, 32)
 	return ThreadID(value)
 }
-
-// HasSharedMapping reports whether the process of thread has a shared mapping of a
-// file with this inode number. It takes the exec lock.
-func HasSharedMapping(thread ThreadID, inode uint64) bool {
-	const permissionsIndex, inodeIndex = 1, 4
-	if !IsAvailable() {
-		return false
-	}
-	mappings, _ := os.ReadFile(fmt.Sprintf("/proc/%d/maps", thread))
-	for line := range bytes.Lines(mappings) {
-		fields := bytes.Fields(line)
-		if len(fields) > inodeIndex && bytes.HasSuffix(fields[permissionsIndex], []byte("s")) &&
-			string(fields[inodeIndex]) == strconv.FormatUint(inode, 10) {
-			return true
-		}
-	}
-	return false
-}

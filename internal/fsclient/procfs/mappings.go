@@ -1,0 +1,64 @@
+package procfs
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// fileMapping is a line of /proc/PID/maps.
+type fileMapping struct {
+	fileID
+	isShared, startsAtZero bool
+}
+
+// listMappings returns the mappings of files with this inode number in the process of thread. It takes the exec lock.
+func listMappings(thread ThreadID, inode uint64) (mappings []fileMapping) {
+	const permissionsIndex, offsetIndex, deviceIndex, inodeIndex = 1, 2, 3, 4
+	if !IsAvailable() {
+		return nil
+	}
+	content, _ := os.ReadFile(fmt.Sprintf("/proc/%d/maps", thread))
+	for line := range strings.Lines(string(content)) {
+		fields := strings.Fields(line)
+		if len(fields) <= inodeIndex || fields[inodeIndex] != strconv.FormatUint(inode, 10) {
+			continue
+		}
+		var major, minor uint32
+		_, _ = fmt.Sscanf(fields[deviceIndex], "%x:%x", &major, &minor)
+		mappings = append(mappings, fileMapping{
+			fileID:       fileID{unix.Mkdev(major, minor), inode},
+			isShared:     strings.HasSuffix(fields[permissionsIndex], "s"),
+			startsAtZero: strings.Trim(fields[offsetIndex], "0") == "",
+		})
+	}
+	return mappings
+}
+
+// HasSharedMapping reports whether the process of thread has a shared mapping of a
+// file with this inode number. It takes the exec lock.
+func HasSharedMapping(thread ThreadID, inode uint64) bool {
+	return slices.ContainsFunc(listMappings(thread, inode), func(m fileMapping) bool { return m.isShared })
+}
+
+// AreDescriptorsMapped reports whether the process of thread has shared mappings of the start of a file with this
+// inode number, at least one for each of its readable descriptors. It takes the exec lock.
+func AreDescriptorsMapped(thread ThreadID, inode uint64) bool {
+	mappings := slices.DeleteFunc(listMappings(thread, inode), func(m fileMapping) bool {
+		return !m.isShared || !m.startsAtZero
+	})
+	readableCount := 0
+	for file, links := range listDescriptors(thread) {
+		for _, link := range links {
+			var status unix.Stat_t // The mode of a link shows the access mode of its descriptor.
+			if file.inode == inode && unix.Lstat(link, &status) == nil && status.Mode&unix.S_IRUSR != 0 {
+				readableCount++
+			}
+		}
+	}
+	return len(mappings) >= max(readableCount, 1)
+}
