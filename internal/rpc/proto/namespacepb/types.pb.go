@@ -180,6 +180,9 @@ type Attributes struct {
 	EntryChangeCount uint32 `protobuf:"varint,53,opt,name=entry_change_count,json=entryChangeCount,proto3" json:"entry_change_count,omitempty"`
 	// GetSplitDirectory only: the sum of the change_count of the partitions. It is not stored.
 	PartitionChangeCount uint64 `protobuf:"varint,54,opt,name=partition_change_count,json=partitionChangeCount,proto3" json:"partition_change_count,omitempty"`
+	// From format 3, split directories and partitions only: the net change of link_count, modulo 2^32,
+	// by renames between the partitions of one directory.
+	TransferredLinkCount uint32 `protobuf:"varint,55,opt,name=transferred_link_count,json=transferredLinkCount,proto3" json:"transferred_link_count,omitempty"`
 	// From format 3: ShardRecord.project_generation when the directory last became a project.
 	ProjectGeneration uint64 `protobuf:"varint,70,opt,name=project_generation,json=projectGeneration,proto3" json:"project_generation,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -366,6 +369,13 @@ func (x *Attributes) GetEntryChangeCount() uint32 {
 func (x *Attributes) GetPartitionChangeCount() uint64 {
 	if x != nil {
 		return x.PartitionChangeCount
+	}
+	return 0
+}
+
+func (x *Attributes) GetTransferredLinkCount() uint32 {
+	if x != nil {
+		return x.TransferredLinkCount
 	}
 	return 0
 }
@@ -1256,7 +1266,7 @@ var File_namespacepb_types_proto protoreflect.FileDescriptor
 
 const file_namespacepb_types_proto_rawDesc = "" +
 	"\n" +
-	"\x17namespacepb/types.proto\x12\x10vulcan.namespace\"\xf3\x05\n" +
+	"\x17namespacepb/types.proto\x12\x10vulcan.namespace\"\xa9\x06\n" +
 	"\n" +
 	"Attributes\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x12\n" +
@@ -1287,7 +1297,8 @@ const file_namespacepb_types_proto_rawDesc = "" +
 	"\fpartition_of\x183 \x01(\x04R\vpartitionOf\x12!\n" +
 	"\fchange_count\x184 \x01(\x04R\vchangeCount\x12,\n" +
 	"\x12entry_change_count\x185 \x01(\rR\x10entryChangeCount\x124\n" +
-	"\x16partition_change_count\x186 \x01(\x04R\x14partitionChangeCount\x12-\n" +
+	"\x16partition_change_count\x186 \x01(\x04R\x14partitionChangeCount\x124\n" +
+	"\x16transferred_link_count\x187 \x01(\rR\x14transferredLinkCount\x12-\n" +
 	"\x12project_generation\x18F \x01(\x04R\x11projectGeneration\"\xa8\x01\n" +
 	"\x06Extent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +

@@ -44,6 +44,7 @@ func (m *Attributes) CloneVT() *Attributes {
 	r.ChangeCount = m.ChangeCount
 	r.EntryChangeCount = m.EntryChangeCount
 	r.PartitionChangeCount = m.PartitionChangeCount
+	r.TransferredLinkCount = m.TransferredLinkCount
 	r.ProjectGeneration = m.ProjectGeneration
 	if rhs := m.AccessAcl; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -424,6 +425,9 @@ func (this *Attributes) EqualVT(that *Attributes) bool {
 		return false
 	}
 	if this.PartitionChangeCount != that.PartitionChangeCount {
+		return false
+	}
+	if this.TransferredLinkCount != that.TransferredLinkCount {
 		return false
 	}
 	if this.ProjectGeneration != that.ProjectGeneration {
@@ -842,6 +846,13 @@ func (m *Attributes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.TransferredLinkCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TransferredLinkCount))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.PartitionChangeCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartitionChangeCount))
@@ -1822,6 +1833,9 @@ func (m *Attributes) SizeVT() (n int) {
 	if m.PartitionChangeCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PartitionChangeCount))
 	}
+	if m.TransferredLinkCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TransferredLinkCount))
+	}
 	if m.ProjectGeneration != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProjectGeneration))
 	}
@@ -2626,6 +2640,25 @@ func (m *Attributes) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PartitionChangeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 55:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TransferredLinkCount", wireType)
+			}
+			m.TransferredLinkCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TransferredLinkCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

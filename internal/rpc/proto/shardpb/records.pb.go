@@ -1900,8 +1900,10 @@ type ReplaceEntry struct {
 	Remover *namespacepb.Remover `protobuf:"bytes,15,opt,name=remover,proto3" json:"remover,omitempty"`
 	// Format 3: set for the destination of a rename between two directories.
 	SourceDirectory uint64 `protobuf:"varint,16,opt,name=source_directory,json=sourceDirectory,proto3" json:"source_directory,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Format 3: another partition of the same directory gets the opposite change of its link count.
+	TransfersLink bool `protobuf:"varint,17,opt,name=transfers_link,json=transfersLink,proto3" json:"transfers_link,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplaceEntry) Reset() {
@@ -1981,6 +1983,13 @@ func (x *ReplaceEntry) GetSourceDirectory() uint64 {
 		return x.SourceDirectory
 	}
 	return 0
+}
+
+func (x *ReplaceEntry) GetTransfersLink() bool {
+	if x != nil {
+		return x.TransfersLink
+	}
+	return false
 }
 
 type CreateInode struct {
@@ -2798,7 +2807,7 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"access_acl\x18\x06 \x01(\fR\taccessAcl\x12\x1f\n" +
 	"\vdefault_acl\x18\a \x01(\fR\n" +
 	"defaultAcl\x12!\n" +
-	"\fclears_mtime\x18\b \x01(\bR\vclearsMtime\"\xad\x02\n" +
+	"\fclears_mtime\x18\b \x01(\bR\vclearsMtime\"\xd4\x02\n" +
 	"\fReplaceEntry\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x124\n" +
@@ -2807,7 +2816,8 @@ const file_shardpb_records_proto_rawDesc = "" +
 	"\vis_deletion\x18\x05 \x01(\bR\n" +
 	"isDeletion\x123\n" +
 	"\aremover\x18\x0f \x01(\v2\x19.vulcan.namespace.RemoverR\aremover\x12)\n" +
-	"\x10source_directory\x18\x10 \x01(\x04R\x0fsourceDirectory\"\xc3\x02\n" +
+	"\x10source_directory\x18\x10 \x01(\x04R\x0fsourceDirectory\x12%\n" +
+	"\x0etransfers_link\x18\x11 \x01(\bR\rtransfersLink\"\xc3\x02\n" +
 	"\vCreateInode\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +

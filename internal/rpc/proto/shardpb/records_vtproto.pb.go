@@ -628,6 +628,7 @@ func (m *ReplaceEntry) CloneVT() *ReplaceEntry {
 	r.IsDeletion = m.IsDeletion
 	r.Remover = m.Remover.CloneVT()
 	r.SourceDirectory = m.SourceDirectory
+	r.TransfersLink = m.TransfersLink
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1854,6 +1855,9 @@ func (this *ReplaceEntry) EqualVT(that *ReplaceEntry) bool {
 		return false
 	}
 	if this.SourceDirectory != that.SourceDirectory {
+		return false
+	}
+	if this.TransfersLink != that.TransfersLink {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3816,6 +3820,18 @@ func (m *ReplaceEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TransfersLink {
+		i--
+		if m.TransfersLink {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.SourceDirectory != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceDirectory))
 		i--
@@ -5146,6 +5162,9 @@ func (m *ReplaceEntry) SizeVT() (n int) {
 	}
 	if m.SourceDirectory != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SourceDirectory))
+	}
+	if m.TransfersLink {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9568,6 +9587,26 @@ func (m *ReplaceEntry) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TransfersLink", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TransfersLink = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
